@@ -1,0 +1,26 @@
+// Package api defines the JSON bodies, error codes and limits of feeddb's HTTP interface.
+package api
+
+// Schema is the body of PUT and GET /v1/collections/{name}.
+type Schema struct {
+	// Version is set in responses and ignored in requests.
+	Version      uint64                 `json:"version,omitempty"`
+	Fields       map[string]Field       `json:"fields"`
+	RankProfiles map[string]RankProfile `json:"rank_profiles,omitempty"`
+}
+
+// Field declares one field of a collection.
+type Field struct {
+	// Type is counter, set, keyword, keywords, text, number, boolean, timestamp or json.
+	Type string `json:"type"`
+	// TTL is the lifetime of a set's elements, such as "168h". It cannot be changed later.
+	TTL string `json:"ttl,omitempty"`
+}
+
+// RankProfile defines the base score
+// log2(1 + max(0, sum of weight * value)) + unix_ms(TimeField) / half_life_ms.
+type RankProfile struct {
+	Weights   map[string]float64 `json:"weights,omitempty"`
+	TimeField string             `json:"time_field,omitempty"`
+	HalfLife  string             `json:"half_life,omitempty"`
+}

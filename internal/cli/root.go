@@ -1,0 +1,60 @@
+// Package cli implements the feeddb command line. Each file adds one command.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+var commandConstructors []func() *cobra.Command
+
+// register adds a top-level command. It is called from init functions.
+func register(constructor func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+// exitError is an error that ends the process with a specific exit code.
+type exitError struct {
+	error
+	code int
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "feeddb",
+		Short:         "A sharded, multi-region database for ranked feeds and search",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
+	})
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor())
+	}
+	return root
+}
+
+// Run executes the command line and returns the process's exit code.
+// SIGINT and SIGTERM cancel the command's context.
+func Run(arguments []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "feeddb:", err)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	return 1
+}

@@ -1,0 +1,203 @@
+package schema
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.-]{0,63}$`)
+
+// Evolve returns the catalog in which the named collection has the given definition.
+// It is deterministic, and returns the receiver if nothing changes. If ifVersion is not nil it
+// must equal the collection's version, which is 0 for a new collection. Errors are *api.Error.
+func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) (*Catalog, error) {
+	if err := validateName("collection", name); err != nil {
+		return nil, err
+	}
+	current := c.FindCollection(name)
+	if current == nil {
+		if len(c.Collections) == MaxCollections {
+			return nil, newSchemaError("collection %q exceeds the limit of %d collections", name, MaxCollections)
+		}
+		current = &Collection{ID: CollectionID(len(c.Collections)), Name: name}
+	}
+	if ifVersion != nil && *ifVersion != current.Version {
+		return nil, api.Errorf(api.CodeVersionMismatch, "if_version is %d, but collection %q is at version %d", *ifVersion, name, current.Version)
+	}
+	next := &Collection{ID: current.ID, Name: name, Version: current.Version + 1, Fields: slices.Clone(current.Fields)}
+	if err := next.addFields(definition.Fields); err != nil {
+		return nil, err
+	}
+	if err := next.addProfiles(definition.RankProfiles, current); err != nil {
+		return nil, err
+	}
+	sameProfiles := slices.EqualFunc(next.Profiles, current.Profiles, func(a, b RankProfile) bool {
+		return a.Name == b.Name && a.Version == b.Version
+	})
+	if len(next.Fields) == len(current.Fields) && sameProfiles {
+		return c, nil
+	}
+	collections := make([]*Collection, max(len(c.Collections), int(next.ID)+1))
+	copy(collections, c.Collections)
+	collections[next.ID] = next
+	return &Catalog{Version: c.Version + 1, Collections: collections}, nil
+}
+
+func (c *Collection) addFields(definitions map[string]api.Field) error {
+	for _, name := range slices.Sorted(maps.Keys(definitions)) {
+		field, err := parseField(name, definitions[name])
+		if err != nil {
+			return err
+		}
+		id, exists := c.FindField(name)
+		switch {
+		case !exists && len(c.Fields) == MaxFields:
+			return newSchemaError("field %q exceeds the limit of %d fields", name, MaxFields)
+		case !exists:
+			c.Fields = append(c.Fields, field)
+		case c.Fields[id].Type != field.Type:
+			return api.Errorf(api.CodeSchemaConflict, "fields.%s.type cannot change from %q to %q", name, c.Fields[id].Type, field.Type)
+		case c.Fields[id].TTL != field.TTL:
+			return api.Errorf(api.CodeSchemaConflict, "fields.%s.ttl cannot change from %q to %q", name, formatDuration(c.Fields[id].TTL), formatDuration(field.TTL))
+		}
+	}
+	for _, field := range c.Fields {
+		if _, kept := definitions[field.Name]; !kept {
+			return api.Errorf(api.CodeSchemaConflict, "fields leaves out the existing field %q; a field cannot be removed", field.Name)
+		}
+	}
+	if len(c.Fields) == 0 {
+		return newSchemaError("fields is empty; a collection needs at least one field")
+	}
+	return nil
+}
+
+func parseField(name string, definition api.Field) (field Field, err error) {
+	if err := validateName("field", name); err != nil {
+		return Field{}, err
+	}
+	typeIndex := slices.Index(typeNames, strings.ToLower(definition.Type))
+	if typeIndex < 0 {
+		return Field{}, newSchemaError("fields.%s.type is %.80q; expected one of %s", name, definition.Type, strings.Join(typeNames, ", "))
+	}
+	field = Field{Name: name, Type: Type(typeIndex)}
+	if definition.TTL == "" {
+		return field, nil
+	}
+	if field.Type != TypeSet {
+		return Field{}, newSchemaError("fields.%s.ttl is %.80q, but only a set has a ttl", name, definition.TTL)
+	}
+	field.TTL, err = parseDuration("fields."+name+".ttl", definition.TTL)
+	return field, err
+}
+
+func (c *Collection) addProfiles(definitions map[string]api.RankProfile, current *Collection) error {
+	if len(definitions) > MaxProfiles {
+		return newSchemaError("rank_profiles has %d profiles; the limit is %d", len(definitions), MaxProfiles)
+	}
+	for _, name := range slices.Sorted(maps.Keys(definitions)) {
+		profile, err := c.parseProfile(name, definitions[name])
+		if err != nil {
+			return err
+		}
+		if existing := current.FindProfile(name); existing != nil {
+			profile = replaceProfile(*existing, profile)
+		}
+		c.Profiles = append(c.Profiles, profile)
+	}
+	return nil
+}
+
+// replaceProfile keeps existing, with its version, if replacement defines the same score.
+func replaceProfile(existing, replacement RankProfile) RankProfile {
+	if slices.Equal(existing.Weights, replacement.Weights) && existing.TimeField == replacement.TimeField && existing.HalfLife == replacement.HalfLife {
+		return existing
+	}
+	existing.Previous = nil
+	replacement.Previous = &existing
+	return replacement
+}
+
+func (c *Collection) parseProfile(name string, definition api.RankProfile) (profile RankProfile, err error) {
+	if err := validateName("rank profile", name); err != nil {
+		return profile, err
+	}
+	path := "rank_profiles." + name
+	profile = RankProfile{Name: name, Version: c.Version}
+	for _, fieldName := range slices.Sorted(maps.Keys(definition.Weights)) {
+		id, found := c.FindField(fieldName)
+		if !found || (c.Fields[id].Type != TypeCounter && c.Fields[id].Type != TypeNumber) {
+			return profile, newSchemaError("%s.weights names %.80q, which is not a counter or number field", path, fieldName)
+		}
+		profile.Weights = append(profile.Weights, Weight{Field: id, Factor: definition.Weights[fieldName]})
+	}
+	slices.SortFunc(profile.Weights, func(a, b Weight) int { return cmp.Compare(a.Field, b.Field) })
+	if definition.TimeField == "" && definition.HalfLife == "" {
+		return profile, nil
+	}
+	id, found := c.FindField(definition.TimeField)
+	if !found || c.Fields[id].Type != TypeTimestamp {
+		return profile, newSchemaError("%s.time_field is %.80q, which is not a timestamp field", path, definition.TimeField)
+	}
+	profile.TimeField = id
+	profile.HalfLife, err = parseDuration(path+".half_life", definition.HalfLife)
+	return profile, err
+}
+
+// Definition returns the collection in the form of the HTTP interface.
+func (c *Collection) Definition() api.Schema {
+	definition := api.Schema{Version: c.Version, Fields: map[string]api.Field{}, RankProfiles: map[string]api.RankProfile{}}
+	for _, field := range c.Fields {
+		definition.Fields[field.Name] = api.Field{Type: field.Type.String(), TTL: formatDuration(field.TTL)}
+	}
+	for _, profile := range c.Profiles {
+		exported := api.RankProfile{Weights: map[string]float64{}, HalfLife: formatDuration(profile.HalfLife)}
+		for _, weight := range profile.Weights {
+			exported.Weights[c.Fields[weight.Field].Name] = weight.Factor
+		}
+		if profile.HalfLife > 0 {
+			exported.TimeField = c.Fields[profile.TimeField].Name
+		}
+		definition.RankProfiles[profile.Name] = exported
+	}
+	return definition
+}
+
+func validateName(kind, name string) error {
+	if !namePattern.MatchString(name) {
+		return newSchemaError("%s name %.80q is invalid: use 1 to 64 letters, digits, '_', '-' and '.', not starting with '-' or '.'", kind, name)
+	}
+	return nil
+}
+
+func parseDuration(path, text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(strings.ToLower(text))
+	if err != nil || duration < time.Millisecond {
+		return 0, newSchemaError("%s is %.80q; expected a duration of at least 1ms with the unit ms, s, m or h, such as \"168h\" for 7 days", path, text)
+	}
+	return duration, nil
+}
+
+// formatDuration writes 24 hours as "24h" rather than "24h0m0s", and 0 as "".
+func formatDuration(duration time.Duration) string {
+	switch text := duration.String(); {
+	case duration == 0:
+		return ""
+	case duration%time.Hour == 0:
+		return strings.TrimSuffix(text, "0m0s")
+	case duration%time.Minute == 0:
+		return strings.TrimSuffix(text, "0s")
+	default:
+		return text
+	}
+}
+
+func newSchemaError(format string, arguments ...any) error {
+	return api.Errorf(api.CodeInvalidSchema, format, arguments...)
+}

@@ -1,0 +1,59 @@
+// Package shardmap describes the nodes of a cluster and the replicas of each shard.
+package shardmap
+
+import (
+	"cmp"
+	"slices"
+)
+
+// NodeID names a node, such as "a-storage-0".
+type NodeID string
+
+// Role is one of the jobs that a node performs.
+type Role string
+
+// The roles of a node.
+const (
+	RoleRouter  Role = "router"
+	RoleStorage Role = "storage"
+	RoleMeta    Role = "meta"
+)
+
+// Node is one process of the cluster.
+type Node struct {
+	ID      NodeID `json:"id"`
+	Region  string `json:"region"`
+	Machine string `json:"machine"`
+	Roles   []Role `json:"roles"`
+	// Address is the host and port on which other nodes reach this node.
+	Address string `json:"address"`
+	// URL is the base URL of the node's HTTP interface.
+	URL string `json:"url"`
+}
+
+// HasRole reports whether the node performs role.
+func (n Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
+
+// Replicas lists the replicas of one shard. Both slices are indexed like Map.Regions.
+type Replicas struct {
+	Full []NodeID `json:"full"`
+	// Log holds "" for a region that has no second machine.
+	Log []NodeID `json:"log"`
+}
+
+// Map is one immutable version of the cluster's layout.
+type Map struct {
+	Epoch   uint64     `json:"epoch"`
+	Regions []string   `json:"regions"`
+	Nodes   []Node     `json:"nodes"`  // Sorted by ID.
+	Shards  []Replicas `json:"shards"` // Indexed by shard.ID.
+}
+
+// FindNode returns the node with the given id.
+func (m *Map) FindNode(id NodeID) (Node, bool) {
+	index, found := slices.BinarySearchFunc(m.Nodes, id, func(node Node, id NodeID) int { return cmp.Compare(node.ID, id) })
+	if !found {
+		return Node{}, false
+	}
+	return m.Nodes[index], true
+}

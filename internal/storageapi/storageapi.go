@@ -1,0 +1,79 @@
+// Package storageapi defines the calls that routers make to storage nodes.
+// Decode methods reuse the receiver's slices, and their results alias the input.
+package storageapi
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// The transport methods.
+const (
+	MethodQuery  = 1 // QueryRequest, QueryReply
+	MethodEntity = 2 // EntityRequest, EntityReply
+	MethodWrite  = 3 // WriteRequest, WriteReply
+	MethodHealth = 4 // Empty request; the reply is the node's whole stream.Coverage.
+	MethodDigest = 5 // DigestRequest, DigestReply, both as JSON
+	MethodStatus = 6 // Empty request; StatusReply as JSON
+)
+
+// Refusal says why a node served none of a read.
+type Refusal uint8
+
+// The refusals.
+const (
+	RefusalNone Refusal = iota
+	RefusalExpired
+	RefusalOverloaded
+	RefusalProfileNotReady
+	RefusalSchemaUnknown
+	RefusalInternal
+)
+
+// AppendCoverage encodes coverage.
+func AppendCoverage(buffer []byte, coverage *stream.Coverage) []byte {
+	return codec.AppendVarint(coverage.Stale.AppendTo(coverage.Serving.AppendTo(buffer)), coverage.MaxLag)
+}
+
+// ReadCoverage decodes the output of AppendCoverage.
+func ReadCoverage(reader *codec.Reader) stream.Coverage {
+	return stream.Coverage{Serving: shard.ReadSet(reader), Stale: shard.ReadSet(reader), MaxLag: time.Duration(reader.Varint())}
+}
+
+// DigestRequest asks for the digests of all shards that the node serves.
+type DigestRequest struct {
+	AsOf time.Time `json:"as_of"` // Set elements that have expired by then are left out.
+}
+
+// DigestReply holds hexadecimal digests.
+type DigestReply struct {
+	Digests map[shard.ID]string `json:"digests"`
+}
+
+// PeerStatus describes the link to one replication peer.
+type PeerStatus struct {
+	Node      string        `json:"node"`
+	Reachable bool          `json:"reachable"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+}
+
+// ReplicationStatus describes a node's replication progress.
+type ReplicationStatus struct {
+	// BacklogEntries counts entries that peers are known to hold and this node has not applied.
+	BacklogEntries uint64 `json:"backlog_entries"`
+	// AppliedEntries counts entries applied since the process started.
+	AppliedEntries uint64       `json:"applied_entries"`
+	LogBytes       int64        `json:"log_bytes"`
+	Peers          []PeerStatus `json:"peers"`
+}
+
+// StatusReply describes one storage node.
+type StatusReply struct {
+	Serving     []shard.ID        `json:"serving"`
+	Stale       []shard.ID        `json:"stale"`
+	MaxLag      time.Duration     `json:"max_lag_ns"`
+	Replication ReplicationStatus `json:"replication"`
+}
