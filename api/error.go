@@ -8,29 +8,72 @@ import (
 // Code identifies a kind of error. Codes are stable; messages are not.
 type Code string
 
-// The error codes.
+// The error codes. docs/api.md describes each.
 const (
+	CodeInvalidJSON             Code = "invalid_json"
+	CodeInvalidRequest          Code = "invalid_request"
+	CodeUnknownKey              Code = "unknown_key"
+	CodeMissingKey              Code = "missing_key"
+	CodeInvalidValue            Code = "invalid_value"
+	CodeLimitExceeded           Code = "limit_exceeded"
+	CodeUnknownCollection       Code = "unknown_collection"
+	CodeUnknownField            Code = "unknown_field"
+	CodeUnknownRankProfile      Code = "unknown_rank_profile"
 	CodeInvalidSchema           Code = "invalid_schema"
+	CodeOpIDRequired            Code = "op_id_required"
+	CodeOpIDInvalid             Code = "op_id_invalid"
+	CodeOpIDExpired             Code = "op_id_expired"
+	CodeOpIDInFuture            Code = "op_id_in_future"
+	CodeUnauthorized            Code = "unauthorized"
+	CodeForbidden               Code = "forbidden"
+	CodeNotFound                Code = "not_found"
+	CodeCollectionNotFound      Code = "collection_not_found"
+	CodeEntityNotFound          Code = "entity_not_found"
+	CodeMethodNotAllowed        Code = "method_not_allowed"
 	CodeSchemaConflict          Code = "schema_conflict"
 	CodeVersionMismatch         Code = "version_mismatch"
-	CodeSchemaLeaderUnreachable Code = "schema_leader_unreachable"
-	CodeOutcomeUnknown          Code = "outcome_unknown"
-	CodeOpIDExpired             Code = "op_id_expired"
-	CodeReplicasUnavailable     Code = "replicas_unavailable"
+	CodeBodyTooLarge            Code = "body_too_large"
 	CodeOverloaded              Code = "overloaded"
-	CodeTimeout                 Code = "timeout"
 	CodeInternal                Code = "internal"
+	CodeNotReady                Code = "not_ready"
+	CodeShardMissing            Code = "shard_missing"
+	CodeSchemaLeaderUnreachable Code = "schema_leader_unreachable"
+	CodeReplicasUnavailable     Code = "replicas_unavailable"
+	CodeOutcomeUnknown          Code = "outcome_unknown"
+	CodeTimeout                 Code = "timeout"
 )
 
 var statusByCode = map[Code]int{
+	CodeInvalidJSON:             http.StatusBadRequest,
+	CodeInvalidRequest:          http.StatusBadRequest,
+	CodeUnknownKey:              http.StatusBadRequest,
+	CodeMissingKey:              http.StatusBadRequest,
+	CodeInvalidValue:            http.StatusBadRequest,
+	CodeLimitExceeded:           http.StatusBadRequest,
+	CodeUnknownCollection:       http.StatusBadRequest,
+	CodeUnknownField:            http.StatusBadRequest,
+	CodeUnknownRankProfile:      http.StatusBadRequest,
 	CodeInvalidSchema:           http.StatusBadRequest,
+	CodeOpIDRequired:            http.StatusBadRequest,
+	CodeOpIDInvalid:             http.StatusBadRequest,
+	CodeOpIDExpired:             http.StatusBadRequest,
+	CodeOpIDInFuture:            http.StatusBadRequest,
+	CodeUnauthorized:            http.StatusUnauthorized,
+	CodeForbidden:               http.StatusForbidden,
+	CodeNotFound:                http.StatusNotFound,
+	CodeCollectionNotFound:      http.StatusNotFound,
+	CodeEntityNotFound:          http.StatusNotFound,
+	CodeMethodNotAllowed:        http.StatusMethodNotAllowed,
 	CodeSchemaConflict:          http.StatusConflict,
 	CodeVersionMismatch:         http.StatusConflict,
-	CodeSchemaLeaderUnreachable: http.StatusServiceUnavailable,
-	CodeOutcomeUnknown:          http.StatusServiceUnavailable,
-	CodeOpIDExpired:             http.StatusBadRequest,
-	CodeReplicasUnavailable:     http.StatusServiceUnavailable,
+	CodeBodyTooLarge:            http.StatusRequestEntityTooLarge,
 	CodeOverloaded:              http.StatusTooManyRequests,
+	CodeInternal:                http.StatusInternalServerError,
+	CodeNotReady:                http.StatusServiceUnavailable,
+	CodeShardMissing:            http.StatusServiceUnavailable,
+	CodeSchemaLeaderUnreachable: http.StatusServiceUnavailable,
+	CodeReplicasUnavailable:     http.StatusServiceUnavailable,
+	CodeOutcomeUnknown:          http.StatusServiceUnavailable,
 	CodeTimeout:                 http.StatusServiceUnavailable,
 }
 
@@ -40,6 +83,12 @@ func (c Code) HTTPStatus() int {
 		return status
 	}
 	return http.StatusInternalServerError
+}
+
+// IsRetryable reports whether the same request can succeed if it is sent again.
+func (c Code) IsRetryable() bool {
+	status := c.HTTPStatus()
+	return status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
 }
 
 // Error is the value of the "error" key in every error response.
@@ -54,3 +103,15 @@ func Errorf(code Code, format string, arguments ...any) *Error {
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// The closed list of values in the "reasons" of a degraded answer. docs/api.md describes each.
+const (
+	ReasonTimeout           = "timeout"
+	ReasonNodeUnreachable   = "node_unreachable"
+	ReasonRegionUnreachable = "region_unreachable"
+	ReasonCatchingUp        = "catching_up"
+	ReasonOverloaded        = "overloaded"
+	ReasonReplicationLag    = "replication_lag"
+	ReasonSchemaNotReady    = "schema_not_ready"
+	ReasonNodeError         = "node_error"
+)

@@ -1,0 +1,32 @@
+package api
+
+import "time"
+
+// Defaults of a query.
+const (
+	DefaultLimit    = 20
+	DefaultDeadline = 50 * time.Millisecond
+)
+
+// Limits of a request. A request beyond one is refused with status 400 or 413.
+const (
+	MaxBodyBytes    = 16 << 20
+	MaxNestingDepth = 64 // Of arrays and objects in the value of a json field.
+	MaxIDBytes      = 256
+
+	MaxBatchOps       = 10_000
+	MaxKeywordBytes   = 1024    // One keyword or set element.
+	MaxKeywords       = 1000    // Elements of one keywords value.
+	MaxTextBytes      = 1 << 16 // One text value.
+	MaxJSONBytes      = 1 << 20 // One json value.
+	MaxSetElements    = 100_000 // Elements that one op adds to or removes from one set.
+	MaxOpIDAhead      = 10 * time.Minute
+	MaxTimeFieldAhead = 24 * time.Hour
+
+	MaxLimit          = 1000
+	MaxDeadline       = 60 * time.Second
+	MaxListValues     = 50_000 // Values in all lists of one query together.
+	MaxConditions     = 1000   // Sources, and also filters, of one query.
+	MaxQueryTextBytes = 4096
+	MaxBoost          = 1e15 // In magnitude.
+)
