@@ -4,7 +4,7 @@ package api
 // Schema is the body of PUT and GET /v1/collections/{name}.
 type Schema struct {
 	// Version is set in responses and ignored in requests.
-	Version      uint64                 `json:"version,omitempty"`
+	Version      uint64                 `json:"version,omitzero"`
 	Fields       map[string]Field       `json:"fields"`
 	RankProfiles map[string]RankProfile `json:"rank_profiles,omitempty"`
 }

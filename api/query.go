@@ -1,0 +1,83 @@
+package api
+
+// QueryRequest is the body of POST /v1/query. Only Collection is required.
+// In every list of a query, nil means "not given", and an empty list matches nothing.
+type QueryRequest struct {
+	Collection  string  `json:"collection"`
+	RankProfile string  `json:"rank_profile,omitzero"`
+	Limit       int     `json:"limit,omitzero"`
+	DeadlineMS  int     `json:"deadline_ms,omitzero"`
+	Viewer      *Viewer `json:"viewer,omitzero"`
+	// A candidate matches at least one of Sources, all of Filters, every word of Text,
+	// one of IDs, and nothing in Exclude.
+	Sources   []Source   `json:"sources,omitzero"`
+	Filters   []Filter   `json:"filters,omitzero"`
+	Text      string     `json:"text,omitzero"`
+	IDs       []string   `json:"ids,omitzero"`
+	Exclude   *Exclude   `json:"exclude,omitzero"`
+	PageAfter *PageAfter `json:"page_after,omitzero"`
+	// Stale is StaleInclude (the default) or StaleExclude.
+	Stale string `json:"stale,omitzero"`
+	// Fields names the fields of each hit. The default is every field that is not a set.
+	Fields []string `json:"fields,omitzero"`
+	// Explain asks for QueryResponse.Explain.
+	Explain bool `json:"explain,omitzero"`
+}
+
+// The values of QueryRequest.Stale.
+const (
+	StaleInclude = "include" // Stale shards contribute hits and are listed as stale.
+	StaleExclude = "exclude" // Stale shards contribute nothing and are listed as missing.
+)
+
+// Viewer names the entity whose sets InViewer, NotInViewer and ViewerFields refer to.
+type Viewer struct {
+	Collection string `json:"collection"`
+	ID         string `json:"id"`
+	// Required makes the query fail if the viewer's shard is missing.
+	// The default is true if a filter has NotInViewer, and false otherwise.
+	Required *bool `json:"required,omitzero"`
+}
+
+// Source selects candidates. One without Field matches everything.
+// A hit's score includes the highest Boost among the sources that it matches.
+type Source struct {
+	Field    string  `json:"field,omitzero"`
+	In       []any   `json:"in,omitzero"`
+	InViewer string  `json:"in_viewer,omitzero"`
+	Boost    float64 `json:"boost,omitzero"`
+}
+
+// Filter restricts candidates by one field. An absent value passes only NotIn and NotInViewer.
+// A bound is a number, a time.Time or an RFC 3339 string.
+type Filter struct {
+	Field       string `json:"field"`
+	In          []any  `json:"in,omitzero"`
+	NotIn       []any  `json:"not_in,omitzero"`
+	NotInViewer string `json:"not_in_viewer,omitzero"`
+	GT          any    `json:"gt,omitzero"`
+	GTE         any    `json:"gte,omitzero"`
+	LT          any    `json:"lt,omitzero"`
+	LTE         any    `json:"lte,omitzero"`
+}
+
+// Values converts values to the type of In and NotIn. The result is never nil.
+func Values[T any](values ...T) []any {
+	converted := make([]any, len(values))
+	for index, value := range values {
+		converted[index] = value
+	}
+	return converted
+}
+
+// Exclude removes the given ids, and the ids in the given sets of the viewer.
+type Exclude struct {
+	IDs          []string `json:"ids,omitzero"`
+	ViewerFields []string `json:"viewer_fields,omitzero"`
+}
+
+// PageAfter restricts a query to the hits that rank after the given one.
+type PageAfter struct {
+	Score float64 `json:"score"`
+	ID    string  `json:"id"`
+}

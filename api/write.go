@@ -1,0 +1,55 @@
+package api
+
+// WriteRequest is the body of POST /v1/write. The batch is not atomic; ops on one entity apply in order.
+type WriteRequest struct {
+	// After is the Token of an earlier response. It orders this batch after that write.
+	After string `json:"after,omitzero"`
+	Ops   []Op   `json:"ops"`
+}
+
+// Op is an atomic change to one entity.
+type Op struct {
+	Collection string `json:"collection"`
+	ID         string `json:"id"`
+	// OpID is a UUIDv7. Copies of an op with the same OpID and content count once. Increment requires it.
+	OpID string `json:"op_id,omitzero"`
+	// Set assigns registers. A nil value clears one.
+	Set map[string]any `json:"set,omitzero"`
+	// Initial assigns the values that counters' increments are added to.
+	Initial   map[string]int64 `json:"initial,omitempty"`
+	Increment map[string]int64 `json:"increment,omitempty"`
+	// Add and Remove change the elements of sets.
+	Add    map[string][]string `json:"add,omitempty"`
+	Remove map[string][]string `json:"remove,omitempty"`
+	// Delete hides the entity until a later Restore. Purge erases it permanently.
+	Delete  bool `json:"delete,omitzero"`
+	Restore bool `json:"restore,omitzero"`
+	Purge   bool `json:"purge,omitzero"`
+}
+
+// WriteResponse is the response to POST /v1/write. Error and Failures are set unless the status is 200.
+type WriteResponse struct {
+	Error        *Error `json:"error,omitzero"`
+	Acknowledged int    `json:"acknowledged"`
+	// Token covers the acknowledged ops. Of two tokens, the greater by bytes is the later.
+	Token    string         `json:"token,omitzero"`
+	Failures []WriteFailure `json:"failures,omitempty"`
+}
+
+// Outcome says whether an op that was not acknowledged can still take effect.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomeRefused Outcome = "refused" // This attempt never takes effect.
+	OutcomeUnknown Outcome = "unknown" // This attempt may take effect, so the op must be sent again.
+)
+
+// WriteFailure describes an op that was not acknowledged.
+type WriteFailure struct {
+	Index     int     `json:"index"` // In WriteRequest.Ops.
+	Outcome   Outcome `json:"outcome"`
+	Code      Code    `json:"code"`
+	Message   string  `json:"message,omitzero"`
+	Retryable bool    `json:"retryable"`
+}
