@@ -25,8 +25,8 @@ type QueryResponse struct {
 	// ViewerMissing is true if the query ran with empty lists because the viewer's shard is missing.
 	ViewerMissing bool    `json:"viewer_missing"`
 	TookMS        float64 `json:"took_ms"`
-	// Explain is diagnostic output: the time and the candidates of each storage node.
-	Explain json.RawMessage `json:"explain,omitzero"`
+	// Explain lists the calls to storage nodes, if the query asked for it.
+	Explain []CallTrace `json:"explain,omitzero"`
 }
 
 // Hit is one entity in the answer to a query.

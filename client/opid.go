@@ -1,0 +1,37 @@
+package client
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/google/uuid"
+)
+
+// NewOpID returns a random UUIDv7 with the current time.
+func NewOpID() string {
+	var random [10]byte
+	rand.Read(random[:])
+	return formatOpID(time.Now(), random[:])
+}
+
+// DeriveOpID returns the UUIDv7 of an event, so that a replay of the event counts once.
+// The key identifies the event, for example "views/3/1042" for a topic, partition and offset.
+// The eventTime must be stored with the event, not read from the clock on delivery.
+// The Python client derives the same id.
+func DeriveOpID(eventTime time.Time, key string) string {
+	digest := sha256.Sum256([]byte(key))
+	return formatOpID(eventTime, digest[:])
+}
+
+// formatOpID joins 48 bits of Unix milliseconds and the first 80 bits of suffix,
+// of which the version and the variant overwrite 6.
+func formatOpID(timestamp time.Time, suffix []byte) string {
+	var id uuid.UUID
+	binary.BigEndian.PutUint64(id[:], uint64(timestamp.UnixMilli())<<16)
+	copy(id[6:], suffix)
+	id[6] = 0x70 | id[6]&0x0f
+	id[8] = 0x80 | id[8]&0x3f
+	return id.String()
+}

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+// DegradedError accompanies an answer that lacks shards or includes stale ones.
+// The answer that is returned with it is usable.
+type DegradedError struct{ api.Coverage }
+
+func (e *DegradedError) Error() string {
+	return fmt.Sprintf("degraded answer: %d missing and %d stale shards (%s)",
+		len(e.MissingShards), len(e.StaleShards), strings.Join(e.Reasons, ", "))
+}
+
+// Query runs a feed or search query. Unless Options.AllowDegraded is set, a degraded answer is
+// returned together with a *DegradedError. With any other error the answer is nil.
+func (c *Client) Query(ctx context.Context, query api.QueryRequest) (*api.QueryResponse, error) {
+	var answer api.QueryResponse
+	timeout := c.getReadTimeout(time.Duration(query.DeadlineMS) * time.Millisecond)
+	if err := c.call(ctx, request{method: http.MethodPost, path: "/v1/query", timeout: timeout}, &query, &answer); err != nil {
+		return nil, err
+	}
+	return &answer, c.checkCoverage(answer.Coverage)
+}
+
+// GetEntity reads one entity, with its sets. A deadline of 0 selects the server's default.
+// If the entity is not visible, the answer's Fields is nil and that is not an error.
+// Like Query, it returns a *DegradedError with an answer from a stale shard.
+func (c *Client) GetEntity(ctx context.Context, collection, id string, deadline time.Duration) (*api.EntityResponse, error) {
+	path := getCollectionPath(collection) + "/entities/" + url.PathEscape(id)
+	if deadline != 0 {
+		path += "?deadline_ms=" + strconv.FormatInt(deadline.Milliseconds(), 10)
+	}
+	var answer api.EntityResponse
+	err := c.call(ctx, request{method: http.MethodGet, path: path, timeout: c.getReadTimeout(deadline)}, nil, &answer)
+	if err != nil && GetCode(err) != api.CodeEntityNotFound {
+		return nil, err
+	}
+	return &answer, c.checkCoverage(answer.Coverage)
+}
+
+func (c *Client) getReadTimeout(deadline time.Duration) time.Duration {
+	return cmp.Or(max(deadline, 0), api.DefaultDeadline) + c.options.ReadTimeoutMargin
+}
+
+func (c *Client) checkCoverage(coverage api.Coverage) error {
+	if coverage.Degraded && !c.options.AllowDegraded {
+		return &DegradedError{coverage}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/go-json-experiment/json"
+)
+
+type request struct {
+	method  string
+	path    string
+	body    []byte
+	timeout time.Duration // Of one attempt.
+}
+
+type response struct {
+	body       []byte
+	retryAfter time.Duration
+}
+
+// Call sends an idempotent request to any endpoint. It encodes body, unless that is nil, and decodes
+// a successful response into result, unless that is nil. It tries each router at most once.
+func (c *Client) Call(ctx context.Context, method, path string, body, result any) error {
+	return c.call(ctx, request{method: method, path: path, timeout: c.options.RequestTimeout}, body, result)
+}
+
+// call also decodes the body of an *api.Error into result.
+func (c *Client) call(ctx context.Context, outgoing request, body, result any) (err error) {
+	if body != nil {
+		if outgoing.body, err = json.Marshal(body); err != nil {
+			return fmt.Errorf("encode the body of %s %s: %w", outgoing.method, outgoing.path, err)
+		}
+	}
+	var incoming response
+	var attempted []*router
+	for target := c.routers.selectRouter(nil); target != nil; target = c.routers.selectRouter(attempted) {
+		attempted = append(attempted, target)
+		if incoming, err = c.send(ctx, target, outgoing); !isRouterFailure(err) || ctx.Err() != nil {
+			break
+		}
+	}
+	if result != nil && len(incoming.body) > 0 {
+		if decodeError := json.Unmarshal(incoming.body, result); decodeError != nil && err == nil {
+			return fmt.Errorf("decode the response to %s %s: %w", outgoing.method, outgoing.path, decodeError)
+		}
+	}
+	return err
+}
+
+// send makes one attempt and records whether the router was available.
+func (c *Client) send(ctx context.Context, target *router, outgoing request) (response, error) {
+	incoming, err := c.exchange(ctx, target.baseURL+outgoing.path, outgoing)
+	if ctx.Err() == nil {
+		c.routers.recordResult(target, !isRouterFailure(err))
+	}
+	if err != nil && GetCode(err) == "" {
+		err = fmt.Errorf("%s %s%s: %w", outgoing.method, target.baseURL, outgoing.path, err)
+	}
+	return incoming, err
+}
+
+// exchange returns a response only if the error is nil or an *api.Error.
+func (c *Client) exchange(ctx context.Context, url string, outgoing request) (response, error) {
+	ctx, cancel := context.WithTimeout(ctx, outgoing.timeout)
+	defer cancel()
+	httpRequest, err := http.NewRequestWithContext(ctx, outgoing.method, url, bytes.NewReader(outgoing.body))
+	if err != nil {
+		return response{}, err
+	}
+	httpRequest.Header.Set("Content-Type", "application/json")
+	if c.options.Token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
+	}
+	httpResponse, err := c.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return response{}, err
+	}
+	defer httpResponse.Body.Close()
+	body, err := io.ReadAll(httpResponse.Body)
+	if err != nil {
+		return response{}, err
+	}
+	if httpResponse.StatusCode < http.StatusMultipleChoices {
+		return response{body: body}, nil
+	}
+	var envelope struct {
+		Error *api.Error `json:"error"`
+	}
+	if json.Unmarshal(body, &envelope) != nil || envelope.Error == nil {
+		return response{}, fmt.Errorf("status %d with a body that is not a feeddb error: %.200q", httpResponse.StatusCode, body)
+	}
+	retryAfterSeconds, _ := strconv.Atoi(httpResponse.Header.Get("Retry-After"))
+	return response{body: body, retryAfter: time.Duration(retryAfterSeconds) * time.Second}, envelope.Error
+}
+
+// GetCode returns the code of the *api.Error in err's chain, or "" if there is none.
+func GetCode(err error) api.Code {
+	if apiError, ok := errors.AsType[*api.Error](err); ok {
+		return apiError.Code
+	}
+	return ""
+}
+
+// isRouterFailure reports whether another router could do better. Overload is not such a failure:
+// repeating refused reads elsewhere would multiply the load of a cluster that is already saturated.
+func isRouterFailure(err error) bool {
+	code := GetCode(err)
+	return err != nil && (code == "" || code == api.CodeNotReady || code == api.CodeInternal)
+}
+
+func isDialFailure(err error) bool {
+	networkError, ok := errors.AsType[*net.OpError](err)
+	return ok && networkError.Op == "dial"
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"sync"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+// ErrWriterClosed is returned for an op that is added to a closed Writer.
+var ErrWriterClosed = errors.New("the writer is closed")
+
+// WriterOptions configures a Writer. The zero value selects the defaults.
+type WriterOptions struct {
+	// BatchSize is the most ops in one request. The default is 1,000 and the maximum 5,000.
+	BatchSize int
+	// Concurrency is the most requests in flight. The default is 4.
+	Concurrency int
+}
+
+// Writer batches ops and sends them in the background, with the resends of Client.Write.
+// An invalid op fails alone. It is safe for concurrent use.
+//
+// Entities are hashed to partitions, and each partition has one request in flight, so ops on one
+// entity keep their order. There is no timer: a batch is what accumulated during the previous request.
+type Writer struct {
+	client     *Client
+	batchSize  int
+	seed       maphash.Seed
+	partitions []*partition
+	senders    sync.WaitGroup
+
+	mutex        sync.Mutex // Guards the failures of ops without a callback since the last Flush.
+	firstFailure error
+	failureCount int
+}
+
+// partition holds the next batch of some entities. Invariant: completedCount <= addedCount.
+type partition struct {
+	mutex          sync.Mutex
+	changed        sync.Cond
+	ops            []pendingOp
+	callbacks      []func(error) // Parallel to ops.
+	byteCount      int
+	addedCount     uint64
+	completedCount uint64
+	isClosed       bool
+}
+
+// NewWriter returns a Writer, which the caller must close. Once ctx is done, all its ops fail.
+func (c *Client) NewWriter(ctx context.Context, options WriterOptions) *Writer {
+	writer := &Writer{client: c, batchSize: min(cmp.Or(max(options.BatchSize, 0), 1000), maxBatchOps), seed: maphash.MakeSeed()}
+	for range cmp.Or(max(options.Concurrency, 0), 4) {
+		queue := &partition{}
+		queue.changed.L = &queue.mutex
+		writer.partitions = append(writer.partitions, queue)
+		writer.senders.Go(func() { writer.sendBatches(ctx, queue) })
+	}
+	return writer
+}
+
+// Add queues a copy of op, and blocks while the queue is full. Flush and Close report its failure.
+func (w *Writer) Add(op api.Op) error { return w.AddFunc(op, nil) }
+
+// AddFunc is Add with a callback that receives the op's result instead of Flush: nil once it is
+// acknowledged, or an *OpError. If AddFunc returns nil, done runs exactly once, on a goroutine of the
+// Writer, and must not call the Writer's methods.
+func (w *Writer) AddFunc(op api.Op, done func(error)) error {
+	pending, err := newPendingOp(&op)
+	if err != nil {
+		return err
+	}
+	queue := w.partitions[maphash.String(w.seed, op.ID)%uint64(len(w.partitions))]
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for len(queue.ops) >= w.batchSize || queue.byteCount+len(pending.encoded) > maxBatchBytes {
+		queue.changed.Wait()
+	}
+	if queue.isClosed {
+		return ErrWriterClosed
+	}
+	queue.ops, queue.callbacks = append(queue.ops, pending), append(queue.callbacks, done)
+	queue.byteCount += len(pending.encoded)
+	queue.addedCount++
+	queue.changed.Broadcast()
+	return nil
+}
+
+// Flush waits for the result of every op that was added before the call.
+// It returns an error if an op without a callback has failed since the previous Flush.
+func (w *Writer) Flush() error {
+	for _, queue := range w.partitions {
+		queue.mutex.Lock()
+		for target := queue.addedCount; queue.completedCount < target; {
+			queue.changed.Wait()
+		}
+		queue.mutex.Unlock()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.failureCount == 0 {
+		return nil
+	}
+	err := fmt.Errorf("%w (unacknowledged ops: %d)", w.firstFailure, w.failureCount)
+	w.firstFailure, w.failureCount = nil, 0
+	return err
+}
+
+// Close refuses further ops, then works like Flush.
+func (w *Writer) Close() error {
+	for _, queue := range w.partitions {
+		queue.mutex.Lock()
+		queue.isClosed = true
+		queue.changed.Broadcast()
+		queue.mutex.Unlock()
+	}
+	w.senders.Wait()
+	return w.Flush()
+}
+
+func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
+	for batch, callbacks := queue.takeBatch(0); len(batch) > 0; batch, callbacks = queue.takeBatch(len(batch)) {
+		w.client.deliverBatch(ctx, batch, skipInvalidOps)
+		for index, done := range callbacks {
+			var err error
+			if !batch[index].isAcknowledged() {
+				err = batch[index].getError()
+			}
+			if done != nil {
+				done(err)
+			} else if err != nil {
+				w.recordFailure(err)
+			}
+		}
+	}
+}
+
+func (w *Writer) recordFailure(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.firstFailure = cmp.Or(w.firstFailure, err)
+	w.failureCount++
+}
+
+// takeBatch records that the previous batch is complete and waits for the next.
+// The result is empty once the partition is closed and drained.
+func (p *partition) takeBatch(previousOpCount int) ([]pendingOp, []func(error)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.completedCount += uint64(previousOpCount)
+	p.changed.Broadcast()
+	for len(p.ops) == 0 && !p.isClosed {
+		p.changed.Wait()
+	}
+	ops, callbacks := p.ops, p.callbacks
+	p.ops, p.callbacks, p.byteCount = make([]pendingOp, 0, len(ops)), make([]func(error), 0, len(ops)), 0
+	p.changed.Broadcast()
+	return ops, callbacks
+}
