@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/feeddb/feeddb/internal/codec"
+)
+
+// MaxBodySize is the largest body of a message, call or reply, in bytes.
+const MaxBodySize = 128 << 20
+
+const headerSize = 14
+
+type frameKind uint8
+
+const (
+	kindHello     frameKind = iota + 1 // The dialer's first frame.
+	kindMessage                        // One-way.
+	kindCall                           // Answered by one of the next three kinds.
+	kindReply                          // Also accepts a hello.
+	kindError                          // The body is the handler's error text.
+	kindRefusal                        // No handler ran; the body is the reason. Also refuses a hello.
+	kindHeartbeat                      // Shows the dialer that its frames arrive.
+)
+
+type frame struct {
+	kind   frameKind
+	method Method
+	callID uint64
+	body   []byte
+}
+
+func (f frame) size() int { return headerSize + len(f.body) }
+
+func (f frame) appendTo(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.body)))
+	buffer = append(buffer, byte(f.kind), f.method)
+	return append(codec.AppendUint64(buffer, f.callID), f.body...)
+}
+
+// readFrame reads one frame, whose body the caller owns.
+func readFrame(reader *bufio.Reader, maxBodySize uint32) (frame, error) {
+	header, err := reader.Peek(headerSize)
+	if err != nil {
+		return frame{}, err
+	}
+	bodySize := binary.LittleEndian.Uint32(header)
+	decoded := frame{kind: frameKind(header[4]), method: header[5], callID: binary.LittleEndian.Uint64(header[6:])}
+	if decoded.kind < kindHello || decoded.kind > kindHeartbeat {
+		return frame{}, newFrameKindError(decoded.kind)
+	}
+	if bodySize > maxBodySize {
+		return frame{}, fmt.Errorf("%w: frame body of %d bytes exceeds the limit of %d", codec.ErrMalformed, bodySize, maxBodySize)
+	}
+	_, _ = reader.Discard(headerSize) // Cannot fail after Peek.
+	if decoded.kind == kindMessage || bodySize == 0 {
+		decoded.body = make([]byte, bodySize) // Handlers keep one-way bodies, so these are not rounded up.
+	} else {
+		decoded.body = allocateBuffer(int(bodySize))
+	}
+	_, err = io.ReadFull(reader, decoded.body)
+	return decoded, err
+}
+
+func newFrameKindError(kind frameKind) error {
+	return fmt.Errorf("%w: unexpected frame kind %d", codec.ErrMalformed, kind)
+}
+
+func checkBodySize(body []byte) error {
+	if len(body) > MaxBodySize {
+		return fmt.Errorf("body of %d bytes exceeds the limit of %d", len(body), MaxBodySize)
+	}
+	return nil
+}
