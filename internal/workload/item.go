@@ -1,0 +1,112 @@
+package workload
+
+import (
+	"math"
+	"slices"
+)
+
+// Counters holds an item's views, likes and hides, indexed by OpView, OpLike and OpHideCount.
+type Counters [3]int64
+
+// Engagement returns the weighted sum of the counters under the profile "hot", at least 0.
+func (c Counters) Engagement() int64 {
+	return max(0, viewWeight*c[OpView]+likeWeight*c[OpLike]+hideWeight*c[OpHideCount])
+}
+
+// ComputeTimeScore returns the part of the base score that depends on the creation time.
+func ComputeTimeScore(createdAtMs int64) float64 { return float64(createdAtMs) / dayMs }
+
+// ComputeBaseScore returns the score under the profile "hot", without a boost.
+func ComputeBaseScore(counters Counters, createdAtMs int64) float64 {
+	return math.Log2(1+float64(counters.Engagement())) + ComputeTimeScore(createdAtMs)
+}
+
+// Item holds the fields of an item that no write changes. Indexes below ItemCount are the
+// initial items, oldest first; higher indexes are uploads.
+type Item struct {
+	Creator     uint32
+	Language    uint8
+	CreatedAtMs int64
+}
+
+// Revision selects an item's topics and caption. An item has one edited revision, so edits are
+// idempotent and their outcome does not depend on their order.
+type Revision uint8
+
+// The revisions of an item.
+const (
+	Original Revision = iota
+	Edited
+)
+
+// Terms is a short list of topic or word numbers.
+type Terms struct {
+	values [12]uint16
+	count  uint8
+}
+
+// Values returns the terms in order.
+func (t *Terms) Values() []uint16 { return t.values[:t.count] }
+
+// Contains reports whether term is in the list.
+func (t *Terms) Contains(term uint16) bool { return slices.Contains(t.Values(), term) }
+
+func (t *Terms) appendTerm(term uint16) {
+	t.values[t.count] = term
+	t.count++
+}
+
+func drawDistinctTerms(random *Random, distribution zipf, count uint32) (terms Terms) {
+	for uint32(terms.count) < count {
+		if term := uint16(distribution.drawRank(random)); !terms.Contains(term) {
+			terms.appendTerm(term)
+		}
+	}
+	return terms
+}
+
+// Item returns the immutable fields of an item.
+func (w *Workload) Item(index uint32) Item {
+	random := w.deriveRandom(purposeItem, uint64(index)<<1)
+	return Item{
+		Creator:     w.creators.drawRank(&random),
+		Language:    uint8(w.languages.drawRank(&random)),
+		CreatedAtMs: w.CreatedAtMs(index),
+	}
+}
+
+// CreatedAtMs returns an item's creation time, which never decreases with index. Uploads are
+// 0.5 ms apart, which is about real time at 300,000 ops/s.
+func (w *Workload) CreatedAtMs(index uint32) int64 {
+	offset := int64(index) - int64(w.ItemCount)
+	if offset >= 0 {
+		return w.epochMs + offset/2
+	}
+	return w.epochMs + offset*(dayCount*dayMs)/int64(w.ItemCount)
+}
+
+// InitialCounters returns the counters that an item is created with. Views are inversely
+// proportional to the item's popularity rank; likes are 2% to 18% and hides up to 2% of them.
+func (w *Workload) InitialCounters(index uint32) Counters {
+	random := w.deriveRandom(purposeItem, uint64(index)<<1|1)
+	itemCount := uint64(w.ItemCount)
+	rank := (uint64(index) + itemCount - w.rankOffset) * w.inverseRankStride % itemCount
+	views := 2 * float64(itemCount) / float64(rank+1)
+	return Counters{int64(views), int64(views * (0.02 + 0.16*random.Float64())), int64(views * 0.02 * random.Float64())}
+}
+
+// Topics returns an item's 1 to 3 topics.
+func (w *Workload) Topics(index uint32, revision Revision) Terms {
+	random := w.deriveRandom(purposeTopics, uint64(index)<<1|uint64(revision))
+	return drawDistinctTerms(&random, w.topics, 1+random.Uint32N(3))
+}
+
+// Caption returns the 4 to 12 words of an item's caption.
+func (w *Workload) Caption(index uint32, revision Revision) Terms {
+	random := w.deriveRandom(purposeCaption, uint64(index)<<1|uint64(revision))
+	return drawDistinctTerms(&random, w.words, 4+random.Uint32N(9))
+}
+
+func (w *Workload) getItemAtRank(rank uint32) uint32 {
+	return uint32((uint64(rank)*w.rankStride + w.rankOffset) % uint64(w.ItemCount))
+}

@@ -1,0 +1,157 @@
+package workload
+
+import (
+	"encoding/hex"
+	"strconv"
+	"time"
+)
+
+// This file renders request bodies without allocating. No generated string needs escaping.
+
+// CounterNames holds the field names of Counters.
+var CounterNames = [len(Counters{})]string{"views", "likes", "hides"}
+
+func appendStrings(buffer []byte, parts ...string) []byte {
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
+}
+
+// closeList replaces the trailing comma of an array or object, if any, with closer.
+func closeList(buffer []byte, closer byte) []byte {
+	if buffer[len(buffer)-1] == ',' {
+		buffer = buffer[:len(buffer)-1]
+	}
+	return append(buffer, closer)
+}
+
+// appendIDMember appends `"name":[ids],`.
+func appendIDMember(buffer []byte, name string, prefix byte, indexes ...uint32) []byte {
+	buffer = appendStrings(buffer, `"`, name, `":[`)
+	for _, index := range indexes {
+		buffer = append(AppendID(append(buffer, '"'), prefix, index), `",`...)
+	}
+	return append(closeList(buffer, ']'), ',')
+}
+
+// AppendWriteJSON appends the body of POST /v1/write. after is a token or empty.
+func (w *Workload) AppendWriteJSON(buffer []byte, ops []Op, after []byte) []byte {
+	buffer = append(buffer, '{')
+	if len(after) > 0 {
+		buffer = append(append(append(buffer, `"after":"`...), after...), `",`...)
+	}
+	buffer = append(buffer, `"ops":[`...)
+	for index := range ops {
+		buffer = append(w.AppendOpJSON(buffer, &ops[index]), ',')
+	}
+	return append(closeList(buffer, ']'), '}')
+}
+
+// AppendOpJSON appends one element of a write's "ops".
+func (w *Workload) AppendOpJSON(buffer []byte, op *Op) []byte {
+	collection, prefix := w.ItemCollection, byte(ItemPrefix)
+	if op.Kind.IsViewerOp() {
+		collection, prefix = w.ViewerCollection, ViewerPrefix
+	}
+	buffer = appendStrings(buffer, `{"collection":"`, collection, `","id":"`)
+	buffer = append(AppendID(buffer, prefix, op.Entity), `",`...)
+	switch op.Kind {
+	case OpView, OpLike, OpHideCount:
+		buffer = appendUUID(append(buffer, `"op_id":"`...), &op.ID)
+		buffer = appendStrings(buffer, `","increment":{"`, CounterNames[op.Kind], `":1`)
+	case OpUpload:
+		buffer = w.appendUpload(buffer, op.Entity)
+	case OpEdit:
+		buffer = w.appendRevision(buffer, op.Entity, Edited)
+	case OpDelete:
+		return append(buffer, `"delete":true}`...)
+	case OpAddSeen:
+		buffer = appendIDMember(append(buffer, `"add":{`...), "seen", ItemPrefix, op.Element)
+	case OpAddHidden:
+		buffer = appendIDMember(append(buffer, `"add":{`...), "hidden", ItemPrefix, op.Element)
+	case OpFollow:
+		buffer = appendIDMember(append(buffer, `"add":{`...), "follows", CreatorPrefix, op.Element)
+	case OpUnfollow:
+		buffer = appendIDMember(append(buffer, `"remove":{`...), "follows", CreatorPrefix, op.Element)
+	case OpCreateViewer:
+		buffer = appendIDMember(append(buffer, `"add":{`...), "follows", CreatorPrefix, op.Lists.Follows...)
+		buffer = appendIDMember(buffer, "hidden", ItemPrefix, op.Lists.Hidden...)
+		buffer = appendIDMember(buffer, "seen", ItemPrefix, op.Lists.Seen...)
+	}
+	return append(closeList(buffer, '}'), '}')
+}
+
+func appendUUID(buffer []byte, id *[16]byte) []byte {
+	buffer = hex.AppendEncode(buffer, id[:4])
+	for _, group := range [...][]byte{id[4:6], id[6:8], id[8:10], id[10:]} {
+		buffer = hex.AppendEncode(append(buffer, '-'), group)
+	}
+	return buffer
+}
+
+// appendRevision appends an unclosed "set" object with the topics and the caption.
+func (w *Workload) appendRevision(buffer []byte, index uint32, revision Revision) []byte {
+	topics, caption := w.Topics(index, revision), w.Caption(index, revision)
+	buffer = append(buffer, `"set":{"topics":[`...)
+	for _, topic := range topics.Values() {
+		buffer = append(AppendTopic(append(buffer, '"'), topic), `",`...)
+	}
+	buffer = append(closeList(buffer, ']'), `,"caption":"`...)
+	return append(w.AppendWords(buffer, caption.Values()), '"')
+}
+
+// appendUpload appends the "set" object and an unclosed "initial" object.
+func (w *Workload) appendUpload(buffer []byte, index uint32) []byte {
+	item := w.Item(index)
+	buffer = AppendID(append(w.appendRevision(buffer, index, Original), `,"creator":"`...), CreatorPrefix, item.Creator)
+	buffer = appendStrings(buffer, `","language":"`, LanguageName(item.Language), `","created_at":"`)
+	buffer = append(appendTimestamp(buffer, item.CreatedAtMs), `"},"initial":{`...)
+	for counter, value := range w.InitialCounters(index) {
+		buffer = append(strconv.AppendInt(appendStrings(buffer, `"`, CounterNames[counter], `":`), value, 10), ',')
+	}
+	return buffer
+}
+
+func appendTimestamp(buffer []byte, unixMs int64) []byte {
+	return time.UnixMilli(unixMs).UTC().AppendFormat(buffer, time.RFC3339Nano)
+}
+
+// AppendQueryJSON appends the body of POST /v1/query.
+func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
+	buffer = appendStrings(buffer, `{"collection":"`, w.ItemCollection, `","rank_profile":"hot","limit":`)
+	buffer = strconv.AppendInt(buffer, int64(query.Limit), 10)
+	buffer = append(strconv.AppendInt(append(buffer, `,"deadline_ms":`...), query.Deadline.Milliseconds(), 10), ',')
+	if query.HasViewer {
+		buffer = AppendID(appendStrings(buffer, `"viewer":{"collection":"`, w.ViewerCollection, `","id":"`), ViewerPrefix, query.Viewer)
+		buffer = append(buffer, `"},"exclude":{"viewer_fields":["hidden","seen"]},`...)
+	}
+	extraField := ""
+	switch query.Kind {
+	case QueryFeed:
+		buffer = appendFilters(appendSources(buffer, &query.Interests), query)
+	case QuerySearch:
+		buffer = append(w.AppendWords(append(buffer, `"text":"`...), query.Words.Values()), `",`...)
+		buffer, extraField = appendFilters(buffer, query), `,"caption"`
+	case QueryLookup:
+		buffer = appendIDMember(buffer, "ids", ItemPrefix, query.Items...)
+	}
+	return appendStrings(buffer, `"fields":["creator","views","likes","hides"`, extraField, `]}`)
+}
+
+var eighths = [8]string{"", ".125", ".25", ".375", ".5", ".625", ".75", ".875"}
+
+func appendSources(buffer []byte, interests *Interests) []byte {
+	buffer = append(buffer, `"sources":[`...)
+	for position, topic := range interests.Topics.Values() {
+		buffer = append(AppendTopic(append(buffer, `{"field":"topics","in":["`...), topic), `"],"boost":`...)
+		boostEighths := int64(interests.Boosts[position] * 8)
+		buffer = appendStrings(strconv.AppendInt(buffer, boostEighths/8, 10), eighths[boostEighths%8], `},`)
+	}
+	buffer = strconv.AppendInt(append(buffer, `{"field":"creator","in_viewer":"follows","boost":`...), FollowBoost, 10)
+	return append(strconv.AppendInt(append(buffer, `},{"boost":`...), FallbackBoost, 10), `}],`...)
+}
+
+func appendFilters(buffer []byte, query *Query) []byte {
+	return appendStrings(buffer, `"filters":[{"field":"language","in":["`, LanguageName(query.Language), `"]}],`)
+}

@@ -1,0 +1,83 @@
+package workload
+
+import (
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// An id is one of these prefixes followed by the entity's index in decimal.
+const (
+	ItemPrefix    = 'v'
+	CreatorPrefix = 'c'
+	ViewerPrefix  = 'u'
+)
+
+// AppendID appends the id of an item, creator or viewer.
+func AppendID(buffer []byte, prefix byte, index uint32) []byte {
+	return strconv.AppendUint(append(buffer, prefix), uint64(index), 10)
+}
+
+// FormatID returns the id of an item, creator or viewer.
+func FormatID(prefix byte, index uint32) string { return string(AppendID(nil, prefix, index)) }
+
+// ParseID is the inverse of AppendID.
+func ParseID(id []byte, prefix byte) (index uint32, ok bool) {
+	if len(id) < 2 || len(id) > 11 || id[0] != prefix || (id[1] == '0' && len(id) > 2) {
+		return 0, false
+	}
+	var value uint64
+	for _, digit := range id[1:] {
+		if digit-'0' > 9 {
+			return 0, false
+		}
+		value = value*10 + uint64(digit-'0')
+	}
+	return uint32(value), value>>32 == 0
+}
+
+var languageNames = [LanguageCount]string{"en", "es", "pt", "id", "fr", "de", "tr", "it"}
+
+// LanguageName returns the keyword of a language. Language 0 is the most common.
+func LanguageName(language uint8) string { return languageNames[language] }
+
+var commonTopics = strings.Fields(`comedy music dance cats food football travel gaming dogs fashion
+	fitness science cars art diy books movies nature history gardening`)
+
+// AppendTopic appends the keyword of a topic. Topic 0 is the most common.
+func AppendTopic(buffer []byte, topic uint16) []byte {
+	if int(topic) < len(commonTopics) {
+		return append(buffer, commonTopics[topic]...)
+	}
+	return strconv.AppendUint(append(buffer, "topic"...), uint64(topic), 10)
+}
+
+// getVocabulary returns WordCount distinct words: English ones, then generated ones of three
+// syllables and a final "n".
+var getVocabulary = sync.OnceValue(func() []string {
+	words := strings.Fields(`the my this new best day how first funny little cat dog plays piano
+		dance song home easy recipe morning night city street beach game goal trick baby friend
+		summer winter rain coffee pizza guitar live slow fast tiny giant secret review challenge
+		tutorial workout garden road trip sunset river mountain train market festival puppy kitten`)
+	const consonants, vowels = "bdfghklmnprstvz", "aeiou"
+	for number := 0; len(words) < WordCount; number++ {
+		var word []byte
+		for remainder := number; len(word) < 6; remainder /= len(consonants) * len(vowels) {
+			word = append(word, consonants[remainder%len(consonants)], vowels[remainder/len(consonants)%len(vowels)])
+		}
+		words = append(words, string(word)+"n")
+	}
+	return words
+})
+
+// AppendWords appends the text of words, separated by spaces. Word 0 is the most common.
+func (w *Workload) AppendWords(buffer []byte, words []uint16) []byte {
+	vocabulary := getVocabulary()
+	for position, word := range words {
+		if position > 0 {
+			buffer = append(buffer, ' ')
+		}
+		buffer = append(buffer, vocabulary[word]...)
+	}
+	return buffer
+}

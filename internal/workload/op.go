@@ -1,0 +1,126 @@
+package workload
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// The shape of the write traffic.
+const (
+	OpsPerQuery  = 5
+	MaxBatchSize = 100
+	// DuplicateShare is the share of batches that are also sent to another region.
+	DuplicateShare = 0.01
+
+	// The items of the first trendingRankCount popularity ranks are replaced every trendingPeriod.
+	trendingRankCount = 1000
+	trendingPeriod    = 10 * time.Second
+)
+
+// OpKind is the type of a write.
+type OpKind uint8
+
+// The kinds of write. The first three increment an item's counter by 1.
+const (
+	OpView OpKind = iota
+	OpLike
+	OpHideCount
+	OpUpload
+	OpEdit
+	OpDelete
+	OpAddSeen
+	OpAddHidden
+	OpFollow
+	OpUnfollow
+	OpCreateViewer
+)
+
+// IsIncrement reports whether the kind increments a counter.
+func (k OpKind) IsIncrement() bool { return k <= OpHideCount }
+
+// IsViewerOp reports whether the kind writes a viewer and not an item.
+func (k OpKind) IsViewerOp() bool { return k >= OpAddSeen }
+
+// Op is one write. Any two ops commute, so the final state is known without knowing the order
+// in which the database applied them.
+type Op struct {
+	Kind OpKind
+	// Entity is the index of the item or viewer.
+	Entity uint32
+	// Element is the item or creator that a viewer op adds or removes.
+	Element uint32
+	// ID is the UUIDv7 of an increment.
+	ID [16]byte
+	// Lists is set for OpCreateViewer.
+	Lists *ViewerLists
+}
+
+// NewCreateViewerOp returns the op that stores a viewer's initial sets.
+func (w *Workload) NewCreateViewerOp(viewer uint32) Op {
+	return Op{Kind: OpCreateViewer, Entity: viewer, Lists: w.GenerateViewerLists(viewer)}
+}
+
+// NewIncrementOp returns an increment with a new op id.
+func NewIncrementOp(random *Random, kind OpKind, item uint32, now time.Time) Op {
+	op := Op{Kind: kind, Entity: item}
+	binary.BigEndian.PutUint64(op.ID[:], uint64(now.UnixMilli())<<16|0x7000|random.Uint64()>>52)
+	binary.BigEndian.PutUint64(op.ID[8:], 1<<63|random.Uint64()>>2)
+	return op
+}
+
+// DrawOp returns the next op of the standard mix. The caller sets Entity of an OpUpload to an
+// unused item index.
+func (w *Workload) DrawOp(random *Random, now time.Time) Op {
+	switch permille := random.Uint32N(1000); {
+	case permille < 770:
+		return NewIncrementOp(random, OpView, w.DrawPopularItem(random, now), now)
+	case permille < 850:
+		return NewIncrementOp(random, OpLike, w.DrawPopularItem(random, now), now)
+	case permille < 860:
+		return NewIncrementOp(random, OpHideCount, w.DrawPopularItem(random, now), now)
+	case permille < 970:
+		return Op{Kind: OpAddSeen, Entity: w.DrawViewer(random, Partition{}), Element: w.DrawPopularItem(random, now)}
+	case permille < 980:
+		return Op{Kind: OpAddHidden, Entity: w.DrawViewer(random, Partition{}), Element: w.DrawPopularItem(random, now)}
+	case permille < 990:
+		return w.drawFollowChange(random)
+	case permille < 996:
+		return Op{Kind: OpUpload}
+	case permille < 999:
+		return Op{Kind: OpEdit, Entity: random.Uint32N(uint32(w.ItemCount))}
+	default:
+		return Op{Kind: OpDelete, Entity: random.Uint32N(uint32(w.ItemCount))}
+	}
+}
+
+// drawFollowChange returns a follow or an unfollow. The direction is a function of the viewer
+// and the creator, so no two ops conflict.
+func (w *Workload) drawFollowChange(random *Random) Op {
+	op := Op{Kind: OpFollow, Entity: w.DrawViewer(random, Partition{}), Element: w.creators.drawRank(random)}
+	direction := w.deriveRandom(purposeFollowDirection, uint64(op.Entity)<<28^uint64(op.Element))
+	if direction.Uint32N(10) < 3 {
+		op.Kind = OpUnfollow
+	}
+	return op
+}
+
+// DrawViewer returns a uniformly drawn viewer of the partition.
+func (w *Workload) DrawViewer(random *Random, partition Partition) uint32 {
+	for {
+		if viewer := random.Uint32N(uint32(w.ViewerCount)); partition.Contains(viewer) {
+			return viewer
+		}
+	}
+}
+
+// DrawPopularItem draws an initial item by Zipf's law. The trending ranks go to items of the
+// last day, because the signals of one period cannot raise an older item into a feed.
+func (w *Workload) DrawPopularItem(random *Random, now time.Time) uint32 {
+	rank := w.items.drawRank(random)
+	if rank >= trendingRankCount {
+		return w.getItemAtRank(rank)
+	}
+	period := uint32((now.UnixMilli() - w.epochMs) / trendingPeriod.Milliseconds())
+	trending := w.deriveRandom(purposeTrending, uint64(period)*trendingRankCount+uint64(rank))
+	return uint32(w.ItemCount) - 1 - trending.Uint32N(uint32(w.ItemCount/dayCount))
+}

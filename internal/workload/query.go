@@ -1,0 +1,67 @@
+package workload
+
+import "time"
+
+// The shape of the query traffic.
+const (
+	FeedLimit   = 50
+	SearchLimit = 20
+	// Deadline is the deadline of a standard query.
+	Deadline = 50 * time.Millisecond
+
+	feedPercent = 80
+)
+
+// QueryKind is the type of a query.
+type QueryKind uint8
+
+// The kinds of query.
+const (
+	// QueryFeed ranks the items of Language with the boosts of Interests and the viewer's follows.
+	QueryFeed QueryKind = iota
+	// QuerySearch ranks the items of Language whose caption has all of Words.
+	QuerySearch
+	// QueryLookup ranks Items.
+	QueryLookup
+)
+
+// Query is one read. Every kind returns the creator and the three counters; a search also
+// returns the caption.
+type Query struct {
+	Kind     QueryKind
+	Limit    int
+	Deadline time.Duration
+	// HasViewer excludes the hidden and seen items of Viewer.
+	HasViewer bool
+	Viewer    uint32
+	Interests
+	Words Terms
+	Items []uint32
+}
+
+// NewFeedQuery returns the query for the first page of a viewer's feed.
+func (w *Workload) NewFeedQuery(viewer uint32) Query {
+	return Query{Kind: QueryFeed, Limit: FeedLimit, Deadline: Deadline, HasViewer: true, Viewer: viewer, Interests: w.Interests(viewer)}
+}
+
+// NewLookupQuery returns the query for those of items that are visible.
+func NewLookupQuery(items []uint32) Query {
+	return Query{Kind: QueryLookup, Limit: len(items), Deadline: Deadline, Items: items}
+}
+
+// DrawSearchQuery returns a search for 1 to 3 words of a random item's caption, in its language.
+func (w *Workload) DrawSearchQuery(random *Random) Query {
+	index := random.Uint32N(uint32(w.ItemCount))
+	query := Query{Kind: QuerySearch, Limit: SearchLimit, Deadline: Deadline, Words: w.Caption(index, Original)}
+	query.Language = w.Item(index).Language
+	query.Words.count = uint8(1 + random.Uint32N(3))
+	return query
+}
+
+// DrawQuery returns the next query of the standard mix, for a viewer of the partition.
+func (w *Workload) DrawQuery(random *Random, partition Partition) Query {
+	if random.Uint32N(100) < feedPercent {
+		return w.NewFeedQuery(w.DrawViewer(random, partition))
+	}
+	return w.DrawSearchQuery(random)
+}
