@@ -34,13 +34,6 @@ type Node struct {
 // HasRole reports whether the node performs role.
 func (n Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
 
-// Replicas lists the replicas of one shard. Both slices are indexed like Map.Regions.
-type Replicas struct {
-	Full []NodeID `json:"full"`
-	// Log holds "" for a region that has no second machine.
-	Log []NodeID `json:"log"`
-}
-
 // Map is one immutable version of the cluster's layout.
 type Map struct {
 	Epoch   uint64     `json:"epoch"`

@@ -1,0 +1,126 @@
+package shardmap
+
+import "slices"
+
+// Kind distinguishes the two kinds of replica. The numbers are part of the log format.
+type Kind uint8
+
+// The kinds of replica.
+const (
+	KindFull Kind = iota // Holds the merged state and serves queries.
+	KindLog              // Holds only log entries.
+)
+
+// Member is one replica of a shard. During a transition one node may hold a member of each kind.
+type Member struct {
+	Node NodeID `json:"node"`
+	Kind Kind   `json:"kind,omitempty"`
+}
+
+// Pair is an acknowledging pair: two full replicas ordered by node id,
+// or a full replica followed by its region's log replica.
+type Pair [2]Member
+
+// Contains reports whether member is in the pair.
+func (p Pair) Contains(member Member) bool { return p[0] == member || p[1] == member }
+
+// Replicas lists the replicas of one shard. Full and Log are indexed like Map.Regions.
+// After the first map, change a value only with Begin, Abort and Advance.
+type Replicas struct {
+	Full []NodeID `json:"full"`
+	// Log holds "" for a region that has no second machine.
+	Log []NodeID `json:"log"`
+
+	// Epoch is the map epoch of the last change to this value, or 0 if it never changed.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Next is the placement that replaces Full and Log once its new full replicas have caught up.
+	// Its pairs count for freshness proofs but do not acknowledge.
+	Next *Transition `json:"next,omitempty"`
+	// Retired holds former pairs, which count for freshness proofs until they are sealed.
+	Retired []RetiredPair `json:"retired,omitempty"`
+	// Joins holds the members that were added after the first map.
+	Joins []Join `json:"joins,omitempty"`
+}
+
+// Transition is a placement that is not active yet.
+type Transition struct {
+	Full  []NodeID `json:"full"`
+	Log   []NodeID `json:"log"`
+	Epoch uint64   `json:"epoch"` // The first map epoch that contains the transition.
+}
+
+// RetiredPair is a pair that stopped acknowledging at Epoch.
+type RetiredPair struct {
+	Pair  Pair   `json:"pair"`
+	Epoch uint64 `json:"epoch"`
+}
+
+// Join records the map epoch at which a member was added. A node discards data that it
+// holds from an earlier membership of the same shard.
+type Join struct {
+	Member Member `json:"member"`
+	Epoch  uint64 `json:"epoch"`
+}
+
+func listPairs(full, log []NodeID) (pairs []Pair) {
+	for region, node := range full {
+		for _, other := range full[:region] {
+			pairs = append(pairs, Pair{{Node: min(node, other)}, {Node: max(node, other)}})
+		}
+		if region < len(log) && log[region] != "" {
+			pairs = append(pairs, Pair{{Node: node}, {Node: log[region], Kind: KindLog}})
+		}
+	}
+	return pairs
+}
+
+func appendUnique[T comparable](list []T, values ...T) []T {
+	for _, value := range values {
+		if !slices.Contains(list, value) {
+			list = append(list, value)
+		}
+	}
+	return list
+}
+
+// ActivePairs returns the pairs that may acknowledge writes.
+func (r Replicas) ActivePairs() []Pair { return listPairs(r.Full, r.Log) }
+
+// AllPairs returns the active pairs, then those of Next, then the retired ones, without repeats.
+func (r Replicas) AllPairs() []Pair {
+	pairs := r.ActivePairs()
+	if r.Next != nil {
+		pairs = appendUnique(pairs, listPairs(r.Next.Full, r.Next.Log)...)
+	}
+	for _, retired := range r.Retired {
+		pairs = appendUnique(pairs, retired.Pair)
+	}
+	return pairs
+}
+
+// Members returns every member of AllPairs. A node keeps a replica exactly while it is listed here.
+func (r Replicas) Members() (members []Member) {
+	for _, pair := range r.AllPairs() {
+		members = appendUnique(members, pair[:]...)
+	}
+	return members
+}
+
+// HasNode reports whether node holds one of Members.
+func (r Replicas) HasNode(node NodeID) bool {
+	return slices.Contains(r.Full, node) || slices.Contains(r.Log, node) ||
+		r.Next != nil && (slices.Contains(r.Next.Full, node) || slices.Contains(r.Next.Log, node)) ||
+		slices.ContainsFunc(r.Retired, func(retired RetiredPair) bool {
+			return retired.Pair[0].Node == node || retired.Pair[1].Node == node
+		})
+}
+
+// JoinEpoch returns the map epoch at which member was added, or 0 for a member of the first map.
+func (r Replicas) JoinEpoch(member Member) uint64 {
+	for _, join := range r.Joins {
+		if join.Member == member {
+			return join.Epoch
+		}
+	}
+	return 0
+}
