@@ -1,0 +1,70 @@
+package crdt
+
+import (
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/zeebo/xxh3"
+)
+
+// AppendKey appends the key of an entity. No key is a prefix of another.
+func AppendKey(buffer []byte, collection schema.CollectionID, id []byte) []byte {
+	return codec.AppendBytes(append(buffer, byte(collection)), id)
+}
+
+// ReadKey decodes the output of AppendKey.
+func ReadKey(reader *codec.Reader) (collection schema.CollectionID, id []byte) {
+	return schema.CollectionID(reader.Byte()), reader.Bytes()
+}
+
+// KeyHash is the 128-bit hash of an entity's key. Its methods return the entity's terms of a digest.
+//
+// The digest of a shard is the sum, modulo 2^128, of one term for each lifecycle, register, counter
+// and set, so it does not depend on order and can be maintained incrementally. A counter's term is
+// its total times an odd hash: an increment changes the digest by an amount that is known without
+// reading the counter. Stamps, removed elements and expired elements have no term.
+type KeyHash Int128
+
+// HashKey hashes the output of AppendKey.
+func HashKey(key []byte) KeyHash {
+	hash := xxh3.Hash128(key)
+	return KeyHash{High: hash.Hi, Low: hash.Lo}
+}
+
+// lifecycleField is the field number under which the lifecycle is hashed. No real field has it.
+const lifecycleField = schema.MaxFields
+
+func (k KeyHash) hashContent(field schema.FieldID, content []byte) Int128 {
+	hash := xxh3.Hash128Seed(content, k.Low+uint64(field))
+	return Int128{High: hash.Hi ^ k.High, Low: hash.Lo | 1}
+}
+
+// DigestCounter returns the term of a counter with the given total. It is linear in total.
+func (k KeyHash) DigestCounter(field schema.FieldID, total Int128) Int128 {
+	return k.hashContent(field, nil).multiply(total)
+}
+
+// DigestSet returns the term of a set whose present elements have the given fingerprints.
+func (k KeyHash) DigestSet(field schema.FieldID, keys query.KeyList) Int128 {
+	if len(keys) == 0 {
+		return Int128{}
+	}
+	return k.hashContent(field, keys)
+}
+
+// DigestEntity returns the sum of the terms of an entity's lifecycle, registers and counters.
+func (k KeyHash) DigestEntity(entity *Entity) (digest Int128) {
+	if header := entity.computeHeader(); header != 0 {
+		digest = k.DigestCounter(lifecycleField, Int128{Low: header})
+	}
+	for index := range entity.Fields {
+		field := &entity.Fields[index]
+		if !field.Value.IsAbsent() {
+			digest = digest.Add(k.hashContent(field.ID, field.Value))
+		}
+		if total := field.computeWideTotal(); total != (Int128{}) {
+			digest = digest.Add(k.DigestCounter(field.ID, total))
+		}
+	}
+	return digest
+}

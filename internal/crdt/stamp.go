@@ -1,0 +1,72 @@
+// Package crdt holds the merge rules of entities and sets, their encodings and their digests.
+// It performs no I/O and reads no clock. docs/data-model.md gives the rules as tables, and
+// docs/formats/store.md the byte layouts.
+package crdt
+
+import (
+	"cmp"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// Stamp orders the writes to one register or set element. The zero Stamp precedes every write.
+type Stamp struct {
+	Timestamp hlc.Timestamp
+	Origin    stream.Origin
+}
+
+// StampOf returns the stamp of a log entry.
+func StampOf(entry *stream.Entry) Stamp { return Stamp{entry.Timestamp, entry.Origin} }
+
+// Compare orders stamps by Timestamp, then by Origin.
+func (s Stamp) Compare(other Stamp) int {
+	return cmp.Or(cmp.Compare(s.Timestamp, other.Timestamp), cmp.Compare(s.Origin, other.Origin))
+}
+
+// After reports whether a write with stamp s wins over one with stamp other.
+func (s Stamp) After(other Stamp) bool { return s.Compare(other) > 0 }
+
+// An encoded stamp omits the halves that equal those of the previous stamp of its record,
+// since most fields and many elements are written by the same op. Two flags say which are present.
+const (
+	hasTimestampFlag = 1 << iota
+	hasOriginFlag
+	stampFlagCount = iota
+)
+
+func (s Stamp) computeFlags(previous Stamp) (flags uint64) {
+	if s.Timestamp != previous.Timestamp {
+		flags |= hasTimestampFlag
+	}
+	if s.Origin != previous.Origin {
+		flags |= hasOriginFlag
+	}
+	return flags
+}
+
+// appendWithHeader appends header and the stamp's flags as one varint, then the stamp.
+func (s Stamp) appendWithHeader(buffer []byte, header uint64, previous Stamp) []byte {
+	flags := s.computeFlags(previous)
+	buffer = codec.AppendUvarint(buffer, header<<stampFlagCount|flags)
+	if flags&hasTimestampFlag != 0 {
+		buffer = codec.AppendUint64(buffer, s.Timestamp)
+	}
+	if flags&hasOriginFlag != 0 {
+		buffer = codec.AppendUint64(buffer, s.Origin)
+	}
+	return buffer
+}
+
+// readWithHeader replaces the previous stamp with the next one, and returns that one's header.
+func (s *Stamp) readWithHeader(reader *codec.Reader) uint64 {
+	flags := reader.Uvarint()
+	if flags&hasTimestampFlag != 0 {
+		s.Timestamp = hlc.Timestamp(reader.Uint64())
+	}
+	if flags&hasOriginFlag != 0 {
+		s.Origin = stream.Origin(reader.Uint64())
+	}
+	return flags >> stampFlagCount
+}
