@@ -2,11 +2,13 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/transport"
 )
 
 const (
@@ -20,55 +22,52 @@ const (
 
 // Client changes the metadata through the leader of the voters. It is safe for concurrent use.
 type Client struct {
-	cache *Cache
-	call  callFunc
+	cache     *Cache
+	transport *transport.Transport
 }
 
 // PutCollection creates or changes a collection, as schema.Catalog.Evolve defines it. When it
 // succeeds, every reachable node has the new schema. Errors are *api.Error.
 func (c *Client) PutCollection(ctx context.Context, name string, definition api.Schema, ifVersion *uint64) (*schema.Collection, error) {
-	state, err := c.execute(ctx, command{PutCollection: &putCollectionCommand{name, definition, ifVersion}})
-	if err != nil {
-		return nil, err
-	}
-	return state.Catalog.FindCollection(name), nil
+	var collection *schema.Collection
+	err := c.CallLeader(ctx, methodPropose, command{PutCollection: &putCollectionCommand{name, definition, ifVersion}}, &collection)
+	return collection, err
 }
 
-// execute sends a command only to a leader that has just confirmed its quorum. A partition is
-// silent, so after sending a command to an unconfirmed leader no refusal could be certain.
-func (c *Client) execute(ctx context.Context, request command) (*State, error) {
+// CallLeader calls a method that the leader answers with ReplyAsLeader, and decodes the reply into
+// result. Errors are *api.Error; after schema_leader_unreachable the request never takes effect.
+//
+// The request is sent only to a leader that has just confirmed its quorum. A partition is silent,
+// so after sending it to an unconfirmed leader no refusal could be certain.
+func (c *Client) CallLeader(ctx context.Context, method transport.Method, request, result any) error {
 	searchContext, cancel := context.WithTimeout(ctx, leaderSearchTimeout)
 	defer cancel()
 	for {
 		leader, err := c.findLeader(searchContext)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		state, failure := c.propose(ctx, leader, request)
+		failure := c.callNode(ctx, leader, method, request, result)
 		if failure == nil {
-			return state, nil
+			return nil
 		}
 		if failure.Code != api.CodeSchemaLeaderUnreachable {
-			return nil, failure
+			return failure
 		}
 	}
 }
 
-func (c *Client) propose(ctx context.Context, leader shardmap.NodeID, request command) (*State, *api.Error) {
+func (c *Client) callNode(ctx context.Context, leader shardmap.NodeID, method transport.Method, request, result any) *api.Error {
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	var reply leaderReply
-	if err := c.call.callJSON(ctx, leader, methodPropose, request, &reply); err != nil {
-		return nil, api.Errorf(api.CodeOutcomeUnknown, "contact with the schema leader %s was lost after the change was sent (%v); it may take effect", leader, err)
+	reply := leaderReply{Result: result}
+	switch err := CallJSON(ctx, c.transport, leader, method, request, &reply); {
+	case errors.Is(err, transport.ErrNotSent):
+		return api.Errorf(api.CodeSchemaLeaderUnreachable, "%v", err)
+	case err != nil:
+		return api.Errorf(api.CodeOutcomeUnknown, "contact with the schema leader %s was lost after the change was sent (%v); it may take effect", leader, err)
 	}
-	if reply.Error != nil {
-		return nil, reply.Error
-	}
-	state, err := decodeState(reply.State)
-	if err != nil {
-		return nil, api.Errorf(api.CodeOutcomeUnknown, "the reply of the schema leader %s is invalid: %v", leader, err)
-	}
-	return state, nil
+	return reply.Error
 }
 
 // findLeader returns the first voter that confirms its leadership with a quorum.
@@ -76,12 +75,12 @@ func (c *Client) findLeader(ctx context.Context) (shardmap.NodeID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	leaders := make(chan shardmap.NodeID)
-	voters := c.cache.listVoters()
 	for {
+		voters := c.cache.listVoters()
 		for _, id := range voters {
 			go func() {
 				var reply leaderReply
-				if c.call.callJSON(ctx, id, methodConfirm, nil, &reply) == nil && reply.Error == nil {
+				if CallJSON(ctx, c.transport, id, methodConfirm, c.cache.Current().getVersion(), &reply) == nil && reply.Error == nil {
 					select {
 					case leaders <- id:
 					case <-ctx.Done():
