@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/feeddb/feeddb/client"
+	"github.com/spf13/cobra"
+)
+
+const defaultRouterURL = "http://127.0.0.1:7100"
+
+// connectionFlags are the flags of every command that calls a router.
+// The environment is read after parsing, so that --help never prints a token.
+type connectionFlags struct {
+	urls   []string
+	token  string
+	caFile string
+}
+
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	connection, flags := &connectionFlags{}, command.PersistentFlags()
+	flags.StringSliceVar(&connection.urls, "url", nil, "router `URL`; separate several with commas (default $FEEDDB_URL, or "+defaultRouterURL+")")
+	flags.StringVar(&connection.token, "token", "", "bearer token (default $FEEDDB_TOKEN, which other users cannot see in the process list)")
+	flags.StringVar(&connection.caFile, "ca-file", "", "PEM `file` of the cluster's certificate authority (default $FEEDDB_CA_FILE)")
+	return connection
+}
+
+// loadOptions resolves the flags and the environment. Commands report degraded answers themselves.
+func (c *connectionFlags) loadOptions() (client.Options, error) {
+	options := client.Options{URLs: c.urls, Token: strings.TrimSpace(cmp.Or(c.token, os.Getenv("FEEDDB_TOKEN"))), AllowDegraded: true}
+	if len(options.URLs) == 0 {
+		options.URLs = splitList(cmp.Or(os.Getenv("FEEDDB_URL"), defaultRouterURL))
+	}
+	caFile := cmp.Or(c.caFile, os.Getenv("FEEDDB_CA_FILE"))
+	if caFile == "" {
+		return options, nil
+	}
+	certificates, err := os.ReadFile(caFile)
+	if err != nil {
+		return options, fmt.Errorf("--ca-file: %w", err)
+	}
+	options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+	if !options.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+		return options, fmt.Errorf("--ca-file %q holds no PEM certificate", caFile)
+	}
+	return options, nil
+}
+
+func (c *connectionFlags) newClient() (*client.Client, error) {
+	options, err := c.loadOptions()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(options)
+}
+
+// withClient adapts a function that needs a client to cobra's RunE.
+func (c *connectionFlags) withClient(run func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		cluster, err := c.newClient()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return run(command, cluster, arguments)
+	}
+}
+
+// splitList splits text at commas and trims each element.
+func splitList(text string) []string {
+	elements := strings.Split(text, ",")
+	for index := range elements {
+		elements[index] = strings.TrimSpace(elements[index])
+	}
+	return elements
+}

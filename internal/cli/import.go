@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+	_ "time/tzdata" // --time-zone must work on hosts without a time zone database.
+	"unicode/utf8"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/display"
+	"github.com/feeddb/feeddb/internal/importer"
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+)
+
+func init() { register(newImportCommand) }
+
+type importFlags struct {
+	importer.Options
+	delimiter, timeZone string
+	proposeSchema       bool
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE --collection NAME",
+		Short: "Load a CSV, TSV or JSON Lines file (- is standard input)",
+		Long: `Load a CSV, TSV or JSON Lines file (- is standard input). Columns match fields by name.
+Counter columns become initial values, so running an import again changes nothing.
+Skipped columns and refused rows are named; if a row is refused, the exit code is 1.`,
+		Example: `  feeddb import videos.csv --id-column video_id --propose-schema > schema.json
+  feeddb schema set videos schema.json
+  feeddb import videos.csv --id-column video_id --collection videos`,
+		Args: cobra.ExactArgs(1),
+	}
+	connection, output, options, flags := addConnectionFlags(command), addOutputFlags(command), &importFlags{}, command.Flags()
+	flags.StringVar(&options.Collection, "collection", "", "`name` of the collection")
+	flags.StringVar(&options.IDColumn, "id-column", "id", "`column` that holds the entity's id")
+	flags.StringVar(&options.ListSeparator, "list-separator", "|", "`separator` between the elements of keywords and sets")
+	flags.StringToStringVar(&options.Renames, "rename", nil, "load a column into a field of another name: `COLUMN=FIELD`")
+	flags.StringVar(&options.delimiter, "delimiter", "", "`character` between cells (default comma, tab, semicolon or |, as in the header)")
+	flags.StringVar(&options.Encoding, "encoding", "", "`name` of the encoding, such as windows-1252 (default UTF-8, or as the byte order mark says)")
+	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "", "`character` before the decimals, . or , (needed only for ambiguous numbers)")
+	flags.StringVar(&options.DateOrder, "date-order", "", "`order` of numeric dates: dmy, mdy, ymd or ydm (needed only for ambiguous dates)")
+	flags.StringVar(&options.timeZone, "time-zone", "UTC", "`zone` of timestamps without an offset, such as Asia/Tokyo")
+	flags.IntVar(&options.Writer.BatchSize, "batch-size", 1000, "most rows in one request")
+	flags.IntVar(&options.Writer.Concurrency, "concurrency", 8, "most requests in flight")
+	flags.BoolVar(&options.proposeSchema, "propose-schema", false, "print a schema for the file instead of importing it; needs no cluster")
+	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		if err := options.resolveOptions(); err != nil {
+			return err
+		}
+		input, err := openInput(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		if !options.proposeSchema {
+			return runImport(command, cluster, input, options.Options, output)
+		}
+		proposal, err := importer.ProposeSchema(input, options.Options)
+		if err != nil {
+			return err
+		}
+		return printIndentedJSON(command, proposal)
+	})
+	return command
+}
+
+func (f *importFlags) resolveOptions() (err error) {
+	delimiter := strings.NewReplacer(`\t`, "\t", "tab", "\t").Replace(f.delimiter)
+	switch {
+	case f.Collection == "" && !f.proposeSchema:
+		return errors.New("--collection is required")
+	case f.ListSeparator == "":
+		return errors.New("--list-separator is empty; expected at least one character")
+	case f.Writer.BatchSize < 1 || f.Writer.Concurrency < 1 || f.Writer.Concurrency > 256:
+		return fmt.Errorf("--batch-size is %d and --concurrency is %d; expected at least 1, and 1 to 256", f.Writer.BatchSize, f.Writer.Concurrency)
+	case utf8.RuneCountInString(delimiter) > 1 || strings.ContainsAny(delimiter, "\"\r\n\uFFFD"):
+		return fmt.Errorf("--delimiter is %q; expected one character other than a quote or a line break", f.delimiter)
+	case delimiter != "":
+		f.Delimiter, _ = utf8.DecodeRuneInString(delimiter)
+	}
+	if f.TimeZone, err = time.LoadLocation(f.timeZone); err != nil {
+		return fmt.Errorf("--time-zone is %q; expected a name such as UTC or Asia/Tokyo", f.timeZone)
+	}
+	return nil
+}
+
+func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, options importer.Options, output *outputFlags) error {
+	progress := newImportProgress(command.ErrOrStderr(), input)
+	options.OnSkippedColumn = func(column string) {
+		progress.printLine("Skipped column %.80q: it matches no field of %s.", column, options.Collection)
+	}
+	options.OnRefusedRow = func(row importer.RefusedRow) {
+		if row.ID == "" {
+			progress.printLine("Refused line %d: %v", row.Line, row.Cause)
+		} else {
+			progress.printLine("Refused line %d (id %.80q): %v", row.Line, row.ID, row.Cause)
+		}
+	}
+	start := time.Now()
+	result, err := importer.Import(command.Context(), cluster, io.TeeReader(input, progress), options)
+	progress.bar.Finish()
+	switch {
+	case client.GetCode(err) == api.CodeCollectionNotFound:
+		return fmt.Errorf("%w; create it with 'feeddb schema set', for which --propose-schema prints a schema", err)
+	case err != nil && result.ImportedRows > 0:
+		return fmt.Errorf("stopped after %s, and running the import again is safe: %w", display.FormatCount(result.ImportedRows, "row"), err)
+	case err != nil:
+		return err
+	}
+	err = output.printResult(command, result, func(printer *display.Printer) {
+		printer.Printf("Imported %s into %s in %.1f s.\n", display.FormatCount(result.ImportedRows, "row"), options.Collection, time.Since(start).Seconds())
+		if result.CounterOnlyRows > 0 {
+			printer.Printf("%s had only counters, which alone do not make an entity visible.\n", display.FormatCount(result.CounterOnlyRows, "row"))
+		}
+	})
+	if result.RefusedRows > 0 {
+		return fmt.Errorf("refused %s", display.FormatCount(result.RefusedRows, "row"))
+	}
+	return err
+}
+
+// importProgress shows the bytes read on a terminal, and prints messages above the bar.
+type importProgress struct {
+	mutex  sync.Mutex // Keeps the bar from being redrawn between clearing it and printing a line.
+	output io.Writer
+	bar    *progressbar.ProgressBar
+}
+
+func newImportProgress(output io.Writer, input io.Reader) *importProgress {
+	size := int64(-1) // Unknown.
+	if file, isFile := input.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			size = info.Size()
+		}
+	}
+	barOutput := io.Discard
+	if display.IsTerminal(output) {
+		barOutput = output
+	}
+	return &importProgress{output: output, bar: progressbar.NewOptions64(size,
+		progressbar.OptionSetWriter(barOutput), progressbar.OptionSetDescription("Importing"), progressbar.OptionShowBytes(true),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())}
+}
+
+// Write counts bytes. An error of the bar, as for a file that grows, does not concern the import.
+func (p *importProgress) Write(data []byte) (int, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.bar.Add(len(data))
+	return len(data), nil
+}
+
+func (p *importProgress) printLine(format string, arguments ...any) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.bar.Clear()
+	fmt.Fprintf(p.output, format+"\n", arguments...)
+}

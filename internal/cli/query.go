@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/display"
+	"github.com/feeddb/feeddb/internal/importer"
+	"github.com/spf13/cobra"
+)
+
+func init() { register(newQueryCommand) }
+
+// queryFlags override and extend the query in file.
+type queryFlags struct {
+	file, viewer                   string
+	overrides                      api.QueryRequest
+	deadline                       time.Duration
+	sources, filters, excludedSets []string
+}
+
+func newQueryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "query [COLLECTION]",
+		Short: "Run a feed or search query",
+		Long: `Run a feed or search query. Flags override and extend the query in --file.
+A degraded answer is printed with its missing and stale shards, and the exit code is 3.`,
+		Example: `  feeddb query videos --text 'cat piano' --filter language=en,de --filter 'views>=1000'
+  feeddb query videos --viewer users/u7 --source 'topics=cats^2.5' --source 'creator@follows^4' --source '*^-8' --exclude hidden,seen
+  feeddb query --file feed.json --json`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	connection, output, options, flags := addConnectionFlags(command), addAnswerFlags(command), &queryFlags{}, command.Flags()
+	flags.StringVarP(&options.file, "file", "f", "", "JSON `file` with the body of POST /v1/query; - is standard input")
+	flags.StringVar(&options.overrides.Text, "text", "", "`words` that every hit contains")
+	flags.StringVar(&options.overrides.RankProfile, "rank-profile", "", "`name` of the rank profile (default the only one)")
+	flags.IntVar(&options.overrides.Limit, "limit", 0, "most hits (default 20)")
+	flags.StringSliceVar(&options.overrides.Fields, "fields", nil, "`fields` to return (default all that are not sets)")
+	flags.StringVar(&options.overrides.Stale, "stale", "", "include or exclude stale shards (default include)")
+	flags.BoolVar(&options.overrides.Explain, "explain", false, "show the time and the candidates of each storage node")
+	flags.DurationVar(&options.deadline, "deadline", 0, "time after which the router answers with what it has (default 50ms)")
+	flags.StringVar(&options.viewer, "viewer", "", "`COLLECTION/ID` of the viewer")
+	flags.StringArrayVar(&options.sources, "source", nil, "`source` of candidates: FIELD=A,B or FIELD@VIEWER_SET or *, then optionally ^BOOST")
+	flags.StringArrayVar(&options.filters, "filter", nil, "`condition`: FIELD=A,B, FIELD!=A,B, FIELD!@VIEWER_SET, or FIELD with >, >=, < or <= and a value")
+	flags.StringSliceVar(&options.excludedSets, "exclude", nil, "the viewer's `sets` of ids to leave out")
+	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		query, err := options.buildQuery(command, arguments)
+		if err != nil {
+			return err
+		}
+		getSchema := sync.OnceValues(func() (*api.Schema, error) { return cluster.GetSchema(command.Context(), query.Collection) })
+		if err := options.addConditions(&query, getSchema); err != nil {
+			return err
+		}
+		answer, err := cluster.Query(command.Context(), query)
+		if err != nil {
+			return err
+		}
+		err = output.printResult(command, answer, func(printer *display.Printer) { printer.PrintAnswer(answer, query.Fields) })
+		return cmp.Or(err, output.checkCoverage(answer.Coverage))
+	})
+	return command
+}
+
+func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (query api.QueryRequest, err error) {
+	if f.file != "" {
+		value, err := readJSONFile(command, f.file)
+		if err != nil {
+			return query, err
+		}
+		if err := decodeRequest(value, &query); err != nil {
+			return query, fmt.Errorf("%s: %w", f.file, err)
+		}
+	}
+	if query.Collection = cmp.Or(append(arguments, query.Collection)...); query.Collection == "" {
+		return query, fmt.Errorf("no collection is named; expected COLLECTION or --file (see '%s --help')", command.CommandPath())
+	}
+	if command.Flags().Changed("limit") && f.overrides.Limit == 0 {
+		return query, fmt.Errorf("--limit is 0; expected 1 to %d", api.MaxLimit)
+	}
+	query.Text = cmp.Or(f.overrides.Text, query.Text)
+	query.RankProfile = cmp.Or(f.overrides.RankProfile, query.RankProfile)
+	query.Limit = cmp.Or(f.overrides.Limit, query.Limit)
+	query.Stale = cmp.Or(f.overrides.Stale, query.Stale)
+	query.Explain = f.overrides.Explain || query.Explain
+	query.DeadlineMS = cmp.Or(int((f.deadline + time.Millisecond - 1).Milliseconds()), query.DeadlineMS)
+	if f.overrides.Fields != nil {
+		query.Fields = f.overrides.Fields
+	}
+	if f.viewer != "" {
+		collection, id, hasID := strings.Cut(f.viewer, "/")
+		if !hasID {
+			return query, fmt.Errorf("--viewer is %q; expected COLLECTION/ID, such as users/u7", f.viewer)
+		}
+		query.Viewer = cmp.Or(query.Viewer, &api.Viewer{})
+		query.Viewer.Collection, query.Viewer.ID = collection, id
+	}
+	if f.excludedSets != nil {
+		query.Exclude = cmp.Or(query.Exclude, &api.Exclude{})
+		query.Exclude.ViewerFields = append(query.Exclude.ViewerFields, f.excludedSets...)
+	}
+	return query, nil
+}
+
+type schemaGetter func() (*api.Schema, error)
+
+func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGetter) error {
+	for _, text := range f.sources {
+		source, err := parseSource(text, getSchema)
+		if err != nil {
+			return fmt.Errorf("--source is %q: %w", text, err)
+		}
+		query.Sources = append(query.Sources, source)
+	}
+	for _, text := range f.filters {
+		filter, err := parseFilter(text, getSchema)
+		if err != nil {
+			return fmt.Errorf("--filter is %q: %w", text, err)
+		}
+		query.Filters = append(query.Filters, filter)
+	}
+	return nil
+}
+
+var (
+	sourcePattern = regexp.MustCompile(`^(?:\*|([^=@]+?)\s*([=@])\s*(.+?))(?:\^([+-]?\d+(?:\.\d+)?))?$`)
+	filterPattern = regexp.MustCompile(`^([^=!<>]+?)\s*(=|!=|!@|>=|<=|>|<)\s*(.+)$`)
+)
+
+func parseSource(text string, getSchema schemaGetter) (source api.Source, err error) {
+	match := sourcePattern.FindStringSubmatch(text)
+	if match == nil {
+		return source, errors.New("expected FIELD=A,B or FIELD@VIEWER_SET or *, then optionally ^BOOST")
+	}
+	source.Field = match[1]
+	if source.Boost, err = strconv.ParseFloat(cmp.Or(match[4], "0"), 64); err != nil {
+		return source, err
+	}
+	switch match[2] {
+	case "@":
+		source.InViewer = match[3]
+	case "=":
+		source.In, err = parseOperands(source.Field, splitList(match[3]), getSchema)
+	}
+	return source, err
+}
+
+func parseFilter(text string, getSchema schemaGetter) (filter api.Filter, err error) {
+	match := filterPattern.FindStringSubmatch(text)
+	if match == nil {
+		return filter, errors.New("expected a field, one of =, !=, !@, >, >=, < and <=, and a value")
+	}
+	filter.Field = match[1]
+	switch operator, operand := match[2], match[3]; operator {
+	case "!@":
+		filter.NotInViewer = operand
+	case "=":
+		filter.In, err = parseOperands(filter.Field, splitList(operand), getSchema)
+	case "!=":
+		filter.NotIn, err = parseOperands(filter.Field, splitList(operand), getSchema)
+	default:
+		values, err := parseOperands(filter.Field, []string{operand}, getSchema)
+		if err != nil {
+			return filter, err
+		}
+		bounds := map[string]*any{">": &filter.GT, ">=": &filter.GTE, "<": &filter.LT, "<=": &filter.LTE}
+		*bounds[operator] = values[0]
+	}
+	return filter, err
+}
+
+// parseOperands gives each operand the JSON type of the named field.
+func parseOperands(fieldName string, operands []string, getSchema schemaGetter) ([]any, error) {
+	definition, err := getSchema()
+	if err != nil {
+		return nil, err
+	}
+	values := api.Values(operands...)
+	switch field := definition.Fields[fieldName]; field.Type {
+	case "counter", "number", "boolean", "timestamp":
+		for index, operand := range operands {
+			if values[index], err = (importer.Format{}).ParseValue(field, operand); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return values, nil
+}

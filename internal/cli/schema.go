@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/display"
+	"github.com/spf13/cobra"
+)
+
+func init() { register(newSchemaCommand) }
+
+func newSchemaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "schema",
+		Short: "Set or show the schema of a collection",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	connection := addConnectionFlags(command)
+	command.AddCommand(newSchemaSetCommand(connection), &cobra.Command{
+		Use:   "get COLLECTION",
+		Short: "Print a collection's schema as JSON, in the form that 'schema set' reads",
+		Args:  cobra.ExactArgs(1),
+		RunE: connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+			definition, err := cluster.GetSchema(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			return printIndentedJSON(command, definition)
+		}),
+	})
+	return command
+}
+
+func newSchemaSetCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "set COLLECTION FILE",
+		Aliases: []string{"put"},
+		Short:   "Create a collection or change its schema, from a JSON file (- is standard input)",
+		Example: `  echo '{"fields": {"caption": {"type": "text"}, "views": {"type": "counter"}}}' | feeddb schema set videos -`,
+		Args:    cobra.ExactArgs(2),
+	}
+	output := addOutputFlags(command)
+	ifVersion := command.Flags().Uint64("if-version", 0, "fail unless the collection is at this `version`; 0 means that it does not exist")
+	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		// The file is sent as it is, so that the server alone decides what is valid.
+		definition, err := readJSONFile(command, arguments[1])
+		if err != nil {
+			return err
+		}
+		path := "/v1/collections/" + url.PathEscape(arguments[0])
+		if command.Flags().Changed("if-version") {
+			path += fmt.Sprintf("?if_version=%d", *ifVersion)
+		}
+		var committed api.Schema
+		if err := cluster.Call(command.Context(), http.MethodPut, path, definition, &committed); err != nil {
+			return err
+		}
+		return output.printResult(command, committed, func(printer *display.Printer) {
+			printer.Printf("Collection %s is at version %d, with %s and %s.\n", arguments[0], committed.Version,
+				display.FormatCount(len(committed.Fields), "field"), display.FormatCount(len(committed.RankProfiles), "rank profile"))
+		})
+	})
+	return command
+}

@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/display"
+	"github.com/feeddb/feeddb/internal/importer"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/spf13/cobra"
+)
+
+func init() { register(newWriteCommand) }
+
+// writeFlags describe either one op or a file of ops.
+type writeFlags struct {
+	file, afterToken                     string
+	op                                   api.Op
+	set, initial, increment, add, remove []string
+}
+
+func newWriteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "write {COLLECTION ID | --file FILE}",
+		Short: "Change one entity, or send a file of ops",
+		Long: `Change one entity, or send a file of ops. The file holds the body of POST /v1/write, an array
+of ops, or one op on each line. An increment without an op id gets a new one.`,
+		Example: `  feeddb write videos v1 --set creator=c9 --set 'topics=cats|music' --initial views=1200
+  feeddb write videos v1 --increment views=1
+  feeddb write users u7 --add follows=c9`,
+	}
+	connection, output, options, flags := addConnectionFlags(command), addOutputFlags(command), &writeFlags{}, command.Flags()
+	flags.StringVarP(&options.file, "file", "f", "", "JSON `file` of ops; - is standard input")
+	flags.StringVar(&options.afterToken, "after", "", "order the write after the one that returned this `token`")
+	flags.StringArrayVar(&options.set, "set", nil, "assign a register: `FIELD=VALUE`; | separates keywords, and an empty value clears it")
+	flags.StringArrayVar(&options.initial, "initial", nil, "assign a counter's initial value: `FIELD=INTEGER`")
+	flags.StringArrayVar(&options.increment, "increment", nil, "add to a counter: `FIELD=INTEGER`")
+	flags.StringArrayVar(&options.add, "add", nil, "add to a set: `FIELD=ELEMENT`")
+	flags.StringArrayVar(&options.remove, "remove", nil, "remove from a set: `FIELD=ELEMENT`")
+	flags.StringVar(&options.op.OpID, "op-id", "", "`UUIDv7` under which a repeated command counts once")
+	flags.BoolVar(&options.op.Delete, "delete", false, "hide the entity")
+	flags.BoolVar(&options.op.Restore, "restore", false, "undo --delete")
+	flags.BoolVar(&options.op.Purge, "purge", false, "erase the entity permanently")
+	for _, name := range []string{"set", "initial", "increment", "add", "remove", "op-id", "delete", "restore", "purge"} {
+		command.MarkFlagsMutuallyExclusive("file", name)
+	}
+	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		request, err := options.buildRequest(command, cluster, arguments)
+		if err != nil {
+			return err
+		}
+		cluster.ObserveToken(max(request.After, options.afterToken))
+		if err := cluster.Write(command.Context(), request.Ops...); err != nil {
+			return reportWriteError(command, request.Ops, err)
+		}
+		answer := api.WriteResponse{Acknowledged: len(request.Ops), Token: cluster.AfterToken()}
+		return output.printResult(command, answer, func(printer *display.Printer) {
+			printer.Printf("Acknowledged %s.\n", display.FormatCount(answer.Acknowledged, "op"))
+		})
+	})
+	return command
+}
+
+func (f *writeFlags) buildRequest(command *cobra.Command, cluster *client.Client, arguments []string) (request api.WriteRequest, err error) {
+	switch {
+	case f.file != "" && len(arguments) == 0:
+		if request, err = readOps(command, f.file); err != nil {
+			return request, err
+		}
+		// A wrong --url fails here at once, instead of after the retry timeout.
+		return request, cluster.Call(command.Context(), "GET", "/healthz", nil, nil)
+	case f.file == "" && len(arguments) == 2:
+		definition, err := cluster.GetSchema(command.Context(), arguments[0])
+		if err != nil {
+			return request, err
+		}
+		op, err := f.buildOp(definition.Fields)
+		op.Collection, op.ID = arguments[0], arguments[1]
+		return api.WriteRequest{Ops: []api.Op{op}}, err
+	default:
+		return request, fmt.Errorf("the arguments are %q; expected either COLLECTION and ID, or --file", arguments)
+	}
+}
+
+func (f *writeFlags) buildOp(fields map[string]api.Field) (api.Op, error) {
+	parseRegister := func(field api.Field, _ any, text string) (any, error) {
+		return importer.Format{}.ParseValue(field, text)
+	}
+	appendElement := func(_ api.Field, elements []string, text string) ([]string, error) {
+		return append(elements, text), nil
+	}
+	op := f.op
+	var failures [5]error
+	op.Set, failures[0] = parseAssignments("--set", f.set, fields, parseRegister)
+	op.Initial, failures[1] = parseAssignments("--initial", f.initial, fields, parseAmount)
+	op.Increment, failures[2] = parseAssignments("--increment", f.increment, fields, parseAmount)
+	op.Add, failures[3] = parseAssignments("--add", f.add, fields, appendElement)
+	op.Remove, failures[4] = parseAssignments("--remove", f.remove, fields, appendElement)
+	return op, cmp.Or(failures[:]...)
+}
+
+func parseAmount(_ api.Field, previous int64, text string) (int64, error) {
+	amount, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || previous != 0 {
+		return 0, errors.New("expected one 64-bit integer for the field")
+	}
+	return amount, nil
+}
+
+// parseAssignments folds FIELD=VALUE arguments into one value for each field. It returns nil for none.
+func parseAssignments[T any](flag string, assignments []string, fields map[string]api.Field, fold func(api.Field, T, string) (T, error)) (values map[string]T, err error) {
+	if len(assignments) > 0 {
+		values = map[string]T{}
+	}
+	for _, assignment := range assignments {
+		name, text, hasValue := strings.Cut(assignment, "=")
+		field, exists := fields[name]
+		if !hasValue || !exists {
+			return nil, fmt.Errorf("%s is %q; expected FIELD=VALUE with one of the fields %q", flag, assignment, slices.Sorted(maps.Keys(fields)))
+		}
+		if values[name], err = fold(field, values[name], text); err != nil {
+			return nil, fmt.Errorf("%s is %q: %w", flag, assignment, err)
+		}
+	}
+	return values, nil
+}
+
+// readOps joins the request bodies, arrays of ops and single ops in a file.
+func readOps(command *cobra.Command, path string) (request api.WriteRequest, err error) {
+	values, err := readJSONValues(command, path)
+	for index, value := range values {
+		var part api.WriteRequest
+		var members map[string]jsontext.Value
+		switch {
+		case value.Kind() == '[':
+			err = decodeRequest(value, &part.Ops)
+		case json.Unmarshal(value, &members) == nil && members["ops"] != nil:
+			err = decodeRequest(value, &part)
+		default:
+			part.Ops = make([]api.Op, 1)
+			err = decodeRequest(value, &part.Ops[0])
+		}
+		if err != nil {
+			return request, fmt.Errorf("%s: value %d: %w", path, index+1, err)
+		}
+		request.After, request.Ops = max(request.After, part.After), append(request.Ops, part.Ops...)
+	}
+	return request, err
+}
+
+// reportWriteError lists each failed op, with the op id that makes a resend of it safe.
+func reportWriteError(command *cobra.Command, ops []api.Op, err error) error {
+	writeError, ok := errors.AsType[*client.WriteError](err)
+	if !ok {
+		return err
+	}
+	for _, failure := range writeError.Failures {
+		if !errors.Is(failure, client.ErrBatchAborted) {
+			command.PrintErrf("op %d: %v\n", failure.Index, failure.OpError)
+		}
+		if opID := ops[failure.Index].OpID; opID != "" && failure.Outcome == api.OutcomeUnknown {
+			command.PrintErrf("op %d counts once if it is sent again with the op id %s\n", failure.Index, opID)
+		}
+	}
+	return fmt.Errorf("acknowledged %d of %s", len(ops)-len(writeError.Failures), display.FormatCount(len(ops), "op"))
+}

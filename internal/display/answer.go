@@ -1,0 +1,99 @@
+package display
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+// PrintAnswer writes the hits and the coverage of a query. With nil fieldNames it shows every field.
+func (p *Printer) PrintAnswer(answer *api.QueryResponse, fieldNames []string) {
+	if fieldNames == nil {
+		allFields := api.Fields{}
+		for _, hit := range answer.Hits {
+			maps.Copy(allFields, hit.Fields)
+		}
+		fieldNames = slices.Sorted(maps.Keys(allFields))
+	}
+	rows := [][]string{append([]string{"id", "score"}, fieldNames...)}
+	for _, hit := range answer.Hits {
+		row := []string{hit.ID, strconv.FormatFloat(hit.Score, 'f', 3, 64)}
+		for _, name := range fieldNames {
+			row = append(row, truncateCell(formatField(hit.Fields, name)))
+		}
+		rows = append(rows, row)
+	}
+	if len(answer.Hits) > 0 {
+		p.PrintTable(rows)
+	}
+	if len(answer.Explain) > 0 {
+		p.printCalls(answer.Explain)
+	}
+	p.PrintSummary(answer)
+}
+
+// PrintSummary writes the number of hits, the time and the coverage of a query.
+func (p *Printer) PrintSummary(answer *api.QueryResponse) {
+	p.Printf("%s in %.1f ms: ", FormatCount(len(answer.Hits), "hit"), answer.TookMS)
+	p.printCoverage(answer.Coverage)
+	if answer.ViewerMissing {
+		p.Printf("  The viewer's shard is missing, so the query ran with empty lists.\n")
+	}
+}
+
+// PrintEntity writes the untruncated fields and the coverage of an entity read.
+func (p *Printer) PrintEntity(entity *api.EntityResponse) {
+	rows := [][]string{{"field", "value"}}
+	for _, name := range slices.Sorted(maps.Keys(entity.Fields)) {
+		rows = append(rows, []string{name, formatField(entity.Fields, name)})
+	}
+	if len(entity.Fields) > 0 {
+		p.PrintTable(rows)
+	}
+	p.Printf("Shard %d: ", entity.Shard)
+	p.printCoverage(entity.Coverage)
+}
+
+func (p *Printer) printCoverage(coverage api.Coverage) {
+	if !coverage.Degraded {
+		p.Printf("%s\n", p.ApplyStyle(StyleHealthy, "complete"))
+		return
+	}
+	p.Printf("%s (%s)\n", p.ApplyStyle(StyleAlert, "*** DEGRADED ***"), strings.Join(coverage.Reasons, ", "))
+	if shards := coverage.MissingShards; len(shards) > 0 {
+		p.Printf("  %s MISSING, absent from this answer: %s\n", FormatCount(len(shards), "shard"), FormatShards(shards))
+	}
+	if shards := coverage.StaleShards; len(shards) > 0 {
+		p.Printf("  %s STALE, included but up to %.1f s behind: %s\n", FormatCount(len(shards), "shard"), float64(coverage.MaxLagMS)/1000, FormatShards(shards))
+	}
+}
+
+func (p *Printer) printCalls(calls []api.CallTrace) {
+	rows := [][]string{{"node", "purpose", "outcome", "shards", "candidates", "hits", "sent_ms", "took_ms", "node_ms"}}
+	for _, call := range calls {
+		rows = append(rows, []string{
+			call.Node, call.Purpose, call.Outcome, strconv.Itoa(call.Shards), strconv.Itoa(call.Candidates), strconv.Itoa(call.Hits),
+			formatMilliseconds(call.SentMS), formatMilliseconds(call.TookMS), formatMilliseconds(call.NodeMS),
+		})
+	}
+	p.Printf("\n")
+	p.PrintTable(rows)
+}
+
+func formatMilliseconds(milliseconds float64) string {
+	return strconv.FormatFloat(milliseconds, 'f', 2, 64)
+}
+
+// formatField writes strings and lists of strings without quotes, and other values as JSON.
+func formatField(fields api.Fields, name string) string {
+	if strings.HasPrefix(string(fields[name]), `"`) {
+		return fields.String(name)
+	}
+	if elements := fields.Strings(name); elements != nil {
+		return strings.Join(elements, ", ")
+	}
+	return string(fields[name])
+}

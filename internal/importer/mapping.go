@@ -1,0 +1,204 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+// maxColumns bounds the distinct keys of a JSON Lines file.
+const maxColumns = 10_000
+
+// binding is the use of one column. The zero value skips it.
+type binding struct {
+	field     string
+	fieldType string
+	isID      bool
+}
+
+// columnMapper matches columns to fields, and converts rows to ops.
+type columnMapper struct {
+	options  *Options
+	fields   map[string]api.Field
+	header   []string
+	bindings map[string]binding
+}
+
+func newColumnMapper(fields map[string]api.Field, header []string, options *Options) (*columnMapper, error) {
+	mapper := &columnMapper{options: options, fields: fields, header: header, bindings: map[string]binding{}}
+	for column, field := range options.Renames {
+		if _, exists := fields[field]; !exists {
+			return nil, fmt.Errorf("--rename %s=%s names no field of %q; its fields are %q", column, field, options.Collection, mapper.listFields())
+		}
+		if header != nil && len(matchNames(column, header)) == 0 {
+			return nil, fmt.Errorf("--rename %s=%s names no column; the columns are %.40q", column, field, header)
+		}
+	}
+	if header == nil {
+		return mapper, nil
+	}
+	cells := make([]cell, len(header))
+	for index, column := range header {
+		cells[index].column = column
+	}
+	if err := mapper.bindColumns(cells); err != nil {
+		return nil, err
+	}
+	return mapper, mapper.checkColumns(cells)
+}
+
+func (m *columnMapper) listFields() []string { return slices.Sorted(maps.Keys(m.fields)) }
+
+// matchNames returns name if it is among candidates, and otherwise its other spellings among them.
+func matchNames(name string, candidates []string) []string {
+	if slices.Contains(candidates, name) {
+		return []string{name}
+	}
+	normalized := normalizeName(name)
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate string) bool { return normalizeName(candidate) != normalized })
+}
+
+// isColumnFor reports whether column supplies the given name. An exact spelling in header excludes all others.
+func isColumnFor(name, column string, header []string) bool {
+	return column == name || (normalizeName(column) == normalizeName(name) && !slices.Contains(header, name))
+}
+
+// bindColumns decides the use of each column that is new.
+func (m *columnMapper) bindColumns(cells []cell) error {
+	for _, input := range cells {
+		if _, isBound := m.bindings[input.column]; isBound {
+			continue
+		}
+		if len(m.bindings) == maxColumns {
+			return fmt.Errorf("column %.80q exceeds the limit of %d distinct columns", input.column, maxColumns)
+		}
+		field, err := m.findField(input.column)
+		if err != nil {
+			return err
+		}
+		use := binding{field: field, fieldType: m.fields[field].Type, isID: isColumnFor(m.options.IDColumn, input.column, m.header)}
+		m.bindings[input.column] = use
+		if use == (binding{}) {
+			m.options.OnSkippedColumn(input.column)
+		}
+	}
+	return nil
+}
+
+func (m *columnMapper) findField(column string) (string, error) {
+	for renamedColumn, field := range m.options.Renames {
+		if isColumnFor(renamedColumn, column, m.header) {
+			return field, nil
+		}
+	}
+	matches := matchNames(column, m.listFields())
+	if len(matches) > 1 {
+		return "", fmt.Errorf("column %q matches the fields %q; choose one with --rename", column, matches)
+	}
+	if len(matches) == 0 || !isColumnFor(matches[0], column, m.header) || slices.Contains(slices.Collect(maps.Values(m.options.Renames)), matches[0]) {
+		return "", nil
+	}
+	return matches[0], nil
+}
+
+// checkColumns verifies that some field has a column, and that no field and no id has two.
+func (m *columnMapper) checkColumns(cells []cell) error {
+	columnByField, idColumn := map[string]string{}, ""
+	for _, input := range cells {
+		use := m.bindings[input.column]
+		if use.isID && idColumn != "" {
+			return fmt.Errorf("the columns %q and %q both match the id column", idColumn, input.column)
+		}
+		if other, exists := columnByField[use.field]; exists {
+			return fmt.Errorf("the columns %q and %q both match the field %q", other, input.column, use.field)
+		}
+		if use.isID {
+			idColumn = input.column
+		}
+		if use.field != "" {
+			columnByField[use.field] = input.column
+		}
+	}
+	if len(columnByField) == 0 {
+		return fmt.Errorf("no column matches a field of %q; its fields are %q", m.options.Collection, m.listFields())
+	}
+	return nil
+}
+
+// convertRow returns the op for a row whose columns are bound.
+func (m *columnMapper) convertRow(input row) (api.Op, error) {
+	op := api.Op{Collection: m.options.Collection}
+	if input.syntaxError != nil {
+		return op, input.syntaxError
+	}
+	var firstError error
+	if m.header == nil {
+		firstError = m.checkColumns(input.cells)
+	}
+	for _, value := range input.cells {
+		if err := m.addCell(&op, value); err != nil && firstError == nil {
+			firstError = fmt.Errorf("column %q is %.80q: %w", value.column, value.text, err)
+		}
+	}
+	if op.ID == "" {
+		return op, cmp.Or(firstError, fmt.Errorf("the id column %q is empty or absent", m.options.IDColumn))
+	}
+	if m.header != nil && isTotalsRow(&op) {
+		return op, fmt.Errorf("id %q with only numbers beside it is a spreadsheet's totals row", op.ID)
+	}
+	return op, firstError
+}
+
+func (m *columnMapper) addCell(op *api.Op, input cell) error {
+	use := m.bindings[input.column]
+	if use.isID {
+		if _, err := m.options.parseCell("keyword", input); err != nil {
+			return err
+		}
+		op.ID = input.text
+	}
+	if use.field == "" {
+		return nil
+	}
+	value, err := m.options.parseCell(use.fieldType, input)
+	switch {
+	case err != nil:
+		return err
+	case use.fieldType != "counter" && use.fieldType != "set":
+		putEntry(&op.Set, use.field, value)
+	case value == nil:
+	case use.fieldType == "counter":
+		putEntry(&op.Initial, use.field, value.(int64))
+	case len(value.([]string)) > 0:
+		putEntry(&op.Add, use.field, value.([]string))
+	}
+	return nil
+}
+
+func putEntry[T any](entries *map[string]T, key string, value T) {
+	if *entries == nil {
+		*entries = map[string]T{}
+	}
+	(*entries)[key] = value
+}
+
+var totalsLabels = []string{"total", "totals", "total:", "grand total", "sum"}
+
+// isTotalsRow reports whether op has a label for an id, leaves some register empty, and sets only numbers.
+func isTotalsRow(op *api.Op) bool {
+	if !slices.ContainsFunc(totalsLabels, func(label string) bool { return strings.EqualFold(label, op.ID) }) {
+		return false
+	}
+	hasEmptyRegister := false
+	for _, value := range op.Set {
+		if _, isNumber := value.(float64); value != nil && !isNumber {
+			return false
+		}
+		hasEmptyRegister = hasEmptyRegister || value == nil
+	}
+	return hasEmptyRegister
+}

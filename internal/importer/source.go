@@ -1,0 +1,118 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/encoding/htmlindex"
+	unicodeencoding "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+)
+
+const (
+	sampleBytes = 256 << 10 // The format and the header are found in this prefix of the file.
+	maxRowBytes = 8 << 20
+)
+
+type cellKind uint8
+
+const (
+	cellEmpty      cellKind = iota // An empty cell, or JSON null.
+	cellText                       // A cell of a delimited file.
+	cellJSONString                 // text is the decoded string.
+	cellJSONValue                  // text is a JSON number, boolean, array or object.
+)
+
+type cell struct {
+	column string
+	text   string
+	kind   cellKind
+}
+
+type row struct {
+	line  int // Where the row starts, counted from 1.
+	cells []cell
+	// syntaxError is set if the row could not be split into cells. The following rows are unaffected.
+	syntaxError error
+}
+
+// rowReader streams the rows of a file. A row is valid until the next call. The last error is io.EOF.
+type rowReader interface {
+	readRow() (row, error)
+}
+
+// source is an opened file.
+type source struct {
+	rowReader
+	header    []string // nil for JSON Lines.
+	delimiter rune     // 0 for JSON Lines.
+}
+
+var (
+	jsonArrayPattern = regexp.MustCompile(`^\[\s*\{`)
+	jsonLinesPattern = regexp.MustCompile("^(?:(?:```|//|#).*\\s+)*\\{")
+	binarySignatures = map[string]string{"PK\x03\x04": "a spreadsheet or ZIP archive", "\x1f\x8b": "gzip-compressed", "PAR1\x15": "a Parquet file"}
+)
+
+// openSource recognizes the format by the content, so that a pipe works like a file.
+func openSource(input io.Reader, options *Options) (*source, error) {
+	var decoder transform.Transformer = transform.Nop
+	if options.Encoding != "" {
+		encoding, err := htmlindex.Get(options.Encoding)
+		if err != nil {
+			return nil, fmt.Errorf("--encoding is %q; expected a name such as windows-1252 or shift_jis", options.Encoding)
+		}
+		decoder = encoding.NewDecoder()
+	}
+	buffered := bufio.NewReaderSize(transform.NewReader(input, unicodeencoding.BOMOverride(decoder)), sampleBytes)
+	sample, err := buffered.Peek(sampleBytes)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	for signature, description := range binarySignatures {
+		if bytes.HasPrefix(sample, []byte(signature)) {
+			return nil, fmt.Errorf("the file is %s; expected plain CSV, TSV or JSON Lines", description)
+		}
+	}
+	var text io.Reader = buffered
+	content := bytes.TrimSpace(sample)
+	if !bytes.ContainsRune(content, '\n') && bytes.ContainsRune(content, '\r') {
+		text, sample = carriageReturnReader{buffered}, bytes.ReplaceAll(sample, []byte("\r"), []byte("\n"))
+	}
+	switch {
+	case len(content) == 0:
+		return nil, errors.New("the file is empty")
+	case jsonArrayPattern.Match(content):
+		return nil, errors.New("the file is one JSON array; expected JSON Lines, which jq -c '.[]' converts it to")
+	case jsonLinesPattern.Match(content):
+		return &source{rowReader: newJSONLinesReader(text)}, nil
+	default:
+		return openDelimited(text, sample, options)
+	}
+}
+
+// carriageReturnReader reads a file whose lines end in CR alone.
+type carriageReturnReader struct{ input io.Reader }
+
+func (r carriageReturnReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n")))
+	return count, err
+}
+
+// normalizeName maps "View Count", "viewCount" and "view_count" to the same string.
+func normalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, norm.NFKC.String(name))
+}
