@@ -36,7 +36,7 @@ type Query struct {
 	Viewer    uint32
 	Interests
 	Words Terms
-	Items []uint32
+	Items []uint32 // Sorted.
 }
 
 // NewFeedQuery returns the query for the first page of a viewer's feed.
