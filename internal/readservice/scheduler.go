@@ -1,0 +1,88 @@
+package readservice
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	queueCapacity = 4096
+	// maxLongTasks bounds the goroutines and memory of long tasks that wait for their turn.
+	maxLongTasks = 1024
+)
+
+// yieldFunc lets shorter tasks run. It returns false if the task must stop because too many long tasks are running.
+type yieldFunc func() bool
+
+// scheduler runs tasks on a fixed number of workers. A task that yields is a long task: its worker
+// is replaced, and it takes turns with the other long tasks on half of the cores.
+type scheduler[T any] struct {
+	run       func(task T, yield yieldFunc)
+	queue     chan T
+	longTurns chan struct{} // Holds one element for each long task that is running.
+	longCount atomic.Int32
+	workers   sync.WaitGroup
+
+	closeMutex sync.RWMutex
+	closed     bool // Guarded by closeMutex.
+}
+
+func newScheduler[T any](workerCount int, run func(T, yieldFunc)) *scheduler[T] {
+	s := &scheduler[T]{run: run, queue: make(chan T, queueCapacity), longTurns: make(chan struct{}, max(1, workerCount/2))}
+	for range workerCount {
+		s.workers.Go(s.runWorker)
+	}
+	return s
+}
+
+// submit queues a task, and returns false if the queue is full or closed.
+func (s *scheduler[T]) submit(task T) bool {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.closed {
+		return false
+	}
+	select {
+	case s.queue <- task:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *scheduler[T]) runWorker() {
+	isLong := false
+	yield := func() bool {
+		switch {
+		case isLong:
+			<-s.longTurns
+		case s.longCount.Add(1) > maxLongTasks:
+			s.longCount.Add(-1)
+			return false
+		default:
+			isLong = true
+			s.workers.Go(s.runWorker)
+		}
+		runtime.Gosched()
+		s.longTurns <- struct{}{}
+		return true
+	}
+	for task := range s.queue {
+		s.run(task, yield)
+		if isLong {
+			<-s.longTurns
+			s.longCount.Add(-1)
+			return
+		}
+	}
+}
+
+// close waits for the queued tasks.
+func (s *scheduler[T]) close() {
+	s.closeMutex.Lock()
+	s.closed = true
+	close(s.queue)
+	s.closeMutex.Unlock()
+	s.workers.Wait()
+}

@@ -1,0 +1,148 @@
+// Package readservice answers the read calls of storageapi on a storage node.
+package readservice
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/transport"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Store is the merged state that calls read.
+type Store interface {
+	Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error
+	ReadLists(collection schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList) ([]query.KeyList, error)
+	AppendEntity(buffer []byte, collection schema.CollectionID, id []byte) ([]byte, bool, error)
+	Digest(id shard.ID, asOf time.Time) ([16]byte, error)
+}
+
+// Replica says which shards of the Store may be read.
+type Replica interface {
+	Coverage() stream.Coverage
+	Status() storageapi.ReplicationStatus
+	// ReportQueryDelay receives the time that a query was queued, which paces background merges.
+	ReportQueryDelay(time.Duration)
+}
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Transport *transport.Transport
+	Replica   Replica
+	// GetStore returns the current store, which a replica replaces when it rebuilds.
+	GetStore   func() Store
+	ShardCount int
+	Logger     *slog.Logger
+	Registry   prometheus.Registerer
+}
+
+// Service serves read calls until it is closed.
+type Service struct {
+	Options
+	reads       *scheduler[call]
+	inspections *scheduler[call] // Digests and status, which never take a worker from reads.
+	queueDelay  prometheus.Histogram
+	refusals    *prometheus.CounterVec
+}
+
+type handlerFunc func(*transport.Request, yieldFunc)
+
+type call struct {
+	request *transport.Request
+	handle  handlerFunc
+}
+
+func runCall(c call, yield yieldFunc) { c.handle(c.request, yield) }
+
+// Start registers the read methods on the transport.
+func Start(options Options) *Service {
+	metrics := promauto.With(options.Registry)
+	s := &Service{
+		Options:     options,
+		reads:       newScheduler(runtime.GOMAXPROCS(0), runCall),
+		inspections: newScheduler(4, runCall),
+		queueDelay: metrics.NewHistogram(prometheus.HistogramOpts{
+			Name: "feeddb_storage_read_queue_seconds", Help: "Time that a read waited for a worker.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 7),
+		}),
+		refusals: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "feeddb_storage_read_refusals_total", Help: "Reads that this node did not serve.",
+		}, []string{"reason"}),
+	}
+	s.handleRead(storageapi.MethodQuery, s.handleQuery, (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil))
+	s.handleRead(storageapi.MethodEntity, s.handleEntity, (&storageapi.EntityReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil))
+	s.handleInspection(storageapi.MethodDigest, s.computeDigests)
+	s.handleInspection(storageapi.MethodStatus, s.getStatus)
+	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {
+		coverage := s.Replica.Coverage()
+		request.Reply(storageapi.AppendCoverage(nil, &coverage))
+	})
+	return s
+}
+
+// Close waits for the calls in progress. Later calls are refused.
+func (s *Service) Close() {
+	s.reads.close()
+	s.inspections.close()
+}
+
+func (s *Service) handleRead(method transport.Method, handle handlerFunc, overloadedReply []byte) {
+	s.Transport.Handle(method, func(request *transport.Request) {
+		if !s.reads.submit(call{request, handle}) {
+			s.recordRefusal(errOverloaded)
+			request.Reply(overloadedReply)
+		}
+	})
+}
+
+func (s *Service) handleInspection(method transport.Method, inspect func(body []byte) ([]byte, error)) {
+	handle := func(request *transport.Request, _ yieldFunc) {
+		if reply, err := inspect(request.Body); err != nil {
+			request.ReplyError(err)
+		} else {
+			request.Reply(reply)
+		}
+	}
+	s.Transport.Handle(method, func(request *transport.Request) {
+		if !s.inspections.submit(call{request, handle}) {
+			request.ReplyError(errOverloaded)
+		}
+	})
+}
+
+func (s *Service) computeDigests(body []byte) ([]byte, error) {
+	var request storageapi.DigestRequest
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, fmt.Errorf("decode digest request: %w", err)
+	}
+	reply := storageapi.DigestReply{Digests: map[shard.ID]string{}}
+	for id := range s.Replica.Coverage().Serving.All() {
+		digest, err := s.GetStore().Digest(id, request.AsOf)
+		if err != nil {
+			return nil, fmt.Errorf("compute the digest of shard %d: %w", id, err)
+		}
+		reply.Digests[id] = hex.EncodeToString(digest[:])
+	}
+	return json.Marshal(reply)
+}
+
+func (s *Service) getStatus([]byte) ([]byte, error) {
+	coverage := s.Replica.Coverage()
+	return json.Marshal(storageapi.StatusReply{
+		Serving:     slices.Collect(coverage.Serving.All()),
+		Stale:       slices.Collect(coverage.Stale.All()),
+		MaxLag:      coverage.MaxLag,
+		Replication: s.Replica.Status(),
+	})
+}
