@@ -1,0 +1,48 @@
+package localcluster
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+const (
+	portsPerNode = 2 // HTTP, then the node transport.
+	// Free ranges are picked below the ports that Linux and macOS give to outgoing connections.
+	minPickedPort   = 12000
+	maxPickedPort   = 32000
+	maxPickAttempts = 50
+)
+
+func formatLoopbackAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// checkPorts returns an error unless count ports from first can be bound.
+func checkPorts(first, count int) error {
+	last := first + count - 1
+	if first < 1 || first > math.MaxUint16 || last > math.MaxUint16 {
+		return fmt.Errorf("--base-port %d: the cluster needs ports %d to %d, which are not all within 1 to %d", first, first, last, math.MaxUint16)
+	}
+	for port := first; port <= last; port++ {
+		listener, err := net.Listen("tcp", formatLoopbackAddress(port))
+		if err == nil {
+			err = listener.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("port %d is not available: %w; the cluster needs ports %d to %d, so choose another --base-port", port, err, first, last)
+		}
+	}
+	return nil
+}
+
+// pickFreePorts returns the first of count consecutive ports that can be bound.
+func pickFreePorts(count int) (first int, err error) {
+	for range maxPickAttempts {
+		first = minPickedPort + rand.IntN(maxPickedPort-minPickedPort-count)
+		if err = checkPorts(first, count); err == nil {
+			break
+		}
+	}
+	return first, err
+}

@@ -1,0 +1,119 @@
+package localcluster
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// shutdownTimeout is the time between SIGTERM and SIGKILL.
+	shutdownTimeout = 8 * time.Second
+	logTailSize     = 2048
+)
+
+// process is one run of a node.
+type process struct {
+	command  *exec.Cmd
+	exited   chan struct{} // Closed once the process has been reaped.
+	isPaused atomic.Bool
+	// isExitExpected is set before the launcher ends the process.
+	isExitExpected atomic.Bool
+}
+
+// startProcess starts command with its output appended to logPath.
+//
+// The node cannot outlive the launcher: it exits when the pipe on its standard input closes, and
+// getProcessAttributes covers a node that is paused at that moment.
+func startProcess(command *exec.Cmd, logPath string, reportUnexpectedExit func(*os.ProcessState)) (*process, error) {
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	if _, err := command.StdinPipe(); err != nil {
+		return nil, err
+	}
+	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, getProcessAttributes()
+	started, startResult := &process{command: command, exited: make(chan struct{})}, make(chan error)
+	go func() {
+		// Linux sends the parent-death signal when the starting thread ends, so this goroutine holds on to it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer close(started.exited)
+		err := command.Start()
+		if startResult <- err; err != nil {
+			return
+		}
+		_ = command.Wait() // The outcome is in command.ProcessState.
+		if !started.isExitExpected.Load() {
+			reportUnexpectedExit(command.ProcessState)
+		}
+	}()
+	return started, <-startResult
+}
+
+func (p *process) getState() NodeState {
+	select {
+	case <-p.exited:
+		return StateExited
+	default:
+	}
+	if p.isPaused.Load() {
+		return StatePaused
+	}
+	return StateRunning
+}
+
+func (p *process) setPaused(isPaused bool) error {
+	signal := syscall.SIGCONT
+	if isPaused {
+		signal = syscall.SIGSTOP
+	}
+	err := p.command.Process.Signal(signal)
+	if errors.Is(err, os.ErrProcessDone) {
+		return errors.New("the node is not running; restart it")
+	}
+	p.isPaused.Store(isPaused)
+	return err
+}
+
+// kill sends SIGKILL and waits for the exit.
+func (p *process) kill() {
+	p.isExitExpected.Store(true)
+	_ = p.command.Process.Kill() // Fails only if the process has exited.
+	<-p.exited
+}
+
+// shutDown asks for a graceful exit, and kills the process after shutdownTimeout.
+func (p *process) shutDown() {
+	p.isExitExpected.Store(true)
+	_ = p.command.Process.Signal(syscall.SIGTERM) // Both fail only if the process has exited.
+	_ = p.setPaused(false)
+	select {
+	case <-p.exited:
+	case <-time.After(shutdownTimeout):
+		p.kill()
+	}
+}
+
+// readLogTail returns the last lines of a log, or nothing if it cannot be read.
+func readLogTail(path string) []byte {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	_, seekError := file.Seek(-logTailSize, io.SeekEnd) // Fails for a shorter file.
+	tail, _ := io.ReadAll(file)
+	if seekError == nil {
+		_, tail, _ = bytes.Cut(tail, []byte("\n"))
+	}
+	return bytes.TrimSpace(tail)
+}
