@@ -27,6 +27,9 @@ func (s *State) DescribeFaults() (lines []string) {
 	for target, disk := range s.Disks {
 		addLine("disk of %s: sync delay %v, full %t, failing sync %t", target, disk.SyncDelay, disk.Full, disk.FailSync)
 	}
+	for _, policy := range s.Policies {
+		addLine("policy %s", policy)
+	}
 	slices.Sort(lines)
 	return lines
 }

@@ -3,6 +3,7 @@ package fault
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,11 @@ func (i *Injector) Now() time.Time {
 		return time.Now()
 	}
 	return time.Now().Add(findSetting(i.loadState().ClockOffsets, &i.self))
+}
+
+// HasPolicy reports whether State.Policies holds name.
+func (i *Injector) HasPolicy(name string) bool {
+	return i != nil && slices.Contains(i.loadState().Policies, name)
 }
 
 // SampleStall returns the delay of one received query call.

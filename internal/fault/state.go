@@ -24,6 +24,8 @@ type State struct {
 	// PacketLoss is the probability that a message sent by the target needs a retransmission.
 	PacketLoss map[string]float64 `json:"packet_loss,omitempty"`
 	Disks      map[string]Disk    `json:"disks,omitempty"`
+	// Policies names the naive policies that replace the production ones, for comparisons in benchmarks.
+	Policies []string `json:"policies,omitempty"`
 }
 
 // RoundTrip is the delay between two regions. Each direction takes half of it.
@@ -65,7 +67,7 @@ func newState() *State {
 	}
 }
 
-// Heal removes every fault except the round trips and the clock offsets.
+// Heal removes every fault except the round trips, the clock offsets and the policies.
 func (s *State) Heal() {
 	s.Partitions = nil
 	clear(s.Stalls)
