@@ -32,6 +32,7 @@ const (
 	CodeMethodNotAllowed        Code = "method_not_allowed"
 	CodeSchemaConflict          Code = "schema_conflict"
 	CodeVersionMismatch         Code = "version_mismatch"
+	CodeMembershipConflict      Code = "membership_conflict"
 	CodeBodyTooLarge            Code = "body_too_large"
 	CodeOverloaded              Code = "overloaded"
 	CodeInternal                Code = "internal"
@@ -66,6 +67,7 @@ var statusByCode = map[Code]int{
 	CodeMethodNotAllowed:        http.StatusMethodNotAllowed,
 	CodeSchemaConflict:          http.StatusConflict,
 	CodeVersionMismatch:         http.StatusConflict,
+	CodeMembershipConflict:      http.StatusConflict,
 	CodeBodyTooLarge:            http.StatusRequestEntityTooLarge,
 	CodeOverloaded:              http.StatusTooManyRequests,
 	CodeInternal:                http.StatusInternalServerError,

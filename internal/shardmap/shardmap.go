@@ -29,7 +29,17 @@ type Node struct {
 	Address string `json:"address"`
 	// URL is the base URL of the node's HTTP interface.
 	URL string `json:"url"`
+
+	// IsDraining marks a node that hands over its replicas and then leaves the map.
+	IsDraining bool `json:"is_draining,omitempty"`
+	// IsDead marks a node whose data has been given up. It is cleared if the node returns.
+	IsDead bool `json:"is_dead,omitempty"`
+	// Successor, if set, receives the replicas and the meta role of this draining node.
+	Successor NodeID `json:"successor,omitempty"`
 }
+
+// IsActive reports whether the node may be given replicas.
+func (n Node) IsActive() bool { return !n.IsDraining && !n.IsDead }
 
 // HasRole reports whether the node performs role.
 func (n Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
