@@ -36,14 +36,14 @@ func (a *Answer) Reset() {
 	*a = Answer{Hits: a.Hits[:0], MissingShards: a.MissingShards[:0], StaleShards: a.StaleShards[:0], Reasons: a.Reasons[:0]}
 }
 
-func containsShard(sorted []int, shard int) bool {
-	_, found := slices.BinarySearch(sorted, shard)
+func containsSorted[Value int | uint32](sorted []Value, value Value) bool {
+	_, found := slices.BinarySearch(sorted, value)
 	return found
 }
 
 // isCurrent reports whether the answer claims to hold every settled write of the shard.
 func (a *Answer) isCurrent(shard int) bool {
-	return !a.Degraded || !containsShard(a.MissingShards, shard) && !containsShard(a.StaleShards, shard)
+	return !a.Degraded || !containsSorted(a.MissingShards, shard) && !containsSorted(a.StaleShards, shard)
 }
 
 func (h *History) computeShard(prefix byte, index uint32) int {
@@ -59,12 +59,12 @@ func (h *History) checkCoverage(query *workload.Query, answer *Answer) error {
 	if answer.Degraded != (len(answer.MissingShards)+len(answer.StaleShards) > 0) {
 		return fmt.Errorf("degraded is %t with missing_shards %v and stale_shards %v", answer.Degraded, answer.MissingShards, answer.StaleShards)
 	}
-	viewerMissing := answer.Degraded && query.HasViewer && containsShard(answer.MissingShards, h.computeShard(workload.ViewerPrefix, query.Viewer))
+	viewerMissing := answer.Degraded && query.HasViewer && containsSorted(answer.MissingShards, h.computeShard(workload.ViewerPrefix, query.Viewer))
 	if answer.ViewerMissing != viewerMissing {
 		return fmt.Errorf("viewer_missing is %t, expected %t with missing_shards %v", answer.ViewerMissing, viewerMissing, answer.MissingShards)
 	}
 	for _, shard := range answer.StaleShards {
-		if containsShard(answer.MissingShards, shard) {
+		if containsSorted(answer.MissingShards, shard) {
 			return fmt.Errorf("shard %d is in both missing_shards and stale_shards", shard)
 		}
 	}

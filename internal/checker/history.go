@@ -63,7 +63,7 @@ type Options struct {
 	// Partition selects the entities whose writes are recorded. Hits on other items are checked
 	// only against the workload.
 	Partition workload.Partition
-	// UploadCapacity is the number of item indexes above the initial items.
+	// UploadCapacity is the number of item indexes for uploads.
 	UploadCapacity int
 }
 
@@ -81,15 +81,15 @@ func NewHistory(generator *workload.Workload, options Options) *History {
 	return &History{
 		Options:  options,
 		workload: generator,
-		items:    make([]itemState, generator.ItemCount+options.UploadCapacity),
-		viewers:  make([]viewerState, generator.ViewerCount),
+		items:    make([]itemState, int(generator.FirstUpload())+options.UploadCapacity),
+		viewers:  make([]viewerState, generator.ViewerCount+workload.HeavyViewerCount),
 	}
 }
 
 // AllocateUpload returns an unused item index of the partition, or false past UploadCapacity.
 func (h *History) AllocateUpload() (uint32, bool) {
 	for int(h.uploadCount.Load()) < h.UploadCapacity {
-		index := uint32(h.workload.ItemCount) + h.uploadCount.Add(1) - 1
+		index := h.workload.FirstUpload() + h.uploadCount.Add(1) - 1
 		if int(index) < len(h.items) && h.Partition.Contains(index) {
 			return index, true
 		}
@@ -99,7 +99,7 @@ func (h *History) AllocateUpload() (uint32, bool) {
 
 // ItemCount returns the number of item indexes in use, uploads included.
 func (h *History) ItemCount() uint32 {
-	return uint32(min(len(h.items), h.workload.ItemCount+int(h.uploadCount.Load())))
+	return min(uint32(len(h.items)), h.workload.FirstUpload()+h.uploadCount.Load())
 }
 
 // findItem returns the state of an item, or nil if another generator writes it.

@@ -58,7 +58,7 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 		if shard := h.computeShard(workload.ItemPrefix, hit.Item); hit.Shard != shard {
 			return fmt.Errorf("hit v%d: shard is %d, expected %d", hit.Item, hit.Shard, shard)
 		}
-		if containsShard(answer.MissingShards, hit.Shard) {
+		if containsSorted(answer.MissingShards, hit.Shard) {
 			return fmt.Errorf("hit v%d: shard %d is in missing_shards", hit.Item, hit.Shard)
 		}
 		if err := check.checkHit(hit, requireSettled && answer.isCurrent(hit.Shard)); err != nil {
@@ -111,7 +111,7 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 	if hit.Creator != item.Creator {
 		return fmt.Errorf("creator is c%d, expected c%d", hit.Creator, item.Creator)
 	}
-	if !passesFilters(c.query, hit.Item, item) {
+	if !passesFilters(c.query, hit, item) || isOnEarlierPage(c.query.Page, hit) {
 		return fmt.Errorf("item %+v does not pass the filters", item)
 	}
 	if c.listsKnown && c.excluded.mayContain(hit.Item) && slices.Contains(c.lists.excluded, hit.Item) {
@@ -124,7 +124,7 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 		}
 		first, last = getRevisions(state, requireSettled)
 	}
-	boost := hit.Score - workload.ComputeBaseScore(hit.Counters, item.CreatedAtMs)
+	boost := hit.Score - c.query.ComputeBaseScore(hit.Counters, item.CreatedAtMs)
 	if !c.isBoostPossible(hit, boost, first, last) {
 		return fmt.Errorf("score %v with counters %v implies boost %v, which is not that of the best matching source", hit.Score, hit.Counters, boost)
 	}
@@ -134,13 +134,22 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 	return nil
 }
 
-// passesFilters evaluates the conditions on an item's immutable fields.
-func passesFilters(query *workload.Query, index uint32, item workload.Item) bool {
-	if query.Kind == workload.QueryLookup {
-		_, found := slices.BinarySearch(query.Items, index)
-		return found
+func passesFilters(query *workload.Query, hit *Hit, item workload.Item) bool {
+	if query.Items != nil {
+		return containsSorted(query.Items, hit.Item)
 	}
-	return item.Language == query.Language
+	return item.Language == query.Language && hit.Counters[workload.OpView] >= query.MinViews &&
+		(query.CreatedBeforeMs == 0 || item.CreatedAtMs >= query.CreatedFromMs && item.CreatedAtMs < query.CreatedBeforeMs)
+}
+
+func isOnEarlierPage(page *workload.Page, hit *Hit) bool {
+	if page == nil {
+		return false
+	}
+	if len(page.ShownItems) > 0 {
+		return containsSorted(page.ShownItems, hit.Item)
+	}
+	return !ranksBefore(&Hit{Item: page.LastItem, Score: page.LastScore}, hit)
 }
 
 func checkBounds(hit *Hit, state *itemState, requireSettled bool) error {
@@ -199,7 +208,7 @@ func (c *hitCheck) isCaptionPossible(hit *Hit, first, last workload.Revision) bo
 	var buffer [160]byte
 	for revision := first; revision <= last; revision++ {
 		caption := generator.Caption(hit.Item, revision)
-		if containsAll(&caption, &c.query.Words) && bytes.Equal(hit.Caption, generator.AppendWords(buffer[:0], caption.Values())) {
+		if containsAll(&caption, &c.query.Words) && bytes.Equal(hit.Caption, workload.AppendCaption(buffer[:0], c.query.Language, caption.Values())) {
 			return true
 		}
 	}

@@ -88,9 +88,14 @@ func (h *History) CheckOmissions(samples []*Sample, from, to uint32) {
 			continue
 		}
 		item, baseScore := h.workload.Item(index), workload.ComputeBaseScore(counters, createdAtMs)
+		candidate := Hit{Item: index, Creator: item.Creator, Counters: counters}
 		for _, sample := range samples {
-			if baseScore >= sample.minBaseScore && passesFilters(&sample.Query, index, item) {
-				h.checkCandidate(sample, state, Hit{Item: index, Creator: item.Creator, Score: baseScore})
+			// No profile scores an item above baseScore.
+			if baseScore >= sample.minBaseScore && passesFilters(&sample.Query, &candidate, item) {
+				if candidate.Score = baseScore; sample.Query.UsesFlatProfile {
+					candidate.Score = 0
+				}
+				h.checkCandidate(sample, state, candidate)
 			}
 		}
 	}
@@ -104,7 +109,7 @@ func (h *History) checkCandidate(sample *Sample, state *itemState, candidate Hit
 		return
 	}
 	withinRounding := candidate.Score != sample.last.Score && isNear(candidate.Score, sample.last.Score)
-	if !withinRounding && sample.answer.isCurrent(h.computeShard(workload.ItemPrefix, candidate.Item)) {
+	if !withinRounding && !sample.mayBeOnEarlierPage(state, &candidate) && sample.answer.isCurrent(h.computeShard(workload.ItemPrefix, candidate.Item)) {
 		sample.omission.Store(new(candidate))
 	}
 }
@@ -129,4 +134,15 @@ func (h *History) findLowestBoost(sample *Sample, state *itemState, candidate *H
 		}
 	}
 	return boost, true
+}
+
+// mayBeOnEarlierPage allows for a score above the candidate's lower bound while a write is unsettled.
+func (s *Sample) mayBeOnEarlierPage(state *itemState, candidate *Hit) bool {
+	page := s.Query.Page
+	if page == nil {
+		return false
+	}
+	isUnsettled := state.sent.getCounters() != candidate.Counters || state.settled.getCounters() != candidate.Counters ||
+		state.sent.kinds.Load() != state.settled.kinds.Load() || slices.Contains(s.lists.pendingFollows, candidate.Creator)
+	return isUnsettled || isOnEarlierPage(page, candidate) || isNear(candidate.Score, page.LastScore)
 }

@@ -22,7 +22,7 @@ func ComputeBaseScore(counters Counters, createdAtMs int64) float64 {
 }
 
 // Item holds the fields of an item that no write changes. Indexes below ItemCount are the
-// initial items, oldest first; higher indexes are uploads.
+// initial items, oldest first; uploads start at FirstUpload.
 type Item struct {
 	Creator     uint32
 	Language    uint8
@@ -68,19 +68,26 @@ func drawDistinctTerms(random *Random, distribution zipf, count uint32) (terms T
 // Item returns the immutable fields of an item.
 func (w *Workload) Item(index uint32) Item {
 	random := w.deriveRandom(purposeItem, uint64(index)<<1)
-	return Item{
+	item := Item{
 		Creator:     w.creators.drawRank(&random),
 		Language:    uint8(w.languages.drawRank(&random)),
 		CreatedAtMs: w.CreatedAtMs(index),
 	}
+	if w.isExtraItem(index) {
+		item.Language = getExtraLanguage(index)
+	}
+	return item
 }
 
-// CreatedAtMs returns an item's creation time, which never decreases with index. Uploads are
-// 0.5 ms apart, which is about real time at 300,000 ops/s.
+// CreatedAtMs returns an item's creation time. Uploads are 0.5 ms apart,
+// which is about real time at 300,000 ops/s.
 func (w *Workload) CreatedAtMs(index uint32) int64 {
+	if index >= w.FirstUpload() {
+		return w.epochMs + int64(index-w.FirstUpload())/2
+	}
 	offset := int64(index) - int64(w.ItemCount)
-	if offset >= 0 {
-		return w.epochMs + offset/2
+	if w.isExtraItem(index) {
+		offset *= -extraItemDivisor
 	}
 	return w.epochMs + offset*(dayCount*dayMs)/int64(w.ItemCount)
 }

@@ -98,7 +98,7 @@ func (w *Workload) appendRevision(buffer []byte, index uint32, revision Revision
 		buffer = append(AppendTopic(append(buffer, '"'), topic), `",`...)
 	}
 	buffer = append(closeList(buffer, ']'), `,"caption":"`...)
-	return append(w.AppendWords(buffer, caption.Values()), '"')
+	return append(AppendCaption(buffer, w.Item(index).Language, caption.Values()), '"')
 }
 
 // appendUpload appends the "set" object and an unclosed "initial" object.
@@ -119,21 +119,25 @@ func appendTimestamp(buffer []byte, unixMs int64) []byte {
 
 // AppendQueryJSON appends the body of POST /v1/query.
 func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
-	buffer = appendStrings(buffer, `{"collection":"`, w.ItemCollection, `","rank_profile":"hot","limit":`)
+	profile := "hot"
+	if query.UsesFlatProfile {
+		profile = FlatProfile
+	}
+	buffer = appendStrings(buffer, `{"collection":"`, w.ItemCollection, `","rank_profile":"`, profile, `","limit":`)
 	buffer = strconv.AppendInt(buffer, int64(query.Limit), 10)
 	buffer = append(strconv.AppendInt(append(buffer, `,"deadline_ms":`...), query.Deadline.Milliseconds(), 10), ',')
 	if query.HasViewer {
 		buffer = AppendID(appendStrings(buffer, `"viewer":{"collection":"`, w.ViewerCollection, `","id":"`), ViewerPrefix, query.Viewer)
-		buffer = append(buffer, `"},"exclude":{"viewer_fields":["hidden","seen"]},`...)
+		buffer = appendExclusions(append(buffer, `"},`...), query.Page)
 	}
 	extraField := ""
 	switch query.Kind {
 	case QueryFeed:
 		buffer = appendFilters(appendSources(buffer, &query.Interests), query)
 	case QuerySearch:
-		buffer = append(w.AppendWords(append(buffer, `"text":"`...), query.Words.Values()), `",`...)
+		buffer = append(appendText(append(buffer, `"text":"`...), query.Language, query.Words.Values(), true), `",`...)
 		buffer, extraField = appendFilters(buffer, query), `,"caption"`
-	case QueryLookup:
+	case QueryLookup, QueryEntity:
 		buffer = appendIDMember(buffer, "ids", ItemPrefix, query.Items...)
 	}
 	return appendStrings(buffer, `"fields":["creator","views","likes","hides"`, extraField, `]}`)
@@ -153,5 +157,26 @@ func appendSources(buffer []byte, interests *Interests) []byte {
 }
 
 func appendFilters(buffer []byte, query *Query) []byte {
-	return appendStrings(buffer, `"filters":[{"field":"language","in":["`, LanguageName(query.Language), `"]}],`)
+	buffer = appendStrings(buffer, `"filters":[{"field":"language","in":["`, LanguageName(query.Language), `"]}`)
+	if query.CreatedBeforeMs != 0 {
+		buffer = appendTimestamp(append(buffer, `,{"field":"created_at","gte":"`...), query.CreatedFromMs)
+		buffer = appendTimestamp(append(buffer, `"},{"field":"created_at","lt":"`...), query.CreatedBeforeMs)
+		buffer = append(buffer, `"}`...)
+	}
+	if query.MinViews != 0 {
+		buffer = append(strconv.AppendInt(append(buffer, `,{"field":"views","gte":`...), query.MinViews, 10), '}')
+	}
+	return append(buffer, `],`...)
+}
+
+func appendExclusions(buffer []byte, page *Page) []byte {
+	if page != nil && len(page.ShownItems) == 0 {
+		buffer = strconv.AppendFloat(append(buffer, `"page_after":{"score":`...), page.LastScore, 'f', -1, 64)
+		buffer = append(AppendID(append(buffer, `,"id":"`...), ItemPrefix, page.LastItem), `"},`...)
+	}
+	buffer = append(buffer, `"exclude":{`...)
+	if page != nil && len(page.ShownItems) > 0 {
+		buffer = appendIDMember(buffer, "ids", ItemPrefix, page.ShownItems...)
+	}
+	return append(buffer, `"viewer_fields":["hidden","seen"]},`...)
 }

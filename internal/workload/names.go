@@ -36,7 +36,7 @@ func ParseID(id []byte, prefix byte) (index uint32, ok bool) {
 	return uint32(value), value>>32 == 0
 }
 
-var languageNames = [LanguageCount]string{"en", "es", "pt", "id", "fr", "de", "tr", "it"}
+var languageNames = [...]string{"en", "es", "pt", "id", "fr", "de", "tr", "it", "is", "zh", "ja", "th"}
 
 // LanguageName returns the keyword of a language. Language 0 is the most common.
 func LanguageName(language uint8) string { return languageNames[language] }
@@ -70,14 +70,27 @@ var getVocabulary = sync.OnceValue(func() []string {
 	return words
 })
 
-// AppendWords appends the text of words, separated by spaces. Word 0 is the most common.
+// AppendWords appends the text of words in a standard language. Word 0 is the most common.
 func (w *Workload) AppendWords(buffer []byte, words []uint16) []byte {
+	return AppendCaption(buffer, 0, words)
+}
+
+// AppendCaption appends the text of a caption in the script of its language.
+func AppendCaption(buffer []byte, language uint8, words []uint16) []byte {
+	return appendText(buffer, language, words, language < Chinese)
+}
+
+func appendText(buffer []byte, language uint8, words []uint16, useSpaces bool) []byte {
 	vocabulary := getVocabulary()
 	for position, word := range words {
-		if position > 0 {
+		if position > 0 && useSpaces {
 			buffer = append(buffer, ' ')
 		}
-		buffer = append(buffer, vocabulary[word]...)
+		if language < Chinese {
+			buffer = append(buffer, vocabulary[word]...)
+		} else {
+			buffer = appendUnspacedWord(buffer, language, rune(word))
+		}
 	}
 	return buffer
 }

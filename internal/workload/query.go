@@ -23,6 +23,8 @@ const (
 	QuerySearch
 	// QueryLookup ranks Items.
 	QueryLookup
+	// QueryEntity reads Items[0] as an entity.
+	QueryEntity
 )
 
 // Query is one read. Every kind returns the creator and the three counters; a search also
@@ -37,6 +39,38 @@ type Query struct {
 	Interests
 	Words Terms
 	Items []uint32 // Sorted.
+	Restrictions
+	// UsesFlatProfile selects FlatProfile and not "hot".
+	UsesFlatProfile bool
+}
+
+// Restrictions are the conditions that only off-standard queries have.
+type Restrictions struct {
+	// The creation time is in [CreatedFromMs, CreatedBeforeMs), unless CreatedBeforeMs is 0.
+	CreatedFromMs, CreatedBeforeMs int64
+	MinViews                       int64
+	// Page, if set, skips the earlier pages.
+	Page *Page
+}
+
+// Page identifies the end of the earlier pages by their items or, without any, by their last hit.
+type Page struct {
+	ShownItems []uint32 // Sorted.
+	LastScore  float64
+	LastItem   uint32
+}
+
+// ExpectsHits reports whether an answer without hits is a blank feed.
+func (q *Query) ExpectsHits() bool {
+	return q.Kind == QueryFeed && q.Language < LanguageCount && q.Restrictions == Restrictions{}
+}
+
+// ComputeBaseScore returns an item's score under the query's profile, without a boost.
+func (q *Query) ComputeBaseScore(counters Counters, createdAtMs int64) float64 {
+	if q.UsesFlatProfile {
+		return 0
+	}
+	return ComputeBaseScore(counters, createdAtMs)
 }
 
 // NewFeedQuery returns the query for the first page of a viewer's feed.

@@ -118,3 +118,13 @@ type Partition struct{ Index, Count uint32 }
 
 // Contains reports whether the item or viewer with the given index belongs to the partition.
 func (p Partition) Contains(index uint32) bool { return p.Count <= 1 || index%p.Count == p.Index }
+
+// ListIndexes returns the partition's indexes in [from, to).
+func (p Partition) ListIndexes(from, to uint32) (indexes []uint32) {
+	for index := from; index < to; index++ {
+		if p.Contains(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}

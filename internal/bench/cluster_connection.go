@@ -1,0 +1,224 @@
+package bench
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/workload"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// responseTimeout exceeds offlineDeadline and the time after which a router abandons a write.
+	responseTimeout = 20 * time.Second
+	// failbackInterval is how long a connection stays with another router before it tries its own again.
+	failbackInterval = 2 * time.Second
+)
+
+// httpConnection is one HTTP/1.1 connection to a router. Like an application's client, it moves
+// to another router while its own refuses connections.
+type httpConnection struct {
+	cluster  *Cluster
+	workload *workload.Workload
+	endpoint int
+
+	socket net.Conn // Nil while disconnected.
+	reader *bufio.Reader
+	// header follows the path of every request, and ends before the value of Content-Length.
+	header string
+	// refreshTime is when the socket's deadline is next extended, or a connection to another router is closed.
+	refreshTime time.Time
+	isFailover  bool
+	response    fasthttp.Response
+	afterToken  []byte
+}
+
+type requestBuffers struct{ body, message []byte }
+
+var requestBufferPool = sync.Pool{New: func() any { return new(requestBuffers) }}
+
+// Connect opens a connection to a router.
+func (c *Cluster) Connect(generator *workload.Workload, endpoint int) Connection {
+	connection := &httpConnection{cluster: c, workload: generator, endpoint: endpoint, reader: bufio.NewReaderSize(nil, 8<<10)}
+	// A failure is repeated and reported by the first request.
+	_ = connection.openSocket()
+	return connection
+}
+
+// openSocket tries the connection's own router, then the others of its region, then the rest.
+func (c *httpConnection) openSocket() (err error) {
+	endpoints := c.cluster.topology.Endpoints
+	getDistance := func(index int) int64 {
+		return countIf(index != c.endpoint) + countIf(endpoints[index].Region != endpoints[c.endpoint].Region)
+	}
+	order := rand.Perm(len(endpoints))
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	for _, index := range order {
+		if err = c.dialRouter(index); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (c *httpConnection) dialRouter(endpoint int) error {
+	routerURL, dialer := c.cluster.routerURLs[endpoint], &net.Dialer{Timeout: dialTimeout}
+	address := net.JoinHostPort(routerURL.Hostname(), cmp.Or(routerURL.Port(), routerURL.Scheme))
+	dial := dialer.Dial
+	if routerURL.Scheme == "https" {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: c.cluster.options.TLS}).Dial
+	}
+	socket, err := dial("tcp", address)
+	if err != nil {
+		return err
+	}
+	c.socket, c.isFailover = socket, endpoint != c.endpoint
+	c.reader.Reset(socket)
+	c.header = " HTTP/1.1\r\nHost: " + routerURL.Host
+	if token := c.cluster.options.Token; token != "" {
+		c.header += "\r\nAuthorization: Bearer " + token
+	}
+	c.header += "\r\nContent-Type: application/json\r\nContent-Length: "
+	return c.extendDeadline()
+}
+
+func (c *httpConnection) extendDeadline() error {
+	c.refreshTime = time.Now().Add(failbackInterval)
+	return c.socket.SetDeadline(c.refreshTime.Add(responseTimeout))
+}
+
+func (c *httpConnection) Close() {
+	if c.socket != nil {
+		c.socket.Close()
+		c.socket = nil
+	}
+}
+
+// sendRequest leaves the response in c.response. Every request is idempotent, so one that fails
+// without a timeout is repeated once on a new socket.
+func (c *httpConnection) sendRequest(methodAndPath string, appendBody func([]byte) []byte) (err error) {
+	for range 2 {
+		if err = c.attemptRequest(methodAndPath, appendBody); err == nil {
+			return nil
+		}
+		if c.Close(); errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout) {
+			break
+		}
+	}
+	return err
+}
+
+func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]byte) []byte) error {
+	if c.socket != nil && time.Until(c.refreshTime) < 0 && (c.isFailover || c.extendDeadline() != nil) {
+		c.Close()
+	}
+	if c.socket == nil {
+		if err := c.openSocket(); err != nil {
+			return err
+		}
+	}
+	buffers := requestBufferPool.Get().(*requestBuffers)
+	buffers.body = appendBody(buffers.body[:0])
+	message := append(append(buffers.message[:0], methodAndPath...), c.header...)
+	message = append(strconv.AppendInt(message, int64(len(buffers.body)), 10), "\r\n\r\n"...)
+	buffers.message = append(message, buffers.body...)
+	_, err := c.socket.Write(buffers.message)
+	requestBufferPool.Put(buffers)
+	if err != nil {
+		return err
+	}
+	return c.response.Read(c.reader)
+}
+
+// checkStatus returns an error unless the last response has status 200.
+func (c *httpConnection) checkStatus() error {
+	switch status := c.response.StatusCode(); {
+	case status == http.StatusOK:
+		return nil
+	case status < http.StatusInternalServerError && status != http.StatusTooManyRequests:
+		return fmt.Errorf("%w: status %d: %.300s", ErrInvalidRequest, status, c.response.Body())
+	default:
+		return fmt.Errorf("status %d: %.300s", status, c.response.Body())
+	}
+}
+
+func (c *httpConnection) SendQuery(query *workload.Query) error {
+	if query.Kind == workload.QueryEntity {
+		return c.sendEntityRead(query)
+	}
+	if err := c.sendRequest("POST /v1/query", func(body []byte) []byte { return c.workload.AppendQueryJSON(body, query) }); err != nil {
+		return err
+	}
+	return c.checkStatus()
+}
+
+func (c *httpConnection) sendEntityRead(query *workload.Query) error {
+	path := fmt.Sprintf("GET /v1/collections/%s/entities/%s?deadline_ms=%d", c.workload.ItemCollection, workload.FormatID(workload.ItemPrefix, query.Items[0]), query.Deadline.Milliseconds())
+	if err := c.sendRequest(path, func(body []byte) []byte { return body }); err != nil || c.response.StatusCode() == http.StatusNotFound {
+		return err
+	}
+	return c.checkStatus()
+}
+
+func (c *httpConnection) DecodeAnswer(query *workload.Query, answer *checker.Answer) error {
+	if query.Kind == workload.QueryEntity {
+		return decodeEntity(c.response.Body(), answer)
+	}
+	return answer.DecodeJSON(c.response.Body())
+}
+
+// decodeEntity converts an entity to an answer with one hit, whose score is computed from the returned fields.
+func decodeEntity(body []byte, answer *checker.Answer) error {
+	var entity api.EntityResponse
+	if err := json.Unmarshal(body, &entity); err != nil {
+		return fmt.Errorf("decode entity: %w", err)
+	}
+	answer.Degraded, answer.MissingShards, answer.StaleShards = entity.Degraded, entity.MissingShards, entity.StaleShards
+	if entity.Fields == nil {
+		return nil
+	}
+	item, isItem := workload.ParseID([]byte(entity.ID), workload.ItemPrefix)
+	creator, isCreator := workload.ParseID([]byte(entity.Fields.String("creator")), workload.CreatorPrefix)
+	if !isItem || !isCreator {
+		return fmt.Errorf("decode entity: id %q or creator %s is not of the workload", entity.ID, entity.Fields["creator"])
+	}
+	hit := checker.Hit{Item: item, Creator: creator, Shard: entity.Shard}
+	for counter, name := range workload.CounterNames {
+		hit.Counters[counter] = entity.Fields.Int64(name)
+	}
+	hit.Score = workload.ComputeBaseScore(hit.Counters, entity.Fields.Time("created_at").UnixMilli())
+	answer.Hits = append(answer.Hits, hit)
+	return nil
+}
+
+func (c *httpConnection) WriteOps(ops []workload.Op) error {
+	if err := c.sendRequest("POST /v1/write", func(body []byte) []byte { return c.workload.AppendWriteJSON(body, ops, c.afterToken) }); err != nil {
+		return err
+	}
+	if err := c.checkStatus(); err != nil {
+		return err
+	}
+	var response api.WriteResponse
+	if err := json.Unmarshal(c.response.Body(), &response); err != nil || response.Acknowledged != len(ops) {
+		return fmt.Errorf("%w: status 200 for %d ops has body %.300s", ErrInvalidRequest, len(ops), bytes.TrimSpace(c.response.Body()))
+	}
+	c.afterToken = append(c.afterToken[:0], response.Token...)
+	return nil
+}

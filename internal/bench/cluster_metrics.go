@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+// fetchPath returns the body of a GET request to one node.
+func (c *Cluster) fetchPath(ctx context.Context, node *api.NodeStatus, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if c.options.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.options.Token)
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: status %d", request.URL, response.StatusCode)
+	}
+	return io.ReadAll(response.Body)
+}
+
+func (c *Cluster) fetchStatus(ctx context.Context, router *api.NodeStatus) (status api.Status, err error) {
+	body, err := c.fetchPath(ctx, router, "/v1/status")
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	return status, err
+}
+
+// CountDivergentShards compares the digests of every shard's full replicas.
+func (c *Cluster) CountDivergentShards(ctx context.Context) (int, error) {
+	shards, err := c.client.GetDigests(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return len(shards.FindDivergent()) + c.topology.ShardCount - len(shards.Shards), nil
+}
+
+// ReadUsage reads every node's process metrics.
+func (c *Cluster) ReadUsage(ctx context.Context) []NodeUsage {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	usages := make([]NodeUsage, len(c.nodes))
+	var readers sync.WaitGroup
+	for index := range c.nodes {
+		readers.Go(func() { usages[index] = c.readNodeUsage(ctx, &c.nodes[index]) })
+	}
+	readers.Wait()
+	return usages
+}
+
+func (c *Cluster) readNodeUsage(ctx context.Context, node *api.NodeStatus) NodeUsage {
+	usage := NodeUsage{Node: node.ID, Role: "meta"}
+	for _, role := range []string{roleRouter, roleStorage} {
+		if slices.Contains(node.Roles, role) {
+			usage.Role = role
+		}
+	}
+	if metrics := c.fetchMetrics(ctx, node); metrics["process_start_time_seconds"] > 0 {
+		usage.Time, usage.CPUSeconds = time.Now(), metrics["process_cpu_seconds_total"]
+		usage.ResidentBytes, usage.OpenFiles = metrics["process_resident_memory_bytes"], metrics["process_open_fds"]
+		usage.Calls, usage.Hedges = metrics["feeddb_router_calls_total"], metrics["feeddb_router_hedges_total"]
+	}
+	return usage
+}
+
+// fetchMetrics returns a node's counters and gauges, summed over their labels, or nil if it cannot be read.
+func (c *Cluster) fetchMetrics(ctx context.Context, node *api.NodeStatus) map[string]float64 {
+	body, err := c.fetchPath(ctx, node, "/metrics")
+	if err != nil {
+		return nil
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
+	if err != nil {
+		return nil
+	}
+	sums := map[string]float64{}
+	for name, family := range families {
+		for _, metric := range family.GetMetric() {
+			sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return sums
+}
+
+// sampleOpenBreakers returns each router's number of open circuit breakers at every
+// TimelineInterval. A sample is -1 if the router did not respond within the interval.
+func (c *Cluster) sampleOpenBreakers(ctx context.Context, start time.Time, duration time.Duration) map[string][]float64 {
+	series := map[string][]float64{}
+	var samplers sync.WaitGroup
+	for _, router := range c.listNodes(roleRouter) {
+		samples := make([]float64, duration/TimelineInterval)
+		series["open_breakers/"+router.ID] = samples
+		samplers.Go(func() {
+			for index := range samples {
+				intervalCtx, cancel := context.WithDeadline(ctx, start.Add(time.Duration(index+1)*TimelineInterval))
+				var found bool
+				if samples[index], found = c.fetchMetrics(intervalCtx, &router)["feeddb_router_open_breakers"]; !found {
+					samples[index] = -1
+				}
+				<-intervalCtx.Done()
+				cancel()
+			}
+		})
+	}
+	samplers.Wait()
+	return series
+}
+
+// SaveProfiles writes each node's CPU profile over duration, and then its heap profile and
+// metrics. Only the nodes of a local cluster serve profiles.
+func (c *Cluster) SaveProfiles(ctx context.Context, directory string, duration time.Duration) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, duration+10*time.Second)
+	defer cancel()
+	files := []struct{ suffix, path string }{
+		{".cpu.pprof", fmt.Sprintf("/debug/pprof/profile?seconds=%d", int(duration.Seconds()))},
+		{".heap.pprof", "/debug/pprof/heap"},
+		{".metrics", "/metrics"},
+	}
+	var group errgroup.Group
+	for _, node := range c.nodes {
+		group.Go(func() error {
+			for _, file := range files {
+				body, err := c.fetchPath(ctx, &node, file.path)
+				if err != nil {
+					return err
+				}
+				if err := os.WriteFile(filepath.Join(directory, filepath.Base(node.ID+file.suffix)), body, 0o644); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Gate is one condition that a run must meet.
+type Gate struct {
+	Name   string `json:"name"`
+	Passed bool   `json:"passed"`
+	// Correctness is true for a gate that must pass however slow or overloaded the machine is.
+	Correctness bool   `json:"correctness"`
+	Detail      string `json:"detail"`
+}
+
+type gateFunc func(*PhaseResult) Gate
+
+func newGate(name string, passed bool, format string, arguments ...any) Gate {
+	return Gate{Name: name, Passed: passed, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func newCorrectnessGate(name string, passed bool, format string, arguments ...any) Gate {
+	gate := newGate(name, passed, format, arguments...)
+	gate.Correctness = true
+	return gate
+}
+
+func listFailedGates(gates []Gate) (names []string) {
+	for _, gate := range gates {
+		if !gate.Passed && !slices.Contains(names, gate.Name) {
+			names = append(names, gate.Name)
+		}
+	}
+	return names
+}
+
+func isCorrect(gates []Gate) bool {
+	return !slices.ContainsFunc(gates, func(gate Gate) bool { return gate.Correctness && !gate.Passed })
+}
+
+var (
+	// correctnessGates apply to every phase.
+	correctnessGates = []gateFunc{checkWrongAnswers, checkAcknowledgements}
+	// standardGates apply when there is no fault.
+	standardGates = []gateFunc{checkGoodShare, checkLateAnswers, checkBlankFeeds, checkWriteLatency, checkVisibility}
+)
+
+const minGoodPercent = 99.9
+
+func computePercent(count, total int64) float64 { return 100 * divide(float64(count), float64(total)) }
+
+func checkWrongAnswers(r *PhaseResult) Gate {
+	wrongCount := r.Queries.Wrong + r.SideQueries.Wrong
+	return newCorrectnessGate("wrong_answers", wrongCount == 0, "%d; %d answers also checked for omissions", wrongCount, r.OmissionSamples)
+}
+
+func checkAcknowledgements(r *PhaseResult) Gate {
+	return newCorrectnessGate("acknowledged", r.Writes.Unacknowledged == 0, "%d ops, %d unacknowledged, %d batches resent", r.Writes.Acknowledged, r.Writes.Unacknowledged, r.Writes.ResentBatches)
+}
+
+func checkGoodShare(r *PhaseResult) Gate {
+	percent := computePercent(r.Queries.Good, r.Queries.Offered)
+	return newGate("good_answers", percent >= minGoodPercent, "%.4f%%, limit %v%%", percent, minGoodPercent)
+}
+
+func checkLateAnswers(r *PhaseResult) Gate {
+	lateCount := r.Queries.Late + r.Queries.Unsent
+	return newGate("late_answers", lateCount == 0, "%d, slowest %.1f ms; an idle process saw %d pauses of %v or more, longest %.1f ms",
+		lateCount, r.QueryLatency.Max, r.IdlePauses.Count, minPause, r.IdlePauses.Max)
+}
+
+func checkBlankFeeds(r *PhaseResult) Gate {
+	return newGate("blank_feeds", r.Queries.Blank == 0, "%d", r.Queries.Blank)
+}
+
+func checkWriteLatency(r *PhaseResult) Gate {
+	const allowanceMs = 20
+	passed, details := r.Writes.Unsent == 0, []string{}
+	for _, region := range r.WriteLatency {
+		limit := region.NearestRoundTripMs + allowanceMs
+		passed = passed && region.P99 <= limit
+		details = append(details, fmt.Sprintf("%s %.1f ms (limit %.0f)", region.Region, region.P99, limit))
+	}
+	return newGate("write_latency", passed, "p99 %s; %d ops unsent", strings.Join(details, ", "), r.Writes.Unsent)
+}
+
+func checkVisibility(r *PhaseResult) Gate {
+	lag := r.VisibilityLag
+	return newGate("visibility", lag.Count > 0 && lag.P99 < 1000 && lag.Max < convertToMs(stalenessLimit),
+		"p99 %.0f ms (limit 1000), max %.0f ms (limit 5000) over %d writes", lag.P99, lag.Max, lag.Count)
+}

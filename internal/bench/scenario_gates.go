@@ -1,0 +1,63 @@
+package bench
+
+import "time"
+
+var (
+	// queryGates apply to a phase in which every answer should be good.
+	queryGates = []gateFunc{checkGoodShare, checkLateAnswers, checkBlankFeeds}
+	// availabilityGates apply to a phase in which answers may be stale.
+	availabilityGates = []gateFunc{checkCompleteShare, checkLateAnswers, checkBlankFeeds}
+)
+
+func checkCompleteShare(r *PhaseResult) Gate {
+	percent := computePercent(r.Queries.Offered-r.Queries.Incomplete-r.Queries.Failed-r.Queries.Unsent, r.Queries.Offered)
+	return newGate("complete", percent >= minGoodPercent, "%.4f%% of answers have no missing shard, limit %v%%", percent, minGoodPercent)
+}
+
+func checkExtraCalls(r *PhaseResult) Gate {
+	percent := 100 * divide(r.Servers.Hedges, r.Servers.Calls-r.Servers.Hedges)
+	return newGate("extra_calls", percent <= 5, "%.2f%%, limit 5%%", percent)
+}
+
+// newRecoveryGate limits the time from the start of a phase to the end of the last
+// TimelineInterval in which under 99% of the answers were good.
+func newRecoveryGate(limit time.Duration) gateFunc {
+	return func(r *PhaseResult) Gate {
+		var recovery time.Duration
+		for index, point := range r.Timeline {
+			if 100*point.Good < 99*point.Offered {
+				recovery = time.Duration(index+1) * TimelineInterval
+			}
+		}
+		return newGate("recovery", recovery <= limit, "at least 99%% good from %v on, limit %v", recovery, limit)
+	}
+}
+
+func checkWriteRecovery(r *PhaseResult) Gate {
+	slowestMs := 0.0
+	for _, region := range r.WriteLatency {
+		slowestMs = max(slowestMs, region.Max)
+	}
+	return newGate("write_recovery", slowestMs <= 1000 && r.Writes.Unsent == 0, "slowest batch %.0f ms (limit 1000), %d ops unsent", slowestMs, r.Writes.Unsent)
+}
+
+// unexpectedShardsCause counts the answers that differ from phase.expectedMissing.
+const unexpectedShardsCause = "unexpected_missing_shards"
+
+func checkMissingShards(r *PhaseResult) Gate {
+	count := r.Causes[unexpectedShardsCause]
+	return newGate("named_shards", computePercent(count, r.Queries.Offered) <= 100-minGoodPercent, "%d answers name other shards than the failed node's", count)
+}
+
+// newLatencyRatioGates returns a gate that records a phase's p99, and one that allows a later phase twice that.
+func newLatencyRatioGates() (recordReference, checkRatio gateFunc) {
+	var referenceMs float64
+	recordReference = func(r *PhaseResult) Gate {
+		referenceMs = r.QueryLatency.P99
+		return checkGoodShare(r)
+	}
+	checkRatio = func(r *PhaseResult) Gate {
+		return newGate("p99_ratio", r.QueryLatency.P99 <= 2*referenceMs, "%.1f ms, limit twice the usual %.1f ms", r.QueryLatency.P99, referenceMs)
+	}
+	return recordReference, checkRatio
+}

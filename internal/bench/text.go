@@ -1,0 +1,116 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const gibibyte = 1 << 30
+
+func writeLoad(output io.Writer, r *LoadResult) {
+	fmt.Fprintf(output, "loaded %d %s in %.1f s on %.1f server cores: %.0f/s per core, %.2f GiB resident\n",
+		r.Count, r.Entities, r.Seconds, r.ServerCores, r.PerCoreSecond, r.ResidentBytes/gibibyte)
+}
+
+func writeTrial(output io.Writer, trial *TrialResult) {
+	for _, phase := range trial.Phases {
+		if phase.Name != warmupPhaseName || !isCorrect(phase.Gates) {
+			fmt.Fprintf(output, "\n%s, %s: %.0f queries/s and %.0f ops/s for %.1f s\n", trial.Scenario, phase.Name, phase.QueryRate, phase.OpRate, phase.Seconds)
+			writePhase(output, phase)
+		}
+	}
+}
+
+func writeRow(output io.Writer, label, format string, arguments ...any) {
+	fmt.Fprintf(output, "  %-20s %s\n", label, fmt.Sprintf(format, arguments...))
+}
+
+func (c QueryCounts) String() string {
+	return fmt.Sprintf("%d good of %d (%.3f%%); %d degraded, %d incomplete, %d slow, %d late, %d blank, %d failed, %d unsent",
+		c.Good, c.Offered, computePercent(c.Good, c.Offered), c.Degraded, c.Incomplete, c.Slow, c.Late, c.Blank, c.Failed, c.Unsent)
+}
+
+func formatMap[Value any](values map[string]Value, valueFormat string) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		parts = append(parts, name+" "+fmt.Sprintf(valueFormat, values[name]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func writePhase(output io.Writer, r *PhaseResult) {
+	if r.Queries.Offered > 0 {
+		writeRow(output, "answers", "%v", r.Queries)
+		writeRow(output, "query latency", "%v", r.QueryLatency)
+	}
+	if r.SideQueries.Offered > 0 {
+		writeRow(output, "side queries", "%v", r.SideQueries)
+	}
+	if len(r.Causes) > 0 {
+		writeRow(output, "causes", "%s", formatMap(r.Causes, "%d"))
+	}
+	for _, region := range r.WriteLatency {
+		if region.Count > 0 {
+			writeRow(output, "write latency "+region.Region, "%v", region.Percentiles)
+		}
+	}
+	writeUsage(output, r)
+	if len(r.Figures) > 0 {
+		writeRow(output, "figures", "%s", formatMap(r.Figures, "%.2f"))
+	}
+	writeGates(output, r.Gates, r.Errors)
+}
+
+func writeUsage(output io.Writer, r *PhaseResult) {
+	coresByRole := map[string]float64{}
+	for _, node := range r.Nodes {
+		coresByRole[node.Role] += node.Cores
+	}
+	writeRow(output, "servers", "%.2f cores (%s), %.2f GiB resident, %.0f open files", r.Servers.Cores, formatMap(coresByRole, "%.2f"), r.Servers.ResidentBytes/gibibyte, r.Servers.OpenFiles)
+	if r.Servers.Unmeasured {
+		writeRow(output, "", "the usage of a node that was down or did not respond is not included")
+	}
+	cpuMicroseconds := r.Servers.Cores * r.Seconds * 1e6
+	if queryCount := float64(r.Queries.Offered + r.SideQueries.Offered); queryCount > 0 {
+		writeRow(output, "per query", "%.0f us of server CPU with its writes, %.2f calls, %.2f%% of them hedges",
+			cpuMicroseconds/queryCount, r.Servers.Calls/queryCount, 100*divide(r.Servers.Hedges, r.Servers.Calls))
+	} else if r.OpRate > 0 {
+		writeRow(output, "per op", "%.1f us of server CPU", divide(cpuMicroseconds, float64(r.Writes.Acknowledged)))
+	}
+	writeRow(output, "load generator", "%.2f cores; send delay %v", r.GeneratorCores, r.SendDelay)
+}
+
+func writeGates(output io.Writer, gates []Gate, errors []string) {
+	for _, gate := range gates {
+		verdict := "FAIL "
+		if gate.Passed {
+			verdict = "pass "
+		}
+		writeRow(output, verdict+gate.Name, "%s", gate.Detail)
+	}
+	for _, message := range errors {
+		writeRow(output, "error", "%s", message)
+	}
+}
+
+// writeConclusion prints the final checks, and the headline as the last line.
+func writeConclusion(output io.Writer, report *Report, failedGates []string) {
+	fmt.Fprintln(output, "\nafter the load:")
+	writeGates(output, report.Verification.Gates, report.Verification.Errors)
+	verdict := "all gates passed"
+	if !report.Passed {
+		verdict = "FAILED gates: " + strings.Join(failedGates, ", ")
+	}
+	fmt.Fprintf(output, "\nseed %d, %d items: %s\n", report.Seed, report.ItemCount, verdict)
+	if r := report.Headline; r != nil {
+		qualifier := ""
+		if !report.Correct || len(listFailedGates(r.Gates)) > 0 {
+			qualifier = " (gates failed)"
+		}
+		fmt.Fprintf(output, "%.0f queries/s%s, p99 %.1f ms, %.2f server cores, %.2f GiB: %.0f good answers/s per server core\n",
+			r.QueryRate, qualifier, r.QueryLatency.P99, r.Servers.Cores, r.Servers.ResidentBytes/gibibyte, r.GoodPerCore)
+	}
+}

@@ -1,0 +1,213 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/feeddb/feeddb/internal/bench"
+	"github.com/feeddb/feeddb/internal/config"
+	"github.com/feeddb/feeddb/internal/localcluster"
+)
+
+func init() { register(newBenchCommand) }
+
+const pauseMonitorCommandName = "print-pauses"
+
+type benchFlags struct {
+	options          bench.Options
+	local            localcluster.Options
+	connection       *connectionFlags
+	jsonPath         string
+	generatorProfile string
+	gates            string
+}
+
+func newBenchCommand() *cobra.Command {
+	settings := &benchFlags{}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure good answers per second per server core",
+		Long: "Load generated videos and viewers, offer feeds, searches and writes in an open loop, and check every answer.\n" +
+			"Without --url a local cluster is started. Without --rate the highest rate that passes the gates is searched.\n\n" +
+			"Scenarios:\n" + bench.DescribeScenarios(),
+		Example: "  feeddb bench --items 200000 --rate 500\n" +
+			"  feeddb bench --rate 500 --duration 20s --scenario kill-node,split\n" +
+			"  feeddb bench --url https://router.example:7100 --seed 7 --generators 2 --generator-index 0",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return settings.runBenchmark(command) },
+	}
+	command.Flags().SortFlags = false
+	settings.addWorkloadFlags(command.Flags())
+	settings.connection = addConnectionFlags(command)
+	command.PersistentFlags().Lookup("url").Usage = "router `URL` of a running cluster, which gains two collections named after the seed (default: start a local cluster)"
+	settings.newLocalFlags().VisitAll(func(flag *pflag.Flag) {
+		command.Flags().AddFlag(flag)
+		command.MarkFlagsMutuallyExclusive("url", flag.Name)
+	})
+	command.AddCommand(&cobra.Command{
+		Use: pauseMonitorCommandName, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return bench.PrintPauses(command.Context(), command.OutOrStdout())
+		},
+	})
+	return command
+}
+
+func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
+	defaultItemCount := 200_000
+	if runtime.NumCPU() >= 16 {
+		defaultItemCount = 10_000_000
+	}
+	flags.IntVar(&f.options.ItemCount, "items", defaultItemCount, "item count; the default is 10000000 with at least 16 cores, otherwise 200000")
+	flags.Float64SliceVar(&f.options.Rates, "rate", nil, "queries per second, each with five ops; separate several `rates` with commas")
+	flags.StringSliceVar(&f.options.Scenarios, "scenario", []string{bench.StandardScenario}, "`scenarios` to run at each rate, on one data set")
+	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "length of each measurement")
+	flags.DurationVar(&f.options.Warmup, "warmup", 5*time.Second, "load before each measurement, which is checked but not timed")
+	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the data and the traffic (default: random)")
+	flags.Uint32Var(&f.options.Partition.Count, "generators", 1, "load generators that share the rate; start each with the same flags and --seed")
+	flags.Uint32Var(&f.options.Partition.Index, "generator-index", 0, "number of this load generator, from 0")
+	flags.StringVar(&f.gates, "gates", "all", "gates that decide the exit code: all or correctness")
+	flags.StringVar(&f.jsonPath, "json", "", "write the report as JSON to this `file`, or to standard output for -")
+	flags.StringVar(&f.options.ProfileDirectory, "profile-dir", "", "save each node's CPU profile, heap profile and metrics in this `directory`")
+	flags.StringVar(&f.generatorProfile, "generator-profile", "", "save the load generator's CPU profile in this `file`")
+}
+
+func (f *benchFlags) newLocalFlags() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("local", pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.StringVar(&f.local.Directory, "dir", "", "`directory` of the local cluster, which is kept (default: a temporary one)")
+	flags.IntVar(&f.local.NodesPerRegion, "nodes-per-region", localcluster.DefaultNodesPerRegion, "storage nodes in each region")
+	flags.IntVar(&f.local.RoutersPerRegion, "routers-per-region", localcluster.DefaultRoutersPerRegion, "routers in each region")
+	flags.IntVar(&f.local.ShardCount, "shards", config.DefaultShardCount, "shard count")
+	flags.StringVar(&f.local.Network, "network", localcluster.DefaultNetwork, "round trips between the regions: none, near or far")
+	flags.IntVar(&f.local.BasePort, "base-port", 0, "first port (default: a free range)")
+	flags.BoolVar(&f.local.TLS, "tls", false, "use TLS and tokens")
+	flags.StringArrayVar(&f.local.ServerArguments, "server-arg", nil, "`argument` for every 'feeddb server', such as --server-arg=--list-cache-mib=64; repeatable")
+	flags.StringArrayVar(&f.local.Environment, "server-env", nil, "`NAME=value` for every node's environment; repeatable")
+	return flags
+}
+
+// completeOptions validates the flags and derives the options that have none.
+func (f *benchFlags) completeOptions(command *cobra.Command) error {
+	flags, isLocal := command.Flags(), len(f.connection.urls) == 0
+	if f.gates != "all" && f.gates != "correctness" {
+		return fmt.Errorf("--gates %q must be all or correctness", f.gates)
+	}
+	if f.options.Partition.Count > 1 && (isLocal || !flags.Changed("seed")) {
+		return fmt.Errorf("--generators %d requires --url and --seed", f.options.Partition.Count)
+	}
+	if !flags.Changed("seed") {
+		f.options.Seed = rand.Uint64N(1e12)
+	}
+	if !isLocal {
+		f.options.CollectionSuffix = fmt.Sprintf("_%d", f.options.Seed)
+	}
+	if f.options.Output, f.options.Progress = command.OutOrStdout(), command.ErrOrStderr(); f.jsonPath == "-" {
+		f.options.Output = f.options.Progress
+	}
+	executable, err := os.Executable()
+	f.options.PauseMonitorCommand = []string{executable, command.Name(), pauseMonitorCommandName}
+	f.local.AnyPorts, f.local.Logger = !flags.Changed("base-port"), slog.New(slog.NewTextHandler(f.options.Progress, nil))
+	return errors.Join(err, clearDefaultSizes(flags, &f.local), f.options.Validate(isLocal))
+}
+
+func (f *benchFlags) runBenchmark(command *cobra.Command) error {
+	if err := f.completeOptions(command); err != nil {
+		return err
+	}
+	// Files are created first, so that a wrong path does not cost a whole run.
+	jsonOutput := io.Discard
+	if f.jsonPath == "-" {
+		jsonOutput = command.OutOrStdout()
+	} else if f.jsonPath != "" {
+		file, err := os.Create(f.jsonPath)
+		if err != nil {
+			return fmt.Errorf("--json: %w", err)
+		}
+		defer file.Close()
+		jsonOutput = file
+	}
+	if f.generatorProfile != "" {
+		file, err := os.Create(f.generatorProfile)
+		if err == nil {
+			defer file.Close()
+			err = pprof.StartCPUProfile(file)
+		}
+		if err != nil {
+			return fmt.Errorf("--generator-profile: %w", err)
+		}
+		defer pprof.StopCPUProfile()
+	}
+	run := f.runOnRemoteCluster
+	if len(f.connection.urls) == 0 {
+		run = f.runOnLocalCluster
+	}
+	report, err := run(command.Context())
+	if report == nil {
+		return err
+	}
+	return errors.Join(err, json.NewEncoder(jsonOutput).Encode(report), f.checkGates(report))
+}
+
+func (f *benchFlags) checkGates(report *bench.Report) error {
+	if !report.Correct {
+		return errors.New("a correctness gate failed")
+	}
+	if !report.Passed && f.gates == "all" {
+		return exitError{errors.New("every answer was correct, but a latency or availability gate failed"), 2}
+	}
+	return nil
+}
+
+func (f *benchFlags) runOnRemoteCluster(ctx context.Context) (*bench.Report, error) {
+	options, err := f.connection.loadOptions()
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := bench.NewCluster(options)
+	if err != nil {
+		return nil, err
+	}
+	return f.runOnCluster(ctx, cluster)
+}
+
+func (f *benchFlags) runOnLocalCluster(ctx context.Context) (report *bench.Report, err error) {
+	if f.local.Directory == "" {
+		if f.local.Directory, err = os.MkdirTemp("", "feeddb-bench-"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(f.local.Directory)
+	}
+	startTime := time.Now()
+	local, err := localcluster.Start(ctx, f.local)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, local.Stop()) }()
+	fmt.Fprintf(f.options.Output, "%d local nodes are ready after %.1f s, on %d cores\n", len(local.Nodes()), time.Since(startTime).Seconds(), runtime.NumCPU())
+	cluster, err := bench.NewLocalCluster(local)
+	if err != nil {
+		return nil, err
+	}
+	return f.runOnCluster(ctx, cluster)
+}
+
+func (f *benchFlags) runOnCluster(ctx context.Context, cluster *bench.Cluster) (*bench.Report, error) {
+	defer cluster.Close()
+	if err := cluster.RequireUnused(ctx, f.options.CollectionSuffix); err != nil {
+		return nil, err
+	}
+	return bench.Run(ctx, cluster, f.options)
+}
