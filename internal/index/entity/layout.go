@@ -1,0 +1,230 @@
+package entity
+
+import (
+	"encoding/binary"
+	"math"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+)
+
+// A row starts with two header words. The state word holds the record's Reference below a version
+// that rises with every change. The version is odd while a writer changes more than one word.
+const (
+	stateColumn       = 0
+	fingerprintColumn = 1
+	headerWords       = 2
+	versionUnit       = 1 << referenceBits
+)
+
+// Field tells where the value of a field is stored.
+//
+// A fixed-width value is one word of the row, encoded so that a zero word is the initial value:
+// a counter as it is, a timestamp or boolean as its key, and a number as its inverted bits.
+// The other values, except sets, are in the record.
+type Field struct {
+	ID   schema.FieldID
+	Type schema.Type
+	// Position indexes Row.Words for a fixed-width field, and the record's values for the others.
+	Position int
+	jsonKey  string
+}
+
+// IsFixedWidth reports whether the field is a counter, number, boolean or timestamp.
+func (f *Field) IsFixedWidth() bool {
+	return 1<<f.Type&(1<<schema.TypeCounter|1<<schema.TypeNumber|1<<schema.TypeBoolean|1<<schema.TypeTimestamp) != 0
+}
+
+// HasTerms reports whether the field is a keyword, keywords or boolean, whose values are terms.
+func (f *Field) HasTerms() bool {
+	return 1<<f.Type&(1<<schema.TypeKeyword|1<<schema.TypeKeywords|1<<schema.TypeBoolean) != 0
+}
+
+// Key returns the query key of a fixed-width field's value.
+func (f *Field) Key(words []uint64) (key uint64, present bool) {
+	switch word := words[f.Position]; {
+	case f.Type == schema.TypeCounter:
+		return query.IntegerKey(int64(word)), true
+	case f.Type == schema.TypeNumber && word != 0:
+		return query.NumberKey(math.Float64frombits(^word)), true
+	default:
+		return word, word != 0
+	}
+}
+
+// Float64 returns the value of a counter or number field, or 0 if it is absent.
+func (f *Field) Float64(words []uint64) float64 {
+	word := words[f.Position]
+	if f.Type == schema.TypeNumber && word != 0 {
+		return math.Float64frombits(^word)
+	}
+	return float64(int64(word))
+}
+
+// Int64 returns the value of a timestamp or boolean field, or 0 if it is absent.
+func (f *Field) Int64(words []uint64) int64 {
+	if word := words[f.Position]; word != 0 {
+		return int64(word ^ 1<<63)
+	}
+	return 0
+}
+
+func (f *Field) encodeWord(value schema.Value) uint64 {
+	switch {
+	case value.IsAbsent():
+		return 0
+	case f.Type == schema.TypeCounter:
+		return uint64(value.Int64())
+	case f.Type == schema.TypeNumber:
+		return ^uint64(value.Int64())
+	default:
+		return query.IntegerKey(value.Int64())
+	}
+}
+
+// Layout maps the fields of one schema version to storage. It is immutable.
+// A later layout keeps every position, so any layout can read any entity.
+type Layout struct {
+	Fields []Field // Indexed by FieldID.
+	// RangeFields holds the number and timestamp fields in FieldID order.
+	RangeFields []Field
+	// WordCount is the length of Row.Words.
+	WordCount int
+
+	recordFields []Field // Indexed by Position.
+	rows         *offheap.Table
+	addedColumns []*offheap.Table // One table for each schema change that added fixed-width fields.
+}
+
+// extend returns the layout with the fields that it lacks, but without their tables.
+func (l Layout) extend(fields []schema.Field) *Layout {
+	firstAdded := len(l.Fields)
+	l.Fields, l.RangeFields, l.recordFields = slices.Clone(l.Fields), slices.Clone(l.RangeFields), slices.Clone(l.recordFields)
+	for id := firstAdded; id < len(fields); id++ {
+		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, jsonKey: `"` + fields[id].Name + `":`}
+		if field.IsFixedWidth() {
+			field.Position = l.WordCount
+			l.WordCount++
+		}
+		if field.Type == schema.TypeNumber || field.Type == schema.TypeTimestamp {
+			l.RangeFields = append(l.RangeFields, field)
+		}
+		l.Fields = append(l.Fields, field)
+	}
+	// Short values go first, so that they share a cache line with the id.
+	for _, fieldType := range []schema.Type{schema.TypeKeyword, schema.TypeKeywords, schema.TypeText, schema.TypeJSON} {
+		for id := firstAdded; id < len(fields); id++ {
+			if field := &l.Fields[id]; field.Type == fieldType {
+				field.Position = len(l.recordFields)
+				l.recordFields = append(l.recordFields, *field)
+			}
+		}
+	}
+	return &l
+}
+
+// Row is a consistent copy of an entity's mutable state.
+type Row struct {
+	Fingerprint uint64
+	Record      Reference
+	Words       []uint64
+}
+
+// ResizeRow gives row.Words the length that this layout needs.
+func (l *Layout) ResizeRow(row *Row) {
+	row.Words = slices.Grow(row.Words[:0], l.WordCount)[:l.WordCount]
+}
+
+// PrefetchRow loads the cache lines of a row.
+func (l *Layout) PrefetchRow(slot Slot) {
+	offheap.Prefetch(l.rows.Word(slot, 0))
+	offheap.Prefetch(l.rows.Word(slot, l.rows.Width()-1))
+}
+
+// LoadReference returns the current record of slot, or 0 if the slot is free.
+func (l *Layout) LoadReference(slot Slot) Reference {
+	return Reference(atomic.LoadUint64(l.rows.Word(slot, stateColumn)) % versionUnit)
+}
+
+// ReadRow copies the state of slot into a row that ResizeRow prepared, and reports whether
+// the slot holds an entity. It takes no lock.
+func (l *Layout) ReadRow(slot Slot, row *Row) bool {
+	source := l.rows.Row(slot)
+	for attempt := 1; ; attempt++ {
+		state := atomic.LoadUint64(&source[stateColumn])
+		row.Fingerprint = atomic.LoadUint64(&source[fingerprintColumn])
+		remaining := loadWords(row.Words, source[headerWords:])
+		for _, table := range l.addedColumns {
+			remaining = loadWords(remaining, table.Row(slot))
+		}
+		if state&versionUnit == 0 && atomic.LoadUint64(&source[stateColumn]) == state {
+			row.Record = Reference(state % versionUnit)
+			return row.Record != 0
+		}
+		if attempt%64 == 0 {
+			runtime.Gosched() // The writer was preempted.
+		}
+	}
+}
+
+func loadWords(destination, source []uint64) (remaining []uint64) {
+	remaining = destination[len(source):]
+	for index := range source {
+		destination[index] = atomic.LoadUint64(&source[index])
+	}
+	return remaining
+}
+
+// findWord returns the address of Row.Words[position] of slot.
+func (l *Layout) findWord(slot Slot, position int) *uint64 {
+	table, column := l.rows, headerWords+position
+	for next := 0; column >= table.Width(); next++ {
+		table, column = l.addedColumns[next], column-table.Width()
+	}
+	return table.Word(slot, column)
+}
+
+// WriteRow atomically replaces the state of slot. The caller holds the entity's lock.
+func (l *Layout) WriteRow(slot Slot, row *Row) {
+	state := l.rows.Word(slot, stateColumn)
+	version := atomic.AddUint64(state, versionUnit) &^ (versionUnit - 1)
+	atomic.StoreUint64(l.rows.Word(slot, fingerprintColumn), row.Fingerprint)
+	for position, word := range row.Words {
+		if address := l.findWord(slot, position); *address != word {
+			atomic.StoreUint64(address, word)
+		}
+	}
+	atomic.StoreUint64(state, version+versionUnit|uint64(row.Record))
+}
+
+// WriteWord replaces one word of slot. The caller holds the entity's lock. Unlike WriteRow it
+// never leaves the version odd, so a writer that is preempted here delays no reader.
+func (l *Layout) WriteWord(slot Slot, position int, word uint64) {
+	atomic.StoreUint64(l.findWord(slot, position), word)
+	atomic.AddUint64(l.rows.Word(slot, stateColumn), 2*versionUnit)
+}
+
+// Encode stores the fixed-width values in words and appends the record of id and the other
+// values to buffer. values is indexed by FieldID; a missing element is absent.
+func (l *Layout) Encode(buffer []byte, words []uint64, id []byte, values []schema.Value) Record {
+	clear(words)
+	for index := range min(len(values), len(l.Fields)) {
+		if field := &l.Fields[index]; field.IsFixedWidth() {
+			words[field.Position] = field.encodeWord(values[index])
+		}
+	}
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(id))), id...)
+	buffer = binary.AppendUvarint(buffer, uint64(len(l.recordFields)))
+	for index := range l.recordFields {
+		if id := int(l.recordFields[index].ID); id < len(values) && !values[id].IsAbsent() {
+			buffer = append(binary.AppendUvarint(buffer, uint64(len(values[id].Bytes())+1)), values[id].Bytes()...)
+		} else {
+			buffer = append(buffer, 0)
+		}
+	}
+	return buffer
+}

@@ -1,0 +1,122 @@
+package entity
+
+import (
+	"iter"
+	"math/rand/v2"
+
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/text"
+)
+
+// Record is the immutable part of an entity: the length-prefixed id, the number of values, and
+// for each value its length plus one (0 if absent) and its body. The numbers are unsigned varints.
+type Record []byte
+
+// readLength decodes a varint that this package wrote, so it needs no validation.
+func readLength(data []byte, offset int) (length, next int) {
+	for shift := uint(0); ; shift += 7 {
+		current := data[offset]
+		offset++
+		length |= int(current&0x7f) << (shift % 64)
+		if current < 0x80 {
+			return length, offset
+		}
+	}
+}
+
+// ID returns the entity's id.
+func (r Record) ID() []byte {
+	length, offset := readLength(r, 0)
+	return r[offset : offset+length]
+}
+
+// values iterates over the positions and bodies of the values that are present.
+func (r Record) values() iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		length, offset := readLength(r, 0)
+		valueCount, offset := readLength(r, offset+length)
+		for position := range valueCount {
+			if length, offset = readLength(r, offset); length == 0 {
+				continue
+			}
+			if !yield(position, r[offset:offset+length-1]) {
+				return
+			}
+			offset += length - 1
+		}
+	}
+}
+
+// Body returns the body of the value of a keyword, keywords, text or json field.
+func (r Record) Body(field *Field) (body []byte, present bool) {
+	for position, body := range r.values() {
+		if position >= field.Position {
+			return body, position == field.Position
+		}
+	}
+	return nil, false
+}
+
+// Keywords iterates over the elements in the body of a keyword or keywords field.
+func (f *Field) Keywords(body []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for length, offset := len(body), 0; f.Type == schema.TypeKeyword || offset < len(body); offset += length {
+			if f.Type == schema.TypeKeywords {
+				length, offset = readLength(body, offset)
+			}
+			if !yield(body[offset:offset+length]) || f.Type == schema.TypeKeyword {
+				return
+			}
+		}
+	}
+}
+
+// AppendText appends all text values of record, each followed by a space.
+func (l *Layout) AppendText(buffer []byte, record Record) []byte {
+	for position, body := range record.values() {
+		if position < len(l.recordFields) && l.recordFields[position].Type == schema.TypeText {
+			buffer = append(append(buffer, body...), ' ')
+		}
+	}
+	return buffer
+}
+
+// TextField stands for all text fields in a call of TermKey.
+const TextField schema.FieldID = schema.MaxFields
+
+// termMultiplier is odd, so multiplication by it is a bijection. It is random, so that
+// chosen values cannot form clusters in the hash tables that term keys index.
+var termMultiplier = rand.Uint64() | 1
+
+// TermKey returns the nonzero dictionary key of a field's query key, or of a text term.
+func TermKey(field schema.FieldID, key uint64) uint64 {
+	return max(1, (key+(uint64(field)+1)*0x9e3779b97f4a7c15)*termMultiplier)
+}
+
+// AppendTerms appends the dictionary keys of an entity, with repeats.
+func (l *Layout) AppendTerms(terms []uint64, analyzer *text.Analyzer, words []uint64, record Record) []uint64 {
+	for index := range l.Fields {
+		if field := &l.Fields[index]; field.Type == schema.TypeBoolean && words[field.Position] != 0 {
+			terms = append(terms, TermKey(field.ID, words[field.Position]))
+		}
+	}
+	for position, body := range record.values() {
+		if position >= len(l.recordFields) {
+			break
+		}
+		switch field := &l.recordFields[position]; field.Type {
+		case schema.TypeKeyword, schema.TypeKeywords:
+			for keyword := range field.Keywords(body) {
+				terms = append(terms, TermKey(field.ID, shard.Fingerprint(keyword)))
+			}
+		case schema.TypeText:
+			start := len(terms)
+			terms = analyzer.AppendTerms(terms, body)
+			for index := start; index < len(terms); index++ {
+				terms[index] = TermKey(TextField, terms[index])
+			}
+		}
+	}
+	return terms
+}

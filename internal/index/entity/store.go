@@ -1,0 +1,218 @@
+// Package entity stores the field values of one collection's entities outside the Go heap.
+//
+// An entity occupies a slot. The slot's row holds the fixed-width values, which change in place, and
+// refers to an immutable record with the id and the other values. A writer locks the stripe of the
+// entity's id. A reader takes no lock, and uses records only within an epoch of Store.Epochs.
+package entity
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+)
+
+// Slot numbers a row. An entity keeps its slot until it is removed; the slot is then reused.
+type Slot = uint32
+
+const (
+	stripeCount   = 128
+	slotsPerBlock = 64 // The number of slots that a stripe takes at a time.
+)
+
+// Store holds the entities of one collection.
+type Store struct {
+	Epochs     offheap.Epochs
+	ShardCount int
+
+	seed    maphash.Seed
+	layout  atomic.Pointer[Layout]
+	arena   arena
+	pages   pagePool
+	stripes [stripeCount]stripe
+
+	tablesMutex sync.Mutex
+	tables      []*offheap.Table // Guarded by tablesMutex. Invariant: each has at least slotCount rows.
+	slotCount   atomic.Uint32    // Changed under tablesMutex.
+}
+
+type stripe struct {
+	mutex       sync.Mutex
+	ids         idTable
+	entityCount atomic.Int64
+	freeSlots   []Slot
+	records     allocator
+}
+
+// NewStore returns an empty store. Large records go to files in scratchDirectory.
+func NewStore(fields []schema.Field, shardCount int, scratchDirectory string) *Store {
+	store := &Store{ShardCount: shardCount, seed: maphash.MakeSeed()}
+	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
+	layout := Layout{}.extend(fields)
+	layout.rows = store.AddTable(headerWords + layout.WordCount)
+	store.layout.Store(layout)
+	return store
+}
+
+// Layout returns the layout of the newest schema version. A writer calls it under the entity's lock.
+func (s *Store) Layout() *Layout { return s.layout.Load() }
+
+// SetFields adds the fields that the layout lacks. Calls must not overlap.
+func (s *Store) SetFields(fields []schema.Field) {
+	current := s.Layout()
+	next := current.extend(fields)
+	if addedWords := next.WordCount - current.WordCount; addedWords > 0 {
+		next.addedColumns = append(slices.Clone(current.addedColumns), s.AddTable(addedWords))
+	}
+	s.layout.Store(next)
+}
+
+// AddTable returns a table that has a row for every present and future slot.
+func (s *Store) AddTable(width int) *offheap.Table {
+	s.tablesMutex.Lock()
+	defer s.tablesMutex.Unlock()
+	table := offheap.NewTable(width)
+	table.Grow(int(s.SlotCount()))
+	s.tables = append(s.tables, table)
+	return table
+}
+
+// RemoveTable frees a result of AddTable once the current readers have exited.
+func (s *Store) RemoveTable(table *offheap.Table) {
+	s.tablesMutex.Lock()
+	defer s.tablesMutex.Unlock()
+	s.tables = slices.DeleteFunc(s.tables, func(other *offheap.Table) bool { return other == table })
+	s.Epochs.Defer(table.Free)
+}
+
+// SlotCount returns a number that exceeds every slot in use.
+func (s *Store) SlotCount() Slot { return s.slotCount.Load() }
+
+// Len returns the number of entities.
+func (s *Store) Len() (count int) {
+	for index := range s.stripes {
+		count += int(s.stripes[index].entityCount.Load())
+	}
+	return count
+}
+
+// Record resolves a reference that was read within the caller's epoch or under the entity's lock.
+func (s *Store) Record(reference Reference) Record { return s.arena.resolve(reference) }
+
+// PrefetchRecord loads the first cache lines of a record. It ignores reference 0.
+func (s *Store) PrefetchRecord(reference Reference) {
+	if reference != 0 {
+		record := s.Record(reference)
+		offheap.Prefetch(&record[0])
+		offheap.Prefetch(&record[min(len(record)-unitBytes, 64)])
+		offheap.Prefetch(&record[min(len(record)-unitBytes, 128)])
+	}
+}
+
+// WaitForWriters returns once every lock that is held at the time of the call has been released.
+// It also frees the records that no reader can use any more.
+func (s *Store) WaitForWriters() {
+	for index := range s.stripes {
+		stripe := &s.stripes[index]
+		stripe.mutex.Lock()
+		stripe.records.reclaim(&s.arena, &s.Epochs)
+		stripe.mutex.Unlock()
+	}
+}
+
+// Free releases all memory. There must be no reader or writer.
+func (s *Store) Free() {
+	for _, table := range s.tables {
+		table.Free()
+	}
+	s.pages.table.Free()
+	s.arena.free()
+}
+
+func (s *Store) appendNewSlots(slots []Slot) []Slot {
+	s.tablesMutex.Lock()
+	defer s.tablesMutex.Unlock()
+	end := s.SlotCount() + slotsPerBlock
+	for _, table := range s.tables {
+		table.Grow(int(end))
+	}
+	s.slotCount.Store(end)
+	for offset := range Slot(slotsPerBlock) {
+		slots = append(slots, end-1-offset)
+	}
+	return slots
+}
+
+// Handle is exclusive write access to one id.
+type Handle struct {
+	Exists      bool
+	Slot        Slot // Valid if Exists is set.
+	Fingerprint uint64
+
+	hash   uint32
+	store  *Store
+	stripe *stripe
+}
+
+// Lock locks id and finds its slot.
+//
+// Ids are equal if their fingerprints and 38 bits of a randomly seeded hash are equal. That separates
+// even ids whose fingerprints were made to collide, and saves the cache miss of reading the record.
+func (s *Store) Lock(id []byte) Handle {
+	hash := maphash.Bytes(s.seed, id)
+	handle := Handle{Fingerprint: shard.Fingerprint(id), hash: skewHash(uint32(hash >> 32)), store: s, stripe: &s.stripes[hash%stripeCount]}
+	handle.stripe.mutex.Lock()
+	page, rows := handle.stripe.ids.findPage(handle.hash), s.Layout().rows
+	for position := handle.hash; page != nil && page[position%pageEntries] != 0; position++ {
+		entry := page[position%pageEntries]
+		if slot := Slot(entry) - 1; uint32(entry>>32) == handle.hash && *rows.Word(slot, fingerprintColumn) == handle.Fingerprint {
+			handle.Exists, handle.Slot = true, slot
+			break
+		}
+	}
+	return handle
+}
+
+// Unlock ends the access.
+func (h *Handle) Unlock() { h.stripe.mutex.Unlock() }
+
+// AllocateSlot gives a slot to an id that does not exist. Readers see the entity after Replace.
+func (h *Handle) AllocateSlot() {
+	stripe := h.stripe
+	if len(stripe.freeSlots) == 0 {
+		stripe.freeSlots = h.store.appendNewSlots(stripe.freeSlots)
+	}
+	last := len(stripe.freeSlots) - 1
+	h.Exists, h.Slot, stripe.freeSlots = true, stripe.freeSlots[last], stripe.freeSlots[:last]
+	stripe.ids.insert(&h.store.pages, h.hash, h.Slot)
+	stripe.entityCount.Add(1)
+}
+
+// Replace atomically replaces all values with a result of layout.Encode.
+func (h *Handle) Replace(layout *Layout, words []uint64, record Record) {
+	reference := h.stripe.records.allocate(&h.store.arena, len(record))
+	copy(h.store.Record(reference), record)
+	h.replaceRow(layout, &Row{Fingerprint: h.Fingerprint, Record: reference, Words: words})
+}
+
+// Remove deletes an entity that exists.
+func (h *Handle) Remove() {
+	h.replaceRow(h.store.Layout(), &Row{})
+	h.stripe.ids.remove(h.hash, h.Slot)
+	h.stripe.freeSlots = append(h.stripe.freeSlots, h.Slot)
+	h.stripe.entityCount.Add(-1)
+	h.Exists = false
+}
+
+func (h *Handle) replaceRow(layout *Layout, row *Row) {
+	previous := layout.LoadReference(h.Slot)
+	layout.WriteRow(h.Slot, row)
+	if records := &h.stripe.records; previous != 0 {
+		records.retired = append(records.retired, retiredRecord{previous, h.store.Epochs.Current()})
+		records.reclaim(&h.store.arena, &h.store.Epochs)
+	}
+}

@@ -1,0 +1,115 @@
+// Package index holds the visible entities of one collection on one node, and answers exact ranked
+// queries over them while their counters change. docs/index.md describes the design.
+package index
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/search"
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+)
+
+// ErrClosed is the result of a search of a closed index.
+var ErrClosed = errors.New("index is closed")
+
+const maintenanceInterval = 500 * time.Millisecond
+
+// Options configures an Index.
+type Options struct {
+	// ShardCount is the number of shards of the cluster.
+	ShardCount int
+	// ScratchDirectory receives unlinked files that back the entities larger than 1 KiB.
+	// If it is empty, the default temporary directory is used.
+	ScratchDirectory string
+}
+
+// Index is the in-memory index of one collection. It is safe for concurrent use,
+// except that only Search and Close may overlap or follow Close.
+type Index struct {
+	store    *entity.Store
+	profiles atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
+	isClosed atomic.Bool
+
+	// mutex guards the fields below, and stores to profiles and isClosed.
+	mutex       sync.Mutex
+	collection  *schema.Collection
+	isLoading   bool
+	maintenance *time.Timer
+	closing     sync.WaitGroup // Rankings that are being closed.
+}
+
+// New returns an empty index.
+func New(collection *schema.Collection, options Options) (*Index, error) {
+	if options.ShardCount < 1 || options.ShardCount > shard.MaxCount {
+		return nil, fmt.Errorf("create index: ShardCount is %d; expected 1 to %d", options.ShardCount, shard.MaxCount)
+	}
+	if options.ScratchDirectory != "" {
+		if err := os.MkdirAll(options.ScratchDirectory, 0o700); err != nil {
+			return nil, fmt.Errorf("create index: %w", err)
+		}
+	}
+	index := &Index{store: entity.NewStore(collection.Fields, options.ShardCount, options.ScratchDirectory), collection: collection}
+	index.profiles.Store(new([]*indexedProfile))
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.addProfiles(false)
+	index.maintenance = time.AfterFunc(maintenanceInterval, index.maintain)
+	return index, nil
+}
+
+// Len returns the number of entities.
+func (x *Index) Len() int { return x.store.Len() }
+
+// Contains reports whether the index holds id.
+func (x *Index) Contains(id []byte) bool {
+	handle := x.store.Lock(id)
+	handle.Unlock()
+	return handle.Exists
+}
+
+// Search appends the best scope.Limit matches of plan to hits, in the order of an answer.
+func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
+	defer x.store.Epochs.Exit(x.store.Epochs.Enter())
+	if x.isClosed.Load() {
+		return ErrClosed
+	}
+	return search.Run(x.store, x.findRanking(&plan.Profile), plan, scope, hits)
+}
+
+func (x *Index) maintain() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed.Load() {
+		return
+	}
+	x.removeUnusedProfiles()
+	for _, profile := range *x.profiles.Load() {
+		profile.Maintain()
+	}
+	x.store.WaitForWriters()
+	x.store.Epochs.Collect()
+	x.maintenance.Reset(maintenanceInterval)
+}
+
+// Close waits for running searches and releases all memory.
+func (x *Index) Close() error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed.Swap(true) {
+		return nil
+	}
+	x.maintenance.Stop()
+	x.removeProfiles(func(*indexedProfile) bool { return true })
+	x.closing.Wait()
+	x.store.Epochs.Drain()
+	x.store.Free()
+	return nil
+}

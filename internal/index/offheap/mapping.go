@@ -1,0 +1,92 @@
+// Package offheap provides pointer-free memory that the garbage collector neither scans nor counts
+// toward its heap target, and the epochs that tell when such memory can be released.
+package offheap
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Map returns size zeroed bytes of anonymous memory. Like the Go allocator, it panics if there are none.
+func Map(size int, hugePages bool) []byte {
+	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("map %d bytes of memory: %v", size, err))
+	}
+	if hugePages {
+		adviseHugePages(mapping)
+	}
+	return mapping
+}
+
+// MapFile returns size zeroed bytes that are backed by an unlinked file in directory,
+// so that the kernel can evict them.
+func MapFile(directory string, size int) ([]byte, error) {
+	file, err := os.CreateTemp(directory, "index-*")
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, err
+	}
+	// Without allocated blocks, a store into the mapping would raise SIGBUS on a full disk.
+	if err := allocateBlocks(file, int64(size)); err != nil {
+		return nil, fmt.Errorf("allocate %d bytes in %s: %w", size, directory, err)
+	}
+	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// Unmap releases the result of Map or MapFile.
+func Unmap(mapping []byte) {
+	if err := unix.Munmap(mapping); err != nil {
+		panic(fmt.Sprintf("unmap %d bytes of memory: %v", len(mapping), err))
+	}
+}
+
+// Prefetch loads the cache line of a 4-byte aligned address. Nothing depends on the loaded value,
+// so the processor overlaps the cache misses of consecutive calls. The compiler keeps atomic loads.
+func Prefetch[T any](address *T) { atomic.LoadUint32((*uint32)(unsafe.Pointer(address))) }
+
+// minMappedBytes is the size from which a Buffer is worth two system calls.
+const minMappedBytes = 1 << 20
+
+// Buffer is a slice of a pointer-free type. A small one is on the Go heap. The zero value is empty.
+type Buffer[T any] struct {
+	Items   []T
+	mapping []byte
+}
+
+// NewBuffer returns a buffer of length zero values.
+func NewBuffer[T any](length int) Buffer[T] {
+	var item T
+	size := length * int(unsafe.Sizeof(item))
+	if size < minMappedBytes {
+		return Buffer[T]{Items: make([]T, length)}
+	}
+	mapping := Map(size, true)
+	return Buffer[T]{Items: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), length), mapping: mapping}
+}
+
+// Reserve ensures that count more items can be appended to Items within its capacity.
+func (b *Buffer[T]) Reserve(count int) {
+	if len(b.Items)+count <= cap(b.Items) {
+		return
+	}
+	grown := NewBuffer[T](max(len(b.Items)+count, 2*cap(b.Items)))
+	grown.Items = grown.Items[:copy(grown.Items, b.Items)]
+	b.Free()
+	*b = grown
+}
+
+// Free empties the buffer. No slice of Items may be used afterwards.
+func (b *Buffer[T]) Free() {
+	if b.mapping != nil {
+		Unmap(b.mapping)
+	}
+	*b = Buffer[T]{}
+}

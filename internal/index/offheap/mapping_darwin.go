@@ -1,0 +1,17 @@
+package offheap
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func adviseHugePages([]byte) {}
+
+func allocateBlocks(file *os.File, size int64) error {
+	request := unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: size}
+	if err := unix.FcntlFstore(file.Fd(), unix.F_PREALLOCATE, &request); err != nil {
+		return err
+	}
+	return file.Truncate(size)
+}

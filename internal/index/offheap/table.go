@@ -1,0 +1,56 @@
+package offheap
+
+import (
+	"fmt"
+	"unsafe"
+)
+
+const (
+	chunkBits = 18 // One word of every row of a chunk fills one 2 MiB huge page.
+	// MaxRows is the capacity of a Table.
+	MaxRows = 1 << 30
+)
+
+// Table is a growing array of rows of 64-bit words. Rows never move, and start as zeros.
+// Grow and Free need external synchronization; Row may run concurrently with Grow.
+type Table struct {
+	width    int
+	mappings [][]byte
+	chunks   [MaxRows >> chunkBits]unsafe.Pointer
+}
+
+// NewTable returns an empty table whose rows have width words.
+func NewTable(width int) *Table { return &Table{width: width} }
+
+// Grow makes the rows below rowCount accessible.
+func (t *Table) Grow(rowCount int) {
+	if rowCount > MaxRows {
+		panic(fmt.Sprintf("rowCount %d exceeds the table capacity of %d", rowCount, MaxRows))
+	}
+	for index := len(t.mappings); index<<chunkBits < rowCount; index++ {
+		// The first chunk has small pages, so that a small table occupies little memory.
+		mapping := Map(8*t.width<<chunkBits, index > 0)
+		t.mappings, t.chunks[index] = append(t.mappings, mapping), unsafe.Pointer(&mapping[0])
+	}
+}
+
+// Word returns the address of one word of the row at index.
+func (t *Table) Word(index uint32, column int) *uint64 {
+	offset := int(index&(1<<chunkBits-1))*t.width + column
+	return (*uint64)(unsafe.Add(t.chunks[index%MaxRows>>chunkBits], 8*offset))
+}
+
+// Row returns the words of the row at index.
+func (t *Table) Row(index uint32) []uint64 { return unsafe.Slice(t.Word(index, 0), t.width) }
+
+// Width returns the number of words in a row.
+func (t *Table) Width() int { return t.width }
+
+// Free releases all rows.
+func (t *Table) Free() {
+	for index, mapping := range t.mappings {
+		t.chunks[index] = nil
+		Unmap(mapping)
+	}
+	t.mappings = nil
+}

@@ -1,0 +1,245 @@
+package ranking
+
+import (
+	"runtime"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/index/segment"
+	"github.com/feeddb/feeddb/internal/text"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxSegmentWeight bounds the time and temporary memory of building one segment.
+	maxSegmentWeight = 1 << 20
+	// maxRisingEntries is the size of the largest build in which rising entities keep their headroom.
+	maxRisingEntries = 1 << 15
+	// batchLength is the number of entities whose cache misses are overlapped.
+	batchLength = 64
+)
+
+// Build adds the existing entities, on all processors.
+func (r *Ranking) Build() { r.buildAll(runtime.GOMAXPROCS(0)) }
+
+// BuildInBackground starts to add the existing entities, on a quarter of the processors.
+func (r *Ranking) BuildInBackground() {
+	r.builds.Go(func() { r.buildAll(max(1, runtime.GOMAXPROCS(0)/4)) })
+}
+
+func (r *Ranking) buildAll(parallelism int) {
+	build := build{Ranking: r, parallelism: parallelism}
+	build.collect(int(r.store.SlotCount()), 0, func(index int) uint32 { return uint32(index) })
+	if build.finish() {
+		r.isReady.Store(true)
+	}
+}
+
+func (r *Ranking) flushMemtable(memtable *Memtable) {
+	slots := make([]uint32, 0, memtableWeight)
+	for _, entry := range memtable.Entries() {
+		// The flag is the lowest bit here, so that sorting makes the entries of one slot adjacent.
+		if slots = append(slots, entry.Slot<<1); !entry.isRising {
+			slots[len(slots)-1] |= 1
+		}
+	}
+	slices.Sort(slots)
+	slots = slices.CompactFunc(slots, func(a, b uint32) bool { return a>>1 == b>>1 })
+	build := build{Ranking: r, parallelism: 1, memtable: memtable}
+	build.collect(len(slots), memtable.generation, func(index int) uint32 { return slots[index]>>1 | ^slots[index]&1*risingFlag })
+	build.finish()
+}
+
+func (r *Ranking) mergeSegments(inputs []*Segment) {
+	entryCount := 0
+	for _, input := range inputs {
+		entryCount += input.Len()
+	}
+	clearedFlags := uint32(0)
+	if entryCount > maxRisingEntries {
+		clearedFlags = risingFlag
+	}
+	build := build{Ranking: r, parallelism: 1, inputs: inputs}
+	build.entries.Reserve(entryCount)
+	for _, input := range inputs {
+		build.collect(input.Len(), input.Generation, func(rank int) uint32 { return input.slots.Items[rank] &^ clearedFlags })
+	}
+	build.finish()
+}
+
+// build replaces a memtable or segments with new segments that hold their current entries.
+//
+// It locks no entity. One that is replaced meanwhile gets a generation above the build's,
+// so whatever the build has read of it ends up in an outdated entry.
+type build struct {
+	*Ranking
+	parallelism int
+	memtable    *Memtable
+	inputs      []*Segment
+	generation  Generation
+	entries     offheap.Buffer[buildEntry]
+}
+
+// buildPart is a range of a build's sorted entries that becomes one segment.
+type buildPart struct {
+	entries    []buildEntry
+	output     *Segment
+	sumLimits  offheap.Buffer[uint32] // By rank.
+	needsFlush bool
+}
+
+// forEachBatch calls visit within an epoch for consecutive batches of entries, after prefetching their
+// placements and, unless row is nil, their rows. It stops early once the ranking is closed.
+func (r *Ranking) forEachBatch(entries []buildEntry, row *entity.Row, visit func(layout *entity.Layout, start int, batch []buildEntry)) {
+	layout := r.store.Layout()
+	if row != nil {
+		layout.ResizeRow(row)
+	}
+	var pacer segment.Pacer
+	for start := 0; start < len(entries) && !r.isClosed.Load(); start += batchLength {
+		batch := entries[start:min(start+batchLength, len(entries))]
+		for index := range batch {
+			if r.loadPlacement(batch[index].slot()); row != nil {
+				layout.PrefetchRow(batch[index].slot())
+			}
+		}
+		epoch := r.store.Epochs.Enter()
+		visit(layout, start, batch)
+		r.store.Epochs.Exit(epoch)
+		pacer.Advance(8 * batchLength)
+	}
+}
+
+// collect scores and adds those of count entries of one generation that are current.
+func (b *build) collect(count int, generation Generation, getTaggedSlot func(index int) uint32) {
+	b.generation = max(b.generation, generation)
+	b.entries.Reserve(count)
+	unfiltered := b.entries.Items[len(b.entries.Items):][:count]
+	for index := range unfiltered {
+		unfiltered[index].taggedSlot = getTaggedSlot(index)
+	}
+	var row entity.Row
+	b.forEachBatch(unfiltered, &row, func(layout *entity.Layout, _ int, batch []buildEntry) {
+		for _, entry := range batch {
+			if b.LoadGeneration(entry.slot()) > generation || !layout.ReadRow(entry.slot(), &row) {
+				continue
+			}
+			sum := b.Sum(row.Words)
+			if entry.taggedSlot&risingFlag != 0 {
+				sum = b.addHeadroom(sum)
+			}
+			entry.key, entry.weight = encodeScore(b.Score(sum, row.Words)), uint32(computeWeight(row.Record.Size()))
+			b.entries.Items = append(b.entries.Items, entry)
+		}
+	})
+}
+
+// finish builds and publishes the segments. It returns false if the ranking was closed first.
+func (b *build) finish() bool {
+	defer b.entries.Free()
+	sortEntries(b.store, b.entries.Items)
+	parts := b.splitEntries()
+	b.forEachPart(parts, func(part *buildPart) {
+		b.indexPart(part)
+		part.needsFlush = b.largestIncrement > 0 && b.lowerSumLimits(part)
+	})
+	isPublished := b.publish(parts)
+	b.forEachPart(parts, func(part *buildPart) {
+		if !isPublished {
+			part.output.free()
+		} else if b.largestIncrement > 0 {
+			b.raiseSumLimits(part)
+		}
+		part.sumLimits.Free()
+		b.mutex.Lock()
+		part.output.isBusy = false
+		b.mutex.Unlock()
+		if part.needsFlush {
+			b.Flush()
+		}
+	})
+	return isPublished
+}
+
+// splitEntries divides the sorted entries into parts of equal weight.
+func (b *build) splitEntries() (parts []*buildPart) {
+	entries, totalWeight := b.entries.Items, 0
+	for index := range entries {
+		totalWeight += int(entries[index].weight)
+	}
+	partWeight := totalWeight/(1+totalWeight/maxSegmentWeight) + 1
+	for start, end := 0, 0; start < len(entries); start = end {
+		output := &Segment{Generation: b.generation, isFirst: start == 0, isBusy: true}
+		for ; end < len(entries) && output.weight < partWeight; end++ {
+			output.weight += int(entries[end].weight)
+		}
+		b.assignBounds(output, entries, start, end)
+		parts = append(parts, &buildPart{entries: entries[start:end], output: output})
+	}
+	return parts
+}
+
+func (b *build) forEachPart(parts []*buildPart, process func(*buildPart)) {
+	if len(parts) == 1 {
+		process(parts[0])
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(b.parallelism)
+	for _, part := range parts {
+		group.Go(func() error { process(part); return nil })
+	}
+	_ = group.Wait() // No function returns an error.
+}
+
+// indexPart builds the inverted index of a part and computes its sum limits.
+func (b *build) indexPart(part *buildPart) {
+	output, rangeFields := part.output, b.store.Layout().RangeFields
+	output.slots, part.sumLimits = offheap.NewBuffer[uint32](len(part.entries)), offheap.NewBuffer[uint32](len(part.entries))
+	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
+	var (
+		row               entity.Row
+		analyzer          text.Analyzer
+		terms, columnKeys []uint64
+	)
+	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
+		for index := range batch {
+			b.store.PrefetchRecord(layout.LoadReference(batch[index].slot()))
+		}
+		for index, entry := range batch {
+			rank := start + index
+			output.slots.Items[rank], terms, columnKeys = entry.taggedSlot, terms[:0], columnKeys[:0]
+			if layout.ReadRow(entry.slot(), &row) {
+				terms = layout.AppendTerms(terms, &analyzer, row.Words, b.store.Record(row.Record))
+				for column := range rangeFields {
+					key, _ := rangeFields[column].Key(row.Words)
+					columnKeys = append(columnKeys, key)
+				}
+				part.sumLimits.Items[rank] = b.computeSumLimit(output.Bound(uint32(rank)), row.Words)
+			}
+			builder.Add(terms, columnKeys)
+		}
+	})
+	output.Segment = builder.Finish()
+}
+
+func (b *build) publish(parts []*buildPart) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClosed.Load() {
+		return false
+	}
+	next := &View{
+		Segments:  slices.DeleteFunc(slices.Clone(b.View().Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
+		Memtables: slices.DeleteFunc(slices.Clone(b.View().Memtables), func(memtable *Memtable) bool { return memtable == b.memtable }),
+	}
+	for _, part := range parts {
+		next.Segments = append(next.Segments, part.output)
+	}
+	b.view.Store(next)
+	for _, input := range b.inputs {
+		b.store.Epochs.Defer(input.free)
+	}
+	return true
+}

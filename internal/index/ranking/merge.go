@@ -1,0 +1,143 @@
+package ranking
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	// The smallest segments are merged once they weigh a multiple of the largest among them.
+	// The multiple is high while entries arrive, which bounds how often an entity is indexed again.
+	busyMergeRatio = 8.0
+	idleMergeRatio = 1.5
+	// buildNanoseconds is the cost of indexing one unit of weight. Segments are also merged once
+	// searches have lost as much time to them as the merge takes.
+	buildNanoseconds = 600
+	// maxMergeWeight bounds the memory that a merge needs beside its inputs.
+	maxMergeWeight = 4 * maxSegmentWeight
+	// maxWaitingSegments is the number of mergeable segments at which writers merge by themselves.
+	maxWaitingSegments = 64
+	// A segment is rebuilt if more than maxOutdatedSamples of sampleCount random entries are outdated.
+	sampleCount        = 128
+	maxOutdatedSamples = 48
+)
+
+// Maintain starts the merges that no flush triggers. The owner calls it a few times a second.
+func (r *Ranking) Maintain() {
+	epoch := r.store.Epochs.Enter()
+	if segments := r.View().Segments; len(segments) > 0 {
+		r.sampleOutdatedEntries(segments[rand.IntN(len(segments))])
+	}
+	r.store.Epochs.Exit(epoch)
+
+	r.mutex.Lock()
+	ratio := busyMergeRatio
+	if r.maintenanceStart == r.View().Generation() {
+		ratio = idleMergeRatio
+	}
+	r.maintenanceStart = r.View().Generation()
+	r.mutex.Unlock()
+	r.startMerges(ratio)
+}
+
+// sampleOutdatedEntries makes a segment that wastes much memory due for a rebuild.
+func (r *Ranking) sampleOutdatedEntries(segment *Segment) {
+	layout, outdatedCount := r.store.Layout(), 0
+	for range sampleCount {
+		if slot := segment.Slot(rand.Uint32N(uint32(segment.Len()))); r.LoadGeneration(slot) > segment.Generation || layout.LoadReference(slot) == 0 {
+			outdatedCount++
+		}
+	}
+	if outdatedCount > maxOutdatedSamples {
+		segment.AddSearchCost(0, segment.weight*buildNanoseconds)
+	}
+}
+
+// startMerges starts the merges that are due. If merges have fallen behind, it runs one itself.
+func (r *Ranking) startMerges(ratio float64) {
+	for {
+		inputs, weight, isBehind := r.claimMerge(ratio)
+		if inputs == nil {
+			return
+		}
+		if isBehind {
+			r.runMerge(inputs, weight)
+			return
+		}
+		go func() {
+			r.runMerge(inputs, weight)
+			r.startMerges(busyMergeRatio)
+		}()
+	}
+}
+
+func (r *Ranking) runMerge(inputs []*Segment, weight int) {
+	defer r.builds.Done()
+	r.mergeSegments(inputs)
+	r.store.Epochs.Collect()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.Index(r.mergeWeights, weight)
+	r.mergeWeights = slices.Delete(r.mergeWeights, index, index+1)
+}
+
+// claimMerge reserves the inputs of the next merge, which the caller passes to runMerge.
+func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBehind bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed.Load() {
+		return nil, 0, false
+	}
+	var mergeable, wasteful []*Segment
+	for _, segment := range r.View().Segments {
+		// The later segments of a build are full and hold low scores, so merging them gains nothing.
+		if !segment.isBusy && segment.isFirst {
+			mergeable = append(mergeable, segment)
+		}
+		if !segment.isBusy && segment.outdatedCost.Load() >= int64(segment.weight)*buildNanoseconds {
+			wasteful = append(wasteful, segment)
+		}
+	}
+	slices.SortFunc(mergeable, func(a, b *Segment) int { return cmp.Compare(a.weight, b.weight) })
+
+	// Concurrent merges differ in size, so there are few of them, and none delays a much smaller one.
+	weightLimit := maxMergeWeight
+	if len(r.mergeWeights) > 0 {
+		weightLimit = slices.Min(r.mergeWeights) / 4
+	}
+	inputs = chooseMerge(mergeable, ratio, weightLimit)
+	if inputs == nil && len(mergeable) > maxWaitingSegments {
+		inputs, isBehind = chooseMerge(mergeable, ratio, maxWaitingSegments*mergeable[maxWaitingSegments/2].weight), true
+	}
+	if inputs == nil && len(wasteful) > 0 && wasteful[0].weight <= weightLimit {
+		inputs, isBehind = wasteful[:1], false
+	}
+	if inputs == nil {
+		return nil, 0, false
+	}
+	for _, input := range inputs {
+		input.isBusy = true
+		weight += input.weight
+	}
+	r.mergeWeights = append(r.mergeWeights, weight)
+	r.builds.Add(1)
+	return inputs, weight, isBehind
+}
+
+// chooseMerge returns the longest prefix of segments, which ascend in weight, that is worth merging, or nil.
+func chooseMerge(segments []*Segment, ratio float64, weightLimit int) (inputs []*Segment) {
+	weight, searchCost := 0, int64(0)
+	for index, largest := range segments {
+		if weight += largest.weight; weight > weightLimit {
+			break
+		}
+		searchCost += largest.outdatedCost.Load()
+		isLargeEnough := float64(weight) >= min(ratio*float64(largest.weight), maxMergeWeight-maxSegmentWeight)
+		if index > 0 && (isLargeEnough || searchCost >= int64(weight)*buildNanoseconds) {
+			inputs = segments[:index+1]
+		}
+		searchCost += largest.visitCost.Load() // The visits of the largest input remain after a merge.
+	}
+	return inputs
+}

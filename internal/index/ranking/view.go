@@ -1,0 +1,122 @@
+package ranking
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/index/segment"
+)
+
+// Generation numbers the memtables of a ranking from 1.
+type Generation uint64
+
+// View is an immutable set of segments and memtables that held a current entry for every entity
+// when it was published. It is valid within the epoch in which it was obtained.
+type View struct {
+	Segments  []*Segment
+	Memtables []*Memtable // In ascending generation order. Only the last one receives entries.
+}
+
+// Generation returns the generation of the newest memtable.
+func (v *View) Generation() Generation { return v.openMemtable().generation }
+
+func (v *View) openMemtable() *Memtable { return v.Memtables[len(v.Memtables)-1] }
+
+// Signature is a Bloom filter of term keys.
+type Signature [2]uint64
+
+// Add inserts a term key.
+func (s *Signature) Add(key uint64) {
+	s[0] |= 1 << (key >> 58)
+	s[1] |= 1 << (key >> 52 % 64)
+}
+
+// MayContain reports whether every key of other may have been inserted.
+func (s *Signature) MayContain(other Signature) bool { return other[0]&^s[0]|other[1]&^s[1] == 0 }
+
+// memtableWeight is the weight at which a memtable is sealed. Every search scans the memtables.
+const memtableWeight = 256
+
+// computeWeight returns the cost of indexing an entity, in units of a typical one.
+func computeWeight(recordSize int) int { return 1 + recordSize/256 }
+
+// Memtable is an append-only list of the entries that are in no segment yet.
+type Memtable struct {
+	generation Generation
+	weight     int // Guarded by Ranking.mutex.
+	length     atomic.Int32
+	entries    [memtableWeight]MemtableEntry
+}
+
+// MemtableEntry describes an entity as it was when the entry was appended.
+type MemtableEntry struct {
+	Bound     float64 // An upper bound of the base score while the entry is current.
+	Signature Signature
+	Slot      entity.Slot
+	isRising  bool
+}
+
+// Entries returns the entries that have been appended so far.
+func (m *Memtable) Entries() []MemtableEntry { return m.entries[:m.length.Load()] }
+
+// risingFlag marks the slot of an entry whose entity has recently outgrown a bound.
+const risingFlag = 1 << 31
+
+// Segment is an inverted index whose ranks are in descending order of score, then ascending order
+// of id, as of the time when it was built.
+type Segment struct {
+	*segment.Segment
+	// An entry is current while its slot's generation does not exceed Generation.
+	Generation Generation
+
+	slots offheap.Buffer[uint32] // By rank, with risingFlag.
+	// By step: the descending upper bounds of the base scores of current entries, and the highest
+	// score from that step on of an entry that was not sorted at the bound.
+	bounds, untiedBounds []float64
+	weight               int
+	isFirst              bool // It holds the top ranks of the build that produced it.
+
+	isBusy bool // A build uses it. Guarded by Ranking.mutex.
+	// Nanoseconds that searches have spent on opening the segment, and on its outdated entries.
+	visitCost, outdatedCost atomic.Int64
+}
+
+// Slot returns the slot of the entry at rank.
+func (s *Segment) Slot(rank uint32) entity.Slot { return s.slots.Items[rank] &^ risingFlag }
+
+// Bound returns an upper bound of the base scores of the current entries from rank on.
+func (s *Segment) Bound(rank uint32) float64 { return s.bounds[findStep(rank)] }
+
+// OrdersTiesByID reports whether, among the current entries from rank on, one that scores
+// Bound(rank)+boost with boost has a higher id than all before it. Only rounding prevents that.
+func (s *Segment) OrdersTiesByID(rank uint32, boost float64) bool {
+	step := findStep(rank)
+	return s.untiedBounds[step]+boost < s.bounds[step]+boost
+}
+
+// AddSearchCost records time that searches have lost to the segment, which a merge would save.
+func (s *Segment) AddSearchCost(visitNanoseconds, outdatedNanoseconds int) {
+	s.visitCost.Add(int64(visitNanoseconds))
+	s.outdatedCost.Add(int64(outdatedNanoseconds))
+}
+
+func (s *Segment) free() {
+	s.Segment.Free()
+	s.slots.Free()
+}
+
+// A step is a range of ranks that share a bound. There are 8 steps for each doubling of the rank,
+// and none is wider than 1<<maxStepBits.
+const maxStepBits = 8
+
+func findStep(rank uint32) int {
+	widthBits := min(bits.Len32(rank>>4), maxStepBits)
+	return 8*widthBits + int(rank>>(widthBits&31))
+}
+
+func findStepStart(step int) int {
+	widthBits := min(max(step/8-1, 0), maxStepBits)
+	return (step - 8*widthBits) << widthBits
+}

@@ -1,0 +1,26 @@
+package search
+
+import (
+	"strconv"
+
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+)
+
+func (s *searcher) renderHits(hits *query.Hits) {
+	for index := range s.top.hits {
+		s.store.PrefetchRecord(s.top.getRow(index).Record)
+	}
+	buffer := s.buffer
+	for index, hit := range s.top.hits {
+		row := s.top.getRow(index)
+		record := s.store.Record(row.Record)
+		buffer = schema.AppendJSONString(append(buffer[:0], `{"id":`...), record.ID())
+		buffer = strconv.AppendInt(append(buffer, `,"shard":`...), int64(shard.ForFingerprint(row.Fingerprint, s.store.ShardCount)), 10)
+		buffer = schema.AppendJSONNumber(append(buffer, `,"score":`...), hit.score)
+		buffer = append(s.layout.AppendFieldsJSON(append(buffer, `,"fields":`...), s.plan.Fields, row.Words, record), '}')
+		hits.Append(query.Hit{Score: hit.score, ID: record.ID(), JSON: buffer})
+	}
+	s.buffer = buffer
+}

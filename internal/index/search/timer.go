@@ -1,0 +1,50 @@
+package search
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/query"
+)
+
+// Estimated costs. They choose between strategies and space the readings of the clock.
+const (
+	postingNanoseconds   = 1
+	lookupNanoseconds    = 12
+	candidateNanoseconds = 40
+	segmentNanoseconds   = 500
+)
+
+const (
+	clockNanoseconds = 50_000 // The estimated work between two readings of the clock.
+	yieldInterval    = 200 * time.Microsecond
+)
+
+// timer enforces Scope.Deadline and calls Scope.Yield. A short search never reads the clock.
+type timer struct {
+	scope      *query.Scope
+	spent      int
+	lastYield  time.Time
+	hasExpired bool
+}
+
+// spend records estimated work, and reports whether the deadline has passed.
+func (t *timer) spend(nanoseconds int) bool {
+	if t.spent += nanoseconds; t.spent >= clockNanoseconds {
+		t.readClock()
+	}
+	return t.hasExpired
+}
+
+func (t *timer) readClock() {
+	t.spent = 0
+	now := time.Now()
+	switch {
+	case !t.scope.Deadline.IsZero() && now.After(t.scope.Deadline):
+		t.hasExpired = true
+	case t.lastYield.IsZero():
+		t.lastYield = now
+	case t.scope.Yield != nil && now.Sub(t.lastYield) >= yieldInterval:
+		t.scope.Yield()
+		t.lastYield = time.Now()
+	}
+}

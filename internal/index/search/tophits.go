@@ -1,0 +1,115 @@
+package search
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/feeddb/feeddb/internal/index/entity"
+)
+
+// topHits holds the best hits so far. Candidates arrive nearly in order, so it is a sorted array.
+type topHits struct {
+	store *entity.Store
+	limit int
+	// threshold is the lowest score that can still enter.
+	threshold float64
+	hits      []hit
+	// rows holds for each hit its fingerprint, its record's reference and wordCount words.
+	rows      []uint64
+	wordCount int
+}
+
+type hit struct {
+	score     float64
+	rowOffset int
+}
+
+func (t *topHits) reset(store *entity.Store, limit, wordCount int, threshold float64) {
+	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0], rows: t.rows[:0], wordCount: wordCount}
+}
+
+func (t *topHits) isFull() bool { return len(t.hits) == t.limit }
+
+func (t *topHits) getRow(index int) entity.Row {
+	stored := t.rows[t.hits[index].rowOffset:]
+	return entity.Row{Fingerprint: stored[0], Record: entity.Reference(stored[1]), Words: stored[2 : 2+t.wordCount]}
+}
+
+// compareID compares the id of the hit at index with the id in a record.
+func (t *topHits) compareID(index int, record entity.Reference) int {
+	return bytes.Compare(t.store.Record(t.getRow(index).Record).ID(), t.store.Record(record).ID())
+}
+
+func (t *topHits) containsID(fingerprint uint64, id []byte) bool {
+	for index, hit := range t.hits {
+		if t.rows[hit.rowOffset] == fingerprint && bytes.Equal(t.store.Record(t.getRow(index).Record).ID(), id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *topHits) insert(score float64, row *entity.Row) {
+	position := len(t.hits)
+	for position > 0 && t.hits[position-1].score < score {
+		position--
+	}
+	if position > 0 && t.hits[position-1].score == score && t.compareID(position-1, row.Record) > 0 {
+		position = sort.Search(position-1, func(index int) bool {
+			return t.hits[index].score == score && t.compareID(index, row.Record) > 0
+		})
+	}
+	if position == t.limit {
+		return
+	}
+	if !t.isFull() {
+		t.hits = append(t.hits, hit{rowOffset: len(t.rows)})
+		t.rows = slices.Grow(t.rows, 2+t.wordCount)[:len(t.rows)+2+t.wordCount]
+	}
+	last := len(t.hits) - 1
+	offset := t.hits[last].rowOffset
+	copy(t.hits[position+1:], t.hits[position:])
+	t.hits[position] = hit{score, offset}
+	t.rows[offset], t.rows[offset+1] = row.Fingerprint, uint64(row.Record)
+	copy(t.rows[offset+2:], row.Words)
+	if t.isFull() {
+		t.threshold = t.hits[last].score
+	}
+}
+
+// slotSet is a linear-probing hash set. An entry is a slot plus one.
+type slotSet struct {
+	entries []uint32
+	count   int
+}
+
+func (s *slotSet) reset(expectedCount int) {
+	size := 4 << bits.Len(uint(min(expectedCount, 1024)))
+	s.entries, s.count = slices.Grow(s.entries[:0], size)[:size], 0
+	clear(s.entries)
+}
+
+// add inserts slot and reports whether it is new.
+func (s *slotSet) add(slot entity.Slot) bool {
+	if 2*s.count > len(s.entries) {
+		previous := s.entries
+		s.entries, s.count = make([]uint32, 4*len(previous)), 0
+		for _, entry := range previous {
+			if entry != 0 {
+				s.add(entry - 1)
+			}
+		}
+	}
+	for position := uint64(slot) * 0x9e3779b97f4a7c15 >> 32; ; position++ {
+		switch entry := &s.entries[position&uint64(len(s.entries)-1)]; *entry {
+		case 0:
+			*entry = slot + 1
+			s.count++
+			return true
+		case slot + 1:
+			return false
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package segment
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/index/offheap"
+)
+
+// Builder builds a Segment from entities that are added in rank order.
+type Builder struct {
+	pacer Pacer
+	// terms is a linear-probing table that is indexed by the top bits of a key.
+	terms     offheap.Buffer[termCounter]
+	shift     uint
+	termCount uint32
+	// occurrences holds for each rank its number of terms, followed by their ordinals.
+	occurrences offheap.Buffer[uint32]
+	columns     []offheap.Buffer[uint64]
+	rankCount   int
+}
+
+type termCounter struct {
+	key            uint64
+	ordinal, count uint32
+}
+
+// NewBuilder returns a builder for rankCount entities with columnCount range columns.
+func NewBuilder(rankCount, columnCount int) *Builder {
+	builder := &Builder{columns: make([]offheap.Buffer[uint64], columnCount)}
+	for index := range builder.columns {
+		builder.columns[index] = offheap.NewBuffer[uint64](rankCount)
+	}
+	builder.occurrences.Reserve(16 * rankCount)
+	builder.resizeTerms(bits.Len(uint(max(rankCount-1, min(4*rankCount, 1<<15)))))
+	return builder
+}
+
+func (b *Builder) findCounter(key uint64) *termCounter {
+	terms := b.terms.Items
+	for position := key >> (b.shift % 64); ; position++ {
+		if counter := &terms[position&uint64(len(terms)-1)]; counter.key == key || counter.key == 0 {
+			return counter
+		}
+	}
+}
+
+func (b *Builder) resizeTerms(sizeBits int) {
+	previous := b.terms
+	b.terms, b.shift = offheap.NewBuffer[termCounter](1<<sizeBits), uint(64-sizeBits)
+	for _, counter := range previous.Items {
+		if counter.key != 0 {
+			*b.findCounter(counter.key) = counter
+		}
+		b.pacer.Advance(1)
+	}
+	previous.Free()
+}
+
+// Add adds the next rank, with its nonzero term keys, which may repeat, and its key in each range column.
+func (b *Builder) Add(termKeys, columnKeys []uint64) {
+	for (int(b.termCount)+len(termKeys))*3 > len(b.terms.Items)*2 {
+		b.resizeTerms(65 - int(b.shift))
+	}
+	for _, key := range termKeys {
+		offheap.Prefetch(&b.terms.Items[key>>(b.shift%64)])
+	}
+	b.occurrences.Reserve(1 + len(termKeys))
+	occurrences := append(b.occurrences.Items, uint32(len(termKeys)))
+	for _, key := range termKeys {
+		counter := b.findCounter(key)
+		if counter.key == 0 {
+			counter.key, counter.ordinal = key, b.termCount
+			b.termCount++
+		}
+		counter.count++
+		occurrences = append(occurrences, counter.ordinal)
+	}
+	b.occurrences.Items = occurrences
+	for column, key := range columnKeys {
+		b.columns[column].Items[b.rankCount] = key
+	}
+	b.rankCount++
+	b.pacer.Advance(16 + 4*len(termKeys))
+}
+
+// Finish returns the segment and frees the builder.
+func (b *Builder) Finish() *Segment {
+	segment := &Segment{length: b.rankCount}
+	for index := range b.columns {
+		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.pacer))
+		b.columns[index].Free()
+	}
+	counters := b.sortCounters()
+	defer b.terms.Free()
+	ranks, ends := b.invertOccurrences(counters)
+	defer ranks.Free()
+	defer ends.Free()
+	b.occurrences.Free()
+
+	segment.allocate(counters)
+	position := uint64(0)
+	for _, counter := range counters {
+		end := ends.Items[counter.ordinal]
+		list := slices.Compact(ranks.Items[end-counter.count : end])
+		position = max(position, segment.findHome(counter.key))
+		segment.dictionary.Items[position] = Term{key: counter.key, head: [1]uint32{list[0]}, offset: segment.appendList(list)}
+		position++
+		b.pacer.Advance(4 + len(list)/4)
+	}
+	return segment
+}
+
+// sortCounters destroys the hash table and returns its entries in descending key order.
+// The table is sorted except within clusters, so an insertion sort takes linear time.
+func (b *Builder) sortCounters() []termCounter {
+	counters := b.terms.Items[:0]
+	var wrapped []termCounter // Entries whose probes ran past the end of the table.
+	insert := func(counter termCounter) {
+		position := len(counters)
+		for counters = counters[:position+1]; position > 0 && counters[position-1].key > counter.key; position-- {
+			counters[position] = counters[position-1]
+		}
+		counters[position] = counter
+	}
+	for position, counter := range b.terms.Items {
+		if counter.key>>b.shift > uint64(position) {
+			wrapped = append(wrapped, counter)
+		} else if counter.key != 0 {
+			insert(counter)
+		}
+		b.pacer.Advance(1)
+	}
+	for _, counter := range wrapped {
+		insert(counter)
+	}
+	slices.Reverse(counters)
+	return counters
+}
+
+// invertOccurrences returns the ranks grouped by term, and the end of each group by the term's ordinal.
+func (b *Builder) invertOccurrences(counters []termCounter) (ranks, ends offheap.Buffer[uint32]) {
+	ranks, ends = offheap.NewBuffer[uint32](len(b.occurrences.Items)-b.rankCount), offheap.NewBuffer[uint32](len(counters))
+	start := uint32(0)
+	for _, counter := range counters {
+		ends.Items[counter.ordinal] = start
+		start += counter.count
+	}
+	remaining := b.occurrences.Items
+	for rank := range uint32(b.rankCount) {
+		termCount := remaining[0]
+		for _, ordinal := range remaining[1 : 1+termCount] {
+			ranks.Items[ends.Items[ordinal]] = rank
+			ends.Items[ordinal]++
+		}
+		remaining = remaining[1+termCount:]
+		b.pacer.Advance(1 + int(termCount))
+	}
+	return ranks, ends
+}
+
+// maxSparseTerms is the term count up to which a dictionary is half empty, which shortens its probes.
+const maxSparseTerms = 1 << 17
+
+// allocate sizes the dictionary and the lists for counters, which are in descending key order.
+func (s *Segment) allocate(counters []termCounter) {
+	s.homeCount = uint64(1 + len(counters) + max(len(counters)/4, min(len(counters), maxSparseTerms)))
+	end, postingCount, bitmapCount := uint64(0), 1, 0
+	for _, counter := range counters {
+		end = max(end, s.findHome(counter.key)) + 1
+		switch {
+		case counter.count == 1:
+		case s.isDense(counter.count):
+			postingCount += 2
+			bitmapCount++
+		default:
+			postingCount += 1 + int(counter.count)
+		}
+	}
+	s.dictionary = offheap.NewBuffer[Term](int(max(end, s.homeCount)) + 1)
+	// The counts include repeats, so a list that seems dense here can turn out to be sparse.
+	s.postings = offheap.NewBuffer[uint32](postingCount + bitmapCount*(s.length/denseRatio))
+	s.bitmaps = offheap.NewBuffer[uint64](bitmapCount * s.WordCount())
+	s.postings.Items, s.bitmaps.Items = s.postings.Items[:1], s.bitmaps.Items[:0]
+}
+
+// appendList stores ranks within the allocated capacity and returns the value for Term.offset.
+func (s *Segment) appendList(ranks []uint32) (offset uint32) {
+	if len(ranks) == 1 {
+		return 0
+	}
+	offset = uint32(len(s.postings.Items))
+	s.postings.Items = append(s.postings.Items, uint32(len(ranks)))
+	if !s.isDense(uint32(len(ranks))) {
+		s.postings.Items = append(s.postings.Items, ranks...)
+		return offset
+	}
+	number := uint32(len(s.bitmaps.Items) / s.WordCount())
+	s.postings.Items = append(s.postings.Items, number)
+	s.bitmaps.Items = s.bitmaps.Items[:len(s.bitmaps.Items)+s.WordCount()]
+	bitmap := s.findBitmap(number)
+	for _, rank := range ranks {
+		bitmap[rank/64] |= 1 << (rank % 64)
+	}
+	return offset
+}

@@ -1,0 +1,109 @@
+// Package segment implements an immutable inverted index over a sequence of entities.
+// An entity's position in the sequence is its rank, and every posting list holds ascending ranks.
+package segment
+
+import (
+	"math/bits"
+
+	"github.com/feeddb/feeddb/internal/index/offheap"
+)
+
+// denseRatio selects the representation: a list with at least one in denseRatio of all ranks is a bitmap.
+const denseRatio = 64
+
+// Segment is an immutable inverted index.
+type Segment struct {
+	length int
+	// dictionary is an ordered hash table: a key is at or after its home position, keys descend,
+	// and an empty entry (key 0) ends every probe.
+	dictionary offheap.Buffer[Term]
+	homeCount  uint64
+	// postings holds for each list its length, followed by its ranks or by the number of its bitmap.
+	postings offheap.Buffer[uint32]
+	bitmaps  offheap.Buffer[uint64]
+	ranges   []RangeIndex
+}
+
+// Term is a dictionary entry.
+type Term struct {
+	key    uint64
+	head   [1]uint32 // The first rank, so that a list out of reach costs no further cache miss.
+	offset uint32    // In Segment.postings; 0 if head is the whole list.
+}
+
+// Head returns the first rank of the term's list.
+func (t *Term) Head() uint32 { return t.head[0] }
+
+// List is a non-empty set of ranks. Exactly one of Ranks and Bitmap is not nil.
+type List struct {
+	Ranks  []uint32
+	Bitmap []uint64
+	Head   uint32
+	Count  uint32
+}
+
+// Len returns the number of ranks.
+func (s *Segment) Len() int { return s.length }
+
+// WordCount returns the length of a bitmap over all ranks.
+func (s *Segment) WordCount() int { return (s.length + 63) / 64 }
+
+func (s *Segment) findHome(key uint64) uint64 {
+	home, _ := bits.Mul64(^key, s.homeCount)
+	return home
+}
+
+func (s *Segment) isDense(count uint32) bool { return int(count)*denseRatio >= s.length }
+
+// PrefetchTerm loads the cache line at which FindTerm starts.
+func (s *Segment) PrefetchTerm(key uint64) { offheap.Prefetch(&s.dictionary.Items[s.findHome(key)]) }
+
+// PrefetchList loads the first cache line of a term's list.
+func (s *Segment) PrefetchList(term *Term) { offheap.Prefetch(&s.postings.Items[term.offset]) }
+
+// FindTerm returns the dictionary entry of a nonzero key, or nil.
+func (s *Segment) FindTerm(key uint64) *Term {
+	dictionary, position := s.dictionary.Items, s.findHome(key)
+	for dictionary[position].key > key {
+		position++
+	}
+	if dictionary[position].key != key {
+		return nil
+	}
+	return &dictionary[position]
+}
+
+// List returns the posting list of a term of this segment.
+func (s *Segment) List(term *Term) List {
+	if term.offset == 0 {
+		return List{Ranks: term.head[:], Head: term.Head(), Count: 1}
+	}
+	stored := s.postings.Items[term.offset:]
+	if s.isDense(stored[0]) {
+		return List{Bitmap: s.findBitmap(stored[1]), Head: term.Head(), Count: stored[0]}
+	}
+	return List{Ranks: stored[1 : 1+stored[0]], Head: term.Head(), Count: stored[0]}
+}
+
+func (s *Segment) findBitmap(number uint32) []uint64 {
+	return s.bitmaps.Items[int(number)*s.WordCount():][:s.WordCount()]
+}
+
+// Buckets returns the buckets of a range column, in ascending key order.
+// A column that the segment was built without has none.
+func (s *Segment) Buckets(column int) []Bucket {
+	if column >= len(s.ranges) {
+		return nil
+	}
+	return s.ranges[column].buckets
+}
+
+// Free releases the segment's memory.
+func (s *Segment) Free() {
+	s.dictionary.Free()
+	s.postings.Free()
+	s.bitmaps.Free()
+	for index := range s.ranges {
+		s.ranges[index].ranks.Free()
+	}
+}
