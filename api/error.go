@@ -12,7 +12,6 @@ type Code string
 const (
 	CodeInvalidJSON             Code = "invalid_json"
 	CodeInvalidRequest          Code = "invalid_request"
-	CodeUnknownKey              Code = "unknown_key"
 	CodeMissingKey              Code = "missing_key"
 	CodeInvalidValue            Code = "invalid_value"
 	CodeLimitExceeded           Code = "limit_exceeded"
@@ -20,6 +19,7 @@ const (
 	CodeUnknownField            Code = "unknown_field"
 	CodeUnknownRankProfile      Code = "unknown_rank_profile"
 	CodeInvalidSchema           Code = "invalid_schema"
+	CodeInvalidToken            Code = "invalid_token"
 	CodeOpIDRequired            Code = "op_id_required"
 	CodeOpIDInvalid             Code = "op_id_invalid"
 	CodeOpIDExpired             Code = "op_id_expired"
@@ -47,7 +47,6 @@ const (
 var statusByCode = map[Code]int{
 	CodeInvalidJSON:             http.StatusBadRequest,
 	CodeInvalidRequest:          http.StatusBadRequest,
-	CodeUnknownKey:              http.StatusBadRequest,
 	CodeMissingKey:              http.StatusBadRequest,
 	CodeInvalidValue:            http.StatusBadRequest,
 	CodeLimitExceeded:           http.StatusBadRequest,
@@ -55,6 +54,7 @@ var statusByCode = map[Code]int{
 	CodeUnknownField:            http.StatusBadRequest,
 	CodeUnknownRankProfile:      http.StatusBadRequest,
 	CodeInvalidSchema:           http.StatusBadRequest,
+	CodeInvalidToken:            http.StatusBadRequest,
 	CodeOpIDRequired:            http.StatusBadRequest,
 	CodeOpIDInvalid:             http.StatusBadRequest,
 	CodeOpIDExpired:             http.StatusBadRequest,

@@ -11,13 +11,13 @@ const (
 // Limits of a request. A request beyond one is refused with status 400 or 413.
 const (
 	MaxBodyBytes    = 16 << 20
-	MaxNestingDepth = 64 // Of arrays and objects in the value of a json field.
+	MaxNestingDepth = 64 // Of the arrays and objects in a body.
 	MaxIDBytes      = 256
 
 	MaxBatchOps       = 10_000
 	MaxKeywordBytes   = 1024    // One keyword or set element.
 	MaxKeywords       = 1000    // Elements of one keywords value.
-	MaxTextBytes      = 1 << 16 // One text value.
+	MaxTextBytes      = 1 << 20 // One text value.
 	MaxJSONBytes      = 1 << 20 // One json value.
 	MaxSetElements    = 100_000 // Elements that one op adds to or removes from one set.
 	MaxOpIDAhead      = 10 * time.Minute

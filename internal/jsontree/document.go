@@ -1,0 +1,88 @@
+// Package jsontree indexes the tokens of a JSON text, so that a caller can visit its values in
+// any order without reflection or allocation. The jsontext package does the tokenizing.
+package jsontree
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// ErrTooDeep is wrapped by the error for a text that exceeds the nesting limit.
+var ErrTooDeep = errors.New("nesting depth exceeds the limit")
+
+// node is one value or member name. Nodes are stored in document order.
+type node struct {
+	start, end uint32 // Byte offsets in Document.text.
+	next       uint32 // Index of the first node after this node's descendants.
+}
+
+// Document is a parsed JSON text. The zero value is ready for Parse, and can be reused.
+type Document struct {
+	text    []byte
+	nodes   []node
+	open    []uint32 // Indexes of the arrays and objects that are not closed yet.
+	input   bytes.Buffer
+	decoder jsontext.Decoder
+}
+
+// Parse validates text, which must be shorter than 4 GiB, and returns its top-level value.
+// It skips a byte order mark, and refuses duplicate keys and invalid UTF-8.
+// Values alias text and are valid until the next call.
+func (d *Document) Parse(text []byte, maxDepth int) (Value, error) {
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	d.text, d.nodes, d.open = text, d.nodes[:0], d.open[:0]
+	d.input = *bytes.NewBuffer(text) // The decoder reads a bytes.Buffer without copying it.
+	d.decoder.Reset(&d.input)
+	for offset := uint32(0); ; {
+		if _, err := d.decoder.ReadToken(); err != nil {
+			return Value{}, describeSyntaxError(err)
+		}
+		for isSeparator(text[offset]) {
+			offset++
+		}
+		end := uint32(d.decoder.InputOffset())
+		d.addToken(offset, end)
+		if len(d.open) > maxDepth {
+			return Value{}, fmt.Errorf("%w of %d at byte %d", ErrTooDeep, maxDepth, offset)
+		}
+		if offset = end; len(d.open) > 0 {
+			continue
+		}
+		if rest := bytes.TrimLeft(text[end:], " \t\r\n"); len(rest) > 0 {
+			return Value{}, fmt.Errorf("unexpected %.20q after the top-level value, at byte %d", rest, len(text)-len(rest))
+		}
+		return Value{document: d}, nil
+	}
+}
+
+func isSeparator(character byte) bool {
+	return character <= ' ' || character == ',' || character == ':'
+}
+
+func (d *Document) addToken(start, end uint32) {
+	index := uint32(len(d.nodes))
+	switch d.text[start] {
+	case '}', ']':
+		container := &d.nodes[d.open[len(d.open)-1]]
+		container.end, container.next = end, index
+		d.open = d.open[:len(d.open)-1]
+		return
+	case '{', '[':
+		d.open = append(d.open, index)
+	}
+	d.nodes = append(d.nodes, node{start: start, end: end, next: index + 1})
+}
+
+func describeSyntaxError(err error) error {
+	if err == io.EOF {
+		return errors.New("the text is empty")
+	}
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("%w at byte %d, path %.200q", syntax.Err, syntax.ByteOffset, syntax.JSONPointer)
+	}
+	return err
+}
