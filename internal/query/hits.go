@@ -28,10 +28,12 @@ func (h *Hit) Compare(other *Hit) int {
 type Hits struct {
 	Count int
 	Data  []byte
+	// Candidates counts the entities that the search examined.
+	Candidates int
 }
 
 // Reset empties the sequence and keeps its memory.
-func (h *Hits) Reset() { h.Count, h.Data = 0, h.Data[:0] }
+func (h *Hits) Reset() { *h = Hits{Data: h.Data[:0]} }
 
 // Append copies hit to the end of the sequence.
 func (h *Hits) Append(hit Hit) {

@@ -14,27 +14,32 @@ import (
 
 var errOverloaded = errors.New("too many reads are in progress")
 
-// queryState is the reusable memory of one query.
-type queryState struct {
+// readState is the reusable memory of one query or entity read.
+type readState struct {
 	request storageapi.QueryRequest
 	plan    query.Plan
 	reply   storageapi.QueryReply
-	encoded []byte
+	buffer  []byte
 }
 
-func (q *queryState) decode(body []byte) error {
-	if err := q.request.Decode(body); err != nil {
+func (r *readState) decodeQuery(body []byte) error {
+	if err := r.request.Decode(body); err != nil {
 		return err
 	}
-	return q.plan.Decode(q.request.Plan)
+	return r.plan.Decode(r.request.Plan)
 }
 
-var queryStates = sync.Pool{New: func() any { return new(queryState) }}
+func (r *readState) resetReply() {
+	r.reply.Hits.Reset()
+	r.reply = storageapi.QueryReply{Hits: r.reply.Hits, ViewerLists: r.reply.ViewerLists[:0]}
+}
+
+var readStates = sync.Pool{New: func() any { return new(readState) }}
 
 func (s *Service) handleQuery(request *transport.Request, yield yieldFunc) {
-	state := queryStates.Get().(*queryState)
-	defer queryStates.Put(state)
-	if err := state.decode(request.Body); err != nil {
+	state := readStates.Get().(*readState)
+	defer readStates.Put(state)
+	if err := state.decodeQuery(request.Body); err != nil {
 		request.ReplyError(err)
 		return
 	}
@@ -45,33 +50,15 @@ func (s *Service) handleQuery(request *transport.Request, yield yieldFunc) {
 			scope.Deadline = request.Received
 		}
 	}
-	err := s.admitRead(request, state.request.TimeLeft)
-	for err == nil {
-		if err = s.runQuery(state); s.isStillServing(state.reply.Coverage.Serving) {
-			break
-		}
-	}
-	reply := &state.reply
-	if err != nil {
-		reply = &storageapi.QueryReply{Refusal: s.recordRefusal(err)}
-	}
-	state.encoded = reply.AppendTo(state.encoded[:0])
-	request.Reply(state.encoded)
+	s.serveRead(request, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state) })
 }
 
-// runQuery fills state.reply from the requested shards that this node serves.
-func (s *Service) runQuery(state *queryState) (err error) {
+// runQuery fills state.reply from the shards that its coverage allows.
+func (s *Service) runQuery(state *readState) (err error) {
 	scope, viewer, reply := &state.request.Scope, &state.request.Viewer, &state.reply
-	reply.Hits.Reset()
-	reply.ViewerLists = reply.ViewerLists[:0]
-	requested, hasViewer, viewerShard := scope.Shards, len(viewer.ID) > 0, shard.ForEntity(viewer.ID, s.ShardCount)
-	if hasViewer {
-		requested.Add(viewerShard)
-	}
-	reply.Coverage = s.getCoverage(requested, state.request.ExcludeStale)
-	if hasViewer {
-		if !reply.Coverage.Serving.Contains(viewerShard) {
-			reply.Coverage = stream.Coverage{}
+	scope.Shards = storageapi.SelectReadable(&reply.Coverage, state.request.ExcludeStale)
+	if len(viewer.ID) > 0 {
+		if !scope.Shards.Contains(shard.ForEntity(viewer.ID, s.ShardCount)) {
 			return nil
 		}
 		if reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, reply.ViewerLists); err != nil {
@@ -79,7 +66,7 @@ func (s *Service) runQuery(state *queryState) (err error) {
 		}
 		scope.ViewerLists = append(scope.ViewerLists[:0], reply.ViewerLists...)
 	}
-	if scope.Shards = scope.Shards.Intersect(reply.Coverage.Serving); scope.Shards.IsEmpty() {
+	if scope.Shards.IsEmpty() {
 		return nil
 	}
 	return s.GetStore().Search(&state.plan, scope, &reply.Hits)
@@ -91,48 +78,59 @@ func (s *Service) handleEntity(request *transport.Request, _ yieldFunc) {
 		request.ReplyError(err)
 		return
 	}
-	var reply storageapi.EntityReply
-	err := s.admitRead(request, entity.TimeLeft)
-	if err == nil {
-		reply, err = s.readEntity(&entity)
+	state := readStates.Get().(*readState)
+	defer readStates.Put(state)
+	s.serveRead(request, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
+		fieldsJSON, found, err := s.GetStore().AppendEntity(state.buffer[:0], entity.Collection, entity.ID)
+		if found {
+			state.reply.Hits.Append(query.Hit{ID: entity.ID, JSON: fieldsJSON})
+		}
+		return err
+	})
+}
+
+// serveRead answers request with the node's coverage of the requested shards and with what read adds to state.reply.
+func (s *Service) serveRead(request *transport.Request, state *readState, timeLeft time.Duration, requested shard.Set, read func() error) {
+	reply, start := &state.reply, time.Now()
+	queueTime := start.Sub(request.Received)
+	err := s.admitRead(start, queueTime, timeLeft)
+	for err == nil {
+		state.resetReply()
+		if reply.Coverage = s.getCoverage(requested); reply.Coverage.Serving.IsEmpty() {
+			break
+		}
+		if err = read(); s.isStillServing(reply.Coverage.Serving) {
+			break
+		}
 	}
 	if err != nil {
-		reply = storageapi.EntityReply{Refusal: s.recordRefusal(err)}
+		state.resetReply()
+		reply.Refusal = s.recordRefusal(err)
 	}
-	request.Reply(reply.AppendTo(nil))
+	reply.QueueTime, reply.ExecutionTime = queueTime, time.Since(start)
+	state.buffer = reply.AppendTo(state.buffer[:0])
+	request.Reply(state.buffer)
 }
 
-func (s *Service) readEntity(request *storageapi.EntityRequest) (reply storageapi.EntityReply, err error) {
-	reply.Coverage = s.getCoverage(shard.SetOf(shard.ForEntity(request.ID, s.ShardCount)), false)
-	if reply.Coverage.Serving.IsEmpty() {
-		return reply, nil
-	}
-	reply.FieldsJSON, reply.Found, err = s.GetStore().AppendEntity(nil, request.Collection, request.ID)
-	if !s.isStillServing(reply.Coverage.Serving) {
-		return storageapi.EntityReply{}, nil
-	}
-	return reply, err
-}
-
-// admitRead records the time that the request was queued, and fails if it has expired.
-func (s *Service) admitRead(request *transport.Request, timeLeft time.Duration) error {
-	delay := time.Since(request.Received)
-	s.queueDelay.Observe(delay.Seconds())
-	s.Replica.ReportQueryDelay(delay)
-	if delay >= timeLeft {
+// admitRead records the time that a request was queued, and fails if it has expired or must be shed.
+func (s *Service) admitRead(now time.Time, queueTime, timeLeft time.Duration) error {
+	s.queueDelay.Observe(queueTime.Seconds())
+	s.Replica.ReportQueryDelay(queueTime)
+	switch isStanding := s.standingQueue.recordRead(now, queueTime); {
+	case queueTime >= timeLeft:
 		return query.ErrDeadlineExceeded
+	case isStanding && queueTime > timeLeft/3:
+		return errOverloaded
+	default:
+		return nil
 	}
-	return nil
 }
 
 // getCoverage restricts the node's coverage to the requested shards. It is called before the
 // store is read, so the state that is read is at least as current as the coverage says.
-func (s *Service) getCoverage(requested shard.Set, excludeStale bool) stream.Coverage {
+func (s *Service) getCoverage(requested shard.Set) stream.Coverage {
 	coverage := s.Replica.Coverage()
 	coverage.Serving = coverage.Serving.Intersect(requested)
-	if excludeStale {
-		coverage.Serving = coverage.Serving.Subtract(coverage.Stale)
-	}
 	coverage.Stale = coverage.Stale.Intersect(coverage.Serving)
 	return coverage
 }

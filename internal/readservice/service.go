@@ -43,6 +43,7 @@ type Options struct {
 	// GetStore returns the current store, which a replica replaces when it rebuilds.
 	GetStore   func() Store
 	ShardCount int
+	Now        func() time.Time // The node's wall clock.
 	Logger     *slog.Logger
 	Registry   prometheus.Registerer
 }
@@ -50,10 +51,11 @@ type Options struct {
 // Service serves read calls until it is closed.
 type Service struct {
 	Options
-	reads       *scheduler[call]
-	inspections *scheduler[call] // Digests and status, which never take a worker from reads.
-	queueDelay  prometheus.Histogram
-	refusals    *prometheus.CounterVec
+	reads         *scheduler[call]
+	inspections   *scheduler[call] // Digests and status, which never take a worker from reads.
+	standingQueue standingQueueDetector
+	queueDelay    prometheus.Histogram
+	refusals      *prometheus.CounterVec
 }
 
 type handlerFunc func(*transport.Request, yieldFunc)
@@ -80,13 +82,13 @@ func Start(options Options) *Service {
 			Name: "feeddb_storage_read_refusals_total", Help: "Reads that this node did not serve.",
 		}, []string{"reason"}),
 	}
-	s.handleRead(storageapi.MethodQuery, s.handleQuery, (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil))
-	s.handleRead(storageapi.MethodEntity, s.handleEntity, (&storageapi.EntityReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil))
+	s.handleRead(storageapi.MethodQuery, s.handleQuery)
+	s.handleRead(storageapi.MethodEntity, s.handleEntity)
 	s.handleInspection(storageapi.MethodDigest, s.computeDigests)
 	s.handleInspection(storageapi.MethodStatus, s.getStatus)
 	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {
-		coverage := s.Replica.Coverage()
-		request.Reply(storageapi.AppendCoverage(nil, &coverage))
+		reply := storageapi.HealthReply{Coverage: s.Replica.Coverage(), Now: s.Now()}
+		request.Reply(reply.AppendTo(make([]byte, 0, 128)))
 	})
 	return s
 }
@@ -97,7 +99,8 @@ func (s *Service) Close() {
 	s.inspections.close()
 }
 
-func (s *Service) handleRead(method transport.Method, handle handlerFunc, overloadedReply []byte) {
+func (s *Service) handleRead(method transport.Method, handle handlerFunc) {
+	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
 	s.Transport.Handle(method, func(request *transport.Request) {
 		if !s.reads.submit(call{request, handle}) {
 			s.recordRefusal(errOverloaded)

@@ -22,10 +22,10 @@ type ViewerLookup struct {
 type QueryRequest struct {
 	TimeLeft     time.Duration
 	ExcludeStale bool
-	// Scope travels without Deadline and Yield. Its Shards may be empty, for a lookup alone.
+	// Scope travels without Deadline and Yield. For a lookup, its Shards include the viewer's.
 	Scope query.Scope
 	// Viewer makes the node read the lists, search with them instead of Scope.ViewerLists, and
-	// return them. If it cannot serve the viewer's shard, it serves nothing.
+	// return them. If it cannot read the viewer's shard, it returns only its coverage.
 	Viewer ViewerLookup
 	Plan   []byte // An encoded query.Plan.
 }
@@ -53,19 +53,21 @@ func (r *QueryRequest) Decode(data []byte) error {
 	return reader.Finish()
 }
 
-// QueryReply holds the exact top hits of the requested shards that are in Coverage.Serving.
+// QueryReply holds the exact top hits of the shards that SelectReadable returns for Coverage.
 type QueryReply struct {
 	Refusal Refusal
-	// Coverage is restricted to the requested shards and, for a lookup, the viewer's shard.
-	// It is empty after a refusal.
+	// Coverage is restricted to the requested shards. It is empty after a refusal.
 	Coverage    stream.Coverage
 	ViewerLists []query.KeyList // The result of the lookup.
 	Hits        query.Hits
+	// QueueTime is how long the request waited on the node before ExecutionTime began.
+	QueueTime, ExecutionTime time.Duration
 }
 
 // AppendTo encodes the reply.
 func (r *QueryReply) AppendTo(buffer []byte) []byte {
 	buffer = appendLists(AppendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), r.ViewerLists)
+	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), r.Hits.Candidates)
 	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Hits.Count), r.Hits.Data)
 }
 
@@ -74,7 +76,8 @@ func (r *QueryReply) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalInternal))), ReadCoverage(reader)
 	r.ViewerLists = readLists(reader, r.ViewerLists)
-	r.Hits = query.Hits{Count: reader.Count(10), Data: reader.Bytes()}
+	r.QueueTime, r.ExecutionTime = time.Duration(reader.Varint()), time.Duration(reader.Varint())
+	r.Hits = query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}
 	return reader.Finish()
 }
 
@@ -94,7 +97,8 @@ func readLists(reader *codec.Reader, lists []query.KeyList) []query.KeyList {
 	return lists
 }
 
-// EntityRequest asks for all fields of one entity.
+// EntityRequest asks for all fields of one entity. If it is visible, the reply has one hit,
+// whose JSON is the object of those fields.
 type EntityRequest struct {
 	TimeLeft   time.Duration
 	Collection schema.CollectionID
@@ -110,27 +114,5 @@ func (r *EntityRequest) AppendTo(buffer []byte) []byte {
 func (r *EntityRequest) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	r.TimeLeft, r.Collection, r.ID = time.Duration(reader.Varint()), schema.CollectionID(reader.Byte()), reader.Bytes()
-	return reader.Finish()
-}
-
-// EntityReply holds one entity. Found is meaningful only if Coverage.Serving holds its shard.
-type EntityReply struct {
-	Refusal    Refusal
-	Coverage   stream.Coverage // Restricted to the entity's shard.
-	Found      bool
-	FieldsJSON []byte // A JSON object.
-}
-
-// AppendTo encodes the reply.
-func (r *EntityReply) AppendTo(buffer []byte) []byte {
-	buffer = AppendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage)
-	return codec.AppendBytes(codec.AppendBool(buffer, r.Found), r.FieldsJSON)
-}
-
-// Decode replaces the reply with the encoded one.
-func (r *EntityReply) Decode(data []byte) error {
-	reader := codec.NewReader(data)
-	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalInternal))), ReadCoverage(reader)
-	r.Found, r.FieldsJSON = reader.Bool(), reader.Bytes()
 	return reader.Finish()
 }

@@ -12,12 +12,14 @@ import (
 
 // The transport methods.
 const (
-	MethodQuery  = 1 // QueryRequest, QueryReply
-	MethodEntity = 2 // EntityRequest, EntityReply
-	MethodWrite  = 3 // WriteRequest, WriteReply
-	MethodHealth = 4 // Empty request; the reply is the node's whole stream.Coverage.
-	MethodDigest = 5 // DigestRequest, DigestReply, both as JSON
-	MethodStatus = 6 // Empty request; StatusReply as JSON
+	MethodQuery   = 1 // QueryRequest, QueryReply
+	MethodEntity  = 2 // EntityRequest, QueryReply
+	MethodWrite   = 3 // WriteRequest, WriteReply
+	MethodHealth  = 4 // Empty request; HealthReply
+	MethodDigest  = 5 // DigestRequest, DigestReply, both as JSON
+	MethodStatus  = 6 // Empty request; StatusReply as JSON
+	MethodTraffic = 7 // To another router. Empty request; api.Traffic as JSON
+	MethodPing    = 8 // To a node of any role. Empty request and reply
 )
 
 // Refusal says why a node served none of a read.
@@ -41,6 +43,32 @@ func AppendCoverage(buffer []byte, coverage *stream.Coverage) []byte {
 // ReadCoverage decodes the output of AppendCoverage.
 func ReadCoverage(reader *codec.Reader) stream.Coverage {
 	return stream.Coverage{Serving: shard.ReadSet(reader), Stale: shard.ReadSet(reader), MaxLag: time.Duration(reader.Varint())}
+}
+
+// SelectReadable returns the shards of coverage that a read uses.
+func SelectReadable(coverage *stream.Coverage, excludeStale bool) shard.Set {
+	if excludeStale {
+		return coverage.Serving.Subtract(coverage.Stale)
+	}
+	return coverage.Serving
+}
+
+// HealthReply answers a router's probe.
+type HealthReply struct {
+	Coverage stream.Coverage
+	Now      time.Time // The node's wall clock, in whole microseconds.
+}
+
+// AppendTo encodes the reply.
+func (r *HealthReply) AppendTo(buffer []byte) []byte {
+	return codec.AppendVarint(AppendCoverage(buffer, &r.Coverage), r.Now.UnixMicro())
+}
+
+// Decode replaces the reply with the encoded one.
+func (r *HealthReply) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	r.Coverage, r.Now = ReadCoverage(reader), time.UnixMicro(reader.Varint())
+	return reader.Finish()
 }
 
 // DigestRequest asks for the digests of all shards that the node serves.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/query"
@@ -37,8 +38,8 @@ func newExampleMessages() []message {
 			Viewer: ViewerLookup{Collection: 1, ID: []byte("u7"), Fields: []schema.FieldID{1, 2}},
 		},
 		&QueryReply{Coverage: coverage, ViewerLists: []query.KeyList{keys}, Hits: hits},
+		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
 		&EntityRequest{TimeLeft: 5, Collection: 1, ID: []byte("v1")},
-		&EntityReply{Refusal: RefusalExpired, Coverage: coverage, Found: true, FieldsJSON: []byte("{}")},
 		&WriteRequest{TimeLeft: 5, After: 6, Ops: [][]byte{{1}, {2, 3}}},
 		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}},
 	}

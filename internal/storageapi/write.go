@@ -9,6 +9,11 @@ import (
 	"github.com/feeddb/feeddb/internal/hlc"
 )
 
+// MaxWriteDelay is how long a WriteRequest may have been queued, beyond the network's latency, when its
+// ops are stamped. A node refuses an older one, and a router waits longer before it gives up on a
+// silent node. So a node that resumes after a pause cannot overwrite what was written meanwhile.
+const MaxWriteDelay = 400 * time.Millisecond
+
 // WriteRequest asks a node to be the origin of some ops. It stamps them in order.
 type WriteRequest struct {
 	// TimeLeft is how long the node may wait for a second log before it replies.

@@ -1,0 +1,92 @@
+package httpapi
+
+import (
+	"strconv"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/request"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+)
+
+var queryParsers = sync.Pool{New: func() any { return new(request.QueryParser) }}
+
+func (s *Server) handleQuery(e exchange) *api.Error {
+	if err := s.Router.AdmitRead(); err != nil {
+		return err
+	}
+	parser := queryParsers.Get().(*request.QueryParser)
+	if len(e.PostBody()) <= maxPooledBodyBytes {
+		defer queryParsers.Put(parser)
+	}
+	query, err := parser.Parse(e.PostBody(), e.state.Catalog)
+	if err != nil {
+		return err
+	}
+	answer := s.Router.Query(query, e.Time())
+	defer answer.Release()
+	if answer.IsViewerMissing && query.ViewerRequired {
+		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
+			shard.ForEntity(query.Viewer.ID, len(e.state.Map.Shards)), query.Viewer.ID)
+	}
+	body := beginObject(e.RequestCtx, err)
+	if err == nil {
+		body = append(body, `"hits":[`...)
+		for _, hit := range answer.Hits {
+			body = append(append(body, hit.JSON...), ',')
+		}
+		body = append(closeList(body, ']'), ',')
+	}
+	if query.Explain {
+		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')
+	}
+	body = append(strconv.AppendBool(append(body, `"viewer_missing":`...), answer.IsViewerMissing), ',')
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, e.Time()))
+	return nil
+}
+
+func (s *Server) handleEntity(e exchange) *api.Error {
+	collection, err := e.findCollection()
+	if err != nil {
+		return err
+	}
+	id, deadline, err := e.parseEntityRead()
+	if err != nil {
+		return err
+	}
+	if err := s.Router.AdmitRead(); err != nil {
+		return err
+	}
+	answer := s.Router.ReadEntity(collection.ID, id, deadline, e.Time())
+	defer answer.Release()
+	entityShard := shard.ForEntity(id, len(e.state.Map.Shards))
+	if !answer.Missing.IsEmpty() {
+		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds entity %q, is missing", entityShard, id)
+	} else if len(answer.Hits) == 0 {
+		err = api.Errorf(api.CodeEntityNotFound, "collection %q has no visible entity with id %q", collection.Name, id)
+	}
+	body := schema.AppendJSONString(append(beginObject(e.RequestCtx, err), `"id":`...), id)
+	body = append(strconv.AppendInt(append(body, `,"shard":`...), int64(entityShard), 10), ',')
+	if err == nil {
+		body = append(append(append(body, `"fields":`...), answer.Hits[0].JSON...), ',')
+	}
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, e.Time()))
+	return nil
+}
+
+func (e exchange) parseEntityRead() (id []byte, deadline time.Duration, err *api.Error) {
+	switch id = []byte(e.variables[1]); {
+	case len(id) > api.MaxIDBytes:
+		return nil, 0, api.Errorf(api.CodeLimitExceeded, "id %.80q has %d bytes; the limit is %d", id, len(id), api.MaxIDBytes)
+	case !utf8.Valid(id):
+		return nil, 0, api.Errorf(api.CodeInvalidValue, "id %q is not valid UTF-8", id)
+	}
+	deadlineMS, err := e.readIntegerParameter("deadline_ms", 1, uint64(api.MaxDeadline.Milliseconds()))
+	if deadlineMS == nil {
+		return id, api.DefaultDeadline, err
+	}
+	return id, time.Duration(*deadlineMS) * time.Millisecond, nil
+}

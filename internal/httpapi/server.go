@@ -1,0 +1,115 @@
+// Package httpapi serves feeddb's HTTP interface, which docs/api.md describes.
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/router"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/valyala/fasthttp"
+	"github.com/valyala/fasthttp/fasthttpadaptor"
+)
+
+const (
+	// bufferBytes lets a usual request and a usual answer take one system call each. It also limits the headers.
+	bufferBytes    = 16 << 10
+	maxConnections = 1 << 16
+	ioTimeout      = time.Minute
+	idleTimeout    = 10 * time.Minute
+	// maxPooledBodyBytes is the largest body whose parser is reused, so that pools do not retain large buffers.
+	maxPooledBodyBytes = 1 << 20
+)
+
+// Access is the permission that a request needs.
+type Access uint8
+
+// The permissions.
+const (
+	AccessPublic Access = iota
+	AccessRead
+	AccessWrite
+	AccessAdmin
+)
+
+// Options are the dependencies of a Server.
+type Options struct {
+	Router   *router.Router // Nil on a node without the router role.
+	Ready    func() error   // Answers /readyz.
+	Registry prometheus.Gatherer
+	// Extra, if set, serves the paths that this package does not know.
+	Extra http.Handler
+	// Authorize, if set, runs before every handler, and refuses the request by returning an error.
+	Authorize func(request *fasthttp.Request, access Access) *api.Error
+	Logger    *slog.Logger
+}
+
+// Server is the HTTP server of one node.
+type Server struct {
+	Options
+	server         fasthttp.Server
+	metrics, extra fasthttp.RequestHandler
+	isDraining     atomic.Bool
+}
+
+// New returns a Server that is ready for Serve.
+func New(options Options) *Server {
+	s := &Server{Options: options, metrics: fasthttpadaptor.NewFastHTTPHandler(promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{}))}
+	if options.Extra != nil {
+		s.extra = fasthttpadaptor.NewFastHTTPHandler(options.Extra)
+	}
+	s.server = fasthttp.Server{
+		Handler: s.handleRequest, ErrorHandler: handleMalformedRequest,
+		Concurrency: maxConnections, MaxRequestBodySize: api.MaxBodyBytes, ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
+		ReadTimeout: ioTimeout, WriteTimeout: ioTimeout, IdleTimeout: idleTimeout,
+		NoDefaultServerHeader: true, DisablePreParseMultipartForm: true, CloseOnShutdown: true,
+		SecureErrorLogMessage: true, // Keeps headers, and so tokens, out of errors.
+		Logger:                slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}
+	return s
+}
+
+// Serve accepts connections until Shutdown.
+func (s *Server) Serve(listener net.Listener) error {
+	return s.server.Serve(lingeringListener{listener})
+}
+
+// BeginDrain makes /readyz fail and closes each connection after its next response,
+// so that load balancers and clients move away while requests are still served.
+func (s *Server) BeginDrain() { s.isDraining.Store(true) }
+
+// Shutdown closes the listener, and waits for the requests in progress or for the end of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.BeginDrain()
+	return s.server.ShutdownWithContext(ctx)
+}
+
+func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
+	if err := s.dispatchRequest(ctx); err != nil {
+		writeError(ctx, err)
+	}
+	if s.isDraining.Load() {
+		ctx.SetConnectionClose()
+	}
+}
+
+// handleMalformedRequest answers a request that could not be read. Its connection is then closed.
+func handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
+	if connection, ok := ctx.Conn().(*lingeringConnection); ok {
+		connection.hasUnreadInput.Store(true)
+	}
+	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
+		writeError(ctx, api.Errorf(api.CodeBodyTooLarge, "the body exceeds the limit of %d bytes", api.MaxBodyBytes))
+	} else if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+		writeError(ctx, api.Errorf(api.CodeLimitExceeded, "the URL and headers exceed the limit of %d bytes", bufferBytes))
+	} else {
+		writeError(ctx, api.Errorf(api.CodeInvalidRequest, "the HTTP request is malformed or incomplete: %.200v", err))
+	}
+}

@@ -1,0 +1,96 @@
+package router
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/routing"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+)
+
+var latencyBuckets = []float64{0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.06, 0.1, 0.25, 1, 10, 61}
+
+// metrics holds the counters that both /metrics and /v1/status report.
+type metrics struct {
+	degradedQueries, refusedRequests, acknowledgedOps, failedOps, calls atomic.Uint64
+
+	callsByPurpose [routing.PurposeRefetch + 1]atomic.Uint64
+	reasons        *prometheus.CounterVec
+	queryLatency   prometheus.Histogram
+}
+
+func newMetrics(registry prometheus.Registerer, tracker *routing.Tracker) *metrics {
+	factory := promauto.With(registry)
+	m := &metrics{
+		reasons: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "feeddb_router_degraded_reasons_total", Help: "Degraded answers that gave each reason.",
+		}, []string{"reason"}),
+		queryLatency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "feeddb_router_query_seconds", Help: "Time from the arrival of a query or entity read to its answer.", Buckets: latencyBuckets,
+		}),
+	}
+	addCounter := func(name, help string, counter *atomic.Uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(counter.Load()) })
+	}
+	addCounter("feeddb_router_degraded_queries_total", "Answers with a missing or stale shard.", &m.degradedQueries)
+	addCounter("feeddb_router_refused_requests_total", "Requests refused because of overload.", &m.refusedRequests)
+	addCounter("feeddb_router_acknowledged_ops_total", "Ops that were acknowledged.", &m.acknowledgedOps)
+	addCounter("feeddb_router_failed_ops_total", "Valid ops that were refused or whose outcome is unknown.", &m.failedOps)
+	addCounter("feeddb_router_calls_total", "Read calls to storage nodes, including hedges, failovers and refetches.", &m.calls)
+	addCounter("feeddb_router_hedges_total", "Read calls that repeated a slow or overloaded call.", &m.callsByPurpose[routing.PurposeHedge])
+	addCounter("feeddb_router_failovers_total", "Read calls that replaced a failed call.", &m.callsByPurpose[routing.PurposeFailover])
+	addCounter("feeddb_router_refetches_total", "Read calls that asked a node for more hits.", &m.callsByPurpose[routing.PurposeRefetch])
+	if registry != nil {
+		registry.MustRegister(breakerCollector{tracker})
+	}
+	return m
+}
+
+func (m *metrics) recordCall(purpose routing.Purpose) {
+	m.calls.Add(1)
+	if purpose != routing.PurposePrimary {
+		m.callsByPurpose[purpose].Add(1)
+	}
+}
+
+func (m *metrics) recordAnswer(result *routing.Result, took time.Duration) {
+	m.queryLatency.Observe(took.Seconds())
+	if result.Reasons != 0 {
+		m.degradedQueries.Add(1)
+		for name := range result.Reasons.Names {
+			m.reasons.WithLabelValues(name).Inc()
+		}
+	}
+}
+
+func (m *metrics) getTraffic() *api.Traffic {
+	var latency dto.Metric
+	_ = m.queryLatency.Write(&latency) // A histogram's Write does not fail.
+	traffic := &api.Traffic{
+		Queries: latency.Histogram.GetSampleCount(), DegradedQueries: m.degradedQueries.Load(), RefusedRequests: m.refusedRequests.Load(),
+		AcknowledgedOps: m.acknowledgedOps.Load(), FailedOps: m.failedOps.Load(),
+		Calls: m.calls.Load(), Hedges: m.callsByPurpose[routing.PurposeHedge].Load(),
+	}
+	for _, bucket := range latency.Histogram.GetBucket() {
+		traffic.QueryLatency = append(traffic.QueryLatency, api.LatencyBucket{UpperBoundMS: 1000 * bucket.GetUpperBound(), Count: bucket.GetCumulativeCount()})
+	}
+	return traffic
+}
+
+var breakerDescription = prometheus.NewDesc("feeddb_router_breaker_state",
+	"State of the circuit breaker for a storage node: 0 closed, 1 recovering, 2 open.", []string{"peer"}, nil)
+
+type breakerCollector struct{ tracker *routing.Tracker }
+
+func (c breakerCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- breakerDescription
+}
+
+func (c breakerCollector) Collect(samples chan<- prometheus.Metric) {
+	for id, state := range c.tracker.GetBreakerStates(time.Now()) {
+		samples <- prometheus.MustNewConstMetric(breakerDescription, prometheus.GaugeValue, float64(state), string(id))
+	}
+}

@@ -1,0 +1,142 @@
+package router
+
+import (
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/request"
+	"github.com/feeddb/feeddb/internal/routing"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/storageapi"
+)
+
+// maxRenderTime is the part of a deadline that is reserved for merging and writing the answer.
+const maxRenderTime = 2 * time.Millisecond
+
+var errReadOverload = api.Errorf(api.CodeOverloaded, "the region has more queries in progress than it can answer in time")
+
+// Answer is the result of a read, and holds the memory that its hits alias.
+type Answer struct {
+	*routing.Result
+
+	router  *Router
+	gather  routing.Gather
+	mailbox *mailbox[*readCall]
+	calls   []*readCall // Those whose outcome gather has received.
+
+	query   *request.Query // Nil for an entity read.
+	entity  storageapi.EntityRequest
+	plan    []byte // The encoded query.Plan.
+	encoded []byte // The call that is being sent.
+}
+
+var answers = sync.Pool{New: func() any { return &Answer{mailbox: newMailbox[*readCall]()} }}
+
+// AdmitRead returns an error if the router must refuse a query or entity read.
+func (r *Router) AdmitRead() *api.Error {
+	if r.tracker.Admission.Admit() {
+		return nil
+	}
+	r.metrics.refusedRequests.Add(1)
+	return errReadOverload
+}
+
+// Query runs a query whose request arrived at arrival. The caller must release the answer.
+func (r *Router) Query(query *request.Query, arrival time.Time) *Answer {
+	read := r.describeRead(arrival, query.Deadline)
+	read.Limit, read.ExcludeStale, read.IsUniform = query.Limit, query.ExcludeStale, !query.Plan.HasIDs
+	if read.IsUniform {
+		read.Shards = shard.FullSet(read.ShardCount)
+	}
+	for _, id := range query.Plan.IDs {
+		read.Shards.Add(shard.ForEntity(id, read.ShardCount))
+	}
+	if len(query.Viewer.ID) > 0 {
+		read.HasViewer, read.ViewerRequired, read.ViewerShard = true, query.ViewerRequired, shard.ForEntity(query.Viewer.ID, read.ShardCount)
+		read.Shards.Add(read.ViewerShard)
+	}
+	answer := answers.Get().(*Answer)
+	answer.router, answer.query = r, query
+	defer r.tracker.Admission.End(r.tracker.Admission.Begin(query.Deadline))
+	// Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
+	current, previous := &query.Plan.Profile, query.Plan.Profile.Previous
+	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
+		answer.runProfile(&read, current, false)
+	}
+	r.logIfSlow(answer, answer.finish())
+	return answer
+}
+
+// ReadEntity reads one entity. If it is visible, the answer has one hit whose JSON is the object
+// of its fields. The caller must release the answer.
+func (r *Router) ReadEntity(collection schema.CollectionID, id []byte, deadline time.Duration, arrival time.Time) *Answer {
+	read := r.describeRead(arrival, deadline)
+	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(id, read.ShardCount))
+	answer := answers.Get().(*Answer)
+	answer.router, answer.entity = r, storageapi.EntityRequest{Collection: collection, ID: id}
+	defer r.tracker.Admission.End(r.tracker.Admission.Begin(deadline))
+	answer.run(&read, false)
+	answer.finish()
+	return answer
+}
+
+func (r *Router) describeRead(arrival time.Time, deadline time.Duration) routing.Read {
+	return routing.Read{ShardCount: len(r.Meta.Current().Map.Shards), Start: arrival, Timeout: deadline - min(deadline/10, maxRenderTime)}
+}
+
+func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, hasAlternative bool) bool {
+	plan := a.query.Plan
+	plan.Profile = *profile
+	a.plan = plan.AppendTo(a.plan[:0])
+	return a.run(read, hasAlternative)
+}
+
+// run drives the gather until it is done. If hasAlternative is set, it returns false
+// as soon as a node has not indexed the rank profile.
+func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
+	defer a.mailbox.reset()
+	a.gather.Begin(a.router.tracker, read)
+	for {
+		now := time.Now()
+		calls, wakeAt, isDone := a.gather.Advance(now)
+		if isDone {
+			return true
+		}
+		a.mailbox.expect(len(calls))
+		for index := range calls {
+			a.sendCall(&calls[index])
+		}
+		for _, call := range a.mailbox.wait(time.Until(wakeAt)) {
+			a.calls = append(a.calls, call)
+			switch {
+			case call.failure != 0:
+				a.gather.HandleFailure(call.Index, call.failure, call.finishedAt)
+			case hasAlternative && call.reply.Refusal == storageapi.RefusalProfileNotReady:
+				return false
+			default:
+				a.gather.HandleReply(call.Index, &call.reply, call.finishedAt)
+			}
+		}
+	}
+}
+
+func (a *Answer) finish() (took time.Duration) {
+	now := time.Now()
+	a.Result, took = a.gather.Finish(now), now.Sub(a.gather.Start)
+	a.router.metrics.recordAnswer(a.Result, took)
+	return took
+}
+
+// TraceCalls describes the calls that produced the answer.
+func (a *Answer) TraceCalls() []api.CallTrace { return a.gather.TraceCalls() }
+
+// Release recycles the answer and its hits.
+func (a *Answer) Release() {
+	for _, call := range a.calls {
+		call.release()
+	}
+	a.calls, a.query, a.entity.ID = a.calls[:0], nil, nil
+	answers.Put(a)
+}

@@ -1,0 +1,90 @@
+package router
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/routing"
+	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/transport"
+)
+
+// readCall is one call of a read, and its outcome. It belongs to the transport until
+// handleOutcome delivers it, then to the Answer.
+type readCall struct {
+	routing.Call
+	router     *Router
+	mailbox    *mailbox[*readCall]
+	generation uint64
+	done       func([]byte, error) // handleOutcome, bound once.
+
+	finishedAt time.Time
+	failure    routing.Reasons // 0 if reply is valid.
+	reply      storageapi.QueryReply
+	body       []byte // Backs reply.
+}
+
+var readCalls sync.Pool
+
+func (a *Answer) sendCall(planned *routing.Call) {
+	call, ok := readCalls.Get().(*readCall)
+	if !ok {
+		call = new(readCall)
+		call.done = call.handleOutcome
+	}
+	call.Call, call.router, call.mailbox, call.generation = *planned, a.router, a.mailbox, a.mailbox.generation
+	timeLeft := a.gather.Deadline().Sub(planned.SentAt)
+	method := a.encodeCall(planned, timeLeft)
+	a.router.metrics.recordCall(planned.Purpose)
+	a.router.Transport.Go(planned.Peer.ID, transport.ClassQuery, method, a.encoded, timeLeft, call.done)
+}
+
+func (a *Answer) encodeCall(call *routing.Call, timeLeft time.Duration) transport.Method {
+	timeLeft -= call.RoundTrip
+	if a.query == nil {
+		a.entity.TimeLeft = timeLeft
+		a.encoded = a.entity.AppendTo(a.encoded[:0])
+		return storageapi.MethodEntity
+	}
+	request := storageapi.QueryRequest{
+		TimeLeft: timeLeft, ExcludeStale: a.query.ExcludeStale, Plan: a.plan,
+		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, ViewerLists: a.gather.ViewerLists()},
+	}
+	if call.IsLookup {
+		request.Viewer = a.query.Viewer
+	}
+	a.encoded = request.AppendTo(a.encoded[:0])
+	return storageapi.MethodQuery
+}
+
+// handleOutcome runs on a goroutine of the transport.
+func (c *readCall) handleOutcome(body []byte, err error) {
+	tracker := c.router.tracker
+	c.body, c.finishedAt, c.failure = body, time.Now(), 0
+	switch {
+	case isDisconnect(err):
+		tracker.ObserveDisconnect(c.Peer, c.finishedAt)
+		c.failure = routing.ReasonNodeUnreachable
+	case errors.Is(err, transport.ErrTimeout):
+		tracker.ObserveTimeout(&c.Call, c.finishedAt)
+		c.failure = routing.ReasonTimeout
+	case errors.Is(err, transport.ErrQueueFull):
+		c.failure = routing.ReasonOverloaded
+	case err != nil || c.reply.Decode(body) != nil:
+		c.failure = routing.ReasonNodeError
+	default:
+		tracker.ObserveReply(&c.Call, &c.reply, c.finishedAt)
+	}
+	isComplete := c.failure == 0 && c.reply.Coverage.Serving == c.Shards && c.reply.Coverage.Stale.IsEmpty()
+	if !c.mailbox.deliver(c.generation, c, !isComplete) {
+		c.release()
+	}
+}
+
+func (c *readCall) release() {
+	transport.Release(c.body)
+	c.body = nil
+	readCalls.Put(c)
+}

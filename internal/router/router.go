@@ -1,0 +1,162 @@
+// Package router runs the reads and writes of a router node. It owns the goroutines, timers
+// and transport calls; package routing makes the decisions.
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/meta"
+	"github.com/feeddb/feeddb/internal/routing"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/transport"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	probeTimeout = time.Second
+	// startupGracePeriod is how long a new router is not ready while some shard has no serving replica.
+	startupGracePeriod = 5 * time.Second
+	// clockInterval is the longest time between estimates of the cluster's wall clock.
+	clockInterval = time.Second
+)
+
+// Options are the dependencies and settings of a Router.
+type Options struct {
+	Self        shardmap.Node
+	Transport   *transport.Transport
+	Meta        *meta.Cache
+	MetaClient  *meta.Client
+	RetryWindow time.Duration
+	Now         func() time.Time // The node's wall clock.
+	// HasPolicy reports whether fault injection selects the named naive policy. It may be nil.
+	HasPolicy func(name string) bool
+	Logger    *slog.Logger
+	Registry  prometheus.Registerer
+}
+
+// Router sends requests to storage nodes and combines their replies. It is safe for concurrent use.
+type Router struct {
+	Options
+	tracker     *routing.Tracker
+	metrics     *metrics
+	slowQueries slowQueryLog
+	clock       atomic.Pointer[clockEstimate]
+	isReady     atomic.Bool
+	writeBytes  atomic.Int64 // The admitted size of the batches in progress.
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// clockEstimate is the cluster's wall time at one instant of the monotonic clock.
+type clockEstimate struct{ wall, estimatedAt time.Time }
+
+// New starts a Router. Its cache need not have a state yet.
+func New(options Options) *Router {
+	r := &Router{Options: options, tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
+	r.metrics = newMetrics(options.Registry, r.tracker)
+	r.estimateClock(time.Now())
+	r.Meta.Subscribe(func(state *meta.State) { r.tracker.SetMap(state.Map) })
+	r.Transport.Handle(storageapi.MethodTraffic, r.handleTraffic)
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop = stop
+	r.background.Go(func() { r.runTicker(ctx) })
+	return r
+}
+
+// Close stops the probes. Requests in progress finish by their deadlines.
+func (r *Router) Close() {
+	r.stop()
+	r.background.Wait()
+}
+
+// GetState returns the schemas and the shard map. Every other request method requires that it has succeeded once.
+func (r *Router) GetState() (*meta.State, *api.Error) {
+	if state := r.Meta.Current(); state != nil {
+		return state, nil
+	}
+	return nil, api.Errorf(api.CodeNotReady, "router %s has not received the shard map yet", r.Self.ID)
+}
+
+// Ready returns nil once the router has the shard map and has probed the storage nodes.
+func (r *Router) Ready() error {
+	if _, err := r.GetState(); err != nil {
+		return errors.New(err.Message)
+	}
+	if !r.isReady.Load() {
+		return fmt.Errorf("router %s has found no serving replica of %d shards yet", r.Self.ID, r.tracker.FindUnservedShards().Len())
+	}
+	return nil
+}
+
+// GetClusterTime returns the median wall time of the cluster, which a wrong clock on this node does not affect.
+func (r *Router) GetClusterTime() time.Time {
+	estimate := r.clock.Load()
+	return estimate.wall.Add(time.Since(estimate.estimatedAt))
+}
+
+func (r *Router) estimateClock(now time.Time) {
+	r.clock.Store(&clockEstimate{wall: r.tracker.EstimateWallTime(r.Now(), now), estimatedAt: now})
+}
+
+func (r *Router) runTicker(ctx context.Context) {
+	if _, err := r.Meta.Wait(ctx); err != nil {
+		return
+	}
+	ticker := time.NewTicker(routing.TickInterval)
+	defer ticker.Stop()
+	for start := time.Now(); ctx.Err() == nil; <-ticker.C {
+		now := time.Now()
+		for _, peer := range r.tracker.Tick(now, r.readPolicy()) {
+			r.sendProbe(peer, now)
+		}
+		isStarting := now.Sub(start) < startupGracePeriod
+		if isStarting || now.Sub(r.clock.Load().estimatedAt) >= clockInterval {
+			r.estimateClock(now)
+		}
+		if !r.isReady.Load() {
+			r.isReady.Store(!isStarting || r.tracker.FindUnservedShards().IsEmpty())
+		}
+	}
+}
+
+func (r *Router) readPolicy() routing.Policy {
+	if r.HasPolicy == nil {
+		return routing.Policy{}
+	}
+	return routing.Policy{
+		NoHedging:        r.HasPolicy("no_hedging"),
+		UnlimitedHedging: r.HasPolicy("unlimited_hedging"),
+		ExcludingBreaker: r.HasPolicy("excluding_breaker"),
+		NoAdmission:      r.HasPolicy("no_admission"),
+		FullLimit:        r.HasPolicy("full_limit"),
+	}
+}
+
+// sendProbe uses the query connection, which keeps it open and measures the path that queries take.
+func (r *Router) sendProbe(peer *routing.Peer, sentAt time.Time) {
+	r.Transport.Go(peer.ID, transport.ClassQuery, storageapi.MethodHealth, nil, probeTimeout, func(body []byte, err error) {
+		var reply storageapi.HealthReply
+		if err == nil && reply.Decode(body) == nil {
+			r.tracker.ObserveProbe(peer, &reply, sentAt, time.Now())
+			transport.Release(body)
+		} else if isDisconnect(err) {
+			r.tracker.ObserveDisconnect(peer, time.Now())
+		}
+	})
+}
+
+// isDisconnect reports whether a call failed because its peer cannot be reached.
+func isDisconnect(err error) bool {
+	_, isRemote := errors.AsType[*transport.RemoteError](err)
+	return err != nil && !isRemote && !errors.Is(err, transport.ErrTimeout) && !errors.Is(err, transport.ErrQueueFull)
+}

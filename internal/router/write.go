@@ -1,0 +1,110 @@
+package router
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/request"
+	"github.com/feeddb/feeddb/internal/routing"
+	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/transport"
+)
+
+const (
+	// durabilityTimeout is how long an origin may wait for a second log. The call's own timeout is
+	// longer, so that the origin's reply, which gives each op's outcome, arrives first.
+	durabilityTimeout = 3 * time.Second
+	writeCallTimeout  = durabilityTimeout + time.Second
+
+	// maxWriteBytes bounds the batches in progress, each counted as its body plus batchOverheadBytes.
+	maxWriteBytes      = 256 << 20
+	batchOverheadBytes = 16 << 10
+)
+
+var errWriteOverload = api.Errorf(api.CodeOverloaded, "the router has reached its limit of %d MiB of writes in progress", maxWriteBytes>>20)
+
+// writeState is the reusable memory of one batch.
+type writeState struct {
+	write   routing.Write
+	mailbox *mailbox[writeOutcome]
+	request storageapi.WriteRequest
+	reply   storageapi.WriteReply
+	encoded []byte
+}
+
+type writeOutcome struct {
+	index int
+	body  []byte
+	err   error
+}
+
+var writeStates = sync.Pool{New: func() any { return &writeState{mailbox: newMailbox[writeOutcome]()} }}
+
+// AdmitWrite reserves room for a batch with a body of bodyBytes. After a success the caller must call EndWrite.
+func (r *Router) AdmitWrite(bodyBytes int) *api.Error {
+	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes {
+		return nil
+	}
+	r.EndWrite(bodyBytes)
+	r.metrics.refusedRequests.Add(1)
+	return errWriteOverload
+}
+
+// EndWrite frees the room that AdmitWrite reserved.
+func (r *Router) EndWrite(bodyBytes int) { r.writeBytes.Add(-int64(bodyBytes + batchOverheadBytes)) }
+
+// Write sends a batch to the origins of its ops and waits for their outcomes.
+func (r *Router) Write(batch *request.Batch) routing.WriteResult {
+	state := writeStates.Get().(*writeState)
+	defer writeStates.Put(state)
+	defer state.mailbox.reset()
+	now := time.Now()
+	for state.write.Begin(r.tracker, batch, now); ; {
+		calls, wakeAt, isDone := state.write.Advance(now)
+		if isDone {
+			break
+		}
+		state.mailbox.expect(len(calls))
+		for index := range calls {
+			r.sendWrite(state, batch, &calls[index])
+		}
+		outcomes := state.mailbox.wait(wakeAt.Sub(now))
+		now = time.Now()
+		for _, outcome := range outcomes {
+			state.handleOutcome(outcome, now)
+		}
+	}
+	result := state.write.Finish()
+	r.metrics.acknowledgedOps.Add(uint64(len(batch.Ops) - len(result.Failures)))
+	r.metrics.failedOps.Add(uint64(len(result.Failures)))
+	return result
+}
+
+func (r *Router) sendWrite(state *writeState, batch *request.Batch, call *routing.WriteCall) {
+	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, After: state.write.After(), Ops: state.request.Ops[:0]}
+	for _, index := range call.OpIndexes {
+		state.request.Ops = append(state.request.Ops, batch.Ops[index].Payload)
+	}
+	state.encoded = state.request.AppendTo(state.encoded[:0])
+	index, peer, generation := call.Index, call.Peer, state.mailbox.generation
+	r.Transport.Go(peer.ID, transport.ClassWrite, storageapi.MethodWrite, state.encoded, writeCallTimeout, func(body []byte, err error) {
+		if isDisconnect(err) {
+			r.tracker.ObserveDisconnect(peer, time.Now())
+		}
+		state.mailbox.deliver(generation, writeOutcome{index, body, err}, true)
+	})
+}
+
+func (s *writeState) handleOutcome(outcome writeOutcome, now time.Time) {
+	defer transport.Release(outcome.body)
+	switch {
+	case errors.Is(outcome.err, transport.ErrNotSent):
+		s.write.HandleFailure(outcome.index, storageapi.WriteFailure{Code: api.CodeReplicasUnavailable}, now)
+	case outcome.err != nil || s.reply.Decode(outcome.body) != nil:
+		s.write.HandleFailure(outcome.index, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown}, now)
+	default:
+		s.write.HandleReply(outcome.index, &s.reply, now)
+	}
+}

@@ -1,0 +1,234 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/storageapi"
+)
+
+const (
+	// pollInterval bounds how long a request takes to notice that a peer has become unreachable.
+	pollInterval = 50 * time.Millisecond
+	// maxUnreachableWait bounds how long beyond the round trip a read waits for an unreachable peer.
+	maxUnreachableWait = 20 * time.Millisecond
+	minSchemaBackoff   = 2 * time.Millisecond
+)
+
+// Read describes a query or an entity read.
+type Read struct {
+	Shards       shard.Set // The needed shards, including ViewerShard if HasViewer is set.
+	ShardCount   int
+	Limit        int
+	ExcludeStale bool
+	// IsUniform states that each needed shard is equally likely to hold any hit.
+	IsUniform      bool
+	HasViewer      bool
+	ViewerRequired bool
+	ViewerShard    shard.ID
+	Start          time.Time
+	Timeout        time.Duration // From Start until the Gather must finish.
+}
+
+// Purpose says why a call was made.
+type Purpose uint8
+
+// The purposes of a call. Only a hedge draws on the budget.
+const (
+	PurposePrimary  Purpose = iota
+	PurposeFailover         // The earlier call's node is unreachable, or does not serve the shards.
+	PurposeHedge            // The earlier call is slow, or its node is overloaded.
+	PurposeRefetch          // The earlier reply has too few hits to prove the answer exact.
+)
+
+func (p Purpose) String() string { return [...]string{"primary", "failover", "hedge", "refetch"}[p] }
+
+// Call is one request that the driver sends to a storage node.
+type Call struct {
+	Index     int // Identifies the call within its Gather.
+	Peer      *Peer
+	Shards    shard.Set
+	Limit     int
+	IsLookup  bool // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
+	Purpose   Purpose
+	SentAt    time.Time
+	RoundTrip time.Duration // Of the network alone.
+}
+
+// attempt is a Call and its outcome.
+type attempt struct {
+	Call
+	isPending  bool
+	hedgeDepth int
+	finishedAt time.Time // Zero if the call was never answered.
+	// unserved holds the shards that a finished call did not deliver, and reasons says why.
+	unserved shard.Set
+	reasons  Reasons
+	retryAt  time.Time // If not zero, the peer may be asked for unserved again from then on.
+	contribution
+}
+
+// Gather runs one read: it chooses replicas, fails over, hedges, and merges the replies.
+// It is not safe for concurrent use. The zero value is ready for Begin, and can be reused.
+//
+// The driver calls Advance, sends the calls, and passes their outcomes to HandleReply and
+// HandleFailure. It repeats that until Advance reports that it is done, then calls Finish.
+type Gather struct {
+	Read
+	tracker  *Tracker
+	attempts []attempt
+	outbox   []Call
+	// Invariant: merged is the disjoint union of the attempts' merged sets, and unproven ⊆ merged.
+	merged, unproven shard.Set
+	isProofValid     bool // unproven and result.Hits reflect the current merged sets.
+	isLookupPending  bool
+	isViewerMissing  bool
+	viewerLists      []query.KeyList
+	random           float64 // In [0, 1). One draw makes all of the read's random choices.
+
+	replyHits []query.Hit // Backs the hits of every contribution.
+	cursors   cursorHeap
+	result    Result
+}
+
+// Begin starts a read.
+func (g *Gather) Begin(tracker *Tracker, read *Read) {
+	*g = Gather{
+		Read: *read, tracker: tracker, isLookupPending: read.HasViewer, attempts: g.attempts[:0], outbox: g.outbox[:0],
+		viewerLists: g.viewerLists[:0], replyHits: g.replyHits[:0], cursors: g.cursors[:0], result: Result{Hits: g.result.Hits[:0]},
+	}
+}
+
+// ViewerLists returns the lists that calls other than lookups carry.
+func (g *Gather) ViewerLists() []query.KeyList { return g.viewerLists }
+
+// Deadline returns the time by which the read finishes.
+func (g *Gather) Deadline() time.Time { return g.Start.Add(g.Timeout) }
+
+// getCutoff returns the last time at which a round of calls in the home region can safely start.
+func (g *Gather) getCutoff() time.Time { return g.Start.Add(g.Timeout * 4 / 5) }
+
+// getCallDeadline returns the time by which a call that is sent now must be answered.
+func (g *Gather) getCallDeadline() time.Time {
+	if g.isLookupPending && !g.ViewerRequired {
+		return g.getCutoff() // Leaves time to run the query with empty lists.
+	}
+	return g.Deadline()
+}
+
+// Advance returns the calls to send now, which are valid until the next Advance, and the time at
+// which to call Advance again if no outcome arrives earlier.
+func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone bool) {
+	g.outbox = g.outbox[:0]
+	if !now.Before(g.Deadline()) {
+		return nil, now, true
+	}
+	if g.isLookupPending {
+		if wakeAt, isWaiting := g.schedule(g.Shards, now); isWaiting {
+			return g.outbox, wakeAt, false
+		}
+		g.endLookup(true)
+	}
+	if g.isViewerMissing && g.ViewerRequired {
+		return nil, now, true
+	}
+	wakeAt, isWaiting := g.schedule(g.getOutstandingShards(), now)
+	if cutoff := g.getCutoff(); isWaiting && now.Before(cutoff) {
+		return g.outbox, selectEarlier(wakeAt, cutoff), false
+	}
+	// The merged shards may be all that the answer gets, so they must prove it exact by themselves.
+	if !g.isProofValid {
+		if g.mergeHits(); !g.unproven.IsEmpty() {
+			wakeAt, isWaiting = g.schedule(g.getOutstandingShards(), now)
+		}
+	}
+	return g.outbox, wakeAt, !isWaiting
+}
+
+// getOutstandingShards returns the shards for which a reply would improve the answer.
+func (g *Gather) getOutstandingShards() shard.Set {
+	shards := g.Shards.Subtract(g.merged).Union(g.unproven)
+	if g.isViewerMissing {
+		shards.Remove(g.ViewerShard)
+	}
+	return shards
+}
+
+// endLookup discards the pending lookups, whose hits could be based on other lists.
+func (g *Gather) endLookup(isMissing bool) {
+	g.isLookupPending, g.isViewerMissing = false, isMissing
+	g.abandonPending()
+}
+
+func (g *Gather) abandonPending() {
+	for index := range g.attempts {
+		if g.attempts[index].isPending {
+			g.HandleFailure(index, ReasonTimeout, time.Time{})
+		}
+	}
+}
+
+// HandleFailure records that the call at index delivers nothing.
+func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
+	attempt := &g.attempts[index]
+	if !attempt.isPending {
+		return
+	}
+	attempt.isPending, attempt.finishedAt, attempt.unserved, attempt.reasons = false, now, attempt.Shards, reason
+	if attempt.IsLookup {
+		attempt.unserved = shard.SetOf(g.ViewerShard) // The node may still serve its other shards.
+	}
+	switch reason {
+	case ReasonSchemaNotReady:
+		attempt.retryAt = now.Add(max(now.Sub(g.Start)/2, minSchemaBackoff))
+	case ReasonTimeout, ReasonNodeUnreachable:
+		g.tracker.mutex.Lock()
+		defer g.tracker.mutex.Unlock()
+		if attempt.Peer.isUnreachable {
+			attempt.reasons = attempt.Peer.describeUnreachable()
+		}
+	}
+}
+
+// HandleReply records the reply to the call at index.
+// The memory that reply aliases must stay valid until the Result is no longer used.
+func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.Time) {
+	attempt := &g.attempts[index]
+	if !attempt.isPending {
+		return
+	}
+	attempt.candidateCount, attempt.nodeTime = reply.Hits.Candidates, reply.QueueTime+reply.ExecutionTime
+	if reply.Refusal != storageapi.RefusalNone {
+		g.HandleFailure(index, reasonByRefusal[reply.Refusal], now)
+		return
+	}
+	served := storageapi.SelectReadable(&reply.Coverage, g.ExcludeStale).Intersect(attempt.Shards)
+	if attempt.IsLookup && !served.Contains(g.ViewerShard) {
+		g.HandleFailure(index, describeUnserved(shard.SetOf(g.ViewerShard), reply), now)
+		return
+	}
+	if err := g.mergeReply(attempt, served, reply); err != nil {
+		g.HandleFailure(index, ReasonNodeError, now)
+		return
+	}
+	attempt.isPending, attempt.finishedAt = false, now
+	if served != attempt.Shards {
+		attempt.unserved = attempt.Shards.Subtract(served)
+		attempt.reasons = describeUnserved(attempt.unserved, reply)
+	}
+	if attempt.IsLookup {
+		g.viewerLists = append(g.viewerLists, reply.ViewerLists...)
+		g.endLookup(false)
+	}
+}
+
+func describeUnserved(unserved shard.Set, reply *storageapi.QueryReply) (reasons Reasons) {
+	if !unserved.Subtract(reply.Coverage.Serving).IsEmpty() {
+		reasons |= ReasonCatchingUp
+	}
+	if !unserved.Intersect(reply.Coverage.Stale).IsEmpty() {
+		reasons |= ReasonReplicationLag
+	}
+	return reasons
+}

@@ -1,0 +1,54 @@
+package routing
+
+import "time"
+
+const (
+	// hedgeTokensPerCall leaves room for the burst and for refetches within 5% of extra calls.
+	hedgeTokensPerCall = 0.04
+	// hedgeBurst is the balance that never expires. The rest expires within about a second,
+	// so the budget follows the recent volume of calls.
+	hedgeBurst = 8
+	// maxHedgeDepth bounds the chain of hedges that descend from one call.
+	maxHedgeDepth = 3
+
+	delayQuantile     = 0.97
+	delayQuantileGain = 0.05
+)
+
+// hedging holds the budget for hedges and the estimate of when a call is overdue.
+type hedging struct {
+	tokens     float64
+	usualDelay time.Duration // A running estimate of the delayQuantile of calls in the home region.
+}
+
+func newHedging() hedging { return hedging{tokens: hedgeBurst, usualDelay: time.Millisecond} }
+
+func (h *hedging) recordCall() { h.tokens += hedgeTokensPerCall }
+
+func (h *hedging) takeToken() bool {
+	if h.tokens < 1 {
+		return false
+	}
+	h.tokens--
+	return true
+}
+
+// isDepleted reports whether more calls are slow than the budget can hedge.
+func (h *hedging) isDepleted() bool { return h.tokens < hedgeBurst/2 }
+
+func (h *hedging) expireTokens() {
+	h.tokens -= max(0, h.tokens-hedgeBurst) * TickInterval.Seconds()
+}
+
+func (h *hedging) recordDelay(delay time.Duration) {
+	step := delayQuantileGain * (delayQuantile - 1)
+	if delay > h.usualDelay {
+		step = delayQuantileGain * delayQuantile
+	}
+	h.usualDelay = min(max(scale(h.usualDelay, 1+step), time.Millisecond), slowCallDelay)
+}
+
+// getDelay returns how long beyond its round trip a call may take before it is hedged.
+func (h *hedging) getDelay(timeout time.Duration) time.Duration {
+	return max(min(h.usualDelay*3/2, timeout/4), timeout/10, 2*time.Millisecond)
+}

@@ -1,0 +1,149 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+const (
+	// silenceCount is how many consecutive calls and probes must be unanswered before a peer
+	// counts as silent. Fewer could be single stalled calls.
+	silenceCount = 3
+	// unreachableTimeout is the silence, beyond the round trip, that makes a peer unreachable.
+	unreachableTimeout = 400 * time.Millisecond
+	roundTripSamples   = 32
+)
+
+// Peer is one storage node. Its unexported fields are guarded by Tracker.mutex.
+type Peer struct {
+	ID     shardmap.NodeID
+	region *region
+
+	// Invariant: current ⊆ serving ⊆ assigned. The first two are the peer's last report, and only
+	// order replicas: the coverage of an answer comes from the replies that it merged.
+	assigned, serving, current shard.Set
+	isFullyCurrent             bool // current == assigned
+
+	unansweredCount int // Calls and probes sent since the last reply of any kind.
+	firstUnanswered time.Time
+	silentSince     time.Time // When unansweredCount reached silenceCount.
+	newestAnswered  time.Time // The latest send time among the answered calls and probes.
+	isUnreachable   bool
+	breaker         breaker
+
+	lastProbe   time.Time
+	probeJitter float64
+	clock       clockSample
+}
+
+// assign presumes that the peer serves the shards that are new to it, until it reports otherwise.
+func (p *Peer) assign(shards shard.Set) {
+	added := shards.Subtract(p.assigned)
+	p.assigned, p.serving, p.current = shards, p.serving.Intersect(shards).Union(added), p.current.Intersect(shards).Union(added)
+	p.isFullyCurrent = p.current == p.assigned
+}
+
+func (p *Peer) recordCoverage(requested *shard.Set, coverage *stream.Coverage) {
+	if p.isFullyCurrent && coverage.Serving == *requested && coverage.Stale.IsEmpty() {
+		return
+	}
+	serving := coverage.Serving.Intersect(*requested).Intersect(p.assigned)
+	p.serving = p.serving.Subtract(*requested).Union(serving)
+	p.current = p.current.Subtract(*requested).Union(serving.Subtract(coverage.Stale))
+	p.isFullyCurrent = p.current == p.assigned
+}
+
+func (p *Peer) recordSend(now time.Time) {
+	switch p.unansweredCount++; p.unansweredCount {
+	case 1:
+		p.firstUnanswered = now
+	case silenceCount:
+		p.silentSince = now
+	}
+}
+
+func (p *Peer) recordReply(sentAt, now time.Time) {
+	if !p.hasReplied() {
+		p.breaker = breaker{} // A node that merely started after the router needs no slow start.
+	} else if p.isUnreachable {
+		p.breaker.beginRecovery(now)
+	}
+	p.unansweredCount, p.isUnreachable = 0, false
+	if sentAt.After(p.newestAnswered) {
+		p.newestAnswered = sentAt
+	}
+}
+
+func (p *Peer) hasReplied() bool { return !p.newestAnswered.IsZero() }
+
+// isSilent reports whether several calls have been unanswered for longer than timeout.
+func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
+	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
+}
+
+func (p *Peer) needsUrgentProbe() bool {
+	return p.isUnreachable || p.unansweredCount > 0 || !p.isFullyCurrent
+}
+
+func (p *Peer) evaluateHealth(now time.Time, random *rand.Rand) {
+	if p.unansweredCount >= silenceCount && now.Sub(p.firstUnanswered) > p.region.roundTrip+unreachableTimeout {
+		p.markUnreachable(now, random)
+	} else if !p.isUnreachable && p.breaker.slowShare > slowShareThreshold {
+		p.breaker.open(now, random)
+		p.breaker.beginRecovery(now)
+	}
+}
+
+func (p *Peer) markUnreachable(now time.Time, random *rand.Rand) {
+	if !p.isUnreachable {
+		p.isUnreachable = true
+		p.breaker.open(now, random)
+	}
+}
+
+// describeUnreachable returns the reason for a shard that is missing because the peer is unreachable.
+func (p *Peer) describeUnreachable() Reasons {
+	if p.region.isUnreachable() {
+		return ReasonRegionUnreachable
+	}
+	return ReasonNodeUnreachable
+}
+
+// region groups the peers that share a round trip. Its fields are guarded by Tracker.mutex.
+type region struct {
+	name   string
+	isHome bool
+	peers  []*Peer
+	// roundTrip is the minimum of the recent samples, so it excludes queueing.
+	// It is 0 for the home region, and positive for any other.
+	roundTrip time.Duration
+	samples   []time.Duration
+}
+
+func newRegion(name string, isHome bool) *region {
+	if isHome {
+		return &region{name: name, isHome: true}
+	}
+	return &region{name: name, roundTrip: time.Millisecond}
+}
+
+func (r *region) recordRoundTrip(sample time.Duration) {
+	if r.isHome {
+		return
+	}
+	if len(r.samples) == roundTripSamples {
+		r.samples = slices.Delete(r.samples, 0, 1)
+	}
+	r.samples = append(r.samples, max(sample, 1))
+	r.roundTrip = slices.Min(r.samples)
+}
+
+// isUnreachable reports whether this is a remote region none of whose nodes can be reached.
+func (r *region) isUnreachable() bool {
+	return !r.isHome && len(r.peers) > 0 && !slices.ContainsFunc(r.peers, func(peer *Peer) bool { return !peer.isUnreachable })
+}

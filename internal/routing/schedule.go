@@ -1,0 +1,296 @@
+package routing
+
+import (
+	"math"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shard"
+)
+
+// tier ranks replicas. A shard is read from the nearest replica of the first tier that has one.
+// The last tier holds every replica that could answer in time, so health never removes a replica.
+type tier uint8
+
+const (
+	tierPreferred  tier = iota // As tierCurrent, and its breaker admits the read.
+	tierCurrent                // Responsive and current, and near enough to leave slack.
+	tierServing                // Responsive, and possibly stale.
+	tierReachable              // Silent for a short time, or last seen catching up.
+	tierLastResort             // Unreachable. The read waits for it only briefly.
+)
+
+// scheduler decides the calls of one Gather at one instant. It lives while Tracker.mutex is held.
+type scheduler struct {
+	*Gather
+	now, wakeAt time.Time
+	timeLeft    time.Duration
+	hedgeDelay  time.Duration
+	priorCount  int // The attempts that existed before this instant.
+	isWaiting   bool
+}
+
+// dispatch says how shards are assigned to calls.
+type dispatch struct {
+	purpose    Purpose
+	hedgeDepth int
+	lastTier   tier
+	mayRepeat  bool // A peer may be asked for shards that it has been asked for already.
+}
+
+// schedule adds the calls that the outstanding shards need, and reports whether any may still arrive.
+func (g *Gather) schedule(outstanding shard.Set, now time.Time) (wakeAt time.Time, isWaiting bool) {
+	deadline := g.getCallDeadline()
+	if outstanding.IsEmpty() || !now.Before(deadline) {
+		return now, false
+	}
+	g.tracker.mutex.Lock()
+	defer g.tracker.mutex.Unlock()
+	if len(g.attempts) == 0 {
+		g.random = g.tracker.random.Float64()
+	}
+	s := scheduler{
+		Gather: g, now: now, wakeAt: selectEarlier(deadline, now.Add(pollInterval)), timeLeft: deadline.Sub(now),
+		hedgeDelay: g.tracker.hedging.getDelay(g.Timeout), priorCount: len(g.attempts),
+	}
+	// The newest attempt that still has a claim on a shard decides what happens to it.
+	var failed shard.Set
+	for index := s.priorCount - 1; index >= 0; index-- {
+		if attempt := &g.attempts[index]; attempt.isPending || attempt.reasons != 0 {
+			shards := attempt.getAskedShards().Intersect(outstanding)
+			switch {
+			case shards.IsEmpty():
+			case !s.followAttempt(index, shards):
+				failed = failed.Union(shards)
+			case g.isLookupPending:
+				return s.wakeAt, s.isWaiting
+			default:
+				outstanding = outstanding.Subtract(shards)
+			}
+		}
+	}
+	purpose := PurposePrimary
+	if !failed.IsEmpty() {
+		purpose = PurposeFailover
+	}
+	s.assignShards(outstanding, dispatch{purpose: purpose, lastTier: tierLastResort})
+	return s.wakeAt, s.isWaiting
+}
+
+// getAskedShards returns the shards that the attempt's peer has been asked for without delivering them.
+func (a *attempt) getAskedShards() shard.Set {
+	if a.isPending {
+		return a.Shards
+	}
+	return a.unserved
+}
+
+// followAttempt waits for the attempt at index or hedges it. It returns false if its shards are
+// left to older attempts or, failing those, to a failover.
+func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
+	attempt := &s.attempts[index]
+	expectedAt := attempt.SentAt.Add(attempt.RoundTrip)
+	switch {
+	case attempt.isPending && attempt.Peer.isUnreachable:
+		return s.waitUntil(expectedAt.Add(min(s.hedgeDelay, maxUnreachableWait)))
+	case attempt.isPending:
+		if !s.waitUntil(expectedAt.Add(s.hedgeDelay)) {
+			s.hedgeAttempt(attempt, shards)
+			s.waitUntil(s.now.Add(s.hedgeDelay))
+		}
+		return true
+	case attempt.reasons&(ReasonOverloaded|ReasonTimeout) != 0:
+		// A retry after overload draws on the hedge budget. An older attempt may still answer.
+		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing})
+		s.isWaiting = s.isWaiting || s.hasPendingAttempt(shards)
+		return true
+	default:
+		s.waitUntil(attempt.retryAt)
+		return false
+	}
+}
+
+func (s *scheduler) hasPendingAttempt(shards shard.Set) bool {
+	for index := range s.attempts {
+		if attempt := &s.attempts[index]; attempt.isPending && !attempt.Shards.Intersect(shards).IsEmpty() {
+			return true
+		}
+	}
+	return false
+}
+
+// waitUntil keeps the read waiting until wakeAt at the latest. It returns false if that time has passed.
+func (s *scheduler) waitUntil(wakeAt time.Time) bool {
+	if !s.now.Before(wakeAt) {
+		return false
+	}
+	s.isWaiting, s.wakeAt = true, selectEarlier(s.wakeAt, wakeAt)
+	return true
+}
+
+// hedgeAttempt asks again for the shards of an overdue attempt. If the peer has since answered a
+// later call, only this call has stalled, and the peer itself is the nearest replica to ask.
+func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
+	if overdue.hedgeDepth == maxHedgeDepth {
+		return
+	}
+	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing}
+	if overdue.hedgeDepth > 0 || !overdue.Peer.newestAnswered.After(overdue.SentAt) {
+		shards = s.assignShards(shards, hedge)
+	}
+	hedge.mayRepeat = true
+	s.assignShards(shards, hedge)
+}
+
+// assignShards adds calls for shards, and returns those for which no replica qualifies.
+func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
+	if shards.IsEmpty() {
+		return shards
+	}
+	firstIndex := len(s.attempts)
+	regions := s.orderRegions(make([]*region, 0, 8))
+search:
+	for tier := range how.lastTier + 1 {
+		for _, region := range regions {
+			for _, peer := range region.peers {
+				offered := s.getOfferedShards(peer, tier)
+				if offered == nil {
+					continue
+				}
+				if part := s.removeAsked(shards.Intersect(*offered), peer, how.mayRepeat); !part.IsEmpty() {
+					s.addShards(firstIndex, peer, part, tier > tierPreferred)
+					if shards = shards.Subtract(part); shards.IsEmpty() {
+						break search
+					}
+				}
+			}
+		}
+	}
+	s.sendAttempts(firstIndex, how)
+	return shards
+}
+
+// orderRegions appends the regions that can answer in time: the home region, one remote region
+// drawn in proportion to its slack, so that rerouted load is spread, and the others by distance.
+func (s *scheduler) orderRegions(regions []*region) []*region {
+	firstRemote, totalSlack := 0, time.Duration(0)
+	for _, region := range s.tracker.regions {
+		if region.isHome {
+			regions, firstRemote = append(regions, region), 1
+		} else if region.roundTrip+time.Millisecond/2 < s.timeLeft {
+			regions, totalSlack = append(regions, region), totalSlack+s.getSlack(region)
+		}
+	}
+	draw := scale(totalSlack, s.random)
+	for index := firstRemote; index < len(regions); index++ {
+		if draw -= s.getSlack(regions[index]); draw < 0 {
+			regions[firstRemote], regions[index] = regions[index], regions[firstRemote]
+			break
+		}
+	}
+	return regions
+}
+
+func (s *scheduler) getSlack(region *region) time.Duration {
+	return max(s.timeLeft*3/4-region.roundTrip, 0)
+}
+
+// getOfferedShards returns the shards for which peer belongs to tier, or nil.
+func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
+	switch {
+	case s.tracker.policy.ExcludingBreaker && peer.breaker.getState(s.now) == BreakerOpen:
+		return nil
+	case tier == tierLastResort:
+		return &peer.assigned
+	case peer.isUnreachable:
+		return nil
+	case tier == tierReachable:
+		return &peer.assigned
+	case peer.isSilent(s.now, max(s.Timeout/4, 10*time.Millisecond)):
+		return nil
+	case tier == tierServing && s.ExcludeStale:
+		return &peer.current
+	case tier == tierServing:
+		return &peer.serving
+	case s.getSlack(peer.region) == 0, tier == tierPreferred && s.random >= peer.breaker.getAdmittedShare(s.now):
+		return nil
+	default:
+		return &peer.current
+	}
+}
+
+// removeAsked returns shards without those that peer has failed to deliver or, unless mayRepeat is set, still owes.
+func (s *scheduler) removeAsked(shards shard.Set, peer *Peer, mayRepeat bool) shard.Set {
+	if shards.IsEmpty() {
+		return shards
+	}
+	for index := range s.attempts[:s.priorCount] {
+		attempt := &s.attempts[index]
+		if attempt.Peer != peer || (attempt.isPending && mayRepeat) {
+			continue
+		}
+		if attempt.retryAt.IsZero() || s.now.Before(attempt.retryAt) {
+			shards = shards.Subtract(attempt.getAskedShards())
+		}
+	}
+	return shards
+}
+
+// addShards adds an unsent attempt. If mayExist is set, it first looks for one to peer from firstIndex on.
+func (s *scheduler) addShards(firstIndex int, peer *Peer, shards shard.Set, mayExist bool) {
+	for index := firstIndex; mayExist && index < len(s.attempts); index++ {
+		if attempt := &s.attempts[index]; attempt.Peer == peer {
+			attempt.Shards = attempt.Shards.Union(shards)
+			return
+		}
+	}
+	s.attempts = append(s.attempts, attempt{Call: Call{Peer: peer, Shards: shards, RoundTrip: peer.region.roundTrip}})
+}
+
+// sendAttempts moves the unsent attempts, from firstIndex on, to the outbox. It drops those that
+// the hedge budget refuses, and those that must wait for the viewer's lists.
+func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
+	unsent := s.attempts[firstIndex:]
+	s.attempts = s.attempts[:firstIndex]
+	for index := range unsent {
+		if s.isLookupPending && !unsent[index].Shards.Contains(s.ViewerShard) {
+			continue
+		}
+		if how.purpose != PurposeHedge {
+			s.tracker.hedging.recordCall()
+		} else if !s.allowHedge() {
+			continue
+		}
+		s.attempts = append(s.attempts, unsent[index])
+		attempt := &s.attempts[len(s.attempts)-1]
+		attempt.Index, attempt.IsLookup, attempt.Purpose, attempt.SentAt = len(s.attempts)-1, s.isLookupPending, how.purpose, s.now
+		if how.purpose != PurposeHedge && !attempt.Shards.Intersect(s.unproven).IsEmpty() {
+			attempt.Purpose = PurposeRefetch
+		}
+		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)
+		attempt.Peer.recordSend(s.now)
+		s.outbox = append(s.outbox, attempt.Call)
+		s.followAttempt(attempt.Index, attempt.Shards)
+	}
+}
+
+func (s *scheduler) allowHedge() bool {
+	t := s.tracker
+	if t.policy.NoHedging || t.policy.UnlimitedHedging {
+		return t.policy.UnlimitedHedging
+	}
+	return !t.Admission.isShedding(s.now) && t.hedging.takeToken()
+}
+
+// chooseLimit returns the number of hits to ask for. A node's part of the answer is binomial, so a
+// little more than its mean usually proves the answer exact. The whole limit is used where a
+// refetch would be slow or likely, and for the first call, so that one reply is always exact by itself.
+func (s *scheduler) chooseLimit(call *Call) int {
+	t := s.tracker
+	if !s.IsUniform || call.Index == 0 || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome ||
+		s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.fullLimitUntil) || t.policy.FullLimit {
+		return s.Limit
+	}
+	share := float64(call.Shards.Len()) / float64(s.Shards.Len())
+	mean := share * float64(s.Limit)
+	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)
+}

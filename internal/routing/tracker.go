@@ -1,0 +1,276 @@
+// Package routing decides which storage nodes a router calls, and what their replies amount to.
+//
+// It performs no I/O and reads no clock: times and replies are inputs, and calls are outputs.
+// A Tracker holds what a router knows about the storage nodes. A Gather runs one read, and a
+// Write runs one batch. Times passed to this package must come from a monotonic clock.
+package routing
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/storageapi"
+)
+
+const (
+	// TickInterval is how often the driver calls Tracker.Tick.
+	TickInterval = 25 * time.Millisecond
+	// pauseThreshold is the gap between ticks that shows that the router itself was not running.
+	pauseThreshold = 4 * TickInterval
+
+	// A peer in good health is probed every minProbeInterval, or less often if the router would
+	// otherwise send more than one probe per probeSpacing. Others are probed every urgentProbeInterval.
+	minProbeInterval    = 250 * time.Millisecond
+	probeSpacing        = 25 * time.Millisecond
+	urgentProbeInterval = 100 * time.Millisecond
+	maxProbesPerTick    = 16
+)
+
+// Policy selects naive behaviours, so that a benchmark can compare them with the default, the
+// zero value. None gains anything in production; journal/tail-policies.md has the measurements.
+type Policy struct {
+	NoHedging        bool
+	UnlimitedHedging bool // Hedge every slow call, with no budget.
+	ExcludingBreaker bool // Never call a peer whose breaker is open.
+	NoAdmission      bool // Never refuse a query because of congestion.
+	FullLimit        bool // Ask every node for the query's whole limit.
+}
+
+// Tracker holds the health of the storage nodes as one router observes it. It is safe for concurrent use.
+type Tracker struct {
+	Admission Admission
+
+	homeRegion string
+	mutex      sync.Mutex // Guards the fields below, and those of every Peer and region.
+	policy     Policy
+	random     *rand.Rand
+	peers      []*Peer   // Sorted by ID.
+	regions    []*region // Sorted by round trip, the home region first.
+	replicas   [][]*Peer // The full replicas, indexed by shard.
+	hedging    hedging
+	congestion congestion
+	// fullLimitUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
+	fullLimitUntil time.Time
+	lastTick       time.Time
+	probeIndex     int // The index in peers at which the next Tick starts to probe.
+}
+
+// NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
+func NewTracker(homeRegion string, seed uint64) *Tracker {
+	t := &Tracker{homeRegion: homeRegion, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
+	t.Admission.limit.Store(maxAdmissionLimit)
+	return t
+}
+
+// SetMap installs a shard map. It keeps what is known about the nodes that remain.
+func (t *Tracker) SetMap(shardMap *shardmap.Map) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	assigned := map[shardmap.NodeID]shard.Set{}
+	for id, replicas := range shardMap.Shards {
+		for _, node := range replicas.Full {
+			assigned[node] = assigned[node].Union(shard.SetOf(shard.ID(id)))
+		}
+	}
+	for _, region := range t.regions {
+		region.peers = nil
+	}
+	var peers []*Peer
+	t.replicas = make([][]*Peer, len(shardMap.Shards))
+	for _, node := range shardMap.Nodes {
+		if assigned[node.ID].IsEmpty() {
+			continue
+		}
+		peer := cmp.Or(t.findPeer(node.ID), &Peer{ID: node.ID})
+		peer.assign(assigned[node.ID])
+		peer.region = t.ensureRegion(node.Region)
+		peer.region.peers = append(peer.region.peers, peer)
+		peers = append(peers, peer)
+		for id := range peer.assigned.All() {
+			t.replicas[id] = append(t.replicas[id], peer)
+		}
+	}
+	t.peers = peers
+	t.sortRegions()
+}
+
+func (t *Tracker) findPeer(id shardmap.NodeID) *Peer {
+	index, found := slices.BinarySearchFunc(t.peers, id, func(peer *Peer, id shardmap.NodeID) int { return cmp.Compare(peer.ID, id) })
+	if !found {
+		return nil
+	}
+	return t.peers[index]
+}
+
+func (t *Tracker) ensureRegion(name string) *region {
+	for _, region := range t.regions {
+		if region.name == name {
+			return region
+		}
+	}
+	t.regions = append(t.regions, newRegion(name, name == t.homeRegion))
+	return t.regions[len(t.regions)-1]
+}
+
+func (t *Tracker) sortRegions() {
+	slices.SortStableFunc(t.regions, func(a, b *region) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+}
+
+// Tick updates the breakers and the admission limit, and returns the peers to probe now.
+// Only Tick blames a peer for silence or slowness, after it has ruled out the router itself.
+func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	wasPaused := now.Sub(t.lastTick) > pauseThreshold
+	t.lastTick, t.policy = now, policy
+	if wasPaused {
+		t.congestion = congestion{ignoreBefore: now}
+	}
+	if isCongested, hasVerdict := t.congestion.closeWindow(now); hasVerdict {
+		t.Admission.adjustLimit(now, isCongested && !policy.NoAdmission)
+	}
+	t.hedging.expireTokens()
+	isOverloaded := t.Admission.isShedding(now)
+	for _, peer := range t.peers {
+		if wasPaused {
+			peer.unansweredCount = 0
+		}
+		if wasPaused || isOverloaded {
+			peer.breaker.slowShare = 0
+		}
+		peer.evaluateHealth(now, t.random)
+	}
+	return t.selectProbes(now)
+}
+
+func (t *Tracker) selectProbes(now time.Time) (probes []*Peer) {
+	normalInterval := max(minProbeInterval, time.Duration(len(t.peers))*probeSpacing)
+	for remaining := len(t.peers); remaining > 0 && len(probes) < maxProbesPerTick; remaining-- {
+		t.probeIndex = (t.probeIndex + 1) % len(t.peers)
+		peer, interval := t.peers[t.probeIndex], normalInterval
+		if peer.needsUrgentProbe() {
+			interval = urgentProbeInterval
+		}
+		if now.Sub(peer.lastProbe) >= scale(interval, peer.probeJitter) {
+			peer.lastProbe, peer.probeJitter = now, 0.5+t.random.Float64()*0.7
+			peer.recordSend(now)
+			probes = append(probes, peer)
+		}
+	}
+	return probes
+}
+
+// ObserveProbe records the reply to a probe.
+func (t *Tracker) ObserveProbe(peer *Peer, reply *storageapi.HealthReply, sentAt, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer.recordReply(sentAt, now)
+	peer.recordCoverage(&peer.assigned, &reply.Coverage)
+	peer.clock = clockSample{wall: reply.Now, receivedAt: now}
+	peer.region.recordRoundTrip(now.Sub(sentAt))
+	t.sortRegions()
+}
+
+// ObserveReply records the reply to a read, whether or not its Gather still waits for it.
+func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	call.Peer.recordReply(call.SentAt, now)
+	if reply.Refusal == storageapi.RefusalNone {
+		call.Peer.recordCoverage(&call.Shards, &reply.Coverage)
+	}
+	// An expensive query is no evidence against its node, so its execution time is subtracted.
+	t.recordDelay(call, now.Sub(call.SentAt)-reply.ExecutionTime, reply.Refusal == storageapi.RefusalOverloaded)
+}
+
+// ObserveTimeout records that a read got no reply by its deadline.
+func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recordDelay(call, now.Sub(call.SentAt), false)
+}
+
+func (t *Tracker) recordDelay(call *Call, latency time.Duration, isOverloaded bool) {
+	if call.SentAt.Before(t.congestion.ignoreBefore) {
+		return
+	}
+	delay := latency - call.RoundTrip
+	call.Peer.breaker.recordCall(isOverloaded || delay > slowCallDelay)
+	if call.Peer.region.isHome {
+		t.hedging.recordDelay(delay)
+		t.congestion.recordCall(isOverloaded || delay > congestionDelay)
+	}
+}
+
+// ObserveDisconnect records that the connection to peer failed or could not be opened.
+func (t *Tracker) ObserveDisconnect(peer *Peer, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer.markUnreachable(now, t.random)
+}
+
+// IsUnreachable reports whether id is a storage node that is disconnected or has long been silent.
+func (t *Tracker) IsUnreachable(id shardmap.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.findPeer(id)
+	return peer != nil && peer.isUnreachable
+}
+
+// GetBreakerStates returns the state of each storage node's breaker.
+func (t *Tracker) GetBreakerStates(now time.Time) map[shardmap.NodeID]BreakerState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	states := make(map[shardmap.NodeID]BreakerState, len(t.peers))
+	for _, peer := range t.peers {
+		states[peer.ID] = peer.breaker.getState(now)
+	}
+	return states
+}
+
+// FindUnservedShards returns the shards that no reachable node has reported to serve.
+func (t *Tracker) FindUnservedShards() shard.Set {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	unserved := shard.FullSet(len(t.replicas))
+	for _, peer := range t.peers {
+		if peer.hasReplied() && !peer.isUnreachable {
+			unserved = unserved.Subtract(peer.serving)
+		}
+	}
+	return unserved
+}
+
+// clockSample is a reading of a peer's wall clock.
+type clockSample struct{ wall, receivedAt time.Time }
+
+// EstimateWallTime returns the median of the storage nodes' wall clocks and the router's own,
+// so that a minority of wrong clocks, the router's included, has no effect.
+func (t *Tracker) EstimateWallTime(ownWall, now time.Time) time.Time {
+	t.mutex.Lock()
+	readings := append(make([]time.Time, 0, 1+len(t.peers)), ownWall.Round(0))
+	for _, peer := range t.peers {
+		if !peer.clock.receivedAt.IsZero() {
+			readings = append(readings, peer.clock.wall.Add(now.Sub(peer.clock.receivedAt)))
+		}
+	}
+	t.mutex.Unlock()
+	slices.SortFunc(readings, time.Time.Compare)
+	return readings[len(readings)/2]
+}
+
+func scale(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+func selectEarlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
