@@ -87,7 +87,7 @@ func decodeRequest(value jsontext.Value, request any) error {
 	case !isMismatch:
 		return err
 	case errors.Is(err, json.ErrUnknownName):
-		return api.Errorf(api.CodeUnknownKey, "%q is not a known key", mismatch.JSONPointer)
+		return api.Errorf(api.CodeUnknownField, "%q is not a known key", mismatch.JSONPointer)
 	default:
 		return api.Errorf(api.CodeInvalidValue, "%q is the JSON %s %.80s; expected %s", mismatch.JSONPointer, mismatch.JSONKind, []byte(mismatch.JSONValue), mismatch.GoType)
 	}
