@@ -105,19 +105,19 @@ func (c *Cluster) fetchMetrics(ctx context.Context, node *api.NodeStatus) map[st
 	return sums
 }
 
-// sampleOpenBreakers returns each router's number of open circuit breakers at every
-// TimelineInterval. A sample is -1 if the router did not respond within the interval.
-func (c *Cluster) sampleOpenBreakers(ctx context.Context, start time.Time, duration time.Duration) map[string][]float64 {
+// sampleBreakerStates returns the sum of each router's breaker states (1 recovering, 2 open) at
+// every TimelineInterval. A sample is -1 if the router did not respond within the interval.
+func (c *Cluster) sampleBreakerStates(ctx context.Context, start time.Time, duration time.Duration) map[string][]float64 {
 	series := map[string][]float64{}
 	var samplers sync.WaitGroup
 	for _, router := range c.listNodes(roleRouter) {
 		samples := make([]float64, duration/TimelineInterval)
-		series["open_breakers/"+router.ID] = samples
+		series["breaker_states/"+router.ID] = samples
 		samplers.Go(func() {
 			for index := range samples {
 				intervalCtx, cancel := context.WithDeadline(ctx, start.Add(time.Duration(index+1)*TimelineInterval))
 				var found bool
-				if samples[index], found = c.fetchMetrics(intervalCtx, &router)["feeddb_router_open_breakers"]; !found {
+				if samples[index], found = c.fetchMetrics(intervalCtx, &router)["feeddb_router_breaker_state"]; !found {
 					samples[index] = -1
 				}
 				<-intervalCtx.Done()

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -18,6 +19,7 @@ const StandardScenario = "standard"
 type scenario struct {
 	name, summary string
 	injectsFaults bool
+	policies      []string
 	// buildPhases may prepare data. rate is in queries per second.
 	buildPhases func(ctx context.Context, s *session, rate float64) ([]phase, error)
 }
@@ -45,12 +47,24 @@ func DescribeScenarios() string {
 	for _, scenario := range listScenarios() {
 		fmt.Fprintf(&text, "  %-18s %s\n", scenario.name, scenario.summary)
 	}
+	fmt.Fprintf(&text, "NAME:POLICY runs a scenario under a naive policy: %s.", strings.Join(naivePolicies, ", "))
 	return text.String()
 }
 
-func findScenario(name string) (scenario, error) {
+// naivePolicies are the policies that fault injection can select in place of the production ones.
+var naivePolicies = []string{"no_hedging", "unlimited_hedging", "excluding_breaker", "no_admission", "full_limit"}
+
+// findScenario parses NAME or NAME:POLICY.
+func findScenario(text string) (scenario, error) {
+	name, policy, hasPolicy := strings.Cut(text, ":")
+	if hasPolicy && !slices.Contains(naivePolicies, policy) {
+		return scenario{}, fmt.Errorf("policy %q of scenario %q is not one of %v", policy, name, naivePolicies)
+	}
 	for _, scenario := range listScenarios() {
 		if scenario.name == name {
+			if hasPolicy {
+				scenario.injectsFaults, scenario.policies = true, []string{policy}
+			}
 			return scenario, nil
 		}
 	}
@@ -96,6 +110,9 @@ func (s *session) runScenario(ctx context.Context, name string, rate float64) er
 		return err
 	}
 	phases, err := scenario.buildPhases(ctx, s, rate)
+	if s.cluster != nil && s.cluster.local != nil {
+		err = errors.Join(err, s.cluster.local.SetFaults(func(faults *fault.State) { faults.Policies = scenario.policies }))
+	}
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func listFaultScenarios() []scenario {
 		newNodeScenario("pause-node", "a storage node is paused, then resumed", (*localcluster.Cluster).Pause, (*localcluster.Cluster).Resume),
 		newNodeScenario("slow-disk", "a storage node's fsyncs take 500 ms", setSyncDelay(500*time.Millisecond), setSyncDelay(0)),
 		newScenario("lose-region", "a region is killed, and its traffic moves to the others", (*session).buildRegionLossPhases),
-		newBreakerScenario("packet-loss", "5% packet loss between regions", func(_ context.Context, s *session) error {
+		newBreakerScenario("packet-loss", "5% packet loss on every link between nodes", func(_ context.Context, s *session) error {
 			return s.cluster.local.SetPacketLoss(fault.AllNodes, 0.05)
 		}, checkLateAnswers, checkExtraCalls),
 		newBreakerScenario("flapping-link", "the link between two regions flaps every 2 s", func(_ context.Context, s *session) error {
@@ -159,13 +159,13 @@ func (s *session) buildRegionLossPhases(rate float64) []phase {
 	return s.buildOutagePhases(rate, nodes, (*localcluster.Cluster).Kill, (*localcluster.Cluster).Restart)
 }
 
-// newBreakerScenario injects a fault, and records the number of each router's open breakers over time.
+// newBreakerScenario injects a fault, and records the routers' breaker states over time.
 func newBreakerScenario(name, summary string, inject func(context.Context, *session) error, gates ...gateFunc) scenario {
 	return newScenario(name, summary, func(s *session, rate float64) []phase {
 		disturbed := newPhase("fault", rate, s.Duration, gates...).withAction(func(ctx context.Context, run *phaseRun) error {
 			var injection errgroup.Group
 			injection.Go(func() error { return inject(ctx, s) })
-			run.series = s.cluster.sampleOpenBreakers(ctx, run.start, s.Duration)
+			run.series = s.cluster.sampleBreakerStates(ctx, run.start, s.Duration)
 			return injection.Wait()
 		})
 		return []phase{s.newWarmup(rate), disturbed, s.newHealedPhase(rate)}
