@@ -54,6 +54,7 @@ type Filter struct {
 	Field       string `json:"field"`
 	In          []any  `json:"in,omitzero"`
 	NotIn       []any  `json:"not_in,omitzero"`
+	InViewer    string `json:"in_viewer,omitzero"`
 	NotInViewer string `json:"not_in_viewer,omitzero"`
 	GT          any    `json:"gt,omitzero"`
 	GTE         any    `json:"gte,omitzero"`

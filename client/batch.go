@@ -40,8 +40,7 @@ func newPendingOp(op *api.Op) (pendingOp, error) {
 	if op.OpID == "" && len(op.Increment) > 0 {
 		op.OpID = NewOpID()
 	}
-	// The text of a json field is part of an op's identity, so a replay must encode it identically.
-	encoded, err := json.Marshal(op, json.Deterministic(op.OpID != ""))
+	encoded, err := json.Marshal(op)
 	if err != nil {
 		return pendingOp{}, api.Errorf(api.CodeInvalidValue, "encode the op on id %.80q: %v", op.ID, err)
 	}

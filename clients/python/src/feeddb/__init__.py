@@ -1,0 +1,33 @@
+"""Client for feeddb, a sharded multi-region database for ranked feeds and search."""
+
+from ._answers import Answer, Coverage, Entity, Hit
+from ._client import Client
+from ._errors import ApiError, DegradedError, FeedDBError, TransportError, WriteError, WriteFailure
+from ._op_id import derive_op_id, generate_op_id
+from ._requests import Exclude, Field, Filter, Op, PageAfter, Query, RankProfile, Schema, Source, Viewer
+
+__all__ = [
+    "Answer",
+    "ApiError",
+    "Client",
+    "Coverage",
+    "DegradedError",
+    "Entity",
+    "Exclude",
+    "FeedDBError",
+    "Field",
+    "Filter",
+    "Hit",
+    "Op",
+    "PageAfter",
+    "Query",
+    "RankProfile",
+    "Schema",
+    "Source",
+    "TransportError",
+    "Viewer",
+    "WriteError",
+    "WriteFailure",
+    "derive_op_id",
+    "generate_op_id",
+]

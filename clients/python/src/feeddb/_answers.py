@@ -1,0 +1,61 @@
+"""The answers to queries and entity reads."""
+
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(frozen=True, slots=True)
+class Coverage:
+    """The needed shards that are absent from an answer (missing) or may be over 5 s behind (stale)."""
+
+    degraded: bool
+    missing_shards: list[int]
+    stale_shards: list[int]
+    max_lag_ms: int
+    reasons: list[str]
+
+
+@dataclass(frozen=True, slots=True)
+class Hit:
+    """One entity in the answer to a query. A timestamp field is an RFC 3339 string."""
+
+    id: str
+    shard: int
+    score: float
+    fields: dict[str, Any]
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    """The answer to a query. The hits are ordered by score descending, then by id."""
+
+    coverage: Coverage
+    hits: list[Hit]
+    viewer_missing: bool
+    took_ms: float
+    explain: list[dict[str, Any]]
+
+
+@dataclass(frozen=True, slots=True)
+class Entity:
+    """The answer to an entity read. The fields are None if the entity is not visible."""
+
+    coverage: Coverage
+    id: str
+    shard: int
+    fields: dict[str, Any] | None
+
+
+def _parse_coverage(body: dict[str, Any]) -> Coverage:
+    return Coverage(body["degraded"], body["missing_shards"], body["stale_shards"], body["max_lag_ms"], body["reasons"])
+
+
+def parse_answer(body: dict[str, Any]) -> Answer:
+    """Convert the response to POST /v1/query."""
+    hits = [Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"]) for hit in body["hits"]]
+    return Answer(_parse_coverage(body), hits, body["viewer_missing"], body["took_ms"], body.get("explain", []))
+
+
+def parse_entity(body: dict[str, Any]) -> Entity:
+    """Convert the response to an entity read with status 200 or 404."""
+    return Entity(_parse_coverage(body), body["id"], body["shard"], body.get("fields"))

@@ -1,0 +1,33 @@
+"""UUIDv7 op ids."""
+
+import hashlib
+import os
+import uuid
+from datetime import UTC, datetime, timedelta
+
+from ._requests import require_time_zone
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+
+def generate_op_id() -> str:
+    """Return a random UUIDv7 with the current time."""
+    return _format_op_id(datetime.now(UTC), os.urandom(10))
+
+
+def derive_op_id(event_time: datetime, key: str) -> str:
+    """Return the UUIDv7 of an event, so that a replay of the event counts once.
+
+    The key identifies the event, for example "views/3/1042" for a topic, partition and offset.
+    The event_time must be stored with the event, not read from the clock on delivery.
+    The Go client derives the same id.
+    """
+    return _format_op_id(require_time_zone(event_time), hashlib.sha256(key.encode()).digest())
+
+
+def _format_op_id(timestamp: datetime, suffix: bytes) -> str:
+    unix_ms = (timestamp - _EPOCH) // timedelta(milliseconds=1)
+    octets = bytearray((unix_ms % (1 << 48)).to_bytes(6, "big") + suffix[:10])
+    octets[6] = 0x70 | octets[6] & 0x0F  # Version.
+    octets[8] = 0x80 | octets[8] & 0x3F  # Variant.
+    return str(uuid.UUID(bytes=bytes(octets)))

@@ -1,0 +1,131 @@
+"""The request bodies of the HTTP interface, as typed dictionaries, and their encoding."""
+
+import json
+from collections.abc import Mapping, Sequence
+from datetime import datetime
+from typing import Literal, Required, TypedDict
+
+Operand = str | int | float | bool | datetime
+
+
+class Field(TypedDict, total=False):
+    """One field of a collection. Only a set has a ttl."""
+
+    type: Required[Literal["counter", "set", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json"]]
+    ttl: str
+
+
+class RankProfile(TypedDict, total=False):
+    """The base score log2(1 + max(0, sum of weight * value)) + unix_ms(time_field) / half_life_ms."""
+
+    weights: dict[str, float]
+    time_field: str
+    half_life: str
+
+
+class Schema(TypedDict, total=False):
+    """The definition of a collection. The version is set in responses and ignored in requests."""
+
+    version: int
+    fields: Required[dict[str, Field]]
+    rank_profiles: dict[str, RankProfile]
+
+
+class Op(TypedDict, total=False):
+    """An atomic change to one entity. None in set clears a register."""
+
+    collection: Required[str]
+    id: Required[str]
+    op_id: str
+    set: Mapping[str, object]
+    initial: Mapping[str, int]
+    increment: Mapping[str, int]
+    add: Mapping[str, list[str]]
+    remove: Mapping[str, list[str]]
+    delete: bool
+    restore: bool
+    purge: bool
+
+
+class Viewer(TypedDict, total=False):
+    """The entity whose sets in_viewer, not_in_viewer and viewer_fields refer to."""
+
+    collection: Required[str]
+    id: Required[str]
+    required: bool
+
+
+# "in" is a Python keyword, so these two need the functional syntax.
+Source = TypedDict("Source", {"field": str, "in": Sequence[Operand], "in_viewer": str, "boost": float}, total=False)
+Filter = TypedDict(
+    "Filter",
+    {
+        "field": Required[str],
+        "in": Sequence[Operand],
+        "not_in": Sequence[Operand],
+        "in_viewer": str,
+        "not_in_viewer": str,
+        "gt": Operand,
+        "gte": Operand,
+        "lt": Operand,
+        "lte": Operand,
+    },
+    total=False,
+)
+
+
+class Exclude(TypedDict, total=False):
+    """Ids to leave out, given directly or as sets of the viewer."""
+
+    ids: list[str]
+    viewer_fields: list[str]
+
+
+class PageAfter(TypedDict):
+    """The last hit of the previous page."""
+
+    score: float
+    id: str
+
+
+class Query(TypedDict, total=False):
+    """The body of a query without its collection."""
+
+    rank_profile: str
+    limit: int
+    deadline_ms: int
+    viewer: Viewer
+    sources: list[Source]
+    filters: list[Filter]
+    text: str
+    ids: list[str]
+    exclude: Exclude
+    page_after: PageAfter
+    stale: Literal["include", "exclude"]
+    fields: list[str]
+    explain: bool
+
+
+def require_time_zone(value: datetime) -> datetime:
+    """Return value, or raise ValueError if it does not denote one instant."""
+    if value.utcoffset() is None:
+        raise ValueError(f"datetime {value.isoformat()} has no time zone; pass tzinfo, such as datetime.UTC")
+    return value
+
+
+def _convert_value(value: object) -> object:
+    if isinstance(value, datetime):
+        return require_time_zone(value).isoformat()
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"value {value!r} of type {type(value).__name__} cannot be encoded as JSON")
+
+
+_ENCODER = json.JSONEncoder(
+    default=_convert_value, ensure_ascii=False, allow_nan=False, separators=(",", ":")
+)
+
+
+def encode_json(value: object) -> bytes:
+    """Encode value as UTF-8 JSON, with each datetime in RFC 3339."""
+    return _ENCODER.encode(value).encode()

@@ -1,0 +1,168 @@
+"""Persistent HTTP connections to routers, and the order in which routers are tried."""
+
+import http.client
+import json
+import selectors
+import ssl
+import threading
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+from urllib.parse import SplitResult, urlsplit
+
+from ._errors import ApiError, TransportError
+
+PROBE_INTERVAL_S = 5.0  # Between two requests to a router that failed, while another one responds.
+CONNECT_TIMEOUT_S = 3.0
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    """The result of one attempt. The body is empty after a TransportError."""
+
+    body: dict[str, Any]
+    error: ApiError | TransportError | None = None
+    retry_after_s: float = 0.0
+
+    def is_router_failure(self) -> bool:
+        """Report whether another router could do better. Repeating a request after overload would add to it."""
+        if isinstance(self.error, ApiError):
+            return self.error.code in ("not_ready", "internal")
+        return self.error is not None
+
+    def get_body(self) -> dict[str, Any]:
+        """Return the body of a successful response, or raise its error."""
+        if self.error:
+            raise self.error
+        return self.body
+
+
+@dataclass(eq=False, slots=True)
+class _Router:
+    url: SplitResult
+    is_fallback: bool
+    next_probe: float | None = None  # In time.monotonic(); None while the router responds.
+    idle_connections: list[http.client.HTTPConnection] = field(default_factory=list)
+
+    def get_rank(self, now: float) -> int:
+        """Return a lower number for a more preferred router."""
+        return 2 if self.next_probe is not None and now < self.next_probe else int(self.is_fallback)
+
+
+def _parse_routers(urls: str | Sequence[str], is_fallback: bool) -> list[_Router]:
+    routers = []
+    for url in [urls] if isinstance(urls, str) else urls:
+        parsed = urlsplit(url.rstrip("/"))
+        if parsed.scheme not in ("http", "https") or not parsed.hostname or parsed.port == 0:
+            raise ValueError(f"router URL {url!r} is invalid; expected http://HOST:PORT or https://HOST:PORT")
+        routers.append(_Router(parsed, is_fallback))
+    return routers
+
+
+def _is_closed(connection: http.client.HTTPConnection) -> bool:
+    """Report whether the router has closed an idle connection, which makes its socket readable."""
+    if connection.sock is None:
+        return True
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+def _read_response(connection: http.client.HTTPConnection) -> Response:
+    response = connection.getresponse()
+    text = response.read()
+    try:
+        body = json.loads(text)
+        if response.status == http.HTTPStatus.OK:
+            return Response(dict(body))
+        error = ApiError(response.status, body["error"]["code"], body["error"]["message"])
+        return Response(body, error, float(response.getheader("Retry-After", "0")))
+    except (ValueError, KeyError, TypeError) as cause:
+        message = f"status {response.status} with a body that is not from feeddb: {text[:200]!r}"
+        raise http.client.HTTPException(message) from cause
+
+
+class Transport:
+    """Sends requests to the most preferred routers in rotation. It never excludes a router."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        fallback_urls: str | Sequence[str],
+        token: str | None,
+        ssl_context: ssl.SSLContext | None,
+    ) -> None:
+        if not urls:
+            raise ValueError("urls is empty; expected at least one router URL")
+        self._routers = _parse_routers(urls, is_fallback=False) + _parse_routers(fallback_urls, is_fallback=True)
+        self._headers = {"Content-Type": "application/json"}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token.strip()}"
+        self._ssl_context = ssl_context
+        self._lock = threading.Lock()  # Guards _rotation, and next_probe and idle_connections of each router.
+        self._rotation = 0
+
+    def close(self) -> None:
+        """Close the idle connections."""
+        with self._lock:
+            for router in self._routers:
+                while router.idle_connections:
+                    router.idle_connections.pop().close()
+
+    def send_once(self, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
+        """Make one attempt."""
+        return self._send_to(self._select_router([]), method, path, body, timeout_s)
+
+    def send_with_failover(self, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
+        """Send an idempotent request to one router after another until one responds."""
+        attempted: list[_Router] = []
+        while True:
+            attempted.append(self._select_router(attempted))
+            response = self._send_to(attempted[-1], method, path, body, timeout_s)
+            if not response.is_router_failure() or len(attempted) == len(self._routers):
+                return response
+
+    def _select_router(self, excluded: list[_Router]) -> _Router:
+        now = time.monotonic()
+        remaining = [router for router in self._routers if router not in excluded]
+        with self._lock:
+            best_rank = min(router.get_rank(now) for router in remaining)
+            candidates = [router for router in remaining if router.get_rank(now) == best_rank]
+            selected = candidates[self._rotation % len(candidates)]
+            self._rotation += 1
+            if selected.next_probe is not None:
+                selected.next_probe = now + PROBE_INTERVAL_S  # Only this request probes it.
+            return selected
+
+    def _send_to(self, router: _Router, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
+        connection = self._acquire_connection(router, min(timeout_s, CONNECT_TIMEOUT_S))
+        was_sent = False
+        try:
+            if connection.sock is None:
+                connection.connect()
+            connection.sock.settimeout(timeout_s)
+            was_sent = True
+            connection.request(method, router.url.path + path, body, self._headers)
+            response = _read_response(connection)
+        except (OSError, http.client.HTTPException) as cause:
+            connection.close()
+            error = TransportError(f"{method} {router.url.geturl()}{path}: {cause}", was_sent)
+            error.__cause__ = cause
+            response = Response({}, error)
+        with self._lock:
+            router.next_probe = time.monotonic() + PROBE_INTERVAL_S if response.is_router_failure() else None
+            if connection.sock is not None:
+                router.idle_connections.append(connection)
+        return response
+
+    def _acquire_connection(self, router: _Router, connect_timeout_s: float) -> http.client.HTTPConnection:
+        with self._lock:
+            while router.idle_connections:
+                connection = router.idle_connections.pop()
+                if not _is_closed(connection):
+                    return connection
+                connection.close()
+        if router.url.scheme == "https":
+            return http.client.HTTPSConnection(router.url.netloc, timeout=connect_timeout_s, context=self._ssl_context)
+        return http.client.HTTPConnection(router.url.netloc, timeout=connect_timeout_s)
