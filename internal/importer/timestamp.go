@@ -79,7 +79,7 @@ func (f *Format) reorderDate(parts [3]string) (string, error) {
 	}
 	order := f.DateOrder
 	switch {
-	case len(parts[0]) == 4 && order != "ydm":
+	case len(parts[0]) == 4:
 		order = "ymd"
 	case order != "":
 	case len(parts[2]) != 4:

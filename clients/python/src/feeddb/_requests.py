@@ -121,9 +121,7 @@ def _convert_value(value: object) -> object:
     raise TypeError(f"value {value!r} of type {type(value).__name__} cannot be encoded as JSON")
 
 
-_ENCODER = json.JSONEncoder(
-    default=_convert_value, ensure_ascii=False, allow_nan=False, separators=(",", ":")
-)
+_ENCODER = json.JSONEncoder(default=_convert_value, ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 
 
 def encode_json(value: object) -> bytes:

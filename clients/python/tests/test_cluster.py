@@ -1,0 +1,100 @@
+"""Tests against the real cluster that python_test.go starts."""
+
+import os
+import ssl
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+
+import feeddb
+
+URL = os.environ["FEEDDB_TEST_URL"]
+SSL_CONTEXT = ssl.create_default_context(cafile=os.environ["FEEDDB_TEST_CA_FILE"])
+DEADLINE_MS = 10_000
+SCHEMA: feeddb.Schema = {
+    "fields": {
+        "caption": {"type": "text"},
+        "created_at": {"type": "timestamp"},
+        "views": {"type": "counter"},
+        "viewers": {"type": "set"},
+    },
+    "rank_profiles": {"top": {"weights": {"views": 1}}},
+}
+
+
+class ClusterTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = self.enterContext(
+            feeddb.Client(URL, token=os.environ["FEEDDB_TEST_TOKEN"], ssl_context=SSL_CONTEXT)
+        )
+        self.collection = self.id().rpartition(".")[2]
+        self.client.put_schema(self.collection, SCHEMA)
+
+    def get_fields(self, entity_id: str) -> object:
+        return self.client.get_entity(self.collection, entity_id, deadline_ms=DEADLINE_MS).fields
+
+    def test_schema_has_a_version(self) -> None:
+        self.assertEqual(self.client.get_schema(self.collection), {"version": 1, **SCHEMA})
+        self.assertIn(self.collection, self.client.get_status()["collections"])
+        with self.assertRaisesRegex(feeddb.ApiError, "version_mismatch"):
+            self.client.put_schema(self.collection, SCHEMA, if_version=0)
+
+    def test_search_returns_ranked_hits_with_exact_counters(self) -> None:
+        created_at = datetime(2024, 3, 25, tzinfo=UTC)
+        self.client.write(
+            {
+                "collection": self.collection,
+                "id": caption,
+                "set": {"caption": caption, "created_at": created_at},
+                "initial": {"views": views},
+            }
+            for caption, views in [("猫とピアノ", 3), ("黒猫", 2**63 - 1), ("犬", 7)]
+        )
+        answer = self.client.query(
+            self.collection, text="猫", filters=[{"field": "created_at", "gte": created_at}], deadline_ms=DEADLINE_MS
+        )
+        self.assertEqual(
+            [(hit.id, hit.score, hit.fields["views"]) for hit in answer.hits],
+            [("黒猫", 63, 2**63 - 1), ("猫とピアノ", 2, 3)],
+        )
+
+    def test_replays_from_several_threads_count_once(self) -> None:
+        entity_id, event_time = "a/b c?%é", datetime.now(UTC)
+
+        def write_event(offset: int) -> None:
+            op_id = feeddb.derive_op_id(event_time, f"views/0/{offset}")
+            self.client.write(
+                [
+                    {
+                        "collection": self.collection,
+                        "id": entity_id,
+                        "op_id": op_id,
+                        "increment": {"views": 1},
+                        "add": {"viewers": ["u1"]},
+                    }
+                ]
+            )
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(write_event, [*range(20)] * 2))
+        self.assertEqual(self.get_fields(entity_id), {"views": 20, "viewers": ["u1"]})
+
+    def test_invalid_op_aborts_its_batch(self) -> None:
+        with self.assertRaisesRegex(feeddb.WriteError, r"ops\[1\]: outcome refused: unknown_field") as caught:
+            self.client.write(
+                {"collection": self.collection, "id": "v1", "set": {name: "a"}} for name in ("caption", "title")
+            )
+        self.assertIsNone(caught.exception.failures[0].cause)
+        self.assertIsNone(self.get_fields("v1"))
+
+    def test_credentials_are_checked(self) -> None:
+        with (
+            feeddb.Client(URL, ssl_context=SSL_CONTEXT) as client,
+            self.assertRaisesRegex(feeddb.ApiError, "unauthorized"),
+        ):
+            client.query(self.collection)
+        with (
+            feeddb.Client(URL, retry_timeout_s=3600) as client,
+            self.assertRaisesRegex(feeddb.WriteError, "refused.*CERTIFICATE"),
+        ):
+            client.write([{"collection": self.collection, "id": "v1", "delete": True}])

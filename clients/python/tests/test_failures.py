@@ -1,0 +1,128 @@
+"""Tests of resends, failover and degraded answers, against fake routers."""
+
+import json
+import pickle
+import random
+import threading
+import unittest
+from collections import Counter
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from typing import Any
+from unittest import mock
+
+import feeddb
+
+# A responder returns a status and a body, or None to drop the connection.
+Reply = tuple[int, object] | None
+
+COMPLETE_ANSWER: dict[str, object] = {
+    "hits": [],
+    "degraded": False,
+    "missing_shards": [],
+    "stale_shards": [],
+    "max_lag_ms": 0,
+    "reasons": [],
+    "viewer_missing": False,
+    "took_ms": 1.0,
+}
+
+
+def create_error(code: str) -> dict[str, object]:
+    return {"error": {"code": code, "message": "injected"}}
+
+
+class FaultyRouter:
+    """Applies writes in arrival order, discards copies of an op_id, and fails before or after applying."""
+
+    def __init__(self, generator: random.Random) -> None:
+        self.generator = generator
+        self.captions: dict[str, object] = {}
+        self.views: Counter[str] = Counter()
+        self.op_ids: set[str | None] = set()
+
+    def apply_op(self, op: feeddb.Op) -> None:
+        if "op_id" in op and op["op_id"] in self.op_ids:
+            return
+        self.op_ids.add(op.get("op_id"))
+        if "set" in op:
+            self.captions[op["id"]] = op["set"]["caption"]
+        self.views[op["id"]] += op.get("increment", {}).get("views", 0)
+
+    def respond_to_write(self, body: dict[str, Any]) -> Reply:
+        failures = []
+        for index, op in enumerate(body["ops"]):
+            outcome = self.generator.choice(["refused", "unknown", *["acknowledged"] * 10])
+            if outcome != "refused":
+                self.apply_op(op)
+            if outcome != "acknowledged":
+                failures.append({"index": index, "outcome": outcome, "code": "timeout", "retryable": True})
+        answer = {"acknowledged": len(body["ops"]) - len(failures)}
+        if self.generator.random() < 0.2:
+            return None
+        return (503, {**answer, **create_error("timeout"), "failures": failures}) if failures else (200, answer)
+
+
+class FailureTest(unittest.TestCase):
+    def start_router(self, respond: Callable[[dict[str, Any]], Reply]) -> str:
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                if reply := respond(json.loads(self.rfile.read(int(self.headers["Content-Length"])))):
+                    self.send_response_only(reply[0])
+                    self.end_headers()
+                    self.wfile.write(json.dumps(reply[1]).encode())
+
+        server = self.enterContext(HTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, args=(0.005,)).start()
+        self.addCleanup(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def test_resends_keep_order_and_count_once(self) -> None:
+        self.enterContext(mock.patch("time.sleep"))
+        for seed in range(50):
+            generator = random.Random(seed)
+            router, expected = FaultyRouter(generator), FaultyRouter(generator)
+            ops: list[feeddb.Op] = [{"collection": "videos", "id": f"v{generator.randrange(15)}"} for _ in range(60)]
+            for index, op in enumerate(ops):
+                if index % 3 != 0:
+                    op["set"] = {"caption": index}
+                if index % 3 != 1:
+                    op["increment"] = {"views": 1}
+                expected.apply_op(op)
+            feeddb.Client(self.start_router(router.respond_to_write)).write(ops)
+            self.assertEqual((router.captions, router.views), (expected.captions, expected.views), f"seed {seed}")
+
+    def test_large_write_is_split_and_ordered_by_tokens(self) -> None:
+        requests: list[tuple[object, int]] = []
+
+        def record_request(body: dict[str, Any]) -> Reply:
+            requests.append((body.get("after"), len(body["ops"])))
+            return 200, {"acknowledged": len(body["ops"]), "token": f"{10 - len(requests):016x}"}
+
+        feeddb.Client(self.start_router(record_request)).write(
+            [{"collection": "videos", "id": "v1", "delete": True}] * 10_001
+        )
+        self.assertEqual(requests, [(None, 5000), (f"{9:016x}", 5000), (f"{9:016x}", 1)])
+
+    def test_outcome_is_unknown_only_if_the_op_may_be_applied(self) -> None:
+        for reply, expected in [
+            ((429, create_error("overloaded")), "refused"),
+            (None, "unknown"),
+            ((502, "proxy"), "unknown"),
+        ]:
+            client = feeddb.Client(self.start_router(mock.Mock(return_value=reply)), retry_timeout_s=0)
+            with self.assertRaisesRegex(feeddb.WriteError, f"outcome {expected}") as caught:
+                client.write([{"collection": "videos", "id": "v1", "delete": True}])
+            self.assertEqual(str(pickle.loads(pickle.dumps(caught.exception))), str(caught.exception))
+
+    def test_query_fails_over_to_another_region(self) -> None:
+        urls = [self.start_router(lambda _: None), self.start_router(lambda _: (503, create_error("not_ready")))]
+        client = feeddb.Client(urls, fallback_urls=self.start_router(lambda _: (200, COMPLETE_ANSWER)))
+        self.assertFalse(client.query("videos", deadline_ms=10_000).coverage.degraded)
+
+    def test_degraded_answer_raises_unless_allowed(self) -> None:
+        answer = {**COMPLETE_ANSWER, "degraded": True, "missing_shards": [3], "reasons": ["timeout"]}
+        client = feeddb.Client(self.start_router(lambda _: (200, answer)), read_timeout_margin_s=10)
+        with self.assertRaisesRegex(feeddb.DegradedError, "1 missing and 0 stale"):
+            client.query("videos")
+        self.assertEqual(client.query("videos", allow_degraded=True).coverage.missing_shards, [3])
