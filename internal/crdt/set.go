@@ -203,3 +203,11 @@ func (s Set) Reclaim(buffer []byte, ttl time.Duration, horizon, expiredBy int64)
 	}
 	return writer.set, droppedCount, cursor.Err()
 }
+
+// Validate returns an error if the set is not well formed.
+func (s Set) Validate() error {
+	cursor := s.NewCursor()
+	for cursor.Next() {
+	}
+	return cursor.Err()
+}

@@ -206,8 +206,8 @@ func DecodeState(data []byte) (*State, error) {
 		err = cmp.Or(err, entity.Decode(reader.Bytes()))
 		for range reader.Count(2) {
 			field := schema.FieldID(reader.Byte())
-			set, setErr := MergeSets(nil, nil, reader.Bytes())
-			entity.sets[field], err = set, cmp.Or(err, setErr)
+			entity.sets[field] = reader.Bytes()
+			err = cmp.Or(err, entity.sets[field].Validate())
 		}
 	}
 	return state, cmp.Or(reader.Err(), err)

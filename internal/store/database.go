@@ -1,0 +1,157 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/codec"
+)
+
+// diskFullDelay slows Pebble's retries of a compaction that found the disk full, which are immediate otherwise.
+const diskFullDelay = 100 * time.Millisecond
+
+func newMalformedError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", codec.ErrMalformed, fmt.Sprintf(format, arguments...))
+}
+
+func (s *Store) joinPath(names ...string) string {
+	return s.options.FS.PathJoin(append([]string{s.options.Directory}, names...)...)
+}
+
+// selectScratchDirectory returns the directory for the indexes' temporary files. They need the real
+// file system, so with another one they use their default.
+func (s *Store) selectScratchDirectory() string {
+	if vfs.Root(s.options.FS) != vfs.Default {
+		return ""
+	}
+	return s.joinPath(stagingDirectory)
+}
+
+func (s *Store) newDatabaseConfig() *pebble.Options {
+	logger := pebbleLogger{s.options.Logger}
+	config := &pebble.Options{
+		FS:                 vfs.OnDiskFull(s.options.FS, func() { time.Sleep(diskFullDelay) }),
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		MemTableSize:       256 << 10, // Nothing is written to it.
+		CacheSize:          s.options.BlockCacheBytes,
+		Merger:             &pebble.Merger{Name: "feeddb", Merge: newValueMerger},
+		Logger:             logger,
+		// Every checkpoint overlaps the whole base level, so each compaction out of L0 rewrites
+		// that level. This threshold lets four checkpoints share one rewrite.
+		L0CompactionThreshold:      8,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+		EventListener: &pebble.EventListener{
+			// The default handler ends the process, which would then meet the same block after a restart.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = s.recordFailure(newMalformedError("%s: %v", info.Path, info.Details))
+			},
+			BackgroundError: func(err error) { logger.Errorf("background error: %v", err) },
+		},
+	}
+	config.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
+	config.TargetFileSizes[0] = 16 << 20
+	config.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 64 << 10,
+		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	config.EnsureDefaults()
+	return config
+}
+
+func (s *Store) openDatabase() (err error) {
+	s.databaseConfig = s.newDatabaseConfig()
+	if s.database, err = pebble.Open(s.joinPath("pebble"), s.databaseConfig); err != nil {
+		return classifyOpenError(err)
+	}
+	// Pebble's lock now shows that no other process uses the staging directory.
+	staging := s.joinPath(stagingDirectory)
+	if err = errors.Join(s.options.FS.RemoveAll(staging), s.options.FS.MkdirAll(staging, 0o700)); err != nil {
+		return errors.Join(err, s.database.Close())
+	}
+	return nil
+}
+
+// classifyOpenError tells damage from trouble with the environment, such as a held lock, a full
+// disk or missing permissions. Pebble marks only some of the errors that damage causes.
+func classifyOpenError(err error) error {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if pebble.IsCorruptionError(err) || isSystemError && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// appendStoredValue appends the value of key, or nothing if there is none.
+func appendStoredValue(buffer []byte, reader pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return buffer, nil
+	}
+	if err != nil {
+		return buffer, fmt.Errorf("read key %x: %w", key, err)
+	}
+	return append(buffer, value...), closer.Close()
+}
+
+// scanRecords calls visit for each record within bounds. Its arguments are valid during the call.
+func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIter(bounds)
+	if err != nil {
+		return s.recordFailure(err)
+	}
+	return s.drainIterator(iterator, visit)
+}
+
+// drainIterator is scanRecords for an open iterator, which it closes.
+func (s *Store) drainIterator(iterator *pebble.Iterator, visit func(key, value []byte) error) (err error) {
+	var pacer yieldPacer
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		value, valueErr := iterator.ValueAndErr()
+		if err = errors.Join(s.recordFailure(valueErr), s.Err()); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+		pacer.countRecord(len(value))
+	}
+	return errors.Join(err, s.recordFailure(iterator.Close()))
+}
+
+// yieldPacer makes a long loop yield the processor about every 200 µs. The Go scheduler would
+// preempt it only after 10 ms, and a query might wait for that long.
+type yieldPacer struct{ cost int }
+
+func (p *yieldPacer) countRecord(sizeBytes int) {
+	const recordCost, costPerYield = 128, 96 << 10
+	if p.cost += recordCost + sizeBytes; p.cost >= costPerYield {
+		p.cost = 0
+		runtime.Gosched()
+	}
+}
+
+// pebbleLogger adapts slog to Pebble.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf reports a failed write or sync of Pebble's manifest, or a violated invariant.
+// Pebble requires that it does not return.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.Errorf(format, arguments...)
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}

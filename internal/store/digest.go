@@ -1,0 +1,67 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/shard"
+)
+
+// setDigest is the sum of the digest terms of a shard's sets. Sets are written without being read,
+// so it cannot be maintained incrementally. It is computed by a scan and reused while it holds.
+type setDigest struct {
+	sum        crdt.Int128
+	setVersion uint64
+	validity   crdt.Interval
+}
+
+// Digest returns a hash of a shard's entities and of the set elements that are present at asOf.
+// Replicas that have applied the same entries have the same digest, whatever each has reclaimed.
+func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error) {
+	state, err := s.beginShardCall(id)
+	if err != nil {
+		return digest, err
+	}
+	defer s.endCall()
+	entityDigest, sets, scan, err := state.beginDigest(asOf)
+	if err != nil {
+		return digest, err
+	}
+	if scan != nil {
+		if err := s.digestSets(scan, asOf.UnixMilli(), &sets); err != nil {
+			return digest, err
+		}
+		state.mutex.Lock()
+		state.setDigest = sets
+		state.mutex.Unlock()
+	}
+	return entityDigest.Add(sets.sum).Bytes(), nil
+}
+
+// beginDigest returns the two parts of the digest. If scan is not nil, the caller must add its sets.
+func (s *shardState) beginDigest(asOf time.Time) (entityDigest crdt.Int128, sets setDigest, scan *setScan, err error) {
+	if earliest := computeExpiredBy(s.horizon); asOf.UnixMilli() < earliest {
+		return entityDigest, sets, nil, fmt.Errorf("digest of shard %d as of %s: elements that expired before %s may have been reclaimed",
+			s.id, asOf.UTC().Format(time.RFC3339), time.UnixMilli(earliest).UTC().Format(time.RFC3339))
+	}
+	if s.setDigest.setVersion == s.setVersion && s.setDigest.validity.Contains(asOf.UnixMilli()) {
+		return s.entityDigest, s.setDigest, nil, nil
+	}
+	scan, err = s.openShardSetScan()
+	return s.entityDigest, setDigest{setVersion: s.setVersion, validity: crdt.UnboundedInterval()}, scan, s.store.recordFailure(err)
+}
+
+func (s *Store) digestSets(scan *setScan, asOf int64, digest *setDigest) error {
+	var summary crdt.Summary
+	return scan.visitSets(func(suffix []byte, set crdt.Set) error {
+		entityKey, id, field, err := s.parseSetSuffix(suffix)
+		if err != nil {
+			return err
+		}
+		summary, err = set.Summarize(summary.Keys, field.TTL, asOf)
+		digest.sum = digest.sum.Add(crdt.HashKey(entityKey).DigestSet(id, summary.Keys))
+		digest.validity = crdt.Interval{Start: max(digest.validity.Start, summary.Validity.Start), End: min(digest.validity.End, summary.Validity.End)}
+		return err
+	})
+}

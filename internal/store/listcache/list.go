@@ -1,0 +1,95 @@
+package listcache
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+)
+
+const (
+	// retainedChangeCount is the number of newest changes that keep their own stamp after they are
+	// merged into Keys, so that writes that regions deliver slightly out of order need no reload.
+	retainedChangeCount = 4
+	changeSize          = 32
+	listOverheadBytes   = 96
+)
+
+type change struct {
+	fingerprint uint64
+	stamp       crdt.Stamp
+	removed     bool
+}
+
+// list is one cached set. It holds 8 bytes for each element and no stamps: LastAdd and LastRemove
+// bound the timestamps of every write that is not in changes, which decides almost every new write.
+type list struct {
+	field schema.FieldID
+	crdt.Summary
+	// changes[mergedCount:] are not in Keys yet. Keys is immutable, since readers hold it without
+	// a lock, so writes accumulate until a reader needs them.
+	changes     []change
+	mergedCount int
+}
+
+func (l *list) sizeBytes() int { return listOverheadBytes + cap(l.Keys) + changeSize*cap(l.changes) }
+
+// recordWrite adds a write. It returns false if only the stored set can tell whether the write wins.
+func (l *list) recordWrite(element *crdt.Element, ttl time.Duration) bool {
+	lastOpposite := l.LastAdd
+	if !element.Removed {
+		lastOpposite = l.LastRemove
+		l.Validity.End = min(l.Validity.End, element.Expiry(ttl))
+	}
+	if element.Stamp.Timestamp <= lastOpposite {
+		return false
+	}
+	l.changes = append(l.changes, change{element.Fingerprint, element.Stamp, element.Removed})
+	// Merging in proportion to the list's length keeps the cost of a write constant.
+	if len(l.changes) >= 32+l.Keys.Len()/16 {
+		l.mergeChanges()
+	}
+	return true
+}
+
+func (l *list) mergeChanges() {
+	slices.SortFunc(l.changes, func(a, b change) int {
+		if a.fingerprint != b.fingerprint {
+			return cmp.Compare(a.fingerprint, b.fingerprint)
+		}
+		return b.stamp.Compare(a.stamp)
+	})
+	l.changes = slices.CompactFunc(l.changes, func(a, b change) bool { return a.fingerprint == b.fingerprint })
+
+	remaining := l.Keys
+	merged := make(query.KeyList, 0, len(remaining)+8*len(l.changes))
+	for _, winner := range l.changes {
+		index, found := remaining.Search(winner.fingerprint)
+		merged, remaining = append(merged, remaining[:8*index]...), remaining[8*index:]
+		if found {
+			remaining = remaining[8:]
+		}
+		if !winner.removed {
+			merged = codec.AppendUint64(merged, winner.fingerprint)
+		}
+	}
+	l.Keys = append(merged, remaining...)
+	l.dropOldChanges()
+}
+
+func (l *list) dropOldChanges() {
+	l.mergedCount = min(len(l.changes), retainedChangeCount)
+	slices.SortFunc(l.changes, func(a, b change) int { return b.stamp.Compare(a.stamp) })
+	for _, old := range l.changes[l.mergedCount:] {
+		if old.removed {
+			l.LastRemove = max(l.LastRemove, old.stamp.Timestamp)
+		} else {
+			l.LastAdd = max(l.LastAdd, old.stamp.Timestamp)
+		}
+	}
+	l.changes = l.changes[:l.mergedCount]
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/store/writebuffer"
+)
+
+// ReadLists appends, for each of fields, the fingerprints of the elements of that set of an entity.
+// The lists are immutable. An entity that is not visible has empty lists.
+func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList) ([]query.KeyList, error) {
+	if err := s.beginCall(); err != nil {
+		return lists, err
+	}
+	defer s.endCall()
+	now := s.options.Now().UnixMilli()
+	lists, isCached := s.lists.Lookup(crdt.HashKey(crdt.AppendKey(make([]byte, 0, 64), collectionID, id)), fields, now, lists)
+	if isCached {
+		return lists, nil
+	}
+	state, target, err := s.resolveEntity(collectionID, id)
+	if err == nil {
+		err = target.checkField(slices.Max(fields))
+	}
+	if err != nil {
+		return lists, err
+	}
+	load := listLoad{shard: state, target: target, fields: fields, summaries: make([]crdt.Summary, len(fields))}
+	if err := load.readSummaries(now); err != nil {
+		return lists, s.recordFailure(err)
+	}
+	for _, summary := range load.summaries {
+		lists = append(lists, slices.Clip(summary.Keys))
+	}
+	return lists, nil
+}
+
+func (s *Store) resolveEntity(collectionID schema.CollectionID, id []byte) (*shardState, entityReference, error) {
+	target, err := s.findCollection(collectionID)
+	key := crdt.AppendKey(make([]byte, 0, len(id)+3), collectionID, id)
+	return s.shards[shard.ForEntity(id, len(s.shards))], entityReference{target, id, key, crdt.HashKey(key)}, err
+}
+
+// listLoad is one miss of the list cache. It reads the disk without the shard's mutex, and then
+// hands the cache the writes that were applied meanwhile.
+type listLoad struct {
+	shard     *shardState
+	target    entityReference
+	fields    []schema.FieldID
+	summaries []crdt.Summary // By position in fields.
+
+	// active was the shard's write buffer when the scan began, and newest the last write to each set in it.
+	active *changes
+	newest []writebuffer.Operand
+}
+
+// summaryBufferPool holds the memory in which a list is built before its length is known.
+var summaryBufferPool = sync.Pool{New: func() any { return new(query.KeyList) }}
+
+func (l *listLoad) readSummaries(now int64) error {
+	scan, err := l.openScan()
+	if scan == nil || err != nil {
+		return err
+	}
+	buffer := summaryBufferPool.Get().(*query.KeyList)
+	defer summaryBufferPool.Put(buffer)
+	err = scan.visitSets(func(suffix []byte, set crdt.Set) error {
+		field := schema.FieldID(suffix[len(suffix)-1])
+		summary, err := set.Summarize(*buffer, l.target.Fields[field].TTL, now)
+		*buffer, summary.Keys = summary.Keys, bytes.Clone(summary.Keys)
+		for position := range l.fields {
+			if l.fields[position] == field {
+				l.summaries[position] = summary
+			}
+		}
+		return err
+	})
+	if err == nil {
+		l.fillCache()
+	}
+	return err
+}
+
+// openScan returns nil if the entity is not visible.
+func (l *listLoad) openScan() (*setScan, error) {
+	l.shard.mutex.Lock()
+	defer l.shard.mutex.Unlock()
+	if !l.target.index.Contains(l.target.id) {
+		return nil, nil
+	}
+	l.active, l.newest = l.shard.active, make([]writebuffer.Operand, len(l.fields))
+	for position, field := range l.fields {
+		l.newest[position] = l.active.sets.Newest(l.active.findSet(l.target.key, field))
+		l.summaries[position].Validity = crdt.UnboundedInterval()
+	}
+	return l.shard.openEntitySetScan(l.target.key, l.fields)
+}
+
+func (l *listLoad) fillCache() {
+	l.shard.mutex.Lock()
+	defer l.shard.mutex.Unlock()
+	if l.shard.active != l.active || !l.target.index.Contains(l.target.id) {
+		return // A checkpoint, a snapshot or a delete has intervened.
+	}
+	for position, field := range l.fields {
+		missedWrites := l.active.appendElements(nil, l.active.findSet(l.target.key, field), l.newest[position])
+		l.shard.store.lists.Insert(l.target.hash, field, l.summaries[position], l.target.Fields[field].TTL, missedWrites)
+	}
+}

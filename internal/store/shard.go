@@ -1,0 +1,128 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/identity"
+	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// shardState is the part of one shard that is in memory.
+// Invariant: the shard's state is stored, then frozen, then active, and each increment is in exactly one.
+type shardState struct {
+	id    shard.ID
+	store *Store
+
+	// Guarded by Store.checkpointMutex.
+	saved      metadata // As of the last checkpoint.
+	generation uint64   // Rises when the shard is replaced.
+
+	mutex sync.Mutex // Guards everything below.
+	// stored is Pebble, or during a checkpoint a snapshot that was taken before frozen is ingested.
+	stored pebble.Reader
+	// frozen is what a checkpoint is saving, or nil. Changing it also needs Store.checkpointMutex.
+	frozen *frozenChanges
+	active *changes
+	metadata
+	isDirty    bool // The next checkpoint has something to save.
+	identities *identity.Table
+	// unindexed holds the entities that have state and are not visible, and whether each is purged.
+	// With the indexes it tells a new entity from an existing one without reading the disk.
+	unindexed map[crdt.KeyHash]bool
+
+	setVersion uint64 // Rises with every change to a set.
+	setDigest  setDigest
+
+	scratch applyScratch
+}
+
+// resetState discards what is in memory, for a shard whose stored metadata is saved.
+func (s *shardState) resetState(saved metadata) {
+	if s.active != nil {
+		s.store.bufferedBytes.Add(-s.active.sizeBytes())
+		s.identities.DropBefore(math.MaxUint64)
+	}
+	if s.frozen != nil {
+		s.store.bufferedBytes.Add(-s.frozen.sizeBytes())
+	}
+	s.stored, s.frozen, s.active = s.store.database, nil, &changes{}
+	s.saved, s.metadata, s.isDirty = saved, saved, false
+	s.applied = slices.Clone(saved.applied)
+	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
+	s.unindexed = map[crdt.KeyHash]bool{}
+	s.setVersion++
+	s.generation++
+}
+
+func (s *shardState) loadIdentities(bucket identity.Bucket) ([]byte, error) {
+	if bucket < identity.BucketAt(time.UnixMilli(s.horizon)) {
+		return nil, nil
+	}
+	s.store.metrics.identityLoadCount.Add(1)
+	s.scratch.storedKey = appendIdentityKey(s.scratch.storedKey[:0], s.id, bucket)
+	return s.readStoredValue()
+}
+
+// readStoredValue returns the value of scratch.storedKey, which is valid until the next call.
+func (s *shardState) readStoredValue() (_ []byte, err error) {
+	s.scratch.storedValue, err = appendStoredValue(s.scratch.storedValue[:0], s.stored, s.scratch.storedKey)
+	return s.scratch.storedValue, err
+}
+
+// readEntity returns the current state of an entity, which is valid until the mutex is released.
+func (s *shardState) readEntity(key []byte) (*crdt.Entity, error) {
+	entity := &s.scratch.entity
+	entity.Reset()
+	layers := append(make([]*changes, 0, 2), s.active) // Newest first.
+	isReplaced := s.active.entities.IsReplaced(s.active.entities.Find(key))
+	if !isReplaced && s.frozen != nil {
+		layers = append(layers, s.frozen.changes)
+		isReplaced = s.frozen.entities.IsReplaced(s.frozen.entities.Find(key))
+	}
+	if !isReplaced {
+		s.store.metrics.entityReadCount.Add(1)
+		s.scratch.storedKey = keyspaceEntity.appendKey(s.scratch.storedKey[:0], s.id, key)
+		value, err := s.readStoredValue()
+		if err == nil && len(value) > 0 {
+			err = entity.Decode(value)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, layer := range slices.Backward(layers) {
+		if err := layer.applyToEntity(layer.entities.Find(key), entity); err != nil {
+			return nil, err
+		}
+	}
+	return entity, nil
+}
+
+// Applied returns a copy of the version vector of a shard.
+func (s *Store) Applied(id shard.ID) stream.Vector {
+	state := s.shards[id]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return slices.Clone(state.applied)
+}
+
+// HasIdentity reports whether the shard has applied a copy of the op with the given identity.
+// The answer is undefined for an identity that precedes the shard's Horizon.
+func (s *Store) HasIdentity(id shard.ID, opIdentity operation.Identity) (bool, error) {
+	state, err := s.beginShardCall(id)
+	if err != nil {
+		return false, err
+	}
+	defer s.endCall()
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	found, err := state.identities.Contains(opIdentity)
+	return found, s.recordFailure(err)
+}
