@@ -95,12 +95,16 @@ func (e *entityState) applyOp(op *operation.Op, stamp Stamp) {
 		clear(e.sets)
 		return
 	}
+	elements := map[schema.FieldID][]Element{}
 	for index := range op.Changes {
 		if change := &op.Changes[index]; IsSetChange(change) {
-			merged, err := MergeSets(nil, e.sets[change.Field], BuildSet(nil, []Element{ElementOf(change, stamp)}))
-			assertNoError(err)
-			e.sets[change.Field] = merged
+			elements[change.Field] = append(elements[change.Field], ElementOf(change, stamp))
 		}
+	}
+	for field, written := range elements {
+		merged, err := MergeSets(nil, e.sets[field], BuildSet(nil, written))
+		assertNoError(err)
+		e.sets[field] = merged
 	}
 }
 

@@ -146,16 +146,6 @@ func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
 		writers[position] = &tableWriter{store: s}
 		defer writers[position].removeTables()
 	}
-	// The catalog is read after the changes were frozen, so it is at least as new as they are.
-	catalog := s.Catalog()
-	if catalog != s.savedCatalog {
-		encoded, err := s.encodeHeader(catalog)
-		if err != nil {
-			return err
-		}
-		writers[0].writeRecord(keyspaceHeader.appendKey(nil, 0, nil), encoded, true)
-	}
-
 	var group errgroup.Group
 	if s.bufferedBytes.Load() <= s.options.WriteBufferBytes {
 		group.SetLimit(1) // No writer is about to wait, so the other processors are left to queries.
@@ -173,11 +163,10 @@ func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := s.ingestTables(writers...); err != nil {
+	if err := s.saveCatalog(); err != nil {
 		return err
 	}
-	s.savedCatalog = catalog
-	return nil
+	return s.ingestTables(writers...)
 }
 
 func (f *frozenChanges) writeMetadata(writer *tableWriter) error {

@@ -41,6 +41,8 @@ func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error)
 
 // beginDigest returns the two parts of the digest. If scan is not nil, the caller must add its sets.
 func (s *shardState) beginDigest(asOf time.Time) (entityDigest crdt.Int128, sets setDigest, scan *setScan, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if earliest := computeExpiredBy(s.horizon); asOf.UnixMilli() < earliest {
 		return entityDigest, sets, nil, fmt.Errorf("digest of shard %d as of %s: elements that expired before %s may have been reclaimed",
 			s.id, asOf.UTC().Format(time.RFC3339), time.UnixMilli(earliest).UTC().Format(time.RFC3339))

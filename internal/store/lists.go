@@ -31,7 +31,7 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 	if err != nil {
 		return lists, err
 	}
-	load := listLoad{shard: state, target: target, fields: fields, summaries: make([]crdt.Summary, len(fields))}
+	load := listLoad{shard: state, target: target, fields: fields}
 	if err := load.readSummaries(now); err != nil {
 		return lists, s.recordFailure(err)
 	}
@@ -89,6 +89,7 @@ func (l *listLoad) readSummaries(now int64) error {
 
 // openScan returns nil if the entity is not visible.
 func (l *listLoad) openScan() (*setScan, error) {
+	l.summaries = make([]crdt.Summary, len(l.fields))
 	l.shard.mutex.Lock()
 	defer l.shard.mutex.Unlock()
 	if !l.target.index.Contains(l.target.id) {

@@ -26,6 +26,26 @@ func (s *Store) encodeHeader(catalog *schema.Catalog) ([]byte, error) {
 	return json.Marshal(header{FormatVersion: FormatVersion, ShardCount: s.options.ShardCount, Catalog: catalog})
 }
 
+// saveCatalog makes the current catalog durable. It precedes the ingestion of records that may need
+// that catalog. The caller holds checkpointMutex.
+func (s *Store) saveCatalog() error {
+	catalog := s.Catalog()
+	if catalog == s.savedCatalog {
+		return nil
+	}
+	encoded, err := s.encodeHeader(catalog)
+	if err != nil {
+		return err
+	}
+	tables := &tableWriter{store: s}
+	defer tables.removeTables()
+	tables.writeRecord(keyspaceHeader.appendKey(nil, 0, nil), encoded, true)
+	if err = s.ingestTables(tables); err == nil {
+		s.savedCatalog = catalog
+	}
+	return err
+}
+
 // adoptHeader checks that the records that follow an encoded header suit this store, and adopts its catalog.
 func (s *Store) adoptHeader(encoded []byte) error {
 	var decoded header

@@ -102,6 +102,9 @@ func (s *Store) DropShard(id shard.ID) error {
 func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
+	if err := s.saveCatalog(); err != nil {
+		return err
+	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if err := s.ingestTables(tables); err != nil {

@@ -47,9 +47,6 @@ type Buffer struct {
 	chunkBytes  int
 }
 
-// Len returns the number of records.
-func (b *Buffer) Len() int { return b.recordCount }
-
 // SizeBytes returns the memory in use.
 func (b *Buffer) SizeBytes() int { return b.chunkBytes + slotSize*len(b.slots) }
 

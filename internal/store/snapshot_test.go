@@ -1,0 +1,88 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/shard"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestSnapshotCarriesStateCatalogAndIdentities(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.applyRandomEntries(500)
+	var snapshots bytes.Buffer // Snapshots are self-delimiting, so one stream can hold several.
+	for id := range shard.ID(testShardCount) {
+		snapshots.Write(h.writeSnapshot(id))
+	}
+	h.options.Catalog = nil
+	requireNoError(t, h.reopenStore(vfs.NewCrashableMem()))
+	for id := range shard.ID(testShardCount) {
+		if vector, err := h.store.InstallSnapshot(id, &snapshots); err != nil || !slices.Equal(vector, h.reference[id].Applied()) {
+			t.Fatalf("shard %d: vector %v and error %v, expected %v", id, vector, err, h.reference[id].Applied())
+		}
+	}
+	requireNoError(t, h.reopenStore(h.cloneDisk()))
+	requireNoError(t, h.compareStore())
+	for _, entry := range h.log {
+		var op operation.Op
+		requireNoError(t, op.Decode(entry.Payload))
+		if found, err := h.store.HasIdentity(entry.Shard, op.Identity); err != nil || found == op.Identity.IsZero() {
+			t.Fatalf("identity %v: found = %t, error %v", op.Identity, found, err)
+		}
+		requireNoError(t, h.store.Apply(h.appendToLog(h.LogOp(1, &op))))
+	}
+	requireNoError(t, h.compareStore())
+}
+
+func TestDamagedSnapshotChangesNothing(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.applyRandomEntries(100)
+	snapshot := h.writeSnapshot(0)
+	h.applyRandomEntries(100)
+	damaged := [][]byte{h.writeSnapshot(1)}
+	for offset := 0; offset < len(snapshot); offset += 7 {
+		changed := bytes.Clone(snapshot)
+		changed[offset] ^= 0x55
+		damaged = append(damaged, changed, snapshot[:offset])
+	}
+	for number, data := range damaged {
+		if _, err := h.store.InstallSnapshot(0, bytes.NewReader(data)); err == nil {
+			t.Fatalf("damaged snapshot %d was installed", number)
+		}
+	}
+	requireNoError(t, h.compareStore())
+}
+
+// FuzzInstallSnapshot mutates the records and then frames them, so that they pass the checksums.
+func FuzzInstallSnapshot(f *testing.F) {
+	source := newHarness(f, 1, Options{})
+	source.applyRandomEntries(30)
+	var records []byte
+	reader := newRecordReader(bytes.NewReader(source.writeSnapshot(0)))
+	requireNoError(f, reader.readRecord())
+	for reader.readRecord() == nil && len(reader.key) > 0 {
+		records = codec.AppendBytes(codec.AppendBytes(records, reader.key), reader.value)
+	}
+	f.Add(records)
+	header, err := source.store.encodeHeader(crdttest.Catalog)
+	requireNoError(f, err)
+	f.Fuzz(func(t *testing.T, records []byte) {
+		var snapshot bytes.Buffer
+		writer := newRecordWriter(&snapshot)
+		requireNoError(t, writer.writeRecord(keyspaceHeader.appendKey(nil, 0, nil), header))
+		for reader := codec.NewReader(records); reader.Len() > 0; {
+			requireNoError(t, writer.writeRecord(reader.Bytes(), reader.Bytes()))
+		}
+		requireNoError(t, writer.finishStream())
+		_, _ = source.store.InstallSnapshot(0, bytes.NewReader(records))
+		_, _ = source.store.InstallSnapshot(0, &snapshot)
+		_, _ = source.store.Digest(0, source.Now)
+		requireNoError(t, source.store.Err()) // A snapshot is either refused or usable.
+	})
+}

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+)
+
+// runRandomEvent does one thing that, once the log is replayed, must not change any answer.
+func (h *harness) runRandomEvent(snapshots map[shard.ID][]byte) {
+	switch id := shard.ID(h.Random.IntN(testShardCount)); h.Random.IntN(12) {
+	case 0, 1, 2:
+		h.runCheckpoint()
+	case 3, 4:
+		h.reclaimGarbage()
+	case 5:
+		requireNoError(h.t, h.reopenStore(h.cloneDisk()))
+	case 6:
+		snapshots[id] = h.writeSnapshot(id)
+	case 7:
+		if snapshots[id] != nil {
+			_, err := h.store.InstallSnapshot(id, bytes.NewReader(snapshots[id]))
+			requireNoError(h.t, err)
+		}
+	case 8:
+		requireNoError(h.t, h.store.DropShard(id))
+	case 9:
+		h.Now = h.Now.Add(crdttest.SeenTTL / 2)
+		h.appendToLog()
+	}
+}
+
+func TestStoreMatchesModel(t *testing.T) {
+	for seed := range uint64(12) {
+		options := Options{Registry: prometheus.NewRegistry()}
+		if seed%2 == 1 {
+			options = Options{WriteBufferBytes: 8 << 10, ListCacheBytes: 1, IdentityCacheBytes: 1}
+		}
+		h, snapshots := newHarness(t, seed, options), map[shard.ID][]byte{}
+		for step := range 60 {
+			h.applyRandomEntries(h.Random.IntN(150))
+			err := h.compareStore()
+			if err == nil {
+				h.runRandomEvent(snapshots)
+				err = h.replayAndCompare()
+			}
+			if err != nil {
+				t.Fatalf("seed %d, step %d: %v", seed, step, err)
+			}
+		}
+		h.closeStore()
+	}
+}
+
+func TestComparisonDetectsMissingEntries(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.applyRandomEntries(200)
+	h.appendToLog(h.DrawEntries(20)...)
+	if err := h.compareStore(); err == nil || !strings.Contains(err.Error(), "fields") {
+		t.Errorf("error = %v, expected a difference in the fields of an entity", err)
+	}
+}
+
+func TestConcurrentCallsLoseNothing(t *testing.T) {
+	h := newHarness(t, 1, Options{WriteBufferBytes: 16 << 10, ListCacheBytes: 8 << 10, IdentityCacheBytes: 1})
+	h.appendToLog(h.DrawEntries(20_000)...)
+	var writers, readers errgroup.Group
+	var isDone atomic.Bool
+	for range 3 { // Each entry is delivered three times.
+		entries := h.Interleave(h.log)
+		writers.Go(func() (err error) {
+			for batch := range slices.Chunk(entries, 20) {
+				err = errors.Join(err, h.store.Apply(batch))
+			}
+			return err
+		})
+	}
+	for _, read := range []func(step int) error{
+		func(step int) error {
+			_, err := h.store.ReadLists(0, crdttest.FormatID(step%h.EntityCount), setFields, nil)
+			return err
+		},
+		func(step int) error {
+			_, _, err := h.store.AppendEntity(nil, 0, crdttest.FormatID(step%h.EntityCount))
+			_, digestErr := h.store.Digest(shard.ID(step%testShardCount), h.Now)
+			_, snapshotErr := h.store.WriteSnapshot(shard.ID(step%testShardCount), &bytes.Buffer{})
+			return errors.Join(err, digestErr, snapshotErr)
+		},
+	} {
+		readers.Go(func() (err error) {
+			for step := 0; err == nil && !isDone.Load(); step++ {
+				err = read(step)
+			}
+			return err
+		})
+	}
+	err := writers.Wait()
+	isDone.Store(true)
+	requireNoError(t, errors.Join(err, readers.Wait()))
+	requireNoError(t, h.compareStore())
+}
+
+func (h *harness) applyOp(op operation.Op) {
+	h.t.Helper()
+	op.Canonicalize()
+	h.AssignIdentity(&op)
+	requireNoError(h.t, h.store.Apply(h.appendToLog(h.LogOp(0, &op))))
+}
+
+func (h *harness) applyChanges(number int, changes ...operation.Change) {
+	h.t.Helper()
+	h.applyOp(operation.Op{ID: crdttest.FormatID(number), Changes: changes})
+}
+
+func newAdd(field schema.FieldID, element string) operation.Change {
+	return operation.Change{Kind: operation.KindAdd, Field: field, Bytes: []byte(element)}
+}
+
+func TestWriteDuringListLoadReachesCache(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.applyChanges(0, operation.Change{Field: crdttest.FieldCreator})
+	state, target, err := h.store.resolveEntity(0, crdttest.FormatID(0))
+	requireNoError(t, err)
+	load := listLoad{shard: state, target: target, fields: setFields}
+	scan, err := load.openScan()
+	requireNoError(t, errors.Join(err, scan.iterator.Close()))
+	h.applyChanges(0, newAdd(crdttest.FieldSeen, "late"))
+	load.fillCache()
+	requireNoError(t, h.compareEntity(0, crdttest.FormatID(0)))
+	if hitCount := h.store.lists.Statistics().HitCount; hitCount != 1 {
+		t.Errorf("%d cache hits, expected 1", hitCount)
+	}
+}
+
+func TestSignalsAndNewEntitiesReadNothingFromDisk(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	for round := range 3 {
+		for number := range h.EntityCount {
+			h.applyChanges(number, newAdd(crdttest.FieldSeen, fmt.Sprint(round)))
+			h.applyChanges(number, operation.Change{Kind: operation.KindIncrement, Field: crdttest.FieldViews, Integer: 1})
+			h.Now = h.Now.Add(100 * time.Millisecond)
+		}
+		h.runCheckpoint()
+	}
+	if entityCount, bucketCount := h.store.metrics.entityReadCount.Load(), h.store.metrics.identityLoadCount.Load(); entityCount+bucketCount > 0 {
+		t.Errorf("%d entities and %d identity buckets were read, expected none", entityCount, bucketCount)
+	}
+}
+
+func TestSetOfMaximumSize(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	for batch := range 10 {
+		var changes []operation.Change
+		for element := range 10_000 {
+			changes = append(changes, newAdd(crdttest.FieldFollows, fmt.Sprint(batch, "-", element)))
+		}
+		h.applyChanges(0, changes...)
+		if batch%4 == 1 {
+			requireNoError(t, h.compareEntity(0, crdttest.FormatID(0)))
+			h.runCheckpoint()
+		}
+	}
+}
+
+func TestInvalidEntriesAreRefusedWithoutStoppingStore(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	for name, entry := range map[string]stream.Entry{
+		"gap":                {Origin: 1, Sequence: 2},
+		"unknown shard":      {Shard: testShardCount, Origin: 1, Sequence: 1},
+		"truncated op":       {Origin: 1, Sequence: 1, Payload: []byte{1}},
+		"unknown collection": {Origin: 1, Sequence: 1, Payload: (&operation.Op{Collection: 2}).AppendTo(nil)},
+		"unknown field":      {Origin: 1, Sequence: 1, Payload: (&operation.Op{Changes: []operation.Change{{Field: 99}}}).AppendTo(nil)},
+	} {
+		if err := h.store.Apply([]stream.Entry{entry}); err == nil {
+			t.Errorf("%s: the entry was applied", name)
+		}
+	}
+	if _, err := h.store.ReadLists(0, []byte("a"), []schema.FieldID{99}, nil); !errors.Is(err, query.ErrSchemaUnknown) {
+		t.Errorf("list of an unknown field: error = %v, expected ErrSchemaUnknown", err)
+	}
+	requireNoError(t, h.compareStore())
+}
+
+func TestOpenUsesSavedHeader(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.applyRandomEntries(300)
+	h.runCheckpoint()
+	h.options.Catalog = nil
+	requireNoError(t, h.reopenStore(h.cloneDisk()))
+	requireNoError(t, h.compareStore())
+
+	h.options.ShardCount++
+	if err := h.reopenStore(h.cloneDisk()); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "shard count 4") {
+		t.Errorf("error = %v, expected one that names shard count 4 and is not ErrCorrupt", err)
+	}
+}
+
+func TestCallsAfterCloseFail(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.closeStore()
+	if err := h.compareStore(); !errors.Is(err, ErrClosed) {
+		t.Errorf("error = %v, expected ErrClosed", err)
+	}
+}
