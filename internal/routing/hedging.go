@@ -8,6 +8,8 @@ const (
 	// hedgeBurst is the balance that never expires. The rest expires within about a second,
 	// so the budget follows the recent volume of calls.
 	hedgeBurst = 8
+	// hedgeCredit is how far essential hedges may overdraw the budget. Later calls repay it first.
+	hedgeCredit = 16
 	// maxHedgeDepth bounds the chain of hedges that descend from one call.
 	maxHedgeDepth = 3
 
@@ -25,8 +27,8 @@ func newHedging() hedging { return hedging{tokens: hedgeBurst, usualDelay: time.
 
 func (h *hedging) recordCall() { h.tokens += hedgeTokensPerCall }
 
-func (h *hedging) takeToken() bool {
-	if h.tokens < 1 {
+func (h *hedging) takeToken(isEssential bool) bool {
+	if h.tokens < 1 && (!isEssential || h.tokens < 1-hedgeCredit) {
 		return false
 	}
 	h.tokens--
@@ -49,6 +51,6 @@ func (h *hedging) recordDelay(delay time.Duration) {
 }
 
 // getDelay returns how long beyond its round trip a call may take before it is hedged.
-func (h *hedging) getDelay(timeout time.Duration) time.Duration {
-	return max(min(h.usualDelay*3/2, timeout/4), timeout/10, 2*time.Millisecond)
+func (h *hedging) getDelay(timeLeft time.Duration) time.Duration {
+	return max(min(h.usualDelay*3/2, timeLeft/4), timeLeft/10, 2*time.Millisecond)
 }

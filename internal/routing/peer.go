@@ -14,6 +14,7 @@ const (
 	// silenceCount is how many consecutive calls and probes must be unanswered before a peer
 	// counts as silent. Fewer could be single stalled calls.
 	silenceCount = 3
+	minSilence   = 10 * time.Millisecond
 	// unreachableTimeout is the silence, beyond the round trip, that makes a peer unreachable.
 	unreachableTimeout = 400 * time.Millisecond
 	roundTripSamples   = 32

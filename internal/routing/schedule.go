@@ -24,17 +24,17 @@ type scheduler struct {
 	*Gather
 	now, wakeAt time.Time
 	timeLeft    time.Duration
-	hedgeDelay  time.Duration
 	priorCount  int // The attempts that existed before this instant.
 	isWaiting   bool
 }
 
 // dispatch says how shards are assigned to calls.
 type dispatch struct {
-	purpose    Purpose
-	hedgeDepth int
-	lastTier   tier
-	mayRepeat  bool // A peer may be asked for shards that it has been asked for already.
+	purpose     Purpose
+	hedgeDepth  int
+	lastTier    tier
+	isEssential bool // The hedge may overdraw the budget.
+	mayRepeat   bool // A peer may be asked for shards that it has been asked for already.
 }
 
 // schedule adds the calls that the outstanding shards need, and reports whether any may still arrive.
@@ -50,7 +50,7 @@ func (g *Gather) schedule(outstanding shard.Set, now time.Time) (wakeAt time.Tim
 	}
 	s := scheduler{
 		Gather: g, now: now, wakeAt: selectEarlier(deadline, now.Add(pollInterval)), timeLeft: deadline.Sub(now),
-		hedgeDelay: g.tracker.hedging.getDelay(g.Timeout), priorCount: len(g.attempts),
+		priorCount: len(g.attempts),
 	}
 	// The newest attempt that still has a claim on a shard decides what happens to it.
 	var failed shard.Set
@@ -89,13 +89,14 @@ func (a *attempt) getAskedShards() shard.Set {
 func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	attempt := &s.attempts[index]
 	expectedAt := attempt.SentAt.Add(attempt.RoundTrip)
+	hedgeDelay := s.tracker.hedging.getDelay(s.Timeout - attempt.SentAt.Sub(s.Start))
 	switch {
 	case attempt.isPending && attempt.Peer.isUnreachable:
-		return s.waitUntil(expectedAt.Add(min(s.hedgeDelay, maxUnreachableWait)))
+		return s.waitUntil(expectedAt.Add(min(hedgeDelay, maxUnreachableWait)))
 	case attempt.isPending:
-		if !s.waitUntil(expectedAt.Add(s.hedgeDelay)) {
+		if !s.waitUntil(expectedAt.Add(hedgeDelay)) {
 			s.hedgeAttempt(attempt, shards)
-			s.waitUntil(s.now.Add(s.hedgeDelay))
+			s.waitUntil(s.now.Add(hedgeDelay))
 		}
 		return true
 	case attempt.reasons&(ReasonOverloaded|ReasonTimeout) != 0:
@@ -134,6 +135,8 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 		return
 	}
 	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing}
+	// Without this hedge the answer may be blank, or the whole node has stopped.
+	hedge.isEssential = (!s.isLookupPending && s.merged.IsEmpty()) || s.isSilent(overdue.Peer)
 	if overdue.hedgeDepth > 0 || !overdue.Peer.newestAnswered.After(overdue.SentAt) {
 		shards = s.assignShards(shards, hedge)
 	}
@@ -205,7 +208,7 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 		return nil
 	case tier == tierReachable:
 		return &peer.assigned
-	case peer.isSilent(s.now, max(s.Timeout/4, 10*time.Millisecond)):
+	case s.isSilent(peer):
 		return nil
 	case tier == tierServing && s.ExcludeStale:
 		return &peer.current
@@ -216,6 +219,10 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 	default:
 		return &peer.current
 	}
+}
+
+func (s *scheduler) isSilent(peer *Peer) bool {
+	return peer.isSilent(s.now, max(s.Timeout/4, minSilence))
 }
 
 // removeAsked returns shards without those that peer has failed to deliver or, unless mayRepeat is set, still owes.
@@ -257,7 +264,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		}
 		if how.purpose != PurposeHedge {
 			s.tracker.hedging.recordCall()
-		} else if !s.allowHedge() {
+		} else if !s.allowHedge(how.isEssential) {
 			continue
 		}
 		s.attempts = append(s.attempts, unsent[index])
@@ -273,12 +280,12 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 	}
 }
 
-func (s *scheduler) allowHedge() bool {
+func (s *scheduler) allowHedge(isEssential bool) bool {
 	t := s.tracker
 	if t.policy.NoHedging || t.policy.UnlimitedHedging {
 		return t.policy.UnlimitedHedging
 	}
-	return !t.Admission.isShedding(s.now) && t.hedging.takeToken()
+	return !t.Admission.isShedding(s.now) && t.hedging.takeToken(isEssential)
 }
 
 // chooseLimit returns the number of hits to ask for. A node's part of the answer is binomial, so a

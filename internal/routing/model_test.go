@@ -1,0 +1,301 @@
+package routing
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+const (
+	ms           = time.Millisecond
+	shardCount   = 256
+	queryTimeout = 48 * ms
+)
+
+var (
+	nearRoundTrips = []time.Duration{0, 12 * ms, 22 * ms}
+	farRoundTrips  = []time.Duration{0, 75 * ms, 85 * ms}
+)
+
+// modelNode is a storage node with its faults.
+type modelNode struct {
+	shards, stale, catchingUp shard.Set
+	roundTrip                 time.Duration
+	isKilled                  bool
+	silentUntil               time.Time // Requests that arrive earlier are answered then.
+	refusal                   storageapi.Refusal
+	clockOffset               time.Duration
+	busyUntil                 time.Time
+	hits                      []query.Hit // Of its shards, in answer order.
+}
+
+// outcomes counts what happened to the queries of a model.
+type outcomes struct {
+	queries, complete, stale, blank, refused, fetchedHits int
+	calls                                                 [PurposeRefetch + 1]int
+	maxLatency                                            time.Duration
+}
+
+func (o outcomes) getCompleteShare() float64 { return float64(o.complete) / float64(o.queries) }
+
+func (o outcomes) getExtraCallShare() float64 {
+	return float64(o.calls[PurposeHedge]+o.calls[PurposeRefetch]+o.calls[PurposeFailover]) / float64(o.calls[PurposePrimary])
+}
+
+func (o outcomes) String() string {
+	return fmt.Sprintf("%d queries: %.2f%% complete, %d stale, %d blank, %d refused, %.2f%% extra calls %v, %.0f hits fetched each, at most %v",
+		o.queries, 100*o.getCompleteShare(), o.stale, o.blank, o.refused, 100*o.getExtraCallShare(), o.calls, float64(o.fetchedHits)/float64(o.queries), o.maxLatency)
+}
+
+// model runs one router of region "a" against simulated nodes on a simulated clock,
+// and checks every answer against brute force.
+type model struct {
+	testing.TB
+	outcomes
+	now     time.Time
+	events  eventHeap
+	random  *rand.Rand
+	tracker *Tracker
+	nodes   map[shardmap.NodeID]*modelNode
+	hits    []query.Hit
+	seen    query.KeyList // Every viewer's list, which queries exclude.
+
+	policy           Policy
+	read             Read
+	serviceTime      time.Duration
+	stallProbability float64
+	lastResult       *Result
+}
+
+type event struct {
+	at  time.Time
+	run func()
+}
+
+type eventHeap []event
+
+func (h *eventHeap) Len() int           { return len(*h) }
+func (h *eventHeap) Less(a, b int) bool { return (*h)[a].at.Before((*h)[b].at) }
+func (h *eventHeap) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
+func (h *eventHeap) Push(value any)     { *h = append(*h, value.(event)) }
+func (h *eventHeap) Pop() (last any) {
+	*h, last = (*h)[:len(*h)-1], (*h)[len(*h)-1]
+	return last
+}
+
+func newModel(t testing.TB, seed uint64, nodesPerRegion []int, roundTrips []time.Duration) *model {
+	m := &model{
+		TB: t, now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(seed, 1)), tracker: NewTracker("a", seed),
+		nodes: map[shardmap.NodeID]*modelNode{}, serviceTime: 50 * time.Microsecond,
+		read: Read{Shards: shard.FullSet(shardCount), ShardCount: shardCount, Limit: 50, IsUniform: true, HasViewer: true, Timeout: queryTimeout},
+	}
+	for rank := range 600 {
+		m.hits = append(m.hits, query.Hit{Score: float64(-rank / 3), ID: fmt.Appendf(nil, "%03d-%d", rank, seed)})
+	}
+	m.seen = query.NewKeyList(shard.Fingerprint(m.hits[0].ID), shard.Fingerprint(m.hits[3].ID), shard.Fingerprint(m.hits[4].ID))
+	shardMap := &shardmap.Map{Shards: make([]shardmap.Replicas, shardCount)}
+	for regionIndex, nodeCount := range nodesPerRegion {
+		region := string(rune('a' + regionIndex))
+		for index := range nodeCount {
+			id, node := shardmap.NodeID(fmt.Sprintf("%s%03d", region, index)), &modelNode{roundTrip: roundTrips[regionIndex] + ms/10}
+			for shardID := index; shardID < shardCount; shardID += nodeCount {
+				node.shards.Add(shard.ID(shardID))
+				shardMap.Shards[shardID].Full = append(shardMap.Shards[shardID].Full, id)
+			}
+			m.nodes[id], node.hits = node, selectTop(m.hits, node.shards, nil, len(m.hits))
+			shardMap.Nodes = append(shardMap.Nodes, shardmap.Node{ID: id, Region: region})
+		}
+	}
+	m.tracker.SetMap(shardMap)
+	m.repeat(TickInterval, m.tick)
+	m.runFor(3 * time.Second)
+	return m
+}
+
+func selectTop(hits []query.Hit, shards shard.Set, lists []query.KeyList, limit int) (top []query.Hit) {
+	for index := 0; index < len(hits) && len(top) < limit; index++ {
+		fingerprint := shard.Fingerprint(hits[index].ID)
+		if shards.Contains(shard.ForFingerprint(fingerprint, shardCount)) && (len(lists) == 0 || !lists[0].Contains(fingerprint)) {
+			top = append(top, hits[index])
+		}
+	}
+	return top
+}
+
+func (m *model) scheduleAt(at time.Time, run func()) { heap.Push(&m.events, event{at, run}) }
+
+func (m *model) repeat(interval time.Duration, run func()) {
+	m.scheduleAt(m.now.Add(interval), func() {
+		run()
+		m.repeat(interval, run)
+	})
+}
+
+func selectLater(a, b time.Time) time.Time { return a.Add(max(b.Sub(a), 0)) }
+
+func (m *model) runFor(duration time.Duration) {
+	for end := m.now.Add(duration); m.now.Before(end); {
+		next := heap.Pop(&m.events).(event)
+		m.now = selectLater(m.now, next.at)
+		next.run()
+	}
+}
+
+func (n *modelNode) getCoverage(requested shard.Set) stream.Coverage {
+	serving := requested.Intersect(n.shards).Subtract(n.catchingUp)
+	return stream.Coverage{Serving: serving, Stale: serving.Intersect(n.stale)}
+}
+
+func (m *model) tick() {
+	for _, peer := range m.tracker.Tick(m.now, m.policy) {
+		node, sentAt := m.nodes[peer.ID], m.now
+		if node.isKilled {
+			m.tracker.ObserveDisconnect(peer, m.now)
+			continue
+		}
+		m.scheduleAt(selectLater(m.now, node.silentUntil).Add(node.roundTrip), func() {
+			m.tracker.ObserveProbe(peer, &storageapi.HealthReply{Coverage: node.getCoverage(node.shards), Now: m.now.Add(node.clockOffset)}, sentAt, m.now)
+		})
+	}
+}
+
+// runQueries offers rate queries a second, and returns their outcomes.
+func (m *model) runQueries(rate float64, duration time.Duration) outcomes {
+	m.outcomes = outcomes{}
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += scale(time.Second, m.random.ExpFloat64()/rate) {
+		m.scheduleAt(m.now.Add(elapsed), m.startQuery)
+	}
+	m.runFor(duration + m.read.Timeout + ms)
+	return m.outcomes
+}
+
+func (m *model) runOneQuery() *Result {
+	m.runQueries(1, 1)
+	return m.lastResult
+}
+
+type modelQuery struct {
+	Gather
+	weight int64
+	wakeAt time.Time
+	isDone bool
+}
+
+func (m *model) startQuery() {
+	if m.queries++; !m.tracker.Admission.Admit() {
+		m.refused++
+		return
+	}
+	read := m.read
+	read.Start, read.ViewerShard = m.now, shard.ID(m.random.IntN(shardCount))
+	q := &modelQuery{weight: m.tracker.Admission.Begin(read.Timeout)}
+	q.Begin(m.tracker, &read)
+	m.advanceQuery(q)
+}
+
+func (m *model) advanceQuery(q *modelQuery) {
+	if q.isDone {
+		return
+	}
+	calls, wakeAt, isDone := q.Advance(m.now)
+	if q.isDone = isDone; isDone {
+		m.finishQuery(q)
+		return
+	}
+	if !wakeAt.After(m.now) || wakeAt.After(q.Deadline()) {
+		m.Fatalf("wakeAt is %v after now, expected a time up to the deadline", wakeAt.Sub(m.now))
+	}
+	for _, call := range calls {
+		m.sendCall(q, call)
+	}
+	m.wakeQuery(q, wakeAt)
+}
+
+func (m *model) wakeQuery(q *modelQuery, wakeAt time.Time) {
+	if !q.wakeAt.After(m.now) || wakeAt.Before(q.wakeAt) {
+		q.wakeAt = wakeAt
+		m.scheduleAt(wakeAt, func() { m.advanceQuery(q) })
+	}
+}
+
+func (m *model) sendCall(q *modelQuery, call Call) {
+	m.calls[call.Purpose]++
+	deliver := func(at time.Time, observe, handle func()) {
+		m.scheduleAt(at, func() {
+			if observe(); !q.isDone {
+				handle()
+				m.wakeQuery(q, m.now.Add(10*time.Microsecond))
+			}
+		})
+	}
+	node := m.nodes[call.Peer.ID]
+	if node.isKilled {
+		deliver(m.now, func() { m.tracker.ObserveDisconnect(call.Peer, m.now) }, func() { q.HandleFailure(call.Index, ReasonNodeUnreachable, m.now) })
+		return
+	}
+	start := selectLater(selectLater(m.now, node.silentUntil), node.busyUntil)
+	replyAt := start.Add(m.serviceTime + node.roundTrip)
+	if start.Add(node.roundTrip).Before(q.Deadline()) {
+		node.busyUntil = start.Add(m.serviceTime)
+	}
+	if m.random.Float64() < m.stallProbability {
+		replyAt = replyAt.Add(200 * ms)
+	}
+	if replyAt.After(q.Deadline()) {
+		deliver(q.Deadline(), func() { m.tracker.ObserveTimeout(&call, m.now) }, func() { q.HandleFailure(call.Index, ReasonTimeout, m.now) })
+		return
+	}
+	reply := m.computeReply(node, q, &call)
+	deliver(replyAt, func() { m.tracker.ObserveReply(&call, reply, m.now) }, func() { q.HandleReply(call.Index, reply, m.now) })
+}
+
+func (m *model) computeReply(node *modelNode, q *modelQuery, call *Call) *storageapi.QueryReply {
+	if node.refusal != storageapi.RefusalNone {
+		return &storageapi.QueryReply{Refusal: node.refusal}
+	}
+	reply := &storageapi.QueryReply{Coverage: node.getCoverage(call.Shards)}
+	shards, lists := storageapi.SelectReadable(&reply.Coverage, q.ExcludeStale), q.ViewerLists()
+	if call.IsLookup {
+		if !shards.Contains(q.ViewerShard) {
+			return reply
+		}
+		lists = []query.KeyList{m.seen}
+		reply.ViewerLists = lists
+	}
+	for _, hit := range selectTop(node.hits, shards, lists, call.Limit) {
+		reply.Hits.Append(hit)
+	}
+	m.fetchedHits += reply.Hits.Count
+	return reply
+}
+
+func (m *model) finishQuery(q *modelQuery) {
+	m.tracker.Admission.End(q.weight)
+	result := q.Finish(m.now)
+	m.lastResult, m.maxLatency = result, max(m.maxLatency, m.now.Sub(q.Start))
+	var lists []query.KeyList
+	if q.HasViewer && !result.IsViewerMissing {
+		lists = append(lists, m.seen)
+	}
+	expected := selectTop(m.hits, q.Shards.Subtract(result.Missing), lists, q.Limit)
+	if !slices.EqualFunc(result.Hits, expected, func(a *query.Hit, b query.Hit) bool { return a.Compare(&b) == 0 }) {
+		m.Fatalf("the %d hits are not the top of the shards that are not missing; calls: %+v", len(result.Hits), q.TraceCalls())
+	}
+	if !result.Missing.Intersect(result.Stale).IsEmpty() || result.IsDegraded() != (result.Reasons != 0) || (q.ExcludeStale && !result.Stale.IsEmpty()) {
+		m.Fatalf("inconsistent coverage %+v", result)
+	}
+	for counter, isCounted := range map[*int]bool{&m.complete: result.Missing.IsEmpty(), &m.stale: !result.Stale.IsEmpty(), &m.blank: len(result.Hits) == 0} {
+		if isCounted {
+			*counter++
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package routing
+
+import (
+	"testing"
+	"time"
+)
+
+// compareWithPolicies runs a scenario with the default policy, whose outcomes must be acceptable,
+// and with each naive policy, whose outcomes must not be.
+func compareWithPolicies(t *testing.T, run func(Policy) outcomes, isAcceptable func(outcomes) bool, naivePolicies map[string]Policy) {
+	t.Helper()
+	naivePolicies["default"] = Policy{}
+	for name, policy := range naivePolicies {
+		result := run(policy)
+		t.Logf("%s: %v", name, result)
+		if expected := policy == (Policy{}); isAcceptable(result) != expected {
+			t.Errorf("%s: acceptable = %t, expected %t", name, !expected, expected)
+		}
+	}
+}
+
+func TestRareStallsAtHighFanOut(t *testing.T) {
+	for name, roundTrips := range map[string][]time.Duration{"near": {0, 22 * ms, 30 * ms}, "far": farRoundTrips} {
+		t.Run(name, func(t *testing.T) {
+			compareWithPolicies(t, func(policy Policy) outcomes {
+				m := newModel(t, 1, []int{64, 64, 64}, roundTrips)
+				m.policy, m.stallProbability = policy, 0.01
+				return m.runQueries(100, 20*time.Second)
+			}, func(result outcomes) bool {
+				return result.getCompleteShare() >= 0.999 && result.getExtraCallShare() <= 0.05
+			}, map[string]Policy{"no hedging": {NoHedging: true}})
+		})
+	}
+}
+
+func TestNodePausesAtHighFanOut(t *testing.T) {
+	compareWithPolicies(t, func(policy Policy) outcomes {
+		m := newModel(t, 1, []int{64, 64, 64}, nearRoundTrips)
+		m.policy = policy
+		m.repeat(104*ms, func() { // Each of the 192 nodes is paused 1% of the time.
+			m.nodes[m.tracker.peers[m.random.IntN(192)].ID].silentUntil = m.now.Add(200 * ms)
+		})
+		return m.runQueries(400, 8*time.Second)
+	}, func(result outcomes) bool {
+		return result.getCompleteShare() >= 0.999 && result.getExtraCallShare() <= 0.05
+	}, map[string]Policy{"no hedging": {NoHedging: true}})
+}
+
+func TestFrequentStallsStayWithinBudget(t *testing.T) {
+	compareWithPolicies(t, func(policy Policy) outcomes {
+		m := newModel(t, 1, threeNodes, nearRoundTrips)
+		m.policy, m.stallProbability = policy, 0.3
+		return m.runQueries(2000, 3*time.Second)
+	}, func(result outcomes) bool {
+		return result.getExtraCallShare() <= 0.05 && result.refused+result.blank == 0 && result.getCompleteShare() >= 0.33
+	}, map[string]Policy{"unlimited hedging": {UnlimitedHedging: true}})
+}
+
+func TestOverloadKeepsGoodput(t *testing.T) {
+	const capacity, duration = 2000, 5
+	compareWithPolicies(t, func(policy Policy) outcomes {
+		m := newModel(t, 1, threeNodes, farRoundTrips)
+		m.policy, m.serviceTime = policy, time.Second/capacity
+		result := m.runQueries(2*capacity, duration*time.Second)
+		m.runQueries(0.7*capacity, time.Second)
+		if after := m.runQueries(0.7*capacity, time.Second); after.complete != after.queries {
+			t.Errorf("one second after the overload: %v; expected all to be complete", after)
+		}
+		return result
+	}, func(result outcomes) bool {
+		return result.complete >= 0.9*capacity*duration
+	}, map[string]Policy{"no admission": {NoAdmission: true}})
+}
+
+// A node flaps, and no other replica is near enough. Every query that arrives while it is up must be complete.
+func TestBreakerNeverRemovesLastReplica(t *testing.T) {
+	compareWithPolicies(t, func(policy Policy) (total outcomes) {
+		m := newModel(t, 1, threeNodes, farRoundTrips)
+		m.policy = policy
+		for range 5 {
+			m.nodes["a001"].silentUntil = m.now.Add(2 * time.Second)
+			m.runQueries(100, 2*time.Second)
+			total = m.runQueries(100, 2*time.Second)
+		}
+		return total
+	}, func(result outcomes) bool {
+		return result.complete == result.queries
+	}, map[string]Policy{"excluding breaker": {ExcludingBreaker: true}})
+}
+
+func TestPausedRouterBlamesNoPeer(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	for range 200 {
+		m.startQuery()
+	}
+	m.now = m.now.Add(3 * time.Second)
+	m.tick() // The ticker runs before the replies that arrived during the pause are read.
+	for range 20 {
+		for id, state := range m.tracker.GetBreakerStates(m.now) {
+			if state != BreakerClosed {
+				t.Fatalf("breaker of %s is %v, expected closed", id, state)
+			}
+		}
+		m.runFor(TickInterval)
+	}
+}
+
+func TestRoutersReturnToFlappingPeerAtDifferentTimes(t *testing.T) {
+	earliest, latest := time.Hour, time.Duration(0)
+	for seed := range uint64(8) {
+		m := newModel(t, seed, threeNodes, nearRoundTrips)
+		for range 5 {
+			m.runFor(2 * time.Second)
+			m.nodes["a001"].silentUntil = m.now.Add(2 * time.Second)
+			m.runFor(2 * time.Second)
+		}
+		healedAt := m.now
+		for m.tracker.GetBreakerStates(m.now)["a001"] != BreakerClosed {
+			m.runFor(TickInterval)
+		}
+		earliest, latest = min(earliest, m.now.Sub(healedAt)), max(latest, m.now.Sub(healedAt))
+	}
+	if earliest < 2*time.Second || latest > 6*time.Second || latest-earliest < 500*ms {
+		t.Errorf("breakers closed after %v to %v, expected a spread of 500 ms or more within 2 to 6 s", earliest, latest)
+	}
+}

@@ -1,0 +1,76 @@
+package routing
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/request"
+	"github.com/feeddb/feeddb/internal/storageapi"
+)
+
+type failures = []storageapi.WriteFailure
+
+func newRefusal(index int) storageapi.WriteFailure {
+	return storageapi.WriteFailure{Index: index, Code: api.CodeReplicasUnavailable}
+}
+
+func newUnknown(index int) storageapi.WriteFailure {
+	return storageapi.WriteFailure{Index: index, Unknown: true, Code: api.CodeReplicasUnavailable}
+}
+
+// Ops 0 and 1 assign registers of one entity, op 2 increments it, and op 3 assigns another entity of its shard.
+var testBatch = request.Batch{After: 1, Ops: []request.Op{{}, {}, {Commutes: true}, {Fingerprint: shardCount}}}
+
+func TestWriteFailover(t *testing.T) {
+	expired := storageapi.WriteFailure{Index: 2, Code: api.CodeOpIDExpired}
+	for name, testCase := range map[string]struct {
+		replies          []failures // To successive calls; later calls succeed.
+		expectedCalls    string
+		expectedFailures failures
+	}{
+		"no fault":                 {nil, "a000[0 1 2 3]", nil},
+		"refused ops fail over":    {[]failures{{newRefusal(0), newRefusal(1), newRefusal(3)}}, "a000[0 1 2 3]b000[0 1 3]", nil},
+		"only increments repeat":   {[]failures{{newUnknown(2), newUnknown(3)}}, "a000[0 1 2 3]b000[2]", failures{newUnknown(3)}},
+		"order after a success":    {[]failures{{newRefusal(0), newRefusal(3)}}, "a000[0 1 2 3]b000[3]", failures{newRefusal(0)}},
+		"order after an unknown":   {[]failures{{newUnknown(0), newRefusal(1)}}, "a000[0 1 2 3]", failures{newUnknown(0), newRefusal(1)}},
+		"unknown is never revised": {[]failures{{newUnknown(2)}, {newRefusal(0)}, {newRefusal(0)}}, "a000[0 1 2 3]b000[2]c000[2]", failures{newUnknown(2)}},
+		"a final refusal":          {[]failures{{expired}}, "a000[0 1 2 3]", failures{expired}},
+	} {
+		m := newModel(t, 1, threeNodes, nearRoundTrips)
+		var write Write
+		write.Begin(m.tracker, &testBatch, m.now)
+		sent := ""
+		for calls, _, isDone := write.Advance(m.now); !isDone; calls, _, isDone = write.Advance(m.now) {
+			call, reply := calls[0], storageapi.WriteReply{Timestamp: write.After() + 1}
+			if sent += fmt.Sprint(call.Peer.ID, call.OpIndexes); call.Index < len(testCase.replies) {
+				reply.Failures = testCase.replies[call.Index]
+			}
+			if write.HandleReply(call.Index, &reply, m.now); write.After() != reply.Timestamp {
+				t.Errorf("%s: After = %d, expected %d", name, write.After(), reply.Timestamp)
+			}
+		}
+		if result := write.Finish(); sent != testCase.expectedCalls || !slices.Equal(result.Failures, testCase.expectedFailures) {
+			t.Errorf("%s: calls %s and failures %v, expected %s and %v", name, sent, result.Failures, testCase.expectedCalls, testCase.expectedFailures)
+		}
+	}
+}
+
+func TestWritesLeavePausedOriginWithinOneSecond(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	m.nodes["a000"].silentUntil = m.now.Add(time.Hour)
+	var write Write
+	start := m.now
+	write.Begin(m.tracker, &testBatch, start)
+	write.Advance(start)
+	var calls []WriteCall
+	for len(calls) == 0 && m.now.Sub(start) < time.Second {
+		m.runFor(pollInterval)
+		calls, _, _ = write.Advance(m.now)
+	}
+	if elapsed := m.now.Sub(start); len(calls) != 1 || calls[0].Peer.ID != "b000" || elapsed <= storageapi.MaxWriteDelay {
+		t.Errorf("calls after %v = %+v, expected one to b000 after MaxWriteDelay", elapsed, calls)
+	}
+}
