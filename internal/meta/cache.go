@@ -119,19 +119,24 @@ func (c *Cache) ResolveNode(id shardmap.NodeID) (shardmap.Node, bool) {
 
 // Install saves and publishes a committed State, unless the Cache holds that version or a newer one.
 func (c *Cache) Install(state *State) error {
+	data, err := state.encode()
+	if err != nil {
+		return err
+	}
+	return c.installEncoded(&encodedState{state, data})
+}
+
+// installEncoded saves the encoding as received, so fields of a newer release survive.
+func (c *Cache) installEncoded(state *encodedState) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if state.Version <= c.Current().getVersion() {
 		return nil
 	}
-	data, err := state.encode()
-	if err != nil {
+	if err := writeFile(c.getPath(stateFileName), state.data); err != nil {
 		return err
 	}
-	if err := writeFile(c.getPath(stateFileName), data); err != nil {
-		return err
-	}
-	c.publish(&encodedState{state, data})
+	c.publish(state)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -177,7 +178,7 @@ func (s *Service) pushState(state *encodedState) {
 }
 
 func (s *Service) handleInstall(request *transport.Request) {
-	s.enqueueInstallation(request.Body, func(err error) {
+	s.enqueueInstallation(slices.Clone(request.Body), func(err error) {
 		if err != nil {
 			request.ReplyError(err)
 		} else {
@@ -200,7 +201,7 @@ func (s *Service) runInstallations() {
 		case next := <-s.installations:
 			state, err := decodeState(next.data)
 			if err == nil {
-				err = s.Cache().Install(state)
+				err = s.Cache().installEncoded(&encodedState{state, next.data})
 			}
 			if err != nil {
 				s.options.Logger.Error("cannot install metadata", "error", err)

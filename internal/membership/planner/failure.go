@@ -22,8 +22,11 @@ func (p *Planner) updateDeadNodes(next *shardmap.Map, observation Observation) (
 	previous := p.contradictedSince
 	p.contradictedSince = map[shardmap.NodeID]time.Duration{}
 	for index, node := range next.Nodes {
-		// A mass failure restarts the timers, so the last node to return from one is not declared dead.
-		if !holdsState(node) || isSilent(node) == node.IsDead || (isMassFailure && !node.IsDead) {
+		if !holdsState(node) || isSilent(node) == node.IsDead {
+			continue
+		}
+		// The timer restarts, so the last node to return from a larger failure is not declared dead.
+		if !node.IsDead && (isMassFailure || !p.canRebuild(next, node, isSilent)) {
 			continue
 		}
 		since, found := previous[node.ID]
@@ -33,7 +36,7 @@ func (p *Planner) updateDeadNodes(next *shardmap.Map, observation Observation) (
 		elapsed := observation.Now - since
 		hasReturned := node.IsDead && elapsed >= min(maxReturnDelay, p.options.RebuildTimeout)
 		hasTimedOut := !node.IsDead && p.options.RebuildTimeout > 0 && elapsed >= p.options.RebuildTimeout
-		if hasReturned || (hasTimedOut && p.canRebuild(next, node, isSilent)) {
+		if hasReturned || hasTimedOut {
 			next.Nodes[index].IsDead, isChanged = !node.IsDead, true
 		} else {
 			p.contradictedSince[node.ID] = since

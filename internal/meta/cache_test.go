@@ -1,0 +1,81 @@
+package meta
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shardmap"
+)
+
+func newTestState(version uint64) *State {
+	return &State{Version: version, Catalog: &schema.Catalog{}, Map: &shardmap.Map{Epoch: 1}}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openTestCache(t *testing.T, directory string) *Cache {
+	t.Helper()
+	cache, err := OpenCache(CacheOptions{Directory: directory})
+	requireNoError(t, err)
+	return cache
+}
+
+func TestSubscribersRunAfterDiskAndBeforeCurrent(t *testing.T) {
+	directory := t.TempDir()
+	cache := openTestCache(t, directory)
+	var versions []uint64
+	cache.Subscribe(func(state *State) {
+		versions = append(versions, state.Version)
+		if saved := openTestCache(t, directory).Current().getVersion(); saved != state.Version || cache.Current() == state {
+			t.Errorf("in the callback for version %d: disk has %d, Current has %d", state.Version, saved, cache.Current().getVersion())
+		}
+	})
+	for _, version := range []uint64{1, 3, 2, 3, 4} {
+		requireNoError(t, cache.Install(newTestState(version)))
+	}
+	if expected := []uint64{1, 3, 4}; !slices.Equal(versions, expected) {
+		t.Errorf("versions = %v, expected %v", versions, expected)
+	}
+}
+
+func TestCorruptCacheOpensEmpty(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, openTestCache(t, directory).Install(newTestState(1)))
+	path := filepath.Join(directory, stateFileName)
+	original, err := os.ReadFile(path)
+	requireNoError(t, err)
+	for offset := range original {
+		flipped := slices.Clone(original)
+		flipped[offset] ^= 4
+		for _, data := range [][]byte{flipped, original[:offset]} {
+			requireNoError(t, os.WriteFile(path, data, 0o600))
+			if state := openTestCache(t, directory).Current(); state != nil {
+				t.Fatalf("damage at offset %d: Current() = %+v, expected nil", offset, state)
+			}
+		}
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	data, err := newTestState(1).encode()
+	requireNoError(f, err)
+	f.Add(data)
+	f.Add(encodeFile(data))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if payload, err := decodeFile(data); err == nil && !bytes.Equal(encodeFile(payload), data) {
+			t.Errorf("file %x encodes back to %x", data, encodeFile(payload))
+		}
+		if state, err := decodeState(data); err == nil && (state.Catalog == nil || state.Map == nil) {
+			t.Errorf("state %x decodes to %+v", data, state)
+		}
+	})
+}
