@@ -1,0 +1,175 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// Configure makes the node follow a shard map and a catalog version. Both must be durable,
+// and the store must already know the catalog.
+func (m *Machine) Configure(shardMap *shardmap.Map, catalogVersion uint64) {
+	m.shardMap, m.catalogVersion = shardMap, catalogVersion
+	m.reconcileReplicas()
+	for _, peer := range m.peers {
+		m.receiveHeldMessages(peer)
+	}
+}
+
+func (m *Machine) findReplica(slot slot) *replica {
+	if int(slot) < len(m.replicaTable) {
+		return m.replicaTable[slot]
+	}
+	return nil
+}
+
+// getReplica returns the replica in slot, which it creates in memory if necessary.
+func (m *Machine) getReplica(slot slot) *replica {
+	if existing := m.findReplica(slot); existing != nil {
+		return existing
+	}
+	created := &replica{slot: slot, currentAsOf: -StaleAfter}
+	for len(m.replicaTable) <= int(slot) {
+		m.replicaTable = append(m.replicaTable, nil)
+	}
+	index, _ := slices.BinarySearchFunc(m.replicas, created, func(a, b *replica) int { return cmp.Compare(a.slot, b.slot) })
+	m.replicaTable[slot], m.replicas = created, slices.Insert(m.replicas, index, created)
+	return created
+}
+
+func (m *Machine) getMember(replica *replica) shardmap.Member {
+	return shardmap.Member{Node: m.options.Self, Kind: replica.slot.kind()}
+}
+
+// reconcileReplicas creates, relinks and drops replicas until they match the shard map.
+func (m *Machine) reconcileReplicas() {
+	for _, replica := range m.replicas {
+		if !replica.isDropping && !m.isInMap(replica) {
+			m.dropReplica(replica)
+		}
+	}
+	// A replica that is created again in one incarnation must not continue its former stream.
+	origin := stream.Origin(m.options.Random())
+	for id, layout := range m.shardMap.Shards {
+		if !layout.HasNode(m.options.Self) {
+			continue
+		}
+		for _, member := range layout.Members() {
+			if member.Node == m.options.Self {
+				m.configureReplica(newSlot(shard.ID(id), member.Kind), layout, origin)
+			}
+		}
+	}
+	m.indexLinks()
+	m.publishFreshness()
+}
+
+// isInMap is false for a replica of an earlier membership, and for recovered data that no log record describes.
+func (m *Machine) isInMap(replica *replica) bool {
+	if int(replica.slot.shard()) >= len(m.shardMap.Shards) || replica.pairs == nil && !replica.isLogged {
+		return false
+	}
+	layout, member := m.shardMap.Shards[replica.slot.shard()], m.getMember(replica)
+	return slices.Contains(layout.Members(), member) && layout.JoinEpoch(member) == replica.joinEpoch
+}
+
+func (m *Machine) configureReplica(slot slot, layout shardmap.Replicas, origin stream.Origin) {
+	replica := m.findReplica(slot)
+	if replica == nil {
+		replica = m.getReplica(slot)
+		replica.joinEpoch = layout.JoinEpoch(m.getMember(replica))
+		m.logReplica(replica, replicaCreated)
+		m.lanes[LaneLive].next.created = append(m.lanes[LaneLive].next.created, replica)
+	}
+	if replica.isDropping || replica.pairs != nil && replica.layout.Epoch == layout.Epoch {
+		return
+	}
+	if replica.pairs == nil {
+		replica.origin = origin
+	}
+	replica.layout = layout
+	replica.isActive = replica.isFull() && slices.Contains(layout.Full, m.options.Self)
+	replica.reclaim.candidate = 0
+	m.configurePairs(replica)
+	m.configureSeals(replica)
+	m.setLinks(replica, m.buildLinks(replica))
+}
+
+func (m *Machine) buildLinks(replica *replica) (links []*link) {
+	layout, self := replica.layout, m.getMember(replica)
+	activePairCount := len(layout.ActivePairs())
+	for _, member := range layout.Members() {
+		isFull := member.Kind == shardmap.KindFull
+		if member == self || !isFull && !replica.isFull() {
+			continue
+		}
+		pairIndex := slices.IndexFunc(replica.pairs, func(p pairState) bool { return p.pair.Contains(self) && p.pair.Contains(member) })
+		isActiveFull := isFull && slices.Contains(layout.Full, member.Node)
+		links = append(links, &link{
+			replica: replica, index: len(links), peer: m.getPeer(member.Node), member: member,
+			joinEpoch: max(replica.joinEpoch, layout.JoinEpoch(member)), pairIndex: pairIndex,
+			canAcknowledge: pairIndex >= 0 && pairIndex < activePairCount,
+			isActiveFull:   isActiveFull,
+			isRetained:     isActiveFull || isFull && layout.Next != nil && slices.Contains(layout.Next.Full, member.Node),
+		})
+	}
+	return links
+}
+
+// setLinks replaces a replica's links, and restarts the sessions that carry their positions.
+func (m *Machine) setLinks(replica *replica, links []*link) {
+	for _, link := range slices.Concat(replica.links, links) {
+		link.peer.restartSession()
+	}
+	replica.links, replica.logPartners = links, 0
+	for index, link := range links {
+		if !link.isFull() && link.pairIndex >= 0 {
+			replica.logPartners |= 1 << index
+		}
+	}
+	for _, stream := range replica.streams {
+		stream.remotes = make([]remotePosition, len(links))
+	}
+}
+
+// indexLinks rebuilds each peer's list of links, and removes the peers that have none.
+func (m *Machine) indexLinks() {
+	for _, peer := range m.peers {
+		peer.links = peer.links[:0]
+	}
+	for _, replica := range m.replicas {
+		for _, link := range replica.links {
+			link.peer.links = append(link.peer.links, link)
+		}
+	}
+	m.peers = slices.DeleteFunc(m.peers, func(peer *peer) bool {
+		if len(peer.links) == 0 {
+			peer.abandonFetches()
+			delete(m.peersByID, peer.id)
+			m.clock.RemovePeer(string(peer.id))
+		}
+		return len(peer.links) == 0
+	})
+}
+
+// dropReplica stops a replica. The bulk lane removes its state once its entries are committed.
+// The drop needs no log record: after a crash, the shard map causes it again.
+func (m *Machine) dropReplica(replica *replica) {
+	replica.isDropping, replica.isServing, replica.seals = true, false, nil
+	m.setLinks(replica, nil)
+	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !snapshot.isTaken {
+		m.discardSnapshot(snapshot)
+	}
+	m.lanes[LaneBulk].hasTasks = true
+}
+
+func (m *Machine) removeReplicas(dropped []*replica) {
+	for _, replica := range dropped {
+		m.replicaTable[replica.slot] = nil
+	}
+	m.replicas = slices.DeleteFunc(m.replicas, func(replica *replica) bool { return m.replicaTable[replica.slot] == nil })
+	m.reconcileReplicas()
+}

@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// fallbackDelay is how long, beyond the round trip, a write waits for a remote full replica.
+	fallbackDelay = 150 * time.Millisecond
+	// maxFallbackRoundTrip keeps a congested link from delaying the fallback further.
+	maxFallbackRoundTrip = 300 * time.Millisecond
+)
+
+// fallbackState decides whether a full replica sends entries to its region's log replica.
+// It times one sample at a time: the positions for which writes were waiting at startedAt.
+type fallbackState struct {
+	usesLog   bool
+	startedAt time.Duration
+}
+
+func (l *link) isFallbackTarget() bool {
+	return l.replica.fallback.usesLog && l.canAcknowledge && !l.isFull()
+}
+
+// advanceFallback uses the log replica from when a sample is late until one is confirmed in time.
+func (m *Machine) advanceFallback(replica *replica) {
+	state := &replica.fallback
+	hasFullPartner, roundTrip := false, maxFallbackRoundTrip
+	for _, link := range replica.links {
+		if link.canAcknowledge && link.isFull() && m.isReachable(link.peer) {
+			hasFullPartner, roundTrip = true, min(roundTrip, link.peer.roundTrip)
+		}
+	}
+	usesLog, isLate := state.usesLog, m.now-state.startedAt > fallbackDelay+roundTrip
+	if slices.ContainsFunc(replica.streams, (*streamState).isSampleUnconfirmed) {
+		usesLog = usesLog || isLate
+	} else {
+		usesLog, state.startedAt = usesLog && isLate, m.now
+		for _, stream := range replica.streams {
+			stream.measured = stream.awaited
+		}
+	}
+	if usesLog = usesLog || !hasFullPartner; usesLog != state.usesLog {
+		state.usesLog = usesLog
+		for _, link := range replica.links {
+			if link.canAcknowledge && !link.isFull() {
+				link.peer.scheduleStatus()
+			}
+		}
+	}
+}
+
+func (s *streamState) isSampleUnconfirmed() bool {
+	for index, link := range s.replica.links {
+		if link.isActiveFull && s.remotes[index].committed >= s.measured {
+			return false
+		}
+	}
+	return s.measured > 0
+}

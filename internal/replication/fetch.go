@@ -1,0 +1,171 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/shardmap"
+)
+
+// A fetch timeout is twice the duration of the previous fetch, so that a slow link still makes progress.
+const (
+	minFetchTimeout = 2 * time.Second
+	maxFetchTimeout = 16 * time.Second
+)
+
+// Fetch asks one peer for log entries. A peer has at most one in flight for each kind of replica.
+type Fetch struct {
+	From    shardmap.NodeID
+	Body    []byte
+	Timeout time.Duration
+	// Lane is where the entries go. Writes may be waiting for a fetch into LaneLive.
+	Lane Lane
+
+	peer      *peer
+	kind      shardmap.Kind
+	epoch     uint64
+	sentAt    time.Duration
+	streams   []*streamState
+	intervals []byte
+}
+
+func (p *peer) abandonFetches() {
+	for _, fetch := range p.fetches {
+		if fetch != nil {
+			fetch.release()
+		}
+	}
+}
+
+func (f *Fetch) release() {
+	for _, stream := range f.streams {
+		stream.isFetching = false
+	}
+	f.peer.fetches[f.kind] = nil
+}
+
+// markOverdue gives an entry one tick to arrive from its origin after another member reports it.
+func (r *replica) markOverdue() {
+	for _, stream := range r.streams {
+		stream.overdue, stream.reported = stream.reported, stream.getHighestRemote()
+	}
+}
+
+// planFetches requests every missing range for which a source is idle.
+func (m *Machine) planFetches() {
+	firstNew := len(m.actions.Fetches)
+	hasBulkCapacity := len(m.lanes[LaneBulk].next.Record) <= m.options.FetchSize
+	rotation := 0
+	for _, replica := range m.replicas {
+		if replica.isFull() {
+			rotation++
+		}
+		switch {
+		case !replica.canAppend() || !replica.isLogged:
+		case !replica.isFull():
+			m.planLogFetches(replica)
+		case hasBulkCapacity && replica.snapshot == nil:
+			m.planFullFetches(replica, rotation)
+		}
+	}
+	for _, fetch := range m.actions.Fetches[firstNew:] {
+		fetch.Body = append(codec.AppendUvarint([]byte{wireVersion}, len(fetch.streams)), fetch.intervals...)
+	}
+}
+
+// planLogFetches copies every entry above the watermark from a partner that needs this log replica.
+func (m *Machine) planLogFetches(replica *replica) {
+	for _, link := range replica.links {
+		if link.pairIndex < 0 || m.isLiveLaneFull() {
+			continue
+		}
+		for _, stream := range replica.streams {
+			remote := stream.remotes[link.index]
+			if remote.base > stream.appended {
+				m.appendWatermark(stream, remote.base)
+			}
+			if link.status.usesLog && remote.committed > stream.appended && !stream.isFetching && m.isReachable(link.peer) {
+				m.addToFetch(link, stream, LaneLive)
+			}
+		}
+	}
+}
+
+func (m *Machine) planFullFetches(replica *replica, rotation int) {
+	for _, stream := range replica.streams {
+		if stream.appended >= stream.overdue || stream.isFetching {
+			continue
+		}
+		if source := m.chooseSource(stream, rotation); source != nil {
+			m.addToFetch(source, stream, LaneBulk)
+		} else if m.requestSnapshot(stream, rotation) {
+			return
+		}
+	}
+}
+
+// chooseSource returns the reachable member whose log holds most of the overdue entries.
+// Among equals it prefers a full replica, and rotation spreads the shards over those.
+func (m *Machine) chooseSource(stream *streamState, rotation int) *link {
+	candidates, bestScore := make([]*link, 0, 8), uint64(0)
+	for index, link := range stream.replica.links {
+		remote := stream.remotes[index]
+		if remote.base > stream.appended || remote.committed <= stream.appended || !m.isReachable(link.peer) {
+			continue
+		}
+		score := 2 * min(remote.committed, stream.overdue)
+		if link.isFull() {
+			score++
+		}
+		if score > bestScore {
+			candidates, bestScore = candidates[:0], score
+		}
+		if score == bestScore {
+			candidates = append(candidates, link)
+		}
+	}
+	return pickLink(candidates, rotation)
+}
+
+func pickLink(candidates []*link, rotation int) *link {
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[rotation%len(candidates)]
+}
+
+// addToFetch adds a stream to the source's next fetch, unless one is in flight.
+func (m *Machine) addToFetch(source *link, stream *streamState, lane Lane) {
+	peer, kind := source.peer, source.replica.slot.kind()
+	if peer.fetches[kind] == nil {
+		peer.fetches[kind] = &Fetch{From: peer.id, Timeout: peer.fetchTimeout, Lane: lane, peer: peer, kind: kind, epoch: m.shardMap.Epoch, sentAt: m.now}
+		m.actions.Fetches = append(m.actions.Fetches, peer.fetches[kind])
+	}
+	if fetch := peer.fetches[kind]; fetch.Body == nil {
+		fetch.streams, stream.isFetching = append(fetch.streams, stream), true
+		fetch.intervals = interval{source.getKey(), stream.origin, stream.appended, stream.remotes[source.index].committed}.appendTo(fetch.intervals)
+	}
+}
+
+// FinishFetch appends the runs that a fetch returned, and does not keep them.
+// After a failure runs is empty, and the next tick tries again.
+func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
+	m.now = now
+	if peer := fetch.peer; peer.fetches[fetch.kind] == fetch {
+		fetch.release()
+		peer.fetchTimeout = min(max(2*(now-fetch.sentAt), minFetchTimeout), maxFetchTimeout)
+	}
+	for index := range runs {
+		run := &runs[index]
+		replica := m.findReplica(run.slot)
+		// After a change of layout the source may no longer be a member.
+		if !replica.canAppend() || !replica.isLogged || run.slot.kind() != fetch.kind || replica.layout.Epoch > fetch.epoch {
+			continue
+		}
+		stream := replica.getStream(run.origin)
+		if m.tryAppendRun(stream, run, fetch.Lane) {
+			m.drainStash(stream)
+			m.needsFetchPlan = true
+		}
+	}
+}

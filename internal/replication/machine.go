@@ -1,0 +1,190 @@
+// Package replication is the replication protocol of one storage node, as a deterministic state
+// machine without I/O. Time, randomness, messages and disk completions are its inputs; Drain and
+// TakeBatch return the work for a driver to perform. docs/replication.md explains the protocol.
+//
+// An entry passes through two states on each replica. It is appended once it is in a batch, and
+// committed once that batch is fsynced and, on a full replica, applied. Only committed positions
+// are reported to peers, and a write is acknowledged once it is committed on an acknowledging pair.
+package replication
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/wal"
+)
+
+const (
+	// TickInterval is how often the driver calls Tick.
+	TickInterval = 100 * time.Millisecond
+	// StaleAfter is the age of a freshness proof beyond which a shard is stale.
+	StaleAfter = 5 * time.Second
+	// DefaultFetchSize is the default of Options.FetchSize.
+	DefaultFetchSize = 4 << 20
+
+	ticksPerHeartbeat = 3
+	ticksPerRetention = 10
+	// peerTimeout is the age of a peer's newest echo beyond which it is unreachable.
+	peerTimeout = 2 * time.Second
+)
+
+// Options configures a Machine.
+type Options struct {
+	Self shardmap.NodeID
+	// RetryWindow is how long after the time of its op_id an op is still admitted.
+	RetryWindow time.Duration
+	// FetchSize is the target size in bytes of one reply to a fetch. 0 means DefaultFetchSize.
+	FetchSize int
+	// Random returns the ids of incarnations and streams. They must not repeat across restarts.
+	Random func() uint64
+	// WallClock returns the node's wall clock, which may be wrong and may jump.
+	WallClock func() time.Time
+}
+
+// Message is a one-way message for a peer's Receive. It may be lost, duplicated or reordered.
+type Message struct {
+	To   shardmap.NodeID
+	Body []byte
+}
+
+// Reclaim states that no op whose op_id time or timestamp precedes Horizon can still reach Shard.
+type Reclaim struct {
+	Shard   shard.ID
+	Horizon time.Time
+}
+
+// Actions is the work that the driver performs after an input.
+type Actions struct {
+	// Freshness, if not nil, must be published before the next batch is executed.
+	Freshness *Freshness
+	Messages  []Message
+	// Writes are finished: their Reply is final.
+	Writes []*Write
+	// Fetches are calls to a peer's PlanRead. Each ends with FinishFetch.
+	Fetches []*Fetch
+	// Downloads are snapshots to copy from a peer. Each ends with FinishDownload.
+	Downloads []*Snapshot
+	// Discards are downloaded snapshots that will not be installed.
+	Discards []*Snapshot
+	// Refresh, if not empty, names a node that has a newer shard map or catalog.
+	Refresh shardmap.NodeID
+}
+
+// Machine is the protocol state of one incarnation of one node. It is not safe for concurrent use.
+// Every now parameter is the positive, monotonic time since the incarnation started.
+type Machine struct {
+	options        Options
+	incarnation    uint64
+	now            time.Duration
+	tickCount      uint64
+	clock          hlc.Clock
+	shardMap       *shardmap.Map
+	catalogVersion uint64
+
+	replicas     []*replica // Sorted by slot.
+	replicaTable []*replica // Indexed by slot.
+	peers        []*peer    // In the order of creation.
+	peersByID    map[shardmap.NodeID]*peer
+
+	lanes         [laneCount]lane
+	pendingWrites []*Write
+	pendingOps    int // The sum of len(Ops) over pendingWrites.
+	stash         stash
+	downloadCount int
+
+	// No op whose op_id precedes rejectBefore, in Unix milliseconds, is admitted.
+	// Invariant: durableRejectBefore <= rejectBefore, and neither decreases.
+	rejectBefore        int64
+	durableRejectBefore int64
+
+	firstSegment uint32       // The oldest segment that is not scheduled for truncation.
+	lastLocation wal.Location // Of the newest committed record.
+	appliedCount uint64
+
+	received    message // Reused by Receive.
+	entryBuffer []byte  // Reused by appendOp.
+
+	actions         Actions
+	messageBuffer   []byte // Holds the bodies of actions.Messages.
+	hasConfirmation bool   // Some position advanced since pendingWrites was last checked.
+	needsFetchPlan  bool
+}
+
+// New returns a Machine with no replicas. Call Recover for each record of the log, then
+// RecoverApplied for each shard, then Configure, and replay PlanRecovery before any other input.
+func New(options Options) *Machine {
+	options.FetchSize = cmp.Or(options.FetchSize, DefaultFetchSize)
+	return &Machine{options: options, incarnation: options.Random() | 1, peersByID: map[shardmap.NodeID]*peer{}}
+}
+
+// Tick advances timers, proofs, catch-up, seals and retention.
+func (m *Machine) Tick(now time.Duration) {
+	m.now = now
+	for _, peer := range m.peers {
+		m.tickPeer(peer)
+	}
+	for _, replica := range m.replicas {
+		if replica.isDropping {
+			continue
+		}
+		m.advanceProofs(replica)
+		m.advanceSeals(replica)
+		if replica.isFull() {
+			replica.markOverdue()
+			m.advanceServing(replica)
+			m.advanceFallback(replica)
+			m.advanceSnapshot(replica)
+		}
+	}
+	if m.tickCount%ticksPerRetention == 0 {
+		m.advanceReclamation()
+		m.planTruncation()
+	}
+	m.tickCount++
+	m.expireWrites()
+	m.stash.expire(now)
+	m.needsFetchPlan = true
+	m.publishFreshness()
+}
+
+// Drain passes the pending actions to perform, which must neither keep them nor call the Machine.
+func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
+	m.now = now
+	if m.hasConfirmation {
+		m.acknowledgeWrites()
+	}
+	if m.needsFetchPlan {
+		m.planFetches()
+	}
+	for _, peer := range m.peers {
+		if peer.isMessageDue {
+			m.sendMessage(peer)
+		}
+	}
+	perform(&m.actions)
+	clear(m.actions.Writes)
+	m.actions = Actions{Messages: m.actions.Messages[:0], Writes: m.actions.Writes[:0]}
+	m.messageBuffer, m.hasConfirmation, m.needsFetchPlan = m.messageBuffer[:0], false, false
+}
+
+// Status describes the node's progress. LogBytes is left to the driver.
+func (m *Machine) Status() storageapi.ReplicationStatus {
+	status := storageapi.ReplicationStatus{AppliedEntries: m.appliedCount}
+	for _, replica := range m.replicas {
+		for _, stream := range replica.streams {
+			if replica.isFull() {
+				status.BacklogEntries += max(stream.getHighestRemote(), stream.committed) - stream.committed
+			}
+		}
+	}
+	for _, peer := range m.peers {
+		if peer.id != m.options.Self {
+			status.Peers = append(status.Peers, storageapi.PeerStatus{Node: peer.id, Reachable: m.isReachable(peer), RoundTrip: peer.roundTrip})
+		}
+	}
+	return status
+}

@@ -1,0 +1,167 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/shardmap"
+)
+
+// peer is the session with one node that shares a shard with this one. A node that holds both
+// kinds of replica of one shard is its own peer.
+//
+// Each numbered message carries every position that changed since the last. While none is lost,
+// the receiver therefore knows at least what the sender had committed at the echoed time.
+type peer struct {
+	id    shardmap.NodeID
+	links []*link
+
+	incarnation uint64        // 0 until the first handshake.
+	acceptedAt  time.Duration // When incarnation was first heard.
+	// echo is the newest local time that the peer has returned: it was alive after that time.
+	echo             time.Duration
+	remoteTime       time.Duration // The highest sentAt received, for the next echo.
+	remoteTimeAt     time.Duration // When remoteTime arrived.
+	roundTrip        time.Duration
+	rejectBefore     int64
+	unreachableTicks int
+
+	receivedSequence uint64
+	isInOrder        bool // No message is missing since the last full state.
+	heldMessages     [][]byte
+	heldSize         int
+
+	sentSequence    uint64
+	fullStateSentAt time.Duration
+	isMessageDue    bool
+	isStatusDue     bool
+	isFullStateDue  bool
+	dirtyPositions  []dirtyPosition
+	pushedRuns      []byte
+
+	fetches      [2]*Fetch // In flight, indexed by the kind of the local replicas.
+	fetchTimeout time.Duration
+}
+
+type dirtyPosition struct {
+	link   *link
+	stream *streamState
+}
+
+func (m *Machine) getPeer(id shardmap.NodeID) *peer {
+	if m.peersByID[id] == nil {
+		m.peersByID[id] = &peer{id: id, fetchTimeout: minFetchTimeout}
+		m.peers = append(m.peers, m.peersByID[id])
+	}
+	return m.peersByID[id]
+}
+
+// isReachable reports whether messages have recently passed in both directions.
+func (m *Machine) isReachable(peer *peer) bool { return peer.echo > 0 && m.now-peer.echo < peerTimeout }
+
+// restartSession makes both sides send their full state.
+func (p *peer) restartSession() {
+	p.clearDirtyPositions()
+	p.isInOrder, p.isFullStateDue, p.isMessageDue = false, true, true
+}
+
+func (p *peer) clearDirtyPositions() {
+	for _, dirty := range p.dirtyPositions {
+		dirty.stream.dirtyLinks &^= 1 << dirty.link.index
+	}
+	p.dirtyPositions = p.dirtyPositions[:0]
+}
+
+func (p *peer) scheduleStatus() { p.isStatusDue, p.isMessageDue = true, true }
+
+func (m *Machine) tickPeer(peer *peer) {
+	if m.tickCount%ticksPerHeartbeat == 0 {
+		peer.scheduleStatus()
+	}
+	if m.isReachable(peer) {
+		peer.unreachableTicks = 0
+	} else {
+		peer.unreachableTicks++
+		peer.abandonFetches()
+	}
+}
+
+func (m *Machine) newHeader(receiverIncarnation uint64, echo, echoDelay time.Duration) header {
+	return header{
+		incarnation: m.incarnation, receiverIncarnation: receiverIncarnation,
+		epoch: m.shardMap.Epoch, catalogVersion: m.catalogVersion,
+		sentAt: m.now, echo: echo, echoDelay: echoDelay,
+		wallClock: m.options.WallClock().UnixMilli(), clock: m.clock.Last(), rejectBefore: m.durableRejectBefore,
+	}
+}
+
+// queueMessage sends the bytes that buffer holds beyond messageBuffer, which it extends.
+func (m *Machine) queueMessage(to shardmap.NodeID, buffer []byte) {
+	m.actions.Messages = append(m.actions.Messages, Message{To: to, Body: buffer[len(m.messageBuffer):]})
+	m.messageBuffer = buffer
+}
+
+// sendMessage sends a peer all that is queued for it. An unreachable peer gets only a hello.
+func (m *Machine) sendMessage(peer *peer) {
+	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt)
+	if !peer.isInOrder {
+		header.flags |= flagNeedsFullState
+	}
+	if m.isReachable(peer) {
+		peer.sentSequence++
+		header.sequence = peer.sentSequence
+		if peer.isFullStateDue {
+			header.flags |= flagFullState
+			m.queueFullState(peer)
+		}
+		buffer := m.appendStatuses(appendPositions(header.appendTo(m.messageBuffer), peer), peer)
+		m.queueMessage(peer.id, append(buffer, peer.pushedRuns...))
+	} else {
+		m.queueMessage(peer.id, header.appendTo(m.messageBuffer))
+		peer.isFullStateDue = true
+	}
+	peer.pushedRuns, peer.isMessageDue, peer.isStatusDue = peer.pushedRuns[:0], false, false
+}
+
+func (m *Machine) queueFullState(peer *peer) {
+	peer.isFullStateDue, peer.isStatusDue, peer.fullStateSentAt = false, true, m.now
+	for _, link := range peer.links {
+		for _, stream := range link.replica.streams {
+			if stream.committed > 0 {
+				stream.markDirty(1 << link.index)
+			}
+		}
+	}
+}
+
+func appendPositions(buffer []byte, peer *peer) []byte {
+	buffer = codec.AppendUvarint(buffer, len(peer.dirtyPositions))
+	for _, dirty := range peer.dirtyPositions {
+		base := dirty.stream.floor
+		if !dirty.link.isFull() {
+			base = dirty.stream.getWatermark()
+		}
+		buffer = interval{dirty.link.getKey(), dirty.stream.origin, base, dirty.stream.committed}.appendTo(buffer)
+	}
+	peer.clearDirtyPositions()
+	return buffer
+}
+
+func (m *Machine) appendStatuses(buffer []byte, peer *peer) []byte {
+	if !peer.isStatusDue {
+		return codec.AppendUvarint(buffer, 0)
+	}
+	buffer = codec.AppendUvarint(buffer, len(peer.links))
+	for _, link := range peer.links {
+		replica := link.replica
+		status := statusReport{
+			key: link.getKey(), layoutEpoch: replica.layout.Epoch,
+			vouchedPairs: replica.getVouchedPairs(), usesLog: link.isFallbackTarget(),
+		}
+		if replica.currentAsOf > 0 {
+			status.proofAge = max(m.now-replica.currentAsOf, 1)
+		}
+		buffer = status.appendTo(buffer)
+	}
+	return buffer
+}

@@ -1,0 +1,170 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// startupGraceTicks is how long a starting replica waits for a member that does not answer.
+// It counts ticks, so that a pause of this process is not attributed to the member.
+const startupGraceTicks = 20
+
+// memberStatus is a member's statusReport, in local time.
+type memberStatus struct {
+	asOf         time.Duration // The member sent the status at or after this time. 0 means none.
+	currentAsOf  time.Duration
+	vouchedPairs uint64 // Indexed like replica.pairs.
+	usesLog      bool
+}
+
+// pairState is a replica's knowledge of one acknowledging pair.
+type pairState struct {
+	pair shardmap.Pair
+	// The replica has committed every write that the pair acknowledged before coveredAsOf.
+	coveredAsOf time.Duration
+	// isVouched is set once this replica, a member of the pair, is certain to hold all that
+	// the pair has acknowledged. Its disk alone cannot show that, since it may be an old copy.
+	isVouched bool
+}
+
+func (r *replica) getVouchedPairs() (mask uint64) {
+	for index := range r.pairs {
+		if r.pairs[index].isVouched {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// configurePairs follows the layout. A pair that appears after the map was confirmed has
+// acknowledged nothing through an earlier incarnation, so the replica vouches for it at once.
+func (m *Machine) configurePairs(replica *replica) {
+	previous := replica.pairs
+	replica.pairs = nil
+	for _, pair := range replica.layout.AllPairs() {
+		state := pairState{pair: pair, isVouched: replica.isMapConfirmed && pair.Contains(m.getMember(replica))}
+		if index := slices.IndexFunc(previous, func(p pairState) bool { return p.pair == pair }); index >= 0 {
+			state = previous[index]
+		}
+		replica.pairs = append(replica.pairs, state)
+	}
+}
+
+// advanceProofs makes the replica current as of the time up to which it has covered every pair.
+func (m *Machine) advanceProofs(replica *replica) {
+	for _, link := range replica.links {
+		link.finishProbe()
+		if link.probe.asOf == 0 && link.status.asOf > 0 && link.status != link.finishedProbe {
+			link.startProbe()
+			link.finishProbe()
+		}
+	}
+	if !replica.isFull() {
+		return
+	}
+	currentAsOf := m.now
+	for index := range replica.pairs {
+		if pair := &replica.pairs[index]; !pair.isVouched {
+			currentAsOf = min(currentAsOf, pair.coveredAsOf)
+		}
+	}
+	replica.raiseCurrentAsOf(currentAsOf)
+}
+
+func (r *replica) raiseCurrentAsOf(currentAsOf time.Duration) {
+	if currentAsOf > 0 && r.isFull() {
+		r.currentAsOf, r.isMapConfirmed = max(r.currentAsOf, currentAsOf), true
+	}
+}
+
+// startProbe fixes the member's positions as a target. Chasing its newest positions instead
+// would never succeed under a steady stream of writes.
+func (l *link) startProbe() {
+	l.probe = l.status
+	for _, stream := range l.replica.streams {
+		stream.remotes[l.index].probed = stream.remotes[l.index].committed
+	}
+}
+
+func (l *link) finishProbe() {
+	replica := l.replica
+	if l.probe.asOf == 0 || slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.committed < s.remotes[l.index].probed }) {
+		return
+	}
+	for index := range replica.pairs {
+		if pair := &replica.pairs[index]; l.probe.vouchedPairs&(1<<index) != 0 {
+			pair.coveredAsOf = max(pair.coveredAsOf, l.probe.asOf)
+		}
+	}
+	replica.raiseCurrentAsOf(l.probe.currentAsOf)
+	l.synchronizedAsOf, l.finishedProbe, l.probe = l.probe.asOf, l.probe, memberStatus{}
+	if l.pairIndex >= 0 && !replica.pairs[l.pairIndex].isVouched {
+		replica.pairs[l.pairIndex].isVouched = true
+		for _, link := range replica.links {
+			link.peer.scheduleStatus()
+		}
+	}
+}
+
+// advanceServing puts a full replica into service once it is proven to hold every acknowledged
+// write. One that has been in service before may instead serve, as stale, once it has caught up
+// with the members that it can reach.
+func (m *Machine) advanceServing(replica *replica) {
+	if replica.isServing {
+		return
+	}
+	isCurrent := m.now-replica.currentAsOf <= StaleAfter
+	if replica.currentAsOf > 0 && !replica.isInitialized {
+		replica.isInitialized = true
+		m.logReplica(replica, 0)
+	}
+	isBehindReachableMember := slices.ContainsFunc(replica.links, func(link *link) bool {
+		return link.synchronizedAsOf == 0 && link.peer.unreachableTicks < startupGraceTicks
+	})
+	replica.isServing = isCurrent || replica.isInitialized && !isBehindReachableMember
+}
+
+// Freshness is an immutable record of the shards in service and their proofs.
+type Freshness struct {
+	// Active holds the shards for which the shard map directs queries to this node.
+	Active  shard.Set
+	serving shard.Set
+	oldest  time.Duration
+	proofs  []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
+}
+
+func (m *Machine) publishFreshness() {
+	freshness := &Freshness{oldest: math.MaxInt64, proofs: make([]time.Duration, 0, len(m.replicas))}
+	for _, replica := range m.replicas {
+		if replica.isActive && !replica.isDropping {
+			freshness.Active.Add(replica.slot.shard())
+		}
+		if replica.isServing && replica.canAppend() {
+			freshness.serving.Add(replica.slot.shard())
+			freshness.oldest, freshness.proofs = min(freshness.oldest, replica.currentAsOf), append(freshness.proofs, replica.currentAsOf)
+		}
+	}
+	m.actions.Freshness = freshness
+}
+
+// Evaluate returns the coverage at now. Proofs age by themselves, so the result is right
+// even if the Machine has not run since the Freshness was published.
+func (f *Freshness) Evaluate(now time.Duration) stream.Coverage {
+	coverage := stream.Coverage{Serving: f.serving, MaxLag: max(now-f.oldest, 0)}
+	if coverage.MaxLag <= StaleAfter {
+		return coverage
+	}
+	index := 0
+	for id := range f.serving.All() {
+		if now-f.proofs[index] > StaleAfter {
+			coverage.Stale.Add(id)
+		}
+		index++
+	}
+	return coverage
+}

@@ -1,0 +1,206 @@
+package replication
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shardmap"
+)
+
+const (
+	// maxHeldSize bounds, in bytes, a peer's messages that wait for a newer shard map or catalog.
+	maxHeldSize = 8 << 20
+	// maxClockSampleDelay bounds the error of a sample of a peer's wall clock.
+	maxClockSampleDelay = time.Second
+	// A relayed proof's age grows by one part in clockDriftDivisor, for the peer's clock rate.
+	clockDriftDivisor = 100
+)
+
+// Receive handles the body of a peer's Message, which it does not keep.
+func (m *Machine) Receive(now time.Duration, from shardmap.NodeID, body []byte) error {
+	m.now = now
+	received := &m.received
+	if err := received.decode(body); err != nil {
+		return fmt.Errorf("decode replication message from %s: %w", from, err)
+	}
+	// Acting on a message only with its sender's map and catalog is what makes a seal final,
+	// a proof aware of new pairs, and every entry applicable.
+	isAhead := received.epoch > m.shardMap.Epoch || received.catalogVersion > m.catalogVersion
+	if isAhead {
+		m.actions.Refresh = from
+	}
+	switch peer := m.peersByID[from]; {
+	case peer == nil:
+	case isAhead:
+		peer.holdMessage(body)
+	case m.acceptSender(peer, &received.header):
+		m.receiveHeader(peer, &received.header)
+		if received.sequence > peer.receivedSequence {
+			m.receiveContent(peer, received)
+		}
+	default:
+		hello := m.newHeader(received.incarnation, received.sentAt, 0)
+		m.queueMessage(from, hello.appendTo(m.messageBuffer))
+	}
+	return nil
+}
+
+func (p *peer) holdMessage(body []byte) {
+	if p.heldSize > maxHeldSize {
+		p.heldMessages, p.heldSize = nil, 0
+	}
+	p.heldMessages, p.heldSize = append(p.heldMessages, bytes.Clone(body)), p.heldSize+len(body)
+}
+
+func (m *Machine) receiveHeldMessages(peer *peer) {
+	held := peer.heldMessages
+	peer.heldMessages, peer.heldSize = nil, 0
+	for _, body := range held {
+		if err := m.Receive(m.now, peer.id, body); err != nil {
+			panic(fmt.Sprintf("held message no longer decodes: %v", err))
+		}
+	}
+}
+
+// acceptSender reports whether a message is from the peer's newest incarnation to this one.
+// Incarnations do not overlap, so one that was alive after the known one was heard is newer.
+// Everything that its predecessor confirmed is discarded, since the disk may have lost it.
+func (m *Machine) acceptSender(peer *peer, header *header) bool {
+	if header.receiverIncarnation != m.incarnation || header.echo > m.now {
+		return false
+	}
+	if header.incarnation == peer.incarnation {
+		return true
+	}
+	if header.echo <= peer.acceptedAt {
+		return false
+	}
+	peer.incarnation, peer.acceptedAt = header.incarnation, m.now
+	peer.remoteTime, peer.receivedSequence, peer.rejectBefore = 0, 0, 0
+	peer.restartSession()
+	peer.abandonFetches()
+	peer.clearPositions()
+	for _, link := range peer.links {
+		link.probe = memberStatus{}
+		link.replica.reclaim.candidate = 0
+		link.replica.restartSealChecks()
+	}
+	return true
+}
+
+func (p *peer) clearPositions() {
+	for _, link := range p.links {
+		link.status = memberStatus{}
+		for _, stream := range link.replica.streams {
+			remote := &stream.remotes[link.index]
+			remote.committed, remote.base = 0, 0
+		}
+	}
+}
+
+func (m *Machine) receiveHeader(peer *peer, header *header) {
+	wasReachable, wasSilent := m.isReachable(peer), m.now-peer.remoteTimeAt >= peerTimeout
+	peer.echo = max(peer.echo, header.echo)
+	if header.sentAt > peer.remoteTime {
+		peer.remoteTime, peer.remoteTimeAt = header.sentAt, m.now
+		peer.roundTrip = max(m.now-header.echo-header.echoDelay, 0)
+	}
+	if header.flags&flagNeedsFullState != 0 && header.echo >= peer.fullStateSentAt {
+		peer.isFullStateDue = true
+	}
+	if wasSilent || m.isReachable(peer) && (!wasReachable || peer.isFullStateDue) {
+		peer.isMessageDue = true
+	}
+	m.clock.Observe(header.clock)
+	peer.rejectBefore = max(peer.rejectBefore, header.rejectBefore)
+	if peer.id != m.options.Self && m.now-header.echo < maxClockSampleDelay {
+		m.clock.RecordPeer(string(peer.id), m.now, time.UnixMilli(header.wallClock))
+	}
+}
+
+func (m *Machine) receiveContent(peer *peer, received *message) {
+	if received.flags&flagFullState != 0 {
+		peer.clearPositions()
+		peer.isInOrder = true
+	} else if peer.isInOrder && received.sequence != peer.receivedSequence+1 {
+		peer.isInOrder, peer.isMessageDue = false, true
+	}
+	peer.receivedSequence = received.sequence
+	for _, position := range received.positions {
+		if link := m.findLink(peer, position.key, received.epoch); link != nil {
+			m.receivePosition(link, position)
+		}
+	}
+	for index := range received.statuses {
+		if link := m.findLink(peer, received.statuses[index].key, received.epoch); link != nil && peer.isInOrder {
+			m.receiveStatus(link, &received.statuses[index], received.echo)
+		}
+	}
+	for index := range received.runs {
+		run := &received.runs[index]
+		key := linkKey(newSlot(run.Shard(), shardmap.KindFull))<<1 | linkKey(run.slot.kind())
+		if link := m.findLink(peer, key, received.epoch); link != nil {
+			m.receivePushedRun(link.replica, run)
+		}
+	}
+}
+
+// findLink returns nil if the sender, at its map epoch, was not the member that this node knows.
+func (m *Machine) findLink(peer *peer, key linkKey, epoch uint64) *link {
+	if replica := m.findReplica(key.receiverSlot()); replica != nil {
+		for _, link := range replica.links {
+			if link.peer == peer && link.member.Kind == key.senderSlot().kind() && epoch >= link.joinEpoch {
+				return link
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Machine) receivePosition(link *link, position interval) {
+	replica := link.replica
+	stream := replica.getStream(position.origin)
+	remote := &stream.remotes[link.index]
+	remote.committed, remote.base = position.through, position.after
+	if replica.isFull() {
+		m.hasConfirmation = true
+		stream.markDirty(replica.logPartners) // The watermark may have risen.
+	} else if link.pairIndex >= 0 && remote.base > stream.appended && !m.isLiveLaneFull() {
+		m.appendWatermark(stream, remote.base)
+	}
+}
+
+func (m *Machine) appendWatermark(stream *streamState, watermark uint64) {
+	m.appendRun(stream, &Run{slot: stream.replica.slot, origin: stream.origin, after: watermark}, LaneLive)
+	m.drainStash(stream)
+}
+
+// receiveStatus dates a status by the echo, the latest local time known to precede its sending.
+func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Duration) {
+	replica := link.replica
+	if report.layoutEpoch != replica.layout.Epoch {
+		return
+	}
+	m.needsFetchPlan = m.needsFetchPlan || report.usesLog && !link.status.usesLog
+	link.status = memberStatus{asOf: echo, vouchedPairs: report.vouchedPairs, usesLog: report.usesLog}
+	if currentAsOf := echo - report.proofAge - report.proofAge/clockDriftDivisor; report.proofAge > 0 && report.proofAge < echo && currentAsOf > 0 {
+		link.status.currentAsOf, replica.isMapConfirmed = currentAsOf, true
+	}
+	if link.synchronizedAsOf == 0 {
+		// The disk may have lost a promise on which a peer has reclaimed identities.
+		m.raiseRejectBefore(link.peer.rejectBefore)
+	}
+}
+
+func (m *Machine) receivePushedRun(replica *replica, run *Run) {
+	if !replica.canAppend() || m.isLiveLaneFull() {
+		return
+	}
+	stream := replica.getStream(run.origin)
+	if !m.tryAppendRun(stream, run, LaneLive) {
+		m.stash.add(m.now, stream, *run)
+	} else if len(stream.stashed) > 0 {
+		m.drainStash(stream)
+	}
+}

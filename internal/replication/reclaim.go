@@ -1,0 +1,72 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/hlc"
+)
+
+const (
+	// rejectBefore advances in steps of an eighth of the retry window, within these bounds.
+	minRejectStep = time.Second
+	maxRejectStep = 10 * time.Minute
+	// reclaimRounds is how often a replica synchronizes with every member before it reclaims.
+	// The second round catches an entry that was on its way between two members during the first.
+	reclaimRounds = 2
+)
+
+// reclaimState tracks the proof of a full replica's next reclamation horizon. Horizons are Unix milliseconds.
+type reclaimState struct {
+	horizon int64
+	// candidate, if not 0, is a horizon below which every member had promised to admit nothing.
+	candidate      int64
+	roundCount     int
+	roundStartedAt time.Duration
+}
+
+// raiseRejectBefore promises to admit no op_id, and to issue no timestamp, below a time.
+func (m *Machine) raiseRejectBefore(unixMilli int64) {
+	if unixMilli > m.rejectBefore {
+		m.rejectBefore = unixMilli
+		m.clock.Observe(hlc.FromTime(time.UnixMilli(unixMilli)))
+		m.logNode()
+	}
+}
+
+func (m *Machine) advanceReclamation() {
+	// The promise cannot be withdrawn, so it follows only a clock that most peers have voted on.
+	if 2*m.clock.PeerCount() > len(m.peers) {
+		step := min(max(m.options.RetryWindow/8, minRejectStep), maxRejectStep)
+		physical := m.clock.Physical(m.now, m.options.WallClock())
+		m.raiseRejectBefore(physical.Add(-m.options.RetryWindow - hlc.MaxSkew).Truncate(step).UnixMilli())
+	}
+	for _, replica := range m.replicas {
+		if replica.isServing && replica.canAppend() {
+			m.advanceHorizon(replica)
+		}
+	}
+}
+
+func (m *Machine) advanceHorizon(replica *replica) {
+	state := &replica.reclaim
+	if state.candidate == 0 {
+		promised := m.durableRejectBefore
+		for _, link := range replica.links {
+			promised = min(promised, link.peer.rejectBefore)
+		}
+		if promised > state.horizon {
+			state.candidate, state.roundCount, state.roundStartedAt = promised, 0, m.now
+		}
+		return
+	}
+	if slices.ContainsFunc(replica.links, func(link *link) bool { return link.synchronizedAsOf < state.roundStartedAt }) {
+		return
+	}
+	state.roundStartedAt = m.now
+	if state.roundCount++; state.roundCount == reclaimRounds {
+		state.horizon, state.candidate = state.candidate, 0
+		batch := &m.lanes[LaneBulk].next
+		batch.Reclaims = append(batch.Reclaims, Reclaim{replica.slot.shard(), time.UnixMilli(state.horizon)})
+	}
+}

@@ -1,0 +1,165 @@
+package replication
+
+import (
+	"encoding/binary"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// The kinds of item in a log record. docs/formats/log.md gives their layouts.
+const (
+	itemRun = iota + 1
+	itemReplica
+	itemNode
+)
+
+// The flags of an itemReplica.
+const (
+	replicaCreated = 1 << iota // Earlier items of the slot belong to an earlier membership.
+	replicaInitialized
+)
+
+const (
+	timestampSize = 8
+	maxSequence   = 1 << 62
+)
+
+// Run holds the encoded entries in (after, after+count] of one stream.
+// In the log, a Run without entries raises the stream's position to after.
+type Run struct {
+	slot   slot
+	origin stream.Origin
+	after  uint64
+	count  uint64
+	data   []byte
+}
+
+// Shard returns the shard of the entries.
+func (r *Run) Shard() shard.ID { return r.slot.shard() }
+
+// Len returns the number of entries.
+func (r *Run) Len() int { return int(r.count) }
+
+func (r *Run) through() uint64 { return r.after + r.count }
+
+// Pop removes the first entry of a Run that is not empty. The payload aliases the Run's buffer.
+func (r *Run) Pop() stream.Entry {
+	size, sizeLength := binary.Uvarint(r.data[timestampSize:])
+	start := timestampSize + sizeLength
+	end := start + int(size)
+	entry := stream.Entry{
+		Shard: r.slot.shard(), Origin: r.origin, Sequence: r.after + 1,
+		Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(r.data)), Payload: r.data[start:end:end],
+	}
+	r.after, r.count, r.data = r.after+1, r.count-1, r.data[end:]
+	return entry
+}
+
+// trim reduces the run to the entries in (after, through], of which it must hold the first.
+func (r *Run) trim(after, through uint64) {
+	for r.after < after {
+		r.Pop()
+	}
+	if r.through() > through {
+		rest := *r
+		for rest.after < through {
+			rest.Pop()
+		}
+		r.count, r.data = through-after, r.data[:len(r.data)-len(rest.data)]
+	}
+}
+
+// isWellFormed reports whether data holds exactly count entries.
+func (r *Run) isWellFormed() bool {
+	data := r.data
+	for range r.count {
+		if len(data) <= timestampSize {
+			return false
+		}
+		size, sizeLength := binary.Uvarint(data[timestampSize:])
+		if sizeLength <= 0 || size > uint64(len(data)-timestampSize-sizeLength) {
+			return false
+		}
+		data = data[timestampSize+sizeLength+int(size):]
+	}
+	return len(data) == 0
+}
+
+func appendEntry(buffer []byte, timestamp hlc.Timestamp, payload []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint64(buffer, timestamp), payload)
+}
+
+func (r *Run) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint64(codec.AppendUvarint(buffer, r.slot), r.origin)
+	return codec.AppendBytes(codec.AppendUvarint(codec.AppendUvarint(buffer, r.after), r.count), r.data)
+}
+
+// read decodes a run without checking its entries.
+func (r *Run) read(reader *codec.Reader) {
+	r.slot, r.origin = slot(reader.Bounded(maxSlot)), stream.Origin(reader.Uint64())
+	r.after, r.count = readSequence(reader), uint64(reader.Bounded(reader.Len()))
+	r.data = reader.Raw(reader.Bounded(reader.Len()))
+}
+
+func readSequence(reader *codec.Reader) uint64 { return uint64(reader.Bounded(maxSequence)) }
+
+// DecodeRuns appends the runs in data, which they alias, to runs. It checks every entry's framing.
+func DecodeRuns(runs []Run, data []byte) ([]Run, error) {
+	reader := codec.NewReader(data)
+	for reader.Len() > 0 {
+		var run Run
+		if run.read(reader); run.count == 0 || !run.isWellFormed() {
+			reader.Failf("run of shard %d does not hold its %d entries", run.Shard(), run.count)
+		}
+		runs = append(runs, run)
+	}
+	return runs, reader.Err()
+}
+
+// item is one decoded item of a log record. Its kind selects the valid fields.
+type item struct {
+	kind byte
+	run  Run
+
+	slot      slot
+	joinEpoch uint64
+	flags     byte
+
+	clock        hlc.Timestamp
+	rejectBefore int64
+}
+
+func appendReplicaItem(buffer []byte, replica *replica, flags byte) []byte {
+	if replica.isInitialized {
+		flags |= replicaInitialized
+	}
+	return append(codec.AppendUvarint(codec.AppendUvarint(append(buffer, itemReplica), replica.slot), replica.joinEpoch), flags)
+}
+
+func appendNodeItem(buffer []byte, clock hlc.Timestamp, rejectBefore int64) []byte {
+	return codec.AppendVarint(codec.AppendUint64(append(buffer, itemNode), clock), rejectBefore)
+}
+
+// read decodes the next item, and returns false at the end of the record or after an error.
+func (i *item) read(reader *codec.Reader) bool {
+	if reader.Len() == 0 {
+		return false
+	}
+	switch i.kind = reader.Byte(); i.kind {
+	case itemRun:
+		i.run.read(reader)
+	case itemReplica:
+		i.slot, i.joinEpoch, i.flags = slot(reader.Bounded(maxSlot)), reader.Uvarint(), reader.Byte()
+	case itemNode:
+		i.clock, i.rejectBefore = hlc.Timestamp(reader.Uint64()), reader.Varint()
+	default:
+		reader.Failf("unknown log item kind %d", i.kind)
+	}
+	return reader.Err() == nil
+}
+
+func (r *Run) isForStore() bool { return r.count > 0 && r.slot.kind() == shardmap.KindFull }

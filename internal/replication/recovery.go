@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/wal"
+)
+
+// ErrStoreBehindLog means that entries are neither in the store nor in the log.
+var ErrStoreBehindLog = errors.New("the store is older than the start of the log")
+
+// Recover rebuilds positions from one record of the log. Records must arrive in order.
+func (m *Machine) Recover(location wal.Location, record []byte) error {
+	if m.lastLocation == 0 {
+		m.firstSegment = location.Segment()
+	}
+	m.lastLocation = location
+	reader := codec.NewReader(record)
+	var next item
+	for next.read(reader) {
+		switch next.kind {
+		case itemRun:
+			if !next.run.isWellFormed() {
+				reader.Failf("run of shard %d does not hold its %d entries", next.run.Shard(), next.run.count)
+			}
+			m.getReplica(next.run.slot).getStream(next.run.origin).commit(next.run.after, next.run.through(), location)
+		case itemReplica:
+			replica := m.getReplica(next.slot)
+			if next.flags&replicaCreated != 0 {
+				replica.streams = nil
+			}
+			replica.isLogged, replica.joinEpoch, replica.isInitialized = true, next.joinEpoch, next.flags&replicaInitialized != 0
+		case itemNode:
+			m.clock.Observe(next.clock)
+			m.rejectBefore = max(m.rejectBefore, next.rejectBefore)
+			m.durableRejectBefore = m.rejectBefore
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return &wal.CorruptionError{Location: location, Reason: err.Error()}
+	}
+	return nil
+}
+
+// RecoverApplied records the store's durable version vector of one shard.
+func (m *Machine) RecoverApplied(id shard.ID, applied stream.Vector) {
+	if len(applied) > 0 {
+		m.getReplica(newSlot(id, shardmap.KindFull)).adoptCheckpoint(applied)
+	}
+}
+
+// PlanRecovery selects the entries that the log holds and the store lacks.
+func (m *Machine) PlanRecovery() (*ReadPlan, error) {
+	plan := &ReadPlan{}
+	for _, replica := range m.replicas {
+		if !replica.isFull() || replica.isDropping {
+			continue
+		}
+		for _, stream := range replica.streams {
+			if stream.checkpointed < stream.floor {
+				return nil, fmt.Errorf("%w: shard %d stream %016x is applied up to %d and logged after %d",
+					ErrStoreBehindLog, replica.slot.shard(), stream.origin, stream.checkpointed, stream.floor)
+			}
+			plan.add(stream, replica.slot, stream.checkpointed, stream.committed)
+		}
+	}
+	return plan, nil
+}

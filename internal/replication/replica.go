@@ -1,0 +1,222 @@
+package replication
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/wal"
+)
+
+// slot names one replica of a node: the shard times two, plus the kind.
+type slot uint16
+
+const maxSlot = 2*shard.MaxCount - 1
+
+func newSlot(id shard.ID, kind shardmap.Kind) slot { return slot(id)<<1 | slot(kind) }
+func (s slot) shard() shard.ID                     { return shard.ID(s >> 1) }
+func (s slot) kind() shardmap.Kind                 { return shardmap.Kind(s & 1) }
+
+// replica is this node's full or log replica of one shard.
+type replica struct {
+	slot      slot
+	joinEpoch uint64
+	origin    stream.Origin  // Of the stream to which this replica appends writes.
+	streams   []*streamState // Sorted by origin.
+
+	// These fields follow the shard map.
+	layout      shardmap.Replicas
+	links       []*link // One for each other member, except between two log replicas.
+	logPartners uint64  // The links to log replicas that form a pair with this replica.
+	pairs       []pairState
+	seals       []sealState
+	isActive    bool // The replica is in layout.Full.
+
+	isLogged bool // The record that created the replica is durable.
+	// isInitialized is durable, and set once a full replica has held every acknowledged write.
+	isInitialized bool
+	isServing     bool
+	isDropping    bool
+	// isMapConfirmed is set once some replica has proved itself current, since this process
+	// started, under a shard map no newer than this node's. The map was then not rolled back.
+	isMapConfirmed bool
+	// The replica has applied every write acknowledged before currentAsOf. It never decreases.
+	currentAsOf time.Duration
+
+	fallback fallbackState
+	reclaim  reclaimState
+	snapshot *Snapshot
+}
+
+func (r *replica) isFull() bool { return r.slot.kind() == shardmap.KindFull }
+
+func (r *replica) isInstalling() bool { return r.snapshot != nil && r.snapshot.isAccepted }
+
+// canAppend is false while the replica's state is being removed or replaced.
+func (r *replica) canAppend() bool { return r != nil && !r.isDropping && !r.isInstalling() }
+
+func (r *replica) hasUncommitted() bool {
+	return slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.appended > s.committed })
+}
+
+func (r *replica) searchStream(origin stream.Origin) (index int, found bool) {
+	for high := len(r.streams); index < high; {
+		if middle := (index + high) / 2; r.streams[middle].origin < origin {
+			index = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return index, index < len(r.streams) && r.streams[index].origin == origin
+}
+
+// getStream returns the stream of origin, which it creates if necessary.
+func (r *replica) getStream(origin stream.Origin) *streamState {
+	index, found := r.searchStream(origin)
+	if !found {
+		r.streams = slices.Insert(r.streams, index, &streamState{replica: r, origin: origin, remotes: make([]remotePosition, len(r.links))})
+	}
+	return r.streams[index]
+}
+
+func (r *replica) getCommitted() (vector stream.Vector) {
+	for _, s := range r.streams {
+		vector.Advance(s.origin, s.committed)
+	}
+	return vector
+}
+
+// link is a replica's view of one other member of its shard.
+type link struct {
+	replica   *replica
+	index     int // In replica.links and streamState.remotes.
+	peer      *peer
+	member    shardmap.Member
+	joinEpoch uint64 // The later of the two members' join epochs. Older messages describe other data.
+	pairIndex int    // In replica.pairs, or -1 if the two members form no pair.
+
+	canAcknowledge bool // The two members form an active pair.
+	isActiveFull   bool // The member is in layout.Full.
+	isRetained     bool // The log keeps entries until the member has them.
+
+	status memberStatus // The newest status received in order.
+	// probe is an earlier status. It counts once the replica has committed every remotePosition.probed.
+	probe         memberStatus
+	finishedProbe memberStatus
+	// The replica has committed all that the member had committed at synchronizedAsOf. 0 means never.
+	synchronizedAsOf time.Duration
+}
+
+func (l *link) isFull() bool { return l.member.Kind == shardmap.KindFull }
+
+// remotePosition is what one member has reported of one stream, in its current incarnation.
+type remotePosition struct {
+	committed uint64
+	// base is the member's floor or, if the local replica is a log replica, its watermark.
+	base   uint64
+	probed uint64
+}
+
+// indexWindowBits sets the granularity of a stream's index: one point for each 1 MiB of the log.
+const indexWindowBits = 20
+
+// indexPoint states that the entry that follows after is in the record at location.
+type indexPoint struct {
+	after    uint64
+	location wal.Location
+}
+
+// streamState is one stream of one replica.
+//
+// Invariant: floor <= committed <= appended. The log holds the entries in (floor, committed].
+// The entries in (committed, appended] are all in the batches of one lane, which keeps them in order.
+type streamState struct {
+	replica   *replica
+	origin    stream.Origin
+	floor     uint64
+	committed uint64
+	appended  uint64
+	lane      Lane
+	index     []indexPoint // Empty if floor == committed; otherwise index[0].after == floor.
+
+	remotes    []remotePosition // Indexed like replica.links.
+	dirtyLinks uint64           // The links whose peer's queue holds this stream's position.
+
+	// Invariant on a full replica: floor <= checkpointed <= committed.
+	checkpointed  uint64
+	checkpointing uint64 // What the checkpoint in progress covers.
+
+	reported   uint64 // The highest remote position at the last tick.
+	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
+	isFetching bool
+	stashed    []Run
+
+	awaited  uint64 // The highest sequence number for which a write has waited.
+	measured uint64 // The value of awaited when the fallback timer last started.
+}
+
+// commit records that the log holds the entries in (after, through] at location. If after is
+// beyond the committed position, the entries in between are held elsewhere and the floor rises.
+func (s *streamState) commit(after, through uint64, location wal.Location) {
+	if after > s.committed {
+		s.floor, s.committed, s.index = after, after, s.index[:0]
+	}
+	if through > s.committed {
+		if len(s.index) == 0 || s.index[len(s.index)-1].location>>indexWindowBits != location>>indexWindowBits {
+			s.index = append(s.index, indexPoint{s.committed, location})
+		}
+		s.committed = through
+	}
+	s.appended = max(s.appended, s.committed)
+}
+
+// locate returns a location at or shortly before the entry that follows after, which must be in the log.
+func (s *streamState) locate(after uint64) wal.Location {
+	return s.index[sort.Search(len(s.index), func(index int) bool { return s.index[index].after > after })-1].location
+}
+
+func (s *streamState) getHighestRemote() (highest uint64) {
+	for index := range s.remotes {
+		highest = max(highest, s.remotes[index].committed)
+	}
+	return highest
+}
+
+// getReplicated returns the highest position that two active full replicas report.
+func (s *streamState) getReplicated() uint64 {
+	var highest, second uint64
+	if s.replica.isActive {
+		highest = s.committed
+	}
+	for index, link := range s.replica.links {
+		if committed := s.remotes[index].committed; link.isActiveFull {
+			highest, second = max(highest, committed), max(second, min(highest, committed))
+		}
+	}
+	return second
+}
+
+// getWatermark returns the position up to which a log replica need not store entries.
+// A full replica's floor qualifies: its peers had those entries, or sent them in a snapshot.
+func (s *streamState) getWatermark() uint64 {
+	watermark := min(s.getReplicated(), s.committed)
+	if s.replica.isActive {
+		watermark = max(watermark, s.floor)
+	}
+	return watermark
+}
+
+// markDirty queues the stream's position for the next message to each link in mask.
+func (s *streamState) markDirty(mask uint64) {
+	for added := mask &^ s.dirtyLinks; added != 0; added &= added - 1 {
+		link := s.replica.links[bits.TrailingZeros64(added)]
+		link.peer.dirtyPositions = append(link.peer.dirtyPositions, dirtyPosition{link, s})
+	}
+	s.dirtyLinks |= mask
+}
+
+func (s *streamState) markAllDirty() { s.markDirty(1<<len(s.remotes) - 1) }

@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/wal"
+)
+
+// BeginCheckpoint reports whether the store holds entries that are not durable in it.
+// If so, the driver makes the store durable and then calls FinishCheckpoint.
+func (m *Machine) BeginCheckpoint() (isNeeded bool) {
+	for _, replica := range m.replicas {
+		for _, stream := range replica.streams {
+			stream.checkpointing = stream.committed
+			isNeeded = isNeeded || replica.isFull() && stream.checkpointed < stream.committed
+		}
+	}
+	return isNeeded
+}
+
+// FinishCheckpoint records that the entries committed before BeginCheckpoint are durable in the store.
+func (m *Machine) FinishCheckpoint() {
+	for _, replica := range m.replicas {
+		for _, stream := range replica.streams {
+			stream.checkpointed = stream.checkpointing
+		}
+	}
+}
+
+// getDisposable returns the position up to which no replica needs the stream's entries from this log.
+//
+// A full replica keeps entries for an absent peer without limit. Dropping them would leave the peer
+// to install a snapshot, and two replicas that each lack the other's truncated entries could never merge.
+func (s *streamState) getDisposable() uint64 {
+	replica := s.replica
+	if !replica.isFull() {
+		return max(s.floor, s.getReplicated())
+	}
+	disposable := s.checkpointed
+	for index, link := range replica.links {
+		if link.isRetained {
+			disposable = min(disposable, s.remotes[index].committed)
+		}
+	}
+	if replica.snapshot != nil {
+		return s.floor
+	}
+	return max(s.floor, disposable)
+}
+
+func (m *Machine) findOldestNeeded() wal.Location {
+	oldest := m.lastLocation
+	for index := range m.lanes {
+		if lane := &m.lanes[index]; lane.isBusy {
+			oldest = min(oldest, lane.takenAfter)
+		}
+	}
+	for _, replica := range m.replicas {
+		for _, stream := range replica.streams {
+			if disposable := stream.getDisposable(); disposable < stream.committed {
+				oldest = min(oldest, stream.locate(disposable))
+			}
+		}
+	}
+	return oldest
+}
+
+// planTruncation schedules the removal of unneeded segments, after a record that repeats
+// everything that recovery would otherwise learn from them.
+func (m *Machine) planTruncation() {
+	if m.lastLocation.Segment() <= m.firstSegment {
+		return
+	}
+	keep := m.findOldestNeeded()
+	if keep.Segment() <= m.firstSegment {
+		return
+	}
+	m.firstSegment = keep.Segment()
+	batch := &m.lanes[LaneLive].next
+	batch.TruncateBefore = keep
+	m.logNode()
+	for _, replica := range m.replicas {
+		m.logReplica(replica, 0)
+		for _, stream := range replica.streams {
+			stream.truncate(keep.Segment())
+			floor := Run{slot: replica.slot, origin: stream.origin, after: stream.floor}
+			batch.Record = floor.appendTo(append(batch.Record, itemRun))
+		}
+	}
+}
+
+func (s *streamState) truncate(firstSegment uint32) {
+	s.index = slices.DeleteFunc(s.index, func(point indexPoint) bool { return point.location.Segment() < firstSegment })
+	floor := s.committed
+	if len(s.index) > 0 {
+		floor = s.index[0].after
+	}
+	if floor != s.floor {
+		s.floor = floor
+		s.markAllDirty()
+	}
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// sealState tracks one retired pair of which the replica is a member.
+type sealState struct {
+	retired   shardmap.RetiredPair
+	isVouched bool          // Whether the replica vouched for the pair when target was taken.
+	target    stream.Vector // What the replica had committed after it stopped confirming for the pair.
+	// replicatedAt is when two active full replicas were first seen to hold target, or 0.
+	replicatedAt time.Duration
+	isSealed     bool
+}
+
+func (m *Machine) configureSeals(replica *replica) {
+	previous := replica.seals
+	replica.seals = nil
+	for _, retired := range replica.layout.Retired {
+		if index := slices.IndexFunc(previous, func(s sealState) bool { return s.retired == retired }); index >= 0 {
+			replica.seals = append(replica.seals, previous[index])
+		} else if retired.Pair.Contains(m.getMember(replica)) {
+			replica.seals = append(replica.seals, sealState{retired: retired, target: replica.getCommitted()})
+		}
+	}
+}
+
+func (r *replica) restartSealChecks() {
+	for index := range r.seals {
+		r.seals[index].replicatedAt = 0
+	}
+}
+
+// advanceSeals requires that two full replicas hold the target, and that both report again
+// afterwards. Reports from different times could come from a disk that was lost in between.
+func (m *Machine) advanceSeals(replica *replica) {
+	for index := range replica.seals {
+		seal := &replica.seals[index]
+		isVouched := slices.ContainsFunc(replica.pairs, func(p pairState) bool { return p.pair == seal.retired.Pair && p.isVouched })
+		if isVouched != seal.isVouched {
+			*seal = sealState{retired: seal.retired, isVouched: isVouched, target: replica.getCommitted()}
+		}
+		switch {
+		case seal.isSealed:
+		case replica.countHolders(seal.target, 0) < 2:
+			seal.replicatedAt = 0
+		case seal.replicatedAt == 0:
+			seal.replicatedAt = m.now
+		default:
+			seal.isSealed = replica.countHolders(seal.target, seal.replicatedAt) >= 2
+		}
+	}
+}
+
+// countHolders counts the active full replicas that have reported, after since, that they hold target.
+func (r *replica) countHolders(target stream.Vector, since time.Duration) (count int) {
+	if r.isActive {
+		count++
+	}
+	for _, link := range r.links {
+		if link.isActiveFull && link.status.asOf > since && link.hasCommitted(target) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasCommitted reports whether the member has reported every position of vector.
+func (l *link) hasCommitted(vector stream.Vector) bool {
+	return !slices.ContainsFunc(vector, func(position stream.Position) bool {
+		return l.replica.getStream(position.Origin).remotes[l.index].committed < position.Sequence
+	})
+}
+
+// Progress returns the node's report for the membership controller.
+func (m *Machine) Progress() shardmap.Progress {
+	progress := shardmap.Progress{Epoch: m.shardMap.Epoch}
+	for _, replica := range m.replicas {
+		id := replica.slot.shard()
+		if !replica.isActive && replica.isServing && replica.canAppend() && m.now-replica.currentAsOf <= StaleAfter {
+			progress.Ready = append(progress.Ready, id)
+		}
+		for _, seal := range replica.seals {
+			if seal.isSealed {
+				progress.Seals = append(progress.Seals, shardmap.Seal{Shard: id, Retired: seal.retired, IsVouched: seal.isVouched})
+			}
+		}
+	}
+	return progress
+}

@@ -1,0 +1,125 @@
+package replication
+
+import (
+	"io"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// maxSnapshots bounds the snapshots that a node is downloading or installing.
+const maxSnapshots = 8
+
+// Snapshot is a copy of one shard's state from a peer, for a replica that needs entries that no log holds.
+type Snapshot struct {
+	From  shardmap.NodeID
+	Shard shard.ID
+	// The driver sets Vector and Data before FinishDownload. A nil Data means that the download failed.
+	Vector stream.Vector
+	Data   io.ReadCloser
+	// Replay selects the local entries above Vector, which are applied after the installation.
+	Replay ReadPlan
+
+	source       *link
+	downloadedAt time.Duration
+	isAccepted   bool // The replica is out of service and appends nothing.
+	isTaken      bool // The snapshot is in a batch.
+}
+
+func (r *replica) getFloor() (vector stream.Vector) {
+	for _, s := range r.streams {
+		vector.Advance(s.origin, s.floor)
+	}
+	return vector
+}
+
+// requestSnapshot starts a download from a full replica that is ahead in the given stream.
+func (m *Machine) requestSnapshot(behind *streamState, rotation int) bool {
+	if m.downloadCount >= maxSnapshots {
+		return false
+	}
+	replica := behind.replica
+	var candidates []*link
+	for index, link := range replica.links {
+		if link.isFull() && m.isReachable(link.peer) && behind.remotes[index].committed > behind.appended && link.hasCommitted(replica.getFloor()) {
+			candidates = append(candidates, link)
+		}
+	}
+	source := pickLink(candidates, rotation)
+	if source == nil {
+		return false
+	}
+	replica.snapshot = &Snapshot{From: source.peer.id, Shard: replica.slot.shard(), source: source}
+	m.actions.Downloads = append(m.actions.Downloads, replica.snapshot)
+	m.downloadCount++
+	return true
+}
+
+// FinishDownload ends a download. A snapshot with Data later appears in Batch.Installs or in Actions.Discards.
+func (m *Machine) FinishDownload(now time.Duration, snapshot *Snapshot) {
+	m.now, snapshot.downloadedAt = now, now
+	if replica := snapshot.source.replica; snapshot.Data == nil || replica.isDropping {
+		m.discardSnapshot(snapshot)
+	} else {
+		m.advanceSnapshot(replica)
+	}
+}
+
+func (m *Machine) discardSnapshot(snapshot *Snapshot) {
+	snapshot.source.replica.snapshot = nil
+	m.downloadCount--
+	if snapshot.Data != nil {
+		m.actions.Discards = append(m.actions.Discards, snapshot)
+	}
+}
+
+// advanceSnapshot accepts a downloaded snapshot once its source has reported the snapshot's
+// positions: that report's header brought the catalog and the clock that the state needs.
+// It refuses one that lacks entries which the local log no longer holds.
+func (m *Machine) advanceSnapshot(replica *replica) {
+	snapshot := replica.snapshot
+	if snapshot == nil || snapshot.downloadedAt == 0 || snapshot.isAccepted {
+		return
+	}
+	if !snapshot.Vector.Covers(replica.getFloor()) || m.now-snapshot.downloadedAt > peerTimeout {
+		m.discardSnapshot(snapshot)
+		return
+	}
+	for _, link := range replica.links {
+		if link.member == snapshot.source.member && link.joinEpoch == snapshot.source.joinEpoch && link.hasCommitted(snapshot.Vector) {
+			snapshot.isAccepted, m.lanes[LaneBulk].hasTasks = true, true
+			m.publishFreshness()
+		}
+	}
+}
+
+func (m *Machine) startInstall(replica *replica) *Snapshot {
+	snapshot := replica.snapshot
+	snapshot.isTaken = true
+	for _, stream := range replica.streams {
+		snapshot.Replay.add(stream, replica.slot, snapshot.Vector.Get(stream.origin), stream.committed)
+	}
+	return snapshot
+}
+
+func (m *Machine) finishInstall(snapshot *Snapshot) {
+	replica := snapshot.source.replica
+	replica.snapshot = nil
+	m.downloadCount--
+	replica.adoptCheckpoint(snapshot.Vector)
+	m.publishFreshness()
+}
+
+// adoptCheckpoint records that the store's durable state is exactly at vector.
+func (r *replica) adoptCheckpoint(vector stream.Vector) {
+	for _, position := range vector {
+		r.getStream(position.Origin).commit(position.Sequence, position.Sequence, 0)
+	}
+	for _, s := range r.streams {
+		s.checkpointed = vector.Get(s.origin)
+		s.checkpointing = s.checkpointed
+		s.markAllDirty()
+	}
+}

@@ -1,0 +1,192 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/storageapi"
+)
+
+// maxPendingOps is the number of unacknowledged ops beyond which writes are refused.
+const maxPendingOps = 200_000
+
+// Op is one op of a Write.
+type Op struct {
+	Shard   shard.ID
+	Payload []byte
+	// IdentityTime is the time of the op_id in Unix milliseconds, or 0 if the op has none.
+	IdentityTime int64
+	// IsDuplicate is set if the store had applied a copy of the op before Submit was called.
+	IsDuplicate bool
+}
+
+// Write is a batch of ops for which this node is the origin. It may be reused once finished.
+type Write struct {
+	Ops      []Op
+	After    hlc.Timestamp
+	TimeLeft time.Duration
+	Reply    storageapi.WriteReply
+	// Caller is the driver's own reference to whoever waits for Reply.
+	Caller any
+
+	deadline   time.Duration
+	conditions []condition // Ordered by opIndex.
+	metCount   int         // The length of the prefix of conditions that has been met.
+}
+
+// condition is met once an acknowledging pair has committed a stream up to sequence.
+type condition struct {
+	stream   *streamState
+	sequence uint64
+	opIndex  int
+}
+
+// isMet counts only the direct report of a partner's current incarnation. A position known
+// through a third replica could rest on a disk that has since been rolled back.
+func (c *condition) isMet() bool {
+	if c.stream.committed < c.sequence {
+		return false
+	}
+	for index, link := range c.stream.replica.links {
+		if link.canAcknowledge && c.stream.remotes[index].committed >= c.sequence {
+			return true
+		}
+	}
+	return false
+}
+
+// Submit stamps and appends a write's ops in order. It does not keep their payloads.
+// The write appears in Actions.Writes when it is finished.
+func (m *Machine) Submit(now time.Duration, write *Write) {
+	m.now = now
+	write.deadline, write.conditions, write.metCount = now+write.TimeLeft, write.conditions[:0], 0
+	write.Reply.Failures = write.Reply.Failures[:0]
+	physical := m.clock.Physical(now, m.options.WallClock())
+	batchRefusal := m.checkBatch(write, physical)
+	timestamp := hlc.FromTime(physical)
+	for index := range write.Ops {
+		op := &write.Ops[index]
+		replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull))
+		switch code := m.checkOp(replica, op, batchRefusal); {
+		case code != "":
+			write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Code: code})
+		case op.IsDuplicate:
+			// The original's position is unknown, so wait for every entry of the shard.
+			for _, stream := range replica.streams {
+				write.addCondition(stream, index)
+			}
+		default:
+			write.addCondition(m.appendOp(replica, m.clock.Next(timestamp), op.Payload), index)
+		}
+	}
+	write.Reply.Timestamp = m.clock.Last()
+	m.pendingOps += len(write.Ops)
+	if write.isConfirmed() {
+		m.finishWrite(write)
+	} else {
+		m.pendingWrites = append(m.pendingWrites, write)
+	}
+}
+
+func (m *Machine) checkBatch(write *Write, physical time.Time) api.Code {
+	switch {
+	case m.isLiveLaneFull() || m.pendingOps >= maxPendingOps:
+		return api.CodeOverloaded
+	case m.clock.PeerCount() == 0: // Nothing could yet outvote a wrong wall clock.
+		return api.CodeNotReady
+	case !m.clock.ObserveToken(write.After, physical):
+		return api.CodeInvalidValue
+	}
+	return ""
+}
+
+func (m *Machine) checkOp(replica *replica, op *Op, batchRefusal api.Code) api.Code {
+	switch {
+	case !replica.canAppend() || !replica.isServing || !replica.isActive:
+		return api.CodeNotReady
+	case op.IdentityTime != 0 && op.IdentityTime < m.rejectBefore:
+		return api.CodeOpIDExpired
+	case !m.hasReachablePair(replica):
+		return api.CodeReplicasUnavailable
+	}
+	return batchRefusal
+}
+
+func (m *Machine) hasReachablePair(replica *replica) bool {
+	for _, link := range replica.links {
+		if link.canAcknowledge && m.isReachable(link.peer) {
+			return true
+		}
+	}
+	return false
+}
+
+// appendOp adds an entry to the replica's own stream and queues it for the members that follow that stream.
+func (m *Machine) appendOp(replica *replica, timestamp hlc.Timestamp, payload []byte) *streamState {
+	stream := replica.getStream(replica.origin)
+	m.entryBuffer = appendEntry(m.entryBuffer[:0], timestamp, payload)
+	run := Run{slot: replica.slot, origin: stream.origin, after: stream.appended, count: 1, data: m.entryBuffer}
+	m.appendRun(stream, &run, LaneLive)
+	for _, link := range replica.links {
+		if (link.isFull() || link.isFallbackTarget()) && m.isReachable(link.peer) {
+			run.slot = newSlot(run.Shard(), link.member.Kind)
+			link.peer.pushedRuns = run.appendTo(link.peer.pushedRuns)
+		}
+	}
+	return stream
+}
+
+func (w *Write) addCondition(stream *streamState, opIndex int) {
+	if added := (condition{stream, stream.appended, opIndex}); !added.isMet() {
+		w.conditions, stream.awaited = append(w.conditions, added), stream.appended
+	}
+}
+
+func (w *Write) isConfirmed() bool {
+	for w.metCount < len(w.conditions) && w.conditions[w.metCount].isMet() {
+		w.metCount++
+	}
+	return w.metCount == len(w.conditions)
+}
+
+func (m *Machine) acknowledgeWrites() { m.finishWrites((*Write).isConfirmed) }
+
+// expireWrites ends the writes that are out of time or that no reachable partner can confirm.
+func (m *Machine) expireWrites() {
+	m.finishWrites(func(write *Write) bool {
+		return write.isConfirmed() || m.now >= write.deadline || !m.hasReachablePair(write.conditions[write.metCount].stream.replica)
+	})
+}
+
+// Stop ends every pending write and withdraws all shards from service. Only Drain may follow.
+func (m *Machine) Stop() {
+	m.finishWrites(func(*Write) bool { return true })
+	m.actions.Freshness = &Freshness{}
+}
+
+func (m *Machine) finishWrites(isFinished func(*Write) bool) {
+	m.pendingWrites = slices.DeleteFunc(m.pendingWrites, func(write *Write) bool {
+		if !isFinished(write) {
+			return false
+		}
+		m.finishWrite(write)
+		return true
+	})
+}
+
+// finishWrite reports the outcome of each op that has an unmet condition as unknown.
+func (m *Machine) finishWrite(write *Write) {
+	failedIndex := -1
+	for _, unmet := range write.conditions[write.metCount:] {
+		if unmet.opIndex != failedIndex && !unmet.isMet() {
+			failedIndex = unmet.opIndex
+			write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: failedIndex, Unknown: true, Code: api.CodeOutcomeUnknown})
+		}
+	}
+	m.pendingOps -= len(write.Ops)
+	m.actions.Writes = append(m.actions.Writes, write)
+}

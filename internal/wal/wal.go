@@ -1,0 +1,209 @@
+// Package wal implements a checksummed, segmented write-ahead log. A record is one group commit:
+// it is fsynced before the next is written, so only the last record can be torn.
+// docs/formats/log.md gives the layout.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Limits and defaults, in bytes.
+const (
+	MaxRecordSize      = 256 << 20
+	DefaultSegmentSize = 32 << 20
+)
+
+// Location addresses a record: its segment number in the high 32 bits and its offset in the low 32.
+// Locations increase in the order of appending.
+type Location uint64
+
+func newLocation(segment uint32, offset int64) Location {
+	return Location(segment)<<32 | Location(offset)
+}
+
+// Segment returns the segment number.
+func (l Location) Segment() uint32 { return uint32(l >> 32) }
+
+func (l Location) offset() int64 { return int64(uint32(l)) }
+
+// CorruptionError reports damage that a crash during an append cannot explain.
+type CorruptionError struct {
+	Location Location
+	Reason   string
+}
+
+func (e *CorruptionError) Error() string {
+	return fmt.Sprintf("log segment %d is corrupt at offset %d: %s", e.Location.Segment(), e.Location.offset(), e.Reason)
+}
+
+// Options configures a Log.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// SegmentSize is the size in bytes at which a new segment starts. 0 means DefaultSegmentSize.
+	SegmentSize int64
+}
+
+// Log is an open write-ahead log. It is safe for concurrent use.
+type Log struct {
+	options Options
+	end     atomic.Uint64 // The Location after the last fsynced record.
+	size    atomic.Int64
+
+	appendMutex sync.Mutex // Guards the next three fields.
+	file        vfs.File
+	buffer      []byte
+	failure     error // Sticky: after a failed write or fsync the file's content is unknown.
+
+	truncateMutex sync.Mutex // Guards firstSegment.
+	firstSegment  uint32
+}
+
+// Append writes a record and returns once it is fsynced. After one failure every call fails.
+func (l *Log) Append(record []byte) (Location, error) {
+	if len(record) > MaxRecordSize {
+		return 0, fmt.Errorf("append to log: record of %d bytes exceeds the maximum %d", len(record), MaxRecordSize)
+	}
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	if l.failure == nil && l.getEnd().offset() >= l.options.SegmentSize {
+		l.failure = l.startSegment()
+	}
+	location := l.getEnd()
+	if l.failure == nil {
+		l.failure = l.writeRecord(location, record)
+	}
+	return location, l.failure
+}
+
+func (l *Log) getEnd() Location { return Location(l.end.Load()) }
+
+func (l *Log) writeRecord(location Location, record []byte) error {
+	l.buffer = appendFrame(l.buffer[:0], location, record)
+	if _, err := l.file.Write(l.buffer); err != nil {
+		return fmt.Errorf("write log segment %d at offset %d: %w", location.Segment(), location.offset(), err)
+	}
+	if err := l.file.SyncData(); err != nil {
+		return fmt.Errorf("fsync log segment %d: %w", location.Segment(), err)
+	}
+	l.end.Store(uint64(location) + uint64(len(l.buffer)))
+	l.size.Add(int64(len(l.buffer)))
+	return nil
+}
+
+// startSegment closes the current segment and creates the next, whose header records where the current one ends.
+func (l *Log) startSegment() error {
+	previousEnd := l.getEnd()
+	segment := previousEnd.Segment() + 1
+	if err := l.closeFile(); err != nil {
+		return err
+	}
+	file, err := l.options.FS.Create(l.getPath(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("create log segment %d: %w", segment, err)
+	}
+	l.file = file
+	if err := l.writeRecord(newLocation(segment, 0), encodeSegmentHeader(previousEnd)); err != nil {
+		return err
+	}
+	return l.syncDirectory(l.options.Directory)
+}
+
+// Scan visits the records from a location to the end of the log, until visit returns false.
+// A record is valid only during the call.
+func (l *Log) Scan(from Location, visit func(Location, []byte) bool) error {
+	end := l.getEnd()
+	reader := acquireReader()
+	defer reader.release()
+	for location := from; location < end; {
+		if err := reader.open(l, location); err != nil {
+			return err
+		}
+		for reader.location < end {
+			recordLocation := reader.location
+			record, err := reader.readRecord()
+			if errors.Is(err, errNoRecord) && location.Segment() < end.Segment() {
+				break
+			} else if errors.Is(err, errNoRecord) {
+				return &CorruptionError{recordLocation, "invalid record"}
+			} else if err != nil || !visit(recordLocation, record) {
+				return err
+			}
+		}
+		if reader.location >= end {
+			break
+		}
+		if err := reader.enterSegment(l, location.Segment()+1, reader.location); errors.Is(err, errNoRecord) {
+			return &CorruptionError{reader.location, "invalid segment header"}
+		} else if err != nil {
+			return err
+		}
+		location = reader.location
+	}
+	return nil
+}
+
+// Truncate deletes the segments that precede the one that holds keep.
+func (l *Log) Truncate(keep Location) error {
+	l.truncateMutex.Lock()
+	defer l.truncateMutex.Unlock()
+	for ; l.firstSegment < min(keep, l.getEnd()).Segment(); l.firstSegment++ {
+		info, err := l.options.FS.Stat(l.getPath(l.firstSegment))
+		if err == nil {
+			err = l.removeSegment(l.firstSegment)
+		}
+		if err != nil {
+			return fmt.Errorf("truncate log segment %d: %w", l.firstSegment, err)
+		}
+		l.size.Add(-info.Size())
+	}
+	return nil
+}
+
+// removeSegment makes each removal durable by itself, so that a crash leaves no gap in the segment numbers.
+func (l *Log) removeSegment(segment uint32) error {
+	if err := l.options.FS.Remove(l.getPath(segment)); err != nil {
+		return err
+	}
+	return l.syncDirectory(l.options.Directory)
+}
+
+// Size returns the total size of the segments in bytes.
+func (l *Log) Size() int64 { return l.size.Load() }
+
+// Close closes the current segment. Later appends fail.
+func (l *Log) Close() error {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	l.failure = errors.New("log is closed")
+	return l.closeFile()
+}
+
+func (l *Log) closeFile() error {
+	if l.file == nil {
+		return nil
+	}
+	err := l.file.Close()
+	l.file = nil
+	return err
+}
+
+func (l *Log) getPath(segment uint32) string {
+	return l.options.FS.PathJoin(l.options.Directory, fmt.Sprintf("%010d%s", segment, segmentSuffix))
+}
+
+func (l *Log) syncDirectory(path string) error {
+	directory, err := l.options.FS.OpenDir(path)
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("fsync directory %s: %w", path, err)
+	}
+	return nil
+}
