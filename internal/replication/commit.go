@@ -32,7 +32,7 @@ type Batch struct {
 	Reclaims []Reclaim
 	Installs []*Snapshot
 	Drops    []shard.ID
-	// TruncateBefore, if not 0, is the oldest location that the log must keep.
+	// TruncateBefore, if not 0, is the oldest location that the log must keep once Record is durable.
 	TruncateBefore wal.Location
 
 	lane         Lane

@@ -183,8 +183,14 @@ func (m *Machine) Status() storageapi.ReplicationStatus {
 	}
 	for _, peer := range m.peers {
 		if peer.id != m.options.Self {
-			status.Peers = append(status.Peers, storageapi.PeerStatus{Node: peer.id, Reachable: m.isReachable(peer), RoundTrip: peer.roundTrip})
+			status.Peers = append(status.Peers, storageapi.PeerStatus{Node: string(peer.id), Reachable: m.isReachable(peer), RoundTrip: peer.roundTrip})
 		}
 	}
 	return status
+}
+
+// ClockCorrection returns what to add to the wall clock. It is 0 unless the peers outvote that clock.
+func (m *Machine) ClockCorrection() time.Duration {
+	wall := m.options.WallClock()
+	return m.clock.Physical(m.now, wall).Sub(wall)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/feeddb/feeddb/internal/codec"
-	"github.com/feeddb/feeddb/internal/stream"
 	"github.com/feeddb/feeddb/internal/wal"
 )
 
@@ -18,10 +17,9 @@ type ReadPlan struct {
 }
 
 type readRange struct {
-	origin         stream.Origin
-	after, through uint64 // after advances as entries are selected.
-	nextLink       int32  // 1 + the index of the slot's next range, or 0.
-	collected      Run
+	collected Run // The next entry to read follows it.
+	through   uint64
+	nextLink  int32 // 1 + the index of the slot's next range, or 0.
 }
 
 // add selects a stream's entries in (after, through] for the replica in target.
@@ -37,7 +35,7 @@ func (p *ReadPlan) add(stream *streamState, target slot, after, through uint64) 
 	for len(p.firstLink) <= int(source) {
 		p.firstLink = append(p.firstLink, 0)
 	}
-	p.ranges = append(p.ranges, readRange{stream.origin, after, through, p.firstLink[source], Run{slot: target, origin: stream.origin, after: after}})
+	p.ranges = append(p.ranges, readRange{Run{slot: target, origin: stream.origin, after: after}, through, p.firstLink[source]})
 	p.firstLink[source] = int32(len(p.ranges))
 	p.openCount++
 }
@@ -45,55 +43,52 @@ func (p *ReadPlan) add(stream *streamState, target slot, after, through uint64) 
 // IsComplete reports whether every selected entry has been read.
 func (p *ReadPlan) IsComplete() bool { return p.openCount == 0 }
 
-// selectRuns visits the parts of a record that continue the plan's ranges.
-func (p *ReadPlan) selectRuns(record []byte, visit func(*readRange, Run)) error {
+// Collect copies the entries of a record that continue the plan's ranges, and returns their size in bytes.
+func (p *ReadPlan) Collect(record []byte) (size int, err error) {
 	reader := codec.NewReader(record)
 	var next item
 	for next.read(reader) {
-		run := &next.run
-		if next.kind != itemRun || int(run.slot) >= len(p.firstLink) {
+		if next.kind != itemRun {
 			continue
 		}
-		for link := p.firstLink[run.slot]; link != 0; link = p.ranges[link-1].nextLink {
-			selected := &p.ranges[link-1]
-			if selected.origin != run.origin || selected.after < run.after || selected.after >= min(run.through(), selected.through) {
-				continue
-			}
-			run.trim(selected.after, selected.through)
-			if selected.after = run.through(); selected.after == selected.through {
+		if run, selected := &next.run, p.findRange(&next.run); selected != nil {
+			run.trim(selected.collected.through(), selected.through)
+			selected.collected.data = append(selected.collected.data, run.data...)
+			selected.collected.count += run.count
+			size += len(run.data)
+			if run.through() == selected.through {
 				p.openCount--
 			}
-			visit(selected, *run)
-			break
 		}
 	}
-	return reader.Err()
+	return size, reader.Err()
 }
 
-// Select appends the selected runs of the next record, which they alias, to runs.
-func (p *ReadPlan) Select(runs []Run, record []byte) ([]Run, error) {
-	err := p.selectRuns(record, func(_ *readRange, run Run) { runs = append(runs, run) })
-	return runs, err
+// findRange returns the range whose next entry is in run, or nil.
+func (p *ReadPlan) findRange(run *Run) *readRange {
+	if int(run.slot) >= len(p.firstLink) {
+		return nil
+	}
+	for link := p.firstLink[run.slot]; link != 0; link = p.ranges[link-1].nextLink {
+		selected := &p.ranges[link-1]
+		after := selected.collected.through()
+		if selected.collected.origin == run.origin && run.after <= after && after < min(run.through(), selected.through) {
+			return selected
+		}
+	}
+	return nil
 }
 
-// Collect copies the selected entries of the next record, and returns their size in bytes.
-func (p *ReadPlan) Collect(record []byte) (size int, err error) {
-	err = p.selectRuns(record, func(selected *readRange, run Run) {
-		selected.collected.data = append(selected.collected.data, run.data...)
-		selected.collected.count += run.count
-		size += len(run.data)
-	})
-	return size, err
-}
-
-// AppendCollected encodes the collected entries for DecodeRuns, as one run for each stream.
-func (p *ReadPlan) AppendCollected(buffer []byte) []byte {
+// TakeCollected returns the entries collected since the last call, as one run for each stream.
+// They are valid until the next Collect.
+func (p *ReadPlan) TakeCollected() (runs []Run) {
 	for index := range p.ranges {
 		if run := &p.ranges[index].collected; run.count > 0 {
-			buffer = run.appendTo(buffer)
+			runs = append(runs, *run)
+			run.after, run.count, run.data = run.through(), 0, run.data[:0]
 		}
 	}
-	return buffer
+	return runs
 }
 
 // PlanRead returns the plan for the body of a peer's Fetch. It omits ranges that the log does not hold.

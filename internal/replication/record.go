@@ -44,6 +44,9 @@ func (r *Run) Shard() shard.ID { return r.slot.shard() }
 // Len returns the number of entries.
 func (r *Run) Len() int { return int(r.count) }
 
+// Size returns the size of the encoded entries in bytes.
+func (r *Run) Size() int { return len(r.data) }
+
 func (r *Run) through() uint64 { return r.after + r.count }
 
 // Pop removes the first entry of a Run that is not empty. The payload aliases the Run's buffer.
@@ -106,6 +109,20 @@ func (r *Run) read(reader *codec.Reader) {
 }
 
 func readSequence(reader *codec.Reader) uint64 { return uint64(reader.Bounded(maxSequence)) }
+
+// EncodeRuns returns the encoding of runs for DecodeRuns.
+func EncodeRuns(runs []Run) []byte {
+	const maxHeaderSize = 40
+	size := 0
+	for index := range runs {
+		size += maxHeaderSize + len(runs[index].data)
+	}
+	buffer := make([]byte, 0, size)
+	for index := range runs {
+		buffer = runs[index].appendTo(buffer)
+	}
+	return buffer
+}
 
 // DecodeRuns appends the runs in data, which they alias, to runs. It checks every entry's framing.
 func DecodeRuns(runs []Run, data []byte) ([]Run, error) {

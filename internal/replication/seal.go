@@ -85,6 +85,9 @@ func (m *Machine) Progress() shardmap.Progress {
 		if !replica.isActive && replica.isServing && replica.canAppend() && m.now-replica.currentAsOf <= StaleAfter {
 			progress.Ready = append(progress.Ready, id)
 		}
+		for _, link := range replica.links {
+			progress.Unsynchronized = progress.Unsynchronized || link.canAcknowledge && !replica.pairs[link.pairIndex].isVouched
+		}
 		for _, seal := range replica.seals {
 			if seal.isSealed {
 				progress.Seals = append(progress.Seals, shardmap.Seal{Shard: id, Retired: seal.retired, IsVouched: seal.isVouched})

@@ -17,6 +17,9 @@ type Progress struct {
 	// Ready holds the shards whose joining full replica on this node has caught up.
 	Ready []shard.ID `json:"ready,omitempty"`
 	Seals []Seal     `json:"seals,omitempty"`
+	// Unsynchronized is set while the node does not yet vouch for one of its active pairs.
+	// Stopping that pair's other member would then make the shard stale.
+	Unsynchronized bool `json:"unsynchronized,omitempty"`
 }
 
 // Seal states that a member of a retired pair has stopped confirming for it,

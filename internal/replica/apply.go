@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/replica/storage"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+const (
+	maxApplyWorkers = 8
+	// bytesPerWorker is the size of the entries that justifies waking one more goroutine.
+	bytesPerWorker = 32 << 10
+	// sliceLength is the number of entries in one call of Apply. Paced work yields between slices.
+	sliceLength = 256
+	// minPause is the shortest sleep that is worth a timer.
+	minPause = time.Millisecond
+)
+
+// applier spreads runs over goroutines by shard. It is not safe for concurrent use.
+type applier struct {
+	pacer   *pacer // nil means no pacing.
+	workers []applyWorker
+}
+
+type applyWorker struct {
+	runs    []replication.Run
+	entries []stream.Entry
+	err     error
+}
+
+func newApplier(pacer *pacer) *applier {
+	return &applier{pacer: pacer, workers: make([]applyWorker, min(runtime.GOMAXPROCS(0), maxApplyWorkers))}
+}
+
+func (a *applier) apply(store storage.Store, runs []replication.Run) (err error) {
+	size := 0
+	for index := range runs {
+		size += runs[index].Size()
+	}
+	workers := a.workers[:min(len(a.workers), 1+size/bytesPerWorker)]
+	if len(workers) == 1 {
+		return workers[0].applyRuns(store, runs, a.pacer)
+	}
+	distributeRuns(runs, workers)
+	var running sync.WaitGroup
+	for index := range workers {
+		worker := &workers[index]
+		running.Go(func() { worker.err = worker.applyRuns(store, worker.runs, a.pacer) })
+	}
+	running.Wait()
+	for index := range workers {
+		err = errors.Join(err, workers[index].err)
+	}
+	return err
+}
+
+// distributeRuns assigns the shards to the workers in turn.
+func distributeRuns(runs []replication.Run, workers []applyWorker) {
+	var assignments [shard.MaxCount]uint8 // 1 + the index of the shard's worker.
+	for index := range workers {
+		workers[index].runs = workers[index].runs[:0]
+	}
+	shardCount := 0
+	for _, run := range runs {
+		if assignments[run.Shard()] == 0 {
+			assignments[run.Shard()] = uint8(1 + shardCount%len(workers))
+			shardCount++
+		}
+		worker := &workers[assignments[run.Shard()]-1]
+		worker.runs = append(worker.runs, run)
+	}
+}
+
+func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pacer *pacer) error {
+	var pause time.Duration
+	for len(runs) > 0 {
+		runs = w.fillSlice(runs)
+		startedAt := time.Now()
+		if err := store.Apply(w.entries); err != nil {
+			return err
+		}
+		if pacer == nil {
+			continue
+		}
+		if pause += pacer.computePause(startedAt, time.Since(startedAt)); pause >= minPause {
+			time.Sleep(pause)
+			pause = 0
+		} else {
+			runtime.Gosched()
+		}
+	}
+	return nil
+}
+
+// fillSlice moves up to sliceLength entries from runs to w.entries, and returns the rest.
+func (w *applyWorker) fillSlice(runs []replication.Run) []replication.Run {
+	w.entries = w.entries[:0]
+	for len(runs) > 0 && len(w.entries) < sliceLength {
+		if w.entries = append(w.entries, runs[0].Pop()); runs[0].Len() == 0 {
+			runs = runs[1:]
+		}
+	}
+	return runs
+}

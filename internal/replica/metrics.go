@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/feeddb/feeddb/internal/storageapi"
+)
+
+type metrics struct {
+	registry   prometheus.Registerer
+	collectors []prometheus.Collector
+
+	acknowledgedOps prometheus.Counter
+	failedOps       *prometheus.CounterVec
+	catchUpBytes    prometheus.Counter
+	snapshots       prometheus.Counter
+	commitSeconds   prometheus.Histogram
+}
+
+func newMetrics(n *Node) *metrics {
+	const prefix = "feeddb_replica_"
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: prefix + name, Help: help}
+	}
+	gauge := func(name, help string, read func() float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, read)
+	}
+	m := &metrics{
+		registry:        n.options.Registry,
+		acknowledgedOps: prometheus.NewCounter(counter("acknowledged_ops_total", "Ops that this node acknowledged as their origin.")),
+		failedOps:       prometheus.NewCounterVec(counter("failed_ops_total", "Ops that this node refused or left unknown."), []string{"code"}),
+		catchUpBytes:    prometheus.NewCounter(counter("catch_up_bytes_total", "Compressed bytes of fetched entries and snapshots.")),
+		snapshots:       prometheus.NewCounter(counter("snapshots_total", "Shard snapshots downloaded.")),
+		commitSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "commit_seconds", Help: "Time to write, fsync and apply one live batch.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+		}),
+	}
+	m.collectors = []prometheus.Collector{
+		m.acknowledgedOps, m.failedOps, m.catchUpBytes, m.snapshots, m.commitSeconds,
+		prometheus.NewCounterFunc(counter("applied_entries_total", "Log entries applied."), func() float64 { return float64(n.Status().AppliedEntries) }),
+		gauge("backlog_entries", "Entries that peers hold and this node has not applied.", func() float64 { return float64(n.Status().BacklogEntries) }),
+		gauge("log_bytes", "Size of the write-ahead log.", func() float64 { return float64(n.storage.LogSize()) }),
+		gauge("serving_shards", "Shards in service.", func() float64 { return float64(n.Coverage().Serving.Len()) }),
+		gauge("stale_shards", "Shards in service that are not proven current.", func() float64 { return float64(n.Coverage().Stale.Len()) }),
+		gauge("max_lag_seconds", "Age of the oldest freshness proof.", func() float64 { return n.Coverage().MaxLag.Seconds() }),
+		gauge("clock_correction_seconds", "What the peers' clocks add to this node's wall clock.", func() float64 { return time.Duration(n.clockCorrection.Load()).Seconds() }),
+	}
+	if m.registry != nil {
+		m.registry.MustRegister(m.collectors...)
+	}
+	return m
+}
+
+func (m *metrics) unregister() {
+	for _, collector := range m.collectors {
+		if m.registry != nil {
+			m.registry.Unregister(collector)
+		}
+	}
+}
+
+func (m *metrics) countOps(opCount int, failures []storageapi.WriteFailure) {
+	m.acknowledgedOps.Add(float64(opCount - len(failures)))
+	for _, failure := range failures {
+		m.failedOps.WithLabelValues(string(failure.Code)).Inc()
+	}
+}
