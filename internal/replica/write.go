@@ -64,7 +64,7 @@ func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) 
 }
 
 func (n *Node) submitWrite(pending *pendingWrite) {
-	pending.request.TimeLeft -= time.Since(pending.call.Received)
+	pending.write.SentAt = pending.call.Received.Sub(n.startedAt)
 	err := n.storage.PrepareWrite(&pending.write, &pending.request)
 	if err != nil && n.store.Err() == nil {
 		pending.call.ReplyError(err)

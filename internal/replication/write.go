@@ -26,8 +26,10 @@ type Op struct {
 
 // Write is a batch of ops for which this node is the origin. It may be reused once finished.
 type Write struct {
-	Ops      []Op
-	After    hlc.Timestamp
+	Ops   []Op
+	After hlc.Timestamp
+	// SentAt estimates when the router sent the write, on the clock of now. TimeLeft starts then.
+	SentAt   time.Duration
 	TimeLeft time.Duration
 	Reply    storageapi.WriteReply
 	// Caller is the driver's own reference to whoever waits for Reply.
@@ -63,7 +65,7 @@ func (c *condition) isMet() bool {
 // The write appears in Actions.Writes when it is finished.
 func (m *Machine) Submit(now time.Duration, write *Write) {
 	m.now = now
-	write.deadline, write.conditions, write.metCount = now+write.TimeLeft, write.conditions[:0], 0
+	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
 	write.Reply.Failures = write.Reply.Failures[:0]
 	physical := m.clock.Physical(now, m.options.WallClock())
 	batchRefusal := m.checkBatch(write, physical)
@@ -94,12 +96,15 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 
 func (m *Machine) checkBatch(write *Write, physical time.Time) api.Code {
 	switch {
+	case m.now-write.SentAt > storageapi.MaxWriteDelay:
+		// The client may have moved on, and a timestamp issued now would overwrite its later writes.
+		return api.CodeTimeout
 	case m.isLiveLaneFull() || m.pendingOps >= maxPendingOps:
 		return api.CodeOverloaded
 	case m.clock.PeerCount() == 0: // Nothing could yet outvote a wrong wall clock.
 		return api.CodeNotReady
 	case !m.clock.ObserveToken(write.After, physical):
-		return api.CodeInvalidValue
+		return api.CodeInvalidToken
 	}
 	return ""
 }
