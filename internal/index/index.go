@@ -3,9 +3,11 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,14 +31,18 @@ type Options struct {
 	// ScratchDirectory receives unlinked files that back the entities larger than 1 KiB.
 	// If it is empty, the default temporary directory is used.
 	ScratchDirectory string
+	// MaxSegmentEntities bounds the time and temporary memory of building one segment. An entity counts
+	// once for every 256 bytes. The default is 1,048,576; lower values make searches open more segments.
+	MaxSegmentEntities int
 }
 
 // Index is the in-memory index of one collection. It is safe for concurrent use,
 // except that only Search and Close may overlap or follow Close.
 type Index struct {
-	store    *entity.Store
-	profiles atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
-	isClosed atomic.Bool
+	store              *entity.Store
+	maxSegmentEntities int
+	profiles           atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
+	isClosed           atomic.Bool
 
 	// mutex guards the fields below, and stores to profiles and isClosed.
 	mutex       sync.Mutex
@@ -57,6 +63,7 @@ func New(collection *schema.Collection, options Options) (*Index, error) {
 		}
 	}
 	index := &Index{store: entity.NewStore(collection.Fields, options.ShardCount, options.ScratchDirectory), collection: collection}
+	index.maxSegmentEntities = cmp.Or(options.MaxSegmentEntities, 1<<20)
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
@@ -73,6 +80,21 @@ func (x *Index) Contains(id []byte) bool {
 	handle := x.store.Lock(id)
 	handle.Unlock()
 	return handle.Exists
+}
+
+// Prefetch loads into the processor's cache what Contains and AddToCounters read for ids.
+// Overlapping the cache misses of a batch is several times faster than taking them one by one.
+func (x *Index) Prefetch(ids [][]byte) {
+	defer x.store.Epochs.Exit(x.store.Epochs.Enter())
+	var buffer [entity.MaxPrefetchedIDs]entity.Slot
+	for batch := range slices.Chunk(ids, entity.MaxPrefetchedIDs) {
+		slots := x.store.PrefetchIDs(buffer[:0], batch)
+		for _, profile := range *x.profiles.Load() {
+			for _, slot := range slots {
+				profile.PrefetchPlacement(slot)
+			}
+		}
+	}
 }
 
 // Search appends the best scope.Limit matches of plan to hits, in the order of an answer.

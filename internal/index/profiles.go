@@ -102,7 +102,7 @@ func (x *Index) addProfiles(inBackground bool) {
 		if x.findProfile(&definition) != nil {
 			continue
 		}
-		added := &indexedProfile{Ranking: ranking.New(x.store, definition)}
+		added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.maxSegmentEntities)}
 		x.profiles.Store(new(append(slices.Clone(*x.profiles.Load()), added)))
 		x.store.WaitForWriters() // The build sees every write that did not see the new ranking.
 		if inBackground {

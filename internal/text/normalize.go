@@ -6,6 +6,7 @@
 package text
 
 import (
+	"bytes"
 	"unicode"
 	"unicode/utf8"
 
@@ -15,6 +16,8 @@ import (
 
 // separator ends every token of normalized text.
 const separator = ' '
+
+const thaiNikhahit = "\u0e4d"
 
 type runeClass uint8
 
@@ -137,6 +140,11 @@ func appendTokens(buffer, decomposed []byte) []byte {
 			continue
 		case classSeparator:
 			character = separator
+		case classUnspaced:
+			// NFKD splits the Thai vowel ำ in two, and NFC does not join the parts again.
+			if character == 'า' && bytes.HasSuffix(buffer, []byte(thaiNikhahit)) {
+				buffer, character = buffer[:len(buffer)-len(thaiNikhahit)], 'ำ'
+			}
 		case classLatin:
 			if character >= utf8.RuneSelf && baseLetters[character] != 0 {
 				character = baseLetters[character]

@@ -1,7 +1,9 @@
 package entity
 
 import (
+	"iter"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
@@ -60,16 +62,21 @@ func (p *pagePool) allocate() *idPage {
 }
 
 // idTable maps 32-bit hashes to slots by extendible hashing: it grows by splitting one page at a time.
+// The stripe's mutex guards it. The pointers are atomic for prefetching, which takes no lock.
 type idTable struct {
-	directory []directoryEntry // Indexed by the top depth bits of a hash.
-	depth     uint8
+	directory atomic.Pointer[directory]
 }
 
+// directory has a length that is a power of two, and is indexed by the top bits of a hash.
+type directory []directoryEntry
+
 type directoryEntry struct {
-	page  *idPage
+	page  atomic.Pointer[idPage]
 	count uint16 // Valid only in the first of the entries that share a page.
 	depth uint8  // The hashes in page agree in this many top bits.
 }
+
+func (d directory) findIndex(hash uint32) int { return int(uint64(hash) * uint64(len(d)) >> 32) }
 
 // skewHash maps uniform hashes to hashes whose density falls by half from the lowest to the highest.
 // Pages then split at different table sizes, and the load factor does not oscillate.
@@ -78,59 +85,87 @@ func skewHash(hash uint32) uint32 {
 	return uint32((2*value + value*value>>32) / 3)
 }
 
-// findPage returns the page for hash, or nil if the table has none yet.
-func (t *idTable) findPage(hash uint32) *idPage {
-	if t.directory == nil {
-		return nil
+// findEntry returns the directory entry for hash, or nil if the table has no page yet.
+func (t *idTable) findEntry(hash uint32) *directoryEntry {
+	if current := t.directory.Load(); current != nil {
+		return &(*current)[current.findIndex(hash)]
 	}
-	return t.directory[hash>>(32-t.depth)].page
+	return nil
 }
 
-// findEntries returns the directory entries that share the page for hash.
-func (t *idTable) findEntries(hash uint32) []directoryEntry {
-	index := hash >> (32 - t.depth)
-	count := uint32(1) << (t.depth - t.directory[index].depth)
-	return t.directory[index&^(count-1):][:count]
+// findSlots iterates over the slots whose ids have hash.
+func (t *idTable) findSlots(hash uint32) iter.Seq[Slot] {
+	return func(yield func(Slot) bool) {
+		found := t.findEntry(hash)
+		if found == nil {
+			return
+		}
+		for page, position := found.page.Load(), hash; ; position++ {
+			entry := atomic.LoadUint64(&page[position%pageEntries])
+			if entry == 0 || (uint32(entry>>32) == hash && !yield(Slot(entry)-1)) {
+				return
+			}
+		}
+	}
+}
+
+// findSharedEntries returns the directory entries that share the page for hash.
+func (t *idTable) findSharedEntries(hash uint32) []directoryEntry {
+	current := *t.directory.Load()
+	index := current.findIndex(hash)
+	count := len(current) >> current[index].depth
+	return current[index&^(count-1):][:count]
 }
 
 func (t *idTable) insert(pool *pagePool, hash uint32, slot Slot) {
-	if t.directory == nil {
-		t.directory = []directoryEntry{{page: pool.allocate()}}
+	if t.directory.Load() == nil {
+		initial := make(directory, 1)
+		initial[0].page.Store(pool.allocate())
+		t.directory.Store(&initial)
 	}
-	for t.findEntries(hash)[0].count == maxPageEntries {
+	for t.findSharedEntries(hash)[0].count == maxPageEntries {
 		t.splitPage(pool, hash)
 	}
-	first := &t.findEntries(hash)[0]
-	first.page.insert(newIDEntry(hash, slot))
-	first.count++
+	t.findSharedEntries(hash)[0].insert(newIDEntry(hash, slot))
+}
+
+func (e *directoryEntry) insert(entry uint64) {
+	e.page.Load().insert(entry)
+	e.count++
 }
 
 func (t *idTable) remove(hash uint32, slot Slot) {
-	first := &t.findEntries(hash)[0]
-	first.page.remove(newIDEntry(hash, slot))
+	first := &t.findSharedEntries(hash)[0]
+	first.page.Load().remove(newIDEntry(hash, slot))
 	first.count--
 }
 
-func (t *idTable) splitPage(pool *pagePool, hash uint32) {
-	if len(t.findEntries(hash)) == 1 {
-		doubled := make([]directoryEntry, 2*len(t.directory))
-		for index := range doubled {
-			doubled[index] = t.directory[index/2]
-		}
-		t.directory, t.depth = doubled, t.depth+1
+func (t *idTable) doubleDirectory() {
+	current := *t.directory.Load()
+	doubled := make(directory, 2*len(current))
+	for index := range doubled {
+		source := &current[index/2]
+		doubled[index].page.Store(source.page.Load())
+		doubled[index].count, doubled[index].depth = source.count, source.depth
 	}
-	shared := t.findEntries(hash)
-	original, depth := *shared[0].page, shared[0].depth+1
-	halves := [2]directoryEntry{{page: shared[0].page, depth: depth}, {page: pool.allocate(), depth: depth}}
-	clear(halves[0].page[:])
+	t.directory.Store(&doubled)
+}
+
+func (t *idTable) splitPage(pool *pagePool, hash uint32) {
+	if len(t.findSharedEntries(hash)) == 1 {
+		t.doubleDirectory()
+	}
+	shared := t.findSharedEntries(hash)
+	pages, depth := [2]*idPage{shared[0].page.Load(), pool.allocate()}, shared[0].depth+1
+	for index := range shared {
+		shared[index].page.Store(pages[2*index/len(shared)])
+		shared[index].count, shared[index].depth = 0, depth
+	}
+	original := *pages[0]
+	clear(pages[0][:])
 	for _, entry := range &original {
 		if entry != 0 {
-			half := &halves[entry>>(64-depth)&1]
-			half.page.insert(entry)
-			half.count++
+			shared[int(entry>>(64-depth)&1)*len(shared)/2].insert(entry)
 		}
-	}
-	for index := range shared {
-		shared[index] = halves[2*index/len(shared)]
 	}
 }

@@ -33,6 +33,7 @@ type Store struct {
 	layout  atomic.Pointer[Layout]
 	arena   arena
 	pages   pagePool
+	ids     [stripeCount]idTable // Apart from the stripes, whose cache lines every write changes.
 	stripes [stripeCount]stripe
 
 	tablesMutex sync.Mutex
@@ -42,7 +43,6 @@ type Store struct {
 
 type stripe struct {
 	mutex       sync.Mutex
-	ids         idTable
 	entityCount atomic.Int64
 	freeSlots   []Slot
 	records     allocator
@@ -156,6 +156,7 @@ type Handle struct {
 	hash   uint32
 	store  *Store
 	stripe *stripe
+	ids    *idTable
 }
 
 // Lock locks id and finds its slot.
@@ -163,18 +164,63 @@ type Handle struct {
 // Ids are equal if their fingerprints and 38 bits of a randomly seeded hash are equal. That separates
 // even ids whose fingerprints were made to collide, and saves the cache miss of reading the record.
 func (s *Store) Lock(id []byte) Handle {
-	hash := maphash.Bytes(s.seed, id)
-	handle := Handle{Fingerprint: shard.Fingerprint(id), hash: skewHash(uint32(hash >> 32)), store: s, stripe: &s.stripes[hash%stripeCount]}
+	handle := Handle{Fingerprint: shard.Fingerprint(id), store: s}
+	stripeIndex, hash := s.hashID(id)
+	handle.hash, handle.stripe, handle.ids = hash, &s.stripes[stripeIndex], &s.ids[stripeIndex]
 	handle.stripe.mutex.Lock()
-	page, rows := handle.stripe.ids.findPage(handle.hash), s.Layout().rows
-	for position := handle.hash; page != nil && page[position%pageEntries] != 0; position++ {
-		entry := page[position%pageEntries]
-		if slot := Slot(entry) - 1; uint32(entry>>32) == handle.hash && *rows.Word(slot, fingerprintColumn) == handle.Fingerprint {
+	for slot := range handle.ids.findSlots(hash) {
+		if *s.Layout().rows.Word(slot, fingerprintColumn) == handle.Fingerprint {
 			handle.Exists, handle.Slot = true, slot
 			break
 		}
 	}
 	return handle
+}
+
+func (s *Store) hashID(id []byte) (stripeIndex uint8, hash uint32) {
+	seeded := maphash.Bytes(s.seed, id)
+	return uint8(seeded % stripeCount), skewHash(uint32(seeded >> 32))
+}
+
+// MaxPrefetchedIDs is the number of ids whose cache misses PrefetchIDs overlaps.
+const MaxPrefetchedIDs = 64
+
+// PrefetchIDs loads what Lock and ReadRow read for up to MaxPrefetchedIDs ids, in one pass for each
+// dependent cache miss. It takes no lock, so the slots that it appends are only hints.
+func (s *Store) PrefetchIDs(slots []Slot, ids [][]byte) []Slot {
+	var (
+		stripeIndexes [MaxPrefetchedIDs]uint8
+		hashes        [MaxPrefetchedIDs]uint32
+		pages         [MaxPrefetchedIDs]*idPage
+	)
+	for index, id := range ids {
+		stripeIndexes[index], hashes[index] = s.hashID(id)
+	}
+	for index := range ids {
+		offheap.Prefetch(&s.stripes[stripeIndexes[index]].entityCount)
+		if entry := s.ids[stripeIndexes[index]].findEntry(hashes[index]); entry != nil {
+			pages[index] = entry.page.Load()
+		}
+	}
+	for index, page := range pages[:len(ids)] {
+		if page != nil {
+			offheap.Prefetch(&page[hashes[index]%pageEntries])
+			offheap.Prefetch(&page[(hashes[index]+7)%pageEntries])
+		}
+	}
+	for index := range ids {
+		for slot := range s.ids[stripeIndexes[index]].findSlots(hashes[index]) {
+			slots = append(slots, slot)
+			break
+		}
+	}
+	// Loading the count orders this after the growth of the tables that hold the slots.
+	layout, slotCount := s.Layout(), s.SlotCount()
+	slots = slices.DeleteFunc(slots, func(slot Slot) bool { return slot >= slotCount })
+	for _, slot := range slots {
+		layout.PrefetchRow(slot)
+	}
+	return slots
 }
 
 // Unlock ends the access.
@@ -188,7 +234,7 @@ func (h *Handle) AllocateSlot() {
 	}
 	last := len(stripe.freeSlots) - 1
 	h.Exists, h.Slot, stripe.freeSlots = true, stripe.freeSlots[last], stripe.freeSlots[:last]
-	stripe.ids.insert(&h.store.pages, h.hash, h.Slot)
+	h.ids.insert(&h.store.pages, h.hash, h.Slot)
 	stripe.entityCount.Add(1)
 }
 
@@ -202,7 +248,7 @@ func (h *Handle) Replace(layout *Layout, words []uint64, record Record) {
 // Remove deletes an entity that exists.
 func (h *Handle) Remove() {
 	h.replaceRow(h.store.Layout(), &Row{})
-	h.stripe.ids.remove(h.hash, h.Slot)
+	h.ids.remove(h.hash, h.Slot)
 	h.stripe.freeSlots = append(h.stripe.freeSlots, h.Slot)
 	h.stripe.entityCount.Add(-1)
 	h.Exists = false

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxSegmentWeight bounds the time and temporary memory of building one segment.
-	maxSegmentWeight = 1 << 20
 	// maxRisingEntries is the size of the largest build in which rising entities keep their headroom.
 	maxRisingEntries = 1 << 15
 	// batchLength is the number of entities whose cache misses are overlapped.
@@ -100,7 +98,7 @@ func (r *Ranking) forEachBatch(entries []buildEntry, row *entity.Row, visit func
 	for start := 0; start < len(entries) && !r.isClosed.Load(); start += batchLength {
 		batch := entries[start:min(start+batchLength, len(entries))]
 		for index := range batch {
-			if r.loadPlacement(batch[index].slot()); row != nil {
+			if r.PrefetchPlacement(batch[index].slot()); row != nil {
 				layout.PrefetchRow(batch[index].slot())
 			}
 		}
@@ -168,7 +166,7 @@ func (b *build) splitEntries() (parts []*buildPart) {
 	for index := range entries {
 		totalWeight += int(entries[index].weight)
 	}
-	partWeight := totalWeight/(1+totalWeight/maxSegmentWeight) + 1
+	partWeight := totalWeight/(1+totalWeight/b.maxSegmentWeight) + 1
 	for start, end := 0, 0; start < len(entries); start = end {
 		output := &Segment{Generation: b.generation, isFirst: start == 0, isBusy: true}
 		for ; end < len(entries) && output.weight < partWeight; end++ {

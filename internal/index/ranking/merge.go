@@ -14,8 +14,8 @@ const (
 	// buildNanoseconds is the cost of indexing one unit of weight. Segments are also merged once
 	// searches have lost as much time to them as the merge takes.
 	buildNanoseconds = 600
-	// maxMergeWeight bounds the memory that a merge needs beside its inputs.
-	maxMergeWeight = 4 * maxSegmentWeight
+	// maxMergeOutputs bounds the memory that a merge needs beside its inputs.
+	maxMergeOutputs = 4
 	// maxWaitingSegments is the number of mergeable segments at which writers merge by themselves.
 	maxWaitingSegments = 64
 	// A segment is rebuilt if more than maxOutdatedSamples of sampleCount random entries are outdated.
@@ -102,13 +102,13 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 	slices.SortFunc(mergeable, func(a, b *Segment) int { return cmp.Compare(a.weight, b.weight) })
 
 	// Concurrent merges differ in size, so there are few of them, and none delays a much smaller one.
-	weightLimit := maxMergeWeight
+	weightLimit := maxMergeOutputs * r.maxSegmentWeight
 	if len(r.mergeWeights) > 0 {
 		weightLimit = slices.Min(r.mergeWeights) / 4
 	}
-	inputs = chooseMerge(mergeable, ratio, weightLimit)
+	inputs = r.chooseMerge(mergeable, ratio, weightLimit)
 	if inputs == nil && len(mergeable) > maxWaitingSegments {
-		inputs, isBehind = chooseMerge(mergeable, ratio, maxWaitingSegments*mergeable[maxWaitingSegments/2].weight), true
+		inputs, isBehind = r.chooseMerge(mergeable, ratio, maxWaitingSegments*mergeable[maxWaitingSegments/2].weight), true
 	}
 	if inputs == nil && len(wasteful) > 0 && wasteful[0].weight <= weightLimit {
 		inputs, isBehind = wasteful[:1], false
@@ -126,14 +126,14 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 }
 
 // chooseMerge returns the longest prefix of segments, which ascend in weight, that is worth merging, or nil.
-func chooseMerge(segments []*Segment, ratio float64, weightLimit int) (inputs []*Segment) {
+func (r *Ranking) chooseMerge(segments []*Segment, ratio float64, weightLimit int) (inputs []*Segment) {
 	weight, searchCost := 0, int64(0)
 	for index, largest := range segments {
 		if weight += largest.weight; weight > weightLimit {
 			break
 		}
 		searchCost += largest.outdatedCost.Load()
-		isLargeEnough := float64(weight) >= min(ratio*float64(largest.weight), maxMergeWeight-maxSegmentWeight)
+		isLargeEnough := float64(weight) >= min(ratio*float64(largest.weight), float64((maxMergeOutputs-1)*r.maxSegmentWeight))
 		if index > 0 && (isLargeEnough || searchCost >= int64(weight)*buildNanoseconds) {
 			inputs = segments[:index+1]
 		}

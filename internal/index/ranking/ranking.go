@@ -49,6 +49,7 @@ type Ranking struct {
 	store            *entity.Store
 	placements       *offheap.Table
 	largestIncrement float64
+	maxSegmentWeight int
 	view             atomic.Pointer[View]
 	isReady          atomic.Bool
 	isClosed         atomic.Bool
@@ -64,9 +65,9 @@ type Ranking struct {
 
 // New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds
 // the entities that already exist.
-func New(store *entity.Store, profile schema.RankProfile) *Ranking {
+func New(store *entity.Store, profile schema.RankProfile, maxSegmentWeight int) *Ranking {
 	ranking := &Ranking{Scorer: Scorer{Profile: &profile, Fields: store.Layout().Fields}, store: store, placements: store.AddTable(1)}
-	ranking.largestIncrement = ranking.findLargestIncrement()
+	ranking.largestIncrement, ranking.maxSegmentWeight = ranking.findLargestIncrement(), maxSegmentWeight
 	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}})
 	return ranking
 }
@@ -80,6 +81,9 @@ func (r *Ranking) View() *View { return r.view.Load() }
 func (r *Ranking) loadPlacement(slot entity.Slot) placement {
 	return placement(atomic.LoadUint64(r.placements.Word(slot, 0)))
 }
+
+// PrefetchPlacement loads the cache line that LoadGeneration and Update read.
+func (r *Ranking) PrefetchPlacement(slot entity.Slot) { offheap.Prefetch(r.placements.Word(slot, 0)) }
 
 // LoadGeneration returns the generation of the current entry of slot. A replacement raises it before
 // it changes the row, so a row that was read earlier has the terms of any entry that is still current.

@@ -42,7 +42,7 @@ func (s *searcher) evaluateSlots() {
 			s.evaluateRow(s.computeBaseScore(), s.maxBoost, allChecks)
 		}
 	}
-	s.slots = s.slots[:0]
+	s.candidateCount, s.slots = s.candidateCount+len(s.slots), s.slots[:0]
 }
 
 func (s *searcher) computeBaseScore() float64 {

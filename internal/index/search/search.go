@@ -18,7 +18,7 @@ import (
 )
 
 // maxScannedEntities is the size of the largest collection that is scanned if its profile is not indexed.
-const maxScannedEntities = 100_000
+const maxScannedEntities = 200_000
 
 // searcher holds the state of one search. Its slices are reused by later ones.
 type searcher struct {
@@ -38,12 +38,13 @@ type searcher struct {
 	rowFilters, recordFilters []condition
 	text                      text.Query
 
-	top      topHits
-	visited  slotSet
-	row      entity.Row
-	analyzer text.Analyzer
-	buffer   []byte
-	slots    []entity.Slot
+	top            topHits
+	visited        slotSet
+	row            entity.Row
+	analyzer       text.Analyzer
+	buffer         []byte
+	slots          []entity.Slot
+	candidateCount int
 	traversal
 }
 
@@ -73,6 +74,7 @@ func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *q
 	default:
 		return query.ErrProfileNotReady
 	}
+	hits.Candidates += s.candidateCount
 	if s.timer.hasExpired {
 		return query.ErrDeadlineExceeded
 	}
@@ -113,22 +115,24 @@ func (s *searcher) prepare() bool {
 		threshold = s.scope.MinScore
 	}
 	s.top.reset(s.store, s.scope.Limit, s.layout.WordCount, threshold)
-	s.slots = s.slots[:0]
+	s.slots, s.candidateCount = s.slots[:0], 0
 	return s.prepareSources() && s.prepareFilters()
 }
 
 func (s *searcher) searchIDs() {
-	for _, id := range s.plan.IDs {
-		handle := s.store.Lock(id)
-		handle.Unlock()
-		if handle.Exists {
-			s.addSlot(handle.Slot)
+	for ids := range slices.Chunk(s.plan.IDs, entity.MaxPrefetchedIDs) {
+		s.slots = s.store.PrefetchIDs(s.slots, ids)[:0]
+		for _, id := range ids {
+			handle := s.store.Lock(id)
+			handle.Unlock()
+			if handle.Exists {
+				s.slots = append(s.slots, handle.Slot)
+			}
 		}
-		if s.timer.spend(candidateNanoseconds) {
+		if s.evaluateSlots(); s.timer.spend(len(ids) * candidateNanoseconds) {
 			return
 		}
 	}
-	s.evaluateSlots()
 }
 
 func (s *searcher) searchAllSlots() {

@@ -59,8 +59,8 @@ func (s *searcher) searchSegments() {
 	for _, target := range s.view.Segments {
 		s.queueTask(task{segment: target}, target.Bound(0)+s.maxBoost)
 	}
-	for evaluatedCount := 0; s.hasTask(); evaluatedCount += len(s.candidates) {
-		batchLength := min(max(s.top.limit-len(s.top.hits), evaluatedCount/8, minBatchLength), maxBatchLength)
+	for ; s.hasTask(); s.candidateCount += len(s.candidates) {
+		batchLength := min(max(s.top.limit-len(s.top.hits), s.candidateCount/8, minBatchLength), maxBatchLength)
 		for s.candidates = s.candidates[:0]; len(s.candidates) < batchLength && s.hasTask(); {
 			s.runTask(batchLength)
 		}
@@ -116,7 +116,7 @@ func (s *searcher) evaluateCandidates() {
 	}
 	for _, candidate := range s.candidates {
 		s.layout.PrefetchRow(candidate.slot)
-		s.ranking.LoadGeneration(candidate.slot)
+		s.ranking.PrefetchPlacement(candidate.slot)
 	}
 	for _, candidate := range s.candidates {
 		if candidate.cursor.plan.pending != 0 {
