@@ -1,0 +1,638 @@
+openapi: 3.0.3
+info:
+  title: feeddb
+  version: "1"
+  description: |
+    Ranked feeds and search over a sharded, multi-region database. Routers serve the paths under /v1/;
+    every node serves /healthz, /readyz and /metrics. Unknown keys and URL parameters are errors.
+    docs/api.md explains the semantics, the error codes and the limits.
+security:
+  - bearerToken: []
+  - {} # A cluster on loopback needs no token.
+
+paths:
+  /v1/collections/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    get:
+      operationId: getSchema
+      summary: Read a collection's schema
+      responses:
+        "200": {$ref: "#/components/responses/Schema"}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putSchema
+      summary: Create a collection or change its schema
+      description: Leaving out or retyping a field gives 409. A repeated request changes nothing.
+      parameters:
+        - name: if_version
+          in: query
+          description: Gives 409 unless the collection is at this version. 0 means that it does not exist.
+          schema: {type: integer, format: int64, minimum: 0}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Schema"}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/write:
+    post:
+      operationId: write
+      summary: Apply a batch of ops
+      description: Each op is atomic and the batch is not. Ops on one entity apply in order.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WriteRequest"}}}
+      responses:
+        "200":
+          description: Every op is in the logs of two replicas.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteResponse"}}}
+        "400":
+          description: Nothing is applied. `failures` names each invalid op.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteErrorResponse"}}}
+        "503":
+          description: The ops in `failures` are not acknowledged. Without `failures`, nothing is applied.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteErrorResponse"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/query:
+    post:
+      operationId: query
+      summary: Run a feed or search query
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}
+      responses:
+        "200":
+          description: The exact top hits of the shards that are not missing. Check `degraded`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}}
+        "503":
+          description: The router is not ready, or the shard of a required viewer is missing.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReadErrorResponse"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/collections/{name}/entities/{id}:
+    get:
+      operationId: getEntity
+      summary: Read one entity, with its sets as sorted arrays
+      parameters:
+        - $ref: "#/components/parameters/Collection"
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+        - {name: deadline_ms, in: query, schema: {$ref: "#/components/schemas/Deadline"}}
+      responses:
+        "200":
+          description: The entity.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EntityResponse"}}}
+        "404":
+          description: The collection does not exist, or the shard answered and the entity is not visible.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReadErrorResponse"}}}
+        "503":
+          description: The router is not ready, or the shard did not answer.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReadErrorResponse"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/shards:
+    get:
+      operationId: listShards
+      summary: List the replicas of every shard
+      parameters:
+        - name: digest
+          in: query
+          description: Adds a hash of each full replica's merged state.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: The shard map.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShardList"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe the cluster as this router observes it
+      responses:
+        "200":
+          description: The status, also of a cluster that is not healthy.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List the members and the progress of changes to them
+      responses:
+        "200":
+          description: The members.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{id}/safe-to-stop:
+    get:
+      operationId: checkStop
+      summary: Check whether a node can stop without degrading the cluster
+      parameters: [{$ref: "#/components/parameters/Node"}]
+      responses:
+        "200":
+          description: The result of the check.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StopCheck"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{id}/add:
+    post:
+      operationId: addNode
+      summary: Make a running node a member
+      parameters: [{$ref: "#/components/parameters/Node"}]
+      responses:
+        "200": {$ref: "#/components/responses/MembershipChange"}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{id}/drain:
+    post:
+      operationId: drainNode
+      summary: Move a node's replicas elsewhere, then remove it
+      parameters: [{$ref: "#/components/parameters/Node"}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/MembershipChange"}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{id}/trust-disk:
+    post:
+      operationId: trustDisk
+      summary: Declare that a fenced voter's disk is not rolled back
+      parameters: [{$ref: "#/components/parameters/Node"}]
+      responses:
+        "200": {$ref: "#/components/responses/MembershipChange"}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check that the process runs
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that the node has caught up
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read the node's metrics
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        4XX: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer, description: "A read, write or admin token."}
+
+  parameters:
+    Collection: {name: name, in: path, required: true, schema: {type: string}}
+    Node: {name: id, in: path, required: true, schema: {type: string}}
+
+  responses:
+    Error:
+      description: An error.
+      headers:
+        Retry-After: {description: Seconds to wait before a retry., schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+    Schema:
+      description: The schema with its version.
+      content:
+        application/json:
+          schema: {allOf: [{$ref: "#/components/schemas/Schema"}, {required: [version]}]}
+    MembershipChange:
+      description: The change is committed. Replicas move afterwards.
+      content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+    Health:
+      description: The check passed.
+      content:
+        application/json:
+          schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
+
+  schemas:
+    ID: {type: string, minLength: 1, maxLength: 256, description: At most 256 bytes of UTF-8.}
+    Deadline: {type: integer, minimum: 1, maximum: 60000, default: 50}
+    Strings: {type: array, items: {type: string}}
+    Shards: {type: array, uniqueItems: true, items: {type: integer, minimum: 0}, description: In ascending order.}
+    Operand:
+      description: A value of the field's type. A timestamp is an RFC 3339 string.
+      oneOf: [{type: string}, {type: number}, {type: boolean}]
+    Operands: {type: array, items: {$ref: "#/components/schemas/Operand"}}
+    Fields: {type: object, additionalProperties: true, description: Values by field name. A counter has 64 bits.}
+    Reasons:
+      type: array
+      items:
+        type: string
+        enum: [timeout, node_unreachable, region_unreachable, catching_up, overloaded, replication_lag,
+               schema_not_ready, node_error]
+    Code:
+      type: string
+      enum: [invalid_json, invalid_request, missing_key, invalid_value, limit_exceeded, unknown_collection,
+             unknown_field, unknown_rank_profile, invalid_schema, invalid_token, op_id_required, op_id_invalid,
+             op_id_expired, op_id_in_future, unauthorized, forbidden, not_found, collection_not_found,
+             entity_not_found, method_not_allowed, schema_conflict, version_mismatch, membership_conflict,
+             body_too_large, overloaded, internal, not_ready, shard_missing, schema_leader_unreachable,
+             replicas_unavailable, outcome_unknown, timeout]
+
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {$ref: "#/components/schemas/Code"}
+        message: {type: string, description: Names the parameter and its value.}
+    ErrorResponse:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+
+    Schema:
+      type: object
+      additionalProperties: false
+      required: [fields]
+      properties:
+        version: {type: integer, format: int64, description: Ignored in a request.}
+        fields: {type: object, minProperties: 1, additionalProperties: {$ref: "#/components/schemas/Field"}}
+        rank_profiles: {type: object, additionalProperties: {$ref: "#/components/schemas/RankProfile"}}
+    Field:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {type: string, enum: [counter, set, keyword, keywords, text, number, boolean, timestamp, json]}
+        ttl: {type: string, example: 168h, description: The lifetime of a set's elements. It cannot change.}
+    RankProfile:
+      description: The base score log2(1 + max(0, sum of weight * value)) + unix_ms(time_field) / half_life_ms.
+      type: object
+      additionalProperties: false
+      properties:
+        weights: {type: object, additionalProperties: {type: number, format: double}}
+        time_field: {type: string}
+        half_life: {type: string, example: 24h}
+
+    WriteRequest:
+      type: object
+      additionalProperties: false
+      required: [ops]
+      properties:
+        after: {type: string, description: The token of a write that this batch is ordered after.}
+        ops: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Op"}}
+    Op:
+      description: Any of set, initial, increment, add and remove, or one of delete, restore and purge.
+      type: object
+      additionalProperties: false
+      required: [collection, id]
+      properties:
+        collection: {type: string}
+        id: {$ref: "#/components/schemas/ID"}
+        op_id: {type: string, format: uuid, description: A UUIDv7 under which the op counts once. Required with increment.}
+        set: {type: object, additionalProperties: true, description: Assigns registers. null clears one.}
+        initial: {type: object, additionalProperties: {type: integer, format: int64, nullable: true}}
+        increment: {type: object, additionalProperties: {type: integer, format: int64}}
+        add: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
+        remove: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
+        delete: {type: boolean, description: Hides the entity until a restore.}
+        restore: {type: boolean}
+        purge: {type: boolean, description: Erases the entity permanently.}
+    WriteResponse:
+      type: object
+      additionalProperties: false
+      required: [acknowledged, token]
+      properties:
+        acknowledged: {type: integer}
+        token: {type: string, description: "Of two tokens, the greater by bytes is the later."}
+    WriteErrorResponse:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+        acknowledged: {type: integer}
+        token: {type: string}
+        failures: {type: array, items: {$ref: "#/components/schemas/WriteFailure"}}
+    WriteFailure:
+      type: object
+      additionalProperties: false
+      required: [index, outcome, code, retryable]
+      properties:
+        index: {type: integer}
+        outcome:
+          type: string
+          enum: [refused, unknown]
+          description: A refused attempt never takes effect. An unknown one may, so send the op again.
+        code: {$ref: "#/components/schemas/Code"}
+        message: {type: string}
+        retryable: {type: boolean}
+
+    QueryRequest:
+      type: object
+      additionalProperties: false
+      required: [collection]
+      properties:
+        collection: {type: string}
+        rank_profile: {type: string, description: Required if the collection has several.}
+        limit: {type: integer, minimum: 1, maximum: 1000, default: 20}
+        deadline_ms: {$ref: "#/components/schemas/Deadline"}
+        viewer: {$ref: "#/components/schemas/Viewer"}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}, description: A hit matches at least one.}
+        filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: A hit passes all.}
+        text: {type: string, description: Every word occurs in a hit's text fields.}
+        ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        exclude: {$ref: "#/components/schemas/Exclude"}
+        page_after: {$ref: "#/components/schemas/PageAfter"}
+        stale: {type: string, enum: [include, exclude], default: include}
+        fields: {$ref: "#/components/schemas/Strings"}
+        explain: {type: boolean, default: false}
+    Viewer:
+      type: object
+      additionalProperties: false
+      required: [collection, id]
+      properties:
+        collection: {type: string}
+        id: {$ref: "#/components/schemas/ID"}
+        required: {type: boolean, description: Gives 503 if the viewer's shard is missing. The default with not_in_viewer.}
+    Source:
+      description: A field with in or in_viewer. Without a field it matches everything.
+      type: object
+      additionalProperties: false
+      properties:
+        field: {type: string}
+        in: {$ref: "#/components/schemas/Operands"}
+        in_viewer: {type: string, description: A set field of the viewer.}
+        boost: {type: number, format: double, default: 0}
+    Filter:
+      description: A field with at least one operator. An absent value passes only not_in and not_in_viewer.
+      type: object
+      additionalProperties: false
+      required: [field]
+      properties:
+        field: {type: string}
+        in: {$ref: "#/components/schemas/Operands"}
+        not_in: {$ref: "#/components/schemas/Operands"}
+        in_viewer: {type: string}
+        not_in_viewer: {type: string}
+        gt: {$ref: "#/components/schemas/Operand"}
+        gte: {$ref: "#/components/schemas/Operand"}
+        lt: {$ref: "#/components/schemas/Operand"}
+        lte: {$ref: "#/components/schemas/Operand"}
+    Exclude:
+      type: object
+      additionalProperties: false
+      properties:
+        ids: {$ref: "#/components/schemas/Strings"}
+        viewer_fields: {$ref: "#/components/schemas/Strings"}
+    PageAfter:
+      description: The last hit of the previous page. Its shard and fields are ignored.
+      type: object
+      additionalProperties: false
+      required: [score, id]
+      properties:
+        score: {type: number, format: double}
+        id: {$ref: "#/components/schemas/ID"}
+        shard: {type: integer}
+        fields: {$ref: "#/components/schemas/Fields"}
+
+    QueryResponse:
+      description: Missing shards contributed nothing. Stale shards contributed, but may be over 5 s behind.
+      type: object
+      additionalProperties: false
+      required: [hits, degraded, missing_shards, stale_shards, max_lag_ms, reasons, viewer_missing, took_ms]
+      properties:
+        hits: {type: array, items: {$ref: "#/components/schemas/Hit"}, description: "By descending score, then by id."}
+        degraded: {type: boolean}
+        missing_shards: {$ref: "#/components/schemas/Shards"}
+        stale_shards: {$ref: "#/components/schemas/Shards"}
+        max_lag_ms: {type: integer, format: int64}
+        reasons: {$ref: "#/components/schemas/Reasons"}
+        took_ms: {type: number}
+        viewer_missing: {type: boolean, description: The query ran with empty lists.}
+        explain: {type: array, items: {$ref: "#/components/schemas/CallTrace"}}
+    Hit:
+      type: object
+      additionalProperties: false
+      required: [id, shard, score, fields]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        shard: {type: integer}
+        score: {type: number, format: double, description: The base score plus the highest boost of a matching source.}
+        fields: {$ref: "#/components/schemas/Fields"}
+    CallTrace:
+      type: object
+      additionalProperties: false
+      required: [node, purpose, outcome]
+      properties:
+        node: {type: string}
+        purpose: {type: string, example: primary}
+        outcome: {type: string, description: "ok, unanswered, or one of the reasons."}
+        viewer_lookup: {type: boolean}
+        shards: {type: integer}
+        merged_shards: {type: integer}
+        hits: {type: integer}
+        candidates: {type: integer, description: The entities that the node examined.}
+        sent_ms: {type: number}
+        took_ms: {type: number}
+        node_ms: {type: number}
+    EntityResponse:
+      type: object
+      additionalProperties: false
+      required: [id, shard, fields, degraded, missing_shards, stale_shards, max_lag_ms, reasons, took_ms]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        shard: {type: integer}
+        fields: {$ref: "#/components/schemas/Fields"}
+        degraded: {type: boolean}
+        missing_shards: {$ref: "#/components/schemas/Shards"}
+        stale_shards: {$ref: "#/components/schemas/Shards"}
+        max_lag_ms: {type: integer, format: int64}
+        reasons: {$ref: "#/components/schemas/Reasons"}
+        took_ms: {type: number}
+    ReadErrorResponse:
+      description: The codes entity_not_found and shard_missing come with the coverage keys.
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+        id: {$ref: "#/components/schemas/ID"}
+        shard: {type: integer}
+        degraded: {type: boolean}
+        missing_shards: {$ref: "#/components/schemas/Shards"}
+        stale_shards: {$ref: "#/components/schemas/Shards"}
+        max_lag_ms: {type: integer, format: int64}
+        reasons: {$ref: "#/components/schemas/Reasons"}
+        took_ms: {type: number}
+        viewer_missing: {type: boolean}
+        explain: {type: array, items: {$ref: "#/components/schemas/CallTrace"}}
+
+    ShardList:
+      type: object
+      additionalProperties: false
+      required: [shards]
+      properties:
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    Shard:
+      type: object
+      additionalProperties: false
+      required: [shard, replicas]
+      properties:
+        shard: {type: integer}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Replica:
+      type: object
+      additionalProperties: false
+      required: [node, region, kind]
+      properties:
+        node: {type: string}
+        region: {type: string}
+        kind: {type: string, enum: [full, log]}
+        digest: {type: string}
+        error: {type: string, description: Why the digest is unavailable.}
+
+    Status:
+      type: object
+      additionalProperties: false
+      required: [router, region, healthy, shard_count, map_epoch, collections, regions, nodes]
+      properties:
+        router: {type: string}
+        region: {type: string}
+        healthy: {type: boolean, description: Every node is reachable and every full replica is current.}
+        shard_count: {type: integer}
+        map_epoch: {type: integer, format: int64}
+        collections: {$ref: "#/components/schemas/Strings"}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionStatus"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+    RegionStatus:
+      type: object
+      additionalProperties: false
+      required: [region, missing_shards, stale_shards]
+      properties:
+        region: {type: string}
+        missing_shards: {$ref: "#/components/schemas/Shards"}
+        stale_shards: {$ref: "#/components/schemas/Shards"}
+    NodeStatus:
+      type: object
+      additionalProperties: false
+      required: [id, region, machine, roles, url, reachable]
+      properties:
+        id: {type: string}
+        region: {type: string}
+        machine: {type: string}
+        roles: {$ref: "#/components/schemas/Strings"}
+        url: {type: string}
+        reachable: {type: boolean}
+        error: {type: string}
+        round_trip_ms: {type: number}
+        breaker: {type: string, enum: [closed, open, recovering]}
+        storage: {$ref: "#/components/schemas/StorageStatus"}
+        traffic: {$ref: "#/components/schemas/Traffic"}
+    StorageStatus:
+      type: object
+      additionalProperties: false
+      properties:
+        assigned_shards: {type: integer}
+        serving_shards: {type: integer}
+        stale_shards: {type: integer}
+        max_lag_ms: {type: integer, format: int64}
+        backlog_entries: {type: integer, format: int64}
+        applied_entries: {type: integer, format: int64}
+        log_bytes: {type: integer, format: int64}
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+    Link:
+      type: object
+      additionalProperties: false
+      properties:
+        node: {type: string}
+        reachable: {type: boolean}
+        round_trip_ms: {type: number}
+    Traffic:
+      description: A router's counters since it started.
+      type: object
+      additionalProperties: false
+      properties:
+        queries: {type: integer, format: int64}
+        degraded_queries: {type: integer, format: int64}
+        refused_requests: {type: integer, format: int64}
+        acknowledged_ops: {type: integer, format: int64}
+        failed_ops: {type: integer, format: int64}
+        calls: {type: integer, format: int64}
+        hedges: {type: integer, format: int64}
+        query_latency: {type: array, items: {$ref: "#/components/schemas/LatencyBucket"}, description: Cumulative.}
+    LatencyBucket:
+      type: object
+      additionalProperties: false
+      properties:
+        upper_bound_ms: {type: number}
+        count: {type: integer, format: int64}
+
+    NodeList:
+      type: object
+      additionalProperties: false
+      required: [map_epoch, leader, moving_shards, settled, nodes]
+      properties:
+        map_epoch: {type: integer, format: int64}
+        leader: {type: string, description: The schema leader; empty if none is reachable.}
+        moving_shards: {type: integer}
+        settled: {type: boolean, description: No change of replicas or voters is in progress or due.}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    Member:
+      type: object
+      additionalProperties: false
+      required: [id, region, machine, roles, address, state, reachable]
+      properties:
+        id: {type: string}
+        region: {type: string}
+        machine: {type: string}
+        roles: {$ref: "#/components/schemas/Strings"}
+        address: {type: string}
+        state: {type: string, enum: [active, draining, dead, unlisted]}
+        reachable: {type: boolean}
+        full_shards: {type: integer}
+        log_shards: {type: integer}
+        joining_shards: {type: integer}
+        awaited_voters: {$ref: "#/components/schemas/Strings"}
+    DrainRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        successor: {type: string, description: An unlisted node that joins and takes over the replicas.}
+        force: {type: boolean, description: Accepts the loss of log replicas or of writes that only unreachable nodes hold.}
+    MembershipChange:
+      type: object
+      additionalProperties: false
+      required: [map_epoch]
+      properties:
+        map_epoch: {type: integer, format: int64}
+    StopCheck:
+      type: object
+      additionalProperties: false
+      required: [safe, reasons]
+      properties:
+        safe: {type: boolean}
+        reasons: {$ref: "#/components/schemas/Strings"}
