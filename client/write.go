@@ -144,6 +144,9 @@ func (c *Client) attemptWrite(ctx context.Context, entries []attemptEntry) time.
 	target := c.routers.selectRouter(nil)
 	outgoing := request{method: http.MethodPost, path: "/v1/write", body: encodeAttempt(c.AfterToken(), entries), timeout: c.options.RequestTimeout}
 	incoming, err := c.send(ctx, target, outgoing)
+	if GetCode(err) == api.CodeInvalidToken {
+		c.discardToken()
+	}
 	var answer api.WriteResponse
 	isDecoded := json.Unmarshal(incoming.body, &answer) == nil
 	if err == nil && (!isDecoded || answer.Acknowledged != len(entries)) {
@@ -201,4 +204,11 @@ func (c *Client) ObserveToken(token string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.afterToken = max(c.afterToken, token)
+}
+
+// discardToken keeps an invalid argument of ObserveToken from failing every later write.
+func (c *Client) discardToken() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.afterToken = ""
 }

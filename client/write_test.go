@@ -160,3 +160,11 @@ func TestWriterFailsItsOpsWhenTheContextEnds(t *testing.T) {
 		t.Errorf("Close = %v and the callback received %v, expected nil and context.Canceled", err, result)
 	}
 }
+
+func TestInvalidTokenIsDiscarded(t *testing.T) {
+	client := newTestClient(t, Options{}, respondWithError(api.CodeInvalidToken))
+	client.ObserveToken("not a token")
+	if err := client.Write(t.Context(), newView("v1")); GetCode(err) != api.CodeInvalidToken || client.AfterToken() != "" {
+		t.Errorf("error = %v and token = %q, expected invalid_token and no token", err, client.AfterToken())
+	}
+}

@@ -129,6 +129,9 @@ class Client:
             body = encode_attempt(self._after_token, entries)
             response = self._transport.send_once("POST", "/v1/write", body, self._request_timeout_s)
             self.observe_token(response.body.get("token", ""))
+            if isinstance(response.error, ApiError) and response.error.code == "invalid_token":
+                with self._token_lock:  # An invalid argument of observe_token must not fail every later write.
+                    self._after_token = ""
             record_response(entries, response)
             if any(entry.pending.is_permanent for entry in entries):
                 return False
