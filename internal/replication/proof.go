@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -159,12 +160,23 @@ func (f *Freshness) Evaluate(now time.Duration) stream.Coverage {
 	if coverage.MaxLag <= StaleAfter {
 		return coverage
 	}
-	index := 0
-	for id := range f.serving.All() {
-		if now-f.proofs[index] > StaleAfter {
+	for id, lag := range f.Lags(now) {
+		if lag > StaleAfter {
 			coverage.Stale.Add(id)
 		}
-		index++
 	}
 	return coverage
+}
+
+// Lags iterates over the shards in service and the ages of their proofs at now.
+func (f *Freshness) Lags(now time.Duration) iter.Seq2[shard.ID, time.Duration] {
+	return func(yield func(shard.ID, time.Duration) bool) {
+		index := 0
+		for id := range f.serving.All() {
+			if !yield(id, now-f.proofs[index]) {
+				return
+			}
+			index++
+		}
+	}
 }

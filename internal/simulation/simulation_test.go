@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed   = flag.Uint64("seed", 1, "first seed of TestSeeds")
+	seedCount   = flag.Uint64("seeds", 300, "number of seeds of TestSeeds")
+	maxFailures = flag.Int("max-failures", 20, "number of failed seeds after which a test stops")
+	isTraced    = flag.Bool("events", false, "print the events of each run")
+)
+
+// runSeeds simulates seeds on all processors and returns the summed counts.
+func runSeeds(t *testing.T, seeds []uint64) map[string]int {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var trace io.Writer
+	if *isTraced {
+		trace = os.Stdout
+	}
+	var mutex sync.Mutex
+	counts, failureCount := map[string]int{}, 0
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := 0; index < len(seeds) && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			result, err := Run(seeds[index], trace)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for kind, count := range result.Counts {
+				counts[kind] += count
+			}
+			if err != nil {
+				t.Error(err)
+				failureCount++
+			}
+			if failureCount >= *maxFailures {
+				return fmt.Errorf("stopped after %d failed seeds", failureCount)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return counts
+}
+
+func TestSeeds(t *testing.T) {
+	var seeds []uint64
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	counts := runSeeds(t, seeds)
+	t.Logf("%d seeds from %d: %v", len(seeds), *firstSeed, counts)
+	if len(seeds) < 300 {
+		return
+	}
+	for _, kind := range []string{
+		"acknowledged", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "log replica fetch", "backlog fetch",
+		"snapshot installed", "shard dropped", "truncation", "reclaim", "torn write", "storage failure", "power loss",
+		"old disk", "empty disk", "corrupt disk", "split", "add", "drain", "degraded read",
+	} {
+		if counts[kind] == 0 {
+			t.Errorf("no seed had the event %q", kind)
+		}
+	}
+}
+
+func TestRegressionSeeds(t *testing.T) {
+	content, err := os.ReadFile("testdata/regression_seeds.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var seeds []uint64
+	for line := range strings.Lines(string(content)) {
+		numbers, _, _ := strings.Cut(line, "#")
+		for number := range strings.FieldsSeq(numbers) {
+			var seed uint64
+			if _, err := fmt.Sscan(number, &seed); err != nil {
+				t.Fatalf("seed %q: %v", number, err)
+			}
+			seeds = append(seeds, seed)
+		}
+	}
+	runSeeds(t, seeds)
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	fingerprints := map[uint64]bool{}
+	for seed := range uint64(20) {
+		first, _ := Run(seed, nil)
+		second, _ := Run(seed, io.Discard)
+		if first.Fingerprint != second.Fingerprint || fingerprints[first.Fingerprint] {
+			t.Errorf("seed %d: fingerprints %x and %x, expected equal ones that no other seed has", seed, first.Fingerprint, second.Fingerprint)
+		}
+		fingerprints[first.Fingerprint] = true
+	}
+}
