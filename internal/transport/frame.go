@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
 )
@@ -12,7 +13,7 @@ import (
 // MaxBodySize is the largest body of a message, call or reply, in bytes.
 const MaxBodySize = 128 << 20
 
-const headerSize = 14
+const headerSize = 22
 
 type frameKind uint8
 
@@ -23,14 +24,16 @@ const (
 	kindReply                          // Also accepts a hello.
 	kindError                          // The body is the handler's error text.
 	kindRefusal                        // No handler ran; the body is the reason. Also refuses a hello.
-	kindHeartbeat                      // Shows the dialer that its frames arrive.
+	kindHeartbeat                      // Shows the dialer that its frames arrive, and the listener the dialer's clock.
 )
 
 type frame struct {
 	kind   frameKind
 	method Method
 	callID uint64
-	body   []byte
+	// sendTime is the dialer's readClock when it accepted the frame, and 0 in the other direction.
+	sendTime time.Duration
+	body     []byte
 }
 
 func (f frame) size() int { return headerSize + len(f.body) }
@@ -38,7 +41,8 @@ func (f frame) size() int { return headerSize + len(f.body) }
 func (f frame) appendTo(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.body)))
 	buffer = append(buffer, byte(f.kind), f.method)
-	return append(codec.AppendUint64(buffer, f.callID), f.body...)
+	buffer = codec.AppendUint64(codec.AppendUint64(buffer, f.callID), uint64(f.sendTime))
+	return append(buffer, f.body...)
 }
 
 // readFrame reads one frame, whose body the caller owns.
@@ -49,6 +53,7 @@ func readFrame(reader *bufio.Reader, maxBodySize uint32) (frame, error) {
 	}
 	bodySize := binary.LittleEndian.Uint32(header)
 	decoded := frame{kind: frameKind(header[4]), method: header[5], callID: binary.LittleEndian.Uint64(header[6:])}
+	decoded.sendTime = time.Duration(binary.LittleEndian.Uint64(header[14:]))
 	if decoded.kind < kindHello || decoded.kind > kindHeartbeat {
 		return frame{}, newFrameKindError(decoded.kind)
 	}

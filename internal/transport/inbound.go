@@ -18,7 +18,9 @@ const acceptRetryInterval = 100 * time.Millisecond
 type Request struct {
 	From shardmap.NodeID
 	// Body belongs to the handler until Reply or ReplyError, and permanently in a one-way message.
-	Body     []byte
+	Body []byte
+	// Received is when the request would have arrived at the connection's usual transit time. Its age
+	// therefore includes time in the sender's queue, in a partition, and in the socket while this node was paused.
 	Received time.Time
 
 	connection *inboundConnection // nil in a one-way message, and after the reply.
@@ -53,6 +55,7 @@ type inboundConnection struct {
 	transport *Transport
 	sender    *sender
 	cancel    context.CancelCauseFunc
+	transit   transitEstimator // Used only by the reader.
 	// needsHeartbeat is set if a frame has arrived since the last one was sent.
 	needsHeartbeat atomic.Bool
 	isInHandler    atomic.Bool
@@ -100,15 +103,19 @@ func (c *inboundConnection) sendFrame(outgoing frame) {
 
 func (c *inboundConnection) receiveFrame(received frame) error {
 	hello := &c.sender.session.hello
-	request := &Request{From: hello.from, Body: received.body, Received: time.Now()}
+	now := time.Now()
+	excessTransit := c.transit.recordFrame(received.sendTime, now.Sub(processStart))
+	request := &Request{From: hello.from, Body: received.body, Received: now.Add(-excessTransit)}
+	c.needsHeartbeat.Store(true)
 	switch received.kind {
+	case kindHeartbeat:
+		return nil
 	case kindMessage:
 	case kindCall:
 		request.connection, request.callID, request.buffer = c, received.callID, received.body
 	default:
 		return newFrameKindError(received.kind)
 	}
-	c.needsHeartbeat.Store(true)
 	handler := c.transport.handlers[received.method].Load()
 	if handler == nil {
 		request.sendReply(kindRefusal, fmt.Appendf(nil, "method %d has no handler", received.method))

@@ -57,8 +57,8 @@ func (n *testNetwork) startNode(id shardmap.NodeID, adjustments ...func(*Options
 }
 
 func requireNoError(t testing.TB, err error) {
-	t.Helper()
 	if err != nil {
+		t.Helper()
 		t.Fatal(err)
 	}
 }

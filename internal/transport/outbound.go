@@ -96,9 +96,13 @@ func (c *outboundConnection) flushBacklog(sender *sender) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sender = sender
+	_ = c.enqueueLocked(frame{kind: kindHeartbeat, sendTime: readClock()}) // The reference for the backlog's age.
 	for _, queued := range c.backlog {
 		if _, isPending := c.pending[queued.callID]; isPending || queued.kind == kindMessage {
-			_ = c.enqueueLocked(queued) // Cannot fail: the backlog has the sender's limits.
+			if err := c.enqueueLocked(queued); err != nil {
+				c.cancel(ErrQueueFull)
+				break
+			}
 		}
 	}
 	c.backlog = nil
@@ -148,7 +152,7 @@ func (c *outboundConnection) enqueueLocked(outgoing frame) error {
 	case c.backlogBytes >= maxQueuedBytes:
 		return c.recordOverflow()
 	default:
-		c.backlog = append(c.backlog, frame{outgoing.kind, outgoing.method, outgoing.callID, slices.Clone(outgoing.body)})
+		c.backlog = append(c.backlog, frame{outgoing.kind, outgoing.method, outgoing.callID, outgoing.sendTime, slices.Clone(outgoing.body)})
 		c.backlogBytes += outgoing.size()
 	}
 	if err != nil {
@@ -165,7 +169,7 @@ func (c *outboundConnection) recordOverflow() error {
 func (c *outboundConnection) sendMessage(method Method, body []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.enqueueLocked(frame{kind: kindMessage, method: method, body: body})
+	return c.enqueueLocked(frame{kind: kindMessage, method: method, sendTime: readClock(), body: body})
 }
 
 // startCall queues a call. After an error, which always wraps ErrNotSent, done does not run.
@@ -181,7 +185,7 @@ func (c *outboundConnection) startCall(method Method, body []byte, timeout time.
 		return 0, c.recordOverflow()
 	}
 	c.lastCallID++
-	if err := c.enqueueLocked(frame{kind: kindCall, method: method, callID: c.lastCallID, body: body}); err != nil {
+	if err := c.enqueueLocked(frame{kind: kindCall, method: method, callID: c.lastCallID, sendTime: now, body: body}); err != nil {
 		return 0, err
 	}
 	c.pending[c.lastCallID] = pendingCall{deadline: now + timeout, done: done}

@@ -4,14 +4,18 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/security"
@@ -24,22 +28,22 @@ const (
 	replySize    = 3072
 )
 
-// BenchmarkCalls reports the CPU time of both ends per call. Each client fans out to three peer processes,
-// which answer from a worker goroutine, as a router and storage nodes do.
+// BenchmarkCalls reports the CPU time of both ends per call, and the latency of a fan-out. Fan-outs arrive at
+// random times. Each calls three peer processes, which answer from a worker goroutine as storage nodes do.
 func BenchmarkCalls(b *testing.B) {
 	for _, workload := range []callWorkload{
-		{clientCount: 1}, {clientCount: 4}, {clientCount: 64},
-		{clientCount: 1, useTLS: true}, {clientCount: 64, useTLS: true},
-		{clientCount: 64, roundTrip: 12 * time.Millisecond},
+		{rate: 1000}, {rate: 4000}, {rate: 10000},
+		{rate: 1000, useTLS: true}, {rate: 10000, useTLS: true},
+		{rate: 1000, roundTrip: 12 * time.Millisecond}, {rate: 10000, roundTrip: 12 * time.Millisecond},
 	} {
-		b.Run(fmt.Sprintf("clients=%d/tls=%t/rtt=%v", workload.clientCount, workload.useTLS, workload.roundTrip), workload.run)
+		b.Run(fmt.Sprintf("rate=%v/tls=%t/rtt=%v", workload.rate, workload.useTLS, workload.roundTrip), workload.run)
 	}
 }
 
 type callWorkload struct {
-	clientCount int
-	useTLS      bool
-	roundTrip   time.Duration
+	rate      float64 // Fan-outs per second.
+	useTLS    bool
+	roundTrip time.Duration
 }
 
 func (w callWorkload) run(b *testing.B) {
@@ -56,31 +60,54 @@ func (w callWorkload) run(b *testing.B) {
 	for _, id := range peers {
 		defer startPeerProcess(network, id, issuerDirectory)()
 	}
-	var startedCount atomic.Int64
-	var clients sync.WaitGroup
+	var fanOuts sync.WaitGroup
+	fanOuts.Add(b.N)
+	body, latencies := make([]byte, requestSize), make([]time.Duration, b.N)
 	b.ResetTimer()
-	for range w.clientCount {
-		clients.Go(func() {
-			var calls sync.WaitGroup
-			body := make([]byte, requestSize)
-			done := func(reply []byte, err error) {
-				if len(reply) != replySize {
-					b.Errorf("reply of %d bytes, error %v", len(reply), err)
-				}
-				Release(reply)
-				calls.Done()
+	generateArrivals(b, w.rate, func(index int, arrivalTime time.Duration) {
+		var replyCount atomic.Int32
+		done := func(reply []byte, err error) {
+			if len(reply) != replySize {
+				b.Errorf("reply of %d bytes, error %v", len(reply), err)
 			}
-			for startedCount.Add(1) <= int64(b.N) {
-				calls.Add(len(peers))
-				for _, id := range peers {
-					caller.Go(id, ClassQuery, methodCustom, body, testTimeout, done)
-				}
-				calls.Wait()
+			Release(reply)
+			if int(replyCount.Add(1)) == len(peers) {
+				latencies[index] = readClock() - arrivalTime
+				fanOuts.Done()
 			}
-		})
-	}
-	clients.Wait()
+		}
+		for _, id := range peers {
+			caller.Go(id, ClassQuery, methodCustom, body, testTimeout, done)
+		}
+	})
+	fanOuts.Wait()
 	b.StopTimer()
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-us")
+	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-us")
+}
+
+// generateArrivals runs arrive b.N times as a Poisson process. It waits on a timerfd, which wakes the process
+// as a socket does. Go's own timers would group the arrivals by millisecond.
+func generateArrivals(b *testing.B, rate float64, arrive func(index int, arrivalTime time.Duration)) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	requireNoError(b, err)
+	timer := os.NewFile(uintptr(descriptor), "timerfd")
+	defer timer.Close()
+	poller, err := timer.SyscallConn()
+	requireNoError(b, err)
+	random, arrivalTime := rand.New(rand.NewPCG(1, 1)), readClock()
+	for index := range b.N {
+		arrivalTime += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		requireNoError(b, poller.Read(func(descriptor uintptr) bool {
+			delay := arrivalTime - readClock()
+			if delay > 0 {
+				requireNoError(b, unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil))
+			}
+			return delay <= 0
+		}))
+		arrive(index, arrivalTime)
+	}
 }
 
 func startBenchmarkNode(network *testNetwork, id shardmap.NodeID, issuerDirectory string) *Transport {
