@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"runtime"
 	"syscall"
@@ -70,26 +69,41 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 }
 
 func (s *Store) openDatabase() (err error) {
-	s.databaseConfig = s.newDatabaseConfig()
-	if s.database, err = pebble.Open(s.joinPath("pebble"), s.databaseConfig); err != nil {
-		return classifyOpenError(err)
+	fileSystem, directory, staging := s.options.FS, s.joinPath("pebble"), s.joinPath(stagingDirectory)
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
 	}
-	// Pebble's lock now shows that no other process uses the staging directory.
-	staging := s.joinPath(stagingDirectory)
-	if err = errors.Join(s.options.FS.RemoveAll(staging), s.options.FS.MkdirAll(staging, 0o700)); err != nil {
-		return errors.Join(err, s.database.Close())
+	s.databaseConfig = s.newDatabaseConfig()
+	if s.databaseConfig.Lock, err = pebble.LockDirectory(directory, fileSystem); err != nil {
+		return fmt.Errorf("lock the directory: %w", err)
+	}
+	_, err = pebble.Peek(directory, fileSystem) // Refuses the format of a newer Pebble.
+	err = errors.Join(err, fileSystem.RemoveAll(staging), fileSystem.MkdirAll(staging, 0o700),
+		syncDirectory(fileSystem, s.options.Directory), syncDirectory(fileSystem, fileSystem.PathDir(s.options.Directory)))
+	if err == nil {
+		if s.database, err = pebble.Open(directory, s.databaseConfig); isDamage(err) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, s.databaseConfig.Lock.Close())
 	}
 	return nil
 }
 
-// classifyOpenError tells damage from trouble with the environment, such as a held lock, a full
-// disk or missing permissions. Pebble marks only some of the errors that damage causes.
-func classifyOpenError(err error) error {
-	_, isSystemError := errors.AsType[syscall.Errno](err)
-	if pebble.IsCorruptionError(err) || isSystemError && errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
 	}
-	return err
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// isDamage classifies an error of pebble.Open. Pebble does not mark a missing or truncated file as
+// corruption, so everything is damage except a refusal by the operating system, such as a full disk.
+func isDamage(err error) bool {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	return err != nil && (!isSystemError || errno == syscall.ENOENT)
 }
 
 // appendStoredValue appends the value of key, or nothing if there is none.

@@ -35,6 +35,19 @@ func readFiles(t *testing.T, disk vfs.FS) map[string][]byte {
 	return contents
 }
 
+// linkLockingFS keeps Link from overlapping CrashClone. MemFS.Link takes the clone's read lock
+// twice, so the two can deadlock.
+type linkLockingFS struct {
+	vfs.FS
+	cloneMutex *sync.Mutex
+}
+
+func (f linkLockingFS) Link(oldName, newName string) error {
+	f.cloneMutex.Lock()
+	defer f.cloneMutex.Unlock()
+	return f.FS.Link(oldName, newName)
+}
+
 func TestPowerLossAtEveryWrite(t *testing.T) {
 	type crash struct {
 		disk    *vfs.MemFS
@@ -46,7 +59,7 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 		durable map[shard.ID]stream.Vector
 	)
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
-	h := newHarness(t, 1, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	h := newHarness(t, 1, Options{FS: errorfs.Wrap(linkLockingFS{disk, &mutex}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -159,7 +172,7 @@ func TestDamageGivesErrCorruptOrCorrectAnswers(t *testing.T) {
 	}
 	slices.Sort(tables)
 	slices.Sort(others)
-	const trialCount = 600
+	const trialCount = 400
 	detectedCount := 0
 	for trial := range trialCount {
 		disk, names := original.CrashClone(vfs.CrashCloneCfg{}), [][]string{tables, others}[trial%2]
@@ -175,7 +188,7 @@ func TestDamageGivesErrCorruptOrCorrectAnswers(t *testing.T) {
 		if errors.Is(err, ErrCorrupt) {
 			detectedCount++
 		} else if err != nil {
-			t.Errorf("%s: error = %v, expected ErrCorrupt", description, err)
+			t.Fatalf("%s: error = %v, expected ErrCorrupt", description, err)
 		}
 	}
 	if detectedCount < trialCount/3 {

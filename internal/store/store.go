@@ -144,7 +144,7 @@ func (s *Store) Close() (err error) {
 		for _, collectionIndex := range s.collections.Load().indexes {
 			err = errors.Join(err, collectionIndex.Close())
 		}
-		err = errors.Join(err, s.database.Close())
+		err = errors.Join(err, s.database.Close(), s.databaseConfig.Lock.Close())
 	})
 	return err
 }
