@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/feeddb/feeddb/internal/config"
+	"github.com/feeddb/feeddb/internal/server"
+)
+
+func init() { register(newServerCommand) }
+
+func newServerCommand() *cobra.Command {
+	var node config.Node
+	var exitsWithStdin bool
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run one node",
+		Long: "Run one node until SIGINT or SIGTERM.\n" +
+			"The node listens on loopback unless told otherwise, and needs credentials to listen anywhere else.",
+		Example: "  feeddb server --config /etc/feeddb/feeddb.yaml\n" +
+			"  feeddb server --topology topology.yaml --id a-1 --data-dir data/a-1",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := node.Load(command.Flags()); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			if exitsWithStdin {
+				go func() {
+					_, _ = io.Copy(io.Discard, command.InOrStdin())
+					cancel()
+				}()
+			}
+			return server.Run(ctx, node)
+		},
+	}
+	node.AddFlags(command.Flags())
+	command.Flags().BoolVar(&exitsWithStdin, "exit-with-stdin", false, "shut down when standard input closes, as it does when a local cluster's launcher ends")
+	command.Flags().Lookup("exit-with-stdin").Hidden = true
+	return command
+}

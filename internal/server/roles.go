@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/membership"
+	"github.com/feeddb/feeddb/internal/membership/planner"
+	"github.com/feeddb/feeddb/internal/readservice"
+	"github.com/feeddb/feeddb/internal/replica"
+	"github.com/feeddb/feeddb/internal/router"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/store"
+)
+
+func (n *node) startRouter(context.Context) error {
+	if !n.config.Self.HasRole(shardmap.RoleRouter) {
+		return nil
+	}
+	n.router = router.New(router.Options{
+		Self: n.config.Self, Transport: n.transport, Meta: n.meta.Cache(), MetaClient: n.meta.Client(),
+		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
+	})
+	n.addCloser(func() error { n.router.Close(); return nil })
+	return nil
+}
+
+// startStorage blocks until the node has learned the cluster's metadata and loaded its data.
+func (n *node) startStorage(ctx context.Context) error {
+	if !n.config.Self.HasRole(shardmap.RoleStorage) {
+		return nil
+	}
+	state, err := n.meta.Cache().Wait(ctx)
+	if err != nil {
+		return err
+	}
+	storage, err := replica.Open(replica.Options{
+		Self: n.config.Self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
+		Transport: n.transport, Meta: n.meta.Cache(),
+		StoreOptions: store.Options{BlockCacheBytes: n.config.BlockCacheMiB << 20, ListCacheBytes: n.config.ListCacheMiB << 20},
+		RetryWindow:  n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(storage.Close)
+	reads := readservice.Start(readservice.Options{
+		Transport: n.transport, Replica: storage, GetStore: func() readservice.Store { return storage.Store() },
+		ShardCount: len(state.Map.Shards), Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
+	})
+	n.addCloser(func() error { reads.Close(); return nil })
+	n.replica.Store(storage)
+	go func() {
+		select {
+		case err := <-storage.Failed():
+			n.fail(err)
+		case <-ctx.Done():
+		}
+	}()
+	return nil
+}
+
+func (n *node) startMembership(ctx context.Context) error {
+	if _, err := n.meta.Cache().Wait(ctx); err != nil {
+		return err
+	}
+	options := membership.Options{
+		Meta: n.meta, Transport: n.transport, Planner: planner.Options{RebuildTimeout: n.config.RebuildTimeout},
+		Logger: n.logger, Registry: n.registry,
+	}
+	if storage := n.replica.Load(); storage != nil {
+		options.Storage = storage
+	}
+	service := membership.Start(options)
+	service.RegisterHandlers(n.extraRoutes)
+	n.addCloser(func() error { service.Close(); return nil })
+	return nil
+}
+
+// checkReady returns nil once every role of the node has caught up.
+func (n *node) checkReady() error {
+	if n.meta.Cache().Current() == nil {
+		return errors.New("waiting for the cluster's metadata")
+	}
+	if n.config.Self.HasRole(shardmap.RoleStorage) {
+		storage := n.replica.Load()
+		if storage == nil {
+			return errors.New("loading the data directory")
+		}
+		if err := storage.Ready(); err != nil {
+			return err
+		}
+	}
+	if n.router != nil {
+		return n.router.Ready()
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+// Package server assembles the parts of one node according to its roles, and runs them.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/config"
+	"github.com/feeddb/feeddb/internal/fault"
+	"github.com/feeddb/feeddb/internal/meta"
+	"github.com/feeddb/feeddb/internal/replica"
+	"github.com/feeddb/feeddb/internal/router"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/transport"
+	"github.com/gofrs/flock"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+)
+
+// node holds the parts of a running node.
+type node struct {
+	config   config.Node
+	logger   *slog.Logger
+	registry *prometheus.Registry
+	// fail stops the node with an error.
+	fail context.CancelCauseFunc
+	// closers run in reverse order when the node stops.
+	closers []func() error
+	// extraRoutes holds the HTTP endpoints that are not part of package httpapi.
+	extraRoutes *http.ServeMux
+
+	faults    *fault.Injector
+	transport *transport.Transport
+	meta      *meta.Service
+	router    *router.Router               // Nil without the router role.
+	replica   atomic.Pointer[replica.Node] // Nil until a storage node has opened its data.
+}
+
+// Run runs a node until ctx is done or the node fails.
+func Run(ctx context.Context, settings config.Node) error {
+	nodeContext, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: http.NewServeMux()}
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	for _, start := range []func(context.Context) error{n.lockDataDirectory, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
+		if err := start(nodeContext); err != nil {
+			fail(err)
+			break
+		}
+	}
+	<-nodeContext.Done()
+	var err error
+	if ctx.Err() == nil {
+		err = context.Cause(nodeContext)
+	}
+	for _, closePart := range slices.Backward(n.closers) {
+		err = errors.Join(err, closePart())
+	}
+	return err
+}
+
+func newLogger(settings config.Node) *slog.Logger {
+	options := &slog.HandlerOptions{Level: settings.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if settings.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return slog.New(handler).With("node", settings.Self.ID)
+}
+
+func (n *node) addCloser(closePart func() error) { n.closers = append(n.closers, closePart) }
+
+func (n *node) lockDataDirectory(context.Context) error {
+	directory := n.config.DataDirectory
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("create the data directory: %w", err)
+	}
+	lock := flock.New(filepath.Join(directory, "lock"))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return fmt.Errorf("lock data directory %s: %w", directory, err)
+	}
+	if !locked {
+		return fmt.Errorf("data directory %s is in use by another feeddb process", directory)
+	}
+	n.addCloser(lock.Unlock)
+	return nil
+}
+
+// startMeta connects the node to its peers and follows the cluster's metadata.
+func (n *node) startMeta(context.Context) (err error) {
+	if n.faults, err = fault.Open(n.config.FaultDirectory, n.config.Self); err != nil {
+		return err
+	}
+	cache, err := meta.OpenCache(meta.CacheOptions{
+		Directory: filepath.Join(n.config.DataDirectory, "meta"), InitialNodes: n.config.Topology.Nodes, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	resolveNode := func(id shardmap.NodeID) (shardmap.Node, bool) {
+		// A local cluster may be reopened on other ports than those in its shard map.
+		if peer, found := n.config.Topology.FindNode(id); found && n.faults != nil {
+			return peer, true
+		}
+		return cache.ResolveNode(id)
+	}
+	n.transport, err = transport.New(transport.Options{
+		Self: n.config.Self, Cluster: n.config.Topology.Cluster, ListenAddress: n.config.PeerListen,
+		Resolve: resolveNode, Faults: n.faults, Logger: n.logger, Registry: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(n.transport.Close)
+	n.meta, err = meta.Start(meta.Options{
+		Self: n.config.Self, Cache: cache, Transport: n.transport, ShardCount: n.config.Topology.ShardCount,
+		Logger: n.logger, Registry: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(n.meta.Close)
+	n.transport.Handle(storageapi.MethodPing, func(request *transport.Request) { request.Reply(nil) })
+	n.transport.Start()
+	return nil
+}
