@@ -42,8 +42,17 @@ func (c *Clock) RemovePeer(peer string) {
 // PeerCount returns the number of peers whose clock is known.
 func (c *Clock) PeerCount() int { return len(c.peerOffsets) }
 
-// Physical returns the corrected physical time, given the local wall clock.
+// Physical returns the corrected physical time, given the local wall clock. Of two middle clocks
+// the slower is the median, because a timestamp that is too high cannot be undone.
 func (c *Clock) Physical(now time.Duration, wall time.Time) time.Time {
+	if median := c.selectClock(now, wall, len(c.peerOffsets)/2); median.Sub(wall).Abs() > MaxSkew {
+		return median
+	}
+	return wall
+}
+
+// selectClock returns the reading at the given rank among the local and peer clocks.
+func (c *Clock) selectClock(now time.Duration, wall time.Time, rank int) time.Time {
 	if !c.isSorted {
 		c.sortedOffsets = c.sortedOffsets[:0]
 		for _, offset := range c.peerOffsets {
@@ -52,19 +61,14 @@ func (c *Clock) Physical(now time.Duration, wall time.Time) time.Time {
 		slices.Sort(c.sortedOffsets)
 		c.isSorted = true
 	}
-	// Of two middle values the lower is the median: a timestamp that is too high cannot be undone.
-	local := wall.UnixMilli() - now.Milliseconds()
-	median, middle := local, len(c.sortedOffsets)/2
-	if middle < len(c.sortedOffsets) {
-		median = min(median, c.sortedOffsets[middle])
+	offset := wall.UnixMilli() - now.Milliseconds()
+	if rank < len(c.sortedOffsets) {
+		offset = min(offset, c.sortedOffsets[rank])
 	}
-	if middle > 0 {
-		median = max(median, c.sortedOffsets[middle-1])
+	if rank > 0 {
+		offset = max(offset, c.sortedOffsets[rank-1])
 	}
-	if max(median-local, local-median) <= MaxSkew.Milliseconds() {
-		return wall
-	}
-	return time.UnixMilli(median + now.Milliseconds())
+	return time.UnixMilli(offset + now.Milliseconds())
 }
 
 // Next returns a timestamp that is at least physical and above every one issued or observed.
@@ -81,8 +85,9 @@ func (c *Clock) Observe(timestamp Timestamp) { c.last = max(c.last, timestamp) }
 
 // ObserveToken is Observe for a timestamp from a client. It returns false and changes nothing
 // if the token is too far ahead for a node of the cluster to have issued it.
-func (c *Clock) ObserveToken(token Timestamp, physical time.Time) bool {
-	if token > max(FromTime(physical.Add(MaxTokenLead)), c.last+1<<logicalBits) {
+func (c *Clock) ObserveToken(token Timestamp, now time.Duration, wall time.Time) bool {
+	fasterMedian := c.selectClock(now, wall, (len(c.peerOffsets)+1)/2)
+	if token > max(FromTime(fasterMedian.Add(MaxTokenLead)), c.last+1<<logicalBits) {
 		return false
 	}
 	c.Observe(token)

@@ -44,13 +44,14 @@ func (r *replica) getVouchedPairs() (mask uint64) {
 
 // configurePairs follows the layout. A pair that appears after the map was confirmed has
 // acknowledged nothing through an earlier incarnation, so the replica vouches for it at once.
+// Coverage starts again: a sealed pair's entries may have reached the other pairs after it was measured.
 func (m *Machine) configurePairs(replica *replica) {
 	previous := replica.pairs
 	replica.pairs = nil
 	for _, pair := range replica.layout.AllPairs() {
 		state := pairState{pair: pair, isVouched: replica.isMapConfirmed && pair.Contains(m.getMember(replica))}
 		if index := slices.IndexFunc(previous, func(p pairState) bool { return p.pair == pair }); index >= 0 {
-			state = previous[index]
+			state.isVouched = previous[index].isVouched
 		}
 		replica.pairs = append(replica.pairs, state)
 	}

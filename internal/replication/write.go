@@ -67,9 +67,9 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	m.now = now
 	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
 	write.Reply.Failures = write.Reply.Failures[:0]
-	physical := m.clock.Physical(now, m.options.WallClock())
-	batchRefusal := m.checkBatch(write, physical)
-	timestamp := hlc.FromTime(physical)
+	wall := m.options.WallClock()
+	batchRefusal := m.checkBatch(write, wall)
+	timestamp := hlc.FromTime(m.clock.Physical(now, wall))
 	for index := range write.Ops {
 		op := &write.Ops[index]
 		replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull))
@@ -94,7 +94,7 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	}
 }
 
-func (m *Machine) checkBatch(write *Write, physical time.Time) api.Code {
+func (m *Machine) checkBatch(write *Write, wall time.Time) api.Code {
 	switch {
 	case m.now-write.SentAt > storageapi.MaxWriteDelay:
 		// The client may have moved on, and a timestamp issued now would overwrite its later writes.
@@ -103,7 +103,7 @@ func (m *Machine) checkBatch(write *Write, physical time.Time) api.Code {
 		return api.CodeOverloaded
 	case m.clock.PeerCount() == 0: // Nothing could yet outvote a wrong wall clock.
 		return api.CodeNotReady
-	case !m.clock.ObserveToken(write.After, physical):
+	case !m.clock.ObserveToken(write.After, m.now, wall):
 		return api.CodeInvalidToken
 	}
 	return ""

@@ -136,8 +136,8 @@ func (p *process) finishWrite(write *replication.Write) {
 			op.admittedCount--
 		}
 		isExpired := failure.Code == api.CodeOpIDExpired
-		if isExpired && w.now-op.createdAt < w.scenario.retryWindow {
-			w.failf("clock", "%s refuses op %d as expired after %v", p.ID, op.index, w.now-op.createdAt)
+		if isExpired && w.now-op.createdAt < w.scenario.retryWindow || failure.Code == api.CodeInvalidToken {
+			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
 		if !isExpired && p.mustBeAvailable() && p.freshness.Active.Contains(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
