@@ -65,7 +65,10 @@ func (n *benchmarkNode) listFeedCases() []queryCase {
 		vary("one-shard", func(feed *nodeQuery, _ *workload.Random) { feed.scope.Shards = shard.SetOf(0) }),
 		varyPage("tenth-page", "hot", 450),
 		varyPage("tied-scores", "flat", 0),
-		varyPage("tied-page-1000", "flat", 50_000),
+		vary("page-by-id", func(feed *nodeQuery, random *workload.Random) {
+			feed.plan = query.Plan{Profile: *n.collection.FindProfile("flat"), Fields: feed.plan.Fields}
+			feed.plan.PageAfter = &query.Cursor{ID: workload.AppendID(nil, workload.ItemPrefix, random.Uint32N(uint32(n.ItemCount)))}
+		}),
 		varyPage("newest", "newest", 0),
 		varyPage("most-hidden", "hides", 0),
 		varyLanguage("rare-language", workload.LanguageName(workload.RareLanguage)),

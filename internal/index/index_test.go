@@ -42,6 +42,8 @@ func TestSearchStopsEarly(t *testing.T) {
 		"tied scores": {"tied", query.Plan{Sources: []query.Source{{Condition: f.newInCondition("language", "1", "2"), Boost: 2.5}}}},
 		"time window": {"hot", query.Plan{Filters: []query.Condition{f.newRangeCondition("created_at", 500e6, 520e6)}}},
 		"old items":   {"newest", query.Plan{Filters: []query.Condition{f.newRangeCondition("created_at", 0, 20_000e6)}}},
+		"few views":   {"top", query.Plan{Filters: []query.Condition{f.newRangeCondition("views", 3, 12)}}},
+		"deep page":   {"newest", query.Plan{PageAfter: &query.Cursor{Score: 5e6}}},
 		"no keyword":  {"top", query.Plan{Filters: []query.Condition{f.newInCondition("language", "none")}}},
 	} {
 		testCase.plan.Profile = *f.collection.FindProfile(testCase.profile)
@@ -92,6 +94,17 @@ func TestChangedProfileIsIndexedWhileThePreviousOneServes(t *testing.T) {
 			t.Errorf("previous definition: used = %t, kept = %t", isUsed, isKept)
 		}
 	}
+}
+
+func TestFilterFindsZerosOfAnAddedCounter(t *testing.T) {
+	definition := newTestSchema()
+	f := newLoadedFixture(t, definition, 5000)
+	definition.Fields["likes"] = api.Field{Type: "counter"}
+	f.setSchema(definition)
+	for number := 5; number < 5000; number++ {
+		f.addToCounters(fmt.Sprint("v", number), Delta{f.findField("likes"), 1})
+	}
+	f.checkSearch(&query.Plan{Profile: *f.collection.FindProfile("top"), Filters: []query.Condition{f.newRangeCondition("likes", 0, 0)}}, f.newScope(10))
 }
 
 func TestAddToCountersRefusesSaturation(t *testing.T) {

@@ -56,20 +56,7 @@ func (w *writer) finish() {
 // writeCounters stores a change that differs from the previous state only in counters.
 func (w *writer) writeCounters() {
 	change := &w.change
-	changedCount, changedPosition := 0, 0
-	for position, word := range change.Words {
-		if word != w.previous.Words[position] {
-			changedCount, changedPosition = changedCount+1, position
-		}
-	}
-	switch changedCount {
-	case 0:
-		return
-	case 1:
-		change.Layout.WriteWord(change.Slot, changedPosition, change.Words[changedPosition])
-	default:
-		change.Layout.WriteRow(change.Slot, &entity.Row{Fingerprint: w.previous.Fingerprint, Record: w.previous.Record, Words: change.Words})
-	}
+	change.Layout.WriteCounters(change.Slot, &w.previous, change.Words)
 	for _, profile := range w.profiles {
 		if profile.Update(change, w.previous.Words) {
 			w.unflushed = append(w.unflushed, profile)

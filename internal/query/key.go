@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -42,7 +43,7 @@ func AppendKeys(buffer []byte, keys []uint64) KeyList {
 func (l KeyList) Len() int { return len(l) / 8 }
 
 // At returns the key at index.
-func (l KeyList) At(index int) uint64 { return binary.LittleEndian.Uint64(l[8*index:]) }
+func (l KeyList) At(index int) uint64 { return binary.LittleEndian.Uint64(l[8*index : 8*index+8 : 8*index+8]) }
 
 // Search returns the index of the first key that is not less than key, and whether it equals key.
 func (l KeyList) Search(key uint64) (index int, found bool) {
@@ -56,10 +57,14 @@ func (l KeyList) Search(key uint64) (index int, found bool) {
 	return index, index < l.Len() && l.At(index) == key
 }
 
-// Contains reports whether key is in the list.
+// Contains reports whether key is in the list. Its binary search has no unpredictable branch.
 func (l KeyList) Contains(key uint64) bool {
-	_, found := l.Search(key)
-	return found
+	index := 0
+	for length := l.Len(); length > 1; length -= length / 2 {
+		_, isBelow := bits.Sub64(key, l.At(index+length/2), 0)
+		index += length / 2 & int(isBelow-1)
+	}
+	return l.Len() > 0 && l.At(index) == key
 }
 
 // ReadKeyList decodes a list that codec.AppendBytes encoded.

@@ -87,15 +87,23 @@ func (a *Analyzer) ParseQuery(query *Query, text []byte) {
 	query.Terms = slices.Compact(query.Terms)
 }
 
-// Matches reports whether text contains every token of query.
-func (a *Analyzer) Matches(query *Query, text []byte) bool {
+// ContainsPhrases is Matches for a text that is known to have all of the query's terms.
+func (a *Analyzer) ContainsPhrases(query *Query, text []byte) bool {
 	normalized := a.normalize(text)
 	for phrase := range splitTokens(query.phrases) {
 		if !bytes.Contains(normalized, phrase) {
 			return false
 		}
 	}
-	a.terms = appendNormalizedTerms(a.terms[:0], normalized)
+	return true
+}
+
+// Matches reports whether text contains every token of query.
+func (a *Analyzer) Matches(query *Query, text []byte) bool {
+	if !a.ContainsPhrases(query, text) {
+		return false
+	}
+	a.terms = appendNormalizedTerms(a.terms[:0], a.normalized)
 	for _, term := range query.Terms {
 		if !slices.Contains(a.terms, term) {
 			return false

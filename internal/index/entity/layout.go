@@ -32,6 +32,7 @@ type Field struct {
 	// Position indexes Row.Words for a fixed-width field, and the record's values for the others.
 	Position int
 	jsonKey  string
+	zoneMap  // Counters only.
 }
 
 // IsFixedWidth reports whether the field is a counter, number, boolean or timestamp.
@@ -95,6 +96,7 @@ type Layout struct {
 	// WordCount is the length of Row.Words.
 	WordCount int
 
+	counters     []*Field
 	recordFields []Field // Indexed by Position.
 	rows         *offheap.Table
 	addedColumns []*offheap.Table // One table for each schema change that added fixed-width fields.
@@ -150,6 +152,16 @@ func (l *Layout) LoadReference(slot Slot) Reference {
 	return Reference(atomic.LoadUint64(l.rows.Word(slot, stateColumn)) % versionUnit)
 }
 
+// LoadFingerprint returns the fingerprint of the id in slot.
+func (l *Layout) LoadFingerprint(slot Slot) uint64 {
+	return atomic.LoadUint64(l.rows.Word(slot, fingerprintColumn))
+}
+
+// LoadCounter returns the value of a counter field in slot.
+func (l *Layout) LoadCounter(slot Slot, field *Field) int64 {
+	return int64(atomic.LoadUint64(l.findWord(slot, field.Position)))
+}
+
 // ReadRow copies the state of slot into a row that ResizeRow prepared, and reports whether
 // the slot holds an entity. It takes no lock.
 func (l *Layout) ReadRow(slot Slot, row *Row) bool {
@@ -188,8 +200,8 @@ func (l *Layout) findWord(slot Slot, position int) *uint64 {
 	return table.Word(slot, column)
 }
 
-// WriteRow atomically replaces the state of slot. The caller holds the entity's lock.
-func (l *Layout) WriteRow(slot Slot, row *Row) {
+// writeRow atomically replaces the state of slot. The caller holds the entity's lock.
+func (l *Layout) writeRow(slot Slot, row *Row) {
 	state := l.rows.Word(slot, stateColumn)
 	version := atomic.AddUint64(state, versionUnit) &^ (versionUnit - 1)
 	atomic.StoreUint64(l.rows.Word(slot, fingerprintColumn), row.Fingerprint)
@@ -201,11 +213,25 @@ func (l *Layout) WriteRow(slot Slot, row *Row) {
 	atomic.StoreUint64(state, version+versionUnit|uint64(row.Record))
 }
 
-// WriteWord replaces one word of slot. The caller holds the entity's lock. Unlike WriteRow it
-// never leaves the version odd, so a writer that is preempted here delays no reader.
-func (l *Layout) WriteWord(slot Slot, position int, word uint64) {
-	atomic.StoreUint64(l.findWord(slot, position), word)
-	atomic.AddUint64(l.rows.Word(slot, stateColumn), 2*versionUnit)
+// WriteCounters atomically changes the row of slot from previous to words, which differ only in
+// counters. The caller holds the entity's lock.
+func (l *Layout) WriteCounters(slot Slot, previous *Row, words []uint64) {
+	changedCount, changedPosition := 0, 0
+	for _, counter := range l.counters {
+		if word, previousWord := words[counter.Position], previous.Words[counter.Position]; word != previousWord {
+			changedCount, changedPosition = changedCount+1, counter.Position
+			if findMagnitude(int64(word)) != findMagnitude(int64(previousWord)) {
+				counter.recordCounter(slot, word)
+			}
+		}
+	}
+	if changedCount == 1 {
+		// The version is never odd here, so a writer that is preempted delays no reader.
+		atomic.StoreUint64(l.findWord(slot, changedPosition), words[changedPosition])
+		atomic.AddUint64(l.rows.Word(slot, stateColumn), 2*versionUnit)
+	} else if changedCount > 1 {
+		l.writeRow(slot, &Row{Fingerprint: previous.Fingerprint, Record: previous.Record, Words: words})
+	}
 }
 
 // Encode stores the fixed-width values in words and appends the record of id and the other

@@ -72,6 +72,20 @@ func (f *Field) Keywords(body []byte) iter.Seq[[]byte] {
 	}
 }
 
+// AppendKeys appends the query keys of the elements of a keyword, keywords or fixed-width field.
+func (f *Field) AppendKeys(keys, words []uint64, record Record) []uint64 {
+	if f.IsFixedWidth() {
+		if key, present := f.Key(words); present {
+			keys = append(keys, key)
+		}
+	} else if body, present := record.Body(f); present {
+		for keyword := range f.Keywords(body) {
+			keys = append(keys, shard.Fingerprint(keyword))
+		}
+	}
+	return keys
+}
+
 // AppendText appends all text values of record, each followed by a space.
 func (l *Layout) AppendText(buffer []byte, record Record) []byte {
 	for position, body := range record.values() {

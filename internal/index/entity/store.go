@@ -54,7 +54,7 @@ func NewStore(fields []schema.Field, shardCount int, scratchDirectory string) *S
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
 	layout := Layout{}.extend(fields)
 	layout.rows = store.AddTable(headerWords + layout.WordCount)
-	store.layout.Store(layout)
+	store.publishLayout(layout)
 	return store
 }
 
@@ -68,7 +68,23 @@ func (s *Store) SetFields(fields []schema.Field) {
 	if addedWords := next.WordCount - current.WordCount; addedWords > 0 {
 		next.addedColumns = append(slices.Clone(current.addedColumns), s.AddTable(addedWords))
 	}
-	s.layout.Store(next)
+	s.publishLayout(next)
+}
+
+func (s *Store) publishLayout(layout *Layout) {
+	layout.counters = nil
+	for index := range layout.Fields {
+		if field := &layout.Fields[index]; field.Type == schema.TypeCounter {
+			if field.zones == nil {
+				field.zoneMap = zoneMap{zones: s.AddTable(1), groups: s.AddTable(1)}
+				if s.Layout() != nil {
+					field.unrecorded = NewMagnitudes(0, 0)
+				}
+			}
+			layout.counters = append(layout.counters, field)
+		}
+	}
+	s.layout.Store(layout)
 }
 
 // AddTable returns a table that has a row for every present and future slot.
@@ -103,14 +119,16 @@ func (s *Store) Len() (count int) {
 // Record resolves a reference that was read within the caller's epoch or under the entity's lock.
 func (s *Store) Record(reference Reference) Record { return s.arena.resolve(reference) }
 
-// PrefetchRecord loads the first cache lines of a record. It ignores reference 0.
-func (s *Store) PrefetchRecord(reference Reference) {
-	if reference != 0 {
-		record := s.Record(reference)
-		offheap.Prefetch(&record[0])
-		offheap.Prefetch(&record[min(len(record)-unitBytes, 64)])
-		offheap.Prefetch(&record[min(len(record)-unitBytes, 128)])
-	}
+// TypicalRecordBytes is the prefix to prefetch of a record that is read whole.
+const TypicalRecordBytes = 192
+
+// PrefetchRecord loads the cache lines of up to byteCount bytes, a multiple of 8, of a record.
+func (s *Store) PrefetchRecord(reference Reference, byteCount int) {
+	record := s.Record(reference)
+	last := min(len(record), byteCount) - unitBytes
+	offheap.Prefetch(&record[0])
+	offheap.Prefetch(&record[last/2])
+	offheap.Prefetch(&record[last])
 }
 
 // WaitForWriters returns once every lock that is held at the time of the call has been released.
@@ -242,6 +260,9 @@ func (h *Handle) AllocateSlot() {
 func (h *Handle) Replace(layout *Layout, words []uint64, record Record) {
 	reference := h.stripe.records.allocate(&h.store.arena, len(record))
 	copy(h.store.Record(reference), record)
+	for _, counter := range layout.counters {
+		counter.recordCounter(h.Slot, words[counter.Position])
+	}
 	h.replaceRow(layout, &Row{Fingerprint: h.Fingerprint, Record: reference, Words: words})
 }
 
@@ -256,7 +277,7 @@ func (h *Handle) Remove() {
 
 func (h *Handle) replaceRow(layout *Layout, row *Row) {
 	previous := layout.LoadReference(h.Slot)
-	layout.WriteRow(h.Slot, row)
+	layout.writeRow(h.Slot, row)
 	if records := &h.stripe.records; previous != 0 {
 		records.retired = append(records.retired, retiredRecord{previous, h.store.Epochs.Current()})
 		records.reclaim(&h.store.arena, &h.store.Epochs)

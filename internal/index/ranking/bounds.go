@@ -99,5 +99,5 @@ func (r *Ranking) reinsert(id []byte) (needsFlush bool) {
 		return false
 	}
 	change := Change{Layout: layout, Slot: handle.Slot, Words: row.Words, Record: r.store.Record(row.Record)}
-	return r.appendEntry(&change, r.addHeadroom(r.Sum(row.Words)), true)
+	return r.appendEntry(&change, r.addHeadroom(r.Sum(row.Words)), risingFlag)
 }

@@ -1,6 +1,7 @@
 package ranking
 
 import (
+	"math/bits"
 	"runtime"
 	"slices"
 
@@ -35,17 +36,14 @@ func (r *Ranking) buildAll(parallelism int) {
 }
 
 func (r *Ranking) flushMemtable(memtable *Memtable) {
-	slots := make([]uint32, 0, memtableWeight)
-	for _, entry := range memtable.Entries() {
-		// The flag is the lowest bit here, so that sorting makes the entries of one slot adjacent.
-		if slots = append(slots, entry.Slot<<1); !entry.isRising {
-			slots[len(slots)-1] |= 1
-		}
+	slots := slices.Clone(memtable.slots[:memtable.length.Load()])
+	for index := range slots {
+		slots[index] = bits.RotateLeft32(slots[index], 1) // Sorting then makes the entries of one slot adjacent.
 	}
 	slices.Sort(slots)
 	slots = slices.CompactFunc(slots, func(a, b uint32) bool { return a>>1 == b>>1 })
 	build := build{Ranking: r, parallelism: 1, memtable: memtable}
-	build.collect(len(slots), memtable.generation, func(index int) uint32 { return slots[index]>>1 | ^slots[index]&1*risingFlag })
+	build.collect(len(slots), memtable.generation, func(index int) uint32 { return bits.RotateLeft32(slots[index], -1) })
 	build.finish()
 }
 
@@ -195,6 +193,9 @@ func (b *build) forEachPart(parts []*buildPart, process func(*buildPart)) {
 func (b *build) indexPart(part *buildPart) {
 	output, rangeFields := part.output, b.store.Layout().RangeFields
 	output.slots, part.sumLimits = offheap.NewBuffer[uint32](len(part.entries)), offheap.NewBuffer[uint32](len(part.entries))
+	if output.isFirst {
+		output.Columns = b.newColumns(part.entries)
+	}
 	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
 	var (
 		row               entity.Row
@@ -203,7 +204,9 @@ func (b *build) indexPart(part *buildPart) {
 	)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		for index := range batch {
-			b.store.PrefetchRecord(layout.LoadReference(batch[index].slot()))
+			if reference := layout.LoadReference(batch[index].slot()); reference != 0 {
+				b.store.PrefetchRecord(reference, entity.TypicalRecordBytes)
+			}
 		}
 		for index, entry := range batch {
 			rank := start + index
@@ -213,6 +216,9 @@ func (b *build) indexPart(part *buildPart) {
 				for column := range rangeFields {
 					key, _ := rangeFields[column].Key(row.Words)
 					columnKeys = append(columnKeys, key)
+				}
+				if output.isFirst {
+					output.Columns.setRank(rank, layout, &row, b.store.Record(row.Record))
 				}
 				part.sumLimits.Items[rank] = b.computeSumLimit(output.Bound(uint32(rank)), row.Words)
 			}

@@ -75,6 +75,9 @@ func New(store *entity.Store, profile schema.RankProfile, maxSegmentWeight int) 
 // IsReady reports whether the initial build has finished.
 func (r *Ranking) IsReady() bool { return r.isReady.Load() }
 
+// HasConstantScores reports whether a score changes only when its entity is replaced.
+func (r *Ranking) HasConstantScores() bool { return r.largestIncrement == 0 }
+
 // View returns the current view. The caller is within an epoch of the store.
 func (r *Ranking) View() *View { return r.view.Load() }
 
@@ -105,7 +108,7 @@ type Change struct {
 // Insert gives an entity a new entry before its row is replaced.
 // If the result is true, the caller calls Flush after it has unlocked the entity.
 func (r *Ranking) Insert(change *Change) (needsFlush bool) {
-	return r.appendEntry(change, r.Sum(change.Words), false)
+	return r.appendEntry(change, r.Sum(change.Words), 0)
 }
 
 // Update restores the bound of an entity after the counters of its row have changed from
@@ -115,25 +118,26 @@ func (r *Ranking) Update(change *Change, previousWords []uint64) (needsFlush boo
 	if sum <= r.loadPlacement(change.Slot).sumLimit() || sum <= r.Sum(previousWords) {
 		return false
 	}
-	return r.appendEntry(change, r.addHeadroom(sum), true)
+	return r.appendEntry(change, r.addHeadroom(sum), risingFlag)
 }
 
 // addHeadroom returns the weighted sum at which an entity that is rising is indexed.
 // The number of its entries then grows with the logarithm of its counters.
 func (r *Ranking) addHeadroom(sum float64) float64 { return 1.5*sum + r.largestIncrement }
 
-func (r *Ranking) appendEntry(change *Change, sumLimit float64, isRising bool) (needsFlush bool) {
-	entry := MemtableEntry{Bound: r.Score(sumLimit, change.Words), Slot: change.Slot, isRising: isRising}
+func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (needsFlush bool) {
+	bound, signature := r.Score(sumLimit, change.Words), Signature{}
 	change.terms = change.Layout.AppendTerms(change.terms[:0], &change.analyzer, change.Words, change.Record)
 	for _, term := range change.terms {
-		entry.Signature.Add(term)
+		signature.Add(term)
 	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	view := r.View()
 	memtable := view.openMemtable()
-	memtable.entries[memtable.length.Load()] = entry
+	index := memtable.length.Load()
+	memtable.bounds[index], memtable.slots[index], memtable.Signatures[index] = bound, change.Slot|flags, signature
 	memtable.length.Add(1) // Before the placement, so that a search that skips the old entry finds this one.
 	atomic.StoreUint64(r.placements.Word(change.Slot, 0), uint64(newPlacement(memtable.generation, sumLimit)))
 	if memtable.weight += computeWeight(len(change.Record)); memtable.weight < memtableWeight {

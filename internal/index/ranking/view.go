@@ -7,6 +7,7 @@ import (
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/segment"
+	"golang.org/x/sys/cpu"
 )
 
 // Generation numbers the memtables of a ranking from 1.
@@ -47,19 +48,17 @@ type Memtable struct {
 	generation Generation
 	weight     int // Guarded by Ranking.mutex.
 	length     atomic.Int32
-	entries    [memtableWeight]MemtableEntry
+	// The arrays below describe each entity as it was when its entry was appended.
+	bounds     [memtableWeight]float64
+	slots      [memtableWeight]uint32 // With risingFlag.
+	Signatures [memtableWeight]Signature
 }
 
-// MemtableEntry describes an entity as it was when the entry was appended.
-type MemtableEntry struct {
-	Bound     float64 // An upper bound of the base score while the entry is current.
-	Signature Signature
-	Slot      entity.Slot
-	isRising  bool
-}
+// Bounds returns for each entry so far an upper bound of the base score, which holds while it is current.
+func (m *Memtable) Bounds() []float64 { return m.bounds[:m.length.Load()] }
 
-// Entries returns the entries that have been appended so far.
-func (m *Memtable) Entries() []MemtableEntry { return m.entries[:m.length.Load()] }
+// Slot returns the slot of the entry at index.
+func (m *Memtable) Slot(index int) entity.Slot { return m.slots[index] &^ risingFlag }
 
 // risingFlag marks the slot of an entry whose entity has recently outgrown a bound.
 const risingFlag = 1 << 31
@@ -67,7 +66,8 @@ const risingFlag = 1 << 31
 // Segment is an inverted index whose ranks are in descending order of score, then ascending order
 // of id, as of the time when it was built.
 type Segment struct {
-	*segment.Segment
+	segment.Segment
+	Columns // Empty unless isFirst is set.
 	// An entry is current while its slot's generation does not exceed Generation.
 	Generation Generation
 
@@ -78,7 +78,8 @@ type Segment struct {
 	weight               int
 	isFirst              bool // It holds the top ranks of the build that produced it.
 
-	isBusy bool // A build uses it. Guarded by Ranking.mutex.
+	_      cpu.CacheLinePad // Searches read the fields above and write those below.
+	isBusy bool             // A build uses it. Guarded by Ranking.mutex.
 	// Nanoseconds that searches have spent on opening the segment, and on its outdated entries.
 	visitCost, outdatedCost atomic.Int64
 }
@@ -105,6 +106,7 @@ func (s *Segment) AddSearchCost(visitNanoseconds, outdatedNanoseconds int) {
 func (s *Segment) free() {
 	s.Segment.Free()
 	s.slots.Free()
+	s.Columns.free()
 }
 
 // A step is a range of ranks that share a bound. There are 8 steps for each doubling of the rank,

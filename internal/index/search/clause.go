@@ -88,32 +88,43 @@ func filterByBitmap(output, ranks []uint32, bitmap []uint64) []uint32 {
 }
 
 // findRank returns the index of the first element of list that is not less than rank.
-func findRank(list []uint32, rank uint32) int {
-	index, _ := slices.BinarySearch(list, rank)
-	return index
+// It gallops from the index guess, so it touches few cache lines if that is close.
+func findRank(list []uint32, guess int, rank uint32) int {
+	low, high := guess, guess
+	for step := 4; low > 0 && list[low] > rank; step *= 2 {
+		low, high = max(low-step, 0), low
+	}
+	for step := 4; high < len(list) && list[high] < rank; step *= 2 {
+		low, high = high, min(high+step, len(list))
+	}
+	index, _ := slices.BinarySearch(list[low:high], rank)
+	return low + index
 }
 
-// filterByList is filterByBitmap for a sparse list. It runs the binary searches of all ranks in
-// lockstep and without branches, so that their cache misses overlap.
-func filterByList(output, ranks, list []uint32, scratch *[maxChunkLength]uint32) []uint32 {
-	list = list[findRank(list, ranks[0]):]
-	if list = list[:findRank(list, ranks[len(ranks)-1]+1)]; len(list) == 0 {
-		return output[:0]
+// filterByList is filterByBitmap for a sparse list. Most terms are spread evenly over the rankCount
+// ranks, so a few steps of interpolation find the neighbourhood of a rank. Each step handles all
+// ranks, so that their cache misses overlap. positions is scratch space of the length of ranks.
+func filterByList(output, ranks, list []uint32, rankCount uint32, positions []uint32) []uint32 {
+	const windowLength = 8
+	density, last := int64(len(list))<<32/int64(rankCount), int64(len(list)-1)
+	for index, rank := range ranks {
+		positions[index] = uint32(int64(rank) * density >> 32)
 	}
-	positions := scratch[:len(ranks)]
-	clear(positions)
-	for length := uint32(len(list)); length > 1; length -= length / 2 {
-		half := length / 2
+	for remaining := len(list); remaining > windowLength; remaining >>= 6 {
 		for index, rank := range ranks {
-			position := positions[index]
-			positions[index] = position + half&^uint32(int32(rank-list[position+half])>>31)
+			position := int64(positions[index])
+			positions[index] = uint32(min(max(position+(int64(rank)-int64(list[position]))*density>>32, 0), last))
 		}
 	}
 	output = output[:len(ranks)]
 	count := 0
 	for index, rank := range ranks {
 		output[count] = rank
-		count += int((list[positions[index]] ^ rank - 1) >> 31)
+		if window := list[max(int(positions[index])-3, 0):]; len(window) >= windowLength && rank-window[0] <= window[windowLength-1]-window[0] {
+			count += toInt(min(window[0]^rank, window[1]^rank, window[2]^rank, window[3]^rank, window[4]^rank, window[5]^rank, window[6]^rank, window[7]^rank) == 0)
+		} else if position := findRank(list, int(positions[index]), rank); position < len(list) && list[position] == rank {
+			count++
+		}
 	}
 	return output[:count]
 }

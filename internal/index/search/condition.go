@@ -1,12 +1,10 @@
 package search
 
 import (
-	"math"
-	"math/bits"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/query"
-	"github.com/feeddb/feeddb/internal/shard"
 )
 
 // condition is a source or filter whose field and keys are resolved.
@@ -14,47 +12,25 @@ type condition struct {
 	field            *entity.Field
 	operator         query.Operator
 	keys             query.KeyList
-	minimum, maximum uint64
+	minimum, maximum uint64 // The lowest and highest key that an In or Range condition accepts.
 	boost            float64
+	// For a filter: the number of rows that it has rejected, and the highest number of zones tried.
+	rejectionCount, zoneLimit int
 }
 
 func (s *searcher) resolveCondition(planned *query.Condition, boost float64) condition {
-	return condition{
+	resolved := condition{
 		field: &s.layout.Fields[planned.Field], operator: planned.Operator, keys: s.scope.ResolveKeys(planned),
 		minimum: planned.Minimum, maximum: planned.Maximum, boost: boost,
 	}
+	if keys := resolved.keys; resolved.operator == query.OperatorIn && keys.Len() > 0 {
+		resolved.minimum, resolved.maximum = keys.At(0), keys.At(keys.Len()-1)
+	}
+	return resolved
 }
 
 func (c *condition) matchesNothing() bool {
 	return (c.operator == query.OperatorIn && c.keys.Len() == 0) || (c.operator == query.OperatorRange && c.minimum > c.maximum)
-}
-
-// prepareSources reports whether any source can match.
-func (s *searcher) prepareSources() bool {
-	s.sources, s.fallbackBoost = s.sources[:0], math.Inf(-1)
-	if len(s.plan.Sources) == 0 {
-		s.fallbackBoost = 0
-	}
-	for index := range s.plan.Sources {
-		if source := &s.plan.Sources[index]; source.Operator == query.OperatorAll {
-			s.fallbackBoost = max(s.fallbackBoost, source.Boost)
-		}
-	}
-	s.maxBoost = s.fallbackBoost
-	for index := range s.plan.Sources {
-		planned := &s.plan.Sources[index]
-		if !(planned.Boost > s.fallbackBoost) {
-			continue
-		}
-		if source := s.resolveCondition(&planned.Condition, planned.Boost); !source.matchesNothing() {
-			position := len(s.sources)
-			for s.sources = append(s.sources, source); position > 0 && s.sources[position-1].boost < source.boost; position-- {
-				s.sources[position] = s.sources[position-1]
-			}
-			s.sources[position], s.maxBoost = source, max(s.maxBoost, source.boost)
-		}
-	}
-	return !math.IsInf(s.maxBoost, -1)
 }
 
 // prepareFilters reports whether every filter can match.
@@ -72,6 +48,9 @@ func (s *searcher) prepareFilters() bool {
 			s.rowFilters = append(s.rowFilters, filter)
 		default:
 			s.recordFilters = append(s.recordFilters, filter)
+			if filter.operator == query.OperatorIn && filter.keys.Len() == 1 {
+				s.requiredTerms = append(s.requiredTerms, entity.TermKey(filter.field.ID, filter.minimum))
+			}
 		}
 	}
 	return true
@@ -86,18 +65,9 @@ func (c *condition) matchesWords(words []uint64) bool {
 	return (present && c.keys.Contains(key)) == (c.operator == query.OperatorIn)
 }
 
-func (c *condition) matches(words []uint64, record entity.Record) bool {
-	if c.field.IsFixedWidth() {
-		return c.matchesWords(words)
-	}
-	if body, present := record.Body(c.field); present {
-		for keyword := range c.field.Keywords(body) {
-			if containsFingerprint(c.keys, shard.Fingerprint(keyword)) {
-				return c.operator == query.OperatorIn
-			}
-		}
-	}
-	return c.operator == query.OperatorNotIn
+// matchesKeys tests an In or NotIn condition on the keys of a value's elements.
+func (c *condition) matchesKeys(keys []uint64) bool {
+	return slices.ContainsFunc(keys, c.keys.Contains) == (c.operator == query.OperatorIn)
 }
 
 // overlaps reports whether an In or Range condition accepts any key from minimum to maximum.
@@ -107,35 +77,4 @@ func (c *condition) overlaps(minimum, maximum uint64) bool {
 	}
 	index, _ := c.keys.Search(minimum)
 	return index < c.keys.Len() && c.keys.At(index) <= maximum
-}
-
-// containsFingerprint is KeyList.Contains for uniformly distributed keys. Interpolation nearly always
-// narrows the search to a few neighbouring keys, which are compared without branches.
-func containsFingerprint(list query.KeyList, key uint64) bool {
-	const windowLength = 8
-	length := list.Len()
-	if length < windowLength {
-		for index := range length {
-			if list.At(index) == key {
-				return true
-			}
-		}
-		return false
-	}
-	estimateIndex := func(key uint64) int {
-		index, _ := bits.Mul64(key, uint64(length))
-		return int(index)
-	}
-	expected := estimateIndex(key)
-	index := expected
-	for remaining := length; remaining > windowLength; remaining >>= 5 {
-		index = min(max(index+expected-estimateIndex(list.At(index)), 0), length-1)
-	}
-	start := min(max(index-windowLength/2, 0), length-windowLength)
-	window := list[8*start:][:8*windowLength]
-	if (key < window.At(0) && start > 0) || (key > window.At(windowLength-1) && start < length-windowLength) {
-		return list.Contains(key)
-	}
-	return min(window.At(0)^key, window.At(1)^key, window.At(2)^key, window.At(3)^key,
-		window.At(4)^key, window.At(5)^key, window.At(6)^key, window.At(7)^key) == 0
 }

@@ -3,71 +3,85 @@ package search
 import (
 	"math"
 	"math/bits"
+
+	"github.com/feeddb/feeddb/internal/index/ranking"
 )
 
 // A cursor reads a chunk of postings, or of bitmap words, at a time. Most cursors are abandoned
 // after a few ranks, so the chunks start small and double.
 const (
-	minChunkLength = 4
-	maxChunkLength = 512
+	minChunkLength = 2
+	maxChunkLength = 1024
 	// targetMatchCount is the number of matches in a chunk from which the chunks stop growing.
 	targetMatchCount = 32
 )
 
 // cursor iterates over the ranks of a driving list that are in all clauses of its segment.
 type cursor struct {
-	plan  *segmentPlan
+	plan    *segmentPlan
+	segment *ranking.Segment
+	// boost is an upper bound for the entities that no cursor with a higher boost proposes.
 	boost float64
+	index uint32 // In traversal.cursors.
+	// The unread ranks that can reach the result are from nextRank up to, but not including, endRank.
+	nextRank, endRank uint32
 	// The driving list is the unread ranks if isSparse is set, else bitmap, else (nil) all ranks.
-	isSparse bool
-	ranks    []uint32
-	bitmap   []uint64
-	clauses  []*clause
-	// nextRank is a lower bound of the unread ranks, and the segment's length at the end.
-	nextRank    uint32
+	isSparse    bool
+	ranks       []uint32
+	bitmap      []uint64
+	clauses     []*clause
 	chunkLength int
-	// matches holds the results of the last chunk that have not been proposed. It aliases buffer.
-	matches, buffer []uint32
 }
 
-// peekRank returns a lower bound of the next match, or false at the end.
-func (c *cursor) peekRank() (rank uint32, ok bool) {
-	if len(c.matches) > 0 {
-		return c.matches[0], true
+// openCursor returns the cursor of a task that has a plan.
+func (s *searcher) openCursor(task *task) *cursor {
+	plan, opened := task.plan, s.cursors.allocate()
+	*opened = cursor{
+		plan: plan, segment: plan.segment, boost: task.boost, index: uint32(s.cursors.usedCount - 1),
+		nextRank: plan.firstRank, endRank: plan.rankCount, clauses: plan.clauses, chunkLength: minChunkLength,
 	}
-	return c.nextRank, c.nextRank < c.plan.rankCount
+	if task.term != nil {
+		list := plan.segment.List(task.term)
+		opened.ranks, opened.bitmap, opened.nextRank = list.Ranks, list.Bitmap, max(list.Head, plan.firstRank)
+		opened.chunkLength = int(min(minChunkLength/plan.matchRate, maxBatchLength))
+	} else if len(plan.clauses) > 0 && plan.clauses[0].ranks != nil {
+		opened.ranks, opened.clauses, opened.chunkLength = plan.clauses[0].ranks, plan.clauses[1:], 2*maxBatchLength
+	}
+	if opened.isSparse = opened.ranks != nil; opened.isSparse {
+		opened.ranks = opened.ranks[findRank(opened.ranks, 0, plan.firstRank):]
+	}
+	return opened
 }
 
-func (c *cursor) close() { c.matches, c.nextRank = nil, c.plan.rankCount }
+type chunkScratch struct {
+	levels           [maxChunkLength]uint8
+	words            [maxChunkLength]uint64
+	ranks, positions [maxChunkLength]uint32
+}
 
-// readChunk replaces matches, possibly with none, and returns its estimated cost in nanoseconds.
-func (c *cursor) readChunk(scratch *chunkScratch) (nanoseconds int) {
-	var ranks []uint32
+// readChunk returns the next matches, possibly none, and its estimated cost.
+func (c *cursor) readChunk(scratch *chunkScratch) (ranks []uint32, nanoseconds int) {
 	if c.isSparse {
 		ranks = c.readRanks()
 	} else {
 		ranks = c.readBitmap(scratch)
 	}
-	nanoseconds = (c.chunkLength + len(ranks)) * (1 + len(c.clauses)) * postingNanoseconds
+	nanoseconds = lookupNanoseconds + (c.chunkLength+len(ranks))*(1+len(c.clauses))*postingNanoseconds
+	// Bitmaps go first: a probe of one costs a fraction of a search in a list.
 	for _, clause := range c.clauses {
-		switch {
-		case len(ranks) == 0:
-		case clause.ranks != nil:
-			ranks = filterByList(scratch.ranks[:], ranks, clause.ranks, &scratch.positions)
-		case c.isSparse:
-			ranks = filterByBitmap(scratch.ranks[:], ranks, clause.getBitmap(int(ranks[len(ranks)-1]/64)+1, c.plan.segment.WordCount()))
+		if c.isSparse && clause.ranks == nil && len(ranks) > 0 {
+			ranks = filterByBitmap(scratch.ranks[:], ranks, clause.getBitmap(int(ranks[len(ranks)-1]/64)+1, c.segment.WordCount()))
 		}
 	}
-	c.buffer = append(c.buffer[:0], ranks...)
-	if c.matches = c.buffer; len(ranks) < targetMatchCount {
-		c.chunkLength = min(2*c.chunkLength, maxChunkLength)
+	for _, clause := range c.clauses {
+		if clause.ranks != nil && len(ranks) > 0 {
+			ranks = filterByList(scratch.ranks[:], ranks, clause.ranks, c.plan.rankCount, scratch.positions[:len(ranks)])
+		}
 	}
-	return nanoseconds
-}
-
-type chunkScratch struct {
-	words            [maxChunkLength]uint64
-	ranks, positions [maxChunkLength]uint32
+	if len(ranks) < targetMatchCount {
+		c.chunkLength = min((2+2*toInt(len(ranks) == 0))*c.chunkLength, maxChunkLength)
+	}
+	return ranks, nanoseconds
 }
 
 func (c *cursor) readRanks() []uint32 {
@@ -80,7 +94,7 @@ func (c *cursor) readRanks() []uint32 {
 
 // readBitmap intersects the next words of the driving bitmap with the clauses that are not sparse lists.
 func (c *cursor) readBitmap(scratch *chunkScratch) []uint32 {
-	start, totalWordCount := int(c.nextRank/64), c.plan.segment.WordCount()
+	start, totalWordCount := int(c.nextRank/64), c.segment.WordCount()
 	end := min(start+c.chunkLength, totalWordCount)
 	words := scratch.words[:end-start]
 	if c.bitmap != nil {
@@ -90,6 +104,7 @@ func (c *cursor) readBitmap(scratch *chunkScratch) []uint32 {
 			words[offset] = math.MaxUint64
 		}
 	}
+	words[0] &= math.MaxUint64 << (c.nextRank % 64)
 	if end == totalWordCount {
 		words[len(words)-1] &= math.MaxUint64 >> (-c.plan.rankCount % 64)
 	}
@@ -100,16 +115,17 @@ func (c *cursor) readBitmap(scratch *chunkScratch) []uint32 {
 			}
 		}
 	}
-	ranks := scratch.ranks[:0]
+	count := 0
 	for offset, word := range words {
-		if len(ranks) > 2*targetMatchCount {
-			end = start + offset
+		if count > 4*targetMatchCount {
+			end, c.chunkLength = start+offset, offset
 			break
 		}
 		for ; word != 0; word &= word - 1 {
-			ranks = append(ranks, uint32((start+offset)*64+bits.TrailingZeros64(word)))
+			scratch.ranks[count] = uint32((start+offset)*64 + bits.TrailingZeros64(word))
+			count++
 		}
 	}
-	c.nextRank = min(uint32(end*64), c.plan.rankCount)
-	return ranks
+	c.nextRank = uint32(end * 64)
+	return scratch.ranks[:count]
 }

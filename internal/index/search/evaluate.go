@@ -3,133 +3,109 @@ package search
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/shard"
 )
 
 // maxBatchLength is the number of candidates whose cache misses are overlapped.
 const maxBatchLength = 64
 
-// checks is the set of conditions that posting lists have not proven for a candidate.
+// checks is the set of conditions that the index has not proven for a candidate.
 type checks uint8
 
 const (
-	checkSources checks = 1 << iota
-	checkFilters
+	checkFilters checks = 1 << iota
 	checkText
-	checkDuplicateID // An entity that is removed and added during a search can appear in two slots.
+	// checkID covers the shard mask and the exclusions, and that an entity that is removed and added
+	// during a search can appear in two slots.
+	checkID
 
-	allChecks = checkSources | checkFilters | checkText | checkDuplicateID
+	allChecks = checkFilters | checkText | checkID
 )
 
-// addSlot queues a candidate of which nothing is known. evaluateSlots follows the last call.
-func (s *searcher) addSlot(slot entity.Slot) {
-	if s.slots = append(s.slots, slot); len(s.slots) == maxBatchLength {
-		s.evaluateSlots()
-	}
+// scoredRow is a copy of a row that passes the filters on fixed-width fields and may reach the result.
+type scoredRow struct {
+	entity.Row
+	baseScore float64
+	slot      entity.Slot
+	pending   checks
 }
 
-func (s *searcher) evaluateSlots() {
-	for _, slot := range s.slots {
-		s.layout.PrefetchRow(slot)
-	}
-	for _, slot := range s.slots {
-		s.store.PrefetchRecord(s.layout.LoadReference(slot))
-	}
-	for _, slot := range s.slots {
-		if !s.timer.spend(candidateNanoseconds) && s.layout.ReadRow(slot, &s.row) && s.admitRow(slot) {
-			s.evaluateRow(s.computeBaseScore(), s.maxBoost, allChecks)
+func (s *searcher) prepareRows() {
+	wordCount := s.layout.WordCount
+	if s.rowCount = 0; len(s.words) != maxBatchLength*wordCount {
+		s.words = slices.Grow(s.words[:0], maxBatchLength*wordCount)[:maxBatchLength*wordCount]
+		for index := range s.rows {
+			s.rows[index].Words = s.words[index*wordCount:][:wordCount]
 		}
 	}
-	s.candidateCount, s.slots = s.candidateCount+len(s.slots), s.slots[:0]
 }
 
-func (s *searcher) computeBaseScore() float64 {
-	return s.scorer.Score(s.scorer.Sum(s.row.Words), s.row.Words)
-}
-
-// admitRow applies the shard mask, the exclusions and the filters on fixed-width fields to s.row.
-// It admits a slot only at its first visit, which has the highest boost: a later one could otherwise
-// accept, with a lower boost, an entity whose counters have changed or that was on an earlier page.
-func (s *searcher) admitRow(slot entity.Slot) bool {
-	if s.isExcluded(s.row.Fingerprint) || !s.visited.add(slot) {
-		return false
+// readRow copies a row to the end of the batch, and returns nil if the slot is free.
+func (s *searcher) readRow(slot entity.Slot) *scoredRow {
+	row := &s.rows[s.rowCount]
+	if row.slot = slot; !s.layout.ReadRow(slot, &row.Row) {
+		return nil
 	}
+	return row
+}
+
+// keepRow adds the result of readRow to the batch if it can reach the result with boost.
+func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 	for index := range s.rowFilters {
-		if !s.rowFilters[index].matchesWords(s.row.Words) {
-			return false
-		}
-	}
-	return true
-}
-
-func (s *searcher) isExcluded(fingerprint uint64) bool {
-	if !s.scope.Shards.Contains(shard.ForFingerprint(fingerprint, s.store.ShardCount)) {
-		return true
-	}
-	for _, list := range s.plan.ExcludedLists {
-		if containsFingerprint(s.scope.ViewerList(list), fingerprint) {
-			return true
-		}
-	}
-	return len(s.plan.ExcludedIDs) > 0 && containsFingerprint(s.plan.ExcludedIDs, fingerprint)
-}
-
-// evaluateRow adds the eligible entity in s.row to the result if it belongs there.
-// With checkSources, boost is an upper bound.
-func (s *searcher) evaluateRow(baseScore, boost float64, pending checks) {
-	if baseScore+boost < s.top.threshold {
-		return
-	}
-	if pending != 0 {
-		record := s.store.Record(s.row.Record)
-		if pending&checkSources != 0 {
-			boost = s.findBoost(record, baseScore)
-		}
-		if math.IsInf(boost, -1) || baseScore+boost < s.top.threshold || !s.passesChecks(record, pending) {
+		if !s.rowFilters[index].matchesWords(row.Words) {
+			s.rowFilters[index].rejectionCount++
 			return
 		}
 	}
-	if score := baseScore + boost; s.isAfterCursor(score) {
-		s.top.insert(score, &s.row)
+	row.baseScore, row.pending = s.scorer.Score(s.scorer.Sum(row.Words), row.Words), pending
+	if row.baseScore+boost >= s.top.threshold {
+		s.rowCount++
 	}
 }
 
-// findBoost returns the highest boost among the sources that match s.row.
-// It returns a lower one if that boost cannot reach the threshold.
-func (s *searcher) findBoost(record entity.Record, baseScore float64) float64 {
-	for index := range s.sources {
-		source := &s.sources[index]
-		if baseScore+source.boost < s.top.threshold {
-			break
-		}
-		if s.timer.spend(lookupNanoseconds); source.matches(s.row.Words, record) {
-			return source.boost
+// evaluateRows empties the batch, and adds the rows that belong there to the result.
+func (s *searcher) evaluateRows() {
+	rows := s.rows[:s.rowCount]
+	for index := range rows {
+		s.store.PrefetchRecord(rows[index].Record, s.usedRecordBytes)
+	}
+	for index := range rows {
+		row := &rows[index]
+		record := s.store.Record(row.Record)
+		score := row.baseScore + s.findBoost(row.Words, record)
+		if score >= s.top.threshold && !math.IsInf(score, -1) && s.isAfterCursor(score, record) &&
+			(row.pending == 0 || s.passesChecks(row, record)) && s.accepted.add(row.slot) {
+			s.top.insert(score, &row.Row)
 		}
 	}
-	return s.fallbackBoost
+	s.rowCount = 0
 }
 
-func (s *searcher) passesChecks(record entity.Record, pending checks) bool {
-	if pending&checkFilters != 0 {
+func (s *searcher) passesChecks(row *scoredRow, record entity.Record) bool {
+	if row.pending&checkID != 0 && (s.isExcluded(row.Fingerprint) || s.top.containsID(row.Fingerprint, record.ID())) {
+		return false
+	}
+	if row.pending&checkFilters != 0 {
 		for index := range s.recordFilters {
-			if !s.recordFilters[index].matches(s.row.Words, record) {
+			filter := &s.recordFilters[index]
+			if s.keys = filter.field.AppendKeys(s.keys[:0], row.Words, record); !filter.matchesKeys(s.keys) {
 				return false
 			}
 		}
 	}
-	if pending&checkText != 0 && len(s.text.Terms) > 0 {
-		s.buffer = s.layout.AppendText(s.buffer[:0], record)
-		if s.timer.spend(8*len(s.buffer)) || !s.analyzer.Matches(&s.text, s.buffer) {
-			return false
-		}
+	if row.pending&checkText == 0 || len(s.text.Terms) == 0 {
+		return true
 	}
-	return pending&checkDuplicateID == 0 || !s.top.containsID(s.row.Fingerprint, record.ID())
+	s.buffer = s.layout.AppendText(s.buffer[:0], record)
+	if s.timer.spend(8 * len(s.buffer)); row.pending == allChecks {
+		return s.analyzer.Matches(&s.text, s.buffer)
+	}
+	return s.analyzer.ContainsPhrases(&s.text, s.buffer)
 }
 
-func (s *searcher) isAfterCursor(score float64) bool {
+func (s *searcher) isAfterCursor(score float64, record entity.Record) bool {
 	cursor := s.plan.PageAfter
-	return cursor == nil || score < cursor.Score ||
-		(score == cursor.Score && bytes.Compare(s.store.Record(s.row.Record).ID(), cursor.ID) > 0)
+	return cursor == nil || score < cursor.Score || (score == cursor.Score && bytes.Compare(record.ID(), cursor.ID) > 0)
 }

@@ -21,7 +21,10 @@ type segmentPlan struct {
 	rankCount uint32
 	clauses   []*clause // By ascending count.
 	firstRank uint32    // No lower rank is in all clauses.
+	matchRate float64   // The share of the ranks that is in all clauses, if those are independent.
 	pending   checks
+	// usesColumns is set while one cursor reads all ranks and takes their boosts from the columns.
+	usesColumns bool
 	// What the segment has cost that a merge would save.
 	lookupCount, outdatedCount int
 }
@@ -29,11 +32,17 @@ type segmentPlan struct {
 // openSegment plans a segment and queues its cursors.
 func (s *searcher) openSegment(target *ranking.Segment) {
 	plan := s.plans.allocate()
-	*plan = segmentPlan{segment: target, rankCount: uint32(target.Len()), clauses: plan.clauses[:0]}
-	if s.planText(plan) && s.planFilters(plan, s.rowFilters) && s.planFilters(plan, s.recordFilters) {
-		s.planSources(plan)
+	*plan = segmentPlan{segment: target, rankCount: uint32(target.Len()), clauses: plan.clauses[:0], matchRate: 1}
+	s.timer.spend(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
+	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
+		return
 	}
-	s.timer.spend(segmentNanoseconds + plan.lookupCount*lookupNanoseconds)
+	s.skipEarlierPages(plan)
+	if plan.usesColumns = s.sources.hasColumns(&target.Columns); plan.usesColumns {
+		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, target, plan.firstRank)
+	} else {
+		s.queueSources(plan)
+	}
 }
 
 // addClause adds a clause whose lists are complete, and reports whether anything can still match.
@@ -42,6 +51,7 @@ func (p *segmentPlan) addClause(added *clause) bool {
 	if len(added.lists) == 0 {
 		return added.isNegated
 	}
+	p.matchRate *= float64(added.count) / float64(p.rankCount)
 	position := len(p.clauses)
 	for p.clauses = append(p.clauses, added); position > 0 && p.clauses[position-1].count > added.count; position-- {
 		p.clauses[position] = p.clauses[position-1]
@@ -114,6 +124,7 @@ func isScanCheaper(nanoseconds int, candidateCount float64) bool {
 func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment.Term {
 	target, field, terms := plan.segment.Segment, condition.field.ID, s.terms[:0]
 	plan.lookupCount += condition.keys.Len()
+	s.timer.spend(condition.keys.Len() * lookupNanoseconds)
 	for keys := range slices.Chunk(condition.keys, 8*2*maxBatchLength) {
 		for index := range keys.Len() {
 			target.PrefetchTerm(entity.TermKey(field, keys.At(index)))
@@ -151,73 +162,89 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 	return plan.addClause(values)
 }
 
-// planSources queues a cursor for each term of each source. Where the clauses leave so few ranks that
+// shouldUsePostings reports whether reading columns has wasted as much time as the posting lists
+// of all sources cost, and whether the rest of the cursor's segment would do so again.
+func (s *searcher) shouldUsePostings(scan *cursor) bool {
+	openingCost := segmentNanoseconds + s.sources.keyCount*cursorNanoseconds
+	remainingCount := float64(scan.plan.rankCount-scan.nextRank) * scan.plan.matchRate
+	return s.scannedCount*columnNanoseconds > openingCost+s.selectedCount*cursorNanoseconds &&
+		remainingCount*columnNanoseconds > float64(s.sources.keyCount*lookupNanoseconds)
+}
+
+// queueSources queues a cursor for each term of each source. Where the clauses leave so few ranks that
 // testing them is cheaper, a source is instead left to the cursor over all of those ranks.
-func (s *searcher) planSources(plan *segmentPlan) {
-	matchCount := float64(plan.rankCount)
-	for _, clause := range plan.clauses {
-		matchCount *= float64(clause.count) / float64(plan.rankCount)
+func (s *searcher) queueSources(plan *segmentPlan) {
+	sources := s.sources.conditions
+	for index := range sources {
+		plan.segment.PrefetchTerm(entity.TermKey(sources[index].field.ID, sources[index].keys.At(0)))
 	}
-	for index := range s.sources {
-		if source := &s.sources[index]; source.keys.Len() > 0 {
-			plan.segment.PrefetchTerm(entity.TermKey(source.field.ID, source.keys.At(0)))
-		}
-	}
-	scanBoost, queueLength := s.fallbackBoost, len(s.queue)
-	for index := range s.sources {
-		if source := &s.sources[index]; !s.queueSource(plan, source, matchCount) {
-			// The remaining sources have no higher boost, so the same cursor covers them.
-			scanBoost = source.boost
-			plan.pending |= checkSources
+	scanBoost, firstTask := s.sources.fallbackBoost, len(s.tasks)
+	for index := len(sources) - 1; index >= 0; index-- {
+		if !s.queueSource(plan, &sources[index]) {
+			scanBoost = sources[index].boost // The remaining sources have no higher boost.
 			break
 		}
 	}
-	hasTermCursors := len(s.queue) > queueLength
-	if !math.IsInf(scanBoost, -1) {
-		s.queueTask(task{plan: plan, boost: scanBoost}, plan.segment.Bound(plan.firstRank)+scanBoost)
-	}
-	if hasTermCursors {
+	if len(s.tasks) > firstTask {
 		for _, clause := range plan.clauses {
 			clause.ranks = nil // Many cursors probe the clause, which is faster in its bitmap.
 		}
 	}
+	for index := firstTask; index < len(s.tasks); index++ {
+		plan.segment.PrefetchList(s.tasks[index].term)
+	}
+	if !math.IsInf(scanBoost, -1) {
+		s.queueTask(task{plan: plan, boost: scanBoost}, plan.segment, plan.firstRank)
+	}
 }
 
-func (s *searcher) queueSource(plan *segmentPlan, source *condition, matchCount float64) bool {
+func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 	if plan.segment.Bound(plan.firstRank)+source.boost < s.top.threshold {
 		return true
 	}
-	if !source.field.HasTerms() || source.operator != query.OperatorIn || isScanCheaper(source.keys.Len()*lookupNanoseconds, matchCount) {
+	matchCount := float64(plan.rankCount) * plan.matchRate
+	if !source.field.HasTerms() || isScanCheaper(source.keys.Len()*lookupNanoseconds, matchCount) {
 		return false
 	}
 	terms := s.findTerms(plan, source)
 	if maxListCost := plan.segment.WordCount() * postingNanoseconds; isScanCheaper(len(terms)*maxListCost/8, matchCount) {
 		cost := 0
 		for _, term := range terms {
-			cost += min(int(plan.segment.List(term).Count)*postingNanoseconds, maxListCost)
+			cost += cursorNanoseconds + min(plan.segment.CountRanks(term)*postingNanoseconds, maxListCost)
 		}
 		if isScanCheaper(cost, matchCount) {
 			return false
 		}
 	}
 	for _, term := range terms {
-		s.queueTask(task{plan: plan, term: term, boost: source.boost}, plan.segment.Bound(max(term.Head(), plan.firstRank))+source.boost)
+		s.queueTask(task{plan: plan, term: term, boost: source.boost}, plan.segment, max(term.Head(), plan.firstRank))
 	}
 	return true
 }
 
-// openCursor returns the cursor of a task that has a plan.
-func (s *searcher) openCursor(task *task) *cursor {
-	plan, opened := task.plan, s.cursors.allocate()
-	*opened = cursor{plan: plan, boost: task.boost, clauses: plan.clauses, nextRank: plan.firstRank, chunkLength: minChunkLength, buffer: opened.buffer}
-	if task.term != nil {
-		list := plan.segment.List(task.term)
-		opened.ranks, opened.bitmap, opened.nextRank = list.Ranks, list.Bitmap, max(list.Head, plan.firstRank)
-	} else if len(plan.clauses) > 0 && plan.clauses[0].ranks != nil {
-		opened.ranks, opened.clauses, opened.chunkLength = plan.clauses[0].ranks, plan.clauses[1:], maxBatchLength
+// skipEarlierPages raises firstRank past the hits of earlier pages if the order of ranks is the
+// order of hits, so that paging through a whole collection takes linear time.
+func (s *searcher) skipEarlierPages(plan *segmentPlan) {
+	if s.plan.PageAfter == nil || !s.ranking.HasConstantScores() || len(s.sources.conditions) > 0 || s.sources.fallbackBoost != 0 {
+		return
 	}
-	if opened.isSparse = opened.ranks != nil; opened.isSparse && opened.ranks[0] < plan.firstRank {
-		opened.ranks = opened.ranks[findRank(opened.ranks[:min(len(opened.ranks), int(plan.firstRank))], plan.firstRank):]
+	for end := plan.rankCount; plan.firstRank+maxBatchLength < end; {
+		middle := (plan.firstRank + end) / 2
+		if row := s.readCurrentRow(plan.segment, middle, middle+maxBatchLength/2); row != nil &&
+			!s.isAfterCursor(s.scorer.Score(s.scorer.Sum(row.Words), row.Words), s.store.Record(row.Record)) {
+			plan.firstRank = middle
+		} else {
+			end = middle
+		}
 	}
-	return opened
+}
+
+// readCurrentRow returns the row of the first current entry from rank start to before end, or nil.
+func (s *searcher) readCurrentRow(target *ranking.Segment, start, end uint32) *scoredRow {
+	for rank := start; rank < end; rank++ {
+		if row := s.readRow(target.Slot(rank)); row != nil && s.ranking.LoadGeneration(row.slot) <= target.Generation {
+			return row
+		}
+	}
+	return nil
 }

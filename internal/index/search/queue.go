@@ -1,17 +1,26 @@
 package search
 
-// taskQueue is a binary max-heap by bound. container/heap would cost an interface call per comparison.
+// taskQueue is a binary heap. container/heap would cost an interface call per comparison.
 type taskQueue []queuedTask
 
 type queuedTask struct {
 	bound float64
-	index int // In traversal.tasks.
+	rank  uint32
+	index uint32 // In traversal.tasks.
+}
+
+// precedes prefers the lower rank among equal bounds, because tied entries are in the order of their ids.
+func (t *queuedTask) precedes(other *queuedTask) bool {
+	if t.bound == other.bound {
+		return t.rank < other.rank
+	}
+	return t.bound > other.bound
 }
 
 func (q *taskQueue) push(added queuedTask) {
 	*q = append(*q, added)
 	heap, position := *q, len(*q)-1
-	for ; position > 0 && heap[(position-1)/2].bound < added.bound; position = (position - 1) / 2 {
+	for ; position > 0 && added.precedes(&heap[(position-1)/2]); position = (position - 1) / 2 {
 		heap[position] = heap[(position-1)/2]
 	}
 	heap[position] = added
@@ -19,36 +28,23 @@ func (q *taskQueue) push(added queuedTask) {
 
 func (q *taskQueue) pop() {
 	heap, last := *q, len(*q)-1
-	if heap[0], *q = heap[last], heap[:last]; last > 0 {
-		q.lowerFirst(heap[0].bound)
+	if *q = heap[:last]; last > 0 {
+		q.replaceFirst(heap[last])
 	}
 }
 
-// lowerFirst changes the bound of the first task.
-func (q taskQueue) lowerFirst(bound float64) {
-	moved, position := queuedTask{bound, q[0].index}, 0
+func (q taskQueue) replaceFirst(added queuedTask) {
+	position := 0
 	for child := 1; child < len(q); child = 2*position + 1 {
 		if child+1 < len(q) {
-			offset := 0 // This form compiles without a branch.
-			if q[child+1].bound > q[child].bound {
-				offset = 1
-			}
-			child += offset
+			child += toInt(q[child+1].precedes(&q[child]))
 		}
-		if q[child].bound <= bound {
+		if !q[child].precedes(&added) {
 			break
 		}
 		q[position], position = q[child], child
 	}
-	q[position] = moved
-}
-
-// findSecondBound returns the highest among lowest and the bounds of all tasks but the first.
-func (q taskQueue) findSecondBound(lowest float64) float64 {
-	for _, child := range q[1:min(3, len(q))] {
-		lowest = max(lowest, child.bound)
-	}
-	return lowest
+	q[position] = added
 }
 
 // pool hands out objects with stable addresses, and keeps their buffers for the next search.

@@ -9,9 +9,6 @@ import (
 )
 
 func (s *searcher) renderHits(hits *query.Hits) {
-	for index := range s.top.hits {
-		s.store.PrefetchRecord(s.top.getRow(index).Record)
-	}
 	buffer := s.buffer
 	for index, hit := range s.top.hits {
 		row := s.top.getRow(index)

@@ -1,6 +1,6 @@
 // Package search executes a query plan on the entities and a ranking of one collection.
 //
-// Posting lists only propose candidates, in descending order of an upper bound of their scores.
+// Segments only propose candidates, in descending order of an upper bound of their scores.
 // Every hit is scored, filtered and rendered from one consistent copy of its row. A search ends
 // when no bound reaches the worst hit of a full result, and takes no lock.
 package search
@@ -31,20 +31,26 @@ type searcher struct {
 	scope   *query.Scope
 	timer   timer
 
-	// sources holds the sources with a field that can raise a score, by descending boost.
-	sources []condition
-	// fallbackBoost is the boost of an entity that matches none of sources; -Inf if it is no candidate.
-	fallbackBoost, maxBoost   float64
 	rowFilters, recordFilters []condition
+	exclusions                []query.KeyList
 	text                      text.Query
+	requiredTerms             []uint64 // Dictionary keys that every match has.
+	usedRecordBytes           int      // An estimate of the prefix of a record that the search reads.
 
 	top            topHits
-	visited        slotSet
-	row            entity.Row
+	accepted       slotSet
+	candidateCount int
 	analyzer       text.Analyzer
 	buffer         []byte
-	slots          []entity.Slot
-	candidateCount int
+	keys           []uint64
+
+	// The batch that is being evaluated. words backs the Words of rows.
+	slots    []entity.Slot
+	words    []uint64
+	rowCount int
+	rows     [maxBatchLength]scoredRow
+
+	sources sourceSet
 	traversal
 }
 
@@ -67,8 +73,9 @@ func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *q
 		s.searchIDs()
 	case order != nil:
 		s.view = order.View()
-		s.searchSegments()
-		s.searchMemtables()
+		if isComplete := s.searchSegments(); !isComplete {
+			s.searchMemtables()
+		}
 	case store.Len() <= maxScannedEntities:
 		s.searchAllSlots()
 	default:
@@ -107,9 +114,14 @@ func (s *searcher) hasPlanFields() bool {
 func (s *searcher) prepare() bool {
 	s.scorer = ranking.Scorer{Profile: &s.plan.Profile, Fields: s.layout.Fields}
 	s.timer = timer{scope: s.scope}
-	s.layout.ResizeRow(&s.row)
+	s.prepareRows()
+	s.prepareExclusions()
 	s.analyzer.ParseQuery(&s.text, s.plan.Text)
-	s.visited.reset(s.scope.Limit)
+	s.requiredTerms, s.usedRecordBytes = s.requiredTerms[:0], s.estimateUsedRecordBytes()
+	for _, term := range s.text.Terms {
+		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))
+	}
+	s.accepted.reset(s.scope.Limit)
 	threshold := math.Inf(-1)
 	if s.scope.HasMinScore {
 		threshold = s.scope.MinScore
@@ -119,48 +131,13 @@ func (s *searcher) prepare() bool {
 	return s.prepareSources() && s.prepareFilters()
 }
 
-func (s *searcher) searchIDs() {
-	for ids := range slices.Chunk(s.plan.IDs, entity.MaxPrefetchedIDs) {
-		s.slots = s.store.PrefetchIDs(s.slots, ids)[:0]
-		for _, id := range ids {
-			handle := s.store.Lock(id)
-			handle.Unlock()
-			if handle.Exists {
-				s.slots = append(s.slots, handle.Slot)
-			}
-		}
-		if s.evaluateSlots(); s.timer.spend(len(ids) * candidateNanoseconds) {
-			return
-		}
+// estimateUsedRecordBytes relies on records starting with the id and the keywords.
+func (s *searcher) estimateUsedRecordBytes() int {
+	isLong := func(id schema.FieldID) bool {
+		return s.layout.Fields[id].Type == schema.TypeText || s.layout.Fields[id].Type == schema.TypeJSON
 	}
-}
-
-func (s *searcher) searchAllSlots() {
-	for slot := entity.Slot(0); slot < s.store.SlotCount() && !s.timer.hasExpired; slot++ {
-		s.addSlot(slot)
+	if s.text.NeedsVerification() || slices.ContainsFunc(s.plan.Fields, isLong) {
+		return entity.TypicalRecordBytes
 	}
-	s.evaluateSlots()
-}
-
-// searchMemtables runs after searchSegments, which relies on it for the entities whose entries
-// became outdated while it ran.
-func (s *searcher) searchMemtables() {
-	var required ranking.Signature
-	for _, term := range s.text.Terms {
-		required.Add(entity.TermKey(entity.TextField, term))
-	}
-	for index := range s.recordFilters {
-		if filter := &s.recordFilters[index]; filter.operator == query.OperatorIn && filter.keys.Len() == 1 {
-			required.Add(entity.TermKey(filter.field.ID, filter.keys.At(0)))
-		}
-	}
-	for _, memtable := range s.view.Memtables {
-		entries := memtable.Entries()
-		for index := len(entries) - 1; index >= 0; index-- {
-			if entry := &entries[index]; entry.Bound+s.maxBoost >= s.top.threshold && entry.Signature.MayContain(required) {
-				s.addSlot(entry.Slot)
-			}
-		}
-	}
-	s.evaluateSlots()
+	return 32
 }

@@ -8,10 +8,12 @@ import (
 
 // Estimated costs. They choose between strategies and space the readings of the clock.
 const (
-	postingNanoseconds   = 1
-	lookupNanoseconds    = 12
-	candidateNanoseconds = 40
-	segmentNanoseconds   = 500
+	postingNanoseconds   = 2
+	columnNanoseconds    = 8
+	lookupNanoseconds    = 25
+	cursorNanoseconds    = 80
+	candidateNanoseconds = 80
+	segmentNanoseconds   = 1000
 )
 
 const (

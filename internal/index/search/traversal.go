@@ -1,13 +1,15 @@
 package search
 
 import (
-	"github.com/feeddb/feeddb/internal/index/entity"
+	"math"
+	"slices"
+
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
 )
 
 const (
-	minBatchLength = 8
+	minBatchLength = 16
 	// One search in costSampleInterval reports its costs to the segments.
 	costSampleInterval = 16
 	// An entry whose entity scores this far below its bound is as useless as an outdated one.
@@ -16,15 +18,19 @@ const (
 
 // traversal is the state of the best-first search over all segments.
 type traversal struct {
-	queue       taskQueue
-	tasks       []task
-	plans       pool[segmentPlan]
-	clauses     pool[clause]
-	cursors     pool[cursor]
-	terms       []*segment.Term
-	candidates  []candidate
-	scratch     chunkScratch
-	searchCount int
+	queue   taskQueue
+	tasks   []task
+	plans   pool[segmentPlan]
+	clauses pool[clause]
+	cursors pool[cursor]
+	terms   []*segment.Term
+	// A candidate waits in proposed until no task has a higher bound. Then, unless it is excluded,
+	// it waits in eligible until there are enough to fill the result.
+	proposed, eligible, selected []candidate
+	// The numbers of candidates that columns have proposed, and that have left proposed.
+	scannedCount, selectedCount int
+	searchCount                 int
+	scratch                     chunkScratch
 }
 
 // task is a segment to open, a cursor to open (for a term, or for all ranks), or an open cursor.
@@ -37,35 +43,78 @@ type task struct {
 }
 
 type candidate struct {
-	cursor *cursor
-	rank   uint32
-	slot   entity.Slot
+	// bound is an upper bound of the score, unless another cursor proposes the entity with a higher one.
+	bound       float64
+	rank        uint32
+	cursorIndex uint32
 }
 
-func (s *searcher) queueTask(added task, bound float64) {
-	if bound >= s.top.threshold {
-		s.queue.push(queuedTask{bound, len(s.tasks)})
+func (s *searcher) getCursor(candidate candidate) *cursor {
+	return s.cursors.objects[candidate.cursorIndex]
+}
+
+func (s *searcher) queueTask(added task, target *ranking.Segment, rank uint32) {
+	if bound := target.Bound(rank) + added.boost; bound >= s.top.threshold {
+		s.queue.push(queuedTask{bound, rank, uint32(len(s.tasks))})
 		s.tasks = append(s.tasks, added)
 	}
 }
 
-// searchSegments evaluates candidates in descending order of bound plus boost.
-// An entity is therefore first proposed by its source with the highest boost.
-func (s *searcher) searchSegments() {
-	s.queue, s.tasks = s.queue[:0], s.tasks[:0]
+// searchSegments evaluates candidates in rounds of descending bounds. Each step of a round handles
+// many candidates, because a cache miss costs ten times less if it overlaps with others.
+// It returns true if it also covered the entities of the memtables.
+func (s *searcher) searchSegments() (isComplete bool) {
+	s.resetTraversal()
+	defer s.reportCosts()
+	s.prefetchSegments()
+	for _, target := range s.view.Segments {
+		s.queueTask(task{segment: target, boost: s.sources.maxBoost}, target, 0)
+	}
+	for hasTask := true; hasTask && !s.timer.hasExpired; {
+		missingCount := max(s.top.limit-len(s.top.hits), minBatchLength)
+		// Rounds grow with proposed, which every round reads.
+		for end := len(s.proposed) + max(missingCount, len(s.proposed)/4); len(s.proposed) < end && s.hasTask(); {
+			s.runTask()
+		}
+		lowestBound := s.top.threshold
+		if hasTask = s.hasTask(); hasTask {
+			lowestBound = s.queue[0].bound
+		}
+		if s.selectCandidates(lowestBound); len(s.eligible) >= missingCount || !hasTask {
+			if s.evaluateEligible() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *searcher) resetTraversal() {
+	s.queue, s.tasks, s.proposed, s.eligible = s.queue[:0], s.tasks[:0], s.proposed[:0], s.eligible[:0]
+	s.scannedCount, s.selectedCount = 0, 0
 	s.plans.reset()
 	s.clauses.reset()
 	s.cursors.reset()
+}
+
+// prefetchSegments overlaps the chains of cache misses with which opening each segment starts.
+func (s *searcher) prefetchSegments() {
+	keys := s.requiredTerms[:min(len(s.requiredTerms), 4)]
 	for _, target := range s.view.Segments {
-		s.queueTask(task{segment: target}, target.Bound(0)+s.maxBoost)
-	}
-	for ; s.hasTask(); s.candidateCount += len(s.candidates) {
-		batchLength := min(max(s.top.limit-len(s.top.hits), s.candidateCount/8, minBatchLength), maxBatchLength)
-		for s.candidates = s.candidates[:0]; len(s.candidates) < batchLength && s.hasTask(); {
-			s.runTask(batchLength)
+		for _, key := range keys {
+			target.PrefetchTerm(key)
 		}
-		s.evaluateCandidates()
 	}
+	for _, target := range s.view.Segments {
+		for _, key := range keys {
+			if term := target.FindTerm(key); term != nil {
+				target.PrefetchList(term)
+			}
+		}
+	}
+}
+
+func (s *searcher) reportCosts() {
 	if s.searchCount++; s.searchCount%costSampleInterval == 0 {
 		for _, plan := range s.plans.allocated() {
 			plan.segment.AddSearchCost(costSampleInterval*(segmentNanoseconds+plan.lookupCount*lookupNanoseconds),
@@ -78,8 +127,8 @@ func (s *searcher) hasTask() bool {
 	return len(s.queue) > 0 && s.queue[0].bound >= s.top.threshold && !s.timer.hasExpired
 }
 
-// runTask advances the task with the highest bound, for as long as its bound stays the highest.
-func (s *searcher) runTask(batchLength int) {
+// runTask advances the task with the highest bound by one step.
+func (s *searcher) runTask() {
 	current := &s.tasks[s.queue[0].index]
 	if current.segment != nil {
 		s.queue.pop()
@@ -89,78 +138,124 @@ func (s *searcher) runTask(batchLength int) {
 	if current.cursor == nil {
 		current.cursor = s.openCursor(current)
 	}
-	cursor, lowestBound := current.cursor, s.queue.findSecondBound(s.top.threshold)
-	for {
-		rank, ok := cursor.peekRank()
-		if !ok {
-			s.queue.pop()
-			return
+	cursor := current.cursor
+	switch {
+	case cursor.nextRank >= cursor.endRank:
+	case cursor.plan.usesColumns && s.shouldUsePostings(cursor):
+		s.queue.pop()
+		cursor.plan.usesColumns, cursor.plan.firstRank = false, cursor.nextRank
+		s.queueSources(cursor.plan)
+		return
+	default:
+		ranks, nanoseconds := cursor.readChunk(&s.scratch)
+		s.proposeRanks(cursor, ranks)
+		s.timer.spend(nanoseconds + len(ranks)*columnNanoseconds)
+	}
+	if cursor.nextRank >= cursor.endRank {
+		s.queue.pop()
+	} else {
+		s.queue.replaceFirst(queuedTask{cursor.segment.Bound(cursor.nextRank) + cursor.boost, cursor.nextRank, s.queue[0].index})
+	}
+}
+
+func (s *searcher) proposeRanks(cursor *cursor, ranks []uint32) {
+	start := len(s.proposed)
+	s.proposed = slices.Grow(s.proposed, len(ranks))[:start+len(ranks)]
+	added, target := s.proposed[start:][:len(ranks)], cursor.segment
+	if !cursor.plan.usesColumns {
+		for index, rank := range ranks {
+			added[index] = candidate{target.Bound(rank) + cursor.boost, rank, cursor.index}
 		}
-		if bound := cursor.plan.segment.Bound(rank) + cursor.boost; bound < lowestBound || len(s.candidates) == batchLength {
-			s.queue.lowerFirst(bound)
-			return
+		return
+	}
+	levels := s.scratch.levels[:len(ranks)]
+	s.sources.findLevels(levels, ranks, &target.Columns)
+	count, threshold := 0, max(s.top.threshold, -math.MaxFloat64)
+	for index, rank := range ranks {
+		bound := target.Bound(rank) + s.sources.boosts[levels[index]]
+		added[count] = candidate{bound, rank, cursor.index}
+		count += toInt(bound >= threshold)
+	}
+	s.proposed, s.scannedCount = s.proposed[:start+count], s.scannedCount+len(ranks)
+}
+
+// toInt compiles without a branch.
+func toInt(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// selectCandidates moves the proposed candidates that reach lowestBound to eligible.
+func (s *searcher) selectCandidates(lowestBound float64) {
+	proposed := s.proposed
+	s.selected = slices.Grow(s.selected[:0], len(proposed))
+	selected, selectedCount := s.selected[:len(proposed)], 0
+	for index, candidate := range proposed {
+		proposed[index-selectedCount], selected[selectedCount] = candidate, candidate
+		selectedCount += toInt(candidate.bound >= lowestBound)
+	}
+	s.proposed, s.selectedCount = proposed[:len(proposed)-selectedCount], s.selectedCount+selectedCount
+	for batch := range slices.Chunk(selected[:selectedCount], maxBatchLength) {
+		s.eligible = s.appendIncluded(s.eligible, batch)
+		s.timer.spend(len(batch) * lookupNanoseconds)
+	}
+}
+
+// evaluateEligible empties eligible. It returns true if searchZones has completed the search.
+func (s *searcher) evaluateEligible() (isComplete bool) {
+	for remaining := s.eligible; len(remaining) > 0 && !s.timer.hasExpired; {
+		batch := remaining[:0]
+		batchLength := min(max(s.top.limit-len(s.top.hits), s.candidateCount/4, minBatchLength), maxBatchLength)
+		for ; len(remaining) > 0 && len(batch) < batchLength; remaining = remaining[1:] {
+			if candidate := remaining[0]; candidate.bound >= s.top.threshold && candidate.rank < s.getCursor(candidate).endRank {
+				batch = append(batch, candidate)
+			}
 		}
-		if len(cursor.matches) > 0 {
-			s.candidates, cursor.matches = append(s.candidates, candidate{cursor: cursor, rank: rank}), cursor.matches[1:]
-		} else if s.timer.spend(cursor.readChunk(&s.scratch)) {
-			return
+		if s.evaluateCandidates(batch); s.searchZones() {
+			return true
 		}
 	}
+	s.eligible = s.eligible[:0]
+	return false
 }
 
 // evaluateCandidates makes one pass over the batch for each dependent cache miss.
-func (s *searcher) evaluateCandidates() {
-	for index := range s.candidates {
-		candidate := &s.candidates[index]
-		candidate.slot = candidate.cursor.plan.segment.Slot(candidate.rank)
+func (s *searcher) evaluateCandidates(batch []candidate) {
+	s.slots = slices.Grow(s.slots, len(batch))[:len(batch)]
+	for index, candidate := range batch {
+		s.slots[index] = s.getCursor(candidate).segment.Slot(candidate.rank)
 	}
-	for _, candidate := range s.candidates {
-		s.layout.PrefetchRow(candidate.slot)
-		s.ranking.PrefetchPlacement(candidate.slot)
+	for _, slot := range s.slots {
+		s.layout.PrefetchRow(slot)
+		s.ranking.PrefetchPlacement(slot)
 	}
-	for _, candidate := range s.candidates {
-		if candidate.cursor.plan.pending != 0 {
-			s.store.PrefetchRecord(s.layout.LoadReference(candidate.slot))
+	for index, candidate := range batch {
+		cursor, row := s.getCursor(candidate), s.readRow(s.slots[index])
+		generation := s.ranking.LoadGeneration(s.slots[index])
+		switch {
+		case row == nil || generation > cursor.segment.Generation:
+			// The search finds the newer entry if that is in its view. Otherwise this entry stands in
+			// for it, but proves nothing.
+			if cursor.plan.outdatedCount++; row != nil && generation > s.view.Generation() {
+				s.keepRow(row, s.sources.maxBoost, allChecks)
+			}
+		case candidate.bound == s.top.threshold && s.losesAllTies(cursor, candidate.rank, row):
+			cursor.endRank = min(cursor.endRank, candidate.rank)
+		default:
+			row.baseScore = math.Inf(1)
+			s.keepRow(row, cursor.boost, cursor.plan.pending)
+			cursor.plan.outdatedCount += toInt(row.baseScore+cursor.boost < candidate.bound-maxUsefulSlack)
 		}
 	}
-	for _, candidate := range s.candidates {
-		s.evaluateCandidate(candidate)
-	}
-	s.timer.spend(len(s.candidates) * candidateNanoseconds)
+	s.evaluateRows()
+	s.finishBatch()
 }
 
-func (s *searcher) evaluateCandidate(candidate candidate) {
-	cursor, plan := candidate.cursor, candidate.cursor.plan
-	if !s.layout.ReadRow(candidate.slot, &s.row) {
-		plan.outdatedCount++
-		return
-	}
-	if generation := s.ranking.LoadGeneration(candidate.slot); generation > plan.segment.Generation {
-		// The search finds the newer entry if that is in its view. Otherwise this entry stands in
-		// for it, but its postings prove nothing.
-		if plan.outdatedCount++; generation > s.view.Generation() && s.admitRow(candidate.slot) {
-			s.evaluateRow(s.computeBaseScore(), s.maxBoost, allChecks)
-		}
-		return
-	}
-	bound := plan.segment.Bound(candidate.rank)
-	if bound+cursor.boost <= s.top.threshold && s.isCursorExhausted(candidate, bound) {
-		cursor.close()
-		return
-	}
-	if s.admitRow(candidate.slot) {
-		baseScore := s.computeBaseScore()
-		if baseScore < bound-maxUsefulSlack && candidate.rank > 0 && baseScore < plan.segment.Bound(plan.rankCount-1)-maxUsefulSlack {
-			plan.outdatedCount++
-		}
-		s.evaluateRow(baseScore, cursor.boost, plan.pending)
-	}
-}
-
-// isCursorExhausted reports whether the current entry in s.row, whose boosted bound does not exceed
-// the threshold, and all later entries of its cursor are worse than the result's last hit.
-func (s *searcher) isCursorExhausted(candidate candidate, bound float64) bool {
-	cursor := candidate.cursor
-	return bound+cursor.boost < s.top.threshold ||
-		(s.top.isFull() && cursor.plan.segment.OrdersTiesByID(candidate.rank, cursor.boost) && s.top.compareID(s.top.limit-1, s.row.Record) < 0)
+// losesAllTies reports whether the current entry at rank and all later entries of its cursor can at
+// best tie with the result's last hit, and have higher ids.
+func (s *searcher) losesAllTies(cursor *cursor, rank uint32, row *scoredRow) bool {
+	return s.top.isFull() && cursor.segment.Bound(rank)+cursor.boost == s.top.threshold &&
+		cursor.segment.OrdersTiesByID(rank, cursor.boost) && (rank >= cursor.endRank || s.top.compareID(s.top.limit-1, row.Record) < 0)
 }

@@ -85,8 +85,8 @@ func (b *Builder) Add(termKeys, columnKeys []uint64) {
 }
 
 // Finish returns the segment and frees the builder.
-func (b *Builder) Finish() *Segment {
-	segment := &Segment{length: b.rankCount}
+func (b *Builder) Finish() Segment {
+	segment := Segment{length: b.rankCount}
 	for index := range b.columns {
 		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.pacer))
 		b.columns[index].Free()

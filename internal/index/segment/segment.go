@@ -73,6 +73,9 @@ func (s *Segment) FindTerm(key uint64) *Term {
 	return &dictionary[position]
 }
 
+// CountRanks returns the length of the list of a term of this segment.
+func (s *Segment) CountRanks(term *Term) int { return max(1, int(s.postings.Items[term.offset])) }
+
 // List returns the posting list of a term of this segment.
 func (s *Segment) List(term *Term) List {
 	if term.offset == 0 {

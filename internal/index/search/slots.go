@@ -1,0 +1,133 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/ranking"
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+)
+
+// This file holds the strategies that propose slots, of which they prove nothing.
+
+// addSlot queues a candidate. evaluateSlots follows the last call.
+func (s *searcher) addSlot(slot entity.Slot) {
+	if s.slots = append(s.slots, slot); len(s.slots) == maxBatchLength {
+		s.evaluateSlots()
+	}
+}
+
+func (s *searcher) evaluateSlots() {
+	for _, slot := range s.slots {
+		s.layout.PrefetchRow(slot)
+	}
+	for _, slot := range s.slots {
+		if row := s.readRow(slot); row != nil {
+			s.keepRow(row, s.sources.maxBoost, allChecks)
+		}
+	}
+	s.evaluateRows()
+	s.finishBatch()
+}
+
+func (s *searcher) finishBatch() {
+	s.timer.spend(len(s.slots) * candidateNanoseconds)
+	s.candidateCount, s.slots = s.candidateCount+len(s.slots), s.slots[:0]
+}
+
+func (s *searcher) searchIDs() {
+	for ids := range slices.Chunk(s.plan.IDs, min(entity.MaxPrefetchedIDs, maxBatchLength)) {
+		s.slots = s.store.PrefetchIDs(s.slots, ids)[:0]
+		for _, id := range ids {
+			handle := s.store.Lock(id)
+			handle.Unlock()
+			if handle.Exists {
+				s.slots = append(s.slots, handle.Slot)
+			}
+		}
+		if s.evaluateSlots(); s.timer.spend(len(ids) * candidateNanoseconds) {
+			return
+		}
+	}
+}
+
+func (s *searcher) searchAllSlots() {
+	for slot := entity.Slot(0); slot < s.store.SlotCount() && !s.timer.hasExpired; slot++ {
+		s.addSlot(slot)
+	}
+	s.evaluateSlots()
+}
+
+// searchMemtables runs after searchSegments, which relies on it for the entities whose entries
+// became outdated while it ran.
+func (s *searcher) searchMemtables() {
+	var required ranking.Signature
+	for _, key := range s.requiredTerms {
+		required.Add(key)
+	}
+	for _, memtable := range s.view.Memtables {
+		bounds, maxBoost := memtable.Bounds(), s.sources.maxBoost
+		for index := len(bounds) - 1; index >= 0; index-- {
+			if bounds[index]+maxBoost >= s.top.threshold && memtable.Signatures[index].MayContain(required) {
+				s.addSlot(memtable.Slot(index))
+			}
+		}
+	}
+	s.evaluateSlots()
+}
+
+const (
+	zoneNanoseconds = 200
+	// minZoneRejections is the number of candidates that a filter rejects before its zones are counted.
+	minZoneRejections = 256
+)
+
+// searchZones completes the search if a filter on a counter matches so few zones of slots that
+// reading them costs about as much as the candidates that it has rejected. It reports whether it did.
+func (s *searcher) searchZones() bool {
+	for index := range s.rowFilters {
+		filter := &s.rowFilters[index]
+		if filter.field.Type != schema.TypeCounter || filter.operator == query.OperatorNotIn ||
+			filter.rejectionCount < max(minZoneRejections, 2*filter.zoneLimit) {
+			continue
+		}
+		filter.zoneLimit = filter.rejectionCount
+		if zones, ok := s.listZones(filter); ok {
+			s.readZones(filter, zones)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *searcher) listZones(filter *condition) (zones []entity.Slot, ok bool) {
+	magnitudes := entity.NewMagnitudes(int64(filter.minimum^1<<63), int64(filter.maximum^1<<63))
+	for zone := range filter.field.FindZones(magnitudes, s.store.SlotCount()) {
+		if zones = append(zones, zone); len(zones) > filter.zoneLimit {
+			return nil, false
+		}
+	}
+	return zones, true
+}
+
+func (s *searcher) readZones(filter *condition, zones []entity.Slot) {
+	for batch := range slices.Chunk(zones, maxBatchLength/entity.ZoneSlots) {
+		var totals [maxBatchLength]int64
+		findSlot := func(index int) entity.Slot {
+			return batch[index/entity.ZoneSlots] + entity.Slot(index%entity.ZoneSlots)
+		}
+		for index := range len(batch) * entity.ZoneSlots {
+			totals[index] = s.layout.LoadCounter(findSlot(index), filter.field)
+		}
+		for index, total := range totals[:len(batch)*entity.ZoneSlots] {
+			if key := query.IntegerKey(total); filter.minimum <= key && key <= filter.maximum {
+				s.addSlot(findSlot(index))
+			}
+		}
+		if s.timer.spend(len(batch) * zoneNanoseconds) {
+			break
+		}
+	}
+	s.evaluateSlots()
+}
