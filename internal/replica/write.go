@@ -65,7 +65,7 @@ func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) 
 
 func (n *Node) submitWrite(pending *pendingWrite) {
 	pending.write.SentAt = pending.call.Received.Sub(n.startedAt)
-	err := n.storage.PrepareWrite(&pending.write, &pending.request)
+	err := n.storage.PrepareWrite(&pending.write, &pending.request, n.options.Meta.Current().Catalog)
 	if err != nil && n.store.Err() == nil {
 		pending.call.ReplyError(err)
 	} else if err != nil || !n.update(func(now time.Duration) { n.machine.Submit(now, &pending.write) }) {

@@ -113,7 +113,7 @@ func (p *process) submitOps(ops []*op, sentAt time.Duration) {
 		op.admittedCount++
 	}
 	write := &replication.Write{SentAt: sentAt - p.startedAt, Caller: ops}
-	if err := p.storage.PrepareWrite(write, &request); err != nil {
+	if err := p.storage.PrepareWrite(write, &request, catalog); err != nil {
 		p.world.failf("protocol", "%s: %v", p.ID, err)
 	}
 	p.machine.Submit(p.getUptime(), write)

@@ -11,7 +11,6 @@ import (
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/storageapi"
 	"github.com/feeddb/feeddb/internal/stream"
 	"github.com/feeddb/feeddb/internal/wal"
 )
@@ -110,25 +109,6 @@ func (s *Storage) Read(plan *replication.ReadPlan) ([]replication.Run, error) {
 		return decodeErr == nil && !plan.IsComplete() && collectedSize < limit && (scannedSize < scanFactor*limit || collectedSize == 0)
 	})
 	return plan.TakeCollected(), errors.Join(err, decodeErr)
-}
-
-// PrepareWrite fills write from a request: it decodes the ops and finds the duplicates.
-func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.WriteRequest) error {
-	write.After, write.TimeLeft, write.Ops = request.After, request.TimeLeft, write.Ops[:0]
-	var decoded operation.Op
-	for index, payload := range request.Ops {
-		err := decoded.Decode(payload)
-		op := replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload}
-		if err == nil && !decoded.Identity.IsZero() {
-			op.IdentityTime = max(decoded.Identity.UnixMilli(), 1)
-			op.IsDuplicate, err = s.store.HasIdentity(op.Shard, decoded.Identity)
-		}
-		if err != nil {
-			return fmt.Errorf("prepare op %d: %w", index, err)
-		}
-		write.Ops = append(write.Ops, op)
-	}
-	return nil
 }
 
 // LogSize returns the size of the log in bytes.

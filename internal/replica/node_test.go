@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/schema"
+)
+
+const entityCount = 40
+
+// newViews returns one increment for each entity.
+func (c *testCluster) newViews() (ops [][]byte) {
+	for entity := range entityCount {
+		ops = append(ops, c.newIncrement(entity, operation.Change{Field: 1, Bytes: schema.StringValue(schema.TypeKeyword, "x")}))
+	}
+	return ops
+}
+
+func (c *testCluster) checkViews(expectedViews int) {
+	c.Helper()
+	c.waitUntilConverged()
+	expected := fmt.Sprintf(`{"views":%d,"title":"x"}`, expectedViews)
+	for index, node := range c.nodes {
+		for entity := range entityCount {
+			if fields, _, err := node.Store().AppendEntity(nil, 0, fmt.Append(nil, "v", entity)); string(fields) != expected {
+				c.Fatalf("node %d, entity %d: fields = %s, %v, expected %s", index, entity, fields, err, expected)
+			}
+		}
+	}
+}
+
+func (c *testCluster) getFirstSegment(index int) string {
+	return filepath.Join(c.getDirectory(index), "log", "0000000001.log")
+}
+
+func TestNodeCatchesUpAfterRestartCorruptionAndDiskLoss(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 4)
+	resent := c.newViews()
+	for index := range c.nodes {
+		c.write(index, resent)
+	}
+	c.checkViews(1)
+
+	c.stopNode(2)
+	c.write(0, c.newViews())
+	c.startNode(2, Options{})
+	c.checkViews(2)
+
+	c.stopNode(1)
+	segment, err := os.ReadFile(c.getFirstSegment(1))
+	c.check(err)
+	segment[50] ^= 1
+	c.check(os.WriteFile(c.getFirstSegment(1), segment, 0o600))
+	c.startNode(1, Options{})
+	c.checkViews(2)
+	if kept, _ := filepath.Glob(filepath.Join(c.getDirectory(1), "corrupt-*", "log")); len(kept) != 1 {
+		t.Errorf("directories of corrupt logs = %v, expected one", kept)
+	}
+
+	// A restart checkpoints and starts a segment, so the entries leave both logs and only a snapshot has them.
+	for index := range 2 {
+		c.stopNode(index)
+		c.startNode(index, Options{})
+		c.write(index, c.newViews())
+		c.waitUntil("the first segment is truncated", func() bool {
+			_, err := os.Stat(c.getFirstSegment(index))
+			return errors.Is(err, os.ErrNotExist)
+		})
+	}
+	c.stopNode(2)
+	c.check(os.RemoveAll(c.getDirectory(2)))
+	c.startNode(2, Options{})
+	c.write(2, resent)
+	c.checkViews(4)
+}
+
+func TestFailedFsyncStopsTheNodeWithoutAcknowledging(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	var failsSync atomic.Bool
+	c.stopNode(0)
+	c.startNode(0, Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failsSync.Load() && op.Kind == errorfs.OpFileSyncData {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))})
+	c.write(0, c.newViews())
+	failsSync.Store(true)
+	defer failsSync.Store(false)
+	c.waitUntil("the node stops", func() bool {
+		if reply, err := c.tryWrite(0, c.newViews()); err != nil || len(reply.Failures) != entityCount {
+			t.Fatalf("write = %+v, %v, expected %d failures", reply, err, entityCount)
+		}
+		return c.nodes[0].Ready() != nil
+	})
+	if err := <-c.nodes[0].Failed(); !errors.Is(err, errorfs.ErrInjected) || !c.nodes[0].Coverage().Serving.IsEmpty() {
+		t.Errorf("failure = %v with coverage %+v, expected the injected error and no shard", err, c.nodes[0].Coverage())
+	}
+}
+
+func TestInvalidOpsAreNeverLogged(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	unknownField := c.newIncrement(0, operation.Change{Kind: operation.KindIncrement, Field: 9})
+	for _, payload := range [][]byte{{1}, unknownField, (&operation.Op{CatalogVersion: 1, Collection: 3}).AppendTo(nil)} {
+		if reply, err := c.tryWrite(0, [][]byte{payload}); err == nil {
+			t.Errorf("write of %x = %+v, expected an error", payload, reply)
+		}
+	}
+	reply, err := c.tryWrite(0, [][]byte{(&operation.Op{CatalogVersion: 2}).AppendTo(nil)})
+	if err != nil || len(reply.Failures) != 1 || reply.Failures[0].Code != api.CodeNotReady || reply.Failures[0].Unknown {
+		t.Errorf("write with an unknown catalog = %+v, %v, expected a refusal", reply, err)
+	}
+	c.write(0, c.newViews())
+	c.checkViews(1)
+}
+
+// TestPacerUsesIdleTimeAndYieldsToQueries models a machine on which queries are delayed
+// whenever the merge takes more than the share of time that they leave idle.
+func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
+	const sliceTime = 250 * time.Microsecond
+	for _, testCase := range []struct{ idleShare, minShare, maxShare float64 }{{1, 1, 1}, {0.5, 0.4, 0.5}, {0.2, 0.15, 0.21}, {0, 0.04, 0.06}} {
+		var pacer pacer
+		var busyTime, elapsed time.Duration
+		for elapsed < 20*time.Second {
+			period := sliceTime + pacer.computePause(time.Unix(0, int64(elapsed)), sliceTime)
+			if float64(sliceTime) > testCase.idleShare*float64(period) {
+				pacer.recordDelay(2 * targetQueryDelay)
+			} else {
+				pacer.recordDelay(0)
+			}
+			busyTime, elapsed = busyTime+sliceTime, elapsed+period
+		}
+		if share := float64(busyTime) / float64(elapsed); share < testCase.minShare || share > testCase.maxShare {
+			t.Errorf("idle share %v: merge share = %.3f, expected %v to %v", testCase.idleShare, share, testCase.minShare, testCase.maxShare)
+		}
+	}
+}

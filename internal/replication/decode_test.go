@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/wal"
+)
+
+// The protocol's behaviour is tested in package simulation. These tests cover its decoders.
+
+var twoNodeMap = &shardmap.Map{Epoch: 1, Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"a", "b"}}}}
+
+// twoNodes connects two machines with no delay, and keeps what node a sends and logs.
+type twoNodes struct {
+	machines          [2]*Machine
+	now               time.Duration
+	messages, records [][]byte
+}
+
+func newTestMachine(id shardmap.NodeID) *Machine {
+	return New(Options{Self: id, RetryWindow: time.Hour, Random: func() uint64 { return uint64(id[0]) << 1 }, WallClock: func() time.Time { return time.Unix(2e9, 0) }})
+}
+
+func startTwoNodes(t testing.TB) *twoNodes {
+	nodes := &twoNodes{machines: [2]*Machine{newTestMachine("a"), newTestMachine("b")}}
+	for _, machine := range nodes.machines {
+		machine.Configure(twoNodeMap, 0)
+	}
+	nodes.runTicks(8)
+	write := &Write{Ops: []Op{{Payload: []byte("first")}, {Payload: []byte("second")}}, SentAt: nodes.now, TimeLeft: time.Second}
+	nodes.machines[0].Submit(nodes.now, write)
+	if nodes.runTicks(3); nodes.machines[1].Status().AppliedEntries != 2 {
+		t.Fatalf("the write was not replicated: %+v", write.Reply)
+	}
+	return nodes
+}
+
+func (n *twoNodes) runTicks(count int) {
+	for range count {
+		n.now += TickInterval
+		for index, machine := range n.machines {
+			machine.Tick(n.now)
+			if batch := machine.TakeBatch(LaneLive); batch != nil {
+				n.records = append(n.records, bytes.Clone(batch.Record))
+				machine.Commit(n.now, batch)
+			}
+			machine.Drain(n.now, func(actions *Actions) {
+				for _, message := range actions.Messages {
+					if n.machines[1-index].Receive(n.now, machine.options.Self, message.Body) == nil && index == 0 {
+						n.messages = append(n.messages, bytes.Clone(message.Body))
+					}
+				}
+			})
+		}
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	for _, body := range startTwoNodes(f).messages {
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		nodes := startTwoNodes(t)
+		receiver := nodes.machines[1]
+		receiver.peers[0].receivedSequence = 0
+		err := receiver.Receive(nodes.now, "a", body)
+		if nodes.runTicks(3); err != nil && receiver.Status().AppliedEntries != 2 {
+			t.Errorf("a message that failed with %v was applied", err)
+		}
+	})
+}
+
+func FuzzRecover(f *testing.F) {
+	for _, record := range startTwoNodes(f).records {
+		f.Add(appendReplicaItem(record, &replica{}, 0))
+	}
+	f.Fuzz(func(t *testing.T, record []byte) {
+		machine := newTestMachine("a")
+		if machine.Recover(wal.Location(1<<32), record) != nil {
+			return
+		}
+		machine.Configure(twoNodeMap, 0)
+		if plan, err := machine.PlanRecovery(); err == nil {
+			if _, err := plan.Collect(record); err != nil || !plan.IsComplete() {
+				t.Errorf("the record does not hold the entries that it recovered: %v", err)
+			}
+		}
+	})
+}
+
+func FuzzFetch(f *testing.F) {
+	f.Add(interval{origin: 'a' << 1, through: 2}.appendTo([]byte{wireVersion, 1}))
+	f.Add(EncodeRuns([]Run{{count: 1, data: appendEntry(nil, 1, []byte("payload"))}}))
+	nodes := startTwoNodes(f)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if plan, err := nodes.machines[0].PlanRead(data); err == nil {
+			for _, record := range nodes.records {
+				if _, err := plan.Collect(record); err != nil {
+					t.Fatal(err)
+				}
+			}
+			data = EncodeRuns(plan.TakeCollected())
+		}
+		runs, err := DecodeRuns(nil, data)
+		for index := 0; err == nil && index < len(runs); index++ {
+			for runs[index].Len() > 0 {
+				runs[index].Pop()
+			}
+			if size := runs[index].Size(); size != 0 {
+				t.Errorf("run %d has %d bytes after its last entry", index, size)
+			}
+		}
+	})
+}

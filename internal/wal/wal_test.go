@@ -1,0 +1,162 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const (
+	testRecordCount = 9
+	lastTestSegment = 3
+)
+
+func openTestLog(fileSystem vfs.FS) (log *Log, records []string, err error) {
+	log, err = Open(Options{FS: fileSystem, Directory: "log", SegmentSize: 100}, func(_ Location, record []byte) error {
+		records = append(records, string(record))
+		return nil
+	})
+	return log, records, err
+}
+
+// createTestLog writes three segments of three records.
+func createTestLog(t testing.TB, fileSystem vfs.FS) (log *Log, records []string, locations []Location) {
+	log, _, err := openTestLog(fileSystem)
+	for index := 0; index < testRecordCount && err == nil; index++ {
+		var location Location
+		records = append(records, fmt.Sprint("record ", index))
+		location, err = log.Append([]byte(records[index]))
+		locations = append(locations, location)
+	}
+	if err != nil || log.getEnd().Segment() != lastTestSegment {
+		t.Fatalf("create log: locations %x, error %v", locations, err)
+	}
+	return log, records, locations
+}
+
+func editSegment(t testing.TB, log *Log, segment uint32, edit func([]byte) []byte) {
+	file, err := log.options.FS.Open(log.getPath(segment))
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, readErr := io.ReadAll(file)
+	file, err = log.options.FS.Create(log.getPath(segment), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(edit(data))
+	}
+	if err := errors.Join(readErr, err); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func scanRecords(log *Log, from Location) (records []string, err error) {
+	err = log.Scan(from, func(_ Location, record []byte) bool {
+		records = append(records, string(record))
+		return true
+	})
+	return records, err
+}
+
+func isCorruption(err error) bool {
+	_, found := errors.AsType[*CorruptionError](err)
+	return found
+}
+
+func TestAppendAndTruncateSurvivePowerLoss(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	log, expected, locations := createTestLog(t, fileSystem)
+	if err := log.Truncate(locations[4]); err != nil {
+		t.Fatal(err)
+	}
+	if records, err := scanRecords(log, locations[4]); err != nil || !slices.Equal(records, expected[4:]) {
+		t.Errorf("Scan = %q, %v, expected %q", records, err, expected[4:])
+	}
+	if _, records, err := openTestLog(fileSystem.CrashClone(vfs.CrashCloneCfg{})); err != nil || !slices.Equal(records, expected[3:]) {
+		t.Errorf("Open = %q, %v, expected %q", records, err, expected[3:])
+	}
+}
+
+func TestTornTailIsDiscardedAtEveryLength(t *testing.T) {
+	reference, _, _ := createTestLog(t, vfs.NewMem())
+	for size := range reference.getEnd().offset() {
+		fileSystem := vfs.NewMem()
+		log, written, locations := createTestLog(t, fileSystem)
+		editSegment(t, log, lastTestSegment, func(data []byte) []byte { return data[:size] })
+		expected := written[:6]
+		for index := 7; index < testRecordCount && locations[index].offset() <= size; index++ {
+			expected = written[:index]
+		}
+		for range 2 {
+			if _, records, err := openTestLog(fileSystem); err != nil || !slices.Equal(records, expected) {
+				t.Fatalf("size %d: Open = %q, %v, expected %q", size, records, err, expected)
+			}
+		}
+	}
+}
+
+func TestDamageBeforeTheLastRecordIsCorruption(t *testing.T) {
+	reference, _, locations := createTestLog(t, vfs.NewMem())
+	for segment := uint32(1); segment <= lastTestSegment; segment++ {
+		for offset := int64(0); offset < reference.getEnd().offset() && newLocation(segment, offset) < locations[testRecordCount-1]; offset++ {
+			log, _, _ := createTestLog(t, vfs.NewMem())
+			editSegment(t, log, segment, func(data []byte) []byte {
+				data[offset] ^= 4
+				return data
+			})
+			if _, err := scanRecords(log, locations[0]); newLocation(segment, offset) >= locations[0] && !isCorruption(err) {
+				t.Errorf("segment %d offset %d: Scan error = %v, expected corruption", segment, offset, err)
+			}
+			if _, _, err := openTestLog(log.options.FS); !isCorruption(err) {
+				t.Errorf("segment %d offset %d: Open error = %v, expected corruption", segment, offset, err)
+			}
+		}
+	}
+}
+
+func TestMissingSegmentIsCorruption(t *testing.T) {
+	log, _, _ := createTestLog(t, vfs.NewMem())
+	if err := log.removeSegment(2); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := openTestLog(log.options.FS); !isCorruption(err) {
+		t.Errorf("Open error = %v, expected corruption", err)
+	}
+}
+
+func TestFailedFsyncIsNotRetried(t *testing.T) {
+	failsSync := false
+	log, _, _ := createTestLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failsSync && op.Kind == errorfs.OpFileSyncData {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	for _, failsSync = range []bool{true, false} {
+		if _, err := log.Append([]byte("x")); !errors.Is(err, errorfs.ErrInjected) {
+			t.Errorf("Append error = %v, expected the failed fsync", err)
+		}
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	header := appendFrame(nil, newLocation(1, 0), encodeSegmentHeader(0))
+	f.Add(appendFrame(header, newLocation(1, int64(len(header))), []byte("record")))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		log, _, err := openTestLog(vfs.NewMem())
+		if err != nil {
+			t.Fatal(err)
+		}
+		editSegment(t, log, 1, func([]byte) []byte { return bytes.Clone(content) })
+		if _, first, err := openTestLog(log.options.FS); err == nil {
+			if _, second, err := openTestLog(log.options.FS); err != nil || !slices.Equal(first, second) {
+				t.Errorf("second Open = %q, %v, expected %q", second, err, first)
+			}
+		}
+	})
+}
