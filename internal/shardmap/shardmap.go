@@ -31,9 +31,9 @@ type Node struct {
 	URL string `json:"url"`
 
 	// IsDraining marks a node that hands over its replicas and then leaves the map.
-	IsDraining bool `json:"is_draining,omitempty"`
+	IsDraining bool `json:"is_draining,omitempty" yaml:"-"`
 	// IsDead marks a node whose data has been given up. It is cleared if the node returns.
-	IsDead bool `json:"is_dead,omitempty"`
+	IsDead bool `json:"is_dead,omitempty" yaml:"-"`
 	// Successor, if set, receives the replicas and the meta role of this draining node.
 	Successor NodeID `json:"successor,omitempty"`
 }
