@@ -35,7 +35,7 @@ type Node struct {
 	// IsDead marks a node whose data has been given up. It is cleared if the node returns.
 	IsDead bool `json:"is_dead,omitempty" yaml:"-"`
 	// Successor, if set, receives the replicas and the meta role of this draining node.
-	Successor NodeID `json:"successor,omitempty"`
+	Successor NodeID `json:"successor,omitempty" yaml:"-"`
 }
 
 // IsActive reports whether the node may be given replicas.
