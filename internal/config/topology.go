@@ -19,14 +19,28 @@ const DefaultShardCount = 256
 // Topology is the layout with which a cluster is created. It is the same on every node and never changes:
 // later membership changes are kept by the meta group.
 type Topology struct {
-	Cluster    string          `yaml:"cluster"`
-	ShardCount int             `yaml:"shards"`
-	Nodes      []shardmap.Node `yaml:"nodes"` // Sorted by ID after ReadTopology.
+	Cluster    string
+	ShardCount int
+	Nodes      []shardmap.Node // Sorted by ID after ReadTopology.
 }
 
 // FindNode returns the node with the given id.
 func (t *Topology) FindNode(id shardmap.NodeID) (shardmap.Node, bool) {
 	return (&shardmap.Map{Nodes: t.Nodes}).FindNode(id)
+}
+
+// MarshalYAML returns the keys that ReadTopology reads.
+func (t Topology) MarshalYAML() (any, error) {
+	entries := make([]nodeEntry, len(t.Nodes))
+	for index, node := range t.Nodes {
+		entries[index].ID = string(node.ID)
+		entries[index].setDefaults(node)
+	}
+	return struct {
+		Cluster string
+		Shards  int
+		Nodes   []nodeEntry
+	}{t.Cluster, t.ShardCount, entries}, nil
 }
 
 // ReadTopology reads and validates a topology file. useTLS selects the scheme of the default URLs.
