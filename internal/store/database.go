@@ -6,16 +6,12 @@ import (
 	"log/slog"
 	"runtime"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/codec"
 )
-
-// diskFullDelay slows Pebble's retries of a compaction that found the disk full, which are immediate otherwise.
-const diskFullDelay = 100 * time.Millisecond
 
 func newMalformedError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", codec.ErrMalformed, fmt.Sprintf(format, arguments...))
@@ -37,7 +33,7 @@ func (s *Store) selectScratchDirectory() string {
 func (s *Store) newDatabaseConfig() *pebble.Options {
 	logger := pebbleLogger{s.options.Logger}
 	config := &pebble.Options{
-		FS:                 vfs.OnDiskFull(s.options.FS, func() { time.Sleep(diskFullDelay) }),
+		FS:                 fileSystem{s.options.FS, s},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		MemTableSize:       256 << 10, // Nothing is written to it.
@@ -47,7 +43,7 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 		// Every checkpoint overlaps the whole base level, so each compaction out of L0 rewrites
 		// that level. This threshold lets four checkpoints share one rewrite.
 		L0CompactionThreshold:      8,
-		LBaseMaxBytes:              256 << 20,
+		LBaseMaxBytes:              4 * s.options.WriteBufferBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 		EventListener: &pebble.EventListener{
 			// The default handler ends the process, which would then meet the same block after a restart.
@@ -58,7 +54,7 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 		},
 	}
 	config.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
-	config.TargetFileSizes[0] = 16 << 20
+	config.TargetFileSizes[0] = s.options.WriteBufferBytes / 4
 	config.Levels[0] = pebble.LevelOptions{
 		BlockSize:      8 << 10,
 		IndexBlockSize: 64 << 10,
@@ -69,17 +65,17 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 }
 
 func (s *Store) openDatabase() (err error) {
-	fileSystem, directory, staging := s.options.FS, s.joinPath("pebble"), s.joinPath(stagingDirectory)
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+	disk, directory, staging := s.options.FS, s.joinPath("pebble"), s.joinPath(stagingDirectory)
+	if err := disk.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	s.databaseConfig = s.newDatabaseConfig()
-	if s.databaseConfig.Lock, err = pebble.LockDirectory(directory, fileSystem); err != nil {
+	if s.databaseConfig.Lock, err = pebble.LockDirectory(directory, disk); err != nil {
 		return fmt.Errorf("lock the directory: %w", err)
 	}
-	_, err = pebble.Peek(directory, fileSystem) // Refuses the format of a newer Pebble.
-	err = errors.Join(err, fileSystem.RemoveAll(staging), fileSystem.MkdirAll(staging, 0o700),
-		syncDirectory(fileSystem, s.options.Directory), syncDirectory(fileSystem, fileSystem.PathDir(s.options.Directory)))
+	_, err = pebble.Peek(directory, disk) // Refuses the format of a newer Pebble.
+	err = errors.Join(err, disk.RemoveAll(staging), disk.MkdirAll(staging, 0o700), s.checkFreeSpace(),
+		syncDirectory(disk, s.options.Directory), syncDirectory(disk, disk.PathDir(s.options.Directory)))
 	if err == nil {
 		if s.database, err = pebble.Open(directory, s.databaseConfig); isDamage(err) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -89,14 +85,6 @@ func (s *Store) openDatabase() (err error) {
 		return errors.Join(err, s.databaseConfig.Lock.Close())
 	}
 	return nil
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // isDamage classifies an error of pebble.Open. Pebble does not mark a missing or truncated file as

@@ -129,6 +129,21 @@ func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
 	requireNoError(t, h.compareStore())
 }
 
+func TestManifestWriteWaitsForSpace(t *testing.T) {
+	var failuresLeft atomic.Int64
+	h := newHarness(t, 1, Options{FS: errorfs.Wrap(vfs.NewCrashableMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") && failuresLeft.Add(-1) >= 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	h.applyRandomEntries(200)
+	failuresLeft.Store(3)
+	h.runCheckpoint()
+	requireNoError(t, h.reopenStore(h.cloneDisk()))
+	requireNoError(t, h.compareStore())
+}
+
 // damageFile flips a bit of a file, truncates it or removes it, and describes what it did.
 func damageFile(t *testing.T, random *rand.Rand, disk vfs.FS, name string, content []byte) string {
 	offset := random.IntN(max(len(content), 1))

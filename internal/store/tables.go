@@ -52,7 +52,7 @@ func (w *tableWriter) createTable() {
 	s := w.store
 	path := s.joinPath(stagingDirectory, fmt.Sprintf("%d.sst", s.stagingCount.Add(1)))
 	var file vfs.File
-	if file, w.err = s.options.FS.Create(path, vfs.WriteCategoryUnspecified); w.err != nil {
+	if file, w.err = s.databaseConfig.FS.Create(path, vfs.WriteCategoryUnspecified); w.err != nil {
 		return
 	}
 	w.paths = append(w.paths, path)

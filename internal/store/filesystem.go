@@ -1,0 +1,121 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// diskFullDelay separates the attempts to write to a full disk.
+	diskFullDelay    = 100 * time.Millisecond
+	tableBufferBytes = 128 << 10
+	// openReserveBytes is the free space that Open requires. It exceeds the manifest of 10,000 tables.
+	openReserveBytes = 1 << 20
+)
+
+// fileSystem adapts the files that Pebble and the store create.
+type fileSystem struct {
+	vfs.FS
+	store *Store
+}
+
+func (f fileSystem) Unwrap() vfs.FS { return f.FS }
+
+func (f fileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	switch {
+	case err != nil:
+		return nil, delayIfDiskFull(err)
+	case strings.HasSuffix(path, ".sst"):
+		return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes)}, nil
+	case strings.HasPrefix(f.PathBase(path), "MANIFEST"):
+		return manifestFile{file, f.store}, nil
+	}
+	return file, nil
+}
+
+// delayIfDiskFull slows Pebble's retries of a failed compaction, which are immediate otherwise.
+func delayIfDiskFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		time.Sleep(diskFullDelay)
+	}
+	return err
+}
+
+// manifestFile waits for space, because Pebble ends the process when it cannot write its manifest.
+// Reads continue meanwhile. Only writes are repeated: a failed sync may have lost data.
+type manifestFile struct {
+	vfs.File
+	store *Store
+}
+
+func (f manifestFile) Write(data []byte) (written int, err error) {
+	for attempt := 0; ; attempt++ {
+		count, err := f.File.Write(data[written:])
+		if written += count; !errors.Is(delayIfDiskFull(err), syscall.ENOSPC) || f.store.backgroundContext.Err() != nil {
+			return written, err
+		}
+		if attempt == 0 {
+			f.store.options.Logger.Error("checkpoints are waiting for disk space", "error", err)
+		}
+	}
+}
+
+// tableFile combines the blocks of a table into large writes. It also yields the processor after
+// each block, which is the only point at which one of Pebble's compactions can be made to.
+type tableFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *tableFile) Write(data []byte) (int, error) {
+	runtime.Gosched()
+	written, err := f.buffer.Write(data)
+	return written, delayIfDiskFull(err)
+}
+
+func (f *tableFile) Sync() error {
+	return errors.Join(delayIfDiskFull(f.buffer.Flush()), f.File.Sync())
+}
+
+func (f *tableFile) SyncData() error { return f.Sync() }
+
+func (f *tableFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, delayIfDiskFull(err)
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+// checkFreeSpace turns a full disk into an error before Pebble writes a new manifest.
+func (s *Store) checkFreeSpace() error {
+	path := s.joinPath(stagingDirectory, "reserve")
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		if err = file.Preallocate(0, openReserveBytes); !errors.Is(err, syscall.ENOSPC) {
+			_, err = file.Write(make([]byte, 4096)) // Not every file system can preallocate.
+		}
+		err = errors.Join(err, file.Close(), s.options.FS.Remove(path))
+	}
+	if err != nil {
+		return fmt.Errorf("check for free disk space: %w", err)
+	}
+	return nil
+}
+
+func syncDirectory(disk vfs.FS, path string) error {
+	directory, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
