@@ -12,7 +12,10 @@ import (
 	"github.com/feeddb/feeddb/internal/transport"
 )
 
-var errOverloaded = errors.New("too many reads are in progress")
+var (
+	errOverloaded = errors.New("too many reads are in progress")
+	errInProgress = errors.New("the hedged query is still running")
+)
 
 // readState is the reusable memory of one query or entity read.
 type readState struct {
@@ -20,6 +23,7 @@ type readState struct {
 	plan    query.Plan
 	reply   storageapi.QueryReply
 	buffer  []byte
+	isLong  bool // The search has yielded.
 }
 
 func (r *readState) decodeQuery(body []byte) error {
@@ -45,16 +49,29 @@ func (s *Service) handleQuery(request *transport.Request, yield yieldFunc) {
 	}
 	scope := &state.request.Scope
 	scope.Deadline = request.Received.Add(state.request.TimeLeft)
+	state.isLong = false
 	scope.Yield = func() {
+		if !state.isLong {
+			state.isLong = true
+			s.longQueries.Store(state.request.QueryID, nil)
+		}
 		if !yield() {
 			scope.Deadline = request.Received
 		}
 	}
 	s.serveRead(request, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state) })
+	if state.isLong {
+		s.longQueries.Delete(state.request.QueryID)
+	}
 }
 
 // runQuery fills state.reply from the shards that its coverage allows.
 func (s *Service) runQuery(state *readState) (err error) {
+	if state.request.IsHedge && !state.isLong {
+		if _, isRunning := s.longQueries.Load(state.request.QueryID); isRunning {
+			return errInProgress
+		}
+	}
 	scope, viewer, reply := &state.request.Scope, &state.request.Viewer, &state.reply
 	scope.Shards = storageapi.SelectReadable(&reply.Coverage, state.request.ExcludeStale)
 	if len(viewer.ID) > 0 {
@@ -146,6 +163,8 @@ func (s *Service) recordRefusal(err error) storageapi.Refusal {
 	switch {
 	case errors.Is(err, query.ErrDeadlineExceeded):
 		refusal, reason = storageapi.RefusalExpired, "expired"
+	case errors.Is(err, errInProgress):
+		refusal, reason = storageapi.RefusalInProgress, "in_progress"
 	case errors.Is(err, errOverloaded):
 		refusal, reason = storageapi.RefusalOverloaded, "overloaded"
 	case errors.Is(err, query.ErrProfileNotReady):

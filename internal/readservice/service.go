@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/query"
@@ -53,6 +54,7 @@ type Service struct {
 	Options
 	reads         *scheduler[call]
 	inspections   *scheduler[call] // Digests and status, which never take a worker from reads.
+	longQueries   sync.Map         // Has the QueryID of each running search that has yielded.
 	standingQueue standingQueueDetector
 	queueDelay    prometheus.Histogram
 	refusals      *prometheus.CounterVec

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ type Answer struct {
 	calls   []*readCall // Those whose outcome gather has received.
 
 	query   *request.Query // Nil for an entity read.
+	queryID uint64
 	entity  storageapi.EntityRequest
 	plan    []byte // The encoded query.Plan.
 	encoded []byte // The call that is being sent.
@@ -89,7 +91,7 @@ func (r *Router) describeRead(arrival time.Time, deadline time.Duration) routing
 func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, hasAlternative bool) bool {
 	plan := a.query.Plan
 	plan.Profile = *profile
-	a.plan = plan.AppendTo(a.plan[:0])
+	a.plan, a.queryID = plan.AppendTo(a.plan[:0]), rand.Uint64()
 	return a.run(read, hasAlternative)
 }
 

@@ -49,7 +49,7 @@ func (a *Answer) encodeCall(call *routing.Call, timeLeft time.Duration) transpor
 		return storageapi.MethodEntity
 	}
 	request := storageapi.QueryRequest{
-		TimeLeft: timeLeft, ExcludeStale: a.query.ExcludeStale, Plan: a.plan,
+		TimeLeft: timeLeft, ExcludeStale: a.query.ExcludeStale, Plan: a.plan, QueryID: a.queryID, IsHedge: call.Purpose == routing.PurposeHedge,
 		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, ViewerLists: a.gather.ViewerLists()},
 	}
 	if call.IsLookup {

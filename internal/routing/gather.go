@@ -83,6 +83,7 @@ type Gather struct {
 	merged, unproven shard.Set
 	isProofValid     bool // unproven and result.Hits reflect the current merged sets.
 	isLookupPending  bool
+	isExpensive      bool // A node is still running the query, so slow calls are not stalls.
 	isViewerMissing  bool
 	viewerLists      []query.KeyList
 	random           float64 // In [0, 1). One draw makes all of the read's random choices.
@@ -199,6 +200,10 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 		return
 	}
 	attempt.candidateCount, attempt.nodeTime = reply.Hits.Candidates, reply.QueueTime+reply.ExecutionTime
+	if reply.Refusal == storageapi.RefusalInProgress {
+		attempt.isPending, attempt.finishedAt, g.isExpensive = false, now, true
+		return
+	}
 	if reply.Refusal != storageapi.RefusalNone {
 		g.HandleFailure(index, reasonByRefusal[reply.Refusal], now)
 		return

@@ -97,6 +97,15 @@ func TestUnknownSchemaIsRetried(t *testing.T) {
 	}
 }
 
+func TestExpensiveQueryIsHedgedOnce(t *testing.T) {
+	m := newModel(t, 1, []int{1, 1, 1}, farRoundTrips)
+	m.read.HasViewer, m.stallProbability = false, 1
+	m.scheduleAt(m.now.Add(ms), func() { m.stallProbability, m.nodes["a000"].refusal = 0, storageapi.RefusalInProgress })
+	if m.runOneQuery(); m.calls[PurposeHedge] != 1 {
+		t.Errorf("%v; expected one hedge", m.outcomes)
+	}
+}
+
 func TestWallTimeIgnoresMinorityOfWrongClocks(t *testing.T) {
 	m := newModel(t, 1, threeNodes, nearRoundTrips)
 	m.nodes["a000"].clockOffset, m.nodes["a001"].clockOffset, m.nodes["b000"].clockOffset = 5*time.Hour, 5*time.Hour, -time.Hour

@@ -131,7 +131,7 @@ func (s *scheduler) waitUntil(wakeAt time.Time) bool {
 // hedgeAttempt asks again for the shards of an overdue attempt. If the peer has since answered a
 // later call, only this call has stalled, and the peer itself is the nearest replica to ask.
 func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
-	if overdue.hedgeDepth == maxHedgeDepth {
+	if overdue.hedgeDepth == maxHedgeDepth || (s.isExpensive && !s.isSilent(overdue.Peer)) {
 		return
 	}
 	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing}
@@ -172,8 +172,9 @@ search:
 	return shards
 }
 
-// orderRegions appends the regions that can answer in time: the home region, one remote region
-// drawn in proportion to its slack, so that rerouted load is spread, and the others by distance.
+// orderRegions appends the regions that can answer in time, by distance. While load is rerouted, the
+// first remote region is drawn in proportion to its slack, which spreads that load. Otherwise it is
+// the nearest, which usually confirmed the home region's writes and so holds them already.
 func (s *scheduler) orderRegions(regions []*region) []*region {
 	firstRemote, totalSlack := 0, time.Duration(0)
 	for _, region := range s.tracker.regions {
@@ -184,7 +185,7 @@ func (s *scheduler) orderRegions(regions []*region) []*region {
 		}
 	}
 	draw := scale(totalSlack, s.random)
-	for index := firstRemote; index < len(regions); index++ {
+	for index := firstRemote; s.tracker.isRerouting && index < len(regions); index++ {
 		if draw -= s.getSlack(regions[index]); draw < 0 {
 			regions[firstRemote], regions[index] = regions[index], regions[firstRemote]
 			break

@@ -56,8 +56,10 @@ type Tracker struct {
 	congestion congestion
 	// fullLimitUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
 	fullLimitUntil time.Time
-	lastTick       time.Time
-	probeIndex     int // The index in peers at which the next Tick starts to probe.
+	// isRerouting is set while some node of the home region is unreachable or not current.
+	isRerouting bool
+	lastTick    time.Time
+	probeIndex  int // The index in peers at which the next Tick starts to probe.
 }
 
 // NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
@@ -136,6 +138,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 	}
 	t.hedging.expireTokens()
 	isOverloaded := t.Admission.isShedding(now)
+	t.isRerouting = false
 	for _, peer := range t.peers {
 		if wasPaused {
 			peer.unansweredCount = 0
@@ -144,6 +147,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 			peer.breaker.slowShare = 0
 		}
 		peer.evaluateHealth(now, t.random)
+		t.isRerouting = t.isRerouting || (peer.region.isHome && (peer.isUnreachable || !peer.isFullyCurrent))
 	}
 	return t.selectProbes(now)
 }

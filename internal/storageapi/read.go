@@ -22,6 +22,8 @@ type ViewerLookup struct {
 type QueryRequest struct {
 	TimeLeft     time.Duration
 	ExcludeStale bool
+	QueryID      uint64 // Random, and the same in all calls of one query.
+	IsHedge      bool
 	// Scope travels without Deadline and Yield. For a lookup, its Shards include the viewer's.
 	Scope query.Scope
 	// Viewer makes the node read the lists, search with them instead of Scope.ViewerLists, and
@@ -33,6 +35,7 @@ type QueryRequest struct {
 // AppendTo encodes the request.
 func (r *QueryRequest) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendVarint(buffer, r.TimeLeft), r.ExcludeStale)
+	buffer = codec.AppendBool(codec.AppendUint64(buffer, r.QueryID), r.IsHedge)
 	buffer = codec.AppendUvarint(r.Scope.Shards.AppendTo(buffer), r.Scope.Limit)
 	buffer = codec.AppendFloat64(codec.AppendBool(buffer, r.Scope.HasMinScore), r.Scope.MinScore)
 	buffer = appendLists(buffer, r.Scope.ViewerLists)
@@ -44,6 +47,7 @@ func (r *QueryRequest) AppendTo(buffer []byte) []byte {
 func (r *QueryRequest) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	r.TimeLeft, r.ExcludeStale = time.Duration(reader.Varint()), reader.Bool()
+	r.QueryID, r.IsHedge = reader.Uint64(), reader.Bool()
 	r.Scope.Shards, r.Scope.Limit = shard.ReadSet(reader), reader.Bounded(math.MaxUint16)
 	r.Scope.HasMinScore, r.Scope.MinScore = reader.Bool(), reader.Float64()
 	r.Scope.ViewerLists = readLists(reader, r.Scope.ViewerLists)
@@ -74,7 +78,7 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 // Decode replaces the reply with the encoded one.
 func (r *QueryReply) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalInternal))), ReadCoverage(reader)
+	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalInProgress))), ReadCoverage(reader)
 	r.ViewerLists = readLists(reader, r.ViewerLists)
 	r.QueueTime, r.ExecutionTime = time.Duration(reader.Varint()), time.Duration(reader.Varint())
 	r.Hits = query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}

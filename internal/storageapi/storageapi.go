@@ -33,6 +33,7 @@ const (
 	RefusalProfileNotReady
 	RefusalSchemaUnknown
 	RefusalInternal
+	RefusalInProgress // A hedge reached a node that is still running the same query.
 )
 
 // AppendCoverage encodes coverage.
