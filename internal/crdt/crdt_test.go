@@ -3,13 +3,16 @@ package crdt
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/stream"
@@ -141,6 +144,22 @@ func TestMergeLaws(t *testing.T) {
 	}
 }
 
+func TestMergeOfUnequalSetsEqualsSetOfAllElements(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		elements := make([]Element, 1+random.IntN(400))
+		for index := range elements {
+			stamp := Stamp{Timestamp: hlc.Timestamp(random.IntN(3)), Origin: stream.Origin(random.IntN(2))}
+			elements[index] = NewElement(fmt.Append(nil, random.IntN(600)), stamp, stamp.Timestamp == 1)
+		}
+		split := random.IntN(1 + len(elements)>>random.IntN(6))
+		merged, err := MergeSets(nil, BuildSet(nil, elements[:split]), BuildSet(nil, elements[split:]))
+		if expected := BuildSet(nil, elements); err != nil || !bytes.Equal(merged, expected) {
+			t.Fatalf("seed %d: merge = %x with error %v, expected %x", seed, merged, err, expected)
+		}
+	}
+}
+
 func TestCounterIsClampedOnlyOnReading(t *testing.T) {
 	var entity Entity
 	for _, step := range []struct{ amount, expectedTotal int64 }{
@@ -229,7 +248,7 @@ func FuzzMergeSets(f *testing.F) {
 	_, sets := drawOperands(f, 1, true)
 	f.Add(sets[0], sets[1])
 	f.Fuzz(func(t *testing.T, a, b []byte) {
-		if merged, err := MergeSets(nil, a, b); err == nil && merged.Validate() != nil {
+		if merged, err := MergeSets(nil, a, b); Set(a).Validate() == nil && Set(b).Validate() == nil && (err != nil || merged.Validate() != nil) {
 			t.Fatalf("the merge of %x and %x is malformed: %v", a, b, merged.Validate())
 		}
 	})

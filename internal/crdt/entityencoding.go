@@ -71,7 +71,7 @@ func (f *Field) appendTo(buffer []byte, previous *Stamp) []byte {
 func (e *Entity) Decode(data []byte) error {
 	e.Reset()
 	reader := codec.NewReader(data)
-	header := e.LifecycleStamp.readWithHeader(reader)
+	header := e.LifecycleStamp.readWithHeader(reader, data)
 	e.Written, e.Deleted, e.Purged = header&writtenFlag != 0, header&deletedFlag != 0, header&purgedFlag != 0
 	if header > purgedFlag || e.Purged && len(data) != 1 {
 		reader.Failf("entity of %d bytes has header %#x", len(data), header)
@@ -80,7 +80,7 @@ func (e *Entity) Decode(data []byte) error {
 		index := len(e.Fields)
 		e.Fields = append(e.Fields, Field{})
 		field := &e.Fields[index]
-		field.readFrom(reader, &previous)
+		field.readFrom(reader, data, &previous)
 		if index > 0 && field.ID <= e.Fields[index-1].ID {
 			reader.Failf("field %d follows field %d", field.ID, e.Fields[index-1].ID)
 		}
@@ -88,9 +88,9 @@ func (e *Entity) Decode(data []byte) error {
 	return reader.Err()
 }
 
-func (f *Field) readFrom(reader *codec.Reader, previous *Stamp) {
+func (f *Field) readFrom(reader *codec.Reader, data []byte, previous *Stamp) {
 	f.ID = schema.FieldID(reader.Byte())
-	header := previous.readWithHeader(reader)
+	header := previous.readWithHeader(reader, data)
 	if header&unstampedFlag == 0 {
 		f.Stamp = *previous
 	}

@@ -56,33 +56,6 @@ func (e *Element) compareValue(other *Element) int {
 // and then by bytes. That is the order in which queries need it. The empty Set has no elements.
 type Set []byte
 
-// SetCursor iterates over a Set.
-type SetCursor struct {
-	Element // The current element. It aliases the Set.
-	reader  codec.Reader
-}
-
-// NewCursor returns a cursor positioned before the first element.
-func (s Set) NewCursor() SetCursor { return SetCursor{reader: *codec.NewReader(s)} }
-
-// Next advances to the next element. It returns false at the end and after an error.
-func (c *SetCursor) Next() bool {
-	if c.reader.Len() == 0 {
-		return false
-	}
-	header := c.Stamp.readWithHeader(&c.reader)
-	value := c.reader.Raw(int(header >> 1))
-	fingerprint := shard.Fingerprint(value)
-	if fingerprint <= c.Fingerprint && c.Value != nil && (fingerprint < c.Fingerprint || bytes.Compare(value, c.Value) <= 0) {
-		c.reader.Failf("set element with fingerprint %#x is out of order", fingerprint)
-	}
-	c.Fingerprint, c.Value, c.Removed = fingerprint, value, header&1 != 0
-	return c.reader.Err() == nil
-}
-
-// Err returns the decoding error that ended the iteration, if any.
-func (c *SetCursor) Err() error { return c.reader.Err() }
-
 type setWriter struct {
 	set      Set
 	previous Stamp
@@ -112,29 +85,41 @@ func BuildSet(buffer []byte, elements []Element) Set {
 }
 
 // MergeSets encodes the merge of a and b into the memory of buffer, which must not overlap them.
+// It does not validate the parts of the larger set that it only copies.
 func MergeSets(buffer []byte, a, b Set) (Set, error) {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
 	writer := setWriter{set: slices.Grow(buffer[:0], len(a)+len(b))}
-	left, right := a.NewCursor(), b.NewCursor()
-	for hasLeft, hasRight := left.Next(), right.Next(); hasLeft || hasRight; {
+	small, large := a.NewCursor(), b.NewCursor()
+	isSparse := 4*len(a) < len(b)
+	maySkip := isSparse
+	for hasSmall, hasLarge := small.Next(), large.Next(); hasSmall || hasLarge; {
 		order := 1
-		if !hasRight {
+		if !hasLarge {
 			order = -1
-		} else if hasLeft {
-			order = left.compareValue(&right.Element)
+		} else if hasSmall {
+			order = small.compareValue(&large.Element)
 		}
-		if order < 0 || order == 0 && left.Stamp.After(right.Stamp) {
-			writer.appendElement(&left.Element)
+		if order < 0 || order == 0 && small.Stamp.After(large.Stamp) {
+			writer.appendElement(&small.Element)
 		} else {
-			writer.appendElement(&right.Element)
+			writer.appendElement(&large.Element)
 		}
-		if order <= 0 {
-			hasLeft = left.Next()
+		switch {
+		case order <= 0:
+			hasSmall, maySkip = small.Next(), isSparse
+		case !hasSmall:
+			return append(writer.set, large.unread...), small.Err()
+		case maySkip: // The writer and large have the same previous stamp, so bytes can be copied.
+			writer.set, maySkip = append(writer.set, large.skipBelow(small.Fingerprint)...), false
+			writer.previous = large.Stamp
 		}
 		if order >= 0 {
-			hasRight = right.Next()
+			hasLarge = large.Next()
 		}
 	}
-	return writer.set, cmp.Or(left.Err(), right.Err())
+	return writer.set, cmp.Or(small.Err(), large.Err())
 }
 
 // Interval is a range of Unix milliseconds that includes Start and excludes End.

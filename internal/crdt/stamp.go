@@ -5,6 +5,7 @@ package crdt
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
@@ -36,6 +37,9 @@ const (
 	stampFlagCount = iota
 )
 
+// stampSizes holds the length of an encoded stamp by its flags.
+var stampSizes = [...]int{0, 8, 8, 16}
+
 func (s Stamp) computeFlags(previous Stamp) (flags uint64) {
 	if s.Timestamp != previous.Timestamp {
 		flags |= hasTimestampFlag
@@ -59,14 +63,27 @@ func (s Stamp) appendWithHeader(buffer []byte, header uint64, previous Stamp) []
 	return buffer
 }
 
-// readWithHeader replaces the previous stamp with the next one, and returns that one's header.
-func (s *Stamp) readWithHeader(reader *codec.Reader) uint64 {
-	flags := reader.Uvarint()
+// decodeWithHeader replaces the previous stamp with the next one. It returns that one's header and
+// the number of bytes read, which is 0 if data is malformed.
+func (s *Stamp) decodeWithHeader(data []byte) (header uint64, size int) {
+	flags, size := binary.Uvarint(data)
+	if size <= 0 || len(data) < size+stampSizes[flags%uint64(len(stampSizes))] {
+		return 0, 0
+	}
 	if flags&hasTimestampFlag != 0 {
-		s.Timestamp = hlc.Timestamp(reader.Uint64())
+		s.Timestamp, size = hlc.Timestamp(binary.LittleEndian.Uint64(data[size:])), size+8
 	}
 	if flags&hasOriginFlag != 0 {
-		s.Origin = stream.Origin(reader.Uint64())
+		s.Origin, size = stream.Origin(binary.LittleEndian.Uint64(data[size:])), size+8
 	}
-	return flags >> stampFlagCount
+	return flags >> stampFlagCount, size
+}
+
+// readWithHeader is decodeWithHeader for the unread part of data, which reader is reading.
+func (s *Stamp) readWithHeader(reader *codec.Reader, data []byte) uint64 {
+	header, size := s.decodeWithHeader(data[len(data)-reader.Len():])
+	if reader.Raw(size); size == 0 {
+		reader.Failf("truncated stamp")
+	}
+	return header
 }

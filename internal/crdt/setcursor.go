@@ -1,0 +1,76 @@
+package crdt
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/shard"
+)
+
+// skipStride is the number of elements that skipBelow passes for each fingerprint that it computes.
+const skipStride = 12
+
+// SetCursor iterates over a Set.
+type SetCursor struct {
+	Element // The current element. It aliases the Set.
+	unread  []byte
+	err     error
+}
+
+// NewCursor returns a cursor positioned before the first element.
+func (s Set) NewCursor() SetCursor { return SetCursor{unread: s} }
+
+// Next advances to the next element. It returns false at the end and after an error.
+func (c *SetCursor) Next() bool {
+	if len(c.unread) == 0 {
+		return false
+	}
+	header, start, end := c.Stamp.decodeElement(c.unread)
+	if end == 0 {
+		return c.stopWithError("is truncated")
+	}
+	value := c.unread[start:end:end]
+	fingerprint := shard.Fingerprint(value)
+	if fingerprint <= c.Fingerprint && c.Value != nil && (fingerprint < c.Fingerprint || bytes.Compare(value, c.Value) <= 0) {
+		return c.stopWithError("is out of order")
+	}
+	c.Fingerprint, c.Value, c.Removed, c.unread = fingerprint, value, header&1 != 0, c.unread[end:]
+	return true
+}
+
+// Err returns the decoding error that ended the iteration, if any.
+func (c *SetCursor) Err() error { return c.err }
+
+func (c *SetCursor) stopWithError(problem string) bool {
+	c.unread, c.err = nil, fmt.Errorf("%w: the set element %d bytes before the end %s", codec.ErrMalformed, len(c.unread), problem)
+	return false
+}
+
+// decodeElement replaces the previous stamp with that of the element at the start of data, whose
+// value is data[start:end]. end is 0 if data is malformed.
+func (s *Stamp) decodeElement(data []byte) (header uint64, start, end int) {
+	if header, start = s.decodeWithHeader(data); header>>1 > uint64(len(data)-start) {
+		return 0, 0, 0
+	}
+	return header, start, start + int(header>>1)
+}
+
+// skipBelow advances over most of the following elements whose fingerprint is below limit, and
+// returns their encoding.
+func (c *SetCursor) skipBelow(limit uint64) []byte {
+	for initial := c.unread; ; {
+		ahead, unread := c.Element, c.unread
+		for range skipStride {
+			header, start, end := ahead.Stamp.decodeElement(unread)
+			if end == 0 {
+				return initial[:len(initial)-len(c.unread)]
+			}
+			ahead.Value, ahead.Removed, unread = unread[start:end:end], header&1 != 0, unread[end:]
+		}
+		if ahead.Fingerprint = shard.Fingerprint(ahead.Value); ahead.Fingerprint >= limit {
+			return initial[:len(initial)-len(c.unread)]
+		}
+		c.Element, c.unread = ahead, unread
+	}
+}
