@@ -69,11 +69,15 @@ func (s *recordSet) grow() int64 {
 	return int64(len(previous)) * RecordSize
 }
 
-// findSlot returns the slot that holds key, or the empty slot where it belongs.
-func (s *recordSet) findSlot(key record) *record {
+func (s *recordSet) computeHomeIndex(key record) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	index, _ := bits.Mul64(uint64(key.hashLow^key.high)*multiplier, uint64(len(s.slots)))
-	for {
+	return index
+}
+
+// findSlot returns the slot that holds key, or the empty slot where it belongs.
+func (s *recordSet) findSlot(key record) *record {
+	for index := s.computeHomeIndex(key); ; {
 		if slot := &s.slots[index]; slot.high == 0 || *slot == key {
 			return slot
 		}

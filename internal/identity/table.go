@@ -92,6 +92,18 @@ func (t *Table) Contains(identity operation.Identity) (bool, error) {
 	return err == nil && cached.set.contains(key), err
 }
 
+// Prefetch starts to load the memory that a lookup of identity reads, if its bucket is cached.
+func (t *Table) Prefetch(identity operation.Identity) {
+	bucket, key := splitIdentity(identity)
+	cached := t.current
+	if cached == nil || cached.bucket != bucket {
+		cached = t.cache[bucket]
+	}
+	if cached != nil {
+		atomic.LoadUint32(&cached.set.slots[cached.set.computeHomeIndex(key)].high) // The compiler keeps an atomic load.
+	}
+}
+
 // Insert adds identity and reports whether it was absent.
 func (t *Table) Insert(identity operation.Identity) (isNew bool, err error) {
 	return t.insertRecord(splitIdentity(identity))

@@ -2,41 +2,41 @@ package store
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/feeddb/feeddb/internal/crdt"
-	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/index"
 	"github.com/feeddb/feeddb/internal/operation"
-	"github.com/feeddb/feeddb/internal/schema"
-	"github.com/feeddb/feeddb/internal/store/listcache"
-	"github.com/feeddb/feeddb/internal/store/writebuffer"
 	"github.com/feeddb/feeddb/internal/stream"
 )
 
-// maxRunLength bounds the entries that are applied in one hold of a shard's mutex.
-const maxRunLength = 256
+// windowSize is the number of entries that are decoded and prefetched together.
+// It also bounds how many are applied in one hold of a shard's mutex.
+const windowSize = 64
 
-// applyScratch is memory that a shard reuses from one op to the next.
-type applyScratch struct {
-	op                     operation.Op
-	entity                 crdt.Entity
-	key, setKey, encoded   []byte
-	storedKey, storedValue []byte
-	deltas                 []index.Delta
-	writes                 []listcache.Write
-	indexer                entityIndexer
+type decodedEntry struct {
+	op     operation.Op
+	target entityReference // target.index is nil if the entry has no op to apply.
+	key    []byte          // The memory of target.key.
+	err    error
 }
 
-// entityReference identifies the entity that an op changes.
-type entityReference struct {
-	collection
-	id, key []byte // key is crdt.AppendKey.
-	hash    crdt.KeyHash
+// applyWindow applies consecutive entries. One op touches about six cache lines, each found through
+// the one before. Touching the same stage of every op in turn lets those cache misses overlap.
+type applyWindow struct {
+	decoded [windowSize]decodedEntry
+	indexes []*index.Index
+	keys    [][]byte
+	setKeys [][]byte
 }
+
+var applyWindowPool = sync.Pool{New: func() any { return new(applyWindow) }}
 
 // Apply merges log entries of any shards. The entries of one stream must be in order with no gap;
 // those already applied are skipped. The caller must have passed their catalog version to
 // SetCatalog. Apply copies what it keeps. After an error, a prefix of entries has been applied.
+// It is quickest if the entries of each shard are adjacent.
 func (s *Store) Apply(entries []stream.Entry) error {
 	if err := s.beginCall(); err != nil {
 		return err
@@ -45,28 +45,95 @@ func (s *Store) Apply(entries []stream.Entry) error {
 	if err := s.limitBufferedBytes(); err != nil {
 		return err
 	}
+	window := applyWindowPool.Get().(*applyWindow)
+	defer applyWindowPool.Put(window)
+	for chunk := range slices.Chunk(entries, windowSize) {
+		if err := window.applyEntries(s, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
+	decoded := w.decoded[:len(entries)]
+	for position := range entries {
+		decoded[position].decodePayload(s, entries[position].Payload)
+	}
+	w.prefetchIndexes(decoded)
 	for len(entries) > 0 {
 		id, length := entries[0].Shard, 1
-		for length < min(len(entries), maxRunLength) && entries[length].Shard == id {
+		for length < len(entries) && entries[length].Shard == id {
 			length++
 		}
 		if err := s.checkShard(id); err != nil {
 			return err
 		}
-		if err := s.shards[id].applyRun(entries[:length]); err != nil {
+		if err := w.applyRun(s.shards[id], entries[:length], decoded[:length]); err != nil {
 			return err
 		}
-		entries = entries[length:]
+		entries, decoded = entries[length:], decoded[length:]
 	}
 	return nil
 }
 
-func (s *shardState) applyRun(entries []stream.Entry) (err error) {
+func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
+	if d.target, d.err = (entityReference{}), nil; len(payload) == 0 {
+		return
+	}
+	var target collection
+	if d.err = d.op.Decode(payload); d.err == nil {
+		target, d.err = s.findCollection(d.op.Collection)
+	}
+	for position := 0; position < len(d.op.Changes) && d.err == nil; position++ {
+		d.err = target.checkField(d.op.Changes[position].Field)
+	}
+	if d.err == nil {
+		d.key = slices.Grow(crdt.AppendKey(d.key[:0], d.op.Collection, d.op.ID), 1) // A set's key is one byte longer.
+		d.target = entityReference{target, d.op.ID, d.key, crdt.HashKey(d.key)}
+	}
+}
+
+func (w *applyWindow) prefetchIndexes(decoded []decodedEntry) {
+	w.indexes = append(w.indexes[:0], nil)
+	for first := range decoded {
+		target := decoded[first].target.index
+		if slices.Contains(w.indexes, target) {
+			continue
+		}
+		w.indexes, w.keys = append(w.indexes, target), w.keys[:0]
+		for position := first; position < len(decoded); position++ {
+			if decoded[position].target.index == target {
+				w.keys = append(w.keys, decoded[position].target.id)
+			}
+		}
+		target.Prefetch(w.keys)
+	}
+}
+
+func (w *applyWindow) prefetchShard(s *shardState, decoded []decodedEntry) {
+	w.keys, w.setKeys = w.keys[:0], w.setKeys[:0]
+	for position := range decoded {
+		switch entry := &decoded[position]; {
+		case entry.target.index == nil:
+		case len(entry.op.Changes) > 0 && crdt.IsSetChange(&entry.op.Changes[0]):
+			w.setKeys = append(w.setKeys, append(entry.key, byte(entry.op.Changes[0].Field)))
+		default:
+			w.keys = append(w.keys, entry.key)
+			s.identities.Prefetch(entry.op.Identity)
+		}
+	}
+	s.active.entities.Prefetch(w.keys)
+	s.active.sets.Prefetch(w.setKeys)
+}
+
+func (w *applyWindow) applyRun(s *shardState, entries []stream.Entry, decoded []decodedEntry) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	w.prefetchShard(s, decoded)
 	initialSize := s.active.sizeBytes()
 	for position := 0; position < len(entries) && err == nil; position++ {
-		err = s.applyEntry(&entries[position])
+		err = s.applyEntry(&entries[position], &decoded[position])
 	}
 	if growth := s.active.sizeBytes() - initialSize; growth > 0 {
 		s.store.bufferedBytes.Add(growth)
@@ -74,187 +141,18 @@ func (s *shardState) applyRun(entries []stream.Entry) (err error) {
 	return err
 }
 
-func (s *shardState) applyEntry(entry *stream.Entry) error {
+func (s *shardState) applyEntry(entry *stream.Entry, decoded *decodedEntry) error {
 	if isNext, err := crdt.CheckSequence(s.applied, entry); !isNext {
 		return err
 	}
-	if len(entry.Payload) > 0 {
-		op := &s.scratch.op
-		target, err := s.decodeOp(op, entry.Payload)
-		if err != nil {
-			return fmt.Errorf("decode entry %d of stream %x of shard %d: %w", entry.Sequence, entry.Origin, s.id, err)
-		}
-		if err := s.applyOp(op, &target, crdt.StampOf(entry)); err != nil {
-			return s.store.recordFailure(fmt.Errorf("apply entry %d of stream %x of shard %d: %w", entry.Sequence, entry.Origin, s.id, err))
-		}
+	err := decoded.err
+	if decoded.target.index != nil {
+		err = s.store.recordFailure(s.applyOp(&decoded.op, &decoded.target, crdt.StampOf(entry)))
+	}
+	if err != nil {
+		return fmt.Errorf("apply entry %d of stream %x of shard %d: %w", entry.Sequence, entry.Origin, s.id, err)
 	}
 	s.applied.Advance(entry.Origin, entry.Sequence)
 	s.isDirty = true
 	return nil
-}
-
-func (s *shardState) decodeOp(op *operation.Op, payload []byte) (target entityReference, err error) {
-	if err = op.Decode(payload); err != nil {
-		return target, err
-	}
-	target.collection, err = s.store.findCollection(op.Collection)
-	for position := 0; position < len(op.Changes) && err == nil; position++ {
-		err = target.checkField(op.Changes[position].Field)
-	}
-	s.scratch.key = crdt.AppendKey(s.scratch.key[:0], op.Collection, op.ID)
-	target.id, target.key, target.hash = op.ID, s.scratch.key, crdt.HashKey(s.scratch.key)
-	return target, err
-}
-
-func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp crdt.Stamp) error {
-	if err := crdt.Deduplicate(s.identities, op); err != nil {
-		return err
-	}
-	if !op.Identity.IsZero() {
-		s.active.identityBytes += identity.RecordSize
-	}
-	isVisible := target.index.Contains(target.id)
-	exists := isVisible
-	if !isVisible {
-		var isPurged bool
-		if isPurged, exists = s.unindexed[target.hash]; isPurged {
-			return nil
-		}
-		s.unindexed[target.hash] = false
-	}
-
-	var kinds uint
-	for position := range op.Changes {
-		kinds |= 1 << op.Changes[position].Kind
-	}
-	if kinds&(1<<operation.KindAdd|1<<operation.KindRemove) != 0 {
-		s.applySetChanges(op, target, stamp)
-	}
-	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
-	if writesRegister || !isVisible && kinds&(1<<operation.KindAdd) != 0 {
-		return s.rewriteEntity(op, target, stamp, exists)
-	}
-	if kinds&(1<<operation.KindIncrement) != 0 {
-		return s.applyIncrements(op, target, isVisible)
-	}
-	return nil
-}
-
-// applyIncrements reads the entity only if a counter is at a limit of int64.
-func (s *shardState) applyIncrements(op *operation.Op, target *entityReference, isVisible bool) error {
-	deltas := s.scratch.deltas[:0]
-	for position := range op.Changes {
-		if change := &op.Changes[position]; change.Kind == operation.KindIncrement {
-			s.active.addIncrement(target.key, change.Field, change.Integer)
-			s.entityDigest = s.entityDigest.Add(target.hash.DigestCounter(change.Field, crdt.Widen(change.Integer)))
-			deltas = append(deltas, index.Delta{Field: change.Field, Amount: change.Integer})
-		}
-	}
-	s.scratch.deltas = deltas
-	if !isVisible || target.index.AddToCounters(target.id, deltas) {
-		return nil
-	}
-	entity, err := s.readEntity(target.key)
-	if err == nil {
-		s.scratch.indexer.putEntity(target.collection, target.id, entity)
-	}
-	return err
-}
-
-func (s *shardState) insertSetRecord(target *entityReference, field schema.FieldID) writebuffer.Record {
-	s.scratch.setKey = append(append(s.scratch.setKey[:0], target.key...), byte(field))
-	s.setVersion++
-	return s.active.sets.Insert(s.scratch.setKey)
-}
-
-func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
-	writes := s.scratch.writes[:0]
-	var record writebuffer.Record
-	for position := range op.Changes {
-		change := &op.Changes[position]
-		if !crdt.IsSetChange(change) {
-			continue
-		}
-		if len(writes) == 0 || writes[len(writes)-1].Field != change.Field {
-			record = s.insertSetRecord(target, change.Field)
-		}
-		writes = append(writes, listcache.Write{Element: crdt.ElementOf(change, stamp), Field: change.Field, TTL: target.Fields[change.Field].TTL})
-		s.active.addElement(record, &writes[len(writes)-1].Element)
-	}
-	s.scratch.writes = writes
-	s.store.lists.Update(target.hash, writes)
-}
-
-// rewriteEntity applies everything in op but its set elements, by replacing the entity's state.
-func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, stamp crdt.Stamp, exists bool) (err error) {
-	entity := &s.scratch.entity
-	entity.Reset()
-	if exists {
-		if entity, err = s.readEntity(target.key); err != nil {
-			return err
-		}
-	}
-	wasVisible, previousDigest := entity.IsVisible(), target.hash.DigestEntity(entity)
-	entity.Apply(op, stamp)
-	digestChange := target.hash.DigestEntity(entity).Subtract(previousDigest)
-	s.entityDigest = s.entityDigest.Add(digestChange)
-	s.scratch.encoded = entity.AppendTo(s.scratch.encoded[:0])
-	s.active.replaceEntity(target.key, s.scratch.encoded)
-
-	if entity.IsVisible() {
-		if digestChange != (crdt.Int128{}) {
-			s.scratch.indexer.putEntity(target.collection, target.id, entity)
-		}
-		delete(s.unindexed, target.hash)
-		return nil
-	}
-	s.unindexed[target.hash] = entity.Purged
-	if wasVisible {
-		target.index.Remove(target.id)
-		s.store.lists.Remove(target.hash)
-	}
-	if entity.Purged {
-		s.purgeSets(target)
-	}
-	return nil
-}
-
-func (s *shardState) purgeSets(target *entityReference) {
-	s.purgeCount++
-	for id, field := range target.Fields {
-		if field.Type == schema.TypeSet {
-			s.active.sets.Replace(s.insertSetRecord(target, schema.FieldID(id)))
-		}
-	}
-}
-
-// entityIndexer converts entities to the values that an index holds, in reused memory.
-type entityIndexer struct {
-	values   []schema.Value
-	counters []byte
-}
-
-func (i *entityIndexer) putEntity(target collection, id []byte, entity *crdt.Entity) {
-	target.index.Put(id, i.collectValues(target, entity))
-}
-
-// collectValues returns the value of each field. A counter is never absent, and a set always is.
-func (i *entityIndexer) collectValues(target collection, entity *crdt.Entity) []schema.Value {
-	i.values, i.counters = i.values[:0], i.counters[:0]
-	var unwritten crdt.Field
-	written := entity.Fields
-	for id := range target.Fields {
-		field := &unwritten
-		if len(written) > 0 && int(written[0].ID) == id {
-			field, written = &written[0], written[1:]
-		}
-		value := field.Value
-		if target.Fields[id].Type == schema.TypeCounter {
-			start := len(i.counters)
-			i.counters = append(i.counters, schema.CounterValue(field.Total())...)
-			value = i.counters[start:]
-		}
-		i.values = append(i.values, value)
-	}
-	return i.values
 }

@@ -103,6 +103,35 @@ func (b *Buffer) growSlots() {
 	}
 }
 
+// Prefetch loads the memory that lookups of keys read. It works in stages, so that the cache misses
+// of different keys overlap. The result is meaningless; it keeps the compiler from removing the loads.
+func (b *Buffer) Prefetch(keys [][]byte) (checksum uint64) {
+	if b.recordCount == 0 {
+		return 0
+	}
+	const cacheLineSize = 64
+	hashes, mask := make([]uint32, 0, 64), uint32(len(b.slots)-1)
+	for _, key := range keys {
+		hashes = append(hashes, uint32(xxh3.Hash(key)))
+	}
+	for _, hash := range hashes {
+		checksum += b.slots[hash&mask]
+	}
+	records := make([][]byte, 0, 64)
+	for _, hash := range hashes {
+		for index := hash; b.slots[index&mask] != 0; index++ {
+			if slot := b.slots[index&mask]; uint32(slot>>32) == hash {
+				records = append(records, b.resolveAddress(uint32(slot)))
+				break
+			}
+		}
+	}
+	for _, data := range records {
+		checksum += uint64(data[0] + data[min(len(data), cacheLineSize)-1])
+	}
+	return checksum
+}
+
 // Find returns the record of key, or 0.
 func (b *Buffer) Find(key []byte) Record {
 	if b.recordCount == 0 {

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/identity"
+	"github.com/feeddb/feeddb/internal/index"
+	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/store/listcache"
+	"github.com/feeddb/feeddb/internal/store/writebuffer"
+)
+
+// applyScratch is memory that a shard reuses from one op to the next.
+type applyScratch struct {
+	entity                 crdt.Entity
+	setKey, encoded        []byte
+	storedKey, storedValue []byte
+	deltas                 []index.Delta
+	writes                 []listcache.Write
+	indexer                entityIndexer
+}
+
+// entityReference identifies the entity that an op changes.
+type entityReference struct {
+	collection
+	id, key []byte // key is crdt.AppendKey.
+	hash    crdt.KeyHash
+}
+
+func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp crdt.Stamp) error {
+	if err := crdt.Deduplicate(s.identities, op); err != nil {
+		return err
+	}
+	if !op.Identity.IsZero() {
+		s.active.identityBytes += identity.RecordSize
+	}
+	isVisible := target.index.Contains(target.id)
+	exists := isVisible
+	if !isVisible {
+		var isPurged bool
+		if isPurged, exists = s.unindexed[target.hash]; isPurged {
+			return nil
+		}
+		s.unindexed[target.hash] = false
+	}
+
+	var kinds uint
+	for position := range op.Changes {
+		kinds |= 1 << op.Changes[position].Kind
+	}
+	if kinds&(1<<operation.KindAdd|1<<operation.KindRemove) != 0 {
+		s.applySetChanges(op, target, stamp)
+	}
+	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
+	if writesRegister || !isVisible && kinds&(1<<operation.KindAdd) != 0 {
+		return s.rewriteEntity(op, target, stamp, exists)
+	}
+	if kinds&(1<<operation.KindIncrement) != 0 {
+		return s.applyIncrements(op, target, isVisible)
+	}
+	return nil
+}
+
+// applyIncrements reads the entity only if a counter is at a limit of int64.
+func (s *shardState) applyIncrements(op *operation.Op, target *entityReference, isVisible bool) error {
+	deltas := s.scratch.deltas[:0]
+	for position := range op.Changes {
+		if change := &op.Changes[position]; change.Kind == operation.KindIncrement {
+			s.active.addIncrement(target.key, change.Field, change.Integer)
+			s.entityDigest = s.entityDigest.Add(target.hash.DigestCounter(change.Field, crdt.Widen(change.Integer)))
+			deltas = append(deltas, index.Delta{Field: change.Field, Amount: change.Integer})
+		}
+	}
+	s.scratch.deltas = deltas
+	if !isVisible || target.index.AddToCounters(target.id, deltas) {
+		return nil
+	}
+	entity, err := s.readEntity(target.key)
+	if err == nil {
+		s.scratch.indexer.putEntity(target.collection, target.id, entity)
+	}
+	return err
+}
+
+func (s *shardState) insertSetRecord(target *entityReference, field schema.FieldID) writebuffer.Record {
+	s.scratch.setKey = append(append(s.scratch.setKey[:0], target.key...), byte(field))
+	s.setVersion++
+	return s.active.sets.Insert(s.scratch.setKey)
+}
+
+func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
+	writes := s.scratch.writes[:0]
+	var record writebuffer.Record
+	for position := range op.Changes {
+		change := &op.Changes[position]
+		if !crdt.IsSetChange(change) {
+			continue
+		}
+		if len(writes) == 0 || writes[len(writes)-1].Field != change.Field {
+			record = s.insertSetRecord(target, change.Field)
+		}
+		writes = append(writes, listcache.Write{Element: crdt.ElementOf(change, stamp), Field: change.Field, TTL: target.Fields[change.Field].TTL})
+		s.active.addElement(record, &writes[len(writes)-1].Element)
+	}
+	s.scratch.writes = writes
+	s.store.lists.Update(target.hash, writes)
+}
+
+// rewriteEntity applies everything in op but its set elements, by replacing the entity's state.
+func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, stamp crdt.Stamp, exists bool) (err error) {
+	entity := &s.scratch.entity
+	entity.Reset()
+	if exists {
+		if entity, err = s.readEntity(target.key); err != nil {
+			return err
+		}
+	}
+	wasVisible, previousDigest := entity.IsVisible(), target.hash.DigestEntity(entity)
+	entity.Apply(op, stamp)
+	digestChange := target.hash.DigestEntity(entity).Subtract(previousDigest)
+	s.entityDigest = s.entityDigest.Add(digestChange)
+	s.scratch.encoded = entity.AppendTo(s.scratch.encoded[:0])
+	s.active.replaceEntity(target.key, s.scratch.encoded)
+
+	if entity.IsVisible() {
+		if digestChange != (crdt.Int128{}) {
+			s.scratch.indexer.putEntity(target.collection, target.id, entity)
+		}
+		delete(s.unindexed, target.hash)
+		return nil
+	}
+	s.unindexed[target.hash] = entity.Purged
+	if wasVisible {
+		target.index.Remove(target.id)
+		s.store.lists.Remove(target.hash)
+	}
+	if entity.Purged {
+		s.purgeSets(target)
+	}
+	return nil
+}
+
+func (s *shardState) purgeSets(target *entityReference) {
+	s.purgeCount++
+	for id, field := range target.Fields {
+		if field.Type == schema.TypeSet {
+			s.active.sets.Replace(s.insertSetRecord(target, schema.FieldID(id)))
+		}
+	}
+}
+
+// entityIndexer converts entities to the values that an index holds, in reused memory.
+type entityIndexer struct {
+	values   []schema.Value
+	counters []byte
+}
+
+func (i *entityIndexer) putEntity(target collection, id []byte, entity *crdt.Entity) {
+	target.index.Put(id, i.collectValues(target, entity))
+}
+
+// collectValues returns the value of each field. A counter is never absent, and a set always is.
+func (i *entityIndexer) collectValues(target collection, entity *crdt.Entity) []schema.Value {
+	i.values, i.counters = i.values[:0], i.counters[:0]
+	var unwritten crdt.Field
+	written := entity.Fields
+	for id := range target.Fields {
+		field := &unwritten
+		if len(written) > 0 && int(written[0].ID) == id {
+			field, written = &written[0], written[1:]
+		}
+		value := field.Value
+		if target.Fields[id].Type == schema.TypeCounter {
+			start := len(i.counters)
+			i.counters = append(i.counters, schema.CounterValue(field.Total())...)
+			value = i.counters[start:]
+		}
+		i.values = append(i.values, value)
+	}
+	return i.values
+}
