@@ -1,0 +1,117 @@
+package server_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/localcluster"
+	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
+)
+
+const videoCount = 500
+
+// viewLedger increments every video through a cluster, and knows the acknowledged total.
+type viewLedger struct {
+	t             *testing.T
+	clients       map[string]*client.Client
+	expectedViews int64
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (l *viewLedger) addViews(region string) {
+	l.t.Helper()
+	ops := make([]api.Op, videoCount)
+	for index := range ops {
+		ops[index] = api.Op{
+			Collection: "videos", ID: fmt.Sprint("v", index),
+			Set: map[string]any{"last_region": region}, Increment: map[string]int64{"views": 1},
+		}
+	}
+	requireNoError(l.t, l.clients[region].Write(l.t.Context(), ops...))
+	l.expectedViews++
+}
+
+func (l *viewLedger) queryVideos(region string) *api.QueryResponse {
+	l.t.Helper()
+	answer, err := l.clients[region].Query(l.t.Context(), api.QueryRequest{Collection: "videos", Limit: 1000, DeadlineMS: 2000})
+	requireNoError(l.t, err)
+	return answer
+}
+
+func (l *viewLedger) waitUntil(description string, condition func() bool) {
+	l.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			l.t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func (l *viewLedger) waitUntilExact(stage string) {
+	l.t.Helper()
+	for region := range l.clients {
+		l.waitUntil(fmt.Sprintf("region %s counts %d views of each video %s", region, l.expectedViews, stage), func() bool {
+			answer, exactCount := l.queryVideos(region), 0
+			for _, hit := range answer.Hits {
+				if hit.Fields.Int64("views") == l.expectedViews {
+					exactCount++
+				}
+			}
+			return !answer.Degraded && exactCount == videoCount
+		})
+	}
+}
+
+func TestCountersStayExactThroughKillSplitAndRestart(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	ledger := &viewLedger{t: t, clients: map[string]*client.Client{}}
+	for _, region := range localcluster.Regions {
+		ledger.clients[region] = clustertest.NewClient(t, cluster, region)
+	}
+	definition := api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}, "last_region": {Type: "keyword"}}}
+	_, err := ledger.clients["a"].PutSchema(t.Context(), "videos", definition)
+	requireNoError(t, err)
+	ledger.addViews("b")
+
+	requireNoError(t, cluster.Kill("a-storage-1"))
+	ledger.addViews("a")
+	ledger.waitUntilExact("with a node dead")
+	requireNoError(t, cluster.Restart("a-storage-1"))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	ledger.waitUntilExact("after the node's restart")
+
+	requireNoError(t, cluster.Partition("c"))
+	ledger.addViews("a")
+	ledger.addViews("c")
+	for region := range ledger.clients {
+		ledger.waitUntil("region "+region+" names every shard stale", func() bool {
+			answer := ledger.queryVideos(region)
+			return len(answer.StaleShards) == 256 && len(answer.Hits) == videoCount
+		})
+	}
+	requireNoError(t, cluster.Heal())
+	ledger.waitUntilExact("after the heal")
+
+	ledger.addViews("b")
+	for _, node := range cluster.Nodes() {
+		requireNoError(t, cluster.Kill(node.ID))
+	}
+	for _, node := range cluster.Nodes() {
+		requireNoError(t, cluster.Restart(node.ID))
+	}
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	ledger.waitUntilExact("after every node was killed")
+	ledger.waitUntil("the digests agree", func() bool {
+		digests, err := ledger.clients["c"].GetDigests(t.Context())
+		return err == nil && len(digests.FindDivergent()) == 0
+	})
+}
