@@ -57,10 +57,12 @@ var requestBufferPool = sync.Pool{New: func() any { return new(requestBuffers) }
 // Connect opens a connection to a router.
 func (c *Cluster) Connect(generator *workload.Workload, endpoint int) Connection {
 	connection := &httpConnection{cluster: c, workload: generator, endpoint: endpoint, reader: bufio.NewReaderSize(nil, 8<<10)}
-	// A failure is repeated and reported by the first request.
-	_ = connection.openSocket()
+	// A router soon closes a connection that has sent nothing. A failure recurs in the next request.
+	_ = connection.sendRequest("GET /healthz", appendNoBody)
 	return connection
 }
+
+func appendNoBody(body []byte) []byte { return body }
 
 // openSocket tries the connection's own router, then the others of its region, then the rest.
 func (c *httpConnection) openSocket() (err error) {
@@ -171,7 +173,7 @@ func (c *httpConnection) SendQuery(query *workload.Query) error {
 
 func (c *httpConnection) sendEntityRead(query *workload.Query) error {
 	path := fmt.Sprintf("GET /v1/collections/%s/entities/%s?deadline_ms=%d", c.workload.ItemCollection, workload.FormatID(workload.ItemPrefix, query.Items[0]), query.Deadline.Milliseconds())
-	if err := c.sendRequest(path, func(body []byte) []byte { return body }); err != nil || c.response.StatusCode() == http.StatusNotFound {
+	if err := c.sendRequest(path, appendNoBody); err != nil || c.response.StatusCode() == http.StatusNotFound {
 		return err
 	}
 	return c.checkStatus()
