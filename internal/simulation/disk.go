@@ -28,14 +28,14 @@ type disk struct {
 }
 
 type file struct {
-	vfs.File   // nil: any other method panics.
-	disk       *disk
-	data       []byte
-	syncedSize int
-	// After a failed fsync, data[lostFrom:syncedSize] is readable but stays volatile until it is written again.
-	lostFrom  int
-	isLinked  bool // The directory entry is durable.
-	isCorrupt bool // Stands for a checksum failure in a file of the store.
+	vfs.File // nil: any other method panics.
+	disk     *disk
+	data     []byte // What a read returns.
+	durable  []byte // What a power loss is certain to keep.
+	// An fsync persists data[dirtyFrom:dirtyTo]. A failed one empties that range too, as Linux does.
+	dirtyFrom, dirtyTo int
+	isLinked           bool // The directory entry is durable.
+	isCorrupt          bool // Stands for a checksum failure in a file of the store.
 }
 
 func newDisk(node *node) *disk {
@@ -47,7 +47,7 @@ func (d *disk) clone() *disk {
 	copied.metadata, copied.directories = d.metadata, maps.Clone(d.directories)
 	for name, original := range d.files {
 		copiedFile := *original
-		copiedFile.disk, copiedFile.data = copied, bytes.Clone(original.data)
+		copiedFile.disk, copiedFile.data, copiedFile.durable = copied, bytes.Clone(original.data), bytes.Clone(original.durable)
 		copied.files[name] = &copiedFile
 	}
 	return copied
@@ -68,17 +68,13 @@ func (d *disk) losePower() {
 		if !file.isLinked && w.drawBool(0.5) {
 			delete(d.files, name)
 		}
-		if volatile := file.data[file.lostFrom:]; len(volatile) > 0 {
+		if file.dirtyFrom < file.dirtyTo {
 			w.record("torn write", d.node.ID, name)
-			start := w.random.IntN(len(volatile) + 1)
-			if w.drawBool(0.5) {
-				file.data = file.data[:file.lostFrom+start]
-			} else {
-				clear(volatile[start:][:w.random.IntN(len(volatile)-start+1)])
-			}
+			file.dirtyTo -= drawFrom(w, 0, w.random.IntN(file.dirtyTo-file.dirtyFrom+1))
+			file.dirtyFrom += drawFrom(w, 0, w.random.IntN(file.dirtyTo-file.dirtyFrom+1))
 		}
-		file.isLinked = true
-		file.persist(file.lostFrom)
+		file.persist()
+		file.data, file.isLinked = bytes.Clone(file.durable), true
 	}
 }
 
@@ -94,7 +90,7 @@ func (d *disk) replaceFile(name string, data []byte) error {
 	if err := d.checkFault(); err != nil {
 		return err
 	}
-	d.files[name] = &file{disk: d, data: data, syncedSize: len(data), lostFrom: len(data), isLinked: true}
+	d.files[name] = &file{disk: d, data: data, durable: data, isLinked: true}
 	return d.checkFault()
 }
 
@@ -172,35 +168,43 @@ func (d *disk) Stat(name string) (vfs.FileInfo, error) {
 func (d *disk) PathJoin(elements ...string) string { return strings.Join(elements, "/") }
 func (d *disk) PathDir(name string) string         { return path.Dir(name) }
 
-// Write fails like a full disk, after writing a prefix.
-func (f *file) Write(data []byte) (int, error) {
+// WriteAt fails like a full disk, after writing a prefix.
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	err := f.disk.checkFault()
 	if err != nil {
-		data = data[:f.disk.node.world.random.IntN(len(data))]
+		data = data[:f.disk.node.world.random.IntN(len(data)+1)]
 	}
-	f.data = append(f.data, data...)
+	f.data = overwrite(f.data, int(offset), data)
+	if f.dirtyFrom == f.dirtyTo {
+		f.dirtyFrom, f.dirtyTo = int(offset), int(offset)
+	}
+	f.dirtyFrom, f.dirtyTo = min(f.dirtyFrom, int(offset)), max(f.dirtyTo, int(offset)+len(data))
 	return len(data), err
 }
 
-func (f *file) WriteAt(data []byte, offset int64) (int, error) {
-	f.syncedSize = min(f.syncedSize, max(int(offset), f.lostFrom))
-	return copy(f.data[offset:], data), nil
+func overwrite(content []byte, offset int, data []byte) []byte {
+	content = append(content, make([]byte, max(offset+len(data)-len(content), 0))...)
+	copy(content[offset:], data)
+	return content
 }
 
 func (f *file) SyncData() error { return f.Sync() }
 
 func (f *file) Sync() error {
 	err := f.disk.checkFault()
-	if err == nil && f.lostFrom == f.syncedSize {
-		f.persist(f.syncedSize)
+	if err != nil {
+		f.dirtyTo = f.dirtyFrom
 	}
-	f.syncedSize = len(f.data)
+	f.persist()
 	return err
 }
 
-func (f *file) persist(from int) {
-	f.disk.node.world.history.observeDurable(f.disk.node, f.data[from:])
-	f.syncedSize, f.lostFrom = len(f.data), len(f.data)
+func (f *file) persist() {
+	if dirty := f.data[f.dirtyFrom:f.dirtyTo]; len(dirty) > 0 {
+		f.disk.node.world.history.observeDurable(f.disk.node, dirty)
+		f.durable = overwrite(f.durable, f.dirtyFrom, dirty)
+	}
+	f.dirtyFrom, f.dirtyTo = 0, 0
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"time"
@@ -134,7 +135,7 @@ func (w *world) damageDisk(node *node, outage time.Duration) {
 		w.record("corrupt disk", node.ID, name)
 		file := node.disk.files[name]
 		file.data[w.random.IntN(len(file.data))] ^= 1 << w.random.IntN(8)
-		file.isCorrupt = true
+		file.durable, file.isCorrupt = bytes.Clone(file.data), true
 	default:
 		w.record("empty disk", node.ID)
 		node.disk, node.erasedAt = newDisk(node), w.now
