@@ -52,7 +52,8 @@ type appendedRun struct {
 // lane alternates between two batches, so that their buffers are reused.
 type lane struct {
 	next, taken Batch
-	isBusy      bool         // taken has not been committed.
+	isBusy      bool // taken has not been committed.
+	takenAt     time.Duration
 	takenAfter  wal.Location // A lower bound on taken's location.
 	hasTasks    bool         // A replica may be waiting for a drop or an installation.
 }
@@ -117,7 +118,7 @@ func (m *Machine) TakeBatch(laneID Lane) *Batch {
 		lane.next.Record = appendNodeItem(lane.next.Record, m.clock.Last(), m.durableRejectBefore)
 	}
 	lane.next, lane.taken = Batch{Record: lane.taken.Record[:0], Runs: lane.taken.Runs[:0], appends: lane.taken.appends[:0]}, lane.next
-	lane.isBusy, lane.takenAfter = true, m.lastLocation
+	lane.isBusy, lane.takenAt, lane.takenAfter = true, m.now, m.lastLocation
 	batch := &lane.taken
 	batch.lane = laneID
 	for _, appended := range batch.appends {

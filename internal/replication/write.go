@@ -95,11 +95,13 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 }
 
 func (m *Machine) checkBatch(write *Write, wall time.Time) api.Code {
+	// Behind a stalled commit the write would time out as unknown. Refused, it can go to another replica.
+	isStalled := m.lanes[LaneLive].isBusy && m.now-m.lanes[LaneLive].takenAt > write.TimeLeft/3
 	switch {
 	case m.now-write.SentAt > storageapi.MaxWriteDelay:
 		// The client may have moved on, and a timestamp issued now would overwrite its later writes.
 		return api.CodeTimeout
-	case m.isLiveLaneFull() || m.pendingOps >= maxPendingOps:
+	case m.isLiveLaneFull() || m.pendingOps >= maxPendingOps || isStalled:
 		return api.CodeOverloaded
 	case m.clock.PeerCount() == 0: // Nothing could yet outvote a wrong wall clock.
 		return api.CodeNotReady
