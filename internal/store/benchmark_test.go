@@ -84,7 +84,7 @@ func BenchmarkNode(b *testing.B) {
 	measureApply := func(name string) {
 		measurePhase(b, name, func() int {
 			defer waitForCompactions(b, s)
-			count, err := log.applyQueued(s)
+			count, err := log.applyQueued(s.Apply)
 			requireNoError(b, err)
 			return count
 		})
@@ -159,7 +159,7 @@ func BenchmarkRestart(b *testing.B) {
 				for end := min(item+1000*workerCount, log.ItemCount); item < end; item += workerCount {
 					log.queueOp(&workload.Op{Kind: workload.OpUpload, Entity: uint32(item)})
 				}
-				_, err = log.applyQueued(s)
+				_, err = log.applyQueued(s.Apply)
 			}
 			return err
 		})

@@ -147,7 +147,7 @@ func (l *workloadLog) closeBatch() {
 }
 
 // applyQueued applies and discards the queued entries, and returns their number.
-func (l *workloadLog) applyQueued(s *Store) (count int, err error) {
+func (l *workloadLog) applyQueued(applyBatch func([]stream.Entry) error) (count int, err error) {
 	l.closeBatch()
 	var entries []stream.Entry
 	for _, batch := range l.batches {
@@ -157,7 +157,7 @@ func (l *workloadLog) applyQueued(s *Store) (count int, err error) {
 			l.sequences[id]++
 			entries = append(entries, stream.Entry{Shard: id, Origin: l.origin, Sequence: l.sequences[id], Timestamp: hlc.Timestamp(reader.Uint64()), Payload: reader.Bytes()})
 		}
-		if err := s.Apply(entries); err != nil {
+		if err := applyBatch(entries); err != nil {
 			return count, err
 		}
 	}
