@@ -92,6 +92,9 @@ func (a *Analyzer) normalize(text []byte) []byte {
 	a.normalized = append(append(a.normalized[:0], text...), separator)
 	for index, character := range a.normalized {
 		if character >= utf8.RuneSelf {
+			if a.normalizeByCharacter(text) {
+				break
+			}
 			return a.normalizeUnicode(text)
 		}
 		a.normalized[index] = asciiFolded[character]

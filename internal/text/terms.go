@@ -12,15 +12,12 @@ import (
 // splitTokens iterates over the tokens of normalized text, and tells whether each is an unspaced run.
 func splitTokens(normalized []byte) iter.Seq2[[]byte, bool] {
 	return func(yield func([]byte, bool) bool) {
-		start := 0
-		for end, character := range normalized {
-			if character != separator {
-				continue
-			}
-			if token := normalized[start:end]; len(token) > 0 && !yield(token, token[0] >= utf8.RuneSelf && isUnspaced(token)) {
+		for remaining := normalized; len(remaining) > 0; {
+			end := bytes.IndexByte(remaining, separator)
+			if token := remaining[:end]; end > 0 && !yield(token, token[0] >= utf8.RuneSelf && isUnspaced(token)) {
 				return
 			}
-			start = end + 1
+			remaining = remaining[end+1:]
 		}
 	}
 }

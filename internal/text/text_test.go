@@ -100,3 +100,29 @@ func FuzzTermsAgreeWithMatches(f *testing.F) {
 		}
 	})
 }
+
+func TestNormalizationByCharacterHasTheSameTokens(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	neighbours := []rune("aÉй か猫กาฺุ่ํำ가가\ufe0f\u0301\u3099ﾞ🎹")
+	var analyzer Analyzer
+	acceptedCount := 0
+	for character := range rune(len(foldings)) + 50_000 {
+		characters := make([]rune, 4)
+		for index := range characters {
+			characters[index] = neighbours[random.IntN(len(neighbours))]
+		}
+		if int(character) < len(foldings) {
+			characters[1] = character
+		}
+		if text := []byte(string(characters)); analyzer.normalizeByCharacter(text) {
+			acceptedCount++
+			actual := strings.Fields(string(analyzer.normalized))
+			if expected := strings.Fields(string(analyzer.normalizeUnicode(text))); !slices.Equal(actual, expected) {
+				t.Fatalf("tokens of %+q = %+q, expected %+q", text, actual, expected)
+			}
+		}
+	}
+	if acceptedCount < 50_000 {
+		t.Errorf("normalizeByCharacter accepted %d texts, expected at least 50000", acceptedCount)
+	}
+}
