@@ -2,8 +2,8 @@ package entity
 
 import (
 	"encoding/binary"
-	"strconv"
 
+	"github.com/feeddb/feeddb/internal/index/jsonformat"
 	"github.com/feeddb/feeddb/internal/schema"
 )
 
@@ -13,7 +13,7 @@ func (l *Layout) AppendFieldsJSON(buffer []byte, fields []schema.FieldID, words 
 	for _, id := range fields {
 		switch field := &l.Fields[id]; {
 		case field.Type == schema.TypeCounter:
-			buffer = append(strconv.AppendInt(append(buffer, field.jsonKey...), int64(words[field.Position]), 10), ',')
+			buffer = append(jsonformat.AppendInt(append(buffer, field.jsonKey...), int64(words[field.Position])), ',')
 		case field.IsFixedWidth():
 			if words[field.Position] != 0 {
 				buffer = append(field.appendWordJSON(append(buffer, field.jsonKey...), words), ',')
@@ -37,7 +37,7 @@ func closeJSON(buffer []byte, delimiter byte) []byte {
 
 func (f *Field) appendWordJSON(buffer []byte, words []uint64) []byte {
 	if f.Type == schema.TypeNumber {
-		return schema.AppendJSONNumber(buffer, f.Float64(words))
+		return jsonformat.AppendNumber(buffer, f.Float64(words))
 	}
 	value := [9]byte{byte(f.Type)}
 	binary.LittleEndian.PutUint64(value[1:], uint64(f.Int64(words)))
@@ -51,10 +51,10 @@ func (f *Field) appendBodyJSON(buffer, body []byte) []byte {
 	case schema.TypeKeywords:
 		buffer = append(buffer, '[')
 		for keyword := range f.Keywords(body) {
-			buffer = append(schema.AppendJSONString(buffer, keyword), ',')
+			buffer = append(jsonformat.AppendString(buffer, keyword), ',')
 		}
 		return closeJSON(buffer, ']')
 	default:
-		return schema.AppendJSONString(buffer, body)
+		return jsonformat.AppendString(buffer, body)
 	}
 }

@@ -1,10 +1,8 @@
 package search
 
 import (
-	"strconv"
-
+	"github.com/feeddb/feeddb/internal/index/jsonformat"
 	"github.com/feeddb/feeddb/internal/query"
-	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
@@ -13,9 +11,9 @@ func (s *searcher) renderHits(hits *query.Hits) {
 	for index, hit := range s.top.hits {
 		row := s.top.getRow(index)
 		record := s.store.Record(row.Record)
-		buffer = schema.AppendJSONString(append(buffer[:0], `{"id":`...), record.ID())
-		buffer = strconv.AppendInt(append(buffer, `,"shard":`...), int64(shard.ForFingerprint(row.Fingerprint, s.store.ShardCount)), 10)
-		buffer = schema.AppendJSONNumber(append(buffer, `,"score":`...), hit.score)
+		buffer = jsonformat.AppendString(append(buffer[:0], `{"id":`...), record.ID())
+		buffer = jsonformat.AppendInt(append(buffer, `,"shard":`...), int64(shard.ForFingerprint(row.Fingerprint, s.store.ShardCount)))
+		buffer = jsonformat.AppendNumber(append(buffer, `,"score":`...), hit.score)
 		buffer = append(s.layout.AppendFieldsJSON(append(buffer, `,"fields":`...), s.plan.Fields, row.Words, record), '}')
 		hits.Append(query.Hit{Score: hit.score, ID: record.ID(), JSON: buffer})
 	}
