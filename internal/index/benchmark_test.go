@@ -60,6 +60,7 @@ func (n *benchmarkNode) listFeedCases() []queryCase {
 			return n.planQuery(n.NewFeedQuery(viewer), n.NewCreateHeavyViewerOp(viewer).Lists)
 		}},
 		vary("new-viewer", func(feed *nodeQuery, _ *workload.Random) { feed.scope.ViewerLists = nil }),
+		vary("limit-30", func(feed *nodeQuery, _ *workload.Random) { feed.scope.Limit = 30 }),
 		vary("limit-500", func(feed *nodeQuery, _ *workload.Random) { feed.scope.Limit = 500 }),
 		vary("follows-only", func(feed *nodeQuery, _ *workload.Random) { feed.plan.Sources = feed.plan.Sources[10:11] }),
 		vary("one-shard", func(feed *nodeQuery, _ *workload.Random) { feed.scope.Shards = shard.SetOf(0) }),

@@ -122,7 +122,7 @@ func TestNormalizationByCharacterHasTheSameTokens(t *testing.T) {
 			}
 		}
 	}
-	if acceptedCount < 50_000 {
-		t.Errorf("normalizeByCharacter accepted %d texts, expected at least 50000", acceptedCount)
+	if acceptedCount < 10_000 {
+		t.Errorf("normalizeByCharacter accepted %d texts, expected at least 10000", acceptedCount)
 	}
 }

@@ -166,7 +166,7 @@ func (b *build) splitEntries() (parts []*buildPart) {
 	}
 	partWeight := totalWeight/(1+totalWeight/b.maxSegmentWeight) + 1
 	for start, end := 0, 0; start < len(entries); start = end {
-		output := &Segment{Generation: b.generation, isFirst: start == 0, isBusy: true}
+		output := &Segment{Generation: b.generation, RankOffset: uint32(start), isBusy: true}
 		for ; end < len(entries) && output.weight < partWeight; end++ {
 			output.weight += int(entries[end].weight)
 		}
@@ -193,7 +193,7 @@ func (b *build) forEachPart(parts []*buildPart, process func(*buildPart)) {
 func (b *build) indexPart(part *buildPart) {
 	output, rangeFields := part.output, b.store.Layout().RangeFields
 	output.slots, part.sumLimits = offheap.NewBuffer[uint32](len(part.entries)), offheap.NewBuffer[uint32](len(part.entries))
-	if output.isFirst {
+	if output.isFirst() {
 		output.Columns = b.newColumns(part.entries)
 	}
 	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
@@ -217,7 +217,7 @@ func (b *build) indexPart(part *buildPart) {
 					key, _ := rangeFields[column].Key(row.Words)
 					columnKeys = append(columnKeys, key)
 				}
-				if output.isFirst {
+				if output.isFirst() {
 					output.Columns.setRank(rank, layout, &row, b.store.Record(row.Record))
 				}
 				part.sumLimits.Items[rank] = b.computeSumLimit(output.Bound(uint32(rank)), row.Words)

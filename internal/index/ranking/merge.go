@@ -9,11 +9,11 @@ import (
 const (
 	// The smallest segments are merged once they weigh a multiple of the largest among them.
 	// The multiple is high while entries arrive, which bounds how often an entity is indexed again.
-	busyMergeRatio = 8.0
+	busyMergeRatio = 16.0
 	idleMergeRatio = 1.5
 	// buildNanoseconds is the cost of indexing one unit of weight. Segments are also merged once
 	// searches have lost as much time to them as the merge takes.
-	buildNanoseconds = 600
+	buildNanoseconds = 1500
 	// maxMergeOutputs bounds the memory that a merge needs beside its inputs.
 	maxMergeOutputs = 4
 	// maxWaitingSegments is the number of mergeable segments at which writers merge by themselves.
@@ -92,7 +92,7 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 	var mergeable, wasteful []*Segment
 	for _, segment := range r.View().Segments {
 		// The later segments of a build are full and hold low scores, so merging them gains nothing.
-		if !segment.isBusy && segment.isFirst {
+		if !segment.isBusy && segment.isFirst() {
 			mergeable = append(mergeable, segment)
 		}
 		if !segment.isBusy && segment.outdatedCost.Load() >= int64(segment.weight)*buildNanoseconds {

@@ -67,7 +67,9 @@ const risingFlag = 1 << 31
 // of id, as of the time when it was built.
 type Segment struct {
 	segment.Segment
-	Columns // Empty unless isFirst is set.
+	Columns // Empty unless RankOffset is 0.
+	// RankOffset is the number of better entries that the same build put in other segments.
+	RankOffset uint32
 	// An entry is current while its slot's generation does not exceed Generation.
 	Generation Generation
 
@@ -76,7 +78,6 @@ type Segment struct {
 	// score from that step on of an entry that was not sorted at the bound.
 	bounds, untiedBounds []float64
 	weight               int
-	isFirst              bool // It holds the top ranks of the build that produced it.
 
 	_      cpu.CacheLinePad // Searches read the fields above and write those below.
 	isBusy bool             // A build uses it. Guarded by Ranking.mutex.
@@ -103,22 +104,27 @@ func (s *Segment) AddSearchCost(visitNanoseconds, outdatedNanoseconds int) {
 	s.outdatedCost.Add(int64(outdatedNanoseconds))
 }
 
+func (s *Segment) isFirst() bool { return s.RankOffset == 0 }
+
 func (s *Segment) free() {
 	s.Segment.Free()
 	s.slots.Free()
 	s.Columns.free()
 }
 
-// A step is a range of ranks that share a bound. There are 8 steps for each doubling of the rank,
+// A step is a range of ranks that share a bound. There are stepsPerDoubling steps for each doubling of the rank,
 // and none is wider than 1<<maxStepBits.
-const maxStepBits = 8
+const (
+	stepsPerDoubling = 32
+	maxStepBits      = 8
+)
 
 func findStep(rank uint32) int {
-	widthBits := min(bits.Len32(rank>>4), maxStepBits)
-	return 8*widthBits + int(rank>>(widthBits&31))
+	widthBits := min(bits.Len32(rank/(2*stepsPerDoubling)), maxStepBits)
+	return stepsPerDoubling*widthBits + int(rank>>(widthBits&31))
 }
 
 func findStepStart(step int) int {
-	widthBits := min(max(step/8-1, 0), maxStepBits)
-	return (step - 8*widthBits) << widthBits
+	widthBits := min(max(step/stepsPerDoubling-1, 0), maxStepBits)
+	return (step - stepsPerDoubling*widthBits) << widthBits
 }

@@ -17,10 +17,32 @@ type clause struct {
 	// bitmap is a prefix of the set. It is either the one dense list, or storage, which
 	// extendBitmap fills by consuming lists.
 	bitmap, storage []uint64
+	merged, scratch []uint32 // Buffers of setTrimmedBuckets.
 }
 
 func (c *clause) reset(isNegated bool) {
-	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0]}
+	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], merged: c.merged[:0], scratch: c.scratch}
+}
+
+// setTrimmedBuckets makes one list of the ranks of buckets whose keys may be from minimum to maximum.
+func (c *clause) setTrimmedBuckets(buckets []segment.Bucket, minimum, maximum uint64) {
+	for index := range buckets {
+		c.scratch = buckets[index].AppendRanks(c.scratch[:0], max(minimum, 1), maximum)
+		// Merging from the back needs no third buffer.
+		left, right := len(c.merged), len(c.scratch)
+		for c.merged = append(c.merged, c.scratch...); right > 0; {
+			if left > 0 && c.merged[left-1] > c.scratch[right-1] {
+				left--
+				c.merged[left+right] = c.merged[left]
+			} else {
+				right--
+				c.merged[left+right] = c.scratch[right]
+			}
+		}
+	}
+	if len(c.merged) > 0 {
+		c.lists = append(c.lists, segment.List{Ranks: c.merged, Head: c.merged[0], Count: uint32(len(c.merged))})
+	}
 }
 
 // finish is called once lists is complete. It returns a lower bound of the first rank.

@@ -12,8 +12,9 @@ import (
 const (
 	minChunkLength = 2
 	maxChunkLength = 1024
-	// targetMatchCount is the number of matches in a chunk from which the chunks stop growing.
-	targetMatchCount = 32
+	// The chunks stop growing at an eighth of the matches so far, within these limits.
+	minTargetMatchCount = 32
+	maxTargetMatchCount = maxChunkLength / 4
 )
 
 // cursor iterates over the ranks of a driving list that are in all clauses of its segment.
@@ -26,11 +27,11 @@ type cursor struct {
 	// The unread ranks that can reach the result are from nextRank up to, but not including, endRank.
 	nextRank, endRank uint32
 	// The driving list is the unread ranks if isSparse is set, else bitmap, else (nil) all ranks.
-	isSparse    bool
-	ranks       []uint32
-	bitmap      []uint64
-	clauses     []*clause
-	chunkLength int
+	isSparse                bool
+	ranks                   []uint32
+	bitmap                  []uint64
+	clauses                 []*clause
+	chunkLength, matchCount int
 }
 
 // openCursor returns the cursor of a task that has a plan.
@@ -46,6 +47,9 @@ func (s *searcher) openCursor(task *task) *cursor {
 		opened.chunkLength = int(min(minChunkLength/plan.matchRate, maxBatchLength))
 	} else if len(plan.clauses) > 0 && plan.clauses[0].ranks != nil {
 		opened.ranks, opened.clauses, opened.chunkLength = plan.clauses[0].ranks, plan.clauses[1:], 2*maxBatchLength
+	} else if plan.usesColumns {
+		// A small segment holds few of the best entities.
+		opened.chunkLength = 1 + int(min(0.5/plan.matchRate, float64(plan.rankCount/1024), maxBatchLength))
 	}
 	if opened.isSparse = opened.ranks != nil; opened.isSparse {
 		opened.ranks = opened.ranks[findRank(opened.ranks, 0, plan.firstRank):]
@@ -61,10 +65,11 @@ type chunkScratch struct {
 
 // readChunk returns the next matches, possibly none, and its estimated cost.
 func (c *cursor) readChunk(scratch *chunkScratch) (ranks []uint32, nanoseconds int) {
+	targetMatchCount := min(max(c.matchCount/8, minTargetMatchCount), maxTargetMatchCount)
 	if c.isSparse {
 		ranks = c.readRanks()
 	} else {
-		ranks = c.readBitmap(scratch)
+		ranks = c.readBitmap(scratch, 3*targetMatchCount)
 	}
 	nanoseconds = lookupNanoseconds + (c.chunkLength+len(ranks))*(1+len(c.clauses))*postingNanoseconds
 	// Bitmaps go first: a probe of one costs a fraction of a search in a list.
@@ -78,7 +83,7 @@ func (c *cursor) readChunk(scratch *chunkScratch) (ranks []uint32, nanoseconds i
 			ranks = filterByList(scratch.ranks[:], ranks, clause.ranks, c.plan.rankCount, scratch.positions[:len(ranks)])
 		}
 	}
-	if len(ranks) < targetMatchCount {
+	if c.matchCount += len(ranks); len(ranks) < targetMatchCount {
 		c.chunkLength = min((2+2*toInt(len(ranks) == 0))*c.chunkLength, maxChunkLength)
 	}
 	return ranks, nanoseconds
@@ -93,7 +98,8 @@ func (c *cursor) readRanks() []uint32 {
 }
 
 // readBitmap intersects the next words of the driving bitmap with the clauses that are not sparse lists.
-func (c *cursor) readBitmap(scratch *chunkScratch) []uint32 {
+// It stops at the word in which it exceeds targetCount ranks.
+func (c *cursor) readBitmap(scratch *chunkScratch, targetCount int) []uint32 {
 	start, totalWordCount := int(c.nextRank/64), c.segment.WordCount()
 	end := min(start+c.chunkLength, totalWordCount)
 	words := scratch.words[:end-start]
@@ -117,7 +123,7 @@ func (c *cursor) readBitmap(scratch *chunkScratch) []uint32 {
 	}
 	count := 0
 	for offset, word := range words {
-		if count > 4*targetMatchCount {
+		if count > targetCount {
 			end, c.chunkLength = start+offset, offset
 			break
 		}

@@ -15,31 +15,37 @@ import (
 // A longer one, such as a viewer's blocked creators, is tested on the candidates.
 const maxNegatedKeys = 32
 
+// maxTrimmedBuckets is the width, in buckets of average size, of the widest range that becomes one list.
+const maxTrimmedBuckets = 4
+
 // segmentPlan is the way in which a search reads one segment.
 type segmentPlan struct {
 	segment   *ranking.Segment
 	rankCount uint32
+	isOpen    bool
 	clauses   []*clause // By ascending count.
 	firstRank uint32    // No lower rank is in all clauses.
 	matchRate float64   // The share of the ranks that is in all clauses, if those are independent.
 	pending   checks
 	// usesColumns is set while one cursor reads all ranks and takes their boosts from the columns.
 	usesColumns bool
+	// With lostBoost, no entry from lostRank on can reach the result.
+	lostBoost float64
+	lostRank  uint32
 	// What the segment has cost that a merge would save.
 	lookupCount, outdatedCount int
 }
 
 // openSegment plans a segment and queues its cursors.
-func (s *searcher) openSegment(target *ranking.Segment) {
-	plan := s.plans.allocate()
-	*plan = segmentPlan{segment: target, rankCount: uint32(target.Len()), clauses: plan.clauses[:0], matchRate: 1}
+func (s *searcher) openSegment(plan *segmentPlan) {
+	plan.isOpen = true
 	s.timer.spend(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
 	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
 		return
 	}
 	s.skipEarlierPages(plan)
-	if plan.usesColumns = s.sources.hasColumns(&target.Columns); plan.usesColumns {
-		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, target, plan.firstRank)
+	if plan.usesColumns = s.sources.hasColumns(&plan.segment.Columns); plan.usesColumns {
+		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, plan.firstRank)
 	} else {
 		s.queueSources(plan)
 	}
@@ -154,6 +160,10 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 	}
 	plan.firstRank = max(plan.firstRank, head)
 	values := s.newClause(2*count > int(plan.rankCount))
+	if count > 0 && count*len(buckets) <= maxTrimmedBuckets*int(plan.rankCount) && !values.isNegated {
+		values.setTrimmedBuckets(buckets, filter.minimum, filter.maximum)
+		return plan.addClause(values)
+	}
 	for index := range buckets {
 		if bucket := &buckets[index]; overlaps(bucket) != values.isNegated {
 			values.lists = append(values.lists, bucket.List())
@@ -194,7 +204,7 @@ func (s *searcher) queueSources(plan *segmentPlan) {
 		plan.segment.PrefetchList(s.tasks[index].term)
 	}
 	if !math.IsInf(scanBoost, -1) {
-		s.queueTask(task{plan: plan, boost: scanBoost}, plan.segment, plan.firstRank)
+		s.queueTask(task{plan: plan, boost: scanBoost}, plan.firstRank)
 	}
 }
 
@@ -217,7 +227,7 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 		}
 	}
 	for _, term := range terms {
-		s.queueTask(task{plan: plan, term: term, boost: source.boost}, plan.segment, max(term.Head(), plan.firstRank))
+		s.queueTask(task{plan: plan, term: term, boost: source.boost}, max(term.Head(), plan.firstRank))
 	}
 	return true
 }

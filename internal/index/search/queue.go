@@ -5,14 +5,14 @@ type taskQueue []queuedTask
 
 type queuedTask struct {
 	bound float64
-	rank  uint32
+	order uint32 // The next rank plus the segment's RankOffset.
 	index uint32 // In traversal.tasks.
 }
 
 // precedes prefers the lower rank among equal bounds, because tied entries are in the order of their ids.
 func (t *queuedTask) precedes(other *queuedTask) bool {
 	if t.bound == other.bound {
-		return t.rank < other.rank
+		return t.order < other.order
 	}
 	return t.bound > other.bound
 }

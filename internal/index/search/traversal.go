@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
 )
 
@@ -33,13 +32,12 @@ type traversal struct {
 	scratch                     chunkScratch
 }
 
-// task is a segment to open, a cursor to open (for a term, or for all ranks), or an open cursor.
+// task is a plan to open, a cursor to open (for a term, or for all ranks), or an open cursor.
 type task struct {
-	segment *ranking.Segment
-	plan    *segmentPlan
-	term    *segment.Term
-	cursor  *cursor
-	boost   float64
+	plan   *segmentPlan
+	term   *segment.Term
+	cursor *cursor
+	boost  float64
 }
 
 type candidate struct {
@@ -53,9 +51,13 @@ func (s *searcher) getCursor(candidate candidate) *cursor {
 	return s.cursors.objects[candidate.cursorIndex]
 }
 
-func (s *searcher) queueTask(added task, target *ranking.Segment, rank uint32) {
-	if bound := target.Bound(rank) + added.boost; bound >= s.top.threshold {
-		s.queue.push(queuedTask{bound, rank, uint32(len(s.tasks))})
+func (t *task) prioritize(rank, index uint32) queuedTask {
+	return queuedTask{t.plan.segment.Bound(rank) + t.boost, t.plan.segment.RankOffset + rank, index}
+}
+
+func (s *searcher) queueTask(added task, rank uint32) {
+	if queued := added.prioritize(rank, uint32(len(s.tasks))); queued.bound >= s.top.threshold {
+		s.queue.push(queued)
 		s.tasks = append(s.tasks, added)
 	}
 }
@@ -68,12 +70,14 @@ func (s *searcher) searchSegments() (isComplete bool) {
 	defer s.reportCosts()
 	s.prefetchSegments()
 	for _, target := range s.view.Segments {
-		s.queueTask(task{segment: target, boost: s.sources.maxBoost}, target, 0)
+		plan := s.plans.allocate()
+		*plan = segmentPlan{segment: target, rankCount: uint32(target.Len()), clauses: plan.clauses[:0], matchRate: 1, lostRank: math.MaxUint32}
+		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, 0)
 	}
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
 		missingCount := max(s.top.limit-len(s.top.hits), minBatchLength)
 		// Rounds grow with proposed, which every round reads.
-		for end := len(s.proposed) + max(missingCount, len(s.proposed)/4); len(s.proposed) < end && s.hasTask(); {
+		for end := len(s.proposed) + max(2*missingCount, len(s.proposed)/4); len(s.proposed) < end && s.hasTask(); {
 			s.runTask()
 		}
 		lowestBound := s.top.threshold
@@ -117,7 +121,7 @@ func (s *searcher) prefetchSegments() {
 func (s *searcher) reportCosts() {
 	if s.searchCount++; s.searchCount%costSampleInterval == 0 {
 		for _, plan := range s.plans.allocated() {
-			plan.segment.AddSearchCost(costSampleInterval*(segmentNanoseconds+plan.lookupCount*lookupNanoseconds),
+			plan.segment.AddSearchCost(costSampleInterval*(toInt(plan.isOpen)*segmentNanoseconds+plan.lookupCount*lookupNanoseconds),
 				costSampleInterval*plan.outdatedCount*candidateNanoseconds)
 		}
 	}
@@ -129,33 +133,49 @@ func (s *searcher) hasTask() bool {
 
 // runTask advances the task with the highest bound by one step.
 func (s *searcher) runTask() {
-	current := &s.tasks[s.queue[0].index]
-	if current.segment != nil {
-		s.queue.pop()
-		s.openSegment(current.segment)
-		return
-	}
-	if current.cursor == nil {
-		current.cursor = s.openCursor(current)
-	}
-	cursor := current.cursor
+	first := s.queue[0]
+	current := &s.tasks[first.index]
+	plan := current.plan
 	switch {
-	case cursor.nextRank >= cursor.endRank:
-	case cursor.plan.usesColumns && s.shouldUsePostings(cursor):
+	case first.bound == s.top.threshold && s.losesAllTies(plan, first.order-plan.segment.RankOffset, current.boost):
 		s.queue.pop()
-		cursor.plan.usesColumns, cursor.plan.firstRank = false, cursor.nextRank
-		s.queueSources(cursor.plan)
-		return
+	case !plan.isOpen:
+		s.queue.pop()
+		s.openSegment(plan)
+	case plan.usesColumns && current.cursor != nil && s.shouldUsePostings(current.cursor):
+		s.queue.pop()
+		plan.usesColumns, plan.firstRank = false, current.cursor.nextRank
+		s.queueSources(plan)
 	default:
+		if current.cursor == nil {
+			current.cursor = s.openCursor(current)
+		}
+		cursor := current.cursor
 		ranks, nanoseconds := cursor.readChunk(&s.scratch)
 		s.proposeRanks(cursor, ranks)
-		s.timer.spend(nanoseconds + len(ranks)*columnNanoseconds)
+		if s.timer.spend(nanoseconds + len(ranks)*columnNanoseconds); cursor.nextRank >= plan.rankCount {
+			s.queue.pop()
+		} else {
+			s.queue.replaceFirst(current.prioritize(cursor.nextRank, first.index))
+		}
 	}
-	if cursor.nextRank >= cursor.endRank {
-		s.queue.pop()
-	} else {
-		s.queue.replaceFirst(queuedTask{cursor.segment.Bound(cursor.nextRank) + cursor.boost, cursor.nextRank, s.queue[0].index})
+}
+
+// losesAllTies reports whether the entries from rank on, which with boost can at best tie with the
+// result's last hit, all have higher ids than that hit.
+func (s *searcher) losesAllTies(plan *segmentPlan, rank uint32, boost float64) bool {
+	if boost == plan.lostBoost && rank >= plan.lostRank {
+		return true
 	}
+	if !s.top.isFull() || !plan.segment.OrdersTiesByID(rank, boost) {
+		return false
+	}
+	row := s.readCurrentRow(plan.segment, rank, rank+1)
+	if row == nil || s.top.compareID(s.top.limit-1, row.Record) >= 0 {
+		return false
+	}
+	plan.lostBoost, plan.lostRank = boost, rank
+	return true
 }
 
 func (s *searcher) proposeRanks(cursor *cursor, ranks []uint32) {
@@ -203,13 +223,43 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 	}
 }
 
+// sortEligible returns the eligible candidates in roughly descending order of their bounds, so that
+// the threshold has risen before the worse ones would be evaluated. It is one pass of a bucket sort.
+func (s *searcher) sortEligible() []candidate {
+	const bucketCount = 128
+	lowest, highest := math.Inf(1), math.Inf(-1)
+	for _, candidate := range s.eligible {
+		lowest, highest = min(lowest, candidate.bound), max(highest, candidate.bound)
+	}
+	if !(lowest < highest) {
+		return s.eligible
+	}
+	var starts [bucketCount]uint32
+	scale := (bucketCount - 1) / (highest - lowest)
+	findStart := func(bound float64) *uint32 { return &starts[int((highest-bound)*scale)&(bucketCount-1)] }
+	for _, candidate := range s.eligible {
+		*findStart(candidate.bound)++
+	}
+	start := uint32(0)
+	for bucket, count := range &starts {
+		starts[bucket], start = start, start+count
+	}
+	s.selected = slices.Grow(s.selected[:0], len(s.eligible))[:len(s.eligible)]
+	for _, candidate := range s.eligible {
+		next := findStart(candidate.bound)
+		s.selected[*next] = candidate
+		*next++
+	}
+	return s.selected
+}
+
 // evaluateEligible empties eligible. It returns true if searchZones has completed the search.
 func (s *searcher) evaluateEligible() (isComplete bool) {
-	for remaining := s.eligible; len(remaining) > 0 && !s.timer.hasExpired; {
+	for remaining := s.sortEligible(); len(remaining) > 0 && !s.timer.hasExpired; {
 		batch := remaining[:0]
-		batchLength := min(max(s.top.limit-len(s.top.hits), s.candidateCount/4, minBatchLength), maxBatchLength)
+		batchLength := min(max(s.top.limit-len(s.top.hits), s.candidateCount/4, minBatchLength/2), maxBatchLength)
 		for ; len(remaining) > 0 && len(batch) < batchLength; remaining = remaining[1:] {
-			if candidate := remaining[0]; candidate.bound >= s.top.threshold && candidate.rank < s.getCursor(candidate).endRank {
+			if candidate := remaining[0]; candidate.bound >= s.top.threshold {
 				batch = append(batch, candidate)
 			}
 		}
@@ -241,8 +291,6 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 			if cursor.plan.outdatedCount++; row != nil && generation > s.view.Generation() {
 				s.keepRow(row, s.sources.maxBoost, allChecks)
 			}
-		case candidate.bound == s.top.threshold && s.losesAllTies(cursor, candidate.rank, row):
-			cursor.endRank = min(cursor.endRank, candidate.rank)
 		default:
 			row.baseScore = math.Inf(1)
 			s.keepRow(row, cursor.boost, cursor.plan.pending)
@@ -251,11 +299,4 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	}
 	s.evaluateRows()
 	s.finishBatch()
-}
-
-// losesAllTies reports whether the current entry at rank and all later entries of its cursor can at
-// best tie with the result's last hit, and have higher ids.
-func (s *searcher) losesAllTies(cursor *cursor, rank uint32, row *scoredRow) bool {
-	return s.top.isFull() && cursor.segment.Bound(rank)+cursor.boost == s.top.threshold &&
-		cursor.segment.OrdersTiesByID(rank, cursor.boost) && (rank >= cursor.endRank || s.top.compareID(s.top.limit-1, row.Record) < 0)
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/feeddb/feeddb/internal/index/offheap"
 )
 
+// keysPerBatch is the number of term keys whose cache misses are overlapped.
+const keysPerBatch = 256
+
 // Builder builds a Segment from entities that are added in rank order.
 type Builder struct {
 	pacer Pacer
@@ -14,10 +17,11 @@ type Builder struct {
 	terms     offheap.Buffer[termCounter]
 	shift     uint
 	termCount uint32
-	// occurrences holds for each rank its number of terms, followed by their ordinals.
-	occurrences offheap.Buffer[uint32]
-	columns     []offheap.Buffer[uint64]
-	rankCount   int
+	// occurrences holds the ordinals of the terms of all ranks, and termCounts their number by rank.
+	occurrences, termCounts offheap.Buffer[uint32]
+	pendingKeys             []uint64 // The terms that are not in occurrences yet.
+	columns                 []offheap.Buffer[uint64]
+	rankCount               int
 }
 
 type termCounter struct {
@@ -27,7 +31,7 @@ type termCounter struct {
 
 // NewBuilder returns a builder for rankCount entities with columnCount range columns.
 func NewBuilder(rankCount, columnCount int) *Builder {
-	builder := &Builder{columns: make([]offheap.Buffer[uint64], columnCount)}
+	builder := &Builder{columns: make([]offheap.Buffer[uint64], columnCount), termCounts: offheap.NewBuffer[uint32](rankCount)}
 	for index := range builder.columns {
 		builder.columns[index] = offheap.NewBuffer[uint64](rankCount)
 	}
@@ -59,33 +63,45 @@ func (b *Builder) resizeTerms(sizeBits int) {
 
 // Add adds the next rank, with its nonzero term keys, which may repeat, and its key in each range column.
 func (b *Builder) Add(termKeys, columnKeys []uint64) {
-	for (int(b.termCount)+len(termKeys))*3 > len(b.terms.Items)*2 {
-		b.resizeTerms(65 - int(b.shift))
-	}
-	for _, key := range termKeys {
-		offheap.Prefetch(&b.terms.Items[key>>(b.shift%64)])
-	}
-	b.occurrences.Reserve(1 + len(termKeys))
-	occurrences := append(b.occurrences.Items, uint32(len(termKeys)))
-	for _, key := range termKeys {
-		counter := b.findCounter(key)
-		if counter.key == 0 {
-			counter.key, counter.ordinal = key, b.termCount
-			b.termCount++
-		}
-		counter.count++
-		occurrences = append(occurrences, counter.ordinal)
-	}
-	b.occurrences.Items = occurrences
+	b.pendingKeys = append(b.pendingKeys, termKeys...)
+	b.termCounts.Items[b.rankCount] = uint32(len(termKeys))
 	for column, key := range columnKeys {
 		b.columns[column].Items[b.rankCount] = key
 	}
-	b.rankCount++
-	b.pacer.Advance(16 + 4*len(termKeys))
+	if b.rankCount++; len(b.pendingKeys) >= keysPerBatch {
+		b.countPendingKeys()
+	}
+}
+
+func (b *Builder) countPendingKeys() {
+	for keys := range slices.Chunk(b.pendingKeys, 2*keysPerBatch) {
+		for (int(b.termCount)+len(keys))*3 > len(b.terms.Items)*2 {
+			b.resizeTerms(65 - int(b.shift))
+		}
+		terms, shift := b.terms.Items, b.shift%64
+		for _, key := range keys {
+			offheap.Prefetch(&terms[key>>shift])
+		}
+		b.occurrences.Reserve(len(keys))
+		occurrences := b.occurrences.Items
+		for _, key := range keys {
+			counter := b.findCounter(key)
+			if counter.key == 0 {
+				counter.key, counter.ordinal = key, b.termCount
+				b.termCount++
+			}
+			counter.count++
+			occurrences = append(occurrences, counter.ordinal)
+		}
+		b.occurrences.Items = occurrences
+		b.pacer.Advance(8 * len(keys))
+	}
+	b.pendingKeys = b.pendingKeys[:0]
 }
 
 // Finish returns the segment and frees the builder.
 func (b *Builder) Finish() Segment {
+	b.countPendingKeys()
 	segment := Segment{length: b.rankCount}
 	for index := range b.columns {
 		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.pacer))
@@ -97,6 +113,7 @@ func (b *Builder) Finish() Segment {
 	defer ranks.Free()
 	defer ends.Free()
 	b.occurrences.Free()
+	b.termCounts.Free()
 
 	segment.allocate(counters)
 	position := uint64(0)
@@ -140,7 +157,7 @@ func (b *Builder) sortCounters() []termCounter {
 
 // invertOccurrences returns the ranks grouped by term, and the end of each group by the term's ordinal.
 func (b *Builder) invertOccurrences(counters []termCounter) (ranks, ends offheap.Buffer[uint32]) {
-	ranks, ends = offheap.NewBuffer[uint32](len(b.occurrences.Items)-b.rankCount), offheap.NewBuffer[uint32](len(counters))
+	ranks, ends = offheap.NewBuffer[uint32](len(b.occurrences.Items)), offheap.NewBuffer[uint32](len(counters))
 	start := uint32(0)
 	for _, counter := range counters {
 		ends.Items[counter.ordinal] = start
@@ -148,12 +165,12 @@ func (b *Builder) invertOccurrences(counters []termCounter) (ranks, ends offheap
 	}
 	remaining := b.occurrences.Items
 	for rank := range uint32(b.rankCount) {
-		termCount := remaining[0]
-		for _, ordinal := range remaining[1 : 1+termCount] {
+		termCount := b.termCounts.Items[rank]
+		for _, ordinal := range remaining[:termCount] {
 			ranks.Items[ends.Items[ordinal]] = rank
 			ends.Items[ordinal]++
 		}
-		remaining = remaining[1+termCount:]
+		remaining = remaining[termCount:]
 		b.pacer.Advance(1 + int(termCount))
 	}
 	return ranks, ends

@@ -16,8 +16,9 @@ const (
 
 // RangeIndex partitions the ranks into buckets of about equal size by the key of one column.
 type RangeIndex struct {
-	buckets []Bucket
-	ranks   offheap.Buffer[uint32]
+	buckets   []Bucket
+	ranks     offheap.Buffer[uint32]
+	fractions offheap.Buffer[uint8]
 }
 
 // Bucket lists the ranks whose keys are from Minimum to Maximum.
@@ -26,6 +27,26 @@ type Bucket struct {
 	Minimum, Maximum uint64
 	Head             uint32
 	Ranks            []uint32
+	fractions        []uint8 // For each of Ranks, where its key lies between Minimum and Maximum.
+}
+
+func (b *Bucket) findFraction(key uint64) uint8 {
+	return uint8((key - b.Minimum) >> max(0, bits.Len64(b.Maximum-b.Minimum)-8))
+}
+
+// AppendRanks appends the ranks whose keys are from minimum to maximum, and a few whose keys are close.
+func (b *Bucket) AppendRanks(ranks []uint32, minimum, maximum uint64) []uint32 {
+	if minimum, maximum = max(minimum, b.Minimum), min(maximum, b.Maximum); minimum > maximum {
+		return ranks
+	}
+	lowest := b.findFraction(minimum)
+	width := b.findFraction(maximum) - lowest
+	for index, fraction := range b.fractions {
+		if fraction-lowest <= width {
+			ranks = append(ranks, b.Ranks[index])
+		}
+	}
+	return ranks
 }
 
 // List returns the bucket as a posting list.
@@ -66,24 +87,29 @@ func buildRangeIndex(keys []uint64, pacer *Pacer) RangeIndex {
 	assigned := offheap.NewBuffer[uint8](len(keys))
 	defer assigned.Free()
 	var counts [maxBuckets]int
+	var invertedMinimums, maximums [maxBuckets]uint64
 	for rank, key := range keys {
-		assigned.Items[rank] = limits.findBucket(key)
-		counts[assigned.Items[rank]]++
+		number := limits.findBucket(key)
+		assigned.Items[rank], counts[number] = number, counts[number]+1
+		invertedMinimums[number], maximums[number] = max(invertedMinimums[number], ^key), max(maximums[number], key)
 		pacer.Advance(1)
 	}
-	index := RangeIndex{ranks: offheap.NewBuffer[uint32](len(keys))}
+	index := RangeIndex{ranks: offheap.NewBuffer[uint32](len(keys)), fractions: offheap.NewBuffer[uint8](len(keys))}
 	var positions [maxBuckets]int
-	unused := index.ranks.Items
+	start := 0
 	for number, count := range counts {
 		if count > 0 {
 			positions[number] = len(index.buckets)
-			index.buckets = append(index.buckets, Bucket{Minimum: math.MaxUint64, Head: math.MaxUint32, Ranks: unused[:0:count]})
-			unused = unused[count:]
+			index.buckets = append(index.buckets, Bucket{
+				Minimum: ^invertedMinimums[number], Maximum: maximums[number], Head: math.MaxUint32,
+				Ranks: index.ranks.Items[start:start], fractions: index.fractions.Items[start:start],
+			})
+			start += count
 		}
 	}
 	for rank, key := range keys {
 		bucket := &index.buckets[positions[assigned.Items[rank]]]
-		bucket.Minimum, bucket.Maximum = min(bucket.Minimum, key), max(bucket.Maximum, key)
+		bucket.fractions = append(bucket.fractions, bucket.findFraction(key))
 		bucket.Head = min(bucket.Head, uint32(rank))
 		bucket.Ranks = append(bucket.Ranks, uint32(rank))
 		pacer.Advance(1)

@@ -108,5 +108,6 @@ func (s *Segment) Free() {
 	s.bitmaps.Free()
 	for index := range s.ranges {
 		s.ranges[index].ranks.Free()
+		s.ranges[index].fractions.Free()
 	}
 }
