@@ -2,11 +2,15 @@ package httpapi
 
 import (
 	"fmt"
+	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -53,6 +57,19 @@ func TestErrorsAreJSON(t *testing.T) {
 		if status := c.send(testCase.method, testCase.path, testCase.body, &result).StatusCode; status != testCase.expectedStatus || result.Error.Code != testCase.expectedCode {
 			t.Errorf("%s %.60s: %d %v, expected %d %s", testCase.method, testCase.path, status, &result.Error, testCase.expectedStatus, testCase.expectedCode)
 		}
+	}
+}
+
+func TestSilentConnectionGetsNoResponse(t *testing.T) {
+	server := New(Options{Logger: slog.New(slog.DiscardHandler)})
+	server.server.ReadTimeout = 10 * time.Millisecond
+	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() { _ = server.Serve(listener) }()
+	connection := requireSuccess(net.Dial("tcp", listener.Addr().String()))
+	defer connection.Close()
+	if received := requireSuccess(io.ReadAll(connection)); len(received) > 0 {
+		t.Errorf("received %q, expected nothing", received)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -102,6 +103,11 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 
 // handleMalformedRequest answers a request that could not be read. Its connection is then closed.
 func handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
+	if errors.Is(err, os.ErrDeadlineExceeded) || errors.As(err, new(fasthttp.ErrNothingRead)) {
+		// A client that has sent nothing yet would take a response for that of its first request.
+		_ = ctx.Conn().Close()
+		return
+	}
 	if connection, ok := ctx.Conn().(*lingeringConnection); ok {
 		connection.hasUnreadInput.Store(true)
 	}
