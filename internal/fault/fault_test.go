@@ -114,7 +114,7 @@ func TestPacketLossAddsRetransmissionDelay(t *testing.T) {
 	link, counts := injector.NewLink(testNodes[2]), map[time.Duration]float64{}
 	const sampleCount = 100_000
 	for range sampleCount {
-		counts[link.SampleDelay(func() time.Duration { return time.Millisecond })]++
+		counts[link.SampleDelay(time.Millisecond)]++
 	}
 	// The tolerance is over 14 standard deviations.
 	for delay, expected := range map[time.Duration]float64{6 * time.Millisecond: 0.95, 19 * time.Millisecond: 0.05 * 0.95} {

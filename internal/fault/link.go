@@ -28,13 +28,12 @@ func (i *Injector) NewLink(peer shardmap.Node) *Link {
 	return &Link{injector: i, peer: peer}
 }
 
-// SampleDelay returns the transit time of one message. sendInterval returns the time since the
-// connection's previous message, and is called only while packets are being lost.
+// SampleDelay returns the transit time of one message. sendInterval is the time since the connection's previous one.
 //
 // A loss delays the message as it does in TCP. The sender learns of it from the acknowledgement of the
 // next message, or from the retransmission timer on a quiet connection. A lost retransmission always
 // waits for the timer, which doubles each time.
-func (l *Link) SampleDelay(sendInterval func() time.Duration) time.Duration {
+func (l *Link) SampleDelay(sendInterval time.Duration) time.Duration {
 	if l == nil {
 		return 0
 	}
@@ -45,7 +44,7 @@ func (l *Link) SampleDelay(sendInterval func() time.Duration) time.Duration {
 	if loss == 0 {
 		return delay
 	}
-	detectionTime := min(sendInterval(), minRetransmissionTimeout)
+	detectionTime := min(sendInterval, minRetransmissionTimeout)
 	for detectionTime < maxRetransmissionTimeout && rand.Float64() < loss {
 		delay += detectionTime + roundTrip
 		detectionTime = max(2*detectionTime, minRetransmissionTimeout)

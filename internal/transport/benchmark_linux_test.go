@@ -128,7 +128,8 @@ func readCPUTime(b *testing.B) (total time.Duration) {
 }
 
 func startPeerProcess(network *testNetwork, id shardmap.NodeID, issuerDirectory string) (stop func()) {
-	command := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkPeerProcess$", "-test.benchtime=1x")
+	command := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkPeerProcess$", "-test.benchtime=1x",
+		"-batch-interval="+batchIntervalFlag.String())
 	command.Env = append(os.Environ(), peerVariable+"="+strings.Join([]string{string(id), network.faultDirectory, issuerDirectory}, "\n"))
 	input, err := command.StdinPipe()
 	requireNoError(network, err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/fault"
+	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
@@ -105,7 +106,7 @@ func (t *Transport) dialSession(ctx context.Context, to shardmap.NodeID, class C
 	if err != nil {
 		return nil, err
 	}
-	closeWithContext(ctx, socket)
+	socket = prepareSocket(ctx, socket)
 	if t.options.TLS != nil {
 		config := t.options.TLS.Clone()
 		config.ServerName = string(to)
@@ -136,7 +137,7 @@ func (s *session) exchangeHello(ctx context.Context) error {
 
 // acceptSession answers a peer's handshake. The socket closes when ctx ends, also after an error.
 func (t *Transport) acceptSession(ctx context.Context, socket net.Conn) (*session, error) {
-	closeWithContext(ctx, socket)
+	socket = prepareSocket(ctx, socket)
 	if t.options.TLS != nil {
 		socket = tls.Server(socket, t.options.TLS)
 	}
@@ -179,6 +180,7 @@ func (t *Transport) verifyHello(first frame, socket net.Conn) (hello, error) {
 	return received, nil
 }
 
-func closeWithContext(ctx context.Context, socket net.Conn) {
+func prepareSocket(ctx context.Context, socket net.Conn) net.Conn {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	return rawsocket.Wrap(socket)
 }

@@ -87,7 +87,7 @@ func (t *Transport) serveConnection(socket net.Conn) {
 		return
 	}
 	t.allowRedial(accepted.hello.from)
-	connection := &inboundConnection{transport: t, sender: newSender(accepted, t.metrics), cancel: cancel}
+	connection := &inboundConnection{transport: t, sender: t.newSender(accepted), cancel: cancel}
 	t.inbound.Store(connection, nil)
 	defer t.inbound.Delete(connection)
 	connection.sender.runSession(ctx, cancel, connection.receiveFrame)

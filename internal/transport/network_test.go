@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"flag"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ const (
 	methodCustom
 	testTimeout = 30 * time.Second
 )
+
+var batchIntervalFlag = flag.Duration("batch-interval", time.Millisecond, "Options.BatchInterval of every transport")
 
 // testNetwork runs transports on loopback. A node's region is the first letter of its id.
 type testNetwork struct {
@@ -42,7 +45,7 @@ func (n *testNetwork) startNode(id shardmap.NodeID, adjustments ...func(*Options
 	self := shardmap.Node{ID: id, Region: string(id[:1])}
 	injector, err := fault.Open(n.faultDirectory, self)
 	requireNoError(n, err)
-	options := Options{Self: self, Cluster: "test", ListenAddress: "127.0.0.1:0", Resolve: n.resolveNode, Faults: injector}
+	options := Options{Self: self, Cluster: "test", ListenAddress: "127.0.0.1:0", Resolve: n.resolveNode, Faults: injector, BatchInterval: *batchIntervalFlag}
 	for _, adjust := range adjustments {
 		adjust(&options)
 	}

@@ -83,7 +83,7 @@ func (c *outboundConnection) run() {
 	if c.loggedFailure.Swap(false) {
 		c.transport.options.Logger.Info("peer connection restored", "peer", c.to, "class", c.class.String())
 	}
-	sender := newSender(dialed, c.transport.metrics)
+	sender := c.transport.newSender(dialed)
 	c.flushBacklog(sender)
 	sender.metrics.connections.Inc()
 	sender.runSession(c.ctx, c.cancel, c.receiveFrame)

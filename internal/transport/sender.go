@@ -19,7 +19,7 @@ const (
 // batch is a run of encoded frames.
 type batch struct {
 	data []byte
-	// due is the readClock time before which an injected delay holds the batch, or 0.
+	// due is the readClock time before which pacing or an injected delay holds the batch.
 	due time.Duration
 }
 
@@ -32,11 +32,15 @@ type sender struct {
 	mutex        sync.Mutex
 	batches      []batch
 	queuedBytes  int
-	lastSendTime time.Duration // Maintained only under injected packet loss.
+	pacer        pacer
+	lastSendTime time.Duration
 }
 
-func newSender(session *session, metrics *metrics) *sender {
-	return &sender{session: session, metrics: &metrics.classes[session.hello.class], wakeup: make(chan struct{}, 1)}
+func (t *Transport) newSender(session *session) *sender {
+	return &sender{
+		session: session, metrics: &t.metrics.classes[session.hello.class],
+		wakeup: make(chan struct{}, 1), pacer: pacer{interval: t.options.BatchInterval},
+	}
 }
 
 // enqueueFrame copies a frame into the queue.
@@ -48,7 +52,8 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 		return ErrQueueFull
 	}
 	wasEmpty := len(s.batches) == 0
-	last := s.reserveSpace(outgoing.size(), s.sampleDueTime())
+	earliest, due := s.scheduleFrame()
+	last := s.reserveSpace(outgoing.size(), earliest, due)
 	last.data = outgoing.appendTo(last.data)
 	s.queuedBytes += outgoing.size()
 	s.mutex.Unlock()
@@ -62,23 +67,24 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 	return nil
 }
 
-func (s *sender) sampleDueTime() time.Duration {
-	delay := s.session.link.SampleDelay(func() time.Duration {
-		previous := s.lastSendTime
-		s.lastSendTime = readClock()
-		return s.lastSendTime - previous
-	})
+// scheduleFrame returns the earliest write time that injected delays allow, and the time that pacing prefers.
+func (s *sender) scheduleFrame() (earliest, due time.Duration) {
+	now := readClock()
+	due = s.pacer.scheduleFrame(now)
+	delay := s.session.link.SampleDelay(now - s.lastSendTime)
+	s.lastSendTime = now
 	if delay == 0 {
-		return 0
+		return 0, due
 	}
-	return (readClock() + delay).Truncate(delayGranularity) + delayGranularity
+	return now + delay, (due + delay).Truncate(delayGranularity) + delayGranularity
 }
 
-// reserveSpace returns the last batch, after ensuring that it has size free bytes and is not written before due.
-func (s *sender) reserveSpace(size int, due time.Duration) *batch {
+// reserveSpace returns the last batch, after ensuring that it has size free bytes and is not written before
+// earliest. If that takes a new batch, it is written at due.
+func (s *sender) reserveSpace(size int, earliest, due time.Duration) *batch {
 	if count := len(s.batches); count > 0 {
 		last := &s.batches[count-1]
-		if required := len(last.data) + size; due <= last.due && required <= maxBatchSize {
+		if required := len(last.data) + size; earliest <= last.due && required <= maxBatchSize {
 			if previous := last.data; required > cap(previous) {
 				last.data = append(allocateBuffer(2 * required)[:0], previous...)
 				Release(previous)
@@ -98,10 +104,8 @@ func (s *sender) takeBatch() (data []byte, delay time.Duration) {
 		return nil, 0
 	}
 	first := s.batches[0]
-	if first.due != 0 {
-		if delay := first.due - readClock(); delay > 0 {
-			return nil, delay
-		}
+	if delay := first.due - readClock(); delay > 0 {
+		return nil, delay
 	}
 	s.batches = slices.Delete(s.batches, 0, 1)
 	s.queuedBytes -= len(first.data)

@@ -1,8 +1,8 @@
 // Package transport carries calls and one-way messages between nodes over framed, multiplexed TCP.
 //
 // A node dials one connection for each (peer, class) on first use, and replies return on that connection.
-// Sending never blocks: frames join a bounded queue, and those that accumulate during one write share the
-// next. As with any TCP connection, a frame sent into a short partition can arrive after its call has timed
+// Sending never blocks: frames join a bounded queue, and those that accumulate between two writes share one.
+// As with any TCP connection, a frame sent into a short partition can arrive after its call has timed
 // out. docs/formats/wire.md describes the protocol.
 package transport
 
@@ -69,6 +69,8 @@ type Options struct {
 	ListenAddress string
 	// Resolve returns a peer's address and region. It is called on every dial, on a goroutine of the transport.
 	Resolve func(shardmap.NodeID) (shardmap.Node, bool)
+	// BatchInterval is the time between two writes of a busy connection. With 0, every frame is written at once.
+	BatchInterval time.Duration
 	// TLS, if set, is used for both ends. A peer's certificate must hold its node id as a DNS name.
 	TLS      *tls.Config
 	Faults   *fault.Injector       // Optional.
