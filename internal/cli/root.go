@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "feeddb",
 		Short:         "A sharded, multi-region database for ranked feeds and search",
+		Version:       describeVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

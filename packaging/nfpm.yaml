@@ -1,0 +1,20 @@
+name: feeddb
+version: ${VERSION}
+arch: ${ARCHITECTURE}
+section: database
+maintainer: The feeddb authors <feeddb@example.invalid>
+description: Sharded, multi-region database for ranked feeds and search
+depends: [passwd]
+contents:
+  - {src: dist/staging/feeddb, dst: /usr/bin/feeddb}
+  - {src: packaging/feeddb@.service, dst: /usr/lib/systemd/system/feeddb@.service}
+  - {src: dist/staging/completion.bash, dst: /usr/share/bash-completion/completions/feeddb}
+  - {src: dist/staging/completion.zsh, dst: /usr/share/zsh/vendor-completions/_feeddb}
+  - {src: dist/staging/completion.fish, dst: /usr/share/fish/vendor_completions.d/feeddb.fish}
+  - {src: README.md, dst: /usr/share/doc/feeddb/README.md}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/feeddb/CHANGELOG.md}
+  - {src: docs, dst: /usr/share/doc/feeddb/docs, type: tree}
+  - {dst: /etc/feeddb, type: dir}
+scripts:
+  postinstall: packaging/postinstall.sh
+  preremove: packaging/preremove.sh
