@@ -3,12 +3,12 @@ package cli
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"os"
 	"strings"
 
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/security"
 	"github.com/spf13/cobra"
 )
 
@@ -40,14 +40,11 @@ func (c *connectionFlags) loadOptions() (client.Options, error) {
 	if caFile == "" {
 		return options, nil
 	}
-	certificates, err := os.ReadFile(caFile)
+	authorities, err := security.LoadAuthorities(caFile)
 	if err != nil {
 		return options, fmt.Errorf("--ca-file: %w", err)
 	}
-	options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-	if !options.TLS.RootCAs.AppendCertsFromPEM(certificates) {
-		return options, fmt.Errorf("--ca-file %q holds no PEM certificate", caFile)
-	}
+	options.TLS = &tls.Config{RootCAs: authorities}
 	return options, nil
 }
 

@@ -20,7 +20,7 @@ func newServerCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: "Run one node until SIGINT or SIGTERM.\n" +
 			"The node listens on loopback unless told otherwise, and needs credentials to listen anywhere else.",
-		Example: "  feeddb server --config /etc/feeddb/feeddb.yaml\n" +
+		Example: "  feeddb server --config /etc/feeddb/a-1/feeddb.yaml\n" +
 			"  feeddb server --topology topology.yaml --id a-1 --data-dir data/a-1",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -134,13 +134,8 @@ func parseBaseURL(text, scheme string) (string, error) {
 		text = scheme + "://" + text
 	}
 	parsed, err := url.Parse(text)
-	if err != nil || parsed.Scheme != scheme || !isHost(parsed.Hostname()) || strings.TrimSuffix(trimScheme(text), "/") != parsed.Host {
+	if err != nil || !isHost(parsed.Hostname()) || !strings.EqualFold(strings.TrimSuffix(text, "/"), scheme+"://"+parsed.Host) {
 		return "", fmt.Errorf("url %q is not %s://host:port (the scheme is https exactly when the node has credentials)", text, scheme)
 	}
 	return scheme + "://" + strings.ToLower(parsed.Host), nil
-}
-
-func trimScheme(baseURL string) string {
-	_, hostAndPort, _ := strings.Cut(baseURL, "://")
-	return hostAndPort
 }

@@ -11,9 +11,14 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
-const maxCacheMiB = 1 << 22
+const (
+	maxCacheMiB      = 1 << 22
+	maxBatchInterval = 10 * time.Millisecond
+)
 
 // Load reads the files that the parsed flags name, applies the defaults and validates the result.
 func (n *Node) Load(flags *pflag.FlagSet) (err error) {
@@ -33,7 +38,8 @@ func (n *Node) Load(flags *pflag.FlagSet) (err error) {
 	if err := n.resolveIdentity(); err != nil {
 		return err
 	}
-	n.setListenDefaults()
+	n.PeerListen = cmp.Or(n.PeerListen, getLoopbackAddress(n.Self.Address))
+	n.HTTPListen = cmp.Or(n.HTTPListen, getLoopbackAddress(GetHTTPAddress(n.Self)))
 	return errors.Join(n.Tuning.Validate(), n.validateSecurity(flags))
 }
 
@@ -64,15 +70,16 @@ func (n *Node) resolveIdentity() error {
 	return err
 }
 
-func (n *Node) setListenDefaults() {
-	host, port, _ := net.SplitHostPort(n.Self.Address) // resolve has validated the address and the URL.
-	n.PeerListen = cmp.Or(n.PeerListen, joinLoopbackAddress(host, port))
-	parsed, _ := url.Parse(n.Self.URL)
+// GetHTTPAddress returns the host and port of a validated node's URL.
+func GetHTTPAddress(node shardmap.Node) string {
+	parsed, _ := url.Parse(node.URL)
 	schemePorts := map[string]string{"http": "80", "https": "443"}
-	n.HTTPListen = cmp.Or(n.HTTPListen, joinLoopbackAddress(parsed.Hostname(), cmp.Or(parsed.Port(), schemePorts[parsed.Scheme])))
+	return net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), schemePorts[parsed.Scheme]))
 }
 
-func joinLoopbackAddress(host, port string) string {
+// getLoopbackAddress returns a validated address if its host is loopback, or else its port on 127.0.0.1.
+func getLoopbackAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
 	if !IsLoopbackHost(host) {
 		host = "127.0.0.1"
 	}
@@ -97,6 +104,8 @@ func (t *Tuning) Validate() error {
 		return fmt.Errorf("--rebuild-timeout %v is negative", t.RebuildTimeout)
 	case t.SlowQueryThreshold < 0:
 		return fmt.Errorf("--slow-query-threshold %v is negative", t.SlowQueryThreshold)
+	case t.BatchInterval < 0 || t.BatchInterval > maxBatchInterval:
+		return fmt.Errorf("--batch-interval %v is outside 0 to %v", t.BatchInterval, maxBatchInterval)
 	case t.BlockCacheMiB < 1 || t.BlockCacheMiB > maxCacheMiB:
 		return fmt.Errorf("--block-cache-mib %d is outside 1 to %d", t.BlockCacheMiB, maxCacheMiB)
 	case t.ListCacheMiB < 1 || t.ListCacheMiB > maxCacheMiB:
@@ -115,7 +124,7 @@ func (n *Node) validateSecurity(flags *pflag.FlagSet) error {
 	if (n.Security.HTTPCertificateFile == "") != (n.Security.HTTPKeyFile == "") {
 		return errors.New("--http-tls-cert and --http-tls-key must be set together")
 	}
-	for _, name := range []string{"http-listen", "peer-listen"} {
+	for _, name := range []string{"http-listen", "peer-listen", "address"} {
 		address := flags.Lookup(name).Value.String()
 		host, _, err := splitAddress(address)
 		switch {

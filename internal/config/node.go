@@ -49,6 +49,7 @@ type Tuning struct {
 	RetryWindow        time.Duration
 	RebuildTimeout     time.Duration
 	SlowQueryThreshold time.Duration
+	BatchInterval      time.Duration
 	BlockCacheMiB      int64
 	ListCacheMiB       int64
 	LogLevel           slog.Level
@@ -60,6 +61,7 @@ func (t *Tuning) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&t.RetryWindow, "retry-window", 24*time.Hour, "age up to which an op_id is accepted and deduplicated; the same on every node")
 	flags.DurationVar(&t.RebuildTimeout, "rebuild-timeout", 10*time.Minute, "time after which a dead node's shards are rebuilt in its region; 0 disables rebuilding")
 	flags.DurationVar(&t.SlowQueryThreshold, "slow-query-threshold", 40*time.Millisecond, "duration from which a router logs a query; 0 disables the log")
+	flags.DurationVar(&t.BatchInterval, "batch-interval", time.Millisecond, "time between two writes on a busy connection between nodes; 0 lowers latency and costs CPU")
 	flags.Int64Var(&t.BlockCacheMiB, "block-cache-mib", 64, "size of a storage node's disk block cache, in MiB")
 	flags.Int64Var(&t.ListCacheMiB, "list-cache-mib", 512, "size of a storage node's cache of viewers' lists, in MiB")
 	flags.TextVar(&t.LogLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")

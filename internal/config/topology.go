@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"os"
 	"slices"
 	"strconv"
 
@@ -29,18 +31,18 @@ func (t *Topology) FindNode(id shardmap.NodeID) (shardmap.Node, bool) {
 	return (&shardmap.Map{Nodes: t.Nodes}).FindNode(id)
 }
 
-// MarshalYAML returns the keys that ReadTopology reads.
-func (t Topology) MarshalYAML() (any, error) {
+// WriteTopology writes a file that ReadTopology reads as t.
+func WriteTopology(path string, t Topology) error {
 	entries := make([]nodeEntry, len(t.Nodes))
 	for index, node := range t.Nodes {
 		entries[index].ID = string(node.ID)
 		entries[index].setDefaults(node)
 	}
-	return struct {
-		Cluster string
-		Shards  int
-		Nodes   []nodeEntry
-	}{t.Cluster, t.ShardCount, entries}, nil
+	encoded, err := yaml.Marshal(map[string]any{"cluster": t.Cluster, "shards": t.ShardCount, "nodes": entries})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o600)
 }
 
 // ReadTopology reads and validates a topology file. useTLS selects the scheme of the default URLs.
@@ -89,18 +91,40 @@ func (t *Topology) decodeNodes(list *yaml.Node, useTLS bool) error {
 	return nil
 }
 
-func (t *Topology) countRole(role shardmap.Role) (count int) {
-	for _, node := range t.Nodes {
-		if node.HasRole(role) {
-			count++
+// ListNodes returns the nodes that have role.
+func (t *Topology) ListNodes(role shardmap.Role) []shardmap.Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node shardmap.Node) bool { return !node.HasRole(role) })
+}
+
+// groupStorageMachines returns, for each region, the set of machines with a storage node.
+func (t *Topology) groupStorageMachines() map[string]map[string]bool {
+	regions := map[string]map[string]bool{}
+	for _, node := range t.ListNodes(shardmap.RoleStorage) {
+		if regions[node.Region] == nil {
+			regions[node.Region] = map[string]bool{}
+		}
+		regions[node.Region][node.Machine] = true
+	}
+	return regions
+}
+
+// ListWeaknesses describes each way in which a valid topology survives less than three regions of two machines do.
+func (t *Topology) ListWeaknesses() (weaknesses []string) {
+	regions := t.groupStorageMachines()
+	for _, region := range slices.Sorted(maps.Keys(regions)) {
+		if len(regions[region]) < 2 {
+			weaknesses = append(weaknesses, fmt.Sprintf("region %q has one storage machine, so it refuses writes while it is cut off", region))
 		}
 	}
-	return count
+	if count := len(t.ListNodes(shardmap.RoleMeta)); count < 3 {
+		weaknesses = append(weaknesses, fmt.Sprintf("the meta role is on %d of the nodes, so losing one stops schema and membership changes", count))
+	}
+	return weaknesses
 }
 
 // assignVoters gives the meta role to the first storage node of each region, unless some node has it.
 func (t *Topology) assignVoters() {
-	if t.countRole(shardmap.RoleMeta) > 0 {
+	if len(t.ListNodes(shardmap.RoleMeta)) > 0 {
 		return
 	}
 	hasVoter := map[string]bool{}
@@ -118,7 +142,7 @@ func (t *Topology) validateUniqueness() error {
 		if index > 0 && t.Nodes[index-1].ID == node.ID {
 			return fmt.Errorf("two nodes have the id %q", node.ID)
 		}
-		for _, endpoint := range []string{node.Address, trimScheme(node.URL)} {
+		for _, endpoint := range []string{node.Address, GetHTTPAddress(node)} {
 			if owner, isTaken := owners[endpoint]; isTaken {
 				return fmt.Errorf("%s is used by node %q and by node %q; a node has two ports, "+
 					"and that of its url defaults to the one below that of its address", endpoint, owner, node.ID)
@@ -130,20 +154,15 @@ func (t *Topology) validateUniqueness() error {
 }
 
 func (t *Topology) validateRoles() error {
-	storageRegions := map[string]bool{}
-	for _, node := range t.Nodes {
-		if node.HasRole(shardmap.RoleStorage) {
-			storageRegions[node.Region] = true
-		}
-	}
+	storageRegions := t.groupStorageMachines()
 	if len(storageRegions) < 2 {
 		return fmt.Errorf("nodes: storage nodes are in %d regions; a shard has one full replica in each region and needs at least 2", len(storageRegions))
 	}
-	if t.countRole(shardmap.RoleRouter) == 0 {
+	if len(t.ListNodes(shardmap.RoleRouter)) == 0 {
 		return errors.New("nodes: no node has the router role")
 	}
 	for _, node := range t.Nodes {
-		if !storageRegions[node.Region] {
+		if storageRegions[node.Region] == nil {
 			return fmt.Errorf("region %q of node %q has no storage node", node.Region, node.ID)
 		}
 	}

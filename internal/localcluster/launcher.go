@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/gofrs/flock"
-	"go.yaml.in/yaml/v4"
 
 	"github.com/feeddb/feeddb/internal/config"
 	"github.com/feeddb/feeddb/internal/fault"
@@ -107,7 +106,7 @@ func (l *launcher) planTopology() (topology config.Topology, err error) {
 	}
 	portCount := portsPerNode * l.layout.countInitialNodes()
 	if l.options.AnyPorts {
-		l.options.BasePort, err = pickFreePorts(portCount)
+		l.options.BasePort, err = PickFreePorts(portCount)
 	} else {
 		err = checkPorts(l.options.BasePort, portCount)
 	}
@@ -116,10 +115,6 @@ func (l *launcher) planTopology() (topology config.Topology, err error) {
 
 // prepareDirectory writes the files that nodes read. The faults of an earlier run are dropped.
 func (l *launcher) prepareDirectory(topology config.Topology) error {
-	encodedTopology, err := yaml.Marshal(topology)
-	if err != nil {
-		return err
-	}
 	if l.options.TLS {
 		if err := l.directory.getIssuer().CreateSecrets(topology.Cluster); err != nil {
 			return err
@@ -128,7 +123,7 @@ func (l *launcher) prepareDirectory(topology config.Topology) error {
 	faultDirectory := l.directory.joinPath(faultDirectoryName)
 	return errors.Join(
 		os.MkdirAll(l.directory.joinPath(logDirectoryName), 0o700),
-		os.WriteFile(l.directory.joinPath(topologyFileName), encodedTopology, 0o600),
+		config.WriteTopology(l.directory.joinPath(topologyFileName), topology),
 		l.directory.writeJSON(layoutFileName, l.layout),
 		fault.Update(faultDirectory, func(state *fault.State) { *state = fault.State{RoundTrips: listRoundTrips(l.options.Network)} }))
 }

@@ -147,7 +147,7 @@ func (l *launcher) addNode(region string, role shardmap.Role) (shardmap.NodeID, 
 	}
 	firstPort := l.options.BasePort + portsPerNode*len(l.members)
 	if err := checkPorts(firstPort, portsPerNode); err != nil {
-		if firstPort, err = pickFreePorts(portsPerNode); err != nil {
+		if firstPort, err = PickFreePorts(portsPerNode); err != nil {
 			return "", err
 		}
 	}

@@ -36,8 +36,8 @@ func checkPorts(first, count int) error {
 	return nil
 }
 
-// pickFreePorts returns the first of count consecutive ports that can be bound.
-func pickFreePorts(count int) (first int, err error) {
+// PickFreePorts returns the first of count consecutive ports that can be bound.
+func PickFreePorts(count int) (first int, err error) {
 	for range maxPickAttempts {
 		first = minPickedPort + rand.IntN(maxPickedPort-minPickedPort-count)
 		if err = checkPorts(first, count); err == nil {

@@ -2,27 +2,49 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http/pprof"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/httpapi"
+	"github.com/feeddb/feeddb/internal/rawsocket"
+	"github.com/feeddb/feeddb/internal/security"
+	"github.com/valyala/fasthttp"
 )
 
 const shutdownTimeout = 10 * time.Second
+
+var requiredPermissions = [...]security.Permission{
+	httpapi.AccessPublic: security.PermissionNone,
+	httpapi.AccessRead:   security.PermissionRead,
+	httpapi.AccessWrite:  security.PermissionWrite,
+	httpapi.AccessAdmin:  security.PermissionAdmin,
+}
+
+func (n *node) authorizeRequest(request *fasthttp.Request, access httpapi.Access) *api.Error {
+	return n.credentials.Authorize(&request.Header, requiredPermissions[access])
+}
 
 func (n *node) startHTTP(context.Context) error {
 	listener, err := net.Listen("tcp", n.config.HTTPListen)
 	if err != nil {
 		return fmt.Errorf("listen for HTTP on %s: %w", n.config.HTTPListen, err)
 	}
+	listener = rawsocket.WrapListener(listener)
+	if n.credentials.HTTPTLS != nil {
+		listener = tls.NewListener(listener, n.credentials.HTTPTLS)
+	}
 	if n.faults != nil {
 		n.extraRoutes.HandleFunc("/debug/pprof/", pprof.Index)
 		n.extraRoutes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		n.extraRoutes.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	server := httpapi.New(httpapi.Options{Router: n.router, Ready: n.checkReady, Registry: n.registry, Extra: n.extraRoutes, Logger: n.logger})
+	server := httpapi.New(httpapi.Options{
+		Router: n.router, Ready: n.checkReady, Registry: n.registry, Extra: n.extraRoutes, Authorize: n.authorizeRequest, Logger: n.logger,
+	})
 	go func() {
 		if err := server.Serve(listener); err != nil {
 			n.fail(fmt.Errorf("serve HTTP on %s: %w", n.config.HTTPListen, err))

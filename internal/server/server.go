@@ -17,12 +17,14 @@ import (
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/replica"
 	"github.com/feeddb/feeddb/internal/router"
+	"github.com/feeddb/feeddb/internal/security"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/storageapi"
 	"github.com/feeddb/feeddb/internal/transport"
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // node holds the parts of a running node.
@@ -37,11 +39,12 @@ type node struct {
 	// extraRoutes holds the HTTP endpoints that are not part of package httpapi.
 	extraRoutes *http.ServeMux
 
-	faults    *fault.Injector
-	transport *transport.Transport
-	meta      *meta.Service
-	router    *router.Router               // Nil without the router role.
-	replica   atomic.Pointer[replica.Node] // Nil until a storage node has opened its data.
+	credentials *security.Credentials
+	faults      *fault.Injector
+	transport   *transport.Transport
+	meta        *meta.Service
+	router      *router.Router               // Nil without the router role.
+	replica     atomic.Pointer[replica.Node] // Nil until a storage node has opened its data.
 }
 
 // Run runs a node until ctx is done or the node fails.
@@ -51,7 +54,7 @@ func Run(ctx context.Context, settings config.Node) error {
 	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: http.NewServeMux()}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
-	for _, start := range []func(context.Context) error{n.lockDataDirectory, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
+	for _, start := range []func(context.Context) error{n.loadCredentials, n.lockDataDirectory, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
 		if err := start(nodeContext); err != nil {
 			fail(err)
 			break
@@ -78,6 +81,16 @@ func newLogger(settings config.Node) *slog.Logger {
 }
 
 func (n *node) addCloser(closePart func() error) { n.closers = append(n.closers, closePart) }
+
+func (n *node) loadCredentials(context.Context) (err error) {
+	if n.credentials, err = security.LoadCredentials(n.config.Security, n.config.Self.ID); err != nil || n.credentials.PeerTLS == nil {
+		return err
+	}
+	promauto.With(n.registry).NewGauge(prometheus.GaugeOpts{
+		Name: "feeddb_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.",
+	}).Set(float64(n.credentials.PeerTLS.Certificates[0].Leaf.NotAfter.Unix()))
+	return nil
+}
 
 func (n *node) lockDataDirectory(context.Context) error {
 	directory := n.config.DataDirectory
@@ -116,6 +129,7 @@ func (n *node) startMeta(context.Context) (err error) {
 	}
 	n.transport, err = transport.New(transport.Options{
 		Self: n.config.Self, Cluster: n.config.Topology.Cluster, ListenAddress: n.config.PeerListen,
+		TLS: n.credentials.PeerTLS, BatchInterval: n.config.BatchInterval,
 		Resolve: resolveNode, Faults: n.faults, Logger: n.logger, Registry: n.registry,
 	})
 	if err != nil {

@@ -31,11 +31,11 @@ type Node struct {
 	URL string `json:"url"`
 
 	// IsDraining marks a node that hands over its replicas and then leaves the map.
-	IsDraining bool `json:"is_draining,omitempty" yaml:"-"`
+	IsDraining bool `json:"is_draining,omitempty"`
 	// IsDead marks a node whose data has been given up. It is cleared if the node returns.
-	IsDead bool `json:"is_dead,omitempty" yaml:"-"`
+	IsDead bool `json:"is_dead,omitempty"`
 	// Successor, if set, receives the replicas and the meta role of this draining node.
-	Successor NodeID `json:"successor,omitempty" yaml:"-"`
+	Successor NodeID `json:"successor,omitempty"`
 }
 
 // IsActive reports whether the node may be given replicas.

@@ -18,7 +18,10 @@ import (
 	"github.com/feeddb/feeddb/internal/localcluster"
 )
 
-const startTimeout = 2 * time.Minute
+const (
+	startTimeout = 2 * time.Minute
+	pollInterval = 50 * time.Millisecond
+)
 
 // buildOnce builds into the module's ignored bin directory, where the test binaries of all packages share
 // the result: 'go build' does not link again while its output is up to date.
@@ -44,9 +47,12 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	return binary, filepath.WalkDir(filepath.Join(moduleDirectory, "internal"), func(_ string, _ os.DirEntry, err error) error { return err })
 })
 
-// BuildBinary returns the path of a feeddb executable built from the current source.
+// BuildBinary returns the path of a feeddb executable built from the current source. With -short it skips the test.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("starts real processes")
+	}
 	binary, err := buildOnce()
 	if err != nil {
 		t.Fatal(err)
@@ -55,12 +61,9 @@ func BuildBinary(t testing.TB) string {
 }
 
 // Start runs a cluster until the end of the test, by default in a temporary directory and on free ports.
-// If the test fails, it logs the end of each node's log. With -short it skips the test.
+// If the test fails, it logs the end of each node's log.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("starts real processes")
-	}
 	if options.Binary == "" {
 		options.Binary = BuildBinary(t)
 	}
@@ -85,6 +88,41 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 		}
 	})
 	return cluster
+}
+
+// StartCommand runs feeddb with the given arguments, and kills it at the end of the test.
+// It returns the path of the file that receives the command's output.
+func StartCommand(t testing.TB, arguments ...string) (command *exec.Cmd, outputPath string) {
+	t.Helper()
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer output.Close()
+	command = exec.CommandContext(t.Context(), BuildBinary(t), arguments...)
+	command.Stdout, command.Stderr = output, output
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = command.Wait() // The test may have waited already.
+		if text, _ := os.ReadFile(output.Name()); t.Failed() {
+			t.Logf("%v:\n%s", arguments, text)
+		}
+	})
+	return command, output.Name()
+}
+
+// WaitUntilNoError polls check until it returns nil, and fails the test with its last error after a timeout.
+func WaitUntilNoError(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(startTimeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", startTimeout, err)
+		}
+		time.Sleep(pollInterval)
+	}
 }
 
 // NewClient returns a client of one region's routers that accepts degraded answers.

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/feeddb/feeddb/internal/config"
+	"github.com/feeddb/feeddb/internal/deployment"
+	"github.com/feeddb/feeddb/internal/security"
+	"github.com/feeddb/feeddb/internal/shardmap"
+)
+
+func init() { register(newInitCommand) }
+
+const initInstructions = `
+Copy %s to /etc/feeddb/ID on the machine of each node, and start it there:
+  sudo chown -R feeddb: /etc/feeddb/ID && sudo systemctl enable --now feeddb@ID
+or, without systemd:
+  feeddb server --config /etc/feeddb/ID/%s
+
+Keep %s private and off the nodes. To connect:
+  export FEEDDB_URL=%s FEEDDB_CA_FILE=%q FEEDDB_TOKEN="$(cat %q)"
+  feeddb status
+`
+
+func newInitCommand() *cobra.Command {
+	var target deployment.Deployment
+	command := &cobra.Command{
+		Use:   "init TOPOLOGY",
+		Short: "Generate a deployment's certificates, tokens and configuration files",
+		Long: `Generate a deployment's certificates, tokens and configuration files from a topology file:
+
+  cluster: production
+  nodes:
+    - {id: a-1, region: a, address: a-1.example.net}
+    - {id: a-2, region: a, address: a-2.example.net}
+    - {id: b-1, region: b, address: b-1.example.net}
+    - {id: b-2, region: b, address: b-2.example.net}
+    - {id: c-1, region: c, address: c-1.example.net}
+    - {id: c-2, region: c, address: c-2.example.net}
+
+Run it again after adding nodes to the file. It keeps everything that it has generated before.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			topology, err := config.ReadTopology(arguments[0], true)
+			if err != nil {
+				return err
+			}
+			generated, err := target.Generate(topology)
+			if err != nil {
+				return err
+			}
+			for _, warning := range topology.ListWeaknesses() {
+				command.PrintErrln("warning:", warning)
+			}
+			output, issuer := command.OutOrStdout(), target.Issuer()
+			fmt.Fprintf(output, "Generated %d of the %d nodes of cluster %q in %s.\n", len(generated), len(topology.Nodes), topology.Cluster, target.Directory)
+			_, err = fmt.Fprintf(output, initInstructions, target.GetNodeDirectory("ID"), deployment.ConfigFileName,
+				issuer.Directory, topology.ListNodes(shardmap.RoleRouter)[0].URL, issuer.GetAuthorityPath(), issuer.GetTokenPath(security.PermissionAdmin))
+			return err
+		},
+	}
+	command.Flags().StringVar(&target.Directory, "output", "feeddb-deployment", "`directory` for the generated files")
+	command.Flags().StringVar(&target.DataRoot, "data-root", "/var/lib/feeddb", "`directory` on each machine under which its nodes keep their data")
+	return command
+}
