@@ -130,7 +130,7 @@ func (r *delimitedReader) readRow() (row, error) {
 			continue // An empty row, or the header of a concatenated file.
 		}
 		if len(record) < len(r.cells) || len(trimmed) > len(r.cells) {
-			return row{line: r.line, syntaxError: fmt.Errorf("the row starting with %.40q has %d cells; the header has %d", record[0], len(record), len(r.cells))}, nil
+			return row{line: r.line, syntaxError: fmt.Errorf("the row starting with %.40q has a cell count of %d; the header has %d", record[0], len(record), len(r.cells))}, nil
 		}
 		r.fillCells(record, rawRecord)
 		return row{line: r.line, cells: r.cells}, nil

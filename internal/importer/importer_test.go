@@ -121,8 +121,8 @@ func TestEachRefusedRowAndSkippedColumnIsNamed(t *testing.T) {
 	for text, expected := range map[string]string{
 		csvStart + "v2,b,many":                               `line 4: column "view_count" is "many"`,
 		csvStart + ",b,1":                                    `line 4: the id column "id" is empty`,
-		csvStart + "v2,b":                                    "has 2 cells; the header has 3",
-		csvStart + "v2,b,c,1":                                "has 4 cells; the header has 3",
+		csvStart + "v2,b":                                    "cell count of 2; the header has 3",
+		csvStart + "v2,b,c,1":                                "cell count of 4; the header has 3",
 		csvStart + "v2,\"b,1\nv3,c,1\n":                      "line 4: a quote is not closed, so all rows up to line 5",
 		csvStart + "Total,,1":                                "totals row",
 		csvStart + "invalid,b,1":                             "line 4: invalid_value",
