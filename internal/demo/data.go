@@ -39,7 +39,10 @@ func (d *demo) addEntities(writer *client.Writer) (err error) {
 		err = addOp(workload.Op{Kind: workload.OpUpload, Entity: uint32(item)})
 	}
 	for viewer := 0; viewer < d.Data.ViewerCount && err == nil; viewer++ {
-		err = addOp(d.Data.NewCreateViewerOp(uint32(viewer)))
+		op := d.Data.NewCreateViewerOp(uint32(viewer))
+		// In so small a data set, a complete seen list would leave no popular video in the feed.
+		op.Lists.Seen = op.Lists.Seen[:min(len(op.Lists.Seen), shownHitCount)]
+		err = addOp(op)
 	}
 	return err
 }
