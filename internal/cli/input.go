@@ -23,6 +23,13 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 	return os.Open(path)
 }
 
+func describeInput(path string) string {
+	if path == "-" {
+		return "standard input"
+	}
+	return path
+}
+
 // readJSONValues returns the top-level values of a file; there is at least one.
 func readJSONValues(command *cobra.Command, path string) ([]jsontext.Value, error) {
 	input, err := openInput(command, path)
@@ -30,6 +37,7 @@ func readJSONValues(command *cobra.Command, path string) ([]jsontext.Value, erro
 		return nil, err
 	}
 	defer input.Close()
+	path = describeInput(path)
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), api.MaxBodyBytes+1))
 	switch {
 	case err != nil:
@@ -68,7 +76,7 @@ func readJSONFile(command *cobra.Command, path string) (jsontext.Value, error) {
 		return nil, err
 	}
 	if len(values) > 1 {
-		return nil, fmt.Errorf("%s has %d JSON values; expected one", path, len(values))
+		return nil, fmt.Errorf("%s has %d JSON values; expected one", describeInput(path), len(values))
 	}
 	return values[0], nil
 }
@@ -89,6 +97,7 @@ func decodeRequest(value jsontext.Value, request any) error {
 	case errors.Is(err, json.ErrUnknownName):
 		return api.Errorf(api.CodeUnknownField, "%q is not a known key", mismatch.JSONPointer)
 	default:
-		return api.Errorf(api.CodeInvalidValue, "%q is the JSON %s %.80s; expected %s", mismatch.JSONPointer, mismatch.JSONKind, []byte(mismatch.JSONValue), mismatch.GoType)
+		actual, _ := jsontext.NewDecoder(bytes.NewReader(value[mismatch.ByteOffset:])).ReadValue()
+		return api.Errorf(api.CodeInvalidValue, "%q is %.80s; expected the type %s", mismatch.JSONPointer, actual, mismatch.GoType)
 	}
 }

@@ -77,7 +77,7 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 			return query, err
 		}
 		if err := decodeRequest(value, &query); err != nil {
-			return query, fmt.Errorf("%s: %w", f.file, err)
+			return query, fmt.Errorf("%s: %w", describeInput(f.file), err)
 		}
 	}
 	if query.Collection = cmp.Or(append(arguments, query.Collection)...); query.Collection == "" {

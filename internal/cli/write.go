@@ -149,7 +149,7 @@ func readOps(command *cobra.Command, path string) (request api.WriteRequest, err
 			err = decodeRequest(value, &part.Ops[0])
 		}
 		if err != nil {
-			return request, fmt.Errorf("%s: value %d: %w", path, index+1, err)
+			return request, fmt.Errorf("%s: value %d: %w", describeInput(path), index+1, err)
 		}
 		request.After, request.Ops = max(request.After, part.After), append(request.Ops, part.Ops...)
 	}
