@@ -95,6 +95,7 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 		{"log-format:", "", "", "has no value"},
 		{"tls-ca: ~/ca.pem", "", "", "starts with '~'"},
 		{"---\nid: b-1", "", "", "a second YAML document"},
+		{"roles:\n\t- router", "", "", "line 6 holds a tab"},
 		{"region: b", "", "", "Region:b"},
 		{"", "", "--data-dir=", "missing --data-dir"},
 		{"", "", "--id=a-9", `node "a-9" is not in`},

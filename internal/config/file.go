@@ -55,7 +55,7 @@ func parseDocument(data []byte) (root *yaml.Node, err error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, err
+			return nil, explainSyntaxError(data, err)
 		case len(document.Content) == 0 || isNull(document.Content[0]):
 		case root != nil:
 			return nil, fmt.Errorf("line %d: a second YAML document; expected one", document.Line)
@@ -63,6 +63,16 @@ func parseDocument(data []byte) (root *yaml.Node, err error) {
 			root = document.Content[0]
 		}
 	}
+}
+
+// explainSyntaxError names the characters that pasted text brings along, which the parser's message does not.
+func explainSyntaxError(data []byte, err error) error {
+	for _, suspect := range []struct{ text, name string }{{"```", "a Markdown code fence"}, {"\u00a0", "a no-break space"}, {"\t", "a tab"}} {
+		if before, _, found := bytes.Cut(data, []byte(suspect.text)); found {
+			return fmt.Errorf("%w (line %d holds %s)", err, bytes.Count(before, []byte("\n"))+1, suspect.name)
+		}
+	}
+	return err
 }
 
 func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
