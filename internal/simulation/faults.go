@@ -20,11 +20,12 @@ func (w *world) startFaults() {
 		w.schedule(2*time.Second, w.injectSingleFault)
 		return
 	}
+	disabledShare := drawFrom(w, 0.3, 0.6, 0.85)
 	faults := slices.DeleteFunc([]func(){
 		w.crashNode, w.pauseNode, w.loseData, w.loseData, w.loseAllPower, w.failDisk, w.slowDisk,
-		w.splitNetwork, w.splitNetwork, w.degradeNetwork, w.changeCatalog,
-	}, func(func()) bool { return w.drawBool(0.4) })
-	faults = append(faults, w.crashNode)
+		w.splitNetwork, w.splitNetwork, w.degradeNetwork, w.changeCatalog, w.stallCalls,
+	}, func(func()) bool { return w.drawBool(disabledShare) })
+	faults = append(faults, drawFrom(w, w.crashNode, w.loseData, w.splitNetwork, w.stallCalls))
 	w.repeat(w.scenario.faultInterval, func() { drawFrom(w, faults...)() })
 	if w.scenario.hasMembership {
 		w.repeat(drawFrom(w, time.Second, 4*time.Second), w.changeMembership)
@@ -103,6 +104,13 @@ func (w *world) slowDisk() {
 	w.record("slow disk", node.ID)
 	node.hasSlowDisk = true
 	w.undoAfter(w.drawOutage(), func() { node.hasSlowDisk = false })
+}
+
+// stallCalls stops a node's fetches, downloads and metadata updates while its messages still flow.
+func (w *world) stallCalls() {
+	node := drawFrom(w, w.nodes...)
+	node.stalledUntil = min(w.now+w.drawOutage(), startupDuration+w.scenario.duration)
+	w.record("stalled calls", node.ID, "until", node.stalledUntil)
 }
 
 func (w *world) takeBackup() {

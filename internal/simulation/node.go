@@ -26,12 +26,13 @@ var discardLogger = slog.New(slog.DiscardHandler)
 type node struct {
 	shardmap.Node
 	endpoint
-	world       *world
-	disk        *disk
-	backup      *disk
-	process     *process // nil while the node is down.
-	clockOffset time.Duration
-	hasSlowDisk bool
+	world        *world
+	disk         *disk
+	backup       *disk
+	process      *process // nil while the node is down.
+	clockOffset  time.Duration
+	hasSlowDisk  bool
+	stalledUntil time.Duration
 	// erasedAt is when the disk was last emptied. The node serves nothing that lacks an earlier acknowledged op.
 	erasedAt time.Duration
 }
