@@ -16,11 +16,6 @@ import (
 const (
 	MaxRecordSize      = 256 << 20
 	DefaultSegmentSize = 32 << 20
-
-	// A small record that extends its file is followed by zeros, up to maxPaddingSize of them.
-	// The next records then overwrite allocated blocks, and their fsyncs need no file system journal commit.
-	maxPaddingSize      = 4 << 20
-	maxPaddedRecordSize = 256 << 10
 )
 
 // Location addresses a record: its segment number in the high 32 bits and its offset in the low 32.
@@ -60,9 +55,8 @@ type Log struct {
 	end     atomic.Uint64 // The Location after the last fsynced record.
 	size    atomic.Int64
 
-	appendMutex sync.Mutex // Guards the next four fields.
+	appendMutex sync.Mutex // Guards the next three fields.
 	file        vfs.File
-	fileSize    int64
 	buffer      []byte
 	failure     error // Sticky: after a failed write or fsync the file's content is unknown.
 
@@ -91,22 +85,14 @@ func (l *Log) getEnd() Location { return Location(l.end.Load()) }
 
 func (l *Log) writeRecord(location Location, record []byte) error {
 	l.buffer = appendFrame(l.buffer[:0], location, record)
-	frameSize := len(l.buffer)
-	if end := location.offset() + int64(frameSize); end > l.fileSize {
-		if frameSize <= maxPaddedRecordSize {
-			l.buffer = append(l.buffer, make([]byte, max(min(end, maxPaddingSize, l.options.SegmentSize-end), 0))...)
-		}
-		fileSize := location.offset() + int64(len(l.buffer))
-		l.size.Add(fileSize - l.fileSize)
-		l.fileSize = fileSize
-	}
 	if _, err := l.file.WriteAt(l.buffer, location.offset()); err != nil {
 		return fmt.Errorf("write log segment %d at offset %d: %w", location.Segment(), location.offset(), err)
 	}
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("fsync log segment %d: %w", location.Segment(), err)
 	}
-	l.end.Store(uint64(location) + uint64(frameSize))
+	l.end.Store(uint64(location) + uint64(len(l.buffer)))
+	l.size.Add(int64(len(l.buffer)))
 	return nil
 }
 
@@ -121,7 +107,7 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return fmt.Errorf("create log segment %d: %w", segment, err)
 	}
-	l.file, l.fileSize = file, 0
+	l.file = file
 	if err := l.writeRecord(newLocation(segment, 0), encodeSegmentHeader(previousEnd)); err != nil {
 		return err
 	}
