@@ -35,7 +35,12 @@ type applyWorker struct {
 }
 
 func newApplier(pacer *pacer) *applier {
-	return &applier{pacer: pacer, workers: make([]applyWorker, min(runtime.GOMAXPROCS(0), maxApplyWorkers))}
+	workerCount := runtime.GOMAXPROCS(0)
+	if pacer != nil {
+		// Only an idle processor polls the network promptly, and a yielding worker is never idle.
+		workerCount = max(workerCount-1, 1)
+	}
+	return &applier{pacer: pacer, workers: make([]applyWorker, min(workerCount, maxApplyWorkers))}
 }
 
 func (a *applier) apply(store storage.Store, runs []replication.Run) (err error) {

@@ -31,7 +31,7 @@ func newMetrics(n *Node) *metrics {
 		registry:        n.options.Registry,
 		acknowledgedOps: prometheus.NewCounter(counter("acknowledged_ops_total", "Ops that this node acknowledged as their origin.")),
 		failedOps:       prometheus.NewCounterVec(counter("failed_ops_total", "Ops that this node refused or left unknown."), []string{"code"}),
-		catchUpBytes:    prometheus.NewCounter(counter("catch_up_bytes_total", "Compressed bytes of fetched entries and snapshots.")),
+		catchUpBytes:    prometheus.NewCounter(counter("catch_up_bytes_total", "Compressed bytes of fetched entries.")),
 		snapshots:       prometheus.NewCounter(counter("snapshots_total", "Shard snapshots downloaded.")),
 		commitSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "commit_seconds", Help: "Time to write, fsync and apply one live batch.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),

@@ -217,18 +217,16 @@ func (n *Node) handleMessage(request *transport.Request) {
 	}
 }
 
-// serveInBackground answers a call on a new goroutine, for which Close waits.
-func (n *Node) serveInBackground(request *transport.Request, serve func(*transport.Request) ([]byte, error)) {
+// serveInBackground runs serve on a new goroutine, for which Close waits. serve replies unless it fails.
+func (n *Node) serveInBackground(request *transport.Request, serve func(*transport.Request) error) {
 	if !sendSignal(n.readSlots) {
 		request.ReplyError(fmt.Errorf("%s is already serving %d reads of its log or store", n.options.Self.ID, maxConcurrentReads))
 		return
 	}
 	reply := func() {
 		defer func() { <-n.readSlots }()
-		if body, err := serve(request); err != nil {
+		if err := serve(request); err != nil {
 			request.ReplyError(err)
-		} else {
-			request.Reply(body)
 		}
 	}
 	if !n.update(func(time.Duration) { n.goroutines.Go(reply) }) {

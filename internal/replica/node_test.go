@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
 )
@@ -148,4 +150,18 @@ func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
 			t.Errorf("idle share %v: merge share = %.3f, expected %v to %v", testCase.idleShare, share, testCase.minShare, testCase.maxShare)
 		}
 	}
+}
+
+func FuzzFetchCompression(f *testing.F) {
+	f.Add(bytes.Repeat([]byte("entry"), compressionBlockSize/2))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		source, receiver := fetchBuffers{plain: data}, fetchBuffers{}
+		if err := receiver.decompress(data); err != nil && !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("error = %v, expected codec.ErrMalformed", err)
+		}
+		source.compress()
+		if err := receiver.decompress(source.compressed); err != nil || !bytes.Equal(receiver.plain, data) {
+			t.Errorf("%d bytes became %d, with error %v", len(data), len(receiver.plain), err)
+		}
+	})
 }

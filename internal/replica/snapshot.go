@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -59,8 +57,9 @@ func (n *Node) runDownload(snapshot *replication.Snapshot) {
 
 func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) error {
 	for request := (chunkRequest{rand.Uint64(), snapshot.Shard, true}); ; request.isFirst = false {
-		reply, err := n.callCompressed(snapshot.From, transport.ClassBulk, methodSnapshot, request.encode(), snapshotChunkTimeout)
-		if err != nil {
+		ctx, cancel := context.WithTimeout(n.ctx, snapshotChunkTimeout)
+		reply, err := n.options.Transport.Call(ctx, snapshot.From, transport.ClassBulk, methodSnapshot, request.encode())
+		if cancel(); err != nil {
 			return err
 		}
 		reader := codec.NewReader(reply)
@@ -95,15 +94,15 @@ type upload struct {
 
 func (n *Node) handleSnapshot(request *transport.Request) { n.serveInBackground(request, n.serveChunk) }
 
-func (n *Node) serveChunk(call *transport.Request) ([]byte, error) {
+func (n *Node) serveChunk(call *transport.Request) error {
 	reader := codec.NewReader(call.Body)
 	request := chunkRequest{reader.Uint64(), shard.ReadID(reader), reader.Bool()}
 	if err := reader.Finish(); err != nil {
-		return nil, err
+		return err
 	}
 	upload, err := n.getUpload(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	upload.expiry.Reset(snapshotChunkTimeout)
 	var chunk bytes.Buffer
@@ -112,11 +111,12 @@ func (n *Node) serveChunk(call *transport.Request) ([]byte, error) {
 	if err != nil {
 		upload.cancel()
 		if err != io.EOF {
-			return nil, err
+			return err
 		}
 		vector = upload.vector
 	}
-	return s2.Encode(nil, codec.AppendBytes(vector.AppendTo(codec.AppendBool(nil, err == io.EOF)), chunk.Bytes())), nil
+	call.Reply(codec.AppendBytes(vector.AppendTo(codec.AppendBool(nil, err == io.EOF)), chunk.Bytes()))
+	return nil
 }
 
 func (n *Node) getUpload(request chunkRequest) (*upload, error) {

@@ -93,16 +93,16 @@ func FuzzRecover(f *testing.F) {
 
 func FuzzFetch(f *testing.F) {
 	f.Add(interval{origin: 'a' << 1, through: 2}.appendTo([]byte{wireVersion, 1}))
-	f.Add(EncodeRuns([]Run{{count: 1, data: appendEntry(nil, 1, []byte("payload"))}}))
+	f.Add(AppendRuns(nil, []Run{{count: 1, data: appendEntry(nil, 1, []byte("payload"))}}))
 	nodes := startTwoNodes(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if plan, err := nodes.machines[0].PlanRead(data); err == nil {
+		if plan, err := nodes.machines[0].PlanRead("b", data); err == nil {
 			for _, record := range nodes.records {
 				if _, err := plan.Collect(record); err != nil {
 					t.Fatal(err)
 				}
 			}
-			data = EncodeRuns(plan.TakeCollected())
+			data = AppendRuns(nil, plan.TakeCollected())
 		}
 		runs, err := DecodeRuns(nil, data)
 		for index := 0; err == nil && index < len(runs); index++ {

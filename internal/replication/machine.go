@@ -37,7 +37,7 @@ type Options struct {
 	Self shardmap.NodeID
 	// RetryWindow is how long after the time of its op_id an op is still admitted.
 	RetryWindow time.Duration
-	// FetchSize is the target size in bytes of one reply to a fetch. 0 means DefaultFetchSize.
+	// FetchSize is the target size in bytes of one read of the log. 0 means DefaultFetchSize.
 	FetchSize int
 	// Random returns the ids of incarnations and streams. They must not repeat across restarts.
 	Random func() uint64

@@ -2,15 +2,29 @@ package replication
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/wal"
 )
+
+// A peer has one fetch in flight, so the reply grows by FetchSize for each fetchRoundTrip of its round trip.
+const (
+	fetchRoundTrip = 25 * time.Millisecond
+	maxFetchScale  = 4
+)
+
+// typicalEntrySize, in bytes, only sizes buffers.
+const typicalEntrySize = 64
 
 // ReadPlan selects ranges of streams from the log's records. It shares no state with the Machine.
 type ReadPlan struct {
 	// From is where the scan starts.
-	From      wal.Location
+	From wal.Location
+	// Size is the number of bytes of entries after which one read stops.
+	Size      int
 	ranges    []readRange
 	firstLink []int32 // For each slot, 1 + the index of its first range, or 0.
 	openCount int
@@ -38,6 +52,20 @@ func (p *ReadPlan) add(stream *streamState, target slot, after, through uint64) 
 	p.ranges = append(p.ranges, readRange{Run{slot: target, origin: stream.origin, after: after}, through, p.firstLink[source]})
 	p.firstLink[source] = int32(len(p.ranges))
 	p.openCount++
+}
+
+// Reserve divides buffer among the ranges for Collect, and returns it, grown if necessary.
+func (p *ReadPlan) Reserve(buffer []byte) []byte {
+	var longest uint64
+	for index := range p.ranges {
+		longest = max(longest, p.ranges[index].through-p.ranges[index].collected.after)
+	}
+	share := min(int(longest)*typicalEntrySize, 3*p.Size/2/max(len(p.ranges), 1))
+	buffer = slices.Grow(buffer[:0], share*len(p.ranges))
+	for index := range p.ranges {
+		p.ranges[index].collected.data = buffer[index*share : index*share : (index+1)*share]
+	}
+	return buffer
 }
 
 // IsComplete reports whether every selected entry has been read.
@@ -92,14 +120,17 @@ func (p *ReadPlan) TakeCollected() (runs []Run) {
 }
 
 // PlanRead returns the plan for the body of a peer's Fetch. It omits ranges that the log does not hold.
-func (m *Machine) PlanRead(body []byte) (*ReadPlan, error) {
+func (m *Machine) PlanRead(from shardmap.NodeID, body []byte) (*ReadPlan, error) {
 	reader := codec.NewReader(body)
 	readVersion(reader)
 	intervals := readIntervals(nil, reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode fetch request: %w", err)
 	}
-	plan := &ReadPlan{}
+	plan := &ReadPlan{Size: m.options.FetchSize}
+	if peer := m.peersByID[from]; peer != nil {
+		plan.Size *= min(1+int(peer.roundTrip/fetchRoundTrip), maxFetchScale)
+	}
 	for _, requested := range intervals {
 		if replica := m.findReplica(requested.key.receiverSlot()); replica != nil && !replica.isDropping {
 			if index, found := replica.searchStream(requested.origin); found {

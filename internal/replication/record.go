@@ -25,7 +25,9 @@ const (
 
 const (
 	timestampSize = 8
-	maxSequence   = 1 << 62
+	runHeaderSize = 24
+	slotBits      = 16
+	maxSequence   = 1<<(64-slotBits) - 1
 )
 
 // Run holds the encoded entries in (after, after+count] of one stream.
@@ -96,28 +98,31 @@ func appendEntry(buffer []byte, timestamp hlc.Timestamp, payload []byte) []byte 
 	return codec.AppendBytes(codec.AppendUint64(buffer, timestamp), payload)
 }
 
+// appendTo writes a header of fixed width. A merge scans one header for each live entry,
+// and varints would make that several times slower.
 func (r *Run) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint64(codec.AppendUvarint(buffer, r.slot), r.origin)
-	return codec.AppendBytes(codec.AppendUvarint(codec.AppendUvarint(buffer, r.after), r.count), r.data)
+	buffer = codec.AppendUint64(codec.AppendUint64(buffer, r.after<<slotBits|uint64(r.slot)), r.origin)
+	return append(codec.AppendUint64(buffer, uint64(len(r.data))<<32|r.count), r.data...)
 }
 
 // read decodes a run without checking its entries.
 func (r *Run) read(reader *codec.Reader) {
-	r.slot, r.origin = slot(reader.Bounded(maxSlot)), stream.Origin(reader.Uint64())
-	r.after, r.count = readSequence(reader), uint64(reader.Bounded(reader.Len()))
-	r.data = reader.Raw(reader.Bounded(reader.Len()))
+	header := reader.Raw(runHeaderSize)
+	if len(header) < runHeaderSize {
+		return
+	}
+	position := binary.LittleEndian.Uint64(header)
+	r.slot, r.after, r.origin = slot(position), position>>slotBits, stream.Origin(binary.LittleEndian.Uint64(header[8:]))
+	r.count, r.data = uint64(binary.LittleEndian.Uint32(header[16:])), reader.Raw(int(binary.LittleEndian.Uint32(header[20:])))
+	if r.slot > maxSlot {
+		reader.Failf("slot %d exceeds the maximum %d", r.slot, maxSlot)
+	}
 }
 
 func readSequence(reader *codec.Reader) uint64 { return uint64(reader.Bounded(maxSequence)) }
 
-// EncodeRuns returns the encoding of runs for DecodeRuns.
-func EncodeRuns(runs []Run) []byte {
-	const maxHeaderSize = 40
-	size := 0
-	for index := range runs {
-		size += maxHeaderSize + len(runs[index].data)
-	}
-	buffer := make([]byte, 0, size)
+// AppendRuns encodes runs for DecodeRuns.
+func AppendRuns(buffer []byte, runs []Run) []byte {
 	for index := range runs {
 		buffer = runs[index].appendTo(buffer)
 	}

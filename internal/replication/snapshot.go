@@ -97,7 +97,7 @@ func (m *Machine) advanceSnapshot(replica *replica) {
 
 func (m *Machine) startInstall(replica *replica) *Snapshot {
 	snapshot := replica.snapshot
-	snapshot.isTaken = true
+	snapshot.isTaken, snapshot.Replay.Size = true, m.options.FetchSize
 	for _, stream := range replica.streams {
 		snapshot.Replay.add(stream, replica.slot, snapshot.Vector.Get(stream.origin), stream.committed)
 	}

@@ -221,7 +221,7 @@ func (p *process) sendMessage(to *node, body []byte) {
 
 func (p *process) startFetch(fetch *replication.Fetch) {
 	serve := func(server *process) []byte {
-		plan, err := server.machine.PlanRead(fetch.Body)
+		plan, err := server.machine.PlanRead(p.ID, fetch.Body)
 		if err != nil {
 			p.world.failf("protocol", "%s: %v", server.ID, err)
 		}
@@ -229,7 +229,7 @@ func (p *process) startFetch(fetch *replication.Fetch) {
 		if err != nil {
 			p.world.failf("storage", "%s: %v", server.ID, err)
 		}
-		return replication.EncodeRuns(runs)
+		return replication.AppendRuns(nil, runs)
 	}
 	call(p, p.world.findNode(fetch.From), fetch.Timeout, serve, func(reply []byte) {
 		runs, err := replication.DecodeRuns(nil, reply)

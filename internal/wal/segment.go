@@ -18,7 +18,7 @@ import (
 const (
 	segmentSuffix   = ".log"
 	segmentMagic    = "feeddbwl"
-	formatVersion   = 1
+	formatVersion   = 2
 	frameHeaderSize = 16
 	readBufferSize  = 128 << 10
 )

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -43,7 +42,6 @@ type Options struct {
 // Open recovers a node's storage and the Machine that describes it. If the data is corrupt,
 // Open moves it aside and starts empty, so that the replicas rebuild from their peers.
 func Open(options Options) (*Storage, *replication.Machine, error) {
-	options.Machine.FetchSize = cmp.Or(options.Machine.FetchSize, replication.DefaultFetchSize)
 	for isRetry := false; ; isRetry = true {
 		storage := &Storage{options: options}
 		machine, err := storage.recover()

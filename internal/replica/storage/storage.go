@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/operation"
@@ -101,8 +102,9 @@ func (s *Storage) Read(plan *replication.ReadPlan) ([]replication.Run, error) {
 		return nil, nil
 	}
 	var decodeErr error
-	collectedSize, scannedSize, limit := 0, 0, s.options.Machine.FetchSize
+	collectedSize, scannedSize, limit := 0, 0, plan.Size
 	err := s.log.Scan(plan.From, func(location wal.Location, record []byte) bool {
+		runtime.Gosched() // Queries go first.
 		var size int
 		size, decodeErr = plan.Collect(record)
 		plan.From, collectedSize, scannedSize = location, collectedSize+size, scannedSize+len(record)
