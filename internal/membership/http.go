@@ -8,8 +8,8 @@ import (
 	"net/http"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/endpoint"
 	"github.com/feeddb/feeddb/internal/membership/planner"
-	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/transport"
 )
@@ -26,23 +26,9 @@ func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 }
 
 func newEndpoint(method string, serve func(*http.Request, shardmap.NodeID) (any, error)) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		var body any
-		var err error
-		if request.Method == method {
-			body, err = serve(request, shardmap.NodeID(request.PathValue("id")))
-		} else {
-			writer.Header().Set("Allow", method)
-			err = api.Errorf(api.CodeMethodNotAllowed, "method is %.20q; expected %s", request.Method, method)
-		}
-		writer.Header().Set("Content-Type", "application/json")
-		if err != nil {
-			failure := meta.ToAPIError(err)
-			writer.WriteHeader(failure.Code.HTTPStatus())
-			body = map[string]*api.Error{"error": failure}
-		}
-		_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has gone.
-	}
+	return endpoint.New(method, func(request *http.Request) (any, error) {
+		return serve(request, shardmap.NodeID(request.PathValue("id")))
+	})
 }
 
 func (s *Service) serveList(request *http.Request, _ shardmap.NodeID) (any, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/backup"
 	"github.com/feeddb/feeddb/internal/membership"
 	"github.com/feeddb/feeddb/internal/membership/planner"
 	"github.com/feeddb/feeddb/internal/readservice"
@@ -50,6 +51,7 @@ func (n *node) startStorage(ctx context.Context) error {
 		ShardCount: len(state.Map.Shards), Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
 	n.addCloser(func() error { reads.Close(); return nil })
+	backup.NewService(ctx, storage).RegisterHandlers(n.extraRoutes)
 	n.replica.Store(storage)
 	go func() {
 		select {

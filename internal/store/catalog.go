@@ -22,11 +22,14 @@ type collection struct {
 }
 
 func (s *Store) findCollection(id schema.CollectionID) (collection, error) {
-	current := s.collections.Load()
-	if int(id) >= len(current.indexes) {
-		return collection{}, fmt.Errorf("%w: collection %d at catalog version %d", query.ErrSchemaUnknown, id, current.catalog.Version)
+	return s.collections.Load().findCollection(id)
+}
+
+func (c *collections) findCollection(id schema.CollectionID) (collection, error) {
+	if int(id) >= len(c.indexes) {
+		return collection{}, fmt.Errorf("%w: collection %d at catalog version %d", query.ErrSchemaUnknown, id, c.catalog.Version)
 	}
-	return collection{current.catalog.Collections[id], current.indexes[id]}, nil
+	return collection{c.catalog.Collections[id], c.indexes[id]}, nil
 }
 
 func (c collection) checkField(id schema.FieldID) error {

@@ -106,8 +106,11 @@ func appendStoredValue(buffer []byte, reader pebble.Reader, key []byte) ([]byte,
 	return append(buffer, value...), closer.Close()
 }
 
-// scanRecords calls visit for each record within bounds. Its arguments are valid during the call.
-func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit func(key, value []byte) error) error {
+// recordVisitor receives one record. Its arguments are valid during the call.
+type recordVisitor func(key, value []byte) error
+
+// scanRecords calls visit for each record within bounds.
+func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit recordVisitor) error {
 	iterator, err := reader.NewIter(bounds)
 	if err != nil {
 		return s.recordFailure(err)
@@ -116,7 +119,7 @@ func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, vi
 }
 
 // drainIterator is scanRecords for an open iterator, which it closes.
-func (s *Store) drainIterator(iterator *pebble.Iterator, visit func(key, value []byte) error) (err error) {
+func (s *Store) drainIterator(iterator *pebble.Iterator, visit recordVisitor) (err error) {
 	var pacer yieldPacer
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 		value, valueErr := iterator.ValueAndErr()

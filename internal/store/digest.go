@@ -29,7 +29,7 @@ func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error)
 		return digest, err
 	}
 	if scan != nil {
-		if err := s.digestSets(scan, asOf.UnixMilli(), &sets); err != nil {
+		if err := scan.visitSets(newSetDigester(s.collections.Load(), asOf, &sets)); err != nil {
 			return digest, err
 		}
 		state.mutex.Lock()
@@ -54,16 +54,17 @@ func (s *shardState) beginDigest(asOf time.Time) (entityDigest crdt.Int128, sets
 	return s.entityDigest, setDigest{setVersion: s.setVersion, validity: crdt.UnboundedInterval()}, scan, s.store.recordFailure(err)
 }
 
-func (s *Store) digestSets(scan *setScan, asOf int64, digest *setDigest) error {
+// newSetDigester returns a function that adds the term of one set to digest.
+func newSetDigester(known *collections, asOf time.Time, digest *setDigest) func(suffix []byte, set crdt.Set) error {
 	var summary crdt.Summary
-	return scan.visitSets(func(suffix []byte, set crdt.Set) error {
-		entityKey, id, field, err := s.parseSetSuffix(suffix)
+	return func(suffix []byte, set crdt.Set) error {
+		entityKey, id, field, err := known.parseSetSuffix(suffix)
 		if err != nil {
 			return err
 		}
-		summary, err = set.Summarize(summary.Keys, field.TTL, asOf)
+		summary, err = set.Summarize(summary.Keys, field.TTL, asOf.UnixMilli())
 		digest.sum = digest.sum.Add(crdt.HashKey(entityKey).DigestSet(id, summary.Keys))
 		digest.validity = crdt.Interval{Start: max(digest.validity.Start, summary.Validity.Start), End: min(digest.validity.End, summary.Validity.End)}
 		return err
-	})
+	}
 }

@@ -43,19 +43,19 @@ func appendIdentityKey(buffer []byte, id shard.ID, bucket identity.Bucket) []byt
 }
 
 // parseEntitySuffix returns the entity that the suffix of a stored key names.
-func (s *Store) parseEntitySuffix(suffix []byte) (target collection, id []byte, err error) {
+func (c *collections) parseEntitySuffix(suffix []byte) (target collection, id []byte, err error) {
 	reader := codec.NewReader(suffix)
 	collectionID, id := crdt.ReadKey(reader)
-	if target, err = s.findCollection(collectionID); err != nil {
+	if target, err = c.findCollection(collectionID); err != nil {
 		reader.Failf("key %x: %v", suffix, err)
 	}
 	return target, id, reader.Finish()
 }
 
 // parseSetSuffix splits the suffix of a stored set's key.
-func (s *Store) parseSetSuffix(suffix []byte) (entityKey []byte, id schema.FieldID, field *schema.Field, err error) {
+func (c *collections) parseSetSuffix(suffix []byte) (entityKey []byte, id schema.FieldID, field *schema.Field, err error) {
 	entityKey = suffix[:max(len(suffix)-1, 0)]
-	target, _, err := s.parseEntitySuffix(entityKey)
+	target, _, err := c.parseEntitySuffix(entityKey)
 	if err != nil {
 		return nil, 0, nil, err
 	}

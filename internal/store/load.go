@@ -11,10 +11,7 @@ import (
 
 // loadState reads the header, and rebuilds the memory of every shard in parallel.
 func (s *Store) loadState() error {
-	encoded, err := appendStoredValue(nil, s.database, keyspaceHeader.appendKey(nil, 0, nil))
-	if err == nil && len(encoded) > 0 {
-		err = s.adoptHeader(encoded)
-	}
+	err := s.loadHeader()
 	if err == nil {
 		err = s.adoptCatalog(s.options.Catalog)
 	}
@@ -46,7 +43,7 @@ func (s *shardState) loadStoredState() error {
 		return fmt.Errorf("metadata of shard %d: %w", s.id, err)
 	}
 	s.resetState(saved)
-	decoder := entityDecoder{store: s.store, shard: s.id}
+	decoder := entityDecoder{collections: s.store.collections.Load(), shard: s.id, shardCount: s.store.options.ShardCount}
 	err = s.store.scanRecords(s.stored, keyspaceEntity.computeBounds(s.id), func(key, value []byte) error {
 		target, err := decoder.decodeRecord(key[keyPrefixSize:], value)
 		switch {
@@ -66,21 +63,22 @@ func (s *shardState) loadStoredState() error {
 
 // entityDecoder decodes and checks the entity records of one shard, and sums their digest terms.
 type entityDecoder struct {
-	store  *Store
-	shard  shard.ID
-	entity crdt.Entity // Of the last record.
-	digest crdt.Int128
+	collections *collections
+	shardCount  int
+	shard       shard.ID
+	entity      crdt.Entity // Of the last record.
+	digest      crdt.Int128
 }
 
 func (d *entityDecoder) decodeRecord(suffix, value []byte) (target entityReference, err error) {
 	target.key, target.hash = suffix, crdt.HashKey(suffix)
-	if target.collection, target.id, err = d.store.parseEntitySuffix(suffix); err != nil {
+	if target.collection, target.id, err = d.collections.parseEntitySuffix(suffix); err != nil {
 		return target, err
 	}
 	if err := d.entity.Decode(value); err != nil {
 		return target, fmt.Errorf("entity %q of shard %d: %w", target.id, d.shard, err)
 	}
-	if actual := shard.ForEntity(target.id, d.store.options.ShardCount); actual != d.shard {
+	if actual := shard.ForEntity(target.id, d.shardCount); actual != d.shard {
 		return target, newMalformedError("entity %q of shard %d is among the records of shard %d", target.id, actual, d.shard)
 	}
 	for position := range d.entity.Fields {

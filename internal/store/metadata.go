@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/crdt"
@@ -46,18 +47,43 @@ func (s *Store) saveCatalog() error {
 	return err
 }
 
-// adoptHeader checks that the records that follow an encoded header suit this store, and adopts its catalog.
-func (s *Store) adoptHeader(encoded []byte) error {
-	var decoded header
+func decodeHeader(encoded []byte) (decoded header, err error) {
 	switch err := json.Unmarshal(encoded, &decoded); {
 	case err != nil:
-		return newMalformedError("header: %v", err)
+		return header{}, newMalformedError("header: %v", err)
 	case decoded.FormatVersion != FormatVersion:
-		return fmt.Errorf("the data has format version %d, but this binary reads version %d", decoded.FormatVersion, FormatVersion)
-	case decoded.ShardCount != s.options.ShardCount:
-		return fmt.Errorf("the data has shard count %d, but the cluster has %d", decoded.ShardCount, s.options.ShardCount)
+		return header{}, fmt.Errorf("the data has format version %d, but this binary reads version %d", decoded.FormatVersion, FormatVersion)
+	case decoded.ShardCount < 1 || decoded.Catalog == nil || slices.Contains(decoded.Catalog.Collections, nil):
+		return header{}, newMalformedError("header %.80q lacks a shard count or a catalog", encoded)
 	}
-	return s.adoptCatalog(decoded.Catalog)
+	return decoded, nil
+}
+
+func (s *Store) checkShardCount(source header) error {
+	if source.ShardCount != s.options.ShardCount {
+		return fmt.Errorf("the data has shard count %d, but the cluster has %d", source.ShardCount, s.options.ShardCount)
+	}
+	return nil
+}
+
+// adoptHeader prepares the store for the records that follow source.
+func (s *Store) adoptHeader(source header) error {
+	if err := s.checkShardCount(source); err != nil {
+		return err
+	}
+	return s.adoptCatalog(source.Catalog)
+}
+
+func (s *Store) loadHeader() error {
+	encoded, err := appendStoredValue(nil, s.database, keyspaceHeader.appendKey(nil, 0, nil))
+	if err != nil || len(encoded) == 0 {
+		return err
+	}
+	saved, err := decodeHeader(encoded)
+	if err != nil {
+		return err
+	}
+	return s.adoptHeader(saved)
 }
 
 // metadata is the record that every checkpoint saves for each shard that has changed.

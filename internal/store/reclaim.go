@@ -148,7 +148,7 @@ func (p *sweep) rewriteSets(tables *tableWriter, start []byte) (next []byte, err
 			return errBatchFull
 		}
 		readBytes += len(key) + len(value)
-		_, _, field, err := p.store.parseSetSuffix(key[keyPrefixSize:])
+		_, _, field, err := p.store.collections.Load().parseSetSuffix(key[keyPrefixSize:])
 		if err == nil {
 			remaining, droppedCount, err = crdt.Set(value).Reclaim(remaining, field.TTL, p.saved.horizon, computeExpiredBy(p.saved.horizon))
 		}

@@ -1,14 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/feeddb/feeddb/internal/crdt"
-	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
 )
@@ -24,7 +21,9 @@ func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector
 	snapshot, vector, err := s.pinShard(state)
 	if err == nil {
 		defer snapshot.Close()
-		err = s.writeSnapshotRecords(snapshot, id, newRecordWriter(destination))
+		err = s.writeSnapshotRecords(id, destination, func(space keyspace, visit recordVisitor) error {
+			return s.scanRecords(snapshot, space.computeBounds(id), visit)
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("write snapshot of shard %d: %w", id, err)
@@ -42,16 +41,18 @@ func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, er
 	return s.database.NewSnapshot(), slices.Clone(state.saved.applied), nil
 }
 
-func (s *Store) writeSnapshotRecords(snapshot *pebble.Snapshot, id shard.ID, writer *recordWriter) error {
+// writeSnapshotRecords writes the store's header and the records that readKeyspace supplies.
+func (s *Store) writeSnapshotRecords(id shard.ID, destination io.Writer, readKeyspace func(keyspace, recordVisitor) error) error {
 	encoded, err := s.encodeHeader(s.Catalog())
 	if err != nil {
 		return err
 	}
+	writer := newRecordWriter(destination)
 	if err := writer.writeRecord(keyspaceHeader.appendKey(nil, id, nil), encoded); err != nil {
 		return err
 	}
 	for _, space := range shardKeyspaces {
-		if err := s.scanRecords(snapshot, space.computeBounds(id), writer.writeRecord); err != nil {
+		if err := readKeyspace(space, writer.writeRecord); err != nil {
 			return err
 		}
 	}
@@ -67,15 +68,40 @@ func (s *Store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, e
 		return nil, err
 	}
 	defer s.endCall()
-	stager := snapshotStager{reader: newRecordReader(source), tables: tableWriter{store: s}, entities: entityDecoder{store: s, shard: id}}
-	defer stager.tables.removeTables()
-	if err = stager.stageSnapshot(s, id); err == nil {
-		err = s.replaceShard(state, &stager.tables)
+	tables := &tableWriter{store: s}
+	defer tables.removeTables()
+	vector, err := s.stageSnapshot(id, source, tables)
+	if err == nil {
+		err = s.replaceShard(state, tables)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("install snapshot of shard %d: %w", id, err)
 	}
-	return stager.metadata.applied, nil
+	return vector, nil
+}
+
+// stageSnapshot writes tables that replace every keyspace of a shard.
+func (s *Store) stageSnapshot(id shard.ID, source io.Reader, tables *tableWriter) (stream.Vector, error) {
+	decoder, err := openSnapshot(id, source)
+	if err != nil {
+		return nil, err
+	}
+	for _, space := range shardKeyspaces {
+		bounds := space.computeBounds(id)
+		tables.beginReplacement(bounds.LowerBound)
+		err := decoder.readKeyspace(space, func(key, value []byte) error {
+			tables.writeRecord(key, value, true)
+			return tables.err
+		})
+		if err != nil {
+			return nil, err
+		}
+		tables.endReplacement(bounds.UpperBound)
+	}
+	if err := decoder.finishSnapshot(); err != nil {
+		return nil, err
+	}
+	return decoder.metadata.applied, s.adoptHeader(decoder.header)
 }
 
 // DropShard deletes everything of a shard, atomically and durably.
@@ -117,71 +143,4 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 		}
 	}
 	return s.recordFailure(state.loadStoredState())
-}
-
-// snapshotStager checks the records of a snapshot and writes them to tables.
-type snapshotStager struct {
-	reader   *recordReader
-	tables   tableWriter
-	entities entityDecoder
-	metadata metadata
-}
-
-func (t *snapshotStager) stageSnapshot(s *Store, id shard.ID) error {
-	reader := t.reader
-	if err := reader.readRecord(); err != nil {
-		return err
-	}
-	if expected := keyspaceHeader.appendKey(nil, id, nil); !bytes.Equal(reader.key, expected) {
-		return newMalformedError("the first key is %x, expected %x", reader.key, expected)
-	}
-	err := s.adoptHeader(reader.value)
-	if err == nil {
-		err = reader.readRecord()
-	}
-	for position := 0; position < len(shardKeyspaces) && err == nil; position++ {
-		err = t.stageKeyspace(shardKeyspaces[position], id)
-	}
-	if err != nil {
-		return err
-	}
-	if len(reader.key) > 0 {
-		return newMalformedError("key %x does not belong to the shard", reader.key)
-	}
-	return t.entities.verifyDigest(t.metadata.entityDigest)
-}
-
-func (t *snapshotStager) stageKeyspace(space keyspace, id shard.ID) error {
-	bounds := space.computeBounds(id)
-	t.tables.beginReplacement(bounds.LowerBound)
-	for reader := t.reader; bytes.HasPrefix(reader.key, bounds.LowerBound) && t.tables.err == nil; {
-		if err := t.checkRecord(space, reader.key[keyPrefixSize:], reader.value); err != nil {
-			return err
-		}
-		t.tables.writeRecord(reader.key, reader.value, true)
-		if err := reader.readRecord(); err != nil {
-			return err
-		}
-	}
-	t.tables.endReplacement(bounds.UpperBound)
-	return t.tables.err
-}
-
-func (t *snapshotStager) checkRecord(space keyspace, suffix, value []byte) (err error) {
-	switch space {
-	case keyspaceMetadata:
-		if len(suffix) > 0 {
-			return newMalformedError("the key of the metadata has suffix %x", suffix)
-		}
-		t.metadata, err = decodeMetadata(value)
-	case keyspaceEntity:
-		_, err = t.entities.decodeRecord(suffix, value)
-	case keyspaceSet:
-		if _, _, _, err = t.tables.store.parseSetSuffix(suffix); err == nil {
-			err = crdt.Set(value).Validate()
-		}
-	case keyspaceIdentity:
-		err = identity.ValidateRecords(value)
-	}
-	return err
 }

@@ -2,15 +2,17 @@ package store
 
 import (
 	"bytes"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestSnapshotCarriesStateCatalogAndIdentities(t *testing.T) {
@@ -57,6 +59,35 @@ func TestDamagedSnapshotChangesNothing(t *testing.T) {
 		}
 	}
 	requireNoError(t, h.compareStore())
+}
+
+func TestInspectSnapshotGivesDigest(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.applyRandomEntries(500)
+	entityCount := 0
+	for id := range shard.ID(testShardCount) {
+		summary, err := InspectSnapshot(id, bytes.NewReader(h.writeSnapshot(id)), h.Now)
+		if expected := h.reference[id].Digest(crdttest.Catalog, h.Now); err != nil || summary.Digest != expected {
+			t.Fatalf("shard %d: digest %x and error %v, expected %x", id, summary.Digest, err, expected)
+		}
+		entityCount += summary.EntityCount
+	}
+	if entityCount != h.store.CountEntities() {
+		t.Errorf("the snapshots have %d entities, expected %d", entityCount, h.store.CountEntities())
+	}
+}
+
+func TestAdaptSnapshotRefusesOtherFields(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	snapshot := h.writeSnapshot(0)
+	changed := *crdttest.Catalog.Collections[1]
+	changed.Fields = slices.Clone(changed.Fields)
+	changed.Fields[crdttest.FieldSeen].TTL *= 2
+	h.options.Catalog = &schema.Catalog{Version: 1, Collections: []*schema.Collection{crdttest.Catalog.Collections[0], &changed}}
+	requireNoError(t, h.reopenStore(vfs.NewCrashableMem()))
+	if _, err := h.store.AdaptSnapshot(0, bytes.NewReader(snapshot), io.Discard); err == nil || !strings.Contains(err.Error(), `"second"`) {
+		t.Errorf("error = %v, expected one that names collection \"second\"", err)
+	}
 }
 
 // FuzzInstallSnapshot mutates the records and then frames them, so that they pass the checksums.

@@ -1,0 +1,34 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shardmap"
+)
+
+// The refusals of Restore.
+var (
+	ErrShardUnavailable = errors.New("the node is not serving the shard")
+	ErrShardNotEmpty    = errors.New("the shard already holds other data")
+)
+
+// Restore fills an empty shard from another cluster's snapshot, of which the caller sets Shard,
+// Vector and Data. Unless Restore fails, the snapshot later appears in Batch.Installs or in
+// Actions.Discards. No log holds its entries, so the other full replicas download it from this one.
+func (m *Machine) Restore(now time.Duration, snapshot *Snapshot) error {
+	m.now = now
+	replica := m.findReplica(newSlot(snapshot.Shard, shardmap.KindFull))
+	if !replica.canAppend() || !replica.isServing || replica.snapshot != nil {
+		return ErrShardUnavailable
+	}
+	if slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.appended > 0 }) {
+		return ErrShardNotEmpty
+	}
+	snapshot.source, snapshot.downloadedAt, snapshot.isAccepted = &link{replica: replica}, now, true
+	replica.snapshot, m.lanes[LaneBulk].hasTasks = snapshot, true
+	m.downloadCount++
+	m.publishFreshness()
+	return nil
+}
