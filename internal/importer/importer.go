@@ -15,6 +15,10 @@ import (
 	"github.com/feeddb/feeddb/client"
 )
 
+// sequentialLineCount is the number of lines that are converted before any worker is used,
+// so that the invalid values of a small file are reported in order.
+const sequentialLineCount = 10_000
+
 // Options describes a file and its destination.
 type Options struct {
 	Collection string
@@ -25,7 +29,7 @@ type Options struct {
 	Format
 	Writer client.WriterOptions
 
-	// Import requires both callbacks. OnRefusedRow never runs concurrently with itself.
+	// Import requires both callbacks. Each may run concurrently with the other, but not with itself.
 	OnSkippedColumn func(column string)
 	OnRefusedRow    func(RefusedRow)
 }
@@ -92,6 +96,8 @@ type importJob struct {
 var errNoValues = errors.New("the row has no value for any field")
 
 func (j *importJob) writeRows(ctx context.Context, file *source, mapper *columnMapper) error {
+	workers := startRowWorkers(func(input row) { j.writeRow(input, mapper) })
+	defer workers.waitForRows()
 	for ctx.Err() == nil {
 		input, err := file.readRow()
 		if err == io.EOF {
@@ -100,19 +106,27 @@ func (j *importJob) writeRows(ctx context.Context, file *source, mapper *columnM
 		if err = cmp.Or(err, mapper.bindColumns(input.cells)); err != nil {
 			return err
 		}
-		op, err := mapper.convertRow(input)
-		line, id, isCounterOnly := input.line, op.ID, len(op.Set)+len(op.Add) == 0
-		if err == nil && isCounterOnly && len(op.Initial) == 0 {
-			err = errNoValues
-		}
-		if err == nil {
-			err = j.writer.AddFunc(op, func(err error) { j.recordWrite(line, id, isCounterOnly, err) })
-		}
-		if err != nil {
-			j.recordRefusal(RefusedRow{line, id, err})
+		if input.line <= sequentialLineCount {
+			j.writeRow(input, mapper)
+		} else {
+			workers.addRow(input)
 		}
 	}
 	return nil
+}
+
+func (j *importJob) writeRow(input row, mapper *columnMapper) {
+	op, err := mapper.convertRow(input)
+	line, id, isCounterOnly := input.line, op.ID, len(op.Set)+len(op.Add) == 0
+	if err == nil && isCounterOnly && len(op.Initial) == 0 {
+		err = errNoValues
+	}
+	if err == nil {
+		err = j.writer.AddFunc(op, func(err error) { j.recordWrite(line, id, isCounterOnly, err) })
+	}
+	if err != nil {
+		j.recordRefusal(RefusedRow{line, id, err})
+	}
 }
 
 func (j *importJob) recordWrite(line int, id string, isCounterOnly bool, err error) {

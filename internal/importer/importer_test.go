@@ -160,6 +160,24 @@ func TestUnusableFileGivesAnErrorThatNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestLastRowOfAnIDWinsInALargeFile(t *testing.T) {
+	const rowCount = 2 * sequentialLineCount
+	text := []byte("id,view_count\n")
+	for index := range rowCount {
+		text = fmt.Appendf(text, "v%d,%d\n", index%7, index+1)
+	}
+	record, latest := importText(t, string(text), Options{}), map[string]int64{}
+	for _, op := range record.ops {
+		if op.Initial["view_count"] <= latest[op.ID] {
+			t.Fatalf("id %s: row %d was sent after row %d", op.ID, op.Initial["view_count"], latest[op.ID])
+		}
+		latest[op.ID] = op.Initial["view_count"]
+	}
+	if expected := (Result{ImportedRows: rowCount, CounterOnlyRows: rowCount}); record.result != expected || record.err != nil {
+		t.Errorf("result %+v and error %v, expected %+v", record.result, record.err, expected)
+	}
+}
+
 func TestProposeSchema(t *testing.T) {
 	const text = `id,Title,creatorId,zip,tags,View Count,rating,live,expires,published,notes,language
 v1,猫,17,01234,a|b,"1,200",4,TRUE,2999-01-01,2024-03-25,one two three,en

@@ -67,26 +67,34 @@ func isColumnFor(name, column string, header []string) bool {
 	return column == name || (normalizeName(column) == normalizeName(name) && !slices.Contains(header, name))
 }
 
-// bindColumns decides the use of each column that is new.
-func (m *columnMapper) bindColumns(cells []cell) error {
-	for _, input := range cells {
-		if _, isBound := m.bindings[input.column]; isBound {
-			continue
+// bindColumns sets the binding of each cell.
+func (m *columnMapper) bindColumns(cells []cell) (err error) {
+	for index := range cells {
+		use, isBound := m.bindings[cells[index].column]
+		if !isBound {
+			if use, err = m.addBinding(cells[index].column); err != nil {
+				return err
+			}
 		}
-		if len(m.bindings) == maxColumns {
-			return fmt.Errorf("column %.80q exceeds the limit of %d distinct columns", input.column, maxColumns)
-		}
-		field, err := m.findField(input.column)
-		if err != nil {
-			return err
-		}
-		use := binding{field: field, fieldType: m.fields[field].Type, isID: isColumnFor(m.options.IDColumn, input.column, m.header)}
-		m.bindings[input.column] = use
-		if use == (binding{}) {
-			m.options.OnSkippedColumn(input.column)
-		}
+		cells[index].binding = use
 	}
 	return nil
+}
+
+func (m *columnMapper) addBinding(column string) (binding, error) {
+	if len(m.bindings) == maxColumns {
+		return binding{}, fmt.Errorf("column %.80q exceeds the limit of %d distinct columns", column, maxColumns)
+	}
+	field, err := m.findField(column)
+	if err != nil {
+		return binding{}, err
+	}
+	use := binding{field: field, fieldType: m.fields[field].Type, isID: isColumnFor(m.options.IDColumn, column, m.header)}
+	m.bindings[column] = use
+	if use == (binding{}) {
+		m.options.OnSkippedColumn(column)
+	}
+	return use, nil
 }
 
 func (m *columnMapper) findField(column string) (string, error) {
@@ -109,7 +117,7 @@ func (m *columnMapper) findField(column string) (string, error) {
 func (m *columnMapper) checkColumns(cells []cell) error {
 	columnByField, idColumn := map[string]string{}, ""
 	for _, input := range cells {
-		use := m.bindings[input.column]
+		use := input.binding
 		if use.isID && idColumn != "" {
 			return fmt.Errorf("the columns %q and %q both match the id column", idColumn, input.column)
 		}
@@ -129,7 +137,7 @@ func (m *columnMapper) checkColumns(cells []cell) error {
 	return nil
 }
 
-// convertRow returns the op for a row whose columns are bound.
+// convertRow returns the op for a row whose columns are bound. It is safe for concurrent use.
 func (m *columnMapper) convertRow(input row) (api.Op, error) {
 	op := api.Op{Collection: m.options.Collection}
 	if input.syntaxError != nil {
@@ -154,7 +162,7 @@ func (m *columnMapper) convertRow(input row) (api.Op, error) {
 }
 
 func (m *columnMapper) addCell(op *api.Op, input cell) error {
-	use := m.bindings[input.column]
+	use := input.binding
 	if use.isID {
 		if _, err := m.options.parseCell("keyword", input); err != nil {
 			return err

@@ -31,9 +31,10 @@ const (
 )
 
 type cell struct {
-	column string
-	text   string
-	kind   cellKind
+	column  string
+	text    string
+	kind    cellKind
+	binding // Set by columnMapper.bindColumns.
 }
 
 type row struct {
