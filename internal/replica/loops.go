@@ -42,12 +42,12 @@ func (n *Node) runTicks() {
 
 func (n *Node) runLiveLane() {
 	applier := newApplier(nil)
+	var startedAt time.Time
 	for waitFor(n, n.laneSignals[replication.LaneLive]) {
-		startedAt := time.Now()
-		if n.commitBatch(replication.LaneLive, applier) {
-			elapsed := time.Since(startedAt)
-			n.metrics.commitSeconds.Observe(elapsed.Seconds())
-			time.Sleep(commitInterval - elapsed)
+		time.Sleep(commitInterval - time.Since(startedAt))
+		if now := time.Now(); n.commitBatch(replication.LaneLive, applier) {
+			startedAt = now
+			n.metrics.commitSeconds.Observe(time.Since(now).Seconds())
 		}
 	}
 }
@@ -62,7 +62,14 @@ func (n *Node) runBulkLane() {
 // commitBatch executes the lane's next batch, and returns false if it committed none.
 func (n *Node) commitBatch(lane replication.Lane, applier *applier) bool {
 	var batch *replication.Batch
-	if n.update(func(time.Duration) { batch = n.machine.TakeBatch(lane) }); batch == nil {
+	n.update(func(time.Duration) {
+		batch = n.machine.TakeBatch(lane)
+		select {
+		case <-n.laneSignals[lane]: // It announced this batch.
+		default:
+		}
+	})
+	if batch == nil {
 		return false
 	}
 	if err := n.storage.Execute(batch, applier.apply); err != nil {

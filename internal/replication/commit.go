@@ -180,11 +180,15 @@ func (m *Machine) commitRun(appended *appendedRun, batch *Batch) {
 	if replica.isFull() {
 		m.appliedCount += appended.through - appended.after
 	}
-	for _, link := range replica.links {
-		// Only a full replica that may be waiting for this confirmation hears of it before the next heartbeat.
-		if link.canAcknowledge && link.isFull() && (replica.isFull() || link.status.usesLog) {
-			link.peer.isMessageDue = true
+	// Only a replica that may be waiting for this confirmation hears of it before the next heartbeat.
+	if batch.lane == LaneBulk || !replica.isFull() {
+		for _, link := range replica.links {
+			if link.canAcknowledge && link.isFull() && (replica.isFull() || link.status.usesLog) {
+				link.peer.isMessageDue = true
+			}
 		}
+	} else if stream.originPeer != nil {
+		stream.originPeer.isMessageDue = true
 	}
 	if !replica.canAppend() {
 		m.lanes[LaneBulk].hasTasks = true

@@ -26,10 +26,10 @@ const (
 	// DefaultFetchSize is the default of Options.FetchSize.
 	DefaultFetchSize = 4 << 20
 
-	ticksPerHeartbeat = 3
+	ticksPerHeartbeat = 5
 	ticksPerRetention = 10
 	// peerTimeout is the age of a peer's newest echo beyond which it is unreachable.
-	peerTimeout = 2 * time.Second
+	peerTimeout = 2500 * time.Millisecond
 )
 
 // Options configures a Machine.

@@ -17,6 +17,7 @@ const wireVersion = 2
 const (
 	flagFullState      = 1 << iota // The positions replace all earlier ones instead of updating them.
 	flagNeedsFullState             // The sender has missed a message.
+	flagNeedsPositions             // The sender is waiting for the positions that have changed.
 )
 
 // header starts every message.

@@ -36,6 +36,7 @@ type peer struct {
 	isMessageDue    bool
 	isStatusDue     bool
 	isFullStateDue  bool
+	needsPositions  bool
 	dirtyPositions  []dirtyPosition
 	pushedRuns      []byte
 
@@ -74,6 +75,9 @@ func (p *peer) clearDirtyPositions() {
 
 func (p *peer) scheduleStatus() { p.isStatusDue, p.isMessageDue = true, true }
 
+// requestPositions asks for positions that would otherwise come with the peer's next heartbeat.
+func (p *peer) requestPositions() { p.needsPositions, p.isMessageDue = true, true }
+
 func (m *Machine) tickPeer(peer *peer) {
 	if m.tickCount%ticksPerHeartbeat == 0 {
 		peer.scheduleStatus()
@@ -106,6 +110,9 @@ func (m *Machine) sendMessage(peer *peer) {
 	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt)
 	if !peer.isInOrder {
 		header.flags |= flagNeedsFullState
+	}
+	if peer.needsPositions {
+		header.flags, peer.needsPositions = header.flags|flagNeedsPositions, false
 	}
 	if m.isReachable(peer) {
 		peer.sentSequence++

@@ -109,7 +109,7 @@ func (m *Machine) receiveHeader(peer *peer, header *header) {
 	if header.flags&flagNeedsFullState != 0 && header.echo >= peer.fullStateSentAt {
 		peer.isFullStateDue = true
 	}
-	if wasSilent || m.isReachable(peer) && (!wasReachable || peer.isFullStateDue) {
+	if wasSilent || header.flags&flagNeedsPositions != 0 || m.isReachable(peer) && (!wasReachable || peer.isFullStateDue) {
 		peer.isMessageDue = true
 	}
 	m.clock.Observe(header.clock)
@@ -141,7 +141,7 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 		run := &received.runs[index]
 		key := linkKey(newSlot(run.Shard(), shardmap.KindFull))<<1 | linkKey(run.slot.kind())
 		if link := m.findLink(peer, key, received.epoch); link != nil {
-			m.receivePushedRun(link.replica, run)
+			m.receivePushedRun(link, run)
 		}
 	}
 }
@@ -193,11 +193,13 @@ func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Dura
 	}
 }
 
-func (m *Machine) receivePushedRun(replica *replica, run *Run) {
+func (m *Machine) receivePushedRun(link *link, run *Run) {
+	replica := link.replica
 	if !replica.canAppend() || m.isLiveLaneFull() {
 		return
 	}
 	stream := replica.getStream(run.origin)
+	stream.originPeer = link.peer
 	if !m.tryAppendRun(stream, run, LaneLive) {
 		m.stash.add(m.now, stream, *run)
 	} else if len(stream.stashed) > 0 {

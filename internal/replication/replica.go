@@ -144,6 +144,7 @@ type streamState struct {
 	index     []indexPoint // Empty if floor == committed; otherwise index[0].after == floor.
 
 	remotes    []remotePosition // Indexed like replica.links.
+	originPeer *peer            // The peer that has pushed entries of this stream, if any.
 	dirtyLinks uint64           // The links whose peer's queue holds this stream's position.
 
 	// Invariant on a full replica: floor <= checkpointed <= committed.

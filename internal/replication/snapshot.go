@@ -62,8 +62,8 @@ func (m *Machine) FinishDownload(now time.Duration, snapshot *Snapshot) {
 	m.now, snapshot.downloadedAt = now, now
 	if replica := snapshot.source.replica; snapshot.Data == nil || replica.isDropping {
 		m.discardSnapshot(snapshot)
-	} else {
-		m.advanceSnapshot(replica)
+	} else if m.advanceSnapshot(replica); !snapshot.isAccepted {
+		snapshot.source.peer.requestPositions()
 	}
 }
 

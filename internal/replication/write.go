@@ -77,10 +77,7 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 		case code != "":
 			write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Code: code})
 		case op.IsDuplicate:
-			// The original's position is unknown, so wait for every entry of the shard.
-			for _, stream := range replica.streams {
-				write.addCondition(stream, index)
-			}
+			write.awaitOriginal(replica, index)
 		default:
 			write.addCondition(m.appendOp(replica, m.clock.Next(timestamp), op.Payload), index)
 		}
@@ -153,6 +150,26 @@ func (w *Write) addCondition(stream *streamState, opIndex int) {
 	}
 }
 
+// awaitOriginal waits for every entry of the shard, because the original's position is unknown.
+func (w *Write) awaitOriginal(replica *replica, opIndex int) {
+	conditionCount := len(w.conditions)
+	for _, stream := range replica.streams {
+		w.addCondition(stream, opIndex)
+	}
+	if len(w.conditions) > conditionCount {
+		replica.requestConfirmations()
+	}
+}
+
+// requestConfirmations covers the streams of other origins, and a confirmation that was lost.
+func (r *replica) requestConfirmations() {
+	for _, link := range r.links {
+		if link.canAcknowledge && link.isFull() || link.isFallbackTarget() {
+			link.peer.requestPositions()
+		}
+	}
+}
+
 func (w *Write) isConfirmed() bool {
 	for w.metCount < len(w.conditions) && w.conditions[w.metCount].isMet() {
 		w.metCount++
@@ -167,6 +184,11 @@ func (m *Machine) expireWrites() {
 	m.finishWrites(func(write *Write) bool {
 		return write.isConfirmed() || m.now >= write.deadline || !m.hasReachablePair(write.conditions[write.metCount].stream.replica)
 	})
+	for _, write := range m.pendingWrites {
+		if m.now-write.SentAt > TickInterval {
+			write.conditions[write.metCount].stream.replica.requestConfirmations()
+		}
+	}
 }
 
 // Stop ends every pending write and withdraws all shards from service. Only Drain may follow.
