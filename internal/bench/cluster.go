@@ -20,6 +20,7 @@ import (
 const (
 	roleRouter  = "router"
 	roleStorage = "storage"
+	roleReader  = "reader"
 )
 
 // Cluster is a feeddb cluster as a System. It uses only the public HTTP API.

@@ -72,7 +72,7 @@ func (c *Cluster) ReadUsage(ctx context.Context) []NodeUsage {
 
 func (c *Cluster) readNodeUsage(ctx context.Context, node *api.NodeStatus) NodeUsage {
 	usage := NodeUsage{Node: node.ID, Role: "meta"}
-	for _, role := range []string{roleRouter, roleStorage} {
+	for _, role := range []string{roleRouter, roleStorage, roleReader} {
 		if slices.Contains(node.Roles, role) {
 			usage.Role = role
 		}

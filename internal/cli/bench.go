@@ -89,6 +89,7 @@ func (f *benchFlags) newLocalFlags() *pflag.FlagSet {
 	flags.SortFlags = false
 	flags.StringVar(&f.local.Directory, "dir", "", "`directory` of the local cluster, which is kept (default: a temporary one)")
 	flags.IntVar(&f.local.NodesPerRegion, "nodes-per-region", localcluster.DefaultNodesPerRegion, "storage nodes in each region")
+	flags.IntVar(&f.local.ReadersPerNode, "readers-per-node", 0, "read-only copies of each storage node")
 	flags.IntVar(&f.local.RoutersPerRegion, "routers-per-region", localcluster.DefaultRoutersPerRegion, "routers in each region")
 	flags.IntVar(&f.local.ShardCount, "shards", config.DefaultShardCount, "shard count")
 	flags.StringVar(&f.local.Network, "network", localcluster.DefaultNetwork, "round trips between the regions: none, near or far")

@@ -104,6 +104,7 @@ func newLocalStartCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.IntVar(&options.NodesPerRegion, "nodes-per-region", localcluster.DefaultNodesPerRegion, "storage nodes in each region")
 	flags.IntVar(&options.RoutersPerRegion, "routers-per-region", localcluster.DefaultRoutersPerRegion, "routers in each region")
+	flags.IntVar(&options.ReadersPerNode, "readers-per-node", 0, "read-only copies of each storage node")
 	flags.IntVar(&options.ShardCount, "shards", config.DefaultShardCount, "shard count")
 	flags.StringVar(&options.Network, "network", localcluster.DefaultNetwork, "round trips between the regions: none, near (12, 22 and 30 ms) or far (75, 85 and 150 ms)")
 	flags.IntVar(&options.BasePort, "base-port", localcluster.DefaultBasePort, "first port; each node takes two")

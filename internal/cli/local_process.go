@@ -63,7 +63,7 @@ func newLocalAddCommand() *cobra.Command {
 			}
 			return printLocalNodes(command.OutOrStdout(), []localcluster.Node{node})
 		})
-	command.Flags().StringVar(&role, "role", string(shardmap.RoleStorage), "storage or router")
+	command.Flags().StringVar(&role, "role", string(shardmap.RoleStorage), "storage, reader or router")
 	command.ValidArgsFunction = cobra.FixedCompletions(localcluster.Regions, cobra.ShellCompDirectiveNoFileComp)
 	return command
 }

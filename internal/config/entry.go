@@ -23,7 +23,7 @@ var (
 	// A node id is a DNS label, because a certificate holds it as a DNS name and it names a directory.
 	namePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9_-]{0,61}[a-z0-9])?$`)
 	hostPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]+$`)
-	allRoles    = []shardmap.Role{shardmap.RoleRouter, shardmap.RoleStorage, shardmap.RoleMeta}
+	allRoles    = []shardmap.Role{shardmap.RoleRouter, shardmap.RoleStorage, shardmap.RoleReader, shardmap.RoleMeta}
 )
 
 // nodeEntry is a node as a topology file or flags describe it, before defaults and validation.
@@ -94,6 +94,9 @@ func parseRoles(names []string) ([]shardmap.Role, error) {
 			return nil, fmt.Errorf("role %q is not one of %v", name, allRoles)
 		}
 		isNamed[role] = true
+	}
+	if isNamed[shardmap.RoleStorage] && isNamed[shardmap.RoleReader] {
+		return nil, errors.New("roles holds both storage and reader; a reader copies another node's storage")
 	}
 	return slices.DeleteFunc(slices.Clone(allRoles), func(role shardmap.Role) bool { return !isNamed[role] }), nil
 }

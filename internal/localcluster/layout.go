@@ -16,6 +16,7 @@ import (
 const (
 	layoutVersion     = 1
 	maxNodesPerRegion = 256
+	maxReadersPerNode = 32
 )
 
 // layout is what a cluster's directory remembers between starts.
@@ -25,6 +26,7 @@ type layout struct {
 	Cluster          string `json:"cluster"`
 	NodesPerRegion   int    `json:"nodes_per_region"`
 	RoutersPerRegion int    `json:"routers_per_region"`
+	ReadersPerNode   int    `json:"readers_per_node,omitempty"`
 	ShardCount       int    `json:"shards"`
 	// AddedNodes were started by AddNode. They keep their ports, which the cluster's shard map holds.
 	AddedNodes []shardmap.Node `json:"added_nodes,omitempty"`
@@ -37,6 +39,7 @@ func loadLayout(options *Options) (*layout, error) {
 		Cluster:          "local-" + strings.ToLower(rand.Text()[:10]),
 		NodesPerRegion:   cmp.Or(options.NodesPerRegion, DefaultNodesPerRegion),
 		RoutersPerRegion: cmp.Or(options.RoutersPerRegion, DefaultRoutersPerRegion),
+		ReadersPerNode:   options.ReadersPerNode,
 		ShardCount:       cmp.Or(options.ShardCount, config.DefaultShardCount),
 	}
 	if err := directory(options.Directory).readJSON(layoutFileName, loaded); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -45,24 +48,25 @@ func loadLayout(options *Options) (*layout, error) {
 	if loaded.Version != layoutVersion {
 		return nil, fmt.Errorf("%s in %s has version %d, expected %d", layoutFileName, options.Directory, loaded.Version, layoutVersion)
 	}
-	checkSize := func(flag string, requested, actual, maximum int) error {
+	checkSize := func(flag string, requested, actual, minimum, maximum int) error {
 		if requested != 0 && requested != actual {
 			return fmt.Errorf("--%s %d differs from the %d of the cluster in %s; leave the flag out, or use another directory",
 				flag, requested, actual, options.Directory)
 		}
-		if actual < 1 || actual > maximum {
-			return fmt.Errorf("--%s %d is outside 1 to %d", flag, actual, maximum)
+		if actual < minimum || actual > maximum {
+			return fmt.Errorf("--%s %d is outside %d to %d", flag, actual, minimum, maximum)
 		}
 		return nil
 	}
 	return loaded, errors.Join(
-		checkSize("nodes-per-region", options.NodesPerRegion, loaded.NodesPerRegion, maxNodesPerRegion),
-		checkSize("routers-per-region", options.RoutersPerRegion, loaded.RoutersPerRegion, maxNodesPerRegion),
-		checkSize("shards", options.ShardCount, loaded.ShardCount, shard.MaxCount))
+		checkSize("nodes-per-region", options.NodesPerRegion, loaded.NodesPerRegion, 1, maxNodesPerRegion),
+		checkSize("routers-per-region", options.RoutersPerRegion, loaded.RoutersPerRegion, 1, maxNodesPerRegion),
+		checkSize("readers-per-node", options.ReadersPerNode, loaded.ReadersPerNode, 0, maxReadersPerNode),
+		checkSize("shards", options.ShardCount, loaded.ShardCount, 1, shard.MaxCount))
 }
 
 func (l *layout) countInitialNodes() int {
-	return len(Regions) * (l.NodesPerRegion + l.RoutersPerRegion)
+	return len(Regions) * (l.NodesPerRegion*(1+l.ReadersPerNode) + l.RoutersPerRegion)
 }
 
 // buildTopology lists the initial nodes region by region, routers first.
@@ -80,6 +84,7 @@ func (l *layout) buildTopology(basePort int, useTLS bool) config.Topology {
 	for _, region := range Regions {
 		appendNodes(region, shardmap.RoleRouter, l.RoutersPerRegion)
 		appendNodes(region, shardmap.RoleStorage, l.NodesPerRegion)
+		appendNodes(region, shardmap.RoleReader, l.NodesPerRegion*l.ReadersPerNode)
 	}
 	return topology
 }

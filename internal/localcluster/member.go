@@ -134,8 +134,8 @@ func (l *launcher) addNode(region string, role shardmap.Role) (shardmap.NodeID, 
 	if !slices.Contains(Regions, region) {
 		return "", fmt.Errorf("region %q is not one of %v", region, Regions)
 	}
-	if role != shardmap.RoleStorage && role != shardmap.RoleRouter {
-		return "", fmt.Errorf("role %q is not storage or router", role)
+	if role != shardmap.RoleStorage && role != shardmap.RoleRouter && role != shardmap.RoleReader {
+		return "", fmt.Errorf("role %q is not storage, reader or router", role)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -33,6 +33,7 @@ type Options struct {
 	// A size of 0 means that of the cluster already in Directory, or the default for a new one.
 	NodesPerRegion   int // Storage nodes.
 	RoutersPerRegion int
+	ReadersPerNode   int // Read-only copies of each storage node.
 	ShardCount       int
 	Network          string // "none", "near" or "far".
 	BasePort         int

@@ -42,6 +42,8 @@ func checkReplicas(layout *shardmap.Map, stopping shardmap.Node, reports map[sha
 		case peer.ID == stopping.ID:
 		case !isReachable:
 			reasons = append(reasons, fmt.Sprintf("%s, which holds replicas of the same shards, is unreachable", peer.ID))
+		case received.Progress.Unsynchronized:
+			reasons = append(reasons, fmt.Sprintf("%s has not synchronized with all its peers since it started", peer.ID))
 		case behindCount > 0:
 			reasons = append(reasons, fmt.Sprintf("%s is catching up or stale on %d of the same shards", peer.ID, behindCount))
 		}

@@ -45,6 +45,7 @@ func NewMap(nodes []shardmap.Node, shardCount int) (*shardmap.Map, error) {
 			replicas.Log = append(replicas.Log, logPartners[holder])
 		}
 	}
+	AssignSources(layout)
 	return layout, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/replica/storage"
 	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/storageapi"
 	"github.com/feeddb/feeddb/internal/store"
@@ -271,11 +273,12 @@ func (n *Node) Ready() error {
 	if n.ctx.Err() != nil {
 		return errClosed
 	}
-	active := n.freshness.Load().Active
-	if missing := active.Subtract(n.Coverage().Serving); !missing.IsEmpty() {
-		return fmt.Errorf("%d of %d shards are catching up", missing.Len(), active.Len())
-	}
-	return nil
+	return n.freshness.Load().CheckServing()
+}
+
+// Lags yields each shard in Coverage with the age of its freshness proof.
+func (n *Node) Lags() iter.Seq2[shard.ID, time.Duration] {
+	return n.freshness.Load().Lags(time.Since(n.startedAt))
 }
 
 // Status describes the node's replication progress.

@@ -14,6 +14,7 @@ import (
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/stream"
 	"github.com/feeddb/feeddb/internal/transport"
 )
@@ -55,25 +56,28 @@ func (n *Node) runDownload(snapshot *replication.Snapshot) {
 	}
 }
 
-func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) error {
-	for request := (chunkRequest{rand.Uint64(), snapshot.Shard, true}); ; request.isFirst = false {
-		ctx, cancel := context.WithTimeout(n.ctx, snapshotChunkTimeout)
-		reply, err := n.options.Transport.Call(ctx, snapshot.From, transport.ClassBulk, methodSnapshot, request.encode())
+func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (err error) {
+	if snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, file); err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
+	return err
+}
+
+// DownloadSnapshot copies the output of Store.WriteSnapshot on the storage node from to destination.
+func DownloadSnapshot(ctx context.Context, network *transport.Transport, from shardmap.NodeID, id shard.ID, destination io.Writer) (stream.Vector, error) {
+	for request := (chunkRequest{rand.Uint64(), id, true}); ; request.isFirst = false {
+		callContext, cancel := context.WithTimeout(ctx, snapshotChunkTimeout)
+		reply, err := network.Call(callContext, from, transport.ClassBulk, methodSnapshot, request.encode())
 		if cancel(); err != nil {
-			return err
+			return nil, err
 		}
 		reader := codec.NewReader(reply)
 		isLast, vector, chunk := reader.Bool(), stream.ReadVector(reader), reader.Bytes()
 		if err := reader.Finish(); err != nil {
-			return err
+			return nil, err
 		}
-		if _, err := file.Write(chunk); err != nil {
-			return err
-		}
-		if isLast {
-			snapshot.Vector = vector
-			_, err := file.Seek(0, io.SeekStart)
-			return err
+		if _, err := destination.Write(chunk); err != nil || isLast {
+			return vector, err
 		}
 	}
 }

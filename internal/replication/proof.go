@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -140,15 +141,33 @@ type Freshness struct {
 	proofs  []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
 }
 
+// NewFreshness returns a Freshness with room for shardCount proofs.
+func NewFreshness(shardCount int) *Freshness {
+	return &Freshness{oldest: math.MaxInt64, proofs: make([]time.Duration, 0, shardCount)}
+}
+
+// AddProof puts a shard in service. Shards are added in ascending order, before the Freshness is shared.
+func (f *Freshness) AddProof(id shard.ID, currentAsOf time.Duration) {
+	f.serving.Add(id)
+	f.oldest, f.proofs = min(f.oldest, currentAsOf), append(f.proofs, currentAsOf)
+}
+
+// CheckServing returns nil if every active shard is in service.
+func (f *Freshness) CheckServing() error {
+	if missing := f.Active.Subtract(f.serving); !missing.IsEmpty() {
+		return fmt.Errorf("%d of %d shards are catching up", missing.Len(), f.Active.Len())
+	}
+	return nil
+}
+
 func (m *Machine) publishFreshness() {
-	freshness := &Freshness{oldest: math.MaxInt64, proofs: make([]time.Duration, 0, len(m.replicas))}
+	freshness := NewFreshness(len(m.replicas))
 	for _, replica := range m.replicas {
 		if replica.isActive && !replica.isDropping {
 			freshness.Active.Add(replica.slot.shard())
 		}
 		if replica.isServing && replica.canAppend() {
-			freshness.serving.Add(replica.slot.shard())
-			freshness.oldest, freshness.proofs = min(freshness.oldest, replica.currentAsOf), append(freshness.proofs, replica.currentAsOf)
+			freshness.AddProof(replica.slot.shard(), replica.currentAsOf)
 		}
 	}
 	m.actions.Freshness = freshness

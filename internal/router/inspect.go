@@ -147,7 +147,7 @@ func (r *Router) getNodeStatus(node shardmap.Node, shardMap *shardmap.Map, reply
 		status.Reachable, status.RoundTripMS = true, routing.ToMilliseconds(time.Since(start))
 		return true
 	}
-	isStorage, isRouter := node.HasRole(shardmap.RoleStorage), node.HasRole(shardmap.RoleRouter)
+	isStorage, isRouter := node.ServesReads(), node.HasRole(shardmap.RoleRouter)
 	if isStorage && call(storageapi.MethodStatus, reply) {
 		status.Storage = summarizeStorage(node.ID, shardMap, reply)
 	}
@@ -166,11 +166,7 @@ func summarizeStorage(id shardmap.NodeID, shardMap *shardmap.Map, reply *storage
 		ServingShards: len(reply.Serving), StaleShards: len(reply.Stale), MaxLagMS: reply.MaxLag.Milliseconds(), Links: []api.Link{},
 		BacklogEntries: replication.BacklogEntries, AppliedEntries: replication.AppliedEntries, LogBytes: replication.LogBytes,
 	}
-	for index := range shardMap.Shards {
-		if slices.Contains(shardMap.Shards[index].Full, id) {
-			status.AssignedShards++
-		}
-	}
+	status.AssignedShards = shardMap.ListReadableShards(id).Len()
 	for _, peer := range replication.Peers {
 		status.Links = append(status.Links, api.Link{Node: peer.Node, Reachable: peer.Reachable, RoundTripMS: routing.ToMilliseconds(peer.RoundTrip)})
 	}

@@ -20,10 +20,13 @@ const (
 	roundTripSamples   = 32
 )
 
-// Peer is one storage node. Its unexported fields are guarded by Tracker.mutex.
+// Peer is one storage or reader node. Its unexported fields are guarded by Tracker.mutex.
 type Peer struct {
 	ID     shardmap.NodeID
 	region *region
+	// copies holds a storage node and its readers, which serve the same shards. copies[copyIndex] is this peer.
+	copies    []*Peer
+	copyIndex int
 
 	// Invariant: current ⊆ serving ⊆ assigned. The first two are the peer's last report, and only
 	// order replicas: the coverage of an answer comes from the replies that it merged.
@@ -40,6 +43,15 @@ type Peer struct {
 	lastProbe   time.Time
 	probeJitter float64
 	clock       clockSample
+}
+
+// rotateCopy permutes the peers of each storage node and its readers, which spreads reads over them.
+// It uses the low bits of random, in [0, 1), because the high bits decide other choices.
+func (p *Peer) rotateCopy(random float64) *Peer {
+	if len(p.copies) == 1 {
+		return p
+	}
+	return p.copies[(p.copyIndex+int(random*(1<<30)))%len(p.copies)]
 }
 
 // assign presumes that the peer serves the shards that are new to it, until it reports otherwise.

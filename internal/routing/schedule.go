@@ -155,6 +155,7 @@ search:
 	for tier := range how.lastTier + 1 {
 		for _, region := range regions {
 			for _, peer := range region.peers {
+				peer = peer.rotateCopy(s.random)
 				offered := s.getOfferedShards(peer, tier)
 				if offered == nil {
 					continue

@@ -73,28 +73,33 @@ func NewTracker(homeRegion string, seed uint64) *Tracker {
 func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	assigned := map[shardmap.NodeID]shard.Set{}
-	for id, replicas := range shardMap.Shards {
-		for _, node := range replicas.Full {
-			assigned[node] = assigned[node].Union(shard.SetOf(shard.ID(id)))
-		}
-	}
 	for _, region := range t.regions {
 		region.peers = nil
 	}
 	var peers []*Peer
+	copiesBySource := map[shardmap.NodeID][]*Peer{}
 	t.replicas = make([][]*Peer, len(shardMap.Shards))
 	for _, node := range shardMap.Nodes {
-		if assigned[node.ID].IsEmpty() {
+		assigned := shardMap.ListReadableShards(node.ID)
+		if assigned.IsEmpty() {
 			continue
 		}
 		peer := cmp.Or(t.findPeer(node.ID), &Peer{ID: node.ID})
-		peer.assign(assigned[node.ID])
+		peer.assign(assigned)
 		peer.region = t.ensureRegion(node.Region)
 		peer.region.peers = append(peer.region.peers, peer)
 		peers = append(peers, peer)
+		source := cmp.Or(node.Source, node.ID)
+		if copiesBySource[source] = append(copiesBySource[source], peer); source != node.ID {
+			continue
+		}
 		for id := range peer.assigned.All() {
 			t.replicas[id] = append(t.replicas[id], peer)
+		}
+	}
+	for _, copies := range copiesBySource {
+		for index, peer := range copies {
+			peer.copies, peer.copyIndex = copies, index
 		}
 	}
 	t.peers = peers

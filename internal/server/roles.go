@@ -3,11 +3,13 @@ package server
 import (
 	"context"
 	"errors"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/backup"
 	"github.com/feeddb/feeddb/internal/membership"
 	"github.com/feeddb/feeddb/internal/membership/planner"
+	"github.com/feeddb/feeddb/internal/readreplica"
 	"github.com/feeddb/feeddb/internal/readservice"
 	"github.com/feeddb/feeddb/internal/replica"
 	"github.com/feeddb/feeddb/internal/router"
@@ -27,21 +29,26 @@ func (n *node) startRouter(context.Context) error {
 	return nil
 }
 
+// shardHolder is the data of a storage node or of a reader.
+type shardHolder interface {
+	readservice.Replica
+	membership.Storage
+	Store() *store.Store
+	Ready() error
+	Failed() <-chan error
+	Close() error
+}
+
 // startStorage blocks until the node has learned the cluster's metadata and loaded its data.
 func (n *node) startStorage(ctx context.Context) error {
-	if !n.config.Self.HasRole(shardmap.RoleStorage) {
+	if !n.config.Self.ServesReads() {
 		return nil
 	}
 	state, err := n.meta.Cache().Wait(ctx)
 	if err != nil {
 		return err
 	}
-	storage, err := replica.Open(replica.Options{
-		Self: n.config.Self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
-		Transport: n.transport, Meta: n.meta.Cache(),
-		StoreOptions: store.Options{BlockCacheBytes: n.config.BlockCacheMiB << 20, ListCacheBytes: n.config.ListCacheMiB << 20},
-		RetryWindow:  n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
-	})
+	storage, err := n.openShards(ctx)
 	if err != nil {
 		return err
 	}
@@ -51,8 +58,7 @@ func (n *node) startStorage(ctx context.Context) error {
 		ShardCount: len(state.Map.Shards), Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
 	n.addCloser(func() error { reads.Close(); return nil })
-	backup.NewService(ctx, storage).RegisterHandlers(n.extraRoutes)
-	n.replica.Store(storage)
+	n.replica.Store(&storage)
 	go func() {
 		select {
 		case err := <-storage.Failed():
@@ -61,6 +67,27 @@ func (n *node) startStorage(ctx context.Context) error {
 		}
 	}()
 	return nil
+}
+
+func (n *node) openShards(ctx context.Context) (shardHolder, error) {
+	self, cache := n.config.Self, n.meta.Cache()
+	storeOptions := store.Options{BlockCacheBytes: n.config.BlockCacheMiB << 20, ListCacheBytes: n.config.ListCacheMiB << 20}
+	if self.HasRole(shardmap.RoleReader) {
+		storeOptions.Directory, storeOptions.Registry = filepath.Join(n.config.DataDirectory, "reader"), n.registry
+		return readreplica.Open(readreplica.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
+	}
+	feed := readreplica.NewFeed(self.ID, cache)
+	storeOptions.BeforeApply = feed.Append
+	storage, err := replica.Open(replica.Options{
+		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
+		Transport: n.transport, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: feed.HoldReply,
+		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
+	})
+	if err == nil {
+		feed.Serve(n.transport, storage)
+		backup.NewService(ctx, storage).RegisterHandlers(n.extraRoutes)
+	}
+	return storage, err
 }
 
 func (n *node) startMembership(ctx context.Context) error {
@@ -72,7 +99,7 @@ func (n *node) startMembership(ctx context.Context) error {
 		Logger: n.logger, Registry: n.registry,
 	}
 	if storage := n.replica.Load(); storage != nil {
-		options.Storage = storage
+		options.Storage = *storage
 	}
 	service := membership.Start(options)
 	service.RegisterHandlers(n.extraRoutes)
@@ -85,12 +112,12 @@ func (n *node) checkReady() error {
 	if n.meta.Cache().Current() == nil {
 		return errors.New("waiting for the cluster's metadata")
 	}
-	if n.config.Self.HasRole(shardmap.RoleStorage) {
+	if n.config.Self.ServesReads() {
 		storage := n.replica.Load()
 		if storage == nil {
 			return errors.New("loading the data directory")
 		}
-		if err := storage.Ready(); err != nil {
+		if err := (*storage).Ready(); err != nil {
 			return err
 		}
 	}

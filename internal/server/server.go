@@ -15,7 +15,6 @@ import (
 	"github.com/feeddb/feeddb/internal/config"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/meta"
-	"github.com/feeddb/feeddb/internal/replica"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/security"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -43,8 +42,8 @@ type node struct {
 	faults      *fault.Injector
 	transport   *transport.Transport
 	meta        *meta.Service
-	router      *router.Router               // Nil without the router role.
-	replica     atomic.Pointer[replica.Node] // Nil until a storage node has opened its data.
+	router      *router.Router              // Nil without the router role.
+	replica     atomic.Pointer[shardHolder] // Nil until a storage or reader node has opened its data.
 }
 
 // Run runs a node until ctx is done or the node fails.

@@ -4,6 +4,8 @@ package shardmap
 import (
 	"cmp"
 	"slices"
+
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 // NodeID names a node, such as "a-storage-0".
@@ -17,6 +19,8 @@ const (
 	RoleRouter  Role = "router"
 	RoleStorage Role = "storage"
 	RoleMeta    Role = "meta"
+	// RoleReader serves queries from a read-only copy of one storage node. It excludes RoleStorage.
+	RoleReader Role = "reader"
 )
 
 // Node is one process of the cluster.
@@ -30,6 +34,8 @@ type Node struct {
 	// URL is the base URL of the node's HTTP interface.
 	URL string `json:"url"`
 
+	// Source is the storage node that a reader copies.
+	Source NodeID `json:"source,omitempty" yaml:"-"`
 	// IsDraining marks a node that hands over its replicas and then leaves the map.
 	IsDraining bool `json:"is_draining,omitempty"`
 	// IsDead marks a node whose data has been given up. It is cleared if the node returns.
@@ -37,6 +43,9 @@ type Node struct {
 	// Successor, if set, receives the replicas and the meta role of this draining node.
 	Successor NodeID `json:"successor,omitempty"`
 }
+
+// ServesReads reports whether the node answers routers' queries.
+func (n Node) ServesReads() bool { return n.HasRole(RoleStorage) || n.HasRole(RoleReader) }
 
 // IsActive reports whether the node may be given replicas.
 func (n Node) IsActive() bool { return !n.IsDraining && !n.IsDead }
@@ -59,4 +68,25 @@ func (m *Map) FindNode(id NodeID) (Node, bool) {
 		return Node{}, false
 	}
 	return m.Nodes[index], true
+}
+
+// ListReaders returns the readers that copy the storage node source.
+func (m *Map) ListReaders(source NodeID) (readers []NodeID) {
+	for _, node := range m.Nodes {
+		if node.Source == source {
+			readers = append(readers, node.ID)
+		}
+	}
+	return readers
+}
+
+// ListReadableShards returns the shards of which a node, or a reader's source, is an active full replica.
+func (m *Map) ListReadableShards(id NodeID) (shards shard.Set) {
+	node, _ := m.FindNode(id)
+	for index, replicas := range m.Shards {
+		if slices.Contains(replicas.Full, cmp.Or(node.Source, id)) {
+			shards.Add(shard.ID(index))
+		}
+	}
+	return shards
 }

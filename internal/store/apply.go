@@ -45,6 +45,9 @@ func (s *Store) Apply(entries []stream.Entry) error {
 	if err := s.limitBufferedBytes(); err != nil {
 		return err
 	}
+	if s.options.BeforeApply != nil {
+		s.options.BeforeApply(entries)
+	}
 	window := applyWindowPool.Get().(*applyWindow)
 	defer applyWindowPool.Put(window)
 	for chunk := range slices.Chunk(entries, windowSize) {

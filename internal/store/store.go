@@ -28,6 +28,7 @@ import (
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/store/listcache"
+	"github.com/feeddb/feeddb/internal/stream"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -49,6 +50,8 @@ type Options struct {
 	Now      func() time.Time // The wall clock by which set elements expire.
 	Logger   *slog.Logger
 	Registry prometheus.Registerer
+	// BeforeApply, if set, receives the argument of every Apply. It must not keep it.
+	BeforeApply func([]stream.Entry)
 
 	// WriteBufferBytes is the size of the buffered changes at which the store starts a checkpoint
 	// by itself. Apply blocks at three times that. Default 64 MiB.

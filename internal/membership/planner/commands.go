@@ -16,6 +16,7 @@ func AddNode(current *shardmap.Map, id shardmap.NodeID, live map[shardmap.NodeID
 	if err := addDraftNode(next, id, live); err != nil {
 		return nil, err
 	}
+	placement.AssignSources(next)
 	return finishDraft(current, next), nil
 }
 
@@ -31,7 +32,7 @@ func addDraftNode(next *shardmap.Map, id shardmap.NodeID, live map[shardmap.Node
 	case existing != nil && existing.Region != added.Region:
 		return newConflict("node %s cannot move from region %q to %q; give it a new id", id, existing.Region, added.Region)
 	case existing != nil:
-		added.Roles = existing.Roles
+		added.Roles, added.Source = existing.Roles, existing.Source
 		*existing = added
 	case added.HasRole(shardmap.RoleStorage) && !slices.Contains(next.Regions, added.Region):
 		return newConflict("storage node %s is in region %q; expected one of %q", id, added.Region, next.Regions)

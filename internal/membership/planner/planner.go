@@ -65,6 +65,7 @@ func (p *Planner) PlanNextMap(current *shardmap.Map, observation Observation) *s
 		previous, _ := current.FindNode(node.ID)
 		return node.IsDraining && !previous.HasRole(shardmap.RoleMeta) && ListShards(next, node.ID).IsEmpty()
 	})
+	placement.AssignSources(next)
 	if next = finishDraft(current, next); next == current && IsSettled(current) {
 		p.settled = current
 	}
