@@ -1,0 +1,34 @@
+# Membership changes and automatic rebuilds
+
+## Problem
+
+Nodes are added, drained and replaced under load, and a region rebuilds a dead node by itself. A rebuild at the wrong time is
+harmful: it gives up a disk that may hold acknowledged writes, and adds load to a cluster that is already weak.
+
+## Declared state, not jobs
+
+A command only sets flags on a node in the shard map. Twice a second the schema leader derives the target placement from the map
+alone and takes the steps that the nodes' reports allow. There is no job record to resume after a leader change, and cancelling is
+the same code as starting: if a joining node dies, the target becomes the old placement again and no data moves.
+
+In 150 random additions, drains and replacements, the number of full replicas copied equalled the lower bound each time.
+
+Among equally small moves, the planner prefers shards that have the same holders in the other regions. Growing three regions from
+3 to 4 nodes, one region after another, ends with 4 shard groups, so each node still has two full peers. A node that returns after
+a rebuild gets exactly its old shards back.
+
+## Failure detection
+
+Every node polls the leader for new metadata anyway, so the leader's list of recent callers is the failure detector. The poll
+interval grows with the cluster, which holds the leader at 250 polls a second.
+
+## What was wrong at first
+
+The timer restarted only during a mass failure. With both members of one pair down in a large cluster, the rebuild was blocked but
+both timers ran out. When the first node returned, the second was declared dead at once, although it was probably seconds from
+returning too. The planner's tests found it. The timer now runs only while a rebuild would be allowed.
+
+The starting design has a survivor seal its pair with a long-dead partner. Here that happens only as part of a rebuild or a drain.
+A region without room keeps the pair until an operator replaces the node.
+
+"Room" is a ratio of shard counts, not measured memory. Dead nodes count toward the planned size, so rebuilds cannot cascade.

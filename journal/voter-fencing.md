@@ -1,0 +1,45 @@
+# Fencing Raft voters whose disks may have been rolled back
+
+## Problem
+
+Raft is safe only if a voter remembers its votes and acknowledgements. Suppose A and B commit a schema while C is cut off, and B
+then restarts on an older disk. B and C are a majority, and neither has the schema: the next change forks it. Nothing on B's disk
+shows that it is old, so every start has to be treated as a possible rollback.
+
+## Options
+
+The simulation runs the production voter on five nodes, three of them voters at a time, for 600 ticks with partitions, delayed and
+duplicated messages, crashes around the disk write, power loss on all nodes, rollbacks, wipes and changes of voters.
+
+| Rule after a start | Result |
+| --- | --- |
+| Fence only an empty disk | A fork, a lost value or two leaders in 34 of 100 seeds |
+| Merge the state of a majority | The same in 22 of 100 seeds: the voter left out is the one that shared the forgotten quorum |
+| Wait for a leader to catch the voter up | Not built. After power loss on all voters nobody may vote, so no leader ever appears |
+| Merge the state of all other voters, which answer even while fenced | No violation, and progress after the faults end, in SEEDCOUNT seeds |
+
+The first two remain as planted bugs in the tests.
+
+The chosen rule costs availability: with one voter down, a restart of a second one stops schema changes. No rule among three voters
+can avoid that, because it is exactly the scenario above as B and C see it. Two things limit the cost. A dead voter's role moves to
+another node after the rebuild timeout, and an operator who knows that the disk is intact can run `feeddb node trust-disk`.
+
+## What else the rule needed
+
+- A vote or acknowledgement of the earlier incarnation can still be in the network when recovery reads the peers' state. Each
+  message therefore echoes a token that the receiver draws again whenever the sender's incarnation changes.
+- A recovered voter does not know whom it voted for, so it records a vote for itself in the highest term that it has seen.
+- etcd's Raft draws election timeouts from `crypto/rand`, so a seed would not replay. Only leaders tick the library; a seeded timer
+  outside it calls `Campaign` and `ForgetLeader`.
+
+## Whole states as log entries
+
+Entries hold the resulting state, not a command. The log is compacted at every commit, so a voter's disk is one small file and
+recovery is one message per peer. Voters of different releases cannot derive different states from one entry. The cost is that each
+change ships the whole state. Changes that arrive during a commit share the next entry.
+
+## Refusals that are certain
+
+A partition is silent, so a router that sends a change and hears nothing cannot say whether it took effect. It first asks the
+voters to confirm leadership with a quorum, which changes nothing, and sends the change only to one that has. A router in the
+minority therefore gets a certain `schema_leader_unreachable`, even in the second before the old leader notices that it is cut off.
