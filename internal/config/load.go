@@ -102,6 +102,8 @@ func (t *Tuning) Validate() error {
 		return fmt.Errorf("--retry-window %v is below the minimum of 1s", t.RetryWindow)
 	case t.RebuildTimeout < 0:
 		return fmt.Errorf("--rebuild-timeout %v is negative", t.RebuildTimeout)
+	case !(t.RebuildMaxGrowth >= 1):
+		return fmt.Errorf("--rebuild-max-growth %v must be at least 1", t.RebuildMaxGrowth)
 	case t.SlowQueryThreshold < 0:
 		return fmt.Errorf("--slow-query-threshold %v is negative", t.SlowQueryThreshold)
 	case t.BatchInterval < 0 || t.BatchInterval > maxBatchInterval:

@@ -48,6 +48,7 @@ func (s Security) IsEnabled() bool { return s != Security{} }
 type Tuning struct {
 	RetryWindow        time.Duration
 	RebuildTimeout     time.Duration
+	RebuildMaxGrowth   float64
 	SlowQueryThreshold time.Duration
 	BatchInterval      time.Duration
 	BlockCacheMiB      int64
@@ -60,6 +61,7 @@ type Tuning struct {
 func (t *Tuning) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&t.RetryWindow, "retry-window", 24*time.Hour, "age up to which an op_id is accepted and deduplicated; the same on every node")
 	flags.DurationVar(&t.RebuildTimeout, "rebuild-timeout", 10*time.Minute, "time after which a dead node's shards are rebuilt in its region; 0 disables rebuilding")
+	flags.Float64Var(&t.RebuildMaxGrowth, "rebuild-max-growth", 1.5, "`factor` by which rebuilds may raise the shard count of a region's remaining nodes")
 	flags.DurationVar(&t.SlowQueryThreshold, "slow-query-threshold", 40*time.Millisecond, "duration from which a router logs a query; 0 disables the log")
 	flags.DurationVar(&t.BatchInterval, "batch-interval", time.Millisecond, "time between two writes on a busy connection between nodes; 0 lowers latency and costs CPU")
 	flags.Int64Var(&t.BlockCacheMiB, "block-cache-mib", 64, "size of a storage node's disk block cache, in MiB")
@@ -78,7 +80,7 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	addPath(&n.DataDirectory, "data-dir", "directory of this node's data (required)")
 	flags.StringVar(&n.Self.Region, "region", "", "region of this node (default: from the topology)")
 	flags.StringVar(&n.Self.Machine, "machine", "", "failure domain inside the region (default: from the topology, or the host of --address)")
-	flags.StringSliceVar(&n.roleNames, "roles", nil, "any of router, storage and meta (default: from the topology, or router,storage)")
+	flags.StringSliceVar(&n.roleNames, "roles", nil, "any of router, storage, reader and meta (default: from the topology, or router,storage)")
 	flags.StringVar(&n.Self.Address, "address", "", "`host:port` at which other nodes reach this node (default: from the topology)")
 	flags.StringVar(&n.Self.URL, "url", "", "`URL` at which clients reach this node (default: from the topology, or the port below that of --address)")
 	flags.StringVar(&n.PeerListen, "peer-listen", "", "`host:port` to listen on for other nodes (default: loopback, on the port of --address)")

@@ -95,7 +95,7 @@ func (n *node) startMembership(ctx context.Context) error {
 		return err
 	}
 	options := membership.Options{
-		Meta: n.meta, Transport: n.transport, Planner: planner.Options{RebuildTimeout: n.config.RebuildTimeout},
+		Meta: n.meta, Transport: n.transport, Planner: planner.Options{RebuildTimeout: n.config.RebuildTimeout, MaxRebuildGrowth: n.config.RebuildMaxGrowth},
 		Logger: n.logger, Registry: n.registry,
 	}
 	if storage := n.replica.Load(); storage != nil {
