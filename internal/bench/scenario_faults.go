@@ -34,6 +34,8 @@ func listFaultScenarios() []scenario {
 		newNodeScenario("kill-node", "a storage node is killed, then restarted", (*localcluster.Cluster).Kill, (*localcluster.Cluster).Restart),
 		newNodeScenario("pause-node", "a storage node is paused, then resumed", (*localcluster.Cluster).Pause, (*localcluster.Cluster).Resume),
 		newNodeScenario("slow-disk", "a storage node's fsyncs take 500 ms", setSyncDelay(500*time.Millisecond), setSyncDelay(0)),
+		newOperationScenario("rolling-restart", "each storage node is restarted once it is safe to stop", (*session).restartStorageInTurn),
+		newOperationScenario("add-drain", "a storage node is added, then drained", (*session).addAndDrainNode),
 		newScenario("lose-region", "a region is killed, and its traffic moves to the others", (*session).buildRegionLossPhases),
 		newBreakerScenario("packet-loss", "5% packet loss on every link between nodes", func(_ context.Context, s *session) error {
 			return s.cluster.local.SetPacketLoss(fault.AllNodes, 0.05)

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/query"
@@ -55,6 +56,7 @@ type Service struct {
 	reads         *scheduler[call]
 	inspections   *scheduler[call] // Digests and status, which never take a worker from reads.
 	longQueries   sync.Map         // Has the QueryID of each running search that has yielded.
+	isClosed      atomic.Bool
 	standingQueue standingQueueDetector
 	queueDelay    prometheus.Histogram
 	refusals      *prometheus.CounterVec
@@ -95,8 +97,10 @@ func Start(options Options) *Service {
 	return s
 }
 
-// Close waits for the calls in progress. Later calls are refused.
+// Close waits for the calls in progress. Later reads are answered with no shard in service, so that
+// routers fail over at once. A refusal for overload would draw on their budget for hedges.
 func (s *Service) Close() {
+	s.isClosed.Store(true)
 	s.reads.close()
 	s.inspections.close()
 }
@@ -104,7 +108,11 @@ func (s *Service) Close() {
 func (s *Service) handleRead(method transport.Method, handle handlerFunc) {
 	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
 	s.Transport.Handle(method, func(request *transport.Request) {
-		if !s.reads.submit(call{request, handle}) {
+		switch {
+		case s.reads.submit(call{request, handle}):
+		case s.isClosed.Load():
+			request.Reply(new(storageapi.QueryReply).AppendTo(nil))
+		default:
 			s.recordRefusal(errOverloaded)
 			request.Reply(overloadedReply)
 		}
