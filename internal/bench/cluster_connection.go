@@ -21,6 +21,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -81,15 +82,16 @@ func (c *httpConnection) openSocket() (err error) {
 }
 
 func (c *httpConnection) dialRouter(endpoint int) error {
-	routerURL, dialer := c.cluster.routerURLs[endpoint], &net.Dialer{Timeout: dialTimeout}
+	routerURL := c.cluster.routerURLs[endpoint]
 	address := net.JoinHostPort(routerURL.Hostname(), cmp.Or(routerURL.Port(), routerURL.Scheme))
-	dial := dialer.Dial
-	if routerURL.Scheme == "https" {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: c.cluster.options.TLS}).Dial
-	}
-	socket, err := dial("tcp", address)
+	socket, err := net.DialTimeout("tcp", address, dialTimeout)
 	if err != nil {
 		return err
+	}
+	if socket = rawsocket.Wrap(socket); routerURL.Scheme == "https" {
+		config := cmp.Or(c.cluster.options.TLS.Clone(), &tls.Config{})
+		config.ServerName = routerURL.Hostname()
+		socket = tls.Client(socket, config)
 	}
 	c.socket, c.isFailover = socket, endpoint != c.endpoint
 	c.reader.Reset(socket)
