@@ -89,10 +89,11 @@ type measurements struct {
 	LateAnswers []LateAnswer // The slowest ones.
 	WrongErrors []string
 	OtherErrors []string
-	// GeneratorCores is summed over the load generators. Seconds and Nodes are those of the first.
+	// GeneratorCores is summed over the load generators. The other fields are those of the first.
 	GeneratorCores float64
 	Seconds        float64
 	Nodes          []NodeResult
+	Machine        MachineResult
 }
 
 func newMeasurements(endpointCount int) measurements {

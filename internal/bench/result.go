@@ -55,9 +55,10 @@ type PhaseResult struct {
 	WriteLatency  []RegionWrites `json:"write_latency"`
 	VisibilityLag Percentiles    `json:"visibility_lag"`
 
-	Servers        NodeResult   `json:"servers"`
-	Nodes          []NodeResult `json:"nodes"`
-	GeneratorCores float64      `json:"generator_cores"`
+	Servers        NodeResult    `json:"servers"`
+	Nodes          []NodeResult  `json:"nodes"`
+	GeneratorCores float64       `json:"generator_cores"`
+	Machine        MachineResult `json:"machine"`
 
 	// Figures and Series are particular to the scenario. A series has one value per TimelineInterval.
 	Figures  map[string]float64   `json:"figures,omitempty"`
@@ -89,7 +90,7 @@ func (s *session) buildPhaseResult(run *phaseRun, m *measurements) *PhaseResult 
 		Queries:  m.Queries, SideQueries: m.SideQueries, Causes: m.Causes, LateAnswers: m.LateAnswers, OmissionSamples: m.OmissionSamples,
 		QueryLatency: m.QueryLatency.computePercentiles(), SendDelay: m.SendDelay.computePercentiles(), IdlePauses: m.IdlePauses.computePercentiles(),
 		Writes: m.Writes, VisibilityLag: m.VisibilityLag.computePercentiles(),
-		Servers: sumNodes(m.Nodes), Nodes: m.Nodes, GeneratorCores: m.GeneratorCores,
+		Servers: sumNodes(m.Nodes), Nodes: m.Nodes, GeneratorCores: m.GeneratorCores, Machine: m.Machine,
 		Figures: run.figures, Series: run.series, Timeline: m.Timeline, Errors: slices.Concat(m.WrongErrors, m.OtherErrors),
 	}
 	if !result.Servers.Unmeasured {

@@ -81,6 +81,7 @@ func writeUsage(output io.Writer, r *PhaseResult) {
 		writeRow(output, "per op", "%.1f us of server CPU", divide(cpuMicroseconds, float64(r.Writes.Acknowledged)))
 	}
 	writeRow(output, "load generator", "%.2f cores; send delay %v", r.GeneratorCores, r.SendDelay)
+	writeRow(output, "its machine", "%.2f cores idle, %.2f taken by the hypervisor", r.Machine.IdleCores, r.Machine.StolenCores)
 }
 
 func writeGates(output io.Writer, gates []Gate, errors []string) {

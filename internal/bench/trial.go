@@ -236,6 +236,7 @@ func (s *session) collectMeasurements(ctx context.Context, run *phaseRun, before
 	}
 	local.Seconds = run.end.Sub(run.start).Seconds()
 	local.Nodes, local.GeneratorCores = subtractUsage(before, after)
+	local.Machine = subtractMachineUsage(before, after)
 	s.pauses.recordPauses(&local.IdlePauses, run.start, run.end)
 	all, err := exchangeValues(ctx, s, &local)
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // usageReading is the resource usage of the servers and of this process at one time.
@@ -11,13 +13,35 @@ type usageReading struct {
 	nodes        []NodeUsage
 	time         time.Time
 	generatorCPU time.Duration
+	machine      procfs.CPUStat // Zero where there is no /proc.
 }
 
 func (s *session) readUsage(ctx context.Context) usageReading {
 	var usage syscall.Rusage
 	// Getrusage fails only for an invalid argument.
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return usageReading{time: time.Now(), generatorCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), nodes: s.system.ReadUsage(ctx)}
+	return usageReading{time: time.Now(), machine: readMachineCPU(), generatorCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), nodes: s.system.ReadUsage(ctx)}
+}
+
+func readMachineCPU() (total procfs.CPUStat) {
+	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
+		if stat, err := fileSystem.Stat(); err == nil {
+			total = stat.CPUTotal
+		}
+	}
+	return total
+}
+
+// MachineResult describes the cores of the load generator's machine during a phase.
+type MachineResult struct {
+	IdleCores float64 `json:"idle_cores"`
+	// StolenCores were runnable while the hypervisor ran something else.
+	StolenCores float64 `json:"stolen_cores"`
+}
+
+func subtractMachineUsage(before, after *usageReading) MachineResult {
+	seconds, a, b := after.time.Sub(before.time).Seconds(), after.machine, before.machine
+	return MachineResult{divide(a.Idle+a.Iowait-b.Idle-b.Iowait, seconds), divide(a.Steal-b.Steal, seconds)}
 }
 
 // NodeResult is what one server process used during a phase. Memory and files are read at its end.
