@@ -6,6 +6,7 @@ info:
     Ranked feeds and search over a sharded, multi-region database. Routers serve the paths under /v1/;
     every node serves /healthz, /readyz and /metrics. Unknown keys and URL parameters are errors.
     docs/api.md explains the semantics, the error codes and the limits.
+    The paths under /v1/backup/ are private to the backup and restore commands, and are not described here.
 security:
   - bearerToken: []
   - {} # A cluster on loopback needs no token.
