@@ -13,7 +13,7 @@ import (
 const (
 	// The bound of rank r is the score at rank r*factor, where factor falls from topRankFactor at
 	// the best rank, which most searches read, to bottomRankFactor at the worst.
-	topRankFactor    = 0.9
+	topRankFactor    = 0.97
 	bottomRankFactor = 0.25
 	// maxSlack limits the slack in score, for filters that correlate with it, such as a time window.
 	maxSlack = 2.0
@@ -32,7 +32,8 @@ func (r *Ranking) assignBounds(output *Segment, entries []buildEntry, start, end
 		rank := start + findStepStart(step)
 		bound := entries[rank].score()
 		if r.largestIncrement > 0 {
-			factor := 1 / (1/topRankFactor + (1/bottomRankFactor-1/topRankFactor)*math.Sqrt(float64(rank)/float64(len(entries))))
+			depth := float64(rank) / float64(len(entries))
+			factor := 1 / (1/topRankFactor + (1/bottomRankFactor-1/topRankFactor)*depth*depth)
 			bound = min(entries[int(float64(rank)*factor)].score(), bound+maxSlack, previousBound)
 		}
 		for firstUntied = max(firstUntied, rank); firstUntied < end && entries[firstUntied].score() == bound; {
