@@ -133,6 +133,9 @@ func BenchmarkMixed(b *testing.B) {
 	node := newBenchmarkNode(b, workload.ItemSchema())
 	node.loadItems(uint32(node.ItemCount))
 	feeds, searches := node.drawQueries(node.drawFeed, 4000), node.drawQueries(node.drawSearch, 20_000)
+	for _, feed := range feeds {
+		feed.scope.Limit = 28 // What a router asks of each of three nodes for 50 hits.
+	}
 	hot, random := node.index.findRanking(node.collection.FindProfile("hot")), node.NewRandom(2)
 	var (
 		feedMeter, searchMeter               queryMeter

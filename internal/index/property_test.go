@@ -178,6 +178,11 @@ func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 func (g *generator) checkRandomQuery() (hitCount int) {
 	plan, scope := g.drawQuery()
 	hits := g.checkSearch(plan, scope)
+	for range pick(g.Rand, 0, 4) { // A repeated filter gets a head.
+		if _, err := searchIndex(g.index, plan, scope); err != nil {
+			g.Fatal(err)
+		}
+	}
 	if len(hits) == 0 {
 		return 0
 	}

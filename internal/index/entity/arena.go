@@ -75,6 +75,7 @@ type arena struct {
 	mutex        sync.Mutex // Guards the fields below and stores to chunks.
 	chunkCount   int
 	mappings     [][]byte
+	lastSmall    []byte // The mapping of small.
 	small, large extent
 	freeLarge    [len(classBytes)][]Reference
 }
@@ -102,7 +103,11 @@ func (a *arena) allocateBlock() extent {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.small.next == a.small.end {
-		a.small = a.addMapping(offheap.Map(chunkBytes, a.small.end > 0))
+		mapping := offheap.Map(chunkBytes, a.lastSmall != nil) // A small collection gets small pages.
+		if a.lastSmall != nil {
+			offheap.AdviseHugePages(a.lastSmall)
+		}
+		a.small, a.lastSmall = a.addMapping(mapping), mapping
 	}
 	address, _ := a.small.take(blockBytes)
 	return extent{address, a.small.next}

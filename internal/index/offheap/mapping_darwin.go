@@ -6,7 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func adviseHugePages([]byte) {}
+// AdviseHugePages asks the kernel to back a result of Map with huge pages, which only Linux does.
+func AdviseHugePages([]byte) {}
 
 func allocateBlocks(file *os.File, size int64) error {
 	request := unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: size}

@@ -6,7 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func adviseHugePages(mapping []byte) {
+// AdviseHugePages asks the kernel to back a result of Map with huge pages.
+func AdviseHugePages(mapping []byte) {
 	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // Fails on a kernel without transparent huge pages.
 }
 

@@ -28,7 +28,10 @@ func (t *Table) Grow(rowCount int) {
 		panic(fmt.Sprintf("rowCount %d exceeds the table capacity of %d", rowCount, MaxRows))
 	}
 	for index := len(t.mappings); index<<chunkBits < rowCount; index++ {
-		// The first chunk has small pages, so that a small table occupies little memory.
+		// The first chunk starts with small pages, so that a small table occupies little memory.
+		if index == 1 {
+			AdviseHugePages(t.mappings[0])
+		}
 		mapping := Map(8*t.width<<chunkBits, index > 0)
 		t.mappings, t.chunks[index] = append(t.mappings, mapping), unsafe.Pointer(&mapping[0])
 	}

@@ -1,7 +1,6 @@
 package ranking
 
 import (
-	"math/bits"
 	"runtime"
 	"slices"
 
@@ -35,18 +34,6 @@ func (r *Ranking) buildAll(parallelism int) {
 	}
 }
 
-func (r *Ranking) flushMemtable(memtable *Memtable) {
-	slots := slices.Clone(memtable.slots[:memtable.length.Load()])
-	for index := range slots {
-		slots[index] = bits.RotateLeft32(slots[index], 1) // Sorting then makes the entries of one slot adjacent.
-	}
-	slices.Sort(slots)
-	slots = slices.CompactFunc(slots, func(a, b uint32) bool { return a>>1 == b>>1 })
-	build := build{Ranking: r, parallelism: 1, memtable: memtable}
-	build.collect(len(slots), memtable.generation, func(index int) uint32 { return bits.RotateLeft32(slots[index], -1) })
-	build.finish()
-}
-
 func (r *Ranking) mergeSegments(inputs []*Segment) {
 	entryCount := 0
 	for _, input := range inputs {
@@ -64,14 +51,14 @@ func (r *Ranking) mergeSegments(inputs []*Segment) {
 	build.finish()
 }
 
-// build replaces a memtable or segments with new segments that hold their current entries.
+// build replaces memtables or segments with new segments that hold their current entries.
 //
 // It locks no entity. One that is replaced meanwhile gets a generation above the build's,
 // so whatever the build has read of it ends up in an outdated entry.
 type build struct {
 	*Ranking
 	parallelism int
-	memtable    *Memtable
+	memtables   []*Memtable
 	inputs      []*Segment
 	generation  Generation
 	entries     offheap.Buffer[buildEntry]
@@ -236,7 +223,7 @@ func (b *build) publish(parts []*buildPart) bool {
 	}
 	next := &View{
 		Segments:  slices.DeleteFunc(slices.Clone(b.View().Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
-		Memtables: slices.DeleteFunc(slices.Clone(b.View().Memtables), func(memtable *Memtable) bool { return memtable == b.memtable }),
+		Memtables: slices.DeleteFunc(slices.Clone(b.View().Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
 	}
 	for _, part := range parts {
 		next.Segments = append(next.Segments, part.output)

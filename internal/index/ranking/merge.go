@@ -16,7 +16,7 @@ const (
 	buildNanoseconds = 1500
 	// maxMergeOutputs bounds the memory that a merge needs beside its inputs.
 	maxMergeOutputs = 4
-	// maxWaitingSegments is the number of mergeable segments at which writers merge by themselves.
+	// maxWaitingSegments is the number of mergeable segments at which flushes, and so writers, wait for a merge.
 	maxWaitingSegments = 64
 	// A segment is rebuilt if more than maxOutdatedSamples of sampleCount random entries are outdated.
 	sampleCount        = 128
@@ -32,13 +32,15 @@ func (r *Ranking) Maintain() {
 	r.store.Epochs.Exit(epoch)
 
 	r.mutex.Lock()
-	ratio := busyMergeRatio
-	if r.maintenanceStart == r.View().Generation() {
-		ratio = idleMergeRatio
-	}
+	isIdle := r.maintenanceStart == r.View().Generation() && r.flushCount == 0
 	r.maintenanceStart = r.View().Generation()
 	r.mutex.Unlock()
-	r.startMerges(ratio)
+	if isIdle {
+		r.startMerges(idleMergeRatio)
+		r.flushAtLeast(1)
+	} else {
+		r.startMerges(busyMergeRatio)
+	}
 }
 
 // sampleOutdatedEntries makes a segment that wastes much memory due for a rebuild.

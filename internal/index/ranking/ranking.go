@@ -46,19 +46,21 @@ func (p placement) sumLimit() float64 {
 // Ranking is the index of one rank profile. It is safe for concurrent use.
 type Ranking struct {
 	Scorer
-	store            *entity.Store
-	placements       *offheap.Table
-	largestIncrement float64
-	maxSegmentWeight int
-	view             atomic.Pointer[View]
-	isReady          atomic.Bool
-	isClosed         atomic.Bool
-	builds           sync.WaitGroup
+	store              *entity.Store
+	placements         *offheap.Table
+	largestIncrement   float64
+	maxSegmentWeight   int
+	view               atomic.Pointer[View]
+	searchedGeneration atomic.Uint64 // The open generation at the last search.
+	isReady            atomic.Bool
+	isClosed           atomic.Bool
+	builds             sync.WaitGroup
 
 	// mutex guards the fields below, appends to the open memtable, and stores to view and isClosed.
 	// It is acquired after an entity's lock. Searches never acquire it.
 	mutex            sync.Mutex
-	sealed           []*Memtable // Full memtables that no writer is flushing yet.
+	sealed           []*Memtable // Full memtables that no flush has claimed yet.
+	flushCount       int         // The number of running flushes.
 	mergeWeights     []int       // The input weights of the running merges.
 	maintenanceStart Generation  // The open generation at the previous call of Maintain.
 }
@@ -77,6 +79,16 @@ func (r *Ranking) IsReady() bool { return r.isReady.Load() }
 
 // HasConstantScores reports whether a score changes only when its entity is replaced.
 func (r *Ranking) HasConstantScores() bool { return r.largestIncrement == 0 }
+
+// BeginSearch returns the current view, and records that the ranking is in use.
+func (r *Ranking) BeginSearch() *View {
+	view := r.View()
+	if previous := r.searchedGeneration.Load(); previous < uint64(view.Generation()) &&
+		r.searchedGeneration.CompareAndSwap(previous, uint64(view.Generation())) && len(view.Memtables) > 2 {
+		go r.Flush()
+	}
+	return view
+}
 
 // View returns the current view. The caller is within an epoch of the store.
 func (r *Ranking) View() *View { return r.view.Load() }
@@ -146,28 +158,6 @@ func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (n
 	r.sealed = append(r.sealed, memtable)
 	r.view.Store(&View{Segments: view.Segments, Memtables: append(slices.Clone(view.Memtables), &Memtable{generation: memtable.generation + 1})})
 	return true
-}
-
-// Flush turns the sealed memtables into segments. It runs on the writer's goroutine, which bounds
-// their number by the number of writers. The caller holds no entity's lock.
-func (r *Ranking) Flush() {
-	for memtable := r.takeSealed(); memtable != nil; memtable = r.takeSealed() {
-		r.store.WaitForWriters() // Insert precedes the write of the row.
-		r.flushMemtable(memtable)
-		r.builds.Done()
-		r.startMerges(busyMergeRatio)
-	}
-}
-
-func (r *Ranking) takeSealed() (memtable *Memtable) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.sealed) == 0 || r.isClosed.Load() {
-		return nil
-	}
-	r.builds.Add(1)
-	memtable, r.sealed = r.sealed[0], r.sealed[1:]
-	return memtable
 }
 
 // Close stops the builds, and frees the memory once the current readers have exited.

@@ -18,6 +18,7 @@ type Generation uint64
 type View struct {
 	Segments  []*Segment
 	Memtables []*Memtable // In ascending generation order. Only the last one receives entries.
+	heads     headCache
 }
 
 // Generation returns the generation of the newest memtable.

@@ -9,11 +9,18 @@ import (
 )
 
 func (s *searcher) prepareExclusions() {
-	s.exclusions = append(s.exclusions[:0], s.plan.ExcludedIDs)
+	s.exclusions.reset()
+	s.addExclusion(s.plan.ExcludedIDs)
 	for _, list := range s.plan.ExcludedLists {
-		s.exclusions = append(s.exclusions, s.scope.ViewerList(list))
+		s.addExclusion(s.scope.ViewerList(list))
 	}
-	s.exclusions = slices.DeleteFunc(s.exclusions, func(list query.KeyList) bool { return list.Len() == 0 })
+}
+
+func (s *searcher) addExclusion(keys query.KeyList) {
+	if keys.Len() > 0 {
+		list := s.exclusions.allocate()
+		*list = exclusionList{keys: keys, starts: list.starts[:0]}
+	}
 }
 
 func (s *searcher) isInScope(fingerprint uint64) bool {
@@ -21,7 +28,7 @@ func (s *searcher) isInScope(fingerprint uint64) bool {
 }
 
 func (s *searcher) isExcluded(fingerprint uint64) bool {
-	return !s.isInScope(fingerprint) || slices.ContainsFunc(s.exclusions, func(list query.KeyList) bool { return list.Contains(fingerprint) })
+	return !s.isInScope(fingerprint) || slices.ContainsFunc(s.exclusions.allocated(), func(list *exclusionList) bool { return list.keys.Contains(fingerprint) })
 }
 
 // appendIncluded appends those of at most 64 candidates that are in the scope's shards and not excluded.
@@ -36,8 +43,8 @@ func (s *searcher) appendIncluded(included, candidates []candidate) []candidate 
 		}
 	}
 	mask := uint64(1)<<count - 1
-	for _, list := range s.exclusions {
-		mask &^= findKeys(list, fingerprints[:count])
+	for _, list := range s.exclusions.allocated() {
+		mask &^= list.findKeys(fingerprints[:count])
 	}
 	for ; mask != 0; mask &= mask - 1 {
 		included = append(included, candidates[bits.TrailingZeros64(mask)])
@@ -62,29 +69,48 @@ func (s *searcher) loadFingerprints(fingerprints []uint64, candidates []candidat
 	}
 }
 
-// findKeys returns a mask of those of at most 64 keys that a non-empty list contains.
-// The binary searches run in lockstep and without branches, so that their loads overlap.
-func findKeys(list query.KeyList, keys []uint64) (mask uint64) {
-	var buffer [64]int
-	positions := buffer[:len(keys)]
-	for length := list.Len(); length > 1; length -= length / 2 {
-		advancePositions(positions, keys, list, length/2)
-	}
-	for index, key := range keys {
-		_, isEqual := bits.Sub64(list.At(positions[index])^key, 1, 0)
-		mask |= isEqual << (index & 63)
-	}
-	return mask
+// exclusionList is a non-empty list of fingerprints.
+type exclusionList struct {
+	keys query.KeyList
+	// starts maps the top bits of a key to the index of the first key with those bits, if there is one.
+	// It is built once the lookups have cost about as much as building it does.
+	starts      []uint32
+	lookupCount int
 }
 
-//go:noinline
-func advancePositions(positions []int, keys []uint64, list query.KeyList, step int) {
-	positions = positions[:len(keys)]
-	for index, key := range keys {
-		position := positions[index]
-		if next := position + step; list.At(next) <= key {
-			position = next
-		}
-		positions[index] = position
+func (e *exclusionList) buildStarts() {
+	sizeBits := bits.Len(uint(2 * e.keys.Len()))
+	starts, keys, shift := slices.Grow(e.starts, 1<<sizeBits)[:1<<sizeBits], e.keys, uint(64-sizeBits)%64
+	clear(starts)
+	// A lookup reads two keys, so no entry is the last index.
+	starts[keys.At(keys.Len()-1)>>shift] = uint32(keys.Len() - 2)
+	for index := keys.Len() - 2; index >= 0; index-- {
+		starts[keys.At(index)>>shift] = uint32(index)
 	}
+	e.starts = starts
+}
+
+// findKeys returns a mask of those of at most 64 fingerprints that the list contains.
+func (e *exclusionList) findKeys(fingerprints []uint64) (mask uint64) {
+	keys := e.keys
+	if e.lookupCount += len(fingerprints); 32*e.lookupCount < keys.Len() || keys.Len() == 1 {
+		for index, fingerprint := range fingerprints {
+			mask |= uint64(toInt(keys.Contains(fingerprint))) << (index & 63)
+		}
+		return mask
+	}
+	if len(e.starts) == 0 {
+		e.buildStarts()
+	}
+	starts, shift := e.starts, uint(bits.LeadingZeros64(uint64(len(e.starts)))+1)%64
+	for index, fingerprint := range fingerprints {
+		start := int(starts[fingerprint>>shift])
+		first, second := keys.At(start), keys.At(start+1)
+		isListed := min(first^fingerprint, second^fingerprint) == 0
+		if fingerprint-second-1 < fingerprint&(1<<shift-1) { // second is lower and has the same top bits.
+			isListed = keys.Contains(fingerprint)
+		}
+		mask |= uint64(toInt(isListed)) << (index & 63)
+	}
+	return mask
 }

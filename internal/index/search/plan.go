@@ -29,11 +29,21 @@ type segmentPlan struct {
 	pending   checks
 	// usesColumns is set while one cursor reads all ranks and takes their boosts from the columns.
 	usesColumns bool
+	isHead      bool
 	// With lostBoost, no entry from lostRank on can reach the result.
 	lostBoost float64
 	lostRank  uint32
 	// What the segment has cost that a merge would save.
 	lookupCount, outdatedCount int
+}
+
+func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPlan {
+	plan := s.plans.allocate()
+	*plan = segmentPlan{
+		segment: target, rankCount: uint32(target.Len()), firstRank: firstRank,
+		clauses: plan.clauses[:0], matchRate: 1, lostRank: math.MaxUint32,
+	}
+	return plan
 }
 
 // openSegment plans a segment and queues its cursors.

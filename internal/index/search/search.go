@@ -32,7 +32,7 @@ type searcher struct {
 	timer   timer
 
 	rowFilters, recordFilters []condition
-	exclusions                []query.KeyList
+	exclusions                pool[exclusionList]
 	text                      text.Query
 	requiredTerms             []uint64 // Dictionary keys that every match has.
 	usedRecordBytes           int      // An estimate of the prefix of a record that the search reads.
@@ -42,7 +42,7 @@ type searcher struct {
 	candidateCount int
 	analyzer       text.Analyzer
 	buffer         []byte
-	keys           []uint64
+	keys, headKey  []uint64
 
 	// The batch that is being evaluated. words backs the Words of rows.
 	slots    []entity.Slot
@@ -72,7 +72,7 @@ func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *q
 	case plan.HasIDs:
 		s.searchIDs()
 	case order != nil:
-		s.view = order.View()
+		s.view = order.BeginSearch()
 		if isComplete := s.searchSegments(); !isComplete {
 			s.searchMemtables()
 		}

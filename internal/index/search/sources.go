@@ -1,7 +1,6 @@
 package search
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -14,73 +13,100 @@ import (
 // sourceSet holds the sources of a plan.
 type sourceSet struct {
 	// conditions holds the sources with a field that can raise a score, by ascending boost.
+	// The level of a condition is its index plus one; maxLevel stands for all further conditions.
 	conditions []condition
-	fields     []*entity.Field // The distinct fields of conditions, by descending boost.
+	fields     []sourceField // The distinct fields of conditions, by descending boost.
+	sorted     []*query.Source
 	keyCount   int
 	// fallbackBoost is the boost of an entity that matches no condition; -Inf if it is no candidate.
 	fallbackBoost, maxBoost float64
-
-	// levels maps the top bits of a term's hash to one more than the index of the last condition
-	// that may list the term, or to 0. maxLevel stands for all further conditions.
-	levels []uint8
-	shift  uint8
-	boosts [maxLevel + 1]float64 // The highest boost of each level.
+	boosts                  [maxLevel + 1]float64 // The highest boost of each level.
 }
 
 const maxLevel = math.MaxUint8
 
+// sourceField maps the top bits of a term's hash to the highest level that may list the term, or to 0.
+type sourceField struct {
+	*entity.Field
+	levels   []uint8
+	shift    uint8
+	keyCount int
+}
+
 // prepareSources reports whether any source can match.
 func (s *searcher) prepareSources() bool {
 	set, planned := &s.sources, s.plan.Sources
-	set.conditions, set.fields, set.keyCount, set.fallbackBoost = set.conditions[:0], set.fields[:0], 0, math.Inf(-1)
+	set.conditions, set.sorted, set.keyCount, set.fallbackBoost = set.conditions[:0], set.sorted[:0], 0, math.Inf(-1)
 	if len(planned) == 0 {
 		set.fallbackBoost = 0
 	}
 	for index := range planned {
-		if planned[index].Operator == query.OperatorAll {
-			set.fallbackBoost = max(set.fallbackBoost, planned[index].Boost)
+		switch source := &planned[index]; {
+		case source.Operator == query.OperatorAll:
+			set.fallbackBoost = max(set.fallbackBoost, source.Boost)
+		case source.Operator == query.OperatorIn && len(s.scope.ResolveKeys(&source.Condition)) > 0:
+			set.sorted = append(set.sorted, source)
 		}
 	}
-	for index := range planned {
-		if source := &planned[index]; source.Boost > set.fallbackBoost && source.Operator == query.OperatorIn {
-			if resolved := s.resolveCondition(&source.Condition, source.Boost); !resolved.matchesNothing() {
-				set.conditions, set.keyCount = append(set.conditions, resolved), set.keyCount+resolved.keys.Len()
-			}
+	slices.SortFunc(set.sorted, func(a, b *query.Source) int { return toInt(a.Boost > b.Boost) - toInt(a.Boost < b.Boost) })
+	for _, source := range set.sorted {
+		if source.Boost > set.fallbackBoost {
+			set.conditions = append(set.conditions, s.resolveCondition(&source.Condition, source.Boost))
 		}
 	}
-	slices.SortFunc(set.conditions, func(a, b condition) int { return cmp.Compare(a.boost, b.boost) })
-	for index := len(set.conditions) - 1; index >= 0; index-- {
-		if field := set.conditions[index].field; !slices.Contains(set.fields, field) {
-			set.fields = append(set.fields, field)
-		}
-	}
+	set.prepareFields()
 	set.assignLevels()
 	return !math.IsInf(set.maxBoost, -1)
 }
 
-func (s *sourceSet) assignLevels() {
-	const entriesPerKey = 32
-	sizeBits := min(bits.Len(uint(max(entriesPerKey*s.keyCount, 1<<16/ranking.MinTermHash))), 16)
-	s.levels, s.shift = slices.Grow(s.levels[:0], 1<<sizeBits)[:1<<sizeBits], uint8(16-sizeBits)
-	clear(s.levels)
-	s.boosts[0], s.maxBoost = s.fallbackBoost, s.fallbackBoost
-	for index := range s.conditions {
-		source, level := &s.conditions[index], uint8(min(index+1, maxLevel))
-		for position := range source.keys.Len() {
-			*s.findLevel(source.field, source.keys.At(position)) = level
+// findField returns the element of fields for field, which it adds if there is none.
+func (s *sourceSet) findField(field *entity.Field) *sourceField {
+	for index := range s.fields {
+		if s.fields[index].Field == field {
+			return &s.fields[index]
 		}
-		s.boosts[level], s.maxBoost, s.levels[ranking.OverflowHash>>s.shift] = source.boost, source.boost, level
+	}
+	s.fields = slices.Grow(s.fields, 1)[:len(s.fields)+1]
+	added := &s.fields[len(s.fields)-1]
+	added.Field, added.keyCount = field, 0
+	return added
+}
+
+func (s *sourceSet) prepareFields() {
+	const entriesPerKey = 32
+	s.fields = s.fields[:0]
+	for index := len(s.conditions) - 1; index >= 0; index-- {
+		s.findField(s.conditions[index].field).keyCount += s.conditions[index].keys.Len()
+	}
+	for index := range s.fields {
+		field := &s.fields[index]
+		sizeBits := min(max(bits.Len(uint(entriesPerKey*field.keyCount)), 11), 16)
+		field.levels, field.shift = slices.Grow(field.levels[:0], 1<<sizeBits)[:1<<sizeBits], uint8(16-sizeBits)
+		clear(field.levels)
+		s.keyCount += field.keyCount
 	}
 }
 
-func (s *sourceSet) findLevel(field *entity.Field, key uint64) *uint8 {
-	return &s.levels[ranking.HashTerm(entity.TermKey(field.ID, key))>>(s.shift%16)]
+func (s *sourceSet) assignLevels() {
+	s.boosts[0], s.maxBoost = s.fallbackBoost, s.fallbackBoost
+	for index := range s.conditions {
+		source, level := &s.conditions[index], uint8(min(index+1, maxLevel))
+		field, keys := s.findField(source.field), source.keys
+		for position := range keys.Len() {
+			*field.findLevel(keys.At(position)) = level
+		}
+		s.boosts[level], s.maxBoost, field.levels[ranking.OverflowHash>>field.shift] = source.boost, source.boost, level
+	}
+}
+
+func (f *sourceField) findLevel(key uint64) *uint8 {
+	return &f.levels[ranking.HashTerm(entity.TermKey(f.ID, key))>>(f.shift%16)]
 }
 
 // hasColumns reports whether columns can bound the boosts of a segment's entities.
 func (s *sourceSet) hasColumns(columns *ranking.Columns) bool {
-	for _, field := range s.fields {
-		if int(field.ID) >= len(columns.Terms) || columns.Terms[field.ID].Width == 0 {
+	for index := range s.fields {
+		if id := s.fields[index].ID; int(id) >= len(columns.Terms) || columns.Terms[id].Width == 0 {
 			return false
 		}
 	}
@@ -90,16 +116,17 @@ func (s *sourceSet) hasColumns(columns *ranking.Columns) bool {
 // findLevels stores the level of each rank in levels, which has the same length.
 func (s *sourceSet) findLevels(levels []uint8, ranks []uint32, columns *ranking.Columns) {
 	clear(levels)
-	for _, field := range s.fields {
-		column := &columns.Terms[field.ID]
+	for index := range s.fields {
+		column := &columns.Terms[s.fields[index].ID]
 		for element := range column.Width {
-			s.raiseLevels(levels, ranks, column.Hashes.Items[element:], column.Width)
+			s.fields[index].raiseLevels(levels, ranks, column.Hashes.Items[element:], column.Width)
 		}
 	}
 }
 
-func (s *sourceSet) raiseLevels(levels []uint8, ranks []uint32, hashes []uint16, stride int) {
-	table, shift := s.levels, s.shift%16
+//go:noinline
+func (f *sourceField) raiseLevels(levels []uint8, ranks []uint32, hashes []uint16, stride int) {
+	table, shift := f.levels, f.shift%16
 	levels = levels[:len(ranks)]
 	for index, rank := range ranks {
 		levels[index] = uint8(max(uint32(levels[index]), uint32(table[uint32(hashes[int(rank)*stride])>>shift])))
@@ -109,18 +136,16 @@ func (s *sourceSet) raiseLevels(levels []uint8, ranks []uint32, hashes []uint16,
 // findBoost returns the highest boost among the sources that an entity matches.
 func (s *searcher) findBoost(words []uint64, record entity.Record) float64 {
 	set, bestIndex := &s.sources, -1
-	for _, field := range set.fields {
-		if bestIndex == len(set.conditions)-1 {
-			break
-		}
+	for position := 0; position < len(set.fields) && bestIndex < len(set.conditions)-1; position++ {
+		field := &set.fields[position]
 		s.keys = field.AppendKeys(s.keys[:0], words, record)
 		for _, key := range s.keys {
-			index := int(*set.findLevel(field, key)) - 1
+			index := int(*field.findLevel(key)) - 1
 			if index == maxLevel-1 {
 				index = len(set.conditions) - 1
 				s.timer.spend(index * lookupNanoseconds)
 			}
-			for index > bestIndex && (set.conditions[index].field != field || !set.conditions[index].keys.Contains(key)) {
+			for index > bestIndex && (set.conditions[index].field != field.Field || !set.conditions[index].keys.Contains(key)) {
 				index--
 			}
 			bestIndex = max(bestIndex, index)

@@ -13,7 +13,7 @@ const (
 	lookupNanoseconds    = 25
 	cursorNanoseconds    = 80
 	candidateNanoseconds = 80
-	segmentNanoseconds   = 1000
+	segmentNanoseconds   = 3000
 )
 
 const (

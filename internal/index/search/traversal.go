@@ -4,11 +4,12 @@ import (
 	"math"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
 )
 
 const (
-	minBatchLength = 16
+	minBatchLength = 8
 	// One search in costSampleInterval reports its costs to the segments.
 	costSampleInterval = 16
 	// An entry whose entity scores this far below its bound is as useless as an outdated one.
@@ -17,6 +18,7 @@ const (
 
 // traversal is the state of the best-first search over all segments.
 type traversal struct {
+	head    *ranking.Head // Nil if the search reads the segments from their first ranks.
 	queue   taskQueue
 	tasks   []task
 	plans   pool[segmentPlan]
@@ -33,6 +35,7 @@ type traversal struct {
 }
 
 // task is a plan to open, a cursor to open (for a term, or for all ranks), or an open cursor.
+// The zero value stands for all segments behind a head.
 type task struct {
 	plan   *segmentPlan
 	term   *segment.Term
@@ -56,6 +59,9 @@ func (t *task) prioritize(rank, index uint32) queuedTask {
 }
 
 func (s *searcher) queueTask(added task, rank uint32) {
+	if rank >= added.plan.rankCount {
+		return
+	}
 	if queued := added.prioritize(rank, uint32(len(s.tasks))); queued.bound >= s.top.threshold {
 		s.queue.push(queued)
 		s.tasks = append(s.tasks, added)
@@ -66,18 +72,18 @@ func (s *searcher) queueTask(added task, rank uint32) {
 // many candidates, because a cache miss costs ten times less if it overlaps with others.
 // It returns true if it also covered the entities of the memtables.
 func (s *searcher) searchSegments() (isComplete bool) {
+	s.head = s.findHead()
 	s.resetTraversal()
 	defer s.reportCosts()
-	s.prefetchSegments()
-	for _, target := range s.view.Segments {
-		plan := s.plans.allocate()
-		*plan = segmentPlan{segment: target, rankCount: uint32(target.Len()), clauses: plan.clauses[:0], matchRate: 1, lostRank: math.MaxUint32}
-		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, 0)
+	if s.head != nil {
+		s.queueHead()
+	} else {
+		s.queueSegments()
 	}
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
-		missingCount := max(s.top.limit-len(s.top.hits), minBatchLength)
+		missingCount := s.estimateMissingCount()
 		// Rounds grow with proposed, which every round reads.
-		for end := len(s.proposed) + max(2*missingCount, len(s.proposed)/4); len(s.proposed) < end && s.hasTask(); {
+		for end := len(s.proposed) + max(2*missingCount, len(s.proposed)/4, 32); len(s.proposed) < end && s.hasTask(); {
 			s.runTask()
 		}
 		lowestBound := s.top.threshold
@@ -93,12 +99,30 @@ func (s *searcher) searchSegments() (isComplete bool) {
 	return false
 }
 
+// estimateMissingCount returns the number of candidates that probably completes the result.
+// A few too many cost less than a further batch, whose cache misses would overlap with nothing.
+func (s *searcher) estimateMissingCount() int {
+	missingCount := s.top.limit - len(s.top.hits)
+	return max(missingCount+missingCount/8+2, minBatchLength)
+}
+
 func (s *searcher) resetTraversal() {
 	s.queue, s.tasks, s.proposed, s.eligible = s.queue[:0], s.tasks[:0], s.proposed[:0], s.eligible[:0]
 	s.scannedCount, s.selectedCount = 0, 0
 	s.plans.reset()
 	s.clauses.reset()
 	s.cursors.reset()
+}
+
+func (s *searcher) queueSegments() {
+	s.prefetchSegments()
+	for index, target := range s.view.Segments {
+		firstRank := uint32(0)
+		if s.head != nil {
+			firstRank = s.head.ResumeRanks[index]
+		}
+		s.queueTask(task{plan: s.newPlan(target, firstRank), boost: s.sources.maxBoost}, firstRank)
+	}
 }
 
 // prefetchSegments overlaps the chains of cache misses with which opening each segment starts.
@@ -121,8 +145,10 @@ func (s *searcher) prefetchSegments() {
 func (s *searcher) reportCosts() {
 	if s.searchCount++; s.searchCount%costSampleInterval == 0 {
 		for _, plan := range s.plans.allocated() {
-			plan.segment.AddSearchCost(costSampleInterval*(toInt(plan.isOpen)*segmentNanoseconds+plan.lookupCount*lookupNanoseconds),
-				costSampleInterval*plan.outdatedCount*candidateNanoseconds)
+			if plan.isOpen && !plan.isHead {
+				plan.segment.AddSearchCost(costSampleInterval*(segmentNanoseconds+plan.lookupCount*lookupNanoseconds),
+					costSampleInterval*plan.outdatedCount*candidateNanoseconds)
+			}
 		}
 	}
 }
@@ -137,12 +163,15 @@ func (s *searcher) runTask() {
 	current := &s.tasks[first.index]
 	plan := current.plan
 	switch {
+	case plan == nil:
+		s.queue.pop()
+		s.queueSegments()
 	case first.bound == s.top.threshold && s.losesAllTies(plan, first.order-plan.segment.RankOffset, current.boost):
 		s.queue.pop()
 	case !plan.isOpen:
 		s.queue.pop()
 		s.openSegment(plan)
-	case plan.usesColumns && current.cursor != nil && s.shouldUsePostings(current.cursor):
+	case plan.usesColumns && !plan.isHead && current.cursor != nil && s.shouldUsePostings(current.cursor):
 		s.queue.pop()
 		plan.usesColumns, plan.firstRank = false, current.cursor.nextRank
 		s.queueSources(plan)
@@ -223,29 +252,29 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 	}
 }
 
-// sortEligible returns the eligible candidates in roughly descending order of their bounds, so that
+// sortRoughly returns candidates in roughly descending order of their bounds, so that
 // the threshold has risen before the worse ones would be evaluated. It is one pass of a bucket sort.
-func (s *searcher) sortEligible() []candidate {
+func (s *searcher) sortRoughly(candidates []candidate) []candidate {
 	const bucketCount = 128
 	lowest, highest := math.Inf(1), math.Inf(-1)
-	for _, candidate := range s.eligible {
+	for _, candidate := range candidates {
 		lowest, highest = min(lowest, candidate.bound), max(highest, candidate.bound)
 	}
 	if !(lowest < highest) {
-		return s.eligible
+		return candidates
 	}
 	var starts [bucketCount]uint32
 	scale := (bucketCount - 1) / (highest - lowest)
 	findStart := func(bound float64) *uint32 { return &starts[int((highest-bound)*scale)&(bucketCount-1)] }
-	for _, candidate := range s.eligible {
+	for _, candidate := range candidates {
 		*findStart(candidate.bound)++
 	}
 	start := uint32(0)
 	for bucket, count := range &starts {
 		starts[bucket], start = start, start+count
 	}
-	s.selected = slices.Grow(s.selected[:0], len(s.eligible))[:len(s.eligible)]
-	for _, candidate := range s.eligible {
+	s.selected = slices.Grow(s.selected[:0], len(candidates))[:len(candidates)]
+	for _, candidate := range candidates {
 		next := findStart(candidate.bound)
 		s.selected[*next] = candidate
 		*next++
@@ -255,9 +284,9 @@ func (s *searcher) sortEligible() []candidate {
 
 // evaluateEligible empties eligible. It returns true if searchZones has completed the search.
 func (s *searcher) evaluateEligible() (isComplete bool) {
-	for remaining := s.sortEligible(); len(remaining) > 0 && !s.timer.hasExpired; {
+	for remaining := s.sortRoughly(s.eligible); len(remaining) > 0 && !s.timer.hasExpired; {
 		batch := remaining[:0]
-		batchLength := min(max(s.top.limit-len(s.top.hits), s.candidateCount/4, minBatchLength/2), maxBatchLength)
+		batchLength := min(max(s.estimateMissingCount(), s.candidateCount/4), maxBatchLength)
 		for ; len(remaining) > 0 && len(batch) < batchLength; remaining = remaining[1:] {
 			if candidate := remaining[0]; candidate.bound >= s.top.threshold {
 				batch = append(batch, candidate)

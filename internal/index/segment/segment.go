@@ -42,6 +42,9 @@ type List struct {
 	Count  uint32
 }
 
+// NewEmpty returns a segment of length ranks that has no dictionary, so FindTerm must not be called.
+func NewEmpty(length int) Segment { return Segment{length: length} }
+
 // Len returns the number of ranks.
 func (s *Segment) Len() int { return s.length }
 
