@@ -15,7 +15,7 @@ import (
 
 // newLoadedFixture returns entityCount entities. Entity n has n views and was created at second n.
 func newLoadedFixture(t *testing.T, definition api.Schema, entityCount int) *fixture {
-	f := newFixture(t, definition, Options{ShardCount: 4})
+	f := newFixture(t, definition, Options{ShardCount: 4, MaxSegmentEntities: 20_000})
 	f.index.BeginLoad()
 	for number := range entityCount {
 		f.putEntity(fmt.Sprint("v", number), f.newValues(map[string]schema.Value{
@@ -105,6 +105,16 @@ func TestFilterFindsZerosOfAnAddedCounter(t *testing.T) {
 		f.addToCounters(fmt.Sprint("v", number), Delta{f.findField("likes"), 1})
 	}
 	f.checkSearch(&query.Plan{Profile: *f.collection.FindProfile("top"), Filters: []query.Condition{f.newRangeCondition("likes", 0, 0)}}, f.newScope(10))
+}
+
+func TestSelectiveFiltersWithSourcesOnLargeSegments(t *testing.T) {
+	f := newLoadedFixture(t, newTestSchema(), 30_000)
+	for number := range 30 {
+		f.checkSearch(&query.Plan{
+			Profile: *f.collection.FindProfile("top"), Text: fmt.Appendf(nil, "a%d b%d", number, number%4),
+			Sources: []query.Source{{Condition: f.newInCondition("language", "1"), Boost: 2}, {Condition: f.newInCondition("language", "2", "3", "4", "5", "6")}},
+		}, f.newScope(5))
+	}
 }
 
 func TestAddToCountersRefusesSaturation(t *testing.T) {

@@ -37,7 +37,8 @@ func newTestSchema() api.Schema {
 type generator struct {
 	*fixture
 	*rand.Rand
-	idCount int
+	idCount    int
+	newestTime int64 // In Unix seconds.
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -74,11 +75,11 @@ func (g *generator) drawValue(field schema.Field) schema.Value {
 	case schema.TypeBoolean:
 		return schema.BooleanValue(g.IntN(20) > 0)
 	case schema.TypeTimestamp:
-		return schema.TimestampValue(time.Unix(1_800_000_000-3600*g.Int64N(400), 0))
+		return schema.TimestampValue(time.Unix(g.newestTime-3600*g.Int64N(400), 0))
 	case schema.TypeKeyword:
 		return schema.StringValue(field.Type, fmt.Sprint("k", g.drawSkewed(map[bool]int{true: 6, false: 600}[field.Name == "language"])))
 	case schema.TypeKeywords:
-		return schema.KeywordsValue(strings.Fields(g.drawText(g.IntN(4), 1))...)
+		return schema.KeywordsValue(strings.Fields(g.drawText(g.IntN(4)+20*(g.IntN(200)/199), 1))...)
 	case schema.TypeText:
 		return schema.StringValue(field.Type, g.drawText(g.IntN(14)+400*(g.IntN(300)/299), 8))
 	case schema.TypeJSON:
@@ -149,7 +150,7 @@ func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 			plan.Profile = *plan.Profile.Previous
 		}
 	}
-	for range pick(g.Rand, 0, 0, 1, 3, 8) {
+	for range pick(g.Rand, 0, 0, 1, 3, 8+400*(g.IntN(60)/59)) {
 		operator := pick(g.Rand, query.OperatorIn, query.OperatorIn, query.OperatorIn, query.OperatorIn, query.OperatorAll)
 		boost := pick(g.Rand, 0, 1, 1, 2.5, 0.1, -8, 6*g.Float64(), 1e17*float64(g.IntN(8)/7))
 		plan.Sources = append(plan.Sources, query.Source{Condition: g.drawCondition(operator, scope), Boost: boost})
@@ -220,7 +221,7 @@ func TestSearchEqualsBruteForce(t *testing.T) {
 				definition.RankProfiles = nil
 			}
 			options := Options{ShardCount: pick(random, 5, 16), MaxSegmentEntities: pick(random, 0, 700, 3000)}
-			g := generator{newFixture(t, definition, options), random, []int{2000, 9000, 150}[seed%3]}
+			g := generator{newFixture(t, definition, options), random, []int{2000, 9000, 150}[seed%3], []int64{1_800_000_000, 20_000}[seed/4%2]}
 			if seed%2 == 1 {
 				g.index.BeginLoad()
 			}
@@ -229,11 +230,11 @@ func TestSearchEqualsBruteForce(t *testing.T) {
 			}
 			g.index.FinishLoad()
 			hitCount := 0
-			for round := range 300 {
+			for round := range 240 {
 				switch round {
-				case 150:
+				case 120:
 					g.changeSchema()
-				case 250:
+				case 200:
 					g.index.RemoveShard(1)
 					maps.DeleteFunc(g.entities, func(id string, _ []schema.Value) bool { return shard.ForEntity([]byte(id), g.shardCount) == 1 })
 				}
