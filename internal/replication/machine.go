@@ -104,6 +104,7 @@ type Machine struct {
 	firstSegment uint32       // The oldest segment that is not scheduled for truncation.
 	lastLocation wal.Location // Of the newest committed record.
 	appliedCount uint64
+	messageCount uint64
 
 	received    message // Reused by Receive.
 	entryBuffer []byte  // Reused by appendOp.

@@ -51,7 +51,8 @@ type dirtyPosition struct {
 
 func (m *Machine) getPeer(id shardmap.NodeID) *peer {
 	if m.peersByID[id] == nil {
-		m.peersByID[id] = &peer{id: id, fetchTimeout: minFetchTimeout}
+		// The node may remember an earlier session with this incarnation, so sequence numbers must not restart.
+		m.peersByID[id] = &peer{id: id, acceptedAt: m.now, sentSequence: m.messageCount, fetchTimeout: minFetchTimeout}
 		m.peers = append(m.peers, m.peersByID[id])
 	}
 	return m.peersByID[id]
@@ -103,6 +104,7 @@ func (m *Machine) newHeader(receiverIncarnation uint64, echo, echoDelay time.Dur
 func (m *Machine) queueMessage(to shardmap.NodeID, buffer []byte) {
 	m.actions.Messages = append(m.actions.Messages, Message{To: to, Body: buffer[len(m.messageBuffer):]})
 	m.messageBuffer = buffer
+	m.messageCount++
 }
 
 // sendMessage sends a peer all that is queued for it. An unreachable peer gets only a hello.

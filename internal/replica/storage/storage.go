@@ -16,7 +16,7 @@ import (
 	"github.com/feeddb/feeddb/internal/wal"
 )
 
-// scanFactor bounds the bytes that one fetch scans, as a multiple of the bytes that it may return.
+// scanFactor bounds the bytes that one read scans after its first entry, as a multiple of the bytes that it may return.
 const scanFactor = 8
 
 // Store is the merged state of a node's shards. InstallSnapshot and DropShard are atomic and durable.
@@ -107,8 +107,10 @@ func (s *Storage) Read(plan *replication.ReadPlan) ([]replication.Run, error) {
 		runtime.Gosched() // Queries go first.
 		var size int
 		size, decodeErr = plan.Collect(record)
-		plan.From, collectedSize, scannedSize = location, collectedSize+size, scannedSize+len(record)
-		return decodeErr == nil && !plan.IsComplete() && collectedSize < limit && (scannedSize < scanFactor*limit || collectedSize == 0)
+		if plan.From, collectedSize = location, collectedSize+size; collectedSize > 0 {
+			scannedSize += len(record)
+		}
+		return decodeErr == nil && !plan.IsComplete() && collectedSize < limit && scannedSize < scanFactor*limit
 	})
 	return plan.TakeCollected(), errors.Join(err, decodeErr)
 }
