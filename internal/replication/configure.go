@@ -138,11 +138,12 @@ func (m *Machine) setLinks(replica *replica, links []*link) {
 // indexLinks rebuilds each peer's list of links, and removes the peers that have none.
 func (m *Machine) indexLinks() {
 	for _, peer := range m.peers {
-		peer.links = peer.links[:0]
+		peer.links, peer.linksByKey = peer.links[:0], make([]*link, 4*len(m.shardMap.Shards))
 	}
 	for _, replica := range m.replicas {
 		for _, link := range replica.links {
 			link.peer.links = append(link.peer.links, link)
+			link.peer.linksByKey[newLinkKey(link.getKey().receiverSlot(), replica.slot.kind())] = link
 		}
 	}
 	m.peers = slices.DeleteFunc(m.peers, func(peer *peer) bool {

@@ -65,7 +65,11 @@ func (h *header) read(reader *codec.Reader) {
 // linkKey names a link on the wire: the sender's slot times two, plus the kind of the receiver's replica.
 type linkKey uint16
 
-func (l *link) getKey() linkKey                { return linkKey(l.replica.slot)<<1 | linkKey(l.member.Kind) }
+func newLinkKey(sender slot, receiver shardmap.Kind) linkKey {
+	return linkKey(sender)<<1 | linkKey(receiver)
+}
+
+func (l *link) getKey() linkKey                { return newLinkKey(l.replica.slot, l.member.Kind) }
 func (k linkKey) senderSlot() slot             { return slot(k >> 1) }
 func (k linkKey) receiverSlot() slot           { return newSlot(k.senderSlot().shard(), shardmap.Kind(k&1)) }
 func readLinkKey(reader *codec.Reader) linkKey { return linkKey(reader.Bounded(2*maxSlot + 1)) }

@@ -13,8 +13,9 @@ import (
 // Each numbered message carries every position that changed since the last. While none is lost,
 // the receiver therefore knows at least what the sender had committed at the echoed time.
 type peer struct {
-	id    shardmap.NodeID
-	links []*link
+	id         shardmap.NodeID
+	links      []*link
+	linksByKey []*link // Indexed by the linkKey that the peer sends.
 
 	incarnation uint64        // 0 until the first handshake.
 	acceptedAt  time.Duration // When incarnation was first heard.

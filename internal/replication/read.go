@@ -133,7 +133,7 @@ func (m *Machine) PlanRead(from shardmap.NodeID, body []byte) (*ReadPlan, error)
 	}
 	for _, requested := range intervals {
 		if replica := m.findReplica(requested.key.receiverSlot()); replica != nil && !replica.isDropping {
-			if index, found := replica.searchStream(requested.origin); found {
+			if index, found := slices.BinarySearch(replica.origins, requested.origin); found {
 				plan.add(replica.streams[index], requested.key.senderSlot(), requested.after, requested.through)
 			}
 		}

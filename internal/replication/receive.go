@@ -128,32 +128,28 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 	}
 	peer.receivedSequence = received.sequence
 	for _, position := range received.positions {
-		if link := m.findLink(peer, position.key, received.epoch); link != nil {
+		if link := peer.findLink(position.key, received.epoch); link != nil {
 			m.receivePosition(link, position)
 		}
 	}
 	for index := range received.statuses {
-		if link := m.findLink(peer, received.statuses[index].key, received.epoch); link != nil && peer.isInOrder {
+		if link := peer.findLink(received.statuses[index].key, received.epoch); link != nil && peer.isInOrder {
 			m.receiveStatus(link, &received.statuses[index], received.echo)
 		}
 	}
 	for index := range received.runs {
 		run := &received.runs[index]
-		key := linkKey(newSlot(run.Shard(), shardmap.KindFull))<<1 | linkKey(run.slot.kind())
-		if link := m.findLink(peer, key, received.epoch); link != nil {
+		key := newLinkKey(newSlot(run.Shard(), shardmap.KindFull), run.slot.kind())
+		if link := peer.findLink(key, received.epoch); link != nil {
 			m.receivePushedRun(link, run)
 		}
 	}
 }
 
 // findLink returns nil if the sender, at its map epoch, was not the member that this node knows.
-func (m *Machine) findLink(peer *peer, key linkKey, epoch uint64) *link {
-	if replica := m.findReplica(key.receiverSlot()); replica != nil {
-		for _, link := range replica.links {
-			if link.peer == peer && link.member.Kind == key.senderSlot().kind() && epoch >= link.joinEpoch {
-				return link
-			}
-		}
+func (p *peer) findLink(key linkKey, epoch uint64) *link {
+	if int(key) < len(p.linksByKey) && p.linksByKey[key] != nil && epoch >= p.linksByKey[key].joinEpoch {
+		return p.linksByKey[key]
 	}
 	return nil
 }

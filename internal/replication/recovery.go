@@ -32,7 +32,7 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 		case itemReplica:
 			replica := m.getReplica(next.slot)
 			if next.flags&replicaCreated != 0 {
-				replica.streams = nil
+				replica.streams, replica.origins = nil, nil
 			}
 			replica.isLogged, replica.joinEpoch, replica.isInitialized = true, next.joinEpoch, next.flags&replicaInitialized != 0
 		case itemNode:

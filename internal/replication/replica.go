@@ -25,8 +25,9 @@ func (s slot) kind() shardmap.Kind                 { return shardmap.Kind(s & 1)
 type replica struct {
 	slot      slot
 	joinEpoch uint64
-	origin    stream.Origin  // Of the stream to which this replica appends writes.
-	streams   []*streamState // Sorted by origin.
+	origin    stream.Origin   // Of the stream to which this replica appends writes.
+	streams   []*streamState  // Sorted by origin.
+	origins   []stream.Origin // Those of streams, so that a search touches one cache line.
 
 	// These fields follow the shard map.
 	layout      shardmap.Replicas
@@ -63,21 +64,11 @@ func (r *replica) hasUncommitted() bool {
 	return slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.appended > s.committed })
 }
 
-func (r *replica) searchStream(origin stream.Origin) (index int, found bool) {
-	for high := len(r.streams); index < high; {
-		if middle := (index + high) / 2; r.streams[middle].origin < origin {
-			index = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return index, index < len(r.streams) && r.streams[index].origin == origin
-}
-
 // getStream returns the stream of origin, which it creates if necessary.
 func (r *replica) getStream(origin stream.Origin) *streamState {
-	index, found := r.searchStream(origin)
+	index, found := slices.BinarySearch(r.origins, origin)
 	if !found {
+		r.origins = slices.Insert(r.origins, index, origin)
 		r.streams = slices.Insert(r.streams, index, &streamState{replica: r, origin: origin, remotes: make([]remotePosition, len(r.links))})
 	}
 	return r.streams[index]
@@ -135,13 +126,14 @@ type indexPoint struct {
 // Invariant: floor <= committed <= appended. The log holds the entries in (floor, committed].
 // The entries in (committed, appended] are all in the batches of one lane, which keeps them in order.
 type streamState struct {
-	replica   *replica
-	origin    stream.Origin
-	floor     uint64
-	committed uint64
-	appended  uint64
-	lane      Lane
-	index     []indexPoint // Empty if floor == committed; otherwise index[0].after == floor.
+	replica    *replica
+	origin     stream.Origin
+	floor      uint64
+	committed  uint64
+	appended   uint64
+	lane       Lane
+	lastWindow wal.Location // Of the last point of index.
+	index      []indexPoint // Empty if floor == committed; otherwise index[0].after == floor.
 
 	remotes    []remotePosition // Indexed like replica.links.
 	originPeer *peer            // The peer that has pushed entries of this stream, if any.
@@ -167,8 +159,8 @@ func (s *streamState) commit(after, through uint64, location wal.Location) {
 		s.floor, s.committed, s.index = after, after, s.index[:0]
 	}
 	if through > s.committed {
-		if len(s.index) == 0 || s.index[len(s.index)-1].location>>indexWindowBits != location>>indexWindowBits {
-			s.index = append(s.index, indexPoint{s.committed, location})
+		if window := location >> indexWindowBits; len(s.index) == 0 || s.lastWindow != window {
+			s.index, s.lastWindow = append(s.index, indexPoint{s.committed, location}), window
 		}
 		s.committed = through
 	}
