@@ -102,8 +102,8 @@ func (m *Machine) HasBatch(laneID Lane) bool {
 }
 
 // TakeBatch returns the lane's next batch, or nil if there is none or the last is not committed.
-// The batch is valid until Commit. Taking a live batch also sends its new writes to the other
-// replicas, so that their fsyncs overlap the local one.
+// The batch is valid until Commit. Taking a live batch also sends its new writes to the replicas
+// that do not have them yet, so that their fsyncs overlap the local one.
 func (m *Machine) TakeBatch(laneID Lane) *Batch {
 	if !m.HasBatch(laneID) {
 		return nil

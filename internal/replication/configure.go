@@ -124,7 +124,7 @@ func (m *Machine) setLinks(replica *replica, links []*link) {
 	for _, link := range slices.Concat(replica.links, links) {
 		link.peer.restartSession()
 	}
-	replica.links, replica.logPartners = links, 0
+	replica.links, replica.logPartners, replica.nearestPartner = links, 0, nil
 	for index, link := range links {
 		if !link.isFull() && link.pairIndex >= 0 {
 			replica.logPartners |= 1 << index

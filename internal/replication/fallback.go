@@ -26,11 +26,9 @@ func (l *link) isFallbackTarget() bool {
 // advanceFallback uses the log replica from when a sample is late until one is confirmed in time.
 func (m *Machine) advanceFallback(replica *replica) {
 	state := &replica.fallback
-	hasFullPartner, roundTrip := false, maxFallbackRoundTrip
-	for _, link := range replica.links {
-		if link.canAcknowledge && link.isFull() && m.isReachable(link.peer) {
-			hasFullPartner, roundTrip = true, min(roundTrip, link.peer.roundTrip)
-		}
+	roundTrip := maxFallbackRoundTrip
+	if replica.nearestPartner = m.findNearestPartner(replica); replica.nearestPartner != nil {
+		roundTrip = min(roundTrip, replica.nearestPartner.roundTrip)
 	}
 	usesLog, isLate := state.usesLog, m.now-state.startedAt > fallbackDelay+roundTrip
 	if slices.ContainsFunc(replica.streams, (*streamState).isSampleUnconfirmed) {
@@ -41,7 +39,7 @@ func (m *Machine) advanceFallback(replica *replica) {
 			stream.measured = stream.awaited
 		}
 	}
-	if usesLog = usesLog || !hasFullPartner; usesLog != state.usesLog {
+	if usesLog = usesLog || replica.nearestPartner == nil; usesLog != state.usesLog {
 		state.usesLog = usesLog
 		for _, link := range replica.links {
 			if link.canAcknowledge && !link.isFull() {
@@ -49,6 +47,15 @@ func (m *Machine) advanceFallback(replica *replica) {
 			}
 		}
 	}
+}
+
+func (m *Machine) findNearestPartner(replica *replica) (nearest *peer) {
+	for _, link := range replica.links {
+		if link.canAcknowledge && link.isFull() && m.isReachable(link.peer) && (nearest == nil || link.peer.roundTrip < nearest.roundTrip) {
+			nearest = link.peer
+		}
+	}
+	return nearest
 }
 
 func (s *streamState) isSampleUnconfirmed() bool {

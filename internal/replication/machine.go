@@ -26,6 +26,9 @@ const (
 	// DefaultFetchSize is the default of Options.FetchSize.
 	DefaultFetchSize = 4 << 20
 
+	// minPushInterval bounds the rate of the messages that precede a group commit.
+	minPushInterval = 500 * time.Microsecond
+
 	ticksPerHeartbeat = 5
 	ticksPerRetention = 10
 	// peerTimeout is the age of a peer's newest echo beyond which it is unreachable.
@@ -162,7 +165,7 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 		m.planFetches()
 	}
 	for _, peer := range m.peers {
-		if peer.isMessageDue {
+		if peer.isMessageDue || peer.isPushUrgent && now-peer.sentAt >= minPushInterval {
 			m.sendMessage(peer)
 		}
 	}

@@ -40,6 +40,8 @@ type peer struct {
 	needsPositions  bool
 	dirtyPositions  []dirtyPosition
 	pushedRuns      []byte
+	isPushUrgent    bool // A write in pushedRuns expects its first confirmation from this peer.
+	sentAt          time.Duration
 
 	fetches      [2]*Fetch // In flight, indexed by the kind of the local replicas.
 	fetchTimeout time.Duration
@@ -73,6 +75,15 @@ func (p *peer) clearDirtyPositions() {
 		dirty.stream.dirtyLinks &^= 1 << dirty.link.index
 	}
 	p.dirtyPositions = p.dirtyPositions[:0]
+}
+
+// recordRoundTrip follows a shorter sample at once and a longer one slowly, since that may be queueing.
+func (p *peer) recordRoundTrip(sample time.Duration) {
+	if p.roundTrip == 0 || sample < p.roundTrip {
+		p.roundTrip = sample
+	} else {
+		p.roundTrip += (sample - p.roundTrip) / 16
+	}
 }
 
 func (p *peer) scheduleStatus() { p.isStatusDue, p.isMessageDue = true, true }
@@ -131,6 +142,7 @@ func (m *Machine) sendMessage(peer *peer) {
 		peer.isFullStateDue = true
 	}
 	peer.pushedRuns, peer.isMessageDue, peer.isStatusDue = peer.pushedRuns[:0], false, false
+	peer.isPushUrgent, peer.sentAt = false, m.now
 }
 
 func (m *Machine) queueFullState(peer *peer) {

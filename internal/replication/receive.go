@@ -104,7 +104,7 @@ func (m *Machine) receiveHeader(peer *peer, header *header) {
 	peer.echo = max(peer.echo, header.echo)
 	if header.sentAt > peer.remoteTime {
 		peer.remoteTime, peer.remoteTimeAt = header.sentAt, m.now
-		peer.roundTrip = max(m.now-header.echo-header.echoDelay, 0)
+		peer.recordRoundTrip(max(m.now-header.echo-header.echoDelay, 1))
 	}
 	if header.flags&flagNeedsFullState != 0 && header.echo >= peer.fullStateSentAt {
 		peer.isFullStateDue = true

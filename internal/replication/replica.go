@@ -28,6 +28,8 @@ type replica struct {
 	origin    stream.Origin   // Of the stream to which this replica appends writes.
 	streams   []*streamState  // Sorted by origin.
 	origins   []stream.Origin // Those of streams, so that a search touches one cache line.
+	// nearestPartner holds the reachable full replica that was expected, at the last tick, to confirm first.
+	nearestPartner *peer
 
 	// These fields follow the shard map.
 	layout      shardmap.Replicas

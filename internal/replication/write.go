@@ -121,6 +121,9 @@ func (m *Machine) checkOp(replica *replica, op *Op, batchRefusal api.Code) api.C
 }
 
 func (m *Machine) hasReachablePair(replica *replica) bool {
+	if replica.nearestPartner != nil && m.isReachable(replica.nearestPartner) {
+		return true
+	}
 	for _, link := range replica.links {
 		if link.canAcknowledge && m.isReachable(link.peer) {
 			return true
@@ -140,6 +143,9 @@ func (m *Machine) appendOp(replica *replica, timestamp hlc.Timestamp, payload []
 			run.slot = newSlot(run.Shard(), link.member.Kind)
 			link.peer.pushedRuns = run.appendTo(link.peer.pushedRuns)
 		}
+	}
+	if replica.nearestPartner != nil {
+		replica.nearestPartner.isPushUrgent = true
 	}
 	return stream
 }
