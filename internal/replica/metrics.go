@@ -17,6 +17,7 @@ type metrics struct {
 	catchUpBytes    prometheus.Counter
 	snapshots       prometheus.Counter
 	commitSeconds   prometheus.Histogram
+	applySeconds    prometheus.Histogram
 }
 
 func newMetrics(n *Node) *metrics {
@@ -27,18 +28,20 @@ func newMetrics(n *Node) *metrics {
 	gauge := func(name, help string, read func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, read)
 	}
+	histogram := func(name, help string) prometheus.Histogram {
+		return prometheus.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14)})
+	}
 	m := &metrics{
 		registry:        n.options.Registry,
 		acknowledgedOps: prometheus.NewCounter(counter("acknowledged_ops_total", "Ops that this node acknowledged as their origin.")),
 		failedOps:       prometheus.NewCounterVec(counter("failed_ops_total", "Ops that this node refused or left unknown."), []string{"code"}),
 		catchUpBytes:    prometheus.NewCounter(counter("catch_up_bytes_total", "Compressed bytes of fetched entries.")),
 		snapshots:       prometheus.NewCounter(counter("snapshots_total", "Shard snapshots downloaded.")),
-		commitSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + "commit_seconds", Help: "Time to write, fsync and apply one live batch.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
-		}),
+		commitSeconds:   histogram("commit_seconds", "Time to write and fsync one batch."),
+		applySeconds:    histogram("apply_seconds", "Time to apply one batch of live writes."),
 	}
 	m.collectors = []prometheus.Collector{
-		m.acknowledgedOps, m.failedOps, m.catchUpBytes, m.snapshots, m.commitSeconds,
+		m.acknowledgedOps, m.failedOps, m.catchUpBytes, m.snapshots, m.commitSeconds, m.applySeconds,
 		prometheus.NewCounterFunc(counter("applied_entries_total", "Log entries applied."), func() float64 { return float64(n.Status().AppliedEntries) }),
 		gauge("backlog_entries", "Entries that peers hold and this node has not applied.", func() float64 { return float64(n.Status().BacklogEntries) }),
 		gauge("log_bytes", "Size of the write-ahead log.", func() float64 { return float64(n.storage.LogSize()) }),

@@ -2,7 +2,7 @@
 // and handles the node's writes.
 //
 // Every input runs on the goroutine that produced it, under one mutex, and never blocks there.
-// Each lane of the Machine has one goroutine that executes its batches.
+// Each lane of the Machine has two goroutines that execute its batches.
 package replica
 
 import (
@@ -75,7 +75,7 @@ type Node struct {
 	clockCorrection atomic.Int64
 	truncateBefore  atomic.Uint64 // A wal.Location.
 
-	laneSignals      [2]chan struct{} // Indexed by replication.Lane.
+	lanes            [2]*lane // Indexed by replication.Lane.
 	truncationSignal chan struct{}
 	readSlots        chan struct{} // Bounds the fetches being served.
 	waitingWrites    chan struct{} // Bounds the writes that wait for a catalog.
@@ -100,9 +100,10 @@ func Open(options Options) (*Node, error) {
 	options.applyDefaults()
 	n := &Node{
 		options: options, startedAt: time.Now(), failed: make(chan error, 1), uploads: uploads{byID: map[uint64]*upload{}},
-		laneSignals: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}, truncationSignal: make(chan struct{}, 1),
-		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
+		truncationSignal: make(chan struct{}, 1),
+		readSlots:        make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
+	n.lanes = [...]*lane{newLane(n, replication.LaneLive, nil), newLane(n, replication.LaneBulk, &n.pacer)}
 	if err := n.openStorage(state); err != nil {
 		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
 	}
@@ -114,7 +115,11 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(methodFetch, n.handleFetch)
 	options.Transport.Handle(methodSnapshot, n.handleSnapshot)
 	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
-	for _, loop := range []func(){n.runTicks, n.runLiveLane, n.runBulkLane, n.runCheckpoints, n.runTruncations} {
+	for _, lane := range n.lanes {
+		n.goroutines.Go(lane.runLogStage)
+		n.goroutines.Go(lane.runApplyStage)
+	}
+	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations} {
 		n.goroutines.Go(loop)
 	}
 	return n, nil
@@ -168,9 +173,9 @@ func (n *Node) update(input func(now time.Duration)) bool {
 	now := time.Since(n.startedAt)
 	input(now)
 	n.machine.Drain(now, n.performActions)
-	for lane, signal := range n.laneSignals {
-		if n.machine.HasBatch(replication.Lane(lane)) {
-			sendSignal(signal)
+	for _, lane := range n.lanes {
+		if n.machine.HasBatch(lane.id) {
+			sendSignal(lane.signal)
 		}
 	}
 	return true

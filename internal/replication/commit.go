@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/shard"
@@ -22,7 +23,15 @@ const (
 // and pushed entries are left to be fetched.
 const maxLiveBatchSize = 16 << 20
 
-// Batch is the disk work of one group commit. The driver performs its fields in order.
+// maxQueuedSize bounds, in bytes, the committed batches that wait behind the one being applied.
+// Beyond it the replica stops confirming, which slows the writers to the speed of its store.
+const maxQueuedSize = 512 << 10
+
+// MaxTakenBatches is the most batches of one lane that are taken and not finished.
+const MaxTakenBatches = 16
+
+// Batch is the work of one group commit. The driver logs Record and calls Commit.
+// It then performs the other fields in order and calls FinishBatch.
 type Batch struct {
 	// Record, if not empty, is appended to the log and fsynced. The driver then sets Location.
 	Record   []byte
@@ -36,6 +45,7 @@ type Batch struct {
 	TruncateBefore wal.Location
 
 	lane         Lane
+	takenAt      time.Duration
 	appends      []appendedRun
 	created      []*replica
 	dropped      []*replica
@@ -49,13 +59,24 @@ type appendedRun struct {
 	dataStart, dataEnd int32 // Offsets in the record.
 }
 
-// lane alternates between two batches, so that their buffers are reused.
 type lane struct {
-	next, taken Batch
-	isBusy      bool // taken has not been committed.
-	takenAt     time.Duration
-	takenAfter  wal.Location // A lower bound on taken's location.
-	hasTasks    bool         // A replica may be waiting for a drop or an installation.
+	next       Batch
+	taken      []*Batch     // Not finished, oldest first.
+	spare      *Batch       // Finished; its buffers are reused.
+	isLogging  bool         // The newest of taken is not committed.
+	takenAfter wal.Location // A lower bound on that batch's location.
+	hasTasks   bool         // A replica may be waiting for a drop or an installation.
+}
+
+// rotate moves the next batch to taken.
+func (l *lane) rotate() *Batch {
+	batch := l.spare
+	if batch == nil {
+		batch = new(Batch)
+	}
+	*batch, l.next = l.next, Batch{Record: batch.Record[:0], Runs: batch.Runs[:0], appends: batch.appends[:0]}
+	l.taken, l.spare, l.isLogging = append(l.taken, batch), nil, true
+	return batch
 }
 
 // appendRun adds a run that follows the stream's appended position, or raises it, to a lane.
@@ -68,12 +89,12 @@ func (m *Machine) appendRun(stream *streamState, run *Run, laneID Lane) {
 }
 
 // tryAppendRun appends the new entries of a run. It returns false if they cannot be appended yet:
-// they follow a gap, or the stream has uncommitted entries in the other lane.
+// they follow a gap, or the stream has unapplied entries in the other lane.
 func (m *Machine) tryAppendRun(stream *streamState, run *Run, laneID Lane) bool {
 	if run.through() <= stream.appended {
 		return true
 	}
-	if run.after > stream.appended || stream.appended > stream.committed && stream.lane != laneID {
+	if run.after > stream.appended || stream.appended > stream.applied && stream.lane != laneID {
 		return false
 	}
 	run.trim(stream.appended, run.through())
@@ -98,11 +119,16 @@ func (m *Machine) logNode() {
 // HasBatch reports whether TakeBatch would return a batch.
 func (m *Machine) HasBatch(laneID Lane) bool {
 	lane := &m.lanes[laneID]
-	return !lane.isBusy && (len(lane.next.Record) > 0 || len(lane.next.Reclaims) > 0 || lane.hasTasks)
+	takenSize := 0
+	for _, batch := range lane.taken[min(1, len(lane.taken)):] {
+		takenSize += len(batch.Record)
+	}
+	canTake := !lane.isLogging && len(lane.taken) < MaxTakenBatches && takenSize < maxQueuedSize
+	return canTake && (len(lane.next.Record) > 0 || len(lane.next.Reclaims) > 0 || lane.hasTasks)
 }
 
-// TakeBatch returns the lane's next batch, or nil if there is none or the last is not committed.
-// The batch is valid until Commit. Taking a live batch also sends its new writes to the replicas
+// TakeBatch returns the lane's next batch, or nil if there is none or the lane is busy.
+// The batch is valid until FinishBatch. Taking a live batch also sends its new writes to the replicas
 // that do not have them yet, so that their fsyncs overlap the local one.
 func (m *Machine) TakeBatch(laneID Lane) *Batch {
 	if !m.HasBatch(laneID) {
@@ -116,11 +142,10 @@ func (m *Machine) TakeBatch(laneID Lane) *Batch {
 		}
 	} else if len(lane.next.Record) > 0 {
 		lane.next.Record = appendNodeItem(lane.next.Record, m.clock.Last(), m.durableRejectBefore)
+		m.needsFetchPlan = true
 	}
-	lane.next, lane.taken = Batch{Record: lane.taken.Record[:0], Runs: lane.taken.Runs[:0], appends: lane.taken.appends[:0]}, lane.next
-	lane.isBusy, lane.takenAt, lane.takenAfter = true, m.now, m.lastLocation
-	batch := &lane.taken
-	batch.lane = laneID
+	batch := lane.rotate()
+	batch.lane, batch.takenAt, lane.takenAfter = laneID, m.now, m.lastLocation
 	for _, appended := range batch.appends {
 		run := Run{appended.stream.replica.slot, appended.stream.origin, appended.after, appended.through - appended.after, batch.Record[appended.dataStart:appended.dataEnd]}
 		if run.isForStore() {
@@ -134,12 +159,13 @@ func (m *Machine) TakeBatch(laneID Lane) *Batch {
 	return batch
 }
 
-// collectTasks adds the drops and installations whose replica has no uncommitted entry.
+// collectTasks adds the drops and installations whose replica has no unapplied entry.
 func (m *Machine) collectTasks(batch *Batch) {
 	for _, replica := range m.replicas {
 		switch {
-		case replica.canAppend() || replica.hasUncommitted():
+		case replica.canAppend() || replica.isInBatch || replica.hasUnapplied():
 		case replica.isDropping:
+			replica.isInBatch = true
 			batch.dropped = append(batch.dropped, replica)
 			if replica.isFull() {
 				batch.Drops = append(batch.Drops, replica.slot.shard())
@@ -150,18 +176,51 @@ func (m *Machine) collectTasks(batch *Batch) {
 	}
 }
 
-// Commit records that the driver has performed a batch. After a failure to perform one,
-// the Machine must receive no further input.
+// Commit records that a batch's Record is durable. After a failure to perform any part of a
+// batch, the Machine must receive no input but Stop.
 func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	m.now = now
-	m.lanes[batch.lane].isBusy = false
+	m.lanes[batch.lane].isLogging = false
 	m.lastLocation = max(m.lastLocation, batch.Location)
 	m.durableRejectBefore = max(m.durableRejectBefore, batch.rejectBefore)
 	for _, replica := range batch.created {
 		replica.isLogged = true
 	}
-	for index := range batch.appends {
-		m.commitRun(&batch.appends[index], batch)
+	for _, appended := range batch.appends {
+		appended.stream.commit(appended.after, appended.through, batch.Location)
+		appended.stream.markAllDirty()
+		appended.stream.scheduleConfirmation(batch.lane)
+	}
+}
+
+// scheduleConfirmation tells the replicas that may be waiting. The others hear with the next heartbeat.
+func (s *streamState) scheduleConfirmation(lane Lane) {
+	if lane == LaneBulk || !s.replica.isFull() {
+		for _, link := range s.replica.links {
+			if link.canAcknowledge && link.isFull() && (s.replica.isFull() || link.status.usesLog) {
+				link.peer.isMessageDue = true
+			}
+		}
+	} else if s.originPeer != nil {
+		s.originPeer.isMessageDue = true
+	}
+}
+
+// FinishBatch records that the oldest committed batch of its lane has been performed in full.
+func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
+	m.now = now
+	lane := &m.lanes[batch.lane]
+	lane.taken, lane.spare = slices.Delete(lane.taken, 0, 1), batch
+	for _, appended := range batch.appends {
+		stream := appended.stream
+		if stream.applied = appended.through; stream.replica.isFull() {
+			m.appliedCount += appended.through - appended.after
+		}
+		if !stream.replica.canAppend() {
+			m.lanes[LaneBulk].hasTasks = true
+		} else if len(stream.stashed) > 0 {
+			m.drainStash(stream)
+		}
 	}
 	for _, snapshot := range batch.Installs {
 		m.finishInstall(snapshot)
@@ -170,29 +229,4 @@ func (m *Machine) Commit(now time.Duration, batch *Batch) {
 		m.removeReplicas(batch.dropped)
 	}
 	m.hasConfirmation = true
-	m.needsFetchPlan = m.needsFetchPlan || batch.lane == LaneBulk
-}
-
-func (m *Machine) commitRun(appended *appendedRun, batch *Batch) {
-	stream, replica := appended.stream, appended.stream.replica
-	stream.commit(appended.after, appended.through, batch.Location)
-	stream.markAllDirty()
-	if replica.isFull() {
-		m.appliedCount += appended.through - appended.after
-	}
-	// Only a replica that may be waiting for this confirmation hears of it before the next heartbeat.
-	if batch.lane == LaneBulk || !replica.isFull() {
-		for _, link := range replica.links {
-			if link.canAcknowledge && link.isFull() && (replica.isFull() || link.status.usesLog) {
-				link.peer.isMessageDue = true
-			}
-		}
-	} else if stream.originPeer != nil {
-		stream.originPeer.isMessageDue = true
-	}
-	if !replica.canAppend() {
-		m.lanes[LaneBulk].hasTasks = true
-	} else if len(stream.stashed) > 0 {
-		m.drainStash(stream)
-	}
 }

@@ -156,12 +156,12 @@ func (m *Machine) indexLinks() {
 	})
 }
 
-// dropReplica stops a replica. The bulk lane removes its state once its entries are committed.
+// dropReplica stops a replica. The bulk lane removes its state once its entries are applied.
 // The drop needs no log record: after a crash, the shard map causes it again.
 func (m *Machine) dropReplica(replica *replica) {
 	replica.isDropping, replica.isServing, replica.seals = true, false, nil
 	m.setLinks(replica, nil)
-	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !snapshot.isTaken {
+	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !replica.isInBatch {
 		m.discardSnapshot(snapshot)
 	}
 	m.lanes[LaneBulk].hasTasks = true

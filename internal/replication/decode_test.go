@@ -46,6 +46,7 @@ func (n *twoNodes) runTicks(count int) {
 			if batch := machine.TakeBatch(LaneLive); batch != nil {
 				n.records = append(n.records, bytes.Clone(batch.Record))
 				machine.Commit(n.now, batch)
+				machine.FinishBatch(n.now, batch)
 			}
 			machine.Drain(n.now, func(actions *Actions) {
 				for _, message := range actions.Messages {

@@ -2,9 +2,9 @@
 // machine without I/O. Time, randomness, messages and disk completions are its inputs; Drain and
 // TakeBatch return the work for a driver to perform. docs/replication.md explains the protocol.
 //
-// An entry passes through two states on each replica. It is appended once it is in a batch, and
-// committed once that batch is fsynced and, on a full replica, applied. Only committed positions
-// are reported to peers, and a write is acknowledged once it is committed on an acknowledging pair.
+// An entry passes through three states on each replica. It is appended once it is in a batch,
+// committed once that batch is fsynced, and then applied. Peers hear of committed positions.
+// A write is acknowledged once its origin has applied it and a pair partner has committed it.
 package replication
 
 import (
@@ -181,7 +181,7 @@ func (m *Machine) Status() storageapi.ReplicationStatus {
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
 			if replica.isFull() {
-				status.BacklogEntries += max(stream.getHighestRemote(), stream.committed) - stream.committed
+				status.BacklogEntries += max(stream.getHighestRemote(), stream.committed) - stream.applied
 			}
 		}
 	}

@@ -48,7 +48,7 @@ func (r *replica) getVouchedPairs() (mask uint64) {
 // Coverage starts again: a sealed pair's entries may have reached the other pairs after it was measured.
 func (m *Machine) configurePairs(replica *replica) {
 	previous := replica.pairs
-	replica.pairs = nil
+	replica.pairs, replica.appliedAsOf, replica.probedAt = nil, 0, 0
 	for _, pair := range replica.layout.AllPairs() {
 		state := pairState{pair: pair, isVouched: replica.isMapConfirmed && pair.Contains(m.getMember(replica))}
 		if index := slices.IndexFunc(previous, func(p pairState) bool { return p.pair == pair }); index >= 0 {
@@ -70,13 +70,31 @@ func (m *Machine) advanceProofs(replica *replica) {
 	if !replica.isFull() {
 		return
 	}
+	replica.probeSelf(m.now)
 	currentAsOf := m.now
 	for index := range replica.pairs {
-		if pair := &replica.pairs[index]; !pair.isVouched {
-			currentAsOf = min(currentAsOf, pair.coveredAsOf)
+		pair := &replica.pairs[index]
+		if pair.isVouched {
+			pair.coveredAsOf = max(pair.coveredAsOf, replica.appliedAsOf)
 		}
+		currentAsOf = min(currentAsOf, pair.coveredAsOf)
 	}
 	replica.raiseCurrentAsOf(currentAsOf)
+}
+
+// probeSelf advances appliedAsOf: a partner acknowledges entries that this replica has only committed.
+func (r *replica) probeSelf(now time.Duration) {
+	isBehind := func(s *streamState) bool { return s.applied < s.probed }
+	if slices.ContainsFunc(r.streams, isBehind) {
+		return
+	}
+	r.appliedAsOf, r.probedAt = r.probedAt, now
+	for _, stream := range r.streams {
+		stream.probed = stream.committed
+	}
+	if !slices.ContainsFunc(r.streams, isBehind) {
+		r.appliedAsOf = now
+	}
 }
 
 func (r *replica) raiseCurrentAsOf(currentAsOf time.Duration) {
@@ -96,7 +114,7 @@ func (l *link) startProbe() {
 
 func (l *link) finishProbe() {
 	replica := l.replica
-	if l.probe.asOf == 0 || slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.committed < s.remotes[l.index].probed }) {
+	if l.probe.asOf == 0 || slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.applied < s.remotes[l.index].probed }) {
 		return
 	}
 	for index := range replica.pairs {

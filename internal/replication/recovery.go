@@ -28,7 +28,9 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 			if !next.run.isWellFormed() {
 				reader.Failf("run of shard %d does not hold its %d entries", next.run.Shard(), next.run.count)
 			}
-			m.getReplica(next.run.slot).getStream(next.run.origin).commit(next.run.after, next.run.through(), location)
+			stream := m.getReplica(next.run.slot).getStream(next.run.origin)
+			stream.commit(next.run.after, next.run.through(), location)
+			stream.applied = stream.committed
 		case itemReplica:
 			replica := m.getReplica(next.slot)
 			if next.flags&replicaCreated != 0 {

@@ -44,11 +44,14 @@ type replica struct {
 	isInitialized bool
 	isServing     bool
 	isDropping    bool
+	isInBatch     bool // An unfinished batch drops the replica or installs its snapshot.
 	// isMapConfirmed is set once some replica has proved itself current, since this process
 	// started, under a shard map no newer than this node's. The map was then not rolled back.
 	isMapConfirmed bool
 	// The replica has applied every write acknowledged before currentAsOf. It never decreases.
 	currentAsOf time.Duration
+	// The replica has applied all that it had committed at appliedAsOf. The next such time is probedAt.
+	appliedAsOf, probedAt time.Duration
 
 	fallback fallbackState
 	reclaim  reclaimState
@@ -62,8 +65,8 @@ func (r *replica) isInstalling() bool { return r.snapshot != nil && r.snapshot.i
 // canAppend is false while the replica's state is being removed or replaced.
 func (r *replica) canAppend() bool { return r != nil && !r.isDropping && !r.isInstalling() }
 
-func (r *replica) hasUncommitted() bool {
-	return slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.appended > s.committed })
+func (r *replica) hasUnapplied() bool {
+	return slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.appended > s.applied })
 }
 
 // getStream returns the stream of origin, which it creates if necessary.
@@ -125,14 +128,15 @@ type indexPoint struct {
 
 // streamState is one stream of one replica.
 //
-// Invariant: floor <= committed <= appended. The log holds the entries in (floor, committed].
-// The entries in (committed, appended] are all in the batches of one lane, which keeps them in order.
+// Invariant: floor, applied <= committed <= appended. The log holds the entries in (floor, committed].
+// The entries in (applied, appended] are all in the batches of one lane, which keeps them in order.
 type streamState struct {
 	replica    *replica
 	origin     stream.Origin
 	floor      uint64
 	committed  uint64
 	appended   uint64
+	applied    uint64
 	lane       Lane
 	lastWindow wal.Location // Of the last point of index.
 	index      []indexPoint // Empty if floor == committed; otherwise index[0].after == floor.
@@ -141,7 +145,7 @@ type streamState struct {
 	originPeer *peer            // The peer that has pushed entries of this stream, if any.
 	dirtyLinks uint64           // The links whose peer's queue holds this stream's position.
 
-	// Invariant on a full replica: floor <= checkpointed <= committed.
+	// Invariant on a full replica: floor <= checkpointed <= applied.
 	checkpointed  uint64
 	checkpointing uint64 // What the checkpoint in progress covers.
 
@@ -150,6 +154,7 @@ type streamState struct {
 	isFetching bool
 	stashed    []Run
 
+	probed   uint64 // The value of committed at replica.probedAt.
 	awaited  uint64 // The highest sequence number for which a write has waited.
 	measured uint64 // The value of awaited when the fallback timer last started.
 }

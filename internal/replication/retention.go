@@ -11,14 +11,14 @@ import (
 func (m *Machine) BeginCheckpoint() (isNeeded bool) {
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
-			stream.checkpointing = stream.committed
-			isNeeded = isNeeded || replica.isFull() && stream.checkpointed < stream.committed
+			stream.checkpointing = stream.applied
+			isNeeded = isNeeded || replica.isFull() && stream.checkpointed < stream.applied
 		}
 	}
 	return isNeeded
 }
 
-// FinishCheckpoint records that the entries committed before BeginCheckpoint are durable in the store.
+// FinishCheckpoint records that the entries applied before BeginCheckpoint are durable in the store.
 func (m *Machine) FinishCheckpoint() {
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
@@ -51,7 +51,7 @@ func (s *streamState) getDisposable() uint64 {
 func (m *Machine) findOldestNeeded() wal.Location {
 	oldest := m.lastLocation
 	for index := range m.lanes {
-		if lane := &m.lanes[index]; lane.isBusy {
+		if lane := &m.lanes[index]; lane.isLogging {
 			oldest = min(oldest, lane.takenAfter)
 		}
 	}

@@ -25,7 +25,6 @@ type Snapshot struct {
 	source       *link
 	downloadedAt time.Duration
 	isAccepted   bool // The replica is out of service and appends nothing.
-	isTaken      bool // The snapshot is in a batch.
 }
 
 func (r *replica) getFloor() (vector stream.Vector) {
@@ -97,7 +96,7 @@ func (m *Machine) advanceSnapshot(replica *replica) {
 
 func (m *Machine) startInstall(replica *replica) *Snapshot {
 	snapshot := replica.snapshot
-	snapshot.isTaken, snapshot.Replay.Size = true, m.options.FetchSize
+	replica.isInBatch, snapshot.Replay.Size = true, m.options.FetchSize
 	for _, stream := range replica.streams {
 		snapshot.Replay.add(stream, replica.slot, snapshot.Vector.Get(stream.origin), stream.committed)
 	}
@@ -106,20 +105,21 @@ func (m *Machine) startInstall(replica *replica) *Snapshot {
 
 func (m *Machine) finishInstall(snapshot *Snapshot) {
 	replica := snapshot.source.replica
-	replica.snapshot = nil
+	replica.snapshot, replica.isInBatch = nil, false
+	m.lanes[LaneBulk].hasTasks = true // The replica may have left the map meanwhile.
 	m.downloadCount--
 	replica.adoptCheckpoint(snapshot.Vector)
 	m.publishFreshness()
 }
 
-// adoptCheckpoint records that the store's durable state is exactly at vector.
+// adoptCheckpoint records that the store's durable state is exactly at vector, and that the log is replayed from there.
 func (r *replica) adoptCheckpoint(vector stream.Vector) {
 	for _, position := range vector {
 		r.getStream(position.Origin).commit(position.Sequence, position.Sequence, 0)
 	}
 	for _, s := range r.streams {
 		s.checkpointed = vector.Get(s.origin)
-		s.checkpointing = s.checkpointed
+		s.checkpointing, s.applied = s.checkpointed, s.committed
 		s.markAllDirty()
 	}
 }

@@ -40,7 +40,7 @@ type Write struct {
 	metCount   int         // The length of the prefix of conditions that has been met.
 }
 
-// condition is met once an acknowledging pair has committed a stream up to sequence.
+// condition is met once this replica has applied, and a pair partner has committed, a stream up to sequence.
 type condition struct {
 	stream   *streamState
 	sequence uint64
@@ -50,7 +50,7 @@ type condition struct {
 // isMet counts only the direct report of a partner's current incarnation. A position known
 // through a third replica could rest on a disk that has since been rolled back.
 func (c *condition) isMet() bool {
-	if c.stream.committed < c.sequence {
+	if c.stream.applied < c.sequence {
 		return false
 	}
 	for index, link := range c.stream.replica.links {
@@ -93,7 +93,8 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 
 func (m *Machine) checkBatch(write *Write, wall time.Time) api.Code {
 	// Behind a stalled commit the write would time out as unknown. Refused, it can go to another replica.
-	isStalled := m.lanes[LaneLive].isBusy && m.now-m.lanes[LaneLive].takenAt > write.TimeLeft/3
+	taken := m.lanes[LaneLive].taken
+	isStalled := len(taken) > 0 && m.now-taken[0].takenAt > write.TimeLeft/3
 	switch {
 	case m.now-write.SentAt > storageapi.MaxWriteDelay:
 		// The client may have moved on, and a timestamp issued now would overwrite its later writes.

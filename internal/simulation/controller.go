@@ -79,7 +79,7 @@ func (w *world) runController() {
 		w.commitMap(c.planner.PlanNextMap(c.shardMap, planner.Observation{Now: w.now, Live: w.listLiveNodes(), Progress: c.reports}))
 	}
 	for _, node := range w.nodes {
-		if committed := c.metadata; node.disk.metadata.version < committed.version && w.now >= node.stalledUntil && w.drawBool(0.5) {
+		if committed := c.metadata; node.disk.metadata.version < committed.version && w.now >= node.callsStalledUntil && w.drawBool(0.5) {
 			w.transmit(c.endpoint, node, func(receiver *process) { receiver.installMetadata(committed) })
 		}
 	}

@@ -23,7 +23,7 @@ func (w *world) startFaults() {
 	disabledShare := drawFrom(w, 0.3, 0.6, 0.85)
 	faults := slices.DeleteFunc([]func(){
 		w.crashNode, w.pauseNode, w.loseData, w.loseData, w.loseAllPower, w.failDisk, w.slowDisk,
-		w.splitNetwork, w.splitNetwork, w.degradeNetwork, w.changeCatalog, w.stallCalls,
+		w.splitNetwork, w.splitNetwork, w.degradeNetwork, w.changeCatalog, w.stallCalls, w.stallStore,
 	}, func(func()) bool { return w.drawBool(disabledShare) })
 	faults = append(faults, drawFrom(w, w.crashNode, w.loseData, w.splitNetwork, w.stallCalls))
 	w.repeat(w.scenario.faultInterval, func() { drawFrom(w, faults...)() })
@@ -93,7 +93,7 @@ func (w *world) pauseNode() { w.pause(drawFrom(w, w.nodes...), w.drawOutage()) }
 func (w *world) pause(node *node, outage time.Duration) {
 	if node.isRunning() {
 		w.record("pause", node.ID, "for", outage)
-		node.process.pausedUntil = min(w.now+outage, startupDuration+w.scenario.duration)
+		node.process.pausedUntil = w.getOutageEnd(outage)
 	}
 }
 
@@ -109,8 +109,18 @@ func (w *world) slowDisk() {
 // stallCalls stops a node's fetches, downloads and metadata updates while its messages still flow.
 func (w *world) stallCalls() {
 	node := drawFrom(w, w.nodes...)
-	node.stalledUntil = min(w.now+w.drawOutage(), startupDuration+w.scenario.duration)
-	w.record("stalled calls", node.ID, "until", node.stalledUntil)
+	node.callsStalledUntil = w.getOutageEnd(w.drawOutage())
+	w.record("stalled calls", node.ID, "until", node.callsStalledUntil)
+}
+
+func (w *world) stallStore() {
+	node := drawFrom(w, w.nodes...)
+	node.storeStalledUntil = w.getOutageEnd(w.drawOutage())
+	w.record("stalled store", node.ID, "until", node.storeStalledUntil)
+}
+
+func (w *world) getOutageEnd(outage time.Duration) time.Duration {
+	return min(w.now+outage, startupDuration+w.scenario.duration)
 }
 
 func (w *world) takeBackup() {

@@ -63,7 +63,7 @@ func call[T any](caller *process, to *node, timeout time.Duration, serve func(*p
 	caller.world.transmit(caller.endpoint, to, func(server *process) {
 		reply := serve(server)
 		caller.world.transmit(to.endpoint, caller.node, func(receiver *process) {
-			if receiver == caller && caller.world.now >= caller.stalledUntil {
+			if receiver == caller && caller.world.now >= caller.callsStalledUntil {
 				finishOnce(reply)
 			}
 		})

@@ -26,13 +26,13 @@ var discardLogger = slog.New(slog.DiscardHandler)
 type node struct {
 	shardmap.Node
 	endpoint
-	world        *world
-	disk         *disk
-	backup       *disk
-	process      *process // nil while the node is down.
-	clockOffset  time.Duration
-	hasSlowDisk  bool
-	stalledUntil time.Duration
+	world                                *world
+	disk                                 *disk
+	backup                               *disk
+	process                              *process // nil while the node is down.
+	clockOffset                          time.Duration
+	hasSlowDisk                          bool
+	callsStalledUntil, storeStalledUntil time.Duration
 	// erasedAt is when the disk was last emptied. The node serves nothing that lacks an earlier acknowledged op.
 	erasedAt time.Duration
 }
@@ -47,6 +47,7 @@ type process struct {
 	store       *store
 	freshness   *replication.Freshness
 	isLaneBusy  [2]bool
+	committed   [2][]*replication.Batch
 }
 
 func (n *node) start() {
@@ -144,23 +145,41 @@ func (p *process) tick() {
 	p.after(replication.TickInterval, p.tick)
 }
 
-// commitBatch takes, executes and commits a batch in three steps, between which anything may happen.
+// commitBatch takes, logs and commits a batch in three steps, between which anything may happen.
 func (p *process) commitBatch(lane replication.Lane) {
 	batch := p.machine.TakeBatch(lane)
 	if p.isLaneBusy[lane] = batch != nil; batch == nil {
 		return
 	}
 	p.after(p.drawDiskDelay(), func() {
+		if err := p.storage.Log(batch); err != nil {
+			p.fail(err)
+		}
+		p.after(p.drawDiskDelay(), func() {
+			p.machine.Commit(p.getUptime(), batch)
+			p.isLaneBusy[lane] = false
+			if p.committed[lane] = append(p.committed[lane], batch); len(p.committed[lane]) == 1 {
+				p.finishBatch(lane)
+			}
+		})
+	})
+}
+
+// finishBatch executes and finishes the lane's oldest committed batch, in two more steps.
+func (p *process) finishBatch(lane replication.Lane) {
+	batch := p.committed[lane][0]
+	p.after(max(p.storeStalledUntil-p.world.now, p.drawDiskDelay()), func() {
 		if err := p.storage.Execute(batch, applyRuns); err != nil {
 			p.fail(err)
-			return
 		}
 		if keep := batch.TruncateBefore; keep != 0 {
 			p.after(p.drawDiskDelay(), func() { p.truncate(keep) })
 		}
 		p.after(p.drawDiskDelay(), func() {
-			p.machine.Commit(p.getUptime(), batch)
-			p.isLaneBusy[lane] = false
+			p.machine.FinishBatch(p.getUptime(), batch)
+			if p.committed[lane] = p.committed[lane][1:]; len(p.committed[lane]) > 0 {
+				p.finishBatch(lane)
+			}
 		})
 	})
 }

@@ -40,13 +40,16 @@ type Storage struct {
 	store   Store
 }
 
-// Execute performs a batch. After an error the node must stop.
-func (s *Storage) Execute(batch *replication.Batch, apply ApplyFunc) (err error) {
+// Log makes a batch's record durable. After an error the node must stop.
+func (s *Storage) Log(batch *replication.Batch) (err error) {
 	if len(batch.Record) > 0 {
-		if batch.Location, err = s.log.Append(batch.Record); err != nil {
-			return err
-		}
+		batch.Location, err = s.log.Append(batch.Record)
 	}
+	return err
+}
+
+// Execute performs a committed batch on the store. After an error the node must stop.
+func (s *Storage) Execute(batch *replication.Batch, apply ApplyFunc) error {
 	if err := apply(s.store, batch.Runs); err != nil {
 		return fmt.Errorf("apply entries: %w", err)
 	}
