@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -38,11 +37,11 @@ func newLane(node *Node, id replication.Lane, pacer *pacer) *lane {
 func (l *lane) runLogStage() {
 	var startedAt time.Time
 	for waitFor(l.node, l.signal) {
-		time.Sleep(xInterval - time.Since(startedAt))
+		time.Sleep(commitInterval - time.Since(startedAt))
 		startedAt = time.Now()
 		switch batch := l.commitBatch(); {
 		case batch == nil:
-		case l.id == replication.LaneLive && (xInline || len(batch.Record) <= maxInlineSize) && l.queuedCount.Load() == 0:
+		case l.id == replication.LaneLive && len(batch.Record) <= maxInlineSize && l.queuedCount.Load() == 0:
 			l.finishBatch(batch)
 		default:
 			l.queuedCount.Add(1)
@@ -102,6 +101,3 @@ func (l *lane) finishBatch(batch *replication.Batch) {
 	}
 	n.update(func(now time.Duration) { n.machine.FinishBatch(now, batch) })
 }
-
-var xInline = os.Getenv("XINLINE") != ""
-var xInterval = func() time.Duration { if d, err := time.ParseDuration(os.Getenv("XINT")); err == nil { return d }; return commitInterval }()
