@@ -1,0 +1,36 @@
+package history
+
+import (
+	"strconv"
+	"time"
+)
+
+// The fields of the entities that a history writes. They make each read reveal the exact set of ops that it reflects.
+const (
+	// FieldTotal is a counter. An entity's nth increment is 1 << (n * DigitBits), so digit n of the total is the
+	// number of times that this op was applied, and a loss and a duplicate cannot cancel.
+	FieldTotal = "total"
+	// FieldRegister is a keyword. Each op that assigns it uses a value of its own, or null.
+	FieldRegister = "register"
+	// FieldMembers is a set.
+	FieldMembers = "members"
+	// FieldGroup is a keyword that is constant for an entity. Every op that makes the entity visible assigns it.
+	FieldGroup = "group"
+)
+
+// The layout of FieldTotal.
+const (
+	DigitBits  = 3
+	DigitCount = 20
+)
+
+// StalenessBound is how far behind a shard may be without being named stale.
+const StalenessBound = 5 * time.Second
+
+// DeadlineParameter is the URL parameter that holds the deadline of an entity read.
+const DeadlineParameter = "deadline_ms"
+
+// FormatDeadline returns the query string of an entity read.
+func FormatDeadline(deadlineMS int) string {
+	return DeadlineParameter + "=" + strconv.Itoa(deadlineMS)
+}

@@ -1,0 +1,68 @@
+package scenario
+
+import (
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+)
+
+const savedDirectorySuffix = ".saved"
+
+// damage changes the data directory of a node that is not running.
+type damage struct {
+	description string
+	apply       func(directory string, seed uint64) error
+}
+
+var (
+	emptyDisk   = damage{"empty the directory", func(directory string, _ uint64) error { return os.RemoveAll(directory) }}
+	oldDisk     = damage{"roll back the directory", restoreDirectory}
+	tornLog     = damage{"truncate the last log segment", truncateLog}
+	corruptDisk = damage{"corrupt files", corruptFiles}
+)
+
+func saveDirectory(directory string) error {
+	if err := os.RemoveAll(directory + savedDirectorySuffix); err != nil {
+		return err
+	}
+	return os.CopyFS(directory+savedDirectorySuffix, os.DirFS(directory))
+}
+
+func restoreDirectory(directory string, _ uint64) error {
+	if err := os.RemoveAll(directory); err != nil {
+		return err
+	}
+	return os.Rename(directory+savedDirectorySuffix, directory)
+}
+
+// truncateLog cuts the newest segment at a random offset in its second half.
+func truncateLog(directory string, seed uint64) error {
+	segments, _ := fs.Glob(os.DirFS(directory), "log/*.log") // Fails only for an invalid pattern.
+	if len(segments) == 0 {
+		return fmt.Errorf("directory %s has no log segment", directory)
+	}
+	path := filepath.Join(directory, segments[len(segments)-1])
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.Truncate(path, info.Size()-int64(seed%uint64(info.Size()/2+1)))
+}
+
+// corruptFiles inverts one byte in about half of the files.
+func corruptFiles(directory string, seed uint64) error {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() || random.IntN(2) == 0 {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		content[random.IntN(len(content))] ^= 0xff
+		return os.WriteFile(path, content, 0o600)
+	})
+}
