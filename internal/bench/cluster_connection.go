@@ -159,7 +159,9 @@ func (c *httpConnection) checkStatus() error {
 	case status < http.StatusInternalServerError && status != http.StatusTooManyRequests:
 		return fmt.Errorf("%w: status %d: %.300s", ErrInvalidRequest, status, c.response.Body())
 	default:
-		return fmt.Errorf("status %d: %.300s", status, c.response.Body())
+		// Only the error code is kept, so that an overload gives few distinct errors.
+		code, _, _ := bytes.Cut(c.response.Body(), []byte(`,"message"`))
+		return fmt.Errorf("status %d: %.300s", status, code)
 	}
 }
 

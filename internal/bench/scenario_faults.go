@@ -158,7 +158,10 @@ func newNodeScenario(name, summary string, inject, remove nodeFunc) scenario {
 
 func (s *session) buildRegionLossPhases(rate float64) []phase {
 	nodes := slices.DeleteFunc(slices.Clone(s.cluster.nodes), func(node api.NodeStatus) bool { return node.Region != failedRegion })
-	return s.buildOutagePhases(rate, nodes, (*localcluster.Cluster).Kill, (*localcluster.Cluster).Restart)
+	phases := s.buildOutagePhases(rate, nodes, (*localcluster.Cluster).Kill, (*localcluster.Cluster).Restart)
+	// A lost region cannot be told from one that is cut off and still writes, so every shard is stale.
+	phases[1].gates[0], phases[2].gates[0] = checkCompleteShare, checkCompleteShare
+	return phases
 }
 
 // newBreakerScenario injects a fault, and records the routers' breaker states over time.
@@ -187,7 +190,7 @@ func newSplitScenario(name, summary string, options splitOptions) scenario {
 		split.action = func(context.Context, *phaseRun) error {
 			return errors.Join(local.SetClockOffset(failedRegion, 500*time.Millisecond), local.Partition(failedRegion))
 		}
-		merge := newPhase("merge", rate, 0, gates...).withAction(s.newMergeAction(options.disturbsMerge))
+		merge := newPhase("merge", rate, 0, gates...).withOpRate(0).withAction(s.newMergeAction(options.disturbsMerge))
 		if options.writesDuringMerge {
 			merge.opRate = opRate
 		} else if !options.disturbsMerge {
