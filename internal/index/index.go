@@ -103,7 +103,11 @@ func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) e
 	if x.isClosed.Load() {
 		return ErrClosed
 	}
-	return search.Run(x.store, x.findRanking(&plan.Profile), plan, scope, hits)
+	order := x.findRanking(&plan.Profile)
+	if order == nil && !plan.HasIDs && !x.shouldScan(plan.Profile.Name) {
+		return query.ErrProfileNotReady
+	}
+	return search.Run(x.store, order, plan, scope, hits)
 }
 
 func (x *Index) maintain() {

@@ -156,7 +156,11 @@ func TestRemovedEntitiesAreReclaimed(t *testing.T) {
 }
 
 func TestSearchErrors(t *testing.T) {
-	f := newFixture(t, newTestSchema(), Options{ShardCount: 4})
+	f := newLoadedFixture(t, newTestSchema(), maxReplacedEntities+1)
+	f.checkSearch(&query.Plan{Profile: schema.RankProfile{Name: "added", Version: 2}}, f.newScope(3))
+	if _, err := searchIndex(f.index, &query.Plan{Profile: schema.RankProfile{Name: "top", Version: 2}}, f.newScope(1)); !errors.Is(err, query.ErrProfileNotReady) {
+		t.Errorf("unindexed definition: error = %v, expected %v", err, query.ErrProfileNotReady)
+	}
 	for _, plan := range []query.Plan{
 		{Fields: []schema.FieldID{99}},
 		{Filters: []query.Condition{{Operator: query.OperatorIn, Field: 99}}},

@@ -12,6 +12,10 @@ import (
 const (
 	// maxForegroundEntities is the size of the largest collection that SetCollection indexes before it returns.
 	maxForegroundEntities = 2000
+	// A search by a definition that is not indexed scans up to maxScannedEntities, or up to
+	// maxReplacedEntities if the router can fall back on another definition of the profile.
+	maxScannedEntities  = 200_000
+	maxReplacedEntities = 20_000
 	// profileRetention is how long a definition that the schema no longer has stays indexed after its
 	// last use. Routers ask for it until every node has indexed its replacement.
 	profileRetention = time.Minute
@@ -47,6 +51,13 @@ func (x *Index) findRanking(definition *schema.RankProfile) *ranking.Ranking {
 		profile.wasUsed.Store(true)
 	}
 	return profile.Ranking
+}
+
+func (x *Index) shouldScan(profileName string) bool {
+	if slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == profileName && other.IsReady() }) {
+		return x.Len() <= maxReplacedEntities
+	}
+	return x.Len() <= maxScannedEntities
 }
 
 // SetCollection adopts a newer version of the schema. New and changed rank profiles are indexed

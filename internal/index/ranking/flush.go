@@ -21,12 +21,12 @@ func (r *Ranking) Flush() {
 
 func (r *Ranking) flushAtLeast(memtableCount int) {
 	r.mutex.Lock()
-	if len(r.sealed) < max(memtableCount, 1) || r.isClosed.Load() {
+	if r.sealedWeight < max(memtableCount, 1)*memtableWeight || r.isClosed.Load() {
 		r.mutex.Unlock()
 		return
 	}
 	memtables, isBehind := r.sealed, r.flushCount >= maxBackgroundFlushes
-	r.sealed, r.flushCount = nil, r.flushCount+1
+	r.sealed, r.sealedWeight, r.flushCount = nil, 0, r.flushCount+1
 	r.builds.Add(1)
 	r.mutex.Unlock()
 	if isBehind {

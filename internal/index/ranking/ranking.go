@@ -60,9 +60,10 @@ type Ranking struct {
 	// It is acquired after an entity's lock. Searches never acquire it.
 	mutex            sync.Mutex
 	sealed           []*Memtable // Full memtables that no flush has claimed yet.
-	flushCount       int         // The number of running flushes.
-	mergeWeights     []int       // The input weights of the running merges.
-	maintenanceStart Generation  // The open generation at the previous call of Maintain.
+	sealedWeight     int
+	flushCount       int        // The number of running flushes.
+	mergeWeights     []int      // The input weights of the running merges.
+	maintenanceStart Generation // The open generation at the previous call of Maintain.
 }
 
 // New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds
@@ -84,7 +85,7 @@ func (r *Ranking) HasConstantScores() bool { return r.largestIncrement == 0 }
 func (r *Ranking) BeginSearch() *View {
 	view := r.View()
 	if previous := r.searchedGeneration.Load(); previous < uint64(view.Generation()) &&
-		r.searchedGeneration.CompareAndSwap(previous, uint64(view.Generation())) && len(view.Memtables) > 2 {
+		r.searchedGeneration.CompareAndSwap(previous, uint64(view.Generation())) && len(view.Memtables) > 1 {
 		go r.Flush()
 	}
 	return view
@@ -155,7 +156,7 @@ func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (n
 	if memtable.weight += computeWeight(len(change.Record)); memtable.weight < memtableWeight {
 		return false
 	}
-	r.sealed = append(r.sealed, memtable)
+	r.sealed, r.sealedWeight = append(r.sealed, memtable), r.sealedWeight+memtable.weight
 	r.view.Store(&View{Segments: view.Segments, Memtables: append(slices.Clone(view.Memtables), &Memtable{generation: memtable.generation + 1})})
 	return true
 }

@@ -59,6 +59,7 @@ func (s *sorter) sortByKey(entries []buildEntry) {
 	lowest, highest := uint64(math.MaxUint64), uint64(0)
 	for index := range entries {
 		lowest, highest = min(lowest, entries[index].key), max(highest, entries[index].key)
+		s.pacer.Advance(1)
 	}
 	if lowest == highest {
 		return
@@ -67,6 +68,7 @@ func (s *sorter) sortByKey(entries []buildEntry) {
 	var ends [256]uint32
 	for index := range entries {
 		ends[uint8((entries[index].key-lowest)>>shift)]++
+		s.pacer.Advance(1)
 	}
 	start := uint32(0)
 	for digit, count := range &ends {
@@ -78,7 +80,7 @@ func (s *sorter) sortByKey(entries []buildEntry) {
 		ends[digit]++
 		s.pacer.Advance(1)
 	}
-	copy(entries, s.scratch)
+	offheap.Copy(entries, s.scratch[:len(entries)])
 	start = 0
 	for _, end := range &ends {
 		if end-start > 1 {

@@ -17,9 +17,6 @@ import (
 	"github.com/feeddb/feeddb/internal/text"
 )
 
-// maxScannedEntities is the size of the largest collection that is scanned if its profile is not indexed.
-const maxScannedEntities = 200_000
-
 // searcher holds the state of one search. Its slices are reused by later ones.
 type searcher struct {
 	store   *entity.Store
@@ -56,8 +53,8 @@ type searcher struct {
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 
-// Run appends the result of plan to hits. order is the ranking of the plan's profile, or nil if that
-// is not indexed. The caller is within an epoch of store, in which it obtained order.
+// Run appends the result of plan to hits. order is the ranking of the plan's profile, or nil to
+// scan all entities. The caller is within an epoch of store, in which it obtained order.
 func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	s := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(s)
@@ -76,10 +73,8 @@ func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *q
 		if isComplete := s.searchSegments(); !isComplete {
 			s.searchMemtables()
 		}
-	case store.Len() <= maxScannedEntities:
-		s.searchAllSlots()
 	default:
-		return query.ErrProfileNotReady
+		s.searchAllSlots()
 	}
 	hits.Candidates += s.candidateCount
 	if s.timer.hasExpired {
