@@ -8,15 +8,9 @@ import (
 	"github.com/feeddb/feeddb/internal/mutation"
 )
 
-const recoveryFile = "internal/meta/voter/recovery.go"
-
 var plantedBugs = []mutation.Bug{
-	{Name: "voting from an old disk", Edits: []mutation.Edit{{
-		File: recoveryFile, Old: "if len(v.listAwaitedVoters()) > 0 {", New: "if len(v.listAwaitedVoters()) > 0 && v.recovery.record.isEmpty() {",
-	}}},
-	{Name: "recovering from a majority", Edits: []mutation.Edit{{
-		File: recoveryFile, Old: "if len(v.listAwaitedVoters()) > 0 {", New: "if len(v.listAwaitedVoters()) > 1 {",
-	}}},
+	mutation.VoteFromOldDisk,
+	mutation.NewBug("recover from a majority", "meta/voter/recovery.go", "if len(v.listAwaitedVoters()) > 0 {", "if len(v.listAwaitedVoters()) > 1 {"),
 }
 
 func TestSimulationCatchesPlantedBugs(t *testing.T) {

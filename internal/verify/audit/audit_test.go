@@ -191,6 +191,11 @@ var testCases = []struct {
 		f.addCondition(history.Expectation{Current: fixtureRegions})
 		f.addQuery(markStale(newAnswer(0o1, "v0")))
 	}},
+	{"a node serves an old disk as stale", CatchUp, func(f *fixture) {
+		f.advanceSeconds(6)
+		f.addCondition(history.Expectation{CaughtUp: fixtureRegions})
+		f.addQuery(markStale(newAnswer(0, "")))
+	}},
 	{"a writable region refuses", WriteAvailability, func(f *fixture) {
 		f.addCondition(history.Expectation{Writable: fixtureRegions})
 		f.addFailedWrite(api.OutcomeRefused, newUpdate(1))

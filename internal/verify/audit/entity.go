@@ -21,12 +21,14 @@ type requirement struct {
 
 // listRequirements returns the promises that apply to one shard of a read, the weakest first.
 func (a *auditor) listRequirements(r *read, shard int) (requirements []requirement) {
-	if !slices.Contains(r.StaleShards, shard) {
-		check := Freshness
-		if r.Exchange.Final {
-			check = Durability
-		}
-		requirements = append(requirements, requirement{check, Deletion, func(sent attempt) bool { return sent.End < r.Start-history.StalenessBound }})
+	isPastBound := func(sent attempt) bool { return sent.End < r.Start-history.StalenessBound }
+	switch isStale := slices.Contains(r.StaleShards, shard); {
+	case !isStale && r.Exchange.Final:
+		requirements = []requirement{{Durability, Deletion, isPastBound}}
+	case !isStale:
+		requirements = []requirement{{Freshness, Deletion, isPastBound}}
+	case slices.Contains(a.getExpectation(r.Start, r.End).CaughtUp, r.Exchange.Region):
+		requirements = []requirement{{CatchUp, CatchUp, isPastBound}}
 	}
 	return append(requirements,
 		requirement{LagBound, Deletion, func(sent attempt) bool { return (r.Start - sent.End).Milliseconds() > r.MaxLagMS }},

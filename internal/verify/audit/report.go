@@ -35,6 +35,7 @@ const (
 	Deadline          Check = "deadline"
 	FalseMissing      Check = "false_missing"
 	FalseStale        Check = "false_stale"
+	CatchUp           Check = "catch_up"
 	WriteAvailability Check = "write_availability"
 	ReadYourWrites    Check = "read_your_writes"
 	ConvergenceTime   Check = "convergence_time"
@@ -46,7 +47,7 @@ const (
 var (
 	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, Atomicity, WriteOrder, Deletion,
 		MissingHits, AnswerFormat, Ranking, Agreement, SchemaFork, SchemaRefusal, Recovery}
-	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, WriteAvailability, ReadYourWrites, ConvergenceTime,
+	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, CatchUp, WriteAvailability, ReadYourWrites, ConvergenceTime,
 		SchemaRefusalTime, SchemaVisibility}
 )
 

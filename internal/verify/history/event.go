@@ -63,6 +63,7 @@ type Expectation struct {
 	Answering []string `json:"answering,omitempty"` // The routers run.
 	Complete  []string `json:"complete,omitempty"`  // Every shard has a reachable replica that serves.
 	Current   []string `json:"current,omitempty"`   // No shard has a cause to be stale.
+	CaughtUp  []string `json:"caught_up,omitempty"` // Every replica, even one that has just started, reaches its peers.
 	Writable  []string `json:"writable,omitempty"`  // Every shard has a reachable acknowledging pair.
 	NoLeader  []string `json:"no_leader,omitempty"` // No schema leader with a quorum is reachable.
 	Healthy   []string `json:"healthy,omitempty"`   // There is no fault except clock skew.

@@ -38,6 +38,30 @@ func restartOnDamagedDisk(d *driver, kind damage) {
 	d.sleepBetween(3, 4)
 }
 
+// catchUpSlowly starts a node on an old, slow disk while its region's routers can reach no other replica.
+// Its shards must be missing, and not merely stale, until it has caught up.
+func catchUpSlowly(d *driver) {
+	node := d.pickNode(anyRegion, roleStorage)
+	var partitions []fault.Partition
+	for _, router := range d.listNodes(node.Region, roleRouter) {
+		for _, region := range removeElement(allRegions, node.Region) {
+			partitions = append(partitions, fault.Partition{From: router, To: region})
+		}
+	}
+	d.saveDisk(node)
+	d.setPartitions(expectCurrent(), partitions...)
+	d.sleepPastStalenessBound()
+	expectation := history.Expectation{Answering: allRegions, CaughtUp: allRegions}
+	d.damageDisk(node, oldDisk, expectation)
+	d.setDisk(node.ID, fault.Disk{SyncDelay: 200 * time.Millisecond}, expectation)
+	d.restartNodes(expectation, node.ID)
+	d.sleepPastStalenessBound()
+}
+
+func (d *driver) setDisk(id string, disk fault.Disk, expectation history.Expectation) {
+	d.applyStep(fmt.Sprintf("set the disk of %s to %+v", id, disk), expectation, func() error { return d.Cluster.SetDisk(id, disk) })
+}
+
 // failDisk ends with the loss of the failing disk, so that an acknowledgement that relied on it alone is detected.
 func failDisk(d *driver) {
 	node := d.pickNode(anyRegion, roleStorage)
@@ -48,7 +72,7 @@ func failDisk(d *driver) {
 	if disk.SyncDelay > 0 { // A write that waits for the slow disk can time out.
 		expectation.Writable = nil
 	}
-	d.applyStep(fmt.Sprintf("set the disk of %s to %+v", node.ID, disk), expectation, func() error { return d.Cluster.SetDisk(node.ID, disk) })
+	d.setDisk(node.ID, disk, expectation)
 	d.sleepPastStalenessBound()
 	if d.random.IntN(2) == 0 {
 		d.damageDisk(node, oldDisk, expectAnswers())

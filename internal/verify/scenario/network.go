@@ -16,6 +16,15 @@ func splitNode(d *driver) {
 	d.sleepPastStalenessBound()
 }
 
+// splitRouter leaves a router with every shard missing and every write failing.
+func splitRouter(d *driver) {
+	node := d.pickNode(anyRegion, roleRouter)
+	expectation := expectCurrentOutside(node.Region)
+	expectation.Answering = allRegions
+	d.setPartitions(expectation, fault.Partition{From: node.ID})
+	d.sleepPastStalenessBound()
+}
+
 func splitOneWay(d *driver) {
 	region := d.shuffleRegions()[0]
 	partition := fault.Partition{From: region, OneWay: true}

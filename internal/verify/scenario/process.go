@@ -44,9 +44,7 @@ func pauseNode(d *driver) {
 
 func pauseRouter(d *driver) {
 	node := d.pickNode(anyRegion, roleRouter)
-	others := removeElement(allRegions, node.Region)
-	expectation := history.Expectation{Answering: others, Complete: others, Current: others, Writable: others}
-	pauseAndResume(d, node.ID, expectation, expectCurrent())
+	pauseAndResume(d, node.ID, expectCurrentOutside(node.Region), expectCurrent())
 }
 
 func pauseAndResume(d *driver, id string, whilePaused, afterwards history.Expectation) {

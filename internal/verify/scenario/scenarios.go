@@ -14,6 +14,7 @@ var scenarios = map[string]func(*driver){
 
 	"split-region":     splitRegion,
 	"split-node":       splitNode,
+	"split-router":     splitRouter,
 	"split-one-way":    splitOneWay,
 	"split-partial":    splitPartially,
 	"split-three-way":  splitThreeWays,
@@ -29,6 +30,7 @@ var scenarios = map[string]func(*driver){
 	"failing-disk":       failDisk,
 	"unreplicated-disk":  loseUnreplicatedDisk,
 	"disk-loss-in-split": loseDiskInSplit,
+	"slow-catch-up":      catchUpSlowly,
 	"old-voter":          rollBackVoter,
 
 	"add-and-drain": addAndDrainNode,

@@ -35,7 +35,7 @@ func expectAvailable(regionsWithoutLeader ...string) history.Expectation {
 // expectCurrent adds to expectAvailable that no shard is stale.
 func expectCurrent() history.Expectation {
 	expectation := expectAvailable()
-	expectation.Current = allRegions
+	expectation.Current, expectation.CaughtUp = allRegions, allRegions
 	return expectation
 }
 
@@ -49,6 +49,12 @@ func expectHealthy() history.Expectation {
 func expectAvailableOutside(region string) history.Expectation {
 	others := removeElement(allRegions, region)
 	return history.Expectation{Answering: others, Complete: others, Writable: others, NoLeader: []string{region}}
+}
+
+// expectCurrentOutside promises nothing in a region whose router has a fault.
+func expectCurrentOutside(region string) history.Expectation {
+	others := removeElement(allRegions, region)
+	return history.Expectation{Answering: others, Complete: others, Current: others, Writable: others}
 }
 
 func removeElement(elements []string, removed string) []string {
