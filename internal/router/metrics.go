@@ -32,6 +32,10 @@ func newMetrics(registry prometheus.Registerer, tracker *routing.Tracker) *metri
 			Name: "feeddb_router_query_seconds", Help: "Time from the arrival of a query or entity read to its answer.", Buckets: latencyBuckets,
 		}),
 	}
+	// A series that starts at 0 lets rate() see its first increase.
+	for name := range (^routing.Reasons(0)).Names {
+		m.reasons.WithLabelValues(name)
+	}
 	addCounter := func(name, help string, counter *atomic.Uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(counter.Load()) })
 	}
