@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/http/pprof"
+	"path/filepath"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/httpapi"
 	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/security"
+	"github.com/feeddb/feeddb/internal/statuspage"
 	"github.com/valyala/fasthttp"
 )
 
@@ -38,9 +40,13 @@ func (n *node) startHTTP(context.Context) error {
 		listener = tls.NewListener(listener, n.credentials.HTTPTLS)
 	}
 	if n.faults != nil {
+		statuspage.RegisterLocalControls(n.extraRoutes, filepath.Dir(n.config.FaultDirectory))
 		n.extraRoutes.HandleFunc("/debug/pprof/", pprof.Index)
 		n.extraRoutes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		n.extraRoutes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	if n.router != nil {
+		statuspage.RegisterHandlers(n.extraRoutes)
 	}
 	server := httpapi.New(httpapi.Options{
 		Router: n.router, Ready: n.checkReady, Registry: n.registry, Extra: n.extraRoutes, Authorize: n.authorizeRequest, Logger: n.logger,

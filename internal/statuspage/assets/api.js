@@ -1,0 +1,56 @@
+// Calls the router that served the page. api/openapi.yaml defines the bodies.
+
+/**
+ * @typedef {{node: string, reachable: boolean, round_trip_ms: number}} Link
+ * @typedef {{assigned_shards: number, serving_shards: number, stale_shards: number, max_lag_ms: number,
+ *   backlog_entries: number, links: Link[]}} StorageStatus
+ * @typedef {"queries" | "degraded_queries" | "refused_requests" | "acknowledged_ops" | "failed_ops"} Counter
+ * @typedef {{upper_bound_ms: number, count: number}} LatencyBucket
+ * @typedef {Record<Counter, number> & {query_latency: LatencyBucket[]}} Traffic
+ * @typedef {{id: string, region: string, roles: string[], reachable: boolean, error?: string,
+ *   storage?: StorageStatus, traffic?: Traffic}} NodeStatus
+ * @typedef {{region: string, missing_shards: number[], stale_shards: number[]}} RegionStatus
+ * @typedef {{router: string, healthy: boolean, shard_count: number, collections: string[],
+ *   regions: RegionStatus[], nodes: NodeStatus[]}} Status
+ * @typedef {{id: string, shard: number, score: number, fields: Record<string, unknown>}} Hit
+ * @typedef {{hits: Hit[], degraded: boolean, missing_shards: number[], stale_shards: number[],
+ *   reasons: string[], took_ms: number}} Answer
+ */
+
+const TIMEOUT_MS = 10_000;
+const TOKEN_KEY = "feeddb-token";
+
+export class APIError extends Error {
+  /** @param {number} status @param {{code: string, message: string}} body */
+  constructor(status, body) {
+    super(`${body.code}: ${body.message}`);
+    this.status = status;
+  }
+}
+
+/** @param {string} token Kept until the tab closes. */
+export function saveToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, encodeURIComponent(token.trim()));
+}
+
+/**
+ * @param {string} path
+ * @param {string} [body] If given, the request is a POST.
+ */
+export async function callRouter(path, body) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  const response = await fetch(path, {
+    method: body === undefined ? "GET" : "POST",
+    headers: { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) },
+    body,
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  const result = await response.json();
+  if (!response.ok) throw new APIError(response.status, result.error);
+  return result;
+}
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof APIError ? error.message : `The router does not answer (${error}).`;
+}

@@ -1,0 +1,96 @@
+// Shows each region's shards and nodes, and the links between regions.
+
+/** @import {NodeStatus, RegionStatus, Status} from "./api.js" */
+import { createElement, fillTable, formatNumber, getElement, setText } from "./dom.js";
+
+// Elements are rebuilt only when the nodes change, so that buttons keep their focus.
+let layoutKey = "";
+/** @type {((status: Status) => void)[]} */
+let updaters = [];
+
+/** @param {Status} status */
+export function renderRegions(status) {
+  const key = JSON.stringify([status.router, status.shard_count, status.nodes.map((node) => node.id)]);
+  if (key !== layoutKey) {
+    [layoutKey, updaters] = [key, []];
+    getElement("#regions", HTMLElement).replaceChildren(...status.regions.map((_, index) => createRegionCard(status, index)));
+  }
+  for (const update of updaters) update(status);
+  renderLinks(status);
+}
+
+/** @param {Status} status @param {number} regionIndex */
+function createRegionCard(status, regionIndex) {
+  const name = status.regions[regionIndex].region;
+  const cells = Array.from({ length: status.shard_count }, () => createElement("i", {}));
+  const counts = createElement("p", { class: "legend" });
+  updaters.push((next) => updateShards(next.regions[regionIndex], cells, counts));
+  const rows = status.nodes.flatMap((node, index) => (node.region === name ? [createNodeRow(status, index)] : []));
+  const partitionButton = createElement("button", { class: "local", "data-action": "partition", "data-target": name }, "Cut off");
+  return createElement("section", { class: "card", "data-region": name },
+    createElement("div", { class: "heading" }, createElement("h3", {}, `Region ${name}`), partitionButton),
+    counts,
+    createElement("div", { class: "shards", "aria-hidden": "true" }, ...cells),
+    createElement("div", { class: "scroll" }, createElement("table", { class: "nodes" }, ...rows)));
+}
+
+/** @param {RegionStatus} region @param {Element[]} cells @param {Element} counts */
+function updateShards(region, cells, counts) {
+  const [missing, stale] = [new Set(region.missing_shards), new Set(region.stale_shards)];
+  cells.forEach((cell, shard) => {
+    const state = missing.has(shard) ? "missing" : stale.has(shard) ? "stale" : "current";
+    cell.setAttribute("class", `shard ${state}`);
+    cell.setAttribute("title", `Shard ${shard}: ${state}`);
+  });
+  setText(counts, `${cells.length - missing.size - stale.size} current, ${stale.size} stale, ${missing.size} missing`);
+}
+
+/** @param {Status} status @param {number} nodeIndex */
+function createNodeRow(status, nodeIndex) {
+  const id = status.nodes[nodeIndex].id;
+  const [roles, state] = [createElement("td", { class: "muted" }), createElement("td", {})];
+  const button = createElement("button", { class: "local", "data-target": id });
+  button.toggleAttribute("disabled", id === status.router); // Without its router the page could not restart it.
+  updaters.push((next) => {
+    const node = next.nodes[nodeIndex];
+    setText(roles, node.roles.join(", "));
+    setText(state, ...describeNode(node));
+    state.setAttribute("title", node.error ?? "");
+    setText(button, node.reachable ? "Kill" : "Restart");
+    button.setAttribute("data-action", node.reachable ? "kill" : "restart");
+    button.setAttribute("aria-label", `${button.textContent} ${id}`);
+  });
+  return createElement("tr", {}, createElement("td", {}, id), roles, state, createElement("td", {}, button));
+}
+
+/** @param {NodeStatus} node @returns {[text: string, className: string]} */
+function describeNode({ reachable, storage }) {
+  if (!reachable) return ["unreachable", "missing"];
+  if (!storage) return ["up", "current"];
+  if (storage.serving_shards < storage.assigned_shards) return [`${storage.serving_shards} of ${storage.assigned_shards} shards`, "missing"];
+  if (storage.stale_shards > 0) return [`lag ${Math.round(storage.max_lag_ms / 1000)} s`, "stale"];
+  return [`${storage.serving_shards} shards`, "current"];
+}
+
+/** @param {Status} status */
+function renderLinks(status) {
+  const regionByNode = new Map(status.nodes.map((node) => [node.id, node.region]));
+  /** @param {string} from @param {string} to */
+  const listLinks = (from, to) =>
+    status.nodes.filter((node) => node.region === from).flatMap((node) => node.storage?.links ?? []).filter((link) => regionByNode.get(link.node) === to);
+  const names = status.regions.map(({ region }) => region);
+  const rows = names.flatMap((first, index) => names.slice(index + 1).map((second) => {
+    const links = [...listLinks(first, second), ...listLinks(second, first)];
+    const roundTrips = links.filter((link) => link.reachable).map((link) => link.round_trip_ms);
+    const [text, className] = describeLinks(roundTrips.length, links.length);
+    return [`${first} ↔ ${second}`, createElement("span", { class: className }, text), roundTrips.length > 0 ? `${formatNumber(Math.min(...roundTrips))} ms` : ""];
+  }));
+  fillTable("#links", ["Regions", "State", "Round trip"], rows);
+}
+
+/** @param {number} reachableCount @param {number} linkCount */
+function describeLinks(reachableCount, linkCount) {
+  if (linkCount === 0) return ["unknown", "muted"];
+  if (reachableCount === 0) return ["down", "missing"];
+  return reachableCount < linkCount ? [`${reachableCount} of ${linkCount} up`, "stale"] : ["up", "current"];
+}
