@@ -35,6 +35,8 @@ type pollRequest struct {
 type pollReply struct {
 	Leader shardmap.NodeID `json:"leader,omitempty"` // Known only to voters.
 	State  []byte          `json:"state,omitempty"`  // Set if it is newer than pollRequest.Version.
+
+	isReceived bool
 }
 
 // installation is an encoded committed State on its way into the Cache.
@@ -91,7 +93,7 @@ func (s *Service) runPolls() {
 			leader = s.discoverLeader()
 		}
 		if leader != "" {
-			leader = s.pollNode(s.ctx, leader)
+			leader = s.pollNode(s.ctx, leader).Leader
 		}
 		if !s.sleep(s.getPollInterval()) {
 			return
@@ -99,40 +101,46 @@ func (s *Service) runPolls() {
 	}
 }
 
-// discoverLeader polls the voters, and one other node in case none of them is reachable or still a voter.
+// discoverLeader polls the voters. If none answers, they may all have been replaced, so it asks a
+// random node for a newer State.
 func (s *Service) discoverLeader() shardmap.NodeID {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	nodes := s.Cache().listNodes()
-	targets := append(s.Cache().listVoters(), nodes[rand.IntN(len(nodes))].ID)
-	leaders := make(chan shardmap.NodeID, len(targets))
-	for _, target := range targets {
-		s.goroutines.Go(func() { leaders <- s.pollNode(ctx, target) })
+	voters := s.Cache().listVoters()
+	replies := make(chan pollReply, len(voters))
+	for _, id := range voters {
+		s.goroutines.Go(func() { replies <- s.pollNode(ctx, id) })
 	}
-	for range targets {
-		if leader := <-leaders; leader != "" {
-			return leader
+	isAnswered := false
+	for range voters {
+		reply := <-replies
+		if reply.Leader != "" {
+			return reply.Leader
 		}
+		isAnswered = isAnswered || reply.isReceived
+	}
+	if nodes := s.Cache().listNodes(); !isAnswered {
+		s.pollNode(ctx, nodes[rand.IntN(len(nodes))].ID)
 	}
 	return ""
 }
 
-// pollNode installs the target's State if it is newer, and returns the leader that it knows, or "".
-func (s *Service) pollNode(ctx context.Context, target shardmap.NodeID) shardmap.NodeID {
+// pollNode installs the target's State if it is newer. It returns the zero value if the call fails.
+func (s *Service) pollNode(ctx context.Context, target shardmap.NodeID) pollReply {
 	if target == s.options.Self.ID {
-		return s.VoterStatus().Leader
+		return pollReply{Leader: s.VoterStatus().Leader}
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	request := pollRequest{Version: s.Cache().durable.Load().getVersion(), Node: s.options.Self}
-	var reply pollReply
+	reply := pollReply{isReceived: true}
 	if CallJSON(ctx, s.options.Transport, target, methodPoll, request, &reply) != nil {
-		return ""
+		return pollReply{}
 	}
 	if reply.State != nil {
 		s.enqueueInstallation(reply.State, func(error) {})
 	}
-	return reply.Leader
+	return reply
 }
 
 func (s *Service) handlePoll(request *transport.Request) {
