@@ -154,6 +154,12 @@ type Summary struct {
 	LastAdd, LastRemove hlc.Timestamp
 }
 
+// Clone returns a copy that shares no memory with s.
+func (s Summary) Clone() Summary {
+	s.Keys = append(query.KeyList(nil), s.Keys...)
+	return s
+}
+
 // Summarize evaluates the set at the Unix millisecond asOf. Keys uses the memory of buffer.
 func (s Set) Summarize(buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
 	summary := Summary{Keys: buffer[:0], Validity: UnboundedInterval()}

@@ -48,11 +48,15 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 	for position := range op.Changes {
 		kinds |= 1 << op.Changes[position].Kind
 	}
-	if kinds&(1<<operation.KindAdd|1<<operation.KindRemove) != 0 {
+	changesSet := kinds&(1<<operation.KindAdd|1<<operation.KindRemove) != 0
+	if !exists && kinds&(1<<operation.KindAdd) != 0 && op.Lifecycle == operation.LifecycleNone {
+		s.store.preloadLists(target.collection, target.hash, nil)
+	}
+	if changesSet {
 		s.applySetChanges(op, target, stamp)
 	}
 	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
-	if writesRegister || !isVisible && kinds&(1<<operation.KindAdd) != 0 {
+	if writesRegister || !isVisible && changesSet { // An entity that has a set always has a record.
 		return s.rewriteEntity(op, target, stamp, exists)
 	}
 	if kinds&(1<<operation.KindIncrement) != 0 {

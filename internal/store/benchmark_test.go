@@ -113,7 +113,6 @@ func BenchmarkNode(b *testing.B) {
 		}
 		return count
 	}
-	readLists(10 * len(viewers))
 
 	// A region that is cut off applies its own third of the writes, and the rest after the split.
 	log.queueTraffic(1, 100_000, *trafficFlag, 5*time.Millisecond)

@@ -109,6 +109,9 @@ func appendStoredValue(buffer []byte, reader pebble.Reader, key []byte) ([]byte,
 // recordVisitor receives one record. Its arguments are valid during the call.
 type recordVisitor func(key, value []byte) error
 
+// errStopScan is returned by a recordVisitor to end a scan without an error.
+var errStopScan = errors.New("stop the scan")
+
 // scanRecords calls visit for each record within bounds.
 func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit recordVisitor) error {
 	iterator, err := reader.NewIter(bounds)
@@ -127,6 +130,9 @@ func (s *Store) drainIterator(iterator *pebble.Iterator, visit recordVisitor) (e
 			err = visit(iterator.Key(), value)
 		}
 		pacer.countRecord(len(value))
+	}
+	if errors.Is(err, errStopScan) {
+		err = nil
 	}
 	return errors.Join(err, s.recordFailure(iterator.Close()))
 }

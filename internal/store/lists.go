@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -73,7 +72,7 @@ func (l *listLoad) readSummaries(now int64) error {
 	err = scan.visitSets(func(suffix []byte, set crdt.Set) error {
 		field := schema.FieldID(suffix[len(suffix)-1])
 		summary, err := set.Summarize(*buffer, l.target.Fields[field].TTL, now)
-		*buffer, summary.Keys = summary.Keys, bytes.Clone(summary.Keys)
+		*buffer, summary = summary.Keys, summary.Clone()
 		for position := range l.fields {
 			if l.fields[position] == field {
 				l.summaries[position] = summary

@@ -55,10 +55,13 @@ func (s *shardState) loadStoredState() error {
 		}
 		return err
 	})
+	if err == nil {
+		err = decoder.verifyDigest(saved.entityDigest)
+	}
 	if err != nil {
 		return err
 	}
-	return decoder.verifyDigest(saved.entityDigest)
+	return s.preloadStoredLists()
 }
 
 // entityDecoder decodes and checks the entity records of one shard, and sums their digest terms.

@@ -22,8 +22,6 @@ const (
 	sweepBatchBytes = 16 << 20
 )
 
-var errBatchFull = errors.New("sweep batch is full")
-
 // computeExpiredBy returns the time, in Unix milliseconds, by which an element must have expired to be reclaimed.
 func computeExpiredBy(horizon int64) int64 { return horizon - expiryMargin.Milliseconds() }
 
@@ -145,7 +143,7 @@ func (p *sweep) rewriteSets(tables *tableWriter, start []byte) (next []byte, err
 	err = p.store.scanRecords(p.store.database, bounds, func(key, value []byte) error {
 		if readBytes >= sweepBatchBytes {
 			next = bytes.Clone(key)
-			return errBatchFull
+			return errStopScan
 		}
 		readBytes += len(key) + len(value)
 		_, _, field, err := p.store.collections.Load().parseSetSuffix(key[keyPrefixSize:])
@@ -158,10 +156,7 @@ func (p *sweep) rewriteSets(tables *tableWriter, start []byte) (next []byte, err
 		}
 		return p.store.recordFailure(err)
 	})
-	if errors.Is(err, errBatchFull) {
-		return next, nil
-	}
-	return nil, err
+	return next, err
 }
 
 // compactKeyspace rewrites the shard's tables, so that the content that a purge has replaced leaves the disk.

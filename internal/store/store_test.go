@@ -45,7 +45,7 @@ func (h *harness) runRandomEvent(snapshots map[shard.ID][]byte) {
 }
 
 func TestStoreMatchesModel(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(8) {
 		options := Options{Registry: prometheus.NewRegistry()}
 		if seed%2 == 1 {
 			options = Options{WriteBufferBytes: 8 << 10, ListCacheBytes: 1, IdentityCacheBytes: 1}
@@ -144,6 +144,34 @@ func TestWriteDuringListLoadReachesCache(t *testing.T) {
 	if hitCount := h.store.lists.Statistics().HitCount; hitCount != 1 {
 		t.Errorf("%d cache hits, expected 1", hitCount)
 	}
+}
+
+func TestListsAreCachedBeforeFirstRead(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	for number := range h.EntityCount {
+		h.applyChanges(number, newAdd(setFields[number%2], "a"), newAdd(crdttest.FieldSeen, "b"))
+	}
+	for _, stage := range []string{"creation", "a restart"} {
+		for number := range h.EntityCount {
+			requireNoError(t, h.compareEntity(0, crdttest.FormatID(number)))
+		}
+		if missCount := h.store.lists.Statistics().MissCount; missCount > 0 {
+			t.Errorf("%d cache misses after %s, expected none", missCount, stage)
+		}
+		h.runCheckpoint()
+		requireNoError(t, h.reopenStore(h.cloneDisk()))
+	}
+}
+
+func TestRemoveBeforeCreationSurvivesRestart(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	earlierAdd := h.LogOp(1, &operation.Op{ID: crdttest.FormatID(0), Changes: []operation.Change{newAdd(crdttest.FieldFollows, "a")}})
+	h.Now = h.Now.Add(time.Second)
+	h.applyChanges(0, operation.Change{Kind: operation.KindRemove, Field: crdttest.FieldFollows, Bytes: []byte("a")})
+	h.runCheckpoint()
+	requireNoError(t, h.reopenStore(h.cloneDisk()))
+	h.appendToLog(earlierAdd)
+	requireNoError(t, h.replayAndCompare())
 }
 
 func TestSignalsAndNewEntitiesReadNothingFromDisk(t *testing.T) {

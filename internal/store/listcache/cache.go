@@ -118,6 +118,13 @@ func (c *Cache) Insert(entity crdt.KeyHash, field schema.FieldID, summary crdt.S
 	s.updateSize(target)
 }
 
+// HasRoom reports whether lists of entity are unlikely to evict others.
+func (c *Cache) HasRoom(entity crdt.KeyHash) bool {
+	s := c.lockStripe(entity.Low)
+	defer s.mutex.Unlock()
+	return s.SizeBytes < s.limitBytes-s.limitBytes/16
+}
+
 // Write is one add or remove.
 type Write struct {
 	crdt.Element
@@ -138,6 +145,9 @@ func (c *Cache) Update(entity crdt.KeyHash, writes []Write) {
 		if cached := target.findList(write.Field); cached != nil && !cached.recordWrite(&write.Element, write.TTL) {
 			target.removeList(write.Field)
 		}
+	}
+	for index := range target.lists {
+		target.lists[index].limitChanges()
 	}
 	s.updateSize(target)
 }

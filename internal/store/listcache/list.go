@@ -49,11 +49,14 @@ func (l *list) recordWrite(element *crdt.Element, ttl time.Duration) bool {
 		return false
 	}
 	l.changes = append(l.changes, change{element.Fingerprint, element.Stamp, element.Removed})
-	// Merging in proportion to the list's length keeps the cost of a write constant.
-	if len(l.changes) >= 32+l.Keys.Len()/16 {
+	return true
+}
+
+// limitChanges merges in proportion to the list's length, which keeps the cost of a write constant.
+func (l *list) limitChanges() {
+	if len(l.changes) >= 4*retainedChangeCount+l.Keys.Len()/32 {
 		l.mergeChanges()
 	}
-	return true
 }
 
 func (l *list) mergeChanges() {
@@ -91,5 +94,7 @@ func (l *list) dropOldChanges() {
 			l.LastAdd = max(l.LastAdd, old.stamp.Timestamp)
 		}
 	}
-	l.changes = l.changes[:l.mergedCount]
+	if l.changes = l.changes[:l.mergedCount]; cap(l.changes) > 2*retainedChangeCount {
+		l.changes = slices.Clone(l.changes)
+	}
 }
