@@ -132,7 +132,7 @@ func (s *session) waitUntilQuiet(ctx context.Context) error {
 	for _, endpoint := range s.topology.listRegionEndpoints() {
 		connection := s.system.Connect(s.workload, endpoint)
 		defer connection.Close()
-		if _, err := s.fetchCompleteAnswer(ctx, connection, s.workload.DrawSearchQuery(new(workload.Random))); err != nil {
+		if _, err := s.fetchCompleteAnswer(ctx, connection, s.drawStandardQuery(new(workload.Random))); err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,8 @@ type Options struct {
 	Rates []float64
 	// Scenarios are run at each rate. The default is the standard workload.
 	Scenarios []string
+	// FeedsOnly replaces searches with feeds, for comparison with a system that has no text search.
+	FeedsOnly bool
 	// Duration is the length of a trial's measured phase, which follows Warmup.
 	Duration, Warmup time.Duration
 	// Partition identifies this load generator. The zero value is the only one.
@@ -236,6 +238,9 @@ func (s *session) newRandom() workload.Random {
 }
 
 func (s *session) drawStandardQuery(random *workload.Random) workload.Query {
+	if s.FeedsOnly {
+		return s.workload.NewFeedQuery(s.workload.DrawViewer(random, s.Partition))
+	}
 	return s.workload.DrawQuery(random, s.Partition)
 }
 

@@ -73,6 +73,7 @@ func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.options.ItemCount, "items", defaultItemCount, "item count; the default is 10000000 with at least 16 cores, otherwise 200000")
 	flags.Float64SliceVar(&f.options.Rates, "rate", nil, "queries per second, each with five ops; separate several `rates` with commas")
 	flags.StringSliceVar(&f.options.Scenarios, "scenario", []string{bench.StandardScenario}, "`scenarios` to run at each rate, on one data set")
+	flags.BoolVar(&f.options.FeedsOnly, "feeds-only", false, "replace searches with feeds")
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "length of each measurement")
 	flags.DurationVar(&f.options.Warmup, "warmup", 5*time.Second, "load before each measurement, which is checked but not timed")
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the data and the traffic (default: random)")
