@@ -60,6 +60,8 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 		IndexBlockSize: 64 << 10,
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
+	// Row blocks are quicker to write than columnar ones, and the store mostly writes.
+	config.Experimental.EnableColumnarBlocks = func() bool { return false }
 	config.EnsureDefaults()
 	return config
 }

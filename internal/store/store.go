@@ -54,7 +54,7 @@ type Options struct {
 	BeforeApply func([]stream.Entry)
 
 	// WriteBufferBytes is the size of the buffered changes at which the store starts a checkpoint
-	// by itself. Apply blocks at three times that. Default 64 MiB.
+	// by itself. Apply blocks at three times that. Default 128 MiB.
 	WriteBufferBytes int64
 	// ListCacheBytes bounds the viewers' lists in memory, at 8 bytes an element. Default 512 MiB.
 	ListCacheBytes int64
@@ -73,7 +73,7 @@ func (o *Options) applyDefaults() {
 	}
 	o.Catalog = cmp.Or(o.Catalog, &schema.Catalog{})
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, 64<<20)
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, 128<<20)
 	o.ListCacheBytes = cmp.Or(o.ListCacheBytes, 512<<20)
 	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, 64<<20)
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 64<<20)
