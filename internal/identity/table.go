@@ -92,16 +92,24 @@ func (t *Table) Contains(identity operation.Identity) (bool, error) {
 	return err == nil && cached.set.contains(key), err
 }
 
-// Prefetch starts to load the memory that a lookup of identity reads, if its bucket is cached.
-func (t *Table) Prefetch(identity operation.Identity) {
+// Prefetch performs the dependent memory reads of an Insert of identity, up to the one numbered
+// depth, and returns the last value read. The caller must use that value, or the read is optimized away.
+func (t *Table) Prefetch(identity operation.Identity, depth int) int {
+	if depth == 0 {
+		return t.recency.Len() // It is adjacent to current.
+	}
 	bucket, key := splitIdentity(identity)
-	cached := t.current
-	if cached == nil || cached.bucket != bucket {
-		cached = t.cache[bucket]
+	switch cached := t.current; {
+	case cached == nil || depth > 3:
+	case depth == 1:
+		return int(cached.bucket) + cached.set.count
+	case cached.bucket != bucket || cached.run == nil:
+	case depth == 2:
+		return int(cached.set.slots[cached.set.computeHomeIndex(key)].high) + len(cached.run.Records)
+	default:
+		return int(cached.run.Records[len(cached.run.Records)-1])
 	}
-	if cached != nil {
-		atomic.LoadUint32(&cached.set.slots[cached.set.computeHomeIndex(key)].high) // The compiler keeps an atomic load.
-	}
+	return 0
 }
 
 // Insert adds identity and reports whether it was absent.

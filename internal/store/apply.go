@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/crdt"
-	"github.com/feeddb/feeddb/internal/index"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/stream"
 )
@@ -22,13 +21,10 @@ type decodedEntry struct {
 	err    error
 }
 
-// applyWindow applies consecutive entries. One op touches about six cache lines, each found through
-// the one before. Touching the same stage of every op in turn lets those cache misses overlap.
+// applyWindow decodes, prefetches and applies consecutive entries.
 type applyWindow struct {
 	decoded [windowSize]decodedEntry
-	indexes []*index.Index
-	keys    [][]byte
-	setKeys [][]byte
+	prefetcher
 }
 
 var applyWindowPool = sync.Pool{New: func() any { return new(applyWindow) }}
@@ -59,11 +55,13 @@ func (s *Store) Apply(entries []stream.Entry) error {
 }
 
 func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
+	w.prefetchInputs(s.shards, entries)
 	decoded := w.decoded[:len(entries)]
 	for position := range entries {
 		decoded[position].decodePayload(s, entries[position].Payload)
 	}
 	w.prefetchIndexes(decoded)
+	w.prefetchShards(s.shards, entries, decoded)
 	for len(entries) > 0 {
 		id, length := entries[0].Shard, 1
 		for length < len(entries) && entries[length].Shard == id {
@@ -97,43 +95,9 @@ func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
 	}
 }
 
-func (w *applyWindow) prefetchIndexes(decoded []decodedEntry) {
-	w.indexes = append(w.indexes[:0], nil)
-	for first := range decoded {
-		target := decoded[first].target.index
-		if slices.Contains(w.indexes, target) {
-			continue
-		}
-		w.indexes, w.keys = append(w.indexes, target), w.keys[:0]
-		for position := first; position < len(decoded); position++ {
-			if decoded[position].target.index == target {
-				w.keys = append(w.keys, decoded[position].target.id)
-			}
-		}
-		target.Prefetch(w.keys)
-	}
-}
-
-func (w *applyWindow) prefetchShard(s *shardState, decoded []decodedEntry) {
-	w.keys, w.setKeys = w.keys[:0], w.setKeys[:0]
-	for position := range decoded {
-		switch entry := &decoded[position]; {
-		case entry.target.index == nil:
-		case len(entry.op.Changes) > 0 && crdt.IsSetChange(&entry.op.Changes[0]):
-			w.setKeys = append(w.setKeys, append(entry.key, byte(entry.op.Changes[0].Field)))
-		default:
-			w.keys = append(w.keys, entry.key)
-			s.identities.Prefetch(entry.op.Identity)
-		}
-	}
-	s.active.entities.Prefetch(w.keys)
-	s.active.sets.Prefetch(w.setKeys)
-}
-
 func (w *applyWindow) applyRun(s *shardState, entries []stream.Entry, decoded []decodedEntry) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	w.prefetchShard(s, decoded)
 	initialSize := s.active.sizeBytes()
 	for position := 0; position < len(entries) && err == nil; position++ {
 		err = s.applyEntry(&entries[position], &decoded[position])

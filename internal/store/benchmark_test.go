@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -15,13 +16,14 @@ import (
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/stream"
 	"github.com/feeddb/feeddb/internal/workload"
 	"golang.org/x/sync/errgroup"
 )
 
 var (
 	itemCountFlag     = flag.Int("store.items", 10_000_000, "items of the standard workload")
-	heldShardsFlag    = flag.Int("store.shards", 85, "shards that the node holds: of 256 in BenchmarkNode, and all of them in BenchmarkRestart")
+	heldShardsFlag    = flag.Int("store.shards", 85, "shards that the node holds: of 256, except in BenchmarkRestart, where it holds all")
 	trafficFlag       = flag.Duration("store.traffic", 2*time.Minute, "duration of the traffic at 300,000 ops/s in BenchmarkNode")
 	profilePrefixFlag = flag.String("store.profiles", "", "path prefix of a CPU profile for each phase")
 )
@@ -141,6 +143,39 @@ func BenchmarkNode(b *testing.B) {
 		return s.CountEntities()
 	})
 	measurePhase(b, "lists-of-10x-cache", func() int { return readLists(2 * len(viewers)) })
+}
+
+// BenchmarkColdApply measures small live batches after the processor's caches have been emptied,
+// as queries do on a busy node. Run it with -benchtime 1x.
+func BenchmarkColdApply(b *testing.B) {
+	log := newWorkloadLog(b, 256, 0, *heldShardsFlag)
+	s, err := Open(Options{Directory: b.TempDir(), ShardCount: 256, Catalog: log.catalog})
+	requireNoError(b, err)
+	defer s.Close()
+	for number := range uint32(log.ItemCount) {
+		log.queueOp(&workload.Op{Kind: workload.OpUpload, Entity: number})
+		log.queueOp(&workload.Op{Kind: workload.OpAddSeen, Entity: number % uint32(log.ViewerCount), Element: number})
+	}
+	_, err = log.applyQueued(s.Apply)
+	requireNoError(b, err)
+	waitForCompactions(b, s)
+
+	const warmUpBatchCount, measuredBatchCount = 3000, 500
+	log.queueTraffic(1, 100_000, (warmUpBatchCount+measuredBatchCount)*time.Millisecond, time.Millisecond)
+	var durations []time.Duration
+	evictor := make([]byte, 128<<20)
+	_, err = log.applyQueued(func(entries []stream.Entry) error {
+		for offset := 0; offset < len(evictor) && len(durations) >= warmUpBatchCount; offset += 64 {
+			evictor[offset]++
+		}
+		start := time.Now()
+		err := s.Apply(entries)
+		durations = append(durations, time.Since(start)/time.Duration(max(len(entries), 1)))
+		return err
+	})
+	requireNoError(b, err)
+	slices.Sort(durations[warmUpBatchCount:])
+	b.ReportMetric(float64(durations[warmUpBatchCount+measuredBatchCount/2]), "median-ns/entry")
 }
 
 // BenchmarkRestart measures the time to reopen a node that holds every item, and its memory.

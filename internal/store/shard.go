@@ -17,12 +17,12 @@ import (
 // shardState is the part of one shard that is in memory.
 // Invariant: the shard's state is stored, then frozen, then active, and each increment is in exactly one.
 type shardState struct {
-	id    shard.ID
-	store *Store
-
 	// Guarded by Store.checkpointMutex.
 	saved      metadata // As of the last checkpoint.
 	generation uint64   // Rises when the shard is replaced.
+
+	id    shard.ID
+	store *Store
 
 	mutex sync.Mutex // Guards everything below.
 	// stored is Pebble, or during a checkpoint a snapshot that was taken before frozen is ingested.

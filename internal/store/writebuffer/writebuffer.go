@@ -103,41 +103,49 @@ func (b *Buffer) growSlots() {
 	}
 }
 
-// Prefetch loads the memory that lookups of keys read. It works in stages, so that the cache misses
-// of different keys overlap. The result is meaningless; it keeps the compiler from removing the loads.
-func (b *Buffer) Prefetch(keys [][]byte) (checksum uint64) {
-	if b.recordCount == 0 {
-		return 0
+// PrefetchDepth is the number of dependent memory reads in an update of one key.
+const PrefetchDepth = 5
+
+// Prefetch performs the reads of an update of the key with the given hash, up to the one numbered
+// depth, and returns the last value read. The caller must use that value, or the read is optimized away.
+func (b *Buffer) Prefetch(hash uint32, depth int) int {
+	if depth == 0 || b.recordCount == 0 {
+		return len(b.slots) + b.chunkBytes
 	}
-	const cacheLineSize = 64
-	hashes, mask := make([]uint32, 0, 64), uint32(len(b.slots)-1)
-	for _, key := range keys {
-		hashes = append(hashes, uint32(xxh3.Hash(key)))
+	mask := uint32(len(b.slots) - 1)
+	slot := b.slots[hash&mask]
+	if depth == 1 {
+		return int(slot)
 	}
-	for _, hash := range hashes {
-		checksum += b.slots[hash&mask]
+	for index := hash + 1; slot != 0 && uint32(slot>>32) != hash; index++ {
+		slot = b.slots[index&mask]
 	}
-	records := make([][]byte, 0, 64)
-	for _, hash := range hashes {
-		for index := hash; b.slots[index&mask] != 0; index++ {
-			if slot := b.slots[index&mask]; uint32(slot>>32) == hash {
-				records = append(records, b.resolveAddress(uint32(slot)))
-				break
-			}
-		}
+	address := uint32(slot)
+	if slot == 0 { // The update will write a new record.
+		address = uint32(b.openChunk<<offsetBits | b.openOffset%maximumChunkSize)
 	}
-	for _, data := range records {
-		checksum += uint64(data[0] + data[min(len(data), cacheLineSize)-1])
+	if depth == 2 {
+		return len(b.chunks[address>>offsetBits])
 	}
-	return checksum
+	if depth > 3 && slot != 0 {
+		address = uint32(b.Newest(Record(slot)))
+	}
+	const typicalSize = 40
+	if data := b.resolveAddress(address); len(data) > typicalSize {
+		return int(data[0] + data[typicalSize])
+	}
+	return 0
 }
+
+// HashKey returns the hash by which a Buffer finds key.
+func HashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 
 // Find returns the record of key, or 0.
 func (b *Buffer) Find(key []byte) Record {
 	if b.recordCount == 0 {
 		return 0
 	}
-	return Record(*b.findSlot(key, uint32(xxh3.Hash(key))))
+	return Record(*b.findSlot(key, HashKey(key)))
 }
 
 // Insert returns the record of key, which it creates with no operands if there is none.
@@ -145,7 +153,7 @@ func (b *Buffer) Insert(key []byte) Record {
 	if 4*b.recordCount >= 3*len(b.slots) {
 		b.growSlots()
 	}
-	hash := uint32(xxh3.Hash(key))
+	hash := HashKey(key)
 	slot := b.findSlot(key, hash)
 	if *slot == 0 {
 		address := b.allocateBytes(recordHeaderSize + len(key))
