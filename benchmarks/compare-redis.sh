@@ -21,8 +21,8 @@ if ! command -v redis-server >/dev/null; then
     apt-get update && apt-get install --yes redis-server
   fi
 fi
-go build -o "$output_directory/feeddb" ./cmd/feeddb
-go build -o "$output_directory/redis-driver" ./benchmarks/redis
+[[ -x "$output_directory/feeddb" ]] || go build -o "$output_directory/feeddb" ./cmd/feeddb
+[[ -x "$output_directory/redis-driver" ]] || go build -o "$output_directory/redis-driver" ./benchmarks/redis
 common_flags=(--items "$ITEM_COUNT" --duration "$DURATION" --warmup 3s --seed "$RANDOM$RANDOM")
 
 # A Redis server uses one core, so the four configurations run at the same time.
