@@ -93,7 +93,7 @@ func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pac
 		if pacer == nil {
 			continue
 		}
-		if pause += pacer.computePause(startedAt, time.Since(startedAt)); pause >= minPause {
+		if pause += pacer.computePause(len(w.entries), time.Since(startedAt)); pause >= minPause {
 			time.Sleep(pause)
 			pause = 0
 		} else {

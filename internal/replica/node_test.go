@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -128,28 +127,6 @@ func TestInvalidOpsAreNeverLogged(t *testing.T) {
 	}
 	c.write(0, c.newViews())
 	c.checkViews(1)
-}
-
-// TestPacerUsesIdleTimeAndYieldsToQueries models a machine on which queries are delayed
-// whenever the merge takes more than the share of time that they leave idle.
-func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
-	const sliceTime = 250 * time.Microsecond
-	for _, testCase := range []struct{ idleShare, minShare, maxShare float64 }{{1, 1, 1}, {0.5, 0.4, 0.5}, {0.2, 0.15, 0.21}, {0, 0.04, 0.06}} {
-		var pacer pacer
-		var busyTime, elapsed time.Duration
-		for elapsed < 20*time.Second {
-			period := sliceTime + pacer.computePause(time.Unix(0, int64(elapsed)), sliceTime)
-			if float64(sliceTime) > testCase.idleShare*float64(period) {
-				pacer.recordDelay(2 * targetQueryDelay)
-			} else {
-				pacer.recordDelay(0)
-			}
-			busyTime, elapsed = busyTime+sliceTime, elapsed+period
-		}
-		if share := float64(busyTime) / float64(elapsed); share < testCase.minShare || share > testCase.maxShare {
-			t.Errorf("idle share %v: merge share = %.3f, expected %v to %v", testCase.idleShare, share, testCase.minShare, testCase.maxShare)
-		}
-	}
 }
 
 func FuzzFetchCompression(f *testing.F) {

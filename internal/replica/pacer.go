@@ -7,18 +7,25 @@ import (
 )
 
 const (
-	// A query is delayed if it waits longer than targetQueryDelay for a processor.
-	targetQueryDelay = 2 * time.Millisecond
-	// The merge slows down when more than one query in delayedQueryDivisor is delayed.
-	delayedQueryDivisor = 50
-	pacingInterval      = 20 * time.Millisecond
-	// maxIdleShare leaves the merge a share of its workers' time at any query load.
-	maxIdleShare = 0.95
-	// After an interval with delays the merge keeps decreaseFactor of its share; otherwise it gains increaseStep.
+	// A query is delayed if it waits longer than targetQueryDelay for a processor. The merge may
+	// double the usual share of delayed queries and add toleratedDelayedShare, up to maxDelayedShare.
+	targetQueryDelay      = 3 * time.Millisecond
+	toleratedDelayedShare = 0.03
+	maxDelayedShare       = 0.5
+	// usualShareWeight is the weight of one interval without a merge in the usual share.
+	usualShareWeight = 0.05
+
+	// After an interval with too many delays the merge keeps decreaseFactor of its share of time,
+	// and otherwise gains increaseStep. It always keeps 1 - maxIdleShare.
 	decreaseFactor = 0.7
-	increaseStep   = 0.05
+	increaseStep   = 0.08
+	maxIdleShare   = 0.9
 	// maxChargedTime keeps a slice that was preempted or blocked from causing a long pause.
 	maxChargedTime = 5 * time.Millisecond
+	// creditPerLiveEntry entries are merged with no pause for each live entry that joins the backlog.
+	// The backlog therefore shrinks at least as fast as it grew, whatever the query load.
+	creditPerLiveEntry = 2
+	maxCredit          = 1 << 18
 )
 
 // pacer sets the share of time for which the merge's workers run, by additive increase and
@@ -27,9 +34,11 @@ type pacer struct {
 	queryCount   atomic.Int64
 	delayedCount atomic.Int64
 
-	mutex      sync.Mutex // Guards the fields below.
-	idleShare  float64
-	adjustedAt time.Time
+	mutex             sync.Mutex // Guards the fields below.
+	idleShare         float64
+	usualDelayedShare float64
+	credit            int
+	hasMerged         bool // In the current interval.
 }
 
 func (p *pacer) recordDelay(delay time.Duration) {
@@ -39,17 +48,29 @@ func (p *pacer) recordDelay(delay time.Duration) {
 	}
 }
 
-// computePause returns how long a worker sleeps after it has run for busyTime.
-func (p *pacer) computePause(now time.Time, busyTime time.Duration) time.Duration {
+// endInterval adjusts the share. deferredCount is the number of live entries that joined the backlog.
+func (p *pacer) endInterval(deferredCount int) {
+	delayedShare := float64(p.delayedCount.Swap(0)) / float64(max(p.queryCount.Swap(0), 1))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now.Sub(p.adjustedAt) >= pacingInterval {
-		p.adjustedAt = now
-		if p.delayedCount.Swap(0)*delayedQueryDivisor > p.queryCount.Swap(0) {
-			p.idleShare = min(1-(1-p.idleShare)*decreaseFactor, maxIdleShare)
-		} else {
-			p.idleShare = max(p.idleShare-increaseStep, 0)
-		}
+	if !p.hasMerged {
+		p.usualDelayedShare += (delayedShare - p.usualDelayedShare) * usualShareWeight
+	}
+	if delayedShare > min(2*p.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
+		p.idleShare = min(1-(1-p.idleShare)*decreaseFactor, maxIdleShare)
+	} else {
+		p.idleShare = max(p.idleShare-increaseStep, 0)
+	}
+	p.credit, p.hasMerged = min(p.credit+creditPerLiveEntry*deferredCount, maxCredit), false
+}
+
+// computePause returns how long a worker sleeps after it has merged entryCount entries in busyTime.
+func (p *pacer) computePause(entryCount int, busyTime time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hasMerged = true; p.credit > 0 {
+		p.credit -= entryCount
+		return 0
 	}
 	return time.Duration(float64(min(busyTime, maxChargedTime)) * p.idleShare / (1 - p.idleShare))
 }

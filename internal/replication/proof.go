@@ -27,7 +27,7 @@ type memberStatus struct {
 // pairState is a replica's knowledge of one acknowledging pair.
 type pairState struct {
 	pair shardmap.Pair
-	// The replica has committed every write that the pair acknowledged before coveredAsOf.
+	// The replica has applied every write that the pair acknowledged before coveredAsOf.
 	coveredAsOf time.Duration
 	// isVouched is set once this replica, a member of the pair, is certain to hold all that
 	// the pair has acknowledged. Its disk alone cannot show that, since it may be an old copy.
@@ -48,7 +48,7 @@ func (r *replica) getVouchedPairs() (mask uint64) {
 // Coverage starts again: a sealed pair's entries may have reached the other pairs after it was measured.
 func (m *Machine) configurePairs(replica *replica) {
 	previous := replica.pairs
-	replica.pairs, replica.appliedAsOf, replica.probedAt = nil, 0, 0
+	replica.pairs, replica.ownProbes = nil, probeQueue{}
 	for _, pair := range replica.layout.AllPairs() {
 		state := pairState{pair: pair, isVouched: replica.isMapConfirmed && pair.Contains(m.getMember(replica))}
 		if index := slices.IndexFunc(previous, func(p pairState) bool { return p.pair == pair }); index >= 0 {
@@ -61,39 +61,36 @@ func (m *Machine) configurePairs(replica *replica) {
 // advanceProofs makes the replica current as of the time up to which it has covered every pair.
 func (m *Machine) advanceProofs(replica *replica) {
 	for _, link := range replica.links {
-		link.finishProbe()
-		if link.probe.asOf == 0 && link.status.asOf > 0 && link.status != link.finishedProbe {
-			link.startProbe()
-			link.finishProbe()
+		if link.status.asOf > 0 && link.status != link.probes.newest {
+			link.probes.add(link.status, replica.streams, func(s *streamState) uint64 { return s.remotes[link.index].committed })
+		}
+		if status, found := link.probes.takeFinished(); found {
+			link.recordSynchronization(status)
 		}
 	}
 	if !replica.isFull() {
 		return
 	}
-	replica.probeSelf(m.now)
+	// The replica also probes itself, because a partner acknowledges entries that it has only committed.
+	if len(replica.ownProbes.probes) == 0 || m.tickCount%ticksPerHeartbeat == 0 {
+		status := memberStatus{asOf: m.now, vouchedPairs: replica.getVouchedPairs()}
+		replica.ownProbes.add(status, replica.streams, func(s *streamState) uint64 { return s.committed })
+	}
+	if status, found := replica.ownProbes.takeFinished(); found {
+		replica.coverPairs(status)
+	}
 	currentAsOf := m.now
 	for index := range replica.pairs {
-		pair := &replica.pairs[index]
-		if pair.isVouched {
-			pair.coveredAsOf = max(pair.coveredAsOf, replica.appliedAsOf)
-		}
-		currentAsOf = min(currentAsOf, pair.coveredAsOf)
+		currentAsOf = min(currentAsOf, replica.pairs[index].coveredAsOf)
 	}
 	replica.raiseCurrentAsOf(currentAsOf)
 }
 
-// probeSelf advances appliedAsOf: a partner acknowledges entries that this replica has only committed.
-func (r *replica) probeSelf(now time.Duration) {
-	isBehind := func(s *streamState) bool { return s.applied < s.probed }
-	if slices.ContainsFunc(r.streams, isBehind) {
-		return
-	}
-	r.appliedAsOf, r.probedAt = r.probedAt, now
-	for _, stream := range r.streams {
-		stream.probed = stream.committed
-	}
-	if !slices.ContainsFunc(r.streams, isBehind) {
-		r.appliedAsOf = now
+func (r *replica) coverPairs(status memberStatus) {
+	for index := range r.pairs {
+		if pair := &r.pairs[index]; status.vouchedPairs&(1<<index) != 0 {
+			pair.coveredAsOf = max(pair.coveredAsOf, status.asOf)
+		}
 	}
 }
 
@@ -103,27 +100,12 @@ func (r *replica) raiseCurrentAsOf(currentAsOf time.Duration) {
 	}
 }
 
-// startProbe fixes the member's positions as a target. Chasing its newest positions instead
-// would never succeed under a steady stream of writes.
-func (l *link) startProbe() {
-	l.probe = l.status
-	for _, stream := range l.replica.streams {
-		stream.remotes[l.index].probed = stream.remotes[l.index].committed
-	}
-}
-
-func (l *link) finishProbe() {
+// recordSynchronization is called once the replica has applied all that the member had committed when it sent status.
+func (l *link) recordSynchronization(status memberStatus) {
 	replica := l.replica
-	if l.probe.asOf == 0 || slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.applied < s.remotes[l.index].probed }) {
-		return
-	}
-	for index := range replica.pairs {
-		if pair := &replica.pairs[index]; l.probe.vouchedPairs&(1<<index) != 0 {
-			pair.coveredAsOf = max(pair.coveredAsOf, l.probe.asOf)
-		}
-	}
-	replica.raiseCurrentAsOf(l.probe.currentAsOf)
-	l.synchronizedAsOf, l.finishedProbe, l.probe = l.probe.asOf, l.probe, memberStatus{}
+	replica.coverPairs(status)
+	replica.raiseCurrentAsOf(status.currentAsOf)
+	l.synchronizedAsOf = status.asOf
 	if l.pairIndex >= 0 && !replica.pairs[l.pairIndex].isVouched {
 		replica.pairs[l.pairIndex].isVouched = true
 		for _, link := range replica.links {

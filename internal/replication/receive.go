@@ -82,7 +82,7 @@ func (m *Machine) acceptSender(peer *peer, header *header) bool {
 	peer.abandonFetches()
 	peer.clearPositions()
 	for _, link := range peer.links {
-		link.probe = memberStatus{}
+		link.probes = probeQueue{}
 		link.replica.reclaim.candidate = 0
 		link.replica.restartSealChecks()
 	}
@@ -93,8 +93,7 @@ func (p *peer) clearPositions() {
 	for _, link := range p.links {
 		link.status = memberStatus{}
 		for _, stream := range link.replica.streams {
-			remote := &stream.remotes[link.index]
-			remote.committed, remote.base = 0, 0
+			stream.remotes[link.index] = remotePosition{}
 		}
 	}
 }

@@ -50,8 +50,7 @@ type replica struct {
 	isMapConfirmed bool
 	// The replica has applied every write acknowledged before currentAsOf. It never decreases.
 	currentAsOf time.Duration
-	// The replica has applied all that it had committed at appliedAsOf. The next such time is probedAt.
-	appliedAsOf, probedAt time.Duration
+	ownProbes   probeQueue
 
 	fallback fallbackState
 	reclaim  reclaimState
@@ -100,10 +99,8 @@ type link struct {
 	isRetained     bool // The log keeps entries until the member has them.
 
 	status memberStatus // The newest status received in order.
-	// probe is an earlier status. It counts once the replica has committed every remotePosition.probed.
-	probe         memberStatus
-	finishedProbe memberStatus
-	// The replica has committed all that the member had committed at synchronizedAsOf. 0 means never.
+	probes probeQueue
+	// The replica has applied all that the member had committed at synchronizedAsOf. 0 means never.
 	synchronizedAsOf time.Duration
 }
 
@@ -113,8 +110,7 @@ func (l *link) isFull() bool { return l.member.Kind == shardmap.KindFull }
 type remotePosition struct {
 	committed uint64
 	// base is the member's floor or, if the local replica is a log replica, its watermark.
-	base   uint64
-	probed uint64
+	base uint64
 }
 
 // indexWindowBits sets the granularity of a stream's index: one point for each 1 MiB of the log.
@@ -154,7 +150,6 @@ type streamState struct {
 	isFetching bool
 	stashed    []Run
 
-	probed   uint64 // The value of committed at replica.probedAt.
 	awaited  uint64 // The highest sequence number for which a write has waited.
 	measured uint64 // The value of awaited when the fallback timer last started.
 }

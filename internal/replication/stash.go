@@ -11,9 +11,10 @@ const (
 // origin, so without the stash a busy stream would never return to the live lane.
 // Dropping it is safe: the entries are fetched instead.
 type stash struct {
-	data      []byte
-	streams   []*streamState // Those that may have stashed runs.
-	startedAt time.Duration
+	data          []byte
+	streams       []*streamState // Those that may have stashed runs.
+	startedAt     time.Duration
+	deferredCount int
 }
 
 func (s *stash) add(now time.Duration, stream *streamState, run Run) {
@@ -26,6 +27,7 @@ func (s *stash) add(now time.Duration, stream *streamState, run Run) {
 	if len(stream.stashed) == 0 {
 		s.streams = append(s.streams, stream)
 	}
+	s.deferredCount += run.Len()
 	s.data = append(s.data, run.data...)
 	run.data = s.data[len(s.data)-len(run.data):]
 	stream.stashed = append(stream.stashed, run)
@@ -49,4 +51,10 @@ func (m *Machine) drainStash(stream *streamState) {
 	for len(stream.stashed) > 0 && m.tryAppendRun(stream, &stream.stashed[0], LaneLive) {
 		stream.stashed = stream.stashed[1:]
 	}
+}
+
+// TakeDeferredCount returns how many pushed entries have arrived behind a backlog since the last call.
+func (m *Machine) TakeDeferredCount() (count int) {
+	count, m.stash.deferredCount = m.stash.deferredCount, 0
+	return count
 }

@@ -35,7 +35,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("trust a status after a lost message", "replication/receive.go", "link != nil && peer.isInOrder", "link != nil"), "freshness"},
 	{mutation.NewBug("acknowledge a duplicate at once", "replication/write.go", "range replica.streams {", "range replica.streams[:0] {"), "durability|freshness"},
 	{mutation.NewBug("acknowledge before the local commit", "replication/write.go", "c.stream.applied < c.sequence", "false"), "durability|visibility|freshness"},
-	{mutation.NewBug("count committed entries as applied", "replication/proof.go", "s.applied < s.probed", "false"), "freshness"},
+	{mutation.NewBug("count committed entries as applied", "replication/proof.go", "return s.committed", "return s.applied"), "freshness"},
 	{mutation.NewBug("raise the watermark on one replica", "replication/replica.go", "min(s.getReplicated(), s.committed)", "s.committed"), "durability"},
 	{mutation.NewBug("serve from an empty disk", "replication/proof.go", "replica.isInitialized && !isBehind", "!isBehind"), "catch-up"},
 	{mutation.NewBug("ignore a newer catalog", "replication/receive.go", " || received.catalogVersion > m.catalogVersion", ""), "schema order"},

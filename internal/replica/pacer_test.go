@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/replication"
+)
+
+// pacingScenario models a machine on which every query is delayed while the merge takes more than
+// idleShare of the time, and usualDelayedPercent of them otherwise. An entry takes 1 us to merge.
+type pacingScenario struct {
+	idleShare           float64
+	usualDelayedPercent int
+	liveEntriesPerTick  int
+}
+
+// measureMergeShare returns the merge's share of 20 s that follow 10 s without a merge.
+func (s pacingScenario) measureMergeShare() (meanShare float64) {
+	const idleTicks, mergeTicks, sliceTime = 100, 200, sliceLength * time.Microsecond
+	var pacer pacer
+	for tick := range idleTicks + mergeTicks {
+		var busyTime time.Duration
+		for elapsed := time.Duration(0); tick >= idleTicks && elapsed < replication.TickInterval; busyTime += sliceTime {
+			elapsed += sliceTime + pacer.computePause(sliceLength, sliceTime)
+		}
+		share := min(float64(busyTime)/float64(replication.TickInterval), 1)
+		for query := range 100 {
+			if share > s.idleShare || query < s.usualDelayedPercent {
+				pacer.recordDelay(2 * targetQueryDelay)
+			} else {
+				pacer.recordDelay(0)
+			}
+		}
+		pacer.endInterval(s.liveEntriesPerTick)
+		meanShare += share / mergeTicks
+	}
+	return meanShare
+}
+
+func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
+	for _, testCase := range []struct {
+		pacingScenario
+		minShare, maxShare float64
+	}{
+		{pacingScenario{idleShare: 1}, 0.99, 1.01},
+		{pacingScenario{idleShare: 0.5}, 0.4, 0.5},
+		{pacingScenario{idleShare: 0.5, usualDelayedPercent: 20}, 0.4, 0.5},
+		{pacingScenario{idleShare: 0}, 0.09, 0.12},
+		{pacingScenario{idleShare: 1, usualDelayedPercent: 100}, 0.09, 0.12},
+		{pacingScenario{idleShare: 0, liveEntriesPerTick: 15_000}, 0.3, 0.4},
+	} {
+		if share := testCase.measureMergeShare(); share < testCase.minShare || share > testCase.maxShare {
+			t.Errorf("%+v: merge share = %.3f", testCase, share)
+		}
+	}
+}
