@@ -36,7 +36,8 @@ func (n *benchmarkNode) listFeedCases() []queryCase {
 	varyWindow := func(name string, width time.Duration) queryCase {
 		return vary(name, func(feed *nodeQuery, random *workload.Random) {
 			start := n.Epoch.Add(-time.Duration(random.Float64() * 30 * 24 * float64(time.Hour)))
-			feed.plan.Filters = append(feed.plan.Filters, n.newRangeCondition("created_at", start.UnixMicro(), start.Add(width).UnixMicro()))
+			feed.plan.Filters = append(feed.plan.Filters,
+				n.newRangeCondition("created_at", start.UnixMicro(), math.MaxInt64), n.newRangeCondition("created_at", math.MinInt64, start.Add(width).UnixMicro()))
 		})
 	}
 	varyViews := func(name string, minimum, maximum int64) queryCase {

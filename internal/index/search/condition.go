@@ -45,7 +45,9 @@ func (s *searcher) prepareFilters() bool {
 			return false
 		case filter.operator == query.OperatorNotIn && filter.keys.Len() == 0:
 		case filter.field.IsFixedWidth():
-			s.rowFilters = append(s.rowFilters, filter)
+			if s.addRowFilter(filter).matchesNothing() {
+				return false
+			}
 		default:
 			s.recordFilters = append(s.recordFilters, filter)
 			if filter.operator == query.OperatorIn && filter.keys.Len() == 1 {
@@ -54,6 +56,18 @@ func (s *searcher) prepareFilters() bool {
 		}
 	}
 	return true
+}
+
+// addRowFilter intersects ranges on one field, because each half of a narrow window is wide.
+func (s *searcher) addRowFilter(added condition) *condition {
+	for index := range s.rowFilters {
+		if filter := &s.rowFilters[index]; filter.field == added.field && filter.operator == query.OperatorRange && added.operator == query.OperatorRange {
+			filter.minimum, filter.maximum = max(filter.minimum, added.minimum), min(filter.maximum, added.maximum)
+			return filter
+		}
+	}
+	s.rowFilters = append(s.rowFilters, added)
+	return &s.rowFilters[len(s.rowFilters)-1]
 }
 
 // matchesWords tests a condition on a fixed-width field.
