@@ -8,7 +8,7 @@ import (
 const (
 	// While no search arrives, as during an import, up to maxDeferredMemtables sealed memtables become
 	// one segment. Each entity is then indexed about twice less.
-	maxDeferredMemtables = 64
+	maxDeferredMemtables = 32
 	// A flush beyond maxBackgroundFlushes runs on the writer's goroutine, which bounds the memtables.
 	maxBackgroundFlushes = 2
 )

@@ -39,7 +39,7 @@ func (s *Signature) Add(key uint64) {
 func (s *Signature) MayContain(other Signature) bool { return other[0]&^s[0]|other[1]&^s[1] == 0 }
 
 // memtableWeight is the weight at which a memtable is sealed. Every search scans the memtables.
-const memtableWeight = 256
+const memtableWeight = 512
 
 // computeWeight returns the cost of indexing an entity, in units of a typical one.
 func computeWeight(recordSize int) int { return 1 + recordSize/256 }

@@ -28,6 +28,10 @@ type traversal struct {
 	// A candidate waits in proposed until no task has a higher bound. Then, unless it is excluded,
 	// it waits in eligible until there are enough to fill the result.
 	proposed, eligible, selected []candidate
+	// unboosted holds the proposed candidates that match no source with a field. Most searches end
+	// above their highest bound, unboostedBound, so rounds do not read them until then.
+	unboosted      []candidate
+	unboostedBound float64
 	// The numbers of candidates that columns have proposed, and that have left proposed.
 	scannedCount, selectedCount int
 	searchCount                 int
@@ -83,7 +87,7 @@ func (s *searcher) searchSegments() (isComplete bool) {
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
 		missingCount := s.estimateMissingCount()
 		// Rounds grow with proposed, which every round reads.
-		for end := len(s.proposed) + max(2*missingCount, len(s.proposed)/4, 32); len(s.proposed) < end && s.hasTask(); {
+		for end := len(s.proposed) + len(s.unboosted) + max(2*missingCount, len(s.proposed)/2, 32); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
 			s.runTask()
 		}
 		lowestBound := s.top.threshold
@@ -108,7 +112,7 @@ func (s *searcher) estimateMissingCount() int {
 
 func (s *searcher) resetTraversal() {
 	s.queue, s.tasks, s.proposed, s.eligible = s.queue[:0], s.tasks[:0], s.proposed[:0], s.eligible[:0]
-	s.scannedCount, s.selectedCount = 0, 0
+	s.scannedCount, s.selectedCount, s.unboosted, s.unboostedBound = 0, 0, s.unboosted[:0], math.Inf(-1)
 	s.plans.reset()
 	s.clauses.reset()
 	s.cursors.reset()
@@ -219,13 +223,17 @@ func (s *searcher) proposeRanks(cursor *cursor, ranks []uint32) {
 	}
 	levels := s.scratch.levels[:len(ranks)]
 	s.sources.findLevels(levels, ranks, &target.Columns)
-	count, threshold := 0, max(s.top.threshold, -math.MaxFloat64)
+	s.unboosted = slices.Grow(s.unboosted, len(ranks))
+	unboosted, unboostedCount := s.unboosted[len(s.unboosted):][:len(ranks)], 0
 	for index, rank := range ranks {
-		bound := target.Bound(rank) + s.sources.boosts[levels[index]]
-		added[count] = candidate{bound, rank, cursor.index}
-		count += toInt(bound >= threshold)
+		next := candidate{target.Bound(rank) + s.sources.boosts[levels[index]], rank, cursor.index}
+		added[index-unboostedCount], unboosted[unboostedCount] = next, next
+		unboostedCount += toInt(levels[index] == 0)
 	}
-	s.proposed, s.scannedCount = s.proposed[:start+count], s.scannedCount+len(ranks)
+	s.proposed, s.scannedCount = s.proposed[:len(s.proposed)-unboostedCount], s.scannedCount+len(ranks)
+	if unboostedCount > 0 && unboosted[0].bound >= max(s.top.threshold, -math.MaxFloat64) {
+		s.unboosted, s.unboostedBound = s.unboosted[:len(s.unboosted)+unboostedCount], max(s.unboostedBound, unboosted[0].bound)
+	}
 }
 
 // toInt compiles without a branch.
@@ -238,6 +246,9 @@ func toInt(condition bool) int {
 
 // selectCandidates moves the proposed candidates that reach lowestBound to eligible.
 func (s *searcher) selectCandidates(lowestBound float64) {
+	if s.unboostedBound >= lowestBound {
+		s.proposed, s.unboosted, s.unboostedBound = append(s.proposed, s.unboosted...), s.unboosted[:0], math.Inf(-1)
+	}
 	proposed := s.proposed
 	s.selected = slices.Grow(s.selected[:0], len(proposed))
 	selected, selectedCount := s.selected[:len(proposed)], 0
