@@ -14,6 +14,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/search"
+	"github.com/feeddb/feeddb/internal/index/segment"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -32,7 +33,8 @@ type Options struct {
 	// If it is empty, the default temporary directory is used.
 	ScratchDirectory string
 	// MaxSegmentEntities bounds the time and temporary memory of building one segment. An entity counts
-	// once for every 256 bytes. The default is 1,048,576; lower values make searches open more segments.
+	// once for every 256 bytes. The default and maximum is 1,048,576; lower values
+	// make searches open more segments.
 	MaxSegmentEntities int
 }
 
@@ -57,13 +59,16 @@ func New(collection *schema.Collection, options Options) (*Index, error) {
 	if options.ShardCount < 1 || options.ShardCount > shard.MaxCount {
 		return nil, fmt.Errorf("create index: ShardCount is %d; expected 1 to %d", options.ShardCount, shard.MaxCount)
 	}
+	if options.MaxSegmentEntities < 0 || options.MaxSegmentEntities > segment.MaxLength {
+		return nil, fmt.Errorf("create index: MaxSegmentEntities is %d; expected 0 to %d", options.MaxSegmentEntities, segment.MaxLength)
+	}
 	if options.ScratchDirectory != "" {
 		if err := os.MkdirAll(options.ScratchDirectory, 0o700); err != nil {
 			return nil, fmt.Errorf("create index: %w", err)
 		}
 	}
 	index := &Index{store: entity.NewStore(collection.Fields, options.ShardCount, options.ScratchDirectory), collection: collection}
-	index.maxSegmentEntities = cmp.Or(options.MaxSegmentEntities, 1<<20)
+	index.maxSegmentEntities = cmp.Or(options.MaxSegmentEntities, segment.MaxLength)
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()
 	defer index.mutex.Unlock()

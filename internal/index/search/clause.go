@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/feeddb/feeddb/internal/index/segment"
 )
@@ -12,8 +13,8 @@ type clause struct {
 	lists     []segment.List
 	isNegated bool
 	count     int // An estimate of the number of ranks.
-	// ranks is the whole set if that is one sparse list.
-	ranks []uint32
+	// postings is the whole set if that is one sparse list.
+	postings []uint32
 	// bitmap is a prefix of the set. It is either the one dense list, or storage, which
 	// extendBitmap fills by consuming lists.
 	bitmap, storage []uint64
@@ -27,7 +28,7 @@ func (c *clause) reset(isNegated bool) {
 // setTrimmedBuckets makes one list of the ranks of buckets whose keys may be from minimum to maximum.
 func (c *clause) setTrimmedBuckets(buckets []segment.Bucket, minimum, maximum uint64) {
 	for index := range buckets {
-		c.scratch = buckets[index].AppendRanks(c.scratch[:0], max(minimum, 1), maximum)
+		c.scratch = buckets[index].AppendPostings(c.scratch[:0], max(minimum, 1), maximum)
 		// Merging from the back needs no third buffer.
 		left, right := len(c.merged), len(c.scratch)
 		for c.merged = append(c.merged, c.scratch...); right > 0; {
@@ -41,7 +42,7 @@ func (c *clause) setTrimmedBuckets(buckets []segment.Bucket, minimum, maximum ui
 		}
 	}
 	if len(c.merged) > 0 {
-		c.lists = append(c.lists, segment.List{Ranks: c.merged, Head: c.merged[0], Count: uint32(len(c.merged))})
+		c.lists = append(c.lists, segment.List{Postings: c.merged, Head: c.merged[0] & segment.RankMask, Count: uint32(len(c.merged))})
 	}
 }
 
@@ -57,7 +58,7 @@ func (c *clause) finish(rankCount int) (head uint32) {
 		return 0
 	}
 	if len(c.lists) == 1 {
-		c.ranks, c.bitmap = c.lists[0].Ranks, c.lists[0].Bitmap
+		c.postings, c.bitmap = c.lists[0].Postings, c.lists[0].Bitmap
 	}
 	return head
 }
@@ -83,11 +84,11 @@ func (c *clause) extendBitmap(end int) {
 				added[offset] |= word
 			}
 		default:
-			ranks := list.Ranks
-			for ; len(ranks) > 0 && int(ranks[0]/64) < len(bitmap); ranks = ranks[1:] {
-				bitmap[ranks[0]/64] |= 1 << (ranks[0] % 64)
+			postings := list.Postings
+			for ; len(postings) > 0 && int(postings[0]&segment.RankMask/64) < len(bitmap); postings = postings[1:] {
+				bitmap[postings[0]&segment.RankMask/64] |= 1 << (postings[0] % 64)
 			}
-			list.Ranks = ranks
+			list.Postings = postings
 		}
 	}
 	if c.isNegated {
@@ -98,35 +99,48 @@ func (c *clause) extendBitmap(end int) {
 	c.bitmap, c.storage = bitmap, bitmap
 }
 
-// filterByBitmap stores in output, which may be ranks itself, the ranks that are in bitmap.
-func filterByBitmap(output, ranks []uint32, bitmap []uint64) []uint32 {
-	output = output[:len(ranks)]
+// filterBySignature stores in output the ranks of the postings that have all bits of signature.
+func filterBySignature(output, postings []uint32, signature uint32) []uint32 {
+	output = output[:len(postings)]
 	count := 0
-	for _, rank := range ranks {
-		output[count] = rank
-		count += int(bitmap[rank/64] >> (rank % 64) & 1)
+	for _, posting := range postings {
+		output[count] = posting & segment.RankMask
+		count += toInt(posting&signature == signature)
 	}
 	return output[:count]
 }
 
-// findRank returns the index of the first element of list that is not less than rank.
+// filterByBitmap removes the ranks that are not in bitmap. It loads all words before it uses any, so
+// that their cache misses overlap. words is scratch space of the length of ranks.
+func filterByBitmap(ranks []uint32, bitmap, words []uint64) []uint32 {
+	for index, rank := range ranks {
+		words[index] = bitmap[rank/64]
+	}
+	count := 0
+	for index, rank := range ranks {
+		ranks[count] = rank
+		count += int(words[index] >> (rank % 64) & 1)
+	}
+	return ranks[:count]
+}
+
+// findRank returns the index of the first posting of list whose rank is not less than rank.
 // It gallops from the index guess, so it touches few cache lines if that is close.
 func findRank(list []uint32, guess int, rank uint32) int {
 	low, high := guess, guess
-	for step := 4; low > 0 && list[low] > rank; step *= 2 {
+	for step := 4; low > 0 && list[low]&segment.RankMask > rank; step *= 2 {
 		low, high = max(low-step, 0), low
 	}
-	for step := 4; high < len(list) && list[high] < rank; step *= 2 {
+	for step := 4; high < len(list) && list[high]&segment.RankMask < rank; step *= 2 {
 		low, high = high, min(high+step, len(list))
 	}
-	index, _ := slices.BinarySearch(list[low:high], rank)
-	return low + index
+	return low + sort.Search(high-low, func(offset int) bool { return list[low+offset]&segment.RankMask >= rank })
 }
 
 // filterByList is filterByBitmap for a sparse list. Most terms are spread evenly over the rankCount
 // ranks, so a few steps of interpolation find the neighbourhood of a rank. Each step handles all
 // ranks, so that their cache misses overlap. positions is scratch space of the length of ranks.
-func filterByList(output, ranks, list []uint32, rankCount uint32, positions []uint32) []uint32 {
+func filterByList(ranks, list []uint32, rankCount uint32, positions []uint32) []uint32 {
 	const windowLength = 8
 	density, last := int64(len(list))<<32/int64(rankCount), int64(len(list)-1)
 	for index, rank := range ranks {
@@ -135,18 +149,19 @@ func filterByList(output, ranks, list []uint32, rankCount uint32, positions []ui
 	for remaining := len(list); remaining > windowLength; remaining >>= 6 {
 		for index, rank := range ranks {
 			position := int64(positions[index])
-			positions[index] = uint32(min(max(position+(int64(rank)-int64(list[position]))*density>>32, 0), last))
+			positions[index] = uint32(min(max(position+(int64(rank)-int64(list[position]&segment.RankMask))*density>>32, 0), last))
 		}
 	}
-	output = output[:len(ranks)]
 	count := 0
 	for index, rank := range ranks {
-		output[count] = rank
-		if window := list[max(int(positions[index])-3, 0):]; len(window) >= windowLength && rank-window[0] <= window[windowLength-1]-window[0] {
-			count += toInt(min(window[0]^rank, window[1]^rank, window[2]^rank, window[3]^rank, window[4]^rank, window[5]^rank, window[6]^rank, window[7]^rank) == 0)
-		} else if position := findRank(list, int(positions[index]), rank); position < len(list) && list[position] == rank {
+		ranks[count] = rank
+		window := list[max(int(positions[index])-3, 0):]
+		if len(window) >= windowLength && (rank-window[0])&segment.RankMask <= (window[windowLength-1]-window[0])&segment.RankMask {
+			differ := func(offset int) uint32 { return window[offset]&segment.RankMask ^ rank }
+			count += toInt(min(differ(0), differ(1), differ(2), differ(3), differ(4), differ(5), differ(6), differ(7)) == 0)
+		} else if position := findRank(list, int(positions[index]), rank); position < len(list) && list[position]&segment.RankMask == rank {
 			count++
 		}
 	}
-	return output[:count]
+	return ranks[:count]
 }

@@ -4,7 +4,9 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/ranking"
+	"github.com/feeddb/feeddb/internal/index/segment"
 )
 
 // A cursor reads a chunk of postings, or of bitmap words, at a time. Most cursors are abandoned
@@ -26,9 +28,9 @@ type cursor struct {
 	index uint32 // In traversal.cursors.
 	// The unread ranks that can reach the result are from nextRank up to, but not including, endRank.
 	nextRank, endRank uint32
-	// The driving list is the unread ranks if isSparse is set, else bitmap, else (nil) all ranks.
+	// The driving list is the unread postings if isSparse is set, else bitmap, else (nil) all ranks.
 	isSparse                bool
-	ranks                   []uint32
+	postings                []uint32
 	bitmap                  []uint64
 	clauses                 []*clause
 	chunkLength, matchCount int
@@ -43,16 +45,16 @@ func (s *searcher) openCursor(task *task) *cursor {
 	}
 	if task.term != nil {
 		list := plan.segment.List(task.term)
-		opened.ranks, opened.bitmap, opened.nextRank = list.Ranks, list.Bitmap, max(list.Head, plan.firstRank)
+		opened.postings, opened.bitmap, opened.nextRank = list.Postings, list.Bitmap, max(list.Head, plan.firstRank)
 		opened.chunkLength = int(min(minChunkLength/plan.matchRate, maxBatchLength))
-	} else if len(plan.clauses) > 0 && plan.clauses[0].ranks != nil {
-		opened.ranks, opened.clauses, opened.chunkLength = plan.clauses[0].ranks, plan.clauses[1:], 2*maxBatchLength
+	} else if len(plan.clauses) > 0 && plan.clauses[0].postings != nil {
+		opened.postings, opened.clauses, opened.chunkLength = plan.clauses[0].postings, plan.clauses[1:], 2*maxBatchLength
 	} else if plan.usesColumns {
 		// A small segment holds few of the best entities.
 		opened.chunkLength = 1 + int(min(0.5/plan.matchRate, float64(plan.rankCount/1024), maxBatchLength))
 	}
-	if opened.isSparse = opened.ranks != nil; opened.isSparse {
-		opened.ranks = opened.ranks[findRank(opened.ranks, 0, plan.firstRank):]
+	if opened.isSparse = opened.postings != nil; opened.isSparse {
+		opened.postings = opened.postings[findRank(opened.postings, 0, plan.firstRank):]
 	}
 	return opened
 }
@@ -67,34 +69,42 @@ type chunkScratch struct {
 func (c *cursor) readChunk(scratch *chunkScratch) (ranks []uint32, nanoseconds int) {
 	targetMatchCount := min(max(c.matchCount/8, minTargetMatchCount), maxTargetMatchCount)
 	if c.isSparse {
-		ranks = c.readRanks()
+		ranks = c.readPostings(scratch)
 	} else {
 		ranks = c.readBitmap(scratch, 3*targetMatchCount)
 	}
 	nanoseconds = lookupNanoseconds + (c.chunkLength+len(ranks))*(1+len(c.clauses))*postingNanoseconds
-	// Bitmaps go first: a probe of one costs a fraction of a search in a list.
-	for _, clause := range c.clauses {
-		if c.isSparse && clause.ranks == nil && len(ranks) > 0 {
-			ranks = filterByBitmap(scratch.ranks[:], ranks, clause.getBitmap(int(ranks[len(ranks)-1]/64)+1, c.segment.WordCount()))
-		}
-	}
-	for _, clause := range c.clauses {
-		if clause.ranks != nil && len(ranks) > 0 {
-			ranks = filterByList(scratch.ranks[:], ranks, clause.ranks, c.plan.rankCount, scratch.positions[:len(ranks)])
-		}
-	}
+	// A probe of a bitmap takes a fraction of the instructions of a search in a list, but a list is
+	// more selective and has fewer cache lines. So bitmaps go first only if probes share their lines.
+	areBitmapsFirst := len(ranks) > 0 && int(ranks[len(ranks)-1]-ranks[0]) < 128*len(ranks)
+	ranks = c.filterRanks(c.filterRanks(ranks, areBitmapsFirst, scratch), !areBitmapsFirst, scratch)
 	if c.matchCount += len(ranks); len(ranks) < targetMatchCount {
 		c.chunkLength = min((2+2*toInt(len(ranks) == 0))*c.chunkLength, maxChunkLength)
 	}
 	return ranks, nanoseconds
 }
 
-func (c *cursor) readRanks() []uint32 {
-	chunk := c.ranks[:min(c.chunkLength, len(c.ranks))]
-	if c.ranks, c.nextRank = c.ranks[len(chunk):], c.plan.rankCount; len(c.ranks) > 0 {
-		c.nextRank = c.ranks[0]
+// filterRanks applies either the clauses that are bitmaps, unless readBitmap has, or the others.
+func (c *cursor) filterRanks(ranks []uint32, byBitmaps bool, scratch *chunkScratch) []uint32 {
+	for _, clause := range c.clauses {
+		switch {
+		case len(ranks) == 0 || byBitmaps != (clause.postings == nil):
+		case !byBitmaps:
+			ranks = filterByList(ranks, clause.postings, c.plan.rankCount, scratch.positions[:len(ranks)])
+		case c.isSparse:
+			ranks = filterByBitmap(ranks, clause.getBitmap(int(ranks[len(ranks)-1]/64)+1, c.segment.WordCount()), scratch.words[:len(ranks)])
+		}
 	}
-	return chunk
+	return ranks
+}
+
+func (c *cursor) readPostings(scratch *chunkScratch) []uint32 {
+	chunk := c.postings[:min(c.chunkLength, len(c.postings))]
+	if c.postings, c.nextRank = c.postings[len(chunk):], c.plan.rankCount; len(c.postings) > 0 {
+		c.nextRank = c.postings[0] & segment.RankMask
+	}
+	offheap.PrefetchSlice(chunk)
+	return filterBySignature(scratch.ranks[:], chunk, c.plan.signature)
 }
 
 // readBitmap intersects the next words of the driving bitmap with the clauses that are not sparse lists.
@@ -115,7 +125,7 @@ func (c *cursor) readBitmap(scratch *chunkScratch, targetCount int) []uint32 {
 		words[len(words)-1] &= math.MaxUint64 >> (-c.plan.rankCount % 64)
 	}
 	for _, clause := range c.clauses {
-		if clause.ranks == nil {
+		if clause.postings == nil {
 			for offset, word := range clause.getBitmap(end, totalWordCount)[start:][:len(words)] {
 				words[offset] &= word
 			}

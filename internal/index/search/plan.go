@@ -26,6 +26,7 @@ type segmentPlan struct {
 	clauses   []*clause // By ascending count.
 	firstRank uint32    // No lower rank is in all clauses.
 	matchRate float64   // The share of the ranks that is in all clauses, if those are independent.
+	signature uint32    // Part of the posting of every match.
 	pending   checks
 	// usesColumns is set while one cursor reads all ranks and takes their boosts from the columns.
 	usesColumns bool
@@ -66,6 +67,9 @@ func (p *segmentPlan) addClause(added *clause) bool {
 	p.firstRank = max(p.firstRank, added.finish(int(p.rankCount)))
 	if len(added.lists) == 0 {
 		return added.isNegated
+	}
+	if len(added.lists) == 1 && !added.isNegated {
+		p.signature |= added.lists[0].Signature
 	}
 	p.matchRate *= float64(added.count) / float64(p.rankCount)
 	position := len(p.clauses)
@@ -165,7 +169,7 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 	count, head := 0, plan.rankCount
 	for index := range buckets {
 		if bucket := &buckets[index]; overlaps(bucket) {
-			count, head = count+len(bucket.Ranks), min(head, bucket.Head)
+			count, head = count+len(bucket.Postings), min(head, bucket.Head)
 		}
 	}
 	plan.firstRank = max(plan.firstRank, head)
@@ -207,7 +211,7 @@ func (s *searcher) queueSources(plan *segmentPlan) {
 	}
 	if len(s.tasks) > firstTask {
 		for _, clause := range plan.clauses {
-			clause.ranks = nil // Many cursors probe the clause, which is faster in its bitmap.
+			clause.postings = nil // Many cursors probe the clause, which is faster in its bitmap.
 		}
 	}
 	for index := firstTask; index < len(s.tasks); index++ {

@@ -109,8 +109,10 @@ func (b *Builder) Finish() Segment {
 	}
 	counters := b.sortCounters()
 	defer b.terms.Free()
-	ranks, ends := b.invertOccurrences(counters)
-	defer ranks.Free()
+	signatures := segment.assignSignatures(counters)
+	defer signatures.Free()
+	postings, ends := b.invertOccurrences(counters, signatures.Items)
+	defer postings.Free()
 	defer ends.Free()
 	b.occurrences.Free()
 	b.termCounts.Free()
@@ -119,9 +121,10 @@ func (b *Builder) Finish() Segment {
 	position := uint64(0)
 	for _, counter := range counters {
 		end := ends.Items[counter.ordinal]
-		list := slices.Compact(ranks.Items[end-counter.count : end])
+		list := slices.Compact(postings.Items[end-counter.count : end])
+		offset := segment.appendList(list, uint32(signatures.Items[counter.ordinal])<<rankBits)
 		position = max(position, segment.findHome(counter.key))
-		segment.dictionary.Items[position] = Term{key: counter.key, head: [1]uint32{list[0]}, offset: segment.appendList(list)}
+		segment.dictionary.Items[position] = Term{key: counter.key, head: [1]uint32{list[0]}, offset: offset}
 		position++
 		b.pacer.Advance(4 + len(list)/4)
 	}
@@ -155,9 +158,9 @@ func (b *Builder) sortCounters() []termCounter {
 	return counters
 }
 
-// invertOccurrences returns the ranks grouped by term, and the end of each group by the term's ordinal.
-func (b *Builder) invertOccurrences(counters []termCounter) (ranks, ends offheap.Buffer[uint32]) {
-	ranks, ends = offheap.NewBuffer[uint32](len(b.occurrences.Items)), offheap.NewBuffer[uint32](len(counters))
+// invertOccurrences returns the postings grouped by term, and the end of each group by the term's ordinal.
+func (b *Builder) invertOccurrences(counters []termCounter, signatures []uint16) (postings, ends offheap.Buffer[uint32]) {
+	postings, ends = offheap.NewBuffer[uint32](len(b.occurrences.Items)), offheap.NewBuffer[uint32](len(counters))
 	start := uint32(0)
 	for _, counter := range counters {
 		ends.Items[counter.ordinal] = start
@@ -166,14 +169,18 @@ func (b *Builder) invertOccurrences(counters []termCounter) (ranks, ends offheap
 	remaining := b.occurrences.Items
 	for rank := range uint32(b.rankCount) {
 		termCount := b.termCounts.Items[rank]
+		posting := rank
 		for _, ordinal := range remaining[:termCount] {
-			ranks.Items[ends.Items[ordinal]] = rank
+			posting |= uint32(signatures[ordinal]) << rankBits
+		}
+		for _, ordinal := range remaining[:termCount] {
+			postings.Items[ends.Items[ordinal]] = posting
 			ends.Items[ordinal]++
 		}
 		remaining = remaining[termCount:]
 		b.pacer.Advance(1 + int(termCount))
 	}
-	return ranks, ends
+	return postings, ends
 }
 
 // maxSparseTerms is the term count up to which a dictionary is half empty, which shortens its probes.
@@ -188,7 +195,7 @@ func (s *Segment) allocate(counters []termCounter) {
 		switch {
 		case counter.count == 1:
 		case s.isDense(counter.count):
-			postingCount += 2
+			postingCount += 3
 			bitmapCount++
 		default:
 			postingCount += 1 + int(counter.count)
@@ -201,23 +208,23 @@ func (s *Segment) allocate(counters []termCounter) {
 	s.postings.Items, s.bitmaps.Items = s.postings.Items[:1], s.bitmaps.Items[:0]
 }
 
-// appendList stores ranks within the allocated capacity and returns the value for Term.offset.
-func (s *Segment) appendList(ranks []uint32) (offset uint32) {
-	if len(ranks) == 1 {
+// appendList stores list within the allocated capacity and returns the value for Term.offset.
+func (s *Segment) appendList(list []uint32, signature uint32) (offset uint32) {
+	if len(list) == 1 {
 		return 0
 	}
 	offset = uint32(len(s.postings.Items))
-	s.postings.Items = append(s.postings.Items, uint32(len(ranks)))
-	if !s.isDense(uint32(len(ranks))) {
-		s.postings.Items = append(s.postings.Items, ranks...)
+	s.postings.Items = append(s.postings.Items, uint32(len(list)))
+	if !s.isDense(uint32(len(list))) {
+		s.postings.Items = append(s.postings.Items, list...)
 		return offset
 	}
 	number := uint32(len(s.bitmaps.Items) / s.WordCount())
-	s.postings.Items = append(s.postings.Items, number)
+	s.postings.Items = append(s.postings.Items, number, signature)
 	s.bitmaps.Items = s.bitmaps.Items[:len(s.bitmaps.Items)+s.WordCount()]
 	bitmap := s.findBitmap(number)
-	for _, rank := range ranks {
-		bitmap[rank/64] |= 1 << (rank % 64)
+	for _, posting := range list {
+		bitmap[posting&RankMask/64] |= 1 << (posting % 64)
 	}
 	return offset
 }

@@ -17,7 +17,7 @@ const (
 // RangeIndex partitions the ranks into buckets of about equal size by the key of one column.
 type RangeIndex struct {
 	buckets   []Bucket
-	ranks     offheap.Buffer[uint32]
+	postings  offheap.Buffer[uint32]
 	fractions offheap.Buffer[uint8]
 }
 
@@ -26,31 +26,33 @@ type RangeIndex struct {
 type Bucket struct {
 	Minimum, Maximum uint64
 	Head             uint32
-	Ranks            []uint32
-	fractions        []uint8 // For each of Ranks, where its key lies between Minimum and Maximum.
+	Postings         []uint32 // With all bits of the signature set.
+	fractions        []uint8  // For each of Postings, where its key lies between Minimum and Maximum.
 }
 
 func (b *Bucket) findFraction(key uint64) uint8 {
 	return uint8((key - b.Minimum) >> max(0, bits.Len64(b.Maximum-b.Minimum)-8))
 }
 
-// AppendRanks appends the ranks whose keys are from minimum to maximum, and a few whose keys are close.
-func (b *Bucket) AppendRanks(ranks []uint32, minimum, maximum uint64) []uint32 {
+// AppendPostings appends the postings whose keys are from minimum to maximum, and a few whose keys are close.
+func (b *Bucket) AppendPostings(postings []uint32, minimum, maximum uint64) []uint32 {
 	if minimum, maximum = max(minimum, b.Minimum), min(maximum, b.Maximum); minimum > maximum {
-		return ranks
+		return postings
 	}
 	lowest := b.findFraction(minimum)
 	width := b.findFraction(maximum) - lowest
 	for index, fraction := range b.fractions {
 		if fraction-lowest <= width {
-			ranks = append(ranks, b.Ranks[index])
+			postings = append(postings, b.Postings[index])
 		}
 	}
-	return ranks
+	return postings
 }
 
 // List returns the bucket as a posting list.
-func (b *Bucket) List() List { return List{Ranks: b.Ranks, Head: b.Head, Count: uint32(len(b.Ranks))} }
+func (b *Bucket) List() List {
+	return List{Postings: b.Postings, Head: b.Head, Count: uint32(len(b.Postings))}
+}
 
 // bucketLimits holds the highest key of each bucket, in ascending order. The last one is the highest key.
 type bucketLimits [maxBuckets]uint64
@@ -94,7 +96,7 @@ func buildRangeIndex(keys []uint64, pacer *Pacer) RangeIndex {
 		invertedMinimums[number], maximums[number] = max(invertedMinimums[number], ^key), max(maximums[number], key)
 		pacer.Advance(1)
 	}
-	index := RangeIndex{ranks: offheap.NewBuffer[uint32](len(keys)), fractions: offheap.NewBuffer[uint8](len(keys))}
+	index := RangeIndex{postings: offheap.NewBuffer[uint32](len(keys)), fractions: offheap.NewBuffer[uint8](len(keys))}
 	var positions [maxBuckets]int
 	start := 0
 	for number, count := range counts {
@@ -102,7 +104,7 @@ func buildRangeIndex(keys []uint64, pacer *Pacer) RangeIndex {
 			positions[number] = len(index.buckets)
 			index.buckets = append(index.buckets, Bucket{
 				Minimum: ^invertedMinimums[number], Maximum: maximums[number], Head: math.MaxUint32,
-				Ranks: index.ranks.Items[start:start], fractions: index.fractions.Items[start:start],
+				Postings: index.postings.Items[start:start], fractions: index.fractions.Items[start:start],
 			})
 			start += count
 		}
@@ -111,7 +113,7 @@ func buildRangeIndex(keys []uint64, pacer *Pacer) RangeIndex {
 		bucket := &index.buckets[positions[assigned.Items[rank]]]
 		bucket.fractions = append(bucket.fractions, bucket.findFraction(key))
 		bucket.Head = min(bucket.Head, uint32(rank))
-		bucket.Ranks = append(bucket.Ranks, uint32(rank))
+		bucket.Postings = append(bucket.Postings, uint32(rank)|^uint32(RankMask))
 		pacer.Advance(1)
 	}
 	return index

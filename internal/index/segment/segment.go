@@ -18,7 +18,7 @@ type Segment struct {
 	// and an empty entry (key 0) ends every probe.
 	dictionary offheap.Buffer[Term]
 	homeCount  uint64
-	// postings holds for each list its length, followed by its ranks or by the number of its bitmap.
+	// postings holds for each list its length, followed by its postings, or by the number of its bitmap and its signature.
 	postings offheap.Buffer[uint32]
 	bitmaps  offheap.Buffer[uint64]
 	ranges   []RangeIndex
@@ -27,19 +27,21 @@ type Segment struct {
 // Term is a dictionary entry.
 type Term struct {
 	key    uint64
-	head   [1]uint32 // The first rank, so that a list out of reach costs no further cache miss.
+	head   [1]uint32 // The first posting, so that a list out of reach costs no further cache miss.
 	offset uint32    // In Segment.postings; 0 if head is the whole list.
 }
 
 // Head returns the first rank of the term's list.
-func (t *Term) Head() uint32 { return t.head[0] }
+func (t *Term) Head() uint32 { return t.head[0] & RankMask }
 
-// List is a non-empty set of ranks. Exactly one of Ranks and Bitmap is not nil.
+// List is a non-empty set of ranks. Exactly one of Postings and Bitmap is not nil.
 type List struct {
-	Ranks  []uint32
-	Bitmap []uint64
-	Head   uint32
-	Count  uint32
+	Postings []uint32
+	Bitmap   []uint64
+	Head     uint32
+	Count    uint32
+	// Signature is part of the posting of each of the ranks in every term's list. It may be 0.
+	Signature uint32
 }
 
 // NewEmpty returns a segment of length ranks that has no dictionary, so FindTerm must not be called.
@@ -82,13 +84,13 @@ func (s *Segment) CountRanks(term *Term) int { return max(1, int(s.postings.Item
 // List returns the posting list of a term of this segment.
 func (s *Segment) List(term *Term) List {
 	if term.offset == 0 {
-		return List{Ranks: term.head[:], Head: term.Head(), Count: 1}
+		return List{Postings: term.head[:], Head: term.Head(), Count: 1}
 	}
 	stored := s.postings.Items[term.offset:]
 	if s.isDense(stored[0]) {
-		return List{Bitmap: s.findBitmap(stored[1]), Head: term.Head(), Count: stored[0]}
+		return List{Bitmap: s.findBitmap(stored[1]), Signature: stored[2], Head: term.Head(), Count: stored[0]}
 	}
-	return List{Ranks: stored[1 : 1+stored[0]], Head: term.Head(), Count: stored[0]}
+	return List{Postings: stored[1 : 1+stored[0]], Head: term.Head(), Count: stored[0]}
 }
 
 func (s *Segment) findBitmap(number uint32) []uint64 {
@@ -110,7 +112,7 @@ func (s *Segment) Free() {
 	s.postings.Free()
 	s.bitmaps.Free()
 	for index := range s.ranges {
-		s.ranges[index].ranks.Free()
+		s.ranges[index].postings.Free()
 		s.ranges[index].fractions.Free()
 	}
 }
