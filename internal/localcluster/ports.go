@@ -6,14 +6,23 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync/atomic"
 )
 
 const (
 	portsPerNode = 2 // HTTP, then the node transport.
-	// Free ranges are picked below the ports that Linux and macOS give to outgoing connections.
-	minPickedPort   = 12000
-	maxPickedPort   = 32000
+	// Free ranges are picked below the ports of outgoing connections, which start at 16384 on some systems.
+	minPickedPort   = 10000
+	maxPickedPort   = 16384
 	maxPickAttempts = 50
+	sparePortCount  = 32 // After each range, for added nodes.
+)
+
+// Picked ranges follow each other from a random start, so the clusters of one process do not share ports that
+// are free only because their node is starting or down.
+var (
+	firstPortOffset = rand.IntN(maxPickedPort - minPickedPort)
+	pickedPortCount atomic.Int64
 )
 
 func formatLoopbackAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
@@ -39,7 +48,9 @@ func checkPorts(first, count int) error {
 // PickFreePorts returns the first of count consecutive ports that can be bound.
 func PickFreePorts(count int) (first int, err error) {
 	for range maxPickAttempts {
-		first = minPickedPort + rand.IntN(maxPickedPort-minPickedPort-count)
+		reservedCount := count + sparePortCount
+		offset := firstPortOffset + int(pickedPortCount.Add(int64(reservedCount))) - reservedCount
+		first = minPickedPort + offset%max(1, maxPickedPort-minPickedPort-reservedCount)
 		if err = checkPorts(first, count); err == nil {
 			break
 		}
