@@ -50,7 +50,7 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 	}
 	changesSet := kinds&(1<<operation.KindAdd|1<<operation.KindRemove) != 0
 	if !exists && kinds&(1<<operation.KindAdd) != 0 && op.Lifecycle == operation.LifecycleNone {
-		s.store.preloadLists(target.collection, target.hash, nil)
+		s.preloadLists(target.collection, target.hash, nil)
 	}
 	if changesSet {
 		s.applySetChanges(op, target, stamp)

@@ -110,6 +110,6 @@ func (l *listLoad) fillCache() {
 	}
 	for position, field := range l.fields {
 		missedWrites := l.active.appendElements(nil, l.active.findSet(l.target.key, field), l.newest[position])
-		l.shard.store.lists.Insert(l.target.hash, field, l.summaries[position], l.target.Fields[field].TTL, missedWrites)
+		l.shard.store.lists.Insert(l.shard.id, l.target.hash, field, l.summaries[position], l.target.Fields[field].TTL, missedWrites)
 	}
 }

@@ -16,8 +16,8 @@ func (c collection) mayHoldViewers() bool { return len(c.Profiles) == 0 }
 
 // preloadLists caches every set of a visible entity; those not in summaries are empty. It returns
 // false if it has declined to. The caller holds the shard's mutex.
-func (s *Store) preloadLists(target collection, entity crdt.KeyHash, summaries map[schema.FieldID]crdt.Summary) bool {
-	if !target.mayHoldViewers() || !s.lists.HasRoom(entity) {
+func (s *shardState) preloadLists(target collection, entity crdt.KeyHash, summaries map[schema.FieldID]crdt.Summary) bool {
+	if !target.mayHoldViewers() || !s.store.lists.HasRoom(entity) {
 		return false
 	}
 	for id, field := range target.Fields {
@@ -28,7 +28,7 @@ func (s *Store) preloadLists(target collection, entity crdt.KeyHash, summaries m
 		if !isStored {
 			summary.Validity = crdt.UnboundedInterval()
 		}
-		s.lists.Insert(entity, schema.FieldID(id), summary, field.TTL, nil)
+		s.store.lists.Insert(s.id, entity, schema.FieldID(id), summary, field.TTL, nil)
 	}
 	return true
 }
@@ -53,7 +53,7 @@ func (s *shardState) preloadCollection(known *collections, target collection) er
 	finishEntity := func() (hasRoom bool) {
 		defer clear(summaries)
 		_, id, _ := known.parseEntitySuffix(entityKey) // parseSetSuffix has checked it.
-		return len(summaries) == 0 || !target.index.Contains(id) || s.store.preloadLists(target, crdt.HashKey(entityKey), summaries)
+		return len(summaries) == 0 || !target.index.Contains(id) || s.preloadLists(target, crdt.HashKey(entityKey), summaries)
 	}
 	bounds := keyspaceSet.computeBounds(s.id)
 	bounds.LowerBound = append(bounds.LowerBound, byte(target.ID))

@@ -137,7 +137,7 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 		return err
 	}
 	if len(state.applied) > 0 {
-		s.lists.Clear()
+		s.lists.RemoveShard(state.id)
 		for _, collectionIndex := range s.collections.Load().indexes {
 			collectionIndex.RemoveShard(state.id)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 )
 
 type entry struct {
+	shard     shard.ID
 	lists     []list
 	sizeBytes int
 	lastUse   uint64
@@ -98,7 +100,7 @@ func (c *Cache) Lookup(entity crdt.KeyHash, fields []schema.FieldID, now int64, 
 }
 
 // Insert caches one set: summary and the writes that arrived while it was being read.
-func (c *Cache) Insert(entity crdt.KeyHash, field schema.FieldID, summary crdt.Summary, ttl time.Duration, missedWrites []crdt.Element) {
+func (c *Cache) Insert(id shard.ID, entity crdt.KeyHash, field schema.FieldID, summary crdt.Summary, ttl time.Duration, missedWrites []crdt.Element) {
 	inserted := list{field: field, Summary: summary}
 	for index := range missedWrites {
 		if !inserted.recordWrite(&missedWrites[index], ttl) {
@@ -109,7 +111,7 @@ func (c *Cache) Insert(entity crdt.KeyHash, field schema.FieldID, summary crdt.S
 	defer s.mutex.Unlock()
 	target := s.entries[entity]
 	if target == nil {
-		target = &entry{}
+		target = &entry{shard: id}
 		s.entries[entity] = target
 	}
 	target.removeList(field)
@@ -159,12 +161,15 @@ func (c *Cache) Remove(entity crdt.KeyHash) {
 	s.removeEntry(entity)
 }
 
-// Clear drops every list.
-func (c *Cache) Clear() {
+// RemoveShard drops the lists of the entities of one shard.
+func (c *Cache) RemoveShard(id shard.ID) {
 	for index := range uint64(stripeCount) {
 		s := c.lockStripe(index)
-		clear(s.entries)
-		s.SizeBytes = 0
+		for entity, cached := range s.entries {
+			if cached.shard == id {
+				s.removeEntry(entity)
+			}
+		}
 		s.mutex.Unlock()
 	}
 }

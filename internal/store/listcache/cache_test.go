@@ -32,7 +32,7 @@ func countMisses(t *testing.T, seed uint64, ttl time.Duration, skewMillis int64)
 		expected, _ := crdt.BuildSet(nil, elements).Summarize(nil, ttl, now)
 		lists, isCached := cache.Lookup(crdt.KeyHash{}, onlyField, now, nil)
 		if !isCached {
-			cache.Insert(crdt.KeyHash{}, 0, expected, ttl, nil)
+			cache.Insert(0, crdt.KeyHash{}, 0, expected, ttl, nil)
 			continue
 		}
 		if !bytes.Equal(lists[0], expected.Keys) {
@@ -61,7 +61,7 @@ func TestEvictionBoundsSizeAndKeepsBusyEntity(t *testing.T) {
 	const limitBytes = 1 << 20
 	cache := New(limitBytes)
 	for number := range uint64(10_000) {
-		cache.Insert(crdt.KeyHash{Low: number}, 0, crdt.Summary{Keys: make(query.KeyList, 1024), Validity: crdt.UnboundedInterval()}, 0, nil)
+		cache.Insert(0, crdt.KeyHash{Low: number}, 0, crdt.Summary{Keys: make(query.KeyList, 1024), Validity: crdt.UnboundedInterval()}, 0, nil)
 		if _, isCached := cache.Lookup(crdt.KeyHash{}, onlyField, 0, nil); !isCached {
 			t.Fatalf("the most recently used entity was evicted by entity %d", number)
 		}
