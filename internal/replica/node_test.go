@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -110,6 +111,26 @@ func TestFailedFsyncStopsTheNodeWithoutAcknowledging(t *testing.T) {
 	if err := <-c.nodes[0].Failed(); !errors.Is(err, errorfs.ErrInjected) || !c.nodes[0].Coverage().Serving.IsEmpty() {
 		t.Errorf("failure = %v with coverage %+v, expected the injected error and no shard", err, c.nodes[0].Coverage())
 	}
+}
+
+func TestResendAfterReclamationIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	resent, sentAt := c.newViews(), time.Now()
+	c.write(0, resent)
+	for index := range c.nodes {
+		c.stopNode(index)
+		c.startNode(index, Options{RetryWindow: time.Millisecond})
+	}
+	c.waitUntil("the identities are reclaimed", func() bool { return c.nodes[1].Store().Horizon(0).After(sentAt) })
+	// The promise outlives the short window that caused it.
+	c.stopNode(1)
+	c.startNode(1, Options{})
+	c.waitUntilConverged()
+	if reply, err := c.tryWrite(1, resent); err != nil || len(reply.Failures) != entityCount || reply.Failures[0].Code != api.CodeOpIDExpired {
+		t.Errorf("resend = %+v, %v, expected every op to be expired", reply, err)
+	}
+	c.checkViews(1)
 }
 
 func TestInvalidOpsAreNeverLogged(t *testing.T) {

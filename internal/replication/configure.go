@@ -125,7 +125,13 @@ func (m *Machine) setLinks(replica *replica, links []*link) {
 		link.peer.restartSession()
 	}
 	replica.links, replica.logPartners, replica.nearestPartner = links, 0, nil
+	for index := range replica.pairs {
+		replica.pairs[index].partner = nil
+	}
 	for index, link := range links {
+		if link.canAcknowledge {
+			replica.pairs[link.pairIndex].partner = link.peer
+		}
 		if !link.isFull() && link.pairIndex >= 0 {
 			replica.logPartners |= 1 << index
 		}

@@ -13,6 +13,9 @@ const (
 	maxFetchTimeout = 16 * time.Second
 )
 
+// maxFetchedBatchSize is the size in bytes of a batch beyond which a reply is dropped, to be fetched again.
+const maxFetchedBatchSize = 64 << 20
+
 // Fetch asks one peer for log entries. A peer has at most one in flight for each kind of replica.
 type Fetch struct {
 	From    shardmap.NodeID
@@ -154,6 +157,9 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 	if peer := fetch.peer; peer.fetches[fetch.kind] == fetch {
 		fetch.release()
 		peer.fetchTimeout = min(max(2*(now-fetch.sentAt), minFetchTimeout), maxFetchTimeout)
+	}
+	if len(m.lanes[fetch.Lane].next.Record) > maxFetchedBatchSize {
+		return
 	}
 	for index := range runs {
 		run := &runs[index]

@@ -26,7 +26,8 @@ type memberStatus struct {
 
 // pairState is a replica's knowledge of one acknowledging pair.
 type pairState struct {
-	pair shardmap.Pair
+	pair    shardmap.Pair
+	partner *peer // Of an active pair to which the replica belongs; otherwise nil.
 	// The replica has applied every write that the pair acknowledged before coveredAsOf.
 	coveredAsOf time.Duration
 	// isVouched is set once this replica, a member of the pair, is certain to hold all that
@@ -137,8 +138,10 @@ type Freshness struct {
 	// Active holds the shards for which the shard map directs queries to this node.
 	Active  shard.Set
 	serving shard.Set
-	oldest  time.Duration
-	proofs  []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
+	// unvouchedCount counts the active pairs in which the node has yet to catch up with a reachable partner.
+	unvouchedCount int
+	oldest         time.Duration
+	proofs         []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
 }
 
 // NewFreshness returns a Freshness with room for shardCount proofs.
@@ -152,10 +155,13 @@ func (f *Freshness) AddProof(id shard.ID, currentAsOf time.Duration) {
 	f.oldest, f.proofs = min(f.oldest, currentAsOf), append(f.proofs, currentAsOf)
 }
 
-// CheckServing returns nil if every active shard is in service.
+// CheckServing returns nil if every active shard is in service, and stopping a peer would make none stale.
 func (f *Freshness) CheckServing() error {
 	if missing := f.Active.Subtract(f.serving); !missing.IsEmpty() {
 		return fmt.Errorf("%d of %d shards are catching up", missing.Len(), f.Active.Len())
+	}
+	if f.unvouchedCount > 0 {
+		return fmt.Errorf("%d acknowledging pairs are synchronizing", f.unvouchedCount)
 	}
 	return nil
 }
@@ -165,6 +171,11 @@ func (m *Machine) publishFreshness() {
 	for _, replica := range m.replicas {
 		if replica.isActive && !replica.isDropping {
 			freshness.Active.Add(replica.slot.shard())
+		}
+		for index := range replica.pairs {
+			if pair := &replica.pairs[index]; !pair.isVouched && pair.partner != nil && pair.partner.unreachableTicks < startupGraceTicks {
+				freshness.unvouchedCount++
+			}
 		}
 		if replica.isServing && replica.canAppend() {
 			freshness.AddProof(replica.slot.shard(), replica.currentAsOf)

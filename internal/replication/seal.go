@@ -85,8 +85,8 @@ func (m *Machine) Progress() shardmap.Progress {
 		if !replica.isActive && replica.isServing && replica.canAppend() && m.now-replica.currentAsOf <= StaleAfter {
 			progress.Ready = append(progress.Ready, id)
 		}
-		for _, link := range replica.links {
-			progress.Unsynchronized = progress.Unsynchronized || link.canAcknowledge && !replica.pairs[link.pairIndex].isVouched
+		for _, pair := range replica.pairs {
+			progress.Unsynchronized = progress.Unsynchronized || pair.partner != nil && !pair.isVouched
 		}
 		for _, seal := range replica.seals {
 			if seal.isSealed {

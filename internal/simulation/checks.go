@@ -69,6 +69,19 @@ func (p *process) findUnapplied(id shard.ID, before time.Duration) *op {
 	return nil
 }
 
+// getRequiredAsOf returns the time up to which a process that starts now must hold every
+// acknowledged op before it serves. Under a single fault it can reach all that was written before a split.
+func (n *node) getRequiredAsOf() time.Duration {
+	switch w := n.world; {
+	case !w.scenario.isSingleFault:
+		return n.erasedAt
+	case w.now <= w.history.splitEnd:
+		return w.history.splitStart - time.Second
+	default:
+		return w.now
+	}
+}
+
 // mustBeAvailable is true for a process that the single fault has not touched lately.
 func (p *process) mustBeAvailable() bool {
 	return p.world.scenario.isSingleFault && p.world.now > max(p.startedAt, p.pausedUntil)+settlingTime
@@ -81,18 +94,14 @@ func (p *process) checkFreshness() {
 		if op := p.findUnapplied(id, w.now-lag); op != nil && lag < p.getUptime() {
 			w.failf("freshness", "%s claims a lag of %v for shard %d but lacks op %d, acknowledged at %v", p.ID, lag, id, op.index, op.acknowledgedAt)
 		}
-		caughtUpTo := p.erasedAt
-		if w.scenario.isSingleFault { // Every member was reachable when the process started.
-			caughtUpTo = p.startedAt
-		}
-		if op := p.findUnapplied(id, caughtUpTo); op != nil {
+		if op := p.findUnapplied(id, p.requiredAsOf); op != nil {
 			w.failf("catch-up", "%s serves shard %d without op %d, acknowledged at %v", p.ID, id, op.index, op.acknowledgedAt)
 		}
 	}
 	if !p.mustBeAvailable() {
 		return
 	}
-	if coverage := p.getCoverage(); coverage.Serving != p.freshness.Active || !coverage.Stale.IsEmpty() && w.now > w.history.staleAllowedUntil {
+	if coverage := p.getCoverage(); coverage.Serving != p.freshness.Active || !coverage.Stale.IsEmpty() && w.now > w.history.splitEnd+settlingTime {
 		w.failf("availability", "%s serves %d shards, %d of them stale, under a single fault", p.ID, coverage.Serving.Len(), coverage.Stale.Len())
 	}
 }

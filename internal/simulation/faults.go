@@ -45,7 +45,10 @@ func (w *world) injectSingleFault() {
 	case 2:
 		w.damageDisk(node, outage)
 	case 3:
-		w.history.staleAllowedUntil = w.now + outage + settlingTime
+		w.history.splitStart, w.history.splitEnd = w.now, w.now+outage
+		if w.drawBool(0.5) {
+			w.cutPower(node.region, min(outage, time.Second))
+		}
 		w.block(outage, func(from, to endpoint) bool { return (from.region == node.region) != (to.region == node.region) })
 	}
 	w.schedule(outage+settlingTime, w.injectSingleFault)
@@ -77,9 +80,10 @@ func (w *world) stopNode(node *node, losesPower bool, outage time.Duration) {
 
 func (w *world) crashNode() { w.stopNode(drawFrom(w, w.nodes...), w.drawBool(0.5), w.drawOutage()) }
 
-// loseAllPower stops one region or the whole cluster.
-func (w *world) loseAllPower() {
-	region, outage := w.random.IntN(2*regionCount), w.drawOutage()
+func (w *world) loseAllPower() { w.cutPower(w.random.IntN(2*regionCount), w.drawOutage()) }
+
+// cutPower stops one region, or the whole cluster if there is no such region.
+func (w *world) cutPower(region int, outage time.Duration) {
 	w.record("power loss", "region", region)
 	for _, node := range w.nodes {
 		if node.region == region || region >= regionCount {

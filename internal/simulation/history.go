@@ -27,8 +27,8 @@ type history struct {
 	entities     []*entity // entitiesPerShard for each shard in turn.
 	acknowledged [][]*op   // For each shard, in the order of their first acknowledgement.
 	token        hlc.Timestamp
-	// staleAllowedUntil ends the period in which a split excuses stale shards in a single-fault scenario.
-	staleAllowedUntil time.Duration
+	// splitStart and splitEnd bound the latest split of a single-fault scenario.
+	splitStart, splitEnd time.Duration
 }
 
 type entity struct {

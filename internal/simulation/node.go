@@ -40,14 +40,15 @@ type node struct {
 // process is one incarnation of a node. It does what package replica does, with events for goroutines.
 type process struct {
 	*node
-	startedAt   time.Duration
-	pausedUntil time.Duration
-	machine     *replication.Machine
-	storage     *storage.Storage
-	store       *store
-	freshness   *replication.Freshness
-	isLaneBusy  [2]bool
-	committed   [2][]*replication.Batch
+	startedAt    time.Duration
+	requiredAsOf time.Duration
+	pausedUntil  time.Duration
+	machine      *replication.Machine
+	storage      *storage.Storage
+	store        *store
+	freshness    *replication.Freshness
+	isLaneBusy   [2]bool
+	committed    [2][]*replication.Batch
 }
 
 func (n *node) start() {
@@ -59,7 +60,7 @@ func (n *node) start() {
 		n.disk.metadata = w.controller.metadata
 	}
 	w.record("start", n.ID, "epoch", n.disk.metadata.shardMap.Epoch)
-	p := &process{node: n, startedAt: w.now - 1, freshness: &replication.Freshness{}}
+	p := &process{node: n, startedAt: w.now - 1, requiredAsOf: n.getRequiredAsOf(), freshness: &replication.Freshness{}}
 	n.process = p
 	var err error
 	p.storage, p.machine, err = storage.Open(storage.Options{

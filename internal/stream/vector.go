@@ -48,13 +48,6 @@ func (v *Vector) Advance(origin Origin, sequence uint64) bool {
 	return true
 }
 
-// Merge raises every position to at least that of other, in place.
-func (v *Vector) Merge(other Vector) {
-	for _, position := range other {
-		v.Advance(position.Origin, position.Sequence)
-	}
-}
-
 // Covers reports whether v includes every entry that other includes.
 func (v Vector) Covers(other Vector) bool {
 	for _, position := range other {

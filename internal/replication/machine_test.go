@@ -9,7 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/wal"
 )
 
-// The protocol's behaviour is tested in package simulation. These tests cover its decoders.
+// The protocol's behaviour is tested in package simulation. These tests cover its decoders, and cases that few seeds reach.
 
 var twoNodeMap = &shardmap.Map{Epoch: 1, Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"a", "b"}}}}
 
@@ -43,10 +43,12 @@ func (n *twoNodes) runTicks(count int) {
 		n.now += TickInterval
 		for index, machine := range n.machines {
 			machine.Tick(n.now)
-			if batch := machine.TakeBatch(LaneLive); batch != nil {
-				n.records = append(n.records, bytes.Clone(batch.Record))
-				machine.Commit(n.now, batch)
-				machine.FinishBatch(n.now, batch)
+			for lane := range laneCount {
+				if batch := machine.TakeBatch(lane); batch != nil {
+					n.records = append(n.records, bytes.Clone(batch.Record))
+					machine.Commit(n.now, batch)
+					machine.FinishBatch(n.now, batch)
+				}
 			}
 			machine.Drain(n.now, func(actions *Actions) {
 				for _, message := range actions.Messages {
@@ -56,6 +58,24 @@ func (n *twoNodes) runTicks(count int) {
 				}
 			})
 		}
+	}
+}
+
+func TestNodeRejoinsWhileItsPeerMissesTheMapInBetween(t *testing.T) {
+	nodes := startTwoNodes(t)
+	nodes.runTicks(200)
+	nodes.machines[0].Configure(&shardmap.Map{Epoch: 2, Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"c", "b"}, Epoch: 2}}}, 0)
+	nodes.runTicks(2)
+	rejoined := shardmap.Replicas{Full: []shardmap.NodeID{"a", "b"}, Epoch: 3, Joins: []shardmap.Join{{Member: shardmap.Member{Node: "a"}, Epoch: 3}}}
+	for _, machine := range nodes.machines {
+		machine.Configure(&shardmap.Map{Epoch: 3, Shards: []shardmap.Replicas{rejoined}}, 0)
+	}
+	if !nodes.machines[0].Progress().Unsynchronized {
+		t.Error("node a vouches for the data of its earlier membership")
+	}
+	// Nothing serves fetches here, so only node b, which lacks no entry, can synchronize.
+	if nodes.runTicks(15); nodes.machines[1].replicas[0].links[0].synchronizedAsOf == 0 {
+		t.Error("node b ignores the messages of node a")
 	}
 }
 

@@ -1,0 +1,34 @@
+# Deterministic simulation
+
+Tests on real processes reach a few dozen fault schedules a minute. The simulation runs the production protocol, log,
+recovery, merge, planner and read accounting at about 20 ms of CPU a seed. Two choices make it sensitive: each proof is
+checked at its exact age instead of at 5 s, and each seed enables only a random subset of the faults.
+
+## What it found
+
+| Failure | Seeds | Cause | Fix |
+|---|---|---|---|
+| False "current" | 3 of 4,000 | Coverage of the remaining pairs predated the seal that moved a retired pair's entries onto them | 1c4c5db |
+| A valid token refused | 260 ops in 4,000 seeds | With one known peer whose clock was slow, the token was bounded by that clock. Seen in the event counts; now a check | 1c4c5db |
+| A rejoined node never catches up | 3 of 100,000 | Its message numbers restarted within one process, and a peer that had missed a map ignored them | 27fe5fe |
+| False "current" | 1 of 100,000 | The same restart. The seed passes with that fix; the likely path is a delta taken for a continuation | 27fe5fe |
+| No convergence in 30 s | 2 of 4,000, then 14 of 100,000 | A fetch spent its scan limit on reaching its first entry. The first guess, a reply too small for a long round trip, helped but was not the cause | 7d491fc, 27fe5fe |
+
+Seeds 1 to 100,000 passed at ccf0e57. One process on 32 cores took 200 s for 100,000 seeds, at about twice the CPU a seed,
+so the large runs use one single-threaded process for each core.
+
+## One change to the simulation after a failure
+
+Eight of the first 4,000 seeds failed the single-fault availability check. All had drawn a fetch size of 200 bytes, about
+four entries a round trip, so the recovery from one fault was still running when the next began. The scenario was
+not the single fault that it claimed to be. Single-fault seeds now use the production fetch size, with the same limits. All
+other seeds still draw the small sizes.
+
+## Planted bugs
+
+Each is a source substitution at compile time. The seven that break a promise directly were each caught within 31 seeds.
+Of the 15 that remove one protocol rule, 13 were caught within 400 seeds. Keeping coverage across a seal took 1,028, and
+acting on a message from a newer map took 4,883, so the 300 seeds of CI would probably miss those two.
+
+A seed's run changes whenever the protocol does. The seeds that once failed stay in CI, but may no longer reach their bug;
+the message numbering has a directed test for that reason.
