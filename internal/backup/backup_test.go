@@ -16,6 +16,7 @@ import (
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/security"
 )
 
 const itemCount = 200
@@ -87,7 +88,7 @@ func waitForDigests(t *testing.T, router *client.Client) (digests []string) {
 }
 
 func TestRestoredClusterEqualsOriginal(t *testing.T) {
-	layout := localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: 2, Network: "none"}
+	layout := localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: 2, Network: "none", TLS: true}
 	original := clustertest.Start(t, layout)
 	router := clustertest.NewClient(t, original, "a")
 	increments := writeItems(t, router)
@@ -103,6 +104,11 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	expectError(t, err, "already holds a backup")
 	later := options
 	later.Directory += "-later"
+	unauthorized := later
+	unauthorized.Client.Token, err = original.Issuer().ReadToken(security.PermissionWrite)
+	requireNoError(t, err)
+	_, err = Create(t.Context(), unauthorized)
+	expectError(t, err, string(api.CodeForbidden))
 	requireNoError(t, router.Write(t.Context(), api.Op{Collection: "videos", ID: "v0", Restore: true}))
 	time.Sleep(6 * time.Second) // A backup may lack the writes of the last 5 s.
 	_, err = Create(t.Context(), later)

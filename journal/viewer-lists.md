@@ -1,0 +1,33 @@
+# Viewers' lists and digests
+
+## Problem
+
+Every feed reads three sets of about 530 elements in all, as sorted fingerprints. The sets do not fit in memory at full scale, 13% of writes change them, and elements expire.
+
+## Design
+
+A set is one record, sorted by fingerprint, and a viewer's sets are adjacent, so a miss is one short scan with no sort. Fingerprints are recomputed instead of stored, which saves 8 bytes an element.
+
+The cache holds 8 bytes an element and no stamps. It keeps the highest timestamp of the set's adds and of its removes, and the last four writes. A write newer than the opposite kind's maximum is known to win. Any other write, or an expiry, drops the list, and the next read reloads it.
+
+## Measurements
+
+By the method of [store-write-path.md](store-write-path.md), for all three lists of a uniformly drawn viewer, with the files in the page cache:
+
+| Case | CPU |
+|---|---|
+| Cached | 0.83 µs |
+| Lists ten times the cache | 69 µs; 82 µs with row blocks |
+| The same, when a merge decodes every element instead of copying spans (before c27a5c5) | 77 µs |
+
+A miss is several times more expensive than expected. It visits every level of the tree, because an active viewer has an operand in each. A third of the time is seeking, a quarter merging and a quarter hashing.
+
+## The cache started empty
+
+The first cluster run at 10 million items missed on 75% of feeds, at 78 µs per query: each of three regions had to miss once on each of 200,000 viewers. The one-node benchmark had hidden that by warming the cache itself. Since 374fd8a, the cache's free space is filled when a viewer is created and when a shard is loaded. That also avoids a slow period after a restart.
+
+## Digests
+
+Convergence is checked by polling digests, so a full scan of the items was too slow. An incremental digest normally needs the old value, which an increment does not read. The solution is a term that is linear in the counter: an odd hash of (entity, field) times the total, modulo 2^128. Registers are read anyway. Every start recomputes this sum and compares it with the saved one, which also detects a lost or repeated merge operand.
+
+Sets have no such form, since an add may or may not be new. They are scanned, and the result is reused until a set changes. A scan takes 40 ms for a shard of about 450,000 elements (48 ms before c27a5c5). By extrapolation, one poll of all 768 replicas costs 30 s of CPU while sets are changing, and almost nothing afterwards. Watch a merge through the status endpoint, and ask for digests when it has ended.
