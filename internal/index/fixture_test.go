@@ -136,7 +136,7 @@ func (f *fixture) checkSearch(plan *query.Plan, scope *query.Scope) []query.Hit 
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(5 * time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			f.Fatalf("timed out waiting until %s", description)
 		}

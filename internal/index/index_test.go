@@ -117,6 +117,27 @@ func TestSelectiveFiltersWithSourcesOnLargeSegments(t *testing.T) {
 	}
 }
 
+func TestSearchesTriggerTheRebuildOfLooseBounds(t *testing.T) {
+	for name, change := range map[string]func(number int) int64{
+		"headroom":      func(int) int64 { return 1_000_000 },
+		"fallen scores": func(number int) int64 { return -2 * int64(max(number-15_000, 0)) },
+	} {
+		f := newLoadedFixture(t, newTestSchema(), 19_000)
+		for number := range 19_000 {
+			f.addToCounters(fmt.Sprint("v", number), Delta{f.findField("views"), 4 * change(number)})
+		}
+		plan := &query.Plan{Profile: *f.collection.FindProfile("top")}
+		f.waitUntil("a search after "+name+" has few candidates", func() bool {
+			var hits query.Hits
+			if err := f.index.Search(plan, f.newScope(10), &hits); err != nil {
+				t.Fatal(err)
+			}
+			return hits.Candidates < 1000
+		})
+		f.checkSearch(plan, f.newScope(10))
+	}
+}
+
 func TestAddToCountersRefusesSaturation(t *testing.T) {
 	f := newFixture(t, newTestSchema(), Options{ShardCount: 4})
 	views, hides := f.findField("views"), f.findField("hides")

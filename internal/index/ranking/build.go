@@ -39,13 +39,13 @@ func (r *Ranking) mergeSegments(inputs []*Segment) {
 	for _, input := range inputs {
 		entryCount += input.Len()
 	}
-	clearedFlags := uint32(0)
-	if entryCount > maxRisingEntries {
-		clearedFlags = risingFlag
-	}
 	build := build{Ranking: r, parallelism: 1, inputs: inputs}
 	build.entries.Reserve(entryCount)
 	for _, input := range inputs {
+		clearedFlags := uint32(0)
+		if entryCount > maxRisingEntries || input.isWasteful() {
+			clearedFlags = risingFlag
+		}
 		build.collect(input.Len(), input.Generation, func(rank int) uint32 { return input.slots.Items[rank] &^ clearedFlags })
 	}
 	build.finish()

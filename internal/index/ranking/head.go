@@ -17,6 +17,7 @@ type Head struct {
 	Key []uint64 // Identifies the filter and the fields of the columns.
 	// Segment has columns but no posting lists, and is on the Go heap.
 	Segment
+	Entries []HeadEntry // By rank.
 	// ResumeRanks holds for each segment of the view the first rank that the head does not cover.
 	// ResumeBound is the highest bound at those ranks.
 	ResumeRanks []uint32
@@ -42,6 +43,7 @@ func (r *Ranking) FillHead(head *Head, view *View, entries []HeadEntry, fields [
 		generation := r.LoadGeneration(entry.slot)
 		return entry.Source.Generation < generation && generation <= view.Generation()
 	})
+	head.Entries = entries
 	// Whatever makes one of the remaining entries outdated goes to the view's open memtable or a later one.
 	head.Segment.Segment, head.Generation = segment.NewEmpty(len(entries)), view.Generation()-1
 	head.slots.Items, head.Fingerprints.Items = make([]uint32, len(entries)), make([]uint64, len(entries))

@@ -52,7 +52,7 @@ func (r *Ranking) sampleOutdatedEntries(segment *Segment) {
 		}
 	}
 	if outdatedCount > maxOutdatedSamples {
-		segment.AddSearchCost(0, segment.weight*buildNanoseconds)
+		segment.AddOutdatedCost(segment.weight * buildNanoseconds)
 	}
 }
 
@@ -97,7 +97,7 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 		if !segment.isBusy && segment.isFirst() {
 			mergeable = append(mergeable, segment)
 		}
-		if !segment.isBusy && segment.outdatedCost.Load() >= int64(segment.weight)*buildNanoseconds {
+		if !segment.isBusy && segment.isWasteful() {
 			wasteful = append(wasteful, segment)
 		}
 	}

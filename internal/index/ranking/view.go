@@ -99,11 +99,23 @@ func (s *Segment) OrdersTiesByID(rank uint32, boost float64) bool {
 	return s.untiedBounds[step]+boost < s.bounds[step]+boost
 }
 
-// AddSearchCost records time that searches have lost to the segment, which a merge would save.
-func (s *Segment) AddSearchCost(visitNanoseconds, outdatedNanoseconds int) {
-	s.visitCost.Add(int64(visitNanoseconds))
-	s.outdatedCost.Add(int64(outdatedNanoseconds))
+// HasHeadroom reports whether the entry at rank was sorted above its score, because it was rising.
+func (s *Segment) HasHeadroom(rank uint32) bool { return s.slots.Items[rank]&risingFlag != 0 }
+
+// HasFallen reports whether baseScore belongs at a much worse rank than rank.
+func (s *Segment) HasFallen(rank uint32, baseScore float64) bool {
+	worseRank := 8*rank + 4<<maxStepBits
+	return int(worseRank) < s.Len() && baseScore < s.Bound(worseRank)
 }
+
+// AddVisitCost records time that searches have spent on opening the segment.
+func (s *Segment) AddVisitCost(nanoseconds int) { s.visitCost.Add(int64(nanoseconds)) }
+
+// AddOutdatedCost records time that searches have lost to outdated entries and loose bounds.
+func (s *Segment) AddOutdatedCost(nanoseconds int) { s.outdatedCost.Add(int64(nanoseconds)) }
+
+// isWasteful reports whether that time has reached the cost of a rebuild.
+func (s *Segment) isWasteful() bool { return s.outdatedCost.Load() >= int64(s.weight)*buildNanoseconds }
 
 func (s *Segment) isFirst() bool { return s.RankOffset == 0 }
 

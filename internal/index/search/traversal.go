@@ -2,19 +2,14 @@ package search
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
 )
 
-const (
-	minBatchLength = 8
-	// One search in costSampleInterval reports its costs to the segments.
-	costSampleInterval = 16
-	// An entry whose entity scores this far below its bound is as useless as an outdated one.
-	maxUsefulSlack = 8
-)
+const minBatchLength = 8
 
 // traversal is the state of the best-first search over all segments.
 type traversal struct {
@@ -34,7 +29,7 @@ type traversal struct {
 	unboostedBound float64
 	// The numbers of candidates that columns have proposed, and that have left proposed.
 	scannedCount, selectedCount int
-	searchCount                 int
+	reportsCosts                bool
 	scratch                     chunkScratch
 }
 
@@ -78,7 +73,9 @@ func (s *searcher) queueTask(added task, rank uint32) {
 func (s *searcher) searchSegments() (isComplete bool) {
 	s.head = s.findHead()
 	s.resetTraversal()
-	defer s.reportCosts()
+	if s.reportsCosts = rand.IntN(costSampleInterval) == 0; s.reportsCosts {
+		defer s.reportVisits()
+	}
 	if s.head != nil {
 		s.queueHead()
 	} else {
@@ -141,17 +138,6 @@ func (s *searcher) prefetchSegments() {
 		for _, key := range keys {
 			if term := target.FindTerm(key); term != nil {
 				target.PrefetchList(term)
-			}
-		}
-	}
-}
-
-func (s *searcher) reportCosts() {
-	if s.searchCount++; s.searchCount%costSampleInterval == 0 {
-		for _, plan := range s.plans.allocated() {
-			if plan.isOpen && !plan.isHead {
-				plan.segment.AddSearchCost(costSampleInterval*(segmentNanoseconds+plan.lookupCount*lookupNanoseconds),
-					costSampleInterval*plan.outdatedCount*candidateNanoseconds)
 			}
 		}
 	}
@@ -324,17 +310,18 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	for index, candidate := range batch {
 		cursor, row := s.getCursor(candidate), s.readRow(s.slots[index])
 		generation := s.ranking.LoadGeneration(s.slots[index])
-		switch {
-		case row == nil || generation > cursor.segment.Generation:
+		if generation > cursor.segment.Generation {
 			// The search finds the newer entry if that is in its view. Otherwise this entry stands in
 			// for it, but proves nothing.
-			if cursor.plan.outdatedCount++; row != nil && generation > s.view.Generation() {
+			if row != nil && generation > s.view.Generation() {
 				s.keepRow(row, s.sources.maxBoost, allChecks)
 			}
-		default:
-			row.baseScore = math.Inf(1)
+			row = nil
+		} else if row != nil {
 			s.keepRow(row, cursor.boost, cursor.plan.pending)
-			cursor.plan.outdatedCount += toInt(row.baseScore+cursor.boost < candidate.bound-maxUsefulSlack)
+		}
+		if s.reportsCosts {
+			s.reportCandidate(candidate, row)
 		}
 	}
 	s.evaluateRows()
