@@ -75,6 +75,19 @@ func (n *benchmarkNode) listFeedCases() []queryCase {
 		varyPage("most-hidden", "hides", 0),
 		varyLanguage("rare-language", workload.LanguageName(workload.RareLanguage)),
 		varyLanguage("no-language", "none"),
+		vary("last-week", func(feed *nodeQuery, _ *workload.Random) {
+			feed.plan.Filters = append(feed.plan.Filters, n.newRangeCondition("created_at", n.Epoch.AddDate(0, 0, -7).UnixMicro(), math.MaxInt64))
+		}),
+		{"uniform-interests", func(random *workload.Random) *nodeQuery {
+			feed, lists := n.NewFeedQuery(n.DrawViewer(random, workload.Partition{})), &workload.ViewerLists{}
+			for position := range feed.Topics.Values() {
+				feed.Topics.Values()[position] = uint16(random.Uint32N(workload.TopicCount))
+			}
+			for range 100 {
+				lists.Follows = append(lists.Follows, random.Uint32N(uint32(n.ItemCount/20)))
+			}
+			return n.planQuery(feed, lists)
+		}},
 		varyWindow("window-10m", 10*time.Minute),
 		varyWindow("window-24h", 24*time.Hour),
 		varyViews("views-none", 1<<50, math.MaxInt64),
@@ -209,9 +222,10 @@ func BenchmarkLoad(b *testing.B) {
 				node.putItems(uint32(node.ItemCount))
 				b.ReportMetric(time.Since(start).Seconds(), "put-s")
 				node.index.FinishLoad()
-				itemCount := float64(node.index.Len())
+				itemCount, elapsed := float64(node.index.Len()), time.Since(start)
 				b.ReportMetric(float64(readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpuStart)/itemCount, "cpu-ns/item")
 				b.ReportMetric(float64(readResidentBytes()-residentBefore)/itemCount, "resident-B/item")
+				b.ReportMetric(elapsed.Seconds(), "total-s")
 				node.index.Close()
 			}
 		})

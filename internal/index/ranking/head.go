@@ -17,7 +17,8 @@ type Head struct {
 	Key []uint64 // Identifies the filter and the fields of the columns.
 	// Segment has columns but no posting lists, and is on the Go heap.
 	Segment
-	Entries []HeadEntry // By rank.
+	Entries    []HeadEntry // By rank.
+	SampleRows [][]uint64  // The words of a few entities, from which to estimate other filters.
 	// ResumeRanks holds for each segment of the view the first rank that the head does not cover.
 	// ResumeBound is the highest bound at those ranks.
 	ResumeRanks []uint32

@@ -18,8 +18,7 @@ const (
 	maxHeadTies = 256
 )
 
-// findHead returns the view's head for the search's filters, or nil. A head applies the filters that
-// list a few terms. The search must have no other condition that can reject most of its entries.
+// findHead returns the view's head for the search's filters, or nil.
 func (s *searcher) findHead() *ranking.Head {
 	if len(s.text.Terms) > 0 || len(s.sources.fields) == 0 {
 		return nil
@@ -31,19 +30,37 @@ func (s *searcher) findHead() *ranking.Head {
 	slices.Sort(s.headKey)
 	for _, filters := range [...][]condition{s.recordFilters, s.rowFilters} {
 		for index := range filters {
-			switch filter := &filters[index]; {
-			case filter.operator == query.OperatorNotIn:
-			case filter.operator != query.OperatorIn || !filter.field.HasTerms() || filter.keys.Len() > maxHeadFilterKeys:
-				return nil
-			default:
+			if filter := &filters[index]; filter.isAppliedByHead() {
 				s.headKey = append(s.headKey, uint64(filter.keys.Len())<<32|uint64(filter.field.ID))
 				for position := range filter.keys.Len() {
 					s.headKey = append(s.headKey, filter.keys.At(position))
 				}
+			} else if filter.operator == query.OperatorIn && !filter.field.IsFixedWidth() {
+				return nil
 			}
 		}
 	}
-	return s.view.FindHead(s.headKey, s.buildHead)
+	if head := s.view.FindHead(s.headKey, s.buildHead); head != nil && s.acceptsMostRows(head.SampleRows) {
+		return head
+	}
+	return nil
+}
+
+func (c *condition) isAppliedByHead() bool {
+	return c.operator == query.OperatorIn && c.field.HasTerms() && c.keys.Len() <= maxHeadFilterKeys
+}
+
+// acceptsMostRows reports whether at least half of rows pass the filters on fixed-width fields.
+// Otherwise the range buckets of the segments are faster than a head.
+func (s *searcher) acceptsMostRows(rows [][]uint64) bool {
+	rejectedCount := 0
+	for index := range s.rowFilters {
+		filter := &s.rowFilters[index]
+		for _, words := range rows {
+			rejectedCount += toInt(filter.field.Position >= len(words) || !filter.matchesWords(words))
+		}
+	}
+	return 2*rejectedCount <= len(rows)
 }
 
 // queueHead queues a cursor over the head, and a task that queues the rest of the segments.
@@ -51,7 +68,7 @@ func (s *searcher) queueHead() {
 	s.head.Prefetch(8 * s.top.limit)
 	plan := s.newPlan(&s.head.Segment, 0)
 	plan.isOpen, plan.usesColumns, plan.isHead = true, true, true
-	if slices.ContainsFunc(s.recordFilters, isNegated) {
+	if slices.ContainsFunc(s.recordFilters, isLeftByHead) {
 		plan.pending = checkFilters
 	}
 	s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, 0)
@@ -59,14 +76,14 @@ func (s *searcher) queueHead() {
 	s.tasks = append(s.tasks, task{})
 }
 
-func isNegated(filter condition) bool { return filter.operator == query.OperatorNotIn }
+func isLeftByHead(filter condition) bool { return !filter.isAppliedByHead() }
 
 // buildHead reads the best matches of the filters from all segments that have the columns of the sources.
 // It returns nil if a head would not help.
 func (s *searcher) buildHead() *ranking.Head {
 	s.resetTraversal()
 	head := &ranking.Head{Key: slices.Clone(s.headKey), ResumeRanks: make([]uint32, len(s.view.Segments)), ResumeBound: math.Inf(-1)}
-	filters := slices.DeleteFunc(slices.Concat(s.recordFilters, s.rowFilters), isNegated)
+	filters := slices.DeleteFunc(slices.Concat(s.recordFilters, s.rowFilters), isLeftByHead)
 	cursors := make([]*cursor, len(s.view.Segments))
 	for index, source := range s.view.Segments {
 		switch plan := s.newPlan(source, 0); {
@@ -97,6 +114,11 @@ func (s *searcher) buildHead() *ranking.Head {
 		fields = append(fields, s.sources.fields[index].Field)
 	}
 	s.ranking.FillHead(head, s.view, entries, fields)
+	for rank := 0; rank < min(head.Len(), headLength/2); rank += headLength / 32 {
+		if row := s.readRow(head.Slot(uint32(rank))); row != nil {
+			head.SampleRows = append(head.SampleRows, slices.Clone(row.Words))
+		}
+	}
 	return head
 }
 

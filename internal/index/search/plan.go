@@ -32,10 +32,9 @@ type segmentPlan struct {
 	usesColumns bool
 	isHead      bool
 	// With lostBoost, no entry from lostRank on can reach the result.
-	lostBoost float64
-	lostRank  uint32
-	// What the segment has cost that a merge would save.
-	lookupCount, outdatedCount int
+	lostBoost   float64
+	lostRank    uint32
+	lookupCount int
 }
 
 func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPlan {
