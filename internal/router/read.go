@@ -29,6 +29,7 @@ type Answer struct {
 
 	query   *request.Query // Nil for an entity read.
 	queryID uint64
+	lists   listFilter
 	entity  storageapi.EntityRequest
 	plan    []byte // The encoded query.Plan.
 	encoded []byte // The call that is being sent.

@@ -48,9 +48,10 @@ func (a *Answer) encodeCall(call *routing.Call, timeLeft time.Duration) transpor
 		a.encoded = a.entity.AppendTo(a.encoded[:0])
 		return storageapi.MethodEntity
 	}
+	lists := a.lists.restrictLists(a.gather.ViewerLists(), &a.query.Plan, &call.Shards, a.gather.ShardCount)
 	request := storageapi.QueryRequest{
 		TimeLeft: timeLeft, ExcludeStale: a.query.ExcludeStale, Plan: a.plan, QueryID: a.queryID, IsHedge: call.Purpose == routing.PurposeHedge,
-		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, ViewerLists: a.gather.ViewerLists()},
+		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, ViewerLists: lists},
 	}
 	if call.IsLookup {
 		request.Viewer = a.query.Viewer
