@@ -1,30 +1,61 @@
 package router
 
 import (
-	"encoding/binary"
+	"fmt"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/routing"
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
-// listFilter restricts the viewer's exclusion lists to the shards of one call, and reuses its memory.
-type listFilter struct {
+// listPartitioner divides the viewer's exclusion lists among the calls of one round, in one pass,
+// so that their cost does not grow with the fan-out. It reuses its memory.
+type listPartitioner struct {
+	// partByShard holds 1 + the index of the call that asks for a shard, or 0 if none does.
+	partByShard [shard.MaxCount]uint16
+	// parts is indexed by list, then like the values of partByShard. It is empty for a list that is sent whole.
+	parts [][]query.KeyList
 	lists []query.KeyList
-	keys  []byte
 }
 
-// restrictLists returns lists without the ids that no hit in shards can have. The result is valid until the next call.
-func (f *listFilter) restrictLists(lists []query.KeyList, plan *query.Plan, shards *shard.Set, shardCount int) []query.KeyList {
-	f.lists, f.keys = append(f.lists[:0], lists...), f.keys[:0]
-	for _, index := range plan.ExcludedLists {
-		if index < len(lists) && !isInCondition(plan, index) {
-			start := len(f.keys)
-			f.keys = appendKeysInShards(f.keys, lists[index], shards, shardCount)
-			f.lists[index] = f.keys[start:]
+// partitionLists requires calls whose shards are disjoint.
+func (p *listPartitioner) partitionLists(lists []query.KeyList, plan *query.Plan, calls []routing.Call, shardCount int) {
+	if p.lists = append(p.lists[:0], lists...); len(lists) == 0 {
+		return
+	}
+	clear(p.partByShard[:shardCount])
+	for index := range calls {
+		for id := range calls[index].Shards.All() {
+			if p.partByShard[id] != 0 {
+				panic(fmt.Sprintf("calls %d and %d of one round both ask for shard %d", p.partByShard[id]-1, index, id))
+			}
+			p.partByShard[id] = uint16(1 + index)
 		}
 	}
-	return f.lists
+	p.parts = resizeAndEmpty(p.parts, len(lists))
+	for index, list := range lists {
+		if isInCondition(plan, index) {
+			continue
+		}
+		parts := resizeAndEmpty(p.parts[index], 1+len(calls))
+		for ; len(list) >= 8; list = list[8:] {
+			part := &parts[p.partByShard[shard.ForFingerprint(list.At(0), shardCount)]]
+			*part = codec.AppendUint64(*part, list.At(0))
+		}
+		p.parts[index] = parts
+	}
+}
+
+// getLists returns the lists for the call at callIndex of the round. They are valid until the next getLists.
+func (p *listPartitioner) getLists(callIndex int) []query.KeyList {
+	for index := range p.lists {
+		if parts := p.parts[index]; len(parts) > 0 {
+			p.lists[index] = parts[1+callIndex]
+		}
+	}
+	return p.lists
 }
 
 // isInCondition reports whether a source or filter compares a field with the viewer's list at index.
@@ -33,15 +64,11 @@ func isInCondition(plan *query.Plan, index int) bool {
 	return slices.ContainsFunc(plan.Filters, usesList) || slices.ContainsFunc(plan.Sources, func(source query.Source) bool { return usesList(source.Condition) })
 }
 
-// appendKeysInShards has no branch that depends on a key, because half of those would be mispredicted.
-func appendKeysInShards(buffer []byte, list query.KeyList, shards *shard.Set, shardCount int) []byte {
-	length := len(buffer)
-	buffer = slices.Grow(buffer, len(list))[:length+len(list)]
-	for ; len(list) >= 8; list = list[8:] {
-		key := binary.LittleEndian.Uint64(list)
-		binary.LittleEndian.PutUint64(buffer[length:length+8], key)
-		id := shard.ForFingerprint(key, shardCount)
-		length += 8 * int(shards[id/64]>>(id%64)&1)
+// resizeAndEmpty returns count empty slices that reuse the memory of those in buffers.
+func resizeAndEmpty[S ~[]E, E any](buffers []S, count int) []S {
+	buffers = slices.Grow(buffers[:0], count)[:count]
+	for index := range buffers {
+		buffers[index] = buffers[index][:0]
 	}
-	return buffer[:length]
+	return buffers
 }

@@ -29,7 +29,7 @@ type Answer struct {
 
 	query   *request.Query // Nil for an entity read.
 	queryID uint64
-	lists   listFilter
+	lists   listPartitioner
 	entity  storageapi.EntityRequest
 	plan    []byte // The encoded query.Plan.
 	encoded []byte // The call that is being sent.
@@ -107,10 +107,7 @@ func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 		if isDone {
 			return true
 		}
-		a.mailbox.expect(len(calls))
-		for index := range calls {
-			a.sendCall(&calls[index])
-		}
+		a.sendCalls(calls)
 		for _, call := range a.mailbox.wait(time.Until(wakeAt)) {
 			a.calls = append(a.calls, call)
 			switch {

@@ -28,7 +28,17 @@ type readCall struct {
 
 var readCalls sync.Pool
 
-func (a *Answer) sendCall(planned *routing.Call) {
+func (a *Answer) sendCalls(calls []routing.Call) {
+	if len(calls) > 0 && a.query != nil {
+		a.lists.partitionLists(a.gather.ViewerLists(), &a.query.Plan, calls, a.gather.ShardCount)
+	}
+	a.mailbox.expect(len(calls))
+	for index := range calls {
+		a.sendCall(&calls[index], index)
+	}
+}
+
+func (a *Answer) sendCall(planned *routing.Call, roundIndex int) {
 	call, ok := readCalls.Get().(*readCall)
 	if !ok {
 		call = new(readCall)
@@ -36,22 +46,21 @@ func (a *Answer) sendCall(planned *routing.Call) {
 	}
 	call.Call, call.router, call.mailbox, call.generation = *planned, a.router, a.mailbox, a.mailbox.generation
 	timeLeft := a.gather.Deadline().Sub(planned.SentAt)
-	method := a.encodeCall(planned, timeLeft)
+	method := a.encodeCall(planned, roundIndex, timeLeft)
 	a.router.metrics.recordCall(planned.Purpose)
 	a.router.Transport.Go(planned.Peer.ID, transport.ClassQuery, method, a.encoded, timeLeft, call.done)
 }
 
-func (a *Answer) encodeCall(call *routing.Call, timeLeft time.Duration) transport.Method {
+func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Duration) transport.Method {
 	timeLeft -= call.RoundTrip
 	if a.query == nil {
 		a.entity.TimeLeft = timeLeft
 		a.encoded = a.entity.AppendTo(a.encoded[:0])
 		return storageapi.MethodEntity
 	}
-	lists := a.lists.restrictLists(a.gather.ViewerLists(), &a.query.Plan, &call.Shards, a.gather.ShardCount)
 	request := storageapi.QueryRequest{
 		TimeLeft: timeLeft, ExcludeStale: a.query.ExcludeStale, Plan: a.plan, QueryID: a.queryID, IsHedge: call.Purpose == routing.PurposeHedge,
-		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, ViewerLists: lists},
+		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, ViewerLists: a.lists.getLists(roundIndex)},
 	}
 	if call.IsLookup {
 		request.Viewer = a.query.Viewer

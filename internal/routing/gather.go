@@ -119,7 +119,7 @@ func (g *Gather) getCallDeadline() time.Time {
 }
 
 // Advance returns the calls to send now, which are valid until the next Advance, and the time at
-// which to call Advance again if no outcome arrives earlier.
+// which to call Advance again if no outcome arrives earlier. The calls' shards are disjoint.
 func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone bool) {
 	g.outbox = g.outbox[:0]
 	if !now.Before(g.Deadline()) {

@@ -214,7 +214,12 @@ func (m *model) advanceQuery(q *modelQuery) {
 	if !wakeAt.After(m.now) || wakeAt.After(q.Deadline()) {
 		m.Fatalf("wakeAt is %v after now, expected a time up to the deadline", wakeAt.Sub(m.now))
 	}
+	var asked shard.Set
 	for _, call := range calls {
+		if !asked.Intersect(call.Shards).IsEmpty() {
+			m.Fatalf("the calls of one round overlap: %+v", calls)
+		}
+		asked = asked.Union(call.Shards)
 		m.sendCall(q, call)
 	}
 	m.wakeQuery(q, wakeAt)
