@@ -156,7 +156,7 @@ func (g *Gather) getOutstandingShards() shard.Set {
 	return shards
 }
 
-// endLookup discards the pending lookups, whose hits could be based on other lists.
+// endLookup discards the pending calls, whose hits could be based on other lists.
 func (g *Gather) endLookup(isMissing bool) {
 	g.isLookupPending, g.isViewerMissing = false, isMissing
 	g.abandonPending()
@@ -196,7 +196,8 @@ func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
 // The memory that reply aliases must stay valid until the Result is no longer used.
 func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.Time) {
 	attempt := &g.attempts[index]
-	if !attempt.isPending {
+	// A lookup that was given up is still better than a blank answer.
+	if isUsable := attempt.isPending || (attempt.IsLookup && g.isViewerMissing && g.merged.IsEmpty()); !isUsable {
 		return
 	}
 	attempt.candidateCount, attempt.nodeTime = reply.Hits.Candidates, reply.QueueTime+reply.ExecutionTime
@@ -217,7 +218,7 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 		g.HandleFailure(index, ReasonNodeError, now)
 		return
 	}
-	attempt.isPending, attempt.finishedAt = false, now
+	attempt.isPending, attempt.finishedAt, attempt.unserved, attempt.reasons = false, now, shard.Set{}, 0
 	if served != attempt.Shards {
 		attempt.unserved = attempt.Shards.Subtract(served)
 		attempt.reasons = describeUnserved(attempt.unserved, reply)

@@ -106,6 +106,14 @@ func TestExpensiveQueryIsHedgedOnce(t *testing.T) {
 	}
 }
 
+func TestLateLookupIsUsedWhileNothingIsMerged(t *testing.T) {
+	m := newModel(t, 1, []int{1, 1, 1}, farRoundTrips)
+	m.nodes["a000"].silentUntil = m.now.Add(44 * ms)
+	if result := m.runOneQuery(); result.IsDegraded() {
+		t.Errorf("%d shards are missing, expected none", result.Missing.Len())
+	}
+}
+
 func TestWallTimeIgnoresMinorityOfWrongClocks(t *testing.T) {
 	m := newModel(t, 1, threeNodes, nearRoundTrips)
 	m.nodes["a000"].clockOffset, m.nodes["a001"].clockOffset, m.nodes["b000"].clockOffset = 5*time.Hour, 5*time.Hour, -time.Hour
