@@ -18,10 +18,10 @@ const (
 
 	// queryWeight is the weight of a query with the default deadline.
 	queryWeight       = 16
-	minAdmissionLimit = 8 * queryWeight
+	minAdmissionLimit = 6 * queryWeight
 	maxAdmissionLimit = 2048 * queryWeight
 	// targetLatency is the latency that the admitted queries have under overload.
-	targetLatency = 20 * time.Millisecond
+	targetLatency = 16 * time.Millisecond
 )
 
 // congestion counts the delayed calls of the current window.
@@ -91,7 +91,7 @@ func (a *Admission) adjustLimit(now time.Time, isCongested bool) {
 	case isCongested && a.wasCongested:
 		// By Little's law, this much concurrency sustains the window's throughput at targetLatency.
 		sustainable := int64(float64(completed) * targetLatency.Seconds() / max(now.Sub(a.windowStart), TickInterval).Seconds())
-		limit = min(limit*7/8, max(sustainable, limit/2))
+		limit = min(limit, max(sustainable, min(limit/2, 2*a.inProgress.Load())))
 	case isCongested: // A single congested window can be a burst or a pause.
 	case hasRefused:
 		limit += limit/16 + queryWeight/2
