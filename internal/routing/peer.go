@@ -99,8 +99,17 @@ func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
 	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
 }
 
-func (p *Peer) needsUrgentProbe() bool {
-	return p.isUnreachable || p.unansweredCount > 0 || !p.isFullyCurrent
+func (p *Peer) getProbeInterval(peerCount int) time.Duration {
+	switch spacedInterval := time.Duration(peerCount) * probeSpacing; {
+	case p.isUnreachable || p.unansweredCount > 0 || (!p.region.isHome && len(p.region.samples) < roundTripSamples/2):
+		return urgentProbeInterval
+	case !p.isFullyCurrent:
+		return homeProbeInterval
+	case p.region.isHome:
+		return max(homeProbeInterval, spacedInterval)
+	default:
+		return max(remoteProbeInterval, spacedInterval)
+	}
 }
 
 func (p *Peer) evaluateHealth(now time.Time, random *rand.Rand) {

@@ -23,9 +23,10 @@ const (
 	// pauseThreshold is the gap between ticks that shows that the router itself was not running.
 	pauseThreshold = 4 * TickInterval
 
-	// A peer in good health is probed every minProbeInterval, or less often if the router would
-	// otherwise send more than one probe per probeSpacing. Others are probed every urgentProbeInterval.
-	minProbeInterval    = 250 * time.Millisecond
+	// Peers in good health are probed less often than this if the router would otherwise
+	// send more than one probe per probeSpacing.
+	homeProbeInterval   = 400 * time.Millisecond
+	remoteProbeInterval = time.Second
 	probeSpacing        = 25 * time.Millisecond
 	urgentProbeInterval = 100 * time.Millisecond
 	maxProbesPerTick    = 16
@@ -158,14 +159,10 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 }
 
 func (t *Tracker) selectProbes(now time.Time) (probes []*Peer) {
-	normalInterval := max(minProbeInterval, time.Duration(len(t.peers))*probeSpacing)
 	for remaining := len(t.peers); remaining > 0 && len(probes) < maxProbesPerTick; remaining-- {
 		t.probeIndex = (t.probeIndex + 1) % len(t.peers)
-		peer, interval := t.peers[t.probeIndex], normalInterval
-		if peer.needsUrgentProbe() {
-			interval = urgentProbeInterval
-		}
-		if now.Sub(peer.lastProbe) >= scale(interval, peer.probeJitter) {
+		peer := t.peers[t.probeIndex]
+		if now.Sub(peer.lastProbe) >= scale(peer.getProbeInterval(len(t.peers)), peer.probeJitter) {
 			peer.lastProbe, peer.probeJitter = now, 0.5+t.random.Float64()*0.7
 			peer.recordSend(now)
 			probes = append(probes, peer)

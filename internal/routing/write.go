@@ -74,7 +74,7 @@ func (w *Write) After() hlc.Timestamp { return w.result.Timestamp }
 // outcome arrives earlier. The driver bounds each call with a timeout.
 func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isDone bool) {
 	for index := range w.sentCount {
-		if call := &w.calls[index]; call.isPending && now.Sub(call.sentAt) > call.roundTrip+storageapi.MaxWriteDelay && w.tracker.IsUnreachable(call.Peer.ID) {
+		if call := &w.calls[index]; call.isPending && w.checkOrigin(call, now) {
 			w.HandleFailure(index, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown}, now)
 		}
 	}
@@ -83,6 +83,21 @@ func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isD
 		calls[index].sentAt = now
 	}
 	return calls, now.Add(pollInterval), w.pendingCount == 0
+}
+
+// checkOrigin reports whether a pending call must be given up. It brings forward
+// the next probe of a slow origin, so that a silent one is found soon even without reads.
+func (w *Write) checkOrigin(call *WriteCall, now time.Time) (isLost bool) {
+	delay := now.Sub(call.sentAt) - call.roundTrip
+	if delay < urgentProbeInterval {
+		return false
+	}
+	w.tracker.mutex.Lock()
+	defer w.tracker.mutex.Unlock()
+	if now.Sub(call.Peer.lastProbe) > urgentProbeInterval {
+		call.Peer.probeJitter = 0
+	}
+	return call.Peer.isUnreachable && delay > storageapi.MaxWriteDelay
 }
 
 // HandleFailure records the same failure for every op of the call at index.

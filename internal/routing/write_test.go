@@ -59,7 +59,7 @@ func TestWriteFailover(t *testing.T) {
 }
 
 func TestWritesLeavePausedOriginWithinOneSecond(t *testing.T) {
-	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	m := newModel(t, 1, []int{64, 64, 64}, nearRoundTrips) // Routine probes are 5 s apart.
 	m.nodes["a000"].silentUntil = m.now.Add(time.Hour)
 	var write Write
 	start := m.now
