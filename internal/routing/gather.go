@@ -159,6 +159,10 @@ func (g *Gather) getOutstandingShards() shard.Set {
 // endLookup discards the pending calls, whose hits could be based on other lists.
 func (g *Gather) endLookup(isMissing bool) {
 	g.isLookupPending, g.isViewerMissing = false, isMissing
+	for index := range g.attempts {
+		// A call with empty lists has not failed, so its peer may be asked again.
+		g.attempts[index].isPending = g.attempts[index].isPending && g.attempts[index].IsLookup
+	}
 	g.abandonPending()
 }
 

@@ -107,8 +107,11 @@ func TestExpensiveQueryIsHedgedOnce(t *testing.T) {
 }
 
 func TestLateLookupIsUsedWhileNothingIsMerged(t *testing.T) {
-	m := newModel(t, 1, []int{1, 1, 1}, farRoundTrips)
-	m.nodes["a000"].silentUntil = m.now.Add(44 * ms)
+	m := newModel(t, 1, threeNodes, farRoundTrips)
+	for _, node := range m.nodes {
+		node.silentUntil = m.now.Add(44 * ms)
+	}
+	m.nodes["a001"].roundTrip, m.nodes["a002"].roundTrip, m.viewerShardCount = ms, ms, 1
 	if result := m.runOneQuery(); result.IsDegraded() {
 		t.Errorf("%d shards are missing, expected none", result.Missing.Len())
 	}

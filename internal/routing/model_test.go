@@ -71,6 +71,7 @@ type model struct {
 
 	policy           Policy
 	read             Read
+	viewerShardCount int // Viewers are drawn from the shards below this.
 	serviceTime      time.Duration
 	stallProbability float64
 	lastResult       *Result
@@ -95,7 +96,7 @@ func (h *eventHeap) Pop() (last any) {
 func newModel(t testing.TB, seed uint64, nodesPerRegion []int, roundTrips []time.Duration) *model {
 	m := &model{
 		TB: t, now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(seed, 1)), tracker: NewTracker("a", seed),
-		nodes: map[shardmap.NodeID]*modelNode{}, serviceTime: 50 * time.Microsecond,
+		nodes: map[shardmap.NodeID]*modelNode{}, serviceTime: 50 * time.Microsecond, viewerShardCount: shardCount,
 		read: Read{Shards: shard.FullSet(shardCount), ShardCount: shardCount, Limit: 50, IsUniform: true, HasViewer: true, Timeout: queryTimeout},
 	}
 	for rank := range 600 {
@@ -196,7 +197,7 @@ func (m *model) startQuery() {
 		return
 	}
 	read := m.read
-	read.Start, read.ViewerShard = m.now, shard.ID(m.random.IntN(shardCount))
+	read.Start, read.ViewerShard = m.now, shard.ID(m.random.IntN(m.viewerShardCount))
 	q := &modelQuery{weight: m.tracker.Admission.Begin(read.Timeout)}
 	q.Begin(m.tracker, &read)
 	m.advanceQuery(q)
