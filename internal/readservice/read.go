@@ -146,6 +146,9 @@ func (s *Service) admitRead(now time.Time, queueTime, timeLeft time.Duration) er
 // getCoverage restricts the node's coverage to the requested shards. It is called before the
 // store is read, so the state that is read is at least as current as the coverage says.
 func (s *Service) getCoverage(requested shard.Set) stream.Coverage {
+	if s.isClosed.Load() {
+		return stream.Coverage{}
+	}
 	coverage := s.Replica.Coverage()
 	coverage.Serving = coverage.Serving.Intersect(requested)
 	coverage.Stale = coverage.Stale.Intersect(coverage.Serving)

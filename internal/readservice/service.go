@@ -91,7 +91,7 @@ func Start(options Options) *Service {
 	s.handleInspection(storageapi.MethodDigest, s.computeDigests)
 	s.handleInspection(storageapi.MethodStatus, s.getStatus)
 	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {
-		reply := storageapi.HealthReply{Coverage: s.Replica.Coverage(), Now: s.Now()}
+		reply := storageapi.HealthReply{Coverage: s.getCoverage(shard.FullSet(s.ShardCount)), Now: s.Now()}
 		request.Reply(reply.AppendTo(make([]byte, 0, 128)))
 	})
 	return s

@@ -31,12 +31,13 @@ const (
 
 // Options are the dependencies and settings of a Router.
 type Options struct {
-	Self        shardmap.Node
-	Transport   *transport.Transport
-	Meta        *meta.Cache
-	MetaClient  *meta.Client
-	RetryWindow time.Duration
-	Now         func() time.Time // The node's wall clock.
+	Self               shardmap.Node
+	Transport          *transport.Transport
+	Meta               *meta.Cache
+	MetaClient         *meta.Client
+	RetryWindow        time.Duration
+	SlowQueryThreshold time.Duration    // 0 disables the slow-query log.
+	Now                func() time.Time // The node's wall clock.
 	// HasPolicy reports whether fault injection selects the named naive policy. It may be nil.
 	HasPolicy func(name string) bool
 	Logger    *slog.Logger

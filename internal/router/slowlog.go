@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	slowQueryThreshold = 40 * time.Millisecond
-	slowQueryInterval  = time.Second // The shortest time between two log records.
-	maxLoggedCalls     = 4
+	slowQueryInterval = time.Second // The shortest time between two log records.
+	maxLoggedCalls    = 4
 )
 
 // slowQueryLog limits the rate of the slow-query log.
@@ -37,7 +36,7 @@ func (l *slowQueryLog) allowRecord(now time.Time) (suppressedCount int, isAllowe
 
 // logIfSlow logs the shape of a slow query and its slowest calls. It omits ids, keywords and search text.
 func (r *Router) logIfSlow(answer *Answer, took time.Duration) {
-	if took < slowQueryThreshold {
+	if r.SlowQueryThreshold == 0 || took < r.SlowQueryThreshold {
 		return
 	}
 	suppressedCount, isAllowed := r.slowQueries.allowRecord(time.Now())

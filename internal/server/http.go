@@ -17,7 +17,12 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-const shutdownTimeout = 10 * time.Second
+const (
+	shutdownTimeout = 10 * time.Second
+	// drainTime is how long a node that is stopping keeps working after it has told its
+	// clients or routers to move away, so that requests already on their way succeed.
+	drainTime = 600 * time.Millisecond
+)
 
 var requiredPermissions = [...]security.Permission{
 	httpapi.AccessPublic: security.PermissionNone,
@@ -57,6 +62,9 @@ func (n *node) startHTTP(context.Context) error {
 		}
 	}()
 	n.addCloser(func() error {
+		if server.BeginDrain(); n.router != nil {
+			time.Sleep(drainTime)
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
 		return server.Shutdown(ctx)

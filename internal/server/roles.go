@@ -23,7 +23,8 @@ func (n *node) startRouter(context.Context) error {
 	}
 	n.router = router.New(router.Options{
 		Self: n.config.Self, Transport: n.transport, Meta: n.meta.Cache(), MetaClient: n.meta.Client(),
-		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
+		SlowQueryThreshold: n.config.SlowQueryThreshold,
+		RetryWindow:        n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
 	})
 	n.addCloser(func() error { n.router.Close(); return nil })
 	return nil
@@ -57,7 +58,11 @@ func (n *node) startStorage(ctx context.Context) error {
 		Transport: n.transport, Replica: storage, GetStore: func() readservice.Store { return storage.Store() },
 		ShardCount: len(state.Map.Shards), Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
-	n.addCloser(func() error { reads.Close(); return nil })
+	n.addCloser(func() error {
+		reads.Close()
+		time.Sleep(drainTime)
+		return nil
+	})
 	n.replica.Store(&storage)
 	go func() {
 		select {
