@@ -13,8 +13,12 @@ import (
 	"github.com/feeddb/feeddb/internal/storageapi"
 )
 
-// maxRenderTime is the part of a deadline that is reserved for merging and writing the answer.
-const maxRenderTime = 2 * time.Millisecond
+const (
+	// maxRenderTime is the part of a deadline that is reserved for merging and writing the answer.
+	maxRenderTime = 2 * time.Millisecond
+	// pausedLateness is how long after a deadline the router must wake to conclude that it was paused.
+	pausedLateness = 50 * time.Millisecond
+)
 
 var errReadOverload = api.Errorf(api.CodeOverloaded, "the region has more queries in progress than it can answer in time")
 
@@ -68,7 +72,7 @@ func (r *Router) Query(query *request.Query, arrival time.Time) *Answer {
 	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
 		answer.runProfile(&read, current, false)
 	}
-	r.logIfSlow(answer, answer.finish())
+	r.logIfSlow(answer, answer.finish(arrival))
 	return answer
 }
 
@@ -81,7 +85,7 @@ func (r *Router) ReadEntity(collection schema.CollectionID, id []byte, deadline 
 	answer.router, answer.entity = r, storageapi.EntityRequest{Collection: collection, ID: id}
 	defer r.tracker.Admission.End(r.tracker.Admission.Begin(deadline))
 	answer.run(&read, false)
-	answer.finish()
+	answer.finish(arrival)
 	return answer
 }
 
@@ -101,8 +105,14 @@ func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, has
 func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 	defer a.mailbox.reset()
 	a.gather.Begin(a.router.tracker, read)
-	for {
+	for hasRestarted := false; ; {
 		now := time.Now()
+		// The router was paused. The answer is late in any case, but it need not be blank.
+		if !hasRestarted && now.Sub(a.gather.Deadline()) > pausedLateness && a.gather.IsBlank() {
+			hasRestarted, read.Start = true, now
+			a.mailbox.reset()
+			a.gather.Begin(a.router.tracker, read)
+		}
 		calls, wakeAt, isDone := a.gather.Advance(now)
 		if isDone {
 			return true
@@ -122,9 +132,9 @@ func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 	}
 }
 
-func (a *Answer) finish() (took time.Duration) {
+func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
-	a.Result, took = a.gather.Finish(now), now.Sub(a.gather.Start)
+	a.Result, took = a.gather.Finish(now), now.Sub(arrival)
 	a.router.metrics.recordAnswer(a.Result, took)
 	return took
 }

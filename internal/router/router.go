@@ -52,7 +52,8 @@ type Router struct {
 	slowQueries slowQueryLog
 	clock       atomic.Pointer[clockEstimate]
 	isReady     atomic.Bool
-	writeBytes  atomic.Int64 // The admitted size of the batches in progress.
+	pacerTurn   chan struct{} // Holds an element while a batch is first in line for the write pacer.
+	writeBytes  atomic.Int64  // The admitted size of the batches in progress.
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -63,7 +64,7 @@ type clockEstimate struct{ wall, estimatedAt time.Time }
 
 // New starts a Router. Its cache need not have a state yet.
 func New(options Options) *Router {
-	r := &Router{Options: options, tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
+	r := &Router{Options: options, pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
 	r.metrics = newMetrics(options.Registry, r.tracker)
 	r.estimateClock(time.Now())
 	r.Meta.Subscribe(func(state *meta.State) { r.tracker.SetMap(state.Map) })

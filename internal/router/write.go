@@ -21,9 +21,10 @@ const (
 	// maxWriteBytes bounds the batches in progress, each counted as its body plus batchOverheadBytes.
 	maxWriteBytes      = 256 << 20
 	batchOverheadBytes = 16 << 10
+	maxPacingDelay     = 5 * time.Second
 )
 
-var errWriteOverload = api.Errorf(api.CodeOverloaded, "the router has reached its limit of %d MiB of writes in progress", maxWriteBytes>>20)
+var errWriteOverload = api.Errorf(api.CodeOverloaded, "the router's queue of writes exceeds %d MiB or %v", maxWriteBytes>>20, maxPacingDelay)
 
 // writeState is the reusable memory of one batch.
 type writeState struct {
@@ -42,14 +43,30 @@ type writeOutcome struct {
 
 var writeStates = sync.Pool{New: func() any { return &writeState{mailbox: newMailbox[writeOutcome]()} }}
 
-// AdmitWrite reserves room for a batch with a body of bodyBytes. After a success the caller must call EndWrite.
+// AdmitWrite reserves room for a batch with a body of bodyBytes, and waits for its turn.
+// After a success the caller must call EndWrite.
 func (r *Router) AdmitWrite(bodyBytes int) *api.Error {
-	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes {
+	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes && r.waitForPacer(bodyBytes) {
 		return nil
 	}
 	r.EndWrite(bodyBytes)
 	r.metrics.refusedRequests.Add(1)
 	return errWriteOverload
+}
+
+// waitForPacer admits batches in the order of their arrival. It returns false after maxPacingDelay.
+func (r *Router) waitForPacer(bodyBytes int) bool {
+	start := time.Now()
+	r.pacerTurn <- struct{}{} // Every batch ahead of this one gives up earlier.
+	defer func() { <-r.pacerTurn }()
+	for now := time.Now(); now.Sub(start) < maxPacingDelay; now = time.Now() {
+		delay := r.tracker.WritePacer.Admit(bodyBytes, now)
+		if delay == 0 {
+			return true
+		}
+		time.Sleep(delay)
+	}
+	return false
 }
 
 // EndWrite frees the room that AdmitWrite reserved.

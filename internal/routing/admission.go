@@ -10,7 +10,7 @@ import (
 const (
 	// The region is congested while more than congestedShare of the calls wait longer than
 	// congestionDelay. One slow node, or a minority of stalled calls, stays below that share.
-	congestionDelay  = 6 * time.Millisecond
+	congestionDelay  = 5 * time.Millisecond
 	congestedShare   = 0.6
 	minWindowCalls   = 48
 	maxWindowTime    = 250 * time.Millisecond
@@ -21,7 +21,7 @@ const (
 	minAdmissionLimit = 6 * queryWeight
 	maxAdmissionLimit = 2048 * queryWeight
 	// targetLatency is the latency that the admitted queries have under overload.
-	targetLatency = 16 * time.Millisecond
+	targetLatency = 12 * time.Millisecond
 )
 
 // congestion counts the delayed calls of the current window.
@@ -38,15 +38,29 @@ func (c *congestion) recordCall(isDelayed bool) {
 	}
 }
 
+// load is the verdict on one window.
+type load uint8
+
+const (
+	loadLight load = iota // Too few calls to judge.
+	loadNormal
+	loadCongested
+)
+
 // closeWindow ends the window if it has enough calls for a verdict, or is too old.
-func (c *congestion) closeWindow(now time.Time) (isCongested, hasVerdict bool) {
-	hasEnoughCalls := c.callCount >= minWindowCalls
-	if !hasEnoughCalls && now.Sub(c.windowStart) < maxWindowTime {
-		return false, false
+func (c *congestion) closeWindow(now time.Time) (verdict load, isClosed bool) {
+	switch {
+	case c.callCount < minWindowCalls && now.Sub(c.windowStart) < maxWindowTime:
+		return loadLight, false
+	case c.callCount < minWindowCalls:
+		verdict = loadLight
+	case float64(c.delayedCount) > congestedShare*float64(c.callCount):
+		verdict = loadCongested
+	default:
+		verdict = loadNormal
 	}
-	isCongested = hasEnoughCalls && float64(c.delayedCount) > congestedShare*float64(c.callCount)
 	c.callCount, c.delayedCount, c.windowStart = 0, 0, now
-	return isCongested, true
+	return verdict, true
 }
 
 // Admission limits the total weight of the reads in progress. The limit falls while the region is

@@ -104,6 +104,9 @@ func (g *Gather) Begin(tracker *Tracker, read *Read) {
 // ViewerLists returns the lists that calls other than lookups carry.
 func (g *Gather) ViewerLists() []query.KeyList { return g.viewerLists }
 
+// IsBlank reports whether no shard has been merged.
+func (g *Gather) IsBlank() bool { return g.merged.IsEmpty() }
+
 // Deadline returns the time by which the read finishes.
 func (g *Gather) Deadline() time.Time { return g.Start.Add(g.Timeout) }
 

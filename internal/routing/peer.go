@@ -17,7 +17,9 @@ const (
 	minSilence   = 10 * time.Millisecond
 	// unreachableTimeout is the silence, beyond the round trip, that makes a peer unreachable.
 	unreachableTimeout = 400 * time.Millisecond
-	roundTripSamples   = 32
+	// stallTime is the gap between replies that a queue does not explain.
+	stallTime        = 40 * time.Millisecond
+	roundTripSamples = 32
 )
 
 // Peer is one storage or reader node. Its unexported fields are guarded by Tracker.mutex.
@@ -36,6 +38,7 @@ type Peer struct {
 	unansweredCount int // Calls and probes sent since the last reply of any kind.
 	firstUnanswered time.Time
 	silentSince     time.Time // When unansweredCount reached silenceCount.
+	stallEnd        time.Time // When a reply last ended a gap of stallTime.
 	newestAnswered  time.Time // The latest send time among the answered calls and probes.
 	isUnreachable   bool
 	breaker         breaker
@@ -86,10 +89,18 @@ func (p *Peer) recordReply(sentAt, now time.Time) {
 	} else if p.isUnreachable {
 		p.breaker.beginRecovery(now)
 	}
+	if p.hasStalledSince(now, now) {
+		p.stallEnd = now
+	}
 	p.unansweredCount, p.isUnreachable = 0, false
 	if sentAt.After(p.newestAnswered) {
 		p.newestAnswered = sentAt
 	}
+}
+
+// hasStalledSince reports whether a gap of stallTime in the peer's replies ended after start, or still lasts.
+func (p *Peer) hasStalledSince(start, now time.Time) bool {
+	return p.stallEnd.After(start) || (p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > stallTime)
 }
 
 func (p *Peer) hasReplied() bool { return !p.newestAnswered.IsZero() }

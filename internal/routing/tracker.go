@@ -22,6 +22,8 @@ const (
 	TickInterval = 25 * time.Millisecond
 	// pauseThreshold is the gap between ticks that shows that the router itself was not running.
 	pauseThreshold = 4 * TickInterval
+	// busyTickJitter is the irregularity of ticks that shows that the router is short of processor time.
+	busyTickJitter = 3 * time.Millisecond
 
 	// Peers in good health are probed less often than this if the router would otherwise
 	// send more than one probe per probeSpacing.
@@ -38,13 +40,14 @@ type Policy struct {
 	NoHedging        bool
 	UnlimitedHedging bool // Hedge every slow call, with no budget.
 	ExcludingBreaker bool // Never call a peer whose breaker is open.
-	NoAdmission      bool // Never refuse a query because of congestion.
+	NoAdmission      bool // Never refuse a query or delay a write because of congestion.
 	FullLimit        bool // Ask every node for the query's whole limit.
 }
 
 // Tracker holds the health of the storage nodes as one router observes it. It is safe for concurrent use.
 type Tracker struct {
-	Admission Admission
+	Admission  Admission
+	WritePacer WritePacer
 
 	homeRegion string
 	mutex      sync.Mutex // Guards the fields below, and those of every Peer and region.
@@ -60,7 +63,8 @@ type Tracker struct {
 	// isRerouting is set while some node of the home region is unreachable or not current.
 	isRerouting bool
 	lastTick    time.Time
-	probeIndex  int // The index in peers at which the next Tick starts to probe.
+	tickJitter  time.Duration // A moving average. It is high while the router waits for a processor.
+	probeIndex  int           // The index in peers at which the next Tick starts to probe.
 }
 
 // NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
@@ -135,12 +139,19 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	wasPaused := now.Sub(t.lastTick) > pauseThreshold
+	if !wasPaused {
+		t.tickJitter += ((now.Sub(t.lastTick) - TickInterval).Abs() - t.tickJitter) / 4
+	}
 	t.lastTick, t.policy = now, policy
 	if wasPaused {
 		t.congestion = congestion{ignoreBefore: now}
 	}
-	if isCongested, hasVerdict := t.congestion.closeWindow(now); hasVerdict {
-		t.Admission.adjustLimit(now, isCongested && !policy.NoAdmission)
+	if load, isClosed := t.congestion.closeWindow(now); isClosed {
+		if policy.NoAdmission {
+			load = loadLight
+		}
+		t.WritePacer.adjustRate(now, load)
+		t.Admission.adjustLimit(now, load == loadCongested)
 	}
 	t.hedging.expireTokens()
 	isOverloaded := t.Admission.isShedding(now)
@@ -191,25 +202,27 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 		call.Peer.recordCoverage(&call.Shards, &reply.Coverage)
 	}
 	// An expensive query is no evidence against its node, so its execution time is subtracted.
-	t.recordDelay(call, now.Sub(call.SentAt)-reply.ExecutionTime, reply.Refusal == storageapi.RefusalOverloaded)
+	t.recordDelay(call, now, reply.ExecutionTime, reply.Refusal == storageapi.RefusalOverloaded)
 }
 
 // ObserveTimeout records that a read got no reply by its deadline.
 func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.recordDelay(call, now.Sub(call.SentAt), false)
+	t.recordDelay(call, now, 0, false)
 }
 
-func (t *Tracker) recordDelay(call *Call, latency time.Duration, isOverloaded bool) {
+func (t *Tracker) recordDelay(call *Call, now time.Time, executionTime time.Duration, isOverloaded bool) {
 	if call.SentAt.Before(t.congestion.ignoreBefore) {
 		return
 	}
-	delay := latency - call.RoundTrip
+	delay := now.Sub(call.SentAt) - executionTime - call.RoundTrip
 	call.Peer.breaker.recordCall(isOverloaded || delay > slowCallDelay)
 	if call.Peer.region.isHome {
 		t.hedging.recordDelay(delay)
-		t.congestion.recordCall(isOverloaded || delay > congestionDelay)
+		// An overloaded node keeps replying. Refusing queries does not help a stalled connection.
+		isStalled := t.tickJitter < busyTickJitter && call.Peer.hasStalledSince(call.SentAt, now)
+		t.congestion.recordCall(isOverloaded || (delay > congestionDelay && !isStalled))
 	}
 }
 

@@ -1,0 +1,67 @@
+package routing
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	minWriteRate = 256 << 10 // Bytes per second.
+	// writeHeadroom is the multiple of the sustained rate that is admitted without any wait.
+	writeHeadroom     = 3
+	writeBurstTime    = 100 * time.Millisecond
+	writeDoublingTime = 250 * time.Millisecond
+	sustainedRateTime = 3 * time.Second
+)
+
+// WritePacer slows writers so that they do not make reads late. Their rate may rise only
+// gradually, and congestion returns it to the rate that was recently sustained without congestion.
+// A router that serves few reads does not pace. WritePacer is safe for concurrent use.
+type WritePacer struct {
+	mutex               sync.Mutex
+	rate, sustainedRate float64 // Bytes per second. A rate of 0 means no pacing.
+	balance             float64 // Bytes that may be admitted now. A large batch makes it negative.
+	lastRefill          time.Time
+
+	windowStart time.Time
+	windowBytes int
+	hasDelayed  bool // In the current window.
+}
+
+// Admit admits a batch of size bytes and returns 0, or returns the time after which to ask again.
+func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.rate > 0 {
+		p.balance = min(p.balance+p.rate*now.Sub(p.lastRefill).Seconds(), p.rate*writeBurstTime.Seconds())
+		if p.lastRefill = now; p.balance < 0 {
+			p.hasDelayed = true
+			return min(scale(time.Second, -p.balance/p.rate)+time.Millisecond, TickInterval)
+		}
+		p.balance -= float64(size)
+	}
+	p.windowBytes += size
+	return 0
+}
+
+func (p *WritePacer) adjustRate(now time.Time, load load) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	elapsed := min(max(now.Sub(p.windowStart), TickInterval), time.Second).Seconds()
+	// A backlog that is being drained says nothing about what can be sustained.
+	if load != loadCongested && !p.hasDelayed {
+		p.sustainedRate += (float64(p.windowBytes) - p.sustainedRate*elapsed) / sustainedRateTime.Seconds()
+	}
+	switch minimum := max(p.sustainedRate, minWriteRate); {
+	case load == loadLight:
+		p.rate = 0
+	case load == loadCongested:
+		p.rate = max(p.rate*2/3, minimum)
+	case p.hasDelayed:
+		p.rate *= math.Exp2(elapsed / writeDoublingTime.Seconds())
+	default:
+		p.rate = max(writeHeadroom*minimum, p.rate*math.Exp2(-elapsed))
+	}
+	p.windowStart, p.windowBytes, p.hasDelayed = now, 0, false
+}
