@@ -10,6 +10,9 @@ import (
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
+// minPartitionedBytes is the size of all copies of a list below which sending it whole is cheaper.
+const minPartitionedBytes = 32 << 10
+
 // listPartitioner divides the viewer's exclusion lists among the calls of one round, in one pass,
 // so that their cost does not grow with the fan-out. It reuses its memory.
 type listPartitioner struct {
@@ -22,7 +25,9 @@ type listPartitioner struct {
 
 // partitionLists requires calls whose shards are disjoint.
 func (p *listPartitioner) partitionLists(lists []query.KeyList, plan *query.Plan, calls []routing.Call, shardCount int) {
-	if p.lists = append(p.lists[:0], lists...); len(lists) == 0 {
+	p.lists, p.parts = append(p.lists[:0], lists...), resizeAndEmpty(p.parts, len(lists))
+	isLarge := func(list query.KeyList) bool { return len(list)*len(calls) >= minPartitionedBytes }
+	if !slices.ContainsFunc(lists, isLarge) {
 		return
 	}
 	clear(p.partByShard[:shardCount])
@@ -34,9 +39,8 @@ func (p *listPartitioner) partitionLists(lists []query.KeyList, plan *query.Plan
 			p.partByShard[id] = uint16(1 + index)
 		}
 	}
-	p.parts = resizeAndEmpty(p.parts, len(lists))
 	for index, list := range lists {
-		if isInCondition(plan, index) {
+		if !isLarge(list) || isInCondition(plan, index) {
 			continue
 		}
 		parts := resizeAndEmpty(p.parts[index], 1+len(calls))
