@@ -20,6 +20,8 @@ const (
 	queryWeight       = 16
 	minAdmissionLimit = 6 * queryWeight
 	maxAdmissionLimit = 2048 * queryWeight
+	// resumeAdmissionLimit applies after a start or a pause, when all waiting requests arrive at once.
+	resumeAdmissionLimit = 192 * queryWeight
 	// targetLatency is the latency that the admitted queries have under overload.
 	targetLatency = 12 * time.Millisecond
 )
@@ -52,7 +54,7 @@ func (c *congestion) closeWindow(now time.Time) (verdict load, isClosed bool) {
 	switch {
 	case c.callCount < minWindowCalls && now.Sub(c.windowStart) < maxWindowTime:
 		return loadLight, false
-	case c.callCount < minWindowCalls:
+	case c.callCount < minWindowCalls/2:
 		verdict = loadLight
 	case float64(c.delayedCount) > congestedShare*float64(c.callCount):
 		verdict = loadCongested

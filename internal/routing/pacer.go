@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	minWriteRate = 256 << 10 // Bytes per second.
+	minWriteRate            = 64 << 10 // Bytes per second.
+	minUncongestedWriteRate = 1 << 20
 	// writeHeadroom is the multiple of the sustained rate that is admitted without any wait.
 	writeHeadroom     = 3
 	writeBurstTime    = 100 * time.Millisecond
@@ -39,7 +40,7 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 			p.hasDelayed = true
 			return min(scale(time.Second, -p.balance/p.rate)+time.Millisecond, TickInterval)
 		}
-		p.balance -= float64(size)
+		p.balance = max(p.balance-float64(size), -p.rate/2) // No batch delays the next by over half a second.
 	}
 	p.windowBytes += size
 	return 0
@@ -61,7 +62,7 @@ func (p *WritePacer) adjustRate(now time.Time, load load) {
 	case p.hasDelayed:
 		p.rate *= math.Exp2(elapsed / writeDoublingTime.Seconds())
 	default:
-		p.rate = max(writeHeadroom*minimum, p.rate*math.Exp2(-elapsed))
+		p.rate = max(writeHeadroom*minimum, minUncongestedWriteRate, p.rate*math.Exp2(-elapsed))
 	}
 	p.windowStart, p.windowBytes, p.hasDelayed = now, 0, false
 }

@@ -144,11 +144,15 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 	}
 	t.lastTick, t.policy = now, policy
 	if wasPaused {
-		t.congestion = congestion{ignoreBefore: now}
+		t.congestion = congestion{ignoreBefore: now, windowStart: now}
+		t.Admission.limit.Store(min(t.Admission.limit.Load(), resumeAdmissionLimit))
 	}
 	if load, isClosed := t.congestion.closeWindow(now); isClosed {
 		if policy.NoAdmission {
 			load = loadLight
+			t.Admission.limit.Store(maxAdmissionLimit)
+		} else if load == loadLight && t.Admission.hasRefused.Load() {
+			load = loadCongested // Calls are few because reads are starved.
 		}
 		t.WritePacer.adjustRate(now, load)
 		t.Admission.adjustLimit(now, load == loadCongested)
