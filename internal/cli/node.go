@@ -29,7 +29,9 @@ type nodeCommands struct {
 }
 
 func newNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "List, add, drain and replace nodes"}
+	command := &cobra.Command{Use: "node", Short: "List, add, drain and replace nodes", Args: cobra.NoArgs}
+	// Without RunE, cobra would answer a misspelled safe-to-stop with help and the exit code 0.
+	command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 	n := &nodeCommands{connection: addConnectionFlags(command), output: addOutputFlags(command)}
 	add := &cobra.Command{
 		Use:   "add NODE",
