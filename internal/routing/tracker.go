@@ -148,14 +148,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 		t.Admission.limit.Store(min(t.Admission.limit.Load(), resumeAdmissionLimit))
 	}
 	if load, isClosed := t.congestion.closeWindow(now); isClosed {
-		if policy.NoAdmission {
-			load = loadLight
-			t.Admission.limit.Store(maxAdmissionLimit)
-		} else if load == loadLight && t.Admission.hasRefused.Load() {
-			load = loadCongested // Calls are few because reads are starved.
-		}
-		t.WritePacer.adjustRate(now, load)
-		t.Admission.adjustLimit(now, load == loadCongested)
+		t.adjustAdmission(now, load)
 	}
 	t.hedging.expireTokens()
 	isOverloaded := t.Admission.isShedding(now)
@@ -171,6 +164,18 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 		t.isRerouting = t.isRerouting || (peer.region.isHome && (peer.isUnreachable || !peer.isFullyCurrent))
 	}
 	return t.selectProbes(now)
+}
+
+func (t *Tracker) adjustAdmission(now time.Time, load load) {
+	if t.policy.NoAdmission {
+		load = loadLight
+		t.Admission.limit.Store(maxAdmissionLimit)
+	}
+	t.Admission.adjustLimit(now, load == loadCongested)
+	if load == loadLight && t.Admission.isShedding(now) {
+		load = loadCongested // Calls are few because reads are starved.
+	}
+	t.WritePacer.adjustRate(now, load)
 }
 
 func (t *Tracker) selectProbes(now time.Time) (probes []*Peer) {
