@@ -110,9 +110,10 @@ func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
 	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
 }
 
-func (p *Peer) getProbeInterval(peerCount int) time.Duration {
+func (p *Peer) getProbeInterval(peerCount int, now time.Time) time.Duration {
+	isOverdue := p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > p.region.roundTrip+stallTime
 	switch spacedInterval := time.Duration(peerCount) * probeSpacing; {
-	case p.isUnreachable || p.unansweredCount > 0 || (!p.region.isHome && len(p.region.samples) < roundTripSamples/2):
+	case p.isUnreachable || isOverdue || (!p.region.isHome && len(p.region.samples) < roundTripSamples/2):
 		return urgentProbeInterval
 	case !p.isFullyCurrent:
 		return homeProbeInterval

@@ -182,7 +182,7 @@ func (t *Tracker) selectProbes(now time.Time) (probes []*Peer) {
 	for remaining := len(t.peers); remaining > 0 && len(probes) < maxProbesPerTick; remaining-- {
 		t.probeIndex = (t.probeIndex + 1) % len(t.peers)
 		peer := t.peers[t.probeIndex]
-		if now.Sub(peer.lastProbe) >= scale(peer.getProbeInterval(len(t.peers)), peer.probeJitter) {
+		if now.Sub(peer.lastProbe) >= scale(peer.getProbeInterval(len(t.peers), now), peer.probeJitter) {
 			peer.lastProbe, peer.probeJitter = now, 0.5+t.random.Float64()*0.7
 			peer.recordSend(now)
 			probes = append(probes, peer)
