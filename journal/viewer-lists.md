@@ -24,10 +24,10 @@ A miss is several times more expensive than expected. It visits every level of t
 
 ## The cache started empty
 
-The first cluster run at 10 million items missed on 75% of feeds, at 78 µs per query: each of three regions had to miss once on each of 200,000 viewers. The one-node benchmark had hidden that by warming the cache itself. Since 374fd8a, the cache's free space is filled when a viewer is created and when a shard is loaded. That also avoids a slow period after a restart.
+The first cluster run at 10 million items missed on 75% of feeds, at 78 µs per query: each of three regions had to miss once on each of 200,000 viewers. The one-node benchmark had hidden that by warming the cache itself. Since 374fd8a, the cache's free space is filled when a viewer is created and when a shard is loaded. The next cluster run spent 11 µs per query on lists, and the node that was inspected had no miss. The price is memory: the cluster grew from 12 to 22 GiB, of which a larger write buffer is a part. A node caches 355 MB of lists, and since they are on the Go heap, the collector's default setting doubles that.
 
 ## Digests
 
 Convergence is checked by polling digests, so a full scan of the items was too slow. An incremental digest normally needs the old value, which an increment does not read. The solution is a term that is linear in the counter: an odd hash of (entity, field) times the total, modulo 2^128. Registers are read anyway. Every start recomputes this sum and compares it with the saved one, which also detects a lost or repeated merge operand.
 
-Sets have no such form, since an add may or may not be new. They are scanned, and the result is reused until a set changes. A scan takes 40 ms for a shard of about 450,000 elements (48 ms before c27a5c5). By extrapolation, one poll of all 768 replicas costs 30 s of CPU while sets are changing, and almost nothing afterwards. Watch a merge through the status endpoint, and ask for digests when it has ended.
+Sets have no such form, since an add may or may not be new. They are scanned, and the result is reused until a set changes. A scan takes 40 ms for a shard of about 450,000 elements (48 ms before c27a5c5). By extrapolation, one poll of all 768 replicas costs 30 s of CPU while sets are changing, and almost nothing afterwards. In a cluster run under query load, the digests were confirmed 4.6 s after the merge had ended. Watch a merge through the status endpoint, and ask for digests when it has ended.
