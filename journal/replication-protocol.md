@@ -14,7 +14,7 @@ below were argued and then simulated; the rejected options were not built.
 | A seal is durable | It is as durable as the member's copy of the map | If both members of a removed pair return from older disks, cut off together, nothing can tell them. This is a documented limit |
 | Reclaim below every full replica's `reject_before` | Below every member's, after two rounds of catching up with all | An origin pushes before its own fsync, so after a crash a log replica may hold the only copy of an old op |
 | A peer ships a schema before the entries that need it | The receiver holds any message from a newer catalog or map, and fetches that | One rule also fences seals and new pairs |
-| Coalesce closed segments during a split | Plain entries, grouped by stream | The plain merge measured 1.1 to 1.4 us of CPU an entry (see [merge-transfer.md](merge-transfer.md)), and keeps one kind of log |
+| Coalesce closed segments during a split | Plain entries, grouped by stream | One kind of log and one apply path. This misses the merge target, as the starting design predicted (see [merge-transfer.md](merge-transfer.md)) |
 
 ## Options rejected
 
