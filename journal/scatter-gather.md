@@ -55,3 +55,8 @@ aggregator nodes, which would add a hop and a second place to account for covera
 
 The request's goroutine wakes once for each round of calls, not once for each reply. A router sends about 47 routine
 probes a second at most, whatever the cluster's size; reads and slow writes trigger probes of a suspect node.
+
+Those figures hold for busy processes. In the full benchmark with 32 mostly idle nodes a region on one machine, a call cost
+the router 66 µs, because each one wakes a sleeping process. Removing goroutine handoffs did not help. With one query at a
+time on two noisy cores, the router took 209, 268 and 481 µs; with frames written on the caller's goroutine, 212, 277 and 363;
+and with searches also run on the connection's reader, 238, 280 and 373. Neither experiment was kept.
