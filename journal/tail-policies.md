@@ -34,7 +34,8 @@ Hedging to the same node would multiply expensive queries. A node therefore refu
 
 A short pause needs no state. A node with three calls unanswered for a quarter of the deadline is passed over until
 it replies. That alone gives the 94% above. The breaker opens only after a disconnect, 400 ms of silence or 70% slow
-calls. A last replica that is unreachable is still called, but the read waits only about 5 ms for it.
+calls. An unreachable last replica in the home region is still called, but the read waits only about 5 ms for it.
+Remote ones were at first tried too, so in a split a killed node's shards were named after 27 to 46 ms. They now need to answer a probe first.
 
 With a node killed, and with one paused, at 25,000 queries/s, all of 150,143 and 150,674 answers were good, the slowest in 35 ms.
 

@@ -190,11 +190,11 @@ func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
 	switch reason {
 	case ReasonSchemaNotReady:
 		attempt.retryAt = now.Add(max(now.Sub(g.Start)/2, minSchemaBackoff))
-	case ReasonTimeout, ReasonNodeUnreachable:
+	case ReasonTimeout:
 		g.tracker.mutex.Lock()
 		defer g.tracker.mutex.Unlock()
 		if attempt.Peer.isUnreachable {
-			attempt.reasons = attempt.Peer.describeUnreachable()
+			attempt.reasons = ReasonNodeUnreachable
 		}
 	}
 }

@@ -85,6 +85,10 @@ func TestIsolatedRegionAnswersStaleAtOnce(t *testing.T) {
 	if expected := ReasonReplicationLag | ReasonRegionUnreachable; m.lastResult.Reasons != expected {
 		t.Errorf("reasons = %b, expected %b", m.lastResult.Reasons, expected)
 	}
+	m.nodes["a001"].isKilled = true
+	if result := m.runQueries(200, time.Second); m.lastResult.Missing != m.nodes["a001"].shards || result.maxLatency > 2*ms {
+		t.Errorf("%v; expected the killed node's shards to be named at once", result)
+	}
 }
 
 func TestUnknownSchemaIsRetried(t *testing.T) {

@@ -144,9 +144,9 @@ func (g *Gather) explainDegradation(now time.Time) {
 	}
 	if !result.Stale.IsEmpty() {
 		result.Reasons |= ReasonReplicationLag
-		if slices.ContainsFunc(g.tracker.regions, (*region).isUnreachable) {
-			result.Reasons |= ReasonRegionUnreachable
-		}
+	}
+	if slices.ContainsFunc(g.tracker.regions, (*region).isUnreachable) {
+		result.Reasons |= ReasonRegionUnreachable
 	}
 }
 

@@ -140,14 +140,6 @@ func (p *Peer) markUnreachable(now time.Time, random *rand.Rand) {
 	}
 }
 
-// describeUnreachable returns the reason for a shard that is missing because the peer is unreachable.
-func (p *Peer) describeUnreachable() Reasons {
-	if p.region.isUnreachable() {
-		return ReasonRegionUnreachable
-	}
-	return ReasonNodeUnreachable
-}
-
 // region groups the peers that share a round trip. Its fields are guarded by Tracker.mutex.
 type region struct {
 	name   string

@@ -8,7 +8,8 @@ import (
 )
 
 // tier ranks replicas. A shard is read from the nearest replica of the first tier that has one.
-// The last tier holds every replica that could answer in time, so health never removes a replica.
+// A breaker only moves a replica to a later tier. The only replicas in no tier are remote ones that
+// are too far for the deadline, or that answer no probe.
 type tier uint8
 
 const (
@@ -16,7 +17,7 @@ const (
 	tierCurrent                // Responsive and current, and near enough to leave slack.
 	tierServing                // Responsive, and possibly stale.
 	tierReachable              // Silent for a short time, or last seen catching up.
-	tierLastResort             // Unreachable. The read waits for it only briefly.
+	tierLastResort             // Unreachable, but in the home region, where trying it costs little time.
 )
 
 // scheduler decides the calls of one Gather at one instant. It lives while Tracker.mutex is held.
@@ -204,7 +205,7 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 	switch {
 	case s.tracker.policy.ExcludingBreaker && peer.breaker.getState(s.now) == BreakerOpen:
 		return nil
-	case tier == tierLastResort:
+	case tier == tierLastResort && peer.region.isHome:
 		return &peer.assigned
 	case peer.isUnreachable:
 		return nil
