@@ -39,6 +39,18 @@ type phase struct {
 
 const warmupPhaseName = "warmup"
 
+// getProfileDuration leaves a gap before the next phase, because a node records one CPU profile at a time.
+func (p phase) getProfileDuration() time.Duration {
+	switch {
+	case p.name == warmupPhaseName:
+		return 0
+	case p.duration == 0:
+		return 4 * time.Second // The length of the phase is not known in advance.
+	default:
+		return min(p.duration-time.Second, time.Minute)
+	}
+}
+
 // phaseRun is a phase in progress. A request belongs to the phase in which it was scheduled.
 type phaseRun struct {
 	phase
@@ -203,10 +215,9 @@ func (t *trial) runPhases(ctx context.Context, trialName string, phases []phase)
 			readings[index] = t.readUsage(ctx)
 			return nil
 		})
-		if profiler, ok := t.system.(Profiler); ok && t.ProfileDirectory != "" && next.name != warmupPhaseName && next.duration >= 3*time.Second {
+		if profiler, ok := t.system.(Profiler); ok && t.ProfileDirectory != "" && next.getProfileDuration() >= 2*time.Second {
 			observers.Go(func() error {
-				// A node records one CPU profile at a time, so this one ends before the next phase.
-				return profiler.SaveProfiles(ctx, filepath.Join(t.ProfileDirectory, trialName+"-"+next.name), min(next.duration-time.Second, time.Minute))
+				return profiler.SaveProfiles(ctx, filepath.Join(t.ProfileDirectory, trialName+"-"+next.name), next.getProfileDuration())
 			})
 		}
 		if next.action != nil {
