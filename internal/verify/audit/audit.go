@@ -48,7 +48,9 @@ func CheckHistory(recorded *history.History) *Report {
 	for _, event := range slices.Concat(exchanges[history.KindQuery], exchanges[history.KindGetEntity]) {
 		a.checkRead(event)
 	}
-	a.checkFinalStates()
+	if a.report.Results[Recovery].ViolationCount == 0 { // A run ends at such a failure, without final reads.
+		a.checkFinalStates()
+	}
 	a.checkSchemas(exchanges[history.KindPutSchema], exchanges[history.KindGetSchema])
 	return a.report
 }

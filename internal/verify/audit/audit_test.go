@@ -95,9 +95,7 @@ var testCases = []struct {
 		f.addQuery(newAnswer(0o1, "v1"))
 	}},
 	{"an op's increment applies without its set element", Atomicity, func(f *fixture) {
-		update := newUpdate(1)
-		update.Add = map[string][]string{history.FieldMembers: {"x"}}
-		f.addWrite("", update)
+		f.addWrite("", newAddition(history.FieldMembers))
 		f.addEntityRead(newAnswer(0o11, "v1"))
 	}},
 	{"after is ignored", WriteOrder, func(f *fixture) {
@@ -139,8 +137,27 @@ var testCases = []struct {
 	}},
 	{"a score disagrees with its fields", Ranking, func(f *fixture) {
 		answer := newAnswer(0o1, "v0")
-		answer.Hits[0].Score++
+		answer.Hits[0].Score += 0.1
 		f.addQuery(answer)
+	}},
+	{"an answer mixes two rank profiles", Ranking, func(f *fixture) {
+		other := newUpdate(0)
+		other.ID = "e2"
+		f.addWrite("", other)
+		answer := newAnswer(0o1, "v0")
+		answer.Hits = []api.Hit{{ID: other.ID, Score: computeScore(2, 1), Fields: answer.Hits[0].Fields}, answer.Hits[0]}
+		f.addQuery(answer).Exchange.Request = encodeJSON(api.QueryRequest{IDs: []string{entityID, other.ID}})
+	}},
+	{"an element expires early", Expiry, func(f *fixture) {
+		f.addWrite("", newAddition(history.FieldRecent))
+		f.addEntityRead(newAnswer(0o11, "v1"))
+	}},
+	{"an element outlasts its ttl", Expiry, func(f *fixture) {
+		f.addWrite("", newAddition(history.FieldRecent))
+		f.advanceSeconds(13)
+		answer := newAnswer(0o11, "v1")
+		answer.Hits[0].Fields[history.FieldRecent] = encodeJSON([]string{"x"})
+		f.addEntityRead(answer)
 	}},
 	{"one version has two definitions", SchemaFork, func(f *fixture) {
 		f.addSchemaChange(newSchema(1, "x"))

@@ -75,7 +75,8 @@ func (a *auditor) checkEntity(r *read, target *entity) {
 		}
 	}
 	if r.Exchange.Final && r.Exchange.Kind == history.KindGetEntity && !r.Degraded {
-		state, _ := json.Marshal(fields) // The values were decoded from JSON.
+		delete(fields, history.FieldRecent) // Its elements can expire between two reads.
+		state, _ := json.Marshal(fields)    // The values were decoded from JSON.
 		target.finalStates[r.Exchange.Region] = string(state)
 	}
 }
@@ -104,6 +105,7 @@ func (a *auditor) checkCells(r *read, target *entity, fields api.Fields, applied
 	a.assert(Atomicity, slices.ContainsFunc(applied, (*op).makesVisible), r.Event, "%s is visible after only %v", target.id, applied)
 	observed := map[string]string{}
 	if r.Exchange.Kind == history.KindGetEntity { // Hits of queries have no sets.
+		a.checkExpiry(r, fields.Strings(history.FieldRecent), applied)
 		for _, writer := range applied {
 			for cell := range writer.cells {
 				observed[cell] = ""
@@ -159,7 +161,7 @@ func (a *auditor) checkAbsence(r *read, target *entity, promise requirement, pos
 		minimumTotal += included.amount
 	}
 	hitCount := len(r.Hits)
-	mayRankLower := hitCount > 0 && hitCount == r.request.Limit && computeScore(minimumTotal) <= r.Hits[hitCount-1].Score+scoreTolerance
+	mayRankLower := hitCount > 0 && hitCount == r.request.Limit && computeScore(r.weight, minimumTotal) <= r.Hits[hitCount-1].Score+scoreTolerance
 	return a.assert(promise.check, mayRankLower || !slices.ContainsFunc(required, (*op).makesVisible), r.Event,
 		"shard %d with max_lag_ms %d is not listed as missing, yet %s is absent despite %d ops, the last being %v",
 		target.shard, r.MaxLagMS, target.id, len(required), required[len(required)-1])

@@ -54,6 +54,13 @@ func newUpdate(digit int) api.Op {
 		Set: map[string]any{history.FieldGroup: "g", history.FieldRegister: "v" + strconv.Itoa(digit)}}
 }
 
+// newAddition returns newUpdate(1), which also adds "x" to a set.
+func newAddition(field string) api.Op {
+	update := newUpdate(1)
+	update.Add = map[string][]string{field: {"x"}}
+	return update
+}
+
 // addWrite returns the token, which is greater than all earlier ones.
 func (f *fixture) addWrite(after string, ops ...api.Op) string {
 	token := strconv.Itoa(1000 + len(f.events))
@@ -71,7 +78,7 @@ func newAnswer(total int64, register string) api.QueryResponse {
 	answer := api.QueryResponse{Coverage: api.Coverage{MissingShards: []int{}, StaleShards: []int{}, MaxLagMS: 60_000}}
 	if total > 0 {
 		fields := api.Fields{history.FieldTotal: encodeJSON(total), history.FieldRegister: encodeJSON(register)}
-		answer.Hits = []api.Hit{{ID: entityID, Score: computeScore(total), Fields: fields}}
+		answer.Hits = []api.Hit{{ID: entityID, Score: computeScore(1, total), Fields: fields}}
 	}
 	return answer
 }

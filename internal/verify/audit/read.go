@@ -29,6 +29,8 @@ type read struct {
 	*history.Event
 	request api.QueryRequest
 	api.QueryResponse
+	// weight is that of the rank profile which scored the first hit. It must explain the other hits too.
+	weight float64
 }
 
 func (r *read) getDeadline() time.Duration {
@@ -165,7 +167,11 @@ func (a *auditor) checkHits(r *read, candidates []*entity) {
 		a.assert(Ranking, slices.Contains(candidates, target) && !isReturned[hit.ID], r.Event, "hit %s is repeated or does not match", hit.ID)
 		isReturned[hit.ID] = true
 		if r.Exchange.Kind == history.KindQuery {
-			expected := computeScore(hit.Fields.Int64(history.FieldTotal))
+			total := hit.Fields.Int64(history.FieldTotal)
+			if index == 0 {
+				r.weight = min(max(1, math.Round((math.Exp2(hit.Score)-1)/float64(total))), history.MaxWeight)
+			}
+			expected := computeScore(r.weight, total)
 			a.assert(Ranking, math.Abs(hit.Score-expected) <= scoreTolerance, r.Event, "hit %s has score %v; its fields give %v", hit.ID, hit.Score, expected)
 		}
 		if index > 0 {
@@ -176,4 +182,6 @@ func (a *auditor) checkHits(r *read, candidates []*entity) {
 	}
 }
 
-func computeScore(total int64) float64 { return math.Log2(1 + max(0, float64(total))) }
+func computeScore(weight float64, total int64) float64 {
+	return math.Log2(1 + max(0, weight*float64(total)))
+}

@@ -21,6 +21,7 @@ const (
 	Atomicity     Check = "atomicity"
 	WriteOrder    Check = "write_order"
 	Deletion      Check = "deletion"
+	Expiry        Check = "expiry"
 	MissingHits   Check = "missing_hits"
 	AnswerFormat  Check = "answer_format"
 	Ranking       Check = "ranking"
@@ -46,7 +47,7 @@ const (
 // SafetyChecks and TimingChecks together list every Check.
 var (
 	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, Atomicity, WriteOrder, Deletion,
-		MissingHits, AnswerFormat, Ranking, Agreement, SchemaFork, SchemaRefusal, Recovery}
+		Expiry, MissingHits, AnswerFormat, Ranking, Agreement, SchemaFork, SchemaRefusal, Recovery}
 	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, CatchUp, WriteAvailability, ReadYourWrites, ConvergenceTime,
 		SchemaRefusalTime, SchemaVisibility}
 )

@@ -14,6 +14,8 @@ const (
 	FieldRegister = "register"
 	// FieldMembers is a set.
 	FieldMembers = "members"
+	// FieldRecent is a set whose elements expire after RecentTTL. Each op that adds to it uses an element of its own.
+	FieldRecent = "recent"
 	// FieldGroup is a keyword that is constant for an entity. Every op that makes the entity visible assigns it.
 	FieldGroup = "group"
 )
@@ -23,6 +25,12 @@ const (
 	DigitBits  = 3
 	DigitCount = 20
 )
+
+// RecentTTL is the ttl of FieldRecent.
+const RecentTTL = 8 * time.Second
+
+// MaxWeight is the highest weight of FieldTotal in the rank profile. Schema changes pick an integer from 1 to it.
+const MaxWeight = 4
 
 // StalenessBound is how far behind a shard may be without being named stale.
 const StalenessBound = 5 * time.Second

@@ -21,6 +21,7 @@ var (
 	oldDisk     = damage{"roll back the directory", restoreDirectory}
 	tornLog     = damage{"truncate the last log segment", truncateLog}
 	corruptDisk = damage{"corrupt files", corruptFiles}
+	allDamages  = []damage{emptyDisk, oldDisk, tornLog, corruptDisk}
 )
 
 func saveDirectory(directory string) error {

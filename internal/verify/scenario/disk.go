@@ -100,7 +100,7 @@ func loseDiskInSplit(d *driver) {
 	d.saveDisk(node)
 	d.isolateRegion(node.Region)
 	d.sleepBetween(4, 7)
-	d.damageDisk(node, traffic.PickElement(d.random, []damage{emptyDisk, oldDisk, tornLog, corruptDisk}), expectation)
+	d.damageDisk(node, traffic.PickElement(d.random, allDamages), expectation)
 	if d.random.IntN(2) == 0 {
 		d.restartNodes(expectation, node.ID)
 	} else {

@@ -35,4 +35,5 @@ var scenarios = map[string]func(*driver){
 
 	"add-and-drain": addAndDrainNode,
 	"rebuild":       rebuildDeadNode,
+	"mixed":         mixFaults,
 }

@@ -110,6 +110,7 @@ func (p *entityPool) generateOp(random *rand.Rand, target *activeEntity) api.Op 
 		op.Set[history.FieldRegister] = nil
 	case permille < 550:
 		op.Add = elements
+		op.Add[history.FieldRecent] = []string{strconv.Itoa(target.opCount)}
 	case permille < 750:
 		op.Set, op.Remove = nil, elements
 	}

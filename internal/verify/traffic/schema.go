@@ -25,7 +25,7 @@ func (c *Clients) getSchemaCollection(changeNumber int64) string {
 }
 
 // changeSchema adds a field that no other request adds. Fields cannot be removed, so each later version of the schema
-// shows whether this request took effect.
+// shows whether this request took effect. Some changes also redefine the rank profile.
 func (c *Clients) changeSchema(ctx context.Context, random *rand.Rand, target router) {
 	changeNumber := c.schemaChangeCount.Add(1)
 	collection := c.getSchemaCollection(changeNumber)
@@ -34,6 +34,9 @@ func (c *Clients) changeSchema(ctx context.Context, random *rand.Rand, target ro
 		return
 	}
 	definition.Fields[fmt.Sprintf("f%d", changeNumber)] = api.Field{Type: "json"}
+	if collection == c.collection && random.IntN(3) == 0 {
+		definition.RankProfiles = newRankProfiles(1 + random.IntN(history.MaxWeight))
+	}
 	query := ""
 	if random.IntN(2) == 0 {
 		query = fmt.Sprintf("if_version=%d", definition.Version)
@@ -41,6 +44,10 @@ func (c *Clients) changeSchema(ctx context.Context, random *rand.Rand, target ro
 	if c.putSchema(ctx, target, collection, query, definition) == nil {
 		c.getSchema(ctx, PickElement(random, c.connection.routers), collection, false)
 	}
+}
+
+func newRankProfiles(weight int) map[string]api.RankProfile {
+	return map[string]api.RankProfile{"top": {Weights: map[string]float64{history.FieldTotal: float64(weight)}}}
 }
 
 // getSchema returns an empty definition for a collection that does not exist.

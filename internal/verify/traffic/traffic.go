@@ -54,8 +54,9 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 	c := &Clients{connection: connection, recorder: recorder, Options: options, collection: collection, entities: newEntityPool(collection)}
 	definition := api.Schema{
 		Fields: map[string]api.Field{history.FieldTotal: {Type: "counter"}, history.FieldRegister: {Type: "keyword"},
-			history.FieldMembers: {Type: "set"}, history.FieldGroup: {Type: "keyword"}},
-		RankProfiles: map[string]api.RankProfile{"top": {Weights: map[string]float64{history.FieldTotal: 1}}},
+			history.FieldMembers: {Type: "set"}, history.FieldGroup: {Type: "keyword"},
+			history.FieldRecent: {Type: "set", TTL: history.RecentTTL.String()}},
+		RankProfiles: newRankProfiles(1),
 	}
 	for _, target := range connection.routers {
 		err := PollUntilSuccess(ctx, requestTimeout, func() error { return c.putSchema(ctx, target, collection, "", definition) })
