@@ -31,7 +31,7 @@ func (m *Machine) getReplica(slot slot) *replica {
 	if existing := m.findReplica(slot); existing != nil {
 		return existing
 	}
-	created := &replica{slot: slot, currentAsOf: -StaleAfter}
+	created := &replica{slot: slot, currentAsOf: -stream.UnknownLag}
 	for len(m.replicaTable) <= int(slot) {
 		m.replicaTable = append(m.replicaTable, nil)
 	}

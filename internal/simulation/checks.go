@@ -91,7 +91,7 @@ func (p *process) mustBeAvailable() bool {
 func (p *process) checkFreshness() {
 	w := p.world
 	for id, lag := range p.freshness.Lags(p.getUptime()) {
-		if op := p.findUnapplied(id, w.now-lag); op != nil && lag < p.getUptime() {
+		if op := p.findUnapplied(id, w.now-lag); op != nil {
 			w.failf("freshness", "%s claims a lag of %v for shard %d but lacks op %d, acknowledged at %v", p.ID, lag, id, op.index, op.acknowledgedAt)
 		}
 		if op := p.findUnapplied(id, p.requiredAsOf); op != nil {

@@ -22,6 +22,9 @@ type Entry struct {
 	Payload []byte
 }
 
+// UnknownLag is the least lag reported for a replica that has had no proof since it started: its disk may be of any age.
+const UnknownLag = 365 * 24 * time.Hour
+
 // Coverage states what a node can serve at one instant.
 type Coverage struct {
 	// Serving holds the shards whose full replica on this node has caught up since it started.
