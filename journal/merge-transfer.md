@@ -16,6 +16,13 @@ of the rest to grow buffers. Commit 7d491fc gave headers a fixed width, at 10 mo
 
 That benchmark misled: it suggested that a plain merge was near 1 us, but real items miss the cache and cause compactions.
 
+In a cluster's profile of the first 4 s after a heal, the store's applies took 17.4 CPU seconds, compactions and index merges
+about 5, and the transfer 8.8. Five seconds went to growing slices, about half of it in the new buffers of runs, so those are
+now sized once.
+
+Merging one whole shard at a time, for locality, was tried on the store's benchmark with 3 minutes of traffic: 1.76 us an
+apply against 1.72 in time order (one run each). It was not built.
+
 ## Pacing
 
 | Policy | Result |

@@ -30,7 +30,7 @@ type fetchBuffers struct{ collected, plain, compressed []byte }
 var fetchBufferPool = sync.Pool{New: func() any { return new(fetchBuffers) }}
 
 func (b *fetchBuffers) compress() {
-	b.compressed = b.compressed[:0]
+	b.compressed = slices.Grow(b.compressed[:0], len(b.plain))
 	block := make([]byte, s2.MaxEncodedLen(min(len(b.plain), compressionBlockSize)))
 	for chunk := range slices.Chunk(b.plain, compressionBlockSize) {
 		b.compressed = codec.AppendBytes(b.compressed, s2.Encode(block, chunk))
@@ -39,7 +39,7 @@ func (b *fetchBuffers) compress() {
 }
 
 func (b *fetchBuffers) decompress(compressed []byte) error {
-	b.plain = b.plain[:0]
+	b.plain = slices.Grow(b.plain[:0], 2*len(compressed))
 	reader := codec.NewReader(compressed)
 	for reader.Len() > 0 {
 		block, start := reader.Bytes(), len(b.plain)

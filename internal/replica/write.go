@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -84,6 +85,10 @@ func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
 
 func (n *Node) finishWrite(pending *pendingWrite) {
 	n.metrics.countOps(len(pending.request.Ops), pending.write.Reply.Failures)
+	if slices.ContainsFunc(pending.write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Code == api.CodeNotReady }) {
+		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.
+		n.options.Meta.Refresh(pending.call.From)
+	}
 	if n.options.BeforeWriteReply != nil {
 		n.options.BeforeWriteReply(pending.reply)
 	} else {

@@ -158,9 +158,11 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 		fetch.release()
 		peer.fetchTimeout = min(max(2*(now-fetch.sentAt), minFetchTimeout), maxFetchTimeout)
 	}
-	if len(m.lanes[fetch.Lane].next.Record) > maxFetchedBatchSize {
+	batch := &m.lanes[fetch.Lane].next
+	if len(batch.Record) > maxFetchedBatchSize {
 		return
 	}
+	batch.Record = reserveRuns(batch.Record, runs)
 	for index := range runs {
 		run := &runs[index]
 		replica := m.findReplica(run.slot)

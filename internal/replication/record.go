@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
@@ -121,8 +122,18 @@ func (r *Run) read(reader *codec.Reader) {
 
 func readSequence(reader *codec.Reader) uint64 { return uint64(reader.Bounded(maxSequence)) }
 
+// reserveRuns grows buffer once for runs. Growing by appends would copy megabytes several times.
+func reserveRuns(buffer []byte, runs []Run) []byte {
+	size := 0
+	for index := range runs {
+		size += 1 + runHeaderSize + len(runs[index].data)
+	}
+	return slices.Grow(buffer, size)
+}
+
 // AppendRuns encodes runs for DecodeRuns.
 func AppendRuns(buffer []byte, runs []Run) []byte {
+	buffer = reserveRuns(buffer, runs)
 	for index := range runs {
 		buffer = runs[index].appendTo(buffer)
 	}
