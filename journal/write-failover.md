@@ -15,8 +15,8 @@ increments are deduplicated. That holds only for increments. This history, found
 | Stamp ops in the router | A router's clock could then freeze a register, and a resend through another router gets a new stamp anyway |
 | Chosen: both rules below | |
 
-After an unknown outcome the router resends only ops that consist of increments. Refused ops fail over, unless that would
-reorder the ops of one entity.
+If the origin is silent, the router resends only ops that consist of increments. If it replies, its timestamp bounds any
+copy that it logged, so refused and unknown ops fail over, unless that could reorder the ops of one entity.
 
 An origin refuses a request that was queued for over 400 ms (`storageapi.MaxWriteDelay`), and a router waits longer than that
 before it gives up on a silent node. The transport measures the delay from the sender's monotonic clock against the

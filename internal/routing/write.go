@@ -38,8 +38,8 @@ type WriteResult struct {
 // failed ops to the next replica where that is safe. It is not safe for concurrent use.
 // The zero value is ready for Begin, and can be reused.
 //
-// An op whose outcome is unknown fails over only if it commutes. Any other op could be
-// stamped twice, and its first copy could then overwrite a write that was acknowledged later.
+// An op whose outcome is unknown fails over only if it commutes, or if its origin replied with a
+// bound on its timestamp. Otherwise its first copy could overwrite a write that was acknowledged later.
 type Write struct {
 	tracker      *Tracker
 	ops          []request.Op
@@ -123,17 +123,17 @@ func (w *Write) HandleReply(index int, reply *storageapi.WriteReply, now time.Ti
 	w.pendingCount--
 	w.result.Timestamp = max(w.result.Timestamp, reply.Timestamp)
 	if len(reply.Failures) > 0 {
-		w.failOver(index, reply.Failures, now.Sub(w.start) < writeFailoverWindow)
+		w.failOver(index, reply, now.Sub(w.start) < writeFailoverWindow)
 	}
 }
 
-func (w *Write) failOver(parent int, failures []storageapi.WriteFailure, hasTime bool) {
-	opIndexes, firstIndex := w.calls[parent].OpIndexes, len(w.calls)
+func (w *Write) failOver(parent int, reply *storageapi.WriteReply, hasTime bool) {
+	failures, opIndexes, firstIndex := reply.Failures, w.calls[parent].OpIndexes, len(w.calls)
 	outcomes := make([]*storageapi.WriteFailure, len(opIndexes)) // Nil for an acknowledged op.
 	for index := range failures {
 		outcomes[failures[index].Index] = &failures[index]
 	}
-	pinned := w.findPinnedEntities(opIndexes, outcomes)
+	pinned := w.findPinnedEntities(opIndexes, outcomes, reply.Timestamp != 0)
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
 	for position, failure := range outcomes {
@@ -150,13 +150,20 @@ func (w *Write) failOver(parent int, failures []storageapi.WriteFailure, hasTime
 }
 
 // findPinnedEntities returns the entities whose ordered ops must not fail over, because one has an
-// unknown outcome, or because one was acknowledged after an earlier one failed.
-func (w *Write) findPinnedEntities(opIndexes []int, outcomes []*storageapi.WriteFailure) map[uint64]bool {
+// unknown outcome, or because one was acknowledged after an earlier one failed. If the origin has
+// bounded the timestamps, an unknown outcome pins only an entity that has further ordered ops.
+func (w *Write) findPinnedEntities(opIndexes []int, outcomes []*storageapi.WriteFailure, isBounded bool) map[uint64]bool {
+	orderedCounts := map[uint64]int{}
+	for _, index := range opIndexes {
+		if op := &w.ops[index]; !op.Commutes {
+			orderedCounts[op.Fingerprint]++
+		}
+	}
 	pinned := map[uint64]bool{} // Has a key for each entity with a failed op.
 	for position, failure := range outcomes {
 		op := &w.ops[opIndexes[position]]
 		if isPinned, hasFailed := pinned[op.Fingerprint]; !op.Commutes && (hasFailed || failure != nil) {
-			pinned[op.Fingerprint] = isPinned || failure == nil || failure.Unknown
+			pinned[op.Fingerprint] = isPinned || failure == nil || (failure.Unknown && (!isBounded || orderedCounts[op.Fingerprint] > 1))
 		}
 	}
 	return pinned

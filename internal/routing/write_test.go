@@ -33,7 +33,7 @@ func TestWriteFailover(t *testing.T) {
 	}{
 		"no fault":                 {nil, "a000[0 1 2 3]", nil},
 		"refused ops fail over":    {[]failures{{newRefusal(0), newRefusal(1), newRefusal(3)}}, "a000[0 1 2 3]b000[0 1 3]", nil},
-		"only increments repeat":   {[]failures{{newUnknown(2), newUnknown(3)}}, "a000[0 1 2 3]b000[2]", failures{newUnknown(3)}},
+		"unknown with a timestamp": {[]failures{{newUnknown(2), newUnknown(3)}}, "a000[0 1 2 3]b000[2 3]", nil},
 		"order after a success":    {[]failures{{newRefusal(0), newRefusal(3)}}, "a000[0 1 2 3]b000[3]", failures{newRefusal(0)}},
 		"order after an unknown":   {[]failures{{newUnknown(0), newRefusal(1)}}, "a000[0 1 2 3]", failures{newUnknown(0), newRefusal(1)}},
 		"unknown is never revised": {[]failures{{newUnknown(2)}, {newRefusal(0)}, {newRefusal(0)}}, "a000[0 1 2 3]b000[2]c000[2]", failures{newUnknown(2)}},
@@ -70,7 +70,7 @@ func TestWritesLeavePausedOriginWithinOneSecond(t *testing.T) {
 		m.runFor(pollInterval)
 		calls, _, _ = write.Advance(m.now)
 	}
-	if elapsed := m.now.Sub(start); len(calls) != 1 || calls[0].Peer.ID != "b000" || elapsed <= storageapi.MaxWriteDelay {
-		t.Errorf("calls after %v = %+v, expected one to b000 after MaxWriteDelay", elapsed, calls)
+	if elapsed := m.now.Sub(start); len(calls) != 1 || calls[0].Peer.ID != "b000" || !slices.Equal(calls[0].OpIndexes, []int{2}) || elapsed <= storageapi.MaxWriteDelay {
+		t.Errorf("calls after %v = %+v, expected only the increment, to b000, after MaxWriteDelay", elapsed, calls)
 	}
 }
