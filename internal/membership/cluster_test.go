@@ -97,10 +97,10 @@ func TestReadersShareQueriesAndSeeEveryAcknowledgedWrite(t *testing.T) {
 	c.expectNothingLost()
 
 	c.requireNoError(c.AddPartition(fault.Partition{From: reader.ID, To: "a-storage-1"}))
-	c.waitUntil("the cut-off reader reports its shards as stale", func() bool {
+	c.waitUntil("the cut-off reader stops serving", func() bool {
 		status, err := c.loads[0].client.GetStatus(t.Context())
 		return err == nil && slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool {
-			return node.ID == reader.ID && node.Storage != nil && node.Storage.StaleShards == 6
+			return node.ID == reader.ID && node.Storage != nil && node.Storage.ServingShards == 0
 		})
 	})
 }

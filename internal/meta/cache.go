@@ -13,7 +13,10 @@ import (
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
-const stateFileName = "state"
+const (
+	stateFileName      = "state"
+	maxQueuedRefreshes = 64
+)
 
 // CacheOptions configures a Cache.
 type CacheOptions struct {
@@ -39,6 +42,7 @@ type Cache struct {
 	current         atomic.Pointer[State]
 	known           chan struct{} // Closed once current is not nil.
 	refreshRequests chan shardmap.NodeID
+	refreshSources  sync.Map // The nodes with a queued or running refresh.
 
 	mutex       sync.Mutex // Serializes installations and guards subscribers.
 	subscribers []func(*State)
@@ -52,7 +56,7 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create metadata directory: %w", err)
 	}
-	cache := &Cache{options: options, known: make(chan struct{}), refreshRequests: make(chan shardmap.NodeID, 1)}
+	cache := &Cache{options: options, known: make(chan struct{}), refreshRequests: make(chan shardmap.NodeID, maxQueuedRefreshes)}
 	cache.durable.Store(&encodedState{})
 	path := cache.getPath(stateFileName)
 	data, err := readFile(path, options.Logger)
@@ -95,11 +99,15 @@ func (c *Cache) Subscribe(callback func(*State)) {
 }
 
 // Refresh fetches the State of a node that has shown a newer catalog version or map epoch.
-// It does not block, and drops the request if another is waiting.
+// It does not block, and drops the request if one to the same node is in progress.
 func (c *Cache) Refresh(from shardmap.NodeID) {
+	if _, isInProgress := c.refreshSources.LoadOrStore(from, nil); isInProgress {
+		return
+	}
 	select {
 	case c.refreshRequests <- from:
 	default:
+		c.refreshSources.Delete(from)
 	}
 }
 

@@ -79,3 +79,13 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestRefreshIsDeduplicatedBySource(t *testing.T) {
+	cache := openTestCache(t, t.TempDir())
+	for _, source := range []shardmap.NodeID{"silent", "silent", "router", "silent"} {
+		cache.Refresh(source)
+	}
+	if count := len(cache.refreshRequests); count != 2 {
+		t.Errorf("%d refreshes are queued, expected one for each of the 2 sources", count)
+	}
+}

@@ -160,12 +160,18 @@ func (s *Service) handlePoll(request *transport.Request) {
 	ReplyJSON(request, reply)
 }
 
+// runRefreshes polls each source on its own goroutine, so that a silent one delays no other.
 func (s *Service) runRefreshes() {
-	for s.sleep(minRefreshInterval) {
+	for {
 		select {
 		case source := <-s.Cache().refreshRequests:
-			s.pollNode(s.ctx, source)
+			s.goroutines.Go(func() {
+				s.pollNode(s.ctx, source)
+				s.sleep(minRefreshInterval)
+				s.Cache().refreshSources.Delete(source)
+			})
 		case <-s.ctx.Done():
+			return
 		}
 	}
 }

@@ -3,6 +3,7 @@ package readreplica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync"
@@ -19,7 +20,12 @@ import (
 	"github.com/feeddb/feeddb/internal/transport"
 )
 
-const checkpointInterval = 30 * time.Second
+const (
+	checkpointInterval = 30 * time.Second
+	// sourceTimeout is how long a reader serves without a proof. It is below the 5 s after which a
+	// shard is stale, so the loss of a source makes routers fail over and makes no answer stale.
+	sourceTimeout = 2 * time.Second
+)
 
 // Options configures a Follower. Every field is required.
 type Options struct {
@@ -41,6 +47,7 @@ type Follower struct {
 	// wallOffset is the source's wall clock, in Unix nanoseconds, at startedAt.
 	wallOffset   atomic.Int64
 	appliedCount atomic.Uint64
+	lastProofAt  atomic.Int64 // A time.Duration since startedAt.
 
 	// mutex guards shards, and orders the changes to the store other than the installation of a snapshot.
 	mutex  sync.Mutex
@@ -147,11 +154,24 @@ func (f *Follower) Now() time.Time {
 
 // Coverage returns the shards that the node can serve now. It takes no lock.
 func (f *Follower) Coverage() stream.Coverage {
-	return f.freshness.Load().Evaluate(time.Since(f.startedAt))
+	if now := time.Since(f.startedAt); f.hasSource(now) {
+		return f.freshness.Load().Evaluate(now)
+	}
+	return stream.Coverage{}
+}
+
+func (f *Follower) hasSource(now time.Duration) bool {
+	return now-time.Duration(f.lastProofAt.Load()) <= sourceTimeout
 }
 
 // Ready returns nil if the node serves every shard of its source.
-func (f *Follower) Ready() error { return f.freshness.Load().CheckServing() }
+func (f *Follower) Ready() error {
+	freshness := f.freshness.Load()
+	if !freshness.Active.IsEmpty() && !f.hasSource(time.Since(f.startedAt)) {
+		return fmt.Errorf("the source %s has sent no freshness proof for %v", f.getSource(), sourceTimeout)
+	}
+	return freshness.CheckServing()
+}
 
 // Status describes the link to the source.
 func (f *Follower) Status() storageapi.ReplicationStatus {

@@ -96,14 +96,22 @@ func (f *Follower) applyReply(reply *pullReply, requestedAt time.Duration) error
 	if err := f.applyEntries(reply.entries); err != nil || len(reply.proofs) == 0 {
 		return err
 	}
-	defer f.publishFreshness()
+	var proven shard.Set
 	for _, proof := range reply.proofs {
+		proven.Add(proof.shard)
 		if state := f.shards[proof.shard]; state != nil && state.admitProof(proof, requestedAt) {
 			if err := f.store.Reclaim(proof.shard, proof.horizon); err != nil {
 				return err
 			}
 		}
 	}
+	for id, state := range f.shards {
+		if state != nil && state.phase == phaseServing && !proven.Contains(shard.ID(id)) {
+			state.phase = phaseUnproven // The source has taken the shard out of service.
+		}
+	}
+	f.publishFreshness()
+	f.lastProofAt.Store(int64(requestedAt))
 	select {
 	case f.snapshotSignal <- struct{}{}:
 	default:
