@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// MinTermHash is the lowest result of HashTerm. A column holds 0 for an absent value.
-	MinTermHash = 1 << 8
 	// OverflowHash stands for the elements of a value that do not fit in its column.
 	OverflowHash = math.MaxUint16
 
@@ -19,7 +17,8 @@ const (
 )
 
 // HashTerm returns the value that a TermColumn holds for a term key.
-func HashTerm(key uint64) uint16 { return max(uint16(key>>48), MinTermHash) }
+// Its low byte is not 0, so that it differs from the padding under any mask.
+func HashTerm(key uint64) uint16 { return uint16(key>>56)<<8 | max(uint16(key>>48)&0xff, 1) }
 
 // Columns is a forward index of a segment. When a query's sources match many of the top entities,
 // reading those in rank order is much cheaper than opening a posting list for every term.
@@ -28,7 +27,7 @@ type Columns struct {
 	Terms        []TermColumn           // By FieldID. Width is 0 for a field without terms.
 }
 
-// TermColumn holds Width hashes for each rank.
+// TermColumn holds Width hashes for each rank, padded with zeros.
 type TermColumn struct {
 	Width  int
 	Hashes offheap.Buffer[uint16]

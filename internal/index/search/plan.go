@@ -190,7 +190,7 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 func (s *searcher) shouldUsePostings(scan *cursor) bool {
 	openingCost := segmentNanoseconds + s.sources.keyCount*cursorNanoseconds
 	remainingCount := float64(scan.plan.rankCount-scan.nextRank) * scan.plan.matchRate
-	return s.scannedCount*columnNanoseconds > openingCost+s.selectedCount*cursorNanoseconds &&
+	return s.scannedCount*columnNanoseconds > openingCost+s.selectedCount*2*cursorNanoseconds &&
 		remainingCount*columnNanoseconds > float64(s.sources.keyCount*lookupNanoseconds)
 }
 

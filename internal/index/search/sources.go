@@ -25,12 +25,16 @@ type sourceSet struct {
 
 const maxLevel = math.MaxUint8
 
-// sourceField maps the top bits of a term's hash to the highest level that may list the term, or to 0.
+// sourceField maps a term's hash to the highest level that may list the term, or to 0.
 type sourceField struct {
 	*entity.Field
-	levels   []uint8
-	shift    uint8
+	levels   *[1 << 16]uint8 // Indexed by hash&mask.
+	mask     uint16
 	keyCount int
+}
+
+func (f *sourceField) findLevel(key uint64) *uint8 {
+	return &f.levels[ranking.HashTerm(entity.TermKey(f.ID, key))&f.mask]
 }
 
 // prepareSources reports whether any source can match.
@@ -73,16 +77,18 @@ func (s *sourceSet) findField(field *entity.Field) *sourceField {
 }
 
 func (s *sourceSet) prepareFields() {
-	const entriesPerKey = 32
+	const entriesPerKey = 48
 	s.fields = s.fields[:0]
 	for index := len(s.conditions) - 1; index >= 0; index-- {
 		s.findField(s.conditions[index].field).keyCount += s.conditions[index].keys.Len()
 	}
 	for index := range s.fields {
 		field := &s.fields[index]
-		sizeBits := min(max(bits.Len(uint(entriesPerKey*field.keyCount)), 11), 16)
-		field.levels, field.shift = slices.Grow(field.levels[:0], 1<<sizeBits)[:1<<sizeBits], uint8(16-sizeBits)
-		clear(field.levels)
+		if field.levels == nil {
+			field.levels = new([1 << 16]uint8)
+		}
+		field.mask = uint16(min(1<<bits.Len(uint(max(entriesPerKey*field.keyCount, 4000))), len(field.levels)) - 1)
+		clear(field.levels[:int(field.mask)+1])
 		s.keyCount += field.keyCount
 	}
 }
@@ -95,12 +101,9 @@ func (s *sourceSet) assignLevels() {
 		for position := range keys.Len() {
 			*field.findLevel(keys.At(position)) = level
 		}
-		s.boosts[level], s.maxBoost, field.levels[ranking.OverflowHash>>field.shift] = source.boost, source.boost, level
+		field.levels[ranking.OverflowHash&field.mask] = level
+		s.boosts[level], s.maxBoost = source.boost, source.boost
 	}
-}
-
-func (f *sourceField) findLevel(key uint64) *uint8 {
-	return &f.levels[ranking.HashTerm(entity.TermKey(f.ID, key))>>(f.shift%16)]
 }
 
 // hasColumns reports whether columns can bound the boosts of a segment's entities.
@@ -126,10 +129,10 @@ func (s *sourceSet) findLevels(levels []uint8, ranks []uint32, columns *ranking.
 
 //go:noinline
 func (f *sourceField) raiseLevels(levels []uint8, ranks []uint32, hashes []uint16, stride int) {
-	table, shift := f.levels, f.shift%16
+	table, mask := f.levels, f.mask
 	levels = levels[:len(ranks)]
 	for index, rank := range ranks {
-		levels[index] = uint8(max(uint32(levels[index]), uint32(table[uint32(hashes[int(rank)*stride])>>shift])))
+		levels[index] = uint8(max(uint32(levels[index]), uint32(table[hashes[int(rank)*stride]&mask])))
 	}
 }
 
