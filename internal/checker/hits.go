@@ -42,6 +42,12 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 	if err := checkOrder(query, answer.Hits); err != nil {
 		return err
 	}
+	// This loop is separate so that the cache misses on the items' states overlap.
+	for position := range answer.Hits {
+		if state := h.findItem(answer.Hits[position].Item); state != nil && !state.sent.hasOp(workload.OpUpload) {
+			return fmt.Errorf("hit v%d: item was never uploaded", answer.Hits[position].Item)
+		}
+	}
 	check := hitCheck{history: h, query: query, listsKnown: true}
 	if query.HasViewer && !answer.ViewerMissing && int(query.Viewer) < len(h.viewers) {
 		viewer := &h.viewers[query.Viewer]
@@ -153,9 +159,6 @@ func isOnEarlierPage(page *workload.Page, hit *Hit) bool {
 }
 
 func checkBounds(hit *Hit, state *itemState, requireSettled bool) error {
-	if !state.sent.hasOp(workload.OpUpload) {
-		return errors.New("item was never uploaded")
-	}
 	var lowest workload.Counters
 	if requireSettled {
 		if state.settled.hasOp(workload.OpDelete) {
