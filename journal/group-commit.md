@@ -14,8 +14,8 @@ which includes the benchmark's client. The budget is missed by about a quarter b
 |---|---|---|
 | Confirm at once only to the entry's origin | 8fcd022 | By count, 4 replication messages for a lone write instead of 8. Not timed by itself |
 | Index links by key and keep origins in one array | 38b33be | Aimed at lookups that were 3 of the state machine's 8 CPU seconds in a cluster's profile. Not timed by itself |
-| Push to the nearest region without waiting for the local group commit | 2bf08e4 | Removes a wait of up to 4 ms |
-| Confirm after the fsync, and apply in a second stage | ccf0e57, 4df075d | Removes the remote store's time |
+| Push to the nearest region without waiting for the local group commit | 2bf08e4 | By construction, removes a wait of up to 4 ms. Not timed by itself |
+| Confirm after the fsync, and apply in a second stage | ccf0e57, 4df075d | Takes the remote store out of the latency. Not timed below saturation |
 
 With 1 million items at 40,000 queries/s the machine was saturated, and no setting mattered beyond the noise. Write
 latency in one region, in ms, from single 12 s runs:
