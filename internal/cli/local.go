@@ -45,12 +45,7 @@ func newAttachedCommand(use, short string, run func(*cobra.Command, *localcluste
 	command := &cobra.Command{
 		Use:   use,
 		Short: short,
-		Args: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) > maxCount || len(arguments) < maxCount-strings.Count(use, "[") {
-				return fmt.Errorf("received %d arguments; usage: %s", len(arguments), command.UseLine())
-			}
-			return nil
-		},
+		Args:  cobra.RangeArgs(maxCount-strings.Count(use, "["), maxCount),
 		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
 			return listLocalNodeIDs(directory), cobra.ShellCompDirectiveNoFileComp
 		},

@@ -33,12 +33,11 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
-	})
+	root.SetFlagErrorFunc(describeFlagError)
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	addUsageToArgumentErrors(root)
 	return root
 }
 
