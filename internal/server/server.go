@@ -60,6 +60,7 @@ func Run(ctx context.Context, settings config.Node) error {
 		}
 	}
 	<-nodeContext.Done()
+	n.logger.Info("shutting down", "cause", context.Cause(nodeContext))
 	var err error
 	if ctx.Err() == nil {
 		err = context.Cause(nodeContext)
