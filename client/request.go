@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -81,6 +82,9 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
 	httpResponse, err := c.transport.RoundTrip(httpRequest)
+	if httpRequest.URL.Scheme == "http" && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+		err = fmt.Errorf("%w; the router stopped, requires https, or serves HTTP on another port", err)
+	}
 	if err != nil {
 		return response{}, err
 	}

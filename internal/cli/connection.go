@@ -3,10 +3,13 @@ package cli
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/security"
 	"github.com/spf13/cobra"
@@ -65,6 +68,19 @@ func (c *connectionFlags) withClient(run func(*cobra.Command, *client.Client, []
 		}
 		defer cluster.Close()
 		return run(command, cluster, arguments)
+	}
+}
+
+// addConnectionHint names the flag that resolves a failure to call a router.
+func addConnectionHint(err error) error {
+	_, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err)
+	switch {
+	case isUntrusted:
+		return fmt.Errorf("%w (set --ca-file or FEEDDB_CA_FILE to the cluster's ca.pem)", err)
+	case client.GetCode(err) == api.CodeUnauthorized:
+		return fmt.Errorf("%w (set --token or FEEDDB_TOKEN to the content of a token file)", err)
+	default:
+		return err
 	}
 }
 

@@ -131,8 +131,8 @@ func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGett
 }
 
 var (
-	sourcePattern = regexp.MustCompile(`^(?:\*|([^=@]+?)\s*([=@])\s*(.+?))(?:\^([+-]?\d+(?:\.\d+)?))?$`)
-	filterPattern = regexp.MustCompile(`^([^=!<>]+?)\s*(=|!=|!@|>=|<=|>|<)\s*(.+)$`)
+	sourcePattern = regexp.MustCompile(`^(?:\*|([^=@]+?)\s*(==?|@)\s*(.+?))(?:\^([+-]?\d+(?:\.\d+)?))?$`)
+	filterPattern = regexp.MustCompile(`^([^=!<>]+?)\s*(==?|!=|!@|>=|<=|>|<)\s*(.+)$`)
 )
 
 func parseSource(text string, getSchema schemaGetter) (source api.Source, err error) {
@@ -147,7 +147,7 @@ func parseSource(text string, getSchema schemaGetter) (source api.Source, err er
 	switch match[2] {
 	case "@":
 		source.InViewer = match[3]
-	case "=":
+	case "=", "==":
 		source.In, err = parseOperands(source.Field, splitList(match[3]), getSchema)
 	}
 	return source, err
@@ -162,7 +162,7 @@ func parseFilter(text string, getSchema schemaGetter) (filter api.Filter, err er
 	switch operator, operand := match[2], match[3]; operator {
 	case "!@":
 		filter.NotInViewer = operand
-	case "=":
+	case "=", "==":
 		filter.In, err = parseOperands(filter.Field, splitList(operand), getSchema)
 	case "!=":
 		filter.NotIn, err = parseOperands(filter.Field, splitList(operand), getSchema)

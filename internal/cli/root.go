@@ -52,7 +52,7 @@ func Run(arguments []string) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "feeddb:", err)
+	fmt.Fprintln(os.Stderr, "feeddb:", addConnectionHint(err))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
