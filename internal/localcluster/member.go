@@ -14,10 +14,6 @@ import (
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
-// processorOversubscription is how many times the machine's cores the nodes' GOMAXPROCS add up to.
-// Above 1, a busy node can use cores that others leave idle; far above it, idle schedulers spin.
-const processorOversubscription = 3
-
 var errStopping = errors.New("the cluster is stopping")
 
 // member is a node across its restarts.
@@ -59,13 +55,6 @@ func (l *launcher) buildArguments(node shardmap.Node) ([]string, error) {
 	return append(arguments, l.options.ServerArguments...), nil
 }
 
-// buildEnvironment sets a default GOMAXPROCS. It is at least 2, so that an fsync never holds the only processor.
-func (l *launcher) buildEnvironment() []string {
-	coreCount := runtime.GOMAXPROCS(0)
-	share := max(2, min(coreCount, processorOversubscription*coreCount/l.layout.countInitialNodes()))
-	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, os.Environ(), l.options.Environment)
-}
-
 func (l *launcher) addMember(node shardmap.Node) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -90,8 +79,9 @@ func (l *launcher) startMemberLocked(m *member) error {
 		return errStopping
 	}
 	command, logPath := exec.Command(l.options.Binary, m.arguments...), l.getLogPath(m.node.ID)
-	command.Env = l.buildEnvironment()
-	started, err := startProcess(command, logPath, func(state *os.ProcessState) {
+	policy := chooseSchedulingPolicy(l.layout.countInitialNodes(), runtime.GOMAXPROCS(0))
+	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(policy.processorCount)}, os.Environ(), l.options.Environment)
+	started, err := startProcess(command, logPath, policy, func(state *os.ProcessState) {
 		l.options.Logger.Error("node exited", "node", m.node.ID, "status", state.String(), "log", logPath)
 		if err := l.publishNodes(); err != nil {
 			l.options.Logger.Warn("updating "+clusterFileName+" failed", "error", err)

@@ -31,7 +31,7 @@ type process struct {
 //
 // The node cannot outlive the launcher: it exits when the pipe on its standard input closes, and
 // getProcessAttributes covers a node that is paused at that moment.
-func startProcess(command *exec.Cmd, logPath string, reportUnexpectedExit func(*os.ProcessState)) (*process, error) {
+func startProcess(command *exec.Cmd, logPath string, policy schedulingPolicy, reportUnexpectedExit func(*os.ProcessState)) (*process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -47,7 +47,9 @@ func startProcess(command *exec.Cmd, logPath string, reportUnexpectedExit func(*
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		defer close(started.exited)
+		restorePolicy := policy.applyToThread()
 		err := command.Start()
+		restorePolicy()
 		if startResult <- err; err != nil {
 			return
 		}

@@ -7,3 +7,6 @@ import "syscall"
 // getProcessAttributes keeps the terminal's signals from a node. When the launcher dies, the process group
 // of a paused node is orphaned, and the kernel ends it with SIGHUP.
 func getProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// applyToThread does nothing: only Linux has these settings.
+func (schedulingPolicy) applyToThread() (restore func()) { return func() {} }
