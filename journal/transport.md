@@ -63,6 +63,23 @@ Server cores for `feeddb bench --items 50000 --rate 300 --duration 12s`, pinned 
 A slack of 1 ms saves 16 to 20%, and lowered query p50 and p99 in all three runs. GOMAXPROCS 1 would save another 10 to 19%. It is not the default,
 because with one processor a single long goroutine delays every deadline timer by Go's 10 ms time slice. That risk was not measured.
 
+`SCHED_BATCH` keeps a woken thread from preempting the one that woke it. Single runs of 8 s on two cores with 100,000 items, without the
+slack, and with the load generator in the same class:
+
+| Variant | Server cores at 500 queries/s | Good answers at 1,000 queries/s |
+|---|---|---|
+| Default | 1.19 | 86.7% |
+| GOMAXPROCS 1 | 1.04 | 76% |
+| **`SCHED_BATCH`** | 0.92 | 93.6% |
+| Both | 0.93 | 99.87% |
+
+It gained nothing on 32 cores, so the launcher uses it only when nodes outnumber cores. Its gain on top of the slack is not measured.
+`GOMAXPROCS=1 feeddb local start` gives the last row's settings.
+
+## TLS
+
+Server cores at 300 queries/s on a shared two-core machine, alternating: 0.99, 0.95 and 0.95 without TLS, and 1.00, 1.08 and 0.88 with it.
+
 ## Inconclusive
 
 Three runs of the whole cluster at 30,000 queries/s on 32 cores fell on a host that withheld 2 to 5 cores on average. One setting gave 12% to
