@@ -45,6 +45,10 @@ func listQueryScenarios() []scenario {
 		newQueryScenario("chinese", "a search in Chinese", prepareUnspacedSearch(workload.Chinese)),
 		newQueryScenario("japanese", "a search in Japanese", prepareUnspacedSearch(workload.Japanese)),
 		newQueryScenario("thai", "a search in Thai", prepareUnspacedSearch(workload.Thai)),
+		newQueryScenario("entity-reads", "one item read by its id", changeFeed(func(s *session, random *workload.Random, query *workload.Query) {
+			*query = workload.NewLookupQuery([]uint32{s.workload.DrawPopularItem(random, time.Now())})
+			query.Kind = workload.QueryEntity
+		})),
 		newScenario("expensive-queries", "10 queries/s that scan for a match, among standard ones", (*session).buildExpensiveQueryPhases),
 	}
 }
