@@ -70,8 +70,13 @@ func (d *disk) losePower() {
 		}
 		if file.dirtyFrom < file.dirtyTo {
 			w.record("torn write", d.node.ID, name)
+			start := file.dirtyFrom
 			file.dirtyTo -= drawFrom(w, 0, w.random.IntN(file.dirtyTo-file.dirtyFrom+1))
 			file.dirtyFrom += drawFrom(w, 0, w.random.IntN(file.dirtyTo-file.dirtyFrom+1))
+			if lostSize := file.dirtyFrom - start; lostSize > 0 && w.drawBool(0.5) { // A prefix survives too, leaving a gap.
+				file.persist()
+				file.dirtyFrom, file.dirtyTo = start, start+w.random.IntN(lostSize)
+			}
 		}
 		file.persist()
 		file.data, file.isLinked = bytes.Clone(file.durable), true

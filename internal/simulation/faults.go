@@ -148,7 +148,7 @@ func (w *world) damageDisk(node *node, outage time.Duration) {
 	switch {
 	case node.backup != nil && w.drawBool(0.6):
 		w.record("old disk", node.ID)
-		if hasRetiredPair(node.backup.metadata.shardMap, w.controller.shardMap) {
+		if w.canReactivatePair(node) {
 			node.backup.metadata = node.disk.metadata
 		}
 		node.disk = node.backup
@@ -165,12 +165,27 @@ func (w *world) damageDisk(node *node, outage time.Duration) {
 	node.backup = nil
 }
 
-// hasRetiredPair reports whether a pair of the old map has since been retired. A seal lasts only
-// as long as its member's copy of the map, so rolling that back is outside the guarantees.
-func hasRetiredPair(old, current *shardmap.Map) bool {
-	return old != nil && !slices.EqualFunc(old.Shards, current.Shards, func(a, b shardmap.Replicas) bool {
-		return slices.Equal(a.ActivePairs(), b.ActivePairs())
-	})
+// canReactivatePair reports whether both members of a retired pair would consider it active if restored went back
+// to its backup's map. A seal lasts only as long as its member's copy of the map, so that is outside the guarantees.
+func (w *world) canReactivatePair(restored *node) bool {
+	oldMap := restored.backup.metadata.shardMap
+	if oldMap == nil {
+		return false
+	}
+	for index, replicas := range oldMap.Shards {
+		for _, pair := range replicas.ActivePairs() {
+			isActiveIn := func(shardMap *shardmap.Map) bool {
+				return shardMap != nil && slices.Contains(shardMap.Shards[index].ActivePairs(), pair)
+			}
+			for side, member := range pair {
+				partner := w.findNode(pair[1-side].Node)
+				if member.Node == restored.ID && isActiveIn(partner.disk.metadata.shardMap) && !isActiveIn(w.controller.shardMap) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // splitNetwork cuts off a region or a node, separates all regions, or drops random links, in one or both directions.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/placement"
-	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
@@ -38,10 +37,6 @@ func (w *world) createCluster() {
 		isSingleFault: w.drawBool(0.15),
 	}
 	w.scenario.hasMembership = !w.scenario.isSingleFault && w.drawBool(0.4)
-	if w.scenario.isSingleFault {
-		// A few entries for each round trip would let one recovery overlap the next fault.
-		w.scenario.fetchSize = replication.DefaultFetchSize
-	}
 	w.record("scenario", fmt.Sprintf("%+v", w.scenario))
 	var members []shardmap.Node
 	for region := range regionCount {
