@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
 	"github.com/nats-io/nats-server/v2/server"
@@ -39,9 +40,9 @@ func TestCountersStayExactWhenTheConsumerIsKilled(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"})
 	database, routerURL := clustertest.NewClient(t, cluster, "a"), cluster.GetRouterURLs("a")[0]
 	_, err := database.PutSchema(t.Context(), "videos", api.Schema{Fields: map[string]api.Field{"caption": {Type: "text"}, "views": {Type: "counter"}}})
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	for index := range videoCount {
-		requireNoError(t, database.Write(t.Context(), api.Op{Collection: "videos", ID: fmt.Sprint("v", index), Set: map[string]any{"caption": "cat"}}))
+		assertion.RequireNoError(t, database.Write(t.Context(), api.Op{Collection: "videos", ID: fmt.Sprint("v", index), Set: map[string]any{"caption": "cat"}}))
 	}
 	serverURL, streams := startJetStream(t)
 	expectedViews := publishSignals(t, streams)
@@ -51,7 +52,7 @@ func TestCountersStayExactWhenTheConsumerIsKilled(t *testing.T) {
 	first := startConsumer(t, serverURL, proxyURL)
 	select {
 	case <-applied:
-		requireNoError(t, first.Kill())
+		assertion.RequireNoError(t, first.Kill())
 	case <-time.After(waitTimeout):
 		t.Fatal("the first consumer wrote nothing")
 	}
@@ -59,7 +60,7 @@ func TestCountersStayExactWhenTheConsumerIsKilled(t *testing.T) {
 	waitUntilConsumed(t, streams)
 
 	answer, err := database.Query(t.Context(), api.QueryRequest{Collection: "videos", DeadlineMS: 10_000})
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	views := map[string]int64{}
 	for _, hit := range answer.Hits {
 		views[hit.ID] = hit.Fields.Int64("views")
@@ -69,28 +70,21 @@ func TestCountersStayExactWhenTheConsumerIsKilled(t *testing.T) {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startJetStream(t *testing.T) (string, jetstream.JetStream) {
 	natsServer, err := server.NewServer(&server.Options{Host: "127.0.0.1", Port: server.RANDOM_PORT, JetStream: true, StoreDir: t.TempDir(), NoSigs: true})
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	natsServer.Start()
 	t.Cleanup(natsServer.Shutdown)
 	if !natsServer.ReadyForConnections(waitTimeout) {
 		t.Fatal("the NATS server did not start")
 	}
 	connection, err := nats.Connect(natsServer.ClientURL(), nats.Timeout(waitTimeout))
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	t.Cleanup(connection.Close)
 	streams, err := jetstream.New(connection, jetstream.WithDefaultTimeout(waitTimeout))
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	_, err = streams.CreateStream(t.Context(), jetstream.StreamConfig{Name: "signals"})
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	return natsServer.ClientURL(), streams
 }
 
@@ -104,7 +98,7 @@ func publishSignals(t *testing.T, streams jetstream.JetStream) map[string]int64 
 	}
 	for _, message := range messages {
 		_, err := streams.PublishAsync("signals", []byte(message))
-		requireNoError(t, err)
+		assertion.RequireNoError(t, err)
 	}
 	<-streams.PublishAsyncComplete()
 	return expectedViews
@@ -113,7 +107,7 @@ func publishSignals(t *testing.T, streams jetstream.JetStream) map[string]int64 
 // startResponseDroppingProxy forwards writes, signals each one that was acknowledged, and never responds.
 func startResponseDroppingProxy(t *testing.T, routerURL string) (string, <-chan struct{}) {
 	target, err := url.Parse(routerURL)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	applied := make(chan struct{})
 	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		recorder := httptest.NewRecorder()
@@ -132,7 +126,7 @@ func startResponseDroppingProxy(t *testing.T, routerURL string) (string, <-chan 
 func startConsumer(t *testing.T, serverURL, routerURL string) *os.Process {
 	command := exec.CommandContext(t.Context(), os.Args[0], "-nats-url", serverURL, "-url", routerURL, "-ack-timeout", "1s")
 	command.Env, command.Stderr = append(os.Environ(), consumerVariable+"=1"), t.Output()
-	requireNoError(t, command.Start())
+	assertion.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The error reports the kill.
 	return command.Process
 }
@@ -140,7 +134,7 @@ func startConsumer(t *testing.T, serverURL, routerURL string) *os.Process {
 func waitUntilConsumed(t *testing.T, streams jetstream.JetStream) {
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
 		consumer, err := streams.Consumer(t.Context(), "signals", "feeddb")
-		requireNoError(t, err)
+		assertion.RequireNoError(t, err)
 		state := consumer.CachedInfo()
 		if state.NumPending == 0 && state.NumAckPending == 0 {
 			if state.Delivered.Consumer <= state.Delivered.Stream {

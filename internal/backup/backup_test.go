@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
 	"github.com/feeddb/feeddb/internal/schema"
@@ -20,13 +21,6 @@ import (
 )
 
 const itemCount = 200
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func expectError(t *testing.T, err error, expectedText string) {
 	t.Helper()
@@ -44,7 +38,7 @@ func TestDefinitionsReproduceFieldIDs(t *testing.T) {
 	for _, definition := range listDefinitions(original) {
 		var err error
 		catalog, err = catalog.Evolve(original.Name, definition, nil)
-		requireNoError(t, err)
+		assertion.RequireNoError(t, err)
 	}
 	if fields := catalog.Collections[0].Fields; !slices.Equal(fields, original.Fields) {
 		t.Errorf("fields = %v, expected %v", fields, original.Fields)
@@ -55,10 +49,10 @@ func TestDefinitionsReproduceFieldIDs(t *testing.T) {
 func writeItems(t *testing.T, router *client.Client) (increments []api.Op) {
 	definition := api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}, "tags": {Type: "set", TTL: "1h"}}}
 	_, err := router.PutSchema(t.Context(), "videos", definition)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	definition.Fields["details"] = api.Field{Type: "json"}
 	_, err = router.PutSchema(t.Context(), "videos", definition)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 3*chunkSize/itemCount)
 	var uploads []api.Op
 	for number := range itemCount {
@@ -67,7 +61,7 @@ func writeItems(t *testing.T, router *client.Client) (increments []api.Op) {
 		uploads = append(uploads, api.Op{Collection: "videos", ID: id, Set: map[string]any{"details": slices.Clone(noise)}, Add: map[string][]string{"tags": {id}}})
 		increments = append(increments, api.Op{Collection: "videos", ID: id, OpID: client.NewOpID(), Increment: map[string]int64{"views": 7}})
 	}
-	requireNoError(t, router.Write(t.Context(), slices.Concat(uploads, increments, []api.Op{{Collection: "videos", ID: "v0", Delete: true}})...))
+	assertion.RequireNoError(t, router.Write(t.Context(), slices.Concat(uploads, increments, []api.Op{{Collection: "videos", ID: "v0", Delete: true}})...))
 	return increments
 }
 
@@ -93,10 +87,10 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	router := clustertest.NewClient(t, original, "a")
 	increments := writeItems(t, router)
 	expectedDigests := waitForDigests(t, router)
-	requireNoError(t, original.Kill("a-storage-1"))
+	assertion.RequireNoError(t, original.Kill("a-storage-1"))
 	options := Options{Directory: filepath.Join(t.TempDir(), "backup"), Client: original.GetClientOptions("a"), Parallelism: 2, Timeout: time.Minute}
 	manifest, err := Create(t.Context(), options)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	if entityCount, sizeBytes := manifest.SumShards(); entityCount != itemCount-1 || sizeBytes < 3*chunkSize {
 		t.Errorf("the backup has %d entities in %d bytes, expected %d in at least %d", entityCount, sizeBytes, itemCount-1, 3*chunkSize)
 	}
@@ -106,35 +100,35 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	later.Directory += "-later"
 	unauthorized := later
 	unauthorized.Client.Token, err = original.Issuer().ReadToken(security.PermissionWrite)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	_, err = Create(t.Context(), unauthorized)
 	expectError(t, err, string(api.CodeForbidden))
-	requireNoError(t, router.Write(t.Context(), api.Op{Collection: "videos", ID: "v0", Restore: true}))
+	assertion.RequireNoError(t, router.Write(t.Context(), api.Op{Collection: "videos", ID: "v0", Restore: true}))
 	time.Sleep(6 * time.Second) // A backup may lack the writes of the last 5 s.
 	_, err = Create(t.Context(), later)
-	requireNoError(t, err)
-	requireNoError(t, original.Stop())
+	assertion.RequireNoError(t, err)
+	assertion.RequireNoError(t, original.Stop())
 
 	restored := clustertest.Start(t, layout)
 	router, options.Client, later.Client = clustertest.NewClient(t, restored, "c"), restored.GetClientOptions("b"), restored.GetClientOptions("b")
 	for range 2 {
 		_, err = Restore(t.Context(), options)
-		requireNoError(t, err)
+		assertion.RequireNoError(t, err)
 	}
 	_, err = Restore(t.Context(), later)
 	expectError(t, err, "needs a new cluster")
 	for _, node := range restored.Nodes() {
-		requireNoError(t, restored.Restart(node.ID))
+		assertion.RequireNoError(t, restored.Restart(node.ID))
 	}
-	requireNoError(t, restored.WaitUntilReady(t.Context()))
-	requireNoError(t, router.Write(t.Context(), increments...))
+	assertion.RequireNoError(t, restored.WaitUntilReady(t.Context()))
+	assertion.RequireNoError(t, router.Write(t.Context(), increments...))
 	if digests := waitForDigests(t, router); !reflect.DeepEqual(digests, expectedDigests) {
 		t.Errorf("after a restart and resent increments, digests = %v, expected %v", digests, expectedDigests)
 	}
-	requireNoError(t, router.Write(t.Context(), api.Op{Collection: "videos", ID: "v1", Increment: map[string]int64{"views": 1}}))
+	assertion.RequireNoError(t, router.Write(t.Context(), api.Op{Collection: "videos", ID: "v1", Increment: map[string]int64{"views": 1}}))
 	waitForDigests(t, router)
 	entity, err := router.GetEntity(t.Context(), "videos", "v1", 10*time.Second)
-	if requireNoError(t, err); string(entity.Fields["views"]) != "8" {
+	if assertion.RequireNoError(t, err); string(entity.Fields["views"]) != "8" {
 		t.Errorf("views = %s, expected 8", entity.Fields["views"])
 	}
 	checkDamageIsDetected(t, options, later.Directory)
@@ -150,7 +144,7 @@ func checkDamageIsDetected(t *testing.T, options Options, otherDirectory string)
 		{func() error { return os.Truncate(getShardPath(options.Directory, 0), chunkSize) }, "shard-0000.snapshot is damaged"},
 		{func() error { return os.Remove(manifestPath) }, "not a complete backup"},
 	} {
-		requireNoError(t, step.damage())
+		assertion.RequireNoError(t, step.damage())
 		_, err := Verify(t.Context(), Options{Directory: options.Directory, Parallelism: 1})
 		expectError(t, err, step.expectedText)
 	}

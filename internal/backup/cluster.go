@@ -9,6 +9,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/shard"
 	"golang.org/x/sync/errgroup"
 )
@@ -56,10 +57,8 @@ func (o *Options) retryStep(ctx context.Context, step func() error) error {
 	err := step()
 	deadline := time.Now().Add(o.Timeout)
 	for delay := initialDelay; isRetryable(err) && time.Now().Before(deadline); delay = min(2*delay, maximumDelay) {
-		select {
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, delay) {
 			return ctx.Err()
-		case <-time.After(delay):
 		}
 		err = step()
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/display"
 )
 
@@ -177,9 +178,7 @@ func pollUntilDone(ctx context.Context, poll func() (isDone bool, err error)) er
 		if isDone, err := poll(); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-time.After(nodePollInterval):
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, nodePollInterval) {
 			return ctx.Err()
 		}
 	}

@@ -92,7 +92,7 @@ func drawOperands(t testing.TB, seed uint64, withIncrements bool) (entities, set
 			t.Fatal(err)
 		}
 		if !withIncrements {
-			RemoveIncrements(&op)
+			removeIncrements(&op)
 		}
 		group := generator.Random.IntN(3)
 		states[group].Apply(&op, StampOf(&entry))

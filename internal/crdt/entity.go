@@ -95,7 +95,7 @@ func (e *Entity) Merge(other *Entity) {
 }
 
 // Apply merges one logged copy of an op, except for its set elements. If another copy has been
-// applied before, the caller must first pass the op to RemoveIncrements.
+// applied before, the caller must first pass the op to Deduplicate.
 func (e *Entity) Apply(op *operation.Op, stamp Stamp) {
 	if op.Lifecycle != operation.LifecycleNone {
 		e.Merge(&Entity{
@@ -122,9 +122,9 @@ func (e *Entity) Apply(op *operation.Op, stamp Stamp) {
 	}
 }
 
-// RemoveIncrements deduplicates a second copy of an op. Its other changes stay: each copy has its
+// removeIncrements deduplicates a second copy of an op. Its other changes stay: each copy has its
 // own stamp, so replicas that dropped whichever copy they received second would diverge.
-func RemoveIncrements(op *operation.Op) {
+func removeIncrements(op *operation.Op) {
 	op.Changes = slices.DeleteFunc(op.Changes, func(change operation.Change) bool {
 		return change.Kind == operation.KindIncrement
 	})

@@ -33,7 +33,7 @@ func Deduplicate(identities *identity.Table, op *operation.Op) error {
 	}
 	isNew, err := identities.Insert(op.Identity)
 	if err == nil && !isNew {
-		RemoveIncrements(op)
+		removeIncrements(op)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/display"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/workload"
@@ -85,10 +86,8 @@ func waitUntil(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, pollInterval) {
 			return errors.Join(ctx.Err(), err)
-		case <-time.After(pollInterval):
 		}
 	}
 }

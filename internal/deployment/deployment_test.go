@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/config"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
@@ -20,31 +21,24 @@ import (
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // buildTopology puts each node on loopback, in the region named by the first letter of its id.
 func buildTopology(t *testing.T, basePort int, ids ...string) config.Topology {
 	text, path := "nodes:\n", filepath.Join(t.TempDir(), "topology.yaml")
 	for index, id := range ids {
 		text += fmt.Sprintf("  - {id: %s, region: %.1[1]s, address: '127.0.0.1:%d'}\n", id, basePort+2*index+1)
 	}
-	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	assertion.RequireNoError(t, os.WriteFile(path, []byte(text), 0o600))
 	topology, err := config.ReadTopology(path, true)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	return topology
 }
 
 func newClient(t *testing.T, d Deployment, node shardmap.Node, permission security.Permission) *client.Client {
 	authorities, err := security.LoadAuthorities(d.Issuer().GetAuthorityPath())
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	token, _ := d.Issuer().ReadToken(permission) // PermissionNone has no token.
 	connection, err := client.New(client.Options{URLs: []string{node.URL}, Token: token, TLS: &tls.Config{RootCAs: authorities}})
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	t.Cleanup(connection.Close)
 	return connection
 }
@@ -52,7 +46,7 @@ func newClient(t *testing.T, d Deployment, node shardmap.Node, permission securi
 // startNewNodes generates the files of topology, runs the nodes that are new, and returns the paths of their logs.
 func startNewNodes(t *testing.T, d Deployment, topology config.Topology) (logPaths []string) {
 	generated, err := d.Generate(topology)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	for _, node := range generated {
 		_, logPath := clustertest.StartCommand(t, "server", "--log-level=debug", "--config", filepath.Join(d.GetNodeDirectory(node.ID), ConfigFileName))
 		logPaths = append(logPaths, logPath)
@@ -62,7 +56,7 @@ func startNewNodes(t *testing.T, d Deployment, topology config.Topology) (logPat
 
 func TestGeneratedDeploymentRunsAndEnforcesTokens(t *testing.T) {
 	basePort, err := localcluster.PickFreePorts(8)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	d, topology := Deployment{Directory: t.TempDir(), DataRoot: t.TempDir()}, buildTopology(t, basePort, "a-1", "b-1", "c-1")
 	logPaths := startNewNodes(t, d, topology)
 	admin, schema := newClient(t, d, topology.Nodes[0], security.PermissionAdmin), api.Schema{Fields: map[string]api.Field{"creator": {Type: "keyword"}}}
@@ -96,7 +90,7 @@ func TestGeneratedDeploymentRunsAndEnforcesTokens(t *testing.T) {
 	for _, path := range logPaths {
 		log, readError := os.ReadFile(path)
 		token, tokenError := d.Issuer().ReadToken(security.PermissionAdmin)
-		requireNoError(t, errors.Join(readError, tokenError))
+		assertion.RequireNoError(t, errors.Join(readError, tokenError))
 		if len(log) == 0 || bytes.Contains(log, []byte(token)) || bytes.Contains(log, []byte("PRIVATE KEY")) {
 			t.Errorf("%s is empty or holds a secret", path)
 		}
@@ -106,7 +100,7 @@ func TestGeneratedDeploymentRunsAndEnforcesTokens(t *testing.T) {
 func TestGenerateRefusesToContradictTheInitialTopology(t *testing.T) {
 	d := Deployment{Directory: t.TempDir(), DataRoot: "/var/lib/feeddb"}
 	_, err := d.Generate(buildTopology(t, 7100, "a-1", "b-1"))
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	resharded := buildTopology(t, 7100, "a-1", "b-1")
 	resharded.ShardCount = 8
 	for expected, topology := range map[string]config.Topology{"with 256 shards": resharded, `node "a-1" differs`: buildTopology(t, 7200, "a-1", "b-1")} {

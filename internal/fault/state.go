@@ -134,13 +134,13 @@ func (p Partition) coversDirection(from, to *shardmap.Node) bool {
 
 func isOnSide(node *shardmap.Node, side, otherSide string) bool {
 	if side == "" {
-		return !MatchesTarget(node, otherSide)
+		return !matchesTarget(node, otherSide)
 	}
-	return MatchesTarget(node, side)
+	return matchesTarget(node, side)
 }
 
-// MatchesTarget reports whether target is the node's id, its region or AllNodes.
-func MatchesTarget(node *shardmap.Node, target string) bool {
+// matchesTarget reports whether target is the node's id, its region or AllNodes.
+func matchesTarget(node *shardmap.Node, target string) bool {
 	return target == string(node.ID) || target == node.Region || target == AllNodes
 }
 

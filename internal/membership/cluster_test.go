@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -27,11 +28,11 @@ func TestAddDrainAndReplaceUnderLoad(t *testing.T) {
 	c.waitUntilQueried(added)
 
 	c.runNodeCommand("drain", "a-storage-0")
-	c.requireNoError(c.Kill("a-storage-0"))
+	assertion.RequireNoError(c.t, c.Kill("a-storage-0"))
 	c.expectMember("a-storage-1", 6, true)
 
 	successor := c.startUnlistedNode("b", shardmap.RoleStorage)
-	c.requireNoError(c.Kill("b-storage-0"))
+	assertion.RequireNoError(c.t, c.Kill("b-storage-0"))
 	c.waitUntil("the dead voter is replaced", func() bool {
 		_, err := c.tryNodeCommand("replace", "b-storage-0", successor) // It is refused during an election.
 		return err == nil
@@ -43,20 +44,20 @@ func TestAddDrainAndReplaceUnderLoad(t *testing.T) {
 	c.expectNothingLost()
 
 	// The two new voters form a quorum without the last original one.
-	c.requireNoError(c.Kill("c-storage-0"))
+	assertion.RequireNoError(c.t, c.Kill("c-storage-0"))
 	c.createCollection("later")
 }
 
 func TestRegionRebuildsDeadNodeUnderLoad(t *testing.T) {
 	c := startLoadedCluster(t, localcluster.Options{RoutersPerRegion: 1, ServerArguments: []string{"--rebuild-timeout=3s"}})
-	c.requireNoError(c.Kill("a-storage-0"))
+	assertion.RequireNoError(c.t, c.Kill("a-storage-0"))
 	c.waitUntil("the dead node holds nothing", func() bool {
 		member := c.getMember("a-storage-0")
 		return member.State == api.NodeDead && member.FullShards+member.LogShards == 0
 	})
 	c.expectMember("a-storage-1", 6, true)
 
-	c.requireNoError(c.Restart("a-storage-0"))
+	assertion.RequireNoError(c.t, c.Restart("a-storage-0"))
 	c.waitUntil("the returned node has its share", func() bool { return c.getMember("a-storage-0").FullShards == 4 })
 	c.waitUntilQueried("a-storage-0")
 	c.expectNothingLost()
@@ -66,13 +67,13 @@ func TestRollingRestartFailsAndDegradesNothing(t *testing.T) {
 	c := startLoadedCluster(t, localcluster.Options{NodesPerRegion: 2})
 	for _, node := range c.Nodes() {
 		c.runNodeCommand("safe-to-stop", node.ID, "--wait=50s")
-		c.requireNoError(c.ShutDown(node.ID))
+		assertion.RequireNoError(c.t, c.ShutDown(node.ID))
 		if node.ID == "a-storage-1" {
 			if _, err := c.tryNodeCommand("safe-to-stop", "b-storage-1"); err == nil || !strings.Contains(err.Error(), node.ID) {
 				t.Errorf("safe-to-stop of a second replica = %v, expected a refusal that names %s", err, node.ID)
 			}
 		}
-		c.requireNoError(c.Restart(node.ID))
+		assertion.RequireNoError(c.t, c.Restart(node.ID))
 	}
 	c.expectNothingLost()
 }
@@ -88,15 +89,15 @@ func TestReadersShareQueriesAndSeeEveryAcknowledgedWrite(t *testing.T) {
 	// The source's new feed lacks the earlier entries, so the empty reader needs snapshots.
 	c.expectsOwnWrites.Store(false)
 	reader, _ := c.FindNode("a-reader-1")
-	c.requireNoError(c.Kill(reader.ID))
-	c.requireNoError(os.RemoveAll(reader.DataDirectory))
-	c.requireNoError(c.ShutDown("a-storage-1"))
-	c.requireNoError(c.Restart("a-storage-1"))
-	c.requireNoError(c.Restart(reader.ID))
+	assertion.RequireNoError(c.t, c.Kill(reader.ID))
+	assertion.RequireNoError(c.t, os.RemoveAll(reader.DataDirectory))
+	assertion.RequireNoError(c.t, c.ShutDown("a-storage-1"))
+	assertion.RequireNoError(c.t, c.Restart("a-storage-1"))
+	assertion.RequireNoError(c.t, c.Restart(reader.ID))
 	c.waitUntilQueried(reader.ID)
 	c.expectNothingLost()
 
-	c.requireNoError(c.AddPartition(fault.Partition{From: reader.ID, To: "a-storage-1"}))
+	assertion.RequireNoError(c.t, c.AddPartition(fault.Partition{From: reader.ID, To: "a-storage-1"}))
 	c.waitUntil("the cut-off reader stops serving", func() bool {
 		status, err := c.loads[0].client.GetStatus(t.Context())
 		return err == nil && slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool {

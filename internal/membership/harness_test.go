@@ -14,6 +14,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -55,7 +56,7 @@ func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedClust
 	c.stopLoad = func() { cancel(); workers.Wait() }
 	t.Cleanup(c.stopLoad)
 	for _, load := range c.loads {
-		c.requireNoError(load.writeRound())
+		assertion.RequireNoError(c.t, load.writeRound())
 	}
 	c.waitForDigests()
 	for _, load := range c.loads {
@@ -147,13 +148,6 @@ func (c *loadedCluster) createCollection(name string) {
 	})
 }
 
-func (c *loadedCluster) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
-}
-
 func (c *loadedCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(200 * time.Millisecond) {
@@ -180,7 +174,7 @@ func (c *loadedCluster) tryNodeCommand(arguments ...string) ([]byte, error) {
 func (c *loadedCluster) runNodeCommand(arguments ...string) []byte {
 	c.t.Helper()
 	output, err := c.tryNodeCommand(arguments...)
-	c.requireNoError(err)
+	assertion.RequireNoError(c.t, err)
 	return output
 }
 
@@ -188,7 +182,7 @@ func (c *loadedCluster) runNodeCommand(arguments ...string) []byte {
 func (c *loadedCluster) getMember(id string) api.Member {
 	c.t.Helper()
 	var list api.NodeList
-	c.requireNoError(json.Unmarshal(c.runNodeCommand("list", "--json"), &list))
+	assertion.RequireNoError(c.t, json.Unmarshal(c.runNodeCommand("list", "--json"), &list))
 	if index := slices.IndexFunc(list.Nodes, func(member api.Member) bool { return member.ID == id }); index >= 0 {
 		return list.Nodes[index]
 	}
@@ -198,7 +192,7 @@ func (c *loadedCluster) getMember(id string) api.Member {
 func (c *loadedCluster) startUnlistedNode(region string, role shardmap.Role) string {
 	c.t.Helper()
 	node, err := c.AddNode(region, role)
-	c.requireNoError(err)
+	assertion.RequireNoError(c.t, err)
 	c.waitUntil(node.ID+" is shown as unlisted", func() bool { return c.getMember(node.ID).State == api.NodeUnlisted })
 	return node.ID
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
@@ -15,17 +16,10 @@ func newTestState(version uint64) *State {
 	return &State{Version: version, Catalog: &schema.Catalog{}, Map: &shardmap.Map{Epoch: 1}}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestCache(t *testing.T, directory string) *Cache {
 	t.Helper()
 	cache, err := OpenCache(CacheOptions{Directory: directory})
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	return cache
 }
 
@@ -40,7 +34,7 @@ func TestSubscribersRunAfterDiskAndBeforeCurrent(t *testing.T) {
 		}
 	})
 	for _, version := range []uint64{1, 3, 2, 3, 4} {
-		requireNoError(t, cache.Install(newTestState(version)))
+		assertion.RequireNoError(t, cache.Install(newTestState(version)))
 	}
 	if expected := []uint64{1, 3, 4}; !slices.Equal(versions, expected) {
 		t.Errorf("versions = %v, expected %v", versions, expected)
@@ -49,15 +43,15 @@ func TestSubscribersRunAfterDiskAndBeforeCurrent(t *testing.T) {
 
 func TestCorruptCacheOpensEmpty(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, openTestCache(t, directory).Install(newTestState(1)))
+	assertion.RequireNoError(t, openTestCache(t, directory).Install(newTestState(1)))
 	path := filepath.Join(directory, stateFileName)
 	original, err := os.ReadFile(path)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	for offset := range original {
 		flipped := slices.Clone(original)
 		flipped[offset] ^= 4
 		for _, data := range [][]byte{flipped, original[:offset]} {
-			requireNoError(t, os.WriteFile(path, data, 0o600))
+			assertion.RequireNoError(t, os.WriteFile(path, data, 0o600))
 			if state := openTestCache(t, directory).Current(); state != nil {
 				t.Fatalf("damage at offset %d: Current() = %+v, expected nil", offset, state)
 			}
@@ -67,7 +61,7 @@ func TestCorruptCacheOpensEmpty(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	data, err := newTestState(1).encode()
-	requireNoError(f, err)
+	assertion.RequireNoError(f, err)
 	f.Add(data)
 	f.Add(encodeFile(data))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/transport"
 )
@@ -95,7 +96,7 @@ func (s *Service) runPolls() {
 		if leader != "" {
 			leader = s.pollNode(s.ctx, leader).Leader
 		}
-		if !s.sleep(s.getPollInterval()) {
+		if !concurrency.Sleep(s.ctx, s.getPollInterval()) {
 			return
 		}
 	}
@@ -167,7 +168,7 @@ func (s *Service) runRefreshes() {
 		case source := <-s.Cache().refreshRequests:
 			s.goroutines.Go(func() {
 				s.pollNode(s.ctx, source)
-				s.sleep(minRefreshInterval)
+				concurrency.Sleep(s.ctx, minRefreshInterval)
 				s.Cache().refreshSources.Delete(source)
 			})
 		case <-s.ctx.Done():
@@ -224,15 +225,5 @@ func (s *Service) runInstallations() {
 		case <-s.ctx.Done():
 			return
 		}
-	}
-}
-
-// sleep returns false if the service was closed.
-func (s *Service) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-s.ctx.Done():
-		return false
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/transport"
@@ -46,31 +47,31 @@ func (c *testCluster) getDirectory(id shardmap.NodeID) string {
 }
 
 func (c *testCluster) setPartitions(partitions ...fault.Partition) {
-	requireNoError(c.t, fault.Update(c.directory, func(state *fault.State) { state.Partitions = partitions }))
+	assertion.RequireNoError(c.t, fault.Update(c.directory, func(state *fault.State) { state.Partitions = partitions }))
 }
 
 func (c *testCluster) startNode(id shardmap.NodeID) {
 	cache, err := OpenCache(CacheOptions{Directory: c.getDirectory(id), InitialNodes: c.nodes})
-	requireNoError(c.t, err)
+	assertion.RequireNoError(c.t, err)
 	self, _ := cache.ResolveNode(id)
 	faults, err := fault.Open(c.directory, self)
-	requireNoError(c.t, err)
+	assertion.RequireNoError(c.t, err)
 	network, err := transport.New(transport.Options{Self: self, Cluster: c.t.Name(), ListenAddress: "127.0.0.1:0", Faults: faults, Resolve: func(id shardmap.NodeID) (shardmap.Node, bool) {
 		node, _ := cache.ResolveNode(id)
 		address, found := c.addresses.Load(id)
 		node.Address, _ = address.(string)
 		return node, found
 	}})
-	requireNoError(c.t, err)
+	assertion.RequireNoError(c.t, err)
 	c.addresses.Store(id, network.Address())
 	c.services[id], err = Start(Options{Self: self, Cache: cache, Transport: network, ShardCount: 8})
-	requireNoError(c.t, err)
+	assertion.RequireNoError(c.t, err)
 	network.Start()
 }
 
 func (c *testCluster) stopNode(id shardmap.NodeID) {
 	c.addresses.Delete(id)
-	requireNoError(c.t, errors.Join(c.services[id].Close(), c.services[id].options.Transport.Close()))
+	assertion.RequireNoError(c.t, errors.Join(c.services[id].Close(), c.services[id].options.Transport.Close()))
 	delete(c.services, id)
 }
 
@@ -82,11 +83,7 @@ func (c *testCluster) stopAll() {
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout before %s", description)
-		}
-	}
+	assertion.WaitUntil(c.t, time.Minute, description, condition)
 }
 
 // putCollection returns the error code, or "".
@@ -188,7 +185,7 @@ func TestRolledBackVoterCannotFormQuorumWithLaggingVoter(t *testing.T) {
 	c := startTestCluster(t)
 	c.stopNode("b-voter")
 	backup := t.TempDir()
-	requireNoError(t, os.CopyFS(backup, os.DirFS(c.getDirectory("b-voter"))))
+	assertion.RequireNoError(t, os.CopyFS(backup, os.DirFS(c.getDirectory("b-voter"))))
 	c.startNode("b-voter")
 	c.waitUntil("b-voter rejoins", func() bool { return c.services["b-voter"].VoterStatus().Leader != "" })
 	c.stopNode("b-router")
@@ -199,7 +196,7 @@ func TestRolledBackVoterCannotFormQuorumWithLaggingVoter(t *testing.T) {
 	c.stopNode("a-voter")
 	c.stopNode("a-router")
 	c.setPartitions()
-	requireNoError(t, errors.Join(os.RemoveAll(c.getDirectory("b-voter")), os.CopyFS(c.getDirectory("b-voter"), os.DirFS(backup))))
+	assertion.RequireNoError(t, errors.Join(os.RemoveAll(c.getDirectory("b-voter")), os.CopyFS(c.getDirectory("b-voter"), os.DirFS(backup))))
 	c.startNode("b-voter")
 	c.expectRefusal("c-router")
 	c.expectRefusal("c-router")
@@ -210,7 +207,7 @@ func TestRolledBackVoterCannotFormQuorumWithLaggingVoter(t *testing.T) {
 func TestVotersRecoverFromPowerLossAndFromOtherNodesCaches(t *testing.T) {
 	c := startTestCluster(t)
 	c.stopAll()
-	requireNoError(t, os.RemoveAll(c.getDirectory("a-voter")))
+	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("a-voter")))
 	if c.startNode("a-voter"); c.services["a-voter"].Cache().Current() != nil {
 		t.Error("a node with an empty disk assumed a State")
 	}
@@ -223,7 +220,7 @@ func TestVotersRecoverFromPowerLossAndFromOtherNodesCaches(t *testing.T) {
 	voters := selectVoters(c.nodes)
 	for _, id := range voters {
 		c.stopNode(id)
-		requireNoError(t, os.RemoveAll(c.getDirectory(id)))
+		assertion.RequireNoError(t, os.RemoveAll(c.getDirectory(id)))
 	}
 	for _, id := range voters {
 		c.startNode(id)

@@ -104,13 +104,6 @@ func (o *Op) Decode(payload []byte) error {
 	return reader.Err()
 }
 
-// DecodeHeader is Decode without Changes, which it leaves empty.
-func (o *Op) DecodeHeader(payload []byte) error {
-	reader := codec.NewReader(payload)
-	o.readHeader(reader)
-	return reader.Err()
-}
-
 func (o *Op) readHeader(reader *codec.Reader) {
 	o.CatalogVersion = reader.Uvarint()
 	flags := reader.Bounded(lifecycleMask | hasIdentityFlag)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -129,19 +130,11 @@ func (f *Follower) publishFreshness() {
 }
 
 func (f *Follower) runCheckpoints() {
-	for f.sleep(checkpointInterval) {
+	for concurrency.Sleep(f.ctx, checkpointInterval) {
 		if _, err := f.store.Checkpoint(); err != nil {
 			f.options.Logger.Error("checkpoint failed", "error", err)
 		}
 	}
-}
-
-// sleep returns false if the Follower was closed.
-func (f *Follower) sleep(duration time.Duration) bool {
-	ctx, cancel := context.WithTimeout(f.ctx, duration)
-	defer cancel()
-	<-ctx.Done()
-	return f.ctx.Err() == nil
 }
 
 // Store returns the mirrored state. Read only the shards in Coverage.

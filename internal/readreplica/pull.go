@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/replica"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -51,7 +52,7 @@ func (f *Follower) runPulls() {
 		if f.link.Swap(&storageapi.PeerStatus{Node: string(source)}).Reachable {
 			f.options.Logger.Warn("cannot follow the source", "source", source, "error", err)
 		}
-		f.sleep(pullRetryInterval)
+		concurrency.Sleep(f.ctx, pullRetryInterval)
 	}
 }
 
@@ -112,10 +113,7 @@ func (f *Follower) applyReply(reply *pullReply, requestedAt time.Duration) error
 	}
 	f.publishFreshness()
 	f.lastProofAt.Store(int64(requestedAt))
-	select {
-	case f.snapshotSignal <- struct{}{}:
-	default:
-	}
+	concurrency.TrySend(f.snapshotSignal)
 	return nil
 }
 
@@ -152,7 +150,7 @@ func (f *Follower) runSnapshots() {
 			}
 		} else if err := errors.Join(f.installSnapshot(shard.ID(index)), f.followMap()); err != nil {
 			f.options.Logger.Warn("cannot copy a shard from the source", "shard", index, "error", err)
-			f.sleep(snapshotRetryInterval)
+			concurrency.Sleep(f.ctx, snapshotRetryInterval)
 		}
 	}
 }

@@ -3,21 +3,16 @@ package replica
 import (
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/resourceusage"
 )
 
 const (
 	benchmarkShardCount = 85
 	requestsInFlight    = 36
 )
-
-func (c *testCluster) readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	c.check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 func (c *testCluster) newRequests(opCount, opsPerRequest int) chan [][]byte {
 	requests := make(chan [][]byte, opCount/opsPerRequest+1)
@@ -52,11 +47,11 @@ func (c *testCluster) sendRequests(requests chan [][]byte, originCount int) []ti
 func (c *testCluster) measureConvergence(b *testing.B, start func()) {
 	b.ReportAllocs()
 	b.ResetTimer()
-	initialCPUTime := c.readCPUTime()
+	initialCPUTime := resourceusage.ReadCPUTime()
 	start()
 	c.waitUntilConverged()
 	b.StopTimer()
-	b.ReportMetric(float64(c.readCPUTime()-initialCPUTime)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(resourceusage.ReadCPUTime()-initialCPUTime)/float64(b.N), "cpu-ns/op")
 }
 
 // BenchmarkLiveWrite measures one increment on three replicas, including their stores.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/placement"
@@ -42,7 +43,7 @@ func startTestCluster(t testing.TB, shardCount int) *testCluster {
 		members = append(members, shardmap.Node{ID: shardmap.NodeID(region), Region: region, Roles: []shardmap.Role{shardmap.RoleStorage}})
 	}
 	shardMap, err := placement.NewMap(members, shardCount)
-	c.check(err)
+	assertion.RequireNoError(c, err)
 	c.state, c.client = &meta.State{Version: 1, Catalog: testCatalog, Map: shardMap}, c.newTransport(shardmap.Node{ID: "client"})
 	t.Cleanup(func() {
 		c.client.Close()
@@ -57,18 +58,12 @@ func startTestCluster(t testing.TB, shardCount int) *testCluster {
 	return c
 }
 
-func (c *testCluster) check(err error) {
-	if c.Helper(); err != nil {
-		c.Fatal(err)
-	}
-}
-
 func (c *testCluster) newTransport(self shardmap.Node) *transport.Transport {
 	created, err := transport.New(transport.Options{Self: self, ListenAddress: "127.0.0.1:0", Resolve: func(id shardmap.NodeID) (shardmap.Node, bool) {
 		address, found := c.addresses.Load(id)
 		return shardmap.Node{ID: id, Address: fmt.Sprint(address)}, found
 	}})
-	c.check(err)
+	assertion.RequireNoError(c, err)
 	c.addresses.Store(self.ID, created.Address())
 	created.Start()
 	return created
@@ -80,30 +75,26 @@ func (c *testCluster) getDirectory(index int) string {
 
 func (c *testCluster) startNode(index int, options Options) {
 	cache, err := meta.OpenCache(meta.CacheOptions{Directory: filepath.Join(c.getDirectory(index), "meta")})
-	c.check(err)
-	c.check(cache.Install(c.state))
+	assertion.RequireNoError(c, err)
+	assertion.RequireNoError(c, cache.Install(c.state))
 	c.transports[index] = c.newTransport(c.state.Map.Nodes[index])
 	options.Self, options.Directory, options.Transport, options.Meta = c.state.Map.Nodes[index], c.getDirectory(index), c.transports[index], cache
 	c.nodes[index], err = Open(options)
-	c.check(err)
+	assertion.RequireNoError(c, err)
 }
 
 func (c *testCluster) stopNode(index int) {
 	if c.nodes[index] != nil {
 		c.addresses.Delete(c.state.Map.Nodes[index].ID)
-		c.check(c.nodes[index].Close())
-		c.check(c.transports[index].Close())
+		assertion.RequireNoError(c, c.nodes[index].Close())
+		assertion.RequireNoError(c, c.transports[index].Close())
 		c.nodes[index] = nil
 	}
 }
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	assertion.WaitUntil(c, time.Minute, description, condition)
 }
 
 func (c *testCluster) waitUntilConverged() {

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/replication"
 )
 
@@ -97,7 +98,7 @@ func (l *lane) finishBatch(batch *replication.Batch) {
 	}
 	if batch.TruncateBefore != 0 {
 		n.truncateBefore.Store(uint64(batch.TruncateBefore))
-		sendSignal(n.truncationSignal)
+		concurrency.TrySend(n.truncationSignal)
 	}
 	n.update(func(now time.Duration) { n.machine.FinishBatch(now, batch) })
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/replica/storage"
 	"github.com/feeddb/feeddb/internal/replication"
@@ -175,19 +176,10 @@ func (n *Node) update(input func(now time.Duration)) bool {
 	n.machine.Drain(now, n.performActions)
 	for _, lane := range n.lanes {
 		if n.machine.HasBatch(lane.id) {
-			sendSignal(lane.signal)
+			concurrency.TrySend(lane.signal)
 		}
 	}
 	return true
-}
-
-func sendSignal(signal chan<- struct{}) bool {
-	select {
-	case signal <- struct{}{}:
-		return true
-	default:
-		return false
-	}
 }
 
 func (n *Node) performActions(actions *replication.Actions) {
@@ -226,7 +218,7 @@ func (n *Node) handleMessage(request *transport.Request) {
 
 // serveInBackground runs serve on a new goroutine, for which Close waits. serve replies unless it fails.
 func (n *Node) serveInBackground(request *transport.Request, serve func(*transport.Request) error) {
-	if !sendSignal(n.readSlots) {
+	if !concurrency.TrySend(n.readSlots) {
 		request.ReplyError(fmt.Errorf("%s is already serving %d reads of its log or store", n.options.Self.ID, maxConcurrentReads))
 		return
 	}

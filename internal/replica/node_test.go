@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
@@ -62,9 +63,9 @@ func TestNodeCatchesUpAfterRestartCorruptionAndDiskLoss(t *testing.T) {
 
 	c.stopNode(1)
 	segment, err := os.ReadFile(c.getFirstSegment(1))
-	c.check(err)
+	assertion.RequireNoError(c, err)
 	segment[50] ^= 1
-	c.check(os.WriteFile(c.getFirstSegment(1), segment, 0o600))
+	assertion.RequireNoError(c, os.WriteFile(c.getFirstSegment(1), segment, 0o600))
 	c.startNode(1, Options{})
 	c.checkViews(2)
 	if kept, _ := filepath.Glob(filepath.Join(c.getDirectory(1), "corrupt-*", "log")); len(kept) != 1 {
@@ -82,7 +83,7 @@ func TestNodeCatchesUpAfterRestartCorruptionAndDiskLoss(t *testing.T) {
 		})
 	}
 	c.stopNode(2)
-	c.check(os.RemoveAll(c.getDirectory(2)))
+	assertion.RequireNoError(c, os.RemoveAll(c.getDirectory(2)))
 	c.startNode(2, Options{})
 	c.write(2, resent)
 	c.checkViews(4)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/storageapi"
@@ -41,7 +42,7 @@ func (n *Node) handleWrite(call *transport.Request) {
 	switch {
 	case n.hasCatalog(catalogVersion):
 		n.submitWrite(pending)
-	case sendSignal(n.waitingWrites):
+	case concurrency.TrySend(n.waitingWrites):
 		go n.submitAfterCatalog(pending, catalogVersion)
 	default:
 		n.refuseWrite(pending, api.CodeOverloaded)

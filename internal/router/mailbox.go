@@ -3,6 +3,8 @@ package router
 import (
 	"sync"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/concurrency"
 )
 
 // mailbox passes the outcomes of calls from the transport's goroutines to the goroutine of one
@@ -30,10 +32,7 @@ func newMailbox[T any]() *mailbox[T] {
 }
 
 func (m *mailbox[T]) wake() {
-	select {
-	case m.signal <- struct{}{}:
-	default:
-	}
+	concurrency.TrySend(m.signal)
 }
 
 // expect announces callCount further outcomes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
 )
@@ -20,13 +21,6 @@ type viewLedger struct {
 	expectedViews int64
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func (l *viewLedger) addViews(region string) {
 	l.t.Helper()
 	ops := make([]api.Op, videoCount)
@@ -36,24 +30,20 @@ func (l *viewLedger) addViews(region string) {
 			Set: map[string]any{"last_region": region}, Increment: map[string]int64{"views": 1},
 		}
 	}
-	requireNoError(l.t, l.clients[region].Write(l.t.Context(), ops...))
+	assertion.RequireNoError(l.t, l.clients[region].Write(l.t.Context(), ops...))
 	l.expectedViews++
 }
 
 func (l *viewLedger) queryVideos(region string) *api.QueryResponse {
 	l.t.Helper()
 	answer, err := l.clients[region].Query(l.t.Context(), api.QueryRequest{Collection: "videos", Limit: 1000, DeadlineMS: 2000})
-	requireNoError(l.t, err)
+	assertion.RequireNoError(l.t, err)
 	return answer
 }
 
 func (l *viewLedger) waitUntil(description string, condition func() bool) {
 	l.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			l.t.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	assertion.WaitUntil(l.t, 30*time.Second, description, condition)
 }
 
 func (l *viewLedger) waitUntilExact(stage string) {
@@ -79,17 +69,17 @@ func TestCountersStayExactThroughKillSplitAndRestart(t *testing.T) {
 	}
 	definition := api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}, "last_region": {Type: "keyword"}}}
 	_, err := ledger.clients["a"].PutSchema(t.Context(), "videos", definition)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	ledger.addViews("b")
 
-	requireNoError(t, cluster.Kill("a-storage-1"))
+	assertion.RequireNoError(t, cluster.Kill("a-storage-1"))
 	ledger.addViews("a")
 	ledger.waitUntilExact("with a node dead")
-	requireNoError(t, cluster.Restart("a-storage-1"))
-	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	assertion.RequireNoError(t, cluster.Restart("a-storage-1"))
+	assertion.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 	ledger.waitUntilExact("after the node's restart")
 
-	requireNoError(t, cluster.Partition("c"))
+	assertion.RequireNoError(t, cluster.Partition("c"))
 	ledger.addViews("a")
 	ledger.addViews("c")
 	for region := range ledger.clients {
@@ -98,17 +88,17 @@ func TestCountersStayExactThroughKillSplitAndRestart(t *testing.T) {
 			return len(answer.StaleShards) == 256 && len(answer.Hits) == videoCount
 		})
 	}
-	requireNoError(t, cluster.Heal())
+	assertion.RequireNoError(t, cluster.Heal())
 	ledger.waitUntilExact("after the heal")
 
 	ledger.addViews("b")
 	for _, node := range cluster.Nodes() {
-		requireNoError(t, cluster.Kill(node.ID))
+		assertion.RequireNoError(t, cluster.Kill(node.ID))
 	}
 	for _, node := range cluster.Nodes() {
-		requireNoError(t, cluster.Restart(node.ID))
+		assertion.RequireNoError(t, cluster.Restart(node.ID))
 	}
-	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	assertion.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 	ledger.waitUntilExact("after every node was killed")
 	ledger.waitUntil("the digests agree", func() bool {
 		digests, err := ledger.clients["c"].GetDigests(t.Context())

@@ -70,7 +70,7 @@ type QueryReply struct {
 
 // AppendTo encodes the reply.
 func (r *QueryReply) AppendTo(buffer []byte) []byte {
-	buffer = appendLists(AppendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), r.ViewerLists)
+	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), r.ViewerLists)
 	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), r.Hits.Candidates)
 	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Hits.Count), r.Hits.Data)
 }
@@ -78,7 +78,7 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 // Decode replaces the reply with the encoded one.
 func (r *QueryReply) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalInProgress))), ReadCoverage(reader)
+	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalInProgress))), readCoverage(reader)
 	r.ViewerLists = readLists(reader, r.ViewerLists)
 	r.QueueTime, r.ExecutionTime = time.Duration(reader.Varint()), time.Duration(reader.Varint())
 	r.Hits = query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}

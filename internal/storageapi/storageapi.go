@@ -36,13 +36,13 @@ const (
 	RefusalInProgress // A hedge reached a node that is still running the same query.
 )
 
-// AppendCoverage encodes coverage.
-func AppendCoverage(buffer []byte, coverage *stream.Coverage) []byte {
+// appendCoverage encodes coverage.
+func appendCoverage(buffer []byte, coverage *stream.Coverage) []byte {
 	return codec.AppendVarint(coverage.Stale.AppendTo(coverage.Serving.AppendTo(buffer)), coverage.MaxLag)
 }
 
-// ReadCoverage decodes the output of AppendCoverage.
-func ReadCoverage(reader *codec.Reader) stream.Coverage {
+// readCoverage decodes the output of appendCoverage.
+func readCoverage(reader *codec.Reader) stream.Coverage {
 	return stream.Coverage{Serving: shard.ReadSet(reader), Stale: shard.ReadSet(reader), MaxLag: time.Duration(reader.Varint())}
 }
 
@@ -62,13 +62,13 @@ type HealthReply struct {
 
 // AppendTo encodes the reply.
 func (r *HealthReply) AppendTo(buffer []byte) []byte {
-	return codec.AppendVarint(AppendCoverage(buffer, &r.Coverage), r.Now.UnixMicro())
+	return codec.AppendVarint(appendCoverage(buffer, &r.Coverage), r.Now.UnixMicro())
 }
 
 // Decode replaces the reply with the encoded one.
 func (r *HealthReply) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	r.Coverage, r.Now = ReadCoverage(reader), time.UnixMicro(reader.Varint())
+	r.Coverage, r.Now = readCoverage(reader), time.UnixMicro(reader.Varint())
 	return reader.Finish()
 }
 

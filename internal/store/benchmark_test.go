@@ -7,13 +7,12 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
-	"strconv"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/resourceusage"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
@@ -28,22 +27,9 @@ var (
 	profilePrefixFlag = flag.String("store.profiles", "", "path prefix of a CPU profile for each phase")
 )
 
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail for the calling process.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// readResidentBytes returns 0 on a system without /proc.
-func readResidentBytes() int {
-	statistics, _ := os.ReadFile("/proc/self/statm")
-	pageCount, _ := strconv.Atoi(strings.Fields(string(statistics) + " 0 0")[1])
-	return pageCount * os.Getpagesize()
-}
-
 func waitForCompactions(b *testing.B, s *Store) {
 	_, err := s.Checkpoint()
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	for idleCount := 0; idleCount < 3; idleCount++ {
 		if time.Sleep(100 * time.Millisecond); s.database.Metrics().Compact.NumInProgress > 0 {
 			idleCount = 0
@@ -57,16 +43,16 @@ func measurePhase(b *testing.B, name string, run func() (unitCount int)) {
 	runtime.GC()
 	if *profilePrefixFlag != "" {
 		profile, err := os.Create(*profilePrefixFlag + name + ".pprof")
-		requireNoError(b, err)
+		assertion.RequireNoError(b, err)
 		defer profile.Close()
-		requireNoError(b, pprof.StartCPUProfile(profile))
+		assertion.RequireNoError(b, pprof.StartCPUProfile(profile))
 		defer pprof.StopCPUProfile()
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	start := readCPUTime()
+	start := resourceusage.ReadCPUTime()
 	unitCount := float64(run())
-	b.ReportMetric(float64(readCPUTime()-start)/unitCount, "cpu-ns/"+name)
+	b.ReportMetric(float64(resourceusage.ReadCPUTime()-start)/unitCount, "cpu-ns/"+name)
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/unitCount, "B/"+name)
 }
@@ -81,13 +67,13 @@ func BenchmarkNode(b *testing.B) {
 		*size = *size * int64(*heldShardsFlag) / 85
 	}
 	s, err := Open(options)
-	requireNoError(b, err)
-	defer func() { requireNoError(b, s.Close()) }()
+	assertion.RequireNoError(b, err)
+	defer func() { assertion.RequireNoError(b, s.Close()) }()
 	measureApply := func(name string) {
 		measurePhase(b, name, func() int {
 			defer waitForCompactions(b, s)
 			count, err := log.applyQueued(s.Apply)
-			requireNoError(b, err)
+			assertion.RequireNoError(b, err)
 			return count
 		})
 	}
@@ -126,7 +112,7 @@ func BenchmarkNode(b *testing.B) {
 	measurePhase(b, "shard-digest", func() int {
 		for id := range shard.ID(*heldShardsFlag) {
 			_, err := s.Digest(id, time.Now())
-			requireNoError(b, err)
+			assertion.RequireNoError(b, err)
 		}
 		return *heldShardsFlag
 	})
@@ -136,10 +122,10 @@ func BenchmarkNode(b *testing.B) {
 	if testing.Verbose() {
 		b.Log("\n", s.database.Metrics())
 	}
-	requireNoError(b, s.Close())
+	assertion.RequireNoError(b, s.Close())
 	measurePhase(b, "restart-entity", func() int {
 		s, err = Open(options)
-		requireNoError(b, err)
+		assertion.RequireNoError(b, err)
 		return s.CountEntities()
 	})
 	measurePhase(b, "lists-of-10x-cache", func() int { return readLists(2 * len(viewers)) })
@@ -150,14 +136,14 @@ func BenchmarkNode(b *testing.B) {
 func BenchmarkColdApply(b *testing.B) {
 	log := newWorkloadLog(b, 256, 0, *heldShardsFlag)
 	s, err := Open(Options{Directory: b.TempDir(), ShardCount: 256, Catalog: log.catalog})
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	defer s.Close()
 	for number := range uint32(log.ItemCount) {
 		log.queueOp(&workload.Op{Kind: workload.OpUpload, Entity: number})
 		log.queueOp(&workload.Op{Kind: workload.OpAddSeen, Entity: number % uint32(log.ViewerCount), Element: number})
 	}
 	_, err = log.applyQueued(s.Apply)
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	waitForCompactions(b, s)
 
 	const warmUpBatchCount, measuredBatchCount = 3000, 500
@@ -173,7 +159,7 @@ func BenchmarkColdApply(b *testing.B) {
 		durations = append(durations, time.Since(start)/time.Duration(max(len(entries), 1)))
 		return err
 	})
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	slices.Sort(durations[warmUpBatchCount:])
 	b.ReportMetric(float64(durations[warmUpBatchCount+measuredBatchCount/2]), "median-ns/entry")
 }
@@ -183,7 +169,7 @@ func BenchmarkColdApply(b *testing.B) {
 func BenchmarkRestart(b *testing.B) {
 	options := Options{Directory: b.TempDir(), ShardCount: *heldShardsFlag, Catalog: newWorkloadLog(b, 1, 0, 1).catalog}
 	s, err := Open(options)
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	var group errgroup.Group
 	start, workerCount := time.Now(), runtime.GOMAXPROCS(0)
 	for worker := range workerCount {
@@ -198,26 +184,26 @@ func BenchmarkRestart(b *testing.B) {
 			return err
 		})
 	}
-	requireNoError(b, group.Wait())
+	assertion.RequireNoError(b, group.Wait())
 	waitForCompactions(b, s)
 	b.ReportMetric(time.Since(start).Seconds(), "import-s")
-	requireNoError(b, s.Close())
+	assertion.RequireNoError(b, s.Close())
 	s = nil
 	debug.FreeOSMemory()
 
 	measurePhase(b, "restart-item", func() int {
 		start = time.Now()
 		s, err = Open(options)
-		requireNoError(b, err)
+		assertion.RequireNoError(b, err)
 		b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 		return *itemCountFlag
 	})
 	if s.CountEntities() != *itemCountFlag {
 		b.Errorf("%d items after the restart, expected %d", s.CountEntities(), *itemCountFlag)
 	}
-	b.ReportMetric(float64(readResidentBytes())/float64(*itemCountFlag), "resident-B/item")
+	b.ReportMetric(float64(resourceusage.ReadResidentBytes())/float64(*itemCountFlag), "resident-B/item")
 	debug.FreeOSMemory()
-	b.ReportMetric(float64(readResidentBytes())/float64(*itemCountFlag), "resident-after-gc-B/item")
+	b.ReportMetric(float64(resourceusage.ReadResidentBytes())/float64(*itemCountFlag), "resident-after-gc-B/item")
 	b.ReportMetric(float64(s.database.Metrics().DiskSpaceUsage())/float64(*itemCountFlag), "disk-B/item")
-	requireNoError(b, s.Close())
+	assertion.RequireNoError(b, s.Close())
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -53,7 +54,7 @@ func (s *Store) limitBufferedBytes() error {
 		s.metrics.stallCount.Add(1)
 		return s.checkpointIfLarger(stallFactor * s.options.WriteBufferBytes)
 	case size > s.options.WriteBufferBytes:
-		sendSignal(s.checkpointSignal)
+		concurrency.TrySend(s.checkpointSignal)
 	}
 	return nil
 }
@@ -81,7 +82,7 @@ func (s *Store) checkpointShards(shards []*shardState) (err error) {
 	if err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	sendSignal(s.sweepSignal)
+	concurrency.TrySend(s.sweepSignal)
 	return nil
 }
 

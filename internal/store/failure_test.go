@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
 )
@@ -24,12 +25,12 @@ const pebbleDirectory = "store/pebble/"
 // readFiles returns the content of each of Pebble's files by name.
 func readFiles(t *testing.T, disk vfs.FS) map[string][]byte {
 	names, err := disk.List(pebbleDirectory)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	contents := map[string][]byte{}
 	for _, name := range names {
 		if file, err := disk.Open(pebbleDirectory + name); err == nil { // Pebble deletes files in the background.
 			contents[name], err = io.ReadAll(file)
-			requireNoError(t, errors.Join(err, file.Close()))
+			assertion.RequireNoError(t, errors.Join(err, file.Close()))
 		}
 	}
 	return contents
@@ -76,7 +77,7 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 		if round%3 == 2 {
 			h.reclaimGarbage()
 			_, err := h.store.InstallSnapshot(0, bytes.NewReader(h.writeSnapshot(0)))
-			requireNoError(t, err)
+			assertion.RequireNoError(t, err)
 		}
 	}
 	h.closeStore()
@@ -113,7 +114,7 @@ func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
 		if _, err := h.store.Checkpoint(); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("checkpoint error = %v, expected ENOSPC", err)
 		}
-		requireNoError(t, h.compareStore())
+		assertion.RequireNoError(t, h.compareStore())
 	}
 	var err error
 	for batch := 0; batch < 1000 && err == nil; batch++ {
@@ -123,10 +124,10 @@ func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
 		t.Fatalf("apply error = %v, expected ENOSPC once the write buffer is full", err)
 	}
 	isFull.Store(false)
-	requireNoError(t, h.replayAndCompare())
+	assertion.RequireNoError(t, h.replayAndCompare())
 	h.runCheckpoint()
-	requireNoError(t, h.reopenStore(disk.CrashClone(vfs.CrashCloneCfg{})))
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.reopenStore(disk.CrashClone(vfs.CrashCloneCfg{})))
+	assertion.RequireNoError(t, h.compareStore())
 }
 
 func TestManifestWriteWaitsForSpace(t *testing.T) {
@@ -140,8 +141,8 @@ func TestManifestWriteWaitsForSpace(t *testing.T) {
 	h.applyRandomEntries(200)
 	failuresLeft.Store(3)
 	h.runCheckpoint()
-	requireNoError(t, h.reopenStore(h.cloneDisk()))
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	assertion.RequireNoError(t, h.compareStore())
 }
 
 // damageFile flips a bit of a file, truncates it or removes it, and describes what it did.
@@ -150,7 +151,7 @@ func damageFile(t *testing.T, random *rand.Rand, disk vfs.FS, name string, conte
 	description := fmt.Sprintf("%s truncated to %d bytes", name, offset)
 	switch damage := random.IntN(8); {
 	case damage == 0 || len(content) == 0:
-		requireNoError(t, disk.Remove(pebbleDirectory+name))
+		assertion.RequireNoError(t, disk.Remove(pebbleDirectory+name))
 		return name + " removed"
 	case damage == 1:
 		content = content[:offset]
@@ -160,9 +161,9 @@ func damageFile(t *testing.T, random *rand.Rand, disk vfs.FS, name string, conte
 		description = fmt.Sprintf("%s changed at byte %d of %d", name, offset, len(content))
 	}
 	file, err := disk.Create(pebbleDirectory+name, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	_, err = file.Write(bytes.Clone(content))
-	requireNoError(t, errors.Join(err, file.Close()))
+	assertion.RequireNoError(t, errors.Join(err, file.Close()))
 	return description
 }
 

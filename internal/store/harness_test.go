@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/query"
@@ -24,13 +25,6 @@ var (
 	setFields    = []schema.FieldID{crdttest.FieldSeen, crdttest.FieldFollows}
 	scalarFields = []schema.FieldID{crdttest.FieldViews, crdttest.FieldCreator, crdttest.FieldLikes, crdttest.FieldCaption, crdttest.FieldPrice}
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // harness keeps a log and two references, and compares a store with them.
 type harness struct {
@@ -55,14 +49,14 @@ func newHarness(t testing.TB, seed uint64, options Options) *harness {
 	for id := range h.reference {
 		h.reference[id] = crdt.NewState()
 	}
-	requireNoError(t, h.reopenStore(h.options.FS))
+	assertion.RequireNoError(t, h.reopenStore(h.options.FS))
 	t.Cleanup(h.closeStore)
 	return h
 }
 
 func (h *harness) closeStore() {
 	if h.store != nil {
-		requireNoError(h.t, h.store.Close())
+		assertion.RequireNoError(h.t, h.store.Close())
 	}
 }
 
@@ -82,7 +76,7 @@ func (h *harness) appendToLog(entries ...stream.Entry) []stream.Entry {
 	h.log = append(h.log, entries...)
 	h.model.AddEntries(entries...)
 	for _, entry := range entries {
-		requireNoError(h.t, h.reference[entry.Shard].Apply(entry))
+		assertion.RequireNoError(h.t, h.reference[entry.Shard].Apply(entry))
 	}
 	h.clock.Store(h.Now.UnixMilli())
 	return entries
@@ -90,13 +84,13 @@ func (h *harness) appendToLog(entries ...stream.Entry) []stream.Entry {
 
 func (h *harness) applyRandomEntries(count int) {
 	h.t.Helper()
-	requireNoError(h.t, h.store.Apply(h.Interleave(h.appendToLog(h.DrawEntries(count)...))))
+	assertion.RequireNoError(h.t, h.store.Apply(h.Interleave(h.appendToLog(h.DrawEntries(count)...))))
 }
 
 func (h *harness) runCheckpoint() map[shard.ID]stream.Vector {
 	h.t.Helper()
 	vectors, err := h.store.Checkpoint()
-	requireNoError(h.t, err)
+	assertion.RequireNoError(h.t, err)
 	return vectors
 }
 
@@ -105,17 +99,17 @@ func (h *harness) reclaimGarbage() {
 	h.t.Helper()
 	h.clock.Store(h.Now.UnixMilli())
 	for id := range shard.ID(testShardCount) {
-		requireNoError(h.t, h.store.Reclaim(id, h.Now.Add(-crdttest.MaxAge)))
+		assertion.RequireNoError(h.t, h.store.Reclaim(id, h.Now.Add(-crdttest.MaxAge)))
 	}
 	h.runCheckpoint()
-	requireNoError(h.t, h.store.sweepShards())
+	assertion.RequireNoError(h.t, h.store.sweepShards())
 }
 
 func (h *harness) writeSnapshot(id shard.ID) []byte {
 	h.t.Helper()
 	var snapshot bytes.Buffer
 	_, err := h.store.WriteSnapshot(id, &snapshot)
-	requireNoError(h.t, err)
+	assertion.RequireNoError(h.t, err)
 	return snapshot.Bytes()
 }
 

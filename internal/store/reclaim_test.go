@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
@@ -24,13 +25,13 @@ func TestStoredSizeLevelsOff(t *testing.T) {
 		}
 		h.reclaimGarbage()
 		size := 0
-		requireNoError(t, h.store.scanRecords(h.store.database, nil, func(key, value []byte) error {
+		assertion.RequireNoError(t, h.store.scanRecords(h.store.database, nil, func(key, value []byte) error {
 			size += len(key) + len(value)
 			return nil
 		}))
 		sizes = append(sizes, size)
 	}
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.compareStore())
 	if sizes[29] > sizes[9]*11/10 {
 		t.Errorf("the stored bytes keep growing: %v", sizes)
 	}
@@ -48,17 +49,17 @@ func TestSweepKeepsRemoveThatHidesBufferedAdd(t *testing.T) {
 	h.applyChanges(0, operation.Change{Kind: operation.KindRemove, Field: crdttest.FieldFollows, Bytes: []byte("a")})
 	h.runCheckpoint()
 	h.Now = h.Now.Add(time.Minute)
-	requireNoError(t, h.store.Apply(h.appendToLog(lateAdd)))
-	requireNoError(t, h.store.Reclaim(shard.ForEntity(id, testShardCount), h.Now.Add(-crdttest.MaxAge)))
-	requireNoError(t, h.store.sweepShards())
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.store.Apply(h.appendToLog(lateAdd)))
+	assertion.RequireNoError(t, h.store.Reclaim(shard.ForEntity(id, testShardCount), h.Now.Add(-crdttest.MaxAge)))
+	assertion.RequireNoError(t, h.store.sweepShards())
+	assertion.RequireNoError(t, h.compareStore())
 
 	h.reclaimGarbage()
 	if count := h.store.metrics.reclaimedElementCount.Load(); count != 1 {
 		t.Errorf("%d elements were reclaimed, expected 1", count)
 	}
-	requireNoError(t, h.reopenStore(h.cloneDisk()))
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	assertion.RequireNoError(t, h.compareStore())
 }
 
 func TestPurgeErasesContentFromDisk(t *testing.T) {
@@ -79,7 +80,7 @@ func TestPurgeErasesContentFromDisk(t *testing.T) {
 	h.applyOp(operation.Op{ID: crdttest.FormatID(100), Lifecycle: operation.LifecyclePurge})
 	h.applyChanges(100, newAdd(crdttest.FieldFollows, "secret element after the purge"))
 	h.runCheckpoint()
-	requireNoError(t, h.reopenStore(h.cloneDisk()))
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
 	h.Now = h.Now.Add(time.Minute)
 	h.reclaimGarbage()
 	for deadline := time.Now().Add(20 * time.Second); countSecrets() > 0; time.Sleep(10 * time.Millisecond) {
@@ -87,5 +88,5 @@ func TestPurgeErasesContentFromDisk(t *testing.T) {
 			t.Fatalf("the files hold %d values after the sweep, expected none", countSecrets())
 		}
 	}
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.compareStore())
 }

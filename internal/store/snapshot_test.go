@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/operation"
@@ -23,23 +24,23 @@ func TestSnapshotCarriesStateCatalogAndIdentities(t *testing.T) {
 		snapshots.Write(h.writeSnapshot(id))
 	}
 	h.options.Catalog = nil
-	requireNoError(t, h.reopenStore(vfs.NewCrashableMem()))
+	assertion.RequireNoError(t, h.reopenStore(vfs.NewCrashableMem()))
 	for id := range shard.ID(testShardCount) {
 		if vector, err := h.store.InstallSnapshot(id, &snapshots); err != nil || !slices.Equal(vector, h.reference[id].Applied()) {
 			t.Fatalf("shard %d: vector %v and error %v, expected %v", id, vector, err, h.reference[id].Applied())
 		}
 	}
-	requireNoError(t, h.reopenStore(h.cloneDisk()))
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	assertion.RequireNoError(t, h.compareStore())
 	for _, entry := range h.log {
 		var op operation.Op
-		requireNoError(t, op.Decode(entry.Payload))
+		assertion.RequireNoError(t, op.Decode(entry.Payload))
 		if found, err := h.store.HasIdentity(entry.Shard, op.Identity); err != nil || found == op.Identity.IsZero() {
 			t.Fatalf("identity %v: found = %t, error %v", op.Identity, found, err)
 		}
-		requireNoError(t, h.store.Apply(h.appendToLog(h.LogOp(1, &op))))
+		assertion.RequireNoError(t, h.store.Apply(h.appendToLog(h.LogOp(1, &op))))
 	}
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.compareStore())
 }
 
 func TestDamagedSnapshotChangesNothing(t *testing.T) {
@@ -58,7 +59,7 @@ func TestDamagedSnapshotChangesNothing(t *testing.T) {
 			t.Fatalf("damaged snapshot %d was installed", number)
 		}
 	}
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.compareStore())
 }
 
 func TestInspectSnapshotGivesDigest(t *testing.T) {
@@ -84,7 +85,7 @@ func TestAdaptSnapshotRefusesOtherFields(t *testing.T) {
 	changed.Fields = slices.Clone(changed.Fields)
 	changed.Fields[crdttest.FieldSeen].TTL *= 2
 	h.options.Catalog = &schema.Catalog{Version: 1, Collections: []*schema.Collection{crdttest.Catalog.Collections[0], &changed}}
-	requireNoError(t, h.reopenStore(vfs.NewCrashableMem()))
+	assertion.RequireNoError(t, h.reopenStore(vfs.NewCrashableMem()))
 	if _, err := h.store.AdaptSnapshot(0, bytes.NewReader(snapshot), io.Discard); err == nil || !strings.Contains(err.Error(), `"second"`) {
 		t.Errorf("error = %v, expected one that names collection \"second\"", err)
 	}
@@ -96,24 +97,24 @@ func FuzzInstallSnapshot(f *testing.F) {
 	source.applyRandomEntries(30)
 	var records []byte
 	reader := newRecordReader(bytes.NewReader(source.writeSnapshot(0)))
-	requireNoError(f, reader.readRecord())
+	assertion.RequireNoError(f, reader.readRecord())
 	for reader.readRecord() == nil && len(reader.key) > 0 {
 		records = codec.AppendBytes(codec.AppendBytes(records, reader.key), reader.value)
 	}
 	f.Add(records)
 	header, err := source.store.encodeHeader(crdttest.Catalog)
-	requireNoError(f, err)
+	assertion.RequireNoError(f, err)
 	f.Fuzz(func(t *testing.T, records []byte) {
 		var snapshot bytes.Buffer
 		writer := newRecordWriter(&snapshot)
-		requireNoError(t, writer.writeRecord(keyspaceHeader.appendKey(nil, 0, nil), header))
+		assertion.RequireNoError(t, writer.writeRecord(keyspaceHeader.appendKey(nil, 0, nil), header))
 		for reader := codec.NewReader(records); reader.Len() > 0; {
-			requireNoError(t, writer.writeRecord(reader.Bytes(), reader.Bytes()))
+			assertion.RequireNoError(t, writer.writeRecord(reader.Bytes(), reader.Bytes()))
 		}
-		requireNoError(t, writer.finishStream())
+		assertion.RequireNoError(t, writer.finishStream())
 		_, _ = source.store.InstallSnapshot(0, bytes.NewReader(records))
 		_, _ = source.store.InstallSnapshot(0, &snapshot)
 		_, _ = source.store.Digest(0, source.Now)
-		requireNoError(t, source.store.Err()) // A snapshot is either refused or usable.
+		assertion.RequireNoError(t, source.store.Err()) // A snapshot is either refused or usable.
 	})
 }

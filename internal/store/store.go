@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -203,13 +204,6 @@ func (s *Store) checkShard(id shard.ID) error {
 	return nil
 }
 
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // runOnSignal runs task after each signal, until Close.
 func (s *Store) runOnSignal(signal <-chan struct{}, name string, task func() error) {
 	const retryDelay = time.Second
@@ -221,10 +215,7 @@ func (s *Store) runOnSignal(signal <-chan struct{}, name string, task func() err
 		}
 		if err := task(); err != nil && s.Err() == nil {
 			s.options.Logger.Error("store task failed", "task", name, "error", err)
-			select {
-			case <-s.backgroundContext.Done():
-			case <-time.After(retryDelay):
-			}
+			concurrency.Sleep(s.backgroundContext, retryDelay)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/query"
@@ -28,16 +29,16 @@ func (h *harness) runRandomEvent(snapshots map[shard.ID][]byte) {
 	case 3, 4:
 		h.reclaimGarbage()
 	case 5:
-		requireNoError(h.t, h.reopenStore(h.cloneDisk()))
+		assertion.RequireNoError(h.t, h.reopenStore(h.cloneDisk()))
 	case 6:
 		snapshots[id] = h.writeSnapshot(id)
 	case 7:
 		if snapshots[id] != nil {
 			_, err := h.store.InstallSnapshot(id, bytes.NewReader(snapshots[id]))
-			requireNoError(h.t, err)
+			assertion.RequireNoError(h.t, err)
 		}
 	case 8:
-		requireNoError(h.t, h.store.DropShard(id))
+		assertion.RequireNoError(h.t, h.store.DropShard(id))
 	case 9:
 		h.Now = h.Now.Add(crdttest.SeenTTL / 2)
 		h.appendToLog()
@@ -110,15 +111,15 @@ func TestConcurrentCallsLoseNothing(t *testing.T) {
 	}
 	err := writers.Wait()
 	isDone.Store(true)
-	requireNoError(t, errors.Join(err, readers.Wait()))
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, errors.Join(err, readers.Wait()))
+	assertion.RequireNoError(t, h.compareStore())
 }
 
 func (h *harness) applyOp(op operation.Op) {
 	h.t.Helper()
 	op.Canonicalize()
 	h.AssignIdentity(&op)
-	requireNoError(h.t, h.store.Apply(h.appendToLog(h.LogOp(0, &op))))
+	assertion.RequireNoError(h.t, h.store.Apply(h.appendToLog(h.LogOp(0, &op))))
 }
 
 func (h *harness) applyChanges(number int, changes ...operation.Change) {
@@ -134,13 +135,13 @@ func TestWriteDuringListLoadReachesCache(t *testing.T) {
 	h := newHarness(t, 1, Options{})
 	h.applyChanges(0, operation.Change{Field: crdttest.FieldCreator})
 	state, target, err := h.store.resolveEntity(0, crdttest.FormatID(0))
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	load := listLoad{shard: state, target: target, fields: setFields}
 	scan, err := load.openScan()
-	requireNoError(t, errors.Join(err, scan.iterator.Close()))
+	assertion.RequireNoError(t, errors.Join(err, scan.iterator.Close()))
 	h.applyChanges(0, newAdd(crdttest.FieldSeen, "late"))
 	load.fillCache()
-	requireNoError(t, h.compareEntity(0, crdttest.FormatID(0)))
+	assertion.RequireNoError(t, h.compareEntity(0, crdttest.FormatID(0)))
 	if hitCount := h.store.lists.Statistics().HitCount; hitCount != 1 {
 		t.Errorf("%d cache hits, expected 1", hitCount)
 	}
@@ -153,13 +154,13 @@ func TestListsAreCachedBeforeFirstRead(t *testing.T) {
 	}
 	for _, stage := range []string{"creation", "a restart"} {
 		for number := range h.EntityCount {
-			requireNoError(t, h.compareEntity(0, crdttest.FormatID(number)))
+			assertion.RequireNoError(t, h.compareEntity(0, crdttest.FormatID(number)))
 		}
 		if missCount := h.store.lists.Statistics().MissCount; missCount > 0 {
 			t.Errorf("%d cache misses after %s, expected none", missCount, stage)
 		}
 		h.runCheckpoint()
-		requireNoError(t, h.reopenStore(h.cloneDisk()))
+		assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
 	}
 }
 
@@ -169,9 +170,9 @@ func TestRemoveBeforeCreationSurvivesRestart(t *testing.T) {
 	h.Now = h.Now.Add(time.Second)
 	h.applyChanges(0, operation.Change{Kind: operation.KindRemove, Field: crdttest.FieldFollows, Bytes: []byte("a")})
 	h.runCheckpoint()
-	requireNoError(t, h.reopenStore(h.cloneDisk()))
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
 	h.appendToLog(earlierAdd)
-	requireNoError(t, h.replayAndCompare())
+	assertion.RequireNoError(t, h.replayAndCompare())
 }
 
 func TestSignalsAndNewEntitiesReadNothingFromDisk(t *testing.T) {
@@ -198,7 +199,7 @@ func TestSetOfMaximumSize(t *testing.T) {
 		}
 		h.applyChanges(0, changes...)
 		if batch%4 == 1 {
-			requireNoError(t, h.compareEntity(0, crdttest.FormatID(0)))
+			assertion.RequireNoError(t, h.compareEntity(0, crdttest.FormatID(0)))
 			h.runCheckpoint()
 		}
 	}
@@ -220,7 +221,7 @@ func TestInvalidEntriesAreRefusedWithoutStoppingStore(t *testing.T) {
 	if _, err := h.store.ReadLists(0, []byte("a"), []schema.FieldID{99}, nil); !errors.Is(err, query.ErrSchemaUnknown) {
 		t.Errorf("list of an unknown field: error = %v, expected ErrSchemaUnknown", err)
 	}
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.compareStore())
 }
 
 func TestOpenUsesSavedHeader(t *testing.T) {
@@ -228,8 +229,8 @@ func TestOpenUsesSavedHeader(t *testing.T) {
 	h.applyRandomEntries(300)
 	h.runCheckpoint()
 	h.options.Catalog = nil
-	requireNoError(t, h.reopenStore(h.cloneDisk()))
-	requireNoError(t, h.compareStore())
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	assertion.RequireNoError(t, h.compareStore())
 
 	h.options.ShardCount++
 	if err := h.reopenStore(h.cloneDisk()); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "shard count 4") {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/operation"
@@ -32,11 +33,11 @@ type workloadLog struct {
 
 func newWorkloadLog(b *testing.B, shardCount, origin, heldShardCount int) *workloadLog {
 	generated, err := workload.New(workload.Config{Seed: 1, ItemCount: *itemCountFlag, Epoch: time.Now()})
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	catalog, err := new(schema.Catalog).Evolve(generated.ItemCollection, workload.ItemSchema(), nil)
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	catalog, err = catalog.Evolve(generated.ViewerCollection, workload.ViewerSchema(), nil)
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	return &workloadLog{
 		Workload: generated, catalog: catalog, shardCount: shardCount, origin: stream.Origin(origin + 1),
 		timestamp: hlc.FromTime(generated.Epoch.Add(-time.Minute)),
@@ -103,7 +104,7 @@ func (l *workloadLog) addRevision(item uint32, revision workload.Revision) {
 		keywords = codec.AppendBytes(keywords, workload.AppendTopic(nil, topic))
 	}
 	l.addChange(operation.KindSet, "topics", 0, keywords)
-	l.addChange(operation.KindSet, "caption", 0, l.AppendWords(schema.StringValue(schema.TypeText, ""), caption.Values()))
+	l.addChange(operation.KindSet, "caption", 0, workload.AppendCaption(schema.StringValue(schema.TypeText, ""), 0, caption.Values()))
 }
 
 func (l *workloadLog) convertChanges(source *workload.Op) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/concurrency"
 )
 
 const (
@@ -59,10 +61,7 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 	s.mutex.Unlock()
 	s.metrics.frames.Inc()
 	if wasEmpty {
-		select {
-		case s.wakeup <- struct{}{}:
-		default:
-		}
+		concurrency.TrySend(s.wakeup)
 	}
 	return nil
 }

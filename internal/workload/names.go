@@ -70,11 +70,6 @@ var getVocabulary = sync.OnceValue(func() []string {
 	return words
 })
 
-// AppendWords appends the text of words in a standard language. Word 0 is the most common.
-func (w *Workload) AppendWords(buffer []byte, words []uint16) []byte {
-	return AppendCaption(buffer, 0, words)
-}
-
 // AppendCaption appends the text of a caption in the script of its language.
 func AppendCaption(buffer []byte, language uint8, words []uint16) []byte {
 	return appendText(buffer, language, words, language < Chinese)
