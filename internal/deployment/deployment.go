@@ -11,7 +11,6 @@ import (
 	"path"
 	"path/filepath"
 	"reflect"
-	"slices"
 
 	"go.yaml.in/yaml/v4"
 
@@ -85,18 +84,13 @@ func (d Deployment) loadInitialTopology(requested config.Topology) (config.Topol
 	}
 	for _, node := range requested.Nodes {
 		stored, found := initial.FindNode(node.ID)
-		if found && !reflect.DeepEqual(removeMetaRole(node), removeMetaRole(stored)) {
+		// A topology assigns RoleMeta by default, and after the first start the cluster moves it itself.
+		if found && !reflect.DeepEqual(node.WithoutRole(shardmap.RoleMeta), stored.WithoutRole(shardmap.RoleMeta)) {
 			return initial, fmt.Errorf("node %q differs from its entry in %s; give the changed node a new id, "+
 				"or delete %s if the cluster has never run", node.ID, storedPath, d.Directory)
 		}
 	}
 	return initial, nil
-}
-
-// removeMetaRole drops the role that a topology assigns by default. After the first start, the cluster moves it itself.
-func removeMetaRole(node shardmap.Node) shardmap.Node {
-	node.Roles = slices.DeleteFunc(slices.Clone(node.Roles), func(role shardmap.Role) bool { return role == shardmap.RoleMeta })
-	return node
 }
 
 // writeNodeFiles writes the configuration file last, so that its presence marks a complete directory.
@@ -118,7 +112,7 @@ func (d Deployment) writeNodeFiles(node shardmap.Node, initial config.Topology) 
 	}
 	if _, isInitial := initial.FindNode(node.ID); !isInitial {
 		if len(node.Roles) > 1 {
-			node = removeMetaRole(node)
+			node = node.WithoutRole(shardmap.RoleMeta)
 		}
 		maps.Copy(settings, map[string]any{"region": node.Region, "machine": node.Machine, "roles": node.Roles, "address": node.Address, "url": node.URL})
 	}

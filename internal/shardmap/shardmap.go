@@ -53,6 +53,12 @@ func (n Node) IsActive() bool { return !n.IsDraining && !n.IsDead }
 // HasRole reports whether the node performs role.
 func (n Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
 
+// WithoutRole returns a copy of the node that does not perform role.
+func (n Node) WithoutRole(role Role) Node {
+	n.Roles = slices.DeleteFunc(slices.Clone(n.Roles), func(candidate Role) bool { return candidate == role })
+	return n
+}
+
 // Map is one immutable version of the cluster's layout.
 type Map struct {
 	Epoch   uint64     `json:"epoch"`

@@ -26,7 +26,7 @@ func addDraftNode(next *shardmap.Map, id shardmap.NodeID, live map[shardmap.Node
 		return api.Errorf(api.CodeNotFound, "node %.80q is not in contact with the schema leader; start it first", id)
 	}
 	// Only moveVoter hands out the meta role, so the number of voters never changes.
-	added := shardmap.Node{ID: id, Region: described.Region, Machine: described.Machine, Roles: removeMetaRole(described.Roles), Address: described.Address, URL: described.URL}
+	added := shardmap.Node{ID: id, Region: described.Region, Machine: described.Machine, Roles: described.WithoutRole(shardmap.RoleMeta).Roles, Address: described.Address, URL: described.URL}
 	existing := findDraftNode(next, id)
 	switch {
 	case existing != nil && existing.Region != added.Region:
@@ -90,7 +90,7 @@ func addSuccessor(next *shardmap.Map, leaving shardmap.Node, live map[shardmap.N
 	if successor.Region != leaving.Region {
 		return newConflict("successor %s is in region %q, but %s is in region %q", successor.ID, successor.Region, leaving.ID, leaving.Region)
 	}
-	for _, role := range removeMetaRole(leaving.Roles) {
+	for _, role := range leaving.WithoutRole(shardmap.RoleMeta).Roles {
 		if !successor.HasRole(role) {
 			return newConflict("successor %s lacks the %s role of %s", successor.ID, role, leaving.ID)
 		}

@@ -104,7 +104,7 @@ func moveVoter(next *shardmap.Map, live map[shardmap.NodeID]shardmap.Node) {
 		}
 		candidates := slices.DeleteFunc(listVoterCandidates(next, leaving), func(node shardmap.Node) bool { return !isLive(node) })
 		if len(candidates) > 0 {
-			next.Nodes[index].Roles = removeMetaRole(leaving.Roles)
+			next.Nodes[index].Roles = leaving.WithoutRole(shardmap.RoleMeta).Roles
 			findDraftNode(next, candidates[0].ID).Roles = append(slices.Clone(candidates[0].Roles), shardmap.RoleMeta)
 			return
 		}
@@ -127,10 +127,6 @@ func listVoterCandidates(layout *shardmap.Map, leaving shardmap.Node) []shardmap
 		}
 	}
 	return slices.Concat(successors, storage, others)
-}
-
-func removeMetaRole(roles []shardmap.Role) []shardmap.Role {
-	return slices.DeleteFunc(slices.Clone(roles), func(role shardmap.Role) bool { return role == shardmap.RoleMeta })
 }
 
 // newDraft returns a copy of current for the next epoch, whose nodes and shards may be replaced.
