@@ -131,6 +131,8 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	if assertion.RequireNoError(t, err); string(entity.Fields["views"]) != "8" {
 		t.Errorf("views = %s, expected 8", entity.Fields["views"])
 	}
+	_, err = Restore(t.Context(), options) // The cluster has all of the backup, and a later write.
+	expectError(t, err, "needs a new cluster")
 	checkDamageIsDetected(t, options, later.Directory)
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // RestoreShard checks a snapshot from a backup and starts to install it in an empty shard.
-// It does nothing if the shard already includes that snapshot.
+// It does nothing if the shard already holds exactly that snapshot.
 func (n *Node) RestoreShard(id shard.ID, source io.Reader) error {
 	file, err := os.CreateTemp(n.options.Directory, "restore-")
 	if err != nil {
@@ -24,7 +24,9 @@ func (n *Node) RestoreShard(id shard.ID, source io.Reader) error {
 	if err == nil {
 		_, err = file.Seek(0, io.SeekStart)
 	}
-	if err == nil && !n.store.Applied(id).Covers(snapshot.Vector) {
+	if applied := n.store.Applied(id); err == nil && !snapshot.Vector.Covers(applied) {
+		err = replication.ErrShardNotEmpty
+	} else if err == nil && !applied.Covers(snapshot.Vector) {
 		err = errClosed
 		if n.update(func(now time.Duration) { err = n.machine.Restore(now, snapshot) }); err == nil {
 			return nil // The machine owns the file.
