@@ -40,7 +40,7 @@ func TestConformance(t *testing.T) {
 		{"schemas", checkSchemas}, {"invalid schemas", checkInvalidSchemas},
 		{"field types", checkFieldTypes}, {"counters", checkCounters}, {"lifecycle", checkLifecycle}, {"invalid writes", checkInvalidWrites},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"text", checkText}, {"invalid queries", checkInvalidQueries},
-		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster},
+		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
 		{"split", checkSplit}, {"missing shards", checkMissingShards},
 	} {
 		t.Run(step.name, func(t *testing.T) {

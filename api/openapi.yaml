@@ -6,7 +6,7 @@ info:
     Ranked feeds and search over a sharded, multi-region database. Routers serve the paths under /v1/;
     every node serves /healthz, /readyz and /metrics. Unknown keys and URL parameters are errors.
     docs/api.md explains the semantics, the error codes and the limits.
-    The paths under /v1/backup/ are private to the backup and restore commands, and are not described here.
+    Storage nodes serve the paths under /v1/backup/, for the backup and restore commands; see docs/backup.md.
 security:
   - bearerToken: []
   - {} # A cluster on loopback needs no token.
@@ -180,6 +180,42 @@ paths:
         4XX: {$ref: "#/components/responses/Error"}
         5XX: {$ref: "#/components/responses/Error"}
 
+  /v1/backup/download:
+    post:
+      operationId: downloadShard
+      summary: Read the next chunk of a shard's snapshot from a storage node
+      requestBody: {$ref: "#/components/requestBodies/Backup"}
+      responses:
+        "200":
+          description: A chunk of up to 2 MiB.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupChunk"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/upload:
+    post:
+      operationId: uploadShard
+      summary: Send the next chunk of a snapshot to a storage node whose shard is empty
+      requestBody: {$ref: "#/components/requestBodies/Backup"}
+      responses:
+        "200":
+          description: The chunk is accepted. After the last one, the snapshot is installed.
+          content: {application/json: {schema: {type: object, additionalProperties: false}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/digest:
+    post:
+      operationId: getShardDigest
+      summary: Read the digest of a storage node's replica of a shard
+      requestBody: {$ref: "#/components/requestBodies/Backup"}
+      responses:
+        "200":
+          description: The digest.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupDigest"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
   /healthz:
     get:
       operationId: getHealth
@@ -214,6 +250,11 @@ components:
   parameters:
     Collection: {name: name, in: path, required: true, schema: {type: string}}
     Node: {name: id, in: path, required: true, schema: {type: string}}
+
+  requestBodies:
+    Backup:
+      required: true
+      content: {application/json: {schema: {$ref: "#/components/schemas/BackupRequest"}}}
 
   responses:
     Error:
@@ -637,3 +678,26 @@ components:
       properties:
         safe: {type: boolean}
         reasons: {$ref: "#/components/schemas/Strings"}
+    BackupRequest:
+      type: object
+      additionalProperties: false
+      required: [shard]
+      properties:
+        shard: {type: integer, minimum: 0}
+        transfer_id: {type: string, description: Chosen by the caller. A transfer expires after a minute without a call.}
+        offset: {type: integer, format: int64, minimum: 0, description: The bytes transferred so far. 0 starts a transfer.}
+        allow_stale: {type: boolean, description: Lets a download read a stale replica.}
+        chunk: {$ref: "#/components/schemas/BackupChunk"}
+        as_of: {type: string, format: date-time, description: The time at which a digest evaluates the expiry of set elements.}
+    BackupChunk:
+      type: object
+      additionalProperties: false
+      properties:
+        data: {type: string, format: byte}
+        is_last: {type: boolean}
+    BackupDigest:
+      type: object
+      additionalProperties: false
+      required: [digest]
+      properties:
+        digest: {type: string, pattern: "^[0-9a-f]{32}$"}

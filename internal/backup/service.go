@@ -77,6 +77,9 @@ func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 
 func (s *Service) serveDigest(call *request) (any, error) {
 	digest, err := s.replica.Store().Digest(call.Shard, call.AsOf)
+	if errors.Is(err, store.ErrBeforeHorizon) {
+		return nil, api.Errorf(api.CodeInvalidValue, "as_of: %v", err)
+	}
 	return digestReply{hex.EncodeToString(digest[:])}, err
 }
 

@@ -1,12 +1,16 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/shard"
 )
+
+// ErrBeforeHorizon means that a shard can no longer compute its digest as of the requested time.
+var ErrBeforeHorizon = errors.New("the time is before the horizon")
 
 // setDigest is the sum of the digest terms of a shard's sets. Sets are written without being read,
 // so it cannot be maintained incrementally. It is computed by a scan and reused while it holds.
@@ -44,8 +48,8 @@ func (s *shardState) beginDigest(asOf time.Time) (entityDigest crdt.Int128, sets
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if earliest := computeExpiredBy(s.horizon); asOf.UnixMilli() < earliest {
-		return entityDigest, sets, nil, fmt.Errorf("digest of shard %d as of %s: elements that expired before %s may have been reclaimed",
-			s.id, asOf.UTC().Format(time.RFC3339), time.UnixMilli(earliest).UTC().Format(time.RFC3339))
+		return entityDigest, sets, nil, fmt.Errorf("digest of shard %d as of %s: %w: elements that expired before %s may have been reclaimed",
+			s.id, asOf.UTC().Format(time.RFC3339), ErrBeforeHorizon, time.UnixMilli(earliest).UTC().Format(time.RFC3339))
 	}
 	if s.setDigest.setVersion == s.setVersion && s.setDigest.validity.Contains(asOf.UnixMilli()) {
 		return s.entityDigest, s.setDigest, nil, nil
