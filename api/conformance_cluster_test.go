@@ -10,6 +10,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/localcluster"
 )
 
@@ -61,8 +62,8 @@ func checkCluster(t tester) {
 }
 
 func (t tester) healCluster() {
-	requireNoError(t.T, t.cluster.Heal())
-	requireNoError(t.T, t.cluster.WaitUntilReady(t.Context()))
+	assertion.RequireNoError(t.T, t.cluster.Heal())
+	assertion.RequireNoError(t.T, t.cluster.WaitUntilReady(t.Context()))
 	t.waitForEqualDigests()
 }
 
@@ -81,8 +82,8 @@ func (t tester) resendWrite(afterToken, op string) (token string) {
 func checkSplit(t tester) {
 	t = t.createCollection("split", videoSchema)
 	isolated, view := t.inRegion("c"), formatIncrement("v1", client.NewOpID(), 1)
-	requireNoError(t.T, t.cluster.SetClockOffset("c", -500*time.Millisecond))
-	requireNoError(t.T, t.cluster.Partition("c"))
+	assertion.RequireNoError(t.T, t.cluster.SetClockOffset("c", -500*time.Millisecond))
+	assertion.RequireNoError(t.T, t.cluster.Partition("c"))
 	t.resendWrite("", view)
 	isolated.resendWrite("", view)
 
@@ -112,7 +113,7 @@ func checkSplit(t tester) {
 func (t tester) killFullReplicas(shard int) (lostShards []int) {
 	for _, replica := range t.getDigests().Shards[shard].Replicas {
 		if replica.Kind == api.ReplicaFull {
-			requireNoError(t.T, t.cluster.Kill(replica.Node))
+			assertion.RequireNoError(t.T, t.cluster.Kill(replica.Node))
 		}
 	}
 	for _, entry := range t.getDigests().Shards {
@@ -135,7 +136,7 @@ func checkMissingShards(t tester) {
 	hits = slices.DeleteFunc(hits, func(hit api.Hit) bool { return slices.Contains(lostShards, hit.Shard) })
 
 	partialAnswer, err := json.Marshal(map[string]any{"hits": hits, "degraded": true, "missing_shards": lostShards})
-	requireNoError(t.T, err)
+	assertion.RequireNoError(t.T, err)
 	t.sendQuery(`"limit": 40`).expectJSON(200, string(partialAnswer)).expectJSON(200, `{"viewer_missing": false}`)
 	t.sendQuery(viewer+`"limit": 40, "exclude": {"viewer_fields": ["seen"]}`).expectJSON(200, string(partialAnswer)).expectJSON(200, `{"viewer_missing": true}`)
 	t.expectHits(fmt.Sprintf(`"ids": [%q]`, hits[0].ID), hits[0].ID)

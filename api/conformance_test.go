@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -30,7 +31,7 @@ const (
 func TestConformance(t *testing.T) {
 	specification := loadSpecification(t)
 	routes, err := gorillamux.NewRouter(specification)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: shardCount, Network: "none"})
 	calledOperations := map[string]bool{}
 	for _, step := range []struct {
@@ -82,14 +83,14 @@ type reply struct {
 func (t tester) sendRequest(method, path, body string) reply {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, t.url+path, strings.NewReader(body))
-	requireNoError(t.T, err)
+	assertion.RequireNoError(t.T, err)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t.T, err)
+	assertion.RequireNoError(t.T, err)
 	defer response.Body.Close()
 	result := reply{t: t.T, status: response.StatusCode}
 	result.body, err = io.ReadAll(response.Body)
-	requireNoError(t.T, err)
+	assertion.RequireNoError(t.T, err)
 	result.description = fmt.Sprintf("%s %.100s %.400s\ngave %d %.1000s", method, path, body, result.status, result.body)
 	request.Body = io.NopCloser(strings.NewReader(body))
 	if err := t.validateExchange(request, response, result.body); err != nil {
@@ -163,18 +164,14 @@ func (t tester) expectHits(members, expectedIDs string) {
 
 func (t tester) waitUntil(description string, isDone func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	assertion.WaitUntil(t, time.Minute, description, isDone)
 }
 
 func decodeJSON[T any](t *testing.T, text []byte) (value T) {
 	t.Helper()
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
-	requireNoError(t, decoder.Decode(&value))
+	assertion.RequireNoError(t, decoder.Decode(&value))
 	return value
 }
 

@@ -9,22 +9,16 @@ import (
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/getkin/kin-openapi/openapi3"
 )
 
 func loadSpecification(t *testing.T) *openapi3.T {
 	t.Helper()
 	specification, err := openapi3.NewLoader().LoadFromFile("openapi.yaml")
-	requireNoError(t, err)
-	requireNoError(t, specification.Validate(t.Context()))
+	assertion.RequireNoError(t, err)
+	assertion.RequireNoError(t, specification.Validate(t.Context()))
 	return specification
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestSpecificationHasEveryKeyOfTheGoTypes(t *testing.T) {
@@ -60,7 +54,7 @@ func checkKeys(t *testing.T, path string, goType reflect.Type, schema *openapi3.
 func TestSpecificationHasEveryCodeAndReason(t *testing.T) {
 	schemas := loadSpecification(t).Components.Schemas
 	source, err := os.ReadFile("error.go")
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	for pattern, enumeration := range map[string][]any{
 		`Code = "(\w+)"`:       schemas["Code"].Value.Enum,
 		`Reason\w+ += "(\w+)"`: schemas["Reasons"].Value.Items.Value.Enum,

@@ -21,8 +21,8 @@ so the large runs use one single-threaded process for each core.
 
 Eight of the first 4,000 seeds failed the single-fault availability check. All had drawn a fetch size of 200 bytes, about
 four entries a round trip, so the recovery from one fault was still running when the next began. The scenario was
-not the single fault that it claimed to be. Single-fault seeds now use the production fetch size, with the same limits. All
-other seeds still draw the small sizes.
+blamed, and single-fault seeds were given the production fetch size. That was wrong: the cause was the fetch scan limit in the
+table above. The [design review](design-review.md) showed that, and restored the small sizes.
 
 ## Planted bugs
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/workload"
 )
@@ -146,7 +147,7 @@ func (c *Cluster) putSchema(ctx context.Context, collection string, schema api.S
 	for start := time.Now(); ; {
 		_, err := c.client.PutSchema(ctx, collection, schema)
 		code := client.GetCode(err)
-		if code != api.CodeSchemaLeaderUnreachable && code != api.CodeOutcomeUnknown || time.Since(start) > time.Minute || !sleepFor(ctx, 200*time.Millisecond) {
+		if code != api.CodeSchemaLeaderUnreachable && code != api.CodeOutcomeUnknown || time.Since(start) > time.Minute || !concurrency.Sleep(ctx, 200*time.Millisecond) {
 			return err
 		}
 	}
@@ -183,7 +184,7 @@ func (c *Cluster) Exchange(ctx context.Context, key string, partition workload.P
 		entity, err := c.client.GetEntity(ctx, collection, formatID(len(values)), offlineDeadline)
 		if err == nil && entity.Fields != nil {
 			values = append(values, entity.Fields[field])
-		} else if !sleepFor(ctx, 20*time.Millisecond) {
+		} else if !concurrency.Sleep(ctx, 20*time.Millisecond) {
 			return nil, fmt.Errorf("generator %d: %w", len(values), errors.Join(ctx.Err(), err))
 		}
 	}

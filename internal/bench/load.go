@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -128,7 +129,7 @@ func (s *session) loadDataSet(ctx context.Context) error {
 // waitUntilQuiet waits until earlier writes must be visible and every region answers completely.
 // It then gives the servers up to 30 s to finish the background work that those writes caused.
 func (s *session) waitUntilQuiet(ctx context.Context) error {
-	sleepFor(ctx, stalenessLimit)
+	concurrency.Sleep(ctx, stalenessLimit)
 	for _, endpoint := range s.topology.listRegionEndpoints() {
 		connection := s.system.Connect(s.workload, endpoint)
 		defer connection.Close()
@@ -138,7 +139,7 @@ func (s *session) waitUntilQuiet(ctx context.Context) error {
 	}
 	const quietCoresPerNode = 0.05
 	before := s.readUsage(ctx)
-	for start := time.Now(); time.Since(start) < 30*time.Second && sleepFor(ctx, 500*time.Millisecond); {
+	for start := time.Now(); time.Since(start) < 30*time.Second && concurrency.Sleep(ctx, 500*time.Millisecond); {
 		after := s.readUsage(ctx)
 		if nodes, _ := subtractUsage(&before, &after); sumNodes(nodes).Cores <= quietCoresPerNode*float64(len(nodes)) {
 			break
@@ -156,7 +157,7 @@ func (s *session) fetchCompleteAnswer(ctx context.Context, connection Connection
 		if s.sendAndCheck(connection, attempt) && !attempt.answer.Degraded || attempt.answerErr != nil {
 			return attempt, nil
 		}
-		if !sleepFor(ctx, 100*time.Millisecond) {
+		if !concurrency.Sleep(ctx, 100*time.Millisecond) {
 			return nil, ctx.Err()
 		}
 	}

@@ -138,13 +138,3 @@ func (s *schedule) dispatchRequests(ctx context.Context) {
 		}
 	}
 }
-
-// sleepFor returns false if ctx is done before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -156,7 +157,7 @@ type timedSample struct {
 // It scans the items of the last three days, which supply most of a feed.
 func (t *trial) checkSamples(ctx context.Context) {
 	const chunkSize = 8192
-	for pause := time.Duration(0); sleepFor(ctx, max(pause, 20*time.Millisecond)); {
+	for pause := time.Duration(0); concurrency.Sleep(ctx, max(pause, 20*time.Millisecond)); {
 		t.sampleRequested.Store(true)
 		var next timedSample
 		select {

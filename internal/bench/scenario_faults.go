@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/workload"
@@ -44,7 +45,7 @@ func listFaultScenarios() []scenario {
 			return s.cluster.local.AddPartition(fault.Partition{From: "a", To: "b", FlapInterval: 2 * time.Second})
 		}, availabilityGates...),
 		newBreakerScenario("flapping-node", "a storage node's links flap every 2 s", func(_ context.Context, s *session) error {
-			return s.cluster.local.AddPartition(fault.Partition{From: s.findVictim().ID, FlapInterval: 2 * time.Second})
+			return s.cluster.local.AddPartition(fault.Partition{From: s.findFaultTarget().ID, FlapInterval: 2 * time.Second})
 		}, checkLateAnswers, checkBlankFeeds, checkExtraCalls),
 		newBreakerScenario("pause-router", "a router is paused for 500 ms", func(ctx context.Context, s *session) error {
 			return s.pauseNode(ctx, s.topology.Endpoints[0].Name, 500*time.Millisecond)
@@ -82,7 +83,7 @@ func (s *session) pauseNode(ctx context.Context, id string, duration time.Durati
 	if err := s.cluster.local.Pause(id); err != nil {
 		return err
 	}
-	sleepFor(ctx, duration)
+	concurrency.Sleep(ctx, duration)
 	return s.cluster.local.Resume(id)
 }
 
@@ -92,7 +93,7 @@ func (s *session) buildNodeStallPhases(rate float64) []phase {
 		ctx, cancel := context.WithTimeout(ctx, s.Duration)
 		defer cancel()
 		return s.forEachNode(s.cluster.listNodes(roleStorage), func(_ *localcluster.Cluster, id string) (err error) {
-			for random := s.newRandom(); err == nil && sleepFor(ctx, time.Duration(-math.Log(random.Float64())*99*float64(stallDuration))); {
+			for random := s.newRandom(); err == nil && concurrency.Sleep(ctx, time.Duration(-math.Log(random.Float64())*99*float64(stallDuration))); {
 				err = s.pauseNode(ctx, id, stallDuration)
 			}
 			return err
@@ -109,7 +110,7 @@ func (s *session) forEachNode(nodes []api.NodeStatus, change nodeFunc) error {
 	return group.Wait()
 }
 
-func (s *session) findVictim() api.NodeStatus { return s.cluster.listNodes(roleStorage)[0] }
+func (s *session) findFaultTarget() api.NodeStatus { return s.cluster.listNodes(roleStorage)[0] }
 
 func setSyncDelay(delay time.Duration) nodeFunc {
 	return func(cluster *localcluster.Cluster, id string) error {
@@ -134,7 +135,7 @@ func (s *session) buildOutagePhases(rate float64, nodes []api.NodeStatus, inject
 		if err := s.forEachNode(nodes, remove); err != nil {
 			return err
 		}
-		defer sleepFor(ctx, s.getReferenceDuration())
+		defer concurrency.Sleep(ctx, s.getReferenceDuration())
 		return s.waitUntilReady(ctx, run)
 	}
 	return []phase{s.newWarmup(rate), outage, restored}
@@ -142,15 +143,15 @@ func (s *session) buildOutagePhases(rate float64, nodes []api.NodeStatus, inject
 
 func newNodeScenario(name, summary string, inject, remove nodeFunc) scenario {
 	return scenario{name: name, summary: summary, buildPhases: func(ctx context.Context, s *session, rate float64) ([]phase, error) {
-		victim := s.findVictim()
-		phases := s.buildOutagePhases(rate, []api.NodeStatus{victim}, inject, remove)
+		target := s.findFaultTarget()
+		phases := s.buildOutagePhases(rate, []api.NodeStatus{target}, inject, remove)
 		if s.topology.Endpoints[0].NearestRoundTrip < workload.Deadline {
 			return phases, nil
 		}
-		// No other region can answer in time, so the victim's region must name exactly its shards.
-		shards, err := s.cluster.listShards(ctx, victim.ID)
+		// No other region can answer in time, so the target's region must name exactly its shards.
+		shards, err := s.cluster.listShards(ctx, target.ID)
 		outage := &phases[1]
-		outage.expectedMissing, outage.gates[0] = map[string][]int{victim.Region: shards}, checkMissingShards
+		outage.expectedMissing, outage.gates[0] = map[string][]int{target.Region: shards}, checkMissingShards
 		phases[2].gates = phases[2].gates[1:]
 		return phases, err
 	}}
@@ -210,9 +211,9 @@ func (s *session) newMergeAction(disturbsMerge bool) actionFunc {
 		local := s.cluster.local
 		err := local.Heal()
 		if disturbsMerge {
-			sleepFor(ctx, 1500*time.Millisecond)
-			err = errors.Join(err, local.Restart(s.findVictim().ID), local.Partition(failedRegion))
-			sleepFor(ctx, 2*stalenessLimit)
+			concurrency.Sleep(ctx, 1500*time.Millisecond)
+			err = errors.Join(err, local.Restart(s.findFaultTarget().ID), local.Partition(failedRegion))
+			concurrency.Sleep(ctx, 2*stalenessLimit)
 			err = errors.Join(err, local.Heal())
 			run.recordElapsed("second_heal_seconds")
 		}

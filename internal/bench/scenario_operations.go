@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
@@ -63,7 +64,7 @@ func (s *session) callUntil(ctx context.Context, method, path string, result any
 		if err == nil && isDone() {
 			return nil
 		}
-		if !sleepFor(ctx, operationPollInterval) {
+		if !concurrency.Sleep(ctx, operationPollInterval) {
 			return errors.Join(err, ctx.Err())
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -79,13 +80,13 @@ func (s *settler) settleDueBatches() (hasMore bool) {
 const settleInterval = 10 * time.Millisecond
 
 func (s *settler) settleContinuously(ctx context.Context) {
-	for sleepFor(ctx, settleInterval) {
+	for concurrency.Sleep(ctx, settleInterval) {
 		s.settleDueBatches()
 	}
 }
 
 // waitUntilSettled returns once every acknowledged op is settled, or ctx is done.
 func (s *settler) waitUntilSettled(ctx context.Context) {
-	for s.settleDueBatches() && sleepFor(ctx, settleInterval) {
+	for s.settleDueBatches() && concurrency.Sleep(ctx, settleInterval) {
 	}
 }

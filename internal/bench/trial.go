@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -225,7 +226,7 @@ func (t *trial) runPhases(ctx context.Context, trialName string, phases []phase)
 				return nil, nil, fmt.Errorf("phase %s: %w", next.name, err)
 			}
 		}
-		if !sleepFor(ctx, next.duration-time.Since(run.start)) {
+		if !concurrency.Sleep(ctx, next.duration-time.Since(run.start)) {
 			return nil, nil, ctx.Err()
 		}
 		run.end = time.Now()

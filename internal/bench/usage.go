@@ -2,10 +2,11 @@ package bench
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/feeddb/feeddb/internal/resourceusage"
 )
 
 // usageReading is the resource usage of the servers and of this process at one time.
@@ -17,10 +18,7 @@ type usageReading struct {
 }
 
 func (s *session) readUsage(ctx context.Context) usageReading {
-	var usage syscall.Rusage
-	// Getrusage fails only for an invalid argument.
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return usageReading{time: time.Now(), machine: readMachineCPU(), generatorCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), nodes: s.system.ReadUsage(ctx)}
+	return usageReading{time: time.Now(), machine: readMachineCPU(), generatorCPU: resourceusage.ReadCPUTime(), nodes: s.system.ReadUsage(ctx)}
 }
 
 func readMachineCPU() (total procfs.CPUStat) {

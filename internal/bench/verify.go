@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -46,7 +47,7 @@ func (s *session) waitForConvergence(ctx context.Context, timeout time.Duration)
 	for start := time.Now(); ; {
 		elapsed = time.Since(start)
 		divergentCount, err = s.system.CountDivergentShards(ctx)
-		if err == nil && divergentCount == 0 || elapsed >= timeout || !sleepFor(ctx, 250*time.Millisecond) {
+		if err == nil && divergentCount == 0 || elapsed >= timeout || !concurrency.Sleep(ctx, 250*time.Millisecond) {
 			return elapsed, divergentCount, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -50,7 +51,7 @@ func (t *trial) probeVisibility(ctx, resendCtx context.Context, endpoint int) {
 		for _, probe := range t.buildProbes(item, &random) {
 			// At most 10 probes a second, and at low rates few enough to add about 1% to the queries.
 			probeRate := min(max(t.current.Load().queryRate/2000, 1), 10)
-			if !sleepFor(ctx, time.Duration(float64(time.Second)/probeRate)) {
+			if !concurrency.Sleep(ctx, time.Duration(float64(time.Second)/probeRate)) {
 				return
 			}
 			run, sent := t.current.Load(), &batch{ops: []workload.Op{probe.op}}
@@ -81,7 +82,7 @@ func (t *trial) waitUntilVisible(ctx context.Context, connection Connection, run
 				m.WrongErrors = appendExamples(m.WrongErrors, attempt.answerErr.Error())
 			})
 		}
-		if !sleepFor(ctx, max(10*time.Millisecond, time.Since(start)/10)) {
+		if !concurrency.Sleep(ctx, max(10*time.Millisecond, time.Since(start)/10)) {
 			return
 		}
 	}

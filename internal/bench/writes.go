@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -22,7 +23,7 @@ func writeUntilAcknowledged(ctx context.Context, connection Connection, ops []wo
 			return nil
 		}
 		onFailure(err)
-		if errors.Is(err, ErrInvalidRequest) || !sleepFor(ctx, backoff/2+rand.N(backoff)) {
+		if errors.Is(err, ErrInvalidRequest) || !concurrency.Sleep(ctx, backoff/2+rand.N(backoff)) {
 			return err
 		}
 	}

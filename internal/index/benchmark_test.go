@@ -1,15 +1,14 @@
 package index
 
 import (
-	"fmt"
 	"math"
-	"os"
 	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/resourceusage"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/workload"
 	"golang.org/x/sys/unix"
@@ -201,11 +200,7 @@ func BenchmarkViralItem(b *testing.B) {
 // readResidentBytes returns 0 on systems other than Linux.
 func readResidentBytes() int {
 	debug.FreeOSMemory()
-	var virtualPages, residentPages int
-	if status, err := os.ReadFile("/proc/self/statm"); err == nil {
-		fmt.Sscan(string(status), &virtualPages, &residentPages)
-	}
-	return residentPages * os.Getpagesize()
+	return resourceusage.ReadResidentBytes()
 }
 
 // BenchmarkLoad measures filling a node in bulk, as a restart does, and with live writes.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -136,9 +137,5 @@ func (f *fixture) checkSearch(plan *query.Plan, scope *query.Scope) []query.Hit 
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	assertion.WaitUntil(f, 2*time.Minute, description, condition)
 }

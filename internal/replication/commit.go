@@ -218,8 +218,8 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 		}
 		if !stream.replica.canAppend() {
 			m.lanes[LaneBulk].hasTasks = true
-		} else if len(stream.stashed) > 0 {
-			m.drainStash(stream)
+		} else if len(stream.outOfOrderRuns) > 0 {
+			m.drainReorderBuffer(stream)
 		}
 	}
 	for _, snapshot := range batch.Installs {

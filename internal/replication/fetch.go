@@ -172,7 +172,7 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 		}
 		stream := replica.getStream(run.origin)
 		if m.tryAppendRun(stream, run, fetch.Lane) {
-			m.drainStash(stream)
+			m.drainReorderBuffer(stream)
 			m.needsFetchPlan = true
 		}
 	}

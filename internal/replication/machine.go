@@ -96,7 +96,7 @@ type Machine struct {
 	lanes         [laneCount]lane
 	pendingWrites []*Write
 	pendingOps    int // The sum of len(Ops) over pendingWrites.
-	stash         stash
+	reorderBuffer reorderBuffer
 	downloadCount int
 
 	// No op whose op_id precedes rejectBefore, in Unix milliseconds, is admitted.
@@ -150,7 +150,7 @@ func (m *Machine) Tick(now time.Duration) {
 	}
 	m.tickCount++
 	m.expireWrites()
-	m.stash.expire(now)
+	m.reorderBuffer.expire(now)
 	m.needsFetchPlan = true
 	m.publishFreshness()
 }

@@ -168,7 +168,7 @@ func (m *Machine) receivePosition(link *link, position interval) {
 
 func (m *Machine) appendWatermark(stream *streamState, watermark uint64) {
 	m.appendRun(stream, &Run{slot: stream.replica.slot, origin: stream.origin, after: watermark}, LaneLive)
-	m.drainStash(stream)
+	m.drainReorderBuffer(stream)
 }
 
 // receiveStatus dates a status by the echo, the latest local time known to precede its sending.
@@ -196,8 +196,8 @@ func (m *Machine) receivePushedRun(link *link, run *Run) {
 	stream := replica.getStream(run.origin)
 	stream.originPeer = link.peer
 	if !m.tryAppendRun(stream, run, LaneLive) {
-		m.stash.add(m.now, stream, *run)
-	} else if len(stream.stashed) > 0 {
-		m.drainStash(stream)
+		m.reorderBuffer.add(m.now, stream, *run)
+	} else if len(stream.outOfOrderRuns) > 0 {
+		m.drainReorderBuffer(stream)
 	}
 }

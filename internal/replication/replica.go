@@ -145,10 +145,10 @@ type streamState struct {
 	checkpointed  uint64
 	checkpointing uint64 // What the checkpoint in progress covers.
 
-	reported   uint64 // The highest remote position at the last tick.
-	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
-	isFetching bool
-	stashed    []Run
+	reported       uint64 // The highest remote position at the last tick.
+	overdue        uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
+	isFetching     bool
+	outOfOrderRuns []Run
 
 	awaited  uint64 // The highest sequence number for which a write has waited.
 	measured uint64 // The value of awaited when the fallback timer last started.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/bench"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
@@ -55,21 +56,21 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 	}
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 1, ServerArguments: []string{"--retry-window=1m"}})
 	monitor, err := bench.NewLocalCluster(cluster)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	defer monitor.Close()
 	_, err = monitor.Describe(t.Context())
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	writer := clustertest.NewClient(t, cluster, "a")
 	_, err = writer.PutSchema(t.Context(), "users", api.Schema{Fields: map[string]api.Field{
 		"views": {Type: "counter"}, "seen": {Type: "set", TTL: "1m"}, "follows": {Type: "set"},
 	}})
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 
 	var memoryMiB, diskMiB []float64
 	random, ticks, start, opCount := rand.New(rand.NewPCG(1, 1)), time.Tick(time.Second), time.Now(), 0
 	for elapsed := time.Minute; elapsed <= *soakDuration; elapsed += time.Minute {
 		for ; time.Since(start) < elapsed; <-ticks {
-			requireNoError(t, writer.Write(t.Context(), newSoakBatch(random)...))
+			assertion.RequireNoError(t, writer.Write(t.Context(), newSoakBatch(random)...))
 			opCount += soakBatchSize
 		}
 		memory, disk := 0.0, measureDirectoryMiB(cluster.Directory())

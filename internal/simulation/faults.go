@@ -12,7 +12,7 @@ import (
 // settlingTime separates the faults of a single-fault scenario.
 const settlingTime = 4 * time.Second
 
-// startFaults enables a random subset of the faults, so that rare ones are not always drowned by the others.
+// startFaults enables a random subset of the faults, so that rare ones also run without the frequent ones.
 func (w *world) startFaults() {
 	w.repeat(5*time.Second, w.changeClock)
 	w.repeat(time.Second, w.takeBackup)

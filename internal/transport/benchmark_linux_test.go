@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/security"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -91,18 +92,18 @@ func (w callWorkload) run(b *testing.B) {
 // as a socket does. Go's own timers would group the arrivals by millisecond.
 func generateArrivals(b *testing.B, rate float64, arrive func(index int, arrivalTime time.Duration)) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	timer := os.NewFile(uintptr(descriptor), "timerfd")
 	defer timer.Close()
 	poller, err := timer.SyscallConn()
-	requireNoError(b, err)
+	assertion.RequireNoError(b, err)
 	random, arrivalTime := rand.New(rand.NewPCG(1, 1)), readClock()
 	for index := range b.N {
 		arrivalTime += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
-		requireNoError(b, poller.Read(func(descriptor uintptr) bool {
+		assertion.RequireNoError(b, poller.Read(func(descriptor uintptr) bool {
 			delay := arrivalTime - readClock()
 			if delay > 0 {
-				requireNoError(b, unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil))
+				assertion.RequireNoError(b, unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil))
 			}
 			return delay <= 0
 		}))
@@ -121,7 +122,7 @@ func startBenchmarkNode(network *testNetwork, id shardmap.NodeID, issuerDirector
 func readCPUTime(b *testing.B) (total time.Duration) {
 	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
 		var usage syscall.Rusage
-		requireNoError(b, syscall.Getrusage(who, &usage))
+		assertion.RequireNoError(b, syscall.Getrusage(who, &usage))
 		total += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
 	return total
@@ -132,16 +133,16 @@ func startPeerProcess(network *testNetwork, id shardmap.NodeID, issuerDirectory 
 		"-batch-interval="+batchIntervalFlag.String())
 	command.Env = append(os.Environ(), peerVariable+"="+strings.Join([]string{string(id), network.faultDirectory, issuerDirectory}, "\n"))
 	input, err := command.StdinPipe()
-	requireNoError(network, err)
+	assertion.RequireNoError(network, err)
 	output, err := command.StderrPipe()
-	requireNoError(network, err)
-	requireNoError(network, command.Start())
+	assertion.RequireNoError(network, err)
+	assertion.RequireNoError(network, command.Start())
 	address, err := bufio.NewReader(output).ReadString('\n')
-	requireNoError(network, err)
+	assertion.RequireNoError(network, err)
 	network.nodes.Store(id, shardmap.Node{ID: id, Region: "b", Address: strings.TrimSpace(address)})
 	return func() {
-		requireNoError(network, input.Close())
-		requireNoError(network, command.Wait())
+		assertion.RequireNoError(network, input.Close())
+		assertion.RequireNoError(network, command.Wait())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
@@ -32,7 +33,7 @@ func newTestNetwork(t testing.TB) *testNetwork {
 }
 
 func (n *testNetwork) setFaults(change func(*fault.State)) {
-	requireNoError(n, fault.Update(n.faultDirectory, change))
+	assertion.RequireNoError(n, fault.Update(n.faultDirectory, change))
 }
 
 func (n *testNetwork) resolveNode(id shardmap.NodeID) (shardmap.Node, bool) {
@@ -44,26 +45,19 @@ func (n *testNetwork) resolveNode(id shardmap.NodeID) (shardmap.Node, bool) {
 func (n *testNetwork) startNode(id shardmap.NodeID, adjustments ...func(*Options)) *Transport {
 	self := shardmap.Node{ID: id, Region: string(id[:1])}
 	injector, err := fault.Open(n.faultDirectory, self)
-	requireNoError(n, err)
+	assertion.RequireNoError(n, err)
 	options := Options{Self: self, Cluster: "test", ListenAddress: "127.0.0.1:0", Resolve: n.resolveNode, Faults: injector, BatchInterval: *batchIntervalFlag}
 	for _, adjust := range adjustments {
 		adjust(&options)
 	}
 	started, err := New(options)
-	requireNoError(n, err)
+	assertion.RequireNoError(n, err)
 	started.Handle(methodEcho, func(request *Request) { request.Reply(request.Body) })
 	started.Start()
 	self.Address = started.Address()
 	n.nodes.Store(id, self)
-	n.Cleanup(func() { requireNoError(n, started.Close()) })
+	n.Cleanup(func() { assertion.RequireNoError(n, started.Close()) })
 	return started
-}
-
-func requireNoError(t testing.TB, err error) {
-	if err != nil {
-		t.Helper()
-		t.Fatal(err)
-	}
 }
 
 // startTestCall returns a channel that receives the error of one call with an empty body.
@@ -79,9 +73,5 @@ func callEcho(from *Transport, to shardmap.NodeID) error {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
+	assertion.WaitUntil(t, testTimeout, description, condition)
 }

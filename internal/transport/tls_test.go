@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/config"
 	"github.com/feeddb/feeddb/internal/security"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -12,32 +13,32 @@ import (
 
 func useCertificate(t testing.TB, issuer security.Issuer, id shardmap.NodeID) func(*Options) {
 	directory := t.TempDir()
-	requireNoError(t, issuer.CreateSecrets("test"))
+	assertion.RequireNoError(t, issuer.CreateSecrets("test"))
 	fileNames, err := issuer.WriteNodeCredentials(shardmap.Node{ID: id, URL: "https://127.0.0.1:1"}, directory)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	getPath := func(flag string) string { return filepath.Join(directory, fileNames[flag]) }
 	credentials, err := security.LoadCredentials(config.Security{
 		CAFile: getPath("tls-ca"), CertificateFile: getPath("tls-cert"), KeyFile: getPath("tls-key"), TokensFile: getPath("token-hashes"),
 	}, id)
-	requireNoError(t, err)
+	assertion.RequireNoError(t, err)
 	return func(options *Options) { options.TLS = credentials.PeerTLS }
 }
 
 func TestMutualTLSChecksAuthorityAndNodeID(t *testing.T) {
 	network, issuer := newTestNetwork(t), security.Issuer{Directory: t.TempDir()}
 	member := network.startNode("a", useCertificate(t, issuer, "a"))
-	requireNoError(t, callEcho(network.startNode("b_1", useCertificate(t, issuer, "b_1")), "a"))
+	assertion.RequireNoError(t, callEcho(network.startNode("b_1", useCertificate(t, issuer, "b_1")), "a"))
 	for id, adjust := range map[shardmap.NodeID]func(*Options){
 		"plaintext":       func(*Options) {},
 		"other-id":        useCertificate(t, issuer, "b_1"),
 		"other-authority": useCertificate(t, security.Issuer{Directory: t.TempDir()}, "other-authority"),
 	} {
-		outsider := network.startNode(id, adjust, func(options *Options) {
+		untrustedNode := network.startNode(id, adjust, func(options *Options) {
 			if options.TLS != nil {
 				options.TLS.RootCAs, options.TLS.ClientCAs = member.options.TLS.RootCAs, member.options.TLS.RootCAs
 			}
 		})
-		if err := callEcho(outsider, "a"); !errors.Is(err, ErrNotSent) {
+		if err := callEcho(untrustedNode, "a"); !errors.Is(err, ErrNotSent) {
 			t.Errorf("call from %s: error = %v, expected ErrNotSent", id, err)
 		}
 		if err := callEcho(member, id); !errors.Is(err, ErrNotSent) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/fault"
 )
 
@@ -30,7 +31,7 @@ func TestRequestHeldByAPartitionIsBackdated(t *testing.T) {
 	caller, ages := network.startNode("a"), make(chan time.Duration, 1)
 	network.startNode("b").Handle(methodCustom, func(request *Request) { ages <- time.Since(request.Received) })
 	startTime := time.Now()
-	requireNoError(t, callEcho(caller, "b"))
+	assertion.RequireNoError(t, callEcho(caller, "b"))
 	maxUsualTransit := time.Since(startTime)
 	network.setFaults(func(state *fault.State) { state.Partitions = []fault.Partition{{From: "b"}} })
 	startTestCall(caller, "b", methodCustom, testTimeout)

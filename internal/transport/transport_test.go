@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/fault"
 )
 
@@ -36,7 +37,7 @@ func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	requireNoError(t, callEcho(caller, "a"))
+	assertion.RequireNoError(t, callEcho(caller, "a"))
 }
 
 func TestMessagesStayInOrderUnderDelayAndLoss(t *testing.T) {
@@ -52,7 +53,7 @@ func TestMessagesStayInOrderUnderDelayAndLoss(t *testing.T) {
 				state.PacketLoss[fault.AllNodes] = 0.002
 			})
 		}
-		requireNoError(t, sender.Send("b", ClassReplication, methodCustom, binary.LittleEndian.AppendUint32(nil, index)))
+		assertion.RequireNoError(t, sender.Send("b", ClassReplication, methodCustom, binary.LittleEndian.AppendUint32(nil, index)))
 	}
 	for expected := range uint32(messageCount) {
 		if actual := <-received; actual != expected {
@@ -102,7 +103,7 @@ func TestShortTimeoutExpiresBehindALongOne(t *testing.T) {
 	}
 	(<-requests).Reply(nil) // A late reply is dropped.
 	first.Reply(nil)
-	requireNoError(t, <-long)
+	assertion.RequireNoError(t, <-long)
 }
 
 func TestPeerExitFailsCallsUntilItReturns(t *testing.T) {
@@ -111,7 +112,7 @@ func TestPeerExitFailsCallsUntilItReturns(t *testing.T) {
 	callee.Handle(methodCustom, func(*Request) { close(arrived) })
 	pending := startTestCall(caller, "b", methodCustom, time.Hour)
 	<-arrived
-	requireNoError(t, callee.Close())
+	assertion.RequireNoError(t, callee.Close())
 	if err := <-pending; err == nil || errors.Is(err, ErrNotSent) {
 		t.Errorf("error of a delivered call = %v, expected one without ErrNotSent", err)
 	}
@@ -120,7 +121,7 @@ func TestPeerExitFailsCallsUntilItReturns(t *testing.T) {
 	}
 	network.startNode("b")
 	waitUntil(t, "the restarted peer answers", func() bool { return callEcho(caller, "b") == nil })
-	requireNoError(t, caller.Close())
+	assertion.RequireNoError(t, caller.Close())
 	if err := callEcho(caller, "b"); !errors.Is(err, ErrClosed) {
 		t.Errorf("error after Close = %v, expected ErrClosed", err)
 	}
@@ -144,9 +145,9 @@ func TestCallThatFailedAsNotSentIsNeverDelivered(t *testing.T) {
 func TestPartitionIsSilentUntilTheConnectionIsDeclaredDead(t *testing.T) {
 	network := newTestNetwork(t)
 	caller, callee := network.startNode("a"), network.startNode("b")
-	requireNoError(t, callEcho(caller, "b"))
+	assertion.RequireNoError(t, callEcho(caller, "b"))
 	network.setFaults(func(state *fault.State) { state.Partitions = []fault.Partition{{From: "b"}} })
-	requireNoError(t, callee.Close())
+	assertion.RequireNoError(t, callee.Close())
 	pending := startTestCall(caller, "b", methodEcho, time.Hour)
 	if err := <-startTestCall(caller, "b", methodEcho, 50*time.Millisecond); !errors.Is(err, ErrTimeout) {
 		t.Errorf("error = %v, expected ErrTimeout although the peer has closed its socket", err)
@@ -188,13 +189,13 @@ func TestInjectedDelaysAddUp(t *testing.T) {
 	network := newTestNetwork(t)
 	caller := network.startNode("a")
 	network.startNode("b")
-	requireNoError(t, callEcho(caller, "b"))
+	assertion.RequireNoError(t, callEcho(caller, "b"))
 	network.setFaults(func(state *fault.State) {
 		state.RoundTrips = []fault.RoundTrip{{Regions: [2]string{"b", "a"}, Duration: 30 * time.Millisecond}}
 		state.Stalls["b"] = fault.Stall{Probability: 1, Duration: 20 * time.Millisecond}
 	})
 	startTime := time.Now()
-	requireNoError(t, callEcho(caller, "b"))
+	assertion.RequireNoError(t, callEcho(caller, "b"))
 	if elapsed := time.Since(startTime); elapsed < 50*time.Millisecond {
 		t.Errorf("the call took %v, expected at least 50ms", elapsed)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/verify/audit"
 	"github.com/feeddb/feeddb/internal/verify/history"
@@ -127,7 +128,7 @@ func driveCluster(ctx context.Context, run scenario.Options) (err error) {
 		err = scenario.Run(ctx, run)
 	} else {
 		run.ReportStep(run.Recorder.Now(), fmt.Sprintf("recording for %s; inject faults now", run.Duration))
-		traffic.Sleep(ctx, run.Duration)
+		concurrency.Sleep(ctx, run.Duration)
 		run.ReportStep(run.Recorder.Now(), "waiting for a healthy cluster")
 		err = run.Clients.WaitUntilHealthy(ctx)
 	}

@@ -43,7 +43,7 @@ func (r *Ranking) mergeSegments(inputs []*Segment) {
 	build.entries.Reserve(entryCount)
 	for _, input := range inputs {
 		clearedFlags := uint32(0)
-		if entryCount > maxRisingEntries || input.isWasteful() {
+		if entryCount > maxRisingEntries || input.needsRebuild() {
 			clearedFlags = risingFlag
 		}
 		build.collect(input.Len(), input.Generation, func(rank int) uint32 { return input.slots.Items[rank] &^ clearedFlags })

@@ -91,14 +91,14 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 	if r.isClosed.Load() {
 		return nil, 0, false
 	}
-	var mergeable, wasteful []*Segment
+	var mergeable, rebuildCandidates []*Segment
 	for _, segment := range r.View().Segments {
 		// The later segments of a build are full and hold low scores, so merging them gains nothing.
 		if !segment.isBusy && segment.isFirst() {
 			mergeable = append(mergeable, segment)
 		}
-		if !segment.isBusy && segment.isWasteful() {
-			wasteful = append(wasteful, segment)
+		if !segment.isBusy && segment.needsRebuild() {
+			rebuildCandidates = append(rebuildCandidates, segment)
 		}
 	}
 	slices.SortFunc(mergeable, func(a, b *Segment) int { return cmp.Compare(a.weight, b.weight) })
@@ -112,8 +112,8 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 	if inputs == nil && len(mergeable) > maxWaitingSegments {
 		inputs, isBehind = r.chooseMerge(mergeable, ratio, maxWaitingSegments*mergeable[maxWaitingSegments/2].weight), true
 	}
-	if inputs == nil && len(wasteful) > 0 && wasteful[0].weight <= weightLimit {
-		inputs, isBehind = wasteful[:1], false
+	if inputs == nil && len(rebuildCandidates) > 0 && rebuildCandidates[0].weight <= weightLimit {
+		inputs, isBehind = rebuildCandidates[:1], false
 	}
 	if inputs == nil {
 		return nil, 0, false

@@ -114,8 +114,10 @@ func (s *Segment) AddVisitCost(nanoseconds int) { s.visitCost.Add(int64(nanoseco
 // AddOutdatedCost records time that searches have lost to outdated entries and loose bounds.
 func (s *Segment) AddOutdatedCost(nanoseconds int) { s.outdatedCost.Add(int64(nanoseconds)) }
 
-// isWasteful reports whether that time has reached the cost of a rebuild.
-func (s *Segment) isWasteful() bool { return s.outdatedCost.Load() >= int64(s.weight)*buildNanoseconds }
+// needsRebuild reports whether that time has reached the cost of a rebuild.
+func (s *Segment) needsRebuild() bool {
+	return s.outdatedCost.Load() >= int64(s.weight)*buildNanoseconds
+}
 
 func (s *Segment) isFirst() bool { return s.RankOffset == 0 }
 

@@ -16,9 +16,9 @@ import (
 
 const (
 	deadlineSlack = 10 * time.Millisecond
-	// ampleDeadline leaves time to reach a replica in any region.
-	ampleDeadline  = time.Second
-	scoreTolerance = 1e-9
+	// crossRegionDeadline leaves time to reach a replica in any region.
+	crossRegionDeadline = time.Second
+	scoreTolerance      = 1e-9
 )
 
 var documentedReasons = []string{api.ReasonTimeout, api.ReasonNodeUnreachable, api.ReasonRegionUnreachable, api.ReasonCatchingUp,
@@ -152,7 +152,7 @@ func (a *auditor) checkCoverageCause(r *read) {
 		a.assert(FalseStale, len(r.StaleShards) == 0, r.Event, "no fault explains %+v", &r.Coverage)
 	}
 	isComplete := slices.Contains(a.getExpectation(r.Start-detectionTime, r.End).Complete, region)
-	if isComplete && r.getDeadline() >= ampleDeadline && (isCurrent || r.request.Stale != api.StaleExclude) {
+	if isComplete && r.getDeadline() >= crossRegionDeadline && (isCurrent || r.request.Stale != api.StaleExclude) {
 		a.assert(FalseMissing, len(r.MissingShards) == 0, r.Event, "every shard has a reachable replica, yet coverage is %+v", &r.Coverage)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/verify/history"
@@ -114,7 +115,7 @@ func (d *driver) applyStep(description string, expectation history.Expectation, 
 
 func (d *driver) sleep(duration time.Duration) {
 	d.attempt(func() error {
-		traffic.Sleep(d.ctx, duration)
+		concurrency.Sleep(d.ctx, duration)
 		return d.ctx.Err()
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/verify/history"
 )
 
@@ -97,19 +98,10 @@ func (c *Connection) send(ctx context.Context, target router, exchange *history.
 	return nil
 }
 
-// Sleep waits for duration, and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 // PollUntilSuccess calls check until it returns nil, timeout passes or ctx ends, and returns its last result.
 func PollUntilSuccess(ctx context.Context, timeout time.Duration, check func() error) error {
 	for deadline := time.Now().Add(timeout); ; {
-		if err := check(); err == nil || time.Now().After(deadline) || !Sleep(ctx, pollInterval) {
+		if err := check(); err == nil || time.Now().After(deadline) || !concurrency.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

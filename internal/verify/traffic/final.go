@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/verify/history"
 )
 
@@ -60,7 +61,7 @@ func (c *Clients) WaitUntilHealthy(ctx context.Context) error {
 func (c *Clients) RecordFinalState(ctx context.Context) error {
 	lastWrite := c.recorder.Now()
 	c.RecordConvergence(ctx)
-	Sleep(ctx, lastWrite+history.StalenessBound-c.recorder.Now()) // A current shard now has every acknowledged write.
+	concurrency.Sleep(ctx, lastWrite+history.StalenessBound-c.recorder.Now()) // A current shard now has every acknowledged write.
 
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(finalReadConcurrency)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/verify/history"
 )
 
@@ -77,7 +78,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 			clientCount++
 			random := rand.New(rand.NewPCG(c.Seed, clientCount))
 			clients.Go(func() {
-				for Sleep(running, time.Duration(random.Int64N(int64(2*interval)))) {
+				for concurrency.Sleep(running, time.Duration(random.Int64N(int64(2*interval)))) {
 					act(ctx, random, c.connection.routers[index/count])
 				}
 			})

@@ -1,0 +1,60 @@
+package replication
+
+import "time"
+
+const (
+	maxReorderBufferSize = 8 << 20
+	maxReorderBufferAge  = 3 * time.Second
+)
+
+// reorderBuffer holds pushed runs that follow a gap. A fetch always ends a round trip behind its stream's
+// origin, so without this buffer a busy stream would never return to the live lane.
+// Dropping it is safe: the entries are fetched instead.
+type reorderBuffer struct {
+	data          []byte
+	streams       []*streamState // Those that may have buffered runs.
+	startedAt     time.Duration
+	deferredCount int
+}
+
+func (b *reorderBuffer) add(now time.Duration, stream *streamState, run Run) {
+	if len(b.data) > maxReorderBufferSize {
+		b.clear()
+	}
+	if len(b.data) == 0 {
+		b.startedAt = now
+	}
+	if len(stream.outOfOrderRuns) == 0 {
+		b.streams = append(b.streams, stream)
+	}
+	b.deferredCount += run.Len()
+	b.data = append(b.data, run.data...)
+	run.data = b.data[len(b.data)-len(run.data):]
+	stream.outOfOrderRuns = append(stream.outOfOrderRuns, run)
+}
+
+func (b *reorderBuffer) expire(now time.Duration) {
+	if now-b.startedAt > maxReorderBufferAge {
+		b.clear()
+	}
+}
+
+func (b *reorderBuffer) clear() {
+	for _, stream := range b.streams {
+		stream.outOfOrderRuns = nil
+	}
+	b.data, b.streams = nil, nil
+}
+
+// drainReorderBuffer appends the buffered runs that no longer follow a gap.
+func (m *Machine) drainReorderBuffer(stream *streamState) {
+	for len(stream.outOfOrderRuns) > 0 && m.tryAppendRun(stream, &stream.outOfOrderRuns[0], LaneLive) {
+		stream.outOfOrderRuns = stream.outOfOrderRuns[1:]
+	}
+}
+
+// TakeDeferredCount returns how many pushed entries have arrived behind a backlog since the last call.
+func (m *Machine) TakeDeferredCount() (count int) {
+	count, m.reorderBuffer.deferredCount = m.reorderBuffer.deferredCount, 0
+	return count
+}

@@ -1,0 +1,66 @@
+# Design review
+
+A model that had written none of the code checked every change to a fault test, and then the structure of the module.
+
+## Changes to fault tests
+
+The source is the history of `internal/simulation`, `internal/verify` and `internal/meta/voter`. A change made before a test's
+first commit is not visible there.
+
+| Change | Verdict | Action |
+|---|---|---|
+| 1c4c5db: single-fault seeds use only the production fetch size | Weaker, and the original was right (see below) | Reverted |
+| 7713e35: an old disk keeps the current shard map if any pair has changed since | Wider than the documented limit, which needs both members of one pair | Narrowed to that case |
+| 906ba1a: a torn write keeps one contiguous range | Lost the case of a gap between two surviving ranges | Case restored |
+| e3144f2: a node that starts inside a split needs only the ops from 1 s before it | As strict. No single-fault seed had started a node inside a split | None |
+| 1c4c5db, 627fbbd: a refused token fails; a lag is checked from the start of a process | Stricter | None |
+| fbdaf5b, ccf0e57: stalled calls and stores, and a varying mix of faults | More faults, with the same checks | None |
+| ebf3ce2: `ranking` accepts any one of four weights | Needed once the profile changes during a run. It would miss an outdated or uncommitted weight | Left; `feeddb bench` checks exact scores |
+| ebf3ce2: no final comparison after a `recovery` violation; the expiring set is not compared | As strict. Such a run already fails, and the set is new and has its own check | None |
+| The voters' simulation | No limit, workload or seed was changed | None |
+
+### The fetch size hid a real bug
+
+Every seed was forced to a single fault and 200-byte fetches.
+
+| Commit | Seeds that fail |
+|---|---|
+| 1c4c5db, which changed the scenario | 7 of 299 |
+| 7d491fc, which scales fetches with the round trip | 5 of 299 |
+| 27fe5fe, which stops charging a fetch for the bytes before its first entry | 0 of 299 |
+| At the review | 0 of 1,500 |
+
+Four entries a round trip are enough to recover between two faults. The eight failures were the first sign of the scan limit
+bug, which then took 100,000 seeds and the 30 s convergence check to diagnose.
+
+### Rolled-back shard maps
+
+With membership changes in every seed, 1,500 seeds pass under the narrow exemption. They also pass with no exemption, so the limit
+is derived from the protocol and has not been reproduced. The manual had required two old disks for it. One is enough if the
+other member never learned of the removal, and the manual now says so.
+
+## Structure
+
+| Finding | Action |
+|---|---|
+| The table of layers had `localcluster` and `identity` in the wrong rows, and lacked two packages | Corrected. A test compares it with `go list` |
+| A cancellable sleep was written eight times, and a non-blocking send five times | Package `concurrency` |
+| Tests had ten copies of an error check and six of a polling loop | Package `assertion`. Each test keeps its timeout |
+| Three readers of CPU time, two of resident memory, two removals of a role | Package `resourceusage`, and `Node.WithoutRole` |
+| `deadcode -test` found nothing. Counting identifiers found two methods without a production caller, and four needless exports | Removed or unexported |
+| `PutSchemaIfVersion` had no test. The manual lacked the role `reader` in the topology, and the term *vouch* | Added |
+| Everyday words as names: stash, victim, wasteful, ample, outsider | Renamed |
+
+A search for repeated runs of lines found almost only import lists and declarations. The copies above were too short or too
+different for it, and were found by function name.
+
+Format versions, method numbers, request limits and the server's flags agree with the manual. No protocol package reads a clock,
+starts a goroutine or opens a file.
+
+## Left as it is
+
+- `statuspage` imports `localcluster` for its fault buttons, so the server depends on the launcher's package. Both are in one binary.
+- Four packages replace a file through `renameio`. Each call is one line, and they differ in the durability that they need.
+- `meta.Cache.Install`, `query.NewKeyList`, `schema.KeywordsValue` and `shard.FingerprintString` are called only by tests, in other packages.
+- `client` keeps its own sleep, because it imports nothing from `internal/`.
+- *Vouch* and *seal* are terms of the protocol, which [the manual](../docs/replication.md) explains.
