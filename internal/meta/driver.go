@@ -120,6 +120,7 @@ func (d *driver) openVoter() error {
 		Self:      d.service.options.Self.ID,
 		Record:    record,
 		ListSeeds: d.service.Cache().listVoters,
+		Founders:  selectVoters(d.initialState.Map.Nodes),
 		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	if err != nil {

@@ -29,6 +29,7 @@ const (
 
 // member is an unfenced voter: a Raft node and its state machine.
 type member struct {
+	self    shardmap.NodeID
 	random  *rand.Rand
 	node    *raft.RawNode
 	storage *raft.MemoryStorage
@@ -43,7 +44,7 @@ type member struct {
 }
 
 func newMember(self shardmap.NodeID, saved record, random *rand.Rand) *member {
-	m := &member{random: random, storage: raft.NewMemoryStorage(), names: map[uint64]shardmap.NodeID{}}
+	m := &member{self: self, random: random, storage: raft.NewMemoryStorage(), names: map[uint64]shardmap.NodeID{}}
 	m.timeoutTicks = 1 + firstElectionStepTicks*slices.Index(saved.applied.voters, self)
 	m.setApplied(saved.appliedIndex, saved.appliedTerm, saved.applied)
 	mustSucceed(m.storage.ApplySnapshot(&raftpb.Snapshot{
@@ -96,6 +97,9 @@ func (m *member) receiveMessage(from shardmap.NodeID, payload []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode Raft message: %w", err)
 	}
+	if slices.Contains(electionMessageTypes, message.GetType()) && m.isEitherRemoved(from) {
+		return nil
+	}
 	m.names[toRaftID(from)] = from
 	previousTerm := m.node.BasicStatus().GetTerm()
 	// Step refuses only messages that are safe to drop, such as a response from a removed voter.
@@ -106,6 +110,18 @@ func (m *member) receiveMessage(from shardmap.NodeID, payload []byte) error {
 		m.resetElectionTimer()
 	}
 	return nil
+}
+
+var electionMessageTypes = []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp}
+
+// isEitherRemoved reports whether the newest configuration in the log, committed or not, lacks peer or this voter.
+//
+// The library lets a voter take part in elections until its removal is applied. Recovery does not
+// wait for a removed voter, so a term that only it and a rolled-back voter knew could be used twice.
+// A group that shrinks to one voter is exempt, because it may need the leaving voter to finish.
+func (m *member) isEitherRemoved(peer shardmap.NodeID) bool {
+	latest := m.getRecord().listLatestVoters()
+	return len(latest) > 1 && !(slices.Contains(latest, m.self) && slices.Contains(latest, peer))
 }
 
 func decodeRaftMessage(payload []byte) (*raftpb.Message, error) {
@@ -144,7 +160,7 @@ func (m *member) canPropose() bool {
 	return m.isLeader() && !m.node.HasReady() && must(m.storage.LastIndex()) == m.snapshot.appliedIndex
 }
 
-// proposeVoterChange takes one step toward the target voters, and reports whether one was needed.
+// proposeVoterChange takes one step toward the target voters, and reports whether it took one.
 // A group of three removes before it adds, because the voter that leaves may be dead and the one
 // that joins must hear from all others.
 func (m *member) proposeVoterChange() bool {
@@ -153,6 +169,8 @@ func (m *member) proposeVoterChange() bool {
 	joining := slices.DeleteFunc(slices.Clone(next.targetVoters), func(id shardmap.NodeID) bool { return slices.Contains(next.voters, id) })
 	change := &raftpb.ConfChange{}
 	switch {
+	case len(leaving) > 0 && !m.areStayingVotersCurrent():
+		return false
 	case len(leaving) > 0 && (len(next.voters) >= 3 || len(joining) == 0):
 		change.Type, change.NodeId = raftpb.ConfChangeRemoveNode.Enum(), new(toRaftID(leaving[0]))
 		next.voters = slices.DeleteFunc(slices.Clone(next.voters), func(id shardmap.NodeID) bool { return id == leaving[0] })
@@ -165,6 +183,16 @@ func (m *member) proposeVoterChange() bool {
 	change.Context = next.appendTo(nil)
 	mustSucceed(m.node.ProposeConfChange(change))
 	return true
+}
+
+// areStayingVotersCurrent reports whether every target voter in the group has the whole log. One
+// that does not may not know that it is a voter, and could not elect a leader after a removal.
+func (m *member) areStayingVotersCurrent() bool {
+	progressByID := m.node.Status().Progress
+	return !slices.ContainsFunc(m.snapshot.applied.targetVoters, func(id shardmap.NodeID) bool {
+		progress, isMember := progressByID[toRaftID(id)]
+		return isMember && progress.Match < m.snapshot.appliedIndex
+	})
 }
 
 // flush runs Raft until it has nothing to do. Raft is told that entries are stable before they

@@ -3,6 +3,7 @@ package voter
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -61,6 +62,15 @@ func (l log) listAllVoters() []shardmap.NodeID {
 		voters = mergeIDs(voters, must(decodeEntry(entry)).voters)
 	}
 	return voters
+}
+
+func (l log) listLatestVoters() []shardmap.NodeID {
+	for _, entry := range slices.Backward(l.entries) {
+		if voters := must(decodeEntry(entry)).voters; voters != nil {
+			return voters
+		}
+	}
+	return l.applied.voters
 }
 
 func (v value) toConfState() *raftpb.ConfState {

@@ -26,10 +26,13 @@ type recovery struct {
 }
 
 // TrustDisk ends the fence without the awaited voters, and reports whether the voter is unfenced.
-// It is safe only if the voter's disk has not been rolled back. An empty voter stays fenced.
+// It is safe only if the voter's disk has not been rolled back. An empty voter forms a new group
+// if every seed has answered with an empty disk, and otherwise stays fenced.
 func (v *Voter) TrustDisk() bool {
 	if v.recovery != nil && !v.recovery.record.isEmpty() {
 		v.joinGroup()
+	} else if v.recovery != nil && len(v.listAwaitedVoters()) == 0 {
+		v.formGroup(v.options.ListSeeds())
 	}
 	return v.recovery == nil
 }
@@ -45,8 +48,9 @@ func (v *Voter) tickRecovery() {
 	v.finishRecoveryIfComplete()
 }
 
+// requestRecord asks again while every answer has been empty, because the peers may form a group later.
 func (v *Voter) requestRecord(peer shardmap.NodeID) {
-	if !v.hasRecordOf(peer) {
+	if peer != v.options.Self && (!v.recovery.answered[peer] || v.recovery.record.isEmpty()) {
 		v.sendMessage(peer, kindRecordRequest, nil)
 	}
 }
@@ -84,14 +88,19 @@ func (v *Voter) finishRecoveryIfComplete() {
 	if len(v.listAwaitedVoters()) > 0 {
 		return
 	}
-	if v.recovery.record.isEmpty() {
-		seeds := v.options.ListSeeds()
-		if !slices.Contains(seeds, v.options.Self) {
-			return
-		}
-		v.recovery.record = record{term: 1, log: log{appliedIndex: 1, appliedTerm: 1, applied: value{voters: seeds, targetVoters: seeds}}}
+	if !v.recovery.record.isEmpty() {
+		v.joinGroup()
+	} else if slices.Equal(v.options.ListSeeds(), v.options.Founders) {
+		// Other seeds show that a group exists, and that the empty records are out of date.
+		v.formGroup(v.options.Founders)
 	}
-	v.joinGroup()
+}
+
+func (v *Voter) formGroup(voters []shardmap.NodeID) {
+	if slices.Contains(voters, v.options.Self) {
+		v.recovery.record = record{term: 1, log: log{appliedIndex: 1, appliedTerm: 1, applied: value{voters: voters, targetVoters: voters}}}
+		v.joinGroup()
+	}
 }
 
 func (v *Voter) joinGroup() {

@@ -113,7 +113,7 @@ func (s *simulation) repairAll() {
 
 func (s *simulation) restartNode(node *simulatedNode) {
 	node.committed = nil
-	node.voter = must(New(Options{Self: node.id, Record: node.records[len(node.records)-1], ListSeeds: func() []shardmap.NodeID { return node.seeds }, Random: s.random}))
+	node.voter = must(New(Options{Self: node.id, Record: node.records[len(node.records)-1], ListSeeds: func() []shardmap.NodeID { return node.seeds }, Founders: testVoters, Random: s.random}))
 }
 
 func (s *simulation) injectFault() {
@@ -269,6 +269,14 @@ func TestSimulation(t *testing.T) {
 		}
 	}
 	t.Logf("%d seeds: %v", *seedCount, counts)
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{263, 730, 1070, 2721, 35806, 39622, 48761, 49390, 49889, 53281, 58132, 60900} {
+		if _, err := runSimulation(seed, map[string]int{}); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestSimulationReplaysExactlyAndCoversEachFault(t *testing.T) {

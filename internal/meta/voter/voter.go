@@ -21,9 +21,10 @@ type Options struct {
 	Self shardmap.NodeID
 	// Record is the last Output.Record on disk, or nil.
 	Record []byte
-	// ListSeeds returns the sorted voters according to a source outside Raft. They are asked
-	// during recovery, and form a new group if all their disks are empty.
+	// ListSeeds returns the sorted voters according to a source outside Raft. Recovery asks them.
 	ListSeeds func() []shardmap.NodeID
+	// Founders are the sorted voters of a new cluster. They form a group if all their disks are empty.
+	Founders []shardmap.NodeID
 	// Random must give different values in each incarnation of the node.
 	Random *rand.Rand
 }
