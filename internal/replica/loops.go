@@ -31,7 +31,7 @@ func (n *Node) runTicks() {
 		n.update(func(now time.Duration) {
 			n.machine.Tick(now)
 			n.pacer.endInterval(n.machine.TakeDeferredCount())
-			n.clockCorrection.Store(int64(n.machine.ClockCorrection()))
+			n.publishClock()
 		})
 	}
 }

@@ -48,7 +48,7 @@ func newMetrics(n *Node) *metrics {
 		gauge("serving_shards", "Shards in service.", func() float64 { return float64(n.Coverage().Serving.Len()) }),
 		gauge("stale_shards", "Shards in service that are not proven current.", func() float64 { return float64(n.Coverage().Stale.Len()) }),
 		gauge("max_lag_seconds", "Age of the oldest freshness proof.", func() float64 { return n.Coverage().MaxLag.Seconds() }),
-		gauge("clock_correction_seconds", "What the peers' clocks add to this node's wall clock.", func() float64 { return time.Duration(n.clockCorrection.Load()).Seconds() }),
+		gauge("clock_correction_seconds", "What the peers' clocks add to this node's wall clock.", func() float64 { return n.Now().Sub(n.options.Now()).Round(time.Second).Seconds() }),
 	}
 	if m.registry != nil {
 		m.registry.MustRegister(m.collectors...)

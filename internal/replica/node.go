@@ -72,9 +72,9 @@ type Node struct {
 	pacer     pacer
 	uploads   uploads
 	freshness atomic.Pointer[replication.Freshness]
-	// clockCorrection is the time.Duration to add to the wall clock, as voted by the peers.
-	clockCorrection atomic.Int64
-	truncateBefore  atomic.Uint64 // A wal.Location.
+	// correctedStart is startedAt on the corrected wall clock, in Unix nanoseconds, or 0 before the first tick.
+	correctedStart atomic.Int64
+	truncateBefore atomic.Uint64 // A wal.Location.
 
 	lanes            [2]*lane // Indexed by replication.Lane.
 	truncationSignal chan struct{}
@@ -184,6 +184,7 @@ func (n *Node) update(input func(now time.Duration)) bool {
 
 func (n *Node) performActions(actions *replication.Actions) {
 	if actions.Freshness != nil {
+		n.publishClock() // A node that started with a wrong clock can enter service before its next tick.
 		n.freshness.Store(actions.Freshness)
 	}
 	for _, message := range actions.Messages {
@@ -258,7 +259,19 @@ func (n *Node) Failed() <-chan error { return n.failed }
 func (n *Node) Store() *store.Store { return n.store }
 
 // Now returns the wall clock, corrected if the peers' clocks show it to be wrong.
-func (n *Node) Now() time.Time { return n.options.Now().Add(time.Duration(n.clockCorrection.Load())) }
+// Between ticks it follows the monotonic clock, so a jump of the wall clock is outvoted before it shows.
+func (n *Node) Now() time.Time {
+	if start := n.correctedStart.Load(); start != 0 {
+		return time.Unix(0, start).Add(time.Since(n.startedAt))
+	}
+	return n.options.Now()
+}
+
+// publishClock updates Now. The caller holds the mutex of the machine.
+func (n *Node) publishClock() {
+	now := time.Since(n.startedAt)
+	n.correctedStart.Store(n.machine.CorrectedTime(now).Add(-now).UnixNano())
+}
 
 // Coverage returns the shards that the node can serve now. It takes no lock.
 func (n *Node) Coverage() stream.Coverage {

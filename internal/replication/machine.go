@@ -193,8 +193,7 @@ func (m *Machine) Status() storageapi.ReplicationStatus {
 	return status
 }
 
-// ClockCorrection returns what to add to the wall clock. It is 0 unless the peers outvote that clock.
-func (m *Machine) ClockCorrection() time.Duration {
-	wall := m.options.WallClock()
-	return m.clock.Physical(m.now, wall).Sub(wall)
+// CorrectedTime returns the wall clock, or the median clock if the peers outvote it.
+func (m *Machine) CorrectedTime(now time.Duration) time.Time {
+	return m.clock.Physical(now, m.options.WallClock())
 }

@@ -61,6 +61,10 @@ func jumpClock(d *driver) {
 	d.setClock(d.pickNode(anyRegion, roleRouter).ID, offset, expectCurrent())
 	d.sleepBetween(2.5, 3.5)
 	id := d.pickNode(anyRegion, roleStorage).ID
+	for range 20 { // Only the reads just after a jump show whether it is outvoted at once.
+		d.setClock(id, traffic.PickElement(d.random, []time.Duration{offset, -offset, 0}), expectCurrent())
+		d.sleepBetween(0.1, 0.3)
+	}
 	for _, next := range []time.Duration{offset, -offset} {
 		d.setClock(id, next, expectCurrent())
 		d.sleepBetween(3, 6)
