@@ -43,7 +43,9 @@ func AppendKeys(buffer []byte, keys []uint64) KeyList {
 func (l KeyList) Len() int { return len(l) / 8 }
 
 // At returns the key at index.
-func (l KeyList) At(index int) uint64 { return binary.LittleEndian.Uint64(l[8*index : 8*index+8 : 8*index+8]) }
+func (l KeyList) At(index int) uint64 {
+	return binary.LittleEndian.Uint64(l[8*index : 8*index+8 : 8*index+8])
+}
 
 // Search returns the index of the first key that is not less than key, and whether it equals key.
 func (l KeyList) Search(key uint64) (index int, found bool) {
