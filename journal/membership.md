@@ -32,3 +32,16 @@ The starting design has a survivor seal its pair with a long-dead partner. Here 
 A region without room keeps the pair until an operator replaces the node.
 
 "Room" is a ratio of shard counts, not measured memory. Dead nodes count toward the planned size, so rebuilds cannot cascade.
+
+## Under the standard workload
+
+One run each of `feeddb bench --items 1000000 --rate 10000 --scenario NAME` on a 32-core machine, with 50 ms deadlines. Neither
+had a wrong answer or an unacknowledged op.
+
+| Scenario | Duration | Good answers | p99 |
+| --- | --- | --- | --- |
+| `add-drain` | 7 s | 69,099 of 69,099 | 9.4 ms |
+| `rolling-restart` of 9 storage nodes | 28 s | 278,386 of 279,181: 426 degraded, 80 late, 59 failed, and a blank feed or more | 38.7 ms |
+
+The rolling restart misses its target of no degraded or failed answer. During that run the virtual CPUs waited 266 s for the host,
+against 28 s in the other, so the cause is not established. With 10 s deadlines, the end-to-end test sees no such answer.

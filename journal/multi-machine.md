@@ -9,3 +9,43 @@
 3. Does the standard workload pass its gates on a deployment made by `feeddb init`, with TLS, over delayed links?
 
 The smallest cluster that answers them has two servers in each of three regions, a spare and a client.
+
+## Set-up
+
+Seven 2-core virtual machines ran a router and a storage node each, from the output of `feeddb init`, at commit 9a4097b. A 4-core
+one was the client. Traffic went through tunnels that use the machines' own cores and add about 2 ms, and the machines' speeds
+vary. Each figure is from one run.
+
+## Faults
+
+`feeddb verify --url` recorded 135 s with these faults. Power loss dropped every write that had not been synced.
+
+| From | Fault |
+| --- | --- |
+| 8 s | Power loss on the schema leader, for 6 s |
+| 26 s | Power loss on all servers, for 4 s |
+| 46 s | Region c's system clocks jump 500 ms ahead |
+| 48 s | Region c is cut off for 32 s. It loses power after 14 s, and restarts while cut off |
+| 96 s | A voter's machine is destroyed. 10 s later `feeddb node replace` moves its 128 shards and its vote to the spare, in 7.0 s |
+
+The history has 29,934 acknowledged ops, 1,615 with an unknown outcome, 18,065 reads and 183 accepted schema changes. No check found a
+violation. The verifier does not know external faults, so it did not check that only the right shards were named missing or stale,
+nor how soon the replicas agreed after the heal.
+
+## Standard workload
+
+`feeddb bench --url --items 200000 --rate 2000 --duration 20s`. Both runs used 2.8 of the 12 server cores, had no wrong answer, and
+ended with equal digests and exact counters.
+
+| Network | Good answers | Late | Query p99 | Write p99 by region (limit) |
+| --- | --- | --- | --- | --- |
+| `near` | 99.93% | 10, up to 70 ms | 20.8 ms | 58, 42, 52 ms (32, 32, 42) |
+| `far` | 99.58%; 125 refused, 1 blank | 3, up to 68 ms | 27.1 ms | 99, 100, 148 ms (95, 95, 108) |
+
+Both miss the gates on late answers and write latency, and `far` also those on good answers and blank feeds. All 13 late answers
+were late in transit or in the load generator, not in the router. The refusals are suspect: a router shed load while the servers
+were on average three-quarters idle, probably because it took network delay for congestion. That was not investigated.
+
+## Not run
+
+Capacity was not measured across machines, because the tunnels take CPU from the nodes. No question needed 1,000 machines.

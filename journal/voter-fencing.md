@@ -13,10 +13,10 @@ duplicated messages, crashes around the disk write, power loss on all nodes, rol
 
 | Rule after a start | Result |
 | --- | --- |
-| Fence only an empty disk | A fork, a lost value or two leaders in 34 of 100 seeds |
-| Merge the state of a majority | The same in 22 of 100 seeds: the voter left out is the one that shared the forgotten quorum |
+| Fence only an empty disk | A fork, a lost value or two leaders in 25 of 100 seeds |
+| Merge the state of a majority | The same in 21 of 100 seeds: the voter left out is the one that shared the forgotten quorum |
 | Wait for a leader to catch the voter up | Not built. After power loss on all voters nobody may vote, so no leader ever appears |
-| Merge the state of all other voters, which answer even while fenced | No violation, and progress after the faults end, in SEEDCOUNT seeds |
+| Merge the state of all other voters, which answer even while fenced | No violation, and progress after the faults end, in 200,000 seeds, after the fixes below |
 
 The first two remain as planted bugs in the tests.
 
@@ -31,6 +31,19 @@ another node after the rebuild timeout, and an operator who knows that the disk 
 - A recovered voter does not know whom it voted for, so it records a vote for itself in the highest term that it has seen.
 - etcd's Raft draws election timeouts from `crypto/rand`, so a seed would not replay. Only leaders tick the library; a seeded timer
   outside it calls `Campaign` and `ForgetLeader`.
+
+## What only many seeds found
+
+The first version passed 3,000 seeds. Of 100,000, 18 failed. The four that were traced had two causes, both in changes of voters:
+
+- A joining node held "my disk is empty" answers from before the group was formed. When it was later listed as a voter, it formed a
+  second group. Now only the cluster's first voters form a group by themselves.
+- The library lets a voter take part in elections until its removal is applied, but recovery does not wait for a removed voter. A
+  term known only to it and to a rolled-back voter got a second leader. Elections now follow the newest configuration in the log.
+
+That fix stalled 978 of 200,000 seeds: after two quick changes, one of the two remaining voters did not yet know that it was one.
+A voter is now removed only once the others have the whole log. The last stalls came from a joining node that never asked again
+after empty answers.
 
 ## Whole states as log entries
 
