@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -99,7 +101,7 @@ func (m *Machine) planFullFetches(replica *replica, rotation int) {
 		if stream.appended >= stream.overdue || stream.isFetching {
 			continue
 		}
-		if source := m.chooseSource(stream, rotation); source != nil {
+		if source := m.chooseSource(stream); source != nil {
 			m.addToFetch(source, stream, LaneBulk)
 		} else if m.requestSnapshot(stream, rotation) {
 			return
@@ -108,9 +110,9 @@ func (m *Machine) planFullFetches(replica *replica, rotation int) {
 }
 
 // chooseSource returns the reachable member whose log holds most of the overdue entries.
-// Among equals it prefers a full replica, and rotation spreads the shards over those.
-func (m *Machine) chooseSource(stream *streamState, rotation int) *link {
-	candidates, bestScore := make([]*link, 0, 8), uint64(0)
+// Among equals it prefers a full replica, then the least loaded, then the nearest.
+func (m *Machine) chooseSource(stream *streamState) (best *link) {
+	var bestScore uint64
 	for index, link := range stream.replica.links {
 		remote := stream.remotes[index]
 		if remote.base > stream.appended || remote.committed <= stream.appended || !m.isReachable(link.peer) {
@@ -120,14 +122,27 @@ func (m *Machine) chooseSource(stream *streamState, rotation int) *link {
 		if link.isFull() {
 			score++
 		}
-		if score > bestScore {
-			candidates, bestScore = candidates[:0], score
-		}
-		if score == bestScore {
-			candidates = append(candidates, link)
+		if best == nil || score > bestScore || score == bestScore && compareSources(link.peer, best.peer) < 0 {
+			best, bestScore = link, score
 		}
 	}
-	return pickLink(candidates, rotation)
+	return best
+}
+
+func compareSources(a, b *peer) int {
+	return cmp.Or(cmp.Compare(a.getFetchLoad(), b.getFetchLoad()), cmp.Compare(a.roundTrip, b.roundTrip))
+}
+
+// getFetchLoad counts the streams in the fetch being planned. A fetch in flight accepts no more.
+func (p *peer) getFetchLoad() int {
+	switch fetch := p.fetches[shardmap.KindFull]; {
+	case fetch == nil:
+		return 0
+	case fetch.Body != nil:
+		return math.MaxInt
+	default:
+		return len(fetch.streams)
+	}
 }
 
 func pickLink(candidates []*link, rotation int) *link {
