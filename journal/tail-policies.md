@@ -59,3 +59,18 @@ would answer 429 instead of naming the missing shards. Several connections to ea
 With the load generator on the same cores, overload misses its target. On 32 cores, 60,000 queries/s offered gave 36,000 good a second,
 more than the 30,000 that passed before it, but 14% of answers were late. On two cores, 3,000 offered gave 370 good a
 second against 1,500. Nearly all of that lateness arose outside the router's timer, in the generator or before the handler started.
+
+With the generator on its own cores (100,000 items), the rate of good answers holds, but some answers are still late or blank:
+
+| Server cores | Offered a second | Good a second | With `no_admission` | Late, blank at the higher rate |
+|---|---|---|---|---|
+| 12 | 22,000, then 44,000 | 19,600, then 19,400 | 12,400, then 516 | 0.3%, 0.07% |
+| 2 | 2,500, then 5,000 | 1,560, then 1,810 | 1,110, then 54 | 1.6%, 0.2% |
+
+## Open problems
+
+- With 1% of calls stalled at fan-out 64 and 500 queries/s, real processes gave 99.3% complete answers (53.2% with
+  `no_hedging`), short of 99.9%. The host withheld about one core during that run; the cause was not traced.
+- While the host withheld three to four cores, routers refused up to 85% of queries, and 25% in the `expensive-queries`
+  scenario. Admission cannot tell such pauses from a queue, and may refuse more than it needs to.
+- Blank answers after a router's pause fell to 41 with the lower restart limit, not to none.
