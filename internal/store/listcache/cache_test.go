@@ -70,3 +70,16 @@ func TestEvictionBoundsSizeAndKeepsBusyEntity(t *testing.T) {
 		t.Errorf("size = %d bytes, expected a little under %d", size, limitBytes)
 	}
 }
+
+func TestUnreadListDoesNotAccumulateExpiredElements(t *testing.T) {
+	const ttl = 100 * time.Millisecond
+	cache := New(1 << 30)
+	cache.Insert(0, crdt.KeyHash{}, 0, crdt.Summary{Validity: crdt.UnboundedInterval()}, ttl, nil)
+	for now := int64(1); now < 10_000; now++ {
+		element := crdt.NewElement(fmt.Append(nil, now), crdt.Stamp{Timestamp: hlc.FromTime(time.UnixMilli(now))}, false)
+		cache.Update(crdt.KeyHash{}, []Write{{Element: element, TTL: ttl}})
+	}
+	if size := cache.Statistics().SizeBytes; size > 4096 {
+		t.Errorf("size = %d bytes, expected at most 4096 for 100 unexpired elements", size)
+	}
+}

@@ -38,14 +38,15 @@ type list struct {
 
 func (l *list) sizeBytes() int { return listOverheadBytes + cap(l.Keys) + changeSize*cap(l.changes) }
 
-// recordWrite adds a write. It returns false if only the stored set can tell whether the write wins.
+// recordWrite adds a write. It returns false if only the stored set can tell whether the write wins,
+// or if an element has expired: the next read would reload the list, and until then it would only grow.
 func (l *list) recordWrite(element *crdt.Element, ttl time.Duration) bool {
 	lastOpposite := l.LastAdd
 	if !element.Removed {
 		lastOpposite = l.LastRemove
 		l.Validity.End = min(l.Validity.End, element.Expiry(ttl))
 	}
-	if element.Stamp.Timestamp <= lastOpposite {
+	if element.Stamp.Timestamp <= lastOpposite || element.Stamp.Timestamp.UnixMilli() >= l.Validity.End {
 		return false
 	}
 	l.changes = append(l.changes, change{element.Fingerprint, element.Stamp, element.Removed})
