@@ -37,7 +37,8 @@ bug, which then took 100,000 seeds and the 30 s convergence check to diagnose.
 
 With membership changes in every seed, 1,500 seeds pass under the narrow exemption. They also pass with no exemption, so the limit
 is derived from the protocol and has not been reproduced. The manual had required two old disks for it. One is enough if the
-other member never learned of the removal, and the manual now says so.
+other member never learned of the removal, and the manual now says so. A scripted run later reproduced the loss, and a
+[handoff](handoff.md) fixed it.
 
 ## Structure
 

@@ -11,7 +11,7 @@ below were argued and then simulated; the rejected options were not built.
 | Probe each peer, with a request and a reply | Every message echoes the receiver's newest time | The same proof with no extra messages. The echo also orders a peer's incarnations, whose ids are random |
 | One freshness target for each peer | A queue of ten | With one, a replica that is steadily L behind shows a lag of up to 2L, and is named stale at 2.5 s |
 | A sealed pair leaves the map | Coverage of all other pairs restarts too | Otherwise coverage from before the seal proves a false "current" (see [simulation.md](simulation.md)) |
-| A seal is durable | It is as durable as the member's copy of the map | If both members of a removed pair return from older disks, cut off together, nothing can tell them. This is a documented limit |
+| A seal is durable | It is as durable as the member's copy of the map | If both members of a removed pair return from older disks, cut off together, nothing can tell them. They [hand off](handoff.md) what they acknowledge |
 | Reclaim below every full replica's `reject_before` | Below every member's, after two rounds of catching up with all | An origin pushes before its own fsync, so after a crash a log replica may hold the only copy of an old op |
 | A peer ships a schema before the entries that need it | The receiver holds any message from a newer catalog or map, and fetches that | One rule also fences seals and new pairs |
 | Coalesce closed segments during a split | Plain entries, grouped by stream | One kind of log and one apply path. This misses the merge target, as the starting design predicted (see [merge-transfer.md](merge-transfer.md)) |

@@ -89,6 +89,15 @@ func (n *Node) fetchRuns(fetch *replication.Fetch, buffers *fetchBuffers) ([]rep
 	return replication.DecodeRuns(nil, buffers.plain)
 }
 
+// readLog stops the node if the log is corrupt.
+func (n *Node) readLog(plan *replication.ReadPlan) ([]replication.Run, error) {
+	runs, err := n.storage.Read(plan)
+	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); isCorrupt {
+		n.fail(err)
+	}
+	return runs, err
+}
+
 func (n *Node) handleFetch(request *transport.Request) { n.serveInBackground(request, n.serveFetch) }
 
 func (n *Node) serveFetch(request *transport.Request) error {
@@ -100,10 +109,7 @@ func (n *Node) serveFetch(request *transport.Request) error {
 	buffers := fetchBufferPool.Get().(*fetchBuffers)
 	defer fetchBufferPool.Put(buffers)
 	buffers.collected = plan.Reserve(buffers.collected)
-	runs, err := n.storage.Read(plan)
-	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); isCorrupt {
-		n.fail(err)
-	}
+	runs, err := n.readLog(plan)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ const (
 	methodMessage  = 32
 	methodFetch    = 33
 	methodSnapshot = 34
+	methodHandoff  = 35
 )
 
 // DefaultRetryWindow is the default of Options.RetryWindow.
@@ -115,6 +116,7 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(methodMessage, n.handleMessage)
 	options.Transport.Handle(methodFetch, n.handleFetch)
 	options.Transport.Handle(methodSnapshot, n.handleSnapshot)
+	options.Transport.Handle(methodHandoff, n.handleHandoff)
 	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
 	for _, lane := range n.lanes {
 		n.goroutines.Go(lane.runLogStage)
@@ -196,6 +198,9 @@ func (n *Node) performActions(actions *replication.Actions) {
 	}
 	for _, fetch := range actions.Fetches {
 		n.goroutines.Go(func() { n.runFetch(fetch) })
+	}
+	for _, handoff := range actions.Handoffs {
+		n.goroutines.Go(func() { n.runHandoff(handoff) })
 	}
 	for _, snapshot := range actions.Downloads {
 		n.goroutines.Go(func() { n.runDownload(snapshot) })

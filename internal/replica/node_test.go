@@ -16,8 +16,10 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
 const entityCount = 40
@@ -87,6 +89,28 @@ func TestNodeCatchesUpAfterRestartCorruptionAndDiskLoss(t *testing.T) {
 	c.startNode(2, Options{})
 	c.write(2, resent)
 	c.checkViews(4)
+}
+
+func TestRejoiningNodeHandsOffItsEarlierReplica(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.write(0, c.newViews())
+	c.checkViews(1)
+	c.stopNode(2)
+	c.write(0, c.newViews())
+	c.stopNode(0)
+	c.stopNode(1)
+	// Only the replica that node 0 must drop holds the second write.
+	assertion.RequireNoError(c, os.RemoveAll(c.getDirectory(1)))
+	rejoined, layout := *c.state.Map, c.state.Map.Shards[0]
+	layout.Epoch, layout.Joins = 3, []shardmap.Join{{Member: shardmap.Member{Node: "a"}, Epoch: 3}}
+	rejoined.Epoch, rejoined.Shards = 3, []shardmap.Replicas{layout}
+	c.state = &meta.State{Version: 3, Catalog: testCatalog, Map: &rejoined}
+	for index := range c.nodes {
+		c.startNode(index, Options{})
+	}
+	c.waitUntil("node 0 serves the shard again", func() bool { return !c.nodes[0].Coverage().Serving.IsEmpty() })
+	c.checkViews(2)
 }
 
 func TestFailedFsyncStopsTheNodeWithoutAcknowledging(t *testing.T) {

@@ -163,7 +163,7 @@ func (m *Machine) TakeBatch(laneID Lane) *Batch {
 func (m *Machine) collectTasks(batch *Batch) {
 	for _, replica := range m.replicas {
 		switch {
-		case replica.canAppend() || replica.isInBatch || replica.hasUnapplied():
+		case replica.canAppend() || replica.isInBatch || replica.isHandingOff || replica.hasUnapplied():
 		case replica.isDropping:
 			replica.isInBatch = true
 			batch.dropped = append(batch.dropped, replica)

@@ -67,9 +67,14 @@ func (m *Machine) reconcileReplicas() {
 	m.publishFreshness()
 }
 
-// isInMap is false for a replica of an earlier membership, and for recovered data that no log record describes.
+// wasMember is false for recovered data that no log record describes.
+func (m *Machine) wasMember(replica *replica) bool {
+	return int(replica.slot.shard()) < len(m.shardMap.Shards) && (replica.pairs != nil || replica.isLogged)
+}
+
+// isInMap is false for a replica of an earlier membership.
 func (m *Machine) isInMap(replica *replica) bool {
-	if int(replica.slot.shard()) >= len(m.shardMap.Shards) || replica.pairs == nil && !replica.isLogged {
+	if !m.wasMember(replica) {
 		return false
 	}
 	layout, member := m.shardMap.Shards[replica.slot.shard()], m.getMember(replica)
@@ -162,10 +167,11 @@ func (m *Machine) indexLinks() {
 	})
 }
 
-// dropReplica stops a replica. The bulk lane removes its state once its entries are applied.
+// dropReplica stops a replica. The bulk lane removes its state once its entries are applied and handed off.
 // The drop needs no log record: after a crash, the shard map causes it again.
 func (m *Machine) dropReplica(replica *replica) {
 	replica.isDropping, replica.isServing, replica.seals = true, false, nil
+	replica.isHandingOff = m.wasMember(replica) && !replica.isLogCovered(nil)
 	m.setLinks(replica, nil)
 	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !replica.isInBatch {
 		m.discardSnapshot(snapshot)

@@ -69,6 +69,8 @@ type Actions struct {
 	Writes []*Write
 	// Fetches are calls to a peer's PlanRead. Each ends with FinishFetch.
 	Fetches []*Fetch
+	// Handoffs are calls to a node's ReceiveHandoff. Each ends with FinishHandoff.
+	Handoffs []*Handoff
 	// Downloads are snapshots to copy from a peer. Each ends with FinishDownload.
 	Downloads []*Snapshot
 	// Discards are downloaded snapshots that will not be installed.
@@ -132,6 +134,9 @@ func (m *Machine) Tick(now time.Duration) {
 		m.tickPeer(peer)
 	}
 	for _, replica := range m.replicas {
+		if replica.isHandingOff {
+			m.advanceHandoff(replica)
+		}
 		if replica.isDropping {
 			continue
 		}

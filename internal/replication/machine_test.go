@@ -50,13 +50,19 @@ func (n *twoNodes) runTicks(count int) {
 					machine.FinishBatch(n.now, batch)
 				}
 			}
+			var handoffs []*Handoff
 			machine.Drain(n.now, func(actions *Actions) {
+				handoffs = actions.Handoffs
 				for _, message := range actions.Messages {
 					if n.machines[1-index].Receive(n.now, machine.options.Self, message.Body) == nil && index == 0 {
 						n.messages = append(n.messages, bytes.Clone(message.Body))
 					}
 				}
 			})
+			for _, handoff := range handoffs { // The other machine answers for every full replica.
+				reply, _, _ := n.machines[1-index].ReceiveHandoff(machine.options.Self, handoff.Encode(nil))
+				machine.FinishHandoff(n.now, handoff, reply)
+			}
 		}
 	}
 }
@@ -69,6 +75,11 @@ func TestNodeRejoinsWhileItsPeerMissesTheMapInBetween(t *testing.T) {
 	rejoined := shardmap.Replicas{Full: []shardmap.NodeID{"a", "b"}, Epoch: 3, Joins: []shardmap.Join{{Member: shardmap.Member{Node: "a"}, Epoch: 3}}}
 	for _, machine := range nodes.machines {
 		machine.Configure(&shardmap.Map{Epoch: 3, Shards: []shardmap.Replicas{rejoined}}, 0)
+	}
+	for range 10 {
+		if nodes.machines[0].replicas[0].isDropping {
+			nodes.runTicks(1)
+		}
 	}
 	if !nodes.machines[0].Progress().Unsynchronized {
 		t.Error("node a vouches for the data of its earlier membership")
@@ -90,6 +101,17 @@ func FuzzReceive(f *testing.F) {
 		err := receiver.Receive(nodes.now, "a", body)
 		if nodes.runTicks(3); err != nil && receiver.Status().AppliedEntries != 2 {
 			t.Errorf("a message that failed with %v was applied", err)
+		}
+	})
+}
+
+func FuzzReceiveHandoff(f *testing.F) {
+	f.Add(AppendRuns([]byte{wireVersion, 1, 0, 0}, []Run{{count: 1, data: appendEntry(nil, 1, []byte("payload"))}}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		nodes := startTwoNodes(t)
+		_, _, err := nodes.machines[1].ReceiveHandoff("c", body)
+		if nodes.runTicks(3); err != nil && nodes.machines[1].Status().AppliedEntries != 2 {
+			t.Errorf("a handoff that failed with %v was applied", err)
 		}
 	})
 }

@@ -44,6 +44,7 @@ type replica struct {
 	isInitialized bool
 	isServing     bool
 	isDropping    bool
+	isHandingOff  bool // The drop waits until two active full replicas hold the log's entries.
 	isInBatch     bool // An unfinished batch drops the replica or installs its snapshot.
 	// isMapConfirmed is set once some replica has proved itself current, since this process
 	// started, under a shard map no newer than this node's. The map was then not rolled back.
@@ -55,6 +56,8 @@ type replica struct {
 	fallback fallbackState
 	reclaim  reclaimState
 	snapshot *Snapshot
+
+	handoffTargets []*handoffTarget
 }
 
 func (r *replica) isFull() bool { return r.slot.kind() == shardmap.KindFull }

@@ -33,6 +33,9 @@ func (m *Machine) FinishCheckpoint() {
 // to install a snapshot, and two replicas that each lack the other's truncated entries could never merge.
 func (s *streamState) getDisposable() uint64 {
 	replica := s.replica
+	if replica.isHandingOff {
+		return s.floor
+	}
 	if !replica.isFull() {
 		return max(s.floor, s.getReplicated())
 	}

@@ -55,8 +55,8 @@ type RetiredPair struct {
 	Epoch uint64 `json:"epoch"`
 }
 
-// Join records the map epoch at which a member was added. A node discards data that it
-// holds from an earlier membership of the same shard.
+// Join records the map epoch at which a member was added. A node hands off and then discards
+// data that it holds from an earlier membership of the same shard.
 type Join struct {
 	Member Member `json:"member"`
 	Epoch  uint64 `json:"epoch"`

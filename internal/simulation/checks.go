@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/membership/planner"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/stream"
 )
 
@@ -53,9 +54,22 @@ func (p *process) checkAcknowledgement(op *op, token hlc.Timestamp) {
 	if !slices.ContainsFunc(op.copies, func(entry stream.Entry) bool { return entry.Timestamp <= token }) {
 		w.failf("token order", "%s returns token %x, below every copy of op %d", p.ID, token, op.index)
 	}
-	if w.history.token = max(w.history.token, token); op.acknowledgedAt == 0 {
-		op.acknowledgedAt, w.history.acknowledged[id] = w.now, append(w.history.acknowledged[id], op)
+	if w.history.token = max(w.history.token, token); op.acknowledgedAt != 0 {
+		return
 	}
+	if op.acknowledgedAt = w.now; p.isInReactivatedPair(id) {
+		w.record("acknowledged by a removed pair", p.ID, "op", op.index)
+		w.history.unprovable = append(w.history.unprovable, op)
+	} else {
+		w.history.acknowledged[id] = append(w.history.acknowledged[id], op)
+	}
+}
+
+// isInReactivatedPair reports whether, after a rollback of a shard map, the process acknowledges through a pair that is no longer active.
+func (p *process) isInReactivatedPair(id shard.ID) bool {
+	return p.world.hasReactivatedPair && slices.ContainsFunc(p.disk.metadata.shardMap.Shards[id].ActivePairs(), func(pair shardmap.Pair) bool {
+		return pair.Contains(shardmap.Member{Node: p.ID}) && !slices.Contains(p.world.controller.shardMap.Shards[id].ActivePairs(), pair)
+	})
 }
 
 // findUnapplied returns an op of a shard that was acknowledged before a time and that the process lacks, or nil.
@@ -165,6 +179,12 @@ func (w *world) awaitConvergence() {
 			}
 		}
 	}
+	for _, op := range w.history.unprovable {
+		id := op.entity.shard
+		if p := w.findNode(w.controller.shardMap.Shards[id].Full[0]).process; !op.isIn(p.store.Applied(id)) {
+			w.failf("durability", "%s lacks op %d, which a removed pair acknowledged", p.ID, op.index)
+		}
+	}
 	for _, op := range w.history.ops {
 		if len(op.copies) > op.admittedCount {
 			w.failf("refusal", "op %d has %d copies from %d admitted attempts", op.index, len(op.copies), op.admittedCount)
@@ -175,6 +195,11 @@ func (w *world) awaitConvergence() {
 func (w *world) findDisagreement() error {
 	if !planner.IsSettled(w.controller.shardMap) {
 		return fmt.Errorf("the shard map of epoch %d is not settled: reports %+v", w.controller.shardMap.Epoch, w.controller.reports)
+	}
+	for _, node := range w.nodes {
+		if node.disk.metadata.shardMap != w.controller.shardMap || node.process.machine.HasHandoffs() {
+			return fmt.Errorf("%s may hold a replica that the shard map of epoch %d lacks", node.ID, w.controller.shardMap.Epoch)
+		}
 	}
 	for index, layout := range w.controller.shardMap.Shards {
 		id, first := shard.ID(index), w.findNode(layout.Full[0]).process

@@ -149,7 +149,12 @@ func (w *world) damageDisk(node *node, outage time.Duration) {
 	case node.backup != nil && w.drawBool(0.6):
 		w.record("old disk", node.ID)
 		if w.canReactivatePair(node) {
-			node.backup.metadata = node.disk.metadata
+			if w.scenario.retryWindow > w.scenario.duration+convergenceTimeout {
+				w.record("reactivated pair", node.ID)
+				w.hasReactivatedPair = true
+			} else { // A handoff is guaranteed only within the retry window.
+				node.backup.metadata = node.disk.metadata
+			}
 		}
 		node.disk = node.backup
 	case len(names) > 0 && w.drawBool(0.5):
@@ -166,7 +171,7 @@ func (w *world) damageDisk(node *node, outage time.Duration) {
 }
 
 // canReactivatePair reports whether both members of a retired pair would consider it active if restored went back
-// to its backup's map. A seal lasts only as long as its member's copy of the map, so that is outside the guarantees.
+// to its backup's map.
 func (w *world) canReactivatePair(restored *node) bool {
 	oldMap := restored.backup.metadata.shardMap
 	if oldMap == nil {

@@ -27,6 +27,8 @@ type history struct {
 	entities     []*entity // entitiesPerShard for each shard in turn.
 	acknowledged [][]*op   // For each shard, in the order of their first acknowledgement.
 	token        hlc.Timestamp
+	// unprovable holds the ops that a removed pair may have acknowledged. They must be durable, but no proof can cover them.
+	unprovable []*op
 	// splitStart and splitEnd bound the latest split of a single-fault scenario.
 	splitStart, splitEnd time.Duration
 }

@@ -220,6 +220,9 @@ func (p *process) performActions(actions *replication.Actions) {
 	for _, fetch := range actions.Fetches {
 		p.startFetch(fetch)
 	}
+	for _, handoff := range actions.Handoffs {
+		p.startHandoff(handoff)
+	}
 	for _, snapshot := range actions.Downloads {
 		p.startDownload(snapshot)
 	}
@@ -258,6 +261,29 @@ func (p *process) startFetch(fetch *replication.Fetch) {
 		}
 		p.world.record([...]string{"log replica fetch", "backlog fetch"}[fetch.Lane], p.ID, "from", fetch.From, len(runs), "runs")
 		p.machine.FinishFetch(p.getUptime(), fetch, runs)
+	})
+}
+
+func (p *process) startHandoff(handoff *replication.Handoff) {
+	runs, err := p.storage.Read(&handoff.Plan)
+	if err != nil {
+		p.world.failf("storage", "%s: %v", p.ID, err)
+	}
+	body := handoff.Encode(runs)
+	serve := func(server *process) []byte {
+		reply, expiredCount, err := server.machine.ReceiveHandoff(p.ID, body)
+		if err != nil && !errors.Is(err, replication.ErrShardUnavailable) {
+			p.world.failf("protocol", "%s: %v", server.ID, err)
+		}
+		if expiredCount > 0 {
+			p.world.record("expired handoff", p.ID, "to", server.ID)
+		} else if len(runs) > 0 {
+			p.world.record("handoff", p.ID, "to", server.ID, len(runs), "runs")
+		}
+		return reply
+	}
+	call(p, p.world.findNode(handoff.To), replication.HandoffTimeout, serve, func(reply []byte) {
+		p.machine.FinishHandoff(p.getUptime(), handoff, reply)
 	})
 }
 

@@ -56,6 +56,10 @@ func (w *world) createCluster() {
 		panic(err)
 	}
 	w.scenario.wrongClockNode = drawFrom(w, w.nodes...)
+	w.startCluster(firstMap)
+}
+
+func (w *world) startCluster(firstMap *shardmap.Map) {
 	w.createNetwork()
 	w.history.create(w.scenario.shardCount)
 	w.startController(firstMap)

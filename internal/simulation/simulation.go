@@ -74,10 +74,24 @@ type world struct {
 	isHealed   bool
 	// recovering is the node whose disk lost data that it has not regained. The guarantees cover one at a time.
 	recovering *node
+	// hasReactivatedPair is set once an old disk has made both members of a retired pair consider it active.
+	hasReactivatedPair bool
 }
 
 // Run simulates the seed and returns the first violation. It describes the run on trace, unless that is nil.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	return runWorld(seed, trace, func(w *world) {
+		w.createCluster()
+		w.runUntil(startupDuration)
+		w.startWorkload()
+		w.startFaults()
+		w.runUntil(startupDuration + w.scenario.duration)
+		w.heal()
+		w.awaitConvergence()
+	})
+}
+
+func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result, err error) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
 	defer func() {
 		result = Result{Fingerprint: w.digest.Sum64(), Counts: w.counts}
@@ -89,13 +103,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, w.now, cause, debug.Stack())
 		}
 	}()
-	w.createCluster()
-	w.runUntil(startupDuration)
-	w.startWorkload()
-	w.startFaults()
-	w.runUntil(startupDuration + w.scenario.duration)
-	w.heal()
-	w.awaitConvergence()
+	script(w)
 	return result, nil
 }
 

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/transport"
+)
+
+func (n *Node) runHandoff(handoff *replication.Handoff) {
+	reply, err := n.sendHandoff(handoff)
+	if err != nil {
+		n.options.Logger.Debug("handoff failed", "peer", handoff.To, "error", err)
+	}
+	n.update(func(now time.Duration) { n.machine.FinishHandoff(now, handoff, reply) })
+}
+
+func (n *Node) sendHandoff(handoff *replication.Handoff) ([]byte, error) {
+	runs, err := n.readLog(&handoff.Plan)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, replication.HandoffTimeout)
+	defer cancel()
+	return n.options.Transport.Call(ctx, handoff.To, transport.ClassBulk, methodHandoff, handoff.Encode(runs))
+}
+
+func (n *Node) handleHandoff(request *transport.Request) {
+	var reply []byte
+	expiredCount, err := 0, errClosed
+	if n.update(func(time.Duration) { reply, expiredCount, err = n.machine.ReceiveHandoff(request.From, request.Body) }); err != nil {
+		request.ReplyError(err)
+		return
+	}
+	if expiredCount > 0 {
+		n.options.Logger.Warn("refused a removed replica's entries that are older than the retry window", "peer", request.From, "streams", expiredCount)
+	}
+	request.Reply(reply)
+}
