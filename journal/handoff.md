@@ -22,7 +22,8 @@ Streams have no gaps, so the entries after a refused one are lost too. Sending t
 
 An old disk now brings back its own shard map in every seed whose retry window outlasts the run, a third of them. Ops that a removed pair
 acknowledges are exempt from the freshness checks, but not from durability and convergence. Convergence also requires that every handoff has ended.
-Only one of 2,000 seeds reactivates a pair, and it acknowledges nothing, so the scripted test is the evidence for the fix.
+Only one of 2,000 seeds reactivates a pair, and it acknowledges nothing. With membership changes in every seed and the long
+window in two thirds, 3,000 more seeds pass, with 11 reactivations and 72 ops acknowledged after them under an outdated map.
 
 Seed 575 found a livelock in the first version. The sender forgot that a stream had expired at the next reply, so the handoff never
 ended and the node could not rejoin.
