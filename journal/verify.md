@@ -50,3 +50,27 @@ wrote "old" to 20 registers during the fault, then "new" until acknowledged, and
 
 The guess was wrong for storage nodes, which refuse a write that is 400 ms late, and right for routers. It is a documented limit.
 Closing it needs an expiry time from the client or kernel receive timestamps; neither was tried.
+
+## Defects found
+
+| Check | Cause | Fix |
+|---|---|---|
+| `lag_bound`, in `mixed` | A node that started behind a split reported its uptime plus 5 s as its lag. The simulation exempted that case | The lag is reported as unknown, and the exemption is gone |
+| `expiry`, once in 20 runs | Reads added the last tick's correction to the wall clock, so a jump showed for up to a tick | Reads follow the monotonic clock between ticks. With 20 more jumps in the scenario, four repetitions give 18 violations before and 0 after |
+| `false_stale`, with readers | A reader whose source was down kept answering some queries | It leaves service |
+| `false_missing`, in `split-one-way` | Inferred, not reproduced: a schema fetch from a silent peer delayed the one from the local router | One fetch for each source |
+| `write_availability`: `unknown` during a move | The origin was retired with the write in flight, and the router resent only increments | It also resends ops whose timestamps the origin has bounded |
+| `write_availability`: `not_ready` during a move | Inferred from the logs: router and replicas learn of a handover at different times, and a cut-off router has no other region to try | They exchange maps, and the router tries for 500 ms |
+
+No check was changed or loosened because it failed.
+
+## Runs
+
+| Commit | Machines | Runs | Result |
+|---|---|---|---|
+| 067ad90 | 32 cores | 20 at once | 11 passed. 9 lost a listening port to an outgoing connection, so picked ports are now below 16384 |
+| 7643cfe | 32 cores | 19 at once, with readers, `far` and repeated `mixed` | Saturated: about 12,000 pauses of the verifier in a run, and all failed `deadline`. Showed every defect above but `expiry` |
+| 9a4097b | 10 × 8 cores | 20 | 17 passed; 1 `expiry`, 2 `write_availability` |
+| a2e976a | 32 cores | 20, 10 at once | 19 passed. One answer took 61.6 ms inside the router, with no pause of the verifier; the cause is unknown |
+
+The router's 500 ms of retries, and resending several ops of one entity, came after the last of these.

@@ -21,6 +21,8 @@ type Op struct {
 	Fingerprint uint64 // Of the entity's id.
 	// Commutes is set if the op only increments, so that neither its order nor a late copy matters.
 	Commutes bool
+	// HasIdentity is set if a replica that has the op does not log it again.
+	HasIdentity bool
 }
 
 // Batch is a validated body of POST /v1/write.
@@ -133,6 +135,7 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		Payload:     p.payloads[start:],
 		Fingerprint: shard.Fingerprint(p.op.ID),
 		Commutes:    incrementCount > 0 && incrementCount == len(p.op.Changes),
+		HasIdentity: !p.op.Identity.IsZero(),
 	})
 }
 

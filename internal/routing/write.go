@@ -12,8 +12,13 @@ import (
 	"github.com/feeddb/feeddb/internal/storageapi"
 )
 
-// writeFailoverWindow is the age of a batch after which its failed ops are not sent to another replica.
-const writeFailoverWindow = 2 * time.Second
+const (
+	// writeFailoverWindow is the age of a batch after which its failed ops are not sent to another replica.
+	writeFailoverWindow = 2 * time.Second
+	// handoverWindow is the age of a batch up to which an op with no replica left to try is routed again. The old
+	// replica of a moving shard, the new one and the router each learn of the handover at a different time.
+	handoverWindow = 500 * time.Millisecond
+)
 
 // WriteCall asks one node to be the origin of some ops of a batch.
 type WriteCall struct {
@@ -48,6 +53,8 @@ type Write struct {
 	sentCount    int
 	pendingCount int
 	mayBeLogged  []bool // Indexed like ops: some attempt had an unknown outcome.
+	deferredOps  []int  // Indexes of the ops to route again at retryAt.
+	retryAt      time.Time
 	result       WriteResult
 }
 
@@ -78,11 +85,27 @@ func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isD
 			w.HandleFailure(index, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown}, now)
 		}
 	}
+	if len(w.deferredOps) > 0 && !now.Before(w.retryAt) {
+		w.routeDeferredOps()
+	}
 	calls, w.sentCount = w.calls[w.sentCount:], len(w.calls)
 	for index := range calls {
 		calls[index].sentAt = now
 	}
-	return calls, now.Add(pollInterval), w.pendingCount == 0
+	return calls, now.Add(pollInterval), w.pendingCount == 0 && len(w.deferredOps) == 0
+}
+
+func (w *Write) routeDeferredOps() {
+	firstIndex := len(w.calls)
+	slices.Sort(w.deferredOps)
+	w.tracker.mutex.Lock()
+	defer w.tracker.mutex.Unlock()
+	for _, index := range w.deferredOps {
+		if !w.assignOp(index, -1, firstIndex) {
+			w.recordFailure(index, api.CodeReplicasUnavailable)
+		}
+	}
+	w.deferredOps = nil
 }
 
 // checkOrigin reports whether a pending call must be given up. It brings forward
@@ -123,17 +146,18 @@ func (w *Write) HandleReply(index int, reply *storageapi.WriteReply, now time.Ti
 	w.pendingCount--
 	w.result.Timestamp = max(w.result.Timestamp, reply.Timestamp)
 	if len(reply.Failures) > 0 {
-		w.failOver(index, reply, now.Sub(w.start) < writeFailoverWindow)
+		w.failOver(index, reply, now)
 	}
 }
 
-func (w *Write) failOver(parent int, reply *storageapi.WriteReply, hasTime bool) {
+func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time) {
 	failures, opIndexes, firstIndex := reply.Failures, w.calls[parent].OpIndexes, len(w.calls)
 	outcomes := make([]*storageapi.WriteFailure, len(opIndexes)) // Nil for an acknowledged op.
 	for index := range failures {
 		outcomes[failures[index].Index] = &failures[index]
 	}
-	pinned := w.findPinnedEntities(opIndexes, outcomes, reply.Timestamp != 0)
+	age, isBounded := now.Sub(w.start), reply.Timestamp != 0
+	pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
 	for position, failure := range outcomes {
@@ -143,7 +167,13 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, hasTime bool)
 		index := opIndexes[position]
 		w.mayBeLogged[index] = w.mayBeLogged[index] || failure.Unknown
 		isSafe := w.ops[index].Commutes || !pinned[w.ops[index].Fingerprint]
-		if !hasTime || !isSafe || !failure.Code.IsRetryable() || !w.assignOp(index, parent, firstIndex) {
+		mayResend := age < writeFailoverWindow && isSafe && failure.Code.IsRetryable()
+		mayBeHandover := failure.Code == api.CodeNotReady || failure.Unknown && isBounded
+		switch {
+		case mayResend && w.assignOp(index, parent, firstIndex):
+		case mayResend && mayBeHandover && age < handoverWindow:
+			w.deferredOps, w.retryAt = append(w.deferredOps, index), now.Add(pollInterval)
+		default:
 			w.recordFailure(index, failure.Code)
 		}
 	}
@@ -151,19 +181,23 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, hasTime bool)
 
 // findPinnedEntities returns the entities whose ordered ops must not fail over, because one has an
 // unknown outcome, or because one was acknowledged after an earlier one failed. If the origin has
-// bounded the timestamps, an unknown outcome pins only an entity that has further ordered ops.
+// bounded the timestamps, an unknown outcome pins only an entity whose ordered ops are partly
+// deduplicated: a second copy of one op could then outrank the only copy of a later one.
 func (w *Write) findPinnedEntities(opIndexes []int, outcomes []*storageapi.WriteFailure, isBounded bool) map[uint64]bool {
-	orderedCounts := map[uint64]int{}
+	hasIdentity, isMixed := map[uint64]bool{}, map[uint64]bool{}
 	for _, index := range opIndexes {
 		if op := &w.ops[index]; !op.Commutes {
-			orderedCounts[op.Fingerprint]++
+			if previous, found := hasIdentity[op.Fingerprint]; found && previous != op.HasIdentity {
+				isMixed[op.Fingerprint] = true
+			}
+			hasIdentity[op.Fingerprint] = op.HasIdentity
 		}
 	}
 	pinned := map[uint64]bool{} // Has a key for each entity with a failed op.
 	for position, failure := range outcomes {
 		op := &w.ops[opIndexes[position]]
 		if isPinned, hasFailed := pinned[op.Fingerprint]; !op.Commutes && (hasFailed || failure != nil) {
-			pinned[op.Fingerprint] = isPinned || failure == nil || (failure.Unknown && (!isBounded || orderedCounts[op.Fingerprint] > 1))
+			pinned[op.Fingerprint] = isPinned || failure == nil || (failure.Unknown && (!isBounded || isMixed[op.Fingerprint]))
 		}
 	}
 	return pinned

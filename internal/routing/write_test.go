@@ -22,7 +22,8 @@ func newUnknown(index int) storageapi.WriteFailure {
 }
 
 // Ops 0 and 1 assign registers of one entity, op 2 increments it, and op 3 assigns another entity of its shard.
-var testBatch = request.Batch{After: 1, Ops: []request.Op{{}, {}, {Commutes: true}, {Fingerprint: shardCount}}}
+// Only op 1 is deduplicated, so a second copy of op 0 could outrank it.
+var testBatch = request.Batch{After: 1, Ops: []request.Op{{}, {HasIdentity: true}, {Commutes: true}, {Fingerprint: shardCount}}}
 
 func TestWriteFailover(t *testing.T) {
 	expired := storageapi.WriteFailure{Index: 2, Code: api.CodeOpIDExpired}
@@ -54,6 +55,33 @@ func TestWriteFailover(t *testing.T) {
 		}
 		if result := write.Finish(); sent != testCase.expectedCalls || !slices.Equal(result.Failures, testCase.expectedFailures) {
 			t.Errorf("%s: calls %s and failures %v, expected %s and %v", name, sent, result.Failures, testCase.expectedCalls, testCase.expectedFailures)
+		}
+	}
+}
+
+func TestWritesWaitForHandover(t *testing.T) {
+	batch := request.Batch{Ops: []request.Op{{HasIdentity: true}, {HasIdentity: true}}}
+	notReady := failures{{Index: 0, Code: api.CodeNotReady}, {Index: 1, Code: api.CodeNotReady}}
+	for handoverTime, expectedFailureCount := range map[time.Duration]int{handoverWindow / 2: 0, 2 * handoverWindow: 2} {
+		m := newModel(t, 1, threeNodes, nearRoundTrips)
+		var write Write
+		start := m.now
+		write.Begin(m.tracker, &batch, start)
+		for calls, _, isDone := write.Advance(m.now); !isDone; calls, _, isDone = write.Advance(m.now) {
+			for _, call := range calls {
+				reply := storageapi.WriteReply{Timestamp: 1}
+				if call.Index == 0 {
+					reply.Failures = failures{newUnknown(0), newUnknown(1)}
+				} else if m.now.Sub(start) < handoverTime {
+					reply.Failures = notReady
+				}
+				write.HandleReply(call.Index, &reply, m.now)
+			}
+			m.runFor(10 * time.Millisecond)
+		}
+		actual := write.Finish().Failures
+		if len(actual) != expectedFailureCount || slices.ContainsFunc(actual, func(failure storageapi.WriteFailure) bool { return !failure.Unknown }) {
+			t.Errorf("handover after %v: failures %v, expected %d with an unknown outcome", handoverTime, actual, expectedFailureCount)
 		}
 	}
 }

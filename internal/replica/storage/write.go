@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/replication"
@@ -12,9 +13,10 @@ import (
 
 // PrepareWrite fills write from a request: it validates the ops and finds the duplicates.
 func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.WriteRequest, catalog *schema.Catalog) error {
-	write.After, write.TimeLeft, write.Ops = request.After, request.TimeLeft, write.Ops[:0]
+	write.After, write.TimeLeft, write.Ops = request.After, request.TimeLeft, slices.Grow(write.Ops[:0], len(request.Ops))[:len(request.Ops)]
 	var decoded operation.Op
-	for index, payload := range request.Ops {
+	// Another origin's copies may be applied meanwhile, in order. Going backwards, no op is logged again before a duplicate.
+	for index, payload := range slices.Backward(request.Ops) {
 		err := decodeOp(&decoded, payload, catalog)
 		op := replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload}
 		if err == nil && !decoded.Identity.IsZero() {
@@ -24,7 +26,7 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 		if err != nil {
 			return fmt.Errorf("prepare op %d: %w", index, err)
 		}
-		write.Ops = append(write.Ops, op)
+		write.Ops[index] = op
 	}
 	return nil
 }
