@@ -161,16 +161,20 @@ func (d *driver) waitForMembers(description string, isReached func() bool) {
 func (d *driver) recoverCluster() {
 	isConvergenceMeasured := d.random.IntN(2) == 0
 	d.applyStep("remove all faults", history.Expectation{Answering: d.expectation.Answering}, d.removeFaults)
+	if isConvergenceMeasured && d.err == nil {
+		d.Clients.RecordConvergence(d.ctx)
+	}
+	d.waitUntilReady()
+	d.waitForMembers("no fenced voter", func() bool {
+		return !slices.ContainsFunc(d.members.Nodes, func(member api.Member) bool { return len(member.AwaitedVoters) > 0 })
+	})
+}
+
+func (d *driver) waitUntilReady() {
 	d.attempt(func() error {
-		if isConvergenceMeasured {
-			d.Clients.RecordConvergence(d.ctx)
-		}
 		ctx, cancel := context.WithTimeout(d.ctx, d.Clients.RecoveryTimeout)
 		defer cancel()
 		return d.Cluster.WaitUntilReady(ctx)
-	})
-	d.waitForMembers("no fenced voter", func() bool {
-		return !slices.ContainsFunc(d.members.Nodes, func(member api.Member) bool { return len(member.AwaitedVoters) > 0 })
 	})
 }
 

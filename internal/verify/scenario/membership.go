@@ -43,6 +43,7 @@ func (d *driver) changeMembership(action, id string) {
 	}
 	d.sleep(time.Second)
 	d.waitUntilSettled()
+	d.waitUntilReady()
 }
 
 func addAndDrainNode(d *driver) {
