@@ -32,3 +32,9 @@ acting on a message from a newer map took 4,883, so the 300 seeds of CI would pr
 
 A seed's run changes whenever the protocol does. The seeds that once failed stay in CI, but may no longer reach their bug;
 the message numbering has a directed test for that reason.
+
+## A slow catch-up from the farthest peer
+
+With the small fetches restored, seed 72836 of 100,000 failed the availability check. Sources were assigned by shard, so a node with
+one shard fetched its whole backlog from a peer 150 ms away while one at 75 ms was idle. Since 8c6ecd5 each stream goes to the least
+loaded source, and among those to the nearest.

@@ -64,7 +64,7 @@ Closing it needs an expiry time from the client or kernel receive timestamps; ne
 
 One scenario was changed after it failed. `add-and-drain` expected no stale shard from the start of the drain, even 1.1 s after the
 split that interrupted the addition had healed; on a saturated machine a shard was then still 6.8 s from its last proof. It now waits
-for recovery first, as every other scenario does. No check or limit changed.
+for recovery first, as every other scenario does. No check or limit changed. A separate review agreed: the promise allows 30 s after a heal.
 
 ## Runs
 
