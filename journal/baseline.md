@@ -28,5 +28,5 @@ core** in 1.63 GiB. No rate that was tried passed the latency gates.
 | 60,000 | 65.3% | 53 | 1,202 | 89 | 23.5 | 1,668 | four fail |
 
 CPU use hardly depends on the rate. Most of it at a low rate is the cost of waking threads for
-single messages, which the [roofline](roofline.md) leaves out. A third of the way to the peak,
+single messages, which the [roofline](roofline.md) leaves out. At half the peak,
 the first gate to fail is the write latency, not a query gate.

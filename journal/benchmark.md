@@ -40,8 +40,8 @@ another's history. They exchange results through the database under test.
   beside live writes could starve, so both variants are kept.
 - The region-loss scenario expected answers that are not degraded. A dead region cannot be told
   from one that is cut off and still acknowledging writes, so stale is the correct answer.
-- Virtual machines of one type differed by a factor of about 1.7 in the load generator's own CPU
-  per answer. Figures from different machines do not show the gain of a change.
+- Virtual machines of one type differed widely: the load generator used the same 4.8 cores for
+  40,000 answers/s on one and for 20,000 on another. Figures from different machines do not show the gain of a change.
 
 ## What did not help the cluster
 
