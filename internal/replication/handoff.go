@@ -149,8 +149,10 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) (reply []byt
 		return nil, 0, ErrShardUnavailable
 	}
 	positions := replica.getCommitted()
-	// Until the replica serves, rejectBefore may be that of an old disk.
-	for index := 0; index < len(runs) && replica.isServing && !m.isLiveLaneFull(); index++ {
+	// rejectBefore may be that of an old disk until the replica has adopted a peer's. Serving cannot be
+	// required: if the sender has rejoined the shard, the replica may be waiting for the sender's drop.
+	mayAdmit := replica.isServing || slices.ContainsFunc(replica.links, func(l *link) bool { return l.isActiveFull && l.synchronizedAsOf > 0 })
+	for index := 0; index < len(runs) && mayAdmit && !m.isLiveLaneFull(); index++ {
 		if stream := replica.getStream(runs[index].origin); m.admitRun(stream, runs[index]) {
 			positions.Advance(stream.origin, maxSequence)
 			expiredCount++
