@@ -45,3 +45,6 @@ had a wrong answer or an unacknowledged op.
 
 The rolling restart misses its target of no degraded or failed answer. During that run the virtual CPUs waited 266 s for the host,
 against 28 s in the other, so the cause is not established. With 10 s deadlines, the end-to-end test sees no such answer.
+
+Two more rolling restarts at 6a6b762, on a quieter 32-core machine, had no late, blank or failed answer, but 71 of 117,985 were degraded at
+5,000 queries/s and 199 of 254,056 at 10,000. The reasons were `catching_up` and `timeout`; they were not traced.

@@ -38,3 +38,9 @@ the message numbering has a directed test for that reason.
 With the small fetches restored, seed 72836 of 100,000 failed the availability check. Sources were assigned by shard, so a node with
 one shard fetched its whole backlog from a peer 150 ms away while one at 75 ms was idle. Since 8c6ecd5 each stream goes to the least
 loaded source, and among those to the nearest.
+
+## A deadlock in the handoff
+
+Seeds 15048 and 41432 of the next 100,000 never settled. A replica admitted a [handoff](handoff.md) only while it served. After a restart
+it could be waiting to hear from a node that had left and rejoined the shard, whose new replica was waiting for the handoff to end.
+Since 6a6b762 it is enough to have synchronized with one active full replica. Seeds 1 to 100,000 pass at that commit.

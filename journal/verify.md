@@ -77,3 +77,17 @@ for recovery first, as every other scenario does. No check or limit changed. A s
 
 The router's 500 ms of retries, and resending several ops of one entity, came after the last of these. With them, four rounds of
 `add-and-drain` on a 2-core machine at a load of 35 to 60 had no safety violation, and 1 of 1,924 writes ended `unknown` after 2.5 s.
+
+## One machine for each run
+
+Question for separate machines: do late answers remain when each run has a machine to itself? At 00341b7, on twenty 4-core machines,
+answers late during the verifier's pauses fell from 271 to 4, and 18 runs passed. A further run of a `-race` build reported no race.
+Both failures are open:
+
+- Seed 3934682006, `deadline`: a 10 ms query took 15.9 ms in the router and 21 ms at the client, 34 ms after a node began to restart on
+  the same four cores.
+- Seed 469409127, 199 `false_stale` and 11 `false_missing`: 1.5 s after a node was killed, the planner began to move shards of which
+  that node holds a replica back to a rebuilt node in another region. From 5 s after the kill until the node's return they were stale
+  everywhere. The likely cause, from the logs: the new replica forms a pair with the dead one, and neither can vouch for it. The error is on
+  the safe side. Waiting for fresh reports from every member before a move would narrow the window; closing it needs a rule by which a
+  new replica vouches for a pair that has never been active.
