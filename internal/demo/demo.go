@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/concurrency"
+	"github.com/feeddb/feeddb/internal/config"
 	"github.com/feeddb/feeddb/internal/display"
 	"github.com/feeddb/feeddb/internal/localcluster"
 	"github.com/feeddb/feeddb/internal/workload"
@@ -94,11 +95,14 @@ func waitUntil(ctx context.Context, check func() error) error {
 
 // waitForCoverage waits until a region's feed misses no shard, and has stale shards or none.
 func (d *demo) waitForCoverage(ctx context.Context, region string, expectStale bool) error {
-	query := d.feed
+	query, expectedStaleCount := d.feed, 0
+	if expectStale {
+		expectedStaleCount = config.DefaultShardCount
+	}
 	query.DeadlineMS = int(checkDeadline.Milliseconds())
 	return waitUntil(ctx, func() error {
 		answer, err := d.clients[region].Query(ctx, query)
-		if err == nil && (len(answer.MissingShards) > 0 || answer.Degraded != expectStale) {
+		if err == nil && (len(answer.MissingShards) > 0 || len(answer.StaleShards) != expectedStaleCount) {
 			err = fmt.Errorf("region %s answers with %d missing and %d stale shards", region, len(answer.MissingShards), len(answer.StaleShards))
 		}
 		return err
