@@ -17,6 +17,8 @@ import (
 const (
 	initialBackoff = 20 * time.Millisecond
 	maxBackoff     = time.Second
+	// attemptLifetime exceeds the 400 ms for which an attempt can take effect after its connection has closed.
+	attemptLifetime = 500 * time.Millisecond
 )
 
 // ErrBatchAborted is the cause for a valid op that was not applied because another op failed.
@@ -139,7 +141,7 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 	return false
 }
 
-// attemptWrite sends one request, records the result of each entry, and returns the server's Retry-After.
+// attemptWrite sends one request, records the result of each entry, and returns the least delay before a resend.
 func (c *Client) attemptWrite(ctx context.Context, entries []attemptEntry) time.Duration {
 	target := c.routers.selectRouter(nil)
 	outgoing := request{method: http.MethodPost, path: "/v1/write", body: encodeAttempt(c.AfterToken(), entries), timeout: c.options.RequestTimeout}
@@ -156,6 +158,9 @@ func (c *Client) attemptWrite(ctx context.Context, entries []attemptEntry) time.
 		outcome, isRetryable := classifyRequestFailure(err)
 		for _, entry := range entries {
 			entry.recordFailure(err, outcome, isRetryable)
+			if entry.op.isOrdered && outcome == api.OutcomeUnknown {
+				incoming.retryAfter = max(incoming.retryAfter, attemptLifetime)
+			}
 		}
 		return incoming.retryAfter
 	}

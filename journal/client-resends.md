@@ -14,5 +14,4 @@ A resend can therefore be twice as large as its batch, so the clients fill only 
 
 The starting design says that clients resend until acknowledged. That is enough for counters, but not for order.
 
-**Still open.** A client cannot cancel an attempt with an unknown outcome. If a paused node stamps that attempt after
-the client's next write, the older value wins. docs/clients.md states this limit.
+A client cancels an attempt by closing its connection: see [write-failover.md](write-failover.md#a-paused-router).

@@ -24,3 +24,23 @@ connection's lowest transit time, so it needs no synchronized clocks. The same m
 
 One case remains. An origin can stamp an op and stop before shipping it. If its clock is ahead, that copy can outrank a
 write made within the skew. The client was told `unknown` for that op, and it has no token for it.
+
+## A paused router
+
+The same history holds with the router in place of the origin: the request waits in the router's socket, the client times out,
+resends elsewhere and writes a newer value, and the router resumes. A probe lost the newer value 20 times of 20.
+
+| Option | Result |
+|---|---|
+| Clients give every op an `op_id` | Does nothing for plain HTTP callers or for an op that is not resent, and stores an identity for every op. Not built |
+| Clients send a wall-clock deadline | Needs synchronized clocks, and plain callers do not send it. Not built |
+| Refuse if the client has closed the connection | Built. Alone it misses a large request, whose FIN waits behind unsent data, and a caller that leaves the connection open |
+| Refuse every request that is over 400 ms old | Also refuses batches that a busy router parsed slowly while their client waited. Not built |
+| Refuse a request that spent over 400 ms in a pause of the router | Built. Alone it misses short timeouts, and a pause of the whole machine, after which retransmitted data has new timestamps |
+
+Both built rules apply before the first call and before each failover. The kernel's receive timestamp (`SO_TIMESTAMPNS`) comes with
+the read, so a request that arrives just after the pause is accepted. `TCP_INFO`'s time of the last received data would not do: reading
+a large request opens the window, and the rest then arrives after the pause.
+
+The router can also stop between its check and its send. A call therefore carries a time taken before the check, and the origin's 400 ms
+count from it. The price is that a client that half-closes its connection after the request is refused.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/request"
@@ -35,6 +36,9 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	definition, invalid := request.ParseSchema(e.PostBody())
 	if invalid != nil {
 		return invalid
+	}
+	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
+		return err
 	}
 	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {

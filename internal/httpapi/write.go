@@ -30,7 +30,11 @@ func (s *Server) handleWrite(e exchange) *api.Error {
 	} else if err != nil {
 		return err
 	}
-	result := s.Router.Write(batch)
+	result, err := s.Router.Write(batch, e.getCaller())
+	if err != nil {
+		e.writeFailures(describeRefusedBatch(err, len(batch.Ops)))
+		return nil
+	}
 	if len(result.Failures) > 0 {
 		e.writeFailures(describeFailedOps(result, len(batch.Ops)))
 		return nil
@@ -52,6 +56,14 @@ func describeInvalidOps(invalidOps []request.InvalidOp) api.WriteResponse {
 	}
 	for _, op := range invalidOps {
 		response.Failures = append(response.Failures, api.WriteFailure{Index: op.Index, Outcome: api.OutcomeRefused, Code: op.Err.Code, Message: op.Err.Message})
+	}
+	return response
+}
+
+func describeRefusedBatch(err *api.Error, opCount int) api.WriteResponse {
+	response := api.WriteResponse{Error: err}
+	for index := range opCount {
+		response.Failures = append(response.Failures, api.WriteFailure{Index: index, Outcome: api.OutcomeRefused, Code: err.Code, Retryable: true})
 	}
 	return response
 }

@@ -52,6 +52,7 @@ type Router struct {
 	slowQueries slowQueryLog
 	clock       atomic.Pointer[clockEstimate]
 	isReady     atomic.Bool
+	pauses      pauseDetector
 	pacerTurn   chan struct{} // Holds an element while a batch is first in line for the write pacer.
 	writeBytes  atomic.Int64  // The admitted size of the batches in progress.
 
@@ -66,6 +67,7 @@ type clockEstimate struct{ wall, estimatedAt time.Time }
 func New(options Options) *Router {
 	r := &Router{Options: options, pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
 	r.metrics = newMetrics(options.Registry, r.tracker)
+	r.pauses.origin = time.Now()
 	r.estimateClock(time.Now())
 	r.Meta.Subscribe(func(state *meta.State) { r.tracker.SetMap(state.Map) })
 	r.Transport.Handle(storageapi.MethodTraffic, r.handleTraffic)
@@ -118,6 +120,7 @@ func (r *Router) runTicker(ctx context.Context) {
 	defer ticker.Stop()
 	for start := time.Now(); ctx.Err() == nil; <-ticker.C {
 		now := time.Now()
+		r.pauses.recordTick(now)
 		for _, peer := range r.tracker.Tick(now, r.readPolicy()) {
 			r.sendProbe(peer, now)
 		}

@@ -72,20 +72,28 @@ func (r *Router) waitForPacer(bodyBytes int) bool {
 // EndWrite frees the room that AdmitWrite reserved.
 func (r *Router) EndWrite(bodyBytes int) { r.writeBytes.Add(-int64(bodyBytes + batchOverheadBytes)) }
 
-// Write sends a batch to the origins of its ops and waits for their outcomes.
-func (r *Router) Write(batch *request.Batch) routing.WriteResult {
+// Write sends a batch to the origins of its ops and waits for their outcomes. It sends no call
+// once CheckCaller fails. If that happens before the first call, it returns the error.
+func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult, *api.Error) {
+	now := time.Now()
+	if err := r.CheckCaller(caller, now); err != nil {
+		return routing.WriteResult{}, err
+	}
 	state := writeStates.Get().(*writeState)
 	defer writeStates.Put(state)
 	defer state.mailbox.reset()
-	now := time.Now()
 	for state.write.Begin(r.tracker, batch, now); ; {
 		calls, wakeAt, isDone := state.write.Advance(now)
 		if isDone {
 			break
 		}
+		if len(calls) > 0 && calls[0].Index > 0 && r.CheckCaller(caller, now) != nil {
+			state.write.CancelCalls(calls)
+			continue
+		}
 		state.mailbox.expect(len(calls))
 		for index := range calls {
-			r.sendWrite(state, batch, &calls[index])
+			r.sendWrite(state, batch, &calls[index], now)
 		}
 		outcomes := state.mailbox.wait(wakeAt.Sub(now))
 		now = time.Now()
@@ -96,17 +104,18 @@ func (r *Router) Write(batch *request.Batch) routing.WriteResult {
 	result := state.write.Finish()
 	r.metrics.acknowledgedOps.Add(uint64(len(batch.Ops) - len(result.Failures)))
 	r.metrics.failedOps.Add(uint64(len(result.Failures)))
-	return result
+	return result, nil
 }
 
-func (r *Router) sendWrite(state *writeState, batch *request.Batch, call *routing.WriteCall) {
+// sendWrite dates the call at checkedAt, which precedes CheckCaller, so the origin refuses it after a pause in between.
+func (r *Router) sendWrite(state *writeState, batch *request.Batch, call *routing.WriteCall, checkedAt time.Time) {
 	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, After: state.write.After(), Ops: state.request.Ops[:0]}
 	for _, index := range call.OpIndexes {
 		state.request.Ops = append(state.request.Ops, batch.Ops[index].Payload)
 	}
 	state.encoded = state.request.AppendTo(state.encoded[:0])
 	index, peer, generation := call.Index, call.Peer, state.mailbox.generation
-	r.Transport.Go(peer.ID, transport.ClassWrite, storageapi.MethodWrite, state.encoded, writeCallTimeout, func(body []byte, err error) {
+	r.Transport.GoAt(checkedAt, peer.ID, transport.ClassWrite, storageapi.MethodWrite, state.encoded, writeCallTimeout, func(body []byte, err error) {
 		if isDisconnect(err) {
 			r.tracker.ObserveDisconnect(peer, time.Now())
 		}

@@ -123,6 +123,17 @@ func (w *Write) checkOrigin(call *WriteCall, now time.Time) (isLost bool) {
 	return call.Peer.isUnreachable && delay > storageapi.MaxWriteDelay
 }
 
+// CancelCalls fails the ops of calls that Advance has just returned, and that the driver does not send.
+func (w *Write) CancelCalls(calls []WriteCall) {
+	for index := range calls {
+		calls[index].isPending = false
+		w.pendingCount--
+		for _, opIndex := range calls[index].OpIndexes {
+			w.recordFailure(opIndex, api.CodeTimeout)
+		}
+	}
+}
+
 // HandleFailure records the same failure for every op of the call at index.
 func (w *Write) HandleFailure(index int, failure storageapi.WriteFailure, now time.Time) {
 	reply := storageapi.WriteReply{Failures: slices.Repeat([]storageapi.WriteFailure{failure}, len(w.calls[index].OpIndexes))}

@@ -173,12 +173,11 @@ func (c *outboundConnection) sendMessage(method Method, body []byte) error {
 }
 
 // startCall queues a call. After an error, which always wraps ErrNotSent, done does not run.
-func (c *outboundConnection) startCall(method Method, body []byte, timeout time.Duration, done func([]byte, error)) (uint64, error) {
+func (c *outboundConnection) startCall(now time.Duration, method Method, body []byte, timeout time.Duration, done func([]byte, error)) (uint64, error) {
 	if timeout <= 0 {
 		return 0, newNotSentError(c.to, ErrTimeout)
 	}
 	timeout = min(timeout, maxTimeout)
-	now := readClock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.pending) >= maxPendingCalls {

@@ -160,7 +160,13 @@ func (t *Transport) Send(to shardmap.NodeID, class Class, method Method, body []
 // Go starts a call with a copy of body. done runs exactly once, never on the caller's stack, and must not
 // block. It owns reply, and may pass it to Release. A timeout that is not positive has already expired.
 func (t *Transport) Go(to shardmap.NodeID, class Class, method Method, body []byte, timeout time.Duration, done func(reply []byte, err error)) {
-	if _, err := t.getConnection(to, class).startCall(method, body, timeout, done); err != nil {
+	t.GoAt(time.Now(), to, class, method, body, timeout, done)
+}
+
+// GoAt is Go for a call that the caller decided to send at sentAt. The age of the peer's
+// Request.Received counts from then, so it includes a pause of this process after the decision.
+func (t *Transport) GoAt(sentAt time.Time, to shardmap.NodeID, class Class, method Method, body []byte, timeout time.Duration, done func(reply []byte, err error)) {
+	if _, err := t.getConnection(to, class).startCall(sentAt.Sub(processStart), method, body, timeout, done); err != nil {
 		go done(nil, err)
 	}
 }
@@ -173,7 +179,7 @@ func (t *Transport) Call(ctx context.Context, to shardmap.NodeID, class Class, m
 	var reply []byte
 	finished := make(chan error, 1)
 	connection := t.getConnection(to, class)
-	callID, err := connection.startCall(method, body, maxTimeout, func(received []byte, err error) {
+	callID, err := connection.startCall(readClock(), method, body, maxTimeout, func(received []byte, err error) {
 		reply = received
 		finished <- err
 	})

@@ -10,11 +10,12 @@ from urllib.parse import quote
 
 from ._answers import Answer, Coverage, Entity, parse_answer, parse_entity
 from ._batch import PendingOp, encode_attempt, plan_attempt, record_response, split_batches
-from ._errors import ApiError, DegradedError, WriteError, WriteFailure
+from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
 from ._requests import Op, Query, Schema, encode_json
 from ._transport import Response, Transport
 
 DEFAULT_DEADLINE_MS = 50
+ATTEMPT_LIFETIME_S = 0.5  # Exceeds the 400 ms for which an attempt can take effect after its connection has closed.
 INITIAL_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
 
@@ -141,6 +142,9 @@ class Client:
                 return False
             # After failures of single ops the router knows the failed replicas, so an early resend avoids them.
             retry_after_s = 0.0 if response.body.get("failures") else response.retry_after_s
+            is_unanswered = isinstance(response.error, TransportError) and response.error.was_sent
+            if is_unanswered and any(entry.pending.is_ordered for entry in entries):
+                retry_after_s = ATTEMPT_LIFETIME_S
             time.sleep(min(retry_after_s + random.uniform(0, backoff_s), time_left_s))
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 

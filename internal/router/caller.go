@@ -1,0 +1,63 @@
+package router
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/rawsocket"
+	"github.com/feeddb/feeddb/internal/storageapi"
+)
+
+var (
+	errCallerClosed = api.Errorf(api.CodeTimeout, "the request was not applied, because the client closed its side of the connection before the response")
+	errRouterPaused = api.Errorf(api.CodeTimeout, "the request was not applied, because it waited over %v for a paused router", storageapi.MaxWriteDelay)
+)
+
+// Caller is the client that waits for the response to a request.
+type Caller struct {
+	Socket     net.Conn  // The TCP connection, beneath any TLS.
+	ReceivedAt time.Time // When the request reached this machine.
+}
+
+// CheckCaller returns an error if the client may have given up on its request by now.
+// It may then have made newer changes through another router, which the request would overwrite.
+func (r *Router) CheckCaller(caller Caller, now time.Time) (err *api.Error) {
+	switch {
+	case r.pauses.hasPausedSince(caller.ReceivedAt, now):
+		err = errRouterPaused
+	case rawsocket.IsClosedByPeer(caller.Socket):
+		err = errCallerClosed
+	default:
+		return nil
+	}
+	r.metrics.refusedRequests.Add(1)
+	return err
+}
+
+// pauseDetector finds the intervals of over storageapi.MaxWriteDelay in which the router's ticker did not run.
+type pauseDetector struct {
+	origin time.Time
+	// Both are durations since origin, or 0 before the first event. lastResume is stored first and loaded last.
+	lastTick, lastResume atomic.Int64
+}
+
+func (d *pauseDetector) recordTick(now time.Time) {
+	d.lastResume.Store(int64(d.getLastResume(now)))
+	d.lastTick.Store(int64(now.Sub(d.origin)))
+}
+
+// getLastResume returns the end of the latest pause, which is now if the ticker has not run since.
+func (d *pauseDetector) getLastResume(now time.Time) time.Duration {
+	elapsed := now.Sub(d.origin)
+	if lastTick := time.Duration(d.lastTick.Load()); lastTick != 0 && elapsed-lastTick > storageapi.MaxWriteDelay {
+		return elapsed
+	}
+	return time.Duration(d.lastResume.Load())
+}
+
+// hasPausedSince reports whether over storageapi.MaxWriteDelay of one pause lie between start and now.
+func (d *pauseDetector) hasPausedSince(start, now time.Time) bool {
+	return d.getLastResume(now)-start.Sub(d.origin) > storageapi.MaxWriteDelay
+}
