@@ -53,7 +53,7 @@ func (e *Element) compareValue(other *Element) int {
 }
 
 // Set is the encoded state of one set: the winning Element of each string, sorted by fingerprint
-// and then by bytes. That is the order in which queries need it. The empty Set has no elements.
+// and then by bytes. The empty Set has no elements.
 type Set []byte
 
 type setWriter struct {
@@ -148,7 +148,7 @@ func (e *Element) IsPresent(ttl time.Duration, asOf int64, validity *Interval) b
 
 // Summary is what queries and digests need of a set at one time.
 type Summary struct {
-	Keys     query.KeyList // The fingerprints of the present elements.
+	Keys     query.KeyList // The hashes of the present elements.
 	Validity Interval      // No element expires within it.
 	// LastAdd and LastRemove have the highest Timestamp of the set's adds and removes.
 	LastAdd, LastRemove hlc.Timestamp
@@ -160,10 +160,21 @@ func (s Summary) Clone() Summary {
 	return s
 }
 
-// Summarize evaluates the set at the Unix millisecond asOf. Keys uses the memory of buffer.
+// Summarize evaluates the set at the Unix millisecond asOf for a digest, which is the same in every
+// cluster. Keys holds fingerprints, which may repeat, in the memory of buffer.
 func (s Set) Summarize(buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
+	return s.summarize(nil, buffer, ttl, asOf)
+}
+
+// SummarizeForQueries is Summarize with the keys of hasher instead of fingerprints.
+func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
+	summary, err := s.summarize(hasher, buffer, ttl, asOf)
+	summary.Keys = query.SortHashes(summary.Keys)
+	return summary, err
+}
+
+func (s Set) summarize(hasher *shard.Hasher, buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
 	summary := Summary{Keys: buffer[:0], Validity: UnboundedInterval()}
-	var lastKey uint64
 	cursor := s.NewCursor()
 	for cursor.Next() {
 		if cursor.Removed {
@@ -171,9 +182,14 @@ func (s Set) Summarize(buffer []byte, ttl time.Duration, asOf int64) (Summary, e
 		} else {
 			summary.LastAdd = max(summary.LastAdd, cursor.Stamp.Timestamp)
 		}
-		if cursor.IsPresent(ttl, asOf, &summary.Validity) && (cursor.Fingerprint != lastKey || len(summary.Keys) == 0) {
-			summary.Keys, lastKey = codec.AppendUint64(summary.Keys, cursor.Fingerprint), cursor.Fingerprint
+		if !cursor.IsPresent(ttl, asOf, &summary.Validity) {
+			continue
 		}
+		key := cursor.Fingerprint
+		if hasher != nil {
+			key = hasher.ComputeKey(cursor.Value)
+		}
+		summary.Keys = codec.AppendUint64(summary.Keys, key)
 	}
 	return summary, cursor.Err()
 }

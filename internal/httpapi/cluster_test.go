@@ -42,13 +42,15 @@ type fakeStorage struct {
 	writeFailure     atomic.Pointer[storageapi.WriteFailure]
 }
 
+var hasher = shard.Hasher{ShardCount: shardCount}
+
 func (f *fakeStorage) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	if plan.Profile.Version == f.unindexedVersion.Load() {
 		return query.ErrProfileNotReady
 	}
 	for rank := 0; rank < entityCount && hits.Count < scope.Limit; rank++ {
 		id := fmt.Appendf(nil, "v%d", rank)
-		if entityShard := shard.ForEntity(id, shardCount); scope.Shards.Contains(entityShard) && !scope.ViewerList(0).Contains(shard.Fingerprint(id)) {
+		if entityShard := shard.ForEntity(id, shardCount); scope.Shards.Contains(entityShard) && !scope.ViewerList(0).Contains(hasher.ComputeKey(id)) {
 			hits.Append(query.Hit{Score: float64(-rank), ID: id,
 				JSON: fmt.Appendf(nil, `{"id":%q,"shard":%d,"score":%d,"fields":{"version":%d}}`, id, entityShard, -rank, plan.Profile.Version)})
 		}
@@ -59,7 +61,7 @@ func (f *fakeStorage) Search(plan *query.Plan, scope *query.Scope, hits *query.H
 func (f *fakeStorage) ReadLists(_ schema.CollectionID, _ []byte, _ []schema.FieldID, lists []query.KeyList) ([]query.KeyList, error) {
 	var keys []uint64
 	for rank := range 10 {
-		keys = append(keys, shard.FingerprintString(fmt.Sprint("v", rank)))
+		keys = append(keys, hasher.ComputeKey(fmt.Append(nil, "v", rank)))
 	}
 	return append(lists, query.NewKeyList(keys...)), nil
 }

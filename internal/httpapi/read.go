@@ -22,7 +22,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if len(e.PostBody()) <= maxPooledBodyBytes {
 		defer queryParsers.Put(parser)
 	}
-	query, err := parser.Parse(e.PostBody(), e.state.Catalog)
+	query, err := parser.Parse(e.PostBody(), e.state.Catalog, len(e.state.Map.Shards))
 	if err != nil {
 		return err
 	}

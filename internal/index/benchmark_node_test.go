@@ -145,10 +145,10 @@ type nodeQuery struct {
 	scope *query.Scope
 }
 
-func newIDList(prefix byte, indexes []uint32) query.KeyList {
+func (n *benchmarkNode) newIDList(prefix byte, indexes []uint32) query.KeyList {
 	keys := make([]uint64, len(indexes))
 	for position, index := range indexes {
-		keys[position] = shard.FingerprintString(workload.FormatID(prefix, index))
+		keys[position] = n.computeKey(workload.AppendID(nil, prefix, index))
 	}
 	return query.NewKeyList(keys...)
 }
@@ -174,7 +174,7 @@ func (n *benchmarkNode) planQuery(drawn workload.Query, lists *workload.ViewerLi
 	plan.Sources = append(plan.Sources, query.Source{Condition: follows, Boost: workload.FollowBoost}, query.Source{Boost: workload.FallbackBoost})
 	plan.ExcludedLists = []int{1, 2}
 	scope.ViewerLists = []query.KeyList{
-		newIDList(workload.CreatorPrefix, lists.Follows), newIDList(workload.ItemPrefix, lists.Hidden), newIDList(workload.ItemPrefix, lists.Seen),
+		n.newIDList(workload.CreatorPrefix, lists.Follows), n.newIDList(workload.ItemPrefix, lists.Hidden), n.newIDList(workload.ItemPrefix, lists.Seen),
 	}
 	return &nodeQuery{plan, scope}
 }

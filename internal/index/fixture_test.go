@@ -26,7 +26,7 @@ type fixture struct {
 func newFixture(t testing.TB, definition api.Schema, options Options) *fixture {
 	f := &fixture{TB: t, catalog: &schema.Catalog{}, model: model{shardCount: options.ShardCount, entities: map[string][]schema.Value{}}}
 	f.evolveCatalog(definition)
-	options.ScratchDirectory = t.TempDir()
+	options.ScratchDirectory, options.Secret = t.TempDir(), testSecret
 	var err error
 	if f.index, err = New(f.collection, options); err != nil {
 		t.Fatal(err)
@@ -65,12 +65,12 @@ func (f *fixture) newValues(named map[string]schema.Value) []schema.Value {
 	return values
 }
 
-func newKeywordList(keywords ...string) query.KeyList {
-	return query.NewKeyList(listKeys(schema.KeywordsValue(keywords...))...)
+func (f *fixture) newKeywordList(keywords ...string) query.KeyList {
+	return query.NewKeyList(f.listKeys(schema.KeywordsValue(keywords...))...)
 }
 
 func (f *fixture) newInCondition(field string, keywords ...string) query.Condition {
-	return query.Condition{Operator: query.OperatorIn, Field: f.findField(field), Keys: newKeywordList(keywords...)}
+	return query.Condition{Operator: query.OperatorIn, Field: f.findField(field), Keys: f.newKeywordList(keywords...)}
 }
 
 func (f *fixture) newRangeCondition(field string, minimum, maximum int64) query.Condition {

@@ -29,6 +29,8 @@ const maintenanceInterval = 500 * time.Millisecond
 type Options struct {
 	// ShardCount is the number of shards of the cluster.
 	ShardCount int
+	// Secret is that of the catalog.
+	Secret shard.Secret
 	// ScratchDirectory receives unlinked files that back the entities larger than 1 KiB.
 	// If it is empty, the default temporary directory is used.
 	ScratchDirectory string
@@ -67,7 +69,7 @@ func New(collection *schema.Collection, options Options) (*Index, error) {
 			return nil, fmt.Errorf("create index: %w", err)
 		}
 	}
-	index := &Index{store: entity.NewStore(collection.Fields, options.ShardCount, options.ScratchDirectory), collection: collection}
+	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory), collection: collection}
 	index.maxSegmentEntities = cmp.Or(options.MaxSegmentEntities, segment.MaxLength)
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()
@@ -76,6 +78,9 @@ func New(collection *schema.Collection, options Options) (*Index, error) {
 	index.maintenance = time.AfterFunc(maintenanceInterval, index.maintain)
 	return index, nil
 }
+
+// Hasher returns the hasher of the ids and keywords in queries.
+func (x *Index) Hasher() *shard.Hasher { return &x.store.Hasher }
 
 // Len returns the number of entities.
 func (x *Index) Len() int { return x.store.Len() }

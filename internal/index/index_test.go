@@ -61,7 +61,7 @@ func TestLongSearchYieldsAndObservesItsDeadline(t *testing.T) {
 	for id := range f.entities {
 		ids = append(ids, id)
 	}
-	plan, scope := &query.Plan{Profile: *f.collection.FindProfile("top"), ExcludedIDs: newKeywordList(ids...)}, f.newScope(10)
+	plan, scope := &query.Plan{Profile: *f.collection.FindProfile("top"), ExcludedIDs: f.newKeywordList(ids...)}, f.newScope(10)
 	scope.Yield = func() { scope.Deadline = time.Unix(1, 0) }
 	if _, err := searchIndex(f.index, plan, scope); !errors.Is(err, query.ErrDeadlineExceeded) {
 		t.Errorf("error = %v, expected %v", err, query.ErrDeadlineExceeded)

@@ -29,12 +29,18 @@ func (m *model) getValue(values []schema.Value, field schema.FieldID) schema.Val
 	return nil
 }
 
-func listKeys(value schema.Value) (keys []uint64) {
+var testSecret = shard.Secret{3, 4}
+
+func (m *model) computeKey(value []byte) uint64 {
+	return (&shard.Hasher{Secret: testSecret, ShardCount: m.shardCount}).ComputeKey(value)
+}
+
+func (m *model) listKeys(value schema.Value) (keys []uint64) {
 	switch {
 	case value.IsAbsent():
 	case value.Type() == schema.TypeKeyword || value.Type() == schema.TypeKeywords:
 		for keyword := range value.Keywords() {
-			keys = append(keys, shard.Fingerprint(keyword))
+			keys = append(keys, m.computeKey(keyword))
 		}
 	case value.Type() == schema.TypeNumber:
 		keys = append(keys, query.NumberKey(value.Float64()))
@@ -48,7 +54,7 @@ func (m *model) matchesCondition(condition *query.Condition, scope *query.Scope,
 	if condition.Operator == query.OperatorAll {
 		return true
 	}
-	keys := listKeys(m.getValue(values, condition.Field))
+	keys := m.listKeys(m.getValue(values, condition.Field))
 	if condition.Operator == query.OperatorRange {
 		return len(keys) > 0 && condition.Minimum <= keys[0] && keys[0] <= condition.Maximum
 	}
@@ -65,8 +71,8 @@ func containsWord(values []schema.Value, word string) bool {
 }
 
 func (m *model) isCandidate(plan *query.Plan, scope *query.Scope, id string, values []schema.Value) bool {
-	fingerprint := shard.FingerprintString(id)
-	return scope.Shards.Contains(shard.ForFingerprint(fingerprint, m.shardCount)) &&
+	fingerprint := m.computeKey([]byte(id))
+	return scope.Shards.Contains(shard.ForEntity([]byte(id), m.shardCount)) &&
 		!plan.ExcludedIDs.Contains(fingerprint) &&
 		!slices.ContainsFunc(plan.ExcludedLists, func(list int) bool { return scope.ViewerList(list).Contains(fingerprint) }) &&
 		(!plan.HasIDs || slices.ContainsFunc(plan.IDs, func(listed []byte) bool { return string(listed) == id })) &&

@@ -129,7 +129,7 @@ func (g *generator) drawCondition(operator query.Operator, scope *query.Scope) q
 	}
 	var keys []uint64
 	for count := pick(g.Rand, 1, 1, 2, 5, 60, 400); len(keys) < count; {
-		keys = append(keys, listKeys(g.drawValue(g.fields[condition.Field]))...)
+		keys = append(keys, g.listKeys(g.drawValue(g.fields[condition.Field]))...)
 	}
 	switch {
 	case operator == query.OperatorRange:
@@ -195,10 +195,10 @@ func (g *generator) checkRandomQuery() (hitCount int) {
 	case 0:
 		scope.HasMinScore, scope.MinScore = true, pick(g.Rand, hits...).Score
 	case 1:
-		plan.ExcludedIDs = newKeywordList(shown...)
+		plan.ExcludedIDs = g.newKeywordList(shown...)
 	case 2:
 		plan.ExcludedLists = []int{len(scope.ViewerLists), 200}
-		scope.ViewerLists = append(scope.ViewerLists, newKeywordList(shown...))
+		scope.ViewerLists = append(scope.ViewerLists, g.newKeywordList(shown...))
 	default:
 		plan.PageAfter = &query.Cursor{Score: last.Score, ID: last.ID}
 	}

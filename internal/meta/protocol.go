@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/transport"
 )
@@ -39,6 +40,9 @@ func (c command) apply(state *State) (result any, err error) {
 		catalog, err := state.Catalog.Evolve(c.PutCollection.Name, c.PutCollection.Definition, c.PutCollection.IfVersion)
 		if err != nil {
 			return nil, err
+		}
+		if len(state.Catalog.Collections) == 0 {
+			catalog.Secret = shard.NewSecret()
 		}
 		state.Catalog = catalog
 		return catalog.FindCollection(c.PutCollection.Name), nil

@@ -1,6 +1,12 @@
 package query
 
-import "testing"
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/codec"
+)
 
 func TestKeyListFindsExactlyItsKeys(t *testing.T) {
 	const spacing = 1 << 57 // Half of the keys have the top bit set.
@@ -15,6 +21,21 @@ func TestKeyListFindsExactlyItsKeys(t *testing.T) {
 			if index, found := list.Search(probe * spacing); found != expected || index != int(probe/2) || list.Contains(probe*spacing) != expected {
 				t.Fatalf("length %d, probe %d: Search = (%d, %t) or Contains is wrong, expected (%d, %t)", length, probe, index, found, probe/2, expected)
 			}
+		}
+	}
+}
+
+func TestSortHashesEqualsNewKeyList(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, keyCount := range []int{0, 1, 2, 3, 100, 511, 512, 513, 5000} {
+		var unsorted []byte
+		keys := make([]uint64, keyCount)
+		for index := range keys {
+			keys[index] = random.Uint64N(4000) * 0x9e3779b97f4a7c15 // Some keys repeat.
+			unsorted = codec.AppendUint64(unsorted, keys[index])
+		}
+		if !bytes.Equal(SortHashes(unsorted), NewKeyList(keys...)) {
+			t.Errorf("SortHashes of %d keys differs from NewKeyList", keyCount)
 		}
 	}
 }

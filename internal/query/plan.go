@@ -65,7 +65,7 @@ type Plan struct {
 	// IDs restricts the candidates if HasIDs is set. It has no repeats.
 	IDs    [][]byte
 	HasIDs bool
-	// ExcludedIDs and the Scope.ViewerLists at the indexes ExcludedLists hold fingerprints of ids.
+	// ExcludedIDs and the Scope.ViewerLists at the indexes ExcludedLists hold keys of ids.
 	ExcludedIDs   KeyList
 	ExcludedLists []int
 	PageAfter     *Cursor

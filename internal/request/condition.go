@@ -8,7 +8,6 @@ import (
 	"github.com/feeddb/feeddb/internal/jsontree"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
-	"github.com/feeddb/feeddb/internal/shard"
 )
 
 func (p *QueryParser) readSources(list jsontree.Value) {
@@ -127,7 +126,7 @@ func (p *QueryParser) readKey(value jsontree.Value, fieldType schema.Type) uint6
 	case schema.TypeBoolean:
 		return query.IntegerKey(schema.BooleanValue(p.readBoolean(value)).Int64())
 	default:
-		return shard.Fingerprint(p.readKeyword(value))
+		return p.hasher.ComputeKey(p.readKeyword(value))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/jsontree"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/storageapi"
 )
 
@@ -29,13 +30,15 @@ type QueryParser struct {
 	query            Query
 	collection       *schema.Collection
 	viewerCollection *schema.Collection // Nil if the query has no viewer.
+	hasher           shard.Hasher
 	listValueCount   int
 	keys             []uint64 // The list that is being read.
 	keyLists         []byte   // Backs every query.KeyList of the plan.
 }
 
 // Parse validates body. The result aliases body and is valid until the next call.
-func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog) (*Query, *api.Error) {
+func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int) (*Query, *api.Error) {
+	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
 	var collection, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, explain jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
 		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit),

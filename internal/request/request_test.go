@@ -46,7 +46,7 @@ func newRules(t testing.TB) WriteRules {
 }
 
 func parseVideosQuery(t *testing.T, members string) (*Query, *api.Error) {
-	return new(QueryParser).Parse([]byte(`{`+members+`,"collection":"videos"}`), newRules(t).Catalog)
+	return new(QueryParser).Parse([]byte(`{`+members+`,"collection":"videos"}`), newRules(t).Catalog, 256)
 }
 
 func parseVideoOp(t *testing.T, members string) (*Batch, *api.Error) {
@@ -86,7 +86,7 @@ func TestMalformedBodies(t *testing.T) {
 		{`{"collection":"clips"}`, api.CodeUnknownCollection, `collection is "clips"`},
 		{`{"collection":"users"}`, api.CodeMissingKey, "rank_profile"},
 	} {
-		_, err := new(QueryParser).Parse([]byte(testCase.input), newRules(t).Catalog)
+		_, err := new(QueryParser).Parse([]byte(testCase.input), newRules(t).Catalog, 256)
 		testCase.check(t, err)
 	}
 }
@@ -128,10 +128,10 @@ func TestInvalidQueries(t *testing.T) {
 func TestQueryDefaultsAfterReuse(t *testing.T) {
 	var parser QueryParser
 	catalog := newRules(t).Catalog
-	if _, err := parser.Parse([]byte(feedQuery), catalog); err != nil {
+	if _, err := parser.Parse([]byte(feedQuery), catalog, 256); err != nil {
 		t.Fatal(err)
 	}
-	parsed, err := parser.Parse([]byte("\ufeff"+`{"collection":"videos","ids":null}`), catalog)
+	parsed, err := parser.Parse([]byte("\ufeff"+`{"collection":"videos","ids":null}`), catalog, 256)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -282,7 +282,7 @@ func FuzzParse(f *testing.F) {
 	var writeParser WriteParser
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, schemaErr := ParseSchema(body)
-		parsed, queryErr := queryParser.Parse(body, rules.Catalog)
+		parsed, queryErr := queryParser.Parse(body, rules.Catalog, 256)
 		batch, _, writeErr := writeParser.Parse(body, rules)
 		for _, err := range []*api.Error{schemaErr, queryErr, writeErr} {
 			if (err == nil && !json.Valid(bytes.TrimPrefix(body, []byte("\ufeff")))) || (err != nil && err.Code.HTTPStatus() != 400) {
@@ -303,7 +303,7 @@ func FuzzParse(f *testing.F) {
 func BenchmarkParseFeedQuery(b *testing.B) {
 	var parser QueryParser
 	for body, catalog := []byte(feedQuery), newRules(b).Catalog; b.Loop(); {
-		if _, err := parser.Parse(body, catalog); err != nil {
+		if _, err := parser.Parse(body, catalog, 256); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -5,6 +5,8 @@ package schema
 import (
 	"math"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 // Limits of a catalog.
@@ -116,6 +118,9 @@ func (c *Collection) FindProfile(name string) *RankProfile {
 type Catalog struct {
 	Version     uint64        `json:"version"`     // Rises by one with each change to any collection.
 	Collections []*Collection `json:"collections"` // Later versions only append or replace.
+	// Secret keys the hashes by which queries compare strings. It is drawn with the first collection
+	// and never changes. No stored entity depends on it, and no client sees it.
+	Secret shard.Secret `json:"hash_key"`
 }
 
 // FindCollection returns the collection with the given name, or nil.

@@ -46,7 +46,7 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 	collections := make([]*Collection, max(len(c.Collections), int(next.ID)+1))
 	copy(collections, c.Collections)
 	collections[next.ID] = next
-	return &Catalog{Version: c.Version + 1, Collections: collections}, nil
+	return &Catalog{Version: c.Version + 1, Collections: collections, Secret: c.Secret}, nil
 }
 
 func (c *Collection) addFields(definitions map[string]api.Field) error {

@@ -107,7 +107,7 @@ func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, 
 		s.active.addElement(record, &writes[len(writes)-1].Element)
 	}
 	s.scratch.writes = writes
-	s.store.lists.Update(target.hash, writes)
+	s.store.lists.Update(target.index.Hasher(), target.hash, writes)
 }
 
 // rewriteEntity applies everything in op but its set elements, by replacing the entity's state.

@@ -162,10 +162,10 @@ func (h *harness) compareEntity(collection schema.CollectionID, id []byte) error
 		elements, _ := expected[name].([]string)
 		var keys []uint64
 		for _, element := range elements {
-			keys = append(keys, shard.FingerprintString(element))
+			keys = append(keys, (&shard.Hasher{Secret: crdttest.Catalog.Secret, ShardCount: h.options.ShardCount}).ComputeKey([]byte(element)))
 		}
 		if !bytes.Equal(lists[position], query.NewKeyList(keys...)) {
-			return fmt.Errorf("list %s = %x, expected the fingerprints of %q", name, lists[position], elements)
+			return fmt.Errorf("list %s = %x, expected the keys of %q", name, lists[position], elements)
 		}
 		delete(expected, name)
 	}

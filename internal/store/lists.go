@@ -11,7 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/store/writebuffer"
 )
 
-// ReadLists appends, for each of fields, the fingerprints of the elements of that set of an entity.
+// ReadLists appends, for each of fields, the query keys of the elements of that set of an entity.
 // The lists are immutable. An entity that is not visible has empty lists.
 func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList) ([]query.KeyList, error) {
 	if err := s.beginCall(); err != nil {
@@ -71,7 +71,7 @@ func (l *listLoad) readSummaries(now int64) error {
 	defer summaryBufferPool.Put(buffer)
 	err = scan.visitSets(func(suffix []byte, set crdt.Set) error {
 		field := schema.FieldID(suffix[len(suffix)-1])
-		summary, err := set.Summarize(*buffer, l.target.Fields[field].TTL, now)
+		summary, err := set.SummarizeForQueries(l.target.index.Hasher(), *buffer, l.target.Fields[field].TTL, now)
 		*buffer, summary = summary.Keys, summary.Clone()
 		for position := range l.fields {
 			if l.fields[position] == field {
@@ -110,6 +110,6 @@ func (l *listLoad) fillCache() {
 	}
 	for position, field := range l.fields {
 		missedWrites := l.active.appendElements(nil, l.active.findSet(l.target.key, field), l.newest[position])
-		l.shard.store.lists.Insert(l.shard.id, l.target.hash, field, l.summaries[position], l.target.Fields[field].TTL, missedWrites)
+		l.shard.store.lists.Insert(l.target.index.Hasher(), l.shard.id, l.target.hash, field, l.summaries[position], l.target.Fields[field].TTL, missedWrites)
 	}
 }

@@ -28,7 +28,7 @@ func (s *shardState) preloadLists(target collection, entity crdt.KeyHash, summar
 		if !isStored {
 			summary.Validity = crdt.UnboundedInterval()
 		}
-		s.store.lists.Insert(s.id, entity, schema.FieldID(id), summary, field.TTL, nil)
+		s.store.lists.Insert(target.index.Hasher(), s.id, entity, schema.FieldID(id), summary, field.TTL, nil)
 	}
 	return true
 }
@@ -65,7 +65,7 @@ func (s *shardState) preloadCollection(known *collections, target collection) er
 		if !bytes.HasPrefix(key, bounds.LowerBound) || !bytes.Equal(nextKey, entityKey) && !finishEntity() {
 			return errStopScan
 		}
-		summary, err = crdt.Set(value).Summarize(summary.Keys, field.TTL, now)
+		summary, err = crdt.Set(value).SummarizeForQueries(target.index.Hasher(), summary.Keys, field.TTL, now)
 		entityKey, summaries[id] = append(entityKey[:0], nextKey...), summary.Clone()
 		return err
 	})

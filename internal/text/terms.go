@@ -2,12 +2,16 @@ package text
 
 import (
 	"bytes"
+	"hash/maphash"
 	"iter"
 	"slices"
 	"unicode/utf8"
-
-	"github.com/zeebo/xxh3"
 )
+
+// termSeed is random, so that users cannot choose words whose hashes collide. Terms never leave the process.
+var termSeed = maphash.MakeSeed()
+
+func hashTerm(term []byte) uint64 { return maphash.Bytes(termSeed, term) }
 
 // splitTokens iterates over the tokens of normalized text, and tells whether each is an unspaced run.
 func splitTokens(normalized []byte) iter.Seq2[[]byte, bool] {
@@ -33,7 +37,7 @@ func appendGrams(terms []uint64, run []byte, gramLength int) []uint64 {
 		_, size := utf8.DecodeRune(run[end:])
 		end += size
 		if length++; length >= gramLength {
-			terms = append(terms, xxh3.Hash(run[start:end]))
+			terms = append(terms, hashTerm(run[start:end]))
 			_, size = utf8.DecodeRune(run[start:])
 			start += size
 		}
@@ -52,7 +56,7 @@ func appendNormalizedTerms(terms []uint64, normalized []byte) []uint64 {
 		if unspaced {
 			terms = appendGrams(appendGrams(terms, token, 1), token, 2)
 		} else {
-			terms = append(terms, xxh3.Hash(token))
+			terms = append(terms, hashTerm(token))
 		}
 	}
 	return terms
@@ -77,7 +81,7 @@ func (a *Analyzer) ParseQuery(query *Query, text []byte) {
 			query.Terms = appendGrams(query.Terms, token, 2)
 			query.phrases = append(append(query.phrases, token...), separator)
 		} else {
-			query.Terms = append(query.Terms, xxh3.Hash(token))
+			query.Terms = append(query.Terms, hashTerm(token))
 		}
 	}
 	slices.Sort(query.Terms)

@@ -10,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 // A row starts with two header words. The state word holds the record's Reference below a version
@@ -32,6 +33,7 @@ type Field struct {
 	// Position indexes Row.Words for a fixed-width field, and the record's values for the others.
 	Position int
 	jsonKey  string
+	hasher   *shard.Hasher
 	zoneMap  // Counters only.
 }
 
@@ -96,6 +98,7 @@ type Layout struct {
 	// WordCount is the length of Row.Words.
 	WordCount int
 
+	hasher       *shard.Hasher
 	counters     []*Field
 	recordFields []Field // Indexed by Position.
 	rows         *offheap.Table
@@ -107,7 +110,7 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 	firstAdded := len(l.Fields)
 	l.Fields, l.RangeFields, l.recordFields = slices.Clone(l.Fields), slices.Clone(l.RangeFields), slices.Clone(l.recordFields)
 	for id := firstAdded; id < len(fields); id++ {
-		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, jsonKey: `"` + fields[id].Name + `":`}
+		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, hasher: l.hasher, jsonKey: `"` + fields[id].Name + `":`}
 		if field.IsFixedWidth() {
 			field.Position = l.WordCount
 			l.WordCount++

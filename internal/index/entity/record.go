@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/feeddb/feeddb/internal/schema"
-	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/text"
 )
 
@@ -80,7 +79,7 @@ func (f *Field) AppendKeys(keys, words []uint64, record Record) []uint64 {
 		}
 	} else if body, present := record.Body(f); present {
 		for keyword := range f.Keywords(body) {
-			keys = append(keys, shard.Fingerprint(keyword))
+			keys = append(keys, f.hasher.ComputeKey(keyword))
 		}
 	}
 	return keys
@@ -122,7 +121,7 @@ func (l *Layout) AppendTerms(terms []uint64, analyzer *text.Analyzer, words []ui
 		switch field := &l.recordFields[position]; field.Type {
 		case schema.TypeKeyword, schema.TypeKeywords:
 			for keyword := range field.Keywords(body) {
-				terms = append(terms, TermKey(field.ID, shard.Fingerprint(keyword)))
+				terms = append(terms, TermKey(field.ID, l.hasher.ComputeKey(keyword)))
 			}
 		case schema.TypeText:
 			start := len(terms)

@@ -26,8 +26,8 @@ const (
 
 // Store holds the entities of one collection.
 type Store struct {
-	Epochs     offheap.Epochs
-	ShardCount int
+	Epochs offheap.Epochs
+	shard.Hasher
 
 	seed    maphash.Seed
 	layout  atomic.Pointer[Layout]
@@ -49,10 +49,10 @@ type stripe struct {
 }
 
 // NewStore returns an empty store. Large records go to files in scratchDirectory.
-func NewStore(fields []schema.Field, shardCount int, scratchDirectory string) *Store {
-	store := &Store{ShardCount: shardCount, seed: maphash.MakeSeed()}
+func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory string) *Store {
+	store := &Store{Hasher: hasher, seed: maphash.MakeSeed()}
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
-	layout := Layout{}.extend(fields)
+	layout := Layout{hasher: &store.Hasher}.extend(fields)
 	layout.rows = store.AddTable(headerWords + layout.WordCount)
 	store.publishLayout(layout)
 	return store
@@ -179,10 +179,10 @@ type Handle struct {
 
 // Lock locks id and finds its slot.
 //
-// Ids are equal if their fingerprints and 38 bits of a randomly seeded hash are equal. That separates
-// even ids whose fingerprints were made to collide, and saves the cache miss of reading the record.
+// Ids are equal if their fingerprints and 38 bits of a randomly seeded hash are equal. That makes an
+// accidental collision negligible, and saves the cache miss of reading the record.
 func (s *Store) Lock(id []byte) Handle {
-	handle := Handle{Fingerprint: shard.Fingerprint(id), store: s}
+	handle := Handle{Fingerprint: s.ComputeKey(id), store: s}
 	stripeIndex, hash := s.hashID(id)
 	handle.hash, handle.stripe, handle.ids = hash, &s.stripes[stripeIndex], &s.ids[stripeIndex]
 	handle.stripe.mutex.Lock()

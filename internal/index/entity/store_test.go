@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 func putID(store *Store, id []byte) Reference {
@@ -17,7 +19,7 @@ func putID(store *Store, id []byte) Reference {
 }
 
 func TestIDsSurvivePageSplitsAndRemovals(t *testing.T) {
-	store := NewStore(nil, 1, t.TempDir())
+	store := NewStore(nil, shard.Hasher{ShardCount: 1}, t.TempDir())
 	defer store.Free()
 	random, exists := rand.New(rand.NewPCG(1, 1)), make([]bool, 500_000)
 	expectedLength := 0
@@ -43,7 +45,7 @@ func TestIDsSurvivePageSplitsAndRemovals(t *testing.T) {
 }
 
 func TestRecordIsReusedOnlyAfterItsReadersExit(t *testing.T) {
-	store := NewStore(nil, 1, t.TempDir())
+	store := NewStore(nil, shard.Hasher{ShardCount: 1}, t.TempDir())
 	defer store.Free()
 	for _, id := range [][]byte{[]byte("small"), append(make([]byte, 2*maxSmallBytes), "large"...)} {
 		epoch := store.Epochs.Enter()

@@ -1,4 +1,4 @@
-// Package listcache caches viewers' sets as sorted lists of fingerprints, and keeps the cached
+// Package listcache caches viewers' sets as sorted lists of query keys, and keeps the cached
 // lists current as writes arrive and elements expire.
 package listcache
 
@@ -100,10 +100,10 @@ func (c *Cache) Lookup(entity crdt.KeyHash, fields []schema.FieldID, now int64, 
 }
 
 // Insert caches one set: summary and the writes that arrived while it was being read.
-func (c *Cache) Insert(id shard.ID, entity crdt.KeyHash, field schema.FieldID, summary crdt.Summary, ttl time.Duration, missedWrites []crdt.Element) {
+func (c *Cache) Insert(hasher *shard.Hasher, id shard.ID, entity crdt.KeyHash, field schema.FieldID, summary crdt.Summary, ttl time.Duration, missedWrites []crdt.Element) {
 	inserted := list{field: field, Summary: summary}
 	for index := range missedWrites {
-		if !inserted.recordWrite(&missedWrites[index], ttl) {
+		if !inserted.recordWrite(hasher, &missedWrites[index], ttl) {
 			return
 		}
 	}
@@ -135,7 +135,7 @@ type Write struct {
 }
 
 // Update applies writes atomically to those lists of entity that are cached.
-func (c *Cache) Update(entity crdt.KeyHash, writes []Write) {
+func (c *Cache) Update(hasher *shard.Hasher, entity crdt.KeyHash, writes []Write) {
 	s := c.lockStripe(entity.Low)
 	defer s.mutex.Unlock()
 	target := s.entries[entity]
@@ -144,7 +144,7 @@ func (c *Cache) Update(entity crdt.KeyHash, writes []Write) {
 	}
 	for index := range writes {
 		write := &writes[index]
-		if cached := target.findList(write.Field); cached != nil && !cached.recordWrite(&write.Element, write.TTL) {
+		if cached := target.findList(write.Field); cached != nil && !cached.recordWrite(hasher, &write.Element, write.TTL) {
 			target.removeList(write.Field)
 		}
 	}

@@ -11,8 +11,11 @@ import (
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
 )
+
+var hasher = &shard.Hasher{Secret: shard.Secret{1, 2}, ShardCount: 7}
 
 var onlyField = []schema.FieldID{0}
 
@@ -25,14 +28,14 @@ func countMisses(t *testing.T, seed uint64, ttl time.Duration, skewMillis int64)
 		stamp := crdt.Stamp{Timestamp: hlc.FromTime(time.UnixMilli(now - random.Int64N(skewMillis+1))), Origin: stream.Origin(random.Uint64())}
 		element := crdt.NewElement(fmt.Append(nil, random.IntN(12)), stamp, random.IntN(4) == 0)
 		elements = append(elements, element)
-		cache.Update(crdt.KeyHash{}, []Write{{Element: element, TTL: ttl}})
+		cache.Update(hasher, crdt.KeyHash{}, []Write{{Element: element, TTL: ttl}})
 		if random.Uint64N(1+seed*seed) > 0 {
 			continue
 		}
-		expected, _ := crdt.BuildSet(nil, elements).Summarize(nil, ttl, now)
+		expected, _ := crdt.BuildSet(nil, elements).SummarizeForQueries(hasher, nil, ttl, now)
 		lists, isCached := cache.Lookup(crdt.KeyHash{}, onlyField, now, nil)
 		if !isCached {
-			cache.Insert(0, crdt.KeyHash{}, 0, expected, ttl, nil)
+			cache.Insert(hasher, 0, crdt.KeyHash{}, 0, expected, ttl, nil)
 			continue
 		}
 		if !bytes.Equal(lists[0], expected.Keys) {
@@ -61,7 +64,7 @@ func TestEvictionBoundsSizeAndKeepsBusyEntity(t *testing.T) {
 	const limitBytes = 1 << 20
 	cache := New(limitBytes)
 	for number := range uint64(10_000) {
-		cache.Insert(0, crdt.KeyHash{Low: number}, 0, crdt.Summary{Keys: make(query.KeyList, 1024), Validity: crdt.UnboundedInterval()}, 0, nil)
+		cache.Insert(hasher, 0, crdt.KeyHash{Low: number}, 0, crdt.Summary{Keys: make(query.KeyList, 1024), Validity: crdt.UnboundedInterval()}, 0, nil)
 		if _, isCached := cache.Lookup(crdt.KeyHash{}, onlyField, 0, nil); !isCached {
 			t.Fatalf("the most recently used entity was evicted by entity %d", number)
 		}
@@ -74,10 +77,10 @@ func TestEvictionBoundsSizeAndKeepsBusyEntity(t *testing.T) {
 func TestUnreadListDoesNotAccumulateExpiredElements(t *testing.T) {
 	const ttl = 100 * time.Millisecond
 	cache := New(1 << 30)
-	cache.Insert(0, crdt.KeyHash{}, 0, crdt.Summary{Validity: crdt.UnboundedInterval()}, ttl, nil)
+	cache.Insert(hasher, 0, crdt.KeyHash{}, 0, crdt.Summary{Validity: crdt.UnboundedInterval()}, ttl, nil)
 	for now := int64(1); now < 10_000; now++ {
 		element := crdt.NewElement(fmt.Append(nil, now), crdt.Stamp{Timestamp: hlc.FromTime(time.UnixMilli(now))}, false)
-		cache.Update(crdt.KeyHash{}, []Write{{Element: element, TTL: ttl}})
+		cache.Update(hasher, crdt.KeyHash{}, []Write{{Element: element, TTL: ttl}})
 	}
 	if size := cache.Statistics().SizeBytes; size > 4096 {
 		t.Errorf("size = %d bytes, expected at most 4096 for 100 unexpired elements", size)

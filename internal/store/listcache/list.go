@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 const (
@@ -20,9 +21,9 @@ const (
 )
 
 type change struct {
-	fingerprint uint64
-	stamp       crdt.Stamp
-	removed     bool
+	key     uint64
+	stamp   crdt.Stamp
+	removed bool
 }
 
 // list is one cached set. It holds 8 bytes for each element and no stamps: LastAdd and LastRemove
@@ -40,7 +41,7 @@ func (l *list) sizeBytes() int { return listOverheadBytes + cap(l.Keys) + change
 
 // recordWrite adds a write. It returns false if only the stored set can tell whether the write wins,
 // or if an element has expired: the next read would reload the list, and until then it would only grow.
-func (l *list) recordWrite(element *crdt.Element, ttl time.Duration) bool {
+func (l *list) recordWrite(hasher *shard.Hasher, element *crdt.Element, ttl time.Duration) bool {
 	lastOpposite := l.LastAdd
 	if !element.Removed {
 		lastOpposite = l.LastRemove
@@ -49,7 +50,7 @@ func (l *list) recordWrite(element *crdt.Element, ttl time.Duration) bool {
 	if element.Stamp.Timestamp <= lastOpposite || element.Stamp.Timestamp.UnixMilli() >= l.Validity.End {
 		return false
 	}
-	l.changes = append(l.changes, change{element.Fingerprint, element.Stamp, element.Removed})
+	l.changes = append(l.changes, change{hasher.ComputeKey(element.Value), element.Stamp, element.Removed})
 	return true
 }
 
@@ -62,23 +63,23 @@ func (l *list) limitChanges() {
 
 func (l *list) mergeChanges() {
 	slices.SortFunc(l.changes, func(a, b change) int {
-		if a.fingerprint != b.fingerprint {
-			return cmp.Compare(a.fingerprint, b.fingerprint)
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
 		}
 		return b.stamp.Compare(a.stamp)
 	})
-	l.changes = slices.CompactFunc(l.changes, func(a, b change) bool { return a.fingerprint == b.fingerprint })
+	l.changes = slices.CompactFunc(l.changes, func(a, b change) bool { return a.key == b.key })
 
 	remaining := l.Keys
 	merged := make(query.KeyList, 0, len(remaining)+8*len(l.changes))
 	for _, winner := range l.changes {
-		index, found := remaining.Search(winner.fingerprint)
+		index, found := remaining.Search(winner.key)
 		merged, remaining = append(merged, remaining[:8*index]...), remaining[8*index:]
 		if found {
 			remaining = remaining[8:]
 		}
 		if !winner.removed {
-			merged = codec.AppendUint64(merged, winner.fingerprint)
+			merged = codec.AppendUint64(merged, winner.key)
 		}
 	}
 	l.Keys = append(merged, remaining...)
