@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/meta"
+	"github.com/feeddb/feeddb/internal/pack"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/store"
@@ -22,6 +23,7 @@ const (
 	// maxFeedBytes decides how long a reader can be away without needing snapshots.
 	maxFeedBytes       = 64 << 20
 	batchOverheadBytes = 64
+	packBatchBytes     = 64 << 10
 	maxReplyBytes      = 2 << 20
 	maxConcurrentPulls = 256
 	// readerTimeout is how long the reply to a write waits for a reader. After it, no reply
@@ -103,7 +105,30 @@ func (f *Feed) Append(entries []stream.Entry) {
 	for index := range entries {
 		f.scratch = appendEntry(f.scratch, &entries[index])
 	}
-	f.batches, f.sizeBytes = append(f.batches, slices.Clone(f.scratch)), f.sizeBytes+len(f.scratch)+batchOverheadBytes
+	f.appendBatch(f.scratch)
+}
+
+// AppendPack is Append for the entries of a pack.
+func (f *Feed) AppendPack(source pack.Pack) {
+	if !f.hasReaders.Load() {
+		return
+	}
+	var batch []byte
+	for entry, err := range source.Entries() {
+		if err != nil {
+			return // The store fails on the same entry.
+		}
+		if batch = appendEntry(batch, &entry); len(batch) >= packBatchBytes || entry.Sequence == source.Through {
+			f.mutex.Lock()
+			f.appendBatch(batch)
+			f.mutex.Unlock()
+			batch = batch[:0]
+		}
+	}
+}
+
+func (f *Feed) appendBatch(batch []byte) {
+	f.batches, f.sizeBytes = append(f.batches, slices.Clone(batch)), f.sizeBytes+len(batch)+batchOverheadBytes
 	f.trimBatches(maxFeedBytes)
 	close(f.appended)
 	f.appended = make(chan struct{})

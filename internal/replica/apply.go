@@ -29,9 +29,12 @@ type applier struct {
 }
 
 type applyWorker struct {
-	runs    []replication.Run
-	entries []stream.Entry
-	err     error
+	runs       []replication.Run
+	entries    []stream.Entry
+	pacer      *pacer
+	sliceStart time.Time
+	pause      time.Duration // Owed to the pacer.
+	err        error
 }
 
 func newApplier(pacer *pacer) *applier {
@@ -82,31 +85,36 @@ func distributeRuns(runs []replication.Run, workers []applyWorker) {
 	}
 }
 
-func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pacer *pacer) error {
-	var pause time.Duration
-	for len(runs) > 0 {
-		runs = w.fillSlice(runs)
-		startedAt := time.Now()
-		if err := store.Apply(w.entries); err != nil {
-			return err
-		}
-		if pacer == nil {
-			continue
-		}
-		if pause += pacer.computePause(len(w.entries), time.Since(startedAt)); pause >= minPause {
-			time.Sleep(pause)
-			pause = 0
+func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pacer *pacer) (err error) {
+	w.pacer, w.sliceStart = pacer, time.Now()
+	for len(runs) > 0 && err == nil {
+		if runs = w.fillSlice(runs); len(w.entries) > 0 {
+			err = store.Apply(w.entries)
+			w.endSlice()
 		} else {
-			runtime.Gosched()
+			err, runs = store.ApplyPack(runs[0].Pack(), w.endSlice), runs[1:]
 		}
 	}
-	return nil
+	return err
 }
 
-// fillSlice moves up to sliceLength entries from runs to w.entries, and returns the rest.
+func (w *applyWorker) endSlice() {
+	if w.pacer == nil {
+		return
+	}
+	if w.pause += w.pacer.computePause(len(w.entries), time.Since(w.sliceStart)); w.pause >= minPause {
+		time.Sleep(w.pause)
+		w.pause = 0
+	} else {
+		runtime.Gosched()
+	}
+	w.sliceStart = time.Now()
+}
+
+// fillSlice moves up to sliceLength entries from runs to w.entries, and returns the rest. It stops at a pack.
 func (w *applyWorker) fillSlice(runs []replication.Run) []replication.Run {
 	w.entries = w.entries[:0]
-	for len(runs) > 0 && len(w.entries) < sliceLength {
+	for len(runs) > 0 && !runs[0].IsPacked() && len(w.entries) < sliceLength {
 		if w.entries = append(w.entries, runs[0].Pop()); runs[0].Len() == 0 {
 			runs = runs[1:]
 		}

@@ -22,6 +22,8 @@ const (
 	// compressionBlockSize keeps each call of S2 short. Its assembly cannot be preempted,
 	// so a long call would hold up a garbage collection, and with it every query.
 	compressionBlockSize = 64 << 10
+	// packingInterval bounds the entries that are merged one by one after a split.
+	packingInterval = 2 * time.Second
 )
 
 // fetchBuffers is the reusable memory of one fetch, at either end.
@@ -29,13 +31,46 @@ type fetchBuffers struct{ collected, plain, compressed []byte }
 
 var fetchBufferPool = sync.Pool{New: func() any { return new(fetchBuffers) }}
 
-func (b *fetchBuffers) compress() {
-	b.compressed = slices.Grow(b.compressed[:0], len(b.plain))
+// The first byte of the reply to a fetch.
+const (
+	replyCompressed = iota
+	replyPlain
+)
+
+// encodeReply does not compress packs, which are mostly hashes.
+func (b *fetchBuffers) encodeReply(runs []replication.Run) []byte {
+	if len(runs) > 0 && runs[0].IsPacked() {
+		b.plain = replication.AppendRuns(append(b.plain[:0], replyPlain), runs)
+		return b.plain
+	}
+	b.plain = replication.AppendRuns(b.plain[:0], runs)
+	return b.compress()
+}
+
+// compress returns the reply that holds plain.
+func (b *fetchBuffers) compress() []byte {
+	b.compressed = append(slices.Grow(b.compressed[:0], len(b.plain)), replyCompressed)
 	block := make([]byte, s2.MaxEncodedLen(min(len(b.plain), compressionBlockSize)))
 	for chunk := range slices.Chunk(b.plain, compressionBlockSize) {
 		b.compressed = codec.AppendBytes(b.compressed, s2.Encode(block, chunk))
 		runtime.Gosched()
 	}
+	return b.compressed
+}
+
+// decodeReply returns runs that alias reply or the buffers.
+func (b *fetchBuffers) decodeReply(reply []byte) ([]replication.Run, error) {
+	reader := codec.NewReader(reply)
+	encoding := reader.Bounded(replyPlain)
+	content, err := reader.Raw(reader.Len()), reader.Err()
+	if err == nil && encoding == replyCompressed {
+		err = b.decompress(content)
+		content = b.plain
+	}
+	if err != nil {
+		return nil, err
+	}
+	return replication.DecodeRuns(nil, content)
 }
 
 func (b *fetchBuffers) decompress(compressed []byte) error {
@@ -61,41 +96,46 @@ func (b *fetchBuffers) decompress(compressed []byte) error {
 func (n *Node) runFetch(fetch *replication.Fetch) {
 	buffers := fetchBufferPool.Get().(*fetchBuffers)
 	defer fetchBufferPool.Put(buffers)
-	runs, err := n.fetchRuns(fetch, buffers)
+	var runs []replication.Run
+	reply, err := n.sendFetch(fetch)
+	if err == nil {
+		defer transport.Release(reply)
+		runs, err = buffers.decodeReply(reply)
+	}
 	if err != nil {
 		runs = nil
 		n.options.Logger.Debug("fetch failed", "peer", fetch.From, "error", err)
 	}
+	n.metrics.catchUpBytes.Add(float64(len(reply)))
+	for _, run := range runs {
+		if run.IsPacked() {
+			n.metrics.packedEntries.Add(float64(run.Len()))
+		}
+	}
 	n.update(func(now time.Duration) { n.machine.FinishFetch(now, fetch, runs) })
 }
 
-// fetchRuns returns runs that alias buffers.
-func (n *Node) fetchRuns(fetch *replication.Fetch, buffers *fetchBuffers) ([]replication.Run, error) {
+func (n *Node) sendFetch(fetch *replication.Fetch) ([]byte, error) {
 	class := transport.ClassBulk
 	if fetch.Lane == replication.LaneLive {
 		class = transport.ClassReplication
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, fetch.Timeout)
 	defer cancel()
-	reply, err := n.options.Transport.Call(ctx, fetch.From, class, methodFetch, fetch.Body)
-	if err != nil {
-		return nil, err
-	}
-	defer transport.Release(reply)
-	n.metrics.catchUpBytes.Add(float64(len(reply)))
-	if err := buffers.decompress(reply); err != nil {
-		return nil, err
-	}
-	return replication.DecodeRuns(nil, buffers.plain)
+	return n.options.Transport.Call(ctx, fetch.From, class, methodFetch, fetch.Body)
 }
 
-// readLog stops the node if the log is corrupt.
 func (n *Node) readLog(plan *replication.ReadPlan) ([]replication.Run, error) {
 	runs, err := n.storage.Read(plan)
+	return runs, n.checkReadError(err)
+}
+
+// checkReadError stops the node if err means that the log is corrupt, and returns err.
+func (n *Node) checkReadError(err error) error {
 	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); isCorrupt {
 		n.fail(err)
 	}
-	return runs, err
+	return err
 }
 
 func (n *Node) handleFetch(request *transport.Request) { n.serveInBackground(request, n.serveFetch) }
@@ -108,13 +148,23 @@ func (n *Node) serveFetch(request *transport.Request) error {
 	}
 	buffers := fetchBufferPool.Get().(*fetchBuffers)
 	defer fetchBufferPool.Put(buffers)
-	buffers.collected = plan.Reserve(buffers.collected)
-	runs, err := n.readLog(plan)
+	runs, err := n.storage.ReadForPeer(plan, &buffers.collected)
 	if err != nil {
-		return err
+		return n.checkReadError(err)
 	}
-	buffers.plain = replication.AppendRuns(buffers.plain[:0], runs)
-	buffers.compress()
-	request.Reply(buffers.compressed)
+	request.Reply(buffers.encodeReply(runs))
 	return nil
+}
+
+// runPacking prepares what unreachable replicas will fetch, and deletes the packs that none needs.
+func (n *Node) runPacking() {
+	for waitFor(n, time.After(packingInterval)) {
+		var plan *replication.PackingPlan
+		if !n.update(func(time.Duration) { plan = n.machine.PlanPacking(n.storage.Packs().PackedThrough()) }) {
+			return
+		}
+		if err := n.storage.UpdatePacks(plan, func() bool { return n.ctx.Err() != nil }); err != nil {
+			n.options.Logger.Warn("packing failed; the entries will be merged one by one", "error", err)
+		}
+	}
 }

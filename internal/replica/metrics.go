@@ -15,6 +15,7 @@ type metrics struct {
 	acknowledgedOps prometheus.Counter
 	failedOps       *prometheus.CounterVec
 	catchUpBytes    prometheus.Counter
+	packedEntries   prometheus.Counter
 	snapshots       prometheus.Counter
 	commitSeconds   prometheus.Histogram
 	applySeconds    prometheus.Histogram
@@ -36,15 +37,17 @@ func newMetrics(n *Node) *metrics {
 		acknowledgedOps: prometheus.NewCounter(counter("acknowledged_ops_total", "Ops that this node acknowledged as their origin.")),
 		failedOps:       prometheus.NewCounterVec(counter("failed_ops_total", "Ops that this node refused or left unknown."), []string{"code"}),
 		catchUpBytes:    prometheus.NewCounter(counter("catch_up_bytes_total", "Compressed bytes of fetched entries.")),
+		packedEntries:   prometheus.NewCounter(counter("packed_entries_total", "Log entries fetched in packs.")),
 		snapshots:       prometheus.NewCounter(counter("snapshots_total", "Shard snapshots downloaded.")),
 		commitSeconds:   histogram("commit_seconds", "Time to write and fsync one batch."),
 		applySeconds:    histogram("apply_seconds", "Time to apply one batch of live writes."),
 	}
 	m.collectors = []prometheus.Collector{
-		m.acknowledgedOps, m.failedOps, m.catchUpBytes, m.snapshots, m.commitSeconds, m.applySeconds,
+		m.acknowledgedOps, m.failedOps, m.catchUpBytes, m.packedEntries, m.snapshots, m.commitSeconds, m.applySeconds,
 		prometheus.NewCounterFunc(counter("applied_entries_total", "Log entries applied."), func() float64 { return float64(n.Status().AppliedEntries) }),
 		gauge("backlog_entries", "Entries that peers hold and this node has not applied.", func() float64 { return float64(n.Status().BacklogEntries) }),
 		gauge("log_bytes", "Size of the write-ahead log.", func() float64 { return float64(n.storage.LogSize()) }),
+		gauge("pack_bytes", "Size of the packs prepared for replicas that were unreachable.", func() float64 { return float64(n.storage.Packs().Size()) }),
 		gauge("serving_shards", "Shards in service.", func() float64 { return float64(n.Coverage().Serving.Len()) }),
 		gauge("stale_shards", "Shards in service that are not proven current.", func() float64 { return float64(n.Coverage().Stale.Len()) }),
 		gauge("max_lag_seconds", "Age of the oldest freshness proof.", func() float64 { return n.Coverage().MaxLag.Seconds() }),

@@ -122,7 +122,7 @@ func Open(options Options) (*Node, error) {
 		n.goroutines.Go(lane.runLogStage)
 		n.goroutines.Go(lane.runApplyStage)
 	}
-	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations} {
+	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking} {
 		n.goroutines.Go(loop)
 	}
 	return n, nil

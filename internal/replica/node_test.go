@@ -179,11 +179,10 @@ func FuzzFetchCompression(f *testing.F) {
 	f.Add(bytes.Repeat([]byte("entry"), compressionBlockSize/2))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source, receiver := fetchBuffers{plain: data}, fetchBuffers{}
-		if err := receiver.decompress(data); err != nil && !errors.Is(err, codec.ErrMalformed) {
+		if _, err := receiver.decodeReply(data); err != nil && !errors.Is(err, codec.ErrMalformed) {
 			t.Errorf("error = %v, expected codec.ErrMalformed", err)
 		}
-		source.compress()
-		if err := receiver.decompress(source.compressed); err != nil || !bytes.Equal(receiver.plain, data) {
+		if err := receiver.decompress(source.compress()[1:]); err != nil || !bytes.Equal(receiver.plain, data) {
 			t.Errorf("%d bytes became %d, with error %v", len(data), len(receiver.plain), err)
 		}
 	})

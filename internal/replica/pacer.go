@@ -68,7 +68,7 @@ func (p *pacer) endInterval(deferredCount int) {
 func (p *pacer) computePause(entryCount int, busyTime time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.hasMerged = true; p.credit > 0 {
+	if p.hasMerged = true; p.credit > 0 && entryCount > 0 {
 		p.credit -= entryCount
 		return 0
 	}

@@ -57,6 +57,7 @@ type appendedRun struct {
 	stream             *streamState
 	after, through     uint64
 	dataStart, dataEnd int32 // Offsets in the record.
+	isPacked           bool
 }
 
 type lane struct {
@@ -84,7 +85,7 @@ func (m *Machine) appendRun(stream *streamState, run *Run, laneID Lane) {
 	batch := &m.lanes[laneID].next
 	batch.Record = run.appendTo(append(batch.Record, itemRun))
 	end := int32(len(batch.Record))
-	batch.appends = append(batch.appends, appendedRun{stream, run.after, run.through(), end - int32(len(run.data)), end})
+	batch.appends = append(batch.appends, appendedRun{stream, run.after, run.through(), end - int32(len(run.data)), end, run.isPacked})
 	stream.appended, stream.lane = run.through(), laneID
 }
 
@@ -147,7 +148,7 @@ func (m *Machine) TakeBatch(laneID Lane) *Batch {
 	batch := lane.rotate()
 	batch.lane, batch.takenAt, lane.takenAfter = laneID, m.now, m.lastLocation
 	for _, appended := range batch.appends {
-		run := Run{appended.stream.replica.slot, appended.stream.origin, appended.after, appended.through - appended.after, batch.Record[appended.dataStart:appended.dataEnd]}
+		run := Run{appended.stream.replica.slot, appended.stream.origin, appended.after, appended.through - appended.after, batch.Record[appended.dataStart:appended.dataEnd], appended.isPacked}
 		if run.isForStore() {
 			batch.Runs = append(batch.Runs, run)
 		}

@@ -165,8 +165,10 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) (reply []byt
 // tombstone that would cancel it may be reclaimed. It reports whether that entry ends the stream for good.
 func (m *Machine) admitRun(stream *streamState, run Run) (isExpired bool) {
 	var op operation.Op
-	for rest := run; rest.Len() > 0; {
-		entry := rest.Pop()
+	for entry, err := range run.Entries() {
+		if err != nil {
+			return false
+		}
 		if entry.Sequence <= stream.appended {
 			continue
 		}

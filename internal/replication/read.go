@@ -28,6 +28,7 @@ type ReadPlan struct {
 	ranges    []readRange
 	firstLink []int32 // For each slot, 1 + the index of its first range, or 0.
 	openCount int
+	closed    []Run // Collected runs that cannot be extended: packed ones, and those that they follow.
 }
 
 type readRange struct {
@@ -81,8 +82,7 @@ func (p *ReadPlan) Collect(record []byte) (size int, err error) {
 		}
 		if run, selected := &next.run, p.findRange(&next.run); selected != nil {
 			run.trim(selected.collected.through(), selected.through)
-			selected.collected.data = append(selected.collected.data, run.data...)
-			selected.collected.count += run.count
+			p.collectRun(&selected.collected, *run)
 			size += len(run.data)
 			if run.through() == selected.through {
 				p.openCount--
@@ -90,6 +90,19 @@ func (p *ReadPlan) Collect(record []byte) (size int, err error) {
 		}
 	}
 	return size, reader.Err()
+}
+
+func (p *ReadPlan) collectRun(open *Run, run Run) {
+	if !run.isPacked {
+		open.data, open.count = append(open.data, run.data...), open.count+run.count
+		return
+	}
+	if open.count > 0 {
+		p.closed = append(p.closed, *open)
+	}
+	run.data = slices.Clone(run.data)
+	p.closed = append(p.closed, run)
+	open.after, open.count, open.data = run.through(), 0, open.data[len(open.data):]
 }
 
 // findRange returns the range whose next entry is in run, or nil.
@@ -107,9 +120,10 @@ func (p *ReadPlan) findRange(run *Run) *readRange {
 	return nil
 }
 
-// TakeCollected returns the entries collected since the last call, as one run for each stream.
+// TakeCollected returns the entries collected since the last call, in order within each stream.
 // They are valid until the next Collect.
 func (p *ReadPlan) TakeCollected() (runs []Run) {
+	runs, p.closed = p.closed, nil
 	for index := range p.ranges {
 		if run := &p.ranges[index].collected; run.count > 0 {
 			runs = append(runs, *run)

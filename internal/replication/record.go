@@ -28,6 +28,7 @@ const (
 	timestampSize = 8
 	runHeaderSize = 24
 	slotBits      = 16
+	packedFlag    = 1 << 31 // In the count of a run.
 	maxSequence   = 1<<(64-slotBits) - 1
 )
 
@@ -39,6 +40,8 @@ type Run struct {
 	after  uint64
 	count  uint64
 	data   []byte
+	// If isPacked is set, data is a whole pack, which may hold more entries on either side.
+	isPacked bool
 }
 
 // Shard returns the shard of the entries.
@@ -52,7 +55,7 @@ func (r *Run) Size() int { return len(r.data) }
 
 func (r *Run) through() uint64 { return r.after + r.count }
 
-// Pop removes the first entry of a Run that is not empty. The payload aliases the Run's buffer.
+// Pop removes the first entry of a Run that is neither empty nor packed. The payload aliases the Run's buffer.
 func (r *Run) Pop() stream.Entry {
 	size, sizeLength := binary.Uvarint(r.data[timestampSize:])
 	start := timestampSize + sizeLength
@@ -67,6 +70,10 @@ func (r *Run) Pop() stream.Entry {
 
 // trim reduces the run to the entries in (after, through], of which it must hold the first.
 func (r *Run) trim(after, through uint64) {
+	if r.isPacked {
+		r.after, r.count = after, min(through, r.through())-after
+		return
+	}
 	for r.after < after {
 		r.Pop()
 	}
@@ -81,6 +88,10 @@ func (r *Run) trim(after, through uint64) {
 
 // isWellFormed reports whether data holds exactly count entries.
 func (r *Run) isWellFormed() bool {
+	if r.isPacked {
+		selected, isValid := r.parsePack()
+		return isValid && selected.Validate() == nil
+	}
 	data := r.data
 	for range r.count {
 		if len(data) <= timestampSize {
@@ -103,7 +114,11 @@ func appendEntry(buffer []byte, timestamp hlc.Timestamp, payload []byte) []byte 
 // and varints would make that several times slower.
 func (r *Run) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(buffer, r.after<<slotBits|uint64(r.slot)), r.origin)
-	return append(codec.AppendUint64(buffer, uint64(len(r.data))<<32|r.count), r.data...)
+	count := r.count
+	if r.isPacked {
+		count |= packedFlag
+	}
+	return append(codec.AppendUint64(buffer, uint64(len(r.data))<<32|count), r.data...)
 }
 
 // read decodes a run without checking its entries.
@@ -115,6 +130,7 @@ func (r *Run) read(reader *codec.Reader) {
 	position := binary.LittleEndian.Uint64(header)
 	r.slot, r.after, r.origin = slot(position), position>>slotBits, stream.Origin(binary.LittleEndian.Uint64(header[8:]))
 	r.count, r.data = uint64(binary.LittleEndian.Uint32(header[16:])), reader.Raw(int(binary.LittleEndian.Uint32(header[20:])))
+	r.count, r.isPacked = r.count&^packedFlag, r.count&packedFlag != 0
 	if r.slot > maxSlot {
 		reader.Failf("slot %d exceeds the maximum %d", r.slot, maxSlot)
 	}

@@ -83,7 +83,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		return readreplica.Open(readreplica.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
 	}
 	feed := readreplica.NewFeed(self.ID, cache)
-	storeOptions.BeforeApply = feed.Append
+	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = feed.Append, feed.AppendPack
 	storage, err := replica.Open(replica.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
 		Transport: n.transport, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: feed.HoldReply,

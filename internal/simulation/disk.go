@@ -121,6 +121,9 @@ func (d *disk) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.Open
 func (d *disk) OpenDir(name string) (vfs.File, error) { return &directory{disk: d, name: name}, nil }
 
 func (d *disk) Remove(name string) error {
+	if d.files[name] == nil {
+		return fs.ErrNotExist
+	}
 	d.removed[name] = d.files[name]
 	delete(d.files, name)
 	return nil

@@ -78,16 +78,16 @@ func (n *node) start() {
 	}
 	p.after(w.drawDuration(replication.TickInterval), p.tick)
 	p.after(w.drawDuration(maxCheckpointInterval), p.checkpoint)
+	p.after(w.drawDuration(maxPackingInterval), p.updatePacks)
 }
 
 func applyRuns(store storage.Store, runs []replication.Run) error {
-	var entries []stream.Entry
 	for _, run := range runs {
-		for run.Len() > 0 {
-			entries = append(entries, run.Pop())
+		if err := applyRun(store, run); err != nil {
+			return err
 		}
 	}
-	return store.Apply(entries)
+	return nil
 }
 
 // fail ends the process after a storage error, as the server does, and restarts it later.
@@ -248,7 +248,7 @@ func (p *process) startFetch(fetch *replication.Fetch) {
 		if err != nil {
 			p.world.failf("protocol", "%s: %v", server.ID, err)
 		}
-		runs, err := server.storage.Read(plan)
+		runs, err := server.storage.ReadForPeer(plan, new([]byte))
 		if err != nil {
 			p.world.failf("storage", "%s: %v", server.ID, err)
 		}

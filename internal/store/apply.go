@@ -82,10 +82,15 @@ func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
 	if d.target, d.err = (entityReference{}), nil; len(payload) == 0 {
 		return
 	}
-	var target collection
 	if d.err = d.op.Decode(payload); d.err == nil {
-		target, d.err = s.findCollection(d.op.Collection)
+		d.resolveTarget(s)
 	}
+}
+
+// resolveTarget sets target from op, or else err.
+func (d *decodedEntry) resolveTarget(s *Store) {
+	var target collection
+	target, d.err = s.findCollection(d.op.Collection)
 	for position := 0; position < len(d.op.Changes) && d.err == nil; position++ {
 		d.err = target.checkField(d.op.Changes[position].Field)
 	}
@@ -96,16 +101,20 @@ func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
 }
 
 func (w *applyWindow) applyRun(s *shardState, entries []stream.Entry, decoded []decodedEntry) (err error) {
-	s.mutex.Lock()
+	s.lockForEntries(decoded)
 	defer s.mutex.Unlock()
-	initialSize := s.active.sizeBytes()
+	defer s.recordGrowth(s.active.sizeBytes())
 	for position := 0; position < len(entries) && err == nil; position++ {
 		err = s.applyEntry(&entries[position], &decoded[position])
 	}
+	return err
+}
+
+// recordGrowth accounts for the changes since the write buffer had initialSize bytes.
+func (s *shardState) recordGrowth(initialSize int64) {
 	if growth := s.active.sizeBytes() - initialSize; growth > 0 {
 		s.store.bufferedBytes.Add(growth)
 	}
-	return err
 }
 
 func (s *shardState) applyEntry(entry *stream.Entry, decoded *decodedEntry) error {

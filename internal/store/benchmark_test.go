@@ -22,6 +22,7 @@ import (
 
 var (
 	itemCountFlag     = flag.Int("store.items", 10_000_000, "items of the standard workload")
+	packLengthFlag    = flag.Int("store.pack-length", 80_000, "entries of each pack of the backlog, or 0 to apply them one by one")
 	heldShardsFlag    = flag.Int("store.shards", 85, "shards that the node holds: of 256, except in BenchmarkRestart, where it holds all")
 	trafficFlag       = flag.Duration("store.traffic", 2*time.Minute, "duration of the traffic at 300,000 ops/s in BenchmarkNode")
 	profilePrefixFlag = flag.String("store.profiles", "", "path prefix of a CPU profile for each phase")
@@ -106,7 +107,19 @@ func BenchmarkNode(b *testing.B) {
 	log.queueTraffic(1, 100_000, *trafficFlag, 5*time.Millisecond)
 	measureApply("live-op")
 	log.queueTraffic(2, 200_000, *trafficFlag, time.Second)
-	measureApply("backlog-op")
+	if *packLengthFlag == 0 {
+		measureApply("backlog-op")
+	} else {
+		packs := log.packQueued(b, *packLengthFlag)
+		measurePhase(b, "backlog-op", func() (count int) {
+			defer waitForCompactions(b, s)
+			for _, source := range packs {
+				assertion.RequireNoError(b, s.ApplyPack(source, func() {}))
+				count += source.Len()
+			}
+			return count
+		})
+	}
 	b.ReportMetric(float64(s.database.Metrics().DiskSpaceUsage())/float64(s.CountEntities()), "disk-B/entity")
 
 	measurePhase(b, "shard-digest", func() int {

@@ -91,11 +91,13 @@ func (s *Store) saveChanges(shards []*shardState) error {
 	snapshot := s.database.NewSnapshot()
 	defer snapshot.Close()
 	var frozen []*frozenChanges
+	s.packGate.Lock()
 	for _, state := range shards {
 		if state.freezeChanges(snapshot) {
 			frozen = append(frozen, state.frozen)
 		}
 	}
+	s.packGate.Unlock()
 	if len(frozen) == 0 {
 		return nil
 	}

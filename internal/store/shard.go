@@ -24,6 +24,8 @@ type shardState struct {
 	id    shard.ID
 	store *Store
 
+	packMutex sync.Mutex // Held while a pack is applied.
+
 	mutex sync.Mutex // Guards everything below.
 	// stored is Pebble, or during a checkpoint a snapshot that was taken before frozen is ingested.
 	stored pebble.Reader
@@ -33,6 +35,8 @@ type shardState struct {
 	metadata
 	isDirty    bool // The next checkpoint has something to save.
 	identities *identity.Table
+	// Identities before partialPackEnd, in Unix milliseconds, may belong to the pack being applied.
+	partialPackEnd int64
 	// unindexed holds the entities that have state and are not visible, and whether each is purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
 	unindexed map[crdt.KeyHash]bool

@@ -8,7 +8,7 @@
 // Increments and set changes are written without reading the stored state, as merge operands.
 // Other changes read the entity and replace it. docs/formats/store.md gives the disk format.
 //
-// Lock order: checkpointMutex, then a shard's mutex, then the locks of the list cache or an index.
+// Lock order: checkpointMutex, packGate, a shard's packMutex, its mutex, then the locks of the list cache or an index.
 package store
 
 import (
@@ -26,6 +26,7 @@ import (
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/identity"
+	"github.com/feeddb/feeddb/internal/pack"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/store/listcache"
@@ -53,6 +54,8 @@ type Options struct {
 	Registry prometheus.Registerer
 	// BeforeApply, if set, receives the argument of every Apply. It must not keep it.
 	BeforeApply func([]stream.Entry)
+	// BeforeApplyPack is the same for ApplyPack.
+	BeforeApplyPack func(pack.Pack)
 
 	// WriteBufferBytes is the size of the buffered changes at which the store starts a checkpoint
 	// by itself. Apply blocks at three times that. Default 128 MiB.
@@ -94,6 +97,7 @@ type Store struct {
 	collections  atomic.Pointer[collections]
 
 	checkpointMutex sync.Mutex      // Serializes every change to database.
+	packGate        sync.RWMutex    // Read-locked while a pack is applied, and locked while shards are frozen.
 	savedCatalog    *schema.Catalog // Guarded by checkpointMutex.
 	bufferedBytes   atomic.Int64    // Of the active and frozen changes of all shards.
 	stagingCount    atomic.Uint64

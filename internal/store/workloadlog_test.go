@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/pack"
+	"github.com/feeddb/feeddb/internal/pack/packtest"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
@@ -164,4 +167,27 @@ func (l *workloadLog) applyQueued(applyBatch func([]stream.Entry) error) (count 
 	}
 	l.batches = nil
 	return count, nil
+}
+
+// packQueued discards the queued entries and returns them as packs, one shard after the other.
+func (l *workloadLog) packQueued(b *testing.B, packLength int) (packs []pack.Pack) {
+	byShard := make([][]stream.Entry, len(l.sequences))
+	count, _ := l.applyQueued(func(entries []stream.Entry) error {
+		for _, entry := range entries {
+			byShard[entry.Shard] = append(byShard[entry.Shard], entry)
+		}
+		return nil
+	})
+	size := 0
+	measurePhase(b, "packed-op", func() int {
+		for _, entries := range byShard {
+			for chunk := range slices.Chunk(entries, packLength) {
+				packs = append(packs, packtest.BuildPack(b, chunk))
+				size += len(packs[len(packs)-1].Data)
+			}
+		}
+		return count
+	})
+	b.ReportMetric(float64(size)/float64(count), "pack-B/op")
+	return packs
 }

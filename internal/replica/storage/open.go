@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/feeddb/feeddb/internal/replica/packcache"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -18,6 +19,7 @@ import (
 const (
 	logDirectory   = "log"
 	storeDirectory = "store"
+	packDirectory  = "packs"
 	// While quarantineDirectory exists, the log and the store are corrupt and must move into it.
 	// It is then renamed, and kept for the operator.
 	quarantineDirectory = "corrupt"
@@ -69,6 +71,9 @@ func (s *Storage) recover() (machine *replication.Machine, err error) {
 		return nil, err
 	}
 	s.store = store
+	if s.packs, err = packcache.Open(options.FS, s.getPath(packDirectory)); err != nil {
+		return nil, err
+	}
 	for id := range shard.ID(len(options.Map.Shards)) {
 		machine.RecoverApplied(id, store.Applied(id))
 	}

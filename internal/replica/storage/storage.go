@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/pack"
+	"github.com/feeddb/feeddb/internal/replica/packcache"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
@@ -22,6 +24,7 @@ const scanFactor = 8
 // Store is the merged state of a node's shards. InstallSnapshot and DropShard are atomic and durable.
 type Store interface {
 	Apply(entries []stream.Entry) error
+	ApplyPack(source pack.Pack, yield func()) error
 	Applied(shard.ID) stream.Vector
 	HasIdentity(shard.ID, operation.Identity) (bool, error)
 	InstallSnapshot(shard.ID, io.Reader) (stream.Vector, error)
@@ -38,6 +41,7 @@ type Storage struct {
 	options Options
 	log     *wal.Log
 	store   Store
+	packs   *packcache.Cache
 }
 
 // Log makes a batch's record durable. After an error the node must stop.
@@ -99,7 +103,7 @@ func (s *Storage) replay(plan *replication.ReadPlan, apply ApplyFunc) error {
 	return nil
 }
 
-// Read returns the next entries of a plan, about FetchSize bytes of them, as one run for each stream.
+// Read returns the next entries of a plan, about FetchSize bytes of them.
 func (s *Storage) Read(plan *replication.ReadPlan) ([]replication.Run, error) {
 	if plan.IsComplete() {
 		return nil, nil

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+
+	"github.com/feeddb/feeddb/internal/pack"
+	"github.com/feeddb/feeddb/internal/replica/packcache"
+	"github.com/feeddb/feeddb/internal/replication"
+)
+
+// Packs returns the packs that the node has prepared for other replicas.
+func (s *Storage) Packs() *packcache.Cache { return s.packs }
+
+// UpdatePacks performs a plan, one at a time. After an error the node may carry on: the log has the entries.
+func (s *Storage) UpdatePacks(plan *replication.PackingPlan, isCanceled func() bool) (firstErr error) {
+	s.packs.Retain(plan.NeededAfter)
+	for !isCanceled() {
+		runs, err := s.Read(&plan.Unpacked)
+		if err != nil || len(runs) == 0 {
+			return cmp.Or(firstErr, err)
+		}
+		for _, run := range runs {
+			if err := s.packs.Add(run); err != nil && firstErr == nil {
+				firstErr = fmt.Errorf("pack %d entries of shard %d: %w", run.Len(), run.Shard(), err)
+			}
+			runtime.Gosched() // Queries go first.
+		}
+	}
+	return firstErr
+}
+
+// ReadForPeer returns the reply to a fetch: packs, in the memory of *buffer, or else what Read returns.
+func (s *Storage) ReadForPeer(plan *replication.ReadPlan, buffer *[]byte) ([]replication.Run, error) {
+	*buffer = (*buffer)[:0]
+	readPack := func(id replication.StreamID, after uint64) (pack.Pack, bool) { return s.packs.Read(id, after, buffer) }
+	if runs := plan.CollectPacks(readPack); len(runs) > 0 {
+		return runs, nil
+	}
+	*buffer = plan.Reserve(*buffer)
+	return s.Read(plan)
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/assertion"
+	"github.com/feeddb/feeddb/internal/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/pack/packtest"
+	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/stream"
+	"golang.org/x/sync/errgroup"
+)
+
+func TestConcurrentPacksAndEntriesMatchModel(t *testing.T) {
+	for seed := range uint64(4) {
+		h, snapshots := newHarness(t, seed, Options{WriteBufferBytes: 16 << 10, IdentityCacheBytes: int64(seed % 2)}), map[shard.ID][]byte{}
+		for step := range 10 {
+			var writers errgroup.Group
+			for _, entries := range packtest.SplitStreams(h.appendToLog(h.DrawEntries(h.Random.IntN(2000))...)) {
+				source, plainCount := packtest.BuildPack(t, entries), h.Random.IntN(1+len(entries)/2)
+				writers.Go(func() error {
+					return errors.Join(h.store.Apply(entries[:plainCount]), h.store.ApplyPack(source, runtime.Gosched))
+				})
+			}
+			err := errors.Join(writers.Wait(), h.compareStore())
+			h.runRandomEvent(snapshots)
+			if err = errors.Join(err, h.replayAndCompare()); err != nil {
+				t.Fatalf("seed %d, step %d: %v", seed, step, err)
+			}
+		}
+		h.closeStore()
+	}
+}
+
+// A pack inserts an identity before it applies the increment. Nothing may observe the state in between.
+func TestCallsWaitForAPartialPack(t *testing.T) {
+	for name, interrupt := range map[string]func(s *Store, duplicate stream.Entry) error{
+		"checkpoint": func(s *Store, _ stream.Entry) error {
+			_, err := s.Checkpoint()
+			return err
+		},
+		"duplicate": func(s *Store, duplicate stream.Entry) error { return s.Apply([]stream.Entry{duplicate}) },
+	} {
+		h := newHarness(t, 1, Options{})
+		op := operation.Op{
+			ID: crdttest.FormatID(0), Identity: operation.Identity{High: uint64(h.Now.UnixMilli()) << 16},
+			Changes: []operation.Change{{Kind: operation.KindIncrement, Field: crdttest.FieldViews, Integer: 1}},
+		}
+		entry := stream.Entry{Shard: shard.ForEntity(op.ID, testShardCount), Origin: 1, Sequence: 1, Timestamp: hlc.FromTime(h.Now), Payload: op.AppendTo(nil)}
+		source := packtest.BuildPack(t, []stream.Entry{entry})
+		entry.Origin++
+		var interruptions errgroup.Group
+		assertion.RequireNoError(t, h.store.ApplyPack(source, func() {
+			interruptions.Go(func() error {
+				err := interrupt(h.store, entry)
+				if applied := h.store.Applied(entry.Shard); !slices.Contains(applied, stream.Position{Origin: source.Origin, Sequence: 1}) {
+					t.Errorf("%s returned at version vector %v, expected it to wait for the pack", name, applied)
+				}
+				return err
+			})
+			time.Sleep(20 * time.Millisecond)
+		}))
+		assertion.RequireNoError(t, interruptions.Wait())
+	}
+}
