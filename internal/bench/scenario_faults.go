@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -176,58 +175,4 @@ func newBreakerScenario(name, summary string, inject func(context.Context, *sess
 		})
 		return []phase{s.newWarmup(rate), disturbed, s.newHealedPhase(rate)}
 	})
-}
-
-type splitOptions struct{ disturbsMerge, writesDuringMerge bool }
-
-// newSplitScenario times the merge until every shard is proven current, and only then compares
-// the digests, because computing them reads all data and would slow the merge.
-func newSplitScenario(name, summary string, options splitOptions) scenario {
-	return newScenario(name, summary, func(s *session, rate float64) []phase {
-		local, opRate := s.cluster.local, 2*rate*workload.OpsPerQuery
-		recordReference, checkRatio := newLatencyRatioGates()
-		gates := append(slices.Clone(availabilityGates), checkRatio)
-		split := newPhase("split", rate, s.Duration, append(slices.Clone(gates), checkWriteRecovery)...).withOpRate(opRate)
-		split.action = func(context.Context, *phaseRun) error {
-			return errors.Join(local.SetClockOffset(failedRegion, 500*time.Millisecond), local.Partition(failedRegion))
-		}
-		merge := newPhase("merge", rate, 0, gates...).withOpRate(0).withAction(s.newMergeAction(options.disturbsMerge))
-		if options.writesDuringMerge {
-			merge.opRate = opRate
-		} else if !options.disturbsMerge {
-			merge.gates = append(merge.gates, checkMergeTime)
-		}
-		digests := newPhase("digests", rate, 0, checkDigests).withOpRate(0).withAction(func(ctx context.Context, run *phaseRun) error {
-			elapsed, divergentCount, err := s.waitForConvergence(ctx, convergenceLimit)
-			run.figures["equal_after_seconds"], run.figures["divergent_shards"] = elapsed.Seconds(), float64(divergentCount)
-			return errors.Join(err, local.SetClockOffset(failedRegion, 0))
-		})
-		return []phase{s.newWarmup(rate).withOpRate(opRate), newPhase("before", rate, s.getReferenceDuration(), recordReference).withOpRate(opRate), split, merge, digests}
-	})
-}
-
-func (s *session) newMergeAction(disturbsMerge bool) actionFunc {
-	return func(ctx context.Context, run *phaseRun) error {
-		local := s.cluster.local
-		err := local.Heal()
-		if disturbsMerge {
-			concurrency.Sleep(ctx, 1500*time.Millisecond)
-			err = errors.Join(err, local.Restart(s.findFaultTarget().ID), local.Partition(failedRegion))
-			concurrency.Sleep(ctx, 2*stalenessLimit)
-			err = errors.Join(err, local.Heal())
-			run.recordElapsed("second_heal_seconds")
-		}
-		if err != nil {
-			return err
-		}
-		return s.waitUntilReady(ctx, run)
-	}
-}
-
-func checkMergeTime(r *PhaseResult) Gate {
-	return newGate("merge_time", r.Seconds <= 15, "every shard is current after %.1f s, limit 15 s", r.Seconds)
-}
-
-func checkDigests(r *PhaseResult) Gate {
-	return newCorrectnessGate("digests", r.Figures["divergent_shards"] == 0, "%.0f shards differ", r.Figures["divergent_shards"])
 }
