@@ -38,10 +38,10 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 	exists := isVisible
 	if !isVisible {
 		var isPurged bool
-		if isPurged, exists = s.unindexed[target.hash]; isPurged {
+		if isPurged, exists = s.unindexed[crdt.ComputeSeededHash(target.key)]; isPurged {
 			return nil
 		}
-		s.unindexed[target.hash] = false
+		s.unindexed[crdt.ComputeSeededHash(target.key)] = false
 	}
 
 	var kinds uint
@@ -50,7 +50,7 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 	}
 	changesSet := kinds&(1<<operation.KindAdd|1<<operation.KindRemove) != 0
 	if !exists && kinds&(1<<operation.KindAdd) != 0 && op.Lifecycle == operation.LifecycleNone {
-		s.preloadLists(target.collection, target.hash, nil)
+		s.preloadLists(target.collection, target.key, nil)
 	}
 	if changesSet {
 		s.applySetChanges(op, target, stamp)
@@ -100,14 +100,15 @@ func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, 
 		if !crdt.IsSetChange(change) {
 			continue
 		}
-		if len(writes) == 0 || writes[len(writes)-1].Field != change.Field {
+		if len(writes) == 0 || op.Changes[position-1].Field != change.Field {
 			record = s.insertSetRecord(target, change.Field)
 		}
-		writes = append(writes, listcache.Write{Element: crdt.ElementOf(change, stamp), Field: change.Field, TTL: target.Fields[change.Field].TTL})
-		s.active.addElement(record, &writes[len(writes)-1].Element)
+		element := crdt.ElementOf(change, stamp)
+		writes = append(writes, listcache.NewWrite(target.index.Hasher(), change.Field, target.Fields[change.Field].TTL, &element))
+		s.active.addElement(record, &element)
 	}
 	s.scratch.writes = writes
-	s.store.lists.Update(target.index.Hasher(), target.hash, writes)
+	s.store.lists.Update(crdt.ComputeSeededHash(target.key), writes)
 }
 
 // rewriteEntity applies everything in op but its set elements, by replacing the entity's state.
@@ -130,13 +131,13 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 		if digestChange != (crdt.Int128{}) {
 			s.scratch.indexer.putEntity(target.collection, target.id, entity)
 		}
-		delete(s.unindexed, target.hash)
+		delete(s.unindexed, crdt.ComputeSeededHash(target.key))
 		return nil
 	}
-	s.unindexed[target.hash] = entity.Purged
+	s.unindexed[crdt.ComputeSeededHash(target.key)] = entity.Purged
 	if wasVisible {
 		target.index.Remove(target.id)
-		s.store.lists.Remove(target.hash)
+		s.store.lists.Remove(crdt.ComputeSeededHash(target.key))
 	}
 	if entity.Purged {
 		s.purgeSets(target)

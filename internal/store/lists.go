@@ -8,19 +8,20 @@ import (
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/store/listcache"
 	"github.com/feeddb/feeddb/internal/store/writebuffer"
 )
 
 // ReadLists appends, for each of fields, the query keys of the elements of that set of an entity.
-// The lists are immutable. An entity that is not visible has empty lists.
+// It reuses the memory of the lists beyond len(lists). An entity that is not visible has empty lists.
 func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList) ([]query.KeyList, error) {
 	if err := s.beginCall(); err != nil {
 		return lists, err
 	}
 	defer s.endCall()
 	now := s.options.Now().UnixMilli()
-	lists, isCached := s.lists.Lookup(crdt.HashKey(crdt.AppendKey(make([]byte, 0, 64), collectionID, id)), fields, now, lists)
-	if isCached {
+	lists, isCached := s.lists.Lookup(crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id)), fields, now, lists)
+	if isCached || len(fields) == 0 {
 		return lists, nil
 	}
 	state, target, err := s.resolveEntity(collectionID, id)
@@ -35,7 +36,7 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 		return lists, s.recordFailure(err)
 	}
 	for _, summary := range load.summaries {
-		lists = append(lists, slices.Clip(summary.Keys))
+		lists = listcache.AppendCopy(lists, summary.Keys)
 	}
 	return lists, nil
 }
@@ -108,8 +109,16 @@ func (l *listLoad) fillCache() {
 	if l.shard.active != l.active || !l.target.index.Contains(l.target.id) {
 		return // A checkpoint, a snapshot or a delete has intervened.
 	}
+	sets := make([]listcache.Set, 0, 4)
+	var missedWrites []listcache.Write
 	for position, field := range l.fields {
-		missedWrites := l.active.appendElements(nil, l.active.findSet(l.target.key, field), l.newest[position])
-		l.shard.store.lists.Insert(l.target.index.Hasher(), l.shard.id, l.target.hash, field, l.summaries[position], l.target.Fields[field].TTL, missedWrites)
+		if slices.Contains(l.fields[:position], field) {
+			continue
+		}
+		sets = append(sets, listcache.Set{Field: field, Summary: l.summaries[position]})
+		for _, element := range l.active.appendElements(nil, l.active.findSet(l.target.key, field), l.newest[position]) {
+			missedWrites = append(missedWrites, listcache.NewWrite(l.target.index.Hasher(), field, l.target.Fields[field].TTL, &element))
+		}
 	}
+	l.shard.store.lists.Insert(l.shard.id, crdt.ComputeSeededHash(l.target.key), sets, missedWrites)
 }

@@ -51,7 +51,7 @@ func (s *shardState) loadStoredState() error {
 		case decoder.entity.IsVisible():
 			s.scratch.indexer.putEntity(target.collection, target.id, &decoder.entity)
 		default:
-			s.unindexed[target.hash] = decoder.entity.Purged
+			s.unindexed[crdt.ComputeSeededHash(target.key)] = decoder.entity.Purged
 		}
 		return err
 	})

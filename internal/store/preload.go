@@ -5,6 +5,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/store/listcache"
 )
 
 // A miss of the list cache costs as much as the rest of a feed query. So the cache's free space is
@@ -16,10 +17,12 @@ func (c collection) mayHoldViewers() bool { return len(c.Profiles) == 0 }
 
 // preloadLists caches every set of a visible entity; those not in summaries are empty. It returns
 // false if it has declined to. The caller holds the shard's mutex.
-func (s *shardState) preloadLists(target collection, entity crdt.KeyHash, summaries map[schema.FieldID]crdt.Summary) bool {
+func (s *shardState) preloadLists(target collection, entityKey []byte, summaries map[schema.FieldID]crdt.Summary) bool {
+	entity := crdt.ComputeSeededHash(entityKey)
 	if !target.mayHoldViewers() || !s.store.lists.HasRoom(entity) {
 		return false
 	}
+	var sets []listcache.Set
 	for id, field := range target.Fields {
 		if field.Type != schema.TypeSet {
 			continue
@@ -28,8 +31,9 @@ func (s *shardState) preloadLists(target collection, entity crdt.KeyHash, summar
 		if !isStored {
 			summary.Validity = crdt.UnboundedInterval()
 		}
-		s.store.lists.Insert(target.index.Hasher(), s.id, entity, schema.FieldID(id), summary, field.TTL, nil)
+		sets = append(sets, listcache.Set{Field: schema.FieldID(id), Summary: summary})
 	}
+	s.store.lists.Insert(s.id, entity, sets, nil)
 	return true
 }
 
@@ -53,7 +57,7 @@ func (s *shardState) preloadCollection(known *collections, target collection) er
 	finishEntity := func() (hasRoom bool) {
 		defer clear(summaries)
 		_, id, _ := known.parseEntitySuffix(entityKey) // parseSetSuffix has checked it.
-		return len(summaries) == 0 || !target.index.Contains(id) || s.preloadLists(target, crdt.HashKey(entityKey), summaries)
+		return len(summaries) == 0 || !target.index.Contains(id) || s.preloadLists(target, entityKey, summaries)
 	}
 	bounds := keyspaceSet.computeBounds(s.id)
 	bounds.LowerBound = append(bounds.LowerBound, byte(target.ID))

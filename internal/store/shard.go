@@ -39,7 +39,7 @@ type shardState struct {
 	partialPackEnd int64
 	// unindexed holds the entities that have state and are not visible, and whether each is purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
-	unindexed map[crdt.KeyHash]bool
+	unindexed map[crdt.SeededHash]bool
 
 	setVersion uint64 // Rises with every change to a set.
 	setDigest  setDigest
@@ -60,7 +60,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.saved, s.metadata, s.isDirty = saved, saved, false
 	s.applied = slices.Clone(saved.applied)
 	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
-	s.unindexed = map[crdt.KeyHash]bool{}
+	s.unindexed = map[crdt.SeededHash]bool{}
 	s.setVersion++
 	s.generation++
 }

@@ -149,6 +149,7 @@ func (s *Store) Close() (err error) {
 			time.Sleep(time.Millisecond)
 		}
 		s.unregisterMetrics()
+		s.lists.Close()
 		for _, collectionIndex := range s.collections.Load().indexes {
 			err = errors.Join(err, collectionIndex.Close())
 		}

@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/assertion"
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/query"
@@ -243,5 +246,29 @@ func TestCallsAfterCloseFail(t *testing.T) {
 	h.closeStore()
 	if err := h.compareStore(); !errors.Is(err, ErrClosed) {
 		t.Errorf("error = %v, expected ErrClosed", err)
+	}
+}
+
+func TestEntitiesWithEqualKeyHashStayApart(t *testing.T) {
+	// XXH3 multiplies and adds two adjacent words, each XORed with a public constant, so they can be exchanged.
+	const constantsXOR = 0x78e5c0cc4ee679cb ^ 0x2172ffcc7dd05a82
+	newID := func(first, second uint64) []byte {
+		return append(codec.AppendUint64(codec.AppendUint64(make([]byte, 14), first), second), make([]byte, 32)...)
+	}
+	purged, other := newID(2, constantsXOR), newID(0, constantsXOR|2)
+	if crdt.HashKey(crdt.AppendKey(nil, 0, purged)) != crdt.HashKey(crdt.AppendKey(nil, 0, other)) {
+		t.Fatal("the ids have different hashes, expected a collision")
+	}
+	s, err := Open(Options{Directory: "store", FS: vfs.NewMem(), ShardCount: 1, Catalog: crdttest.Catalog})
+	assertion.RequireNoError(t, err)
+	defer s.Close()
+	for position, op := range []operation.Op{{ID: purged, Lifecycle: operation.LifecyclePurge}, {ID: other, Changes: []operation.Change{newAdd(crdttest.FieldFollows, "a")}}} {
+		assertion.RequireNoError(t, s.Apply([]stream.Entry{{Origin: 1, Sequence: uint64(1 + position), Timestamp: 1, Payload: op.AppendTo(nil)}}))
+	}
+	for expectedLength, id := range [][]byte{purged, other} {
+		lists, err := s.ReadLists(0, id, []schema.FieldID{crdttest.FieldFollows}, nil)
+		if assertion.RequireNoError(t, err); lists[0].Len() != expectedLength {
+			t.Errorf("entity %x has %d follows, expected %d", id, lists[0].Len(), expectedLength)
+		}
 	}
 }

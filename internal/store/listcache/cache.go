@@ -1,13 +1,14 @@
-// Package listcache caches viewers' sets as sorted lists of query keys, and keeps the cached
-// lists current as writes arrive and elements expire.
+// Package listcache caches viewers' sets as sorted lists of query keys, outside the Go heap, and
+// keeps the cached lists current as writes arrive and elements expire.
 package listcache
 
 import (
+	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -15,37 +16,19 @@ import (
 
 const (
 	stripeCount = 16
-	// evictionSampleSize entries are drawn at random, and the least recently used one is evicted.
-	evictionSampleSize = 5
-	entryOverheadBytes = 96
+	// maxBuilderBytes is the size beyond which a stripe does not keep its temporary memory.
+	maxBuilderBytes = 1 << 20
+	// A write prefetches typicalHeaderBytes of a block, and a read up to maxPrefetchedBytes.
+	typicalHeaderBytes = 384
+	maxPrefetchedBytes = 4096
 )
 
-type entry struct {
-	shard     shard.ID
-	lists     []list
-	sizeBytes int
-	lastUse   uint64
-}
-
-func (e *entry) findList(field schema.FieldID) *list {
-	for index := range e.lists {
-		if e.lists[index].field == field {
-			return &e.lists[index]
-		}
-	}
-	return nil
-}
-
-func (e *entry) removeList(field schema.FieldID) {
-	e.lists = slices.DeleteFunc(e.lists, func(cached list) bool { return cached.field == field })
-}
-
 type stripe struct {
-	mutex      sync.Mutex
-	entries    map[crdt.KeyHash]*entry
-	limitBytes int
-	useCount   uint64
-	Statistics
+	mutex sync.Mutex // Guards everything below.
+	arena
+	builder             builder
+	changes             []change // The memory in which an entry's changes exceed its capacity.
+	hitCount, missCount uint64
 }
 
 // Statistics describes the use of a Cache.
@@ -58,14 +41,17 @@ type Statistics struct {
 // serialize Insert, Update and Remove for one entity.
 type Cache struct{ stripes [stripeCount]stripe }
 
-// New returns a cache of about limitBytes. Each of its 16 stripes keeps at least one entity.
+// New returns a cache of limitBytes. It holds no entity whose lists exceed a sixteenth of that.
 func New(limitBytes int) *Cache {
 	cache := &Cache{}
 	for index := range cache.stripes {
-		cache.stripes[index] = stripe{entries: map[crdt.KeyHash]*entry{}, limitBytes: limitBytes / stripeCount}
+		cache.stripes[index].capacity = limitBytes / stripeCount
 	}
 	return cache
 }
+
+// Close releases the memory. The cache then stays empty.
+func (c *Cache) Close() { c.visitStripes((*stripe).releaseMemory) }
 
 func (c *Cache) lockStripe(index uint64) *stripe {
 	locked := &c.stripes[index%stripeCount]
@@ -73,153 +59,172 @@ func (c *Cache) lockStripe(index uint64) *stripe {
 	return locked
 }
 
-// Lookup appends the lists of fields as of the Unix millisecond now. If one of them is not cached,
-// it returns lists unchanged and false.
-func (c *Cache) Lookup(entity crdt.KeyHash, fields []schema.FieldID, now int64, lists []query.KeyList) ([]query.KeyList, bool) {
-	s := c.lockStripe(entity.Low)
-	defer s.mutex.Unlock()
-	found, initialLength := s.entries[entity], len(lists)
-	for _, field := range fields {
-		var cached *list
-		if found != nil {
-			cached = found.findList(field)
-		}
-		if cached == nil || !cached.Validity.Contains(now) {
-			s.MissCount++
-			return lists[:initialLength], false
-		}
-		s.markUsed(found)
-		if cached.mergedCount < len(cached.changes) {
-			cached.mergeChanges()
-			s.updateSize(found)
-		}
-		lists = append(lists, slices.Clip(cached.Keys))
+func (c *Cache) visitStripes(visit func(*stripe)) {
+	for index := range uint64(stripeCount) {
+		s := c.lockStripe(index)
+		visit(s)
+		s.mutex.Unlock()
 	}
-	s.HitCount++
+}
+
+// AppendCopy appends a copy of keys to lists. It reuses the memory of the list that it overwrites.
+func AppendCopy(lists []query.KeyList, keys query.KeyList) []query.KeyList {
+	lists = slices.Grow(lists, 1)[:len(lists)+1]
+	lists[len(lists)-1] = append(lists[len(lists)-1][:0], keys...)
+	return lists
+}
+
+// Lookup appends the lists of fields as of the Unix millisecond now, as AppendCopy does.
+// If one of them is not cached, it returns lists unchanged and false.
+func (c *Cache) Lookup(entity crdt.SeededHash, fields []schema.FieldID, now int64, lists []query.KeyList) ([]query.KeyList, bool) {
+	s := c.lockStripe(entity[0])
+	defer s.mutex.Unlock()
+	found := s.findEntry(entity)
+	if found != nil {
+		prefetch.Range(found, typicalHeaderBytes)
+		prefetch.Range(found, uintptr(min(found.sizeBytes, maxPrefetchedBytes)))
+		if found.mergedCount < found.changeCount {
+			found = s.mergeChanges(found, found.getChanges())
+		}
+	}
+	if found == nil || !found.hasValidLists(fields, now) {
+		s.missCount++
+		return lists, false
+	}
+	for _, field := range fields {
+		_, keys := found.findList(field)
+		lists = AppendCopy(lists, keys)
+	}
+	found.isUsed = true
+	s.hitCount++
 	return lists, true
 }
 
-// Insert caches one set: summary and the writes that arrived while it was being read.
-func (c *Cache) Insert(hasher *shard.Hasher, id shard.ID, entity crdt.KeyHash, field schema.FieldID, summary crdt.Summary, ttl time.Duration, missedWrites []crdt.Element) {
-	inserted := list{field: field, Summary: summary}
-	for index := range missedWrites {
-		if !inserted.recordWrite(hasher, &missedWrites[index], ttl) {
-			return
+// Set is the state of one set of an entity.
+type Set struct {
+	Field schema.FieldID
+	crdt.Summary
+}
+
+// Insert caches copies of sets of distinct fields, and the writes that arrived while they were being read.
+func (c *Cache) Insert(id shard.ID, entity crdt.SeededHash, sets []Set, missedWrites []Write) {
+	s := c.lockStripe(entity[0])
+	defer s.mutex.Unlock()
+	previous := s.findEntry(entity)
+	var changes []change
+	if previous != nil {
+		changes = previous.getChanges()
+		for index := range sets {
+			if replaced, _ := previous.findList(sets[index].Field); replaced != nil {
+				replaced.validity.End = math.MinInt64
+			}
 		}
 	}
-	s := c.lockStripe(entity.Low)
-	defer s.mutex.Unlock()
-	target := s.entries[entity]
-	if target == nil {
-		target = &entry{shard: id}
-		s.entries[entity] = target
+	s.builder.mergeEntry(previous, changes)
+	for _, set := range sets {
+		s.builder.addList(list{field: set.Field, validity: set.Validity, lastAdd: set.LastAdd, lastRemove: set.LastRemove}, set.Keys, nil)
 	}
-	target.removeList(field)
-	target.lists = append(target.lists, inserted)
-	s.markUsed(target)
-	s.updateSize(target)
+	s.applyWrites(s.storeEntry(id, entity, previous), missedWrites)
 }
 
 // HasRoom reports whether lists of entity are unlikely to evict others.
-func (c *Cache) HasRoom(entity crdt.KeyHash) bool {
-	s := c.lockStripe(entity.Low)
+func (c *Cache) HasRoom(entity crdt.SeededHash) bool {
+	s := c.lockStripe(entity[0])
 	defer s.mutex.Unlock()
-	return s.SizeBytes < s.limitBytes-s.limitBytes/16
-}
-
-// Write is one add or remove.
-type Write struct {
-	crdt.Element
-	Field schema.FieldID
-	TTL   time.Duration
+	return s.hasRoom(0)
 }
 
 // Update applies writes atomically to those lists of entity that are cached.
-func (c *Cache) Update(hasher *shard.Hasher, entity crdt.KeyHash, writes []Write) {
-	s := c.lockStripe(entity.Low)
+func (c *Cache) Update(entity crdt.SeededHash, writes []Write) {
+	s := c.lockStripe(entity[0])
 	defer s.mutex.Unlock()
-	target := s.entries[entity]
-	if target == nil {
-		return
+	s.applyWrites(s.findEntry(entity), writes)
+}
+
+// Prefetch starts loading the memory that an Update of entity changes.
+func (c *Cache) Prefetch(entity crdt.SeededHash) {
+	s := c.lockStripe(entity[0])
+	defer s.mutex.Unlock()
+	if found := s.findEntry(entity); found != nil {
+		prefetch.Range(found, typicalHeaderBytes)
 	}
-	for index := range writes {
-		write := &writes[index]
-		if cached := target.findList(write.Field); cached != nil && !cached.recordWrite(hasher, &write.Element, write.TTL) {
-			target.removeList(write.Field)
-		}
-	}
-	for index := range target.lists {
-		target.lists[index].limitChanges()
-	}
-	s.updateSize(target)
 }
 
 // Remove drops the lists of entity.
-func (c *Cache) Remove(entity crdt.KeyHash) {
-	s := c.lockStripe(entity.Low)
+func (c *Cache) Remove(entity crdt.SeededHash) {
+	s := c.lockStripe(entity[0])
 	defer s.mutex.Unlock()
-	s.removeEntry(entity)
+	if found := s.findEntry(entity); found != nil {
+		s.freeEntry(found)
+	}
 }
 
 // RemoveShard drops the lists of the entities of one shard.
 func (c *Cache) RemoveShard(id shard.ID) {
-	for index := range uint64(stripeCount) {
-		s := c.lockStripe(index)
-		for entity, cached := range s.entries {
-			if cached.shard == id {
-				s.removeEntry(entity)
+	c.visitStripes(func(s *stripe) {
+		for _, offset := range s.offsets {
+			if cached := s.getEntry(offset); cached.shard == id {
+				s.freeEntry(cached)
 			}
 		}
-		s.mutex.Unlock()
-	}
+	})
 }
 
 // Statistics returns the totals over all stripes.
 func (c *Cache) Statistics() (total Statistics) {
-	for index := range uint64(stripeCount) {
-		s := c.lockStripe(index)
-		total.SizeBytes += s.SizeBytes
-		total.HitCount += s.HitCount
-		total.MissCount += s.MissCount
-		s.mutex.Unlock()
-	}
+	c.visitStripes(func(s *stripe) {
+		total = Statistics{total.SizeBytes + s.liveBytes, total.HitCount + s.hitCount, total.MissCount + s.missCount}
+	})
 	return total
 }
 
-func (s *stripe) markUsed(used *entry) {
-	s.useCount++
-	used.lastUse = s.useCount
-}
-
-func (s *stripe) removeEntry(entity crdt.KeyHash) {
-	if removed := s.entries[entity]; removed != nil {
-		s.SizeBytes -= removed.sizeBytes
-		delete(s.entries, entity)
+// applyWrites adds writes to the changes of target, which may be nil. They are merged once they
+// exceed its capacity or a reader needs them.
+func (s *stripe) applyWrites(target *entry, writes []Write) {
+	if target == nil {
+		return
 	}
-}
-
-// updateSize accounts for a change to an entry, and evicts others while the stripe is too large.
-func (s *stripe) updateSize(changed *entry) {
-	s.SizeBytes -= changed.sizeBytes
-	changed.sizeBytes = entryOverheadBytes
-	for index := range changed.lists {
-		changed.sizeBytes += changed.lists[index].sizeBytes()
+	changes := target.getChanges()
+	isInPlace := len(changes)+len(writes) <= cap(changes)
+	if !isInPlace {
+		s.changes = slices.Grow(s.changes[:0], len(changes)+len(writes))
+		changes = append(s.changes, changes...)
 	}
-	s.SizeBytes += changed.sizeBytes
-	for s.SizeBytes > s.limitBytes && len(s.entries) > 1 {
-		s.removeEntry(s.selectEviction(changed))
-	}
-}
-
-func (s *stripe) selectEviction(exempt *entry) (selected crdt.KeyHash) {
-	sampleCount, oldestUse := 0, s.useCount+1
-	for entity, candidate := range s.entries { // Iteration starts at a random entry.
-		if candidate != exempt && candidate.lastUse < oldestUse {
-			selected, oldestUse = entity, candidate.lastUse
-		}
-		if sampleCount++; sampleCount == evictionSampleSize {
-			break
+	for index := range writes {
+		if cached, _ := target.findList(writes[index].field); cached != nil && cached.admitWrite(&writes[index]) {
+			changes = append(changes, writes[index].change)
 		}
 	}
-	return selected
+	if isInPlace {
+		target.changeCount = uint32(len(changes))
+	} else {
+		s.mergeChanges(target, changes)
+	}
+}
+
+// mergeChanges returns the result of storeEntry.
+func (s *stripe) mergeChanges(target *entry, changes []change) *entry {
+	s.builder.mergeEntry(target, changes)
+	return s.storeEntry(target.shard, target.entity, target)
+}
+
+// storeEntry replaces target, which may be nil, with the builder's content. It returns the entity's
+// entry, or nil if the content is empty or too large.
+func (s *stripe) storeEntry(id shard.ID, entity crdt.SeededHash, target *entry) *entry {
+	sizeBytes, isEmpty := s.builder.computeSize(), len(s.builder.lists) == 0
+	if target != nil && (isEmpty || sizeBytes > target.sizeBytes || sizeBytes < target.sizeBytes/2) {
+		s.freeEntry(target)
+		target = nil
+	}
+	if target == nil && !isEmpty {
+		target = s.allocateEntry(entity, sizeBytes+len(s.builder.keys)/growthDivisor)
+	}
+	if target != nil {
+		target.shard = id
+		s.builder.copyTo(target)
+	}
+	if cap(s.builder.keys)+computeHeaderSize(0, cap(s.changes)) > maxBuilderBytes {
+		s.builder, s.changes = builder{}, nil
+	}
+	return target
 }

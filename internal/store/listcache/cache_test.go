@@ -19,30 +19,48 @@ var hasher = &shard.Hasher{Secret: shard.Secret{1, 2}, ShardCount: 7}
 
 var onlyField = []schema.FieldID{0}
 
-// countMisses checks every hit against the merged set while writes arrive up to skewMillis late.
-func countMisses(t *testing.T, seed uint64, ttl time.Duration, skewMillis int64) uint64 {
-	random, cache := rand.New(rand.NewPCG(seed, 0)), New(1<<20)
-	var elements []crdt.Element
+func newTestCache(t *testing.T, limitBytes int) *Cache {
+	cache := New(limitBytes)
+	t.Cleanup(cache.Close)
+	return cache
+}
+
+// traffic describes random writes and reads of two sets of each entity. All entities share a stripe.
+type traffic struct {
+	seed                                 uint64
+	ttl                                  time.Duration
+	skewMillis                           int64 // How late a write may arrive.
+	entityCount, valueCount, stripeBytes int
+}
+
+// countMisses checks every hit against the merged set.
+func (c traffic) countMisses(t *testing.T) uint64 {
+	random, cache := rand.New(rand.NewPCG(c.seed, 0)), newTestCache(t, c.stripeBytes*stripeCount)
+	elements := make([][2][]crdt.Element, c.entityCount)
 	var previous, previousCopy query.KeyList
 	for now := int64(1000); now < 2000; now++ {
-		stamp := crdt.Stamp{Timestamp: hlc.FromTime(time.UnixMilli(now - random.Int64N(skewMillis+1))), Origin: stream.Origin(random.Uint64())}
-		element := crdt.NewElement(fmt.Append(nil, random.IntN(12)), stamp, random.IntN(4) == 0)
-		elements = append(elements, element)
-		cache.Update(hasher, crdt.KeyHash{}, []Write{{Element: element, TTL: ttl}})
-		if random.Uint64N(1+seed*seed) > 0 {
+		number, field := random.IntN(c.entityCount), schema.FieldID(random.IntN(2))
+		entity, set := crdt.SeededHash{0, uint64(number)}, &elements[number][field]
+		stamp := crdt.Stamp{Timestamp: hlc.FromTime(time.UnixMilli(now - random.Int64N(c.skewMillis+1))), Origin: stream.Origin(random.Uint64())}
+		var writes []Write
+		for _, value := range random.Perm(c.valueCount)[:1+random.IntN(2)*random.IntN(10)] {
+			element := crdt.NewElement(fmt.Append(nil, value), stamp, random.IntN(4) == 0)
+			*set, writes = append(*set, element), append(writes, NewWrite(hasher, field, c.ttl, &element))
+		}
+		if cache.Update(entity, writes); random.Uint64N(1+c.seed*c.seed) > 0 {
 			continue
 		}
-		expected, _ := crdt.BuildSet(nil, elements).SummarizeForQueries(hasher, nil, ttl, now)
-		lists, isCached := cache.Lookup(crdt.KeyHash{}, onlyField, now, nil)
+		expected, _ := crdt.BuildSet(nil, *set).SummarizeForQueries(hasher, nil, c.ttl, now)
+		lists, isCached := cache.Lookup(entity, []schema.FieldID{field}, now, nil)
 		if !isCached {
-			cache.Insert(hasher, 0, crdt.KeyHash{}, 0, expected, ttl, nil)
+			cache.Insert(0, entity, []Set{{field, expected}}, nil)
 			continue
 		}
 		if !bytes.Equal(lists[0], expected.Keys) {
-			t.Fatalf("seed %d at %d ms: list = %x, expected %x", seed, now, lists[0], expected.Keys)
+			t.Fatalf("%+v at %d ms: list = %x, expected %x", c, now, lists[0], expected.Keys)
 		}
 		if !bytes.Equal(previous, previousCopy) {
-			t.Fatalf("seed %d at %d ms: a list changed after it was returned", seed, now)
+			t.Fatalf("%+v at %d ms: a list changed after it was returned", c, now)
 		}
 		previous, previousCopy = lists[0], bytes.Clone(lists[0])
 	}
@@ -51,21 +69,29 @@ func countMisses(t *testing.T, seed uint64, ttl time.Duration, skewMillis int64)
 
 func TestHitsEqualMergedSet(t *testing.T) {
 	for seed := range uint64(10) {
-		countMisses(t, seed, 0, 5)
-		countMisses(t, seed, 40*time.Millisecond, 5)
-		countMisses(t, seed, 40*time.Millisecond, 100)
-		if missCount := countMisses(t, seed, time.Hour, 0); missCount != 1 {
-			t.Errorf("seed %d: writes in timestamp order caused %d misses, expected only the first", seed, missCount)
-		}
+		traffic{seed, 0, 5, 1, 12, 1 << 16}.countMisses(t)
+		traffic{seed, 40 * time.Millisecond, 5, 1, 12, 1 << 16}.countMisses(t)
+		traffic{seed, 40 * time.Millisecond, 100, 1, 12, 1 << 16}.countMisses(t)
+		traffic{seed, 0, 5, 3, 300, 3 << 10}.countMisses(t) // The entities outgrow the stripe.
+	}
+}
+
+func TestGrowingListsAreEvictedOnlyFromFullCache(t *testing.T) {
+	const entityCount = 20
+	if missCount := (traffic{0, time.Hour, 0, entityCount, 300, 64 << 10}).countMisses(t); missCount != 2*entityCount {
+		t.Errorf("writes in timestamp order caused %d misses, expected one for each of %d lists", missCount, 2*entityCount)
+	}
+	if missCount := (traffic{0, time.Hour, 0, entityCount, 300, 16 << 10}).countMisses(t); missCount <= 2*entityCount || missCount > 700 {
+		t.Errorf("a cache of half the lists missed %d of 1000 reads, expected %d to 700", missCount, 2*entityCount+1)
 	}
 }
 
 func TestEvictionBoundsSizeAndKeepsBusyEntity(t *testing.T) {
 	const limitBytes = 1 << 20
-	cache := New(limitBytes)
+	cache := newTestCache(t, limitBytes)
 	for number := range uint64(10_000) {
-		cache.Insert(hasher, 0, crdt.KeyHash{Low: number}, 0, crdt.Summary{Keys: make(query.KeyList, 1024), Validity: crdt.UnboundedInterval()}, 0, nil)
-		if _, isCached := cache.Lookup(crdt.KeyHash{}, onlyField, 0, nil); !isCached {
+		cache.Insert(0, crdt.SeededHash{number}, []Set{{0, crdt.Summary{Keys: make(query.KeyList, 1024), Validity: crdt.UnboundedInterval()}}}, nil)
+		if _, isCached := cache.Lookup(crdt.SeededHash{}, onlyField, 0, nil); !isCached {
 			t.Fatalf("the most recently used entity was evicted by entity %d", number)
 		}
 	}
@@ -76,13 +102,24 @@ func TestEvictionBoundsSizeAndKeepsBusyEntity(t *testing.T) {
 
 func TestUnreadListDoesNotAccumulateExpiredElements(t *testing.T) {
 	const ttl = 100 * time.Millisecond
-	cache := New(1 << 30)
-	cache.Insert(hasher, 0, crdt.KeyHash{}, 0, crdt.Summary{Validity: crdt.UnboundedInterval()}, ttl, nil)
+	cache := newTestCache(t, 1<<30)
+	cache.Insert(0, crdt.SeededHash{}, []Set{{0, crdt.Summary{Validity: crdt.UnboundedInterval()}}}, nil)
 	for now := int64(1); now < 10_000; now++ {
 		element := crdt.NewElement(fmt.Append(nil, now), crdt.Stamp{Timestamp: hlc.FromTime(time.UnixMilli(now))}, false)
-		cache.Update(hasher, crdt.KeyHash{}, []Write{{Element: element, TTL: ttl}})
+		cache.Update(crdt.SeededHash{}, []Write{NewWrite(hasher, 0, ttl, &element)})
 	}
 	if size := cache.Statistics().SizeBytes; size > 4096 {
 		t.Errorf("size = %d bytes, expected at most 4096 for 100 unexpired elements", size)
+	}
+}
+
+func TestArenaReusesDeadBlocksBeforeItGrows(t *testing.T) {
+	cache, random := newTestCache(t, 1<<30), rand.New(rand.NewPCG(1, 0))
+	for range 20_000 {
+		summary := crdt.Summary{Keys: make(query.KeyList, 8*random.IntN(500)), Validity: crdt.UnboundedInterval()}
+		cache.Insert(0, crdt.SeededHash{0, random.Uint64N(200)}, []Set{{0, summary}}, nil)
+	}
+	if used := &cache.stripes[0].arena; used.end > 2*used.liveBytes {
+		t.Errorf("the arena spans %d bytes, expected at most twice its %d live bytes", used.end, used.liveBytes)
 	}
 }

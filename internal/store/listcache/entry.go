@@ -1,0 +1,121 @@
+package listcache
+
+import (
+	"math"
+	"time"
+	"unsafe"
+
+	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
+)
+
+// entry is the header of one entity's block of an arena. The block continues with listCount lists,
+// changeCapacity changes, the keys of each list in turn, and unused space.
+type entry struct {
+	entity    crdt.SeededHash
+	sizeBytes int // Of the block.
+	// The changes from mergedCount to changeCount are not in the keys yet.
+	mergedCount, changeCount, changeCapacity uint32
+
+	shard     shard.ID
+	listCount uint16
+	isLive    bool
+	isUsed    bool // It has been read since the arena last moved it.
+}
+
+// list describes one cached set. Its keys have no stamps: lastAdd and lastRemove bound the
+// timestamps of every write that is not among the entry's changes, which decides almost every new write.
+type list struct {
+	validity            crdt.Interval
+	lastAdd, lastRemove hlc.Timestamp
+	keyBytes            uint32
+	field               schema.FieldID
+}
+
+type change struct {
+	key     uint64
+	stamp   crdt.Stamp
+	field   schema.FieldID
+	removed bool
+}
+
+// Write is one add or remove.
+type Write struct {
+	change
+	expiry int64
+}
+
+// NewWrite returns the write of element to a set whose elements expire after ttl.
+func NewWrite(hasher *shard.Hasher, field schema.FieldID, ttl time.Duration, element *crdt.Element) Write {
+	return Write{change{hasher.ComputeKey(element.Value), element.Stamp, field, element.Removed}, element.Expiry(ttl)}
+}
+
+// computeHeaderSize returns the offset in a block that follows its lists and changeCount changes.
+func computeHeaderSize(listCount, changeCount int) int {
+	return int(unsafe.Sizeof(entry{})) + listCount*int(unsafe.Sizeof(list{})) + changeCount*int(unsafe.Sizeof(change{}))
+}
+
+func sliceBlock[T any](e *entry, offset, length int) []T {
+	return unsafe.Slice((*T)(unsafe.Add(unsafe.Pointer(e), offset)), length)
+}
+
+func (e *entry) getLists() []list {
+	return sliceBlock[list](e, computeHeaderSize(0, 0), int(e.listCount))
+}
+
+func (e *entry) getChanges() []change {
+	return sliceBlock[change](e, computeHeaderSize(int(e.listCount), 0), int(e.changeCapacity))[:e.changeCount]
+}
+
+// getKeys returns the keys of all lists and the unused space.
+func (e *entry) getKeys() []byte {
+	return sliceBlock[byte](e, 0, e.sizeBytes)[computeHeaderSize(int(e.listCount), int(e.changeCapacity)):]
+}
+
+// findList returns nil if the field is not cached.
+func (e *entry) findList(field schema.FieldID) (*list, query.KeyList) {
+	lists, keys := e.getLists(), e.getKeys()
+	for index := range lists {
+		if lists[index].field == field {
+			return &lists[index], keys[:lists[index].keyBytes]
+		}
+		keys = keys[lists[index].keyBytes:]
+	}
+	return nil, nil
+}
+
+func (e *entry) hasValidLists(fields []schema.FieldID, now int64) bool {
+	for _, field := range fields {
+		if cached, _ := e.findList(field); cached == nil || !cached.validity.Contains(now) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *list) isInvalidated() bool { return l.validity.End == math.MinInt64 }
+
+// admitWrite invalidates the list and returns false if only the stored set can tell whether the write
+// wins, or if an element has expired: the next read would reload the list, and until then it would only grow.
+func (l *list) admitWrite(write *Write) bool {
+	lastOpposite := l.lastAdd
+	if !write.removed {
+		lastOpposite, l.validity.End = l.lastRemove, min(l.validity.End, write.expiry)
+	}
+	if write.stamp.Timestamp <= lastOpposite || write.stamp.Timestamp.UnixMilli() >= l.validity.End {
+		l.validity.End = math.MinInt64
+	}
+	return !l.isInvalidated()
+}
+
+// absorbStamp raises the list's bounds for a change whose own stamp is being dropped.
+func (l *list) absorbStamp(dropped *change) {
+	if dropped.removed {
+		l.lastRemove = max(l.lastRemove, dropped.stamp.Timestamp)
+	} else {
+		l.lastAdd = max(l.lastAdd, dropped.stamp.Timestamp)
+	}
+}
