@@ -51,6 +51,20 @@ groups:
         annotations:
           summary: "The log of {{ $labels.instance }} is over 10 GB; it is kept for a peer that is behind."
           runbook: docs/runbook.md#a-region-is-cut-off
+      - alert: FeeddbReclamationSuspended
+        expr: max by (job) (feeddb_membership_unreclaimed_shards) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards reclaim nothing until a dead node returns or is drained."
+          runbook: docs/runbook.md#a-node-is-down
+      - alert: FeeddbUnmergedOps
+        expr: feeddb_replica_unmerged_files > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds ops that are too old to merge."
+          runbook: docs/runbook.md#unmerged-ops
       - alert: FeeddbSlowDisk
         expr: histogram_quantile(0.99, rate(feeddb_replica_commit_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -66,6 +66,9 @@ func Start(options Options) *Service {
 	promauto.With(options.Registry).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "feeddb_membership_moving_shards", Help: "Shards whose change of replicas has not finished."},
 		func() float64 { return float64(planner.ListMovingShards(s.getMap()).Len()) })
+	promauto.With(options.Registry).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "feeddb_membership_unreclaimed_shards", Help: "Shards that keep identities and tombstones until a removed replica has handed off."},
+		func() float64 { return float64(planner.ListUnreclaimedShards(s.getMap()).Len()) })
 	s.controller.Go(s.runController)
 	return s
 }

@@ -26,15 +26,20 @@ func (n *Node) sendHandoff(handoff *replication.Handoff) ([]byte, error) {
 	return n.options.Transport.Call(ctx, handoff.To, transport.ClassBulk, methodHandoff, handoff.Encode(runs))
 }
 
-func (n *Node) handleHandoff(request *transport.Request) {
-	var reply []byte
-	expiredCount, err := 0, errClosed
-	if n.update(func(time.Duration) { reply, expiredCount, err = n.machine.ReceiveHandoff(request.From, request.Body) }); err != nil {
-		request.ReplyError(err)
+func (n *Node) runSalvage(salvage *replication.Salvage) {
+	if err := n.storage.Salvage(salvage, n.options.Meta.Current().Catalog); err != nil {
+		n.fail(err)
 		return
 	}
-	if expiredCount > 0 {
-		n.options.Logger.Warn("refused a removed replica's entries that are older than the retry window", "peer", request.From, "streams", expiredCount)
+	n.update(func(now time.Duration) { n.machine.FinishSalvage(now, salvage) })
+}
+
+func (n *Node) handleHandoff(request *transport.Request) {
+	var reply []byte
+	err := errClosed
+	if n.update(func(time.Duration) { reply, err = n.machine.ReceiveHandoff(request.From, request.Body) }); err != nil {
+		request.ReplyError(err)
+		return
 	}
 	request.Reply(reply)
 }

@@ -48,6 +48,7 @@ func newMetrics(n *Node) *metrics {
 		gauge("backlog_entries", "Entries that peers hold and this node has not applied.", func() float64 { return float64(n.Status().BacklogEntries) }),
 		gauge("log_bytes", "Size of the write-ahead log.", func() float64 { return float64(n.storage.LogSize()) }),
 		gauge("pack_bytes", "Size of the packs prepared for replicas that were unreachable.", func() float64 { return float64(n.storage.Packs().Size()) }),
+		gauge("unmerged_files", "Files of ops that a handoff could not merge.", func() float64 { return float64(n.storage.CountUnmergedFiles()) }),
 		gauge("serving_shards", "Shards in service.", func() float64 { return float64(n.Coverage().Serving.Len()) }),
 		gauge("stale_shards", "Shards in service that are not proven current.", func() float64 { return float64(n.Coverage().Stale.Len()) }),
 		gauge("max_lag_seconds", "Age of the oldest freshness proof.", func() float64 { return n.Coverage().MaxLag.Seconds() }),

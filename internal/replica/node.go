@@ -202,6 +202,9 @@ func (n *Node) performActions(actions *replication.Actions) {
 	for _, handoff := range actions.Handoffs {
 		n.goroutines.Go(func() { n.runHandoff(handoff) })
 	}
+	for _, salvage := range actions.Salvages {
+		n.goroutines.Go(func() { n.runSalvage(salvage) })
+	}
 	for _, snapshot := range actions.Downloads {
 		n.goroutines.Go(func() { n.runDownload(snapshot) })
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/operation"
-	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/stream"
 )
@@ -23,8 +22,7 @@ const (
 )
 
 // Handoff is one call from a replica that has left the shard map to an active full replica.
-// A seal does not make the call redundant: a member that returns from an old disk has lost its
-// seal, and can acknowledge more writes with a partner that never learned of their removal.
+// A seal does not make the call redundant; see shardmap.FormerPair.
 type Handoff struct {
 	To shardmap.NodeID
 	// Plan selects the entries that the receiver lacked in its last reply. The driver reads it once.
@@ -52,7 +50,7 @@ type handoffTarget struct {
 
 // isLogCovered reports whether positions includes every entry in the replica's log.
 func (r *replica) isLogCovered(positions stream.Vector) bool {
-	return !slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.appended > max(s.floor, positions.Get(s.origin)) })
+	return !slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.getHandoffEnd() > max(s.floor, positions.Get(s.origin)) })
 }
 
 func (r *replica) getHandoffTarget(node shardmap.NodeID) *handoffTarget {
@@ -68,6 +66,7 @@ func (m *Machine) advanceHandoff(replica *replica) {
 	if replica.hasUnapplied() {
 		return
 	}
+	m.advanceSalvages(replica)
 	var targets []*handoffTarget
 	for _, node := range m.shardMap.Shards[replica.slot.shard()].Full {
 		target := replica.getHandoffTarget(node)
@@ -91,14 +90,15 @@ func (t *handoffTarget) hasHeldWith(other *handoffTarget) bool {
 func (m *Machine) startHandoff(target *handoffTarget) {
 	id := target.replica.slot.shard()
 	handoff := &Handoff{To: target.node, Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, target: target, sentAt: m.now}
-	handoff.header = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint([]byte{wireVersion}, m.shardMap.Epoch), m.catalogVersion), id)
+	handoff.header = codec.AppendUvarint(codec.AppendUvarint([]byte{wireVersion}, m.shardMap.Epoch), m.catalogVersion)
+	handoff.header = codec.AppendUvarint(codec.AppendUvarint(handoff.header, target.replica.slot), target.replica.joinEpoch)
 	for _, stream := range target.replica.streams {
 		after, through := target.positions.Get(stream.origin), stream.committed
 		if after < stream.floor { // The receiver cannot append yet. One entry shows whether it ever can.
 			after, through = stream.floor, stream.floor+1
 		}
 		if target.hasReply {
-			handoff.Plan.add(stream, newSlot(id, shardmap.KindFull), after, through)
+			handoff.Plan.add(stream, newSlot(id, shardmap.KindFull), after, min(through, stream.getHandoffEnd()))
 		}
 	}
 	target.isCalling, m.actions.Handoffs = true, append(m.actions.Handoffs, handoff)
@@ -107,16 +107,15 @@ func (m *Machine) startHandoff(target *handoffTarget) {
 // FinishHandoff ends a call, and does not keep reply. After a failure reply is empty.
 func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byte) {
 	m.now = now
-	target, reader := handoff.target, codec.NewReader(reply)
-	positions := stream.ReadVector(reader)
-	for _, previous := range target.positions {
-		if previous.Sequence == maxSequence { // A reply marks a stream as expired only if its call had entries of it.
-			positions.Advance(previous.Origin, maxSequence)
-		}
-	}
-	target.positions = positions
-	if target.isCalling, target.hasReply = false, reader.Finish() == nil; !target.hasReply {
+	target := handoff.target
+	received, err := decodeHandoffReply(reply)
+	if target.isCalling, target.hasReply, target.positions = false, err == nil, received.committed; err != nil {
 		target.retryAt = now + handoffRetryDelay
+	}
+	for _, stream := range target.replica.streams {
+		if slices.Contains(received.expired, stream.origin) {
+			m.beginSalvage(stream, received.committed.Get(stream.origin), received.rejectBefore)
+		}
 	}
 	if target.heldAsOf = handoff.sentAt; !target.hasReply || !target.replica.isLogCovered(target.positions) {
 		target.heldSince = 0
@@ -125,62 +124,96 @@ func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byt
 	}
 }
 
-// HasHandoffs reports whether a replica that has left the shard map still keeps its log.
-func (m *Machine) HasHandoffs() bool {
-	return slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.isHandingOff })
+// handoffReply is the reply to a Handoff.
+type handoffReply struct {
+	committed    stream.Vector
+	rejectBefore int64
+	expired      []stream.Origin // The streams that can no longer be extended.
 }
 
-// ReceiveHandoff appends the entries in the body of a Handoff, which it does not keep. The reply holds
-// the committed positions, and maxSequence for each of the expiredCount streams that can no longer be extended.
-func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) (reply []byte, expiredCount int, err error) {
+func (r *handoffReply) encode() []byte {
+	buffer := codec.AppendUvarint(codec.AppendVarint(r.committed.AppendTo(nil), r.rejectBefore), len(r.expired))
+	for _, origin := range r.expired {
+		buffer = codec.AppendUint64(buffer, origin)
+	}
+	return buffer
+}
+
+func decodeHandoffReply(data []byte) (handoffReply, error) {
+	reader := codec.NewReader(data)
+	reply := handoffReply{committed: stream.ReadVector(reader), rejectBefore: reader.Varint()}
+	for range reader.Count(8) {
+		reply.expired = append(reply.expired, stream.Origin(reader.Uint64()))
+	}
+	if err := reader.Finish(); err != nil {
+		return handoffReply{}, err
+	}
+	return reply, nil
+}
+
+// ReceiveHandoff appends the entries in the body of a Handoff, which it does not keep, and returns the reply.
+func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, error) {
 	reader := codec.NewReader(body)
 	readVersion(reader)
-	epoch, catalogVersion, id := reader.Uvarint(), reader.Uvarint(), shard.ReadID(reader)
+	epoch, catalogVersion, senderSlot, joinEpoch := reader.Uvarint(), reader.Uvarint(), slot(reader.Bounded(maxSlot)), reader.Uvarint()
 	runs, err := DecodeRuns(nil, reader.Raw(reader.Len()))
 	if err = cmp.Or(reader.Err(), err); err != nil {
-		return nil, 0, fmt.Errorf("decode handoff from %s: %w", from, err)
+		return nil, fmt.Errorf("decode handoff from %s: %w", from, err)
 	}
 	isAhead := epoch > m.shardMap.Epoch || catalogVersion > m.catalogVersion
 	if isAhead {
 		m.actions.Refresh = from
 	}
-	replica := m.findReplica(newSlot(id, shardmap.KindFull))
+	replica := m.findReplica(newSlot(senderSlot.shard(), shardmap.KindFull))
 	if isAhead || !replica.canAppend() || !replica.isActive {
-		return nil, 0, ErrShardUnavailable
+		return nil, ErrShardUnavailable
 	}
-	positions := replica.getCommitted()
-	// rejectBefore may be that of an old disk until the replica has adopted a peer's. Serving cannot be
-	// required: if the sender has rejoined the shard, the replica may be waiting for the sender's drop.
-	mayAdmit := replica.isServing || slices.ContainsFunc(replica.links, func(l *link) bool { return l.isActiveFull && l.synchronizedAsOf > 0 })
+	sender := shardmap.Join{Member: shardmap.Member{Node: from, Kind: senderSlot.kind()}, Epoch: joinEpoch}
+	isAwaited := m.shardMap.Shards[senderSlot.shard()].HasFormerMember(sender)
+	reply := handoffReply{committed: replica.getCommitted(), rejectBefore: m.rejectBefore}
+	// rejectBefore and the shard map may be those of an old disk until the replica has heard from a peer.
+	// Serving cannot be required: if the sender has rejoined the shard, the replica may be waiting for the sender's drop.
+	mayAdmit := slices.ContainsFunc(replica.links, func(l *link) bool { return l.isActiveFull && l.synchronizedAsOf > 0 })
 	for index := 0; index < len(runs) && mayAdmit && !m.isLiveLaneFull(); index++ {
-		if stream := replica.getStream(runs[index].origin); m.admitRun(stream, runs[index]) {
-			positions.Advance(stream.origin, maxSequence)
-			expiredCount++
+		runs[index].slot = replica.slot
+		if stream := replica.getStream(runs[index].origin); m.admitRun(stream, runs[index], isAwaited) {
+			reply.expired = append(reply.expired, stream.origin)
 		}
 	}
-	return positions.AppendTo(nil), expiredCount, nil
+	return reply.encode(), nil
 }
 
-// admitRun appends a run's new entries up to the first that rejectBefore excludes: the identity or
-// tombstone that would cancel it may be reclaimed. It reports whether that entry ends the stream for good.
-func (m *Machine) admitRun(stream *streamState, run Run) (isExpired bool) {
+// admitRun appends a run's new entries. Unless reclamation has waited for the sender (isAwaited), it stops at the
+// first that needs an identity or tombstone below rejectBefore. It reports whether that entry ends the stream for good.
+func (m *Machine) admitRun(stream *streamState, run Run, isAwaited bool) (isExpired bool) {
+	// A gap after a current replica's position means that more disks were lost than the guarantees cover.
+	hasLostPrefix := run.after > stream.appended && m.now-stream.replica.currentAsOf <= StaleAfter
 	var op operation.Op
+	isLate := false
 	for entry, err := range run.Entries() {
 		if err != nil {
 			return false
 		}
-		if entry.Sequence <= stream.appended {
-			continue
-		}
-		if op.Decode(entry.Payload) != nil || entry.Timestamp.UnixMilli() < m.rejectBefore || !op.Identity.IsZero() && op.Identity.UnixMilli() < m.rejectBefore {
-			if entry.Sequence-1 == max(run.after, stream.appended) {
+		if entry.Sequence > stream.appended && !canMerge(&op, &entry, m.rejectBefore) {
+			if isAwaited && !hasLostPrefix && canMerge(&op, &entry, 0) {
+				isLate = true
+			} else if entry.Sequence-1 == max(run.after, stream.appended) {
 				return max(stream.appended, stream.getHighestRemote()) == stream.committed
+			} else {
+				run.trim(run.after, entry.Sequence-1)
+				break
 			}
-			run.trim(run.after, entry.Sequence-1)
-			break
 		}
 		m.clock.Observe(entry.Timestamp)
 	}
-	m.tryAppendRun(stream, &run, LaneLive)
+	if m.tryAppendRun(stream, &run, LaneLive) && isLate {
+		m.lateHandoff = probeTarget{stream, stream.appended}
+	}
 	return false
+}
+
+// hasUncommittedLateHandoff reports whether the committed positions omit an entry below rejectBefore.
+// The node then sends no status, on which a peer could base a reclamation.
+func (m *Machine) hasUncommittedLateHandoff() bool {
+	return m.lateHandoff.stream != nil && m.lateHandoff.stream.committed < m.lateHandoff.sequence
 }

@@ -71,6 +71,8 @@ type Actions struct {
 	Fetches []*Fetch
 	// Handoffs are calls to a node's ReceiveHandoff. Each ends with FinishHandoff.
 	Handoffs []*Handoff
+	// Salvages each end with FinishSalvage.
+	Salvages []*Salvage
 	// Downloads are snapshots to copy from a peer. Each ends with FinishDownload.
 	Downloads []*Snapshot
 	// Discards are downloaded snapshots that will not be installed.
@@ -105,6 +107,8 @@ type Machine struct {
 	// Invariant: durableRejectBefore <= rejectBefore, and neither decreases.
 	rejectBefore        int64
 	durableRejectBefore int64
+	// lateHandoff is the end of the last handoff that was admitted despite rejectBefore.
+	lateHandoff probeTarget
 
 	firstSegment uint32       // The oldest segment that is not scheduled for truncation.
 	lastLocation wal.Location // Of the newest committed record.

@@ -2,10 +2,12 @@ package replication
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
 	"github.com/feeddb/feeddb/internal/wal"
 )
 
@@ -60,7 +62,7 @@ func (n *twoNodes) runTicks(count int) {
 				}
 			})
 			for _, handoff := range handoffs { // The other machine answers for every full replica.
-				reply, _, _ := n.machines[1-index].ReceiveHandoff(machine.options.Self, handoff.Encode(nil))
+				reply, _ := n.machines[1-index].ReceiveHandoff(machine.options.Self, handoff.Encode(nil))
 				machine.FinishHandoff(n.now, handoff, reply)
 			}
 		}
@@ -106,12 +108,23 @@ func FuzzReceive(f *testing.F) {
 }
 
 func FuzzReceiveHandoff(f *testing.F) {
-	f.Add(AppendRuns([]byte{wireVersion, 1, 0, 0}, []Run{{count: 1, data: appendEntry(nil, 1, []byte("payload"))}}))
+	f.Add(AppendRuns([]byte{wireVersion, 1, 0, 0, 0}, []Run{{count: 1, data: appendEntry(nil, 1, []byte("payload"))}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		nodes := startTwoNodes(t)
-		_, _, err := nodes.machines[1].ReceiveHandoff("c", body)
+		_, err := nodes.machines[1].ReceiveHandoff("c", body)
 		if nodes.runTicks(3); err != nil && nodes.machines[1].Status().AppliedEntries != 2 {
 			t.Errorf("a handoff that failed with %v was applied", err)
+		}
+	})
+}
+
+func FuzzDecodeHandoffReply(f *testing.F) {
+	f.Add((&handoffReply{committed: stream.Vector{{Origin: 1, Sequence: 2}}, rejectBefore: 3, expired: []stream.Origin{4}}).encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if reply, err := decodeHandoffReply(data); err == nil {
+			if decoded, err := decodeHandoffReply(reply.encode()); err != nil || !reflect.DeepEqual(decoded, reply) {
+				t.Errorf("%+v decodes as %+v, %v", reply, decoded, err)
+			}
 		}
 	})
 }

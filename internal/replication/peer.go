@@ -170,7 +170,7 @@ func appendPositions(buffer []byte, peer *peer) []byte {
 }
 
 func (m *Machine) appendStatuses(buffer []byte, peer *peer) []byte {
-	if !peer.isStatusDue {
+	if !peer.isStatusDue || m.hasUncommittedLateHandoff() {
 		return codec.AppendUvarint(buffer, 0)
 	}
 	buffer = codec.AppendUvarint(buffer, len(peer.links))

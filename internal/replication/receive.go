@@ -31,15 +31,15 @@ func (m *Machine) Receive(now time.Duration, from shardmap.NodeID, body []byte) 
 		m.actions.Refresh = from
 	}
 	switch peer := m.peersByID[from]; {
-	case peer == nil:
+	case peer == nil && (isAhead || received.epoch == m.shardMap.Epoch):
 	case isAhead:
 		peer.holdMessage(body)
-	case m.acceptSender(peer, &received.header):
+	case peer != nil && m.acceptSender(peer, &received.header):
 		m.receiveHeader(peer, &received.header)
 		if received.sequence > peer.receivedSequence {
 			m.receiveContent(peer, received)
 		}
-	default:
+	default: // The hello also tells a former member that its shard map is outdated.
 		hello := m.newHeader(received.incarnation, received.sentAt, 0)
 		m.queueMessage(from, hello.appendTo(m.messageBuffer))
 	}

@@ -50,6 +50,9 @@ func (m *Machine) advanceReclamation() {
 
 func (m *Machine) advanceHorizon(replica *replica) {
 	state := &replica.reclaim
+	if len(m.shardMap.Shards[replica.slot.shard()].Former) > 0 { // replica.layout does not follow Former.
+		return
+	}
 	if state.candidate == 0 {
 		promised := m.durableRejectBefore
 		for _, link := range replica.links {

@@ -58,6 +58,7 @@ type replica struct {
 	snapshot *Snapshot
 
 	handoffTargets []*handoffTarget
+	salvages       []*salvageState
 }
 
 func (r *replica) isFull() bool { return r.slot.kind() == shardmap.KindFull }

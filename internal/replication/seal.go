@@ -8,6 +8,9 @@ import (
 	"github.com/feeddb/feeddb/internal/stream"
 )
 
+// maxReadyLag leaves a joining replica time for its activation before its proof is stale.
+const maxReadyLag = StaleAfter - 1500*time.Millisecond
+
 // sealState tracks one retired pair of which the replica is a member.
 type sealState struct {
 	retired   shardmap.RetiredPair
@@ -82,8 +85,14 @@ func (m *Machine) Progress() shardmap.Progress {
 	progress := shardmap.Progress{Epoch: m.shardMap.Epoch}
 	for _, replica := range m.replicas {
 		id := replica.slot.shard()
-		if !replica.isActive && replica.isServing && replica.canAppend() && m.now-replica.currentAsOf <= StaleAfter {
+		switch {
+		case replica.isHandingOff:
+			progress.Handoffs = append(progress.Handoffs, id)
+		case !m.isReady(replica):
+		case replica.isFull():
 			progress.Ready = append(progress.Ready, id)
+		default:
+			progress.ReadyLogs = append(progress.ReadyLogs, id)
 		}
 		for _, pair := range replica.pairs {
 			progress.Unsynchronized = progress.Unsynchronized || pair.partner != nil && !pair.isVouched
@@ -95,4 +104,26 @@ func (m *Machine) Progress() shardmap.Progress {
 		}
 	}
 	return progress
+}
+
+// isReady reports whether a joining replica has caught up, and will vouch for its pairs once they are announced.
+//
+// If a member's data is given up, the shard may have no proof until that member's pairs are sealed, which
+// follows the activation. It is then enough to have caught up with all other members.
+func (m *Machine) isReady(replica *replica) bool {
+	if replica.isActive || !replica.canAppend() || replica.layout.Next == nil {
+		return false
+	}
+	isLost := func(link *link) bool {
+		node, _ := m.shardMap.FindNode(link.member.Node)
+		return node.IsDead
+	}
+	hasLostMember := slices.ContainsFunc(replica.links, isLost)
+	if !replica.isFull() {
+		return replica.isMapConfirmed || hasLostMember
+	}
+	isBehind := func(link *link) bool {
+		return !isLost(link) && (link.synchronizedAsOf == 0 || m.now-link.synchronizedAsOf > StaleAfter)
+	}
+	return replica.isServing && m.now-replica.currentAsOf <= maxReadyLag || hasLostMember && !slices.ContainsFunc(replica.links, isBehind)
 }

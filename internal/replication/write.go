@@ -189,7 +189,8 @@ func (m *Machine) acknowledgeWrites() { m.finishWrites((*Write).isConfirmed) }
 // expireWrites ends the writes that are out of time or that no reachable partner can confirm.
 func (m *Machine) expireWrites() {
 	m.finishWrites(func(write *Write) bool {
-		return write.isConfirmed() || m.now >= write.deadline || !m.hasReachablePair(write.conditions[write.metCount].stream.replica)
+		canBeMet := func(c condition) bool { return !c.isMet() && m.hasReachablePair(c.stream.replica) }
+		return write.isConfirmed() || m.now >= write.deadline || !slices.ContainsFunc(write.conditions[write.metCount:], canBeMet)
 	})
 	for _, write := range m.pendingWrites {
 		if m.now-write.SentAt > TickInterval {

@@ -25,19 +25,20 @@ type Pair [2]Member
 func (p Pair) Contains(member Member) bool { return p[0] == member || p[1] == member }
 
 // Replicas lists the replicas of one shard. Full and Log are indexed like Map.Regions.
-// After the first map, change a value only with Begin, Abort and Advance.
+// After the first map, change a value only with Begin, Abort, Advance and ReleaseFormerPairs.
 type Replicas struct {
 	Full []NodeID `json:"full"`
 	// Log holds "" for a region that has no second machine.
 	Log []NodeID `json:"log"`
 
-	// Epoch is the map epoch of the last change to this value, or 0 if it never changed.
+	// Epoch is the map epoch of the last change to the members or pairs, or 0 if they never changed.
 	Epoch uint64 `json:"epoch,omitempty"`
-	// Next is the placement that replaces Full and Log once its new full replicas have caught up.
-	// Its pairs count for freshness proofs but do not acknowledge.
+	// Next is the placement that replaces Full and Log once its new replicas have caught up.
 	Next *Transition `json:"next,omitempty"`
-	// Retired holds former pairs, which count for freshness proofs until they are sealed.
+	// Retired holds replaced pairs, which count for freshness proofs until they are sealed.
 	Retired []RetiredPair `json:"retired,omitempty"`
+	// Former holds the removed pairs for whose handoff reclamation waits.
+	Former []FormerPair `json:"former,omitempty"`
 	// Joins holds the members that were added after the first map.
 	Joins []Join `json:"joins,omitempty"`
 }
@@ -46,7 +47,10 @@ type Replicas struct {
 type Transition struct {
 	Full  []NodeID `json:"full"`
 	Log   []NodeID `json:"log"`
-	Epoch uint64   `json:"epoch"` // The first map epoch that contains the transition.
+	Epoch uint64   `json:"epoch"` // The map epoch of the last change to this value.
+	// IsAnnounced is set once the new replicas have caught up. From then on the pairs count for freshness
+	// proofs. Before, a new replica could not vouch for its pair with a dead node, and the shard would be stale.
+	IsAnnounced bool `json:"is_announced,omitempty"`
 }
 
 // RetiredPair is a pair that stopped acknowledging at Epoch.
@@ -86,10 +90,10 @@ func appendUnique[T comparable](list []T, values ...T) []T {
 // ActivePairs returns the pairs that may acknowledge writes.
 func (r Replicas) ActivePairs() []Pair { return listPairs(r.Full, r.Log) }
 
-// AllPairs returns the active pairs, then those of Next, then the retired ones, without repeats.
+// AllPairs returns the active pairs, then those of an announced Next, then the retired ones, without repeats.
 func (r Replicas) AllPairs() []Pair {
 	pairs := r.ActivePairs()
-	if r.Next != nil {
+	if r.Next != nil && r.Next.IsAnnounced {
 		pairs = appendUnique(pairs, listPairs(r.Next.Full, r.Next.Log)...)
 	}
 	for _, retired := range r.Retired {
@@ -98,9 +102,13 @@ func (r Replicas) AllPairs() []Pair {
 	return pairs
 }
 
-// Members returns every member of AllPairs. A node keeps a replica exactly while it is listed here.
+// Members returns every member of AllPairs and of Next. A node keeps a replica exactly while it is listed here.
 func (r Replicas) Members() (members []Member) {
-	for _, pair := range r.AllPairs() {
+	pairs := r.AllPairs()
+	if r.Next != nil {
+		pairs = append(pairs, listPairs(r.Next.Full, r.Next.Log)...)
+	}
+	for _, pair := range pairs {
 		members = appendUnique(members, pair[:]...)
 	}
 	return members

@@ -16,7 +16,11 @@ type Progress struct {
 	Epoch uint64 `json:"epoch"`
 	// Ready holds the shards whose joining full replica on this node has caught up.
 	Ready []shard.ID `json:"ready,omitempty"`
-	Seals []Seal     `json:"seals,omitempty"`
+	// ReadyLogs holds the shards whose joining log replica on this node is ready for its pair.
+	ReadyLogs []shard.ID `json:"ready_logs,omitempty"`
+	Seals     []Seal     `json:"seals,omitempty"`
+	// Handoffs holds the shards of which a removed replica on this node has entries to hand off.
+	Handoffs []shard.ID `json:"handoffs,omitempty"`
 	// Unsynchronized is set while the node does not yet vouch for one of its active pairs.
 	// Stopping that pair's other member would then make the shard stale.
 	Unsynchronized bool `json:"unsynchronized,omitempty"`
@@ -39,7 +43,7 @@ func (r Replicas) Begin(full, log []NodeID, epoch uint64) (Replicas, bool) {
 	next := r
 	next.Next = &Transition{Full: full, Log: log, Epoch: epoch}
 	isActive := slices.Equal(full, r.Full) && slices.Equal(log, r.Log)
-	if isActive || len(next.AllPairs()) > MaxPairs || len(next.Members()) > MaxPairs {
+	if isActive || len(next.AllPairs())+len(listPairs(full, log)) > MaxPairs || len(next.Members()) > MaxPairs {
 		return r, false
 	}
 	return r.recordChange(next, epoch), true
@@ -53,16 +57,19 @@ func (r Replicas) Abort(epoch uint64) Replicas {
 }
 
 // Advance performs the steps of shard id that reports make safe, for the map with the given
-// epoch: it removes sealed pairs and activates Next. isLost reports whether the data of a node
+// epoch: it removes sealed pairs, and announces or activates Next. isLost reports whether the data of a node
 // has been given up. Advance returns false if nothing changed.
 func (r Replicas) Advance(id shard.ID, reports map[NodeID]Progress, isLost func(NodeID) bool, epoch uint64) (Replicas, bool) {
 	next := r
 	next.Retired = slices.DeleteFunc(slices.Clone(r.Retired), func(retired RetiredPair) bool {
 		return isSealed(id, retired, reports, isLost)
 	})
-	if r.canActivate(id, reports) {
+	switch isReady := r.isNextReady(id, reports); {
+	case isReady && !r.Next.IsAnnounced:
+		next.Next = &Transition{Full: r.Next.Full, Log: r.Next.Log, Epoch: epoch, IsAnnounced: true}
+	case isReady && r.isNextKnown(reports):
 		next.activate(epoch)
-	} else if len(next.Retired) == len(r.Retired) {
+	case len(next.Retired) == len(r.Retired):
 		return r, false
 	}
 	return r.recordChange(next, epoch), true
@@ -79,19 +86,25 @@ func isSealed(id shard.ID, retired RetiredPair, reports map[NodeID]Progress, isL
 	return isLost(retired.Pair[0].Node) && isLost(retired.Pair[1].Node)
 }
 
-// canActivate requires that every new full replica has caught up, and that both members of one
-// active pair know of Next. Every freshness proof consults one of those two, so no replica
-// can prove itself current without learning of the new pairs.
-func (r Replicas) canActivate(id shard.ID, reports map[NodeID]Progress) bool {
+// isNextReady reports whether there is a transition, and every replica that it adds is ready.
+func (r Replicas) isNextReady(id shard.ID, reports map[NodeID]Progress) bool {
 	if r.Next == nil {
 		return false
 	}
-	knowsNext := func(node NodeID) bool { return reports[node].Epoch >= r.Next.Epoch }
-	for _, node := range r.Next.Full {
-		if !slices.Contains(r.Full, node) && !(knowsNext(node) && slices.Contains(reports[node].Ready, id)) {
-			return false
-		}
+	isReady := func(node NodeID, ready []shard.ID) bool {
+		return reports[node].Epoch >= r.Next.Epoch && slices.Contains(ready, id)
 	}
+	isFullAwaited := func(node NodeID) bool { return !slices.Contains(r.Full, node) && !isReady(node, reports[node].Ready) }
+	isLogAwaited := func(node NodeID) bool {
+		return node != "" && !slices.Contains(r.Log, node) && !isReady(node, reports[node].ReadyLogs)
+	}
+	return !slices.ContainsFunc(r.Next.Full, isFullAwaited) && !slices.ContainsFunc(r.Next.Log, isLogAwaited)
+}
+
+// isNextKnown reports whether both members of one active pair know of Next. Every freshness proof
+// consults one of those two, so no replica can prove itself current without learning of the new pairs.
+func (r Replicas) isNextKnown(reports map[NodeID]Progress) bool {
+	knowsNext := func(node NodeID) bool { return reports[node].Epoch >= r.Next.Epoch }
 	return slices.ContainsFunc(r.ActivePairs(), func(pair Pair) bool { return knowsNext(pair[0].Node) && knowsNext(pair[1].Node) })
 }
 
@@ -104,9 +117,10 @@ func (r *Replicas) activate(epoch uint64) {
 	r.Retired = slices.DeleteFunc(r.Retired, func(retired RetiredPair) bool { return slices.Contains(active, retired.Pair) })
 }
 
-// recordChange sets the Epoch and Joins of next, the successor of r.
+// recordChange sets the Epoch, Former and Joins of next, the successor of r.
 func (r Replicas) recordChange(next Replicas, epoch uint64) Replicas {
 	next.Epoch, next.Joins = epoch, nil
+	next.Former = slices.Concat(r.Former, r.listRemovedPairs(next))
 	previousMembers := r.Members()
 	for _, member := range next.Members() {
 		joinEpoch := epoch

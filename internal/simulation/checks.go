@@ -98,7 +98,10 @@ func (n *node) getRequiredAsOf() time.Duration {
 
 // mustBeAvailable is true for a process that the single fault has not touched lately.
 func (p *process) mustBeAvailable() bool {
-	return p.world.scenario.isSingleFault && p.world.now > max(p.startedAt, p.pausedUntil)+settlingTime
+	w := p.world
+	// A peer that joined during a split has no log from before it, so the process may have to install a snapshot.
+	mayNeedSnapshot := w.scenario.hasMembership && w.now >= w.history.splitEnd && w.now < w.history.splitEnd+settlingTime
+	return w.scenario.isSingleFault && !mayNeedSnapshot && w.now > max(p.startedAt, p.pausedUntil)+settlingTime
 }
 
 // checkFreshness holds each proof to its exact age, which is stricter than the promised 5 s.
@@ -115,7 +118,7 @@ func (p *process) checkFreshness() {
 	if !p.mustBeAvailable() {
 		return
 	}
-	if coverage := p.getCoverage(); coverage.Serving != p.freshness.Active || !coverage.Stale.IsEmpty() && w.now > w.history.splitEnd+settlingTime {
+	if coverage := p.getCoverage(); !p.freshness.Active.Subtract(coverage.Serving).IsEmpty() || !coverage.Stale.Intersect(p.freshness.Active).IsEmpty() && w.now > w.history.splitEnd+settlingTime {
 		w.failf("availability", "%s serves %d shards, %d of them stale, under a single fault", p.ID, coverage.Serving.Len(), coverage.Stale.Len())
 	}
 }
@@ -181,23 +184,25 @@ func (w *world) awaitConvergence() {
 	}
 	for _, op := range w.history.unprovable {
 		id := op.entity.shard
-		if p := w.findNode(w.controller.shardMap.Shards[id].Full[0]).process; !op.isIn(p.store.Applied(id)) {
+		// Nothing waits for a drained node, so after the retry window its ops can only go to a file.
+		isUndecidable := op.durableNodes&w.controller.drainedNodes != 0 && w.now-op.createdAt > w.scenario.retryWindow
+		if p := w.findNode(w.controller.shardMap.Shards[id].Full[0]).process; !op.isIn(p.store.Applied(id)) && !(isUndecidable && op.isUnmerged) {
 			w.failf("durability", "%s lacks op %d, which a removed pair acknowledged", p.ID, op.index)
 		}
 	}
 	for _, op := range w.history.ops {
-		if len(op.copies) > op.admittedCount {
+		if w.history.countLoggedAttempts(op) > op.admittedCount {
 			w.failf("refusal", "op %d has %d copies from %d admitted attempts", op.index, len(op.copies), op.admittedCount)
 		}
 	}
 }
 
 func (w *world) findDisagreement() error {
-	if !planner.IsSettled(w.controller.shardMap) {
+	if !planner.IsSettled(w.controller.shardMap) || !planner.ListUnreclaimedShards(w.controller.shardMap).IsEmpty() {
 		return fmt.Errorf("the shard map of epoch %d is not settled: reports %+v", w.controller.shardMap.Epoch, w.controller.reports)
 	}
 	for _, node := range w.nodes {
-		if node.disk.metadata.shardMap != w.controller.shardMap || node.process.machine.HasHandoffs() {
+		if node.disk.metadata.shardMap != w.controller.shardMap || len(node.process.machine.Progress().Handoffs) > 0 {
 			return fmt.Errorf("%s may hold a replica that the shard map of epoch %d lacks", node.ID, w.controller.shardMap.Epoch)
 		}
 	}

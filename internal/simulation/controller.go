@@ -23,6 +23,8 @@ type controller struct {
 	endpoint
 	planner *planner.Planner
 	reports map[shardmap.NodeID]shardmap.Progress // Some are outdated.
+	// drainedNodes has a bit for each node that has left the shard map at some time.
+	drainedNodes uint64
 }
 
 func (w *world) startController(firstMap *shardmap.Map) {
@@ -41,6 +43,13 @@ func (w *world) startController(firstMap *shardmap.Map) {
 func (w *world) commitMap(next *shardmap.Map) {
 	if next == w.controller.shardMap {
 		return
+	}
+	if previous := w.controller.shardMap; previous != nil {
+		for _, member := range previous.Nodes {
+			if _, found := next.FindNode(member.ID); !found {
+				w.controller.drainedNodes |= 1 << w.findNode(member.ID).index
+			}
+		}
 	}
 	w.controller.shardMap = next
 	w.controller.version++
@@ -94,7 +103,7 @@ func (w *world) changeMembership() {
 	if member, isMember := current.FindNode(id); isMember && !member.IsDraining {
 		kind = "drain"
 		// Force accepts a region without log replicas, but for a silent node it also accepts a loss of data.
-		next, err = planner.DrainNode(current, id, api.DrainRequest{Force: w.isInContact(w.findNode(id))}, w.listLiveNodes())
+		next, err = planner.DrainNode(current, id, api.DrainRequest{Force: w.isInContact(w.findNode(id)) && !w.scenario.isSingleFault}, w.listLiveNodes())
 	}
 	if err == nil {
 		w.record(kind, id)

@@ -12,14 +12,21 @@ import (
 // settlingTime separates the faults of a single-fault scenario.
 const settlingTime = 4 * time.Second
 
-// startFaults enables a random subset of the faults, so that rare ones also run without the frequent ones.
 func (w *world) startFaults() {
 	w.repeat(5*time.Second, w.changeClock)
 	w.repeat(time.Second, w.takeBackup)
 	if w.scenario.isSingleFault {
 		w.schedule(2*time.Second, w.injectSingleFault)
-		return
+	} else {
+		w.startRandomFaults()
 	}
+	if w.scenario.hasMembership {
+		w.repeat(drawFrom(w, time.Second, 4*time.Second), w.changeMembership)
+	}
+}
+
+// startRandomFaults enables a random subset of the faults, so that rare ones also run without the frequent ones.
+func (w *world) startRandomFaults() {
 	disabledShare := drawFrom(w, 0.3, 0.6, 0.85)
 	faults := slices.DeleteFunc([]func(){
 		w.crashNode, w.pauseNode, w.loseData, w.loseData, w.loseAllPower, w.failDisk, w.slowDisk,
@@ -27,9 +34,6 @@ func (w *world) startFaults() {
 	}, func(func()) bool { return w.drawBool(disabledShare) })
 	faults = append(faults, drawFrom(w, w.crashNode, w.loseData, w.splitNetwork, w.stallCalls))
 	w.repeat(w.scenario.faultInterval, func() { drawFrom(w, faults...)() })
-	if w.scenario.hasMembership {
-		w.repeat(drawFrom(w, time.Second, 4*time.Second), w.changeMembership)
-	}
 }
 
 func (w *world) injectSingleFault() {
@@ -149,12 +153,8 @@ func (w *world) damageDisk(node *node, outage time.Duration) {
 	case node.backup != nil && w.drawBool(0.6):
 		w.record("old disk", node.ID)
 		if w.canReactivatePair(node) {
-			if w.scenario.retryWindow > w.scenario.duration+convergenceTimeout {
-				w.record("reactivated pair", node.ID)
-				w.hasReactivatedPair = true
-			} else { // A handoff is guaranteed only within the retry window.
-				node.backup.metadata = node.disk.metadata
-			}
+			w.record("reactivated pair", node.ID)
+			w.hasReactivatedPair = true
 		}
 		node.disk = node.backup
 	case len(names) > 0 && w.drawBool(0.5):

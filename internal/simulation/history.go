@@ -29,6 +29,8 @@ type history struct {
 	token        hlc.Timestamp
 	// unprovable holds the ops that a removed pair may have acknowledged. They must be durable, but no proof can cover them.
 	unprovable []*op
+	// salvageOrigins holds the streams whose entries repeat those of another stream.
+	salvageOrigins []stream.Origin
 	// splitStart and splitEnd bound the latest split of a single-fault scenario.
 	splitStart, splitEnd time.Duration
 }
@@ -52,6 +54,7 @@ type op struct {
 	copies         []stream.Entry // Without payloads.
 	durableNodes   uint64         // The nodes whose disk has ever held it durably.
 	acknowledgedAt time.Duration
+	isUnmerged     bool // A file of unmerged ops has held it durably.
 }
 
 func (h *history) create(shardCount int) {
@@ -80,6 +83,27 @@ func (h *history) observeDurable(node *node, data []byte) {
 	for op, rest := h.findOp(data); op != nil; op, rest = h.findOp(rest) {
 		op.durableNodes |= 1 << node.index
 	}
+}
+
+func (h *history) observeUnmerged(disk *disk) {
+	for name, file := range disk.files {
+		if !isInDirectory(name, "data/unmerged") || !file.isLinked {
+			continue
+		}
+		for _, op := range h.ops {
+			op.isUnmerged = op.isUnmerged || bytes.Contains(file.durable, fmt.Appendf(nil, `"increment":{"counter":%d}`, op.amount))
+		}
+	}
+}
+
+// countLoggedAttempts returns the number of times that an origin has logged op.
+func (h *history) countLoggedAttempts(op *op) (count int) {
+	for _, entry := range op.copies {
+		if !slices.Contains(h.salvageOrigins, entry.Origin) {
+			count++
+		}
+	}
+	return max(count, min(len(op.copies), 1))
 }
 
 func (h *history) observeSnapshot(node *node, id shard.ID, vector stream.Vector) {

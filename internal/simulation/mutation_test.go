@@ -42,6 +42,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("ignore a newer map", "replication/receive.go", "received.epoch > m.shardMap.Epoch || ", ""), "freshness|durability"},
 	{mutation.NewBug("forget a pair without a seal", "shardmap/transition.go", "return isSealed(id, retired, reports, isLost)", "return true"), "freshness|durability"},
 	{mutation.NewBug("keep coverage across a seal", "replication/proof.go", "state.isVouched = previous[index].isVouched", "state = previous[index]"), "freshness"},
+	{mutation.NewBug("count pairs before their replicas are ready", "shardmap/replicas.go", " && r.Next.IsAnnounced", ""), "availability"},
 	{mutation.NewBug("skip the replay after a snapshot", "replica/storage/storage.go", "return s.replay(&snapshot.Replay, apply)", "return nil"), "storage|freshness|convergence"},
 	{mutation.NewBug("truncate before a checkpoint", "replication/retention.go", "disposable := s.checkpointed", "disposable := s.committed"), "freshness|durability|convergence|catch-up"},
 	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},

@@ -49,6 +49,8 @@ type process struct {
 	freshness    *replication.Freshness
 	isLaneBusy   [2]bool
 	committed    [2][]*replication.Batch
+	// isFinishingHandoff marks the streams that the Machine creates as those of a salvage.
+	isFinishingHandoff bool
 }
 
 func (n *node) start() {
@@ -66,7 +68,7 @@ func (n *node) start() {
 	p.storage, p.machine, err = storage.Open(storage.Options{
 		FS: n.disk, Directory: "data", SegmentSize: w.scenario.segmentSize, Logger: discardLogger,
 		Machine: replication.Options{
-			Self: n.ID, RetryWindow: w.scenario.retryWindow, FetchSize: w.scenario.fetchSize, Random: w.random.Uint64,
+			Self: n.ID, RetryWindow: w.scenario.retryWindow, FetchSize: w.scenario.fetchSize, Random: p.drawID,
 			WallClock: func() time.Time { return wallClockStart.Add(w.now + n.clockOffset) },
 		},
 		Map: n.disk.metadata.shardMap, CatalogVersion: n.disk.metadata.catalogVersion,
@@ -79,6 +81,15 @@ func (n *node) start() {
 	p.after(w.drawDuration(replication.TickInterval), p.tick)
 	p.after(w.drawDuration(maxCheckpointInterval), p.checkpoint)
 	p.after(w.drawDuration(maxPackingInterval), p.updatePacks)
+}
+
+// drawID returns the id of an incarnation or a stream.
+func (p *process) drawID() uint64 {
+	id := p.world.random.Uint64()
+	if p.isFinishingHandoff {
+		p.world.history.salvageOrigins = append(p.world.history.salvageOrigins, stream.Origin(id))
+	}
+	return id
 }
 
 func applyRuns(store storage.Store, runs []replication.Run) error {
@@ -223,6 +234,9 @@ func (p *process) performActions(actions *replication.Actions) {
 	for _, handoff := range actions.Handoffs {
 		p.startHandoff(handoff)
 	}
+	for _, salvage := range actions.Salvages {
+		p.after(p.drawDiskDelay(), func() { p.runSalvage(salvage) })
+	}
 	for _, snapshot := range actions.Downloads {
 		p.startDownload(snapshot)
 	}
@@ -271,20 +285,30 @@ func (p *process) startHandoff(handoff *replication.Handoff) {
 	}
 	body := handoff.Encode(runs)
 	serve := func(server *process) []byte {
-		reply, expiredCount, err := server.machine.ReceiveHandoff(p.ID, body)
+		reply, err := server.machine.ReceiveHandoff(p.ID, body)
 		if err != nil && !errors.Is(err, replication.ErrShardUnavailable) {
 			p.world.failf("protocol", "%s: %v", server.ID, err)
 		}
-		if expiredCount > 0 {
-			p.world.record("expired handoff", p.ID, "to", server.ID)
-		} else if len(runs) > 0 {
+		if len(runs) > 0 {
 			p.world.record("handoff", p.ID, "to", server.ID, len(runs), "runs")
 		}
 		return reply
 	}
 	call(p, p.world.findNode(handoff.To), replication.HandoffTimeout, serve, func(reply []byte) {
+		p.isFinishingHandoff = true
 		p.machine.FinishHandoff(p.getUptime(), handoff, reply)
+		p.isFinishingHandoff = false
 	})
+}
+
+func (p *process) runSalvage(salvage *replication.Salvage) {
+	p.world.record("salvage", p.ID)
+	if err := p.storage.Salvage(salvage, catalog); err != nil {
+		p.fail(err)
+		return
+	}
+	p.world.history.observeUnmerged(p.disk)
+	p.machine.FinishSalvage(p.getUptime(), salvage)
 }
 
 func (p *process) startDownload(snapshot *replication.Snapshot) {

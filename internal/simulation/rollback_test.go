@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 // TestReactivatedPairLosesNoWrite removes a region's full replica and log replica while one is cut off.
 // The other returns from an old disk, and the two acknowledge writes that no current member holds.
+// In half of the runs the split outlasts the retry window.
 func TestReactivatedPairLosesNoWrite(t *testing.T) {
 	for name, beforeHeal := range map[string]func(w *world, full, log *node){
 		"heal": func(*world, *node, *node) {},
@@ -31,11 +33,9 @@ func TestReactivatedPairLosesNoWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(8) {
 				_, err := runWorld(seed, nil, func(w *world) {
-					full, log := w.reactivatePair(seed%2 == 0)
+					full, log := w.reactivatePair(seed%2 == 0, [...]time.Duration{time.Hour, time.Second}[seed/2%2])
 					beforeHeal(w, full, log)
-					w.heal()
-					w.finishMove()
-					w.awaitConvergence()
+					w.healAndConverge()
 				})
 				if err != nil {
 					t.Error(err)
@@ -45,13 +45,87 @@ func TestReactivatedPairLosesNoWrite(t *testing.T) {
 	}
 }
 
-func (w *world) reactivatePair(restoresFullReplica bool) (full, log *node) {
-	w.scenario = scenario{shardCount: 1, retryWindow: time.Hour, segmentSize: 300, fetchSize: 200}
-	full, log = w.addNode(0, 0), w.addNode(0, 1)
-	nextFull, nextLog := w.addNode(0, 2), w.addNode(0, 3)
-	w.startCluster(&shardmap.Map{Epoch: 1, Shards: []shardmap.Replicas{{
+// TestDrainedPairKeepsWhatItCannotMerge also drains the pair's nodes, so that the members reclaim identities during the split.
+func TestDrainedPairKeepsWhatItCannotMerge(t *testing.T) {
+	const retryWindow = 20 * time.Second
+	for seed := range uint64(8) {
+		_, err := runWorld(seed, nil, func(w *world) {
+			full, log := w.reactivatePair(seed%2 == 0, retryWindow)
+			next := *w.controller.shardMap
+			next.Epoch++
+			next.Nodes = slices.DeleteFunc(slices.Clone(next.Nodes), func(node shardmap.Node) bool { return node.ID == full.ID || node.ID == log.ID })
+			w.commitMap(&next)
+			w.advanceMapUntil(isReclaiming)
+			expiredCount := len(w.history.unprovable)
+			w.runUntil(w.now + 2*retryWindow)
+			w.writeOps(full)
+			w.healAndConverge()
+			applied := w.findNode(next.Shards[0].Full[0]).process.store.Applied(0)
+			for index, op := range w.history.unprovable[:2*expiredCount] {
+				isExpired, isResent := index < expiredCount, index == expiredCount-1
+				if op.isUnmerged != isExpired || op.isIn(applied) != (isResent || !isExpired) {
+					w.failf("durability", "op %d: expired=%t, in a file=%t, merged=%t", op.index, isExpired, op.isUnmerged, op.isIn(applied))
+				}
+			}
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// TestDeadNodeIsReplacedAfterItsPartnerRestarts moves a shard that has no freshness proof until the move ends.
+func TestDeadNodeIsReplacedAfterItsPartnerRestarts(t *testing.T) {
+	_, err := runWorld(1, nil, func(w *world) {
+		dead, _, nextFull, nextLog := w.startOneShard(time.Hour)
+		w.writeOps(dead)
+		w.stopNode(dead, true, time.Hour)
+		w.stopNode(w.findNode("b0"), true, time.Second)
+		w.runUntil(w.now + 2*promisedLag)
+		next := *w.controller.shardMap
+		next.Epoch, next.Nodes = next.Epoch+1, slices.Clone(next.Nodes)
+		next.Nodes[dead.index].IsDead = true
+		w.commitMap(&next)
+		w.beginMove(nextFull, nextLog)
+		w.advanceMapUntil(isMoveFinished)
+		w.runUntil(w.now + settlingTime)
+		if coverage := nextFull.process.getCoverage(); coverage.Serving.IsEmpty() || !coverage.Stale.IsEmpty() {
+			w.failf("availability", "%s is not current after it replaced %s", nextFull.ID, dead.ID)
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func isReclaiming(layout *shardmap.Map) bool {
+	return isMoveFinished(layout) && planner.ListUnreclaimedShards(layout).IsEmpty()
+}
+
+func isMoveFinished(layout *shardmap.Map) bool { return planner.ListMovingShards(layout).IsEmpty() }
+
+func (w *world) healAndConverge() {
+	w.heal()
+	w.advanceMapUntil(isReclaiming)
+	w.awaitConvergence()
+}
+
+// startOneShard starts a shard on full and log in region 0, which also has two spare nodes, and on one node in each other region.
+func (w *world) startOneShard(retryWindow time.Duration) (full, log, spareFull, spareLog *node) {
+	w.scenario = scenario{shardCount: 1, retryWindow: retryWindow, segmentSize: 300, fetchSize: 200}
+	full, log, spareFull, spareLog = w.addNode(0, 0), w.addNode(0, 1), w.addNode(0, 2), w.addNode(0, 3)
+	first := &shardmap.Map{Epoch: 1, Shards: []shardmap.Replicas{{
 		Full: []shardmap.NodeID{full.ID, w.addNode(1, 0).ID, w.addNode(2, 0).ID}, Log: []shardmap.NodeID{log.ID, "", ""},
-	}}})
+	}}}
+	for _, node := range w.nodes {
+		first.Nodes = append(first.Nodes, shardmap.Node{ID: node.ID})
+	}
+	w.startCluster(first)
+	return full, log, spareFull, spareLog
+}
+
+func (w *world) reactivatePair(restoresFullReplica bool, retryWindow time.Duration) (full, log *node) {
+	full, log, nextFull, nextLog := w.startOneShard(retryWindow)
 	w.writeOps(full)
 	restored, isolated := log, full
 	if restoresFullReplica {
@@ -65,7 +139,7 @@ func (w *world) reactivatePair(restoresFullReplica bool) (full, log *node) {
 	reconnectAt := w.now + moveDuration
 	w.block(moveDuration, func(from, to endpoint) bool { return from == isolated.endpoint || to == isolated.endpoint })
 	w.beginMove(nextFull, nextLog)
-	w.finishMove()
+	w.advanceMapUntil(isMoveFinished)
 
 	w.stopNode(restored, true, time.Hour)
 	restored.disk, w.hasReactivatedPair = backup, true
@@ -76,6 +150,9 @@ func (w *world) reactivatePair(restoresFullReplica bool) (full, log *node) {
 	if w.writeOps(full); len(w.history.unprovable) == 0 {
 		w.failf("scenario", "the removed pair acknowledged no op")
 	}
+	// The last op also reaches the members, and must count once.
+	nextFull.process.run(func() { nextFull.process.submitOps(w.history.ops[len(w.history.ops)-1:], w.now) })
+	w.runUntil(w.now + 10*time.Second)
 	return full, log
 }
 
@@ -99,8 +176,9 @@ func (w *world) beginMove(full, log *node) {
 	w.commitMap(&next)
 }
 
-func (w *world) finishMove() {
-	for deadline := w.now + 14*time.Second; !planner.IsSettled(w.controller.shardMap); w.runUntil(w.now + controllerInterval) {
+// advanceMapUntil performs the controller's steps for shard 0.
+func (w *world) advanceMapUntil(isFinished func(*shardmap.Map) bool) {
+	for deadline := w.now + 14*time.Second; !isFinished(w.controller.shardMap); w.runUntil(w.now + controllerInterval) {
 		if w.now > deadline {
 			w.failf("convergence", "layout %+v is not settled", w.controller.shardMap.Shards[0])
 		}
@@ -111,7 +189,13 @@ func (w *world) finishMove() {
 		}
 		next := *w.controller.shardMap
 		next.Epoch++
-		if layout, isChanged := next.Shards[0].Advance(0, w.controller.reports, func(shardmap.NodeID) bool { return false }, next.Epoch); isChanged {
+		isLost := func(id shardmap.NodeID) bool {
+			node, _ := next.FindNode(id)
+			return node.IsDead
+		}
+		hasLeft := func(id shardmap.NodeID) bool { return w.controller.drainedNodes&(1<<w.findNode(id).index) != 0 }
+		layout, _ := next.Shards[0].Advance(0, w.controller.reports, isLost, next.Epoch)
+		if layout = layout.ReleaseFormerPairs(0, w.controller.reports, hasLeft, next.Epoch); !reflect.DeepEqual(layout, next.Shards[0]) {
 			next.Shards = []shardmap.Replicas{layout}
 			w.commitMap(&next)
 		}

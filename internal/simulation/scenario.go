@@ -36,7 +36,7 @@ func (w *world) createCluster() {
 		faultInterval: drawFrom(w, 300*time.Millisecond, time.Second, 3*time.Second),
 		isSingleFault: w.drawBool(0.15),
 	}
-	w.scenario.hasMembership = !w.scenario.isSingleFault && w.drawBool(0.4)
+	w.scenario.hasMembership = w.drawBool(0.4)
 	w.record("scenario", fmt.Sprintf("%+v", w.scenario))
 	var members []shardmap.Node
 	for region := range regionCount {

@@ -10,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/storageapi"
 )
 
@@ -27,7 +28,7 @@ const (
 
 var (
 	catalog = &schema.Catalog{Collections: []*schema.Collection{{Fields: []schema.Field{
-		counterField: {Type: schema.TypeCounter}, registerField: {Type: schema.TypeKeyword}, setField: {Type: schema.TypeSet},
+		counterField: {Name: "counter", Type: schema.TypeCounter}, registerField: {Type: schema.TypeKeyword}, setField: {Type: schema.TypeSet},
 	}}}}
 	setElement = []byte("e")
 )
@@ -106,13 +107,19 @@ func (w *world) sendOps(ops ...*op) {
 	}
 }
 
+// attempt is one write in progress.
+type attempt struct {
+	ops    []*op
+	active shard.Set // The origin's active shards when it received the write.
+}
+
 func (p *process) submitOps(ops []*op, sentAt time.Duration) {
 	request := storageapi.WriteRequest{TimeLeft: writeTimeout, After: ops[0].after}
 	for _, op := range ops {
 		request.Ops = append(request.Ops, op.encode(p.disk.metadata.catalogVersion))
 		op.admittedCount++
 	}
-	write := &replication.Write{SentAt: sentAt - p.startedAt, Caller: ops}
+	write := &replication.Write{SentAt: sentAt - p.startedAt, Caller: attempt{ops, p.freshness.Active}}
 	if err := p.storage.PrepareWrite(write, &request, catalog); err != nil {
 		p.world.failf("protocol", "%s: %v", p.ID, err)
 	}
@@ -120,8 +127,8 @@ func (p *process) submitOps(ops []*op, sentAt time.Duration) {
 }
 
 func (p *process) finishWrite(write *replication.Write) {
-	w := p.world
-	for index, op := range write.Caller.([]*op) {
+	w, sent := p.world, write.Caller.(attempt)
+	for index, op := range sent.ops {
 		failureIndex := slices.IndexFunc(write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Index == index })
 		if failureIndex < 0 {
 			p.checkAcknowledgement(op, write.Reply.Timestamp)
@@ -139,7 +146,7 @@ func (p *process) finishWrite(write *replication.Write) {
 		if isExpired && w.now-op.createdAt < w.scenario.retryWindow || failure.Code == api.CodeInvalidToken {
 			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
-		if !isExpired && p.mustBeAvailable() && p.freshness.Active.Contains(op.entity.shard) {
+		if !isExpired && p.mustBeAvailable() && sent.active.Contains(op.entity.shard) && p.freshness.Active.Contains(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
 		}
 	}

@@ -40,7 +40,7 @@ func (l *Log) listSegments() (segments []uint32, err error) {
 	if err := l.options.FS.MkdirAll(l.options.Directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create log directory: %w", err)
 	}
-	if err := l.syncDirectory(l.options.FS.PathDir(l.options.Directory)); err != nil {
+	if err := SyncDirectory(l.options.FS, l.options.FS.PathDir(l.options.Directory)); err != nil {
 		return nil, err
 	}
 	names, err := l.options.FS.List(l.options.Directory)
@@ -109,5 +109,5 @@ func (l *Log) recoverTail(reader *segmentReader, lastFrame Location) error {
 	if err != nil {
 		return fmt.Errorf("rewrite the tail of log segment %d: %w", lastFrame.Segment(), err)
 	}
-	return l.syncDirectory(l.options.Directory)
+	return SyncDirectory(l.options.FS, l.options.Directory)
 }

@@ -111,7 +111,7 @@ func (l *Log) startSegment() error {
 	if err := l.writeRecord(newLocation(segment, 0), encodeSegmentHeader(previousEnd)); err != nil {
 		return err
 	}
-	return l.syncDirectory(l.options.Directory)
+	return SyncDirectory(l.options.FS, l.options.Directory)
 }
 
 // Scan visits the records from a location to the end of the log, until visit returns false.
@@ -170,7 +170,7 @@ func (l *Log) removeSegment(segment uint32) error {
 	if err := l.options.FS.Remove(l.getPath(segment)); err != nil {
 		return err
 	}
-	return l.syncDirectory(l.options.Directory)
+	return SyncDirectory(l.options.FS, l.options.Directory)
 }
 
 // Size returns the total size of the segments in bytes.
@@ -197,8 +197,9 @@ func (l *Log) getPath(segment uint32) string {
 	return l.options.FS.PathJoin(l.options.Directory, fmt.Sprintf("%010d%s", segment, segmentSuffix))
 }
 
-func (l *Log) syncDirectory(path string) error {
-	directory, err := l.options.FS.OpenDir(path)
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err == nil {
 		err = errors.Join(directory.Sync(), directory.Close())
 	}

@@ -28,24 +28,32 @@ func ListMovingShards(layout *shardmap.Map) shard.Set {
 	return SelectShards(layout, func(replicas shardmap.Replicas) bool { return replicas.Next != nil || len(replicas.Retired) > 0 })
 }
 
+// ListUnreclaimedShards returns the shards whose reclamation waits for a former pair.
+func ListUnreclaimedShards(layout *shardmap.Map) shard.Set {
+	return SelectShards(layout, func(replicas shardmap.Replicas) bool { return len(replicas.Former) > 0 })
+}
+
 // ListMovingNodes returns the nodes whose progress a Planner needs.
 func ListMovingNodes(layout *shardmap.Map) []shardmap.Node {
-	moving := ListMovingShards(layout)
-	if moving.IsEmpty() {
-		return nil
-	}
-	return ListHolders(layout, moving)
+	return selectNodes(layout, ListMovingShards(layout).Union(ListUnreclaimedShards(layout)), func(replicas shardmap.Replicas, node shardmap.NodeID) bool {
+		return replicas.HasNode(node) || replicas.HasFormerNode(node)
+	})
 }
 
 // ListHolders returns the nodes that hold any replica of one of shards.
-func ListHolders(layout *shardmap.Map, shards shard.Set) (holders []shardmap.Node) {
+func ListHolders(layout *shardmap.Map, shards shard.Set) []shardmap.Node {
+	return selectNodes(layout, shards, shardmap.Replicas.HasNode)
+}
+
+// selectNodes returns the nodes that satisfy matches with the replicas of one of shards.
+func selectNodes(layout *shardmap.Map, shards shard.Set, matches func(shardmap.Replicas, shardmap.NodeID) bool) (nodes []shardmap.Node) {
 	ids := slices.Collect(shards.All())
 	for _, node := range layout.Nodes {
-		if slices.ContainsFunc(ids, func(id shard.ID) bool { return layout.Shards[id].HasNode(node.ID) }) {
-			holders = append(holders, node)
+		if slices.ContainsFunc(ids, func(id shard.ID) bool { return matches(layout.Shards[id], node.ID) }) {
+			nodes = append(nodes, node)
 		}
 	}
-	return holders
+	return nodes
 }
 
 // IsSettled reports whether every replica and voter is where it belongs and no node is draining.

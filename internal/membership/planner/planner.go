@@ -61,21 +61,34 @@ func (p *Planner) PlanNextMap(current *shardmap.Map, observation Observation) *s
 	moveVoter(next, observation.Live)
 	moveReplicas(next, observation.Progress)
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(node shardmap.Node) bool {
-		// A former voter stays for one more map: Raft needs its address to remove it.
-		previous, _ := current.FindNode(node.ID)
-		return node.IsDraining && !previous.HasRole(shardmap.RoleMeta) && ListShards(next, node.ID).IsEmpty()
+		return node.IsDraining && canLeave(current, next, node, observation.Progress[node.ID])
 	})
 	placement.AssignSources(next)
-	if next = finishDraft(current, next); next == current && IsSettled(current) {
+	if next = finishDraft(current, next); next == current && ListUnreclaimedShards(current).IsEmpty() && IsSettled(current) {
 		p.settled = current
 	}
 	return next
+}
+
+// canLeave reports whether a draining node holds no replica and, unless its data is given up, has handed off all its entries.
+func canLeave(current, next *shardmap.Map, node shardmap.Node, progress shardmap.Progress) bool {
+	// A former voter stays for one more map: Raft needs its address to remove it.
+	if previous, _ := current.FindNode(node.ID); previous.HasRole(shardmap.RoleMeta) || !ListShards(next, node.ID).IsEmpty() {
+		return false
+	}
+	return node.IsDead || !slices.ContainsFunc(next.Shards, func(replicas shardmap.Replicas) bool {
+		return replicas.HasFormerNode(node.ID) && (progress.Epoch < replicas.Epoch || len(progress.Handoffs) > 0)
+	})
 }
 
 func moveReplicas(next *shardmap.Map, progress map[shardmap.NodeID]shardmap.Progress) {
 	isLost := func(id shardmap.NodeID) bool {
 		node, _ := next.FindNode(id)
 		return node.IsDead
+	}
+	hasLeft := func(id shardmap.NodeID) bool {
+		_, found := next.FindNode(id)
+		return !found
 	}
 	for id, target := range placement.ComputeTargets(next) {
 		replicas := &next.Shards[id]
@@ -88,6 +101,7 @@ func moveReplicas(next *shardmap.Map, progress map[shardmap.NodeID]shardmap.Prog
 			*replicas, _ = replicas.Begin(target.Full, target.Log, next.Epoch)
 		}
 		*replicas, _ = replicas.Advance(shard.ID(id), progress, isLost, next.Epoch)
+		*replicas = replicas.ReleaseFormerPairs(shard.ID(id), progress, hasLeft, next.Epoch)
 	}
 }
 

@@ -61,7 +61,7 @@ func (m *model) commitMap(layout *shardmap.Map, err error) {
 func (m *model) collectProgress() map[shardmap.NodeID]shardmap.Progress {
 	finished := shardmap.Progress{Epoch: m.layout.Epoch}
 	for id := range ListMovingShards(m.layout).All() {
-		finished.Ready = append(finished.Ready, id)
+		finished.Ready, finished.ReadyLogs = append(finished.Ready, id), append(finished.ReadyLogs, id)
 		for _, retired := range m.layout.Shards[id].Retired {
 			finished.Seals = append(finished.Seals, shardmap.Seal{Shard: id, Retired: retired, IsVouched: true})
 		}

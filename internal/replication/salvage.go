@@ -1,0 +1,114 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/stream"
+)
+
+// Salvage divides one part of a stream whose handoff a receiver has refused for good. Streams have no
+// gaps, so the entries that can still be merged move to a new stream, with their timestamps.
+// The driver reads Plan once, calls Split, makes the result durable and calls FinishSalvage.
+type Salvage struct {
+	Plan ReadPlan
+
+	state     *salvageState
+	readCount uint64
+	mergeable Run
+}
+
+// salvageState tracks the salvage of the entries of source that follow after.
+type salvageState struct {
+	source       *streamState
+	after        uint64
+	through      uint64        // The entries in (after, through] are salvaged.
+	destination  stream.Origin // Of the new stream.
+	rejectBefore int64         // Of the receiver that refused the entry that follows after.
+	isRunning    bool
+}
+
+func hasChange(op *operation.Op, kind operation.Kind) bool {
+	return slices.ContainsFunc(op.Changes, func(change operation.Change) bool { return change.Kind == kind })
+}
+
+// canMerge decodes entry into op, and reports whether its merge needs no identity or tombstone that precedes horizon.
+func canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
+	return op.Decode(entry.Payload) == nil &&
+		(op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon) &&
+		(entry.Timestamp.UnixMilli() >= horizon || !hasChange(op, operation.KindAdd))
+}
+
+// Split returns the entries of runs that cannot be merged: an increment might count twice, or an add might undo a remove.
+func (s *Salvage) Split(runs []Run) (unmerged []stream.Entry, _ error) {
+	var op operation.Op
+	for _, run := range runs {
+		s.readCount += run.count
+		for entry, err := range run.Entries() {
+			if err != nil {
+				return nil, err
+			}
+			if op.Decode(entry.Payload) == nil && !hasChange(&op, operation.KindIncrement) && op.Identity.UnixMilli() < s.state.rejectBefore {
+				op.Identity = operation.Identity{} // Only increments are deduplicated.
+				entry.Payload = op.AppendTo(nil)
+			}
+			if canMerge(&op, &entry, s.state.rejectBefore) {
+				s.mergeable.data = appendEntry(s.mergeable.data, entry.Timestamp, entry.Payload)
+				s.mergeable.count++
+			} else {
+				entry.Payload = slices.Clone(entry.Payload)
+				unmerged = append(unmerged, entry)
+			}
+		}
+	}
+	return unmerged, nil
+}
+
+func (r *replica) findSalvage(source *streamState) *salvageState {
+	for _, state := range slices.Backward(r.salvages) {
+		if state.source == source {
+			return state
+		}
+	}
+	return nil
+}
+
+// getHandoffEnd returns the position up to which the members must hold the stream itself.
+func (s *streamState) getHandoffEnd() uint64 {
+	if state := s.replica.findSalvage(s); state != nil && state.through == s.appended {
+		return state.after
+	}
+	return s.appended
+}
+
+// beginSalvage records that a receiver has refused the entry of source that follows after.
+func (m *Machine) beginSalvage(source *streamState, after uint64, rejectBefore int64) {
+	replica, after := source.replica, max(after, source.floor)
+	if previous := replica.findSalvage(source); after < source.committed && (previous == nil || after < previous.after) {
+		destination := stream.Origin(m.options.Random())
+		replica.salvages = append(replica.salvages, &salvageState{source: source, after: after, through: after, destination: destination, rejectBefore: rejectBefore})
+	}
+}
+
+func (m *Machine) advanceSalvages(replica *replica) {
+	for _, state := range replica.salvages {
+		if !state.isRunning && state.through < state.source.committed {
+			salvage := &Salvage{Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, state: state}
+			salvage.Plan.add(state.source, replica.slot, state.through, state.source.committed)
+			state.isRunning, m.actions.Salvages = true, append(m.actions.Salvages, salvage)
+		}
+	}
+}
+
+// FinishSalvage records that the entries that Split returned are durable outside the log.
+func (m *Machine) FinishSalvage(now time.Duration, salvage *Salvage) {
+	m.now = now
+	state, run := salvage.state, &salvage.mergeable
+	state.through, state.isRunning = state.through+salvage.readCount, false
+	if replica := state.source.replica; run.count > 0 && replica.isHandingOff {
+		destination := replica.getStream(state.destination)
+		run.slot, run.origin, run.after = replica.slot, destination.origin, destination.appended
+		m.appendRun(destination, run, LaneLive)
+	}
+}

@@ -1,0 +1,35 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/operation"
+)
+
+func TestSalvageMergesWhatNeedsNoReclaimedState(t *testing.T) {
+	const old, rejectBefore, recent = 1000, 2000, 3000
+	for _, testCase := range []struct {
+		kind                 operation.Kind
+		createdAt, loggedAt  int64
+		isExpectedToBeMerged bool
+	}{
+		{operation.KindIncrement, recent, recent, true},
+		{operation.KindIncrement, old, recent, false},
+		{operation.KindAdd, old, recent, true},
+		{operation.KindAdd, old, old, false},
+		{operation.KindRemove, old, old, true},
+		{operation.KindSet, old, old, true},
+	} {
+		op := operation.Op{Identity: operation.Identity{High: uint64(testCase.createdAt) << 16}, Changes: []operation.Change{{Kind: testCase.kind}}}
+		timestamp := hlc.FromTime(time.UnixMilli(testCase.loggedAt))
+		salvage := Salvage{state: &salvageState{rejectBefore: rejectBefore}}
+		unmerged, err := salvage.Split([]Run{{count: 1, data: appendEntry(nil, timestamp, op.AppendTo(nil))}})
+		if err != nil || len(unmerged)+salvage.mergeable.Len() != 1 || (len(unmerged) == 0) != testCase.isExpectedToBeMerged {
+			t.Errorf("%+v: %d entries are unmerged and %d are mergeable", testCase, len(unmerged), salvage.mergeable.Len())
+		} else if len(unmerged) == 0 && salvage.mergeable.Pop().Timestamp != timestamp {
+			t.Errorf("%+v: the entry has a new timestamp", testCase)
+		}
+	}
+}
