@@ -1,8 +1,11 @@
 package crdt
 
 import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
 	"github.com/feeddb/feeddb/internal/codec"
-	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/zeebo/xxh3"
 )
@@ -44,12 +47,38 @@ func (k KeyHash) DigestCounter(field schema.FieldID, total Int128) Int128 {
 	return k.hashContent(field, nil).multiply(total)
 }
 
-// DigestSet returns the term of a set whose present elements have the given fingerprints.
-func (k KeyHash) DigestSet(field schema.FieldID, keys query.KeyList) Int128 {
-	if len(keys) == 0 {
-		return Int128{}
+// SetDigester sums the terms of sets as of one time.
+type SetDigester struct {
+	Sum      Int128
+	Validity Interval // Sum is the same at every time in it.
+	asOf     int64
+	content  []byte
+}
+
+// NewSetDigester returns an empty sum as of the Unix millisecond asOf.
+func NewSetDigester(asOf int64) *SetDigester {
+	return &SetDigester{Validity: UnboundedInterval(), asOf: asOf}
+}
+
+// AddSet adds the hash of the values of a set's present elements. It takes their order on trust,
+// since checking it would cost a hash for each.
+func (d *SetDigester) AddSet(entity KeyHash, field schema.FieldID, set Set, ttl time.Duration) error {
+	var element Element
+	content := d.content[:0]
+	for len(set) > 0 {
+		header, start, end := element.Stamp.decodeElement(set)
+		if end == 0 {
+			return fmt.Errorf("%w: the set element %d bytes before the end is truncated", codec.ErrMalformed, len(set))
+		}
+		if element.Removed = header&1 != 0; element.IsPresent(ttl, d.asOf, &d.Validity) {
+			content = append(binary.AppendUvarint(content, header), set[start:end]...)
+		}
+		set = set[end:]
 	}
-	return k.hashContent(field, keys)
+	if d.content = content; len(content) > 0 {
+		d.Sum = d.Sum.Add(entity.hashContent(field, content))
+	}
+	return nil
 }
 
 // DigestEntity returns the sum of the terms of an entity's lifecycle, registers and counters.

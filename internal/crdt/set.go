@@ -34,7 +34,7 @@ func IsSetChange(change *operation.Change) bool {
 
 // ElementOf returns the element that a set change writes.
 func ElementOf(change *operation.Change, stamp Stamp) Element {
-	return NewElement(change.Bytes, stamp, change.Kind == operation.KindRemove)
+	return NewElement(change.Bytes, stamp.forChange(change), change.Kind == operation.KindRemove)
 }
 
 // Expiry returns the first Unix millisecond at which an add is absent. A ttl of 0 means never.
@@ -146,7 +146,7 @@ func (e *Element) IsPresent(ttl time.Duration, asOf int64, validity *Interval) b
 	return true
 }
 
-// Summary is what queries and digests need of a set at one time.
+// Summary is what queries need of a set at one time.
 type Summary struct {
 	Keys     query.KeyList // The hashes of the present elements.
 	Validity Interval      // No element expires within it.
@@ -160,20 +160,8 @@ func (s Summary) Clone() Summary {
 	return s
 }
 
-// Summarize evaluates the set at the Unix millisecond asOf for a digest, which is the same in every
-// cluster. Keys holds fingerprints, which may repeat, in the memory of buffer.
-func (s Set) Summarize(buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
-	return s.summarize(nil, buffer, ttl, asOf)
-}
-
-// SummarizeForQueries is Summarize with the keys of hasher instead of fingerprints.
+// SummarizeForQueries evaluates the set at the Unix millisecond asOf. Keys uses the memory of buffer.
 func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
-	summary, err := s.summarize(hasher, buffer, ttl, asOf)
-	summary.Keys = query.SortHashes(summary.Keys)
-	return summary, err
-}
-
-func (s Set) summarize(hasher *shard.Hasher, buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
 	summary := Summary{Keys: buffer[:0], Validity: UnboundedInterval()}
 	cursor := s.NewCursor()
 	for cursor.Next() {
@@ -182,15 +170,11 @@ func (s Set) summarize(hasher *shard.Hasher, buffer []byte, ttl time.Duration, a
 		} else {
 			summary.LastAdd = max(summary.LastAdd, cursor.Stamp.Timestamp)
 		}
-		if !cursor.IsPresent(ttl, asOf, &summary.Validity) {
-			continue
+		if cursor.IsPresent(ttl, asOf, &summary.Validity) {
+			summary.Keys = codec.AppendUint64(summary.Keys, hasher.ComputeKey(cursor.Value))
 		}
-		key := cursor.Fingerprint
-		if hasher != nil {
-			key = hasher.ComputeKey(cursor.Value)
-		}
-		summary.Keys = codec.AppendUint64(summary.Keys, key)
 	}
+	summary.Keys = query.SortHashes(summary.Keys)
 	return summary, cursor.Err()
 }
 

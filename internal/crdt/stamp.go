@@ -9,6 +9,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/stream"
 )
 
@@ -20,6 +21,11 @@ type Stamp struct {
 
 // StampOf returns the stamp of a log entry.
 func StampOf(entry *stream.Entry) Stamp { return Stamp{entry.Timestamp, entry.Origin} }
+
+// forChange returns the stamp of one change of an op that has stamp s.
+func (s Stamp) forChange(change *operation.Change) Stamp {
+	return Stamp{cmp.Or(change.Timestamp, s.Timestamp), s.Origin}
+}
 
 // Compare orders stamps by Timestamp, then by Origin.
 func (s Stamp) Compare(other Stamp) int {

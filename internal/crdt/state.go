@@ -139,16 +139,15 @@ func findTTL(catalog *schema.Catalog, key string, field schema.FieldID) time.Dur
 // Digest returns the digest of the shard as of a time.
 func (s *State) Digest(catalog *schema.Catalog, asOf time.Time) [16]byte {
 	var digest Int128
+	sets := NewSetDigester(asOf.UnixMilli())
 	for key, entity := range s.entities {
 		keyHash := HashKey([]byte(key))
 		digest = digest.Add(keyHash.DigestEntity(&entity.Entity))
 		for field, set := range entity.sets {
-			summary, err := set.Summarize(nil, findTTL(catalog, key, field), asOf.UnixMilli())
-			assertNoError(err)
-			digest = digest.Add(keyHash.DigestSet(field, summary.Keys))
+			assertNoError(sets.AddSet(keyHash, field, set, findTTL(catalog, key, field)))
 		}
 	}
-	return digest.Bytes()
+	return digest.Add(sets.Sum).Bytes()
 }
 
 // Reclaim drops the identities, removed elements and expired elements that precede horizon.

@@ -22,7 +22,7 @@ func (s *State) ApplyPack(source pack.Pack) error {
 	}
 	var coalescer pack.Coalescer
 	coalescer.Reset(source)
-	if _, err := coalescer.ReadRows(s.identities, source.Len()); err != nil {
+	if err := coalescer.ReadRows(s.identities, source.Len()); err != nil {
 		return err
 	}
 	for {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/schema"
 )
 
@@ -40,6 +41,8 @@ type Change struct {
 	Field   schema.FieldID
 	Integer int64
 	Bytes   []byte
+	// Timestamp, if not 0, replaces that of the op. Only an op that combines several entries has it, and it is not encoded.
+	Timestamp hlc.Timestamp
 }
 
 // Op is an atomic change to one entity.

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -9,13 +10,19 @@ import (
 	"github.com/feeddb/feeddb/internal/operation"
 )
 
-// Coalescer reduces the selected entries of a pack to one op for each template, with the same effect:
-// the op has the timestamp of the template's last entry, and its increments are multiplied by the
-// number of its entries that are not duplicates. Call Reset, then ReadRows until it is done, then NextOp.
+// maxCombinedChanges is the number of changes at which an op takes in no further template.
+const maxCombinedChanges = 256
+
+// Coalescer reduces the selected entries of a pack to about one op for each entity, with the same effect.
+// A template's changes get the timestamp of its last entry, and its increments are multiplied by the
+// number of its entries that are not duplicates. Call Reset, then ReadRows for all entries, then NextOp.
 type Coalescer struct {
 	rows      rowCursor
 	templates templateCursor
 	uses      []templateUse // By template number.
+	// decoded is the op of decodedBody. Most templates have the body of the one before.
+	decoded     operation.Op
+	decodedBody []byte
 	// IdentityEnd exceeds the time, in Unix milliseconds, of every identity that ReadRows has inserted.
 	IdentityEnd int64
 }
@@ -29,19 +36,19 @@ type templateUse struct {
 // Reset starts on a pack.
 func (c *Coalescer) Reset(source Pack) {
 	c.rows, c.templates, c.IdentityEnd = source.newRowCursor(), source.newTemplateCursor(), 0
-	c.uses = append(c.uses[:0], make([]templateUse, source.templateCount)...)
+	c.uses, c.decodedBody = append(c.uses[:0], make([]templateUse, source.templateCount)...), nil
 }
 
 // ReadRows reads up to maxCount entries, and inserts their identities into identities.
-func (c *Coalescer) ReadRows(identities *identity.Table, maxCount int) (isDone bool, err error) {
+func (c *Coalescer) ReadRows(identities *identity.Table, maxCount int) (err error) {
 	for range maxCount {
 		if !c.rows.next() {
-			return true, c.rows.err
+			return c.rows.err
 		}
 		isNew := true
 		if !c.rows.identity.IsZero() {
 			if isNew, err = identities.Insert(c.rows.identity); err != nil {
-				return true, err
+				return err
 			}
 			c.IdentityEnd = max(c.IdentityEnd, c.rows.identity.UnixMilli()+1)
 		}
@@ -51,39 +58,48 @@ func (c *Coalescer) ReadRows(identities *identity.Table, maxCount int) (isDone b
 			use.distinctCount++
 		}
 	}
-	return false, nil
+	return nil
 }
 
-// NextOp decodes the next op, which has no identity and aliases the pack. found is false after the last.
+// NextOp builds the next op, which has no identity and aliases the pack. found is false after the last.
+// Each change has its own timestamp, and the result is that of the lifecycle.
 func (c *Coalescer) NextOp(op *operation.Op) (timestamp hlc.Timestamp, found bool, err error) {
+	*op = operation.Op{Changes: op.Changes[:0]}
 	for c.templates.next() {
-		use := &c.uses[len(c.uses)-1-c.templates.unreadCount]
-		if !use.isSelected {
-			continue
+		if use := &c.uses[len(c.uses)-1-c.templates.unreadCount]; use.isSelected {
+			if err := c.addTemplate(op, use); err != nil {
+				return 0, false, err
+			}
+			timestamp, found = use.timestamp, true
 		}
-		if err = c.templates.decodeOp(op); err == nil && use.distinctCount != 1 {
-			err = multiplyIncrements(op, int64(use.distinctCount))
+		if found && (c.templates.unreadInEntity == 0 || op.Lifecycle != operation.LifecycleNone || len(op.Changes) >= maxCombinedChanges) {
+			break
 		}
-		return use.timestamp, err == nil, err
 	}
-	return 0, false, c.templates.reader.Err()
+	op.Collection, op.ID, err = c.templates.collection, c.templates.id, c.templates.reader.Err()
+	return timestamp, found && err == nil, err
 }
 
-// multiplyIncrements removes the increments if factor is 0.
-func multiplyIncrements(op *operation.Op, factor int64) error {
-	kept := op.Changes[:0]
-	for _, change := range op.Changes {
+func (c *Coalescer) addTemplate(op *operation.Op, use *templateUse) error {
+	if c.decodedBody == nil || !bytes.Equal(c.decodedBody, c.templates.body) {
+		if err := c.decoded.Decode(c.templates.body); err != nil {
+			return err
+		}
+		c.decodedBody = c.templates.body
+	}
+	op.Lifecycle = c.decoded.Lifecycle
+	for _, change := range c.decoded.Changes {
 		switch {
-		case change.Kind != operation.KindIncrement:
-		case factor == 0:
+		case change.Kind != operation.KindIncrement || use.distinctCount == 1:
+		case use.distinctCount == 0:
 			continue
 		case isLargeIncrement(change):
-			return fmt.Errorf("%w: %d entries of a pack share the increment %d", codec.ErrMalformed, factor, change.Integer)
+			return fmt.Errorf("%w: %d entries of a pack share the increment %d", codec.ErrMalformed, use.distinctCount, change.Integer)
 		default:
-			change.Integer *= factor
+			change.Integer *= int64(use.distinctCount)
 		}
-		kept = append(kept, change)
+		change.Timestamp = use.timestamp
+		op.Changes = append(op.Changes, change)
 	}
-	op.Changes = kept
 	return nil
 }

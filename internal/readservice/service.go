@@ -20,7 +20,11 @@ import (
 	"github.com/feeddb/feeddb/internal/transport"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 )
+
+// maxDigestWorkers bounds the shards whose sets one call scans at once. Nothing paces those scans.
+const maxDigestWorkers = 2
 
 // Store is the merged state that calls read.
 type Store interface {
@@ -140,12 +144,23 @@ func (s *Service) computeDigests(body []byte) ([]byte, error) {
 		return nil, fmt.Errorf("decode digest request: %w", err)
 	}
 	reply := storageapi.DigestReply{Digests: map[shard.ID]string{}}
+	var replyMutex sync.Mutex
+	var scans errgroup.Group
+	scans.SetLimit(min(max(runtime.GOMAXPROCS(0)-1, 1), maxDigestWorkers))
 	for id := range s.Replica.Coverage().Serving.All() {
-		digest, err := s.GetStore().Digest(id, request.AsOf)
-		if err != nil {
-			return nil, fmt.Errorf("compute the digest of shard %d: %w", id, err)
-		}
-		reply.Digests[id] = hex.EncodeToString(digest[:])
+		scans.Go(func() error {
+			digest, err := s.GetStore().Digest(id, request.AsOf)
+			if err != nil {
+				return fmt.Errorf("compute the digest of shard %d: %w", id, err)
+			}
+			replyMutex.Lock()
+			defer replyMutex.Unlock()
+			reply.Digests[id] = hex.EncodeToString(digest[:])
+			return nil
+		})
+	}
+	if err := scans.Wait(); err != nil {
+		return nil, err
 	}
 	return json.Marshal(reply)
 }

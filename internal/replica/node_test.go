@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/assertion"
@@ -173,6 +174,33 @@ func TestInvalidOpsAreNeverLogged(t *testing.T) {
 	}
 	c.write(0, c.newViews())
 	c.checkViews(1)
+}
+
+func TestReturningNodeMergesPacksThatOutliveARestart(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 4)
+	c.stopNode(2)
+	for index := range 10 {
+		c.write(index%2, c.newViews())
+	}
+	for index := range 2 {
+		c.waitUntil("the entries are packed", func() bool { return c.nodes[index].storage.Packs().Size() > 0 })
+	}
+	for index := range 2 {
+		c.stopNode(index)
+	}
+	for index := range c.nodes {
+		c.startNode(index, Options{})
+	}
+	c.checkViews(10)
+	var packed dto.Metric
+	if err := c.nodes[2].metrics.packedEntries.Write(&packed); packed.GetCounter().GetValue() == 0 {
+		t.Errorf("no entry was fetched in a pack (error %v), expected some", err)
+	}
+	c.waitUntil("the packs are deleted", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(c.directory, "*", "packs", "*"))
+		return len(paths) == 0
+	})
 }
 
 func FuzzFetchCompression(f *testing.F) {

@@ -75,7 +75,7 @@ func (a *packApplier) insertIdentities(state *shardState, rowCount int) error {
 	defer state.mutex.Unlock()
 	defer state.recordGrowth(state.active.sizeBytes())
 	state.active.identityBytes += rowCount * identity.RecordSize
-	_, err := a.coalescer.ReadRows(state.identities, rowCount)
+	err := a.coalescer.ReadRows(state.identities, rowCount)
 	state.partialPackEnd = a.coalescer.IdentityEnd
 	return err
 }

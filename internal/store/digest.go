@@ -33,9 +33,11 @@ func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error)
 		return digest, err
 	}
 	if scan != nil {
-		if err := scan.visitSets(newSetDigester(s.collections.Load(), asOf, &sets)); err != nil {
+		digester := crdt.NewSetDigester(asOf.UnixMilli())
+		if err := scan.visitSets(newDigestVisitor(s.collections.Load(), digester)); err != nil {
 			return digest, err
 		}
+		sets.sum, sets.validity = digester.Sum, digester.Validity
 		state.mutex.Lock()
 		state.setDigest = sets
 		state.mutex.Unlock()
@@ -58,17 +60,13 @@ func (s *shardState) beginDigest(asOf time.Time) (entityDigest crdt.Int128, sets
 	return s.entityDigest, setDigest{setVersion: s.setVersion, validity: crdt.UnboundedInterval()}, scan, s.store.recordFailure(err)
 }
 
-// newSetDigester returns a function that adds the term of one set to digest.
-func newSetDigester(known *collections, asOf time.Time, digest *setDigest) func(suffix []byte, set crdt.Set) error {
-	var summary crdt.Summary
+// newDigestVisitor returns a function that adds one stored set to digester.
+func newDigestVisitor(known *collections, digester *crdt.SetDigester) func(suffix []byte, set crdt.Set) error {
 	return func(suffix []byte, set crdt.Set) error {
 		entityKey, id, field, err := known.parseSetSuffix(suffix)
 		if err != nil {
 			return err
 		}
-		summary, err = set.Summarize(summary.Keys, field.TTL, asOf.UnixMilli())
-		digest.sum = digest.sum.Add(crdt.HashKey(entityKey).DigestSet(id, summary.Keys))
-		digest.validity = crdt.Interval{Start: max(digest.validity.Start, summary.Validity.Start), End: min(digest.validity.End, summary.Validity.End)}
-		return err
+		return digester.AddSet(crdt.HashKey(entityKey), id, set, field.TTL)
 	}
 }

@@ -98,8 +98,8 @@ func InspectSnapshot(id shard.ID, source io.Reader, asOf time.Time) (SnapshotSum
 	if err != nil {
 		return SnapshotSummary{}, err
 	}
-	var sets setDigest
-	digestSet := newSetDigester(decoder.entities.collections, asOf, &sets)
+	sets := crdt.NewSetDigester(asOf.UnixMilli())
+	digestSet := newDigestVisitor(decoder.entities.collections, sets)
 	for _, space := range shardKeyspaces {
 		err := decoder.readKeyspace(space, func(key, value []byte) error {
 			if space != keyspaceSet {
@@ -111,7 +111,7 @@ func InspectSnapshot(id shard.ID, source io.Reader, asOf time.Time) (SnapshotSum
 			return SnapshotSummary{}, err
 		}
 	}
-	return SnapshotSummary{decoder.header.Catalog, decoder.entityCount, decoder.entities.digest.Add(sets.sum).Bytes()}, decoder.finishSnapshot()
+	return SnapshotSummary{decoder.header.Catalog, decoder.entityCount, decoder.entities.digest.Add(sets.Sum).Bytes()}, decoder.finishSnapshot()
 }
 
 // AdaptSnapshot copies another cluster's snapshot so that InstallSnapshot accepts it, and returns

@@ -9,7 +9,7 @@ import (
 // Pooled buffers have a capacity that is a power of two in this range.
 const (
 	minPooledShift = 8
-	maxPooledShift = 22
+	maxPooledShift = 24
 )
 
 // bufferPools holds pointers to first bytes, because storing a slice in a sync.Pool allocates.

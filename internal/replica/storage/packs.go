@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/pack"
 	"github.com/feeddb/feeddb/internal/replica/packcache"
@@ -34,6 +35,9 @@ func (s *Storage) UpdatePacks(plan *replication.PackingPlan, isCanceled func() b
 // ReadForPeer returns the reply to a fetch: packs, in the memory of *buffer, or else what Read returns.
 func (s *Storage) ReadForPeer(plan *replication.ReadPlan, buffer *[]byte) ([]replication.Run, error) {
 	*buffer = (*buffer)[:0]
+	if s.packs.Size() > int64(plan.Size) {
+		*buffer = slices.Grow(*buffer, 2*plan.Size) // Growing in steps would fault in the pages of each.
+	}
 	readPack := func(id replication.StreamID, after uint64) (pack.Pack, bool) { return s.packs.Read(id, after, buffer) }
 	if runs := plan.CollectPacks(readPack); len(runs) > 0 {
 		return runs, nil
