@@ -29,23 +29,23 @@ func (i *Injector) NewLink(peer shardmap.Node) *Link {
 }
 
 // SampleDelay returns the transit time of one message. sendInterval is the time since the connection's previous one.
-//
-// A loss delays the message as it does in TCP. The sender learns of it from the acknowledgement of the
-// next message, or from the retransmission timer on a quiet connection. A lost retransmission always
-// waits for the timer, which doubles each time.
 func (l *Link) SampleDelay(sendInterval time.Duration) time.Duration {
 	if l == nil {
 		return 0
 	}
 	state, self := l.injector.loadState(), &l.injector.self
 	roundTrip := state.findRoundTrip(self.Region, l.peer.Region)
-	delay := roundTrip / 2
-	loss := findSetting(state.PacketLoss, self)
-	if loss == 0 {
-		return delay
-	}
+	return roundTrip/2 + SampleLossDelay(findSetting(state.PacketLoss, self), sendInterval, roundTrip, rand.Float64)
+}
+
+// SampleLossDelay returns the time that the loss of packets, each with probability loss, adds to one message.
+//
+// A loss delays the message as it does in TCP. The sender learns of it from the acknowledgement of the
+// next message, or from the retransmission timer on a quiet connection. A lost retransmission always
+// waits for the timer, which doubles each time. journal/fault-injection.md compares this with Linux.
+func SampleLossDelay(loss float64, sendInterval, roundTrip time.Duration, drawUniform func() float64) (delay time.Duration) {
 	detectionTime := min(sendInterval, minRetransmissionTimeout)
-	for detectionTime < maxRetransmissionTimeout && rand.Float64() < loss {
+	for loss > 0 && detectionTime < maxRetransmissionTimeout && drawUniform() < loss {
 		delay += detectionTime + roundTrip
 		detectionTime = max(2*detectionTime, minRetransmissionTimeout)
 	}

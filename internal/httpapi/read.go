@@ -15,7 +15,8 @@ import (
 var queryParsers = sync.Pool{New: func() any { return new(request.QueryParser) }}
 
 func (s *Server) handleQuery(e exchange) *api.Error {
-	if err := s.Router.AdmitRead(); err != nil {
+	arrival := e.getCaller().ReceivedAt
+	if err := s.Router.AdmitRead(e.Time().Sub(arrival)); err != nil {
 		return err
 	}
 	parser := queryParsers.Get().(*request.QueryParser)
@@ -26,7 +27,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if err != nil {
 		return err
 	}
-	answer := s.Router.Query(query, e.Time())
+	answer := s.Router.Query(query, arrival)
 	defer answer.Release()
 	if answer.IsViewerMissing && query.ViewerRequired {
 		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
@@ -44,7 +45,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')
 	}
 	body = append(strconv.AppendBool(append(body, `"viewer_missing":`...), answer.IsViewerMissing), ',')
-	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, e.Time()))
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, arrival))
 	return nil
 }
 
@@ -57,10 +58,11 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 	if err != nil {
 		return err
 	}
-	if err := s.Router.AdmitRead(); err != nil {
+	arrival := e.getCaller().ReceivedAt
+	if err := s.Router.AdmitRead(e.Time().Sub(arrival)); err != nil {
 		return err
 	}
-	answer := s.Router.ReadEntity(collection.ID, id, deadline, e.Time())
+	answer := s.Router.ReadEntity(collection.ID, id, deadline, arrival)
 	defer answer.Release()
 	entityShard := shard.ForEntity(id, len(e.state.Map.Shards))
 	if !answer.Missing.IsEmpty() {
@@ -73,7 +75,7 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 	if err == nil {
 		body = append(append(append(body, `"fields":`...), answer.Hits[0].JSON...), ',')
 	}
-	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, e.Time()))
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, arrival))
 	return nil
 }
 

@@ -3,8 +3,9 @@ package query
 import (
 	"bytes"
 	"cmp"
-
-	"github.com/feeddb/feeddb/internal/codec"
+	"encoding/binary"
+	"fmt"
+	"math"
 )
 
 // Hit is one result.
@@ -24,6 +25,14 @@ func (h *Hit) Compare(other *Hit) int {
 	return bytes.Compare(h.ID, other.ID)
 }
 
+// Precedes is an inlinable form of Compare(other) < 0.
+func (h *Hit) Precedes(other *Hit) bool {
+	return h.Score > other.Score || (h.Score == other.Score && string(h.ID) < string(other.ID))
+}
+
+// hitHeaderBytes covers the score and the lengths of the id and of the JSON.
+const hitHeaderBytes = 8 + 2 + 4
+
 // Hits is an encoded sequence of hits in the order of Hit.Compare.
 type Hits struct {
 	Count int
@@ -38,14 +47,48 @@ func (h *Hits) Reset() { *h = Hits{Data: h.Data[:0]} }
 // Append copies hit to the end of the sequence.
 func (h *Hits) Append(hit Hit) {
 	h.Count++
-	h.Data = codec.AppendBytes(codec.AppendBytes(codec.AppendFloat64(h.Data, hit.Score), hit.ID), hit.JSON)
+	data := binary.LittleEndian.AppendUint64(h.Data, math.Float64bits(hit.Score))
+	data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(data, uint16(len(hit.ID))), uint32(len(hit.JSON)))
+	h.Data = append(append(data, hit.ID...), hit.JSON...)
 }
 
 // Decode appends the hits, which alias Data, to hits.
 func (h *Hits) Decode(hits []Hit) ([]Hit, error) {
-	reader := codec.NewReader(h.Data)
-	for range h.Count {
-		hits = append(hits, Hit{Score: reader.Float64(), ID: reader.Bytes(), JSON: reader.Bytes()})
+	cursor := h.NewCursor()
+	for cursor.Next() {
+		hits = append(hits, cursor.Hit)
 	}
-	return hits, reader.Finish()
+	if cursor.IsMalformed() {
+		return hits, fmt.Errorf("%d bytes do not encode %d hits", len(h.Data), h.Count)
+	}
+	return hits, nil
 }
+
+// HitCursor decodes hits one at a time, so that a merge touches only those that it takes.
+type HitCursor struct {
+	Hit            // The current hit, which aliases Hits.Data.
+	remaining      []byte
+	remainingCount int
+}
+
+// NewCursor returns a cursor before the first hit.
+func (h *Hits) NewCursor() HitCursor { return HitCursor{remaining: h.Data, remainingCount: h.Count} }
+
+// Next moves to the next hit. It returns false, and stays, at the end or at malformed data.
+func (c *HitCursor) Next() bool {
+	data := c.remaining
+	if len(data) < hitHeaderBytes {
+		return false
+	}
+	idEnd := hitHeaderBytes + uint64(binary.LittleEndian.Uint16(data[8:]))
+	end := idEnd + uint64(binary.LittleEndian.Uint32(data[10:]))
+	if end > uint64(len(data)) {
+		return false
+	}
+	c.Score, c.ID, c.JSON = math.Float64frombits(binary.LittleEndian.Uint64(data)), data[hitHeaderBytes:idEnd], data[idEnd:end]
+	c.remaining, c.remainingCount = data[end:], c.remainingCount-1
+	return true
+}
+
+// IsMalformed reports, after Next has returned false, whether the data disagrees with Hits.Count.
+func (c *HitCursor) IsMalformed() bool { return c.remainingCount != 0 || len(c.remaining) > 0 }

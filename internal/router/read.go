@@ -16,8 +16,6 @@ import (
 const (
 	// maxRenderTime is the part of a deadline that is reserved for merging and writing the answer.
 	maxRenderTime = 2 * time.Millisecond
-	// pausedLateness is how long after a deadline the router must wake to conclude that it was paused.
-	pausedLateness = 50 * time.Millisecond
 )
 
 var errReadOverload = api.Errorf(api.CodeOverloaded, "the region has more queries in progress than it can answer in time")
@@ -41,9 +39,9 @@ type Answer struct {
 
 var answers = sync.Pool{New: func() any { return &Answer{mailbox: newMailbox[*readCall]()} }}
 
-// AdmitRead returns an error if the router must refuse a query or entity read.
-func (r *Router) AdmitRead() *api.Error {
-	if r.tracker.Admission.Admit() {
+// AdmitRead returns an error if the router must refuse a query or entity read that has waited socketDelay for it.
+func (r *Router) AdmitRead(socketDelay time.Duration) *api.Error {
+	if r.tracker.Admission.Admit(socketDelay) {
 		return nil
 	}
 	r.metrics.refusedRequests.Add(1)
@@ -105,15 +103,8 @@ func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, has
 func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 	defer a.mailbox.reset()
 	a.gather.Begin(a.router.tracker, read)
-	for hasRestarted := false; ; {
-		now := time.Now()
-		// The router was paused. The answer is late in any case, but it need not be blank.
-		if !hasRestarted && now.Sub(a.gather.Deadline()) > pausedLateness && a.gather.IsBlank() {
-			hasRestarted, read.Start = true, now
-			a.mailbox.reset()
-			a.gather.Begin(a.router.tracker, read)
-		}
-		calls, wakeAt, isDone := a.gather.Advance(now)
+	for {
+		calls, wakeAt, isDone := a.gather.Advance(time.Now())
 		if isDone {
 			return true
 		}

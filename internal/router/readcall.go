@@ -26,6 +26,9 @@ type readCall struct {
 	body       []byte // Backs reply.
 }
 
+// The transport has a connection for each lane.
+const _ = uint(transport.QueryLaneCount - routing.LaneCount)
+
 var readCalls sync.Pool
 
 func (a *Answer) sendCalls(calls []routing.Call) {
@@ -48,7 +51,7 @@ func (a *Answer) sendCall(planned *routing.Call, roundIndex int) {
 	timeLeft := a.gather.Deadline().Sub(planned.SentAt)
 	method := a.encodeCall(planned, roundIndex, timeLeft)
 	a.router.metrics.recordCall(planned.Purpose)
-	a.router.Transport.Go(planned.Peer.ID, transport.ClassQuery, method, a.encoded, timeLeft, call.done)
+	a.router.Transport.Go(planned.Peer.ID, transport.SelectQueryLane(planned.Lane), method, a.encoded, timeLeft, call.done)
 }
 
 func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Duration) transport.Method {

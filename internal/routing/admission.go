@@ -8,84 +8,76 @@ import (
 )
 
 const (
-	// The region is congested while more than congestedShare of the calls wait longer than
-	// congestionDelay. One slow node, or a minority of stalled calls, stays below that share.
-	congestionDelay  = 5 * time.Millisecond
-	congestedShare   = 0.6
-	minWindowCalls   = 48
-	maxWindowTime    = 250 * time.Millisecond
-	sheddingHoldTime = 500 * time.Millisecond
+	// The region is congested while the latest replies of more than congestedShare of its nodes
+	// waited over a third of the allowed latency. One slow node, or a minority of stalled calls, is not congestion.
+	congestedShare = 0.6
 
 	// queryWeight is the weight of a query with the default deadline.
 	queryWeight       = 16
-	minAdmissionLimit = 6 * queryWeight
 	maxAdmissionLimit = 2048 * queryWeight
-	// resumeAdmissionLimit applies after a start or a pause, when all waiting requests arrive at once.
-	resumeAdmissionLimit = 192 * queryWeight
-	// targetLatency is the latency that the admitted queries have under overload.
-	targetLatency = 12 * time.Millisecond
+
+	// A burst may fill most of the deadline. While more than overloadShare of the reads exceed the limit,
+	// the allowed latency and the least limit fall to their sustained values over tighteningTime.
+	overloadShare     = 0.05
+	sustainedLatency  = 12 * time.Millisecond
+	burstLatency      = 32 * time.Millisecond
+	minBurstLimit     = 32 * queryWeight
+	minSustainedLimit = 6 * queryWeight
+	tighteningTime    = 400 * time.Millisecond
+	// sheddingPressure is the pressure from which an excess counts as overload.
+	sheddingPressure = 0.25
+
+	// throughputDecayTime is the time constant with which the estimate follows a falling throughput.
+	throughputDecayTime = 200 * time.Millisecond
 )
 
-// congestion counts the delayed calls of the current window.
-type congestion struct {
-	callCount, delayedCount int
-	windowStart             time.Time
-	ignoreBefore            time.Time // Calls sent earlier were delayed by a pause of the router.
-}
-
-func (c *congestion) recordCall(isDelayed bool) {
-	c.callCount++
-	if isDelayed {
-		c.delayedCount++
-	}
-}
-
-// load is the verdict on one window.
+// load is the verdict on the reads of one tick.
 type load uint8
 
 const (
-	loadLight load = iota // Too few calls to judge.
+	loadLight load = iota // Too few reads to judge.
 	loadNormal
 	loadCongested
 )
 
-// closeWindow ends the window if it has enough calls for a verdict, or is too old.
-func (c *congestion) closeWindow(now time.Time) (verdict load, isClosed bool) {
-	switch {
-	case c.callCount < minWindowCalls && now.Sub(c.windowStart) < maxWindowTime:
-		return loadLight, false
-	case c.callCount < minWindowCalls/2:
-		verdict = loadLight
-	case float64(c.delayedCount) > congestedShare*float64(c.callCount):
-		verdict = loadCongested
-	default:
-		verdict = loadNormal
-	}
-	c.callCount, c.delayedCount, c.windowStart = 0, 0, now
-	return verdict, true
-}
-
-// Admission limits the total weight of the reads in progress. The limit falls while the region is
-// congested, so that excess reads are refused at once and the admitted ones finish in time.
-// Its exported methods are safe for concurrent use.
+// Admission refuses a read if the region is congested and the reads in progress exceed a limit.
+// By Little's law, a limit of throughput × latency holds the admitted reads at that latency.
+// Neither condition suffices alone: a busy region can be congested and in time, and reads that
+// wait for a stalled node are in progress but use nothing. Its exported methods are safe for concurrent use.
 type Admission struct {
-	limit, inProgress atomic.Int64
-	completed         atomic.Int64 // Weight released in the current window.
-	hasRefused        atomic.Bool  // In the current window.
+	isCongested atomic.Bool
+	// All are weights. Invariant: sustainedLimit <= limit.
+	sustainedLimit, limit, minLimit, inProgress atomic.Int64
+	// Since the last tick: the finished weight, and the reads that arrived to congestion beyond each limit.
+	completed, backlogCount, excessCount atomic.Int64
+	allowedLatency                       atomic.Int64 // A time.Duration.
 
 	// Guarded by Tracker.mutex.
-	windowStart, lastRefusal time.Time
-	wasCongested             bool
+	throughput float64 // Weight per second.
+	pressure   float64 // From 0, with no recent excess, to 1 in a sustained overload.
 }
 
-// Admit reports whether a read may start. It needs nothing from the request, so a refusal is cheap.
-func (a *Admission) Admit() bool {
-	if a.inProgress.Load() < a.limit.Load() {
-		return true
+// Admit reports whether a read that has waited socketDelay for the router may start.
+// It needs nothing else from the request, so a refusal is cheap.
+func (a *Admission) Admit(socketDelay time.Duration) bool {
+	inProgress := a.inProgress.Load()
+	if inProgress >= maxAdmissionLimit {
+		return false
 	}
-	a.hasRefused.Store(true)
-	return false
+	// The queue of a router that is itself saturated is in its sockets, where inProgress does not count it.
+	if latency := a.getAllowedLatency(); socketDelay < latency {
+		if inProgress < a.sustainedLimit.Load() || (!a.isCongested.Load() && socketDelay < latency/3) {
+			return true
+		}
+		if a.backlogCount.Add(1); inProgress < a.limit.Load() {
+			return true
+		}
+	}
+	a.excessCount.Add(1)
+	return inProgress < a.minLimit.Load()
 }
+
+func (a *Admission) getAllowedLatency() time.Duration { return time.Duration(a.allowedLatency.Load()) }
 
 // Begin counts an admitted read, and returns the weight to pass to End.
 // A read with a long deadline tolerates a longer queue, so it weighs less.
@@ -101,24 +93,34 @@ func (a *Admission) End(weight int64) {
 	a.completed.Add(weight)
 }
 
-func (a *Admission) adjustLimit(now time.Time, isCongested bool) {
-	limit, completed, hasRefused := a.limit.Load(), a.completed.Swap(0), a.hasRefused.Swap(false)
+// adjustLimits ends a tick of length elapsed.
+func (a *Admission) adjustLimits(elapsed time.Duration) load {
+	completed, backlogCount := a.completed.Swap(0), a.backlogCount.Swap(0)
+	change := float64(completed)/elapsed.Seconds() - a.throughput
+	a.throughput += max(change/2, change*min(elapsed.Seconds()/throughputDecayTime.Seconds(), 0.25))
+
+	step := TickInterval.Seconds() / tighteningTime.Seconds()
+	if float64(a.excessCount.Swap(0)*queryWeight) <= overloadShare*float64(completed) {
+		step = -step / 2
+	}
+	a.pressure = min(max(a.pressure+step, 0), 1)
+	latency := burstLatency - scale(burstLatency-sustainedLatency, a.pressure)
+	a.allowedLatency.Store(int64(latency))
+	a.sustainedLimit.Store(queryWeight + int64(a.throughput*sustainedLatency.Seconds()))
+	a.limit.Store(queryWeight + int64(a.throughput*latency.Seconds()))
+	a.minLimit.Store(minBurstLimit - int64(a.pressure*(minBurstLimit-minSustainedLimit)))
+
 	switch {
-	case isCongested && a.wasCongested:
-		// By Little's law, this much concurrency sustains the window's throughput at targetLatency.
-		sustainable := int64(float64(completed) * targetLatency.Seconds() / max(now.Sub(a.windowStart), TickInterval).Seconds())
-		limit = min(limit, max(sustainable, min(limit/2, 2*a.inProgress.Load())))
-	case isCongested: // A single congested window can be a burst or a pause.
-	case hasRefused:
-		limit += limit/16 + queryWeight/2
-	case !a.isShedding(now):
-		limit *= 2
+	case a.isShedding() || (a.getReadRate() >= minPacedReadRate && 2*backlogCount*queryWeight > completed):
+		return loadCongested
+	case a.getReadRate() < minPacedReadRate:
+		return loadLight
+	default:
+		return loadNormal
 	}
-	if hasRefused {
-		a.lastRefusal = now
-	}
-	a.windowStart, a.wasCongested = now, isCongested
-	a.limit.Store(min(max(limit, minAdmissionLimit), maxAdmissionLimit))
 }
 
-func (a *Admission) isShedding(now time.Time) bool { return now.Sub(a.lastRefusal) < sheddingHoldTime }
+// getReadRate returns the throughput in queries with the default deadline per second.
+func (a *Admission) getReadRate() float64 { return a.throughput / queryWeight }
+
+func (a *Admission) isShedding() bool { return a.pressure >= sheddingPressure }

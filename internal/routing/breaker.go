@@ -19,7 +19,9 @@ func (s BreakerState) String() string { return [...]string{"closed", "recovering
 
 const (
 	// A breaker opens when the moving share of calls delayed by more than slowCallDelay exceeds
-	// slowShareThreshold. If 30% of calls are slow, that is seven standard deviations away.
+	// slowShareThreshold for slowTickCount ticks. If 30% of calls are slow, that is seven standard
+	// deviations away, and the backlog of one short pause does not last as long.
+	slowTickCount      = 6
 	slowCallDelay      = 25 * time.Millisecond
 	slowShareThreshold = 0.7
 	slowShareGain      = 1.0 / 32
@@ -38,6 +40,7 @@ const (
 // random, so that routers do not return to a peer together.
 type breaker struct {
 	slowShare float64
+	slowTicks int  // Consecutive ticks with slowShare above the threshold.
 	isOpen    bool // Open until beginRecovery.
 	holdTime  time.Duration
 	holdUntil time.Time
@@ -50,6 +53,14 @@ func (b *breaker) recordCall(isSlow bool) {
 	} else if b.slowShare < 1e-6 {
 		b.slowShare = 0 // Arithmetic on subnormal numbers is slow.
 	}
+}
+
+// recordTick reports whether the peer has been slow for long enough to open the breaker.
+func (b *breaker) recordTick() bool {
+	if b.slowTicks++; b.slowShare <= slowShareThreshold {
+		b.slowTicks = 0
+	}
+	return b.slowTicks >= slowTickCount
 }
 
 func (b *breaker) open(now time.Time, random *rand.Rand) {

@@ -14,6 +14,10 @@ const (
 	// maxUnreachableWait bounds how long beyond the round trip a read waits for an unreachable peer.
 	maxUnreachableWait = 20 * time.Millisecond
 	minSchemaBackoff   = 2 * time.Millisecond
+	// minRouterDelay is how late a call of Advance must be to show that the router did not run.
+	minRouterDelay = 5 * time.Millisecond
+	// maxExtension is how much of the slack after its deadline a read may then use.
+	maxExtension = 6 * time.Millisecond
 )
 
 // Read describes a query or an entity read.
@@ -27,7 +31,7 @@ type Read struct {
 	HasViewer      bool
 	ViewerRequired bool
 	ViewerShard    shard.ID
-	Start          time.Time
+	Start          time.Time     // When the request reached the machine.
 	Timeout        time.Duration // From Start until the Gather must finish.
 }
 
@@ -53,7 +57,10 @@ type Call struct {
 	IsLookup  bool // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
 	Purpose   Purpose
 	SentAt    time.Time
-	RoundTrip time.Duration // Of the network alone.
+	RoundTrip time.Duration // Of the network alone. It is 0 in the home region.
+	Lane      uint8         // The query connection to use, below LaneCount.
+
+	laneSequence uint32
 }
 
 // attempt is a Call and its outcome.
@@ -83,29 +90,28 @@ type Gather struct {
 	merged, unproven shard.Set
 	isProofValid     bool // unproven and result.Hits reflect the current merged sets.
 	isLookupPending  bool
+	isLookupStalled  bool // Later calls have overtaken the lookup, and it could not be hedged.
 	isExpensive      bool // A node is still running the query, so slow calls are not stalls.
 	isViewerMissing  bool
 	viewerLists      []query.KeyList
-	random           float64 // In [0, 1). One draw makes all of the read's random choices.
+	random           float64   // In [0, 1). One draw makes all of the read's random choices.
+	wakeAt           time.Time // When Advance is due.
+	firstIndex       int       // Of the attempts since the restart, or 0 without one.
 
-	replyHits []query.Hit // Backs the hits of every contribution.
-	cursors   cursorHeap
-	result    Result
+	sources sourceHeap
+	result  Result
 }
 
 // Begin starts a read.
 func (g *Gather) Begin(tracker *Tracker, read *Read) {
 	*g = Gather{
-		Read: *read, tracker: tracker, isLookupPending: read.HasViewer, attempts: g.attempts[:0], outbox: g.outbox[:0],
-		viewerLists: g.viewerLists[:0], replyHits: g.replyHits[:0], cursors: g.cursors[:0], result: Result{Hits: g.result.Hits[:0]},
+		Read: *read, tracker: tracker, wakeAt: read.Start, isLookupPending: read.HasViewer, attempts: g.attempts[:0], outbox: g.outbox[:0],
+		viewerLists: g.viewerLists[:0], sources: g.sources[:0], result: Result{Hits: g.result.Hits[:0]},
 	}
 }
 
 // ViewerLists returns the lists that calls other than lookups carry.
 func (g *Gather) ViewerLists() []query.KeyList { return g.viewerLists }
-
-// IsBlank reports whether no shard has been merged.
-func (g *Gather) IsBlank() bool { return g.merged.IsEmpty() }
 
 // Deadline returns the time by which the read finishes.
 func (g *Gather) Deadline() time.Time { return g.Start.Add(g.Timeout) }
@@ -115,15 +121,46 @@ func (g *Gather) getCutoff() time.Time { return g.Start.Add(g.Timeout * 4 / 5) }
 
 // getCallDeadline returns the time by which a call that is sent now must be answered.
 func (g *Gather) getCallDeadline() time.Time {
-	if g.isLookupPending && !g.ViewerRequired {
+	switch {
+	case !g.isLookupPending || g.ViewerRequired:
+		return g.Deadline()
+	case g.isLookupStalled:
+		return g.Start.Add(g.Timeout / 2) // Leaves time to hedge the calls with empty lists too.
+	default:
 		return g.getCutoff() // Leaves time to run the query with empty lists.
 	}
-	return g.Deadline()
 }
 
 // Advance returns the calls to send now, which are valid until the next Advance, and the time at
 // which to call Advance again if no outcome arrives earlier. The calls' shards are disjoint.
 func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone bool) {
+	if now.Sub(g.wakeAt) > minRouterDelay && g.merged.IsEmpty() {
+		g.recoverLostTime(now)
+	}
+	calls, g.wakeAt, isDone = g.planCalls(now)
+	return calls, g.wakeAt, isDone
+}
+
+// recoverLostTime keeps a delay of the router itself from making the answer blank. The read starts afresh in
+// the time that is left, or with its whole timeout if it is late in any case. A read in progress restarts only once.
+func (g *Gather) recoverLostTime(now time.Time) {
+	timeLeft := g.Deadline().Sub(now)
+	if g.firstIndex > 0 || (len(g.attempts) > 0 && timeLeft > g.Timeout/16) {
+		return
+	}
+	if timeLeft < g.Timeout/4 {
+		timeLeft += maxExtension
+	}
+	if g.Start = now; timeLeft > maxExtension/2 {
+		g.Timeout = min(g.Timeout, timeLeft)
+	}
+	for index := range g.attempts {
+		g.attempts[index] = attempt{Call: g.attempts[index].Call}
+	}
+	g.firstIndex, g.isLookupPending, g.isLookupStalled, g.isViewerMissing = len(g.attempts), g.HasViewer, false, false
+}
+
+func (g *Gather) planCalls(now time.Time) (calls []Call, wakeAt time.Time, isDone bool) {
 	g.outbox = g.outbox[:0]
 	if !now.Before(g.Deadline()) {
 		return nil, now, true
@@ -221,10 +258,7 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 		g.HandleFailure(index, describeUnserved(shard.SetOf(g.ViewerShard), reply), now)
 		return
 	}
-	if err := g.mergeReply(attempt, served, reply); err != nil {
-		g.HandleFailure(index, ReasonNodeError, now)
-		return
-	}
+	g.mergeReply(attempt, served, reply)
 	attempt.isPending, attempt.finishedAt, attempt.unserved, attempt.reasons = false, now, shard.Set{}, 0
 	if served != attempt.Shards {
 		attempt.unserved = attempt.Shards.Subtract(served)

@@ -13,6 +13,9 @@ const (
 	// maxHedgeDepth bounds the chain of hedges that descend from one call.
 	maxHedgeDepth = 3
 
+	// overtakingMargin exceeds the usual reordering of calls among a node's workers.
+	overtakingMargin = time.Millisecond
+
 	delayQuantile     = 0.97
 	delayQuantileGain = 0.05
 )
@@ -53,4 +56,14 @@ func (h *hedging) recordDelay(delay time.Duration) {
 // getDelay returns how long beyond its round trip a call may take before it is hedged.
 func (h *hedging) getDelay(timeLeft time.Duration) time.Duration {
 	return max(min(h.usualDelay*3/2, timeLeft/4), timeLeft/10, 2*time.Millisecond)
+}
+
+func (h *hedging) getLaneTimeout() time.Duration { return max(h.usualDelay*5/4, minLaneTimeout) }
+
+// isOvertaken reports whether the peer has answered a later call, so that this one is not merely queued.
+func (c *Call) isOvertaken() bool { return c.Peer.newestAnswered.Sub(c.SentAt) > overtakingMargin }
+
+// isAlone reports whether too few calls have followed this unanswered one to tell a stall from a pause of the peer.
+func (c *Call) isAlone() bool {
+	return c.Peer.unansweredCount < silenceCount && !c.Peer.firstUnanswered.After(c.SentAt)
 }

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
@@ -17,7 +16,7 @@ const fullLimitTime = 20 * time.Millisecond
 // Result is the outcome of a read.
 type Result struct {
 	// Hits is the exact top of the needed shards that are not in Missing.
-	Hits []*query.Hit
+	Hits []query.Hit
 	// Missing is the needed shards minus the merged ones. Stale is a subset of the merged ones.
 	Missing, Stale  shard.Set
 	MaxLag          time.Duration
@@ -30,11 +29,12 @@ func (r *Result) IsDegraded() bool { return !r.Missing.IsEmpty() || !r.Stale.IsE
 
 // contribution is the part of an answer that comes from one reply.
 type contribution struct {
-	merged, stale shard.Set
-	hits          []query.Hit // Only those in merged shards.
-	// If isTruncated is set, the node may hold further hits, all of which rank after lastHit.
-	isTruncated    bool
-	lastHit        query.Hit
+	merged, stale  shard.Set
+	hits           query.Hits
+	hasForeignHits bool // Some hits may be of shards that are not in merged.
+	// cursor is at the best hit that the last merge did not take. If it took all, isExhausted is set and cursor is at the last.
+	cursor         query.HitCursor
+	isExhausted    bool
 	maxLag         time.Duration
 	candidateCount int
 	nodeTime       time.Duration
@@ -42,21 +42,13 @@ type contribution struct {
 
 // mergeReply makes attempt the source of the served shards that have no source yet, or whose
 // source is unproven and has fewer hits.
-func (g *Gather) mergeReply(attempt *attempt, served shard.Set, reply *storageapi.QueryReply) (err error) {
-	start := len(g.replyHits)
-	if g.replyHits, err = reply.Hits.Decode(g.replyHits); err != nil {
-		return err
-	}
+func (g *Gather) mergeReply(attempt *attempt, served shard.Set, reply *storageapi.QueryReply) {
 	if attempt.Limit == g.Limit {
 		g.dropShards(served.Intersect(g.unproven))
 	}
-	attempt.merged, attempt.stale, attempt.maxLag, attempt.hits = served, reply.Coverage.Stale, reply.Coverage.MaxLag, g.replyHits[start:]
-	if attempt.isTruncated = len(attempt.hits) >= attempt.Limit; attempt.isTruncated {
-		attempt.lastHit = attempt.hits[len(attempt.hits)-1]
-	}
-	attempt.removeShards(g.merged, g.ShardCount)
+	attempt.merged, attempt.stale, attempt.maxLag, attempt.hits = served, reply.Coverage.Stale, reply.Coverage.MaxLag, reply.Hits
+	attempt.removeShards(g.merged)
 	g.merged, g.isProofValid = g.merged.Union(attempt.merged), false
-	return nil
 }
 
 // dropShards removes shards, and all of their hits, from the answer.
@@ -65,32 +57,48 @@ func (g *Gather) dropShards(shards shard.Set) {
 		return
 	}
 	for index := range g.attempts {
-		g.attempts[index].removeShards(shards, g.ShardCount)
+		g.attempts[index].removeShards(shards)
 	}
 	g.merged, g.unproven, g.isProofValid = g.merged.Subtract(shards), g.unproven.Subtract(shards), false
 }
 
-func (c *contribution) removeShards(shards shard.Set, shardCount int) {
+func (c *contribution) removeShards(shards shard.Set) {
 	if remaining := c.merged.Subtract(shards); remaining != c.merged {
-		c.merged = remaining
-		c.hits = slices.DeleteFunc(c.hits, func(hit query.Hit) bool { return !remaining.Contains(shard.ForEntity(hit.ID, shardCount)) })
+		c.merged, c.hasForeignHits = remaining, true
 	}
+}
+
+// advanceCursor moves to the next hit of a merged shard, and reports whether there is one.
+func (c *contribution) advanceCursor(shardCount int) bool {
+	for c.cursor.Next() {
+		if !c.hasForeignHits || c.merged.Contains(shard.ForEntity(c.cursor.ID, shardCount)) {
+			return true
+		}
+	}
+	c.isExhausted = true
+	return false
 }
 
 // mergeHits computes the top hits of the merged shards, and marks as unproven the shards of each
 // truncated reply whose node could hold a further hit that belongs among them.
 func (g *Gather) mergeHits() {
-	g.cursors = g.cursors[:0]
+	g.sources = g.sources[:0]
 	for index := range g.attempts {
-		if hits := g.attempts[index].hits; len(hits) > 0 {
-			g.cursors = append(g.cursors, hits)
+		if source := &g.attempts[index].contribution; !source.merged.IsEmpty() {
+			if source.cursor, source.isExhausted = source.hits.NewCursor(), false; source.advanceCursor(g.ShardCount) {
+				g.sources = append(g.sources, source)
+			}
 		}
 	}
-	top := g.cursors.appendTop(g.result.Hits[:0], g.Limit)
+	top := g.sources.appendTop(g.result.Hits[:0], g.Limit, g.ShardCount)
 	g.result.Hits, g.unproven, g.isProofValid = top, shard.Set{}, true
 	for index := range g.attempts {
-		attempt := &g.attempts[index]
-		if attempt.isTruncated && (len(top) < g.Limit || attempt.lastHit.Compare(top[g.Limit-1]) < 0) {
+		switch attempt := &g.attempts[index]; {
+		case !attempt.isExhausted || attempt.merged.IsEmpty():
+		case attempt.cursor.IsMalformed():
+			attempt.unserved, attempt.reasons = attempt.Shards, ReasonNodeError
+			g.unproven = g.unproven.Union(attempt.merged)
+		case attempt.hits.Count >= attempt.Limit && (len(top) < g.Limit || attempt.cursor.Compare(&top[g.Limit-1]) < 0):
 			g.unproven = g.unproven.Union(attempt.merged)
 		}
 	}
@@ -139,7 +147,7 @@ func (g *Gather) explainDegradation(now time.Time) {
 	}
 	g.tracker.mutex.Lock()
 	defer g.tracker.mutex.Unlock()
-	if !result.Missing.IsEmpty() && !g.tracker.Admission.isShedding(now) {
+	if !result.Missing.IsEmpty() && !g.tracker.Admission.isShedding() {
 		g.tracker.fullLimitUntil = now.Add(fullLimitTime)
 	}
 	if !result.Stale.IsEmpty() {
@@ -157,7 +165,7 @@ func (g *Gather) TraceCalls() []api.CallTrace {
 		attempt := &g.attempts[index]
 		trace := api.CallTrace{
 			Node: string(attempt.Peer.ID), Purpose: attempt.Purpose.String(), Outcome: "unanswered", ViewerLookup: attempt.IsLookup,
-			Shards: attempt.Shards.Len(), MergedShards: attempt.merged.Len(), Hits: len(attempt.hits), Candidates: attempt.candidateCount,
+			Shards: attempt.Shards.Len(), MergedShards: attempt.merged.Len(), Hits: attempt.hits.Count, Candidates: attempt.candidateCount,
 			SentMS: ToMilliseconds(attempt.SentAt.Sub(g.Start)), NodeMS: ToMilliseconds(attempt.nodeTime),
 		}
 		if !attempt.finishedAt.IsZero() {
@@ -174,31 +182,32 @@ func (g *Gather) TraceCalls() []api.CallTrace {
 // ToMilliseconds converts a duration to the unit of the HTTP interface, with microsecond precision.
 func ToMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
-// cursorHeap orders sorted, non-empty lists of hits by their first hit.
-type cursorHeap [][]query.Hit
+// sourceHeap is a binary heap of contributions, ordered by the hit at their cursor.
+// It does not use container/heap, whose indirect calls would be most of the cost of a merge.
+type sourceHeap []*contribution
 
 // appendTop consumes the heap, and appends its hits to top, in order, until top holds limit.
-func (h *cursorHeap) appendTop(top []*query.Hit, limit int) []*query.Hit {
-	for heap.Init(h); len(*h) > 0 && len(top) < limit; {
-		first := &(*h)[0]
-		top = append(top, &(*first)[0])
-		if len(*first) == 1 {
-			heap.Pop(h)
-		} else {
-			*first = (*first)[1:]
-			heap.Fix(h, 0)
+func (h sourceHeap) appendTop(top []query.Hit, limit, shardCount int) []query.Hit {
+	for index := len(h)/2 - 1; index >= 0; index-- {
+		h.siftDown(index)
+	}
+	for len(h) > 0 && len(top) < limit {
+		if top = append(top, h[0].cursor.Hit); !h[0].advanceCursor(shardCount) {
+			h[0], h = h[len(h)-1], h[:len(h)-1]
 		}
+		h.siftDown(0)
 	}
 	return top
 }
 
-func (h *cursorHeap) Len() int           { return len(*h) }
-func (h *cursorHeap) Less(a, b int) bool { return (*h)[a][0].Compare(&(*h)[b][0]) < 0 }
-func (h *cursorHeap) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
-func (h *cursorHeap) Push(hits any)      { *h = append(*h, hits.([]query.Hit)) }
-
-// Pop returns nil, because converting the removed list to an interface would allocate.
-func (h *cursorHeap) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
+func (h sourceHeap) siftDown(index int) {
+	for child := 2*index + 1; child < len(h); index, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].cursor.Precedes(&h[child].cursor.Hit) {
+			child++
+		}
+		if !h[child].cursor.Precedes(&h[index].cursor.Hit) {
+			return
+		}
+		h[index], h[child] = h[child], h[index]
+	}
 }

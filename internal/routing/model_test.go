@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -35,7 +36,21 @@ type modelNode struct {
 	refusal                   storageapi.Refusal
 	clockOffset               time.Duration
 	busyUntil                 time.Time
-	hits                      []query.Hit // Of its shards, in answer order.
+	connections               [LaneCount][2]modelConnection // The directions of calls and of replies.
+	hits                      []query.Hit                   // Of its shards, in answer order.
+}
+
+// modelConnection is one direction of a TCP connection, which delivers in order.
+type modelConnection struct{ lastSend, lastArrival time.Time }
+
+// transmit returns when a message arrives, apart from the round trip.
+func (m *model) transmit(c *modelConnection, sentAt time.Time) time.Time {
+	if m.lossProbability == 0 {
+		return sentAt
+	}
+	delay := fault.SampleLossDelay(m.lossProbability, max(sentAt.Sub(c.lastSend), 0), 0, m.random.Float64)
+	c.lastSend, c.lastArrival = sentAt, selectLater(c.lastArrival, sentAt.Add(delay))
+	return c.lastArrival
 }
 
 // outcomes counts what happened to the queries of a model.
@@ -74,6 +89,9 @@ type model struct {
 	viewerShardCount int // Viewers are drawn from the shards below this.
 	serviceTime      time.Duration
 	stallProbability float64
+	lossProbability  float64
+	socketDelay      time.Duration
+	hasOneLane       bool
 	lastResult       *Result
 }
 
@@ -192,12 +210,12 @@ type modelQuery struct {
 }
 
 func (m *model) startQuery() {
-	if m.queries++; !m.tracker.Admission.Admit() {
+	if m.queries++; !m.tracker.Admission.Admit(m.socketDelay) {
 		m.refused++
 		return
 	}
 	read := m.read
-	read.Start, read.ViewerShard = m.now, shard.ID(m.random.IntN(m.viewerShardCount))
+	read.Start, read.ViewerShard = m.now.Add(-m.socketDelay), shard.ID(m.random.IntN(m.viewerShardCount))
 	q := &modelQuery{weight: m.tracker.Admission.Begin(read.Timeout)}
 	q.Begin(m.tracker, &read)
 	m.advanceQuery(q)
@@ -248,8 +266,12 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 		deliver(m.now, func() { m.tracker.ObserveDisconnect(call.Peer, m.now) }, func() { q.HandleFailure(call.Index, ReasonNodeUnreachable, m.now) })
 		return
 	}
+	connection := &node.connections[call.Lane]
+	if m.hasOneLane {
+		connection = &node.connections[0]
+	}
 	start := selectLater(selectLater(m.now, node.silentUntil), node.busyUntil)
-	replyAt := start.Add(m.serviceTime + node.roundTrip)
+	replyAt := m.transmit(&connection[1], m.transmit(&connection[0], start).Add(m.serviceTime)).Add(node.roundTrip)
 	if start.Add(node.roundTrip).Before(q.Deadline()) {
 		node.busyUntil = start.Add(m.serviceTime)
 	}
@@ -293,7 +315,7 @@ func (m *model) finishQuery(q *modelQuery) {
 		lists = append(lists, m.seen)
 	}
 	expected := selectTop(m.hits, q.Shards.Subtract(result.Missing), lists, q.Limit)
-	if !slices.EqualFunc(result.Hits, expected, func(a *query.Hit, b query.Hit) bool { return a.Compare(&b) == 0 }) {
+	if !slices.EqualFunc(result.Hits, expected, func(a, b query.Hit) bool { return a.Compare(&b) == 0 }) {
 		m.Fatalf("the %d hits are not the top of the shards that are not missing; calls: %+v", len(result.Hits), q.TraceCalls())
 	}
 	if !result.Missing.Intersect(result.Stale).IsEmpty() || result.IsDegraded() != (result.Reasons != 0) || (q.ExcludeStale && !result.Stale.IsEmpty()) {

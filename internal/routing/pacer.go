@@ -14,10 +14,17 @@ const (
 	writeBurstTime    = 100 * time.Millisecond
 	writeDoublingTime = 250 * time.Millisecond
 	sustainedRateTime = 3 * time.Second
+	// backlogHeadroom is the multiple of the sustained rate that congestion leaves, so that a backlog drains.
+	backlogHeadroom = 1.15
+	// minPacedReadRate is the rate of queries per second below which a router does not pace.
+	minPacedReadRate = 30
+	// writeBytesPerRead is the writers' share of a congested region: about 7 ops for each query that it answers.
+	writeBytesPerRead = 800
 )
 
 // WritePacer slows writers so that they do not make reads late. Their rate may rise only
-// gradually, and congestion returns it to the rate that was recently sustained without congestion.
+// gradually, and congestion returns it to the rate that was recently sustained without congestion,
+// or to the writers' share if that is higher. So steady writers are never slowed.
 // A router that serves few reads does not pace. WritePacer is safe for concurrent use.
 type WritePacer struct {
 	mutex               sync.Mutex
@@ -46,7 +53,7 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 	return 0
 }
 
-func (p *WritePacer) adjustRate(now time.Time, load load) {
+func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	elapsed := min(max(now.Sub(p.windowStart), TickInterval), time.Second).Seconds()
@@ -54,15 +61,15 @@ func (p *WritePacer) adjustRate(now time.Time, load load) {
 	if load != loadCongested && !p.hasDelayed {
 		p.sustainedRate += (float64(p.windowBytes) - p.sustainedRate*elapsed) / sustainedRateTime.Seconds()
 	}
-	switch minimum := max(p.sustainedRate, minWriteRate); {
+	switch minimum := max(backlogHeadroom*p.sustainedRate, writeBytesPerRead*readRate, minWriteRate); {
 	case load == loadLight:
 		p.rate = 0
 	case load == loadCongested:
 		p.rate = max(p.rate*2/3, minimum)
 	case p.hasDelayed:
-		p.rate *= math.Exp2(elapsed / writeDoublingTime.Seconds())
+		p.rate = max(p.rate*math.Exp2(elapsed/writeDoublingTime.Seconds()), minimum)
 	default:
-		p.rate = max(writeHeadroom*minimum, minUncongestedWriteRate, p.rate*math.Exp2(-elapsed))
+		p.rate = max(writeHeadroom*p.sustainedRate, 2*minimum, minUncongestedWriteRate, p.rate*math.Exp2(-elapsed))
 	}
 	p.windowStart, p.windowBytes, p.hasDelayed = now, 0, false
 }

@@ -41,7 +41,9 @@ type Peer struct {
 	stallEnd        time.Time // When a reply last ended a gap of stallTime.
 	newestAnswered  time.Time // The latest send time among the answered calls and probes.
 	isUnreachable   bool
+	isDelayed       bool // The latest reply waited in a queue. Only in the home region, like lanes.
 	breaker         breaker
+	lanes           laneSet
 
 	lastProbe   time.Time
 	probeJitter float64
@@ -127,7 +129,7 @@ func (p *Peer) getProbeInterval(peerCount int, now time.Time) time.Duration {
 func (p *Peer) evaluateHealth(now time.Time, random *rand.Rand) {
 	if p.unansweredCount >= silenceCount && now.Sub(p.firstUnanswered) > p.region.roundTrip+unreachableTimeout {
 		p.markUnreachable(now, random)
-	} else if !p.isUnreachable && p.breaker.slowShare > slowShareThreshold {
+	} else if !p.isUnreachable && p.breaker.recordTick() {
 		p.breaker.open(now, random)
 		p.breaker.beginRecovery(now)
 	}

@@ -56,6 +56,44 @@ func TestFrequentStallsStayWithinBudget(t *testing.T) {
 	}, map[string]Policy{"unlimited hedging": {UnlimitedHedging: true}})
 }
 
+func TestPacketLossIsAvoidedOnOtherLanes(t *testing.T) {
+	for _, hasOneLane := range []bool{false, true} {
+		m := newModel(t, 1, threeNodes, []time.Duration{ms, 22 * ms, 30 * ms})
+		m.read.Limit, m.hasOneLane = 5, hasOneLane
+		m.runQueries(3300, time.Second)
+		m.lossProbability = 0.05
+		result := m.runQueries(3300, 2*time.Second)
+		t.Logf("one lane %t: %v", hasOneLane, result)
+		if isAcceptable := result.getCompleteShare() >= 0.999 && result.getExtraCallShare() <= 0.05 && result.blank == 0; isAcceptable == hasOneLane {
+			t.Errorf("one lane %t: acceptable = %t", hasOneLane, isAcceptable)
+		}
+	}
+}
+
+func TestHighLoadWithShortPausesRefusesNothing(t *testing.T) {
+	const capacity = 8000
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	m.read.Limit, m.serviceTime = 5, time.Second/capacity
+	m.repeat(300*ms, func() {
+		for _, node := range m.nodes {
+			node.silentUntil = m.now.Add(10 * ms)
+		}
+	})
+	if result := m.runQueries(0.9*capacity, 2*time.Second); result.complete != result.queries || result.getExtraCallShare() > 0.005 {
+		t.Errorf("%v; expected all to be complete, with at most 0.5%% extra calls", result)
+	}
+}
+
+func TestDelayOfRouterGivesNoBlankAnswer(t *testing.T) {
+	for pause := 5 * ms; pause < 100*ms; pause += ms {
+		m := newModel(t, 1, threeNodes, farRoundTrips)
+		m.socketDelay = pause
+		if result := m.runQueries(1, 1); result.complete != 1 {
+			t.Errorf("after %v in the socket: %v; expected a complete answer", pause, result)
+		}
+	}
+}
+
 func TestOverloadKeepsGoodput(t *testing.T) {
 	const capacity, duration = 2000, 5
 	compareWithPolicies(t, func(policy Policy) outcomes {
@@ -80,7 +118,7 @@ func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
 		admittedCount := 0
 		for elapsed := time.Duration(0); elapsed < duration; elapsed, now = elapsed+ms, now.Add(ms) {
 			if elapsed%TickInterval == 0 {
-				pacer.adjustRate(now, load)
+				pacer.adjustRate(now, load, 0)
 			}
 			for float64(admittedCount) < float64(rate)*elapsed.Seconds() && pacer.Admit(batchBytes, now) == 0 {
 				admittedCount++

@@ -34,8 +34,9 @@ type dispatch struct {
 	purpose     Purpose
 	hedgeDepth  int
 	lastTier    tier
-	isEssential bool // The hedge may overdraw the budget.
-	mayRepeat   bool // A peer may be asked for shards that it has been asked for already.
+	isEssential bool  // The hedge may overdraw the budget.
+	overdue     *Call // The call that is hedged, if any.
+	mayRepeat   bool  // A peer may be asked for shards that it has been asked for already.
 }
 
 // schedule adds the calls that the outstanding shards need, and reports whether any may still arrive.
@@ -129,16 +130,23 @@ func (s *scheduler) waitUntil(wakeAt time.Time) bool {
 	return true
 }
 
-// hedgeAttempt asks again for the shards of an overdue attempt. If the peer has since answered a
-// later call, only this call has stalled, and the peer itself is the nearest replica to ask.
+// hedgeAttempt asks again for the shards of an overdue attempt. If only this call or its lane may have
+// stalled, the peer itself is the nearest replica to ask. If the peer is behind with all of its calls,
+// it usually catches up before another region could answer, so the hedge waits as long as it safely can.
 func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	if overdue.hedgeDepth == maxHedgeDepth || (s.isExpensive && !s.isSilent(overdue.Peer)) {
 		return
 	}
-	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing}
+	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing, overdue: &overdue.Call}
 	// Without this hedge the answer may be blank, or the whole node has stopped.
 	hedge.isEssential = (!s.isLookupPending && s.merged.IsEmpty()) || s.isSilent(overdue.Peer)
-	if overdue.hedgeDepth > 0 || !overdue.Peer.newestAnswered.After(overdue.SentAt) {
+	switch isFirst := overdue.hedgeDepth == 0; {
+	case overdue.isOvertaken():
+		s.isLookupStalled = s.isLookupPending // Until a hedge is sent.
+	case isFirst && overdue.isAlone():
+	case isFirst && s.waitUntil(overdue.SentAt.Add(s.Deadline().Sub(overdue.SentAt)/4)):
+		return
+	default:
 		shards = s.assignShards(shards, hedge)
 	}
 	hedge.mayRepeat = true
@@ -196,7 +204,11 @@ func (s *scheduler) orderRegions(regions []*region) []*region {
 	return regions
 }
 
+// getSlack allows for a second round trip after a lookup if another node of the home region is avoided too.
 func (s *scheduler) getSlack(region *region) time.Duration {
+	if s.isLookupPending && s.tracker.avoidedCount > 1 {
+		return max(s.timeLeft*3/4-2*region.roundTrip, 0)
+	}
 	return max(s.timeLeft*3/4-region.roundTrip, 0)
 }
 
@@ -278,9 +290,23 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		}
 		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)
 		attempt.Peer.recordSend(s.now)
+		s.assignLane(&attempt.Call, how.overdue)
+		s.isLookupStalled = false
 		s.outbox = append(s.outbox, attempt.Call)
 		s.followAttempt(attempt.Index, attempt.Shards)
 	}
+}
+
+// assignLane leaves a remote call on lane 0, because opening another would take too much of the deadline.
+func (s *scheduler) assignLane(call, overdue *Call) {
+	if call.RoundTrip > 0 {
+		return
+	}
+	avoidedLane := -1
+	if overdue != nil && overdue.Peer == call.Peer {
+		avoidedLane = int(overdue.Lane)
+	}
+	call.Peer.lanes.assignLane(call, avoidedLane, s.tracker.hedging.getLaneTimeout(), call.Peer.newestAnswered)
 }
 
 func (s *scheduler) allowHedge(isEssential bool) bool {
@@ -288,7 +314,7 @@ func (s *scheduler) allowHedge(isEssential bool) bool {
 	if t.policy.NoHedging || t.policy.UnlimitedHedging {
 		return t.policy.UnlimitedHedging
 	}
-	return !t.Admission.isShedding(s.now) && t.hedging.takeToken(isEssential)
+	return !t.Admission.isShedding() && (isEssential || !t.Admission.isCongested.Load()) && t.hedging.takeToken(isEssential)
 }
 
 // chooseLimit returns the number of hits to ask for. A node's part of the answer is binomial, so a
@@ -296,7 +322,7 @@ func (s *scheduler) allowHedge(isEssential bool) bool {
 // refetch would be slow or likely, and for the first call, so that one reply is always exact by itself.
 func (s *scheduler) chooseLimit(call *Call) int {
 	t := s.tracker
-	if !s.IsUniform || call.Index == 0 || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome ||
+	if !s.IsUniform || call.Index == s.firstIndex || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome ||
 		s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.fullLimitUntil) || t.policy.FullLimit {
 		return s.Limit
 	}

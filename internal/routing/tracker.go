@@ -7,6 +7,7 @@ package routing
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,8 +23,6 @@ const (
 	TickInterval = 25 * time.Millisecond
 	// pauseThreshold is the gap between ticks that shows that the router itself was not running.
 	pauseThreshold = 4 * TickInterval
-	// busyTickJitter is the irregularity of ticks that shows that the router is short of processor time.
-	busyTickJitter = 3 * time.Millisecond
 
 	// Peers in good health are probed less often than this if the router would otherwise
 	// send more than one probe per probeSpacing.
@@ -57,20 +56,22 @@ type Tracker struct {
 	regions    []*region // Sorted by round trip, the home region first.
 	replicas   [][]*Peer // The full replicas, indexed by shard.
 	hedging    hedging
-	congestion congestion
+	// delayedCount counts the peers of the home region that have isDelayed set, of homeCount.
+	delayedCount, homeCount int
+	resumedAt               time.Time // Calls sent earlier were delayed by a pause of the router.
 	// fullLimitUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
 	fullLimitUntil time.Time
 	// isRerouting is set while some node of the home region is unreachable or not current.
-	isRerouting bool
-	lastTick    time.Time
-	tickJitter  time.Duration // A moving average. It is high while the router waits for a processor.
-	probeIndex  int           // The index in peers at which the next Tick starts to probe.
+	isRerouting  bool
+	avoidedCount int // The nodes of the home region that are not current, or whose breaker is not closed.
+	lastTick     time.Time
+	probeIndex   int // The index in peers at which the next Tick starts to probe.
 }
 
 // NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
 func NewTracker(homeRegion string, seed uint64) *Tracker {
 	t := &Tracker{homeRegion: homeRegion, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
-	t.Admission.limit.Store(maxAdmissionLimit)
+	t.Admission.adjustLimits(TickInterval)
 	return t
 }
 
@@ -107,7 +108,13 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 			peer.copies, peer.copyIndex = copies, index
 		}
 	}
-	t.peers = peers
+	t.peers, t.delayedCount, t.homeCount = peers, 0, 0
+	for _, peer := range peers {
+		if peer.isDelayed = false; peer.region.isHome {
+			t.homeCount++
+		}
+	}
+	t.Admission.isCongested.Store(false)
 	t.sortRegions()
 }
 
@@ -138,21 +145,15 @@ func (t *Tracker) sortRegions() {
 func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	wasPaused := now.Sub(t.lastTick) > pauseThreshold
-	if !wasPaused {
-		t.tickJitter += ((now.Sub(t.lastTick) - TickInterval).Abs() - t.tickJitter) / 4
+	elapsed := max(now.Sub(t.lastTick), TickInterval/2)
+	wasPaused := elapsed > pauseThreshold
+	if t.lastTick, t.policy = now, policy; wasPaused {
+		t.resumedAt = now
 	}
-	t.lastTick, t.policy = now, policy
-	if wasPaused {
-		t.congestion = congestion{ignoreBefore: now, windowStart: now}
-		t.Admission.limit.Store(min(t.Admission.limit.Load(), resumeAdmissionLimit))
-	}
-	if load, isClosed := t.congestion.closeWindow(now); isClosed {
-		t.adjustAdmission(now, load)
-	}
+	t.adjustAdmission(now, elapsed)
 	t.hedging.expireTokens()
-	isOverloaded := t.Admission.isShedding(now)
-	t.isRerouting = false
+	isOverloaded := t.Admission.isShedding() || t.Admission.isCongested.Load()
+	t.isRerouting, t.avoidedCount = false, 0
 	for _, peer := range t.peers {
 		if wasPaused {
 			peer.unansweredCount = 0
@@ -161,21 +162,21 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 			peer.breaker.slowShare = 0
 		}
 		peer.evaluateHealth(now, t.random)
-		t.isRerouting = t.isRerouting || (peer.region.isHome && (peer.isUnreachable || !peer.isFullyCurrent))
+		if peer.region.isHome && (!peer.isFullyCurrent || peer.breaker.getState(now) != BreakerClosed) {
+			t.isRerouting = t.isRerouting || peer.isUnreachable || !peer.isFullyCurrent
+			t.avoidedCount++
+		}
 	}
 	return t.selectProbes(now)
 }
 
-func (t *Tracker) adjustAdmission(now time.Time, load load) {
+func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
+	load := t.Admission.adjustLimits(elapsed)
 	if t.policy.NoAdmission {
 		load = loadLight
-		t.Admission.limit.Store(maxAdmissionLimit)
+		t.Admission.allowedLatency.Store(math.MaxInt64)
 	}
-	t.Admission.adjustLimit(now, load == loadCongested)
-	if load == loadLight && t.Admission.isShedding(now) {
-		load = loadCongested // Calls are few because reads are starved.
-	}
-	t.WritePacer.adjustRate(now, load)
+	t.WritePacer.adjustRate(now, load, t.Admission.getReadRate())
 }
 
 func (t *Tracker) selectProbes(now time.Time) (probes []*Peer) {
@@ -210,28 +211,41 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	if reply.Refusal == storageapi.RefusalNone {
 		call.Peer.recordCoverage(&call.Shards, &reply.Coverage)
 	}
+	isHome := call.RoundTrip == 0
+	if isHome {
+		call.Peer.lanes.recordReply(call, now)
+	}
+	if call.SentAt.Before(t.resumedAt) {
+		return
+	}
 	// An expensive query is no evidence against its node, so its execution time is subtracted.
-	t.recordDelay(call, now, reply.ExecutionTime, reply.Refusal == storageapi.RefusalOverloaded)
+	delay, isOverloaded := now.Sub(call.SentAt)-reply.ExecutionTime-call.RoundTrip, reply.Refusal == storageapi.RefusalOverloaded
+	call.Peer.breaker.recordCall(isOverloaded || delay > slowCallDelay)
+	if isHome && !call.isOvertaken() {
+		t.hedging.recordDelay(delay)
+		t.setDelayed(call.Peer, isOverloaded || delay > t.Admission.getAllowedLatency()/3)
+	}
 }
 
-// ObserveTimeout records that a read got no reply by its deadline.
+func (t *Tracker) setDelayed(peer *Peer, isDelayed bool) {
+	if peer.isDelayed == isDelayed || t.findPeer(peer.ID) != peer {
+		return
+	}
+	if peer.isDelayed = isDelayed; isDelayed {
+		t.delayedCount++
+	} else {
+		t.delayedCount--
+	}
+	t.Admission.isCongested.Store(float64(t.delayedCount) > congestedShare*float64(t.homeCount))
+}
+
+// ObserveTimeout records that a read got no reply by its deadline. That is no sign of
+// congestion: an overloaded node keeps replying, and refusing queries does not help a stalled one.
 func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.recordDelay(call, now, 0, false)
-}
-
-func (t *Tracker) recordDelay(call *Call, now time.Time, executionTime time.Duration, isOverloaded bool) {
-	if call.SentAt.Before(t.congestion.ignoreBefore) {
-		return
-	}
-	delay := now.Sub(call.SentAt) - executionTime - call.RoundTrip
-	call.Peer.breaker.recordCall(isOverloaded || delay > slowCallDelay)
-	if call.Peer.region.isHome {
-		t.hedging.recordDelay(delay)
-		// An overloaded node keeps replying. Refusing queries does not help a stalled connection.
-		isStalled := t.tickJitter < busyTickJitter && call.Peer.hasStalledSince(call.SentAt, now)
-		t.congestion.recordCall(isOverloaded || (delay > congestionDelay && !isStalled))
+	if !call.SentAt.Before(t.resumedAt) {
+		call.Peer.breaker.recordCall(now.Sub(call.SentAt)-call.RoundTrip > slowCallDelay)
 	}
 }
 

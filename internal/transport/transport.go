@@ -36,6 +36,18 @@ const (
 	classCount
 )
 
+// QueryLaneCount is the number of connections of ClassQuery that a node can open to one peer.
+const QueryLaneCount = 32
+
+// SelectQueryLane returns a class to send on that has its own connection, so that a lost packet on
+// one lane does not delay the others. Lane 0 is ClassQuery, which is also how the peer sees every lane.
+func SelectQueryLane(lane uint8) Class {
+	if lane == 0 {
+		return ClassQuery
+	}
+	return classCount + Class(lane) - 1
+}
+
 func (c Class) String() string {
 	return [classCount]string{"query", "write", "replication", "bulk", "control"}[c]
 }
@@ -93,8 +105,8 @@ type Transport struct {
 	goroutines sync.WaitGroup
 }
 
-// peer holds the newest outbound connection of each class.
-type peer [classCount]atomic.Pointer[outboundConnection]
+// peer holds the newest outbound connection of each class and query lane.
+type peer [classCount + QueryLaneCount - 1]atomic.Pointer[outboundConnection]
 
 // New binds the listen address. The transport can send at once, and accepts connections after Start.
 func New(options Options) (*Transport, error) {
@@ -206,6 +218,9 @@ func (t *Transport) getConnection(to shardmap.NodeID, class Class) *outboundConn
 	current := slot.Load()
 	if current != nil && !current.isReplaceable() {
 		return current
+	}
+	if class >= classCount {
+		class = ClassQuery
 	}
 	replacement := newOutboundConnection(t, to, class)
 	if !slot.CompareAndSwap(current, replacement) {
