@@ -129,6 +129,11 @@ func (r *Reader) Varint() int64 {
 
 // Bounded reads an unsigned varint that must not exceed maximum.
 func (r *Reader) Bounded(maximum int) int {
+	if len(r.data) > 0 && r.data[0] < 0x80 && int(r.data[0]) <= maximum {
+		value := r.data[0]
+		r.data = r.data[1:]
+		return int(value)
+	}
 	value := r.Uvarint()
 	if maximum < 0 || value > uint64(maximum) {
 		r.Failf("value %d exceeds the maximum %d", value, maximum)

@@ -16,6 +16,8 @@ import (
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/prefetch"
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 const (
@@ -46,6 +48,13 @@ func ValidateRecords(records []byte) error {
 	return nil
 }
 
+// Lookup is a search for one identity in the table of one shard.
+type Lookup struct {
+	Identity operation.Identity
+	Shard    shard.ID
+	IsFound  bool
+}
+
 // Loader returns the stored records of a bucket. The result need only be valid until the next call.
 type Loader func(Bucket) ([]byte, error)
 
@@ -59,30 +68,32 @@ type Budget struct {
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
 
 type cachedBucket struct {
-	bucket  Bucket
-	set     recordSet // Invariant: the union of the stored, frozen and active records of bucket.
-	run     *Run      // Table.active[bucket], or nil if that has not been looked up since Freeze.
+	bucket Bucket
+	set    recordSet // Invariant: the union of the stored, frozen and active records of bucket.
+	// records, if not nil, is the bucket's active run, and replaces its member of Table.active.
+	records []byte
 	recency *list.Element
 }
 
 // Table is the set of identities of one shard. It is not safe for concurrent use.
 type Table struct {
+	// recent holds members of cache by bucket modulo its length. Clients' clocks differ, so live writes alternate between buckets.
+	recent [minimumCachedBuckets]*cachedBucket
 	budget *Budget
 	load   Loader
 
-	active    map[Bucket]*Run // Inserted since the last Freeze.
-	frozen    map[Bucket]*Run // Between Freeze and ReleaseFrozen.
-	storedEnd Bucket          // No bucket at or above storedEnd has stored or frozen records.
+	active    map[Bucket][]byte // Inserted since the last Freeze.
+	frozen    map[Bucket][]byte // Between Freeze and ReleaseFrozen.
+	storedEnd Bucket            // No bucket at or above storedEnd has stored or frozen records.
 
 	cache   map[Bucket]*cachedBucket
-	recency list.List     // Of *cachedBucket, most recently used first.
-	current *cachedBucket // The front of recency, or nil.
+	recency list.List // Of *cachedBucket, by when each last entered recent, newest first.
 }
 
 // NewTable returns a table whose stored buckets are all below storedEnd.
 // load may be nil if storedEnd is 0 and Freeze is never called.
 func NewTable(budget *Budget, load Loader, storedEnd Bucket) *Table {
-	return &Table{budget: budget, load: load, storedEnd: storedEnd, active: map[Bucket]*Run{}, cache: map[Bucket]*cachedBucket{}}
+	return &Table{budget: budget, load: load, storedEnd: storedEnd, active: map[Bucket][]byte{}, cache: map[Bucket]*cachedBucket{}}
 }
 
 // Contains reports whether identity is in the table.
@@ -92,24 +103,26 @@ func (t *Table) Contains(identity operation.Identity) (bool, error) {
 	return err == nil && cached.set.contains(key), err
 }
 
-// Prefetch performs the dependent memory reads of an Insert of identity, up to the one numbered
-// depth, and returns the last value read. The caller must use that value, or the read is optimized away.
-func (t *Table) Prefetch(identity operation.Identity, depth int) int {
-	if depth == 0 {
-		return t.recency.Len() // It is adjacent to current.
-	}
+// PrefetchDepth is the number of dependent cache misses in a search.
+const PrefetchDepth = 3
+
+// Prefetch starts loading the memory that a search for identity, or its insertion, needs at one
+// depth. It reads the memory of the lower depths.
+func (t *Table) Prefetch(identity operation.Identity, depth int, isInsertion bool) {
 	bucket, key := splitIdentity(identity)
-	switch cached := t.current; {
-	case cached == nil || depth > 3:
+	switch recent := &t.recent[bucket%minimumCachedBuckets]; {
+	case depth == 0:
+		prefetch.Line(recent)
+	case *recent == nil:
 	case depth == 1:
-		return int(cached.bucket) + cached.set.count
-	case cached.bucket != bucket || cached.run == nil:
-	case depth == 2:
-		return int(cached.set.slots[cached.set.computeHomeIndex(key)].high) + len(cached.run.Records)
-	default:
-		return int(cached.run.Records[len(cached.run.Records)-1])
+		prefetch.Value(*recent)
+	case (*recent).bucket == bucket:
+		cached := *recent
+		prefetch.Range(&cached.set.slots[cached.set.computeHomeIndex(key)], 2*RecordSize)
+		if isInsertion && len(cached.records) > 0 {
+			prefetch.Range(&cached.records[len(cached.records)-1], 4*RecordSize)
+		}
 	}
-	return 0
 }
 
 // Insert adds identity and reports whether it was absent.
@@ -141,34 +154,34 @@ func (t *Table) insertRecord(bucket Bucket, key record) (isNew bool, err error) 
 	if !cached.set.insert(key) {
 		return false, nil
 	}
-	if cached.run == nil {
-		if t.active[bucket] == nil {
-			t.active[bucket] = &Run{Bucket: bucket, Records: make([]byte, 0, t.predictRunSize(bucket))}
+	if cached.records == nil {
+		if cached.records = t.active[bucket]; cached.records == nil {
+			cached.records = make([]byte, 0, t.predictRunSize(bucket))
 		}
-		cached.run = t.active[bucket]
 	}
-	cached.run.Records = key.appendTo(cached.run.Records)
+	cached.records = key.appendTo(cached.records)
 	return true, nil
 }
 
 // predictRunSize assumes that the write rate is about that of the previous bucket.
 func (t *Table) predictRunSize(bucket Bucket) int {
-	if previous := t.active[bucket-1]; previous != nil {
-		return len(previous.Records) + len(previous.Records)/8
+	if previous := t.cache[bucket-1]; previous != nil {
+		return len(previous.records) + len(previous.records)/8
 	}
 	return 0
 }
 
 func (t *Table) fetchBucket(bucket Bucket) (cached *cachedBucket, err error) {
-	if t.current != nil && t.current.bucket == bucket {
-		return t.current, nil
+	recent := &t.recent[bucket%minimumCachedBuckets]
+	if *recent != nil && (*recent).bucket == bucket {
+		return *recent, nil
 	}
 	if cached = t.cache[bucket]; cached != nil {
 		t.recency.MoveToFront(cached.recency)
 	} else if cached, err = t.loadBucket(bucket); err != nil {
 		return nil, fmt.Errorf("load identity bucket %d: %w", bucket, err)
 	}
-	t.current = cached
+	*recent = cached
 	return cached, nil
 }
 
@@ -184,11 +197,7 @@ func (t *Table) loadBucket(bucket Bucket) (*cachedBucket, error) {
 		}
 		parts[0] = stored
 	}
-	for index, run := range [...]*Run{t.frozen[bucket], t.active[bucket]} {
-		if run != nil {
-			parts[1+index] = run.Records
-		}
-	}
+	parts[1], parts[2] = t.frozen[bucket], t.active[bucket]
 	expectedCount := (len(parts[0]) + len(parts[1]) + len(parts[2])) / RecordSize
 	if previous := t.cache[bucket-1]; previous != nil {
 		expectedCount = max(expectedCount, previous.set.count)
@@ -212,18 +221,28 @@ func (t *Table) loadBucket(bucket Bucket) (*cachedBucket, error) {
 	return cached, nil
 }
 
+func (t *Table) storeActiveRun(cached *cachedBucket) {
+	if cached.records != nil {
+		t.active[cached.bucket] = cached.records
+	}
+}
+
 func (t *Table) evictBucket(cached *cachedBucket) {
+	t.storeActiveRun(cached)
 	t.budget.usedBytes.Add(-cached.set.sizeBytes())
 	t.recency.Remove(cached.recency)
 	delete(t.cache, cached.bucket)
-	t.current = nil
+	t.recent[cached.bucket%minimumCachedBuckets] = nil
 }
 
 // ActiveRuns returns the identities inserted since the last Freeze, sorted by bucket.
 func (t *Table) ActiveRuns() []Run {
+	for _, cached := range t.cache {
+		t.storeActiveRun(cached)
+	}
 	runs := make([]Run, 0, len(t.active))
 	for _, bucket := range slices.Sorted(maps.Keys(t.active)) {
-		runs = append(runs, *t.active[bucket])
+		runs = append(runs, Run{bucket, t.active[bucket]})
 	}
 	return runs
 }
@@ -234,9 +253,9 @@ func (t *Table) Freeze() (runs []Run, storedEnd Bucket) {
 	if runs = t.ActiveRuns(); len(runs) > 0 {
 		t.storedEnd = max(t.storedEnd, runs[len(runs)-1].Bucket+1)
 	}
-	t.frozen, t.active = t.active, map[Bucket]*Run{}
+	t.frozen, t.active = t.active, map[Bucket][]byte{}
 	for _, cached := range t.cache {
-		cached.run = nil
+		cached.records = nil
 	}
 	return runs, t.storedEnd
 }
@@ -247,10 +266,10 @@ func (t *Table) ReleaseFrozen() { t.frozen = nil }
 // DropBefore forgets the active and cached identities of the buckets below end.
 // Deleting the stored ones is the caller's task.
 func (t *Table) DropBefore(end Bucket) {
-	maps.DeleteFunc(t.active, func(bucket Bucket, _ *Run) bool { return bucket < end })
 	for bucket, cached := range t.cache {
 		if bucket < end {
 			t.evictBucket(cached)
 		}
 	}
+	maps.DeleteFunc(t.active, func(bucket Bucket, _ []byte) bool { return bucket < end })
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/crdt"
-	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/replica/storage"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
@@ -66,8 +66,11 @@ func (s *store) Apply(entries []stream.Entry) error {
 
 func (s *store) Applied(id shard.ID) stream.Vector { return s.shards[id].Applied() }
 
-func (s *store) HasIdentity(id shard.ID, identity operation.Identity) (bool, error) {
-	return s.shards[id].HasIdentity(identity), nil
+func (s *store) FindIdentities(lookups []identity.Lookup) error {
+	for index, lookup := range lookups {
+		lookups[index].IsFound = s.shards[lookup.Shard].HasIdentity(lookup.Identity)
+	}
+	return nil
 }
 
 func (s *store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {

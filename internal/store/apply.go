@@ -6,7 +6,9 @@ import (
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/stream"
 )
 
@@ -24,7 +26,7 @@ type decodedEntry struct {
 // applyWindow decodes, prefetches and applies consecutive entries.
 type applyWindow struct {
 	decoded [windowSize]decodedEntry
-	prefetcher
+	lookups [windowSize]identity.Lookup
 }
 
 var applyWindowPool = sync.Pool{New: func() any { return new(applyWindow) }}
@@ -55,13 +57,16 @@ func (s *Store) Apply(entries []stream.Entry) error {
 }
 
 func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
-	w.prefetchInputs(s.shards, entries)
 	decoded := w.decoded[:len(entries)]
 	for position := range entries {
-		decoded[position].decodePayload(s, entries[position].Payload)
+		prefetch.Slice(entries[position].Payload[:min(len(entries[position].Payload), typicalPayloadBytes)])
 	}
-	w.prefetchIndexes(decoded)
-	w.prefetchShards(s.shards, entries, decoded)
+	for position := range entries {
+		decoded[position].decodePayload(s, entries[position].Payload)
+		w.lookups[position] = identity.Lookup{Shard: entries[position].Shard, Identity: decoded[position].op.Identity}
+	}
+	s.prefetchShards(w.lookups[:len(entries)], true)
+	s.prefetchEntities(decoded)
 	for len(entries) > 0 {
 		id, length := entries[0].Shard, 1
 		for length < len(entries) && entries[length].Shard == id {
@@ -103,18 +108,10 @@ func (d *decodedEntry) resolveTarget(s *Store) {
 func (w *applyWindow) applyRun(s *shardState, entries []stream.Entry, decoded []decodedEntry) (err error) {
 	s.lockForEntries(decoded)
 	defer s.mutex.Unlock()
-	defer s.recordGrowth(s.active.sizeBytes())
 	for position := 0; position < len(entries) && err == nil; position++ {
 		err = s.applyEntry(&entries[position], &decoded[position])
 	}
 	return err
-}
-
-// recordGrowth accounts for the changes since the write buffer had initialSize bytes.
-func (s *shardState) recordGrowth(initialSize int64) {
-	if growth := s.active.sizeBytes() - initialSize; growth > 0 {
-		s.store.bufferedBytes.Add(growth)
-	}
 }
 
 func (s *shardState) applyEntry(entry *stream.Entry, decoded *decodedEntry) error {

@@ -1,23 +1,21 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/index"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/store/listcache"
-	"github.com/feeddb/feeddb/internal/store/writebuffer"
 )
 
 // applyScratch is memory that a shard reuses from one op to the next.
 type applyScratch struct {
-	entity                 crdt.Entity
-	setKey, encoded        []byte
-	storedKey, storedValue []byte
-	deltas                 []index.Delta
-	writes                 []listcache.Write
-	indexer                entityIndexer
+	entity                          crdt.Entity
+	encoded, storedKey, storedValue []byte
+	indexer                         entityIndexer
 }
 
 // entityReference identifies the entity that an op changes.
@@ -28,6 +26,9 @@ type entityReference struct {
 }
 
 func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp crdt.Stamp) error {
+	if len(s.active.queue) >= maxQueueBytes {
+		s.drainQueue()
+	}
 	if err := crdt.Deduplicate(s.identities, op); err != nil {
 		return err
 	}
@@ -67,15 +68,14 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 
 // applyIncrements reads the entity only if a counter is at a limit of int64.
 func (s *shardState) applyIncrements(op *operation.Op, target *entityReference, isVisible bool) error {
-	deltas := s.scratch.deltas[:0]
+	deltas := make([]index.Delta, 0, 8)
 	for position := range op.Changes {
 		if change := &op.Changes[position]; change.Kind == operation.KindIncrement {
-			s.active.addIncrement(target.key, change.Field, change.Integer)
+			s.active.queueIncrement(target.key, change.Field, change.Integer)
 			s.entityDigest = s.entityDigest.Add(target.hash.DigestCounter(change.Field, crdt.Widen(change.Integer)))
 			deltas = append(deltas, index.Delta{Field: change.Field, Amount: change.Integer})
 		}
 	}
-	s.scratch.deltas = deltas
 	if !isVisible || target.index.AddToCounters(target.id, deltas) {
 		return nil
 	}
@@ -86,28 +86,16 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference, 
 	return err
 }
 
-func (s *shardState) insertSetRecord(target *entityReference, field schema.FieldID) writebuffer.Record {
-	s.scratch.setKey = append(append(s.scratch.setKey[:0], target.key...), byte(field))
-	s.setVersion++
-	return s.active.sets.Insert(s.scratch.setKey)
-}
-
 func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
-	writes := s.scratch.writes[:0]
-	var record writebuffer.Record
+	writes := slices.Grow(make([]listcache.Write, 0, 4), len(op.Changes))
 	for position := range op.Changes {
-		change := &op.Changes[position]
-		if !crdt.IsSetChange(change) {
-			continue
+		if change := &op.Changes[position]; crdt.IsSetChange(change) {
+			element := crdt.ElementOf(change, stamp)
+			writes = append(writes, listcache.NewWrite(target.index.Hasher(), change.Field, target.Fields[change.Field].TTL, &element))
+			s.active.queueElement(target.key, change.Field, &element)
 		}
-		if len(writes) == 0 || op.Changes[position-1].Field != change.Field {
-			record = s.insertSetRecord(target, change.Field)
-		}
-		element := crdt.ElementOf(change, stamp)
-		writes = append(writes, listcache.NewWrite(target.index.Hasher(), change.Field, target.Fields[change.Field].TTL, &element))
-		s.active.addElement(record, &element)
 	}
-	s.scratch.writes = writes
+	s.setVersion++
 	s.store.lists.Update(crdt.ComputeSeededHash(target.key), writes)
 }
 
@@ -126,6 +114,7 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 	s.entityDigest = s.entityDigest.Add(digestChange)
 	s.scratch.encoded = entity.AppendTo(s.scratch.encoded[:0])
 	s.active.replaceEntity(target.key, s.scratch.encoded)
+	s.recordGrowth()
 
 	if entity.IsVisible() {
 		if digestChange != (crdt.Int128{}) {
@@ -146,10 +135,12 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 }
 
 func (s *shardState) purgeSets(target *entityReference) {
+	s.drainQueue()
 	s.purgeCount++
+	s.setVersion++
 	for id, field := range target.Fields {
 		if field.Type == schema.TypeSet {
-			s.active.sets.Replace(s.insertSetRecord(target, schema.FieldID(id)))
+			s.active.sets.Replace(s.active.sets.Insert(append(target.key, byte(id))))
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (a *packApplier) applyPack(state *shardState, source pack.Pack, yield func(
 func (a *packApplier) insertIdentities(state *shardState, rowCount int) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	defer state.recordGrowth(state.active.sizeBytes())
+	defer state.recordGrowth()
 	state.active.identityBytes += rowCount * identity.RecordSize
 	err := a.coalescer.ReadRows(state.identities, rowCount)
 	state.partialPackEnd = a.coalescer.IdentityEnd
@@ -91,14 +91,13 @@ func (a *packApplier) decodeOps(s *Store) (count int, err error) {
 			return 0, decoded.err
 		}
 	}
-	a.prefetchIndexes(a.decoded[:count])
+	s.prefetchEntities(a.decoded[:count])
 	return count, err
 }
 
 func (a *packApplier) applyOps(state *shardState, source pack.Pack, count int) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	defer state.recordGrowth(state.active.sizeBytes())
 	for position := range count {
 		decoded := &a.decoded[position]
 		if err := state.applyOp(&decoded.op, &decoded.target, crdt.Stamp{Timestamp: a.timestamps[position], Origin: source.Origin}); err != nil {

@@ -22,16 +22,18 @@ const (
 
 // changes holds what has been applied to one shard between two checkpoints, by key suffix.
 type changes struct {
-	entities, sets writebuffer.Buffer
+	// queue holds the increments and set elements that are not in entities and sets yet.
+	queue          []byte
 	identityBytes  int
+	entities, sets writebuffer.Buffer
+	countedBytes   int64 // The part of Store.bufferedBytes that is due to these changes.
 }
 
 func (c *changes) sizeBytes() int64 {
 	return int64(c.entities.SizeBytes() + c.sets.SizeBytes() + c.identityBytes)
 }
 
-func (c *changes) addIncrement(key []byte, field schema.FieldID, amount int64) {
-	record := c.entities.Insert(key)
+func (c *changes) addIncrement(record writebuffer.Record, field schema.FieldID, amount int64) {
 	var target []byte
 	for operand := range c.entities.Operands(record, 0) {
 		if operand[0] == operandSum && operand[1] == byte(field) {
@@ -70,16 +72,6 @@ func (c *changes) applyToEntity(record writebuffer.Record, entity *crdt.Entity) 
 		}
 	}
 	return nil
-}
-
-func (c *changes) addElement(record writebuffer.Record, element *crdt.Element) {
-	operand := c.sets.AddOperand(record, elementHeaderSize+len(element.Value))
-	binary.LittleEndian.PutUint64(operand, uint64(element.Stamp.Timestamp))
-	binary.LittleEndian.PutUint64(operand[8:], uint64(element.Stamp.Origin))
-	if element.Removed {
-		operand[16] = 1
-	}
-	copy(operand[elementHeaderSize:], element.Value)
 }
 
 // appendElements appends the writes to a set that are newer than end. Their values are immutable.

@@ -119,10 +119,11 @@ func (s *shardState) freezeChanges(snapshot *pebble.Snapshot) bool {
 		if !s.isDirty {
 			return false
 		}
+		s.drainQueue()
 		s.frozen = &frozenChanges{changes: s.active, shard: s.id}
 		s.frozen.identities, s.identityEnd = s.identities.Freeze()
 		s.frozen.metadata = s.metadata
-		s.active, s.applied, s.isDirty = &changes{}, slices.Clone(s.applied), false
+		s.active, s.applied, s.isDirty = &changes{queue: s.active.queue}, slices.Clone(s.applied), false
 		s.scratch = applyScratch{} // Releases the memory that an unusually large op has needed.
 	}
 	s.stored = snapshot
@@ -134,7 +135,7 @@ func (s *shardState) finishCheckpoint(isSaved bool) {
 	defer s.mutex.Unlock()
 	s.stored = s.store.database
 	if isSaved {
-		s.store.bufferedBytes.Add(-s.frozen.sizeBytes())
+		s.store.bufferedBytes.Add(-s.frozen.countedBytes)
 		s.saved, s.frozen = s.frozen.metadata, nil
 		s.identities.ReleaseFrozen()
 	}

@@ -95,6 +95,7 @@ func (l *listLoad) openScan() (*setScan, error) {
 	if !l.target.index.Contains(l.target.id) {
 		return nil, nil
 	}
+	l.shard.drainQueue()
 	l.active, l.newest = l.shard.active, make([]writebuffer.Operand, len(l.fields))
 	for position, field := range l.fields {
 		l.newest[position] = l.active.sets.Newest(l.active.findSet(l.target.key, field))
@@ -109,6 +110,7 @@ func (l *listLoad) fillCache() {
 	if l.shard.active != l.active || !l.target.index.Contains(l.target.id) {
 		return // A checkpoint, a snapshot or a delete has intervened.
 	}
+	l.shard.drainQueue()
 	sets := make([]listcache.Set, 0, 4)
 	var missedWrites []listcache.Write
 	for position, field := range l.fields {

@@ -28,6 +28,7 @@ type setScan struct {
 
 // listLayers returns the shard's buffered changes, oldest first.
 func (s *shardState) listLayers() []*changes {
+	s.drainQueue()
 	if s.frozen != nil {
 		return []*changes{s.frozen.changes, s.active}
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/identity"
-	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
 )
@@ -17,44 +16,42 @@ import (
 // shardState is the part of one shard that is in memory.
 // Invariant: the shard's state is stored, then frozen, then active, and each increment is in exactly one.
 type shardState struct {
-	// Guarded by Store.checkpointMutex.
-	saved      metadata // As of the last checkpoint.
-	generation uint64   // Rises when the shard is replaced.
-
 	id    shard.ID
 	store *Store
 
-	packMutex sync.Mutex // Held while a pack is applied.
-
-	mutex sync.Mutex // Guards everything below.
+	mutex      sync.Mutex // Guards the fields from here to scratch.
+	identities *identity.Table
+	active     *changes
+	isDirty    bool   // The next checkpoint has something to save.
+	setVersion uint64 // Rises with every change to a set.
+	// Identities before partialPackEnd, in Unix milliseconds, may belong to the pack being applied.
+	partialPackEnd int64
+	metadata
 	// stored is Pebble, or during a checkpoint a snapshot that was taken before frozen is ingested.
 	stored pebble.Reader
 	// frozen is what a checkpoint is saving, or nil. Changing it also needs Store.checkpointMutex.
 	frozen *frozenChanges
-	active *changes
-	metadata
-	isDirty    bool // The next checkpoint has something to save.
-	identities *identity.Table
-	// Identities before partialPackEnd, in Unix milliseconds, may belong to the pack being applied.
-	partialPackEnd int64
 	// unindexed holds the entities that have state and are not visible, and whether each is purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
 	unindexed map[crdt.SeededHash]bool
+	setDigest setDigest
+	scratch   applyScratch
 
-	setVersion uint64 // Rises with every change to a set.
-	setDigest  setDigest
+	packMutex sync.Mutex // Held while a pack is applied.
 
-	scratch applyScratch
+	// Guarded by Store.checkpointMutex.
+	saved      metadata // As of the last checkpoint.
+	generation uint64   // Rises when the shard is replaced.
 }
 
 // resetState discards what is in memory, for a shard whose stored metadata is saved.
 func (s *shardState) resetState(saved metadata) {
 	if s.active != nil {
-		s.store.bufferedBytes.Add(-s.active.sizeBytes())
+		s.store.bufferedBytes.Add(-s.active.countedBytes)
 		s.identities.DropBefore(math.MaxUint64)
 	}
 	if s.frozen != nil {
-		s.store.bufferedBytes.Add(-s.frozen.sizeBytes())
+		s.store.bufferedBytes.Add(-s.frozen.countedBytes)
 	}
 	s.stored, s.frozen, s.active = s.store.database, nil, &changes{}
 	s.saved, s.metadata, s.isDirty = saved, saved, false
@@ -82,6 +79,7 @@ func (s *shardState) readStoredValue() (_ []byte, err error) {
 
 // readEntity returns the current state of an entity, which is valid until the mutex is released.
 func (s *shardState) readEntity(key []byte) (*crdt.Entity, error) {
+	s.drainQueue()
 	entity := &s.scratch.entity
 	entity.Reset()
 	layers := append(make([]*changes, 0, 2), s.active) // Newest first.
@@ -117,16 +115,31 @@ func (s *Store) Applied(id shard.ID) stream.Vector {
 	return slices.Clone(state.applied)
 }
 
-// HasIdentity reports whether the shard has applied a copy of the op with the given identity.
+// FindIdentities sets IsFound, in order, for each lookup whose shard has applied a copy of the op.
 // The answer is undefined for an identity that precedes the shard's Horizon.
-func (s *Store) HasIdentity(id shard.ID, opIdentity operation.Identity) (bool, error) {
-	state, err := s.beginShardCall(id)
-	if err != nil {
-		return false, err
+func (s *Store) FindIdentities(lookups []identity.Lookup) error {
+	if err := s.beginCall(); err != nil {
+		return err
 	}
 	defer s.endCall()
+	for window := range slices.Chunk(lookups, windowSize) {
+		s.prefetchShards(window, false)
+		for position := range window {
+			if err := s.findIdentity(&window[position]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) findIdentity(lookup *identity.Lookup) (err error) {
+	if err := s.checkShard(lookup.Shard); err != nil {
+		return err
+	}
+	state := s.shards[lookup.Shard]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	found, err := state.identities.Contains(opIdentity)
-	return found, s.recordFailure(err)
+	lookup.IsFound, err = state.identities.Contains(lookup.Identity)
+	return s.recordFailure(err)
 }

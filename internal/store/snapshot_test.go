@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -35,7 +36,9 @@ func TestSnapshotCarriesStateCatalogAndIdentities(t *testing.T) {
 	for _, entry := range h.log {
 		var op operation.Op
 		assertion.RequireNoError(t, op.Decode(entry.Payload))
-		if found, err := h.store.HasIdentity(entry.Shard, op.Identity); err != nil || found == op.Identity.IsZero() {
+		lookups := []identity.Lookup{{Shard: entry.Shard, Identity: op.Identity}}
+		err := h.store.FindIdentities(lookups)
+		if found := lookups[0].IsFound; err != nil || found == op.Identity.IsZero() {
 			t.Fatalf("identity %v: found = %t, error %v", op.Identity, found, err)
 		}
 		assertion.RequireNoError(t, h.store.Apply(h.appendToLog(h.LogOp(1, &op))))

@@ -9,7 +9,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/pack"
 	"github.com/feeddb/feeddb/internal/replica/packcache"
 	"github.com/feeddb/feeddb/internal/replication"
@@ -26,7 +26,7 @@ type Store interface {
 	Apply(entries []stream.Entry) error
 	ApplyPack(source pack.Pack, yield func()) error
 	Applied(shard.ID) stream.Vector
-	HasIdentity(shard.ID, operation.Identity) (bool, error)
+	FindIdentities([]identity.Lookup) error
 	InstallSnapshot(shard.ID, io.Reader) (stream.Vector, error)
 	DropShard(shard.ID) error
 	Reclaim(id shard.ID, horizon time.Time) error

@@ -10,10 +10,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"slices"
 
-	"github.com/zeebo/xxh3"
+	"github.com/feeddb/feeddb/internal/prefetch"
 )
 
 // An address is a chunk index above offsetBits bits of offset. Address 0 is never allocated.
@@ -103,42 +104,31 @@ func (b *Buffer) growSlots() {
 	}
 }
 
-// PrefetchDepth is the number of dependent memory reads in an update of one key.
-const PrefetchDepth = 5
-
-// Prefetch performs the reads of an update of the key with the given hash, up to the one numbered
-// depth, and returns the last value read. The caller must use that value, or the read is optimized away.
-func (b *Buffer) Prefetch(hash uint32, depth int) int {
-	if depth == 0 || b.recordCount == 0 {
-		return len(b.slots) + b.chunkBytes
-	}
-	mask := uint32(len(b.slots) - 1)
-	slot := b.slots[hash&mask]
-	if depth == 1 {
-		return int(slot)
-	}
-	for index := hash + 1; slot != 0 && uint32(slot>>32) != hash; index++ {
-		slot = b.slots[index&mask]
-	}
-	address := uint32(slot)
-	if slot == 0 { // The update will write a new record.
-		address = uint32(b.openChunk<<offsetBits | b.openOffset%maximumChunkSize)
-	}
-	if depth == 2 {
-		return len(b.chunks[address>>offsetBits])
-	}
-	if depth > 3 && slot != 0 {
-		address = uint32(b.Newest(Record(slot)))
-	}
-	const typicalSize = 40
-	if data := b.resolveAddress(address); len(data) > typicalSize {
-		return int(data[0] + data[typicalSize])
-	}
-	return 0
-}
+var hashSeed = maphash.MakeSeed()
 
 // HashKey returns the hash by which a Buffer finds key.
-func HashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
+func HashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
+
+// PrefetchSlot starts loading the slot of the key with the given hash.
+func (b *Buffer) PrefetchSlot(hash uint32) {
+	if b.recordCount > 0 {
+		prefetch.Line(&b.slots[int(hash)&(len(b.slots)-1)])
+	}
+}
+
+// PrefetchRecord reads that slot, and starts loading the key's record and its oldest operand.
+func (b *Buffer) PrefetchRecord(hash uint32) {
+	const typicalSize = 48
+	for index := hash; b.recordCount > 0; index++ {
+		slot := b.slots[int(index)&(len(b.slots)-1)]
+		if slot == 0 {
+			return
+		} else if uint32(slot>>32) == hash {
+			prefetch.Range(&b.resolveAddress(uint32(slot))[0], typicalSize)
+			return
+		}
+	}
+}
 
 // Find returns the record of key, or 0.
 func (b *Buffer) Find(key []byte) Record {
@@ -149,11 +139,13 @@ func (b *Buffer) Find(key []byte) Record {
 }
 
 // Insert returns the record of key, which it creates with no operands if there is none.
-func (b *Buffer) Insert(key []byte) Record {
+func (b *Buffer) Insert(key []byte) Record { return b.InsertHashed(key, HashKey(key)) }
+
+// InsertHashed is Insert for a key whose HashKey is known.
+func (b *Buffer) InsertHashed(key []byte, hash uint32) Record {
 	if 4*b.recordCount >= 3*len(b.slots) {
 		b.growSlots()
 	}
-	hash := HashKey(key)
 	slot := b.findSlot(key, hash)
 	if *slot == 0 {
 		address := b.allocateBytes(recordHeaderSize + len(key))
