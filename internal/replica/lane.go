@@ -8,13 +8,8 @@ import (
 	"github.com/feeddb/feeddb/internal/replication"
 )
 
-const (
-	// commitInterval is the least time between the starts of two group commits of a lane.
-	// It bounds the CPU spent on fsyncs, and adds up to its value to the latency of a write.
-	commitInterval = 4 * time.Millisecond
-	// maxInlineSize is the size in bytes up to which applying a live batch costs less than waking a goroutine.
-	maxInlineSize = 4 << 10
-)
+// maxInlineSize is the size in bytes up to which applying a live batch costs less than waking a goroutine.
+const maxInlineSize = 4 << 10
 
 // lane executes the batches of one replication.Lane in two stages. One goroutine logs and
 // confirms a batch while another applies the previous one, so a slow store delays no confirmation.
@@ -36,10 +31,7 @@ func newLane(node *Node, id replication.Lane, pacer *pacer) *lane {
 }
 
 func (l *lane) runLogStage() {
-	var startedAt time.Time
 	for waitFor(l.node, l.signal) {
-		time.Sleep(commitInterval - time.Since(startedAt))
-		startedAt = time.Now()
 		switch batch := l.commitBatch(); {
 		case batch == nil:
 		case l.id == replication.LaneLive && len(batch.Record) <= maxInlineSize && l.queuedCount.Load() == 0:

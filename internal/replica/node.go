@@ -88,9 +88,11 @@ type Node struct {
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
 
-	mutex     sync.Mutex // Guards machine and stopCause, and orders goroutines.Go before goroutines.Wait.
+	mutex     sync.Mutex // Guards the fields below, and orders goroutines.Go before goroutines.Wait.
 	machine   *replication.Machine
 	stopCause error
+	timer     *time.Timer // Fires at timerAt, the last result of Machine.NextDeadline.
+	timerAt   time.Duration
 }
 
 // Open recovers the node's log and store, and starts replicating. Its shards enter Coverage as they catch up.
@@ -181,7 +183,22 @@ func (n *Node) update(input func(now time.Duration)) bool {
 			concurrency.TrySend(lane.signal)
 		}
 	}
+	n.setTimer(now)
 	return true
+}
+
+func (n *Node) setTimer(now time.Duration) {
+	next := n.machine.NextDeadline()
+	switch {
+	case next == n.timerAt:
+	case next == 0:
+		n.timer.Stop()
+	case n.timer == nil:
+		n.timer = time.AfterFunc(next-now, func() { n.update(func(time.Duration) {}) })
+	default:
+		n.timer.Reset(next - now)
+	}
+	n.timerAt = next
 }
 
 func (n *Node) performActions(actions *replication.Actions) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
 	"github.com/feeddb/feeddb/internal/wal"
 )
 
@@ -36,7 +38,7 @@ type Batch struct {
 	// Record, if not empty, is appended to the log and fsynced. The driver then sets Location.
 	Record   []byte
 	Location wal.Location
-	// Runs holds the entries of Record that the store applies.
+	// Runs holds the entries of Record that the store applies, in the order of their shards.
 	Runs     []Run
 	Reclaims []Reclaim
 	Installs []*Snapshot
@@ -45,6 +47,7 @@ type Batch struct {
 	TruncateBefore wal.Location
 
 	lane         Lane
+	lastOrigin   stream.Origin // Of the last run in Record.
 	takenAt      time.Duration
 	appends      []appendedRun
 	created      []*replica
@@ -55,18 +58,22 @@ type Batch struct {
 // appendedRun describes one run of a record.
 type appendedRun struct {
 	stream             *streamState
+	origin             stream.Origin
 	after, through     uint64
 	dataStart, dataEnd int32 // Offsets in the record.
+	slot               slot
 	isPacked           bool
 }
 
 type lane struct {
 	next       Batch
-	taken      []*Batch     // Not finished, oldest first.
-	spare      *Batch       // Finished; its buffers are reused.
-	isLogging  bool         // The newest of taken is not committed.
-	takenAfter wal.Location // A lower bound on that batch's location.
-	hasTasks   bool         // A replica may be waiting for a drop or an installation.
+	dueAt      deadline      // When next is taken. The bulk lane does not wait.
+	takenAt    time.Duration // Of the newest batch.
+	taken      []*Batch      // Not finished, oldest first.
+	spare      *Batch        // Finished; its buffers are reused.
+	isLogging  bool          // The newest of taken is not committed.
+	takenAfter wal.Location  // A lower bound on that batch's location.
+	hasTasks   bool          // A replica may be waiting for a drop or an installation.
 }
 
 // rotate moves the next batch to taken.
@@ -83,9 +90,9 @@ func (l *lane) rotate() *Batch {
 // appendRun adds a run that follows the stream's appended position, or raises it, to a lane.
 func (m *Machine) appendRun(stream *streamState, run *Run, laneID Lane) {
 	batch := &m.lanes[laneID].next
-	batch.Record = run.appendTo(append(batch.Record, itemRun))
+	batch.Record = run.appendItem(batch.Record, &batch.lastOrigin)
 	end := int32(len(batch.Record))
-	batch.appends = append(batch.appends, appendedRun{stream, run.after, run.through(), end - int32(len(run.data)), end, run.isPacked})
+	batch.appends = append(batch.appends, appendedRun{stream, run.origin, run.after, run.through(), end - int32(len(run.data)), end, run.slot, run.isPacked})
 	stream.appended, stream.lane = run.through(), laneID
 }
 
@@ -117,20 +124,25 @@ func (m *Machine) logNode() {
 	batch.Record, batch.rejectBefore = appendNodeItem(batch.Record, m.clock.Last(), m.rejectBefore), m.rejectBefore
 }
 
+func (l *lane) canTakeBatch() bool {
+	takenSize := 0
+	for _, batch := range l.taken[min(1, len(l.taken)):] {
+		takenSize += len(batch.Record)
+	}
+	return !l.isLogging && len(l.taken) < MaxTakenBatches && takenSize < maxQueuedSize
+}
+
 // HasBatch reports whether TakeBatch would return a batch.
 func (m *Machine) HasBatch(laneID Lane) bool {
 	lane := &m.lanes[laneID]
-	takenSize := 0
-	for _, batch := range lane.taken[min(1, len(lane.taken)):] {
-		takenSize += len(batch.Record)
+	if laneID == LaneLive {
+		return lane.dueAt.hasPassed(m.now) && lane.canTakeBatch()
 	}
-	canTake := !lane.isLogging && len(lane.taken) < MaxTakenBatches && takenSize < maxQueuedSize
-	return canTake && (len(lane.next.Record) > 0 || len(lane.next.Reclaims) > 0 || lane.hasTasks)
+	return (len(lane.next.Record) > 0 || len(lane.next.Reclaims) > 0 || lane.hasTasks) && lane.canTakeBatch()
 }
 
 // TakeBatch returns the lane's next batch, or nil if there is none or the lane is busy.
-// The batch is valid until FinishBatch. Taking a live batch also sends its new writes to the replicas
-// that do not have them yet, so that their fsyncs overlap the local one.
+// The batch is valid until FinishBatch.
 func (m *Machine) TakeBatch(laneID Lane) *Batch {
 	if !m.HasBatch(laneID) {
 		return nil
@@ -138,26 +150,50 @@ func (m *Machine) TakeBatch(laneID Lane) *Batch {
 	lane := &m.lanes[laneID]
 	if laneID == LaneLive {
 		m.logNode()
-		for _, peer := range m.peers {
-			peer.isMessageDue = peer.isMessageDue || len(peer.pushedRuns) > 0
-		}
 	} else if len(lane.next.Record) > 0 {
 		lane.next.Record = appendNodeItem(lane.next.Record, m.clock.Last(), m.durableRejectBefore)
 		m.needsFetchPlan = true
 	}
 	batch := lane.rotate()
 	batch.lane, batch.takenAt, lane.takenAfter = laneID, m.now, m.lastLocation
-	for _, appended := range batch.appends {
-		run := Run{appended.stream.replica.slot, appended.stream.origin, appended.after, appended.through - appended.after, batch.Record[appended.dataStart:appended.dataEnd], appended.isPacked}
-		if run.isForStore() {
-			batch.Runs = append(batch.Runs, run)
-		}
-	}
+	lane.takenAt, lane.dueAt = m.now, 0
+	m.collectRuns(batch)
 	if lane.hasTasks {
 		lane.hasTasks = false
 		m.collectTasks(batch)
 	}
 	return batch
+}
+
+// collectRuns fills batch.Runs by a counting sort, which keeps the order within each stream.
+func (m *Machine) collectRuns(batch *Batch) {
+	positions := append(m.slotPositions[:0], make([]int32, len(m.replicaTable)+1)...)
+	for index := range batch.appends {
+		if appended := &batch.appends[index]; appended.isForStore() {
+			positions[appended.slot+1]++
+		}
+	}
+	for slot := range m.replicaTable {
+		positions[slot+1] += positions[slot]
+	}
+	runCount := int(positions[len(m.replicaTable)])
+	m.slotPositions, batch.Runs = positions, slices.Grow(batch.Runs, runCount)[:runCount]
+	for index := range batch.appends {
+		if a := &batch.appends[index]; a.isForStore() {
+			batch.Runs[positions[a.slot]] = Run{a.slot, a.origin, a.after, a.through - a.after, batch.Record[a.dataStart:a.dataEnd], a.isPacked}
+			positions[a.slot]++
+		}
+	}
+}
+
+func (a *appendedRun) isForStore() bool {
+	return a.through > a.after && a.slot.kind() == shardmap.KindFull
+}
+
+func (b *Batch) prefetchStreams() {
+	for index := range b.appends {
+		b.appends[index].stream.prefetchPositions()
+	}
 }
 
 // collectTasks adds the drops and installations whose replica has no unapplied entry.
@@ -187,23 +223,11 @@ func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	for _, replica := range batch.created {
 		replica.isLogged = true
 	}
+	batch.prefetchStreams()
 	for _, appended := range batch.appends {
 		appended.stream.commit(appended.after, appended.through, batch.Location)
 		appended.stream.markAllDirty()
-		appended.stream.scheduleConfirmation(batch.lane)
-	}
-}
-
-// scheduleConfirmation tells the replicas that may be waiting. The others hear with the next heartbeat.
-func (s *streamState) scheduleConfirmation(lane Lane) {
-	if lane == LaneBulk || !s.replica.isFull() {
-		for _, link := range s.replica.links {
-			if link.canAcknowledge && link.isFull() && (s.replica.isFull() || link.status.usesLog) {
-				link.peer.isMessageDue = true
-			}
-		}
-	} else if s.originPeer != nil {
-		s.originPeer.isMessageDue = true
+		m.scheduleConfirmation(appended.stream, batch.lane)
 	}
 }
 
@@ -212,9 +236,10 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 	m.now = now
 	lane := &m.lanes[batch.lane]
 	lane.taken, lane.spare = slices.Delete(lane.taken, 0, 1), batch
+	batch.prefetchStreams()
 	for _, appended := range batch.appends {
 		stream := appended.stream
-		if stream.applied = appended.through; stream.replica.isFull() {
+		if stream.applied = appended.through; stream.isFull() {
 			m.appliedCount += appended.through - appended.after
 		}
 		if !stream.replica.canAppend() {

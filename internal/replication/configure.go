@@ -130,6 +130,7 @@ func (m *Machine) setLinks(replica *replica, links []*link) {
 		link.peer.restartSession()
 	}
 	replica.links, replica.logPartners, replica.nearestPartner = links, 0, nil
+	replica.fullPeers = nil
 	for index := range replica.pairs {
 		replica.pairs[index].partner = nil
 	}
@@ -137,12 +138,14 @@ func (m *Machine) setLinks(replica *replica, links []*link) {
 		if link.canAcknowledge {
 			replica.pairs[link.pairIndex].partner = link.peer
 		}
-		if !link.isFull() && link.pairIndex >= 0 {
+		if link.isFull() {
+			replica.fullPeers = append(replica.fullPeers, link.peer)
+		} else if link.pairIndex >= 0 {
 			replica.logPartners |= 1 << index
 		}
 	}
 	for _, stream := range replica.streams {
-		stream.remotes = make([]remotePosition, len(links))
+		stream.remotes, stream.originPeer = make([]remotePosition, len(links)), nil
 	}
 }
 

@@ -26,9 +26,6 @@ const (
 	// DefaultFetchSize is the default of Options.FetchSize.
 	DefaultFetchSize = 4 << 20
 
-	// minPushInterval bounds the rate of the messages that precede a group commit.
-	minPushInterval = 500 * time.Microsecond
-
 	ticksPerHeartbeat = 5
 	ticksPerRetention = 10
 	// peerTimeout is the age of a peer's newest echo beyond which it is unreachable.
@@ -115,8 +112,9 @@ type Machine struct {
 	appliedCount uint64
 	messageCount uint64
 
-	received    message // Reused by Receive.
-	entryBuffer []byte  // Reused by appendOp.
+	received      message // Reused by Receive.
+	entryBuffer   []byte  // Reused by appendOp.
+	slotPositions []int32 // Reused by collectRuns.
 
 	actions         Actions
 	messageBuffer   []byte // Holds the bodies of actions.Messages.
@@ -174,10 +172,11 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 		m.planFetches()
 	}
 	for _, peer := range m.peers {
-		if peer.isMessageDue || peer.isPushUrgent && now-peer.sentAt >= minPushInterval {
+		if peer.isMessageDue || peer.messageDueAt.hasPassed(now) {
 			m.sendMessage(peer)
 		}
 	}
+	m.scheduleCommit(maxCommitDelay)
 	perform(&m.actions)
 	clear(m.actions.Writes)
 	m.actions = Actions{Messages: m.actions.Messages[:0], Writes: m.actions.Writes[:0]}

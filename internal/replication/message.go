@@ -18,6 +18,7 @@ const (
 	flagFullState      = 1 << iota // The positions replace all earlier ones instead of updating them.
 	flagNeedsFullState             // The sender has missed a message.
 	flagNeedsPositions             // The sender is waiting for the positions that have changed.
+	flagNeedsCommit                // Writes are waiting for the receiver to commit the runs.
 )
 
 // header starts every message.
@@ -118,7 +119,7 @@ type message struct {
 	runs      []Run
 }
 
-func (m *message) decode(body []byte) (err error) {
+func (m *message) decode(body []byte) error {
 	reader := codec.NewReader(body)
 	m.header.read(reader)
 	m.positions, m.statuses, m.runs = m.positions[:0], m.statuses[:0], m.runs[:0]
@@ -129,8 +130,12 @@ func (m *message) decode(body []byte) (err error) {
 	for range reader.Count(5) {
 		m.statuses = append(m.statuses, statusReport{readLinkKey(reader), reader.Uvarint(), reader.Uvarint(), readDuration(reader), reader.Bool()})
 	}
-	if m.runs, err = DecodeRuns(m.runs, reader.Raw(reader.Len())); err != nil {
-		return err
+	var next item
+	for next.read(reader) {
+		if next.kind != itemRun || next.run.count == 0 || !next.run.isWellFormed() {
+			reader.Failf("item of kind %d is not a run of %d entries", next.kind, next.run.count)
+		}
+		m.runs = append(m.runs, next.run)
 	}
 	return reader.Err()
 }

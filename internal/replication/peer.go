@@ -5,13 +5,14 @@ import (
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/stream"
 )
 
 // peer is the session with one node that shares a shard with this one. A node that holds both
 // kinds of replica of one shard is its own peer.
 //
-// Each numbered message carries every position that changed since the last. While none is lost,
-// the receiver therefore knows at least what the sender had committed at the echoed time.
+// A message with statuses carries every position that has changed since it was last sent. While no
+// message is lost, the receiver then knows at least what the sender had committed at the echoed time.
 type peer struct {
 	id         shardmap.NodeID
 	links      []*link
@@ -34,18 +35,31 @@ type peer struct {
 
 	sentSequence    uint64
 	fullStateSentAt time.Duration
-	isMessageDue    bool
+	isMessageDue    bool // The next Drain sends a message with all of dirtyPositions.
 	isStatusDue     bool
 	isFullStateDue  bool
 	needsPositions  bool
 	dirtyPositions  []dirtyPosition
-	pushedRuns      []byte
-	isPushUrgent    bool // A write in pushedRuns expects its first confirmation from this peer.
-	sentAt          time.Duration
+	positionsSentAt time.Duration
+
+	// messageDueAt is when pushes and confirmations are sent.
+	messageDueAt  deadline
+	pushes        pushBuffer
+	isPushAwaited bool // A write in pushes expects its first confirmation from this peer.
+	awaitedPushAt time.Duration
+	// confirmations holds the members of dirtyPositions whose entries the peer has pushed.
+	confirmations []*streamState
 
 	fetches      [2]*Fetch // In flight, indexed by the kind of the local replicas.
 	fetchTimeout time.Duration
 }
+
+type pushBuffer struct {
+	data       []byte
+	lastOrigin stream.Origin
+}
+
+func (b *pushBuffer) addRun(run *Run) { b.data = run.appendItem(b.data, &b.lastOrigin) }
 
 type dirtyPosition struct {
 	link   *link
@@ -75,6 +89,14 @@ func (p *peer) clearDirtyPositions() {
 		dirty.stream.dirtyLinks &^= 1 << dirty.link.index
 	}
 	p.dirtyPositions = p.dirtyPositions[:0]
+	p.clearConfirmations()
+}
+
+func (p *peer) clearConfirmations() {
+	for _, stream := range p.confirmations {
+		stream.isConfirmationQueued = false
+	}
+	p.confirmations = p.confirmations[:0]
 }
 
 // recordRoundTrip follows a shorter sample at once and a longer one slowly, since that may be queueing.
@@ -119,7 +141,7 @@ func (m *Machine) queueMessage(to shardmap.NodeID, buffer []byte) {
 	m.messageCount++
 }
 
-// sendMessage sends a peer all that is queued for it. An unreachable peer gets only a hello.
+// sendMessage sends a peer all that is queued for it and not paced. An unreachable peer gets only a hello.
 func (m *Machine) sendMessage(peer *peer) {
 	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt)
 	if !peer.isInOrder {
@@ -128,6 +150,7 @@ func (m *Machine) sendMessage(peer *peer) {
 	if peer.needsPositions {
 		header.flags, peer.needsPositions = header.flags|flagNeedsPositions, false
 	}
+	pushes := m.takePushes(peer, &header)
 	if m.isReachable(peer) {
 		peer.sentSequence++
 		header.sequence = peer.sentSequence
@@ -135,14 +158,26 @@ func (m *Machine) sendMessage(peer *peer) {
 			header.flags |= flagFullState
 			m.queueFullState(peer)
 		}
-		buffer := m.appendStatuses(appendPositions(header.appendTo(m.messageBuffer), peer), peer)
-		m.queueMessage(peer.id, append(buffer, peer.pushedRuns...))
+		buffer := m.appendStatuses(m.appendPositions(header.appendTo(m.messageBuffer), peer), peer)
+		m.queueMessage(peer.id, append(buffer, pushes...))
 	} else {
 		m.queueMessage(peer.id, header.appendTo(m.messageBuffer))
 		peer.isFullStateDue = true
 	}
-	peer.pushedRuns, peer.isMessageDue, peer.isStatusDue = peer.pushedRuns[:0], false, false
-	peer.isPushUrgent, peer.sentAt = false, m.now
+	peer.isMessageDue, peer.isStatusDue = false, false
+}
+
+// takePushes returns the runs of the message that header starts, and schedules the message for those that wait.
+func (m *Machine) takePushes(peer *peer, header *header) (pushes []byte) {
+	if peer.messageDueAt = 0; !m.mayPush(peer) {
+		m.schedulePush(peer)
+		return nil
+	}
+	if peer.isPushAwaited {
+		header.flags, peer.isPushAwaited, peer.awaitedPushAt = header.flags|flagNeedsCommit, false, m.now
+	}
+	pushes, peer.pushes = peer.pushes.data, pushBuffer{data: peer.pushes.data[:0]}
+	return pushes
 }
 
 func (m *Machine) queueFullState(peer *peer) {
@@ -156,7 +191,22 @@ func (m *Machine) queueFullState(peer *peer) {
 	}
 }
 
-func appendPositions(buffer []byte, peer *peer) []byte {
+// appendPositions sends all changed positions about once a tick. In between, a busy node would
+// send one for nearly every entry, and only the confirmations are urgent.
+func (m *Machine) appendPositions(buffer []byte, peer *peer) []byte {
+	if peer.isMessageDue || peer.isStatusDue || m.now-peer.positionsSentAt >= TickInterval {
+		peer.positionsSentAt = m.now
+		return appendDirtyPositions(buffer, peer)
+	}
+	buffer = codec.AppendUvarint(buffer, len(peer.confirmations))
+	for _, stream := range peer.confirmations {
+		buffer = interval{newLinkKey(stream.slot, shardmap.KindFull), stream.origin, stream.floor, stream.committed}.appendTo(buffer)
+	}
+	peer.clearConfirmations()
+	return buffer
+}
+
+func appendDirtyPositions(buffer []byte, peer *peer) []byte {
 	buffer = codec.AppendUvarint(buffer, len(peer.dirtyPositions))
 	for _, dirty := range peer.dirtyPositions {
 		base := dirty.stream.floor

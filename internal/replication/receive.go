@@ -126,6 +126,7 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 		peer.isInOrder, peer.isMessageDue = false, true
 	}
 	peer.receivedSequence = received.sequence
+	peer.prefetchLinks(received)
 	for _, position := range received.positions {
 		if link := peer.findLink(position.key, received.epoch); link != nil {
 			m.receivePosition(link, position)
@@ -138,11 +139,18 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 	}
 	for index := range received.runs {
 		run := &received.runs[index]
-		key := newLinkKey(newSlot(run.Shard(), shardmap.KindFull), run.slot.kind())
-		if link := peer.findLink(key, received.epoch); link != nil {
-			m.receivePushedRun(link, run)
+		if link := peer.findLink(run.getPushKey(), received.epoch); link != nil {
+			m.receivePushedRun(link, run, received.flags&flagNeedsCommit != 0)
 		}
 	}
+	if received.flags&flagNeedsCommit != 0 {
+		m.scheduleCommit(0)
+	}
+}
+
+// getPushKey returns the key of the link on which an origin has pushed the run.
+func (r *Run) getPushKey() linkKey {
+	return newLinkKey(newSlot(r.Shard(), shardmap.KindFull), r.slot.kind())
 }
 
 // findLink returns nil if the sender, at its map epoch, was not the member that this node knows.
@@ -155,7 +163,10 @@ func (p *peer) findLink(key linkKey, epoch uint64) *link {
 
 func (m *Machine) receivePosition(link *link, position interval) {
 	replica := link.replica
-	stream := replica.getStream(position.origin)
+	stream := replica.ownStream
+	if stream == nil || stream.origin != position.origin {
+		stream = replica.getStream(position.origin)
+	}
 	remote := &stream.remotes[link.index]
 	remote.committed, remote.base = position.through, position.after
 	if replica.isFull() {
@@ -188,13 +199,16 @@ func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Dura
 	}
 }
 
-func (m *Machine) receivePushedRun(link *link, run *Run) {
+func (m *Machine) receivePushedRun(link *link, run *Run, isAwaited bool) {
 	replica := link.replica
 	if !replica.canAppend() || m.isLiveLaneFull() {
 		return
 	}
-	stream := replica.getStream(run.origin)
-	stream.originPeer = link.peer
+	if link.pushedStream == nil || link.pushedStream.origin != run.origin {
+		link.pushedStream = replica.getStream(run.origin)
+	}
+	stream := link.pushedStream
+	stream.originPeer, stream.isAwaitedByOrigin = link.peer, isAwaited
 	if !m.tryAppendRun(stream, run, LaneLive) {
 		m.reorderBuffer.add(m.now, stream, *run)
 	} else if len(stream.outOfOrderRuns) > 0 {

@@ -2,12 +2,12 @@ package replication
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/stream"
 )
 
@@ -16,6 +16,7 @@ const (
 	itemRun = iota + 1
 	itemReplica
 	itemNode
+	itemEntry // A short form of itemRun, which item.read expands.
 )
 
 // The flags of an itemReplica.
@@ -25,11 +26,12 @@ const (
 )
 
 const (
-	timestampSize = 8
-	runHeaderSize = 24
-	slotBits      = 16
-	packedFlag    = 1 << 31 // In the count of a run.
-	maxSequence   = 1<<(64-slotBits) - 1
+	timestampSize   = 8
+	runHeaderSize   = 24
+	entryHeaderSize = 6
+	slotBits        = 16
+	packedFlag      = 1 << 31 // In the count of a run.
+	maxSequence     = 1<<(64-slotBits) - 1
 )
 
 // Run holds the encoded entries in (after, after+count] of one stream.
@@ -131,6 +133,10 @@ func (r *Run) read(reader *codec.Reader) {
 	r.slot, r.after, r.origin = slot(position), position>>slotBits, stream.Origin(binary.LittleEndian.Uint64(header[8:]))
 	r.count, r.data = uint64(binary.LittleEndian.Uint32(header[16:])), reader.Raw(int(binary.LittleEndian.Uint32(header[20:])))
 	r.count, r.isPacked = r.count&^packedFlag, r.count&packedFlag != 0
+	r.checkSlot(reader)
+}
+
+func (r *Run) checkSlot(reader *codec.Reader) {
 	if r.slot > maxSlot {
 		reader.Failf("slot %d exceeds the maximum %d", r.slot, maxSlot)
 	}
@@ -169,7 +175,32 @@ func DecodeRuns(runs []Run, data []byte) ([]Run, error) {
 	return runs, reader.Err()
 }
 
-// item is one decoded item of a log record. Its kind selects the valid fields.
+// appendItem appends the run as an item. lastOrigin is the origin of the previous run in buffer, or 0.
+// Live runs hold one entry each and come in groups of one origin, so most take the short form.
+func (r *Run) appendItem(buffer []byte, lastOrigin *stream.Origin) []byte {
+	if r.count != 1 || r.origin != *lastOrigin || r.after > math.MaxUint32 || r.isPacked {
+		*lastOrigin = r.origin
+		return r.appendTo(append(buffer, itemRun))
+	}
+	buffer = binary.LittleEndian.AppendUint16(append(buffer, itemEntry), uint16(r.slot))
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(r.after)), r.data...)
+}
+
+// readEntry replaces the previous run with an itemEntry.
+func (r *Run) readEntry(reader *codec.Reader) {
+	unread := *reader
+	reader.Raw(entryHeaderSize + timestampSize)
+	if reader.Bytes(); reader.Err() != nil {
+		return
+	}
+	encoded := unread.Raw(unread.Len() - reader.Len())
+	r.slot, r.after = slot(binary.LittleEndian.Uint16(encoded)), uint64(binary.LittleEndian.Uint32(encoded[2:]))
+	r.count, r.data, r.isPacked = 1, encoded[entryHeaderSize:], false
+	r.checkSlot(reader)
+}
+
+// item is one decoded item of a log record or a push. Its kind selects the valid fields.
+// One item reads a whole record, because an itemEntry depends on the previous run.
 type item struct {
 	kind byte
 	run  Run
@@ -201,6 +232,9 @@ func (i *item) read(reader *codec.Reader) bool {
 	switch i.kind = reader.Byte(); i.kind {
 	case itemRun:
 		i.run.read(reader)
+	case itemEntry:
+		i.kind = itemRun
+		i.run.readEntry(reader)
 	case itemReplica:
 		i.slot, i.joinEpoch, i.flags = slot(reader.Bounded(maxSlot)), reader.Uvarint(), reader.Byte()
 	case itemNode:
@@ -210,5 +244,3 @@ func (i *item) read(reader *codec.Reader) bool {
 	}
 	return reader.Err() == nil
 }
-
-func (r *Run) isForStore() bool { return r.count > 0 && r.slot.kind() == shardmap.KindFull }

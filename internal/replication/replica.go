@@ -23,27 +23,32 @@ func (s slot) kind() shardmap.Kind                 { return shardmap.Kind(s & 1)
 
 // replica is this node's full or log replica of one shard.
 type replica struct {
-	slot      slot
-	joinEpoch uint64
+	slot       slot
+	isActive   bool // The replica is in layout.Full.
+	isServing  bool
+	isDropping bool
+	snapshot   *Snapshot
+	ownStream  *streamState // That of origin, or nil before the first write.
+	// nearestPartner holds the reachable full replica that was expected, at the last tick, to confirm first.
+	nearestPartner *peer
+	fallback       fallbackState
+	links          []*link // One for each other member, except between two log replicas.
+	fullPeers      []*peer // Those of the links to full replicas.
+	logPartners    uint64  // The links to log replicas that form a pair with this replica.
+
 	origin    stream.Origin   // Of the stream to which this replica appends writes.
 	streams   []*streamState  // Sorted by origin.
 	origins   []stream.Origin // Those of streams, so that a search touches one cache line.
-	// nearestPartner holds the reachable full replica that was expected, at the last tick, to confirm first.
-	nearestPartner *peer
+	joinEpoch uint64
 
 	// These fields follow the shard map.
-	layout      shardmap.Replicas
-	links       []*link // One for each other member, except between two log replicas.
-	logPartners uint64  // The links to log replicas that form a pair with this replica.
-	pairs       []pairState
-	seals       []sealState
-	isActive    bool // The replica is in layout.Full.
+	layout shardmap.Replicas
+	pairs  []pairState
+	seals  []sealState
 
 	isLogged bool // The record that created the replica is durable.
 	// isInitialized is durable, and set once a full replica has held every acknowledged write.
 	isInitialized bool
-	isServing     bool
-	isDropping    bool
 	isHandingOff  bool // The drop waits until two active full replicas hold the log's entries.
 	isInBatch     bool // An unfinished batch drops the replica or installs its snapshot.
 	// isMapConfirmed is set once some replica has proved itself current, since this process
@@ -53,9 +58,7 @@ type replica struct {
 	currentAsOf time.Duration
 	ownProbes   probeQueue
 
-	fallback fallbackState
-	reclaim  reclaimState
-	snapshot *Snapshot
+	reclaim reclaimState
 
 	handoffTargets []*handoffTarget
 	salvages       []*salvageState
@@ -77,7 +80,7 @@ func (r *replica) getStream(origin stream.Origin) *streamState {
 	index, found := slices.BinarySearch(r.origins, origin)
 	if !found {
 		r.origins = slices.Insert(r.origins, index, origin)
-		r.streams = slices.Insert(r.streams, index, &streamState{replica: r, origin: origin, remotes: make([]remotePosition, len(r.links))})
+		r.streams = slices.Insert(r.streams, index, &streamState{replica: r, slot: r.slot, origin: origin, remotes: make([]remotePosition, len(r.links))})
 	}
 	return r.streams[index]
 }
@@ -91,12 +94,13 @@ func (r *replica) getCommitted() (vector stream.Vector) {
 
 // link is a replica's view of one other member of its shard.
 type link struct {
-	replica   *replica
-	index     int // In replica.links and streamState.remotes.
-	peer      *peer
-	member    shardmap.Member
-	joinEpoch uint64 // The later of the two members' join epochs. Older messages describe other data.
-	pairIndex int    // In replica.pairs, or -1 if the two members form no pair.
+	replica      *replica
+	index        int // In replica.links and streamState.remotes.
+	peer         *peer
+	pushedStream *streamState // That of the member's last push, or nil.
+	member       shardmap.Member
+	joinEpoch    uint64 // The later of the two members' join epochs. Older messages describe other data.
+	pairIndex    int    // In replica.pairs, or -1 if the two members form no pair.
 
 	canAcknowledge bool // The two members form an active pair.
 	isActiveFull   bool // The member is in layout.Full.
@@ -138,6 +142,7 @@ type streamState struct {
 	appended   uint64
 	applied    uint64
 	lane       Lane
+	slot       slot
 	lastWindow wal.Location // Of the last point of index.
 	index      []indexPoint // Empty if floor == committed; otherwise index[0].after == floor.
 
@@ -145,18 +150,23 @@ type streamState struct {
 	originPeer *peer            // The peer that has pushed entries of this stream, if any.
 	dirtyLinks uint64           // The links whose peer's queue holds this stream's position.
 
+	isAwaitedByOrigin    bool // The last push had flagNeedsCommit.
+	isConfirmationQueued bool // The stream is in originPeer.confirmations.
+	outOfOrderRuns       []Run
+	awaited              uint64 // The highest sequence number for which a write has waited.
+
 	// Invariant on a full replica: floor <= checkpointed <= applied.
 	checkpointed  uint64
 	checkpointing uint64 // What the checkpoint in progress covers.
 
-	reported       uint64 // The highest remote position at the last tick.
-	overdue        uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
-	isFetching     bool
-	outOfOrderRuns []Run
+	reported   uint64 // The highest remote position at the last tick.
+	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
+	isFetching bool
 
-	awaited  uint64 // The highest sequence number for which a write has waited.
 	measured uint64 // The value of awaited when the fallback timer last started.
 }
+
+func (s *streamState) isFull() bool { return s.slot.kind() == shardmap.KindFull }
 
 // commit records that the log holds the entries in (after, through] at location. If after is
 // beyond the committed position, the entries in between are held elsewhere and the floor rises.

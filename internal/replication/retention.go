@@ -87,7 +87,7 @@ func (m *Machine) planTruncation() {
 		for _, stream := range replica.streams {
 			stream.truncate(keep.Segment())
 			floor := Run{slot: replica.slot, origin: stream.origin, after: stream.floor}
-			batch.Record = floor.appendTo(append(batch.Record, itemRun))
+			batch.Record = floor.appendItem(batch.Record, &batch.lastOrigin)
 		}
 	}
 }

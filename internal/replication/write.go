@@ -67,6 +67,7 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	m.now = now
 	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
 	write.Reply.Failures = write.Reply.Failures[:0]
+	m.prefetchReplicas(write.Ops)
 	wall := m.options.WallClock()
 	batchRefusal := m.checkBatch(write, wall)
 	timestamp := hlc.FromTime(m.clock.Physical(now, wall))
@@ -82,6 +83,7 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 			write.addCondition(m.appendOp(replica, m.clock.Next(timestamp), op.Payload), index)
 		}
 	}
+	m.scheduleWrite()
 	write.Reply.Timestamp = m.clock.Last()
 	m.pendingOps += len(write.Ops)
 	if write.isConfirmed() {
@@ -135,20 +137,46 @@ func (m *Machine) hasReachablePair(replica *replica) bool {
 
 // appendOp adds an entry to the replica's own stream and queues it for the members that follow that stream.
 func (m *Machine) appendOp(replica *replica, timestamp hlc.Timestamp, payload []byte) *streamState {
-	stream := replica.getStream(replica.origin)
+	if replica.ownStream == nil {
+		replica.ownStream = replica.getStream(replica.origin)
+	}
+	stream := replica.ownStream
 	m.entryBuffer = appendEntry(m.entryBuffer[:0], timestamp, payload)
 	run := Run{slot: replica.slot, origin: stream.origin, after: stream.appended, count: 1, data: m.entryBuffer}
 	m.appendRun(stream, &run, LaneLive)
-	for _, link := range replica.links {
-		if (link.isFull() || link.isFallbackTarget()) && m.isReachable(link.peer) {
-			run.slot = newSlot(run.Shard(), link.member.Kind)
-			link.peer.pushedRuns = run.appendTo(link.peer.pushedRuns)
+	for _, peer := range replica.fullPeers {
+		if m.isReachable(peer) {
+			peer.pushes.addRun(&run)
+			peer.isPushAwaited = peer.isPushAwaited || peer == replica.nearestPartner
 		}
 	}
-	if replica.nearestPartner != nil {
-		replica.nearestPartner.isPushUrgent = true
+	if replica.fallback.usesLog {
+		run.slot = newSlot(run.Shard(), shardmap.KindLog)
+		m.pushToLogReplica(replica, &run)
 	}
 	return stream
+}
+
+func (m *Machine) pushToLogReplica(replica *replica, run *Run) {
+	for _, link := range replica.links {
+		if link.isFallbackTarget() && m.isReachable(link.peer) {
+			link.peer.pushes.addRun(run)
+			// The log replica fills a gap from the watermark and the committed position.
+			link.peer.isPushAwaited, link.peer.positionsSentAt = true, -TickInterval
+		}
+	}
+}
+
+// scheduleWrite paces the pushes of a write, and its commit, which has half a round trip before it could delay the reply.
+func (m *Machine) scheduleWrite() {
+	for _, peer := range m.peers {
+		if len(peer.pushes.data) > 0 {
+			m.schedulePush(peer)
+		}
+		if peer.isPushAwaited {
+			m.scheduleCommit(max(peer.roundTrip/2, time.Duration(peer.messageDueAt)-m.now))
+		}
+	}
 }
 
 func (w *Write) addCondition(stream *streamState, opIndex int) {

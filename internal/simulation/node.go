@@ -43,6 +43,7 @@ type process struct {
 	startedAt    time.Duration
 	requiredAsOf time.Duration
 	pausedUntil  time.Duration
+	timerAt      time.Duration // The uptime of the newest event for Machine.NextDeadline.
 	machine      *replication.Machine
 	storage      *storage.Storage
 	store        *store
@@ -142,6 +143,10 @@ func (p *process) run(step func()) {
 			p.isLaneBusy[lane] = true
 			p.after(p.drawDiskDelay(), func() { p.commitBatch(lane) })
 		}
+	}
+	if next := p.machine.NextDeadline(); next != 0 && (p.timerAt <= p.getUptime() || next < p.timerAt) {
+		p.timerAt = next
+		p.after(next-p.getUptime(), func() {})
 	}
 }
 
