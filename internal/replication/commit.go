@@ -66,14 +66,15 @@ type appendedRun struct {
 }
 
 type lane struct {
-	next       Batch
-	dueAt      deadline      // When next is taken. The bulk lane does not wait.
-	takenAt    time.Duration // Of the newest batch.
-	taken      []*Batch      // Not finished, oldest first.
-	spare      *Batch        // Finished; its buffers are reused.
-	isLogging  bool          // The newest of taken is not committed.
-	takenAfter wal.Location  // A lower bound on that batch's location.
-	hasTasks   bool          // A replica may be waiting for a drop or an installation.
+	next                    Batch
+	dueAt                   deadline      // When next is taken. The bulk lane does not wait.
+	takenAt                 time.Duration // Of the newest batch.
+	committedAt, commitTime time.Duration // The end and the duration of the last commit.
+	taken                   []*Batch      // Not finished, oldest first.
+	spare                   *Batch        // Finished; its buffers are reused.
+	isLogging               bool          // The newest of taken is not committed.
+	takenAfter              wal.Location  // A lower bound on that batch's location.
+	hasTasks                bool          // A replica may be waiting for a drop or an installation.
 }
 
 // rotate moves the next batch to taken.
@@ -217,7 +218,8 @@ func (m *Machine) collectTasks(batch *Batch) {
 // batch, the Machine must receive no input but Stop.
 func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	m.now = now
-	m.lanes[batch.lane].isLogging = false
+	lane := &m.lanes[batch.lane]
+	lane.isLogging, lane.committedAt, lane.commitTime = false, now, now-batch.takenAt
 	m.lastLocation = max(m.lastLocation, batch.Location)
 	m.durableRejectBefore = max(m.durableRejectBefore, batch.rejectBefore)
 	for _, replica := range batch.created {

@@ -51,7 +51,7 @@ func (m *Machine) advanceFallback(replica *replica) {
 
 func (m *Machine) findNearestPartner(replica *replica) (nearest *peer) {
 	for _, link := range replica.links {
-		if link.canAcknowledge && link.isFull() && m.isReachable(link.peer) && (nearest == nil || link.peer.roundTrip < nearest.roundTrip) {
+		if link.canAcknowledge && link.isFull() && m.isReachable(link.peer) && (nearest == nil || link.peer.estimateConfirmationTime() < nearest.estimateConfirmationTime()) {
 			nearest = link.peer
 		}
 	}

@@ -99,6 +99,7 @@ type Machine struct {
 	pendingOps    int // The sum of len(Ops) over pendingWrites.
 	reorderBuffer reorderBuffer
 	downloadCount int
+	hasSlowLog    bool
 
 	// No op whose op_id precedes rejectBefore, in Unix milliseconds, is admitted.
 	// Invariant: durableRejectBefore <= rejectBefore, and neither decreases.
@@ -156,6 +157,7 @@ func (m *Machine) Tick(now time.Duration) {
 		m.planTruncation()
 	}
 	m.tickCount++
+	m.reportLogSpeed()
 	m.expireWrites()
 	m.reorderBuffer.expire(now)
 	m.needsFetchPlan = true

@@ -19,6 +19,7 @@ const (
 	flagNeedsFullState             // The sender has missed a message.
 	flagNeedsPositions             // The sender is waiting for the positions that have changed.
 	flagNeedsCommit                // Writes are waiting for the receiver to commit the runs.
+	flagSlowLog                    // The sender's commits take over slowCommitTime.
 )
 
 // header starts every message.

@@ -27,6 +27,7 @@ type peer struct {
 	roundTrip        time.Duration
 	rejectBefore     int64
 	unreachableTicks int
+	hasSlowLog       bool
 
 	receivedSequence uint64
 	isInOrder        bool // No message is missing since the last full state.
@@ -146,6 +147,9 @@ func (m *Machine) sendMessage(peer *peer) {
 	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt)
 	if !peer.isInOrder {
 		header.flags |= flagNeedsFullState
+	}
+	if m.hasSlowLog {
+		header.flags |= flagSlowLog
 	}
 	if peer.needsPositions {
 		header.flags, peer.needsPositions = header.flags|flagNeedsPositions, false

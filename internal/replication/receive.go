@@ -125,7 +125,7 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 	} else if peer.isInOrder && received.sequence != peer.receivedSequence+1 {
 		peer.isInOrder, peer.isMessageDue = false, true
 	}
-	peer.receivedSequence = received.sequence
+	peer.receivedSequence, peer.hasSlowLog = received.sequence, received.flags&flagSlowLog != 0
 	peer.prefetchLinks(received)
 	for _, position := range received.positions {
 		if link := peer.findLink(position.key, received.epoch); link != nil {

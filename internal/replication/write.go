@@ -119,6 +119,8 @@ func (m *Machine) checkOp(replica *replica, op *Op, batchRefusal api.Code) api.C
 		return api.CodeOpIDExpired
 	case !m.hasReachablePair(replica):
 		return api.CodeReplicasUnavailable
+	case batchRefusal == "" && m.shouldDivertWrites(replica):
+		return api.CodeOverloaded
 	}
 	return batchRefusal
 }
@@ -214,10 +216,12 @@ func (w *Write) isConfirmed() bool {
 
 func (m *Machine) acknowledgeWrites() { m.finishWrites((*Write).isConfirmed) }
 
-// expireWrites ends the writes that are out of time or that no reachable partner can confirm.
+// expireWrites ends the writes that are out of time, that no reachable partner can confirm, or that a slow log holds up.
 func (m *Machine) expireWrites() {
 	m.finishWrites(func(write *Write) bool {
-		canBeMet := func(c condition) bool { return !c.isMet() && m.hasReachablePair(c.stream.replica) }
+		canBeMet := func(c condition) bool {
+			return !c.isMet() && m.hasReachablePair(c.stream.replica) && !m.shouldDivertWrites(c.stream.replica)
+		}
 		return write.isConfirmed() || m.now >= write.deadline || !slices.ContainsFunc(write.conditions[write.metCount:], canBeMet)
 	})
 	for _, write := range m.pendingWrites {

@@ -1,0 +1,46 @@
+package replication
+
+import "time"
+
+// A write waits for up to two commits of its origin. So a node with a slow log turns writes away, and
+// their routers send them to another region, unless the logs there are slow too.
+const (
+	// A node tells its peers of a commit that takes slowCommitTime, and turns writes away from
+	// divertingCommitTime. The difference lets nodes that stall together hear of each other first.
+	slowCommitTime      = 150 * time.Millisecond
+	divertingCommitTime = 2 * slowCommitTime
+	// commitTimeValidity is how long the duration of the last commit predicts that of the next.
+	commitTimeValidity = 2 * time.Second
+)
+
+func (m *Machine) estimateCommitTime() (estimate time.Duration) {
+	lane := &m.lanes[LaneLive]
+	if m.now-lane.committedAt < commitTimeValidity {
+		estimate = lane.commitTime
+	}
+	if lane.isLogging {
+		estimate = max(estimate, m.now-lane.takenAt)
+	}
+	return estimate
+}
+
+func (m *Machine) reportLogSpeed() {
+	if isSlow := m.estimateCommitTime() > slowCommitTime; isSlow != m.hasSlowLog {
+		m.hasSlowLog = isSlow
+		for _, peer := range m.peers {
+			peer.isMessageDue = true
+		}
+	}
+}
+
+// shouldDivertWrites reports whether another full replica would acknowledge the replica's writes much sooner.
+func (m *Machine) shouldDivertWrites(replica *replica) bool {
+	return m.hasSlowLog && m.estimateCommitTime() > divertingCommitTime && replica.nearestPartner != nil && !replica.nearestPartner.hasSlowLog && !replica.fallback.usesLog
+}
+
+func (p *peer) estimateConfirmationTime() time.Duration {
+	if p.hasSlowLog {
+		return p.roundTrip + slowCommitTime
+	}
+	return p.roundTrip
+}
