@@ -19,8 +19,8 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 		return lists, err
 	}
 	defer s.endCall()
-	now := s.options.Now().UnixMilli()
-	lists, isCached := s.lists.Lookup(crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id)), fields, now, lists)
+	now, entity := s.options.Now().UnixMilli(), crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id))
+	lists, isCached := s.lists.Lookup(entity, fields, now, lists)
 	if isCached || len(fields) == 0 {
 		return lists, nil
 	}
@@ -30,6 +30,16 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 	}
 	if err != nil {
 		return lists, err
+	}
+	// The lists must be of one instant, so those that are loaded alone are then read from the cache.
+	if missing := s.lists.ListMissingFields(entity, fields, now); len(missing) > 0 && len(missing) < len(fields) {
+		load := listLoad{shard: state, target: target, fields: missing}
+		if err := load.readSummaries(now); err != nil {
+			return lists, s.recordFailure(err)
+		}
+		if lists, isCached = s.lists.Lookup(entity, fields, now, lists); isCached {
+			return lists, nil
+		}
 	}
 	load := listLoad{shard: state, target: target, fields: fields}
 	if err := load.readSummaries(now); err != nil {

@@ -19,7 +19,7 @@ const (
 	// maxBuilderBytes is the size beyond which a stripe does not keep its temporary memory.
 	maxBuilderBytes = 1 << 20
 	// A write prefetches typicalHeaderBytes of a block, and a read up to maxPrefetchedBytes.
-	typicalHeaderBytes = 384
+	typicalHeaderBytes = 448
 	maxPrefetchedBytes = 4096
 )
 
@@ -100,6 +100,17 @@ func (c *Cache) Lookup(entity crdt.SeededHash, fields []schema.FieldID, now int6
 	return lists, true
 }
 
+// ListMissingFields returns those of fields that would make a Lookup fail.
+func (c *Cache) ListMissingFields(entity crdt.SeededHash, fields []schema.FieldID, now int64) []schema.FieldID {
+	s := c.lockStripe(entity[0])
+	defer s.mutex.Unlock()
+	found := s.findEntry(entity)
+	if found == nil {
+		return fields
+	}
+	return slices.DeleteFunc(slices.Clone(fields), func(field schema.FieldID) bool { return found.hasValidLists([]schema.FieldID{field}, now) })
+}
+
 // Set is the state of one set of an entity.
 type Set struct {
 	Field schema.FieldID
@@ -122,7 +133,8 @@ func (c *Cache) Insert(id shard.ID, entity crdt.SeededHash, sets []Set, missedWr
 	}
 	s.builder.mergeEntry(previous, changes)
 	for _, set := range sets {
-		s.builder.addList(list{field: set.Field, validity: set.Validity, lastAdd: set.LastAdd, lastRemove: set.LastRemove}, set.Keys, nil)
+		added := list{field: set.Field, validity: set.Validity, adds: timestampBound{older: set.LastAdd}, removes: timestampBound{older: set.LastRemove}}
+		s.builder.addList(added, set.Keys, nil)
 	}
 	s.applyWrites(s.storeEntry(id, entity, previous), missedWrites)
 }

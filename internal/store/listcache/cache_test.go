@@ -72,6 +72,7 @@ func TestHitsEqualMergedSet(t *testing.T) {
 		traffic{seed, 0, 5, 1, 12, 1 << 16}.countMisses(t)
 		traffic{seed, 40 * time.Millisecond, 5, 1, 12, 1 << 16}.countMisses(t)
 		traffic{seed, 40 * time.Millisecond, 100, 1, 12, 1 << 16}.countMisses(t)
+		traffic{seed, 0, 200, 1, 100, 1 << 16}.countMisses(t)
 		traffic{seed, 0, 5, 3, 300, 3 << 10}.countMisses(t) // The entities outgrow the stripe.
 	}
 }
@@ -121,5 +122,25 @@ func TestArenaReusesDeadBlocksBeforeItGrows(t *testing.T) {
 	}
 	if used := &cache.stripes[0].arena; used.end > 2*used.liveBytes {
 		t.Errorf("the arena spans %d bytes, expected at most twice its %d live bytes", used.end, used.liveBytes)
+	}
+}
+
+func TestDelayedWriteInvalidatesOnlyAListWithALaterWriteOfItsElement(t *testing.T) {
+	cache := newTestCache(t, 1<<20)
+	cache.Insert(0, crdt.SeededHash{}, []Set{{0, crdt.Summary{Validity: crdt.UnboundedInterval()}}}, nil)
+	staysCached := func(value int, timestamp hlc.Timestamp, removed bool) bool {
+		element := crdt.NewElement(fmt.Append(nil, value), crdt.Stamp{Timestamp: timestamp}, removed)
+		cache.Update(crdt.SeededHash{}, []Write{NewWrite(hasher, 0, 0, &element)})
+		_, isCached := cache.Lookup(crdt.SeededHash{}, onlyField, 0, nil)
+		return isCached
+	}
+	for value := range 2 * retainedChangeCount {
+		staysCached(value, hlc.Timestamp(100+value), false)
+	}
+	if !staysCached(-1, 50, true) {
+		t.Error("an old remove of another element invalidated the list")
+	}
+	if staysCached(0, 50, true) {
+		t.Error("the list stayed cached after a remove that is older than the add of its element")
 	}
 }

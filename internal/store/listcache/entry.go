@@ -2,6 +2,7 @@ package listcache
 
 import (
 	"math"
+	"math/bits"
 	"time"
 	"unsafe"
 
@@ -26,13 +27,13 @@ type entry struct {
 	isUsed    bool // It has been read since the arena last moved it.
 }
 
-// list describes one cached set. Its keys have no stamps: lastAdd and lastRemove bound the
+// list describes one cached set. Its keys have no stamps: adds and removes bound the
 // timestamps of every write that is not among the entry's changes, which decides almost every new write.
 type list struct {
-	validity            crdt.Interval
-	lastAdd, lastRemove hlc.Timestamp
-	keyBytes            uint32
-	field               schema.FieldID
+	validity      crdt.Interval
+	adds, removes timestampBound
+	keyBytes      uint32
+	field         schema.FieldID
 }
 
 type change struct {
@@ -101,11 +102,11 @@ func (l *list) isInvalidated() bool { return l.validity.End == math.MinInt64 }
 // admitWrite invalidates the list and returns false if only the stored set can tell whether the write
 // wins, or if an element has expired: the next read would reload the list, and until then it would only grow.
 func (l *list) admitWrite(write *Write) bool {
-	lastOpposite := l.lastAdd
+	opposite := &l.adds
 	if !write.removed {
-		lastOpposite, l.validity.End = l.lastRemove, min(l.validity.End, write.expiry)
+		opposite, l.validity.End = &l.removes, min(l.validity.End, write.expiry)
 	}
-	if write.stamp.Timestamp <= lastOpposite || write.stamp.Timestamp.UnixMilli() >= l.validity.End {
+	if write.stamp.Timestamp <= opposite.getLimit(write.key) || write.stamp.Timestamp.UnixMilli() >= l.validity.End {
 		l.validity.End = math.MinInt64
 	}
 	return !l.isInvalidated()
@@ -114,8 +115,33 @@ func (l *list) admitWrite(write *Write) bool {
 // absorbStamp raises the list's bounds for a change whose own stamp is being dropped.
 func (l *list) absorbStamp(dropped *change) {
 	if dropped.removed {
-		l.lastRemove = max(l.lastRemove, dropped.stamp.Timestamp)
+		l.removes.addWrite(dropped.key, dropped.stamp.Timestamp)
 	} else {
-		l.lastAdd = max(l.lastAdd, dropped.stamp.Timestamp)
+		l.adds.addWrite(dropped.key, dropped.stamp.Timestamp)
+	}
+}
+
+// timestampBound bounds the timestamps of the writes of each key. Only the keys written last have the
+// highest limit, so the older writes that a split has held back are decided too.
+type timestampBound struct {
+	older, recent hlc.Timestamp // The limits of the keys that are not in recentKeys, and of those that are.
+	recentKeys    uint64        // A Bloom filter with two bits a key, at most half full.
+}
+
+func computeFilterBits(key uint64) uint64 { return 1<<(key>>58) | 1<<(key>>52%64) }
+
+func (b *timestampBound) getLimit(key uint64) hlc.Timestamp {
+	if computeFilterBits(key)&^b.recentKeys == 0 {
+		return b.recent
+	}
+	return b.older
+}
+
+func (b *timestampBound) addWrite(key uint64, timestamp hlc.Timestamp) {
+	if timestamp <= b.older {
+		return
+	}
+	if b.recent, b.recentKeys = max(b.recent, timestamp), b.recentKeys|computeFilterBits(key); bits.OnesCount64(b.recentKeys) > 32 {
+		b.older, b.recentKeys = b.recent, 0
 	}
 }
