@@ -71,10 +71,10 @@ func containsWord(values []schema.Value, word string) bool {
 }
 
 func (m *model) isCandidate(plan *query.Plan, scope *query.Scope, id string, values []schema.Value) bool {
-	fingerprint := m.computeKey([]byte(id))
+	idKey := m.computeKey([]byte(id))
 	return scope.Shards.Contains(shard.ForEntity([]byte(id), m.shardCount)) &&
-		!plan.ExcludedIDs.Contains(fingerprint) &&
-		!slices.ContainsFunc(plan.ExcludedLists, func(list int) bool { return scope.ViewerList(list).Contains(fingerprint) }) &&
+		!plan.ExcludedIDs.Contains(idKey) &&
+		!slices.ContainsFunc(plan.ExcludedLists, func(list int) bool { return scope.ViewerList(list).Contains(idKey) }) &&
 		(!plan.HasIDs || slices.ContainsFunc(plan.IDs, func(listed []byte) bool { return string(listed) == id })) &&
 		!slices.ContainsFunc(plan.Filters, func(filter query.Condition) bool { return !m.matchesCondition(&filter, scope, values) }) &&
 		!slices.ContainsFunc(strings.Fields(string(plan.Text)), func(word string) bool { return !containsWord(values, word) })

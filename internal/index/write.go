@@ -135,7 +135,7 @@ func (x *Index) RemoveShard(removed shard.ID) {
 	layout := x.store.Layout()
 	layout.ResizeRow(&row)
 	isInShard := func(slot entity.Slot) bool {
-		return layout.ReadRow(slot, &row) && shard.ForFingerprint(row.Fingerprint, x.store.ShardCount) == removed
+		return layout.ReadRow(slot, &row) && shard.ForFingerprint(row.IDKey, x.store.ShardCount) == removed
 	}
 	for slot := range x.store.SlotCount() {
 		if !isInShard(slot) {

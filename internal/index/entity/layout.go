@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -16,10 +17,10 @@ import (
 // A row starts with two header words. The state word holds the record's Reference below a version
 // that rises with every change. The version is odd while a writer changes more than one word.
 const (
-	stateColumn       = 0
-	fingerprintColumn = 1
-	headerWords       = 2
-	versionUnit       = 1 << referenceBits
+	stateColumn = 0
+	idKeyColumn = 1
+	headerWords = 2
+	versionUnit = 1 << referenceBits
 )
 
 // Field tells where the value of a field is stored.
@@ -134,9 +135,9 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 
 // Row is a consistent copy of an entity's mutable state.
 type Row struct {
-	Fingerprint uint64
-	Record      Reference
-	Words       []uint64
+	IDKey  uint64
+	Record Reference
+	Words  []uint64
 }
 
 // ResizeRow gives row.Words the length that this layout needs.
@@ -146,8 +147,7 @@ func (l *Layout) ResizeRow(row *Row) {
 
 // PrefetchRow loads the cache lines of a row.
 func (l *Layout) PrefetchRow(slot Slot) {
-	offheap.Prefetch(l.rows.Word(slot, 0))
-	offheap.Prefetch(l.rows.Word(slot, l.rows.Width()-1))
+	prefetch.Slice(l.rows.Row(slot))
 }
 
 // LoadReference returns the current record of slot, or 0 if the slot is free.
@@ -155,9 +155,9 @@ func (l *Layout) LoadReference(slot Slot) Reference {
 	return Reference(atomic.LoadUint64(l.rows.Word(slot, stateColumn)) % versionUnit)
 }
 
-// LoadFingerprint returns the fingerprint of the id in slot.
-func (l *Layout) LoadFingerprint(slot Slot) uint64 {
-	return atomic.LoadUint64(l.rows.Word(slot, fingerprintColumn))
+// LoadIDKey returns the key of the id in slot.
+func (l *Layout) LoadIDKey(slot Slot) uint64 {
+	return atomic.LoadUint64(l.rows.Word(slot, idKeyColumn))
 }
 
 // LoadCounter returns the value of a counter field in slot.
@@ -171,7 +171,7 @@ func (l *Layout) ReadRow(slot Slot, row *Row) bool {
 	source := l.rows.Row(slot)
 	for attempt := 1; ; attempt++ {
 		state := atomic.LoadUint64(&source[stateColumn])
-		row.Fingerprint = atomic.LoadUint64(&source[fingerprintColumn])
+		row.IDKey = atomic.LoadUint64(&source[idKeyColumn])
 		remaining := loadWords(row.Words, source[headerWords:])
 		for _, table := range l.addedColumns {
 			remaining = loadWords(remaining, table.Row(slot))
@@ -207,7 +207,7 @@ func (l *Layout) findWord(slot Slot, position int) *uint64 {
 func (l *Layout) writeRow(slot Slot, row *Row) {
 	state := l.rows.Word(slot, stateColumn)
 	version := atomic.AddUint64(state, versionUnit) &^ (versionUnit - 1)
-	atomic.StoreUint64(l.rows.Word(slot, fingerprintColumn), row.Fingerprint)
+	atomic.StoreUint64(l.rows.Word(slot, idKeyColumn), row.IDKey)
 	for position, word := range row.Words {
 		if address := l.findWord(slot, position); *address != word {
 			atomic.StoreUint64(address, word)
@@ -233,7 +233,7 @@ func (l *Layout) WriteCounters(slot Slot, previous *Row, words []uint64) {
 		atomic.StoreUint64(l.findWord(slot, changedPosition), words[changedPosition])
 		atomic.AddUint64(l.rows.Word(slot, stateColumn), 2*versionUnit)
 	} else if changedCount > 1 {
-		l.writeRow(slot, &Row{Fingerprint: previous.Fingerprint, Record: previous.Record, Words: words})
+		l.writeRow(slot, &Row{IDKey: previous.IDKey, Record: previous.Record, Words: words})
 	}
 }
 

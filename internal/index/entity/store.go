@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 )
@@ -122,13 +123,10 @@ func (s *Store) Record(reference Reference) Record { return s.arena.resolve(refe
 // TypicalRecordBytes is the prefix to prefetch of a record that is read whole.
 const TypicalRecordBytes = 192
 
-// PrefetchRecord loads the cache lines of up to byteCount bytes, a multiple of 8, of a record.
+// PrefetchRecord loads the cache lines of up to byteCount bytes of a record.
 func (s *Store) PrefetchRecord(reference Reference, byteCount int) {
 	record := s.Record(reference)
-	last := min(len(record), byteCount) - unitBytes
-	offheap.Prefetch(&record[0])
-	offheap.Prefetch(&record[last/2])
-	offheap.Prefetch(&record[last])
+	prefetch.Slice(record[:min(len(record), byteCount)])
 }
 
 // WaitForWriters returns once every lock that is held at the time of the call has been released.
@@ -167,9 +165,9 @@ func (s *Store) appendNewSlots(slots []Slot) []Slot {
 
 // Handle is exclusive write access to one id.
 type Handle struct {
-	Exists      bool
-	Slot        Slot // Valid if Exists is set.
-	Fingerprint uint64
+	Exists bool
+	Slot   Slot // Valid if Exists is set.
+	IDKey  uint64
 
 	hash   uint32
 	store  *Store
@@ -179,15 +177,15 @@ type Handle struct {
 
 // Lock locks id and finds its slot.
 //
-// Ids are equal if their fingerprints and 38 bits of a randomly seeded hash are equal. That makes an
+// Ids are equal if their keys and 38 bits of a randomly seeded hash are equal. That makes an
 // accidental collision negligible, and saves the cache miss of reading the record.
 func (s *Store) Lock(id []byte) Handle {
-	handle := Handle{Fingerprint: s.ComputeKey(id), store: s}
+	handle := Handle{IDKey: s.ComputeKey(id), store: s}
 	stripeIndex, hash := s.hashID(id)
 	handle.hash, handle.stripe, handle.ids = hash, &s.stripes[stripeIndex], &s.ids[stripeIndex]
 	handle.stripe.mutex.Lock()
 	for slot := range handle.ids.findSlots(hash) {
-		if *s.Layout().rows.Word(slot, fingerprintColumn) == handle.Fingerprint {
+		if *s.Layout().rows.Word(slot, idKeyColumn) == handle.IDKey {
 			handle.Exists, handle.Slot = true, slot
 			break
 		}
@@ -215,15 +213,15 @@ func (s *Store) PrefetchIDs(slots []Slot, ids [][]byte) []Slot {
 		stripeIndexes[index], hashes[index] = s.hashID(id)
 	}
 	for index := range ids {
-		offheap.Prefetch(&s.stripes[stripeIndexes[index]].entityCount)
+		prefetch.Line(&s.stripes[stripeIndexes[index]].entityCount)
 		if entry := s.ids[stripeIndexes[index]].findEntry(hashes[index]); entry != nil {
 			pages[index] = entry.page.Load()
 		}
 	}
 	for index, page := range pages[:len(ids)] {
 		if page != nil {
-			offheap.Prefetch(&page[hashes[index]%pageEntries])
-			offheap.Prefetch(&page[(hashes[index]+7)%pageEntries])
+			prefetch.Line(&page[hashes[index]%pageEntries])
+			prefetch.Line(&page[(hashes[index]+7)%pageEntries])
 		}
 	}
 	for index := range ids {
@@ -263,7 +261,7 @@ func (h *Handle) Replace(layout *Layout, words []uint64, record Record) {
 	for _, counter := range layout.counters {
 		counter.recordCounter(h.Slot, words[counter.Position])
 	}
-	h.replaceRow(layout, &Row{Fingerprint: h.Fingerprint, Record: reference, Words: words})
+	h.replaceRow(layout, &Row{IDKey: h.IDKey, Record: reference, Words: words})
 }
 
 // Remove deletes an entity that exists.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -47,23 +46,6 @@ func Unmap(mapping []byte) {
 	if err := unix.Munmap(mapping); err != nil {
 		panic(fmt.Sprintf("unmap %d bytes of memory: %v", len(mapping), err))
 	}
-}
-
-// Prefetch loads the cache line of a 4-byte aligned address. Nothing depends on the loaded value,
-// so the processor overlaps the cache misses of consecutive calls. The compiler keeps atomic loads.
-func Prefetch[T any](address *T) { atomic.LoadUint32((*uint32)(unsafe.Pointer(address))) }
-
-// PrefetchSlice loads the cache lines of items, which no goroutine may be writing.
-// Its result only keeps the compiler from removing the loads.
-//
-//go:noinline
-func PrefetchSlice[T any](items []T) (sum byte) {
-	var item T
-	data := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(items))), len(items)*int(unsafe.Sizeof(item)))
-	for offset := 0; offset < len(data); offset += 64 {
-		sum += data[offset]
-	}
-	return sum
 }
 
 // minMappedBytes is the size from which a Buffer is worth two system calls.

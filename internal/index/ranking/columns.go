@@ -23,8 +23,8 @@ func HashTerm(key uint64) uint16 { return uint16(key>>56)<<8 | max(uint16(key>>4
 // Columns is a forward index of a segment. When a query's sources match many of the top entities,
 // reading those in rank order is much cheaper than opening a posting list for every term.
 type Columns struct {
-	Fingerprints offheap.Buffer[uint64] // By rank.
-	Terms        []TermColumn           // By FieldID. Width is 0 for a field without terms.
+	IDKeys offheap.Buffer[uint64] // By rank.
+	Terms  []TermColumn           // By FieldID. Width is 0 for a field without terms.
 }
 
 // TermColumn holds Width hashes for each rank, padded with zeros.
@@ -35,7 +35,7 @@ type TermColumn struct {
 
 // newColumns returns empty columns that are as wide as the values of the first entries.
 func (r *Ranking) newColumns(entries []buildEntry) Columns {
-	columns := Columns{Fingerprints: offheap.NewBuffer[uint64](len(entries)), Terms: make([]TermColumn, len(r.store.Layout().Fields))}
+	columns := Columns{IDKeys: offheap.NewBuffer[uint64](len(entries)), Terms: make([]TermColumn, len(r.store.Layout().Fields))}
 	var row entity.Row
 	var keys []uint64
 	r.forEachBatch(entries[:min(len(entries), widthSampleCount)], &row, func(layout *entity.Layout, _ int, batch []buildEntry) {
@@ -58,7 +58,7 @@ func (r *Ranking) newColumns(entries []buildEntry) Columns {
 }
 
 func (c *Columns) setRank(rank int, layout *entity.Layout, row *entity.Row, record entity.Record) {
-	c.Fingerprints.Items[rank] = row.Fingerprint
+	c.IDKeys.Items[rank] = row.IDKey
 	var buffer [maxColumnWidth]uint64
 	for id := range c.Terms {
 		column, field := &c.Terms[id], &layout.Fields[id]
@@ -78,7 +78,7 @@ func (c *Columns) setRank(rank int, layout *entity.Layout, row *entity.Row, reco
 }
 
 func (c *Columns) free() {
-	c.Fingerprints.Free()
+	c.IDKeys.Free()
 	for id := range c.Terms {
 		c.Terms[id].Hashes.Free()
 	}

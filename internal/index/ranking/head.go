@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/segment"
+	"github.com/feeddb/feeddb/internal/prefetch"
 )
 
 // Head is a copy of the best entries of a view that pass a frequently used filter, from all segments.
@@ -47,9 +47,9 @@ func (r *Ranking) FillHead(head *Head, view *View, entries []HeadEntry, fields [
 	head.Entries = entries
 	// Whatever makes one of the remaining entries outdated goes to the view's open memtable or a later one.
 	head.Segment.Segment, head.Generation = segment.NewEmpty(len(entries)), view.Generation()-1
-	head.slots.Items, head.Fingerprints.Items = make([]uint32, len(entries)), make([]uint64, len(entries))
+	head.slots.Items, head.IDKeys.Items = make([]uint32, len(entries)), make([]uint64, len(entries))
 	for rank, entry := range entries {
-		head.slots.Items[rank], head.Fingerprints.Items[rank] = entry.slot, entry.Source.Fingerprints.Items[entry.Rank]
+		head.slots.Items[rank], head.IDKeys.Items[rank] = entry.slot, entry.Source.IDKeys.Items[entry.Rank]
 	}
 	head.bounds = make([]float64, 0, findStep(uint32(len(entries)))+1)
 	for rank := 0; rank < len(entries); rank = findStepStart(len(head.bounds)) {
@@ -81,12 +81,12 @@ func copyColumn(entries []HeadEntry, field *entity.Field) TermColumn {
 // Prefetch loads the first rankCount entries.
 func (h *Head) Prefetch(rankCount int) {
 	rankCount = min(rankCount, h.Len())
-	offheap.PrefetchSlice(h.bounds[:findStep(uint32(rankCount))])
+	prefetch.Slice(h.bounds[:findStep(uint32(rankCount))])
 	for id := range h.Terms {
-		offheap.PrefetchSlice(h.Terms[id].Hashes.Items[:rankCount*h.Terms[id].Width])
+		prefetch.Slice(h.Terms[id].Hashes.Items[:rankCount*h.Terms[id].Width])
 	}
-	offheap.PrefetchSlice(h.Fingerprints.Items[:rankCount])
-	offheap.PrefetchSlice(h.slots.Items[:rankCount])
+	prefetch.Slice(h.IDKeys.Items[:rankCount])
+	prefetch.Slice(h.slots.Items[:rankCount])
 }
 
 const (

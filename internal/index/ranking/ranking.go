@@ -15,6 +15,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/text"
 )
@@ -99,7 +100,7 @@ func (r *Ranking) loadPlacement(slot entity.Slot) placement {
 }
 
 // PrefetchPlacement loads the cache line that LoadGeneration and Update read.
-func (r *Ranking) PrefetchPlacement(slot entity.Slot) { offheap.Prefetch(r.placements.Word(slot, 0)) }
+func (r *Ranking) PrefetchPlacement(slot entity.Slot) { prefetch.Line(r.placements.Word(slot, 0)) }
 
 // LoadGeneration returns the generation of the current entry of slot. A replacement raises it before
 // it changes the row, so a row that was read earlier has the terms of any entry that is still current.

@@ -4,9 +4,9 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
+	"github.com/feeddb/feeddb/internal/prefetch"
 )
 
 // A cursor reads a chunk of postings, or of bitmap words, at a time. Most cursors are abandoned
@@ -103,7 +103,7 @@ func (c *cursor) readPostings(scratch *chunkScratch) []uint32 {
 	if c.postings, c.nextRank = c.postings[len(chunk):], c.plan.rankCount; len(c.postings) > 0 {
 		c.nextRank = c.postings[0] & segment.RankMask
 	}
-	offheap.PrefetchSlice(chunk)
+	prefetch.Slice(chunk)
 	return filterBySignature(scratch.ranks[:], chunk, c.plan.signature)
 }
 

@@ -84,7 +84,7 @@ func (s *searcher) evaluateRows() {
 }
 
 func (s *searcher) passesChecks(row *scoredRow, record entity.Record) bool {
-	if row.pending&checkID != 0 && (s.isExcluded(row.Fingerprint) || s.top.containsID(row.Fingerprint, record.ID())) {
+	if row.pending&checkID != 0 && (s.isExcluded(row.IDKey) || s.top.containsID(row.IDKey, record.ID())) {
 		return false
 	}
 	if row.pending&checkFilters != 0 {

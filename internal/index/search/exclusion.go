@@ -23,28 +23,28 @@ func (s *searcher) addExclusion(keys query.KeyList) {
 	}
 }
 
-func (s *searcher) isInScope(fingerprint uint64) bool {
-	return s.scope.Shards.Contains(shard.ForFingerprint(fingerprint, s.store.ShardCount))
+func (s *searcher) isInScope(idKey uint64) bool {
+	return s.scope.Shards.Contains(shard.ForFingerprint(idKey, s.store.ShardCount))
 }
 
-func (s *searcher) isExcluded(fingerprint uint64) bool {
-	return !s.isInScope(fingerprint) || slices.ContainsFunc(s.exclusions.allocated(), func(list *exclusionList) bool { return list.keys.Contains(fingerprint) })
+func (s *searcher) isExcluded(idKey uint64) bool {
+	return !s.isInScope(idKey) || slices.ContainsFunc(s.exclusions.allocated(), func(list *exclusionList) bool { return list.keys.Contains(idKey) })
 }
 
 // appendIncluded appends those of at most 64 candidates that are in the scope's shards and not excluded.
 func (s *searcher) appendIncluded(included, candidates []candidate) []candidate {
 	var buffer [64]uint64
-	fingerprints := buffer[:len(candidates)]
-	s.loadFingerprints(fingerprints, candidates)
+	idKeys := buffer[:len(candidates)]
+	s.loadIDKeys(idKeys, candidates)
 	count := 0
-	for index, fingerprint := range fingerprints {
-		if candidates[count], fingerprints[count] = candidates[index], fingerprint; s.isInScope(fingerprint) {
+	for index, idKey := range idKeys {
+		if candidates[count], idKeys[count] = candidates[index], idKey; s.isInScope(idKey) {
 			count++
 		}
 	}
 	mask := uint64(1)<<count - 1
 	for _, list := range s.exclusions.allocated() {
-		mask &^= list.findKeys(fingerprints[:count])
+		mask &^= list.findKeys(idKeys[:count])
 	}
 	for ; mask != 0; mask &= mask - 1 {
 		included = append(included, candidates[bits.TrailingZeros64(mask)])
@@ -52,24 +52,24 @@ func (s *searcher) appendIncluded(included, candidates []candidate) []candidate 
 	return included
 }
 
-// loadFingerprints reads the segment's column if it has one, and otherwise the row. If the slot has
+// loadIDKeys reads the segment's column if it has one, and otherwise the row. If the slot has
 // another entity by now, the candidate's entry is outdated and evaluateCandidates checks it again.
-func (s *searcher) loadFingerprints(fingerprints []uint64, candidates []candidate) {
+func (s *searcher) loadIDKeys(idKeys []uint64, candidates []candidate) {
 	inRows := uint64(0)
 	for index, candidate := range candidates {
-		if segment := s.getCursor(candidate).segment; segment.Fingerprints.Items != nil {
-			fingerprints[index] = segment.Fingerprints.Items[candidate.rank]
+		if segment := s.getCursor(candidate).segment; segment.IDKeys.Items != nil {
+			idKeys[index] = segment.IDKeys.Items[candidate.rank]
 		} else {
-			fingerprints[index], inRows = uint64(segment.Slot(candidate.rank)), inRows|1<<index
+			idKeys[index], inRows = uint64(segment.Slot(candidate.rank)), inRows|1<<index
 		}
 	}
 	for ; inRows != 0; inRows &= inRows - 1 {
 		index := bits.TrailingZeros64(inRows)
-		fingerprints[index] = s.layout.LoadFingerprint(uint32(fingerprints[index]))
+		idKeys[index] = s.layout.LoadIDKey(uint32(idKeys[index]))
 	}
 }
 
-// exclusionList is a non-empty list of fingerprints.
+// exclusionList is a non-empty list of id keys.
 type exclusionList struct {
 	keys query.KeyList
 	// starts maps the top bits of a key to the index of the first key with those bits, if there is one.
@@ -90,12 +90,12 @@ func (e *exclusionList) buildStarts() {
 	e.starts = starts
 }
 
-// findKeys returns a mask of those of at most 64 fingerprints that the list contains.
-func (e *exclusionList) findKeys(fingerprints []uint64) (mask uint64) {
+// findKeys returns a mask of those of at most 64 id keys that the list contains.
+func (e *exclusionList) findKeys(idKeys []uint64) (mask uint64) {
 	keys := e.keys
-	if e.lookupCount += len(fingerprints); 32*e.lookupCount < keys.Len() || keys.Len() == 1 {
-		for index, fingerprint := range fingerprints {
-			mask |= uint64(toInt(keys.Contains(fingerprint))) << (index & 63)
+	if e.lookupCount += len(idKeys); 32*e.lookupCount < keys.Len() || keys.Len() == 1 {
+		for index, idKey := range idKeys {
+			mask |= uint64(toInt(keys.Contains(idKey))) << (index & 63)
 		}
 		return mask
 	}
@@ -103,12 +103,12 @@ func (e *exclusionList) findKeys(fingerprints []uint64) (mask uint64) {
 		e.buildStarts()
 	}
 	starts, shift := e.starts, uint(bits.LeadingZeros64(uint64(len(e.starts)))+1)%64
-	for index, fingerprint := range fingerprints {
-		start := int(starts[fingerprint>>shift])
+	for index, idKey := range idKeys {
+		start := int(starts[idKey>>shift])
 		first, second := keys.At(start), keys.At(start+1)
-		isListed := min(first^fingerprint, second^fingerprint) == 0
-		if fingerprint-second-1 < fingerprint&(1<<shift-1) { // second is lower and has the same top bits.
-			isListed = keys.Contains(fingerprint)
+		isListed := min(first^idKey, second^idKey) == 0
+		if idKey-second-1 < idKey&(1<<shift-1) { // second is lower and has the same top bits.
+			isListed = keys.Contains(idKey)
 		}
 		mask |= uint64(toInt(isListed)) << (index & 63)
 	}

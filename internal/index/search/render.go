@@ -12,7 +12,7 @@ func (s *searcher) renderHits(hits *query.Hits) {
 		row := s.top.getRow(index)
 		record := s.store.Record(row.Record)
 		buffer = jsonformat.AppendString(append(buffer[:0], `{"id":`...), record.ID())
-		buffer = jsonformat.AppendInt(append(buffer, `,"shard":`...), int64(shard.ForFingerprint(row.Fingerprint, s.store.ShardCount)))
+		buffer = jsonformat.AppendInt(append(buffer, `,"shard":`...), int64(shard.ForFingerprint(row.IDKey, s.store.ShardCount)))
 		buffer = jsonformat.AppendNumber(append(buffer, `,"score":`...), hit.score)
 		buffer = append(s.layout.AppendFieldsJSON(append(buffer, `,"fields":`...), s.plan.Fields, row.Words, record), '}')
 		hits.Append(query.Hit{Score: hit.score, ID: record.ID(), JSON: buffer})

@@ -16,7 +16,7 @@ type topHits struct {
 	// threshold is the lowest score that can still enter.
 	threshold float64
 	hits      []hit
-	// rows holds for each hit its fingerprint, its record's reference and wordCount words.
+	// rows holds for each hit its id key, its record's reference and wordCount words.
 	rows      []uint64
 	wordCount int
 }
@@ -34,7 +34,7 @@ func (t *topHits) isFull() bool { return len(t.hits) == t.limit }
 
 func (t *topHits) getRow(index int) entity.Row {
 	stored := t.rows[t.hits[index].rowOffset:]
-	return entity.Row{Fingerprint: stored[0], Record: entity.Reference(stored[1]), Words: stored[2 : 2+t.wordCount]}
+	return entity.Row{IDKey: stored[0], Record: entity.Reference(stored[1]), Words: stored[2 : 2+t.wordCount]}
 }
 
 // compareID compares the id of the hit at index with the id in a record.
@@ -42,9 +42,9 @@ func (t *topHits) compareID(index int, record entity.Reference) int {
 	return bytes.Compare(t.store.Record(t.getRow(index).Record).ID(), t.store.Record(record).ID())
 }
 
-func (t *topHits) containsID(fingerprint uint64, id []byte) bool {
+func (t *topHits) containsID(idKey uint64, id []byte) bool {
 	for index, hit := range t.hits {
-		if t.rows[hit.rowOffset] == fingerprint && bytes.Equal(t.store.Record(t.getRow(index).Record).ID(), id) {
+		if t.rows[hit.rowOffset] == idKey && bytes.Equal(t.store.Record(t.getRow(index).Record).ID(), id) {
 			return true
 		}
 	}
@@ -72,7 +72,7 @@ func (t *topHits) insert(score float64, row *entity.Row) {
 	offset := t.hits[last].rowOffset
 	copy(t.hits[position+1:], t.hits[position:])
 	t.hits[position] = hit{score, offset}
-	t.rows[offset], t.rows[offset+1] = row.Fingerprint, uint64(row.Record)
+	t.rows[offset], t.rows[offset+1] = row.IDKey, uint64(row.Record)
 	copy(t.rows[offset+2:], row.Words)
 	if t.isFull() {
 		t.threshold = t.hits[last].score

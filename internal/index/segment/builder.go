@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/prefetch"
 )
 
 // keysPerBatch is the number of term keys whose cache misses are overlapped.
@@ -80,7 +81,7 @@ func (b *Builder) countPendingKeys() {
 		}
 		terms, shift := b.terms.Items, b.shift%64
 		for _, key := range keys {
-			offheap.Prefetch(&terms[key>>shift])
+			prefetch.Line(&terms[key>>shift])
 		}
 		b.occurrences.Reserve(len(keys))
 		occurrences := b.occurrences.Items

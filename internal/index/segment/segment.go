@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/prefetch"
 )
 
 // denseRatio selects the representation: a list with at least one in denseRatio of all ranks is a bitmap.
@@ -61,10 +62,10 @@ func (s *Segment) findHome(key uint64) uint64 {
 func (s *Segment) isDense(count uint32) bool { return int(count)*denseRatio >= s.length }
 
 // PrefetchTerm loads the cache line at which FindTerm starts.
-func (s *Segment) PrefetchTerm(key uint64) { offheap.Prefetch(&s.dictionary.Items[s.findHome(key)]) }
+func (s *Segment) PrefetchTerm(key uint64) { prefetch.Line(&s.dictionary.Items[s.findHome(key)]) }
 
 // PrefetchList loads the first cache line of a term's list.
-func (s *Segment) PrefetchList(term *Term) { offheap.Prefetch(&s.postings.Items[term.offset]) }
+func (s *Segment) PrefetchList(term *Term) { prefetch.Line(&s.postings.Items[term.offset]) }
 
 // FindTerm returns the dictionary entry of a nonzero key, or nil.
 func (s *Segment) FindTerm(key uint64) *Term {
