@@ -86,6 +86,7 @@ func (x *Index) BeginLoad() {
 	defer x.mutex.Unlock()
 	x.isLoading = true
 	x.removeProfiles(func(*indexedProfile) bool { return true })
+	x.store.ReuseInlineColumn()
 }
 
 // FinishLoad ranks all entities, on all processors, and returns when every profile is indexed.

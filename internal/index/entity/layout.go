@@ -14,13 +14,15 @@ import (
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
-// A row starts with two header words. The state word holds the record's Reference below a version
+// A row starts with three header words. The state word holds the record's Reference below a version
 // that rises with every change. The version is odd while a writer changes more than one word.
+// The inline word belongs to a Column, and the version does not cover it.
 const (
-	stateColumn = 0
-	idKeyColumn = 1
-	headerWords = 2
-	versionUnit = 1 << referenceBits
+	stateColumn  = 0
+	idKeyColumn  = 1
+	inlineColumn = 2
+	headerWords  = 3
+	versionUnit  = 1 << referenceBits
 )
 
 // Field tells where the value of a field is stored.

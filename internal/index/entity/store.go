@@ -40,6 +40,8 @@ type Store struct {
 	tablesMutex sync.Mutex
 	tables      []*offheap.Table // Guarded by tablesMutex. Invariant: each has at least slotCount rows.
 	slotCount   atomic.Uint32    // Changed under tablesMutex.
+
+	hasInlineColumn atomic.Bool
 }
 
 type stripe struct {
@@ -54,7 +56,7 @@ func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory strin
 	store := &Store{Hasher: hasher, seed: maphash.MakeSeed()}
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
 	layout := Layout{hasher: &store.Hasher}.extend(fields)
-	layout.rows = store.AddTable(headerWords + layout.WordCount)
+	layout.rows = store.addTable(headerWords + layout.WordCount)
 	store.publishLayout(layout)
 	return store
 }
@@ -67,7 +69,7 @@ func (s *Store) SetFields(fields []schema.Field) {
 	current := s.Layout()
 	next := current.extend(fields)
 	if addedWords := next.WordCount - current.WordCount; addedWords > 0 {
-		next.addedColumns = append(slices.Clone(current.addedColumns), s.AddTable(addedWords))
+		next.addedColumns = append(slices.Clone(current.addedColumns), s.addTable(addedWords))
 	}
 	s.publishLayout(next)
 }
@@ -77,7 +79,7 @@ func (s *Store) publishLayout(layout *Layout) {
 	for index := range layout.Fields {
 		if field := &layout.Fields[index]; field.Type == schema.TypeCounter {
 			if field.zones == nil {
-				field.zoneMap = zoneMap{zones: s.AddTable(1), groups: s.AddTable(1)}
+				field.zoneMap = zoneMap{zones: s.addTable(1), groups: s.addTable(1)}
 				if s.Layout() != nil {
 					field.unrecorded = NewMagnitudes(0, 0)
 				}
@@ -86,24 +88,6 @@ func (s *Store) publishLayout(layout *Layout) {
 		}
 	}
 	s.layout.Store(layout)
-}
-
-// AddTable returns a table that has a row for every present and future slot.
-func (s *Store) AddTable(width int) *offheap.Table {
-	s.tablesMutex.Lock()
-	defer s.tablesMutex.Unlock()
-	table := offheap.NewTable(width)
-	table.Grow(int(s.SlotCount()))
-	s.tables = append(s.tables, table)
-	return table
-}
-
-// RemoveTable frees a result of AddTable once the current readers have exited.
-func (s *Store) RemoveTable(table *offheap.Table) {
-	s.tablesMutex.Lock()
-	defer s.tablesMutex.Unlock()
-	s.tables = slices.DeleteFunc(s.tables, func(other *offheap.Table) bool { return other == table })
-	s.Epochs.Defer(table.Free)
 }
 
 // SlotCount returns a number that exceeds every slot in use.

@@ -14,13 +14,19 @@ const (
 // Table is a growing array of rows of 64-bit words. Rows never move, and start as zeros.
 // Grow and Free need external synchronization; Row may run concurrently with Grow.
 type Table struct {
-	width    int
-	mappings [][]byte
-	chunks   [MaxRows >> chunkBits]unsafe.Pointer
+	width, stride int
+	mappings      [][]byte
+	chunks        [MaxRows >> chunkBits]unsafe.Pointer
 }
 
 // NewTable returns an empty table whose rows have width words.
-func NewTable(width int) *Table { return &Table{width: width} }
+func NewTable(width int) *Table {
+	const cacheLineWords = 8
+	if (width+1)%cacheLineWords == 0 { // One word of padding aligns the rows with cache lines.
+		return &Table{width: width, stride: width + 1}
+	}
+	return &Table{width: width, stride: width}
+}
 
 // Grow makes the rows below rowCount accessible.
 func (t *Table) Grow(rowCount int) {
@@ -32,14 +38,14 @@ func (t *Table) Grow(rowCount int) {
 		if index == 1 {
 			AdviseHugePages(t.mappings[0])
 		}
-		mapping := Map(8*t.width<<chunkBits, index > 0)
+		mapping := Map(8*t.stride<<chunkBits, index > 0)
 		t.mappings, t.chunks[index] = append(t.mappings, mapping), unsafe.Pointer(&mapping[0])
 	}
 }
 
 // Word returns the address of one word of the row at index.
 func (t *Table) Word(index uint32, column int) *uint64 {
-	offset := int(index&(1<<chunkBits-1))*t.width + column
+	offset := int(index&(1<<chunkBits-1))*t.stride + column
 	return (*uint64)(unsafe.Add(t.chunks[index%MaxRows>>chunkBits], 8*offset))
 }
 

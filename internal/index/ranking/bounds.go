@@ -60,7 +60,7 @@ func (r *Ranking) exchangeSumLimit(output *Segment, slot entity.Slot, limitBits 
 	current := r.loadPlacement(slot)
 	next := current&^(1<<sumLimitBits-1) | placement(limitBits)
 	return current.generation() <= output.Generation && next != current && (next > current) == isRaise &&
-		atomic.CompareAndSwapUint64(r.placements.Word(slot, 0), uint64(current), uint64(next))
+		atomic.CompareAndSwapUint64(r.placements.Word(slot), uint64(current), uint64(next))
 }
 
 // lowerSumLimits stores the limits that fall. A writer stores its counters and then loads the limit;
@@ -82,7 +82,7 @@ func (r *Ranking) lowerSumLimits(part *buildPart) (needsFlush bool) {
 }
 
 func (r *Ranking) raiseSumLimits(part *buildPart) {
-	r.forEachBatch(part.entries, nil, func(_ *entity.Layout, start int, batch []buildEntry) {
+	r.forEachBatch(part.entries, new(entity.Row), func(_ *entity.Layout, start int, batch []buildEntry) {
 		for index := range batch {
 			r.exchangeSumLimit(part.output, batch[index].slot(), part.sumLimits.Items[start+index], true)
 		}

@@ -73,19 +73,16 @@ type buildPart struct {
 }
 
 // forEachBatch calls visit within an epoch for consecutive batches of entries, after prefetching their
-// placements and, unless row is nil, their rows. It stops early once the ranking is closed.
+// rows and resizing row. It stops early once the ranking is closed.
 func (r *Ranking) forEachBatch(entries []buildEntry, row *entity.Row, visit func(layout *entity.Layout, start int, batch []buildEntry)) {
 	layout := r.store.Layout()
-	if row != nil {
-		layout.ResizeRow(row)
-	}
+	layout.ResizeRow(row)
 	var pacer segment.Pacer
 	for start := 0; start < len(entries) && !r.isClosed.Load(); start += batchLength {
 		batch := entries[start:min(start+batchLength, len(entries))]
 		for index := range batch {
-			if r.PrefetchPlacement(batch[index].slot()); row != nil {
-				layout.PrefetchRow(batch[index].slot())
-			}
+			layout.PrefetchRow(batch[index].slot())
+			r.PrefetchPlacement(batch[index].slot())
 		}
 		epoch := r.store.Epochs.Enter()
 		visit(layout, start, batch)

@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/offheap"
-	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/text"
 )
@@ -48,7 +46,7 @@ func (p placement) sumLimit() float64 {
 type Ranking struct {
 	Scorer
 	store              *entity.Store
-	placements         *offheap.Table
+	placements         entity.Column
 	largestIncrement   float64
 	maxSegmentWeight   int
 	view               atomic.Pointer[View]
@@ -70,7 +68,7 @@ type Ranking struct {
 // New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds
 // the entities that already exist.
 func New(store *entity.Store, profile schema.RankProfile, maxSegmentWeight int) *Ranking {
-	ranking := &Ranking{Scorer: Scorer{Profile: &profile, Fields: store.Layout().Fields}, store: store, placements: store.AddTable(1)}
+	ranking := &Ranking{Scorer: Scorer{Profile: &profile, Fields: store.Layout().Fields}, store: store, placements: store.AddColumn()}
 	ranking.largestIncrement, ranking.maxSegmentWeight = ranking.findLargestIncrement(), maxSegmentWeight
 	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}})
 	return ranking
@@ -96,11 +94,11 @@ func (r *Ranking) BeginSearch() *View {
 func (r *Ranking) View() *View { return r.view.Load() }
 
 func (r *Ranking) loadPlacement(slot entity.Slot) placement {
-	return placement(atomic.LoadUint64(r.placements.Word(slot, 0)))
+	return placement(atomic.LoadUint64(r.placements.Word(slot)))
 }
 
-// PrefetchPlacement loads the cache line that LoadGeneration and Update read.
-func (r *Ranking) PrefetchPlacement(slot entity.Slot) { prefetch.Line(r.placements.Word(slot, 0)) }
+// PrefetchPlacement prefetches, together with Layout.PrefetchRow, what LoadGeneration and Update read.
+func (r *Ranking) PrefetchPlacement(slot entity.Slot) { r.placements.PrefetchBesideRow(slot) }
 
 // LoadGeneration returns the generation of the current entry of slot. A replacement raises it before
 // it changes the row, so a row that was read earlier has the terms of any entry that is still current.
@@ -153,7 +151,7 @@ func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (n
 	index := memtable.length.Load()
 	memtable.bounds[index], memtable.slots[index], memtable.Signatures[index] = bound, change.Slot|flags, signature
 	memtable.length.Add(1) // Before the placement, so that a search that skips the old entry finds this one.
-	atomic.StoreUint64(r.placements.Word(change.Slot, 0), uint64(newPlacement(memtable.generation, sumLimit)))
+	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(memtable.generation, sumLimit)))
 	if memtable.weight += computeWeight(len(change.Record)); memtable.weight < memtableWeight {
 		return false
 	}
@@ -172,5 +170,5 @@ func (r *Ranking) Close() {
 	for _, segment := range r.View().Segments {
 		r.store.Epochs.Defer(segment.free)
 	}
-	r.store.RemoveTable(r.placements)
+	r.store.RemoveColumn(r.placements)
 }
