@@ -156,6 +156,7 @@ func BenchmarkMixed(b *testing.B) {
 		batchCount, writeCount, segmentCount int
 		hits                                 query.Hits
 	)
+	firstSequence := hot.View().EndSequence()
 	processStart := readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 	runBatch := func() {
 		ids, writes := node.drawWrites(&random, workload.MaxBatchSize, node.Epoch.Add(time.Duration(batchCount)*time.Second/batchesPerSecond))
@@ -182,7 +183,7 @@ func BenchmarkMixed(b *testing.B) {
 	searchMeter.report(b, "search-")
 	b.ReportMetric(float64(writeTime)/float64(writeCount), "write-cpu-ns")
 	b.ReportMetric(float64(readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-processStart-foregroundTime)/float64(writeCount), "background-cpu-ns/write")
-	b.ReportMetric(float64(hot.View().Generation())/float64(b.N), "memtables/s")
+	b.ReportMetric(float64(hot.View().EndSequence()-firstSequence)/float64(b.N), "entries/s")
 	b.ReportMetric(float64(segmentCount)/float64(batchCount), "segments")
 }
 

@@ -38,9 +38,9 @@ func (x *Index) beginWrite(id []byte) *writer {
 	layout.ResizeRow(&w.previous)
 	if w.handle.Exists {
 		layout.ReadRow(w.handle.Slot, &w.previous)
-		w.change.Record = x.store.Record(w.previous.Record)
 	}
-	w.change.Layout, w.change.Slot, w.change.Words = layout, w.handle.Slot, append(w.change.Words[:0], w.previous.Words...)
+	w.change.Layout, w.change.Slot = layout, w.handle.Slot
+	w.change.Row = entity.Row{IDKey: w.handle.IDKey, Record: w.previous.Record, Words: append(w.change.Words[:0], w.previous.Words...)}
 	return w
 }
 
@@ -65,14 +65,14 @@ func (w *writer) writeCounters() {
 }
 
 // changesOnlyCounters compares the encoded values with the previous state of an entity that exists.
-func (w *writer) changesOnlyCounters() bool {
+func (w *writer) changesOnlyCounters(store *entity.Store) bool {
 	for index := range w.change.Layout.Fields {
 		field := &w.change.Layout.Fields[index]
 		if field.IsFixedWidth() && field.Type != schema.TypeCounter && w.change.Words[field.Position] != w.previous.Words[field.Position] {
 			return false
 		}
 	}
-	return bytes.HasPrefix(w.change.Record, w.encoded) // A stored record is followed by padding.
+	return bytes.HasPrefix(store.Record(w.previous.Record), w.encoded) // A stored record is followed by padding.
 }
 
 // Put adds an entity or atomically replaces all of its values. values is indexed by FieldID;
@@ -84,11 +84,11 @@ func (x *Index) Put(id []byte, values []schema.Value) {
 	w.encoded = change.Layout.Encode(w.encoded[:0], change.Words, id, values)
 	if !w.handle.Exists {
 		w.handle.AllocateSlot()
-	} else if w.changesOnlyCounters() {
+	} else if w.changesOnlyCounters(x.store) {
 		w.writeCounters()
 		return
 	}
-	change.Slot, change.Record = w.handle.Slot, w.encoded
+	change.Slot, change.Record = w.handle.Slot, w.handle.StoreRecord(w.encoded)
 	for _, profile := range w.profiles {
 		if profile.Insert(change) {
 			w.unflushed = append(w.unflushed, profile)

@@ -107,29 +107,45 @@ func TermKey(field schema.FieldID, key uint64) uint64 {
 	return max(1, (key+(uint64(field)+1)*0x9e3779b97f4a7c15)*termMultiplier)
 }
 
-// AppendTerms appends the dictionary keys of an entity, with repeats.
-func (l *Layout) AppendTerms(terms []uint64, analyzer *text.Analyzer, words []uint64, record Record) []uint64 {
+// Terms holds the dictionary keys of one entity, and reusable memory. The zero value is ready.
+type Terms struct {
+	Keys     []uint64 // With repeats.
+	spans    [schema.MaxFields]struct{ start, end int32 }
+	analyzer text.Analyzer
+}
+
+// GetFieldKeys returns the part of Keys that belongs to a field.
+func (t *Terms) GetFieldKeys(id schema.FieldID) []uint64 {
+	return t.Keys[t.spans[id].start:t.spans[id].end]
+}
+
+// ExtractTerms replaces terms with those of an entity.
+func (l *Layout) ExtractTerms(terms *Terms, words []uint64, record Record) {
+	keys := terms.Keys[:0]
+	clear(terms.spans[:len(l.Fields)])
 	for index := range l.Fields {
 		if field := &l.Fields[index]; field.Type == schema.TypeBoolean && words[field.Position] != 0 {
-			terms = append(terms, TermKey(field.ID, words[field.Position]))
+			keys = append(keys, TermKey(field.ID, words[field.Position]))
+			terms.spans[index].start, terms.spans[index].end = int32(len(keys)-1), int32(len(keys))
 		}
 	}
 	for position, body := range record.values() {
 		if position >= len(l.recordFields) {
 			break
 		}
-		switch field := &l.recordFields[position]; field.Type {
+		field, start := &l.recordFields[position], len(keys)
+		switch field.Type {
 		case schema.TypeKeyword, schema.TypeKeywords:
 			for keyword := range field.Keywords(body) {
-				terms = append(terms, TermKey(field.ID, l.hasher.ComputeKey(keyword)))
+				keys = append(keys, TermKey(field.ID, l.hasher.ComputeKey(keyword)))
 			}
 		case schema.TypeText:
-			start := len(terms)
-			terms = analyzer.AppendTerms(terms, body)
-			for index := start; index < len(terms); index++ {
-				terms[index] = TermKey(TextField, terms[index])
+			keys = terms.analyzer.AppendTerms(keys, body)
+			for index := start; index < len(keys); index++ {
+				keys[index] = TermKey(TextField, keys[index])
 			}
 		}
+		terms.spans[field.ID].start, terms.spans[field.ID].end = int32(start), int32(len(keys))
 	}
-	return terms
+	terms.Keys = keys
 }

@@ -238,10 +238,15 @@ func (h *Handle) AllocateSlot() {
 	stripe.entityCount.Add(1)
 }
 
-// Replace atomically replaces all values with a result of layout.Encode.
-func (h *Handle) Replace(layout *Layout, words []uint64, record Record) {
+// StoreRecord copies a result of Layout.Encode. The caller passes the reference to Replace.
+func (h *Handle) StoreRecord(record Record) Reference {
 	reference := h.stripe.records.allocate(&h.store.arena, len(record))
 	copy(h.store.Record(reference), record)
+	return reference
+}
+
+// Replace atomically replaces all values.
+func (h *Handle) Replace(layout *Layout, words []uint64, reference Reference) {
 	for _, counter := range layout.counters {
 		counter.recordCounter(h.Slot, words[counter.Position])
 	}

@@ -14,7 +14,7 @@ func putID(store *Store, id []byte) Reference {
 	if !handle.Exists {
 		handle.AllocateSlot()
 	}
-	handle.Replace(store.Layout(), nil, store.Layout().Encode(nil, nil, id, nil))
+	handle.Replace(store.Layout(), nil, handle.StoreRecord(store.Layout().Encode(nil, nil, id, nil)))
 	return store.Layout().LoadReference(handle.Slot)
 }
 

@@ -59,7 +59,7 @@ func (r *Ranking) computeSumLimit(bound float64, words []uint64) uint32 {
 func (r *Ranking) exchangeSumLimit(output *Segment, slot entity.Slot, limitBits uint32, isRaise bool) bool {
 	current := r.loadPlacement(slot)
 	next := current&^(1<<sumLimitBits-1) | placement(limitBits)
-	return current.generation() <= output.Generation && next != current && (next > current) == isRaise &&
+	return current.sequence().Generation() <= output.Generation && next != current && (next > current) == isRaise &&
 		atomic.CompareAndSwapUint64(r.placements.Word(slot), uint64(current), uint64(next))
 }
 
@@ -99,6 +99,6 @@ func (r *Ranking) reinsert(id []byte) (needsFlush bool) {
 	if !handle.Exists || !layout.ReadRow(handle.Slot, &row) {
 		return false
 	}
-	change := Change{Layout: layout, Slot: handle.Slot, Words: row.Words, Record: r.store.Record(row.Record)}
+	change := Change{Layout: layout, Slot: handle.Slot, Row: row}
 	return r.appendEntry(&change, r.addHeadroom(r.Sum(row.Words)), risingFlag)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/segment"
-	"github.com/feeddb/feeddb/internal/text"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -28,7 +27,7 @@ func (r *Ranking) BuildInBackground() {
 
 func (r *Ranking) buildAll(parallelism int) {
 	build := build{Ranking: r, parallelism: parallelism}
-	build.collect(int(r.store.SlotCount()), 0, func(index int) uint32 { return uint32(index) })
+	build.collect(int(r.store.SlotCount()), 0, func(index int) (uint32, Sequence) { return uint32(index), 0 })
 	if build.finish() {
 		r.isReady.Store(true)
 	}
@@ -46,7 +45,9 @@ func (r *Ranking) mergeSegments(inputs []*Segment) {
 		if entryCount > maxRisingEntries || input.needsRebuild() {
 			clearedFlags = risingFlag
 		}
-		build.collect(input.Len(), input.Generation, func(rank int) uint32 { return input.slots.Items[rank] &^ clearedFlags })
+		build.collect(input.Len(), input.Generation, func(rank int) (uint32, Sequence) {
+			return input.slots.Items[rank] &^ clearedFlags, input.LastSequence()
+		})
 	}
 	build.finish()
 }
@@ -92,17 +93,18 @@ func (r *Ranking) forEachBatch(entries []buildEntry, row *entity.Row, visit func
 }
 
 // collect scores and adds those of count entries of one generation that are current.
-func (b *build) collect(count int, generation Generation, getTaggedSlot func(index int) uint32) {
+// getEntry returns the highest sequence at which the entry at index is current.
+func (b *build) collect(count int, generation Generation, getEntry func(index int) (taggedSlot uint32, last Sequence)) {
 	b.generation = max(b.generation, generation)
 	b.entries.Reserve(count)
 	unfiltered := b.entries.Items[len(b.entries.Items):][:count]
 	for index := range unfiltered {
-		unfiltered[index].taggedSlot = getTaggedSlot(index)
+		unfiltered[index].taggedSlot, _ = getEntry(index)
 	}
 	var row entity.Row
-	b.forEachBatch(unfiltered, &row, func(layout *entity.Layout, _ int, batch []buildEntry) {
-		for _, entry := range batch {
-			if b.LoadGeneration(entry.slot()) > generation || !layout.ReadRow(entry.slot(), &row) {
+	b.forEachBatch(unfiltered, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
+		for index, entry := range batch {
+			if _, last := getEntry(start + index); b.LoadSequence(entry.slot()) > last || !layout.ReadRow(entry.slot(), &row) {
 				continue
 			}
 			sum := b.Sum(row.Words)
@@ -182,9 +184,9 @@ func (b *build) indexPart(part *buildPart) {
 	}
 	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
 	var (
-		row               entity.Row
-		analyzer          text.Analyzer
-		terms, columnKeys []uint64
+		row        entity.Row
+		terms      entity.Terms
+		columnKeys []uint64
 	)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		for index := range batch {
@@ -194,19 +196,19 @@ func (b *build) indexPart(part *buildPart) {
 		}
 		for index, entry := range batch {
 			rank := start + index
-			output.slots.Items[rank], terms, columnKeys = entry.taggedSlot, terms[:0], columnKeys[:0]
+			output.slots.Items[rank], terms.Keys, columnKeys = entry.taggedSlot, terms.Keys[:0], columnKeys[:0]
 			if layout.ReadRow(entry.slot(), &row) {
-				terms = layout.AppendTerms(terms, &analyzer, row.Words, b.store.Record(row.Record))
+				layout.ExtractTerms(&terms, row.Words, b.store.Record(row.Record))
 				for column := range rangeFields {
 					key, _ := rangeFields[column].Key(row.Words)
 					columnKeys = append(columnKeys, key)
 				}
 				if output.isFirst() {
-					output.Columns.setRank(rank, layout, &row, b.store.Record(row.Record))
+					output.Columns.setRank(rank, row.IDKey, &terms)
 				}
 				part.sumLimits.Items[rank] = b.computeSumLimit(output.Bound(uint32(rank)), row.Words)
 			}
-			builder.Add(terms, columnKeys)
+			builder.Add(terms.Keys, columnKeys)
 		}
 	})
 	output.Segment = builder.Finish()
@@ -219,8 +221,10 @@ func (b *build) publish(parts []*buildPart) bool {
 		return false
 	}
 	next := &View{
-		Segments:  slices.DeleteFunc(slices.Clone(b.View().Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
-		Memtables: slices.DeleteFunc(slices.Clone(b.View().Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
+		Generation: b.View().Generation,
+		heads:      new(headCache),
+		Segments:   slices.DeleteFunc(slices.Clone(b.View().Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
+		Memtables:  slices.DeleteFunc(slices.Clone(b.View().Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
 	}
 	for _, part := range parts {
 		next.Segments = append(next.Segments, part.output)

@@ -57,22 +57,21 @@ func (r *Ranking) newColumns(entries []buildEntry) Columns {
 	return columns
 }
 
-func (c *Columns) setRank(rank int, layout *entity.Layout, row *entity.Row, record entity.Record) {
-	c.IDKeys.Items[rank] = row.IDKey
-	var buffer [maxColumnWidth]uint64
+func (c *Columns) setRank(rank int, idKey uint64, terms *entity.Terms) {
+	c.IDKeys.Items[rank] = idKey
 	for id := range c.Terms {
-		column, field := &c.Terms[id], &layout.Fields[id]
+		column := &c.Terms[id]
 		if column.Width == 0 {
 			continue
 		}
 		hashes := column.Hashes.Items[rank*column.Width:][:column.Width]
-		keys := field.AppendKeys(buffer[:0], row.Words, record)
+		keys := terms.GetFieldKeys(schema.FieldID(id))
 		if len(keys) > len(hashes) {
 			hashes[0] = OverflowHash
 			continue
 		}
 		for index, key := range keys {
-			hashes[index] = HashTerm(entity.TermKey(field.ID, key))
+			hashes[index] = HashTerm(key)
 		}
 	}
 }

@@ -1,32 +1,64 @@
 package ranking
 
-import (
-	"math/bits"
-	"slices"
-)
+import "slices"
 
 const (
-	// While no search arrives, as during an import, up to maxDeferredMemtables sealed memtables become
-	// one segment. Each entity is then indexed about twice less.
-	maxDeferredMemtables = 32
-	// A flush beyond maxBackgroundFlushes runs on the writer's goroutine, which bounds the memtables.
+	// While writes arrive in a burst, up to maxBurstMemtables sealed memtables become one segment, and
+	// while no search arrives, as during an import, up to maxDeferredMemtables. Each entity is then
+	// indexed once or twice less.
+	maxBurstMemtables    = 16
+	maxDeferredMemtables = 64
+	// While maxBackgroundFlushes run, sealed memtables wait. At maxSealedMemtables a flush runs on the
+	// writer's goroutine, which bounds their number.
 	maxBackgroundFlushes = 2
+	maxSealedMemtables   = 96
+	// minSealNanoseconds is the time that searches lose to an open memtable before it is sealed early.
+	minSealNanoseconds = 2_000_000
 )
 
-// Flush turns the sealed memtables into a segment if that is due. The caller holds no entity's lock.
-func (r *Ranking) Flush() {
-	searchedGeneration := Generation(r.searchedGeneration.Load())
-	r.flushAtLeast(int(min((r.View().Generation()-searchedGeneration)/4, maxDeferredMemtables)))
+// sealMemtable replaces the open memtable. The caller holds the mutex.
+func (r *Ranking) sealMemtable() {
+	next := *r.View()
+	r.sealed = append(r.sealed, next.openMemtable())
+	next.Generation++
+	next.Memtables = append(slices.Clone(next.Memtables), &Memtable{generation: next.Generation})
+	r.view.Store(&next)
+	r.memtableCost.Store(0)
 }
 
-func (r *Ranking) flushAtLeast(memtableCount int) {
+// AddMemtableCost records time that searches have spent on candidates from memtables.
+func (r *Ranking) AddMemtableCost(nanoseconds int) { r.memtableCost.Add(int64(nanoseconds)) }
+
+// maintainMemtables flushes the memtables that no write will, and reports whether few writes arrive.
+func (r *Ranking) maintainMemtables() (isIdle bool) {
 	r.mutex.Lock()
-	if r.sealedWeight < max(memtableCount, 1)*memtableWeight || r.isClosed.Load() {
+	view := r.View()
+	isIdle = view.EndSequence()-r.maintenanceStart < maxIdleEntries && r.flushCount == 0
+	wasSearched := Generation(r.searchedGeneration.Load()) >= r.maintenanceStart.Generation()
+	if weight := view.openMemtable().weight; weight > 0 && r.memtableCost.Load() >= int64(minSealNanoseconds+weight*buildNanoseconds) {
+		r.sealMemtable()
+	}
+	r.maintenanceStart, r.burstLength = r.View().EndSequence(), r.burstLength/2
+	r.mutex.Unlock()
+	if isIdle || wasSearched {
+		r.flushIfDue(true)
+	}
+	return isIdle
+}
+
+// Flush turns the sealed memtables into a segment if that is due. The caller holds no entity's lock.
+func (r *Ranking) Flush() { r.flushIfDue(false) }
+
+func (r *Ranking) flushIfDue(isForced bool) {
+	r.mutex.Lock()
+	unsearchedCount := int(r.View().Generation) - int(r.searchedGeneration.Load())
+	isDue := isForced || len(r.sealed) >= max(r.burstLength, min(unsearchedCount/2, maxDeferredMemtables))
+	memtables, isBehind := r.sealed, r.flushCount >= maxBackgroundFlushes
+	if !isDue || len(memtables) == 0 || (isBehind && len(memtables) < maxSealedMemtables) || r.isClosed.Load() {
 		r.mutex.Unlock()
 		return
 	}
-	memtables, isBehind := r.sealed, r.flushCount >= maxBackgroundFlushes
-	r.sealed, r.sealedWeight, r.flushCount = nil, 0, r.flushCount+1
+	r.sealed, r.flushCount, r.burstLength = nil, r.flushCount+1, min(2*len(memtables), maxBurstMemtables)
 	r.builds.Add(1)
 	r.mutex.Unlock()
 	if isBehind {
@@ -40,16 +72,13 @@ func (r *Ranking) flushAtLeast(memtableCount int) {
 func (r *Ranking) runFlush(memtables []*Memtable) {
 	defer r.builds.Done()
 	r.store.WaitForWriters() // Insert precedes the write of the row.
-	slots := make([]uint32, 0, len(memtables)*memtableWeight)
-	for _, memtable := range memtables {
-		for _, taggedSlot := range memtable.slots[:memtable.length.Load()] {
-			slots = append(slots, bits.RotateLeft32(taggedSlot, 1)) // Sorting then makes the entries of one slot adjacent.
-		}
-	}
-	slices.Sort(slots)
-	slots = slices.CompactFunc(slots, func(a, b uint32) bool { return a>>1 == b>>1 })
 	build := build{Ranking: r, parallelism: 1, memtables: memtables}
-	build.collect(len(slots), memtables[len(memtables)-1].generation, func(index int) uint32 { return bits.RotateLeft32(slots[index], -1) })
+	build.entries.Reserve(len(memtables) * memtableCapacity)
+	for _, memtable := range memtables {
+		build.collect(int(memtable.length.Load()), memtable.generation, func(index int) (uint32, Sequence) {
+			return memtable.entries[index].taggedSlot, memtable.firstSequence() + Sequence(index)
+		})
+	}
 	build.finish()
 	r.startMerges(busyMergeRatio)
 	r.mutex.Lock()

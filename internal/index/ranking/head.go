@@ -42,11 +42,11 @@ func (r *Ranking) FillHead(head *Head, view *View, entries []HeadEntry, fields [
 	}
 	entries = slices.DeleteFunc(entries, func(entry HeadEntry) bool {
 		generation := r.LoadGeneration(entry.slot)
-		return entry.Source.Generation < generation && generation <= view.Generation()
+		return entry.Source.Generation < generation && generation <= view.Generation
 	})
 	head.Entries = entries
 	// Whatever makes one of the remaining entries outdated goes to the view's open memtable or a later one.
-	head.Segment.Segment, head.Generation = segment.NewEmpty(len(entries)), view.Generation()-1
+	head.Segment.Segment, head.Generation = segment.NewEmpty(len(entries)), view.Generation-1
 	head.slots.Items, head.IDKeys.Items = make([]uint32, len(entries)), make([]uint64, len(entries))
 	for rank, entry := range entries {
 		head.slots.Items[rank], head.IDKeys.Items[rank] = entry.slot, entry.Source.IDKeys.Items[entry.Rank]

@@ -11,6 +11,8 @@ const (
 	// The multiple is high while entries arrive, which bounds how often an entity is indexed again.
 	busyMergeRatio = 16.0
 	idleMergeRatio = 1.5
+	// maxIdleEntries is the number of new entries between two calls of Maintain from which a ranking is busy.
+	maxIdleEntries = 8
 	// buildNanoseconds is the cost of indexing one unit of weight. Segments are also merged once
 	// searches have lost as much time to them as the merge takes.
 	buildNanoseconds = 1500
@@ -31,13 +33,8 @@ func (r *Ranking) Maintain() {
 	}
 	r.store.Epochs.Exit(epoch)
 
-	r.mutex.Lock()
-	isIdle := r.maintenanceStart == r.View().Generation() && r.flushCount == 0
-	r.maintenanceStart = r.View().Generation()
-	r.mutex.Unlock()
-	if isIdle {
+	if r.maintainMemtables() {
 		r.startMerges(idleMergeRatio)
-		r.flushAtLeast(1)
 	} else {
 		r.startMerges(busyMergeRatio)
 	}

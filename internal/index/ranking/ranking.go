@@ -9,34 +9,33 @@ package ranking
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/schema"
-	"github.com/feeddb/feeddb/internal/text"
+	"golang.org/x/sys/cpu"
 )
 
-// placement describes the current entry of a slot: the generation of the memtable that received it
-// (0 for the initial build), above a weighted sum up to which its bound certainly holds.
+// placement describes the current entry of a slot: its Sequence, above a weighted sum up to which its
+// bound certainly holds. At a million entries a second, sequences last for 200 days.
 type placement uint64
 
 const (
-	sumLimitBits        = 24
+	sumLimitBits        = 20
 	droppedMantissaBits = 31 - sumLimitBits
 )
 
-// newPlacement rounds sumLimit down to an unsigned 24-bit floating-point number.
-func newPlacement(generation Generation, sumLimit float64) placement {
+// newPlacement rounds sumLimit down to an unsigned 20-bit floating-point number.
+func newPlacement(sequence Sequence, sumLimit float64) placement {
 	limitBits := uint32(0)
 	if sumLimit >= math.SmallestNonzeroFloat32 {
 		limitBits = math.Float32bits(float32(min(sumLimit, math.MaxFloat32))) - 1
 	}
-	return placement(generation)<<sumLimitBits | placement(limitBits>>droppedMantissaBits)
+	return placement(sequence)<<sumLimitBits | placement(limitBits>>droppedMantissaBits)
 }
 
-func (p placement) generation() Generation { return Generation(p >> sumLimitBits) }
+func (p placement) sequence() Sequence { return Sequence(p >> sumLimitBits) }
 
 func (p placement) sumLimit() float64 {
 	return float64(math.Float32frombits(uint32(p) % (1 << sumLimitBits) << droppedMantissaBits))
@@ -51,18 +50,20 @@ type Ranking struct {
 	maxSegmentWeight   int
 	view               atomic.Pointer[View]
 	searchedGeneration atomic.Uint64 // The open generation at the last search.
+	memtableCost       atomic.Int64  // Nanoseconds that searches have lost to memtables since the last seal.
 	isReady            atomic.Bool
 	isClosed           atomic.Bool
 	builds             sync.WaitGroup
 
+	_ cpu.CacheLinePad // Searches read the fields above, and every new entry writes those below.
 	// mutex guards the fields below, appends to the open memtable, and stores to view and isClosed.
 	// It is acquired after an entity's lock. Searches never acquire it.
 	mutex            sync.Mutex
 	sealed           []*Memtable // Full memtables that no flush has claimed yet.
-	sealedWeight     int
-	flushCount       int        // The number of running flushes.
-	mergeWeights     []int      // The input weights of the running merges.
-	maintenanceStart Generation // The open generation at the previous call of Maintain.
+	burstLength      int         // The number of sealed memtables at which the next flush is due.
+	flushCount       int         // The number of running flushes.
+	mergeWeights     []int       // The input weights of the running merges.
+	maintenanceStart Sequence    // The end of the entries at the previous call of Maintain.
 }
 
 // New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds
@@ -70,7 +71,7 @@ type Ranking struct {
 func New(store *entity.Store, profile schema.RankProfile, maxSegmentWeight int) *Ranking {
 	ranking := &Ranking{Scorer: Scorer{Profile: &profile, Fields: store.Layout().Fields}, store: store, placements: store.AddColumn()}
 	ranking.largestIncrement, ranking.maxSegmentWeight = ranking.findLargestIncrement(), maxSegmentWeight
-	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}})
+	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}, Generation: 1, heads: new(headCache)})
 	return ranking
 }
 
@@ -83,8 +84,8 @@ func (r *Ranking) HasConstantScores() bool { return r.largestIncrement == 0 }
 // BeginSearch returns the current view, and records that the ranking is in use.
 func (r *Ranking) BeginSearch() *View {
 	view := r.View()
-	if previous := r.searchedGeneration.Load(); previous < uint64(view.Generation()) &&
-		r.searchedGeneration.CompareAndSwap(previous, uint64(view.Generation())) && len(view.Memtables) > 1 {
+	if previous := r.searchedGeneration.Load(); previous < uint64(view.Generation) &&
+		r.searchedGeneration.CompareAndSwap(previous, uint64(view.Generation)) && len(view.Memtables) > 1 {
 		go r.Flush()
 	}
 	return view
@@ -100,21 +101,24 @@ func (r *Ranking) loadPlacement(slot entity.Slot) placement {
 // PrefetchPlacement prefetches, together with Layout.PrefetchRow, what LoadGeneration and Update read.
 func (r *Ranking) PrefetchPlacement(slot entity.Slot) { r.placements.PrefetchBesideRow(slot) }
 
-// LoadGeneration returns the generation of the current entry of slot. A replacement raises it before
+// LoadSequence returns the sequence of the current entry of slot. A replacement raises it before
 // it changes the row, so a row that was read earlier has the terms of any entry that is still current.
+func (r *Ranking) LoadSequence(slot entity.Slot) Sequence {
+	return r.loadPlacement(slot).sequence()
+}
+
+// LoadGeneration returns the generation of the result of LoadSequence.
 func (r *Ranking) LoadGeneration(slot entity.Slot) Generation {
-	return r.loadPlacement(slot).generation()
+	return r.LoadSequence(slot).Generation()
 }
 
 // Change is the new state of a locked entity. Its buffers are reused from one change to the next.
 type Change struct {
 	Layout *entity.Layout
 	Slot   entity.Slot
-	Words  []uint64
-	Record entity.Record
+	entity.Row
 
-	analyzer text.Analyzer
-	terms    []uint64
+	terms entity.Terms
 }
 
 // Insert gives an entity a new entry before its row is replaced.
@@ -138,25 +142,20 @@ func (r *Ranking) Update(change *Change, previousWords []uint64) (needsFlush boo
 func (r *Ranking) addHeadroom(sum float64) float64 { return 1.5*sum + r.largestIncrement }
 
 func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (needsFlush bool) {
-	bound, signature := r.Score(sumLimit, change.Words), Signature{}
-	change.terms = change.Layout.AppendTerms(change.terms[:0], &change.analyzer, change.Words, change.Record)
-	for _, term := range change.terms {
-		signature.Add(term)
-	}
+	record := r.store.Record(change.Record)
+	entry := MemtableEntry{Bound: r.Score(sumLimit, change.Words), IDKey: change.IDKey, Record: change.Record, taggedSlot: change.Slot | flags}
+	change.Layout.ExtractTerms(&change.terms, change.Words, record)
+	signature := NewSignature(change.terms.Keys)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	view := r.View()
-	memtable := view.openMemtable()
-	index := memtable.length.Load()
-	memtable.bounds[index], memtable.slots[index], memtable.Signatures[index] = bound, change.Slot|flags, signature
-	memtable.length.Add(1) // Before the placement, so that a search that skips the old entry finds this one.
-	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(memtable.generation, sumLimit)))
-	if memtable.weight += computeWeight(len(change.Record)); memtable.weight < memtableWeight {
+	memtable := r.View().openMemtable()
+	sequence := memtable.appendEntry(entry, signature) // Before the placement, so that a search that skips the old entry finds this one.
+	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(sequence, sumLimit)))
+	if memtable.weight += computeWeight(len(record)); memtable.weight < min(memtableCapacity, r.maxSegmentWeight/4) {
 		return false
 	}
-	r.sealed, r.sealedWeight = append(r.sealed, memtable), r.sealedWeight+memtable.weight
-	r.view.Store(&View{Segments: view.Segments, Memtables: append(slices.Clone(view.Memtables), &Memtable{generation: memtable.generation + 1})})
+	r.sealMemtable()
 	return true
 }
 

@@ -10,59 +10,16 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// Generation numbers the memtables of a ranking from 1.
-type Generation uint64
-
 // View is an immutable set of segments and memtables that held a current entry for every entity
 // when it was published. It is valid within the epoch in which it was obtained.
 type View struct {
-	Segments  []*Segment
-	Memtables []*Memtable // In ascending generation order. Only the last one receives entries.
-	heads     headCache
+	Segments   []*Segment
+	Memtables  []*Memtable // In ascending generation order. Only the last one receives entries.
+	Generation Generation  // Of the last memtable.
+	heads      *headCache
 }
-
-// Generation returns the generation of the newest memtable.
-func (v *View) Generation() Generation { return v.openMemtable().generation }
 
 func (v *View) openMemtable() *Memtable { return v.Memtables[len(v.Memtables)-1] }
-
-// Signature is a Bloom filter of term keys.
-type Signature [2]uint64
-
-// Add inserts a term key.
-func (s *Signature) Add(key uint64) {
-	s[0] |= 1 << (key >> 58)
-	s[1] |= 1 << (key >> 52 % 64)
-}
-
-// MayContain reports whether every key of other may have been inserted.
-func (s *Signature) MayContain(other Signature) bool { return other[0]&^s[0]|other[1]&^s[1] == 0 }
-
-// memtableWeight is the weight at which a memtable is sealed. Every search scans the memtables.
-const memtableWeight = 512
-
-// computeWeight returns the cost of indexing an entity, in units of a typical one.
-func computeWeight(recordSize int) int { return 1 + recordSize/256 }
-
-// Memtable is an append-only list of the entries that are in no segment yet.
-type Memtable struct {
-	generation Generation
-	weight     int // Guarded by Ranking.mutex.
-	length     atomic.Int32
-	// The arrays below describe each entity as it was when its entry was appended.
-	bounds     [memtableWeight]float64
-	slots      [memtableWeight]uint32 // With risingFlag.
-	Signatures [memtableWeight]Signature
-}
-
-// Bounds returns for each entry so far an upper bound of the base score, which holds while it is current.
-func (m *Memtable) Bounds() []float64 { return m.bounds[:m.length.Load()] }
-
-// Slot returns the slot of the entry at index.
-func (m *Memtable) Slot(index int) entity.Slot { return m.slots[index] &^ risingFlag }
-
-// risingFlag marks the slot of an entry whose entity has recently outgrown a bound.
-const risingFlag = 1 << 31
 
 // Segment is an inverted index whose ranks are in descending order of score, then ascending order
 // of id, as of the time when it was built.
@@ -85,6 +42,9 @@ type Segment struct {
 	// Nanoseconds that searches have spent on opening the segment, and on its outdated entries.
 	visitCost, outdatedCost atomic.Int64
 }
+
+// LastSequence returns the highest sequence of a slot whose entry is current.
+func (s *Segment) LastSequence() Sequence { return Sequence(s.Generation+1)*memtableCapacity - 1 }
 
 // Slot returns the slot of the entry at rank.
 func (s *Segment) Slot(rank uint32) entity.Slot { return s.slots.Items[rank] &^ risingFlag }

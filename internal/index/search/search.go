@@ -31,8 +31,11 @@ type searcher struct {
 	rowFilters, recordFilters []condition
 	exclusions                pool[exclusionList]
 	text                      text.Query
-	requiredTerms             []uint64 // Dictionary keys that every match has.
-	usedRecordBytes           int      // An estimate of the prefix of a record that the search reads.
+	requiredTerms             []uint64          // Dictionary keys that every match has.
+	signature                 ranking.Signature // Of requiredTerms.
+	memtableStart             ranking.Sequence  // The first memtable entry that the head does not cover.
+	entryIndexes              []uint16
+	usedRecordBytes           int // An estimate of the prefix of a record that the search reads.
 
 	top            topHits
 	accepted       slotSet
@@ -70,6 +73,8 @@ func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *q
 		s.searchIDs()
 	case order != nil:
 		s.view = order.BeginSearch()
+		s.signature, s.memtableStart = ranking.NewSignature(s.requiredTerms), 0
+		s.view.PrefetchEntries(s.memtableStart, &s.signature)
 		if isComplete := s.searchSegments(); !isComplete {
 			s.searchMemtables()
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 )
@@ -62,19 +61,18 @@ func (s *searcher) searchAllSlots() {
 // searchMemtables runs after searchSegments, which relies on it for the entities whose entries
 // became outdated while it ran.
 func (s *searcher) searchMemtables() {
-	var required ranking.Signature
-	for _, key := range s.requiredTerms {
-		required.Add(key)
-	}
-	for _, memtable := range s.view.Memtables {
-		bounds, maxBoost := memtable.Bounds(), s.sources.maxBoost
-		for index := len(bounds) - 1; index >= 0; index-- {
-			if bounds[index]+maxBoost >= s.top.threshold && memtable.Signatures[index].MayContain(required) {
-				s.addSlot(memtable.Slot(index))
+	earlierCount := s.candidateCount
+	for _, entry := range s.view.FindEntries(s.memtableStart, s.view.EndSequence(), &s.signature, &s.entryIndexes) {
+		if entry.Bound+s.sources.maxBoost >= s.top.threshold {
+			if s.addSlot(entry.Slot()); s.timer.hasExpired {
+				break
 			}
 		}
 	}
 	s.evaluateSlots()
+	if count := s.candidateCount - earlierCount; count > maxBatchLength {
+		s.ranking.AddMemtableCost(count * candidateNanoseconds)
+	}
 }
 
 const (

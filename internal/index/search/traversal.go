@@ -313,7 +313,7 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 		if generation > cursor.segment.Generation {
 			// The search finds the newer entry if that is in its view. Otherwise this entry stands in
 			// for it, but proves nothing.
-			if row != nil && generation > s.view.Generation() {
+			if row != nil && generation > s.view.Generation {
 				s.keepRow(row, s.sources.maxBoost, allChecks)
 			}
 			row = nil
