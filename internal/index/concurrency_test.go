@@ -76,11 +76,7 @@ func (c *movingCollection) checkConcurrentSearch(random *rand.Rand) error {
 		}
 		return score
 	}
-	for range pick(random, 0, 4) { // A repeated filter gets a head.
-		if _, err := searchIndex(c.index, plan, c.newScope(1)); err != nil {
-			return err
-		}
-	}
+	c.repeatSearch(plan, c.newScope(1), pick(random, 0, 8))
 	var lowestScores [movingEntityCount]float64
 	for number := range lowestScores {
 		lowestScores[number] = computeScore(number, c.acknowledgedViews[number].Load())

@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -111,6 +112,16 @@ func searchIndex(index *Index, plan *query.Plan, scope *query.Scope) ([]query.Hi
 		return nil, err
 	}
 	return encoded.Decode(nil)
+}
+
+// repeatSearch runs a search count times. Eight searches give its filters a head.
+func (f *fixture) repeatSearch(plan *query.Plan, scope *query.Scope, count int) {
+	for range count {
+		if err := f.index.Search(plan, scope, new(query.Hits)); err != nil {
+			f.Fatal(err)
+		}
+	}
+	runtime.Gosched() // Heads are built in the background.
 }
 
 // compareSearch returns the hits of the index, and an error if they differ from the model's.

@@ -113,11 +113,13 @@ func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) e
 	if x.isClosed.Load() {
 		return ErrClosed
 	}
-	order := x.findRanking(&plan.Profile)
-	if order == nil && !plan.HasIDs && !x.shouldScan(plan.Profile.Name) {
+	if profile := x.findRanking(&plan.Profile); profile != nil {
+		return search.Run(x.store, profile.Ranking, &profile.heads, plan, scope, hits)
+	}
+	if !plan.HasIDs && !x.shouldScan(plan.Profile.Name) {
 		return query.ErrProfileNotReady
 	}
-	return search.Run(x.store, order, plan, scope, hits)
+	return search.Run(x.store, nil, nil, plan, scope, hits)
 }
 
 func (x *Index) maintain() {
@@ -129,6 +131,7 @@ func (x *Index) maintain() {
 	x.removeUnusedProfiles()
 	for _, profile := range *x.profiles.Load() {
 		profile.Maintain()
+		profile.heads.Maintain()
 	}
 	x.store.WaitForWriters()
 	x.store.Epochs.Collect()

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/schema"
 )
@@ -24,6 +25,7 @@ const (
 // indexedProfile is the ranking of one definition of a rank profile.
 type indexedProfile struct {
 	*ranking.Ranking
+	heads      head.Cache
 	wasUsed    atomic.Bool   // A search has used it since the last maintenance.
 	unusedTime time.Duration // Guarded by Index.mutex.
 }
@@ -42,7 +44,7 @@ func (x *Index) findProfile(definition *schema.RankProfile) *indexedProfile {
 }
 
 // findRanking returns the ranking for a search, or nil if definition is not indexed yet.
-func (x *Index) findRanking(definition *schema.RankProfile) *ranking.Ranking {
+func (x *Index) findRanking(definition *schema.RankProfile) *indexedProfile {
 	profile := x.findProfile(definition)
 	if profile == nil || !profile.IsReady() {
 		return nil
@@ -50,7 +52,7 @@ func (x *Index) findRanking(definition *schema.RankProfile) *ranking.Ranking {
 	if !profile.wasUsed.Load() {
 		profile.wasUsed.Store(true)
 	}
-	return profile.Ranking
+	return profile
 }
 
 func (x *Index) shouldScan(profileName string) bool {

@@ -179,11 +179,7 @@ func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 func (g *generator) checkRandomQuery() (hitCount int) {
 	plan, scope := g.drawQuery()
 	hits := g.checkSearch(plan, scope)
-	for range pick(g.Rand, 0, 4) { // A repeated filter gets a head.
-		if _, err := searchIndex(g.index, plan, scope); err != nil {
-			g.Fatal(err)
-		}
-	}
+	g.repeatSearch(plan, scope, pick(g.Rand, 0, 8))
 	if len(hits) == 0 {
 		return 0
 	}
@@ -230,6 +226,8 @@ func TestSearchEqualsBruteForce(t *testing.T) {
 			}
 			g.index.FinishLoad()
 			hitCount := 0
+			var plans [8]*query.Plan // These are repeated, so their heads outlive writes.
+			var scopes [len(plans)]*query.Scope
 			for round := range 240 {
 				switch round {
 				case 120:
@@ -242,6 +240,13 @@ func TestSearchEqualsBruteForce(t *testing.T) {
 					g.applyRandomWrite()
 				}
 				hitCount += g.checkRandomQuery()
+				repeated := round % len(plans)
+				if round%80 < len(plans) {
+					plans[repeated], scopes[repeated] = g.drawQuery()
+					plans[repeated].Text = nil
+				}
+				g.checkSearch(plans[repeated], scopes[repeated])
+				g.repeatSearch(plans[repeated], scopes[repeated], 8)
 				if id := g.drawID(); g.index.Contains([]byte(id)) != (g.entities[id] != nil) || g.index.Len() != len(g.entities) {
 					t.Fatalf("Contains(%q) or Len() = %d differs from the model with %d entities", id, g.index.Len(), len(g.entities))
 				}

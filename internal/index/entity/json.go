@@ -2,29 +2,94 @@ package entity
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/jsonformat"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
-// AppendFieldsJSON appends a JSON object with those of fields that the entity has.
-func (l *Layout) AppendFieldsJSON(buffer []byte, fields []schema.FieldID, words []uint64, record Record) []byte {
-	buffer = append(buffer, '{')
+// Template starts with the JSON of a hit without its score and counters, which are the values that change
+// in place. It is a sequence of fragments, each after its 32-bit length: the id, the text before the score,
+// the text before each counter, and the remaining text.
+type Template []byte
+
+const fragmentHeaderBytes = 4
+
+// templateWriter appends fragments to buffer. The last one is open, and its text begins at start.
+type templateWriter struct {
+	buffer []byte
+	start  int
+}
+
+func (w *templateWriter) beginFragment(text string) {
+	w.start = len(w.buffer) + fragmentHeaderBytes
+	w.buffer = append(binary.LittleEndian.AppendUint32(w.buffer, 0), text...)
+}
+
+func (w *templateWriter) endFragment() {
+	binary.LittleEndian.PutUint32(w.buffer[w.start-fragmentHeaderBytes:], uint32(len(w.buffer)-w.start))
+}
+
+// AppendTemplate appends the Template of a hit with those of fields that the entity has.
+func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row, record Record) []byte {
+	w, id := templateWriter{buffer: buffer}, record.ID()
+	w.beginFragment("")
+	w.buffer = append(w.buffer, id...)
+	w.endFragment()
+	w.beginFragment(`{"id":`)
+	w.buffer = append(jsonformat.AppendString(w.buffer, id), `,"shard":`...)
+	w.buffer = append(jsonformat.AppendInt(w.buffer, int64(shard.ForFingerprint(row.IDKey, l.hasher.ShardCount))), `,"score":`...)
+	w.endFragment()
+	w.beginFragment(`,"fields":{`)
 	for _, id := range fields {
 		switch field := &l.Fields[id]; {
 		case field.Type == schema.TypeCounter:
-			buffer = append(jsonformat.AppendInt(append(buffer, field.jsonKey...), int64(words[field.Position])), ',')
+			w.buffer = append(w.buffer, field.jsonKey...)
+			w.endFragment()
+			w.beginFragment(",")
 		case field.IsFixedWidth():
-			if words[field.Position] != 0 {
-				buffer = append(field.appendWordJSON(append(buffer, field.jsonKey...), words), ',')
+			if row.Words[field.Position] != 0 {
+				w.buffer = append(field.appendWordJSON(append(w.buffer, field.jsonKey...), row.Words), ',')
 			}
 		case field.Type != schema.TypeSet:
 			if body, present := record.Body(field); present {
-				buffer = append(field.appendBodyJSON(append(buffer, field.jsonKey...), body), ',')
+				w.buffer = append(field.appendBodyJSON(append(w.buffer, field.jsonKey...), body), ',')
 			}
 		}
 	}
-	return closeJSON(buffer, '}')
+	w.buffer = append(closeJSON(w.buffer, '}'), '}')
+	w.endFragment()
+	return w.buffer
+}
+
+// MeasureBodies returns the size in record of the values of fields.
+func (l *Layout) MeasureBodies(fields []schema.FieldID, record Record) (sizeBytes int) {
+	for position, body := range record.values() {
+		if position < len(l.recordFields) && slices.Contains(fields, l.recordFields[position].ID) {
+			sizeBytes += len(body)
+		}
+	}
+	return sizeBytes
+}
+
+func (t Template) cutFragment() (text []byte, remaining Template) {
+	end := fragmentHeaderBytes + int(binary.LittleEndian.Uint32(t))
+	return t[fragmentHeaderBytes:end], t[end:]
+}
+
+// AppendJSON appends the hit, and also returns its id. counterPositions holds the positions in words of
+// the counters among the template's fields.
+func (t Template) AppendJSON(buffer []byte, score float64, words []uint64, counterPositions []int) (appended, id []byte) {
+	id, t = t.cutFragment()
+	text, t := t.cutFragment()
+	buffer = jsonformat.AppendNumber(append(buffer, text...), score)
+	for _, position := range counterPositions {
+		text, t = t.cutFragment()
+		buffer = jsonformat.AppendInt(append(buffer, text...), int64(words[position]))
+	}
+	text, _ = t.cutFragment()
+	return append(buffer, text...), id
 }
 
 // closeJSON ends an object or array whose members are each followed by a comma.

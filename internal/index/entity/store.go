@@ -113,6 +113,13 @@ func (s *Store) PrefetchRecord(reference Reference, byteCount int) {
 	prefetch.Slice(record[:min(len(record), byteCount)])
 }
 
+// PrefetchRecordOf reads the row of slot, and prefetches TypicalRecordBytes of its record, if any.
+func (s *Store) PrefetchRecordOf(layout *Layout, slot Slot) {
+	if reference := layout.LoadReference(slot); reference != 0 {
+		s.PrefetchRecord(reference, TypicalRecordBytes)
+	}
+}
+
 // WaitForWriters returns once every lock that is held at the time of the call has been released.
 // It also frees the records that no reader can use any more.
 func (s *Store) WaitForWriters() {

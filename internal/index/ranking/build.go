@@ -22,7 +22,22 @@ func (r *Ranking) Build() { r.buildAll(runtime.GOMAXPROCS(0)) }
 
 // BuildInBackground starts to add the existing entities, on a quarter of the processors.
 func (r *Ranking) BuildInBackground() {
-	r.builds.Go(func() { r.buildAll(max(1, runtime.GOMAXPROCS(0)/4)) })
+	r.RunInBackground(func() { r.buildAll(max(1, runtime.GOMAXPROCS(0)/4)) })
+}
+
+// RunInBackground starts work, for which Close waits, unless the ranking is closed.
+func (r *Ranking) RunInBackground(work func()) {
+	go func() { // A search that calls this must not wait for the mutex.
+		r.mutex.Lock()
+		if r.isClosed.Load() {
+			r.mutex.Unlock()
+			return
+		}
+		r.builds.Add(1)
+		r.mutex.Unlock()
+		defer r.builds.Done()
+		work()
+	}()
 }
 
 func (r *Ranking) buildAll(parallelism int) {
@@ -190,9 +205,7 @@ func (b *build) indexPart(part *buildPart) {
 	)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		for index := range batch {
-			if reference := layout.LoadReference(batch[index].slot()); reference != 0 {
-				b.store.PrefetchRecord(reference, entity.TypicalRecordBytes)
-			}
+			b.store.PrefetchRecordOf(layout, batch[index].slot())
 		}
 		for index, entry := range batch {
 			rank := start + index
@@ -221,10 +234,10 @@ func (b *build) publish(parts []*buildPart) bool {
 		return false
 	}
 	next := &View{
-		Generation: b.View().Generation,
-		heads:      new(headCache),
-		Segments:   slices.DeleteFunc(slices.Clone(b.View().Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
-		Memtables:  slices.DeleteFunc(slices.Clone(b.View().Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
+		Generation:      b.View().Generation,
+		SegmentsVersion: b.View().SegmentsVersion + 1,
+		Segments:        slices.DeleteFunc(slices.Clone(b.View().Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
+		Memtables:       slices.DeleteFunc(slices.Clone(b.View().Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
 	}
 	for _, part := range parts {
 		next.Segments = append(next.Segments, part.output)

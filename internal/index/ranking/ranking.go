@@ -71,7 +71,7 @@ type Ranking struct {
 func New(store *entity.Store, profile schema.RankProfile, maxSegmentWeight int) *Ranking {
 	ranking := &Ranking{Scorer: Scorer{Profile: &profile, Fields: store.Layout().Fields}, store: store, placements: store.AddColumn()}
 	ranking.largestIncrement, ranking.maxSegmentWeight = ranking.findLargestIncrement(), maxSegmentWeight
-	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}, Generation: 1, heads: new(headCache)})
+	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}, Generation: 1})
 	return ranking
 }
 

@@ -13,10 +13,10 @@ import (
 // View is an immutable set of segments and memtables that held a current entry for every entity
 // when it was published. It is valid within the epoch in which it was obtained.
 type View struct {
-	Segments   []*Segment
-	Memtables  []*Memtable // In ascending generation order. Only the last one receives entries.
-	Generation Generation  // Of the last memtable.
-	heads      *headCache
+	Segments        []*Segment
+	Memtables       []*Memtable // In ascending generation order. Only the last one receives entries.
+	Generation      Generation  // Of the last memtable.
+	SegmentsVersion uint64      // Rises whenever Segments changes.
 }
 
 func (v *View) openMemtable() *Memtable { return v.Memtables[len(v.Memtables)-1] }

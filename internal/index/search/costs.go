@@ -7,25 +7,32 @@ const costSampleInterval = 16
 
 func (s *searcher) reportVisits() {
 	for _, plan := range s.plans.allocated() {
-		if plan.isOpen && !plan.isHead {
+		if plan.isOpen {
 			plan.segment.AddVisitCost(costSampleInterval * (segmentNanoseconds + plan.lookupCount*lookupNanoseconds))
 		}
 	}
 }
 
-// findSource returns the segment and rank of a candidate, which may come from a head.
+// findSource returns the segment and rank of a candidate, or nil if it comes from a memtable.
 func (s *searcher) findSource(candidate candidate) (*ranking.Segment, uint32) {
-	if cursor := s.getCursor(candidate); !cursor.plan.isHead {
+	switch cursor := s.getCursor(candidate); {
+	case cursor.run == nil:
 		return cursor.segment, candidate.rank
+	case cursor.run == &s.head.Base:
+		origin := s.head.Origins[candidate.rank]
+		return s.view.Segments[origin.SegmentIndex], origin.Rank
+	default:
+		return nil, 0
 	}
-	entry := &s.head.Entries[candidate.rank]
-	return entry.Source, entry.Rank
 }
 
 // reportCandidate charges a candidate to its segment if a rebuilt segment would not have proposed it.
 // row is nil for an outdated entry.
 func (s *searcher) reportCandidate(candidate candidate, row *scoredRow) {
 	source, rank := s.findSource(candidate)
+	if source == nil {
+		return
+	}
 	if row != nil {
 		baseScore := s.scorer.Score(s.scorer.Sum(row.Words), row.Words)
 		isRejected := candidate.bound-source.Bound(rank)+baseScore < s.top.threshold

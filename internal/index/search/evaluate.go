@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/head"
 )
 
 // maxBatchLength is the number of candidates whose cache misses are overlapped.
@@ -27,6 +28,7 @@ const (
 // scoredRow is a copy of a row that passes the filters on fixed-width fields and may reach the result.
 type scoredRow struct {
 	entity.Row
+	values    head.Copy // Nil unless the head has a valid copy of the entity.
 	baseScore float64
 	slot      entity.Slot
 	pending   checks
@@ -45,7 +47,7 @@ func (s *searcher) prepareRows() {
 // readRow copies a row to the end of the batch, and returns nil if the slot is free.
 func (s *searcher) readRow(slot entity.Slot) *scoredRow {
 	row := &s.rows[s.rowCount]
-	if row.slot = slot; !s.layout.ReadRow(slot, &row.Row) {
+	if row.slot, row.values = slot, nil; !s.layout.ReadRow(slot, &row.Row) {
 		return nil
 	}
 	return row
@@ -69,21 +71,23 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 func (s *searcher) evaluateRows() {
 	rows := s.rows[:s.rowCount]
 	for index := range rows {
-		s.store.PrefetchRecord(rows[index].Record, s.usedRecordBytes)
+		if row := &rows[index]; row.values == nil || row.pending != 0 {
+			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)
+		}
 	}
 	for index := range rows {
 		row := &rows[index]
-		record := s.store.Record(row.Record)
-		score := row.baseScore + s.findBoost(row.Words, record)
-		if score >= s.top.threshold && !math.IsInf(score, -1) && s.isAfterCursor(score, record) &&
-			(row.pending == 0 || s.passesChecks(row, record)) && s.accepted.add(row.slot) {
-			s.top.insert(score, &row.Row)
+		score := row.baseScore + s.findBoost(row)
+		if score >= s.top.threshold && !math.IsInf(score, -1) && s.isAfterCursor(score, row.Record) &&
+			(row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot) {
+			s.top.insert(score, row)
 		}
 	}
 	s.rowCount = 0
 }
 
-func (s *searcher) passesChecks(row *scoredRow, record entity.Record) bool {
+func (s *searcher) passesChecks(row *scoredRow) bool {
+	record := s.store.Record(row.Record)
 	if row.pending&checkID != 0 && (s.isExcluded(row.IDKey) || s.top.containsID(row.IDKey, record.ID())) {
 		return false
 	}
@@ -105,7 +109,7 @@ func (s *searcher) passesChecks(row *scoredRow, record entity.Record) bool {
 	return s.analyzer.ContainsPhrases(&s.text, s.buffer)
 }
 
-func (s *searcher) isAfterCursor(score float64, record entity.Record) bool {
+func (s *searcher) isAfterCursor(score float64, record entity.Reference) bool {
 	cursor := s.plan.PageAfter
-	return cursor == nil || score < cursor.Score || (score == cursor.Score && bytes.Compare(record.ID(), cursor.ID) > 0)
+	return cursor == nil || score < cursor.Score || (score == cursor.Score && bytes.Compare(s.store.Record(record).ID(), cursor.ID) > 0)
 }

@@ -120,7 +120,8 @@ func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {
 				return false
 			}
 		case filter.operator == query.OperatorRange:
-		case (isNegated && filter.keys.Len() > maxNegatedKeys) || isScanCheaper(filter.keys.Len()*lookupNanoseconds, float64(plan.rankCount)):
+		case (isNegated && filter.keys.Len() > maxNegatedKeys) ||
+			(filter.keys.Len() > maxHeadFilterKeys && isScanCheaper(filter.keys.Len()*lookupNanoseconds, float64(plan.rankCount))):
 			plan.pending |= checkFilters
 		default:
 			values := s.newClause(isNegated)
@@ -188,10 +189,15 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 // shouldUsePostings reports whether reading columns has wasted as much time as the posting lists
 // of all sources cost, and whether the rest of the cursor's segment would do so again.
 func (s *searcher) shouldUsePostings(scan *cursor) bool {
-	openingCost := segmentNanoseconds + s.sources.keyCount*cursorNanoseconds
 	remainingCount := float64(scan.plan.rankCount-scan.nextRank) * scan.plan.matchRate
-	return s.scannedCount*columnNanoseconds > openingCost+s.selectedCount*2*cursorNanoseconds &&
+	return s.hasWastedPostingsCost(s.scannedCount*columnNanoseconds) &&
 		remainingCount*columnNanoseconds > float64(s.sources.keyCount*lookupNanoseconds)
+}
+
+// hasWastedPostingsCost reports whether the sources' posting lists would have proposed the selected
+// candidates in less than scanNanoseconds.
+func (s *searcher) hasWastedPostingsCost(scanNanoseconds int) bool {
+	return scanNanoseconds > segmentNanoseconds+(s.sources.keyCount+2*s.selectedCount)*cursorNanoseconds
 }
 
 // queueSources queues a cursor for each term of each source. Where the clauses leave so few ranks that
@@ -254,7 +260,7 @@ func (s *searcher) skipEarlierPages(plan *segmentPlan) {
 	for end := plan.rankCount; plan.firstRank+maxBatchLength < end; {
 		middle := (plan.firstRank + end) / 2
 		if row := s.readCurrentRow(plan.segment, middle, middle+maxBatchLength/2); row != nil &&
-			!s.isAfterCursor(s.scorer.Score(s.scorer.Sum(row.Words), row.Words), s.store.Record(row.Record)) {
+			!s.isAfterCursor(s.scorer.Score(s.scorer.Sum(row.Words), row.Words), row.Record) {
 			plan.firstRank = middle
 		} else {
 			end = middle

@@ -1,21 +1,31 @@
 package search
 
 import (
-	"github.com/feeddb/feeddb/internal/index/jsonformat"
+	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/query"
-	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/schema"
 )
 
 func (s *searcher) renderHits(hits *query.Hits) {
-	buffer := s.buffer
-	for index, hit := range s.top.hits {
-		row := s.top.getRow(index)
-		record := s.store.Record(row.Record)
-		buffer = jsonformat.AppendString(append(buffer[:0], `{"id":`...), record.ID())
-		buffer = jsonformat.AppendInt(append(buffer, `,"shard":`...), int64(shard.ForFingerprint(row.IDKey, s.store.ShardCount)))
-		buffer = jsonformat.AppendNumber(append(buffer, `,"score":`...), hit.score)
-		buffer = append(s.layout.AppendFieldsJSON(append(buffer, `,"fields":`...), s.plan.Fields, row.Words, record), '}')
-		hits.Append(query.Hit{Score: hit.score, ID: record.ID(), JSON: buffer})
+	s.counterPositions = s.counterPositions[:0]
+	for _, id := range s.plan.Fields {
+		if field := &s.layout.Fields[id]; field.Type == schema.TypeCounter {
+			s.counterPositions = append(s.counterPositions, field.Position)
+		}
 	}
-	s.buffer = buffer
+	rendered := query.Hit{JSON: s.hitJSON}
+	for _, hit := range s.top.hits {
+		row := s.top.getRow(hit)
+		var template entity.Template
+		if values := s.top.values[hit.rowIndex]; values != nil {
+			template = values.Template(len(s.head.Lanes))
+		} else {
+			s.buffer = s.layout.AppendTemplate(s.buffer[:0], s.plan.Fields, &row, s.store.Record(row.Record))
+			template = s.buffer
+		}
+		rendered.Score = hit.score
+		rendered.JSON, rendered.ID = template.AppendJSON(rendered.JSON[:0], hit.score, row.Words, s.counterPositions)
+		hits.Append(rendered)
+	}
+	s.hitJSON = rendered.JSON
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
@@ -37,12 +38,14 @@ type searcher struct {
 	entryIndexes              []uint16
 	usedRecordBytes           int // An estimate of the prefix of a record that the search reads.
 
-	top            topHits
-	accepted       slotSet
-	candidateCount int
-	analyzer       text.Analyzer
-	buffer         []byte
-	keys, headKey  []uint64
+	top              topHits
+	accepted         slotSet
+	candidateCount   int
+	analyzer         text.Analyzer
+	buffer           []byte
+	keys             []uint64
+	hitJSON          []byte
+	counterPositions []int // Of the counters among the plan's fields.
 
 	// The batch that is being evaluated. words backs the Words of rows.
 	slots    []entity.Slot
@@ -51,14 +54,15 @@ type searcher struct {
 	rows     [maxBatchLength]scoredRow
 
 	sources sourceSet
+	headState
 	traversal
 }
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 
-// Run appends the result of plan to hits. order is the ranking of the plan's profile, or nil to
+// Run appends the result of plan to hits. order and heads belong to the plan's profile, or are nil to
 // scan all entities. The caller is within an epoch of store, in which it obtained order.
-func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
+func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	s := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(s)
 	s.store, s.layout, s.ranking, s.plan, s.scope = store, store.Layout(), order, plan, scope
@@ -68,15 +72,19 @@ func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *q
 	if scope.Limit <= 0 || scope.Shards.IsEmpty() || !s.prepare() {
 		return nil
 	}
+	if order != nil && !plan.HasIDs {
+		s.openView(heads)
+	}
+	s.sources.assignLevels() // While the prefetches of openView are under way.
 	switch {
 	case plan.HasIDs:
 		s.searchIDs()
 	case order != nil:
-		s.view = order.BeginSearch()
-		s.signature, s.memtableStart = ranking.NewSignature(s.requiredTerms), 0
-		s.view.PrefetchEntries(s.memtableStart, &s.signature)
 		if isComplete := s.searchSegments(); !isComplete {
 			s.searchMemtables()
+		}
+		if s.head != nil {
+			s.startHeadBuild(s.headEntry.RecordDepth(s.head, s.headDepth, s.hasLeftHead && s.headDepth > s.head.Base.Len()*3/4))
 		}
 	default:
 		s.searchAllSlots()
@@ -87,6 +95,13 @@ func Run(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *q
 	}
 	s.renderHits(hits)
 	return nil
+}
+
+// openView chooses the view and the head, and prefetches what the search reads of them first.
+func (s *searcher) openView(heads *head.Cache) {
+	s.view, s.signature, s.memtableStart = s.ranking.BeginSearch(), ranking.NewSignature(s.requiredTerms), 0
+	s.findHead(heads)
+	s.view.PrefetchEntries(s.memtableStart, &s.signature)
 }
 
 // hasPlanFields reports whether every field that the plan names exists and has a suitable type.

@@ -31,6 +31,7 @@ type sourceField struct {
 	levels   *[1 << 16]uint8 // Indexed by hash&mask.
 	mask     uint16
 	keyCount int
+	lanes    []int // The lanes of the head that hold the field.
 }
 
 func (f *sourceField) findLevel(key uint64) *uint8 {
@@ -58,8 +59,10 @@ func (s *searcher) prepareSources() bool {
 			set.conditions = append(set.conditions, s.resolveCondition(&source.Condition, source.Boost))
 		}
 	}
+	if set.maxBoost = set.fallbackBoost; len(set.conditions) > 0 {
+		set.maxBoost = set.conditions[len(set.conditions)-1].boost
+	}
 	set.prepareFields()
-	set.assignLevels()
 	return !math.IsInf(set.maxBoost, -1)
 }
 
@@ -72,7 +75,7 @@ func (s *sourceSet) findField(field *entity.Field) *sourceField {
 	}
 	s.fields = slices.Grow(s.fields, 1)[:len(s.fields)+1]
 	added := &s.fields[len(s.fields)-1]
-	added.Field, added.keyCount = field, 0
+	added.Field, added.keyCount, added.lanes = field, 0, added.lanes[:0]
 	return added
 }
 
@@ -88,13 +91,15 @@ func (s *sourceSet) prepareFields() {
 			field.levels = new([1 << 16]uint8)
 		}
 		field.mask = uint16(min(1<<bits.Len(uint(max(entriesPerKey*field.keyCount, 4000))), len(field.levels)) - 1)
-		clear(field.levels[:int(field.mask)+1])
 		s.keyCount += field.keyCount
 	}
 }
 
 func (s *sourceSet) assignLevels() {
-	s.boosts[0], s.maxBoost = s.fallbackBoost, s.fallbackBoost
+	for index := range s.fields {
+		clear(s.fields[index].levels[:int(s.fields[index].mask)+1])
+	}
+	s.boosts[0] = s.fallbackBoost
 	for index := range s.conditions {
 		source, level := &s.conditions[index], uint8(min(index+1, maxLevel))
 		field, keys := s.findField(source.field), source.keys
@@ -102,7 +107,7 @@ func (s *sourceSet) assignLevels() {
 			*field.findLevel(keys.At(position)) = level
 		}
 		field.levels[ranking.OverflowHash&field.mask] = level
-		s.boosts[level], s.maxBoost = source.boost, source.boost
+		s.boosts[level] = source.boost
 	}
 }
 
@@ -136,13 +141,25 @@ func (f *sourceField) raiseLevels(levels []uint8, ranks []uint32, hashes []uint1
 	}
 }
 
+// loadKeys returns the query keys of an entity's field. The result is valid until the next call.
+func (s *searcher) loadKeys(row *scoredRow, field *sourceField) []uint64 {
+	s.keys = s.keys[:0]
+	if row.values == nil {
+		s.keys = field.AppendKeys(s.keys, row.Words, s.store.Record(row.Record))
+		return s.keys
+	}
+	for _, lane := range field.lanes {
+		s.keys = append(s.keys, row.values.Key(lane))
+	}
+	return s.keys
+}
+
 // findBoost returns the highest boost among the sources that an entity matches.
-func (s *searcher) findBoost(words []uint64, record entity.Record) float64 {
+func (s *searcher) findBoost(row *scoredRow) float64 {
 	set, bestIndex := &s.sources, -1
 	for position := 0; position < len(set.fields) && bestIndex < len(set.conditions)-1; position++ {
 		field := &set.fields[position]
-		s.keys = field.AppendKeys(s.keys[:0], words, record)
-		for _, key := range s.keys {
+		for _, key := range s.loadKeys(row, field) {
 			index := int(*field.findLevel(key)) - 1
 			if index == maxLevel-1 {
 				index = len(set.conditions) - 1

@@ -9,6 +9,7 @@ import (
 // Estimated costs. They choose between strategies and space the readings of the clock.
 const (
 	postingNanoseconds   = 2
+	headEntryNanoseconds = 4
 	columnNanoseconds    = 16
 	lookupNanoseconds    = 25
 	cursorNanoseconds    = 80

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/head"
 )
 
 // topHits holds the best hits so far. Candidates arrive nearly in order, so it is a sorted array.
@@ -16,42 +17,47 @@ type topHits struct {
 	// threshold is the lowest score that can still enter.
 	threshold float64
 	hits      []hit
-	// rows holds for each hit its id key, its record's reference and wordCount words.
+	// rows holds for each hit its id key, its record's reference and wordCount words, and values its copy.
 	rows      []uint64
+	values    []head.Copy
 	wordCount int
 }
 
 type hit struct {
-	score     float64
-	rowOffset int
+	score    float64
+	rowIndex int
 }
 
 func (t *topHits) reset(store *entity.Store, limit, wordCount int, threshold float64) {
-	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0], rows: t.rows[:0], wordCount: wordCount}
+	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0], rows: t.rows[:0], values: t.values[:0], wordCount: wordCount}
 }
 
 func (t *topHits) isFull() bool { return len(t.hits) == t.limit }
 
-func (t *topHits) getRow(index int) entity.Row {
-	stored := t.rows[t.hits[index].rowOffset:]
-	return entity.Row{IDKey: stored[0], Record: entity.Reference(stored[1]), Words: stored[2 : 2+t.wordCount]}
+func (t *topHits) getStoredRow(rowIndex int) []uint64 {
+	return t.rows[rowIndex*(2+t.wordCount):][:2+t.wordCount]
+}
+
+func (t *topHits) getRow(stored hit) entity.Row {
+	row := t.getStoredRow(stored.rowIndex)
+	return entity.Row{IDKey: row[0], Record: entity.Reference(row[1]), Words: row[2:]}
 }
 
 // compareID compares the id of the hit at index with the id in a record.
 func (t *topHits) compareID(index int, record entity.Reference) int {
-	return bytes.Compare(t.store.Record(t.getRow(index).Record).ID(), t.store.Record(record).ID())
+	return bytes.Compare(t.store.Record(t.getRow(t.hits[index]).Record).ID(), t.store.Record(record).ID())
 }
 
 func (t *topHits) containsID(idKey uint64, id []byte) bool {
-	for index, hit := range t.hits {
-		if t.rows[hit.rowOffset] == idKey && bytes.Equal(t.store.Record(t.getRow(index).Record).ID(), id) {
+	for offset := 0; offset < len(t.rows); offset += 2 + t.wordCount {
+		if t.rows[offset] == idKey && bytes.Equal(t.store.Record(entity.Reference(t.rows[offset+1])).ID(), id) {
 			return true
 		}
 	}
 	return false
 }
 
-func (t *topHits) insert(score float64, row *entity.Row) {
+func (t *topHits) insert(score float64, row *scoredRow) {
 	position := len(t.hits)
 	for position > 0 && t.hits[position-1].score < score {
 		position--
@@ -65,15 +71,16 @@ func (t *topHits) insert(score float64, row *entity.Row) {
 		return
 	}
 	if !t.isFull() {
-		t.hits = append(t.hits, hit{rowOffset: len(t.rows)})
+		t.hits, t.values = append(t.hits, hit{rowIndex: len(t.hits)}), append(t.values, nil)
 		t.rows = slices.Grow(t.rows, 2+t.wordCount)[:len(t.rows)+2+t.wordCount]
 	}
 	last := len(t.hits) - 1
-	offset := t.hits[last].rowOffset
+	rowIndex := t.hits[last].rowIndex
 	copy(t.hits[position+1:], t.hits[position:])
-	t.hits[position] = hit{score, offset}
-	t.rows[offset], t.rows[offset+1] = row.IDKey, uint64(row.Record)
-	copy(t.rows[offset+2:], row.Words)
+	t.hits[position], t.values[rowIndex] = hit{score, rowIndex}, row.values
+	stored := t.getStoredRow(rowIndex)
+	stored[0], stored[1] = row.IDKey, uint64(row.Record)
+	copy(stored[2:], row.Words)
 	if t.isFull() {
 		t.threshold = t.hits[last].score
 	}

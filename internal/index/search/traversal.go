@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
 )
@@ -13,7 +14,6 @@ const minBatchLength = 8
 
 // traversal is the state of the best-first search over all segments.
 type traversal struct {
-	head    *ranking.Head // Nil if the search reads the segments from their first ranks.
 	queue   taskQueue
 	tasks   []task
 	plans   pool[segmentPlan]
@@ -71,7 +71,6 @@ func (s *searcher) queueTask(added task, rank uint32) {
 // many candidates, because a cache miss costs ten times less if it overlaps with others.
 // It returns true if it also covered the entities of the memtables.
 func (s *searcher) searchSegments() (isComplete bool) {
-	s.head = s.findHead()
 	s.resetTraversal()
 	if s.reportsCosts = rand.IntN(costSampleInterval) == 0; s.reportsCosts {
 		defer s.reportVisits()
@@ -79,7 +78,7 @@ func (s *searcher) searchSegments() (isComplete bool) {
 	if s.head != nil {
 		s.queueHead()
 	} else {
-		s.queueSegments()
+		s.queueSegments(nil)
 	}
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
 		missingCount := s.estimateMissingCount()
@@ -115,12 +114,13 @@ func (s *searcher) resetTraversal() {
 	s.cursors.reset()
 }
 
-func (s *searcher) queueSegments() {
+// queueSegments queues each segment from its element of firstRanks, or from its start if that is nil.
+func (s *searcher) queueSegments(firstRanks []uint32) {
 	s.prefetchSegments()
 	for index, target := range s.view.Segments {
 		firstRank := uint32(0)
-		if s.head != nil {
-			firstRank = s.head.ResumeRanks[index]
+		if firstRanks != nil {
+			firstRank = firstRanks[index]
 		}
 		s.queueTask(task{plan: s.newPlan(target, firstRank), boost: s.sources.maxBoost}, firstRank)
 	}
@@ -153,15 +153,17 @@ func (s *searcher) runTask() {
 	current := &s.tasks[first.index]
 	plan := current.plan
 	switch {
+	case plan == nil && current.cursor != nil:
+		s.scanRun(current.cursor)
 	case plan == nil:
 		s.queue.pop()
-		s.queueSegments()
+		s.leaveHead(s.head.ResumeRanks)
 	case first.bound == s.top.threshold && s.losesAllTies(plan, first.order-plan.segment.RankOffset, current.boost):
 		s.queue.pop()
 	case !plan.isOpen:
 		s.queue.pop()
 		s.openSegment(plan)
-	case plan.usesColumns && !plan.isHead && current.cursor != nil && s.shouldUsePostings(current.cursor):
+	case plan.usesColumns && current.cursor != nil && s.shouldUsePostings(current.cursor):
 		s.queue.pop()
 		plan.usesColumns, plan.firstRank = false, current.cursor.nextRank
 		s.queueSources(plan)
@@ -301,24 +303,27 @@ func (s *searcher) evaluateEligible() (isComplete bool) {
 func (s *searcher) evaluateCandidates(batch []candidate) {
 	s.slots = slices.Grow(s.slots, len(batch))[:len(batch)]
 	for index, candidate := range batch {
-		s.slots[index] = s.getCursor(candidate).segment.Slot(candidate.rank)
+		if cursor := s.getCursor(candidate); cursor.run != nil {
+			s.slots[index] = cursor.run.Slot(candidate.rank)
+		} else {
+			s.slots[index] = cursor.segment.Slot(candidate.rank)
+		}
 	}
 	for _, slot := range s.slots {
 		s.layout.PrefetchRow(slot)
 		s.ranking.PrefetchPlacement(slot)
 	}
+	for _, candidate := range batch {
+		if run := s.getCursor(candidate).run; run != nil {
+			run.PrefetchCopy(candidate.rank)
+		}
+	}
 	for index, candidate := range batch {
-		cursor, row := s.getCursor(candidate), s.readRow(s.slots[index])
-		generation := s.ranking.LoadGeneration(s.slots[index])
-		if generation > cursor.segment.Generation {
-			// The search finds the newer entry if that is in its view. Otherwise this entry stands in
-			// for it, but proves nothing.
-			if row != nil && generation > s.view.Generation {
-				s.keepRow(row, s.sources.maxBoost, allChecks)
-			}
-			row = nil
-		} else if row != nil {
-			s.keepRow(row, cursor.boost, cursor.plan.pending)
+		var row *scoredRow
+		if cursor := s.getCursor(candidate); cursor.run != nil {
+			row = s.readHeadCandidate(cursor, candidate, s.slots[index])
+		} else {
+			row = s.readSegmentCandidate(cursor, s.slots[index])
 		}
 		if s.reportsCosts {
 			s.reportCandidate(candidate, row)
@@ -326,4 +331,26 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	}
 	s.evaluateRows()
 	s.finishBatch()
+}
+
+// readSegmentCandidate is readHeadCandidate for a candidate from a segment.
+func (s *searcher) readSegmentCandidate(cursor *cursor, slot entity.Slot) *scoredRow {
+	row := s.readRow(slot)
+	switch sequence := s.ranking.LoadSequence(slot); {
+	case row == nil:
+	case sequence > cursor.segment.LastSequence():
+		s.keepOutdatedRow(row, sequence)
+		return nil
+	default:
+		s.keepRow(row, cursor.boost, cursor.plan.pending)
+	}
+	return row
+}
+
+// keepOutdatedRow handles an entry whose replacement has sequence. The search finds the replacement
+// if that is in its view. Otherwise the entry stands in for it, but proves nothing.
+func (s *searcher) keepOutdatedRow(row *scoredRow, sequence ranking.Sequence) {
+	if sequence.Generation() > s.view.Generation {
+		s.keepRow(row, s.sources.maxBoost, allChecks)
+	}
 }

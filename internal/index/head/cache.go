@@ -1,0 +1,195 @@
+package head
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/index/ranking"
+	"github.com/feeddb/feeddb/internal/query"
+	"golang.org/x/sys/cpu"
+)
+
+const (
+	// A head has about minLength entries at first. Its length doubles or halves according to the time that
+	// searches spend beyond its end, or would spend beyond its middle.
+	minLength = 1024
+	maxLength = 1 << 16
+	// maxTotalLength is the length of all heads of a cache from which none grows.
+	maxTotalLength = 1 << 18
+	// entryNanoseconds is the cost of building an entry.
+	entryNanoseconds = 600
+
+	// minUses is the search with one definition, counted since the segments changed, that builds its head.
+	minUses = 8
+	// retryUses is the number of searches after which a build that gave no head is repeated.
+	retryUses = 4096
+	// minDeltaStep is the number of new memtable entries from which a search extends Delta.
+	minDeltaStep = 32
+
+	cacheCapacity = 128
+	maxProbes     = 8
+	// A definition is evicted after this many calls of Maintain without a search; after 2 if it has no head.
+	maxIdleCount = 20
+)
+
+// Cache is a lock-free hash table of the definitions that recent searches of one ranking have used.
+// The zero value is ready.
+type Cache struct {
+	entries     [cacheCapacity]atomic.Pointer[Entry]
+	totalLength atomic.Int64
+}
+
+// Entry holds the head of one definition, and decides when to build it.
+type Entry struct {
+	key       []byte
+	head      atomic.Pointer[Head]
+	idleCount atomic.Int32
+	cache     *Cache
+
+	_          cpu.CacheLinePad // Every search reads the fields above.
+	Definition Definition
+	// isClaimed is set while one goroutine replaces head. It guards length.
+	isClaimed atomic.Bool
+	length    int
+	// uses holds a View.SegmentsVersion above the 32-bit number of its searches that found no head.
+	uses atomic.Uint64
+	// The numbers of searches that have read more than half of the head, and more than all of it.
+	deepCount, overflowCount atomic.Int64
+}
+
+var keySeed = maphash.MakeSeed()
+
+func (d *Definition) appendKey(key []byte) []byte {
+	key = query.AppendIndexes(query.AppendIndexes(key, d.SourceFields), d.OutputFields)
+	for _, filter := range d.Filters {
+		key = codec.AppendBytes(binary.LittleEndian.AppendUint16(key, uint16(filter.Field)), filter.Keys)
+	}
+	return key
+}
+
+func (d *Definition) clone() Definition {
+	cloned := Definition{slices.Clone(d.Filters), slices.Clone(d.SourceFields), slices.Clone(d.OutputFields)}
+	for index := range cloned.Filters {
+		cloned.Filters[index].Keys = slices.Clone(d.Filters[index].Keys)
+	}
+	return cloned
+}
+
+// FindEntry returns the entry of definition, which it adds if there is room, or nil.
+func (c *Cache) FindEntry(definition *Definition) *Entry {
+	key := definition.appendKey(make([]byte, 0, 128))
+	var vacant *atomic.Pointer[Entry]
+	for probe, hash := uint64(0), maphash.Bytes(keySeed, key); probe < maxProbes; probe++ {
+		position := &c.entries[(hash+probe)%cacheCapacity]
+		if entry := position.Load(); entry != nil && bytes.Equal(entry.key, key) {
+			if entry.idleCount.Load() != 0 {
+				entry.idleCount.Store(0)
+			}
+			return entry
+		} else if entry == nil && vacant == nil {
+			vacant = position
+		}
+	}
+	if vacant != nil {
+		if added := (&Entry{key: bytes.Clone(key), cache: c, Definition: definition.clone(), length: minLength}); vacant.CompareAndSwap(nil, added) {
+			return added
+		}
+	}
+	return nil
+}
+
+// Maintain evicts unused definitions. The owner calls it a few times a second.
+func (c *Cache) Maintain() {
+	totalLength := 0
+	for index := range c.entries {
+		entry := c.entries[index].Load()
+		if entry == nil {
+			continue
+		}
+		if head, idleCount := entry.head.Load(), entry.idleCount.Add(1); idleCount > maxIdleCount || (head == nil && idleCount > 2) {
+			c.entries[index].Store(nil)
+		} else if head != nil {
+			totalLength += head.Base.length
+		}
+	}
+	c.totalLength.Store(int64(totalLength))
+}
+
+// LoadHead returns a head for source.View, or nil.
+func (e *Entry) LoadHead(source Source) *Head {
+	head := e.head.Load()
+	end := source.View.EndSequence()
+	if head == nil || head.segmentsVersion != source.View.SegmentsVersion || head.EndSequence > end {
+		return nil
+	}
+	isBehind := int(end-head.EndSequence) >= minDeltaStep+head.Delta.length/16
+	if isBehind && head.Delta.length < maxDeltaLength && e.isClaimed.CompareAndSwap(false, true) {
+		if e.head.Load() == head {
+			head = head.extendDelta(source, end)
+			e.head.Store(head)
+		}
+		e.isClaimed.Store(false)
+	}
+	return head
+}
+
+// isWorthBuilding reports whether searchCount searches that ran past length entries have cost more
+// than as many further entries.
+func isWorthBuilding(searchCount int64, length int) bool {
+	return searchCount*int64(30_000+10*length) > int64(length*entryNanoseconds)
+}
+
+// RecordMiss counts a search of view that found no head. If the result is not 0, the caller builds a head
+// of that length and calls FinishBuild.
+func (e *Entry) RecordMiss(view *ranking.View) (length int) {
+	firstUse := view.SegmentsVersion << 32
+	if uses := e.uses.Load(); int64(uses-firstUse) < 0 {
+		e.uses.CompareAndSwap(uses, firstUse)
+	}
+	if e.isClaimed.Load() || e.uses.Add(1)%retryUses != minUses {
+		return 0
+	}
+	if !e.isClaimed.CompareAndSwap(false, true) {
+		e.uses.Store(firstUse)
+		return 0
+	}
+	if e.length > minLength && !isWorthBuilding(2*e.deepCount.Load(), e.length/2) {
+		e.length /= 2
+	}
+	return e.length
+}
+
+// RecordDepth records that a search has read depth entries of head.Base, and whether it went on to the
+// segments. The result is that of RecordMiss.
+func (e *Entry) RecordDepth(head *Head, depth int, hasOverflowed bool) (length int) {
+	if 2*depth > head.Base.length {
+		e.deepCount.Add(1)
+	}
+	if !hasOverflowed || !isWorthBuilding(e.overflowCount.Add(1)/2, max(head.Base.length, minLength)) ||
+		e.cache.totalLength.Load() >= maxTotalLength || !e.isClaimed.CompareAndSwap(false, true) {
+		return 0
+	}
+	if e.length == maxLength {
+		e.isClaimed.Store(false)
+		return 0
+	}
+	e.cache.totalLength.Add(int64(e.length))
+	e.length *= 2
+	return e.length
+}
+
+// FinishBuild publishes head, which is nil if a head would not help.
+func (e *Entry) FinishBuild(head *Head) {
+	if head != nil {
+		e.head.Store(head)
+	} else {
+		e.length = max(e.length/2, minLength)
+	}
+	e.deepCount.Store(0)
+	e.overflowCount.Store(0)
+	e.isClaimed.Store(false)
+}

@@ -1,0 +1,80 @@
+package search
+
+import (
+	"math"
+	"runtime"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/index/head"
+	"github.com/feeddb/feeddb/internal/query"
+)
+
+// maxHeadTies is the number of entries with one bound at which a head is useless, because it cannot end
+// ties by id. It exceeds the number of untied ranks of a segment that share a bound.
+const maxHeadTies = 320
+
+// startHeadBuild builds the head of headEntry in the background, unless length is 0.
+func (s *searcher) startHeadBuild(length int) {
+	if length == 0 {
+		return
+	}
+	store, order, entry := s.store, s.ranking, s.headEntry
+	order.RunInBackground(func() {
+		defer store.Epochs.Exit(store.Epochs.Enter())
+		builder := searcherPool.Get().(*searcher)
+		defer searcherPool.Put(builder)
+		builder.store, builder.layout, builder.ranking, builder.view = store, store.Layout(), order, order.View()
+		entry.FinishBuild(builder.buildHead(&entry.Definition, length))
+	})
+}
+
+// buildHead copies about length of the best matches of the definition's filters. It returns nil if a head
+// would not help.
+func (s *searcher) buildHead(definition *head.Definition, length int) *head.Head {
+	s.timer, s.top.threshold = timer{scope: &query.Scope{Yield: runtime.Gosched}}, math.Inf(-1)
+	s.resetTraversal()
+	var filters []condition
+	for _, filter := range definition.Filters {
+		filters = append(filters, condition{field: &s.layout.Fields[filter.Field], operator: query.OperatorIn, keys: filter.Keys})
+	}
+	cursors, resumeRanks := make([]*cursor, len(s.view.Segments)), make([]uint32, len(s.view.Segments))
+	for index, source := range s.view.Segments {
+		if plan := s.newPlan(source, 0); !s.planFilters(plan, filters) {
+			resumeRanks[index] = plan.rankCount
+		} else {
+			cursors[index], plan.isOpen = s.openCursor(&task{plan: plan}), true
+			s.queueTask(task{plan: plan, cursor: cursors[index]}, plan.firstRank)
+		}
+	}
+	for len(s.proposed) < length && s.hasTask() {
+		s.runTask()
+	}
+	for index, scan := range cursors {
+		if scan != nil {
+			resumeRanks[index] = scan.nextRank
+		}
+	}
+	sorted := s.sortProposed()
+	origins := make([]head.Origin, len(sorted))
+	for index, candidate := range sorted {
+		if maxHeadTies <= index && sorted[index-maxHeadTies].bound == candidate.bound {
+			return nil
+		}
+		origins[index] = head.Origin{SegmentIndex: int32(slices.Index(cursors, s.getCursor(candidate))), Rank: candidate.rank}
+	}
+	return head.Build(s.getHeadSource(), definition, origins, resumeRanks)
+}
+
+// sortProposed returns the proposed candidates by descending bound.
+func (s *searcher) sortProposed() []candidate {
+	sorted := s.sortRoughly(s.proposed)
+	for start, inserted := range sorted {
+		next := start
+		for ; next > 0 && sorted[next-1].bound < inserted.bound; next-- {
+			sorted[next] = sorted[next-1]
+		}
+		sorted[next] = inserted
+		s.timer.spend((1 + start - next) * postingNanoseconds)
+	}
+	return sorted
+}
