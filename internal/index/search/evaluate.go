@@ -88,7 +88,7 @@ func (s *searcher) evaluateRows() {
 
 func (s *searcher) passesChecks(row *scoredRow) bool {
 	record := s.store.Record(row.Record)
-	if row.pending&checkID != 0 && (s.isExcluded(row.IDKey) || s.top.containsID(row.IDKey, record.ID())) {
+	if row.pending&checkID != 0 && (s.exclusions.isExcluded(row.IDKey) || s.top.containsID(row.IDKey, record.ID())) {
 		return false
 	}
 	if row.pending&checkFilters != 0 {

@@ -160,7 +160,7 @@ func (s *searcher) scanRun(scan *cursor) {
 	s.timer.spend(len(levels) * headEntryNanoseconds)
 	if scan.nextRank = uint32(end); end == run.Len() {
 		s.queue.pop()
-	} else if !s.hasLeftHead && s.hasWastedPostingsCost(end * headEntryNanoseconds / typicalSegmentCount) {
+	} else if !s.hasLeftHead && s.hasWastedPostingsCost(end*headEntryNanoseconds/typicalSegmentCount) {
 		s.queue.pop()
 		s.leaveHead(nil)
 	} else {

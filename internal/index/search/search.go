@@ -30,7 +30,7 @@ type searcher struct {
 	timer   timer
 
 	rowFilters, recordFilters []condition
-	exclusions                pool[exclusionList]
+	exclusions                exclusionSet
 	text                      text.Query
 	requiredTerms             []uint64          // Dictionary keys that every match has.
 	signature                 ranking.Signature // Of requiredTerms.
