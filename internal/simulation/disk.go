@@ -220,6 +220,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *file) Stat() (vfs.FileInfo, error) { return fileInfo{size: int64(len(f.data))}, nil }
+func (f *file) Fd() uintptr                 { return vfs.InvalidFd }
 func (f *file) Close() error                { return nil }
 
 type fileInfo struct {

@@ -70,6 +70,7 @@ func encodeSegmentHeader(previousEnd Location) []byte {
 type segmentReader struct {
 	file     vfs.File
 	fileSize int64
+	direct   directReader
 	buffered *bufio.Reader
 	location Location // Of the next record.
 	header   [frameHeaderSize]byte
@@ -108,7 +109,12 @@ func (r *segmentReader) open(log *Log, location Location) error {
 		return fmt.Errorf("stat log segment %d: %w", location.Segment(), err)
 	}
 	r.fileSize = info.Size()
-	r.buffered.Reset(io.NewSectionReader(file, location.offset(), r.fileSize-location.offset()))
+	var source io.ReaderAt = file
+	// Cached pages need not follow direct writes.
+	if location.Segment() == log.getEnd().Segment() && log.isDirect.Load() && setDirect(file, true) {
+		r.direct.file, source = file, &r.direct
+	}
+	r.buffered.Reset(io.NewSectionReader(source, location.offset(), r.fileSize-location.offset()))
 	return nil
 }
 

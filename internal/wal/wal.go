@@ -51,13 +51,13 @@ type Options struct {
 
 // Log is an open write-ahead log. It is safe for concurrent use.
 type Log struct {
-	options Options
-	end     atomic.Uint64 // The Location after the last fsynced record.
-	size    atomic.Int64
+	options  Options
+	end      atomic.Uint64 // The Location after the last fsynced record.
+	size     atomic.Int64
+	isDirect atomic.Bool // The open segment bypasses the page cache.
 
-	appendMutex sync.Mutex // Guards the next three fields.
-	file        vfs.File
-	buffer      []byte
+	appendMutex sync.Mutex // Guards the next two fields.
+	file        segmentWriter
 	failure     error // Sticky: after a failed write or fsync the file's content is unknown.
 
 	truncateMutex sync.Mutex // Guards firstSegment.
@@ -84,15 +84,16 @@ func (l *Log) Append(record []byte) (Location, error) {
 func (l *Log) getEnd() Location { return Location(l.end.Load()) }
 
 func (l *Log) writeRecord(location Location, record []byte) error {
-	l.buffer = appendFrame(l.buffer[:0], location, record)
-	if _, err := l.file.WriteAt(l.buffer, location.offset()); err != nil {
+	previousSize, end := max(location.offset(), l.file.allocatedSize), location+Location(frameHeaderSize+len(record))
+	if err := l.file.writeFrame(location, record); err != nil {
 		return fmt.Errorf("write log segment %d at offset %d: %w", location.Segment(), location.offset(), err)
 	}
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("fsync log segment %d: %w", location.Segment(), err)
 	}
-	l.end.Store(uint64(location) + uint64(len(l.buffer)))
-	l.size.Add(int64(len(l.buffer)))
+	l.isDirect.Store(l.file.isDirect)
+	l.end.Store(uint64(end))
+	l.size.Add(max(end.offset(), l.file.allocatedSize) - previousSize)
 	return nil
 }
 
@@ -107,7 +108,7 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return fmt.Errorf("create log segment %d: %w", segment, err)
 	}
-	l.file = file
+	l.file = segmentWriter{File: file, isDirect: setDirect(file, true), buffer: l.file.buffer[:0], fullSize: l.options.SegmentSize}
 	if err := l.writeRecord(newLocation(segment, 0), encodeSegmentHeader(previousEnd)); err != nil {
 		return err
 	}
@@ -185,11 +186,11 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) closeFile() error {
-	if l.file == nil {
+	if l.file.File == nil {
 		return nil
 	}
 	err := l.file.Close()
-	l.file = nil
+	l.file.File = nil
 	return err
 }
 

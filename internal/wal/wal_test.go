@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -159,4 +161,33 @@ func FuzzOpen(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The other tests use a file system in memory, which has no direct I/O.
+func TestRealFilesAreReadBackWhileOpenAndAfterReopening(t *testing.T) {
+	options, random := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentSize: 300_000}, rand.New(rand.NewPCG(1, 0))
+	var expected []string
+	var locations []Location
+	for range 3 {
+		var recovered []string
+		log, err := Open(options, func(_ Location, record []byte) error {
+			recovered = append(recovered, string(record))
+			return nil
+		})
+		if err != nil || !slices.Equal(recovered, expected) {
+			t.Fatalf("Open = %d records, %v, expected the %d appended ones", len(recovered), err, len(expected))
+		}
+		for range 30 {
+			record := strings.Repeat(fmt.Sprint(len(expected)), random.IntN(1<<random.IntN(18)))
+			location, appendErr := log.Append([]byte(record))
+			expected, locations = append(expected, record), append(locations, location)
+			first := max(len(expected)-1-random.IntN(5), 0)
+			if records, err := scanRecords(log, locations[first]); errors.Join(appendErr, err) != nil || !slices.Equal(records, expected[first:]) {
+				t.Fatalf("Scan from record %d of %d = %d records, %v", first, len(expected), len(records), errors.Join(appendErr, err))
+			}
+		}
+		if err := log.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -38,21 +39,22 @@ func restoreDirectory(directory string, _ uint64) error {
 	return os.Rename(directory+savedDirectorySuffix, directory)
 }
 
-// truncateLog cuts the newest segment at a random offset in its second half.
+// truncateLog cuts the newest segment at a random offset in the second half of its records.
 func truncateLog(directory string, seed uint64) error {
 	segments, _ := fs.Glob(os.DirFS(directory), "log/*.log") // Fails only for an invalid pattern.
 	if len(segments) == 0 {
 		return fmt.Errorf("directory %s has no log segment", directory)
 	}
 	path := filepath.Join(directory, segments[len(segments)-1])
-	info, err := os.Stat(path)
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	return os.Truncate(path, info.Size()-int64(seed%uint64(info.Size()/2+1)))
+	size := uint64(len(bytes.TrimRight(content, "\x00")))
+	return os.Truncate(path, int64(size-seed%(size/2+1)))
 }
 
-// corruptFiles inverts one byte in about half of the files.
+// corruptFiles inverts one byte in about half of the files, before any zeros that pad them.
 func corruptFiles(directory string, seed uint64) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
@@ -63,7 +65,7 @@ func corruptFiles(directory string, seed uint64) error {
 		if err != nil || len(content) == 0 {
 			return err
 		}
-		content[random.IntN(len(content))] ^= 0xff
+		content[random.IntN(max(len(bytes.TrimRight(content, "\x00")), 1))] ^= 0xff
 		return os.WriteFile(path, content, 0o600)
 	})
 }

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package wal
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+func setDirect(vfs.File, bool) bool { return false }
+
+func extendFile(vfs.File, int64, int64) {}
