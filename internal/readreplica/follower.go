@@ -131,7 +131,7 @@ func (f *Follower) publishFreshness() {
 
 func (f *Follower) runCheckpoints() {
 	for concurrency.Sleep(f.ctx, checkpointInterval) {
-		if _, err := f.store.Checkpoint(); err != nil {
+		if _, err := f.store.CheckpointThrottled(f.ctx); err != nil {
 			f.options.Logger.Error("checkpoint failed", "error", err)
 		}
 	}

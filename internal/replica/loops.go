@@ -52,7 +52,7 @@ func (n *Node) runCheckpoints() {
 		if n.update(func(time.Duration) { isNeeded = n.machine.BeginCheckpoint() }); !isNeeded {
 			continue
 		}
-		if _, err := n.store.Checkpoint(); err != nil {
+		if _, err := n.store.CheckpointThrottled(n.ctx); err != nil {
 			n.options.Logger.Error("checkpoint failed; the log grows until one succeeds", "error", err)
 		} else {
 			n.update(func(time.Duration) { n.machine.FinishCheckpoint() })

@@ -26,6 +26,7 @@ type decodedEntry struct {
 // applyWindow decodes, prefetches and applies consecutive entries.
 type applyWindow struct {
 	decoded [windowSize]decodedEntry
+	ids     [windowSize][]byte
 	lookups [windowSize]identity.Lookup
 }
 
@@ -66,7 +67,7 @@ func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
 		w.lookups[position] = identity.Lookup{Shard: entries[position].Shard, Identity: decoded[position].op.Identity}
 	}
 	s.prefetchShards(w.lookups[:len(entries)], true)
-	s.prefetchEntities(decoded)
+	w.prefetchEntities(s, decoded)
 	for len(entries) > 0 {
 		id, length := entries[0].Shard, 1
 		for length < len(entries) && entries[length].Shard == id {

@@ -91,7 +91,7 @@ func (a *packApplier) decodeOps(s *Store) (count int, err error) {
 			return 0, decoded.err
 		}
 	}
-	s.prefetchEntities(a.decoded[:count])
+	a.prefetchEntities(s, a.decoded[:count])
 	return count, err
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -29,6 +30,13 @@ type frozenChanges struct {
 // version vectors, and returns the saved vector of each shard that has one. It blocks a shard only
 // to exchange a pointer. After an error such as a full disk nothing is lost, and it can be retried.
 func (s *Store) Checkpoint() (map[shard.ID]stream.Vector, error) {
+	defer s.throttle.addWaiter()()
+	return s.CheckpointThrottled(context.Background())
+}
+
+// CheckpointThrottled is Checkpoint with its CPU use limited until ctx ends.
+func (s *Store) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Vector, error) {
+	defer context.AfterFunc(ctx, func() { s.throttle.suspendFor(suspensionTime) })()
 	if err := s.beginCall(); err != nil {
 		return nil, err
 	}
@@ -49,7 +57,11 @@ func (s *Store) Checkpoint() (map[shard.ID]stream.Vector, error) {
 
 // limitBufferedBytes starts a checkpoint if the write buffer is full, and waits for one if it is far too full.
 func (s *Store) limitBufferedBytes() error {
-	switch size := s.bufferedBytes.Load(); {
+	size := s.bufferedBytes.Load()
+	if size > s.options.WriteBufferBytes+s.options.WriteBufferBytes/4 {
+		s.throttle.suspendFor(suspensionTime)
+	}
+	switch {
 	case size > stallFactor*s.options.WriteBufferBytes:
 		s.metrics.stallCount.Add(1)
 		return s.checkpointIfLarger(stallFactor * s.options.WriteBufferBytes)
@@ -81,6 +93,9 @@ func (s *Store) checkpointShards(shards []*shardState) (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
+	}
+	if excess := s.database.Metrics().Levels[0].Sublevels - maxThrottledSublevels; excess > 0 {
+		s.throttle.suspendFor(time.Duration(excess) * suspensionTime)
 	}
 	concurrency.TrySend(s.sweepSignal)
 	return nil

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -34,7 +33,7 @@ func (f fileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	case err != nil:
 		return nil, delayIfDiskFull(err)
 	case strings.HasSuffix(path, ".sst"):
-		return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes)}, nil
+		return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), throttle: &f.store.throttle, sliceStart: time.Since(processStart)}, nil
 	case strings.HasPrefix(f.PathBase(path), "MANIFEST"):
 		return manifestFile{file, f.store}, nil
 	}
@@ -68,15 +67,17 @@ func (f manifestFile) Write(data []byte) (written int, err error) {
 	}
 }
 
-// tableFile combines the blocks of a table into large writes. It also yields the processor after
-// each block, which is the only point at which one of Pebble's compactions can be made to.
+// tableFile combines the blocks of a table into large writes. It also applies the throttle,
+// since a block's write is the only point at which one of Pebble's compactions can be paused.
 type tableFile struct {
 	vfs.File
-	buffer *bufio.Writer
+	buffer     *bufio.Writer
+	throttle   *throttle
+	sliceStart time.Duration
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
-	runtime.Gosched()
+	f.throttle.endSlice(&f.sliceStart)
 	written, err := f.buffer.Write(data)
 	return written, delayIfDiskFull(err)
 }

@@ -21,8 +21,8 @@ const (
 )
 
 // prefetchEntities covers the indexes and the list cache.
-func (s *Store) prefetchEntities(decoded []decodedEntry) {
-	indexes, ids := append(make([]*index.Index, 0, 8), nil), make([][]byte, 0, windowSize)
+func (w *applyWindow) prefetchEntities(s *Store, decoded []decodedEntry) {
+	indexes, ids := append(make([]*index.Index, 0, 8), nil), w.ids[:0]
 	for first := range decoded {
 		entry := &decoded[first]
 		if entry.target.index != nil && len(entry.op.Changes) > 0 && crdt.IsSetChange(&entry.op.Changes[0]) {

@@ -33,6 +33,7 @@ func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector
 
 // pinShard saves a shard, and returns a view of Pebble in which it has the returned vector.
 func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, error) {
+	defer s.throttle.addWaiter()()
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	if err := s.checkpointShards([]*shardState{state}); err != nil {
@@ -68,6 +69,7 @@ func (s *Store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, e
 		return nil, err
 	}
 	defer s.endCall()
+	defer s.throttle.addWaiter()()
 	tables := &tableWriter{store: s}
 	defer tables.removeTables()
 	vector, err := s.stageSnapshot(id, source, tables)
@@ -111,6 +113,7 @@ func (s *Store) DropShard(id shard.ID) error {
 		return err
 	}
 	defer s.endCall()
+	defer s.throttle.addWaiter()()
 	tables := &tableWriter{store: s}
 	defer tables.removeTables()
 	for _, space := range shardKeyspaces {

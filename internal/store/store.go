@@ -92,6 +92,7 @@ type Store struct {
 	lists          *listcache.Cache
 	identityBudget identity.Budget
 	metrics        metrics
+	throttle       throttle
 
 	catalogMutex sync.Mutex // Serializes the writers of collections.
 	collections  atomic.Pointer[collections]

@@ -27,7 +27,6 @@ type tableWriter struct {
 	sizeBytes int             // Of the records in table.
 	// clearStart is the start of the part of the range being replaced that no table covers yet.
 	clearStart []byte
-	pacer      yieldPacer
 	err        error
 }
 
@@ -44,7 +43,6 @@ func (w *tableWriter) prepareTable(key []byte, valueSize int) bool {
 		w.createTable()
 	}
 	w.sizeBytes += len(key) + valueSize
-	w.pacer.countRecord(valueSize)
 	return w.err == nil
 }
 
