@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/concurrency"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/replication"
 )
 
-// maxInlineSize is the size in bytes up to which applying a live batch costs less than waking a goroutine.
-const maxInlineSize = 4 << 10
+const (
+	// maxInlineSize is the size in bytes up to which applying a live batch costs less than waking a goroutine.
+	maxInlineSize     = 4 << 10
+	maxPrefetchedSize = 64 << 10
+)
 
 // lane executes the batches of one replication.Lane in two stages. One goroutine logs and
 // confirms a batch while another applies the previous one, so a slow store delays no confirmation.
@@ -81,6 +85,7 @@ func (l *lane) commitBatch() (batch *replication.Batch) {
 
 func (l *lane) finishBatch(batch *replication.Batch) {
 	n, startedAt := l.node, time.Now()
+	prefetch.Slice(batch.Record[:min(len(batch.Record), maxPrefetchedSize)]) // The runs read it out of order.
 	if err := n.storage.Execute(batch, l.applier.apply); err != nil {
 		n.fail(err)
 		return

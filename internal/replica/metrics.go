@@ -19,6 +19,7 @@ type metrics struct {
 	snapshots       prometheus.Counter
 	commitSeconds   prometheus.Histogram
 	applySeconds    prometheus.Histogram
+	writeSeconds    prometheus.Histogram
 }
 
 func newMetrics(n *Node) *metrics {
@@ -41,9 +42,10 @@ func newMetrics(n *Node) *metrics {
 		snapshots:       prometheus.NewCounter(counter("snapshots_total", "Shard snapshots downloaded.")),
 		commitSeconds:   histogram("commit_seconds", "Time to write and fsync one batch."),
 		applySeconds:    histogram("apply_seconds", "Time to apply one batch of live writes."),
+		writeSeconds:    histogram("write_seconds", "Time from the arrival of a write at its origin to the reply."),
 	}
 	m.collectors = []prometheus.Collector{
-		m.acknowledgedOps, m.failedOps, m.catchUpBytes, m.packedEntries, m.snapshots, m.commitSeconds, m.applySeconds,
+		m.acknowledgedOps, m.failedOps, m.catchUpBytes, m.packedEntries, m.snapshots, m.commitSeconds, m.applySeconds, m.writeSeconds,
 		prometheus.NewCounterFunc(counter("applied_entries_total", "Log entries applied."), func() float64 { return float64(n.Status().AppliedEntries) }),
 		gauge("backlog_entries", "Entries that peers hold and this node has not applied.", func() float64 { return float64(n.Status().BacklogEntries) }),
 		gauge("log_bytes", "Size of the write-ahead log.", func() float64 { return float64(n.storage.LogSize()) }),

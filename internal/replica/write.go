@@ -85,6 +85,7 @@ func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
 }
 
 func (n *Node) finishWrite(pending *pendingWrite) {
+	n.metrics.writeSeconds.Observe(time.Since(pending.call.Received).Seconds())
 	n.metrics.countOps(len(pending.request.Ops), pending.write.Reply.Failures)
 	if slices.ContainsFunc(pending.write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Code == api.CodeNotReady }) {
 		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.

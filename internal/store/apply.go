@@ -21,6 +21,9 @@ type decodedEntry struct {
 	target entityReference // target.index is nil if the entry has no op to apply.
 	key    []byte          // The memory of target.key.
 	err    error
+	// A typical op and its key fit in this memory, so a window is contiguous.
+	changeMemory [1]operation.Change
+	keyMemory    [40]byte
 }
 
 // applyWindow decodes, prefetches and applies consecutive entries.
@@ -87,6 +90,9 @@ func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
 func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
 	if d.target, d.err = (entityReference{}), nil; len(payload) == 0 {
 		return
+	}
+	if d.key == nil {
+		d.op.Changes, d.key = d.changeMemory[:], d.keyMemory[:]
 	}
 	if d.err = d.op.Decode(payload); d.err == nil {
 		d.resolveTarget(s)
