@@ -52,6 +52,14 @@ func SampleLossDelay(loss float64, sendInterval, roundTrip time.Duration, drawUn
 	return delay
 }
 
+// IsOpen reports whether WaitUntilOpen would return at once.
+func (l *Link) IsOpen() bool { return l == nil || l.isDirectionOpen(&l.injector.self, &l.peer) }
+
+func (l *Link) isDirectionOpen(from, to *shardmap.Node) bool {
+	state := l.injector.loadState()
+	return len(state.Partitions) == 0 || !state.IsBlocked(from, to, time.Now())
+}
+
 // WaitUntilOpen blocks while a partition covers traffic to the peer. It returns false if cancel closes first.
 func (l *Link) WaitUntilOpen(cancel <-chan struct{}) bool {
 	return l == nil || l.waitForDirection(&l.injector.self, &l.peer, cancel)
@@ -63,15 +71,12 @@ func (l *Link) WaitUntilReverseOpen(cancel <-chan struct{}) bool {
 }
 
 func (l *Link) waitForDirection(from, to *shardmap.Node, cancel <-chan struct{}) bool {
-	for {
-		state := l.injector.loadState()
-		if len(state.Partitions) == 0 || !state.IsBlocked(from, to, time.Now()) {
-			return true
-		}
+	for !l.isDirectionOpen(from, to) {
 		select {
 		case <-cancel:
 			return false
 		case <-time.After(blockedPollInterval):
 		}
 	}
+	return true
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/placement"
 	"github.com/feeddb/feeddb/internal/query"
@@ -104,10 +105,12 @@ func requireSuccess[T any](value T, err error) T {
 func startCluster(t *testing.T) *testCluster {
 	logger := slog.New(slog.DiscardHandler)
 	c := &testCluster{T: t, cache: requireSuccess(meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})), storage: map[shardmap.NodeID]*fakeStorage{}}
+	loop := requireSuccess(eventloop.New(time.Millisecond))
+	t.Cleanup(func() { _ = loop.Close() })
 	var nodes []shardmap.Node
 	startTransport := func(id shardmap.NodeID, role shardmap.Role) *transport.Transport {
 		node := shardmap.Node{ID: id, Region: string(id[:1]), Machine: string(id), Roles: []shardmap.Role{role}, Address: "127.0.0.1:0"}
-		endpoint := requireSuccess(transport.New(transport.Options{Self: node, Resolve: c.cache.ResolveNode}))
+		endpoint := requireSuccess(transport.New(transport.Options{Self: node, Resolve: c.cache.ResolveNode, Loop: loop}))
 		t.Cleanup(func() { _ = endpoint.Close() })
 		endpoint.Start()
 		node.Address = endpoint.Address()
@@ -138,7 +141,7 @@ func startCluster(t *testing.T) *testCluster {
 		Now: func() time.Time { return time.Now().Add(-5 * time.Hour) },
 	})
 	t.Cleanup(nodeRouter.Close)
-	c.server = New(Options{Router: nodeRouter, Ready: nodeRouter.Ready, Registry: registry, Extra: http.NewServeMux(), Logger: logger})
+	c.server = New(Options{Router: nodeRouter, Loop: loop, Ready: nodeRouter.Ready, Registry: registry, Extra: http.NewServeMux(), Logger: logger})
 	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
 	c.url = "http://" + listener.Addr().String()
 	go func() { _ = c.server.Serve(listener) }()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/request"
+	"github.com/feeddb/feeddb/internal/routing"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 )
@@ -15,8 +16,8 @@ import (
 var queryParsers = sync.Pool{New: func() any { return new(request.QueryParser) }}
 
 func (s *Server) handleQuery(e exchange) *api.Error {
-	arrival := e.getCaller().ReceivedAt
-	if err := s.Router.AdmitRead(e.Time().Sub(arrival)); err != nil {
+	caller := e.getCaller()
+	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
 		return err
 	}
 	parser := queryParsers.Get().(*request.QueryParser)
@@ -27,7 +28,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if err != nil {
 		return err
 	}
-	answer := s.Router.Query(query, arrival)
+	answer := s.Router.Query(query, caller)
 	defer answer.Release()
 	if answer.IsViewerMissing && query.ViewerRequired {
 		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
@@ -35,18 +36,31 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	}
 	body := beginObject(e.RequestCtx, err)
 	if err == nil {
-		body = append(body, `"hits":[`...)
-		for _, hit := range answer.Hits {
-			body = append(append(body, hit.JSON...), ',')
-		}
-		body = append(closeList(body, ']'), ',')
+		body = append(closeList(e.appendHits(append(body, `"hits":[`...), answer.Result), ']'), ',')
 	}
 	if query.Explain {
 		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')
 	}
 	body = append(strconv.AppendBool(append(body, `"viewer_missing":`...), answer.IsViewerMissing), ',')
-	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, arrival))
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, caller.ReceivedAt))
 	return nil
+}
+
+// appendHits appends each hit and a comma.
+func (e exchange) appendHits(body []byte, result *routing.Result) []byte {
+	for index, hit := range result.Hits {
+		if len(body)+len(hit.JSON) > maxInlineResponseBytes {
+			large := body
+			e.getConnection().task.RunBlocking(func() {
+				for _, hit := range result.Hits[index:] {
+					large = append(append(large, hit.JSON...), ',')
+				}
+			})
+			return large
+		}
+		body = append(append(body, hit.JSON...), ',')
+	}
+	return body
 }
 
 func (s *Server) handleEntity(e exchange) *api.Error {
@@ -58,11 +72,11 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 	if err != nil {
 		return err
 	}
-	arrival := e.getCaller().ReceivedAt
-	if err := s.Router.AdmitRead(e.Time().Sub(arrival)); err != nil {
+	caller := e.getCaller()
+	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
 		return err
 	}
-	answer := s.Router.ReadEntity(collection.ID, id, deadline, arrival)
+	answer := s.Router.ReadEntity(collection.ID, id, deadline, caller)
 	defer answer.Release()
 	entityShard := shard.ForEntity(id, len(e.state.Map.Shards))
 	if !answer.Missing.IsEmpty() {
@@ -73,9 +87,9 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 	body := schema.AppendJSONString(append(beginObject(e.RequestCtx, err), `"id":`...), id)
 	body = append(strconv.AppendInt(append(body, `,"shard":`...), int64(entityShard), 10), ',')
 	if err == nil {
-		body = append(append(append(body, `"fields":`...), answer.Hits[0].JSON...), ',')
+		body = e.appendHits(append(body, `"fields":`...), answer.Result)
 	}
-	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, arrival))
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, caller.ReceivedAt))
 	return nil
 }
 

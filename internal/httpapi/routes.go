@@ -25,20 +25,30 @@ type route struct {
 	method, pattern string
 	parameters      []string // The allowed keys of the query string.
 	access          Access
-	handle          func(*Server, exchange) *api.Error
+	handle          handlerFunc // Runs on the event loop, unless the request is large.
+}
+
+type handlerFunc func(*Server, exchange) *api.Error
+
+// wrapBlocking returns a handler that runs handle outside the event loop.
+func wrapBlocking(handle handlerFunc) handlerFunc {
+	return func(s *Server, e exchange) (err *api.Error) {
+		e.getConnection().task.RunBlocking(func() { err = handle(s, e) })
+		return err
+	}
 }
 
 var routes = []route{
 	{http.MethodPost, "/v1/query", nil, AccessRead, (*Server).handleQuery},
 	{http.MethodPost, "/v1/write", nil, AccessWrite, (*Server).handleWrite},
 	{http.MethodGet, "/v1/collections/{}/entities/{...}", []string{"deadline_ms"}, AccessRead, (*Server).handleEntity},
-	{http.MethodGet, "/v1/collections/{}", nil, AccessRead, (*Server).handleGetCollection},
-	{http.MethodPut, "/v1/collections/{}", []string{"if_version"}, AccessAdmin, (*Server).handlePutCollection},
-	{http.MethodGet, "/v1/shards", []string{"digest"}, AccessRead, (*Server).handleShards},
-	{http.MethodGet, "/v1/status", nil, AccessRead, (*Server).handleStatus},
+	{http.MethodGet, "/v1/collections/{}", nil, AccessRead, wrapBlocking((*Server).handleGetCollection)},
+	{http.MethodPut, "/v1/collections/{}", []string{"if_version"}, AccessAdmin, wrapBlocking((*Server).handlePutCollection)},
+	{http.MethodGet, "/v1/shards", []string{"digest"}, AccessRead, wrapBlocking((*Server).handleShards)},
+	{http.MethodGet, "/v1/status", nil, AccessRead, wrapBlocking((*Server).handleStatus)},
 	{http.MethodGet, "/healthz", nil, AccessPublic, (*Server).handleHealth},
-	{http.MethodGet, "/readyz", nil, AccessPublic, (*Server).handleReadiness},
-	{http.MethodGet, "/metrics", nil, AccessRead, (*Server).handleMetrics},
+	{http.MethodGet, "/readyz", nil, AccessPublic, wrapBlocking((*Server).handleReadiness)},
+	{http.MethodGet, "/metrics", nil, AccessRead, wrapBlocking((*Server).handleMetrics)},
 }
 
 // matchPath compares the path before it is decoded or normalized, so an id may hold "%2F" or "..".
@@ -82,7 +92,7 @@ func (s *Server) dispatchRequest(ctx *fasthttp.RequestCtx) *api.Error {
 		ctx.Response.Header.Set("Allow", strings.Join(allowedMethods, ", "))
 		return newMethodError(ctx)
 	}
-	return s.serveExtra(ctx)
+	return wrapBlocking((*Server).serveExtra)(s, exchange{RequestCtx: ctx})
 }
 
 func newMethodError(ctx *fasthttp.RequestCtx) *api.Error {
@@ -120,11 +130,15 @@ func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
 			return err
 		}
 	}
+	if len(e.PostBody()) > maxInlineRequestBytes {
+		return wrapBlocking(route.handle)(s, e)
+	}
 	return route.handle(s, e)
 }
 
 // serveExtra passes a request to Options.Extra, and turns its plain-text 404 and 405 into JSON errors.
-func (s *Server) serveExtra(ctx *fasthttp.RequestCtx) *api.Error {
+func (s *Server) serveExtra(e exchange) *api.Error {
+	ctx := e.RequestCtx
 	if err := s.authorize(ctx, classifyExtra(ctx)); err != nil {
 		return err
 	}

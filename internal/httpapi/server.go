@@ -3,6 +3,7 @@ package httpapi
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -42,8 +44,10 @@ const (
 
 // Options are the dependencies of a Server.
 type Options struct {
-	Router   *router.Router // Nil on a node without the router role.
-	Ready    func() error   // Answers /readyz.
+	Router   *router.Router  // Nil on a node without the router role.
+	Loop     *eventloop.Loop // Optional.
+	TLS      *tls.Config     // Optional.
+	Ready    func() error    // Answers /readyz.
 	Registry prometheus.Gatherer
 	// Extra, if set, serves the paths that this package does not know.
 	Extra http.Handler
@@ -77,9 +81,10 @@ func New(options Options) *Server {
 	return s
 }
 
-// Serve accepts connections until Shutdown.
+// Serve accepts TCP connections until Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	return s.server.Serve(lingeringListener{listener})
+	eventloop.EnableTimestamps(listener.(*net.TCPListener))
+	return s.server.Serve(servingListener{listener, s})
 }
 
 // BeginDrain makes /readyz fail and closes each connection after its next response,
@@ -108,9 +113,7 @@ func handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
 		_ = ctx.Conn().Close()
 		return
 	}
-	if connection, ok := ctx.Conn().(*lingeringConnection); ok {
-		connection.hasUnreadInput.Store(true)
-	}
+	ctx.Conn().(*connection).hasUnreadInput = true
 	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
 		writeError(ctx, api.Errorf(api.CodeBodyTooLarge, "the body exceeds the limit of %d bytes", api.MaxBodyBytes))
 	} else if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {

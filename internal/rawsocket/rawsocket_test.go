@@ -17,7 +17,7 @@ func TestWrappedConnectionConformsToNetConn(t *testing.T) {
 		if dialed, err = net.Dial("tcp", listener.Addr().String()); err != nil {
 			return nil, nil, nil, err
 		}
-		accepted, err = WrapListener(listener).Accept()
-		return Wrap(dialed), accepted, func() { dialed.Close(); accepted.Close() }, err
+		accepted, err = listener.Accept()
+		return Wrap(dialed), Wrap(accepted), func() { dialed.Close(); accepted.Close() }, err
 	})
 }

@@ -31,7 +31,7 @@ type scheduler[T any] struct {
 func newScheduler[T any](workerCount int, run func(T, yieldFunc)) *scheduler[T] {
 	s := &scheduler[T]{run: run, queue: make(chan T, queueCapacity), longTurns: make(chan struct{}, max(1, workerCount/2))}
 	for range workerCount {
-		s.workers.Go(s.runWorker)
+		s.startWorker()
 	}
 	return s
 }
@@ -51,9 +51,34 @@ func (s *scheduler[T]) submit(task T) bool {
 	}
 }
 
-func (s *scheduler[T]) runWorker() {
-	isLong := false
-	yield := func() bool {
+// runInline runs a task on the caller's goroutine, and returns false if the scheduler is closed.
+// If the task becomes long, it first calls replaceCaller.
+func (s *scheduler[T]) runInline(task T, replaceCaller func()) bool {
+	s.closeMutex.RLock()
+	isOpen := !s.closed
+	if isOpen {
+		s.workers.Add(1)
+	}
+	s.closeMutex.RUnlock()
+	if isOpen {
+		s.runTask(task, replaceCaller)
+		s.workers.Done()
+	}
+	return isOpen
+}
+
+func (s *scheduler[T]) startWorker() {
+	s.workers.Go(func() {
+		for task := range s.queue {
+			if isLong := s.runTask(task, s.startWorker); isLong {
+				return
+			}
+		}
+	})
+}
+
+func (s *scheduler[T]) runTask(task T, replaceWorker func()) (isLong bool) {
+	s.run(task, func() bool {
 		switch {
 		case isLong:
 			<-s.longTurns
@@ -62,20 +87,17 @@ func (s *scheduler[T]) runWorker() {
 			return false
 		default:
 			isLong = true
-			s.workers.Go(s.runWorker)
+			replaceWorker()
 		}
 		runtime.Gosched()
 		s.longTurns <- struct{}{}
 		return true
+	})
+	if isLong {
+		<-s.longTurns
+		s.longCount.Add(-1)
 	}
-	for task := range s.queue {
-		s.run(task, yield)
-		if isLong {
-			<-s.longTurns
-			s.longCount.Add(-1)
-			return
-		}
-	}
+	return isLong
 }
 
 // close waits for the queued tasks.

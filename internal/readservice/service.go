@@ -26,6 +26,10 @@ import (
 // maxDigestWorkers bounds the shards whose sets one call scans at once. Nothing paces those scans.
 const maxDigestWorkers = 2
 
+// maxInlineDelay is how far a connection's reader may fall behind before workers share its queries.
+// Waking a worker costs as much as a usual query.
+const maxInlineDelay = 3 * time.Millisecond
+
 // Store is the merged state that calls read.
 type Store interface {
 	Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error
@@ -90,8 +94,8 @@ func Start(options Options) *Service {
 			Name: "feeddb_storage_read_refusals_total", Help: "Reads that this node did not serve.",
 		}, []string{"reason"}),
 	}
-	s.handleRead(storageapi.MethodQuery, s.handleQuery)
-	s.handleRead(storageapi.MethodEntity, s.handleEntity)
+	s.handleRead(storageapi.MethodQuery, s.handleQuery, maxInlineDelay)
+	s.handleRead(storageapi.MethodEntity, s.handleEntity, 0) // Reads the disk.
 	s.handleInspection(storageapi.MethodDigest, s.computeDigests)
 	s.handleInspection(storageapi.MethodStatus, s.getStatus)
 	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {
@@ -109,10 +113,12 @@ func (s *Service) Close() {
 	s.inspections.close()
 }
 
-func (s *Service) handleRead(method transport.Method, handle handlerFunc) {
+// handleRead runs a call on its connection's reader if it has waited less than inlineDelay, otherwise on a worker.
+func (s *Service) handleRead(method transport.Method, handle handlerFunc, inlineDelay time.Duration) {
 	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
 	s.Transport.Handle(method, func(request *transport.Request) {
 		switch {
+		case time.Since(request.Received) < inlineDelay && s.reads.runInline(call{request, handle}, request.ReleaseReader):
 		case s.reads.submit(call{request, handle}):
 		case s.isClosed.Load():
 			request.Reply(new(storageapi.QueryReply).AppendTo(nil))

@@ -1,12 +1,11 @@
 package router
 
 import (
-	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/rawsocket"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/storageapi"
 )
 
@@ -17,7 +16,8 @@ var (
 
 // Caller is the client that waits for the response to a request.
 type Caller struct {
-	Socket     net.Conn  // The TCP connection, beneath any TLS.
+	Task       *eventloop.Task // Runs the request.
+	Socket     eventloop.Conn
 	ReceivedAt time.Time // When the request reached this machine.
 }
 
@@ -27,7 +27,7 @@ func (r *Router) CheckCaller(caller Caller, now time.Time) (err *api.Error) {
 	switch {
 	case r.pauses.hasPausedSince(caller.ReceivedAt, now):
 		err = errRouterPaused
-	case rawsocket.IsClosedByPeer(caller.Socket):
+	case caller.Socket.IsClosedByPeer():
 		err = errCallerClosed
 	default:
 		return nil

@@ -26,7 +26,7 @@ type Answer struct {
 
 	router  *Router
 	gather  routing.Gather
-	mailbox *mailbox[*readCall]
+	mailbox mailbox[*readCall]
 	calls   []*readCall // Those whose outcome gather has received.
 
 	query   *request.Query // Nil for an entity read.
@@ -37,7 +37,7 @@ type Answer struct {
 	encoded []byte // The call that is being sent.
 }
 
-var answers = sync.Pool{New: func() any { return &Answer{mailbox: newMailbox[*readCall]()} }}
+var answers = sync.Pool{New: func() any { return new(Answer) }}
 
 // AdmitRead returns an error if the router must refuse a query or entity read that has waited socketDelay for it.
 func (r *Router) AdmitRead(socketDelay time.Duration) *api.Error {
@@ -48,8 +48,9 @@ func (r *Router) AdmitRead(socketDelay time.Duration) *api.Error {
 	return errReadOverload
 }
 
-// Query runs a query whose request arrived at arrival. The caller must release the answer.
-func (r *Router) Query(query *request.Query, arrival time.Time) *Answer {
+// Query runs a query. The caller must release the answer.
+func (r *Router) Query(query *request.Query, caller Caller) *Answer {
+	arrival := caller.ReceivedAt
 	read := r.describeRead(arrival, query.Deadline)
 	read.Limit, read.ExcludeStale, read.IsUniform = query.Limit, query.ExcludeStale, !query.Plan.HasIDs
 	if read.IsUniform {
@@ -63,7 +64,7 @@ func (r *Router) Query(query *request.Query, arrival time.Time) *Answer {
 		read.Shards.Add(read.ViewerShard)
 	}
 	answer := answers.Get().(*Answer)
-	answer.router, answer.query = r, query
+	answer.router, answer.mailbox.task, answer.query = r, caller.Task, query
 	defer r.tracker.Admission.End(r.tracker.Admission.Begin(query.Deadline))
 	// Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
 	current, previous := &query.Plan.Profile, query.Plan.Profile.Previous
@@ -76,11 +77,12 @@ func (r *Router) Query(query *request.Query, arrival time.Time) *Answer {
 
 // ReadEntity reads one entity. If it is visible, the answer has one hit whose JSON is the object
 // of its fields. The caller must release the answer.
-func (r *Router) ReadEntity(collection schema.CollectionID, id []byte, deadline time.Duration, arrival time.Time) *Answer {
+func (r *Router) ReadEntity(collection schema.CollectionID, id []byte, deadline time.Duration, caller Caller) *Answer {
+	arrival := caller.ReceivedAt
 	read := r.describeRead(arrival, deadline)
 	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(id, read.ShardCount))
 	answer := answers.Get().(*Answer)
-	answer.router, answer.entity = r, storageapi.EntityRequest{Collection: collection, ID: id}
+	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{Collection: collection, ID: id}
 	defer r.tracker.Admission.End(r.tracker.Admission.Begin(deadline))
 	answer.run(&read, false)
 	answer.finish(arrival)
@@ -109,7 +111,7 @@ func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 			return true
 		}
 		a.sendCalls(calls)
-		for _, call := range a.mailbox.wait(time.Until(wakeAt)) {
+		for _, call := range a.mailbox.wait(wakeAt) {
 			a.calls = append(a.calls, call)
 			switch {
 			case call.failure != 0:

@@ -47,7 +47,7 @@ func (a *Answer) sendCall(planned *routing.Call, roundIndex int) {
 		call = new(readCall)
 		call.done = call.handleOutcome
 	}
-	call.Call, call.router, call.mailbox, call.generation = *planned, a.router, a.mailbox, a.mailbox.generation
+	call.Call, call.router, call.mailbox, call.generation = *planned, a.router, &a.mailbox, a.mailbox.generation
 	timeLeft := a.gather.Deadline().Sub(planned.SentAt)
 	method := a.encodeCall(planned, roundIndex, timeLeft)
 	a.router.metrics.recordCall(planned.Purpose)

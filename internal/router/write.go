@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/request"
 	"github.com/feeddb/feeddb/internal/routing"
 	"github.com/feeddb/feeddb/internal/storageapi"
@@ -29,7 +30,7 @@ var errWriteOverload = api.Errorf(api.CodeOverloaded, "the router's queue of wri
 // writeState is the reusable memory of one batch.
 type writeState struct {
 	write   routing.Write
-	mailbox *mailbox[writeOutcome]
+	mailbox mailbox[writeOutcome]
 	request storageapi.WriteRequest
 	reply   storageapi.WriteReply
 	encoded []byte
@@ -41,17 +42,24 @@ type writeOutcome struct {
 	err   error
 }
 
-var writeStates = sync.Pool{New: func() any { return &writeState{mailbox: newMailbox[writeOutcome]()} }}
+var writeStates = sync.Pool{New: func() any { return new(writeState) }}
 
 // AdmitWrite reserves room for a batch with a body of bodyBytes, and waits for its turn.
 // After a success the caller must call EndWrite.
-func (r *Router) AdmitWrite(bodyBytes int) *api.Error {
-	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes && r.waitForPacer(bodyBytes) {
+func (r *Router) AdmitWrite(bodyBytes int, task *eventloop.Task) *api.Error {
+	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes && r.passPacer(bodyBytes, task) {
 		return nil
 	}
 	r.EndWrite(bodyBytes)
 	r.metrics.refusedRequests.Add(1)
 	return errWriteOverload
+}
+
+func (r *Router) passPacer(bodyBytes int, task *eventloop.Task) (isAdmitted bool) {
+	if isAdmitted = len(r.pacerTurn) == 0 && r.tracker.WritePacer.Admit(bodyBytes, time.Now()) == 0; !isAdmitted {
+		task.RunBlocking(func() { isAdmitted = r.waitForPacer(bodyBytes) })
+	}
+	return isAdmitted
 }
 
 // waitForPacer admits batches in the order of their arrival. It returns false after maxPacingDelay.
@@ -85,6 +93,7 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 	state := writeStates.Get().(*writeState)
 	defer writeStates.Put(state)
 	defer state.mailbox.reset()
+	state.mailbox.task = caller.Task
 	for state.write.Begin(r.tracker, batch, now); ; {
 		calls, wakeAt, isDone := state.write.Advance(now)
 		if isDone {
@@ -98,7 +107,7 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 		for index := range calls {
 			r.sendWrite(state, batch, &calls[index], now)
 		}
-		outcomes := state.mailbox.wait(wakeAt.Sub(now))
+		outcomes := state.mailbox.wait(wakeAt)
 		now = time.Now()
 		for _, outcome := range outcomes {
 			state.handleOutcome(outcome, now)

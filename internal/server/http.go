@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http/pprof"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/httpapi"
-	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/security"
 	"github.com/feeddb/feeddb/internal/statuspage"
 	"github.com/valyala/fasthttp"
@@ -40,10 +38,6 @@ func (n *node) startHTTP(context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listen for HTTP on %s: %w", n.config.HTTPListen, err)
 	}
-	listener = rawsocket.WrapListener(listener)
-	if n.credentials.HTTPTLS != nil {
-		listener = tls.NewListener(listener, n.credentials.HTTPTLS)
-	}
 	if n.faults != nil {
 		statuspage.RegisterLocalControls(n.extraRoutes, filepath.Dir(n.config.FaultDirectory))
 		n.extraRoutes.HandleFunc("/debug/pprof/", pprof.Index)
@@ -54,6 +48,7 @@ func (n *node) startHTTP(context.Context) error {
 		statuspage.RegisterHandlers(n.extraRoutes)
 	}
 	server := httpapi.New(httpapi.Options{
+		Loop: n.loop, TLS: n.credentials.HTTPTLS,
 		Router: n.router, Ready: n.checkReady, Registry: n.registry, Extra: n.extraRoutes, Authorize: n.authorizeRequest, Logger: n.logger,
 	})
 	go func() {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/config"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/router"
@@ -40,6 +41,7 @@ type node struct {
 
 	credentials *security.Credentials
 	faults      *fault.Injector
+	loop        *eventloop.Loop // Nil without the router role.
 	transport   *transport.Transport
 	meta        *meta.Service
 	router      *router.Router              // Nil without the router role.
@@ -53,7 +55,7 @@ func Run(ctx context.Context, settings config.Node) error {
 	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: http.NewServeMux()}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
-	for _, start := range []func(context.Context) error{n.loadCredentials, n.lockDataDirectory, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
+	for _, start := range []func(context.Context) error{n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
 		if err := start(nodeContext); err != nil {
 			fail(err)
 			break
@@ -109,6 +111,14 @@ func (n *node) lockDataDirectory(context.Context) error {
 	return nil
 }
 
+func (n *node) startLoop(context.Context) (err error) {
+	if n.config.Self.HasRole(shardmap.RoleRouter) {
+		n.loop, err = eventloop.New(n.config.BatchInterval)
+		n.addCloser(n.loop.Close)
+	}
+	return err
+}
+
 // startMeta connects the node to its peers and follows the cluster's metadata.
 func (n *node) startMeta(context.Context) (err error) {
 	if n.faults, err = fault.Open(n.config.FaultDirectory, n.config.Self); err != nil {
@@ -129,7 +139,7 @@ func (n *node) startMeta(context.Context) (err error) {
 	}
 	n.transport, err = transport.New(transport.Options{
 		Self: n.config.Self, Cluster: n.config.Topology.Cluster, ListenAddress: n.config.PeerListen,
-		TLS: n.credentials.PeerTLS, BatchInterval: n.config.BatchInterval,
+		TLS: n.credentials.PeerTLS, BatchInterval: n.config.BatchInterval, Loop: n.loop,
 		Resolve: resolveNode, Faults: n.faults, Logger: n.logger, Registry: n.registry,
 	})
 	if err != nil {

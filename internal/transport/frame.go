@@ -70,6 +70,24 @@ func readFrame(reader *bufio.Reader, maxBodySize uint32) (frame, error) {
 	return decoded, err
 }
 
+// peekBodySize waits for the next frame's header.
+func peekBodySize(reader *bufio.Reader) (uint32, error) {
+	header, err := reader.Peek(headerSize)
+	if err != nil {
+		return 0, err
+	}
+	return binary.LittleEndian.Uint32(header), nil
+}
+
+// hasBufferedFrame reports whether readFrame would return without reading from the socket.
+func hasBufferedFrame(reader *bufio.Reader) bool {
+	if reader.Buffered() < headerSize {
+		return false
+	}
+	bodySize, _ := peekBodySize(reader)
+	return uint32(reader.Buffered()-headerSize) >= bodySize
+}
+
 func newFrameKindError(kind frameKind) error {
 	return fmt.Errorf("%w: unexpected frame kind %d", codec.ErrMalformed, kind)
 }

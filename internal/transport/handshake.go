@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/fault"
-	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
@@ -20,7 +20,7 @@ const (
 	protocolMagic   = "feeddb"
 	protocolVersion = 1
 	maxHelloSize    = 4096
-	readBufferSize  = 32 << 10
+	readBufferSize  = 64 << 10
 	// dialTimeout keeps the kernel's exponential SYN backoff from delaying a reconnection.
 	dialTimeout      = time.Second
 	handshakeTimeout = 5 * time.Second
@@ -63,15 +63,36 @@ func decodeHello(body []byte) (hello, error) {
 
 // session is a socket with what its handshake established.
 type session struct {
-	socket net.Conn
-	reader *bufio.Reader
-	hello  hello
-	link   *fault.Link
+	socket                 eventloop.Conn
+	stream                 net.Conn // socket, or TLS over it.
+	reader                 *bufio.Reader
+	readerTask, writerTask *eventloop.Task
+	isOnLoop               bool
+	hello                  hello
+	link                   *fault.Link
 }
 
-func newSession(socket net.Conn) (*session, error) {
-	return &session{socket: socket, reader: bufio.NewReaderSize(socket, readBufferSize)},
-		socket.SetDeadline(time.Now().Add(handshakeTimeout))
+// newSession takes ownership of socket, and closes it when ctx ends. loop may be nil.
+func newSession(ctx context.Context, socket net.Conn, loop *eventloop.Loop) (s *session, err error) {
+	s = &session{readerTask: loop.NewTask(), writerTask: loop.NewFlushTask(), isOnLoop: loop != nil}
+	if s.socket, err = loop.Adopt(socket.(*net.TCPConn), s.readerTask, s.writerTask); err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = s.socket.Close() })
+	s.stream, s.reader = s.socket, bufio.NewReaderSize(s.socket, readBufferSize)
+	return s, s.socket.SetDeadline(time.Now().Add(handshakeTimeout))
+}
+
+func (s *session) useTLS(stream *tls.Conn) {
+	s.stream = stream
+	s.reader.Reset(stream)
+}
+
+func (s *session) writeAll(data []byte) error {
+	if _, err := s.stream.Write(data); err != nil {
+		return err
+	}
+	return s.socket.Flush()
 }
 
 // writeHandshakeFrame writes directly to the socket, unless an injected partition outlasts the handshake.
@@ -81,8 +102,7 @@ func (s *session) writeHandshakeFrame(ctx context.Context, kind frameKind, body 
 	if !s.link.WaitUntilOpen(ctx.Done()) {
 		return os.ErrDeadlineExceeded
 	}
-	_, err := s.socket.Write(frame{kind: kind, body: body}.appendTo(nil))
-	return err
+	return s.writeAll(frame{kind: kind, body: body}.appendTo(nil))
 }
 
 func dialSocket(ctx context.Context, address string, link *fault.Link) (net.Conn, error) {
@@ -106,22 +126,25 @@ func (t *Transport) dialSession(ctx context.Context, to shardmap.NodeID, class C
 	if err != nil {
 		return nil, err
 	}
-	socket = prepareSocket(ctx, socket)
+	var loop *eventloop.Loop
+	if class == ClassQuery || class == ClassWrite {
+		loop = t.options.Loop
+	}
+	dialed, err := newSession(ctx, socket, loop)
+	if err != nil {
+		return nil, err
+	}
 	if t.options.TLS != nil {
 		config := t.options.TLS.Clone()
 		config.ServerName = string(to)
-		socket = tls.Client(socket, config)
-	}
-	dialed, err := newSession(socket)
-	if err != nil {
-		return nil, err
+		dialed.useTLS(tls.Client(dialed.socket, config))
 	}
 	dialed.link = link
 	dialed.hello = hello{cluster: t.options.Cluster, from: self.ID, fromRegion: self.Region, to: to, class: class}
 	if err := dialed.exchangeHello(ctx); err != nil {
 		return nil, fmt.Errorf("handshake with %s: %w", node.Address, err)
 	}
-	return dialed, socket.SetDeadline(time.Time{})
+	return dialed, dialed.socket.SetDeadline(time.Time{})
 }
 
 func (s *session) exchangeHello(ctx context.Context) error {
@@ -137,26 +160,25 @@ func (s *session) exchangeHello(ctx context.Context) error {
 
 // acceptSession answers a peer's handshake. The socket closes when ctx ends, also after an error.
 func (t *Transport) acceptSession(ctx context.Context, socket net.Conn) (*session, error) {
-	socket = prepareSocket(ctx, socket)
-	if t.options.TLS != nil {
-		socket = tls.Server(socket, t.options.TLS)
-	}
-	accepted, err := newSession(socket)
+	accepted, err := newSession(ctx, socket, nil)
 	if err != nil {
 		return nil, err
+	}
+	if t.options.TLS != nil {
+		accepted.useTLS(tls.Server(accepted.socket, t.options.TLS))
 	}
 	first, err := readFrame(accepted.reader, maxHelloSize)
 	if err != nil {
 		return nil, err
 	}
-	if accepted.hello, err = t.verifyHello(first, socket); err != nil {
+	if accepted.hello, err = t.verifyHello(first, accepted.stream); err != nil {
 		return nil, errors.Join(err, accepted.writeHandshakeFrame(ctx, kindRefusal, []byte(err.Error())))
 	}
 	accepted.link = t.options.Faults.NewLink(shardmap.Node{ID: accepted.hello.from, Region: accepted.hello.fromRegion})
 	if err := accepted.writeHandshakeFrame(ctx, kindReply, nil); err != nil {
 		return nil, err
 	}
-	return accepted, socket.SetDeadline(time.Time{})
+	return accepted, accepted.socket.SetDeadline(time.Time{})
 }
 
 func (t *Transport) verifyHello(first frame, socket net.Conn) (hello, error) {
@@ -178,9 +200,4 @@ func (t *Transport) verifyHello(first frame, socket net.Conn) (hello, error) {
 		}
 	}
 	return received, nil
-}
-
-func prepareSocket(ctx context.Context, socket net.Conn) net.Conn {
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	return rawsocket.Wrap(socket)
 }

@@ -25,7 +25,19 @@ type Request struct {
 
 	connection *inboundConnection // nil in a one-way message, and after the reply.
 	callID     uint64
-	buffer     []byte // The original Body.
+	buffer     []byte             // The original Body.
+	reader     *inboundConnection // Set while the handler's goroutine is the connection's reader.
+}
+
+// ReleaseReader lets a new goroutine read the connection, so that the handler delays no other call.
+// Only the handler may call it, before it returns.
+func (r *Request) ReleaseReader() {
+	if c := r.reader; c != nil {
+		r.reader = nil
+		c.isInHandler.Store(false)
+		c.sender.endDeferral()
+		c.transport.startGoroutine(c.runReader)
+	}
 }
 
 // Reply answers the call with a copy of body, which may alias Body. Any goroutine may call it.
@@ -53,9 +65,8 @@ func (r *Request) sendReply(kind frameKind, body []byte) {
 // inboundConnection is the accepting end of one connection.
 type inboundConnection struct {
 	transport *Transport
-	sender    *sender
-	cancel    context.CancelCauseFunc
-	transit   transitEstimator // Used only by the reader.
+	receiver
+	transit transitEstimator // Used only by the reader.
 	// needsHeartbeat is set if a frame has arrived since the last one was sent.
 	needsHeartbeat atomic.Bool
 	isInHandler    atomic.Bool
@@ -87,10 +98,14 @@ func (t *Transport) serveConnection(socket net.Conn) {
 		return
 	}
 	t.allowRedial(accepted.hello.from)
-	connection := &inboundConnection{transport: t, sender: t.newSender(accepted), cancel: cancel}
+	connection := &inboundConnection{transport: t}
+	connection.receiver = receiver{
+		session: accepted, sender: t.newSender(accepted), ctx: ctx, cancel: cancel,
+		receive: connection.receiveFrame, defersWrites: accepted.hello.class == ClassQuery,
+	}
 	t.inbound.Store(connection, nil)
 	defer t.inbound.Delete(connection)
-	connection.sender.runSession(ctx, cancel, connection.receiveFrame)
+	connection.runSession()
 }
 
 // sendFrame closes the connection if the queue is full, so that the peer's calls fail instead of waiting.
@@ -102,7 +117,7 @@ func (c *inboundConnection) sendFrame(outgoing frame) {
 }
 
 func (c *inboundConnection) receiveFrame(received frame) error {
-	hello := &c.sender.session.hello
+	hello := &c.hello
 	now := time.Now()
 	excessTransit := c.transit.recordFrame(received.sendTime, now.Sub(processStart))
 	request := &Request{From: hello.from, Body: received.body, Received: now.Add(-excessTransit)}
@@ -128,7 +143,10 @@ func (c *inboundConnection) receiveFrame(received frame) error {
 		}
 	}
 	c.isInHandler.Store(true)
-	(*handler)(request)
+	request.reader = c
+	if (*handler)(request); request.reader == nil {
+		return errReaderReplaced
+	}
 	c.isInHandler.Store(false)
 	return nil
 }

@@ -50,5 +50,6 @@ func (c *outboundConnection) closeIfSilent() {
 func (c *inboundConnection) sendHeartbeatIfNeeded() {
 	if c.needsHeartbeat.Load() || c.isInHandler.Load() {
 		c.sendFrame(frame{kind: kindHeartbeat})
+		c.sender.endDeferral() // The reader may be blocked in a handler.
 	}
 }

@@ -86,7 +86,7 @@ func (c *outboundConnection) run() {
 	sender := c.transport.newSender(dialed)
 	c.flushBacklog(sender)
 	sender.metrics.connections.Inc()
-	sender.runSession(c.ctx, c.cancel, c.receiveFrame)
+	(&receiver{session: dialed, sender: sender, ctx: c.ctx, cancel: c.cancel, receive: c.receiveFrame}).runSession()
 	sender.metrics.connections.Dec()
 	c.finish(0)
 }

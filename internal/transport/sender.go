@@ -4,9 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/feeddb/feeddb/internal/concurrency"
 )
 
 const (
@@ -29,20 +28,24 @@ type batch struct {
 type sender struct {
 	session *session
 	metrics *classMetrics
-	wakeup  chan struct{}
+	// isDeferred is set while the connection's reader is certain to call writeDeferred or endDeferral.
+	isDeferred atomic.Bool
+	writeMutex sync.Mutex // Held from taking a batch until it is written.
 
 	mutex        sync.Mutex
 	batches      []batch
 	queuedBytes  int
 	pacer        pacer
 	lastSendTime time.Duration
+	lastSize     int // Of the latest batch that was written.
 }
 
 func (t *Transport) newSender(session *session) *sender {
-	return &sender{
-		session: session, metrics: &t.metrics.classes[session.hello.class],
-		wakeup: make(chan struct{}, 1), pacer: pacer{interval: t.options.BatchInterval},
+	s := &sender{session: session, metrics: &t.metrics.classes[session.hello.class]}
+	if !session.isOnLoop { // A loop already writes once in each round.
+		s.pacer.interval = t.options.BatchInterval
 	}
+	return s
 }
 
 // enqueueFrame copies a frame into the queue.
@@ -60,8 +63,8 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 	s.queuedBytes += outgoing.size()
 	s.mutex.Unlock()
 	s.metrics.frames.Inc()
-	if wasEmpty {
-		concurrency.TrySend(s.wakeup)
+	if wasEmpty && !s.isDeferred.Load() {
+		s.session.writerTask.Wake()
 	}
 	return nil
 }
@@ -69,7 +72,9 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 // scheduleFrame returns the earliest write time that injected delays allow, and the time that pacing prefers.
 func (s *sender) scheduleFrame() (earliest, due time.Duration) {
 	now := readClock()
-	due = s.pacer.scheduleFrame(now)
+	if due = now; !s.isDeferred.Load() {
+		due = s.pacer.scheduleFrame(now)
+	}
 	delay := s.session.link.SampleDelay(now - s.lastSendTime)
 	s.lastSendTime = now
 	if delay == 0 {
@@ -91,81 +96,84 @@ func (s *sender) reserveSpace(size int, earliest, due time.Duration) *batch {
 			return last
 		}
 	}
-	s.batches = append(s.batches, batch{data: allocateBuffer(size)[:0], due: due})
+	s.batches = append(s.batches, batch{data: allocateBuffer(size + min(s.lastSize, maxBatchSize/2))[:0], due: due})
 	return &s.batches[len(s.batches)-1]
 }
 
-// takeBatch removes the first batch if it is due. Otherwise it returns the time until then, or 0 if there is none.
-func (s *sender) takeBatch() (data []byte, delay time.Duration) {
+// takeBatch removes the first batch if it is due. Otherwise it returns its due time, if there is one.
+func (s *sender) takeBatch() (data []byte, dueTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.batches) == 0 {
-		return nil, 0
+		return nil, time.Time{}
 	}
 	first := s.batches[0]
-	if delay := first.due - readClock(); delay > 0 {
-		return nil, delay
+	if first.due > readClock() {
+		return nil, processStart.Add(first.due)
 	}
 	s.batches = slices.Delete(s.batches, 0, 1)
-	s.queuedBytes -= len(first.data)
-	return first.data, 0
+	s.queuedBytes, s.lastSize = s.queuedBytes-len(first.data), len(first.data)
+	return first.data, time.Time{}
 }
 
 // writeBatches drains the queue until ctx ends or a write fails.
-func (s *sender) writeBatches(ctx context.Context) error {
-	timer := time.NewTimer(maxTimeout)
-	defer timer.Stop()
-	for {
-		data, delay := s.takeBatch()
-		if data != nil {
-			if err := s.writeBatch(ctx, data); err != nil {
-				return err
+func (s *sender) writeBatches(ctx context.Context) (err error) {
+	task := s.session.writerTask
+	context.AfterFunc(ctx, task.Wake)
+	task.Run(func() {
+		for err = ctx.Err(); err == nil; err = ctx.Err() {
+			var dueTime time.Time
+			if dueTime, err = s.writeDueBatches(ctx); err != nil {
+				return
 			}
-			continue
+			if ctx.Err() == nil { // A write may have consumed the wakeup.
+				task.Wait(dueTime)
+			}
 		}
-		var expired <-chan time.Time
-		if delay > 0 {
-			timer.Reset(delay)
-			expired = timer.C
+	})
+	return err
+}
+
+// writeDueBatches returns the time at which the next batch is due, which is zero if there is none.
+func (s *sender) writeDueBatches(ctx context.Context) (dueTime time.Time, err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	for err == nil {
+		var data []byte
+		if data, dueTime = s.takeBatch(); data == nil {
+			break
 		}
-		select {
-		case <-s.wakeup:
-		case <-expired:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		err = s.writeBatch(ctx, data)
 	}
+	return dueTime, err
+}
+
+// writeDeferred writes, on the reader's goroutine, what was queued while isDeferred was set.
+// Only connections that are not on a loop defer writes, so it may block.
+func (s *sender) writeDeferred(ctx context.Context) error {
+	s.isDeferred.Store(false)
+	dueTime, err := s.writeDueBatches(ctx)
+	if !dueTime.IsZero() {
+		s.session.writerTask.Wake()
+	}
+	return err
+}
+
+// endDeferral is writeDeferred, but leaves the writing to the writer.
+func (s *sender) endDeferral() {
+	s.isDeferred.Store(false)
+	s.session.writerTask.Wake()
 }
 
 func (s *sender) writeBatch(ctx context.Context, data []byte) error {
 	defer Release(data)
-	if !s.session.link.WaitUntilOpen(ctx.Done()) {
-		return ctx.Err()
+	if link := s.session.link; !link.IsOpen() {
+		s.session.writerTask.RunBlocking(func() { link.WaitUntilOpen(ctx.Done()) })
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 	}
 	s.metrics.writes.Inc()
 	s.metrics.bytes.Add(float64(len(data)))
-	_, err := s.session.socket.Write(data)
-	return err
-}
-
-// runSession writes queued frames and passes received ones to receive, until the first error cancels ctx.
-func (s *sender) runSession(ctx context.Context, cancel context.CancelCauseFunc, receive func(frame) error) {
-	stop := func(err error) {
-		// Across an injected partition, a node must not learn that the peer has closed its socket.
-		s.session.link.WaitUntilReverseOpen(ctx.Done())
-		cancel(err)
-	}
-	var writer sync.WaitGroup
-	defer writer.Wait()
-	writer.Go(func() { stop(s.writeBatches(ctx)) })
-	for {
-		received, err := readFrame(s.session.reader, MaxBodySize)
-		if err == nil {
-			err = receive(received)
-		}
-		if err != nil {
-			stop(err)
-			return
-		}
-	}
+	return s.session.writeAll(data)
 }

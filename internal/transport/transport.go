@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
@@ -83,6 +84,8 @@ type Options struct {
 	Resolve func(shardmap.NodeID) (shardmap.Node, bool)
 	// BatchInterval is the time between two writes of a busy connection. With 0, every frame is written at once.
 	BatchInterval time.Duration
+	// Loop, if set, runs the dialed connections of queries and writes, and so the done functions of their calls.
+	Loop *eventloop.Loop
 	// TLS, if set, is used for both ends. A peer's certificate must hold its node id as a DNS name.
 	TLS      *tls.Config
 	Faults   *fault.Injector       // Optional.
@@ -160,7 +163,8 @@ func (t *Transport) startGoroutine(task func()) {
 }
 
 // Handle registers the handler of method. It runs on the connection's reader, in the order of arrival,
-// and must not block, except on ClassBulk, where blocking applies backpressure.
+// and must not block, except on ClassBulk, where blocking applies backpressure. On ClassQuery it may compute
+// a short reply: those to the calls of one read share a write. It calls ReleaseReader before longer work.
 func (t *Transport) Handle(method Method, handler func(*Request)) { t.handlers[method].Store(&handler) }
 
 // Send queues a copy of body as a one-way message. Messages of one class arrive in order while the

@@ -1,4 +1,4 @@
-package rawsocket
+package eventloop
 
 import "golang.org/x/sys/unix"
 

@@ -1,0 +1,261 @@
+package eventloop
+
+import (
+	"cmp"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxTransferSize bounds one system call, and the bytes that a task reads before it lets others run.
+const maxTransferSize = 256 << 10
+
+// connection is the Conn of a Loop.
+type connection struct {
+	loop                        *Loop
+	reader, writer              *Task
+	localAddress, remoteAddress net.Addr
+
+	readDeadline, writeDeadline atomic.Int64 // By readClock.
+	// isReadable is cleared by a read that empties the socket, and set by the next event. hasHangup is never cleared.
+	isReadable, hasHangup atomic.Bool
+	hasUnsent             atomic.Bool // Set while Flush needs events.
+	unyieldedBytes        int         // Read since the reader last waited.
+
+	mutex      sync.Mutex
+	descriptor int // -1 after Close.
+	unsent     []byte
+	lastRead   time.Time
+	maxDelay   time.Duration // In the kernel, of the reads since the write before lastRead.
+	hasWritten bool          // Since lastRead.
+}
+
+// EnableTimestamps makes the kernel record when data arrives on the listener's connections, even
+// before they are accepted. If that fails, GetReceiveTime returns the time of the read.
+func EnableTimestamps(listener *net.TCPListener) {
+	_ = controlSocket(listener, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	})
+}
+
+// Adopt takes ownership of socket, also if it fails. The reader and the writer may be the same task.
+func (l *Loop) Adopt(socket *net.TCPConn, reader, writer *Task) (Conn, error) {
+	if l == nil {
+		return wrapSocket(socket), nil
+	}
+	defer socket.Close() // Removes it from the runtime's poller.
+	c := &connection{loop: l, reader: reader, writer: writer, localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
+	c.readDeadline.Store(int64(noDeadline))
+	c.writeDeadline.Store(int64(noDeadline))
+	var duplicateError error
+	err := controlSocket(socket, func(descriptor uintptr) {
+		c.descriptor, duplicateError = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err = cmp.Or(err, os.NewSyscallError("fcntl", duplicateError)); err != nil {
+		return nil, err
+	}
+	if err := l.addConnection(c); err != nil {
+		_ = unix.Close(c.descriptor)
+		return nil, err
+	}
+	return c, nil
+}
+
+func (l *Loop) addConnection(c *connection) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return net.ErrClosed
+	}
+	for len(l.connections) <= c.descriptor {
+		l.connections = append(l.connections, nil)
+	}
+	l.connections[c.descriptor] = c
+	return l.poller.addSocket(c.descriptor)
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	if c.reader == c.writer { // The peer may be waiting for the rest of a TLS handshake.
+		if err := c.Flush(); err != nil {
+			return 0, err
+		}
+	}
+	for len(buffer) > 0 {
+		deadline := time.Duration(c.readDeadline.Load())
+		switch {
+		case hasPassed(deadline):
+			return 0, c.wrapError("read", os.ErrDeadlineExceeded)
+		case c.unyieldedBytes >= maxTransferSize:
+			c.reader.Wake()
+		case c.isReadable.Swap(false) || c.hasHangup.Load():
+			if count, err := c.receive(buffer[:min(len(buffer), maxTransferSize)]); count > 0 || err != nil {
+				c.unyieldedBytes += count
+				return count, err
+			}
+		}
+		c.unyieldedBytes = 0
+		c.reader.waitUntil(deadline)
+	}
+	return 0, nil
+}
+
+// receive returns 0 and no error if the socket is empty.
+func (c *connection) receive(buffer []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var control struct {
+		header    unix.Cmsghdr
+		timestamp unix.Timespec
+	}
+	vector := unix.Iovec{Base: &buffer[0]}
+	vector.SetLen(len(buffer))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	count, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(c.descriptor), uintptr(unsafe.Pointer(&message)), 0)
+	switch {
+	case errno == unix.EAGAIN:
+		return 0, nil
+	case errno != 0:
+		return 0, c.wrapError("read", errno)
+	case count == 0:
+		c.hasHangup.Store(true)
+		return 0, io.EOF
+	case int(count) == len(buffer):
+		c.isReadable.Store(true)
+	}
+	if c.lastRead = time.Now(); c.hasWritten {
+		c.maxDelay, c.hasWritten = 0, false
+	}
+	if control.header.Type == unix.SCM_TIMESTAMPNS {
+		c.maxDelay = max(c.maxDelay, time.Duration(c.lastRead.UnixNano()-control.timestamp.Nano()))
+	}
+	return int(count), nil
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasWritten = true
+	rest := data
+	if len(c.unsent) == 0 {
+		var err error
+		if rest, _, err = c.sendLocked(data); err != nil {
+			return 0, err
+		}
+	}
+	c.unsent = append(c.unsent, rest...)
+	return len(data), nil
+}
+
+// sendLocked makes one system call, and returns the data that remains.
+func (c *connection) sendLocked(data []byte) (rest []byte, isFull bool, err error) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(min(len(data), maxTransferSize)), unix.MSG_NOSIGNAL, 0, 0)
+	switch errno {
+	case 0:
+		return data[count:], false, nil
+	case unix.EAGAIN:
+		return data, true, nil
+	default:
+		return nil, false, c.wrapError("write", errno)
+	}
+}
+
+func (c *connection) Flush() (err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.unsent) == 0 {
+		return nil
+	}
+	c.hasUnsent.Store(true)
+	defer c.hasUnsent.Store(false)
+	for isFull := false; len(c.unsent) > 0; c.unsent, isFull, err = c.sendLocked(c.unsent) {
+		deadline := time.Duration(c.writeDeadline.Load())
+		if hasPassed(deadline) {
+			return c.wrapError("write", os.ErrDeadlineExceeded)
+		}
+		c.mutex.Unlock()
+		if !isFull {
+			c.writer.Wake()
+		}
+		c.writer.waitUntil(deadline)
+		c.mutex.Lock()
+	}
+	c.unsent = nil
+	return err
+}
+
+func (c *connection) Close() error {
+	c.mutex.Lock()
+	descriptor := c.descriptor
+	c.descriptor = -1
+	c.mutex.Unlock()
+	if descriptor < 0 {
+		return c.wrapError("close", net.ErrClosed)
+	}
+	c.hasHangup.Store(true)
+	c.loop.mutex.Lock()
+	c.loop.connections[descriptor] = nil
+	c.loop.wakeLocked(c.reader)
+	c.loop.wakeLocked(c.writer)
+	c.loop.mutex.Unlock()
+	return c.wrapError("close", unix.Close(descriptor))
+}
+
+func (c *connection) CloseWrite() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.wrapError("close", unix.Shutdown(c.descriptor, unix.SHUT_WR))
+}
+
+func (c *connection) IsClosedByPeer() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return hasPeerClosed(c.descriptor)
+}
+
+func (c *connection) GetReceiveTime() (time.Time, bool) {
+	return c.lastRead.Add(-c.maxDelay), !c.lastRead.IsZero()
+}
+
+func (c *connection) SetDeadline(deadline time.Time) error {
+	return cmp.Or(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	storeDeadline(&c.readDeadline, deadline, c.reader)
+	return nil
+}
+
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	storeDeadline(&c.writeDeadline, deadline, c.writer)
+	return nil
+}
+
+// storeDeadline wakes the task if it may be waiting for a later deadline.
+func storeDeadline(stored *atomic.Int64, deadline time.Time, task *Task) {
+	if clockTime := int64(toClockTime(deadline)); clockTime < stored.Swap(clockTime) {
+		task.Wake()
+	}
+}
+
+func hasPassed(deadline time.Duration) bool { return deadline != noDeadline && deadline <= readClock() }
+
+func (c *connection) LocalAddr() net.Addr  { return c.localAddress }
+func (c *connection) RemoteAddr() net.Addr { return c.remoteAddress }
+
+func (c *connection) wrapError(operation string, err error) error {
+	switch err {
+	case nil:
+		return nil
+	case unix.EBADF:
+		err = net.ErrClosed
+	}
+	return &net.OpError{Op: operation, Net: "tcp", Source: c.localAddress, Addr: c.remoteAddress, Err: err}
+}

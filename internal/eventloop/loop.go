@@ -1,0 +1,184 @@
+// Package eventloop runs many connections' code on one thread, and on more only while that thread falls behind.
+//
+// The Go scheduler wakes another thread whenever one goroutine makes another runnable, which costs more than
+// routing a query. A Task is a coroutine instead: it is written in blocking style, so that the HTTP and TLS
+// libraries run unchanged, but the loop resumes it directly. journal/event-loop.md has the measurements.
+//
+// A nil *Loop is valid. Its tasks are ordinary goroutines, and its connections those of package net.
+package eventloop
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/concurrency"
+)
+
+const (
+	// minRoundTime is how long the first worker runs tasks before it polls again and wakes other workers.
+	minRoundTime = time.Millisecond
+	// tasksPerWorker is the backlog for which one further worker is woken.
+	tasksPerWorker = 32
+	// minBatchedRequests is the number of tasks with a short deadline from which the loop polls only once
+	// in each batch interval. Below it there is little to combine, and waiting would slow sequential clients.
+	minBatchedRequests = 8
+)
+
+// Loop schedules tasks. It is safe for concurrent use.
+type Loop struct {
+	poller        *poller
+	batchInterval time.Duration
+	workerWakeups chan struct{}
+	workers       sync.WaitGroup
+
+	mutex sync.Mutex
+	// flushes run once ready is empty, so that one write carries the output of a whole round.
+	ready, flushes taskQueue
+	timers         timers
+	connections    []*connection // Indexed by descriptor.
+	// isIdle is set while the first worker sleeps for longer than batchInterval, and so must be interrupted.
+	isIdle   bool
+	isClosed bool
+}
+
+// New starts a loop, or returns nil on systems other than Linux. While the loop is busy, it polls its
+// sockets once in each batchInterval instead of being woken by them. 0 disables that.
+func New(batchInterval time.Duration) (*Loop, error) {
+	poller, err := openPoller()
+	if poller == nil {
+		return nil, err
+	}
+	l := &Loop{poller: poller, batchInterval: batchInterval, workerWakeups: make(chan struct{})}
+	l.workers.Go(l.runFirstWorker)
+	for range runtime.GOMAXPROCS(0) - 1 {
+		l.workers.Go(l.runExtraWorker)
+	}
+	return l, nil
+}
+
+// Close stops the loop. Tasks that have not returned are never resumed.
+func (l *Loop) Close() error {
+	if l == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	l.isClosed = true
+	l.interruptLocked()
+	l.mutex.Unlock()
+	l.workers.Wait()
+	return l.poller.close()
+}
+
+// runFirstWorker is the only user of the poller's events and timer.
+func (l *Loop) runFirstWorker() {
+	defer close(l.workerWakeups)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for !l.isClosed {
+		start := readClock()
+		hasMoreEvents := l.pollLocked()
+		l.timers.expire(start, l.wakeLocked)
+		l.runRoundLocked(start)
+		switch now, nextRound := readClock(), start+l.batchInterval; {
+		case l.ready.length > 0 || l.flushes.length > 0 || hasMoreEvents:
+			l.wakeWorkersLocked()
+		case l.isClosed:
+		case l.batchInterval == 0 || l.timers.countShort() < minBatchedRequests:
+			l.sleepLocked(now, l.timers.getEarliest(), true)
+		default:
+			l.sleepLocked(now, nextRound, false)
+		}
+	}
+}
+
+func (l *Loop) runExtraWorker() {
+	for range l.workerWakeups {
+		l.mutex.Lock()
+		for l.ready.length > 0 && !l.isClosed {
+			l.runRoundLocked(readClock())
+		}
+		l.interruptLocked() // The tasks may have set earlier deadlines.
+		l.mutex.Unlock()
+	}
+}
+
+func (l *Loop) wakeWorkersLocked() {
+	for count := l.ready.length; count > 0; count -= tasksPerWorker {
+		concurrency.TrySend(l.workerWakeups)
+	}
+}
+
+// runRoundLocked runs ready tasks until there are none or the round's time is over, and then the flushes.
+func (l *Loop) runRoundLocked(start time.Duration) {
+	now := start
+	for end := start + max(minRoundTime, l.batchInterval); l.ready.length > 0 && now < end; now = readClock() {
+		l.resumeLocked(l.ready.pop(), now)
+	}
+	for count := l.flushes.length; count > 0 && l.flushes.length > 0; count-- {
+		l.resumeLocked(l.flushes.pop(), now)
+	}
+}
+
+// resumeLocked runs a task, without the mutex, until it waits or returns.
+func (l *Loop) resumeLocked(t *Task, now time.Duration) {
+	t.state = stateRunning
+	l.mutex.Unlock()
+	_, isAlive := t.resume()
+	l.mutex.Lock()
+	switch {
+	case !isAlive || t.blockingBody != nil:
+		t.state = stateDetached
+		t.detached <- struct{}{}
+	case t.state == stateWoken:
+		l.enqueueLocked(t)
+	default:
+		t.state = stateWaiting
+		l.timers.add(t, now)
+	}
+}
+
+func (l *Loop) wakeLocked(t *Task) {
+	switch t.state {
+	case stateDetached:
+		concurrency.TrySend(t.wakeups)
+	case stateWaiting:
+		l.timers.remove(t)
+		l.enqueueLocked(t)
+	case stateRunning:
+		t.state = stateWoken
+	}
+}
+
+func (l *Loop) enqueueLocked(t *Task) {
+	t.state = stateQueued
+	t.queue.push(t)
+	l.interruptLocked()
+}
+
+func (l *Loop) interruptLocked() {
+	if l.isIdle {
+		l.isIdle = false
+		l.poller.setInterrupted(true)
+	}
+}
+
+// sleepLocked returns at wakeTime or, if isIdle is set, once a socket or a task is ready.
+func (l *Loop) sleepLocked(now, wakeTime time.Duration, isIdle bool) {
+	if wakeTime <= now {
+		return
+	}
+	l.isIdle = isIdle
+	l.mutex.Unlock()
+	l.poller.sleep(now, wakeTime, isIdle)
+	l.mutex.Lock()
+	if isIdle && !l.isIdle {
+		l.poller.setInterrupted(false)
+	}
+	l.isIdle = false
+}
+
+var processStart = time.Now()
+
+// readClock returns the monotonic time since the process started.
+func readClock() time.Duration { return time.Since(processStart) }

@@ -1,0 +1,120 @@
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller watches sockets with its own epoll instance, so that they wake no thread while the loop is busy.
+// The loop sleeps in the Go runtime's poller, on a second instance that holds the first one and a timer.
+// Its system calls never block, so they are raw: see package rawsocket.
+type poller struct {
+	sockets, timer, sleeper int // Descriptors.
+	sleeperFile             *os.File
+	sleeperControl          syscall.RawConn
+	tryWake                 func(uintptr) bool // hasWakeEvent, bound once.
+
+	timerExpiry       time.Duration // By readClock.
+	isWatchingSockets bool
+	events            [256]unix.EpollEvent
+}
+
+func openPoller() (*poller, error) {
+	sockets, socketsError := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	sleeper, sleeperError := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	timer, timerError := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	err := errors.Join(socketsError, sleeperError, timerError, unix.SetNonblock(sleeper, true),
+		unix.EpollCtl(sleeper, unix.EPOLL_CTL_ADD, timer, &unix.EpollEvent{Events: unix.EPOLLIN}),
+		unix.EpollCtl(sleeper, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{}))
+	p := &poller{sockets: sockets, timer: timer, sleeper: sleeper, sleeperFile: os.NewFile(uintptr(sleeper), "epoll"), timerExpiry: noDeadline}
+	if p.tryWake = p.hasWakeEvent; err == nil {
+		p.sleeperControl, err = p.sleeperFile.SyscallConn()
+	}
+	if err != nil {
+		_ = p.close()
+		return nil, fmt.Errorf("create the event loop: %w", err)
+	}
+	return p, nil
+}
+
+func (p *poller) close() error {
+	return errors.Join(p.sleeperFile.Close(), unix.Close(p.timer), unix.Close(p.sockets))
+}
+
+func (p *poller) addSocket(descriptor int) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, descriptor, &event))
+}
+
+// readEvents returns the pending events of an epoll instance, which are valid until the next call.
+func (p *poller) readEvents(instance int) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	assertSuccess("epoll_pwait", errno)
+	return p.events[:count]
+}
+
+// sleep returns at wakeTime, after setInterrupted(true) or, if watchesSockets is set, once a socket has an event.
+func (p *poller) sleep(now, wakeTime time.Duration, watchesSockets bool) {
+	if watchesSockets != p.isWatchingSockets {
+		var event unix.EpollEvent
+		if p.isWatchingSockets = watchesSockets; watchesSockets {
+			event.Events = unix.EPOLLIN
+		}
+		_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.sleeper), unix.EPOLL_CTL_MOD, uintptr(p.sockets), uintptr(unsafe.Pointer(&event)), 0, 0)
+		assertSuccess("epoll_ctl", errno)
+	}
+	if wakeTime != p.timerExpiry { // Setting the timer also clears an earlier expiry.
+		var setting unix.ItimerSpec
+		if p.timerExpiry = wakeTime; wakeTime != noDeadline {
+			setting.Value = unix.NsecToTimespec(int64(wakeTime - now))
+		}
+		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		assertSuccess("timerfd_settime", errno)
+	}
+	_ = p.sleeperControl.Read(p.tryWake) // Fails only if it is interrupted.
+}
+
+func (p *poller) hasWakeEvent(uintptr) bool { return len(p.readEvents(p.sleeper)) > 0 }
+
+func (p *poller) setInterrupted(isInterrupted bool) {
+	var deadline time.Time
+	if isInterrupted {
+		deadline = processStart
+	}
+	_ = p.sleeperFile.SetReadDeadline(deadline) // Fails only after close.
+}
+
+// assertSuccess checks a system call that fails only for invalid arguments.
+func assertSuccess(name string, errno syscall.Errno) {
+	if errno != 0 {
+		panic(os.NewSyscallError(name, errno))
+	}
+}
+
+// pollLocked wakes the tasks whose sockets are ready.
+func (l *Loop) pollLocked() (hasMoreEvents bool) {
+	events := l.poller.readEvents(l.poller.sockets)
+	for _, event := range events {
+		c := l.connections[event.Fd]
+		if c == nil {
+			continue
+		}
+		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+			c.hasHangup.Store(true)
+		}
+		if event.Events != unix.EPOLLOUT {
+			c.isReadable.Store(true)
+			l.wakeLocked(c.reader)
+		}
+		if c.hasUnsent.Load() {
+			l.wakeLocked(c.writer)
+		}
+	}
+	return len(events) == len(l.poller.events)
+}

@@ -1,0 +1,152 @@
+package eventloop
+
+import (
+	"iter"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/concurrency"
+)
+
+type taskState uint8
+
+const (
+	stateDetached taskState = iota // The task's code runs on its own goroutine.
+	stateWaiting
+	stateQueued
+	stateRunning
+	stateWoken // Running, and to be queued again when it waits.
+)
+
+// Task is one sequence of execution that can move between its own goroutine and a Loop.
+// Any goroutine may call Wake. Only the task's own code may call the other methods.
+type Task struct {
+	loop  *Loop
+	queue *taskQueue
+
+	// Guarded by loop.mutex.
+	state      taskState
+	next       *Task // In queue.
+	timerList  *timerList
+	timerIndex int
+
+	// Written by the task before it yields, and read by its worker afterwards.
+	deadline     time.Duration // By readClock.
+	blockingBody func()
+
+	resume func() (struct{}, bool)
+	yield  func(struct{}) bool // Nil while the task is detached.
+
+	wakeups  chan struct{}
+	detached chan struct{}
+	timer    *time.Timer
+}
+
+// NewTask returns a task that is detached.
+func (l *Loop) NewTask() *Task {
+	t := &Task{loop: l, wakeups: make(chan struct{}, 1)}
+	if l != nil {
+		t.queue, t.detached = &l.ready, make(chan struct{}, 1)
+	}
+	return t
+}
+
+// NewFlushTask returns a task that the loop resumes only at the end of a round.
+func (l *Loop) NewFlushTask() *Task {
+	t := l.NewTask()
+	if l != nil {
+		t.queue = &l.flushes
+	}
+	return t
+}
+
+// Run runs body on the loop, and returns when it does. Every other task of the loop may be delayed while body
+// runs, so body must use RunBlocking for long work, and for any wait other than Wait and its own connection's I/O.
+func (t *Task) Run(body func()) {
+	if t.loop == nil {
+		body()
+		return
+	}
+	t.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
+		t.yield = yield
+		body()
+		t.yield = nil
+	})
+	for {
+		t.loop.mutex.Lock()
+		t.loop.enqueueLocked(t)
+		t.loop.mutex.Unlock()
+		if <-t.detached; t.blockingBody == nil {
+			return
+		}
+		t.blockingBody()
+		t.blockingBody = nil
+	}
+}
+
+// RunBlocking runs body on the task's own goroutine.
+func (t *Task) RunBlocking(body func()) {
+	yield := t.yield
+	if yield == nil {
+		body()
+		return
+	}
+	t.blockingBody, t.yield = body, nil
+	yield(struct{}{})
+	t.yield = yield
+}
+
+// Wait returns after a Wake, or at deadline unless that is zero. It may return earlier. A Wake since the
+// previous Wait counts, unless the task has entered or left Run or RunBlocking since.
+func (t *Task) Wait(deadline time.Time) { t.waitUntil(toClockTime(deadline)) }
+
+func (t *Task) waitUntil(deadline time.Duration) {
+	switch {
+	case t.yield != nil:
+		t.deadline = deadline
+		t.yield(struct{}{})
+	case deadline == noDeadline:
+		<-t.wakeups
+	default:
+		if t.timer == nil {
+			t.timer = time.NewTimer(noDeadline)
+		}
+		t.timer.Reset(deadline - readClock())
+		select {
+		case <-t.wakeups:
+		case <-t.timer.C:
+		}
+	}
+}
+
+// Wake ends the task's current or next Wait.
+func (t *Task) Wake() {
+	if t.loop == nil {
+		concurrency.TrySend(t.wakeups)
+		return
+	}
+	t.loop.mutex.Lock()
+	t.loop.wakeLocked(t)
+	t.loop.mutex.Unlock()
+}
+
+// taskQueue is a FIFO list, linked through Task.next.
+type taskQueue struct {
+	first, last *Task
+	length      int
+}
+
+func (q *taskQueue) push(t *Task) {
+	if q.length++; q.length == 1 {
+		q.first = t
+	} else {
+		q.last.next = t
+	}
+	q.last = t
+}
+
+func (q *taskQueue) pop() *Task {
+	t := q.first
+	q.first, t.next = t.next, nil
+	q.length--
+	return t
+}
