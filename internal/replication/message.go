@@ -11,7 +11,7 @@ import (
 )
 
 // wireVersion starts every message and fetch request. docs/formats/replication.md gives their layouts.
-const wireVersion = 2
+const wireVersion = 3
 
 // The flags of a message.
 const (

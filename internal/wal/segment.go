@@ -18,7 +18,7 @@ import (
 const (
 	segmentSuffix   = ".log"
 	segmentMagic    = "feeddbwl"
-	formatVersion   = 2
+	formatVersion   = 3
 	frameHeaderSize = 16
 	readBufferSize  = 128 << 10
 )
