@@ -104,6 +104,12 @@ func (p *process) mustBeAvailable() bool {
 	return w.scenario.isSingleFault && !mayNeedSnapshot && w.now > max(p.startedAt, p.pausedUntil)+settlingTime
 }
 
+// mustAcknowledge is false in a split if a rebuild has left the process's region with no log replica.
+func (p *process) mustAcknowledge(id shard.ID) bool {
+	hasPair := p.disk.metadata.shardMap.Shards[id].Log[p.region] != "" || p.world.now > p.world.history.splitEnd+settlingTime
+	return p.mustBeAvailable() && p.freshness.Active.Contains(id) && hasPair
+}
+
 // checkFreshness holds each proof to its exact age, which is stricter than the promised 5 s.
 func (p *process) checkFreshness() {
 	w := p.world

@@ -49,7 +49,7 @@ func (w *world) injectSingleFault() {
 	case 2:
 		w.damageDisk(node, outage)
 	case 3:
-		w.history.splitStart, w.history.splitEnd = w.now, w.now+outage
+		w.history.splitStart, w.history.splitEnd = w.now, w.getOutageEnd(outage)
 		if w.drawBool(0.5) {
 			w.cutPower(node.region, min(outage, time.Second))
 		}

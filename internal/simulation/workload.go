@@ -146,7 +146,7 @@ func (p *process) finishWrite(write *replication.Write) {
 		if isExpired && w.now-op.createdAt < w.scenario.retryWindow || failure.Code == api.CodeInvalidToken {
 			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
-		if !isExpired && p.mustBeAvailable() && sent.active.Contains(op.entity.shard) && p.freshness.Active.Contains(op.entity.shard) {
+		if !isExpired && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
 		}
 	}
