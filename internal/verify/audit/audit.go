@@ -18,18 +18,20 @@ const convergenceLimit = 30 * time.Second
 type auditor struct {
 	history.Header
 	timeline
-	report   *Report
-	entities map[string]*entity
-	groups   map[string][]*entity
+	report      *Report
+	entities    map[string]*entity
+	groups      map[string][]*entity
+	collections map[string]*collectionHistory
 }
 
 // CheckHistory checks every event of recorded.
 func CheckHistory(recorded *history.History) *Report {
 	a := &auditor{
-		Header:   recorded.Header,
-		report:   &Report{Results: map[Check]*Result{}},
-		entities: map[string]*entity{},
-		groups:   map[string][]*entity{},
+		Header:      recorded.Header,
+		report:      &Report{Results: map[Check]*Result{}},
+		entities:    map[string]*entity{},
+		groups:      map[string][]*entity{},
+		collections: map[string]*collectionHistory{},
 	}
 	for _, check := range slices.Concat(SafetyChecks, TimingChecks) {
 		a.report.Results[check] = &Result{countByCondition: map[int]int{}}
@@ -45,13 +47,13 @@ func CheckHistory(recorded *history.History) *Report {
 	for _, event := range exchanges[history.KindWrite] {
 		a.addWrite(event)
 	}
+	a.checkSchemas(exchanges[history.KindPutSchema], exchanges[history.KindGetSchema])
 	for _, event := range slices.Concat(exchanges[history.KindQuery], exchanges[history.KindGetEntity]) {
 		a.checkRead(event)
 	}
 	if a.report.Results[Recovery].ViolationCount == 0 { // A run ends at such a failure, without final reads.
 		a.checkFinalStates()
 	}
-	a.checkSchemas(exchanges[history.KindPutSchema], exchanges[history.KindGetSchema])
 	return a.report
 }
 

@@ -140,6 +140,21 @@ var testCases = []struct {
 		answer.Hits[0].Score += 0.1
 		f.addQuery(answer)
 	}},
+	{"no schema change defined the weight", Ranking, func(f *fixture) {
+		f.addProfileChanges(1, 2)
+		f.addWeightedQuery(3)
+	}},
+	{"the previous rank profile serves until the new one is indexed", noViolation, func(f *fixture) {
+		f.addProfileChanges(1, 2)
+		f.addWeightedQuery(1)
+		f.advanceSeconds(3)
+		f.addWeightedQuery(2)
+	}},
+	{"a replaced rank profile keeps serving", OutdatedProfile, func(f *fixture) {
+		f.addProfileChanges(1, 2)
+		f.advanceSeconds(3)
+		f.addWeightedQuery(1)
+	}},
 	{"an answer mixes two rank profiles", Ranking, func(f *fixture) {
 		other := newUpdate(0)
 		other.ID = "e2"

@@ -119,6 +119,25 @@ func (f *fixture) addSchemaChange(definition api.Schema) {
 	f.addExchange(history.KindPutSchema, definition, http.StatusOK, definition)
 }
 
+// addProfileChanges accepts one schema version for each weight, and then lets a healthy cluster run for 2 s.
+func (f *fixture) addProfileChanges(weights ...float64) {
+	var fields []string
+	for index, weight := range weights {
+		fields = append(fields, strconv.Itoa(index))
+		definition := newSchema(uint64(1+index), fields...)
+		definition.RankProfiles = map[string]api.RankProfile{"top": {Weights: map[string]float64{history.FieldTotal: weight}}}
+		f.addSchemaChange(definition)
+	}
+	f.addCondition(history.Expectation{Healthy: fixtureRegions})
+}
+
+// addWeightedQuery queries the collection of the fixture's schema changes, which is named like its entity.
+func (f *fixture) addWeightedQuery(weight float64) {
+	answer := newAnswer(0o1, "v0")
+	answer.Hits[0].Score = computeScore(weight, 0o1)
+	f.addQuery(answer).Exchange.Request = encodeJSON(api.QueryRequest{Collection: entityID, IDs: []string{entityID}})
+}
+
 func (f *fixture) addFailedSchemaChange(code api.Code, fields ...string) *history.Event {
 	return f.addExchange(history.KindPutSchema, newSchema(0, fields...), code.HTTPStatus(), map[string]any{"error": api.Error{Code: code}})
 }

@@ -171,6 +171,9 @@ func (a *auditor) checkHits(r *read, candidates []*entity) {
 			if index == 0 {
 				r.weight = min(max(1, math.Round((math.Exp2(hit.Score)-1)/float64(total))), history.MaxWeight)
 			}
+			if index == 0 && total > 0 { // A total of 0 has the same score under every weight.
+				a.checkProfile(r)
+			}
 			expected := computeScore(r.weight, total)
 			a.assert(Ranking, math.Abs(hit.Score-expected) <= scoreTolerance, r.Event, "hit %s has score %v; its fields give %v", hit.ID, hit.Score, expected)
 		}

@@ -42,6 +42,7 @@ const (
 	ConvergenceTime   Check = "convergence_time"
 	SchemaRefusalTime Check = "schema_refusal_time"
 	SchemaVisibility  Check = "schema_visibility"
+	OutdatedProfile   Check = "outdated_profile"
 )
 
 // SafetyChecks and TimingChecks together list every Check.
@@ -49,7 +50,7 @@ var (
 	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, Atomicity, WriteOrder, Deletion,
 		Expiry, MissingHits, AnswerFormat, Ranking, Agreement, SchemaFork, SchemaRefusal, Recovery}
 	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, CatchUp, WriteAvailability, ReadYourWrites, ConvergenceTime,
-		SchemaRefusalTime, SchemaVisibility}
+		SchemaRefusalTime, SchemaVisibility, OutdatedProfile}
 )
 
 const (

@@ -25,12 +25,13 @@ type schemaAnswer struct {
 type collectionHistory struct {
 	// proposals maps a field to the answer to the first PUT that contained it.
 	proposals map[string]*schemaAnswer
+	changes   []*schemaChange
 	accepted  []*schemaAnswer
 	reads     []*schemaAnswer
 }
 
 func (a *auditor) checkSchemas(puts, gets []*history.Event) {
-	collections := map[string]*collectionHistory{}
+	collections := a.collections
 	for _, event := range slices.Concat(puts, gets) {
 		name, answer := path.Base(event.Exchange.Path), &schemaAnswer{event: event}
 		if collections[name] == nil {
@@ -55,6 +56,7 @@ func (a *auditor) addSchemaChange(collection *collectionHistory, answer *schemaA
 	var request api.Schema
 	event, exchange := answer.event, answer.event.Exchange
 	a.decodeBody(event, exchange.Request, &request)
+	collection.changes = append(collection.changes, &schemaChange{request, answer})
 	isRepetition := len(request.Fields) == len(collection.proposals) && len(collection.accepted) == 0
 	for field := range request.Fields {
 		// The request that creates the first collection is repeated until it succeeds.

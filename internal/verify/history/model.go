@@ -30,7 +30,7 @@ const (
 const RecentTTL = 8 * time.Second
 
 // MaxWeight is the highest weight of FieldTotal in the rank profile. Schema changes pick an integer from 1 to it.
-const MaxWeight = 4
+const MaxWeight = 64
 
 // StalenessBound is how far behind a shard may be without being named stale.
 const StalenessBound = 5 * time.Second

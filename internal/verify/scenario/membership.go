@@ -25,13 +25,18 @@ func (d *driver) hasState(id, state string) bool {
 	return slices.ContainsFunc(d.members.Nodes, func(member api.Member) bool { return member.ID == id && member.State == state })
 }
 
-// changeMembership adds or drains a node, and may interrupt the move with a restart or a split.
-func (d *driver) changeMembership(action, id string) {
+// requestMembershipChange adds or drains a node.
+func (d *driver) requestMembershipChange(action, id string) {
 	d.applyStep(action+" "+id, expectCurrent(), func() error {
 		return traffic.PollUntilSuccess(d.ctx, d.Clients.RecoveryTimeout, func() error {
 			return d.Connection.Call(d.ctx, http.MethodPost, "/v1/nodes/"+id+"/"+action, &api.MembershipChange{})
 		})
 	})
+}
+
+// changeMembership adds or drains a node, and may interrupt the move with a restart or a split.
+func (d *driver) changeMembership(action, id string) {
+	d.requestMembershipChange(action, id)
 	d.sleepBetween(0, 1.5)
 	switch d.random.IntN(3) {
 	case 0:
@@ -46,7 +51,25 @@ func (d *driver) changeMembership(action, id string) {
 	d.waitUntilReady()
 }
 
-func addAndDrainNode(d *driver) {
+// changeMembershipBesideDeadNode adds or drains a node, and kills another one just before or during the move.
+func (d *driver) changeMembershipBesideDeadNode(action, id string) {
+	victim := d.pickNode(anyRegion, roleStorage).ID
+	for victim == id && id != "" { // Draining a dead node would give up its data.
+		victim = d.pickNode(anyRegion, roleStorage).ID
+	}
+	steps := []func(){func() { d.killNodes(expectCurrent(), victim) }, func() { d.requestMembershipChange(action, id) }}
+	for _, index := range d.random.Perm(len(steps)) {
+		steps[index]()
+		d.sleepBetween(0, 3)
+	}
+	d.sleepPastStalenessBound()
+	d.restartNodes(expectCurrent(), victim)
+	d.waitUntilSettled()
+	d.waitUntilReady()
+}
+
+// exchangeNode adds a node to a region and then drains another one, each through change.
+func exchangeNode(d *driver, change func(action, id string)) {
 	d.waitUntilSettled()
 	drained := d.pickNode(anyRegion, roleStorage)
 	var added localcluster.Node
@@ -54,8 +77,8 @@ func addAndDrainNode(d *driver) {
 		added, err = d.Cluster.AddNode(drained.Region, roleStorage)
 		return err
 	})
-	d.changeMembership("add", added.ID)
-	d.changeMembership("drain", drained.ID)
+	change("add", added.ID)
+	change("drain", drained.ID)
 	d.waitForMembers("the removal of "+drained.ID, func() bool { return !slices.Contains(d.listNodes(anyRegion, anyRole), drained.ID) })
 	d.controlNodes("kill the drained node", d.Cluster.Kill, expectAvailable(), drained.ID)
 }

@@ -33,7 +33,8 @@ var scenarios = map[string]func(*driver){
 	"slow-catch-up":      catchUpSlowly,
 	"old-voter":          rollBackVoter,
 
-	"add-and-drain": addAndDrainNode,
-	"rebuild":       rebuildDeadNode,
-	"mixed":         mixFaults,
+	"add-and-drain":    func(d *driver) { exchangeNode(d, d.changeMembership) },
+	"kill-during-move": func(d *driver) { exchangeNode(d, d.changeMembershipBesideDeadNode) },
+	"rebuild":          rebuildDeadNode,
+	"mixed":            mixFaults,
 }
