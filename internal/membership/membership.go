@@ -38,9 +38,11 @@ type Options struct {
 	Meta      *meta.Service
 	Transport *transport.Transport
 	Storage   Storage // nil without the storage role.
-	Planner   planner.Options
-	Logger    *slog.Logger          // Optional.
-	Registry  prometheus.Registerer // Optional.
+	// ListAvoidedNodes, nil without the router role, returns the storage nodes of its region that the router bypasses.
+	ListAvoidedNodes func() []shardmap.NodeID
+	Planner          planner.Options
+	Logger           *slog.Logger          // Optional.
+	Registry         prometheus.Registerer // Optional.
 }
 
 // Service runs on every node.

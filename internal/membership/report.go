@@ -23,6 +23,7 @@ type report struct {
 	Current       []shard.ID        `json:"current,omitempty"`
 	Leader        shardmap.NodeID   `json:"leader,omitempty"` // Known only to an unfenced voter.
 	AwaitedVoters []shardmap.NodeID `json:"awaited_voters,omitempty"`
+	Avoided       []shardmap.NodeID `json:"avoided,omitempty"` // From Options.ListAvoidedNodes.
 	// Unlisted holds the nodes that poll this one without being in the map.
 	Unlisted []shardmap.Node `json:"unlisted,omitempty"`
 }
@@ -33,6 +34,9 @@ func (s *Service) buildReport() report {
 	if s.options.Storage != nil {
 		coverage := s.options.Storage.Coverage()
 		result.Progress, result.Current = s.options.Storage.Progress(), slices.Collect(coverage.Serving.Subtract(coverage.Stale).All())
+	}
+	if s.options.ListAvoidedNodes != nil {
+		result.Avoided = s.options.ListAvoidedNodes()
 	}
 	layout := s.getMap()
 	for id, node := range s.options.Meta.ListLiveNodes() {

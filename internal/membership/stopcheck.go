@@ -14,6 +14,9 @@ import (
 // acknowledged and the schema changeable. It holds only until the next node stops.
 func checkStop(layout *shardmap.Map, stopping shardmap.Node, reports map[shardmap.NodeID]report) api.StopCheck {
 	reasons := append([]string{}, checkReplicas(layout, stopping, reports)...)
+	if !layout.ListReadableShards(stopping.ID).IsEmpty() && stopping.HasRole(shardmap.RoleStorage) {
+		reasons = append(reasons, checkRouters(layout, stopping, reports)...)
+	}
 	if stopping.HasRole(shardmap.RoleMeta) {
 		reasons = append(reasons, checkVoters(layout, stopping, reports)...)
 	}
@@ -46,6 +49,19 @@ func checkReplicas(layout *shardmap.Map, stopping shardmap.Node, reports map[sha
 			reasons = append(reasons, fmt.Sprintf("%s has not synchronized with all its peers since it started", peer.ID))
 		case behindCount > 0:
 			reasons = append(reasons, fmt.Sprintf("%s is catching up or stale on %d of the same shards", peer.ID, behindCount))
+		}
+	}
+	return reasons
+}
+
+// checkRouters requires that the region's routers have returned to all its other storage nodes.
+// Otherwise a feed could need two round trips to another region, which may not fit its deadline.
+func checkRouters(layout *shardmap.Map, stopping shardmap.Node, reports map[shardmap.NodeID]report) (reasons []string) {
+	for _, node := range layout.Nodes {
+		for _, avoided := range reports[node.ID].Avoided {
+			if node.Region == stopping.Region && avoided != stopping.ID {
+				reasons = append(reasons, fmt.Sprintf("%s still reads shards of %s from another region", node.ID, avoided))
+			}
 		}
 	}
 	return reasons

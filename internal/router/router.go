@@ -5,7 +5,6 @@ package router
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -23,8 +22,6 @@ import (
 
 const (
 	probeTimeout = time.Second
-	// startupGracePeriod is how long a new router is not ready while some shard has no serving replica.
-	startupGracePeriod = 5 * time.Second
 	// clockInterval is the longest time between estimates of the cluster's wall clock.
 	clockInterval = time.Second
 )
@@ -91,17 +88,6 @@ func (r *Router) GetState() (*meta.State, *api.Error) {
 	return nil, api.Errorf(api.CodeNotReady, "router %s has not received the shard map yet", r.Self.ID)
 }
 
-// Ready returns nil once the router has the shard map and has probed the storage nodes.
-func (r *Router) Ready() error {
-	if _, err := r.GetState(); err != nil {
-		return errors.New(err.Message)
-	}
-	if !r.isReady.Load() {
-		return fmt.Errorf("router %s has found no serving replica of %d shards yet", r.Self.ID, r.tracker.FindUnservedShards().Len())
-	}
-	return nil
-}
-
 // GetClusterTime returns the median wall time of the cluster, which a wrong clock on this node does not affect.
 func (r *Router) GetClusterTime() time.Time {
 	estimate := r.clock.Load()
@@ -128,9 +114,7 @@ func (r *Router) runTicker(ctx context.Context) {
 		if isStarting || now.Sub(r.clock.Load().estimatedAt) >= clockInterval {
 			r.estimateClock(now)
 		}
-		if !r.isReady.Load() {
-			r.isReady.Store(!isStarting || r.tracker.FindUnservedShards().IsEmpty())
-		}
+		r.updateReadiness(now.Sub(start))
 	}
 }
 

@@ -107,6 +107,9 @@ func (n *node) startMembership(ctx context.Context) error {
 	if storage := n.replica.Load(); storage != nil {
 		options.Storage = *storage
 	}
+	if n.router != nil {
+		options.ListAvoidedNodes = n.router.ListAvoidedNodes
+	}
 	service := membership.Start(options)
 	service.RegisterHandlers(n.extraRoutes)
 	n.addCloser(func() error { service.Close(); return nil })

@@ -1,0 +1,45 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/shardmap"
+)
+
+const (
+	// startupGracePeriod is how long a new router is not ready while some shard has no serving replica in its region.
+	startupGracePeriod = 5 * time.Second
+	// regionGracePeriod replaces it while other regions serve every shard and the router's region lacks several
+	// storage nodes, as after a restart of the whole region. It exceeds the time that a large node takes to start.
+	regionGracePeriod = 2 * time.Minute
+)
+
+// Ready returns nil once the router has the shard map and its region serves every shard, or after a grace period.
+func (r *Router) Ready() error {
+	if _, err := r.GetState(); err != nil {
+		return errors.New(err.Message)
+	}
+	if !r.isReady.Load() {
+		return fmt.Errorf("router %s is waiting for %d storage nodes of its region; %d shards have no serving replica in any region",
+			r.Self.ID, len(r.ListAvoidedNodes()), r.tracker.FindUnservedShards().Len())
+	}
+	return nil
+}
+
+// ListAvoidedNodes returns the storage nodes of the router's region for which some reads go to another region.
+func (r *Router) ListAvoidedNodes() []shardmap.NodeID { return r.tracker.ListAvoidedNodes(time.Now()) }
+
+// updateReadiness never withdraws readiness: a router that serves degraded answers is better than none.
+func (r *Router) updateReadiness(uptime time.Duration) {
+	if r.isReady.Load() {
+		return
+	}
+	switch avoidedCount := len(r.ListAvoidedNodes()); {
+	case avoidedCount == 1 || !r.tracker.FindUnservedShards().IsEmpty():
+		r.isReady.Store(uptime >= startupGracePeriod)
+	default:
+		r.isReady.Store(avoidedCount == 0 || uptime >= regionGracePeriod)
+	}
+}
