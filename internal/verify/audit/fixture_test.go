@@ -119,16 +119,17 @@ func (f *fixture) addSchemaChange(definition api.Schema) {
 	f.addExchange(history.KindPutSchema, definition, http.StatusOK, definition)
 }
 
-// addProfileChanges accepts one schema version for each weight, and then lets a healthy cluster run for 2 s.
+// addProfileChanges accepts and reads one schema version for each weight.
 func (f *fixture) addProfileChanges(weights ...float64) {
+	f.addCondition(history.Expectation{Complete: fixtureRegions})
 	var fields []string
 	for index, weight := range weights {
 		fields = append(fields, strconv.Itoa(index))
 		definition := newSchema(uint64(1+index), fields...)
 		definition.RankProfiles = map[string]api.RankProfile{"top": {Weights: map[string]float64{history.FieldTotal: weight}}}
 		f.addSchemaChange(definition)
+		f.addSchemaRead(definition)
 	}
-	f.addCondition(history.Expectation{Healthy: fixtureRegions})
 }
 
 // addWeightedQuery queries the collection of the fixture's schema changes, which is named like its entity.

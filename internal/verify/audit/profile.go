@@ -26,13 +26,16 @@ func (c *schemaChange) definesWeight(weight float64) bool {
 	return false
 }
 
-// mayFollow reports whether the change can be the accepted one or take effect after it. Each change adds one field.
-func (c *schemaChange) mayFollow(accepted *schemaAnswer) bool {
-	return c.answer.Version >= accepted.Version || len(c.request.Fields) > len(accepted.Fields)
+// mayFollow reports whether the change can have produced the version shown, or a later one. Each change adds one field.
+func (c *schemaChange) mayFollow(shown *schemaAnswer) bool {
+	if c.answer.Version > 0 {
+		return c.answer.Version >= shown.Version
+	}
+	return len(c.request.Fields) >= len(shown.Fields)
 }
 
 // checkProfile checks that a query's weight comes from a schema change that was not refused and,
-// with no fault, has not been replaced for longer than indexingTime.
+// while the faults are constant, that the router had not shown a replacement for it indexingTime earlier.
 func (a *auditor) checkProfile(r *read) {
 	collection := a.collections[r.request.Collection]
 	if collection == nil {
@@ -42,13 +45,13 @@ func (a *auditor) checkProfile(r *read) {
 		return change.answer.event.Start > r.End || change.answer.isRefusal() || !change.definesWeight(r.weight)
 	})
 	if !a.assert(Ranking, len(sources) > 0, r.Event, "the scores use the weight %v, which no schema change defined", r.weight) ||
-		!a.isHealthy(r.Exchange.Region, r.Start-indexingTime, r.End) {
+		!slices.Contains(a.getExpectation(r.Start-indexingTime, r.End).Complete, r.Exchange.Region) {
 		return
 	}
 	newest := &schemaAnswer{}
-	for _, accepted := range collection.accepted {
-		if accepted.event.End < r.Start-indexingTime && accepted.Version > newest.Version {
-			newest = accepted
+	for _, shown := range collection.reads {
+		if shown.event.Exchange.Router == r.Exchange.Router && shown.event.End < r.Start-indexingTime && shown.Version > newest.Version {
+			newest = shown
 		}
 	}
 	isCurrent := slices.ContainsFunc(sources, func(change *schemaChange) bool { return change.mayFollow(newest) })
