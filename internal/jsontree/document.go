@@ -1,5 +1,5 @@
 // Package jsontree indexes the tokens of a JSON text, so that a caller can visit its values in
-// any order without reflection or allocation. The jsontext package does the tokenizing.
+// any order without reflection or allocation. The jsontext package defines what is valid.
 package jsontree
 
 import (
@@ -27,19 +27,31 @@ type Document struct {
 	open    []uint32 // Indexes of the arrays and objects that are not closed yet.
 	input   bytes.Buffer
 	decoder jsontext.Decoder
+
+	mayHaveEscapes bool
 }
 
 // Parse validates text, which must be shorter than 4 GiB, and returns its top-level value.
 // It skips a byte order mark, and refuses duplicate keys and invalid UTF-8.
 // Values alias text and are valid until the next call.
 func (d *Document) Parse(text []byte, maxDepth int) (Value, error) {
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
-	d.text, d.nodes, d.open = text, d.nodes[:0], d.open[:0]
+	d.text, d.nodes = bytes.TrimPrefix(text, []byte("\ufeff")), d.nodes[:0]
+	if d.mayHaveEscapes = !d.scanText(maxDepth); d.mayHaveEscapes {
+		if err := d.tokenizeText(maxDepth); err != nil {
+			return Value{}, err
+		}
+	}
+	return Value{document: d}, nil
+}
+
+func (d *Document) tokenizeText(maxDepth int) error {
+	text := d.text
+	d.nodes, d.open = d.nodes[:0], d.open[:0]
 	d.input = *bytes.NewBuffer(text) // The decoder reads a bytes.Buffer without copying it.
 	d.decoder.Reset(&d.input)
 	for offset := uint32(0); ; {
 		if _, err := d.decoder.ReadToken(); err != nil {
-			return Value{}, describeSyntaxError(err)
+			return describeSyntaxError(err)
 		}
 		for isSeparator(text[offset]) {
 			offset++
@@ -47,15 +59,15 @@ func (d *Document) Parse(text []byte, maxDepth int) (Value, error) {
 		end := uint32(d.decoder.InputOffset())
 		d.addToken(offset, end)
 		if len(d.open) > maxDepth {
-			return Value{}, fmt.Errorf("%w of %d at byte %d", ErrTooDeep, maxDepth, offset)
+			return fmt.Errorf("%w of %d at byte %d", ErrTooDeep, maxDepth, offset)
 		}
 		if offset = end; len(d.open) > 0 {
 			continue
 		}
 		if rest := bytes.TrimLeft(text[end:], " \t\r\n"); len(rest) > 0 {
-			return Value{}, fmt.Errorf("unexpected %.20q after the top-level value, at byte %d", rest, len(text)-len(rest))
+			return fmt.Errorf("unexpected %.20q after the top-level value, at byte %d", rest, len(text)-len(rest))
 		}
-		return Value{document: d}, nil
+		return nil
 	}
 }
 
@@ -74,7 +86,11 @@ func (d *Document) addToken(start, end uint32) {
 	case '{', '[':
 		d.open = append(d.open, index)
 	}
-	d.nodes = append(d.nodes, node{start: start, end: end, next: index + 1})
+	d.addNode(int(start), int(end))
+}
+
+func (d *Document) addNode(start, end int) {
+	d.nodes = append(d.nodes, node{start: uint32(start), end: uint32(end), next: uint32(len(d.nodes) + 1)})
 }
 
 func describeSyntaxError(err error) error {

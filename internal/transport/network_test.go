@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/assertion"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/fault"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
@@ -47,6 +48,11 @@ func (n *testNetwork) startNode(id shardmap.NodeID, adjustments ...func(*Options
 	injector, err := fault.Open(n.faultDirectory, self)
 	assertion.RequireNoError(n, err)
 	options := Options{Self: self, Cluster: "test", ListenAddress: "127.0.0.1:0", Resolve: n.resolveNode, Faults: injector, BatchInterval: *batchIntervalFlag}
+	if self.Region == "a" { // The others cover the path without a loop.
+		options.Loop, err = eventloop.New(options.BatchInterval)
+		assertion.RequireNoError(n, err)
+		n.Cleanup(func() { assertion.RequireNoError(n, options.Loop.Close()) })
+	}
 	for _, adjust := range adjustments {
 		adjust(&options)
 	}

@@ -200,3 +200,19 @@ func TestInjectedDelaysAddUp(t *testing.T) {
 		t.Errorf("the call took %v, expected at least 50ms", elapsed)
 	}
 }
+
+func TestHandlerThatReleasesTheReaderDelaysNoOtherCall(t *testing.T) {
+	const methodLong = methodEcho + 50
+	network := newTestNetwork(t)
+	caller, callee := network.startNode("a0"), network.startNode("b0")
+	release := make(chan struct{})
+	callee.Handle(methodLong, func(request *Request) {
+		request.ReleaseReader()
+		<-release
+		request.Reply(nil)
+	})
+	earlier, long := startTestCall(caller, "b0", methodEcho, time.Minute), startTestCall(caller, "b0", methodLong, time.Minute)
+	assertion.RequireNoError(t, errors.Join(<-earlier, callEcho(caller, "b0")))
+	close(release)
+	assertion.RequireNoError(t, errors.Join(<-long, callEcho(caller, "b0")))
+}
