@@ -9,7 +9,7 @@ import (
 // maxScannedMembers bounds the quadratic search for duplicate keys.
 const maxScannedMembers = 32
 
-// The scanner indexes usual texts three times as fast as jsontext. Each function takes the offset of a
+// The scanner indexes usual texts faster than jsontext. Each function takes the offset of a
 // value and returns the offset after it, or 0 to leave the whole text to jsontext: for every error,
 // and for escape sequences and large objects. FuzzScannerAgreesWithTokenizer compares the two.
 

@@ -139,7 +139,7 @@ func (n *node) startMeta(context.Context) (err error) {
 	}
 	n.transport, err = transport.New(transport.Options{
 		Self: n.config.Self, Cluster: n.config.Topology.Cluster, ListenAddress: n.config.PeerListen,
-		TLS: n.credentials.PeerTLS, BatchInterval: n.config.BatchInterval, Loop: n.loop,
+		TLS: n.credentials.PeerTLS, Loop: n.loop,
 		Resolve: resolveNode, Faults: n.faults, Logger: n.logger, Registry: n.registry,
 	})
 	if err != nil {

@@ -18,7 +18,7 @@ const (
 	testTimeout = 30 * time.Second
 )
 
-var batchIntervalFlag = flag.Duration("batch-interval", time.Millisecond, "Options.BatchInterval of every transport")
+var batchIntervalFlag = flag.Duration("batch-interval", time.Millisecond, "batch interval of the event loops")
 
 // testNetwork runs transports on loopback. A node's region is the first letter of its id.
 type testNetwork struct {
@@ -47,9 +47,9 @@ func (n *testNetwork) startNode(id shardmap.NodeID, adjustments ...func(*Options
 	self := shardmap.Node{ID: id, Region: string(id[:1])}
 	injector, err := fault.Open(n.faultDirectory, self)
 	assertion.RequireNoError(n, err)
-	options := Options{Self: self, Cluster: "test", ListenAddress: "127.0.0.1:0", Resolve: n.resolveNode, Faults: injector, BatchInterval: *batchIntervalFlag}
+	options := Options{Self: self, Cluster: "test", ListenAddress: "127.0.0.1:0", Resolve: n.resolveNode, Faults: injector}
 	if self.Region == "a" { // The others cover the path without a loop.
-		options.Loop, err = eventloop.New(options.BatchInterval)
+		options.Loop, err = eventloop.New(*batchIntervalFlag)
 		assertion.RequireNoError(n, err)
 		n.Cleanup(func() { assertion.RequireNoError(n, options.Loop.Close()) })
 	}

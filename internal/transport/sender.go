@@ -20,7 +20,7 @@ const (
 // batch is a run of encoded frames.
 type batch struct {
 	data []byte
-	// due is the readClock time before which pacing or an injected delay holds the batch.
+	// due is the readClock time before which an injected delay holds the batch.
 	due time.Duration
 }
 
@@ -35,17 +35,12 @@ type sender struct {
 	mutex        sync.Mutex
 	batches      []batch
 	queuedBytes  int
-	pacer        pacer
 	lastSendTime time.Duration
 	lastSize     int // Of the latest batch that was written.
 }
 
 func (t *Transport) newSender(session *session) *sender {
-	s := &sender{session: session, metrics: &t.metrics.classes[session.hello.class]}
-	if !session.isOnLoop { // A loop already writes once in each round.
-		s.pacer.interval = t.options.BatchInterval
-	}
-	return s
+	return &sender{session: session, metrics: &t.metrics.classes[session.hello.class]}
 }
 
 // enqueueFrame copies a frame into the queue.
@@ -57,8 +52,7 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 		return ErrQueueFull
 	}
 	wasEmpty := len(s.batches) == 0
-	earliest, due := s.scheduleFrame()
-	last := s.reserveSpace(outgoing.size(), earliest, due)
+	last := s.reserveSpace(outgoing.size(), s.scheduleFrame())
 	last.data = outgoing.appendTo(last.data)
 	s.queuedBytes += outgoing.size()
 	s.mutex.Unlock()
@@ -69,26 +63,21 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 	return nil
 }
 
-// scheduleFrame returns the earliest write time that injected delays allow, and the time that pacing prefers.
-func (s *sender) scheduleFrame() (earliest, due time.Duration) {
+// scheduleFrame returns the earliest write time that injected delays allow.
+func (s *sender) scheduleFrame() (due time.Duration) {
 	now := readClock()
-	if due = now; !s.isDeferred.Load() {
-		due = s.pacer.scheduleFrame(now)
-	}
 	delay := s.session.link.SampleDelay(now - s.lastSendTime)
-	s.lastSendTime = now
-	if delay == 0 {
-		return 0, due
+	if s.lastSendTime = now; delay == 0 {
+		return 0
 	}
-	return now + delay, (due + delay).Truncate(delayGranularity) + delayGranularity
+	return (now + delay).Truncate(delayGranularity) + delayGranularity
 }
 
-// reserveSpace returns the last batch, after ensuring that it has size free bytes and is not written before
-// earliest. If that takes a new batch, it is written at due.
-func (s *sender) reserveSpace(size int, earliest, due time.Duration) *batch {
+// reserveSpace returns the last batch, after ensuring that it has size free bytes and is not written before due.
+func (s *sender) reserveSpace(size int, due time.Duration) *batch {
 	if count := len(s.batches); count > 0 {
 		last := &s.batches[count-1]
-		if required := len(last.data) + size; earliest <= last.due && required <= maxBatchSize {
+		if required := len(last.data) + size; due <= last.due && required <= maxBatchSize {
 			if previous := last.data; required > cap(previous) {
 				last.data = append(allocateBuffer(2 * required)[:0], previous...)
 				Release(previous)

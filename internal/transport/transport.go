@@ -82,8 +82,6 @@ type Options struct {
 	ListenAddress string
 	// Resolve returns a peer's address and region. It is called on every dial, on a goroutine of the transport.
 	Resolve func(shardmap.NodeID) (shardmap.Node, bool)
-	// BatchInterval is the time between two writes of a busy connection. With 0, every frame is written at once.
-	BatchInterval time.Duration
 	// Loop, if set, runs the dialed connections of queries and writes, and so the done functions of their calls.
 	Loop *eventloop.Loop
 	// TLS, if set, is used for both ends. A peer's certificate must hold its node id as a DNS name.
