@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/codec"
 )
@@ -71,6 +72,20 @@ func SortHashes(unsorted []byte) KeyList {
 // Len returns the number of keys.
 func (l KeyList) Len() int { return len(l) / 8 }
 
+// EncodedKey is an element of a KeyList.
+type EncodedKey [8]byte
+
+// Decode returns the key.
+func (k *EncodedKey) Decode() uint64 { return binary.LittleEndian.Uint64(k[:]) }
+
+// Elements returns the list's memory as keys. A loop over them needs no bounds checks.
+func (l KeyList) Elements() []EncodedKey {
+	if len(l) < 8 {
+		return nil
+	}
+	return unsafe.Slice((*EncodedKey)(unsafe.Pointer(unsafe.SliceData(l))), l.Len())
+}
+
 // At returns the key at index.
 func (l KeyList) At(index int) uint64 {
 	return binary.LittleEndian.Uint64(l[8*index : 8*index+8 : 8*index+8])
@@ -90,12 +105,12 @@ func (l KeyList) Search(key uint64) (index int, found bool) {
 
 // Contains reports whether key is in the list. Its binary search has no unpredictable branch.
 func (l KeyList) Contains(key uint64) bool {
-	index := 0
-	for length := l.Len(); length > 1; length -= length / 2 {
-		_, isBelow := bits.Sub64(key, l.At(index+length/2), 0)
-		index += length / 2 & int(isBelow-1)
+	keys, index := l.Elements(), uint64(0)
+	for length := uint64(len(keys)); length > 1; length -= length / 2 {
+		_, isBelow := bits.Sub64(key, keys[index+length/2].Decode(), 0)
+		index += length / 2 &^ -isBelow
 	}
-	return l.Len() > 0 && l.At(index) == key
+	return len(keys) > 0 && keys[index].Decode() == key
 }
 
 // ReadKeyList decodes a list that codec.AppendBytes encoded.

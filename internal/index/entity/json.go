@@ -3,18 +3,23 @@ package entity
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/jsonformat"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
-// Template starts with the JSON of a hit without its score and counters, which are the values that change
+// Template is the JSON of a hit without its score and counters, which are the values that change
 // in place. It is a sequence of fragments, each after its 32-bit length: the id, the text before the score,
-// the text before each counter, and the remaining text.
+// the text before each counter, and the remaining text. copyStepBytes of padding follow.
 type Template []byte
 
-const fragmentHeaderBytes = 4
+const (
+	fragmentHeaderBytes = 4
+	copyStepBytes       = 16
+	maxNumberBytes      = 32 // Exceeds the length of the JSON of any float64 or int64.
+)
 
 // templateWriter appends fragments to buffer. The last one is open, and its text begins at start.
 type templateWriter struct {
@@ -60,7 +65,7 @@ func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row
 	}
 	w.buffer = append(closeJSON(w.buffer, '}'), '}')
 	w.endFragment()
-	return w.buffer
+	return append(w.buffer, make([]byte, copyStepBytes)...)
 }
 
 // MeasureBodies returns the size in record of the values of fields.
@@ -73,23 +78,32 @@ func (l *Layout) MeasureBodies(fields []schema.FieldID, record Record) (sizeByte
 	return sizeBytes
 }
 
-func (t Template) cutFragment() (text []byte, remaining Template) {
-	end := fragmentHeaderBytes + int(binary.LittleEndian.Uint32(t))
-	return t[fragmentHeaderBytes:end], t[end:]
+// appendFragment appends the fragment at offset, and returns the offset of the next one. It copies whole
+// chunks, which is several times faster than append for short texts. buffer has room for the last chunk.
+func (t Template) appendFragment(buffer []byte, offset int) (appended []byte, next int) {
+	type chunk = [copyStepBytes]byte
+	length := int(binary.LittleEndian.Uint32(t[offset : offset+fragmentHeaderBytes]))
+	source := unsafe.Pointer(&t[offset+fragmentHeaderBytes])
+	destination := unsafe.Add(unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
+	for copied := 0; copied < length; copied += copyStepBytes {
+		*(*chunk)(unsafe.Add(destination, copied)) = *(*chunk)(unsafe.Add(source, copied))
+	}
+	return buffer[:len(buffer)+length], offset + fragmentHeaderBytes + length
 }
 
 // AppendJSON appends the hit, and also returns its id. counterPositions holds the positions in words of
 // the counters among the template's fields.
 func (t Template) AppendJSON(buffer []byte, score float64, words []uint64, counterPositions []int) (appended, id []byte) {
-	id, t = t.cutFragment()
-	text, t := t.cutFragment()
-	buffer = jsonformat.AppendNumber(append(buffer, text...), score)
+	buffer = slices.Grow(buffer, len(t)+maxNumberBytes*(1+len(counterPositions)))
+	idEnd := fragmentHeaderBytes + int(binary.LittleEndian.Uint32(t))
+	buffer, offset := t.appendFragment(buffer, idEnd)
+	buffer = jsonformat.AppendNumber(buffer, score)
 	for _, position := range counterPositions {
-		text, t = t.cutFragment()
-		buffer = jsonformat.AppendInt(append(buffer, text...), int64(words[position]))
+		buffer, offset = t.appendFragment(buffer, offset)
+		buffer = jsonformat.AppendInt(buffer, int64(words[position]))
 	}
-	text, _ = t.cutFragment()
-	return append(buffer, text...), id
+	buffer, _ = t.appendFragment(buffer, offset)
+	return buffer, t[fragmentHeaderBytes:idEnd]
 }
 
 // closeJSON ends an object or array whose members are each followed by a comma.

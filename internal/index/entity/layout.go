@@ -149,7 +149,7 @@ func (l *Layout) ResizeRow(row *Row) {
 
 // PrefetchRow loads the cache lines of a row.
 func (l *Layout) PrefetchRow(slot Slot) {
-	prefetch.Slice(l.rows.Row(slot))
+	prefetch.Range(l.rows.Word(slot, 0), uintptr(8*l.rows.Width()))
 }
 
 // LoadReference returns the current record of slot, or 0 if the slot is free.
@@ -171,14 +171,14 @@ func (l *Layout) LoadCounter(slot Slot, field *Field) int64 {
 // the slot holds an entity. It takes no lock.
 func (l *Layout) ReadRow(slot Slot, row *Row) bool {
 	source := l.rows.Row(slot)
+	header, words := (*[headerWords]uint64)(source), source[headerWords:]
 	for attempt := 1; ; attempt++ {
-		state := atomic.LoadUint64(&source[stateColumn])
-		row.IDKey = atomic.LoadUint64(&source[idKeyColumn])
-		remaining := loadWords(row.Words, source[headerWords:])
-		for _, table := range l.addedColumns {
-			remaining = loadWords(remaining, table.Row(slot))
+		state := atomic.LoadUint64(&header[stateColumn])
+		row.IDKey = atomic.LoadUint64(&header[idKeyColumn])
+		if loadWords(row.Words, words); len(l.addedColumns) > 0 {
+			l.loadAddedWords(row.Words[len(words):], slot)
 		}
-		if state&versionUnit == 0 && atomic.LoadUint64(&source[stateColumn]) == state {
+		if state&versionUnit == 0 && atomic.LoadUint64(&header[stateColumn]) == state {
 			row.Record = Reference(state % versionUnit)
 			return row.Record != 0
 		}
@@ -188,12 +188,18 @@ func (l *Layout) ReadRow(slot Slot, row *Row) bool {
 	}
 }
 
-func loadWords(destination, source []uint64) (remaining []uint64) {
-	remaining = destination[len(source):]
+func (l *Layout) loadAddedWords(destination []uint64, slot Slot) {
+	for _, table := range l.addedColumns {
+		loadWords(destination, table.Row(slot))
+		destination = destination[table.Width():]
+	}
+}
+
+func loadWords(destination, source []uint64) {
+	destination = destination[:len(source)]
 	for index := range source {
 		destination[index] = atomic.LoadUint64(&source[index])
 	}
-	return remaining
 }
 
 // findWord returns the address of Row.Words[position] of slot.

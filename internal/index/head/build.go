@@ -10,14 +10,15 @@ import (
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 const (
 	// batchLength is the number of entities whose cache misses are overlapped.
 	batchLength = 64
-	// An entity whose copy would exceed maxCopyBytes is read from its record.
-	maxCopyBytes     = 1024
-	typicalCopyBytes = 192
+	// An entity whose template would exceed maxTemplateBytes is read from its record.
+	maxTemplateBytes = 1024
+	typicalCopyBytes = 240
 	sampleRowCount   = 16
 )
 
@@ -52,28 +53,22 @@ func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequ
 	run, start := &c.run, len(c.run.copies)
 	run.length++
 	run.words = run.words[:run.length*run.stride]
-	words := run.words[len(run.words)-run.stride:]
-	words[boundWord], words[idKeyWord], words[locationWord] = math.Float64bits(bound), idKey, uint64(start)<<32|uint64(slot)
-	run.copies = binary.LittleEndian.AppendUint64(run.copies, uint64(sequence))
-	if isRowCurrent {
-		if copies, fits := c.appendValues(run.copies, words[headerWords:]); fits && len(copies)-start <= maxCopyBytes {
-			run.copies = copies
-			return
+	*run.Entry(run.length - 1) = Entry{bound, idKey, slot, uint32(start)}
+	c.head.Shards.Add(shard.ForFingerprint(idKey, c.Store.ShardCount))
+	hashes, values := run.words[len(run.words)-run.stride+headerWords:], Copy{Sequence: sequence}
+	run.copies = append(run.copies, make([]byte, copyHeaderBytes)...)
+	if !isRowCurrent || !c.appendKeys(hashes) || !c.appendTemplate(&values) {
+		run.copies = run.copies[:start+copyHeaderBytes]
+		for index := range hashes {
+			hashes[index] = ranking.OverflowHash * 0x0001_0001_0001_0001
 		}
 	}
-	run.copies = binary.LittleEndian.AppendUint64(run.copies, 0)
-	for index := headerWords; index < len(words); index++ {
-		words[index] = ranking.OverflowHash * 0x0001_0001_0001_0001
-	}
+	*run.Copy(run.Entry(run.length - 1)) = values
 }
 
-// appendValues appends the part of the row's Copy that follows the sequence, and fills hashes.
-func (c *copier) appendValues(copies []byte, hashes []uint64) (_ []byte, fits bool) {
-	record, lanes, outputFields := c.Store.Record(c.row.Record), c.head.Lanes, c.head.definition.OutputFields
-	if len(record) > maxCopyBytes && c.layout.MeasureBodies(outputFields, record) > maxCopyBytes {
-		return nil, false
-	}
-	copies = binary.LittleEndian.AppendUint64(copies, uint64(c.row.Record))
+// appendKeys appends the keys of the row's Copy and fills hashes. It reports whether the lanes suffice.
+func (c *copier) appendKeys(hashes []uint64) bool {
+	record, lanes := c.Store.Record(c.row.Record), c.head.Lanes
 	for lane := 0; lane < len(lanes); {
 		field := &c.layout.Fields[lanes[lane]]
 		c.keys = field.AppendKeys(c.keys[:0], c.row.Words, record)
@@ -84,13 +79,30 @@ func (c *copier) appendValues(copies []byte, hashes []uint64) (_ []byte, fits bo
 				key, keys = keys[0], keys[1:]
 				hashes[lane/LanesPerWord] |= uint64(ranking.HashTerm(entity.TermKey(field.ID, key))) << (lane % LanesPerWord * 16)
 			}
-			copies = binary.LittleEndian.AppendUint64(copies, key)
+			c.run.copies = binary.NativeEndian.AppendUint64(c.run.copies, key)
 		}
 		if len(keys) > 0 {
-			return nil, false
+			return false
 		}
 	}
-	return c.layout.AppendTemplate(copies, outputFields, &c.row, record), true
+	return true
+}
+
+// appendTemplate appends the template of the row's Copy and completes values, if the template is small enough.
+func (c *copier) appendTemplate(values *Copy) bool {
+	record, fields, start := c.Store.Record(c.row.Record), c.head.definition.OutputFields, len(c.run.copies)
+	if len(record) > maxTemplateBytes && c.layout.MeasureBodies(fields, record) > maxTemplateBytes {
+		return false
+	}
+	copies := c.layout.AppendTemplate(c.run.copies, fields, &c.row, record)
+	if len(copies)-start > maxTemplateBytes {
+		return false
+	}
+	c.run.copies = append(copies, make([]byte, -len(copies)&7)...) // Aligns the next Copy.
+	values.Record, values.laneCount, values.templateBytes = c.row.Record, uint32(len(c.head.Lanes)), uint32(len(copies)-start)
+	values.Sum = c.Ranking.Sum(c.row.Words)
+	values.BaseScore = c.Ranking.Score(values.Sum, c.row.Words)
+	return true
 }
 
 // listLanes gives each source field as many lanes as its widest column has.
@@ -186,7 +198,7 @@ func (h *Head) extendDelta(source Source, end ranking.Sequence) *Head {
 		return &extended
 	}
 	// Readers of h do not read beyond the length of its copies, and only one goroutine extends h.
-	c := newCopier(source, h, len(added), h.Delta.copies)
+	c := newCopier(source, &extended, len(added), h.Delta.copies)
 	c.prefetchEntities(slots)
 	for _, entry := range added {
 		c.layout.ReadRow(entry.Slot(), &c.row)
@@ -238,12 +250,12 @@ func (c *copier) passesFilters() bool {
 func mergeRuns(older, newer *Run, replacedSlots []entity.Slot) Run {
 	merged, stride, next := *newer, newer.stride, 0
 	merged.words = make([]uint64, 0, len(older.words)+len(newer.words))
-	for index := range uint32(older.length) {
-		for ; next < newer.length && newer.Bound(uint32(next)) > older.Bound(index); next++ {
+	for index := range older.length {
+		for ; next < newer.length && newer.Entry(next).Bound > older.Entry(index).Bound; next++ {
 			merged.words = append(merged.words, newer.words[next*stride:][:stride]...)
 		}
-		if _, isReplaced := slices.BinarySearch(replacedSlots, older.Slot(index)); !isReplaced {
-			merged.words = append(merged.words, older.words[int(index)*stride:][:stride]...)
+		if _, isReplaced := slices.BinarySearch(replacedSlots, older.Entry(index).Slot); !isReplaced {
+			merged.words = append(merged.words, older.words[index*stride:][:stride]...)
 		}
 	}
 	merged.words = append(merged.words, newer.words[next*stride:]...)

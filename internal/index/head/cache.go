@@ -39,12 +39,12 @@ const (
 // Cache is a lock-free hash table of the definitions that recent searches of one ranking have used.
 // The zero value is ready.
 type Cache struct {
-	entries     [cacheCapacity]atomic.Pointer[Entry]
+	entries     [cacheCapacity]atomic.Pointer[CacheEntry]
 	totalLength atomic.Int64
 }
 
-// Entry holds the head of one definition, and decides when to build it.
-type Entry struct {
+// CacheEntry holds the head of one definition, and decides when to build it.
+type CacheEntry struct {
 	key       []byte
 	head      atomic.Pointer[Head]
 	idleCount atomic.Int32
@@ -80,9 +80,9 @@ func (d *Definition) clone() Definition {
 }
 
 // FindEntry returns the entry of definition, which it adds if there is room, or nil.
-func (c *Cache) FindEntry(definition *Definition) *Entry {
+func (c *Cache) FindEntry(definition *Definition) *CacheEntry {
 	key := definition.appendKey(make([]byte, 0, 128))
-	var vacant *atomic.Pointer[Entry]
+	var vacant *atomic.Pointer[CacheEntry]
 	for probe, hash := uint64(0), maphash.Bytes(keySeed, key); probe < maxProbes; probe++ {
 		position := &c.entries[(hash+probe)%cacheCapacity]
 		if entry := position.Load(); entry != nil && bytes.Equal(entry.key, key) {
@@ -95,7 +95,7 @@ func (c *Cache) FindEntry(definition *Definition) *Entry {
 		}
 	}
 	if vacant != nil {
-		if added := (&Entry{key: bytes.Clone(key), cache: c, Definition: definition.clone(), length: minLength}); vacant.CompareAndSwap(nil, added) {
+		if added := (&CacheEntry{key: bytes.Clone(key), cache: c, Definition: definition.clone(), length: minLength}); vacant.CompareAndSwap(nil, added) {
 			return added
 		}
 	}
@@ -120,7 +120,7 @@ func (c *Cache) Maintain() {
 }
 
 // LoadHead returns a head for source.View, or nil.
-func (e *Entry) LoadHead(source Source) *Head {
+func (e *CacheEntry) LoadHead(source Source) *Head {
 	head := e.head.Load()
 	end := source.View.EndSequence()
 	if head == nil || head.segmentsVersion != source.View.SegmentsVersion || head.EndSequence > end {
@@ -145,7 +145,7 @@ func isWorthBuilding(searchCount int64, length int) bool {
 
 // RecordMiss counts a search of view that found no head. If the result is not 0, the caller builds a head
 // of that length and calls FinishBuild.
-func (e *Entry) RecordMiss(view *ranking.View) (length int) {
+func (e *CacheEntry) RecordMiss(view *ranking.View) (length int) {
 	firstUse := view.SegmentsVersion << 32
 	if uses := e.uses.Load(); int64(uses-firstUse) < 0 {
 		e.uses.CompareAndSwap(uses, firstUse)
@@ -165,7 +165,7 @@ func (e *Entry) RecordMiss(view *ranking.View) (length int) {
 
 // RecordDepth records that a search has read depth entries of head.Base, and whether it went on to the
 // segments. The result is that of RecordMiss.
-func (e *Entry) RecordDepth(head *Head, depth int, hasOverflowed bool) (length int) {
+func (e *CacheEntry) RecordDepth(head *Head, depth int, hasOverflowed bool) (length int) {
 	if 2*depth > head.Base.length {
 		e.deepCount.Add(1)
 	}
@@ -183,7 +183,7 @@ func (e *Entry) RecordDepth(head *Head, depth int, hasOverflowed bool) (length i
 }
 
 // FinishBuild publishes head, which is nil if a head would not help.
-func (e *Entry) FinishBuild(head *Head) {
+func (e *CacheEntry) FinishBuild(head *Head) {
 	if head != nil {
 		e.head.Store(head)
 	} else {

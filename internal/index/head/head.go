@@ -6,14 +6,15 @@
 package head
 
 import (
-	"encoding/binary"
 	"math"
+	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 // Definition is what the searches that share a head have in common.
@@ -40,6 +41,7 @@ type Head struct {
 	// Lanes holds the field of each of an entry's term hashes. Its length is a multiple of LanesPerWord.
 	Lanes           []schema.FieldID
 	segmentsVersion uint64
+	Shards          shard.Set // Contains the shards of all entries.
 
 	// ResumeRanks holds for each segment of the view the first rank that Base does not cover.
 	ResumeRanks []uint32
@@ -57,14 +59,6 @@ type Origin struct {
 // LanesPerWord is the number of 16-bit term hashes in a word of an entry.
 const LanesPerWord = 4
 
-// The words of an entry. The hashes follow them.
-const (
-	boundWord = iota
-	idKeyWord
-	locationWord // The offset of the entry's Copy, above its slot.
-	headerWords
-)
-
 // Run is a list of entries in descending order of their bounds.
 type Run struct {
 	words         []uint64
@@ -77,23 +71,21 @@ type Run struct {
 // Len returns the number of entries.
 func (r *Run) Len() int { return r.length }
 
-// Bound returns an upper bound of the base score of the entry at index, while that is current.
-func (r *Run) Bound(index uint32) float64 {
-	return math.Float64frombits(r.words[int(index)*r.stride+boundWord])
+// Entry is the start of an entry of a run. Its hashes follow.
+type Entry struct {
+	Bound      float64 // Of the base score, while the entry is current.
+	IDKey      uint64
+	Slot       entity.Slot
+	copyOffset uint32
 }
 
-// IDKey returns the key of the id of the entry at index.
-func (r *Run) IDKey(index uint32) uint64 { return r.words[int(index)*r.stride+idKeyWord] }
+const headerWords = int(unsafe.Sizeof(Entry{}) / 8)
 
-// Slot returns the slot of the entry at index.
-func (r *Run) Slot(index uint32) entity.Slot {
-	return entity.Slot(r.words[int(index)*r.stride+locationWord])
-}
+// Entry returns the entry at index.
+func (r *Run) Entry(index int) *Entry { return (*Entry)(unsafe.Pointer(&r.words[index*r.stride])) }
 
-// Copy returns the values of the entry at index.
-func (r *Run) Copy(index uint32) Copy {
-	return r.copies[r.words[int(index)*r.stride+locationWord]>>32:]
-}
+// Copy returns the values of an entry of the run.
+func (r *Run) Copy(entry *Entry) *Copy { return (*Copy)(unsafe.Pointer(&r.copies[entry.copyOffset])) }
 
 // PrefetchEntries prefetches the entries, if any, from start to before end.
 func (r *Run) PrefetchEntries(start, end int) {
@@ -103,45 +95,60 @@ func (r *Run) PrefetchEntries(start, end int) {
 }
 
 // PrefetchCopy prefetches the result of Copy.
-func (r *Run) PrefetchCopy(index uint32) { prefetch.Range(&r.Copy(index)[0], r.meanCopyBytes) }
+func (r *Run) PrefetchCopy(entry *Entry) { prefetch.Range(r.Copy(entry), r.meanCopyBytes) }
 
-// LevelTables maps the hashes in one word of an entry to levels.
-type LevelTables struct {
-	Levels [LanesPerWord]*[1 << 16]uint8
-	Masks  uint64 // For each lane, the 16 bits that select the index from the hash.
-}
+// Match is the index of an entry, above a level of 8 bits.
+type Match uint32
 
-// RaiseLevels raises levels, which belong to the entries from start on, to the levels of the hashes in one word.
-//
-//go:noinline
-func (r *Run) RaiseLevels(levels []uint8, start, word int, tables *LevelTables) {
-	first, second, third, fourth := tables.Levels[0][:], tables.Levels[1][:], tables.Levels[2][:], tables.Levels[3][:]
-	words, stride, masks, position := r.words, r.stride, tables.Masks, start*r.stride+headerWords+word
-	for index, level := range levels {
-		hashes := words[position] & masks
-		levels[index] = uint8(max(uint32(level), uint32(first[uint16(hashes)]), uint32(second[uint16(hashes>>16)]),
-			uint32(third[uint16(hashes>>32)]), uint32(fourth[hashes>>48])))
-		position += stride
+// Index returns the index of the entry in its run.
+func (m Match) Index() int { return int(m >> 8) }
+
+// Level returns the highest level among the entry's hashes.
+func (m Match) Level() uint8 { return uint8(m) }
+
+// LaneMapping turns a word of hashes into indexes of a table of levels: word&Masks | Offsets.
+type LaneMapping struct{ Masks, Offsets uint64 }
+
+// FindLevels stores in matches the entries from start on. mappings has an element for each word of hashes.
+func (r *Run) FindLevels(matches []Match, start int, levels *[1 << 16]uint8, mappings []LaneMapping) {
+	for offset := range matches {
+		matches[offset] = Match(start+offset) << 8
+	}
+	for word, mapping := range mappings {
+		raiseLevels(matches, r.words[start*r.stride+headerWords+word:], r.stride, levels, mapping)
 	}
 }
 
-// Copy starts with the values of an entity: its sequence, its record's reference, the query key of each
-// lane, and its template. Bytes of other entities follow.
-type Copy []byte
+//go:noinline
+func raiseLevels(matches []Match, words []uint64, stride int, levels *[1 << 16]uint8, mapping LaneMapping) {
+	position := 0
+	for index := range matches {
+		indexes := words[position]&mapping.Masks | mapping.Offsets
+		position += stride
+		level := max(Match(levels[uint16(indexes)]), Match(levels[uint32(indexes)>>16]))
+		level = max(level, max(Match(levels[uint16(indexes>>32)]), Match(levels[indexes>>48])))
+		matches[index] = max(matches[index], matches[index]&^math.MaxUint8|level)
+	}
+}
 
-const copyHeaderBytes = 16
+// Copy holds the values of an entity. The query key of each lane and the template follow it in memory.
+// It is valid for a row that has Record and, after it was read, Sequence.
+type Copy struct {
+	Sequence ranking.Sequence
+	Record   entity.Reference // 0 if the values are absent.
+	// BaseScore is the base score at the weighted sum Sum. It saves a logarithm while the row has that sum.
+	Sum, BaseScore           float64
+	laneCount, templateBytes uint32
+}
 
-// Sequence returns the entity's sequence when it was copied.
-func (c Copy) Sequence() ranking.Sequence { return ranking.Sequence(binary.LittleEndian.Uint64(c)) }
+const copyHeaderBytes = int(unsafe.Sizeof(Copy{}))
 
-// Record returns the reference of the record that was copied. The keys and the template are valid for a
-// row that has this reference and, after it was read, the same sequence. It is 0 if they are absent.
-func (c Copy) Record() entity.Reference { return entity.Reference(binary.LittleEndian.Uint64(c[8:])) }
+// Keys returns the query key in each lane, which is 0 if the lane is empty.
+func (c *Copy) Keys() []uint64 {
+	return unsafe.Slice((*uint64)(unsafe.Add(unsafe.Pointer(c), copyHeaderBytes)), c.laneCount)
+}
 
-// Key returns the query key in a lane, or 0 if the lane is empty.
-func (c Copy) Key(lane int) uint64 { return binary.LittleEndian.Uint64(c[copyHeaderBytes+8*lane:]) }
-
-// Template returns the template of a copy in a head with laneCount lanes.
-func (c Copy) Template(laneCount int) entity.Template {
-	return entity.Template(c[copyHeaderBytes+8*laneCount:])
+// Template returns the template of the entity's hit.
+func (c *Copy) Template() entity.Template {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(c), copyHeaderBytes+8*int(c.laneCount))), c.templateBytes)
 }

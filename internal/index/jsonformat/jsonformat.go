@@ -30,6 +30,13 @@ func appendLastDigits(buffer []byte, digits uint64, count int) []byte {
 
 // AppendInt appends an integer.
 func AppendInt(buffer []byte, value int64) []byte {
+	if small := uint32(value); uint64(value) < 1e4 { // The last two steps of splitDigits.
+		groups := small/100 | small%100<<16
+		tens := groups * 103 >> 10 & 0x000f_000f
+		digits := tens | (groups-10*tens)<<8
+		zeroBits := bits.TrailingZeros32(digits|1<<24) & 24
+		return binary.LittleEndian.AppendUint32(buffer, digits>>zeroBits+'0'*0x01010101)[:len(buffer)+4-zeroBits>>3]
+	}
 	if uint64(value) >= 1e8 {
 		return strconv.AppendInt(buffer, value, 10)
 	}

@@ -17,8 +17,7 @@ const (
 )
 
 // HashTerm returns the value that a TermColumn holds for a term key.
-// Its low byte is not 0, so that it differs from the padding under any mask.
-func HashTerm(key uint64) uint16 { return uint16(key>>56)<<8 | max(uint16(key>>48)&0xff, 1) }
+func HashTerm(key uint64) uint16 { return uint16(key >> 48) }
 
 // Columns is a forward index of a segment. When a query's sources match many of the top entities,
 // reading those in rank order is much cheaper than opening a posting list for every term.

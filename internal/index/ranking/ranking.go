@@ -69,7 +69,7 @@ type Ranking struct {
 // New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds
 // the entities that already exist.
 func New(store *entity.Store, profile schema.RankProfile, maxSegmentWeight int) *Ranking {
-	ranking := &Ranking{Scorer: Scorer{Profile: &profile, Fields: store.Layout().Fields}, store: store, placements: store.AddColumn()}
+	ranking := &Ranking{Scorer: NewScorer(&profile, store.Layout().Fields), store: store, placements: store.AddColumn()}
 	ranking.largestIncrement, ranking.maxSegmentWeight = ranking.findLargestIncrement(), maxSegmentWeight
 	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}, Generation: 1})
 	return ranking

@@ -1,6 +1,9 @@
 package search
 
-import "github.com/feeddb/feeddb/internal/index/ranking"
+import (
+	"github.com/feeddb/feeddb/internal/index/head"
+	"github.com/feeddb/feeddb/internal/index/ranking"
+)
 
 // One search in costSampleInterval tells the segments what they cost it, which drives their merges.
 const costSampleInterval = 16
@@ -19,7 +22,7 @@ func (s *searcher) findSource(candidate candidate) (*ranking.Segment, uint32) {
 	case cursor.run == nil:
 		return cursor.segment, candidate.rank
 	case cursor.run == &s.head.Base:
-		origin := s.head.Origins[candidate.rank]
+		origin := s.head.Origins[head.Match(candidate.rank).Index()]
 		return s.view.Segments[origin.SegmentIndex], origin.Rank
 	default:
 		return nil, 0

@@ -3,7 +3,6 @@ package search
 import (
 	"bytes"
 	"math"
-	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/head"
@@ -28,29 +27,31 @@ const (
 // scoredRow is a copy of a row that passes the filters on fixed-width fields and may reach the result.
 type scoredRow struct {
 	entity.Row
-	values    head.Copy // Nil unless the head has a valid copy of the entity.
+	values    *head.Copy // Nil unless the head has a valid copy of the entity.
 	baseScore float64
 	slot      entity.Slot
 	pending   checks
-}
-
-func (s *searcher) prepareRows() {
-	wordCount := s.layout.WordCount
-	if s.rowCount = 0; len(s.words) != maxBatchLength*wordCount {
-		s.words = slices.Grow(s.words[:0], maxBatchLength*wordCount)[:maxBatchLength*wordCount]
-		for index := range s.rows {
-			s.rows[index].Words = s.words[index*wordCount:][:wordCount]
-		}
-	}
+	level     uint8 // If values is set: the highest level of a source that may match.
 }
 
 // readRow copies a row to the end of the batch, and returns nil if the slot is free.
 func (s *searcher) readRow(slot entity.Slot) *scoredRow {
-	row := &s.rows[s.rowCount]
+	row := s.rows[s.rowCount]
+	if row == nil || len(row.Words) != s.layout.WordCount {
+		row = s.prepareRow()
+	}
 	if row.slot, row.values = slot, nil; !s.layout.ReadRow(slot, &row.Row) {
 		return nil
 	}
 	return row
+}
+
+func (s *searcher) prepareRow() *scoredRow {
+	if s.rows[s.rowCount] == nil {
+		s.rows[s.rowCount] = new(scoredRow)
+	}
+	s.layout.ResizeRow(&s.rows[s.rowCount].Row)
+	return s.rows[s.rowCount]
 }
 
 // keepRow adds the result of readRow to the batch if it can reach the result with boost.
@@ -61,8 +62,12 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 			return
 		}
 	}
-	row.baseScore, row.pending = s.scorer.Score(s.scorer.Sum(row.Words), row.Words), pending
-	if row.baseScore+boost >= s.top.threshold {
+	if sum := s.scorer.Sum(row.Words); row.values != nil && sum == row.values.Sum {
+		row.baseScore = row.values.BaseScore
+	} else {
+		row.baseScore = s.scorer.Score(sum, row.Words)
+	}
+	if row.pending = pending; row.baseScore+boost >= s.top.threshold {
 		s.rowCount++
 	}
 }
@@ -70,17 +75,16 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 // evaluateRows empties the batch, and adds the rows that belong there to the result.
 func (s *searcher) evaluateRows() {
 	rows := s.rows[:s.rowCount]
-	for index := range rows {
-		if row := &rows[index]; row.values == nil || row.pending != 0 {
+	for _, row := range rows {
+		if row.values == nil || row.pending != 0 {
 			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)
 		}
 	}
-	for index := range rows {
-		row := &rows[index]
+	for index, row := range rows {
 		score := row.baseScore + s.findBoost(row)
-		if score >= s.top.threshold && !math.IsInf(score, -1) && s.isAfterCursor(score, row.Record) &&
+		if score >= s.top.threshold && !math.IsInf(score, -1) && (s.plan.PageAfter == nil || s.isAfterCursor(score, row.Record)) &&
 			(row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot) {
-			s.top.insert(score, row)
+			rows[index] = s.top.insert(score, row)
 		}
 	}
 	s.rowCount = 0
@@ -88,7 +92,7 @@ func (s *searcher) evaluateRows() {
 
 func (s *searcher) passesChecks(row *scoredRow) bool {
 	record := s.store.Record(row.Record)
-	if row.pending&checkID != 0 && (s.exclusions.isExcluded(row.IDKey) || s.top.containsID(row.IDKey, record.ID())) {
+	if row.pending&checkID != 0 && (s.exclusions.isExcluded(row.IDKey) || s.top.containsID(&row.Row)) {
 		return false
 	}
 	if row.pending&checkFilters != 0 {
@@ -111,5 +115,5 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 
 func (s *searcher) isAfterCursor(score float64, record entity.Reference) bool {
 	cursor := s.plan.PageAfter
-	return cursor == nil || score < cursor.Score || (score == cursor.Score && bytes.Compare(s.store.Record(record).ID(), cursor.ID) > 0)
+	return score < cursor.Score || (score == cursor.Score && bytes.Compare(s.store.Record(record).ID(), cursor.ID) > 0)
 }

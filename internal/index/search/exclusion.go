@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/shard"
 )
@@ -47,56 +48,88 @@ func (e *exclusionSet) isExcluded(idKey uint64) bool {
 func (e *exclusionSet) buildTable() {
 	e.buffer = slices.Grow(e.buffer[:0], e.keyCount)
 	keys, count := e.buffer[:e.keyCount], 0
+	shards, mask := e.shards, uint64(e.shardCount-1)
+	if e.shardCount&(e.shardCount-1) != 0 { // A division for each key would cost more than a larger table.
+		shards, mask = &firstShard, 0
+	}
 	for _, list := range e.lists {
-		for ; len(list) >= 8; list = list[8:] {
-			keys[count] = list.At(0)
-			count += toInt(e.isInScope(keys[count]))
-		}
+		count += copyKeysOfShards(keys[count:], list.Elements(), shards, mask)
 	}
 	sizeBits := bits.Len(uint(max(min(4*count, 2048), 2*count, 1)))
-	table, shift := slices.Grow(e.table, 1<<sizeBits)[:1<<sizeBits], uint(64-sizeBits)
-	clear(table)
-	for _, key := range keys[:count] {
-		table[findPosition(table, shift, key)] = key
-	}
-	e.table, e.shift = table, shift
+	e.table, e.shift = slices.Grow(e.table, 1<<sizeBits)[:1<<sizeBits], uint(64-sizeBits)
+	clear(e.table)
+	insertKeys(e.table, e.shift, keys[:count])
 }
 
-// findPosition returns the position in table that holds key, or else the empty one that ends its probe.
-func findPosition(table []uint64, shift uint, key uint64) uint64 {
-	position := key >> (shift % 64)
-	for min(table[position], table[position]^key) != 0 { // One branch, which is rarely taken.
-		position = (position + 1) & uint64(len(table)-1)
+var firstShard = shard.SetOf(0)
+
+// copyKeysOfShards copies the keys whose bits in mask are in shards, and returns their number.
+// Like the other short loops of this package, it is a function of its own so that its variables fit in registers.
+//
+//go:noinline
+func copyKeysOfShards(destination []uint64, keys []query.EncodedKey, shards *shard.Set, mask uint64) (count int) {
+	mask %= shard.MaxCount
+	for index := range keys {
+		key := keys[index].Decode()
+		destination[count] = key
+		count += int(shards[key&mask/64] >> (key & mask % 64) & 1)
 	}
-	return position
+	return count
 }
 
-// removeExcluded returns, in the memory of candidates, those whose elements of idKeys are not excluded.
-func (e *exclusionSet) removeExcluded(candidates []candidate, idKeys []uint64) []candidate {
-	count := 0
-	if e.lookupCount += len(idKeys); 16*e.lookupCount < e.keyCount {
-		for index, idKey := range idKeys {
-			candidates[count] = candidates[index]
-			count += toInt(!e.isExcluded(idKey))
+//go:noinline
+func insertKeys(table []uint64, shift uint, keys []uint64) {
+	for _, key := range keys {
+		position := key >> (shift % 64)
+		for table[position] != 0 && table[position] != key {
+			position = (position + 1) & uint64(len(table)-1)
 		}
-		return candidates[:count]
+		table[position] = key
+	}
+}
+
+// removeExcluded returns, in the memory of items, those whose elements of idKeys are not excluded.
+// It overwrites idKeys, and assumes that they are in the scope's shards unless checksShards is set.
+func removeExcluded[T any](e *exclusionSet, items []T, idKeys []uint64, checksShards bool) []T {
+	e.lookupCount += len(idKeys)
+	usesTable := e.keyCount > 0 && 64*e.lookupCount >= e.keyCount
+	if checksShards || (!usesTable && e.keyCount > 0) {
+		count := 0
+		for index, idKey := range idKeys {
+			items[count], idKeys[count] = items[index], idKey
+			count += toInt(e.isInScope(idKey)) & toInt(usesTable || !e.isExcluded(idKey))
+		}
+		items, idKeys = items[:count], idKeys[:count]
+	}
+	if !usesTable {
+		return items
 	}
 	if len(e.table) == 0 {
 		e.buildTable()
 	}
-	table, shift := e.table, e.shift
+	return items[:removeListed(e.table, e.shift, items, idKeys)]
+}
+
+//go:noinline
+func removeListed[T any](table []uint64, shift uint, items []T, idKeys []uint64) (count int) {
+	items = items[:len(idKeys)]
 	for index, idKey := range idKeys {
-		candidates[count] = candidates[index]
-		count += toInt(e.isInScope(idKey)) & toInt(table[findPosition(table, shift, idKey)] == 0)
+		position := idKey >> (shift % 64)
+		stored := table[position]
+		for ; min(stored, stored^idKey) != 0; stored = table[position] { // One branch, which is rarely taken.
+			position = (position + 1) & uint64(len(table)-1)
+		}
+		items[count] = items[index]
+		count += toInt(stored == 0)
 	}
-	return candidates[:count]
+	return count
 }
 
 // appendIncluded appends those of at most maxBatchLength candidates that are not excluded.
 func (s *searcher) appendIncluded(included, candidates []candidate) []candidate {
 	idKeys := s.scratch.words[:len(candidates)]
 	s.loadIDKeys(idKeys, candidates)
-	return append(included, s.exclusions.removeExcluded(candidates, idKeys)...)
+	return append(included, removeExcluded(&s.exclusions, candidates, idKeys, true)...)
 }
 
 // loadIDKeys reads the head or the segment's column if there is one, and otherwise the row. If the slot has
@@ -106,7 +139,7 @@ func (s *searcher) loadIDKeys(idKeys []uint64, candidates []candidate) {
 	for index, candidate := range candidates {
 		switch cursor := s.getCursor(candidate); {
 		case cursor.run != nil:
-			idKeys[index] = cursor.run.IDKey(candidate.rank)
+			idKeys[index] = cursor.run.Entry(head.Match(candidate.rank).Index()).IDKey
 		case cursor.segment.IDKeys.Items != nil:
 			idKeys[index] = cursor.segment.IDKeys.Items[candidate.rank]
 		default:

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
@@ -13,8 +12,9 @@ import (
 const (
 	// maxHeadFilterKeys is the length of the longest list of a filter that a head applies.
 	maxHeadFilterKeys = 4
-	// minScanLength is the number of entries of a head that one step reads at first.
-	minScanLength = 48
+	// The number of entries of a head that one step reads grows from minScanLength to maxScanLength.
+	minScanLength = 64
+	maxScanLength = 256
 	// typicalSegmentCount is the number of segments that a search opens once it leaves the head.
 	typicalSegmentCount = 2
 )
@@ -22,12 +22,14 @@ const (
 // headState is the part of a searcher that reads a head.
 type headState struct {
 	head           *head.Head // Nil if the search reads the segments from their first ranks.
-	headEntry      *head.Entry
+	headEntry      *head.CacheEntry
 	headDefinition head.Definition
 	headPending    checks
 	headDepth      int  // The number of entries of the head's Base that the search has read.
 	hasLeftHead    bool // The search has gone on to the segments.
-	levelTables    []head.LevelTables
+	checksShards   bool // The head has entries of shards outside the scope.
+	laneMappings   []head.LaneMapping
+	matches        [maxScanLength]head.Match
 }
 
 func (s *searcher) getHeadSource() head.Source {
@@ -98,7 +100,8 @@ func (s *searcher) acceptsMostRows(rows [][]uint64) bool {
 // One cursor proposes the entries that may match a source with a field, and one the others, which
 // most searches never reach.
 func (s *searcher) queueHead() {
-	s.prepareLevelTables()
+	s.mapLanes()
+	s.checksShards = !s.head.Shards.Subtract(s.scope.Shards).IsEmpty()
 	for _, run := range [...]*head.Run{&s.head.Base, &s.head.Delta} {
 		if len(s.sources.conditions) > 0 {
 			s.queueRun(run, s.sources.maxBoost, false)
@@ -110,17 +113,15 @@ func (s *searcher) queueHead() {
 	}
 }
 
-func (s *searcher) prepareLevelTables() {
-	s.levelTables = s.levelTables[:0]
-	for lanes := range slices.Chunk(s.head.Lanes, head.LanesPerWord) {
-		var tables head.LevelTables
-		for lane, id := range lanes {
-			field := s.sources.findField(&s.layout.Fields[id])
-			tables.Levels[lane] = field.levels
-			tables.Masks |= uint64(field.mask) << (16 * lane)
-			field.lanes = append(field.lanes, head.LanesPerWord*len(s.levelTables)+lane)
+func (s *searcher) mapLanes() {
+	s.laneMappings = append(s.laneMappings[:0], make([]head.LaneMapping, len(s.head.Lanes)/head.LanesPerWord)...)
+	for lane, id := range s.head.Lanes {
+		field, mapping := s.sources.findField(&s.layout.Fields[id]), &s.laneMappings[lane/head.LanesPerWord]
+		mapping.Masks |= uint64(field.mask) << (lane % head.LanesPerWord * 16)
+		mapping.Offsets |= uint64(field.offset) << (lane % head.LanesPerWord * 16)
+		if field.endLane = lane + 1; lane == 0 || s.head.Lanes[lane-1] != id {
+			field.firstLane = lane
 		}
-		s.levelTables = append(s.levelTables, tables)
 	}
 }
 
@@ -128,7 +129,7 @@ func (s *searcher) queueRun(run *head.Run, boost float64, isUnboosted bool) {
 	if run.Len() > 0 && !math.IsInf(boost, -1) {
 		opened := s.cursors.allocate()
 		*opened = cursor{run: run, isUnboosted: isUnboosted, boost: boost, index: uint32(s.cursors.usedCount - 1)}
-		s.pushTask(task{cursor: opened}, run.Bound(0)+boost)
+		s.pushTask(task{cursor: opened}, run.Entry(0).Bound+boost)
 	}
 }
 
@@ -140,31 +141,23 @@ func (s *searcher) pushTask(added task, bound float64) {
 // scanRun proposes the next entries of the first task, whose cursor reads a run of the head.
 func (s *searcher) scanRun(scan *cursor) {
 	run, start := scan.run, int(scan.nextRank)
-	end := min(start+min(max(minScanLength, start/4), maxChunkLength/4), run.Len())
+	end := min(start+min(max(minScanLength, start/4), maxScanLength), run.Len())
 	run.PrefetchEntries(end, end+minScanLength)
-	levels := s.scratch.levels[:end-start]
-	clear(levels)
-	for word := range s.levelTables {
-		run.RaiseLevels(levels, start, word, &s.levelTables[word])
-	}
-	offsets := selectLevels(s.scratch.ranks[:len(levels)], levels, scan.isUnboosted)
-	s.proposed = slices.Grow(s.proposed, len(offsets))[:len(s.proposed)+len(offsets)]
-	added := s.proposed[len(s.proposed)-len(offsets):][:len(offsets)]
-	for index, offset := range offsets {
-		rank := uint32(start) + offset
-		added[index] = candidate{run.Bound(rank) + s.sources.boosts[levels[offset]], rank, scan.index}
-	}
+	matches := s.matches[:end-start]
+	run.FindLevels(matches, start, s.sources.levels, s.laneMappings)
+	matches = selectMatches(matches, scan.isUnboosted)
+	s.proposeMatches(scan, matches)
 	if run == &s.head.Base {
 		s.headDepth = max(s.headDepth, end)
 	}
-	s.timer.spend(len(levels) * headEntryNanoseconds)
+	s.timer.spend((end - start) * headEntryNanoseconds)
 	if scan.nextRank = uint32(end); end == run.Len() {
 		s.queue.pop()
 	} else if !s.hasLeftHead && s.hasWastedPostingsCost(end*headEntryNanoseconds/typicalSegmentCount) {
 		s.queue.pop()
 		s.leaveHead(nil)
 	} else {
-		s.queue.replaceFirst(queuedTask{bound: run.Bound(scan.nextRank) + scan.boost, index: s.queue[0].index})
+		s.queue.replaceFirst(queuedTask{bound: run.Entry(end).Bound + scan.boost, index: s.queue[0].index})
 	}
 }
 
@@ -176,31 +169,46 @@ func (s *searcher) leaveHead(firstRanks []uint32) {
 	}
 }
 
-// selectLevels returns, in the memory of offsets, the offsets of the levels that are 0 if isZero is set,
-// or else of the others.
+// selectMatches keeps the matches whose level is 0 if isUnboosted is set, or else the others.
 //
 //go:noinline
-func selectLevels(offsets []uint32, levels []uint8, isZero bool) []uint32 {
-	count := 0
-	for offset, level := range levels {
-		offsets[count] = uint32(offset)
-		count += toInt((level == 0) == isZero)
+func selectMatches(matches []head.Match, isUnboosted bool) []head.Match {
+	count, inversion := 0, toInt(isUnboosted)
+	for _, match := range matches {
+		matches[count] = match
+		count += (int(match.Level())+math.MaxUint8)>>8 ^ inversion
 	}
-	return offsets[:count]
+	return matches[:count]
+}
+
+// proposeMatches proposes those of matches that are not excluded.
+func (s *searcher) proposeMatches(scan *cursor, matches []head.Match) {
+	run, idKeys := scan.run, s.scratch.words[:len(matches)]
+	for index, match := range matches {
+		idKeys[index] = run.Entry(match.Index()).IDKey
+	}
+	matches = removeExcluded(&s.exclusions, matches, idKeys, s.checksShards)
+	s.selectedCount += len(idKeys) - len(matches)
+	s.proposed = slices.Grow(s.proposed, len(matches))[:len(s.proposed)+len(matches)]
+	added := s.proposed[len(s.proposed)-len(matches):][:len(matches)]
+	for index, match := range matches {
+		added[index] = candidate{run.Entry(match.Index()).Bound + s.sources.boosts[match.Level()], uint32(match), scan.index}
+	}
 }
 
 // readHeadCandidate adds the row of a candidate from the head to the batch. It returns nil if the
 // entry is outdated.
-func (s *searcher) readHeadCandidate(scan *cursor, proposed candidate, slot entity.Slot) *scoredRow {
-	row, values := s.readRow(slot), scan.run.Copy(proposed.rank)
-	switch sequence := s.ranking.LoadSequence(slot); {
+func (s *searcher) readHeadCandidate(run *head.Run, match head.Match) *scoredRow {
+	entry := run.Entry(match.Index())
+	row, values := s.readRow(entry.Slot), run.Copy(entry)
+	switch sequence := s.ranking.LoadSequence(entry.Slot); {
 	case row == nil:
-	case sequence > values.Sequence():
+	case sequence == values.Sequence && row.Record == values.Record:
+		row.values, row.level = values, match.Level()
+		s.keepRow(row, s.sources.boosts[row.level], s.headPending)
+	case sequence > values.Sequence:
 		s.keepOutdatedRow(row, sequence)
 		return nil
-	case sequence == values.Sequence() && row.Record == values.Record():
-		row.values = values
-		s.keepRow(row, scan.boost, s.headPending)
 	default:
 		s.keepRow(row, s.sources.maxBoost, allChecks)
 	}

@@ -15,12 +15,12 @@ func (s *searcher) renderHits(hits *query.Hits) {
 	}
 	rendered := query.Hit{JSON: s.hitJSON}
 	for _, hit := range s.top.hits {
-		row := s.top.getRow(hit)
+		row := hit.row
 		var template entity.Template
-		if values := s.top.values[hit.rowIndex]; values != nil {
-			template = values.Template(len(s.head.Lanes))
+		if row.values != nil {
+			template = row.values.Template()
 		} else {
-			s.buffer = s.layout.AppendTemplate(s.buffer[:0], s.plan.Fields, &row, s.store.Record(row.Record))
+			s.buffer = s.layout.AppendTemplate(s.buffer[:0], s.plan.Fields, &row.Row, s.store.Record(row.Record))
 			template = s.buffer
 		}
 		rendered.Score = hit.score

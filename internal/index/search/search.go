@@ -47,11 +47,10 @@ type searcher struct {
 	hitJSON          []byte
 	counterPositions []int // Of the counters among the plan's fields.
 
-	// The batch that is being evaluated. words backs the Words of rows.
+	// The batch that is being evaluated.
 	slots    []entity.Slot
-	words    []uint64
 	rowCount int
-	rows     [maxBatchLength]scoredRow
+	rows     [maxBatchLength]*scoredRow // From rowCount on, nil or reusable.
 
 	sources sourceSet
 	headState
@@ -127,9 +126,12 @@ func (s *searcher) hasPlanFields() bool {
 
 // prepare resets the searcher for its plan, and reports whether anything can match.
 func (s *searcher) prepare() bool {
-	s.scorer = ranking.Scorer{Profile: &s.plan.Profile, Fields: s.layout.Fields}
+	if s.ranking != nil {
+		s.scorer = s.ranking.Scorer
+	} else {
+		s.scorer = ranking.NewScorer(&s.plan.Profile, s.layout.Fields)
+	}
 	s.timer = timer{scope: s.scope}
-	s.prepareRows()
 	s.prepareExclusions()
 	s.analyzer.ParseQuery(&s.text, s.plan.Text)
 	s.requiredTerms, s.usedRecordBytes = s.requiredTerms[:0], s.estimateUsedRecordBytes()
@@ -141,8 +143,8 @@ func (s *searcher) prepare() bool {
 	if s.scope.HasMinScore {
 		threshold = s.scope.MinScore
 	}
-	s.top.reset(s.store, s.scope.Limit, s.layout.WordCount, threshold)
-	s.slots, s.candidateCount = s.slots[:0], 0
+	s.top.reset(s.store, s.scope.Limit, threshold)
+	s.slots, s.rowCount, s.candidateCount = s.slots[:0], 0, 0
 	return s.prepareSources() && s.prepareFilters()
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/query"
 )
@@ -20,22 +21,23 @@ type sourceSet struct {
 	keyCount   int
 	// fallbackBoost is the boost of an entity that matches no condition; -Inf if it is no candidate.
 	fallbackBoost, maxBoost float64
-	boosts                  [maxLevel + 1]float64 // The highest boost of each level.
+	// levels maps the hash of a term to the highest level that may list the term, or to 0.
+	levels *[1 << 16]uint8
+	boosts [maxLevel + 1]float64 // The highest boost of each level.
 }
 
 const maxLevel = math.MaxUint8
 
-// sourceField maps a term's hash to the highest level that may list the term, or to 0.
+// sourceField is a field's part of sourceSet.levels. Parts may overlap.
 type sourceField struct {
 	*entity.Field
-	levels   *[1 << 16]uint8 // Indexed by hash&mask.
-	mask     uint16
-	keyCount int
-	lanes    []int // The lanes of the head that hold the field.
+	mask, offset       uint16 // The index of a hash is hash&mask | offset.
+	keyCount           int
+	firstLane, endLane int // The lanes of the head that hold the field.
 }
 
-func (f *sourceField) findLevel(key uint64) *uint8 {
-	return &f.levels[ranking.HashTerm(entity.TermKey(f.ID, key))&f.mask]
+func (f *sourceField) findIndex(key uint64) uint16 {
+	return ranking.HashTerm(entity.TermKey(f.ID, key))&f.mask | f.offset
 }
 
 // prepareSources reports whether any source can match.
@@ -75,7 +77,7 @@ func (s *sourceSet) findField(field *entity.Field) *sourceField {
 	}
 	s.fields = slices.Grow(s.fields, 1)[:len(s.fields)+1]
 	added := &s.fields[len(s.fields)-1]
-	added.Field, added.keyCount, added.lanes = field, 0, added.lanes[:0]
+	*added = sourceField{Field: field}
 	return added
 }
 
@@ -87,27 +89,33 @@ func (s *sourceSet) prepareFields() {
 	}
 	for index := range s.fields {
 		field := &s.fields[index]
-		if field.levels == nil {
-			field.levels = new([1 << 16]uint8)
-		}
-		field.mask = uint16(min(1<<bits.Len(uint(max(entriesPerKey*field.keyCount, 4000))), len(field.levels)) - 1)
+		field.mask = uint16(min(1<<bits.Len(uint(max(entriesPerKey*field.keyCount, 4000))), len(s.levels)/2) - 1)
+		field.offset = uint16(index % 2 * len(s.levels) / 2)
 		s.keyCount += field.keyCount
 	}
 }
 
 func (s *sourceSet) assignLevels() {
-	for index := range s.fields {
-		clear(s.fields[index].levels[:int(s.fields[index].mask)+1])
+	if s.levels == nil {
+		s.levels = new([1 << 16]uint8)
+	}
+	for _, field := range s.fields {
+		clear(s.levels[field.offset:][:int(field.mask)+1])
 	}
 	s.boosts[0] = s.fallbackBoost
 	for index := range s.conditions {
 		source, level := &s.conditions[index], uint8(min(index+1, maxLevel))
-		field, keys := s.findField(source.field), source.keys
-		for position := range keys.Len() {
-			*field.findLevel(keys.At(position)) = level
-		}
-		field.levels[ranking.OverflowHash&field.mask] = level
+		s.findField(source.field).setLevel(s.levels, source.keys.Elements(), level)
 		s.boosts[level] = source.boost
+	}
+}
+
+//go:noinline
+func (f *sourceField) setLevel(levels *[1 << 16]uint8, keys []query.EncodedKey, level uint8) {
+	id, mask, offset := f.ID, f.mask, f.offset
+	levels[ranking.OverflowHash&mask|offset] = level
+	for index := range keys {
+		levels[ranking.HashTerm(entity.TermKey(id, keys[index].Decode()))&mask|offset] = level
 	}
 }
 
@@ -127,40 +135,54 @@ func (s *sourceSet) findLevels(levels []uint8, ranks []uint32, columns *ranking.
 	for index := range s.fields {
 		column := &columns.Terms[s.fields[index].ID]
 		for element := range column.Width {
-			s.fields[index].raiseLevels(levels, ranks, column.Hashes.Items[element:], column.Width)
+			s.fields[index].raiseLevels(levels, s.levels, ranks, column.Hashes.Items[element:], column.Width)
 		}
 	}
 }
 
 //go:noinline
-func (f *sourceField) raiseLevels(levels []uint8, ranks []uint32, hashes []uint16, stride int) {
-	table, mask := f.levels, f.mask
+func (f *sourceField) raiseLevels(levels []uint8, table *[1 << 16]uint8, ranks []uint32, hashes []uint16, stride int) {
+	mask, offset := f.mask, f.offset
 	levels = levels[:len(ranks)]
 	for index, rank := range ranks {
-		levels[index] = uint8(max(uint32(levels[index]), uint32(table[hashes[int(rank)*stride]&mask])))
+		levels[index] = uint8(max(uint32(levels[index]), uint32(table[hashes[int(rank)*stride]&mask|offset])))
 	}
 }
 
 // loadKeys returns the query keys of an entity's field. The result is valid until the next call.
 func (s *searcher) loadKeys(row *scoredRow, field *sourceField) []uint64 {
-	s.keys = s.keys[:0]
-	if row.values == nil {
-		s.keys = field.AppendKeys(s.keys, row.Words, s.store.Record(row.Record))
-		return s.keys
+	if row.values != nil {
+		return row.values.Keys()[field.firstLane:field.endLane]
 	}
-	for _, lane := range field.lanes {
-		s.keys = append(s.keys, row.values.Key(lane))
-	}
+	s.keys = field.AppendKeys(s.keys[:0], row.Words, s.store.Record(row.Record))
 	return s.keys
+}
+
+// reachesLevel reports whether an entity matches the source of level, which its hashes suggest.
+func (s *sourceSet) reachesLevel(values *head.Copy, level uint8) bool {
+	if level == 0 || level == maxLevel {
+		return level == 0
+	}
+	source := &s.conditions[level-1]
+	field := s.findField(source.field)
+	for _, key := range values.Keys()[field.firstLane:field.endLane] {
+		if key == source.minimum || (source.minimum < key && key <= source.maximum && source.keys.Contains(key)) {
+			return true
+		}
+	}
+	return false
 }
 
 // findBoost returns the highest boost among the sources that an entity matches.
 func (s *searcher) findBoost(row *scoredRow) float64 {
 	set, bestIndex := &s.sources, -1
+	if row.values != nil && set.reachesLevel(row.values, row.level) {
+		return set.boosts[row.level]
+	}
 	for position := 0; position < len(set.fields) && bestIndex < len(set.conditions)-1; position++ {
 		field := &set.fields[position]
 		for _, key := range s.loadKeys(row, field) {
-			index := int(*field.findLevel(key)) - 1
+			index := int(set.levels[field.findIndex(key)]) - 1
 			if index == maxLevel-1 {
 				index = len(set.conditions) - 1
 				s.timer.spend(index * lookupNanoseconds)

@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/head"
 )
 
 // topHits holds the best hits so far. Candidates arrive nearly in order, so it is a sorted array.
@@ -17,73 +16,68 @@ type topHits struct {
 	// threshold is the lowest score that can still enter.
 	threshold float64
 	hits      []hit
-	// rows holds for each hit its id key, its record's reference and wordCount words, and values its copy.
-	rows      []uint64
-	values    []head.Copy
-	wordCount int
+	spareRows []*scoredRow
 }
 
 type hit struct {
-	score    float64
-	rowIndex int
+	score float64
+	row   *scoredRow
 }
 
-func (t *topHits) reset(store *entity.Store, limit, wordCount int, threshold float64) {
-	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0], rows: t.rows[:0], values: t.values[:0], wordCount: wordCount}
+func (t *topHits) reset(store *entity.Store, limit int, threshold float64) {
+	spareRows := t.spareRows
+	for _, hit := range t.hits {
+		spareRows = append(spareRows, hit.row)
+	}
+	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0], spareRows: spareRows}
 }
 
 func (t *topHits) isFull() bool { return len(t.hits) == t.limit }
 
-func (t *topHits) getStoredRow(rowIndex int) []uint64 {
-	return t.rows[rowIndex*(2+t.wordCount):][:2+t.wordCount]
-}
-
-func (t *topHits) getRow(stored hit) entity.Row {
-	row := t.getStoredRow(stored.rowIndex)
-	return entity.Row{IDKey: row[0], Record: entity.Reference(row[1]), Words: row[2:]}
-}
-
 // compareID compares the id of the hit at index with the id in a record.
 func (t *topHits) compareID(index int, record entity.Reference) int {
-	return bytes.Compare(t.store.Record(t.getRow(t.hits[index]).Record).ID(), t.store.Record(record).ID())
+	return bytes.Compare(t.store.Record(t.hits[index].row.Record).ID(), t.store.Record(record).ID())
 }
 
-func (t *topHits) containsID(idKey uint64, id []byte) bool {
-	for offset := 0; offset < len(t.rows); offset += 2 + t.wordCount {
-		if t.rows[offset] == idKey && bytes.Equal(t.store.Record(entity.Reference(t.rows[offset+1])).ID(), id) {
+func (t *topHits) containsID(row *entity.Row) bool {
+	for index, hit := range t.hits {
+		if hit.row.IDKey == row.IDKey && t.compareID(index, row.Record) == 0 {
 			return true
 		}
 	}
 	return false
 }
 
-func (t *topHits) insert(score float64, row *scoredRow) {
-	position := len(t.hits)
-	for position > 0 && t.hits[position-1].score < score {
-		position--
+// insert takes the ownership of row. In exchange it returns a row that it does not use, or nil.
+func (t *topHits) insert(score float64, row *scoredRow) (unused *scoredRow) {
+	t.hits = append(t.hits, hit{})
+	hits, position := t.hits, len(t.hits)-1
+	for ; position > 0 && hits[position-1].score < score; position-- {
+		hits[position] = hits[position-1]
 	}
-	if position > 0 && t.hits[position-1].score == score && t.compareID(position-1, row.Record) > 0 {
-		position = sort.Search(position-1, func(index int) bool {
-			return t.hits[index].score == score && t.compareID(index, row.Record) > 0
-		})
+	if position > 0 && hits[position-1].score == score {
+		position = t.shiftTies(position, score, row.Record)
 	}
-	if position == t.limit {
-		return
+	hits[position] = hit{score, row}
+	if len(hits) >= t.limit {
+		t.threshold = hits[t.limit-1].score
 	}
-	if !t.isFull() {
-		t.hits, t.values = append(t.hits, hit{rowIndex: len(t.hits)}), append(t.values, nil)
-		t.rows = slices.Grow(t.rows, 2+t.wordCount)[:len(t.rows)+2+t.wordCount]
+	if len(hits) > t.limit {
+		unused, t.hits = hits[t.limit].row, t.hits[:t.limit]
+	} else if last := len(t.spareRows) - 1; last >= 0 {
+		unused, t.spareRows = t.spareRows[last], t.spareRows[:last]
 	}
-	last := len(t.hits) - 1
-	rowIndex := t.hits[last].rowIndex
-	copy(t.hits[position+1:], t.hits[position:])
-	t.hits[position], t.values[rowIndex] = hit{score, rowIndex}, row.values
-	stored := t.getStoredRow(rowIndex)
-	stored[0], stored[1] = row.IDKey, uint64(row.Record)
-	copy(stored[2:], row.Words)
-	if t.isFull() {
-		t.threshold = t.hits[last].score
+	return unused
+}
+
+// shiftTies moves the gap in hits before the tied hits whose ids exceed that in record, and returns its position.
+func (t *topHits) shiftTies(gap int, score float64, record entity.Reference) int {
+	if t.compareID(gap-1, record) <= 0 {
+		return gap
 	}
+	position := sort.Search(gap-1, func(index int) bool { return t.hits[index].score == score && t.compareID(index, record) > 0 })
+	copy(t.hits[position+1:], t.hits[position:gap])
+	return position
 }
 
 // slotSet is a linear-probing hash set. An entry is a slot plus one.

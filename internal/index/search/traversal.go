@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
 )
@@ -45,7 +46,7 @@ type task struct {
 type candidate struct {
 	// bound is an upper bound of the score, unless another cursor proposes the entity with a higher one.
 	bound       float64
-	rank        uint32
+	rank        uint32 // A head.Match if the cursor reads the head.
 	cursorIndex uint32
 }
 
@@ -83,7 +84,7 @@ func (s *searcher) searchSegments() (isComplete bool) {
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
 		missingCount := s.estimateMissingCount()
 		// Rounds grow with proposed, which every round reads.
-		for end := len(s.proposed) + len(s.unboosted) + max(2*missingCount, len(s.proposed)/2, 32); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
+		for end := len(s.proposed) + len(s.unboosted) + max(missingCount, len(s.proposed)/2, 32); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
 			s.runTask()
 		}
 		lowestBound := s.top.threshold
@@ -237,18 +238,29 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 	if s.unboostedBound >= lowestBound {
 		s.proposed, s.unboosted, s.unboostedBound = append(s.proposed, s.unboosted...), s.unboosted[:0], math.Inf(-1)
 	}
-	proposed := s.proposed
-	s.selected = slices.Grow(s.selected[:0], len(proposed))
-	selected, selectedCount := s.selected[:len(proposed)], 0
-	for index, candidate := range proposed {
-		proposed[index-selectedCount], selected[selectedCount] = candidate, candidate
-		selectedCount += toInt(candidate.bound >= lowestBound)
+	s.selected = slices.Grow(s.selected[:0], len(s.proposed))
+	selected := s.selected[:partitionCandidates(s.proposed, s.selected[:len(s.proposed)], lowestBound)]
+	s.proposed, s.selectedCount = s.proposed[:len(s.proposed)-len(selected)], s.selectedCount+len(selected)
+	if s.head != nil && !s.hasLeftHead { // The head proposes no excluded entity.
+		s.eligible = append(s.eligible, selected...)
+		return
 	}
-	s.proposed, s.selectedCount = proposed[:len(proposed)-selectedCount], s.selectedCount+selectedCount
-	for batch := range slices.Chunk(selected[:selectedCount], maxBatchLength) {
+	for batch := range slices.Chunk(selected, maxBatchLength) {
 		s.eligible = s.appendIncluded(s.eligible, batch)
 		s.timer.spend(len(batch) * lookupNanoseconds)
 	}
+}
+
+// partitionCandidates moves the candidates that reach lowestBound to selected, and the others to the
+// start of candidates.
+//
+//go:noinline
+func partitionCandidates(candidates, selected []candidate, lowestBound float64) (selectedCount int) {
+	for index, candidate := range candidates {
+		candidates[index-selectedCount], selected[selectedCount] = candidate, candidate
+		selectedCount += toInt(candidate.bound >= lowestBound)
+	}
+	return selectedCount
 }
 
 // sortRoughly returns candidates in roughly descending order of their bounds, so that
@@ -257,19 +269,25 @@ func (s *searcher) sortRoughly(candidates []candidate) []candidate {
 	const bucketCount = 128
 	lowest, highest := math.Inf(1), math.Inf(-1)
 	for _, candidate := range candidates {
-		lowest, highest = min(lowest, candidate.bound), max(highest, candidate.bound)
+		if candidate.bound < lowest { // The built-in min takes several times as long, because of NaN.
+			lowest = candidate.bound
+		}
+		if candidate.bound > highest {
+			highest = candidate.bound
+		}
 	}
 	if !(lowest < highest) {
 		return candidates
 	}
 	var starts [bucketCount]uint32
-	scale := (bucketCount - 1) / (highest - lowest)
+	usedCount := min(len(candidates), bucketCount)
+	scale := float64(usedCount-1) / (highest - lowest)
 	findStart := func(bound float64) *uint32 { return &starts[int((highest-bound)*scale)&(bucketCount-1)] }
 	for _, candidate := range candidates {
 		*findStart(candidate.bound)++
 	}
 	start := uint32(0)
-	for bucket, count := range &starts {
+	for bucket, count := range starts[:usedCount] {
 		starts[bucket], start = start, start+count
 	}
 	s.selected = slices.Grow(s.selected[:0], len(candidates))[:len(candidates)]
@@ -304,7 +322,9 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	s.slots = slices.Grow(s.slots, len(batch))[:len(batch)]
 	for index, candidate := range batch {
 		if cursor := s.getCursor(candidate); cursor.run != nil {
-			s.slots[index] = cursor.run.Slot(candidate.rank)
+			entry := cursor.run.Entry(head.Match(candidate.rank).Index())
+			s.slots[index] = entry.Slot
+			cursor.run.PrefetchCopy(entry)
 		} else {
 			s.slots[index] = cursor.segment.Slot(candidate.rank)
 		}
@@ -313,15 +333,10 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 		s.layout.PrefetchRow(slot)
 		s.ranking.PrefetchPlacement(slot)
 	}
-	for _, candidate := range batch {
-		if run := s.getCursor(candidate).run; run != nil {
-			run.PrefetchCopy(candidate.rank)
-		}
-	}
 	for index, candidate := range batch {
 		var row *scoredRow
 		if cursor := s.getCursor(candidate); cursor.run != nil {
-			row = s.readHeadCandidate(cursor, candidate, s.slots[index])
+			row = s.readHeadCandidate(cursor.run, head.Match(candidate.rank))
 		} else {
 			row = s.readSegmentCandidate(cursor, s.slots[index])
 		}
