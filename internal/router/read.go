@@ -65,7 +65,6 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	}
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.query = r, caller.Task, query
-	defer r.tracker.Admission.End(r.tracker.Admission.Begin(query.Deadline))
 	// Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
 	current, previous := &query.Plan.Profile, query.Plan.Profile.Previous
 	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
@@ -83,7 +82,6 @@ func (r *Router) ReadEntity(collection schema.CollectionID, id []byte, deadline 
 	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(id, read.ShardCount))
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{Collection: collection, ID: id}
-	defer r.tracker.Admission.End(r.tracker.Admission.Begin(deadline))
 	answer.run(&read, false)
 	answer.finish(arrival)
 	return answer

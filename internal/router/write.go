@@ -65,9 +65,6 @@ func (r *Router) passPacer(bodyBytes int, task *eventloop.Task) (isAdmitted bool
 // waitForPacer admits batches in the order of their arrival. It returns false after maxPacingDelay.
 func (r *Router) waitForPacer(bodyBytes int) bool {
 	start := time.Now()
-	if len(r.pacerTurn) == 0 && r.tracker.WritePacer.Admit(bodyBytes, start) == 0 {
-		return true
-	}
 	r.pacerTurn <- struct{}{} // Every batch ahead of this one gives up earlier.
 	defer func() { <-r.pacerTurn }()
 	for now := time.Now(); now.Sub(start) < maxPacingDelay; now = time.Now() {

@@ -17,10 +17,10 @@ const (
 	maxAdmissionLimit = 2048 * queryWeight
 
 	// A burst may fill most of the deadline. While more than overloadShare of the reads exceed the limit,
-	// the allowed latency and the least limit fall to their sustained values over tighteningTime.
+	// the allowed latency and the least limit fall to their sustained values within tighteningTime.
 	overloadShare     = 0.05
 	sustainedLatency  = 12 * time.Millisecond
-	burstLatency      = 32 * time.Millisecond
+	burstLatency      = 30 * time.Millisecond
 	minBurstLimit     = 32 * queryWeight
 	minSustainedLimit = 6 * queryWeight
 	tighteningTime    = 400 * time.Millisecond
@@ -37,6 +37,7 @@ type load uint8
 const (
 	loadLight load = iota // Too few reads to judge.
 	loadNormal
+	loadBusy // Some calls wait, but reads have no backlog.
 	loadCongested
 )
 
@@ -50,10 +51,12 @@ type Admission struct {
 	sustainedLimit, limit, minLimit, inProgress atomic.Int64
 	// Since the last tick: the finished weight, and the reads that arrived to congestion beyond each limit.
 	completed, backlogCount, excessCount atomic.Int64
+	weightedIdleTime                     atomic.Int64 // Of the reads that finished since the last tick.
 	allowedLatency                       atomic.Int64 // A time.Duration.
 
 	// Guarded by Tracker.mutex.
 	throughput float64 // Weight per second.
+	idleWeight float64 // The mean weight of the reads that wait without using the region.
 	pressure   float64 // From 0, with no recent excess, to 1 in a sustained overload.
 }
 
@@ -79,16 +82,19 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 
 func (a *Admission) getAllowedLatency() time.Duration { return time.Duration(a.allowedLatency.Load()) }
 
-// Begin counts an admitted read, and returns the weight to pass to End.
+// beginRead counts an admitted read, and returns the weight to pass to endRead.
 // A read with a long deadline tolerates a longer queue, so it weighs less.
-func (a *Admission) Begin(deadline time.Duration) (weight int64) {
+func (a *Admission) beginRead(deadline time.Duration) (weight int64) {
 	weight = min(max(int64(queryWeight*api.DefaultDeadline/deadline), 1), queryWeight)
 	a.inProgress.Add(weight)
 	return weight
 }
 
-// End records that a read has finished.
-func (a *Admission) End(weight int64) {
+// endRead records that a read has finished, after waiting idleTime for another region or a stalled call.
+func (a *Admission) endRead(weight int64, idleTime time.Duration) {
+	if idleTime > 0 {
+		a.weightedIdleTime.Add(weight * int64(idleTime))
+	}
 	a.inProgress.Add(-weight)
 	a.completed.Add(weight)
 }
@@ -96,18 +102,20 @@ func (a *Admission) End(weight int64) {
 // adjustLimits ends a tick of length elapsed.
 func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	completed, backlogCount := a.completed.Swap(0), a.backlogCount.Swap(0)
-	change := float64(completed)/elapsed.Seconds() - a.throughput
-	a.throughput += max(change/2, change*min(elapsed.Seconds()/throughputDecayTime.Seconds(), 0.25))
+	followRate(&a.throughput, float64(completed), elapsed)
+	followRate(&a.idleWeight, time.Duration(a.weightedIdleTime.Swap(0)).Seconds(), elapsed)
 
 	step := TickInterval.Seconds() / tighteningTime.Seconds()
-	if float64(a.excessCount.Swap(0)*queryWeight) <= overloadShare*float64(completed) {
+	if excessShare := float64(a.excessCount.Swap(0)*queryWeight) / float64(completed+minSustainedLimit); excessShare <= overloadShare {
 		step = -step / 2
+	} else if a.pressure > 0 { // One tick can be a pause of the machine.
+		step = max(step, excessShare)
 	}
 	a.pressure = min(max(a.pressure+step, 0), 1)
 	latency := burstLatency - scale(burstLatency-sustainedLatency, a.pressure)
 	a.allowedLatency.Store(int64(latency))
-	a.sustainedLimit.Store(queryWeight + int64(a.throughput*sustainedLatency.Seconds()))
-	a.limit.Store(queryWeight + int64(a.throughput*latency.Seconds()))
+	a.sustainedLimit.Store(queryWeight + int64(a.idleWeight+a.throughput*sustainedLatency.Seconds()))
+	a.limit.Store(queryWeight + int64(a.idleWeight+a.throughput*latency.Seconds()))
 	a.minLimit.Store(minBurstLimit - int64(a.pressure*(minBurstLimit-minSustainedLimit)))
 
 	switch {
@@ -118,6 +126,12 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	default:
 		return loadNormal
 	}
+}
+
+// followRate moves estimate toward amount per second of elapsed, quickly if that is higher.
+func followRate(estimate *float64, amount float64, elapsed time.Duration) {
+	change := amount/elapsed.Seconds() - *estimate
+	*estimate += max(change/2, change*min(elapsed.Seconds()/throughputDecayTime.Seconds(), 0.25))
 }
 
 // getReadRate returns the throughput in queries with the default deadline per second.

@@ -94,17 +94,25 @@ type Gather struct {
 	isExpensive      bool // A node is still running the query, so slow calls are not stalls.
 	isViewerMissing  bool
 	viewerLists      []query.KeyList
-	random           float64   // In [0, 1). One draw makes all of the read's random choices.
-	wakeAt           time.Time // When Advance is due.
-	firstIndex       int       // Of the attempts since the restart, or 0 without one.
+	random           float64 // In [0, 1). One draw makes all of the read's random choices.
+	weight           int64   // Held in Admission from Begin until Finish.
+	// The read waits without using the home region for maxRoundTrip, and from stalledSince on, which is initially the deadline.
+	maxRoundTrip time.Duration
+	stalledSince time.Time
+	wakeAt       time.Time // When Advance is due.
+	firstIndex   int       // Of the attempts since the restart, or 0 without one.
 
 	sources sourceHeap
 	result  Result
 }
 
-// Begin starts a read.
+// Begin starts an admitted read, or starts the read in progress again.
 func (g *Gather) Begin(tracker *Tracker, read *Read) {
+	if g.weight == 0 {
+		g.weight = tracker.Admission.beginRead(read.Timeout)
+	}
 	*g = Gather{
+		weight: g.weight, stalledSince: read.Start.Add(read.Timeout),
 		Read: *read, tracker: tracker, wakeAt: read.Start, isLookupPending: read.HasViewer, attempts: g.attempts[:0], outbox: g.outbox[:0],
 		viewerLists: g.viewerLists[:0], sources: g.sources[:0], result: Result{Hits: g.result.Hits[:0]},
 	}

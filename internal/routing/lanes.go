@@ -1,6 +1,9 @@
 package routing
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // LaneCount is the number of query connections that a router may open to one peer.
 const LaneCount = 32
@@ -12,10 +15,13 @@ const (
 	laneRetryTime = 250 * time.Millisecond
 	// maxSilentLanes is how many lanes are tried before the silence is attributed to the peer.
 	maxSilentLanes = 3
-	// A path is lossy after more than maxSilentLanes stalls, until it has none for lossMemoryTime.
-	// A lane then carries at most lossyLaneWindow unanswered calls, which bounds the hedges for each stall.
-	lossMemoryTime  = 2 * time.Second
-	lossyLaneWindow = 2
+	// Each stall is remembered for stallMemoryTime more, up to maxStallMemoryTime. While more than one is, the path is
+	// lossy, and a lane carries at most lossyLaneWindow unanswered calls. That bounds the hedges for each stall.
+	stallMemoryTime    = 250 * time.Millisecond
+	maxStallMemoryTime = time.Second
+	lossyLaneWindow    = 2
+	// minStallTime is how long other lanes must have been answered for a lane to count as stalled.
+	minStallTime = 25 * time.Millisecond
 )
 
 // lane is one connection to a peer. A lost packet stalls every later call on it.
@@ -27,15 +33,14 @@ type lane struct {
 
 // laneSet puts each call on the first lane that is not stalled. Without a fault that is lane 0, so calls share writes.
 type laneSet struct {
-	lanes      []lane
-	stallCount int
-	lastStall  time.Time
+	lanes          []lane
+	stallMemoryEnd time.Time
 }
 
-// assignLane sets the lane of call, which is not avoidedLane. newestAnswered is that of the peer.
-func (s *laneSet) assignLane(call *Call, avoidedLane int, timeout time.Duration, newestAnswered time.Time) {
-	index := s.findLane(call.SentAt, avoidedLane, timeout, newestAnswered)
-	lane := &s.lanes[index]
+// assignLane sets the lane of call, which is not avoidedLane.
+func (p *Peer) assignLane(call *Call, avoidedLane int, timeout time.Duration) {
+	index := p.findLane(call.SentAt, avoidedLane, timeout)
+	lane := &p.lanes[index]
 	if lane.sentCount == lane.answeredCount {
 		lane.waitingSince, lane.isStallCounted = call.SentAt, false
 	}
@@ -43,51 +48,49 @@ func (s *laneSet) assignLane(call *Call, avoidedLane int, timeout time.Duration,
 	call.Lane, call.laneSequence = uint8(index), lane.sentCount
 }
 
-func (s *laneSet) findLane(now time.Time, avoidedLane int, timeout time.Duration, newestAnswered time.Time) int {
-	silentCount, fallback, fallbackWait := 0, 0, laneRetryTime
+func (p *Peer) findLane(now time.Time, avoidedLane int, timeout time.Duration) int {
+	silentCount, leastBusyIndex, leastCount := 0, 0, uint32(math.MaxUint32)
 	for index := range LaneCount {
-		if index == len(s.lanes) {
-			s.lanes = append(s.lanes, lane{})
+		if index == len(p.lanes) {
+			p.lanes = append(p.lanes, lane{})
 		}
-		lane := &s.lanes[index]
+		lane := &p.lanes[index]
 		unansweredCount, wait := lane.sentCount-lane.answeredCount, now.Sub(lane.waitingSince)
 		switch {
 		case index == avoidedLane:
 		case unansweredCount == 0 || wait > laneRetryTime:
 			lane.answeredCount = lane.sentCount
 			return index
-		case wait <= timeout && (unansweredCount < lossyLaneWindow || !s.isLossy(now)):
+		case wait <= timeout && (unansweredCount < lossyLaneWindow || !p.isLossy(now)):
 			return index
 		case wait <= timeout:
-			if wait < fallbackWait {
-				fallback, fallbackWait = index, wait
+			if unansweredCount < leastCount {
+				leastBusyIndex, leastCount = index, unansweredCount
 			}
-		case newestAnswered.Sub(lane.waitingSince) > stallTime:
-			s.countStall(lane, now)
-		case !newestAnswered.After(lane.waitingSince):
-			if silentCount++; silentCount == maxSilentLanes {
+		case !p.newestAnswered.After(lane.waitingSince):
+			if silentCount++; silentCount == maxSilentLanes && !p.isLossy(now) {
 				return index
 			}
+		case p.newestAnswered.Sub(lane.waitingSince) > minStallTime && p.stallEnd.Before(lane.waitingSince):
+			p.countStall(lane, now)
 		}
 	}
-	return fallback
+	return leastBusyIndex
 }
 
+// countStall ignores a lane with few calls unless the window limited them, since each call may have stalled by itself.
 func (s *laneSet) countStall(lane *lane, now time.Time) {
-	if lane.isStallCounted {
-		return
+	if !lane.isStallCounted && (lane.sentCount-lane.answeredCount > lossyLaneWindow+1 || s.isLossy(now)) {
+		lane.isStallCounted = true
+		s.stallMemoryEnd = now.Add(min(max(s.stallMemoryEnd.Sub(now), 0)+stallMemoryTime, maxStallMemoryTime))
 	}
-	if now.Sub(s.lastStall) > lossMemoryTime {
-		s.stallCount = 0
-	}
-	lane.isStallCounted, s.stallCount, s.lastStall = true, s.stallCount+1, now
 }
 
 func (s *laneSet) isLossy(now time.Time) bool {
-	return s.stallCount > maxSilentLanes && now.Sub(s.lastStall) <= lossMemoryTime
+	return s.stallMemoryEnd.After(now.Add(stallMemoryTime))
 }
 
-func (s *laneSet) recordReply(call *Call, now time.Time) {
+func (s *laneSet) recordLaneReply(call *Call, now time.Time) {
 	if lane := &s.lanes[call.Lane]; int32(call.laneSequence-lane.answeredCount) > 0 {
 		lane.answeredCount, lane.waitingSince, lane.isStallCounted = call.laneSequence, now, false
 	}

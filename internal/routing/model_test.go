@@ -204,7 +204,6 @@ func (m *model) runOneQuery() *Result {
 
 type modelQuery struct {
 	Gather
-	weight int64
 	wakeAt time.Time
 	isDone bool
 }
@@ -216,7 +215,7 @@ func (m *model) startQuery() {
 	}
 	read := m.read
 	read.Start, read.ViewerShard = m.now.Add(-m.socketDelay), shard.ID(m.random.IntN(m.viewerShardCount))
-	q := &modelQuery{weight: m.tracker.Admission.Begin(read.Timeout)}
+	q := new(modelQuery)
 	q.Begin(m.tracker, &read)
 	m.advanceQuery(q)
 }
@@ -307,7 +306,6 @@ func (m *model) computeReply(node *modelNode, q *modelQuery, call *Call) *storag
 }
 
 func (m *model) finishQuery(q *modelQuery) {
-	m.tracker.Admission.End(q.weight)
 	result := q.Finish(m.now)
 	m.lastResult, m.maxLatency = result, max(m.maxLatency, m.now.Sub(q.Start))
 	var lists []query.KeyList

@@ -10,10 +10,17 @@ const (
 	minWriteRate            = 64 << 10 // Bytes per second.
 	minUncongestedWriteRate = 1 << 20
 	// writeHeadroom is the multiple of the sustained rate that is admitted without any wait.
-	writeHeadroom     = 3
-	writeBurstTime    = 100 * time.Millisecond
-	writeDoublingTime = 250 * time.Millisecond
-	sustainedRateTime = 3 * time.Second
+	writeHeadroom = 2
+	// A burst of writes runs at once and delays the reads behind it, so it is short.
+	writeBurstTime     = 10 * time.Millisecond
+	minWriteBurstBytes = 128 << 10
+	// The rate of waiting writers doubles in writeDoublingTime. It takes cautiousDoublingTime
+	// for cautionTime after congestion, and while hedging.usualDelay exceeds busyCallDelay.
+	writeDoublingTime    = 250 * time.Millisecond
+	cautiousDoublingTime = 3 * time.Second
+	cautionTime          = time.Second
+	busyCallDelay        = 5 * time.Millisecond
+	sustainedRateTime    = 3 * time.Second
 	// backlogHeadroom is the multiple of the sustained rate that congestion leaves, so that a backlog drains.
 	backlogHeadroom = 1.15
 	// minPacedReadRate is the rate of queries per second below which a router does not pace.
@@ -32,9 +39,10 @@ type WritePacer struct {
 	balance             float64 // Bytes that may be admitted now. A large batch makes it negative.
 	lastRefill          time.Time
 
-	windowStart time.Time
-	windowBytes int
-	hasDelayed  bool // In the current window.
+	lastCongestion time.Time
+	windowStart    time.Time
+	windowBytes    int
+	hasDelayed     bool // In the current window.
 }
 
 // Admit admits a batch of size bytes and returns 0, or returns the time after which to ask again.
@@ -42,7 +50,7 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.rate > 0 {
-		p.balance = min(p.balance+p.rate*now.Sub(p.lastRefill).Seconds(), p.rate*writeBurstTime.Seconds())
+		p.balance = min(p.balance+p.rate*now.Sub(p.lastRefill).Seconds(), minWriteBurstBytes+p.rate*writeBurstTime.Seconds())
 		if p.lastRefill = now; p.balance < 0 {
 			p.hasDelayed = true
 			return min(scale(time.Second, -p.balance/p.rate)+time.Millisecond, TickInterval)
@@ -58,18 +66,20 @@ func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64) {
 	defer p.mutex.Unlock()
 	elapsed := min(max(now.Sub(p.windowStart), TickInterval), time.Second).Seconds()
 	// A backlog that is being drained says nothing about what can be sustained.
-	if load != loadCongested && !p.hasDelayed {
+	if !p.hasDelayed {
 		p.sustainedRate += (float64(p.windowBytes) - p.sustainedRate*elapsed) / sustainedRateTime.Seconds()
 	}
 	switch minimum := max(backlogHeadroom*p.sustainedRate, writeBytesPerRead*readRate, minWriteRate); {
 	case load == loadLight:
 		p.rate = 0
 	case load == loadCongested:
-		p.rate = max(p.rate*2/3, minimum)
+		p.rate, p.lastCongestion = max(p.rate*2/3, minimum), now
+	case p.hasDelayed && (load == loadBusy || now.Sub(p.lastCongestion) < cautionTime):
+		p.rate = max(p.rate*math.Exp2(elapsed/cautiousDoublingTime.Seconds()), minimum)
 	case p.hasDelayed:
 		p.rate = max(p.rate*math.Exp2(elapsed/writeDoublingTime.Seconds()), minimum)
 	default:
-		p.rate = max(writeHeadroom*p.sustainedRate, 2*minimum, minUncongestedWriteRate, p.rate*math.Exp2(-elapsed))
+		p.rate = max(writeHeadroom*p.sustainedRate, minimum, minUncongestedWriteRate, p.rate*math.Exp2(-elapsed))
 	}
 	p.windowStart, p.windowBytes, p.hasDelayed = now, 0, false
 }

@@ -38,12 +38,12 @@ type Peer struct {
 	unansweredCount int // Calls and probes sent since the last reply of any kind.
 	firstUnanswered time.Time
 	silentSince     time.Time // When unansweredCount reached silenceCount.
-	stallEnd        time.Time // When a reply last ended a gap of stallTime.
+	stallEnd        time.Time // When a reply last ended a pause of the whole peer.
 	newestAnswered  time.Time // The latest send time among the answered calls and probes.
 	isUnreachable   bool
 	isDelayed       bool // The latest reply waited in a queue. Only in the home region, like lanes.
 	breaker         breaker
-	lanes           laneSet
+	laneSet
 
 	lastProbe   time.Time
 	probeJitter float64
@@ -91,18 +91,13 @@ func (p *Peer) recordReply(sentAt, now time.Time) {
 	} else if p.isUnreachable {
 		p.breaker.beginRecovery(now)
 	}
-	if p.hasStalledSince(now, now) {
+	if p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > minStallTime/2 {
 		p.stallEnd = now
 	}
 	p.unansweredCount, p.isUnreachable = 0, false
 	if sentAt.After(p.newestAnswered) {
 		p.newestAnswered = sentAt
 	}
-}
-
-// hasStalledSince reports whether a gap of stallTime in the peer's replies ended after start, or still lasts.
-func (p *Peer) hasStalledSince(start, now time.Time) bool {
-	return p.stallEnd.After(start) || (p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > stallTime)
 }
 
 func (p *Peer) hasReplied() bool { return !p.newestAnswered.IsZero() }

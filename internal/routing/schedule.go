@@ -96,6 +96,10 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	case attempt.isPending && attempt.Peer.isUnreachable:
 		return s.waitUntil(expectedAt.Add(min(hedgeDelay, maxUnreachableWait)))
 	case attempt.isPending:
+		// Most losses are repaired within milliseconds, and the budget must last for the others.
+		if attempt.Peer.isLossy(s.now) {
+			hedgeDelay = max(hedgeDelay, s.getMaxHedgeDelay(attempt))
+		}
 		if !s.waitUntil(expectedAt.Add(hedgeDelay)) {
 			s.hedgeAttempt(attempt, shards)
 			s.waitUntil(s.now.Add(hedgeDelay))
@@ -110,6 +114,10 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 		s.waitUntil(attempt.retryAt)
 		return false
 	}
+}
+
+func (s *scheduler) getMaxHedgeDelay(attempt *attempt) time.Duration {
+	return s.Deadline().Sub(attempt.SentAt) / 4
 }
 
 func (s *scheduler) hasPendingAttempt(shards shard.Set) bool {
@@ -143,8 +151,9 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	switch isFirst := overdue.hedgeDepth == 0; {
 	case overdue.isOvertaken():
 		s.isLookupStalled = s.isLookupPending // Until a hedge is sent.
+		s.stalledSince = selectEarlier(s.stalledSince, overdue.SentAt)
 	case isFirst && overdue.isAlone():
-	case isFirst && s.waitUntil(overdue.SentAt.Add(s.Deadline().Sub(overdue.SentAt)/4)):
+	case isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
 		return
 	default:
 		shards = s.assignShards(shards, hedge)
@@ -279,7 +288,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		}
 		if how.purpose != PurposeHedge {
 			s.tracker.hedging.recordCall()
-		} else if !s.allowHedge(how.isEssential) {
+		} else if !s.allowHedge(how) {
 			continue
 		}
 		s.attempts = append(s.attempts, unsent[index])
@@ -291,7 +300,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)
 		attempt.Peer.recordSend(s.now)
 		s.assignLane(&attempt.Call, how.overdue)
-		s.isLookupStalled = false
+		s.isLookupStalled, s.maxRoundTrip = false, max(s.maxRoundTrip, attempt.RoundTrip)
 		s.outbox = append(s.outbox, attempt.Call)
 		s.followAttempt(attempt.Index, attempt.Shards)
 	}
@@ -306,15 +315,20 @@ func (s *scheduler) assignLane(call, overdue *Call) {
 	if overdue != nil && overdue.Peer == call.Peer {
 		avoidedLane = int(overdue.Lane)
 	}
-	call.Peer.lanes.assignLane(call, avoidedLane, s.tracker.hedging.getLaneTimeout(), call.Peer.newestAnswered)
+	call.Peer.assignLane(call, avoidedLane, s.tracker.hedging.getLaneTimeout())
 }
 
-func (s *scheduler) allowHedge(isEssential bool) bool {
+func (s *scheduler) allowHedge(how dispatch) bool {
 	t := s.tracker
 	if t.policy.NoHedging || t.policy.UnlimitedHedging {
 		return t.policy.UnlimitedHedging
 	}
-	return !t.Admission.isShedding() && (isEssential || !t.Admission.isCongested.Load()) && t.hedging.takeToken(isEssential)
+	// Under overload a hedge would only lengthen the queues, unless a single stalled call would leave the answer blank.
+	if t.Admission.isShedding() {
+		return how.isEssential && how.overdue.isOvertaken() && t.hedging.takeToken(true)
+	}
+	isUseful := how.isEssential || !t.Admission.isCongested.Load() || (how.overdue != nil && how.overdue.isOvertaken())
+	return isUseful && t.hedging.takeToken(how.isEssential)
 }
 
 // chooseLimit returns the number of hits to ask for. A node's part of the answer is binomial, so a

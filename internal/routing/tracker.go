@@ -172,6 +172,9 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 
 func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
 	load := t.Admission.adjustLimits(elapsed)
+	if load == loadNormal && t.hedging.usualDelay > busyCallDelay {
+		load = loadBusy
+	}
 	if t.policy.NoAdmission {
 		load = loadLight
 		t.Admission.allowedLatency.Store(math.MaxInt64)
@@ -213,7 +216,7 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	}
 	isHome := call.RoundTrip == 0
 	if isHome {
-		call.Peer.lanes.recordReply(call, now)
+		call.Peer.recordLaneReply(call, now)
 	}
 	if call.SentAt.Before(t.resumedAt) {
 		return
