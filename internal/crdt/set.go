@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/radixsort"
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
@@ -67,21 +69,45 @@ func (w *setWriter) appendElement(element *Element) {
 	w.previous = element.Stamp
 }
 
-// BuildSet encodes the merge of elements into the memory of buffer. It reorders elements.
+// elementOrder is the reusable memory of BuildSet.
+type elementOrder struct {
+	radixsort.Sorter
+	pairs []radixsort.Pair
+}
+
+var elementOrderPool = sync.Pool{New: func() any { return new(elementOrder) }}
+
+// BuildSet encodes the merge of elements into the memory of buffer.
 func BuildSet(buffer []byte, elements []Element) Set {
-	slices.SortFunc(elements, func(a, b Element) int {
-		if order := a.compareValue(&b); order != 0 {
-			return order
-		}
-		return b.Stamp.Compare(a.Stamp)
-	})
-	writer := setWriter{set: buffer[:0]}
+	order := elementOrderPool.Get().(*elementOrder)
+	defer elementOrderPool.Put(order)
+	order.pairs = order.pairs[:0]
 	for index := range elements {
-		if index == 0 || elements[index].compareValue(&elements[index-1]) != 0 {
-			writer.appendElement(&elements[index])
-		}
+		order.pairs = append(order.pairs, radixsort.Pair{Key: elements[index].Fingerprint, Index: uint32(index)})
+	}
+	order.Sort(order.pairs)
+	writer := setWriter{set: buffer[:0]}
+	var group []radixsort.Pair
+	for rest := order.pairs; len(rest) > 0; {
+		group, rest = radixsort.CutGroup(rest)
+		writer.appendWinners(elements, group)
 	}
 	return writer.set
+}
+
+// appendWinners appends the latest write of each value among those elements that group selects.
+func (w *setWriter) appendWinners(elements []Element, group []radixsort.Pair) {
+	if len(group) > 1 {
+		slices.SortFunc(group, func(x, y radixsort.Pair) int {
+			a, b := &elements[x.Index], &elements[y.Index]
+			return cmp.Or(a.compareValue(b), b.Stamp.Compare(a.Stamp))
+		})
+	}
+	for position, pair := range group {
+		if position == 0 || elements[pair.Index].compareValue(&elements[group[position-1].Index]) != 0 {
+			w.appendElement(&elements[pair.Index])
+		}
+	}
 }
 
 // MergeSets encodes the merge of a and b into the memory of buffer, which must not overlap them.

@@ -1,11 +1,12 @@
 package listcache
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/query"
+	"github.com/feeddb/feeddb/internal/radixsort"
+	"github.com/feeddb/feeddb/internal/schema"
 )
 
 const (
@@ -24,20 +25,21 @@ type builder struct {
 	lists    []list
 	keys     []byte
 	retained []change // Newest first.
+
+	sorter radixsort.Sorter
+	order  []radixsort.Pair // Of the changes being merged.
 }
 
-// mergeEntry starts from the valid lists of source, which may be nil, with changes applied. It reorders changes.
+// mergeEntry starts from the valid lists of source, which may be nil, with changes applied.
 func (b *builder) mergeEntry(source *entry, changes []change) {
 	b.lists, b.keys, b.retained = b.lists[:0], b.keys[:0], b.retained[:0]
-	if source == nil {
+	if b.order = b.order[:0]; source == nil {
 		return
 	}
-	slices.SortFunc(changes, func(x, y change) int {
-		if x.key != y.key {
-			return cmp.Compare(x.key, y.key)
-		}
-		return y.stamp.Compare(x.stamp)
-	})
+	for index := range changes {
+		b.order = append(b.order, radixsort.Pair{Key: changes[index].key, Index: uint32(index)})
+	}
+	b.sorter.Sort(b.order)
 	keys := source.getKeys()
 	for _, cached := range source.getLists() {
 		if !cached.isInvalidated() {
@@ -47,16 +49,17 @@ func (b *builder) mergeEntry(source *entry, changes []change) {
 	}
 }
 
-// addList applies those of changes that belong to the list. They are sorted by key, and then newest first.
+// addList applies those of changes that belong to the list. They are nil or the argument of mergeEntry.
 func (b *builder) addList(added list, keys query.KeyList, changes []change) {
 	b.lists = append(b.lists, added)
 	start := len(b.keys)
-	var winner *change
-	for index := range changes {
-		if changes[index].field != added.field || winner != nil && winner.key == changes[index].key {
+	var group []radixsort.Pair
+	for rest := b.order[:len(changes)]; len(rest) > 0; {
+		group, rest = radixsort.CutGroup(rest)
+		winner := findWinner(changes, group, added.field)
+		if winner == nil {
 			continue
 		}
-		winner = &changes[index]
 		position, found := keys.Search(winner.key)
 		b.keys, keys = append(b.keys, keys[:8*position]...), keys[8*position:]
 		if found {
@@ -69,6 +72,16 @@ func (b *builder) addList(added list, keys query.KeyList, changes []change) {
 	}
 	b.keys = append(b.keys, keys...)
 	b.lists[len(b.lists)-1].keyBytes = uint32(len(b.keys) - start)
+}
+
+// findWinner returns the latest change of field among those that group selects, or nil.
+func findWinner(changes []change, group []radixsort.Pair, field schema.FieldID) (winner *change) {
+	for _, pair := range group {
+		if candidate := &changes[pair.Index]; candidate.field == field && (winner == nil || candidate.stamp.After(winner.stamp)) {
+			winner = candidate
+		}
+	}
+	return winner
 }
 
 func (b *builder) retainChange(merged *change) {

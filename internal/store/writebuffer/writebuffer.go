@@ -7,14 +7,13 @@ package writebuffer
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"iter"
-	"slices"
 
 	"github.com/feeddb/feeddb/internal/prefetch"
+	"github.com/feeddb/feeddb/internal/radixsort"
 )
 
 // An address is a chunk index above offsetBits bits of offset. Address 0 is never allocated.
@@ -29,6 +28,8 @@ const (
 	// An operand is: next older operand (4 bytes), data length (4), data.
 	operandHeaderSize = 8
 	slotSize          = 8
+	// typicalRecordSize covers a record and its oldest operand.
+	typicalRecordSize = 48
 )
 
 // Record refers to the entry of one key. The zero Record means none.
@@ -118,13 +119,12 @@ func (b *Buffer) PrefetchSlot(hash uint32) {
 
 // PrefetchRecord reads that slot, and starts loading the key's record and its oldest operand.
 func (b *Buffer) PrefetchRecord(hash uint32) {
-	const typicalSize = 48
 	for index := hash; b.recordCount > 0; index++ {
 		slot := b.slots[int(index)&(len(b.slots)-1)]
 		if slot == 0 {
 			return
 		} else if uint32(slot>>32) == hash {
-			prefetch.Range(&b.resolveAddress(uint32(slot))[0], typicalSize)
+			prefetch.Range(&b.resolveAddress(uint32(slot))[0], typicalRecordSize)
 			return
 		}
 	}
@@ -221,31 +221,42 @@ func (b *Buffer) Records() iter.Seq[Record] {
 
 // SortedRecords iterates over the records in the order of their keys.
 func (b *Buffer) SortedRecords() iter.Seq[Record] {
-	// Comparing the first 16 bytes as integers avoids a cache miss for most comparisons.
-	type sortEntry struct {
-		first, second uint64
-		record        Record
-	}
-	entries := make([]sortEntry, 0, b.recordCount)
+	pairs := make([]radixsort.Pair, 0, b.recordCount)
 	for record := range b.Records() {
-		var prefix [16]byte
-		copy(prefix[:], b.Key(record))
-		entries = append(entries, sortEntry{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), record})
+		pairs = append(pairs, radixsort.Pair{Index: uint32(record)})
 	}
-	slices.SortFunc(entries, func(x, y sortEntry) int {
-		if x.first != y.first {
-			return cmp.Compare(x.first, y.first)
-		}
-		if x.second != y.second {
-			return cmp.Compare(x.second, y.second)
-		}
-		return bytes.Compare(b.Key(x.record), b.Key(y.record))
-	})
+	b.sortRecords(new(radixsort.Sorter), pairs, 0)
 	return func(yield func(Record) bool) {
-		for _, entry := range entries {
-			if !yield(entry.record) {
+		for position := range pairs {
+			if !yield(b.visitRecord(pairs, position)) {
 				return
 			}
+		}
+	}
+}
+
+// visitRecord returns the record at position, and starts loading a later one.
+func (b *Buffer) visitRecord(pairs []radixsort.Pair, position int) Record {
+	const prefetchDistance = 8
+	if position+prefetchDistance < len(pairs) {
+		prefetch.Range(&b.resolveAddress(pairs[position+prefetchDistance].Index)[0], typicalRecordSize)
+	}
+	return Record(pairs[position].Index)
+}
+
+// sortRecords orders records whose keys are equal up to offset. A sort key is the next seven bytes and their count.
+func (b *Buffer) sortRecords(sorter *radixsort.Sorter, pairs []radixsort.Pair, offset int) {
+	const stepSize = 7
+	for position := range pairs {
+		var digits [8]byte
+		digits[stepSize] = byte(copy(digits[:stepSize], b.Key(b.visitRecord(pairs, position))[offset:]))
+		pairs[position].Key = binary.BigEndian.Uint64(digits[:])
+	}
+	sorter.Sort(pairs)
+	for len(pairs) > 0 {
+		var group []radixsort.Pair
+		if group, pairs = radixsort.CutGroup(pairs); len(group) > 1 {
+			b.sortRecords(sorter, group, offset+stepSize)
 		}
 	}
 }
