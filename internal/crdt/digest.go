@@ -81,6 +81,14 @@ func (d *SetDigester) AddSet(entity KeyHash, field schema.FieldID, set Set, ttl 
 	return nil
 }
 
+// DigestRegister returns the term of a register with the given value.
+func (k KeyHash) DigestRegister(field schema.FieldID, value schema.Value) Int128 {
+	if value.IsAbsent() {
+		return Int128{}
+	}
+	return k.hashContent(field, value)
+}
+
 // DigestEntity returns the sum of the terms of an entity's lifecycle, registers and counters.
 func (k KeyHash) DigestEntity(entity *Entity) (digest Int128) {
 	if header := entity.computeHeader(); header != 0 {
@@ -88,9 +96,7 @@ func (k KeyHash) DigestEntity(entity *Entity) (digest Int128) {
 	}
 	for index := range entity.Fields {
 		field := &entity.Fields[index]
-		if !field.Value.IsAbsent() {
-			digest = digest.Add(k.hashContent(field.ID, field.Value))
-		}
+		digest = digest.Add(k.DigestRegister(field.ID, field.Value))
 		if total := field.computeWideTotal(); total != (Int128{}) {
 			digest = digest.Add(k.DigestCounter(field.ID, total))
 		}

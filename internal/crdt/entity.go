@@ -3,6 +3,7 @@ package crdt
 import (
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
 )
@@ -37,6 +38,15 @@ func (e *Entity) Reset() { *e = Entity{Fields: e.Fields[:0]} }
 
 // IsVisible reports whether queries and reads find the entity.
 func (e *Entity) IsVisible() bool { return e.Written && !e.Deleted }
+
+// FindLatestWrite returns the highest timestamp of the entity's stamps.
+func (e *Entity) FindLatestWrite() hlc.Timestamp {
+	latest := e.LifecycleStamp.Timestamp
+	for index := range e.Fields {
+		latest = max(latest, e.Fields[index].Stamp.Timestamp)
+	}
+	return latest
+}
 
 func (e *Entity) searchField(id schema.FieldID) (index int, found bool) {
 	index = len(e.Fields)

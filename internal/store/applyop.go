@@ -9,12 +9,14 @@ import (
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/store/listcache"
+	"github.com/feeddb/feeddb/internal/store/writebuffer"
 )
 
 // applyScratch is memory that a shard reuses from one op to the next.
 type applyScratch struct {
 	entity                          crdt.Entity
 	encoded, storedKey, storedValue []byte
+	values                          index.Values
 	indexer                         entityIndexer
 }
 
@@ -42,7 +44,6 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 		if isPurged, exists = s.unindexed[crdt.ComputeSeededHash(target.key)]; isPurged {
 			return nil
 		}
-		s.unindexed[crdt.ComputeSeededHash(target.key)] = false
 	}
 
 	var kinds uint
@@ -57,10 +58,17 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 		s.applySetChanges(op, target, stamp)
 	}
 	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
+	if writesRegister && isVisible && s.isCertainToWin(op, target, stamp) {
+		s.applyWinningEdit(op, target, stamp)
+		return nil
+	}
 	if writesRegister || !isVisible && changesSet { // An entity that has a set always has a record.
 		return s.rewriteEntity(op, target, stamp, exists)
 	}
 	if kinds&(1<<operation.KindIncrement) != 0 {
+		if !exists {
+			s.hideEntity(target, false, false)
+		}
 		return s.applyIncrements(op, target, isVisible)
 	}
 	return nil
@@ -101,6 +109,7 @@ func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, 
 
 // rewriteEntity applies everything in op but its set elements, by replacing the entity's state.
 func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, stamp crdt.Stamp, exists bool) (err error) {
+	s.active.entities.PrefetchSlot(writebuffer.HashKey(target.key))
 	entity := &s.scratch.entity
 	entity.Reset()
 	if exists {
@@ -112,26 +121,40 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 	entity.Apply(op, stamp)
 	digestChange := target.hash.DigestEntity(entity).Subtract(previousDigest)
 	s.entityDigest = s.entityDigest.Add(digestChange)
-	s.scratch.encoded = entity.AppendTo(s.scratch.encoded[:0])
-	s.active.replaceEntity(target.key, s.scratch.encoded)
-	s.recordGrowth()
+	record := s.active.entities.Insert(target.key)
+	s.active.entities.Replace(record)
+	s.bufferState(record, entity)
 
 	if entity.IsVisible() {
 		if digestChange != (crdt.Int128{}) {
 			s.scratch.indexer.putEntity(target.collection, target.id, entity)
 		}
-		delete(s.unindexed, crdt.ComputeSeededHash(target.key))
+		if exists && !wasVisible {
+			delete(s.unindexed, crdt.ComputeSeededHash(target.key))
+		}
 		return nil
 	}
-	s.unindexed[crdt.ComputeSeededHash(target.key)] = entity.Purged
+	s.hideEntity(target, entity.Purged, wasVisible)
+	return nil
+}
+
+func (s *shardState) bufferState(record writebuffer.Record, state *crdt.Entity) {
+	s.scratch.encoded = state.AppendTo(s.scratch.encoded[:0])
+	s.active.addState(record, s.scratch.encoded)
+	s.active.latestWrite = max(s.active.latestWrite, state.FindLatestWrite())
+	s.recordGrowth()
+}
+
+// hideEntity records an entity that has state and is not visible.
+func (s *shardState) hideEntity(target *entityReference, isPurged, wasVisible bool) {
+	s.unindexed[crdt.ComputeSeededHash(target.key)] = isPurged
 	if wasVisible {
 		target.index.Remove(target.id)
 		s.store.lists.Remove(crdt.ComputeSeededHash(target.key))
 	}
-	if entity.Purged {
+	if isPurged {
 		s.purgeSets(target)
 	}
-	return nil
 }
 
 func (s *shardState) purgeSets(target *entityReference) {

@@ -13,7 +13,7 @@ import (
 // The first byte of an operand of an entity. These layouts exist in memory only.
 const (
 	operandSum   = iota // The field (1 byte) and the sum of its increments (16) follow.
-	operandState        // An encoded crdt.Entity follows. It is the oldest operand of a replaced record.
+	operandState        // An encoded crdt.Entity follows. A record has at most one, and a replaced record has one.
 
 	sumOperandSize = 18
 	// An operand of a set is: timestamp (8 bytes), origin (8), removed (1), value.
@@ -26,7 +26,8 @@ type changes struct {
 	queue          []byte
 	identityBytes  int
 	entities, sets writebuffer.Buffer
-	countedBytes   int64 // The part of Store.bufferedBytes that is due to these changes.
+	latestWrite    hlc.Timestamp // Of the states in entities.
+	countedBytes   int64         // The part of Store.bufferedBytes that is due to these changes.
 }
 
 func (c *changes) sizeBytes() int64 {
@@ -48,23 +49,46 @@ func (c *changes) addIncrement(record writebuffer.Record, field schema.FieldID, 
 	*(*[16]byte)(target[2:]) = crdt.DecodeInt128(target[2:]).Add(crdt.Widen(amount)).Bytes()
 }
 
-func (c *changes) replaceEntity(key, encoded []byte) {
-	record := c.entities.Insert(key)
-	c.entities.Replace(record)
+func (c *changes) addState(record writebuffer.Record, encoded []byte) {
 	operand := c.entities.AddOperand(record, 1+len(encoded))
 	operand[0] = operandState
 	copy(operand[1:], encoded)
 }
 
+// findState returns the encoded crdt.Entity of record, or nil if it holds only sums.
+func (c *changes) findState(record writebuffer.Record) []byte {
+	for operand := range c.entities.Operands(record, 0) {
+		if operand[0] == operandState {
+			return operand[1:]
+		}
+	}
+	return nil
+}
+
+// appendEntity appends the encoding of what applyToEntity does to an empty entity. It overwrites scratch.
+func (c *changes) appendEntity(buffer []byte, record writebuffer.Record, scratch *crdt.Entity) ([]byte, error) {
+	for operand := range c.entities.Operands(record, 0) {
+		if operand[0] == operandSum {
+			scratch.Reset()
+			err := c.applyToEntity(record, scratch)
+			return scratch.AppendTo(buffer), err
+		}
+	}
+	return append(buffer, c.findState(record)...), nil
+}
+
 // applyToEntity turns the state of an entity before the changes into its state after them.
 func (c *changes) applyToEntity(record writebuffer.Record, entity *crdt.Entity) error {
-	if c.entities.IsReplaced(record) {
-		var oldest []byte
-		for oldest = range c.entities.Operands(record, 0) {
-		}
-		if err := entity.Decode(oldest[1:]); err != nil {
+	if state := c.findState(record); c.entities.IsReplaced(record) {
+		if err := entity.Decode(state); err != nil {
 			return err
 		}
+	} else if state != nil {
+		var edit crdt.Entity
+		if err := edit.Decode(state); err != nil {
+			return err
+		}
+		entity.Merge(&edit)
 	}
 	for operand := range c.entities.Operands(record, 0) {
 		if operand[0] == operandSum {

@@ -137,7 +137,7 @@ func (s *shardState) freezeChanges(snapshot *pebble.Snapshot) bool {
 		s.drainQueue()
 		s.frozen = &frozenChanges{changes: s.active, shard: s.id}
 		s.frozen.identities, s.identityEnd = s.identities.Freeze()
-		s.frozen.metadata = s.metadata
+		s.frozen.metadata, s.latestFrozenWrite = s.metadata, max(s.latestFrozenWrite, s.active.latestWrite)
 		s.active, s.applied, s.isDirty = &changes{queue: s.active.queue}, slices.Clone(s.applied), false
 		s.scratch = applyScratch{} // Releases the memory that an unusually large op has needed.
 	}
@@ -193,15 +193,14 @@ func (f *frozenChanges) writeMetadata(writer *tableWriter) error {
 	return writer.err
 }
 
-func (f *frozenChanges) writeEntities(writer *tableWriter) error {
+func (f *frozenChanges) writeEntities(writer *tableWriter) (err error) {
 	var entity crdt.Entity
 	var key, value []byte
 	for record := range f.entities.SortedRecords() {
-		entity.Reset()
-		if err := f.applyToEntity(record, &entity); err != nil {
+		if value, err = f.appendEntity(value[:0], record, &entity); err != nil {
 			return err
 		}
-		key, value = keyspaceEntity.appendKey(key[:0], f.shard, f.entities.Key(record)), entity.AppendTo(value[:0])
+		key = keyspaceEntity.appendKey(key[:0], f.shard, f.entities.Key(record))
 		writer.writeRecord(key, value, f.entities.IsReplaced(record))
 	}
 	return writer.err

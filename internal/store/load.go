@@ -46,6 +46,7 @@ func (s *shardState) loadStoredState() error {
 	decoder := entityDecoder{collections: s.store.collections.Load(), shard: s.id, shardCount: s.store.options.ShardCount}
 	err = s.store.scanRecords(s.stored, keyspaceEntity.computeBounds(s.id), func(key, value []byte) error {
 		target, err := decoder.decodeRecord(key[keyPrefixSize:], value)
+		s.latestFrozenWrite = max(s.latestFrozenWrite, decoder.entity.FindLatestWrite())
 		switch {
 		case err != nil:
 		case decoder.entity.IsVisible():

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
@@ -34,8 +35,10 @@ type shardState struct {
 	// unindexed holds the entities that have state and are not visible, and whether each is purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
 	unindexed map[crdt.SeededHash]bool
-	setDigest setDigest
-	scratch   applyScratch
+	// latestFrozenWrite bounds the timestamps of the entities in stored and frozen.
+	latestFrozenWrite hlc.Timestamp
+	setDigest         setDigest
+	scratch           applyScratch
 
 	packMutex sync.Mutex // Held while a pack is applied.
 
@@ -57,7 +60,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.saved, s.metadata, s.isDirty = saved, saved, false
 	s.applied = slices.Clone(saved.applied)
 	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
-	s.unindexed = map[crdt.SeededHash]bool{}
+	s.unindexed, s.latestFrozenWrite = map[crdt.SeededHash]bool{}, 0
 	s.setVersion++
 	s.generation++
 }

@@ -272,3 +272,26 @@ func TestEntitiesWithEqualKeyHashStayApart(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnEditThatMayLoseReadsTheDisk(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	newEdit := func(caption string) operation.Change {
+		return operation.Change{Field: crdttest.FieldCaption, Bytes: schema.StringValue(schema.TypeText, caption)}
+	}
+	delayed := h.LogOp(1, &operation.Op{ID: crdttest.FormatID(0), Changes: []operation.Change{newEdit("delayed")}})
+	h.Now = h.Now.Add(2 * time.Second)
+	for number := range 3 {
+		h.applyChanges(number, newEdit("first"), operation.Change{Field: crdttest.FieldPrice, Bytes: schema.NumberValue(1.5)})
+	}
+	h.runCheckpoint()
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	h.applyChanges(1, newEdit("second"), operation.Change{Field: crdttest.FieldPrice})
+	h.applyOp(operation.Op{ID: crdttest.FormatID(2), Lifecycle: operation.LifecycleDelete})
+	assertion.RequireNoError(t, h.store.Apply(h.appendToLog(delayed)))
+	if readCount := h.store.metrics.entityReadCount.Load(); readCount != 1 {
+		t.Errorf("readCount = %d, expected 1 for the delayed edit", readCount)
+	}
+	assertion.RequireNoError(t, h.compareStore())
+	h.runCheckpoint()
+	assertion.RequireNoError(t, errors.Join(h.reopenStore(h.cloneDisk()), h.compareStore()))
+}
