@@ -93,7 +93,9 @@ func (o *Op) Decode(payload []byte) error {
 	reader := codec.NewReader(payload)
 	o.readHeader(reader)
 	for reader.Len() > 0 {
-		change := Change{Kind: Kind(reader.Bounded(int(KindRemove))), Field: schema.FieldID(reader.Byte())}
+		o.Changes = append(o.Changes, Change{})
+		change := &o.Changes[len(o.Changes)-1]
+		change.Kind, change.Field = Kind(reader.Bounded(int(KindRemove))), schema.FieldID(reader.Byte())
 		if change.Kind.hasInteger() {
 			change.Integer = reader.Varint()
 		} else {
@@ -102,7 +104,6 @@ func (o *Op) Decode(payload []byte) error {
 		if change.Kind == KindSet && !schema.Value(change.Bytes).IsWellFormed() {
 			reader.Failf("invalid value for field %d", change.Field)
 		}
-		o.Changes = append(o.Changes, change)
 	}
 	return reader.Err()
 }

@@ -32,6 +32,9 @@ const maxQueuedSize = 512 << 10
 // MaxTakenBatches is the most batches of one lane that are taken and not finished.
 const MaxTakenBatches = 16
 
+// maxSpareBatches bounds the finished batches whose buffers a lane keeps. It keeps none that is mostly unused.
+const maxSpareBatches = 3
+
 // Batch is the work of one group commit. The driver logs Record and calls Commit.
 // It then performs the other fields in order and calls FinishBatch.
 type Batch struct {
@@ -71,7 +74,7 @@ type lane struct {
 	takenAt                 time.Duration // Of the newest batch.
 	committedAt, commitTime time.Duration // The end and the duration of the last commit.
 	taken                   []*Batch      // Not finished, oldest first.
-	spare                   *Batch        // Finished; its buffers are reused.
+	spares                  []*Batch      // Finished; their buffers are reused.
 	isLogging               bool          // The newest of taken is not committed.
 	takenAfter              wal.Location  // A lower bound on that batch's location.
 	hasTasks                bool          // A replica may be waiting for a drop or an installation.
@@ -79,12 +82,12 @@ type lane struct {
 
 // rotate moves the next batch to taken.
 func (l *lane) rotate() *Batch {
-	batch := l.spare
-	if batch == nil {
-		batch = new(Batch)
+	if len(l.spares) == 0 {
+		l.spares = append(l.spares, new(Batch))
 	}
+	batch := l.spares[0]
 	*batch, l.next = l.next, Batch{Record: batch.Record[:0], Runs: batch.Runs[:0], appends: batch.appends[:0]}
-	l.taken, l.spare, l.isLogging = append(l.taken, batch), nil, true
+	l.taken, l.spares, l.isLogging = append(l.taken, batch), slices.Delete(l.spares, 0, 1), true
 	return batch
 }
 
@@ -237,7 +240,10 @@ func (m *Machine) Commit(now time.Duration, batch *Batch) {
 func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 	m.now = now
 	lane := &m.lanes[batch.lane]
-	lane.taken, lane.spare = slices.Delete(lane.taken, 0, 1), batch
+	lane.taken = slices.Delete(lane.taken, 0, 1)
+	if len(lane.spares) < maxSpareBatches && cap(batch.Record) <= 8*max(len(batch.Record), unpacedSize) {
+		lane.spares = append(lane.spares, batch)
+	}
 	batch.prefetchStreams()
 	for _, appended := range batch.appends {
 		stream := appended.stream

@@ -16,6 +16,7 @@ import (
 type applyScratch struct {
 	entity                          crdt.Entity
 	encoded, storedKey, storedValue []byte
+	writes                          []listcache.Write
 	values                          index.Values
 	indexer                         entityIndexer
 }
@@ -95,7 +96,11 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference, 
 }
 
 func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
-	writes := slices.Grow(make([]listcache.Write, 0, 4), len(op.Changes))
+	writes := make([]listcache.Write, 0, 4)
+	if len(op.Changes) > cap(writes) {
+		s.scratch.writes = slices.Grow(s.scratch.writes, len(op.Changes))
+		writes = s.scratch.writes
+	}
 	for position := range op.Changes {
 		if change := &op.Changes[position]; crdt.IsSetChange(change) {
 			element := crdt.ElementOf(change, stamp)
@@ -170,6 +175,7 @@ func (s *shardState) purgeSets(target *entityReference) {
 
 // entityIndexer converts entities to the values that an index holds, in reused memory.
 type entityIndexer struct {
+	writes   []listcache.Write
 	values   []schema.Value
 	counters []byte
 }

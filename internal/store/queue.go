@@ -44,7 +44,7 @@ func (c *changes) queueElement(entityKey []byte, field schema.FieldID, element *
 
 func (c *changes) drainQueue() {
 	prefetch.Slice(c.queue[:min(len(c.queue), maxQueueBytes)])
-	updates := make([]queuedUpdate, 0, windowSize)
+	size, updates := len(c.queue), make([]queuedUpdate, 0, windowSize)
 	for unread := c.queue; len(unread) > 0; {
 		for updates = updates[:0]; len(unread) > 0 && len(updates) < windowSize; {
 			updates = updates[:len(updates)+1]
@@ -52,7 +52,7 @@ func (c *changes) drainQueue() {
 		}
 		c.applyUpdates(updates)
 	}
-	if c.queue = c.queue[:0]; cap(c.queue) > 8*maxQueueBytes {
+	if c.queue = c.queue[:0]; cap(c.queue) > 8*max(size, maxQueueBytes) {
 		c.queue = nil
 	}
 }

@@ -5,10 +5,12 @@ import (
 
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/prefetch"
 )
 
 const (
 	blockAlignment = 64
+	maxArenaBytes  = blockAlignment << 31
 	// smallPageBytes is the prefix of an arena that has no huge pages, so that a small cache occupies little memory.
 	smallPageBytes = 2 << 20
 	// One allocation moves at most moveFactor times its size plus minMovedBytes.
@@ -24,15 +26,18 @@ type arena struct {
 	memory                []byte // Mapped by the first allocation.
 	gapStart, gapEnd, end int
 	liveBytes             int
-	offsets               map[crdt.SeededHash]int // Of the live blocks.
+	directory             directory // Of the live blocks.
 }
 
 func (a *arena) getEntry(offset int) *entry { return (*entry)(unsafe.Pointer(&a.memory[offset])) }
 
 // findEntry returns nil or an entry that is valid until the next allocateEntry.
 func (a *arena) findEntry(entity crdt.SeededHash) *entry {
-	if offset, found := a.offsets[entity]; found {
-		return a.getEntry(offset)
+	for offset := range a.directory.findOffsets(uint32(entity[1])) {
+		candidate := a.getEntry(offset)
+		if prefetch.Range(candidate, typicalHeaderBytes); candidate.entity == entity {
+			return candidate
+		}
 	}
 	return nil
 }
@@ -40,7 +45,11 @@ func (a *arena) findEntry(entity crdt.SeededHash) *entry {
 func (a *arena) freeEntry(freed *entry) {
 	freed.isLive = false
 	a.liveBytes -= freed.sizeBytes
-	delete(a.offsets, freed.entity)
+	a.directory.removeSlot(a.computeSlot(freed))
+}
+
+func (a *arena) computeSlot(e *entry) directorySlot {
+	return newDirectorySlot(uint32(e.entity[1]), int(uintptr(unsafe.Pointer(e))-uintptr(unsafe.Pointer(&a.memory[0]))))
 }
 
 // hasRoom leaves an eighth to dead blocks, which bounds the bytes moved for each byte allocated.
@@ -52,13 +61,14 @@ func (a *arena) allocateEntry(entity crdt.SeededHash, sizeBytes int) *entry {
 		return nil
 	}
 	if a.memory == nil {
-		a.memory, a.offsets = offheap.Map(a.capacity, false), map[crdt.SeededHash]int{}
+		a.memory = offheap.Map(a.capacity, false)
 		offheap.AdviseHugePages(a.memory[min(smallPageBytes, a.capacity):])
 	}
-	offset := a.reserveBlock(sizeBytes)
-	a.offsets[entity], a.liveBytes = offset, a.liveBytes+sizeBytes
-	*a.getEntry(offset) = entry{entity: entity, sizeBytes: sizeBytes, isLive: true}
-	return a.getEntry(offset)
+	added := a.getEntry(a.reserveBlock(sizeBytes))
+	*added = entry{entity: entity, sizeBytes: sizeBytes, isLive: true}
+	a.liveBytes += sizeBytes
+	a.directory.addSlot(a.computeSlot(added))
+	return added
 }
 
 func (a *arena) reserveBlock(sizeBytes int) (offset int) {
@@ -86,8 +96,10 @@ func (a *arena) reserveBlock(sizeBytes int) (offset int) {
 func (a *arena) advanceGap(next *entry) (movedBytes int) {
 	block := a.memory[a.gapEnd:][:next.sizeBytes]
 	if a.gapEnd += len(block); next.isLive {
-		next.isUsed, a.offsets[next.entity] = false, a.gapStart
+		next.isUsed = false
+		a.directory.removeSlot(a.computeSlot(next))
 		movedBytes = copy(a.memory[a.gapStart:], block)
+		a.directory.addSlot(a.computeSlot(a.getEntry(a.gapStart)))
 	}
 	a.gapStart += movedBytes
 	return movedBytes

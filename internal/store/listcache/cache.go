@@ -45,7 +45,7 @@ type Cache struct{ stripes [stripeCount]stripe }
 func New(limitBytes int) *Cache {
 	cache := &Cache{}
 	for index := range cache.stripes {
-		cache.stripes[index].capacity = limitBytes / stripeCount
+		cache.stripes[index].capacity = min(limitBytes/stripeCount, maxArenaBytes)
 	}
 	return cache
 }
@@ -81,7 +81,6 @@ func (c *Cache) Lookup(entity crdt.SeededHash, fields []schema.FieldID, now int6
 	defer s.mutex.Unlock()
 	found := s.findEntry(entity)
 	if found != nil {
-		prefetch.Range(found, typicalHeaderBytes)
 		prefetch.Range(found, uintptr(min(found.sizeBytes, maxPrefetchedBytes)))
 		if found.mergedCount < found.changeCount {
 			found = s.mergeChanges(found, found.getChanges())
@@ -157,8 +156,8 @@ func (c *Cache) Update(entity crdt.SeededHash, writes []Write) {
 func (c *Cache) Prefetch(entity crdt.SeededHash) {
 	s := c.lockStripe(entity[0])
 	defer s.mutex.Unlock()
-	if found := s.findEntry(entity); found != nil {
-		prefetch.Range(found, typicalHeaderBytes)
+	for offset := range s.directory.findOffsets(uint32(entity[1])) {
+		prefetch.Range(s.getEntry(offset), typicalHeaderBytes)
 	}
 }
 
@@ -174,9 +173,9 @@ func (c *Cache) Remove(entity crdt.SeededHash) {
 // RemoveShard drops the lists of the entities of one shard.
 func (c *Cache) RemoveShard(id shard.ID) {
 	c.visitStripes(func(s *stripe) {
-		for _, offset := range s.offsets {
-			if cached := s.getEntry(offset); cached.shard == id {
-				s.freeEntry(cached)
+		for _, slot := range slices.Clone(s.directory.slots) {
+			if slot.block != 0 && s.getEntry(slot.getOffset()).shard == id {
+				s.freeEntry(s.getEntry(slot.getOffset()))
 			}
 		}
 	})
