@@ -1,8 +1,10 @@
 package index
 
 import (
+	"context"
 	"math"
 	"runtime/debug"
+	"runtime/pprof"
 	"testing"
 	"time"
 
@@ -65,13 +67,13 @@ func (n *benchmarkNode) listFeedCases() []queryCase {
 		vary("follows-only", func(feed *nodeQuery, _ *workload.Random) { feed.plan.Sources = feed.plan.Sources[10:11] }),
 		vary("one-shard", func(feed *nodeQuery, _ *workload.Random) { feed.scope.Shards = shard.SetOf(0) }),
 		varyPage("tenth-page", "hot", 450),
-		varyPage("tied-scores", "flat", 0),
+		varyPage("tied-scores", "tied", 0),
 		vary("page-by-id", func(feed *nodeQuery, random *workload.Random) {
-			feed.plan = query.Plan{Profile: *n.collection.FindProfile("flat"), Fields: feed.plan.Fields}
+			feed.plan = query.Plan{Profile: *n.collection.FindProfile("tied"), Fields: feed.plan.Fields}
 			feed.plan.PageAfter = &query.Cursor{ID: workload.AppendID(nil, workload.ItemPrefix, random.Uint32N(uint32(n.ItemCount)))}
 		}),
 		varyPage("newest", "newest", 0),
-		varyPage("most-hidden", "hides", 0),
+		varyPage("most-hidden", "most_hidden", 0),
 		varyLanguage("rare-language", workload.LanguageName(workload.RareLanguage)),
 		varyLanguage("no-language", "none"),
 		vary("last-week", func(feed *nodeQuery, _ *workload.Random) {
@@ -122,18 +124,26 @@ func (n *benchmarkNode) drawQueries(draw func(*workload.Random) *nodeQuery, coun
 // BenchmarkQuery measures one node's part of each kind of query, without writes.
 func BenchmarkQuery(b *testing.B) {
 	definition := workload.ItemSchema()
-	definition.RankProfiles["flat"] = api.RankProfile{}
+	definition.RankProfiles["tied"] = api.RankProfile{}
 	definition.RankProfiles["newest"] = api.RankProfile{TimeField: "created_at", HalfLife: "1h"}
-	definition.RankProfiles["hides"] = api.RankProfile{Weights: map[string]float64{"hides": 1}}
+	definition.RankProfiles["most_hidden"] = api.RankProfile{Weights: map[string]float64{"hides": 1}}
 	node := newBenchmarkNode(b, definition)
 	node.loadItems(node.FirstUpload())
 	for _, benchmarked := range append(node.listFeedCases(), node.listSearchCases()...) {
 		b.Run(benchmarked.name, func(b *testing.B) {
 			queries := node.drawQueries(benchmarked.draw, 1000)
 			var meter queryMeter
-			for b.Loop() {
-				meter.runQuery(node, queries[meter.count%len(queries)])
+			runQueries := func(context.Context) {
+				for b.Loop() {
+					meter.runQuery(node, queries[meter.count%len(queries)])
+				}
 			}
+			for start := time.Now(); time.Since(start) < 500*time.Millisecond; { // Heads grow meanwhile.
+				node.repeatSearch(&queries[meter.count%len(queries)].plan, queries[meter.count%len(queries)].scope, 1)
+				meter.count++
+			}
+			meter.count = 0
+			pprof.Do(b.Context(), pprof.Labels("case", benchmarked.name), runQueries)
 			meter.report(b, "")
 		})
 	}
