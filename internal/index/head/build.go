@@ -2,14 +2,12 @@ package head
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
-	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
@@ -18,7 +16,7 @@ const (
 	batchLength = 64
 	// An entity whose template would exceed maxTemplateBytes is read from its record.
 	maxTemplateBytes = 1024
-	typicalCopyBytes = 240
+	typicalCopyBytes = 200
 	sampleRowCount   = 16
 )
 
@@ -37,89 +35,54 @@ type copier struct {
 	layout *entity.Layout
 	row    entity.Row
 	keys   []uint64
+	terms  termLists // Of the entries of run.
 }
 
 func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier {
-	stride := headerWords + len(head.Lanes)/LanesPerWord
 	c := &copier{Source: source, head: head, layout: source.Store.Layout()}
-	c.run = Run{words: make([]uint64, 0, stride*entryCount), stride: stride, copies: copies, meanCopyBytes: head.Base.meanCopyBytes}
+	c.run = Run{Entries: make([]Entry, 0, entryCount), copies: copies, meanCopyBytes: head.Base.meanCopyBytes}
+	c.terms = termLists{make([]uint64, 0, 4*entryCount), make([]uint32, 0, entryCount)}
 	c.layout.ResizeRow(&c.row)
 	return c
 }
 
-// appendEntry appends an entry. If isRowCurrent is not set, or the row's values do not fit, the entry has
-// no values and hashes that match every source.
+// appendEntry appends an entry, with the terms and values of the row if isRowCurrent is set.
 func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequence ranking.Sequence, isRowCurrent bool) {
-	run, start := &c.run, len(c.run.copies)
-	run.length++
-	run.words = run.words[:run.length*run.stride]
-	*run.Entry(run.length - 1) = Entry{bound, idKey, slot, uint32(start)}
+	entry, values := Entry{bound, idKey, slot, uint32(len(c.run.copies))}, Copy{Sequence: sequence}
+	c.run.Entries, c.run.copies = append(c.run.Entries, entry), append(c.run.copies, make([]byte, copyHeaderBytes)...)
 	c.head.Shards.Add(shard.ForFingerprint(idKey, c.Store.ShardCount))
-	hashes, values := run.words[len(run.words)-run.stride+headerWords:], Copy{Sequence: sequence}
-	run.copies = append(run.copies, make([]byte, copyHeaderBytes)...)
-	if !isRowCurrent || !c.appendKeys(hashes) || !c.appendTemplate(&values) {
-		run.copies = run.copies[:start+copyHeaderBytes]
-		for index := range hashes {
-			hashes[index] = ranking.OverflowHash * 0x0001_0001_0001_0001
-		}
+	if isRowCurrent {
+		c.appendTerms()
+		c.appendTemplate(&values)
+	} else {
+		c.terms.appendList(UnknownTerm)
 	}
-	*run.Copy(run.Entry(run.length - 1)) = values
+	*c.run.Copy(&entry) = values
 }
 
-// appendKeys appends the keys of the row's Copy and fills hashes. It reports whether the lanes suffice.
-func (c *copier) appendKeys(hashes []uint64) bool {
-	record, lanes := c.Store.Record(c.row.Record), c.head.Lanes
-	for lane := 0; lane < len(lanes); {
-		field := &c.layout.Fields[lanes[lane]]
-		c.keys = field.AppendKeys(c.keys[:0], c.row.Words, record)
-		keys := c.keys
-		for ; lane < len(lanes) && lanes[lane] == field.ID; lane++ {
-			key := uint64(0)
-			if len(keys) > 0 {
-				key, keys = keys[0], keys[1:]
-				hashes[lane/LanesPerWord] |= uint64(ranking.HashTerm(entity.TermKey(field.ID, key))) << (lane % LanesPerWord * 16)
-			}
-			c.run.copies = binary.NativeEndian.AppendUint64(c.run.copies, key)
-		}
-		if len(keys) > 0 {
-			return false
+func (c *copier) appendTerms() {
+	c.keys = c.keys[:0]
+	for _, field := range c.head.definition.SourceFields {
+		start := len(c.keys)
+		c.keys = c.layout.Fields[field].AppendKeys(c.keys, c.row.Words, c.Store.Record(c.row.Record))
+		for index := start; index < len(c.keys); index++ {
+			c.keys[index] = entity.TermKey(field, c.keys[index])
 		}
 	}
-	return true
+	c.terms.appendList(c.keys...)
 }
 
 // appendTemplate appends the template of the row's Copy and completes values, if the template is small enough.
-func (c *copier) appendTemplate(values *Copy) bool {
+func (c *copier) appendTemplate(values *Copy) {
 	record, fields, start := c.Store.Record(c.row.Record), c.head.definition.OutputFields, len(c.run.copies)
 	if len(record) > maxTemplateBytes && c.layout.MeasureBodies(fields, record) > maxTemplateBytes {
-		return false
+		return
 	}
-	copies := c.layout.AppendTemplate(c.run.copies, fields, &c.row, record)
-	if len(copies)-start > maxTemplateBytes {
-		return false
+	if copies := c.layout.AppendTemplate(c.run.copies, fields, &c.row, record); len(copies)-start <= maxTemplateBytes {
+		c.run.copies = append(copies, make([]byte, -len(copies)&7)...) // Aligns the next Copy.
+		values.Record, values.templateBytes, values.Sum = c.row.Record, len(copies)-start, c.Ranking.Sum(c.row.Words)
+		values.BaseScore = c.Ranking.Score(values.Sum, c.row.Words)
 	}
-	c.run.copies = append(copies, make([]byte, -len(copies)&7)...) // Aligns the next Copy.
-	values.Record, values.laneCount, values.templateBytes = c.row.Record, uint32(len(c.head.Lanes)), uint32(len(copies)-start)
-	values.Sum = c.Ranking.Sum(c.row.Words)
-	values.BaseScore = c.Ranking.Score(values.Sum, c.row.Words)
-	return true
-}
-
-// listLanes gives each source field as many lanes as its widest column has.
-func listLanes(definition *Definition, view *ranking.View) (lanes []schema.FieldID) {
-	for _, field := range definition.SourceFields {
-		width := 1
-		for _, segment := range view.Segments {
-			if int(field) < len(segment.Terms) {
-				width = max(width, segment.Terms[field].Width)
-			}
-		}
-		lanes = append(lanes, slices.Repeat([]schema.FieldID{field}, width)...)
-	}
-	for len(lanes)%LanesPerWord != 0 {
-		lanes = append(lanes, lanes[len(lanes)-1])
-	}
-	return lanes
 }
 
 // Build returns the head whose Base holds the current ones of origins. Those are, in descending order of
@@ -128,7 +91,7 @@ func Build(source Source, definition *Definition, origins []Origin, resumeRanks 
 	view, end := source.View, source.View.EndSequence()
 	head := &Head{
 		ResumeBound: math.Inf(-1), ResumeRanks: resumeRanks, Origins: origins[:0],
-		Lanes: listLanes(definition, view), segmentsVersion: view.SegmentsVersion, definition: definition,
+		segmentsVersion: view.SegmentsVersion, definition: definition,
 	}
 	for index, segment := range view.Segments {
 		if rank := resumeRanks[index]; int(rank) < segment.Len() {
@@ -141,8 +104,9 @@ func Build(source Source, definition *Definition, origins []Origin, resumeRanks 
 		c.copyOrigins(batch, end)
 		pacer.Advance(48 * batchLength)
 	}
+	c.run.indexTerms(&c.terms)
 	head.Base = c.run
-	head.Base.meanCopyBytes = uintptr(len(c.run.copies) / max(1, c.run.length))
+	head.Base.meanCopyBytes = uintptr(len(c.run.copies) / max(1, len(c.run.Entries)))
 	return head.extendDelta(source, end)
 }
 
@@ -160,7 +124,7 @@ func (c *copier) copyOrigins(origins []Origin, end ranking.Sequence) {
 		if !exists || (!isCurrent && sequence < end) {
 			continue
 		}
-		if c.run.length%32 == 0 && len(c.head.SampleRows) < sampleRowCount {
+		if len(c.run.Entries)%32 == 0 && len(c.head.SampleRows) < sampleRowCount {
 			c.head.SampleRows = append(c.head.SampleRows, slices.Clone(c.row.Words))
 		}
 		c.appendEntry(segment.Bound(origin.Rank), c.row.IDKey, slots[index], sequence, isCurrent)
@@ -210,7 +174,7 @@ func (h *Head) extendDelta(source Source, end ranking.Sequence) *Head {
 		}
 	}
 	slices.Sort(slots)
-	extended.Delta = mergeRuns(&h.Delta, &c.run, slots)
+	extended.Delta, extended.deltaTerms = c.mergeDelta(h, slots)
 	return &extended
 }
 
@@ -228,7 +192,7 @@ func (h *Head) listNewEntries(view *ranking.View, end ranking.Sequence) (added [
 			added = append(added, sequencedEntry{entry, sequence})
 		}
 	}
-	if excess := len(added) + h.Delta.length - maxDeltaLength; excess > 0 {
+	if excess := len(added) + len(h.Delta.Entries) - maxDeltaLength; excess > 0 {
 		added, end = added[excess:], added[excess-1].sequence
 	}
 	slices.SortFunc(added, func(a, b sequencedEntry) int { return cmp.Compare(b.Bound, a.Bound) })
@@ -245,20 +209,26 @@ func (c *copier) passesFilters() bool {
 	return true
 }
 
-// mergeRuns returns the entries of newer, whose copies include those of older, and the entries of older
-// whose slots are not in the ascending replacedSlots.
-func mergeRuns(older, newer *Run, replacedSlots []entity.Slot) Run {
-	merged, stride, next := *newer, newer.stride, 0
-	merged.words = make([]uint64, 0, len(older.words)+len(newer.words))
-	for index := range older.length {
-		for ; next < newer.length && newer.Entry(next).Bound > older.Entry(index).Bound; next++ {
-			merged.words = append(merged.words, newer.words[next*stride:][:stride]...)
-		}
-		if _, isReplaced := slices.BinarySearch(replacedSlots, older.Entry(index).Slot); !isReplaced {
-			merged.words = append(merged.words, older.words[index*stride:][:stride]...)
+// mergeDelta returns the copier's entries, and those of the Delta of previous whose slots are not in the
+// ascending replacedSlots.
+func (c *copier) mergeDelta(previous *Head, replacedSlots []entity.Slot) (merged Run, terms termLists) {
+	older, newer, next := previous.Delta.Entries, c.run.Entries, 0
+	merged = Run{Entries: make([]Entry, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
+	terms = termLists{make([]uint64, 0, len(previous.deltaTerms.keys)+len(c.terms.keys)), make([]uint32, 0, cap(merged.Entries))}
+	appendNewer := func(lowestBound float64) {
+		for ; next < len(newer) && newer[next].Bound >= lowestBound; next++ {
+			merged.Entries = append(merged.Entries, newer[next])
+			terms.appendList(c.terms.getList(next)...)
 		}
 	}
-	merged.words = append(merged.words, newer.words[next*stride:]...)
-	merged.length = len(merged.words) / stride
-	return merged
+	for index, entry := range older {
+		appendNewer(entry.Bound)
+		if _, isReplaced := slices.BinarySearch(replacedSlots, entry.Slot); !isReplaced {
+			merged.Entries = append(merged.Entries, entry)
+			terms.appendList(previous.deltaTerms.getList(index)...)
+		}
+	}
+	appendNewer(math.Inf(-1))
+	merged.indexTerms(&terms)
+	return merged, terms
 }

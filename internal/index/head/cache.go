@@ -16,12 +16,12 @@ import (
 const (
 	// A head has about minLength entries at first. Its length doubles or halves according to the time that
 	// searches spend beyond its end, or would spend beyond its middle.
-	minLength = 1024
-	maxLength = 1 << 16
+	minLength = 1000
+	maxLength = 64_000
 	// maxTotalLength is the length of all heads of a cache from which none grows.
 	maxTotalLength = 1 << 18
 	// entryNanoseconds is the cost of building an entry.
-	entryNanoseconds = 600
+	entryNanoseconds = 800
 
 	// minUses is the search with one definition, counted since the segments changed, that builds its head.
 	minUses = 8
@@ -57,8 +57,8 @@ type CacheEntry struct {
 	length    int
 	// uses holds a View.SegmentsVersion above the 32-bit number of its searches that found no head.
 	uses atomic.Uint64
-	// The numbers of searches that have read more than half of the head, and more than all of it.
-	deepCount, overflowCount atomic.Int64
+	// Nanoseconds that the second half of the head has saved searches, and that they have spent beyond its end.
+	savedCost, overflowCost atomic.Int64
 }
 
 var keySeed = maphash.MakeSeed()
@@ -113,7 +113,7 @@ func (c *Cache) Maintain() {
 		if head, idleCount := entry.head.Load(), entry.idleCount.Add(1); idleCount > maxIdleCount || (head == nil && idleCount > 2) {
 			c.entries[index].Store(nil)
 		} else if head != nil {
-			totalLength += head.Base.length
+			totalLength += len(head.Base.Entries)
 		}
 	}
 	c.totalLength.Store(int64(totalLength))
@@ -126,8 +126,8 @@ func (e *CacheEntry) LoadHead(source Source) *Head {
 	if head == nil || head.segmentsVersion != source.View.SegmentsVersion || head.EndSequence > end {
 		return nil
 	}
-	isBehind := int(end-head.EndSequence) >= minDeltaStep+head.Delta.length/16
-	if isBehind && head.Delta.length < maxDeltaLength && e.isClaimed.CompareAndSwap(false, true) {
+	isBehind := int(end-head.EndSequence) >= minDeltaStep+len(head.Delta.Entries)/4
+	if isBehind && len(head.Delta.Entries) < maxDeltaLength && e.isClaimed.CompareAndSwap(false, true) {
 		if e.head.Load() == head {
 			head = head.extendDelta(source, end)
 			e.head.Store(head)
@@ -135,12 +135,6 @@ func (e *CacheEntry) LoadHead(source Source) *Head {
 		e.isClaimed.Store(false)
 	}
 	return head
-}
-
-// isWorthBuilding reports whether searchCount searches that ran past length entries have cost more
-// than as many further entries.
-func isWorthBuilding(searchCount int64, length int) bool {
-	return searchCount*int64(30_000+10*length) > int64(length*entryNanoseconds)
 }
 
 // RecordMiss counts a search of view that found no head. If the result is not 0, the caller builds a head
@@ -157,19 +151,18 @@ func (e *CacheEntry) RecordMiss(view *ranking.View) (length int) {
 		e.uses.Store(firstUse)
 		return 0
 	}
-	if e.length > minLength && !isWorthBuilding(2*e.deepCount.Load(), e.length/2) {
+	if e.length > minLength && e.savedCost.Load() < int64(e.length/2*entryNanoseconds) {
 		e.length /= 2
 	}
 	return e.length
 }
 
-// RecordDepth records that a search has read depth entries of head.Base, and whether it went on to the
-// segments. The result is that of RecordMiss.
-func (e *CacheEntry) RecordDepth(head *Head, depth int, hasOverflowed bool) (length int) {
-	if 2*depth > head.Base.length {
-		e.deepCount.Add(1)
-	}
-	if !hasOverflowed || !isWorthBuilding(e.overflowCount.Add(1)/2, max(head.Base.length, minLength)) ||
+// AddSavedCost records time that a search would have lost without the second half of the head.
+func (e *CacheEntry) AddSavedCost(nanoseconds int) { e.savedCost.Add(int64(nanoseconds)) }
+
+// AddOverflowCost records time that a search has spent beyond the end of head. The result is that of RecordMiss.
+func (e *CacheEntry) AddOverflowCost(head *Head, nanoseconds int) (length int) {
+	if e.overflowCost.Add(int64(nanoseconds)) < int64(2*max(len(head.Base.Entries), minLength)*entryNanoseconds) ||
 		e.cache.totalLength.Load() >= maxTotalLength || !e.isClaimed.CompareAndSwap(false, true) {
 		return 0
 	}
@@ -189,7 +182,7 @@ func (e *CacheEntry) FinishBuild(head *Head) {
 	} else {
 		e.length = max(e.length/2, minLength)
 	}
-	e.deepCount.Store(0)
-	e.overflowCount.Store(0)
+	e.savedCost.Store(0)
+	e.overflowCost.Store(0)
 	e.isClaimed.Store(false)
 }

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 )
 
@@ -22,7 +21,7 @@ func (s *searcher) findSource(candidate candidate) (*ranking.Segment, uint32) {
 	case cursor.run == nil:
 		return cursor.segment, candidate.rank
 	case cursor.run == &s.head.Base:
-		origin := s.head.Origins[head.Match(candidate.rank).Index()]
+		origin := s.head.Origins[headMatch(candidate.rank).index()]
 		return s.view.Segments[origin.SegmentIndex], origin.Rank
 	default:
 		return nil, 0

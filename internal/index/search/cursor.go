@@ -23,10 +23,10 @@ const (
 // cursor iterates over the ranks of a driving list that are in all clauses of its segment,
 // or over a run of the head.
 type cursor struct {
-	run         *head.Run // If it is not nil, plan and segment are.
-	isUnboosted bool      // The cursor proposes the entries of run that match no source with a field.
-	plan        *segmentPlan
-	segment     *ranking.Segment
+	run     *head.Run // If it is not nil, plan and segment are.
+	scan    *runScan  // Of run.
+	plan    *segmentPlan
+	segment *ranking.Segment
 	// boost is an upper bound for the entities that no cursor with a higher boost proposes.
 	boost float64
 	index uint32 // In traversal.cursors.

@@ -31,7 +31,7 @@ type scoredRow struct {
 	baseScore float64
 	slot      entity.Slot
 	pending   checks
-	level     uint8 // If values is set: the highest level of a source that may match.
+	boost     float64 // Valid if values is set.
 }
 
 // readRow copies a row to the end of the batch, and returns nil if the slot is free.
@@ -81,7 +81,10 @@ func (s *searcher) evaluateRows() {
 		}
 	}
 	for index, row := range rows {
-		score := row.baseScore + s.findBoost(row)
+		if row.values == nil {
+			row.boost = s.findBoost(row.Words, s.store.Record(row.Record))
+		}
+		score := row.baseScore + row.boost
 		if score >= s.top.threshold && !math.IsInf(score, -1) && (s.plan.PageAfter == nil || s.isAfterCursor(score, row.Record)) &&
 			(row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot) {
 			rows[index] = s.top.insert(score, row)

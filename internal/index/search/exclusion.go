@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/shard"
 )
@@ -43,6 +42,13 @@ func (e *exclusionSet) isInScope(idKey uint64) bool {
 
 func (e *exclusionSet) isExcluded(idKey uint64) bool {
 	return !e.isInScope(idKey) || slices.ContainsFunc(e.lists, func(list query.KeyList) bool { return list.Contains(idKey) })
+}
+
+// expectLookups builds the table if it is worth that with count further lookups.
+func (e *exclusionSet) expectLookups(count int) {
+	if e.lookupCount += count; len(e.table) == 0 && e.keyCount > 0 && 32*e.lookupCount >= e.keyCount {
+		e.buildTable()
+	}
 }
 
 func (e *exclusionSet) buildTable() {
@@ -91,8 +97,8 @@ func insertKeys(table []uint64, shift uint, keys []uint64) {
 // removeExcluded returns, in the memory of items, those whose elements of idKeys are not excluded.
 // It overwrites idKeys, and assumes that they are in the scope's shards unless checksShards is set.
 func removeExcluded[T any](e *exclusionSet, items []T, idKeys []uint64, checksShards bool) []T {
-	e.lookupCount += len(idKeys)
-	usesTable := e.keyCount > 0 && 64*e.lookupCount >= e.keyCount
+	e.expectLookups(len(idKeys))
+	usesTable := len(e.table) > 0
 	if checksShards || (!usesTable && e.keyCount > 0) {
 		count := 0
 		for index, idKey := range idKeys {
@@ -103,9 +109,6 @@ func removeExcluded[T any](e *exclusionSet, items []T, idKeys []uint64, checksSh
 	}
 	if !usesTable {
 		return items
-	}
-	if len(e.table) == 0 {
-		e.buildTable()
 	}
 	return items[:removeListed(e.table, e.shift, items, idKeys)]
 }
@@ -139,7 +142,7 @@ func (s *searcher) loadIDKeys(idKeys []uint64, candidates []candidate) {
 	for index, candidate := range candidates {
 		switch cursor := s.getCursor(candidate); {
 		case cursor.run != nil:
-			idKeys[index] = cursor.run.Entry(head.Match(candidate.rank).Index()).IDKey
+			idKeys[index] = cursor.run.Entries[headMatch(candidate.rank).index()].IDKey
 		case cursor.segment.IDKeys.Items != nil:
 			idKeys[index] = cursor.segment.IDKeys.Items[candidate.rank]
 		default:

@@ -12,24 +12,25 @@ import (
 const (
 	// maxHeadFilterKeys is the length of the longest list of a filter that a head applies.
 	maxHeadFilterKeys = 4
-	// The number of entries of a head that one step reads grows from minScanLength to maxScanLength.
-	minScanLength = 64
-	maxScanLength = 256
-	// typicalSegmentCount is the number of segments that a search opens once it leaves the head.
-	typicalSegmentCount = 2
+	// overflowNanoseconds is the cost of the cache misses with which a search goes on to the segments.
+	overflowNanoseconds = 30_000
 )
 
 // headState is the part of a searcher that reads a head.
 type headState struct {
-	head           *head.Head // Nil if the search reads the segments from their first ranks.
-	headEntry      *head.CacheEntry
-	headDefinition head.Definition
-	headPending    checks
-	headDepth      int  // The number of entries of the head's Base that the search has read.
-	hasLeftHead    bool // The search has gone on to the segments.
-	checksShards   bool // The head has entries of shards outside the scope.
-	laneMappings   []head.LaneMapping
-	matches        [maxScanLength]head.Match
+	head                *head.Head // Nil if the search reads the segments from their first ranks.
+	headEntry           *head.CacheEntry
+	headDefinition      head.Definition
+	headPending         checks
+	hasLeftHead         bool // The search has gone on to the segments.
+	headNanoseconds     int  // The estimated work until then.
+	checksShards        bool // The head has entries of shards outside the scope.
+	baseScan, deltaScan runScan
+	// The term keys of the sources and their levels, by descending level.
+	sourceTerms   []uint64
+	sourceLevels  []uint16
+	termPositions []uint32
+	matches       []headMatch
 }
 
 func (s *searcher) getHeadSource() head.Source {
@@ -38,8 +39,8 @@ func (s *searcher) getHeadSource() head.Source {
 
 // findHead sets head to the head for the search's filters and fields, or to nil.
 func (s *searcher) findHead(cache *head.Cache) {
-	s.head, s.headDepth, s.hasLeftHead = nil, 0, false
-	if len(s.text.Terms) > 0 || len(s.view.Segments) == 0 || !s.defineHead() {
+	s.head, s.hasLeftHead = nil, false
+	if len(s.text.Terms) > 0 || len(s.view.Segments) == 0 || len(s.sources.conditions) > maxHeadLevel || !s.defineHead() {
 		return
 	}
 	if s.headEntry = cache.FindEntry(&s.headDefinition); s.headEntry == nil {
@@ -49,8 +50,8 @@ func (s *searcher) findHead(cache *head.Cache) {
 		s.startHeadBuild(s.headEntry.RecordMiss(s.view))
 	} else if s.acceptsMostRows(found.SampleRows) {
 		s.head, s.memtableStart = found, found.EndSequence
-		found.Base.PrefetchEntries(0, minScanLength)
-		found.Delta.PrefetchEntries(0, minScanLength)
+		found.Base.Prefetch()
+		found.Delta.Prefetch()
 	}
 }
 
@@ -96,121 +97,45 @@ func (s *searcher) acceptsMostRows(rows [][]uint64) bool {
 	return 2*rejectedCount <= len(rows)
 }
 
-// queueHead queues two cursors over each run of the head, and a task that queues the rest of the segments.
-// One cursor proposes the entries that may match a source with a field, and one the others, which
-// most searches never reach.
+// queueHead queues a cursor over each run of the head, and a task that queues the rest of the segments.
 func (s *searcher) queueHead() {
-	s.mapLanes()
+	s.listSourceTerms()
 	s.checksShards = !s.head.Shards.Subtract(s.scope.Shards).IsEmpty()
-	for _, run := range [...]*head.Run{&s.head.Base, &s.head.Delta} {
-		if len(s.sources.conditions) > 0 {
-			s.queueRun(run, s.sources.maxBoost, false)
-		}
-		s.queueRun(run, s.sources.fallbackBoost, true)
-	}
+	s.queueRun(&s.baseScan, &s.head.Base)
+	s.queueRun(&s.deltaScan, &s.head.Delta)
 	if !math.IsInf(s.head.ResumeBound, -1) {
-		s.pushTask(task{}, s.head.ResumeBound+s.sources.maxBoost)
+		s.pushTask(task{}, s.head.ResumeBound)
 	}
 }
 
-func (s *searcher) mapLanes() {
-	s.laneMappings = append(s.laneMappings[:0], make([]head.LaneMapping, len(s.head.Lanes)/head.LanesPerWord)...)
-	for lane, id := range s.head.Lanes {
-		field, mapping := s.sources.findField(&s.layout.Fields[id]), &s.laneMappings[lane/head.LanesPerWord]
-		mapping.Masks |= uint64(field.mask) << (lane % head.LanesPerWord * 16)
-		mapping.Offsets |= uint64(field.offset) << (lane % head.LanesPerWord * 16)
-		if field.endLane = lane + 1; lane == 0 || s.head.Lanes[lane-1] != id {
-			field.firstLane = lane
-		}
-	}
-}
-
-func (s *searcher) queueRun(run *head.Run, boost float64, isUnboosted bool) {
-	if run.Len() > 0 && !math.IsInf(boost, -1) {
+func (s *searcher) queueRun(scan *runScan, run *head.Run) {
+	*scan = runScan{run: run, lists: scan.lists[:0], isMatched: scan.isMatched}
+	if len(run.Entries) > 0 {
 		opened := s.cursors.allocate()
-		*opened = cursor{run: run, isUnboosted: isUnboosted, boost: boost, index: uint32(s.cursors.usedCount - 1)}
-		s.pushTask(task{cursor: opened}, run.Entry(0).Bound+boost)
+		*opened = cursor{run: run, scan: scan, index: uint32(s.cursors.usedCount - 1)}
+		s.pushTask(task{cursor: opened}, run.Bound(0))
 	}
 }
 
-func (s *searcher) pushTask(added task, bound float64) {
-	s.queue.push(queuedTask{bound: bound, index: uint32(len(s.tasks))})
+func (s *searcher) pushTask(added task, baseBound float64) {
+	s.queue.push(queuedTask{bound: baseBound + s.sources.maxBoost, index: uint32(len(s.tasks))})
 	s.tasks = append(s.tasks, added)
 }
 
-// scanRun proposes the next entries of the first task, whose cursor reads a run of the head.
-func (s *searcher) scanRun(scan *cursor) {
-	run, start := scan.run, int(scan.nextRank)
-	end := min(start+min(max(minScanLength, start/4), maxScanLength), run.Len())
-	run.PrefetchEntries(end, end+minScanLength)
-	matches := s.matches[:end-start]
-	run.FindLevels(matches, start, s.sources.levels, s.laneMappings)
-	matches = selectMatches(matches, scan.isUnboosted)
-	s.proposeMatches(scan, matches)
-	if run == &s.head.Base {
-		s.headDepth = max(s.headDepth, end)
-	}
-	s.timer.spend((end - start) * headEntryNanoseconds)
-	if scan.nextRank = uint32(end); end == run.Len() {
-		s.queue.pop()
-	} else if !s.hasLeftHead && s.hasWastedPostingsCost(end*headEntryNanoseconds/typicalSegmentCount) {
-		s.queue.pop()
-		s.leaveHead(nil)
-	} else {
-		s.queue.replaceFirst(queuedTask{bound: run.Entry(end).Bound + scan.boost, index: s.queue[0].index})
-	}
+// leaveHead goes on to the rest of the segments, and to all of the memtables.
+func (s *searcher) leaveHead() {
+	s.hasLeftHead, s.headNanoseconds = true, s.timer.total
+	s.memtableStart, s.scannedCount = 0, s.baseScan.depth
+	s.queueSegments(s.head.ResumeRanks)
 }
 
-// leaveHead queues the segments from firstRanks, and all of the memtables, unless it already has.
-func (s *searcher) leaveHead(firstRanks []uint32) {
-	if !s.hasLeftHead {
-		s.hasLeftHead, s.memtableStart, s.scannedCount = true, 0, s.headDepth
-		s.queueSegments(firstRanks)
+// reportHeadCosts tells the head's cache entry whether its length suited the search.
+func (s *searcher) reportHeadCosts() {
+	switch {
+	case s.hasLeftHead:
+		s.headEntry.AddSavedCost(s.headNanoseconds)
+		s.startHeadBuild(s.headEntry.AddOverflowCost(s.head, overflowNanoseconds+s.timer.total-s.headNanoseconds))
+	case 2*s.baseScan.depth > len(s.head.Base.Entries):
+		s.headEntry.AddSavedCost(2*overflowNanoseconds + s.timer.total)
 	}
-}
-
-// selectMatches keeps the matches whose level is 0 if isUnboosted is set, or else the others.
-//
-//go:noinline
-func selectMatches(matches []head.Match, isUnboosted bool) []head.Match {
-	count, inversion := 0, toInt(isUnboosted)
-	for _, match := range matches {
-		matches[count] = match
-		count += (int(match.Level())+math.MaxUint8)>>8 ^ inversion
-	}
-	return matches[:count]
-}
-
-// proposeMatches proposes those of matches that are not excluded.
-func (s *searcher) proposeMatches(scan *cursor, matches []head.Match) {
-	run, idKeys := scan.run, s.scratch.words[:len(matches)]
-	for index, match := range matches {
-		idKeys[index] = run.Entry(match.Index()).IDKey
-	}
-	matches = removeExcluded(&s.exclusions, matches, idKeys, s.checksShards)
-	s.selectedCount += len(idKeys) - len(matches)
-	s.proposed = slices.Grow(s.proposed, len(matches))[:len(s.proposed)+len(matches)]
-	added := s.proposed[len(s.proposed)-len(matches):][:len(matches)]
-	for index, match := range matches {
-		added[index] = candidate{run.Entry(match.Index()).Bound + s.sources.boosts[match.Level()], uint32(match), scan.index}
-	}
-}
-
-// readHeadCandidate adds the row of a candidate from the head to the batch. It returns nil if the
-// entry is outdated.
-func (s *searcher) readHeadCandidate(run *head.Run, match head.Match) *scoredRow {
-	entry := run.Entry(match.Index())
-	row, values := s.readRow(entry.Slot), run.Copy(entry)
-	switch sequence := s.ranking.LoadSequence(entry.Slot); {
-	case row == nil:
-	case sequence == values.Sequence && row.Record == values.Record:
-		row.values, row.level = values, match.Level()
-		s.keepRow(row, s.sources.boosts[row.level], s.headPending)
-	case sequence > values.Sequence:
-		s.keepOutdatedRow(row, sequence)
-		return nil
-	default:
-		s.keepRow(row, s.sources.maxBoost, allChecks)
-	}
-	return row
 }

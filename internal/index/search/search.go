@@ -71,19 +71,16 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 	if scope.Limit <= 0 || scope.Shards.IsEmpty() || !s.prepare() {
 		return nil
 	}
-	if order != nil && !plan.HasIDs {
-		s.openView(heads)
-	}
-	s.sources.assignLevels() // While the prefetches of openView are under way.
 	switch {
 	case plan.HasIDs:
 		s.searchIDs()
 	case order != nil:
+		s.openView(heads)
 		if isComplete := s.searchSegments(); !isComplete {
 			s.searchMemtables()
 		}
 		if s.head != nil {
-			s.startHeadBuild(s.headEntry.RecordDepth(s.head, s.headDepth, s.hasLeftHead && s.headDepth > s.head.Base.Len()*3/4))
+			s.reportHeadCosts()
 		}
 	default:
 		s.searchAllSlots()

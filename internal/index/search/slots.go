@@ -100,9 +100,12 @@ func (s *searcher) searchZones() bool {
 }
 
 func (s *searcher) listZones(filter *condition) (zones []entity.Slot, ok bool) {
+	slotCount := s.store.SlotCount()
 	magnitudes := entity.NewMagnitudes(int64(filter.minimum^1<<63), int64(filter.maximum^1<<63))
-	for zone := range filter.field.FindZones(magnitudes, s.store.SlotCount()) {
-		if zones = append(zones, zone); len(zones) > filter.zoneLimit {
+	for zone := range filter.field.FindZones(magnitudes, slotCount) {
+		// Most filters match evenly, so a count far above the limit's share so far predicts that it is exceeded.
+		share := filter.zoneLimit/8 + 2*filter.zoneLimit*int(zone)/int(slotCount)
+		if zones = append(zones, zone); len(zones) > min(share, filter.zoneLimit) {
 			return nil, false
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/query"
 )
@@ -22,8 +21,9 @@ type sourceSet struct {
 	// fallbackBoost is the boost of an entity that matches no condition; -Inf if it is no candidate.
 	fallbackBoost, maxBoost float64
 	// levels maps the hash of a term to the highest level that may list the term, or to 0.
-	levels *[1 << 16]uint8
-	boosts [maxLevel + 1]float64 // The highest boost of each level.
+	levels    *[1 << 16]uint8
+	boosts    [maxLevel + 1]float64 // The highest boost of each level.
+	hasLevels bool
 }
 
 const maxLevel = math.MaxUint8
@@ -31,9 +31,8 @@ const maxLevel = math.MaxUint8
 // sourceField is a field's part of sourceSet.levels. Parts may overlap.
 type sourceField struct {
 	*entity.Field
-	mask, offset       uint16 // The index of a hash is hash&mask | offset.
-	keyCount           int
-	firstLane, endLane int // The lanes of the head that hold the field.
+	mask, offset uint16 // The index of a hash is hash&mask | offset.
+	keyCount     int
 }
 
 func (f *sourceField) findIndex(key uint64) uint16 {
@@ -83,7 +82,7 @@ func (s *sourceSet) findField(field *entity.Field) *sourceField {
 
 func (s *sourceSet) prepareFields() {
 	const entriesPerKey = 48
-	s.fields = s.fields[:0]
+	s.fields, s.hasLevels = s.fields[:0], false
 	for index := len(s.conditions) - 1; index >= 0; index-- {
 		s.findField(s.conditions[index].field).keyCount += s.conditions[index].keys.Len()
 	}
@@ -95,7 +94,20 @@ func (s *sourceSet) prepareFields() {
 	}
 }
 
+// getBoost returns the boost of the condition whose index plus one is level, which may exceed maxLevel.
+func (s *sourceSet) getBoost(level int) float64 {
+	if level == 0 {
+		return s.fallbackBoost
+	}
+	return s.conditions[level-1].boost
+}
+
+// assignLevels fills levels and boosts at its first call in a search. One that stays in a head needs neither.
 func (s *sourceSet) assignLevels() {
+	if s.hasLevels {
+		return
+	}
+	s.hasLevels = true
 	if s.levels == nil {
 		s.levels = new([1 << 16]uint8)
 	}
@@ -131,6 +143,7 @@ func (s *sourceSet) hasColumns(columns *ranking.Columns) bool {
 
 // findLevels stores the level of each rank in levels, which has the same length.
 func (s *sourceSet) findLevels(levels []uint8, ranks []uint32, columns *ranking.Columns) {
+	s.assignLevels()
 	clear(levels)
 	for index := range s.fields {
 		column := &columns.Terms[s.fields[index].ID]
@@ -149,39 +162,14 @@ func (f *sourceField) raiseLevels(levels []uint8, table *[1 << 16]uint8, ranks [
 	}
 }
 
-// loadKeys returns the query keys of an entity's field. The result is valid until the next call.
-func (s *searcher) loadKeys(row *scoredRow, field *sourceField) []uint64 {
-	if row.values != nil {
-		return row.values.Keys()[field.firstLane:field.endLane]
-	}
-	s.keys = field.AppendKeys(s.keys[:0], row.Words, s.store.Record(row.Record))
-	return s.keys
-}
-
-// reachesLevel reports whether an entity matches the source of level, which its hashes suggest.
-func (s *sourceSet) reachesLevel(values *head.Copy, level uint8) bool {
-	if level == 0 || level == maxLevel {
-		return level == 0
-	}
-	source := &s.conditions[level-1]
-	field := s.findField(source.field)
-	for _, key := range values.Keys()[field.firstLane:field.endLane] {
-		if key == source.minimum || (source.minimum < key && key <= source.maximum && source.keys.Contains(key)) {
-			return true
-		}
-	}
-	return false
-}
-
 // findBoost returns the highest boost among the sources that an entity matches.
-func (s *searcher) findBoost(row *scoredRow) float64 {
+func (s *searcher) findBoost(words []uint64, record entity.Record) float64 {
 	set, bestIndex := &s.sources, -1
-	if row.values != nil && set.reachesLevel(row.values, row.level) {
-		return set.boosts[row.level]
-	}
+	set.assignLevels()
 	for position := 0; position < len(set.fields) && bestIndex < len(set.conditions)-1; position++ {
 		field := &set.fields[position]
-		for _, key := range s.loadKeys(row, field) {
+		s.keys = field.AppendKeys(s.keys[:0], words, record)
+		for _, key := range s.keys {
 			index := int(set.levels[field.findIndex(key)]) - 1
 			if index == maxLevel-1 {
 				index = len(set.conditions) - 1

@@ -9,7 +9,6 @@ import (
 // Estimated costs. They choose between strategies and space the readings of the clock.
 const (
 	postingNanoseconds   = 2
-	headEntryNanoseconds = 4
 	columnNanoseconds    = 16
 	lookupNanoseconds    = 25
 	cursorNanoseconds    = 80
@@ -24,22 +23,22 @@ const (
 
 // timer enforces Scope.Deadline and calls Scope.Yield. A short search never reads the clock.
 type timer struct {
-	scope      *query.Scope
-	spent      int
-	lastYield  time.Time
-	hasExpired bool
+	scope              *query.Scope
+	total, lastReading int // The estimated work so far, and at the last reading of the clock.
+	lastYield          time.Time
+	hasExpired         bool
 }
 
 // spend records estimated work, and reports whether the deadline has passed.
 func (t *timer) spend(nanoseconds int) bool {
-	if t.spent += nanoseconds; t.spent >= clockNanoseconds {
+	if t.total += nanoseconds; t.total-t.lastReading >= clockNanoseconds {
 		t.readClock()
 	}
 	return t.hasExpired
 }
 
 func (t *timer) readClock() {
-	t.spent = 0
+	t.lastReading = t.total
 	now := time.Now()
 	switch {
 	case !t.scope.Deadline.IsZero() && now.After(t.scope.Deadline):

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/segment"
 )
@@ -46,7 +45,7 @@ type task struct {
 type candidate struct {
 	// bound is an upper bound of the score, unless another cursor proposes the entity with a higher one.
 	bound       float64
-	rank        uint32 // A head.Match if the cursor reads the head.
+	rank        uint32 // A headMatch if the cursor reads the head.
 	cursorIndex uint32
 }
 
@@ -158,7 +157,7 @@ func (s *searcher) runTask() {
 		s.scanRun(current.cursor)
 	case plan == nil:
 		s.queue.pop()
-		s.leaveHead(s.head.ResumeRanks)
+		s.leaveHead()
 	case first.bound == s.top.threshold && s.losesAllTies(plan, first.order-plan.segment.RankOffset, current.boost):
 		s.queue.pop()
 	case !plan.isOpen:
@@ -322,7 +321,7 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	s.slots = slices.Grow(s.slots, len(batch))[:len(batch)]
 	for index, candidate := range batch {
 		if cursor := s.getCursor(candidate); cursor.run != nil {
-			entry := cursor.run.Entry(head.Match(candidate.rank).Index())
+			entry := &cursor.run.Entries[headMatch(candidate.rank).index()]
 			s.slots[index] = entry.Slot
 			cursor.run.PrefetchCopy(entry)
 		} else {
@@ -336,7 +335,7 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	for index, candidate := range batch {
 		var row *scoredRow
 		if cursor := s.getCursor(candidate); cursor.run != nil {
-			row = s.readHeadCandidate(cursor.run, head.Match(candidate.rank))
+			row = s.readHeadCandidate(cursor.run, headMatch(candidate.rank))
 		} else {
 			row = s.readSegmentCandidate(cursor, s.slots[index])
 		}

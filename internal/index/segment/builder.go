@@ -13,7 +13,8 @@ const keysPerBatch = 256
 
 // Builder builds a Segment from entities that are added in rank order.
 type Builder struct {
-	pacer Pacer
+	pacer    Pacer
+	isSparse bool
 	// terms is a linear-probing table that is indexed by the top bits of a key.
 	terms     offheap.Buffer[termCounter]
 	shift     uint
@@ -32,12 +33,27 @@ type termCounter struct {
 
 // NewBuilder returns a builder for rankCount entities with columnCount range columns.
 func NewBuilder(rankCount, columnCount int) *Builder {
+	return newBuilder(rankCount, columnCount, 16*rankCount)
+}
+
+// NewSparseBuilder returns a builder for rankCount entities with keyCount term keys in all. Its segment
+// has no bitmaps, and is on the Go heap, so it needs no Free.
+func NewSparseBuilder(rankCount, keyCount int) *Builder {
+	builder := newBuilder(rankCount, 0, keyCount)
+	builder.isSparse = true
+	return builder
+}
+
+// TermCount returns the number of distinct terms of the finished segment.
+func (b *Builder) TermCount() int { return int(b.termCount) }
+
+func newBuilder(rankCount, columnCount, keyCount int) *Builder {
 	builder := &Builder{columns: make([]offheap.Buffer[uint64], columnCount), termCounts: offheap.NewBuffer[uint32](rankCount)}
 	for index := range builder.columns {
 		builder.columns[index] = offheap.NewBuffer[uint64](rankCount)
 	}
-	builder.occurrences.Reserve(16 * rankCount)
-	builder.resizeTerms(bits.Len(uint(max(rankCount-1, min(4*rankCount, 1<<15)))))
+	builder.occurrences.Reserve(keyCount)
+	builder.resizeTerms(bits.Len(uint(max(rankCount-1, min(keyCount/4, 1<<15), 1))))
 	return builder
 }
 
@@ -103,7 +119,7 @@ func (b *Builder) countPendingKeys() {
 // Finish returns the segment and frees the builder.
 func (b *Builder) Finish() Segment {
 	b.countPendingKeys()
-	segment := Segment{length: b.rankCount}
+	segment := Segment{length: b.rankCount, isSparse: b.isSparse}
 	for index := range b.columns {
 		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.pacer))
 		b.columns[index].Free()
@@ -202,7 +218,12 @@ func (s *Segment) allocate(counters []termCounter) {
 			postingCount += 1 + int(counter.count)
 		}
 	}
-	s.dictionary = offheap.NewBuffer[Term](int(max(end, s.homeCount)) + 1)
+	dictionaryLength := int(max(end, s.homeCount)) + 1
+	if s.isSparse {
+		s.dictionary.Items, s.postings.Items = make([]Term, dictionaryLength), make([]uint32, 1, postingCount)
+		return
+	}
+	s.dictionary = offheap.NewBuffer[Term](dictionaryLength)
 	// The counts include repeats, so a list that seems dense here can turn out to be sparse.
 	s.postings = offheap.NewBuffer[uint32](postingCount + bitmapCount*(s.length/denseRatio))
 	s.bitmaps = offheap.NewBuffer[uint64](bitmapCount * s.WordCount())

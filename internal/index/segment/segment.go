@@ -14,7 +14,8 @@ const denseRatio = 64
 
 // Segment is an immutable inverted index.
 type Segment struct {
-	length int
+	length   int
+	isSparse bool // No list is a bitmap.
 	// dictionary is an ordered hash table: a key is at or after its home position, keys descend,
 	// and an empty entry (key 0) ends every probe.
 	dictionary offheap.Buffer[Term]
@@ -45,9 +46,6 @@ type List struct {
 	Signature uint32
 }
 
-// NewEmpty returns a segment of length ranks that has no dictionary, so FindTerm must not be called.
-func NewEmpty(length int) Segment { return Segment{length: length} }
-
 // Len returns the number of ranks.
 func (s *Segment) Len() int { return s.length }
 
@@ -59,7 +57,7 @@ func (s *Segment) findHome(key uint64) uint64 {
 	return home
 }
 
-func (s *Segment) isDense(count uint32) bool { return int(count)*denseRatio >= s.length }
+func (s *Segment) isDense(count uint32) bool { return !s.isSparse && int(count)*denseRatio >= s.length }
 
 // PrefetchTerm loads the cache line at which FindTerm starts.
 func (s *Segment) PrefetchTerm(key uint64) { prefetch.Line(&s.dictionary.Items[s.findHome(key)]) }
@@ -84,14 +82,19 @@ func (s *Segment) CountRanks(term *Term) int { return max(1, int(s.postings.Item
 
 // List returns the posting list of a term of this segment.
 func (s *Segment) List(term *Term) List {
-	if term.offset == 0 {
-		return List{Postings: term.head[:], Head: term.Head(), Count: 1}
-	}
-	stored := s.postings.Items[term.offset:]
-	if s.isDense(stored[0]) {
+	if stored := s.postings.Items[term.offset:]; term.offset != 0 && s.isDense(stored[0]) {
 		return List{Bitmap: s.findBitmap(stored[1]), Signature: stored[2], Head: term.Head(), Count: stored[0]}
 	}
-	return List{Postings: stored[1 : 1+stored[0]], Head: term.Head(), Count: stored[0]}
+	postings := s.Postings(term)
+	return List{Postings: postings, Head: term.Head(), Count: uint32(len(postings))}
+}
+
+// Postings returns the list of a term of this segment that is not a bitmap.
+func (s *Segment) Postings(term *Term) []uint32 {
+	if term.offset == 0 {
+		return term.head[:]
+	}
+	return s.postings.Items[term.offset+1:][:s.postings.Items[term.offset]]
 }
 
 func (s *Segment) findBitmap(number uint32) []uint64 {

@@ -1,0 +1,200 @@
+package search
+
+import (
+	"math"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/index/entity"
+	"github.com/feeddb/feeddb/internal/index/head"
+	"github.com/feeddb/feeddb/internal/index/segment"
+	"github.com/feeddb/feeddb/internal/prefetch"
+)
+
+// headMatch is the index of an entry of a run, above the level of the best source that it matches.
+type headMatch uint32
+
+// maxHeadLevel is the highest level that a headMatch can hold.
+const maxHeadLevel = math.MaxUint16
+
+func (m headMatch) index() int { return int(m >> 16) }
+func (m headMatch) level() int { return int(uint16(m)) }
+
+// runScan reads the posting lists that the sources have in one run of the head. Each step lowers a
+// cutoff, and reads every list as far as its bounds, with its boost, exceed that.
+type runScan struct {
+	run   *head.Run
+	lists []headList // By descending level.
+	// depth entries have been read with the highest boost, and fallbackDepth with the fallback boost.
+	depth, fallbackDepth int
+	isMatched            []uint64 // A bitmap of entries.
+	// The numbers of matches so far, and of those that were not excluded.
+	matchCount, proposedCount int
+}
+
+type headList struct {
+	nextIndex, level uint32
+	term             *segment.Term
+	postings         []uint32 // From nextIndex on. Nil until the list is first read.
+}
+
+// listSourceTerms sets sourceTerms and sourceLevels.
+func (s *searcher) listSourceTerms() {
+	conditions, count := s.sources.conditions, 1+s.sources.keyCount
+	s.sourceTerms, s.sourceLevels = slices.Grow(s.sourceTerms[:0], count)[:count], slices.Grow(s.sourceLevels[:0], count)[:count]
+	s.sourceTerms[0], s.sourceLevels[0] = head.UnknownTerm, uint16(len(conditions))
+	for level, start := len(conditions), 1; level > 0; level-- {
+		start += conditions[level-1].copyTerms(s.sourceTerms[start:], s.sourceLevels[start:], uint16(level))
+	}
+}
+
+//go:noinline
+func (c *condition) copyTerms(terms []uint64, levels []uint16, level uint16) (count int) {
+	keys, field := c.keys.Elements(), c.field.ID
+	terms, levels = terms[:len(keys)], levels[:len(keys)]
+	for index := range keys {
+		terms[index], levels[index] = entity.TermKey(field, keys[index].Decode()), level
+	}
+	return len(keys)
+}
+
+// openLists finds the lists of the sources, and prefetches those that start before prefetchedDepth.
+func (s *searcher) openLists(scan *runScan, prefetchedDepth int) {
+	dictionary, keys := &scan.run.Terms, s.sourceTerms
+	s.termPositions = slices.Grow(s.termPositions[:0], len(keys))
+	positions := scan.run.SelectTerms(s.termPositions[:len(keys)], keys)
+	for _, position := range positions {
+		dictionary.PrefetchTerm(keys[position])
+	}
+	s.exclusions.expectLookups(prefetchedDepth / 8) // While the prefetches are under way.
+	scan.isMatched = append(scan.isMatched[:0], make([]uint64, dictionary.WordCount())...)
+	for _, position := range positions {
+		if term := dictionary.FindTerm(keys[position]); term != nil {
+			scan.lists = append(scan.lists, headList{nextIndex: term.Head(), level: uint32(s.sourceLevels[position]), term: term})
+			if int(term.Head()) < prefetchedDepth {
+				dictionary.PrefetchList(term)
+			}
+		}
+	}
+}
+
+// chooseDepth returns the depth at which the next step probably has proposed enough candidates.
+func (s *searcher) chooseDepth(scan *runScan) int {
+	missingCount, depth := s.estimateMissingCount(), scan.depth
+	switch {
+	case depth == 0 && (scan.run == &s.head.Delta || len(s.sources.conditions) == 0):
+		depth = missingCount
+	case depth == 0:
+		depth = 5 * missingCount
+	case 4*scan.matchCount < missingCount:
+		depth *= 4
+	default:
+		depth = min(max(depth*missingCount/(scan.proposedCount+1), depth+depth/4), 2*depth)
+	}
+	return min((depth/head.StepLength+1)*head.StepLength, len(scan.run.Entries))
+}
+
+// scanRun advances the first task, whose cursor reads a run of the head, by one step.
+func (s *searcher) scanRun(cursor *cursor) {
+	scan, run := cursor.scan, cursor.run
+	depth := s.chooseDepth(scan)
+	if scan.depth == 0 {
+		s.openLists(scan, 2*depth)
+	}
+	if 8*scan.matchCount >= scan.depth { // Most cache lines have a match.
+		prefetch.Slice(run.Entries[scan.depth:min(depth, scan.depth+maxChunkLength/4)])
+	}
+	cutoff := math.Inf(-1)
+	if scan.depth = depth; depth < len(run.Entries) {
+		cutoff = run.Bound(depth) + s.sources.maxBoost
+	}
+	s.findMatches(scan, cutoff)
+	for matches := range slices.Chunk(s.matches, maxChunkLength) {
+		scan.proposedCount += s.proposeMatches(cursor, matches)
+		s.timer.spend(len(matches) * columnNanoseconds)
+	}
+	if scan.matchCount += len(s.matches); depth == len(run.Entries) {
+		s.queue.pop()
+	} else {
+		s.queue.replaceFirst(queuedTask{bound: cutoff, index: s.queue[0].index})
+	}
+}
+
+// findMatches sets matches to the unread entries below the scan's depth that may exceed cutoff.
+func (s *searcher) findMatches(scan *runScan, cutoff float64) {
+	s.matches = slices.Grow(s.matches[:0], scan.depth+1)
+	matches, count := s.matches[:scan.depth+1], 0
+	depth, level := scan.depth, len(s.sources.conditions)
+	for index := range scan.lists {
+		list := &scan.lists[index]
+		if int(list.level) != level {
+			level = int(list.level)
+			depth = scan.run.LimitDepth(depth, s.sources.getBoost(level), cutoff)
+		}
+		if int(list.nextIndex) < depth {
+			if list.postings == nil {
+				list.postings = scan.run.Terms.Postings(list.term)
+			}
+			count += list.readMatches(matches[count:], scan.isMatched, uint32(depth))
+		}
+	}
+	if level != 0 {
+		depth = scan.run.LimitDepth(depth, s.sources.fallbackBoost, cutoff)
+	}
+	for ; scan.fallbackDepth < depth; scan.fallbackDepth++ {
+		matches[count] = headMatch(scan.fallbackDepth << 16)
+		count += int(^scan.isMatched[scan.fallbackDepth/64] >> (scan.fallbackDepth & 63) & 1)
+	}
+	s.matches = matches[:count]
+}
+
+// readMatches stores the list's entries before depth that no list of a higher level has matched.
+//
+//go:noinline
+func (l *headList) readMatches(matches []headMatch, isMatched []uint64, depth uint32) (count int) {
+	for position, index := range l.postings {
+		if index >= depth {
+			l.postings, l.nextIndex = l.postings[position:], index
+			return count
+		}
+		word := isMatched[index/64]
+		isMatched[index/64], matches[count] = word|1<<(index%64), headMatch(index<<16|l.level)
+		count += toInt(word&(1<<(index%64)) == 0)
+	}
+	l.nextIndex = math.MaxInt32
+	return count
+}
+
+// proposeMatches proposes those of matches that are not excluded, and returns their number.
+func (s *searcher) proposeMatches(cursor *cursor, matches []headMatch) int {
+	entries, idKeys := cursor.run.Entries, s.scratch.words[:len(matches)]
+	for index, match := range matches {
+		idKeys[index] = entries[match.index()].IDKey
+	}
+	matches = removeExcluded(&s.exclusions, matches, idKeys, s.checksShards)
+	s.selectedCount += len(idKeys) - len(matches)
+	s.proposed = slices.Grow(s.proposed, len(matches))[:len(s.proposed)+len(matches)]
+	added := s.proposed[len(s.proposed)-len(matches):][:len(matches)]
+	for index, match := range matches {
+		added[index] = candidate{entries[match.index()].Bound + s.sources.getBoost(match.level()), uint32(match), cursor.index}
+	}
+	return len(matches)
+}
+
+// readHeadCandidate adds the row of a candidate from the head to the batch. It returns nil if the
+// entry is outdated.
+func (s *searcher) readHeadCandidate(run *head.Run, match headMatch) *scoredRow {
+	entry := &run.Entries[match.index()]
+	row, values := s.readRow(entry.Slot), run.Copy(entry)
+	switch sequence := s.ranking.LoadSequence(entry.Slot); {
+	case row == nil:
+	case sequence == values.Sequence && row.Record == values.Record:
+		row.values, row.boost = values, s.sources.getBoost(match.level())
+		s.keepRow(row, row.boost, s.headPending)
+	case sequence > values.Sequence:
+		s.keepOutdatedRow(row, sequence)
+		return nil
+	default:
+		s.keepRow(row, s.sources.maxBoost, allChecks)
+	}
+	return row
+}
