@@ -135,7 +135,7 @@ func BenchmarkQuery(b *testing.B) {
 			var meter queryMeter
 			runQueries := func(context.Context) {
 				for b.Loop() {
-					meter.runQuery(node, queries[meter.count%len(queries)])
+					meter.runQuery(node, queries[meter.count%len(queries)], *evictedBytes)
 				}
 			}
 			for start := time.Now(); time.Since(start) < 500*time.Millisecond; { // Heads grow meanwhile.
@@ -161,10 +161,9 @@ func BenchmarkMixed(b *testing.B) {
 	}
 	hot, random := node.index.findRanking(node.collection.FindProfile("hot")), node.NewRandom(2)
 	var (
-		feedMeter, searchMeter               queryMeter
+		feedMeter, searchMeter, loadMeter    queryMeter
 		writeTime, foregroundTime            time.Duration
 		batchCount, writeCount, segmentCount int
-		hits                                 query.Hits
 	)
 	firstSequence := hot.View().EndSequence()
 	processStart := readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
@@ -172,15 +171,11 @@ func BenchmarkMixed(b *testing.B) {
 		ids, writes := node.drawWrites(&random, workload.MaxBatchSize, node.Epoch.Add(time.Duration(batchCount)*time.Second/batchesPerSecond))
 		writeTime += measureCPU(func() { node.applyWrites(ids, writes) })
 		for range queriesPerSecond / batchesPerSecond { // The load of searches decides when segments merge.
-			feed := feeds[random.Uint32N(uint32(len(feeds)))]
-			hits.Reset()
-			if err := node.index.Search(&feed.plan, feed.scope, &hits); err != nil {
-				b.Fatal(err)
-			}
+			loadMeter.runQuery(node, feeds[random.Uint32N(uint32(len(feeds)))], 0)
 		}
 		if batchCount%4 == 0 {
-			feedMeter.runQuery(node, feeds[feedMeter.count%len(feeds)])
-			searchMeter.runQuery(node, searches[searchMeter.count%len(searches)])
+			feedMeter.runQuery(node, feeds[feedMeter.count%len(feeds)], *evictedBytes)
+			searchMeter.runQuery(node, searches[searchMeter.count%len(searches)], *evictedBytes)
 		}
 		batchCount, writeCount, segmentCount = batchCount+1, writeCount+len(writes), segmentCount+len(hot.View().Segments)
 	}
@@ -189,6 +184,7 @@ func BenchmarkMixed(b *testing.B) {
 			foregroundTime += measureCPU(runBatch)
 		}
 	}
+	loadMeter.report(b, "warm-feed-")
 	feedMeter.report(b, "feed-")
 	searchMeter.report(b, "search-")
 	b.ReportMetric(float64(writeTime)/float64(writeCount), "write-cpu-ns")
