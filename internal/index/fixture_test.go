@@ -88,8 +88,8 @@ func (f *fixture) putEntity(id string, values []schema.Value) {
 }
 
 func (f *fixture) addToCounters(id string, deltas ...Delta) {
-	if !f.index.AddToCounters([]byte(id), deltas) {
-		f.Fatalf("AddToCounters(%q, %v) = false, expected true", id, deltas)
+	if exists, exact := f.index.AddToCounters([]byte(id), deltas); !exact || exists != f.index.Contains([]byte(id)) {
+		f.Fatalf("AddToCounters(%q, %v) = %t, %t, expected the result of Contains and true", id, deltas, exists, exact)
 	}
 	if previous, exists := f.entities[id]; exists {
 		values := make([]schema.Value, len(f.fields))

@@ -143,7 +143,7 @@ func TestAddToCountersRefusesSaturation(t *testing.T) {
 	views, hides := f.findField("views"), f.findField("hides")
 	for _, testCase := range []struct{ total, amount int64 }{{math.MaxInt64 - 1, 1}, {math.MaxInt64 - 1, 9}, {math.MaxInt64, -1}, {math.MinInt64 + 1, -9}} {
 		f.putEntity("v1", f.newValues(map[string]schema.Value{"views": schema.CounterValue(testCase.total)}))
-		if f.index.AddToCounters([]byte("v1"), []Delta{{hides, 1}, {views, testCase.amount}}) {
+		if _, exact := f.index.AddToCounters([]byte("v1"), []Delta{{hides, 1}, {views, testCase.amount}}); exact {
 			t.Errorf("total %d, amount %d: exact = true, expected false", testCase.total, testCase.amount)
 		}
 		f.checkSearch(&query.Plan{Profile: *f.collection.FindProfile("top"), Fields: []schema.FieldID{views, hides}}, f.newScope(1))

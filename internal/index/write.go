@@ -98,24 +98,24 @@ func (x *Index) Put(id []byte, values []schema.Value) {
 }
 
 // AddToCounters atomically adds deltas to the counters of id, and does nothing for an unknown id.
-// If one of those counters is or would be at a limit of int64, it changes nothing and returns false:
+// If one of those counters is or would be at a limit of int64, it changes nothing and exact is false:
 // only the caller knows the exact total, and calls Put.
-func (x *Index) AddToCounters(id []byte, deltas []Delta) (exact bool) {
+func (x *Index) AddToCounters(id []byte, deltas []Delta) (exists, exact bool) {
 	w := x.beginWrite(id)
 	defer w.finish()
 	if !w.handle.Exists {
-		return true
+		return false, true
 	}
 	for _, delta := range deltas {
 		word := &w.change.Words[w.change.Layout.Fields[delta.Field].Position]
 		total := int64(*word) + delta.Amount
 		if isSaturated(int64(*word)) || isSaturated(total) || (total < int64(*word)) != (delta.Amount < 0) {
-			return false
+			return true, false
 		}
 		*word = uint64(total)
 	}
 	w.writeCounters()
-	return true
+	return true, true
 }
 
 func isSaturated(total int64) bool { return total == math.MaxInt64 || total == math.MinInt64 }

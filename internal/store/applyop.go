@@ -85,7 +85,7 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference, 
 			deltas = append(deltas, index.Delta{Field: change.Field, Amount: change.Integer})
 		}
 	}
-	if !isVisible || target.index.AddToCounters(target.id, deltas) {
+	if _, isExact := target.index.AddToCounters(target.id, deltas); isExact {
 		return nil
 	}
 	entity, err := s.readEntity(target.key)

@@ -76,7 +76,8 @@ func (s *searcher) searchMemtables() {
 }
 
 const (
-	zoneNanoseconds = 200
+	zoneNanoseconds   = 320
+	rejectionsPerZone = zoneNanoseconds / candidateNanoseconds
 	// minZoneRejections is the number of candidates that a filter rejects before its zones are counted.
 	minZoneRejections = 256
 )
@@ -87,10 +88,10 @@ func (s *searcher) searchZones() bool {
 	for index := range s.rowFilters {
 		filter := &s.rowFilters[index]
 		if filter.field.Type != schema.TypeCounter || filter.operator == query.OperatorNotIn ||
-			filter.rejectionCount < max(minZoneRejections, 2*filter.zoneLimit) {
+			filter.rejectionCount < max(minZoneRejections, 2*rejectionsPerZone*filter.zoneLimit) {
 			continue
 		}
-		filter.zoneLimit = filter.rejectionCount
+		filter.zoneLimit = filter.rejectionCount / rejectionsPerZone
 		if zones, ok := s.listZones(filter); ok {
 			s.readZones(filter, zones)
 			return true
