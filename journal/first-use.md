@@ -18,8 +18,7 @@ these trials and ran them once, on a busy 2-core machine, with no load on the cl
 | The runbook restarted the unit `feeddb` instead of `feeddb@ID`, and added a node without generating its certificate | Corrected |
 | Undocumented: the slow-query log, comparison by hash, that a text without words matches everything, and that a proposed profile rewards dislikes | Documented |
 
-Left as they are: there is no `feeddb schema list` (`GET /v1/status` names the collections), and the default table of
-`feeddb query` is wider than a terminal for 15 fields (`--fields` narrows it).
+Left as it is: the default table of `feeddb query` is wider than a terminal for 15 fields (`--fields` narrows it).
 
 ## What worked unchanged
 
@@ -32,4 +31,17 @@ Left as they are: there is no `feeddb schema list` (`GET /v1/status` names the c
   partition of a node and of a region, and reopening. 2,000 distinct increments, 1,000 of them resent, summed to 2,000, and the
   digests agreed. The first batch after the node's partition gave 503 with 159 of 500 outcomes unknown; its resend succeeded.
 
-Not tried: the Debian package, systemd, the container and the status page's buttons.
+## Second trial: packages, the status page and monitoring
+
+Another model, which had not read the Go source, ran these once on Debian 12.
+
+| Trial | Result |
+|---|---|
+| `packaging/release.sh`, `dpkg -i`, the demo from another directory, `dpkg -P` | Works. The installed pages linked to the alert rules, the dashboard and `openapi.yaml`, which the package lacked. It now has them |
+| `systemd-analyze verify feeddb@a-1.service` | No finding |
+| The page's kill, cut-off, heal and restart buttons in headless Chromium | 85 shards missing after the kill, the other 171 stale after the cut-off, healthy after heal and restart. The serving router's own kill button is disabled. No console error |
+| `pip install` of the client, then the documented example | Works with Debian's `setuptools` and `--no-build-isolation`, which the page now mentions. An isolated build was not tried |
+| Prometheus 2.42 scraping the demo | All 12 rules and the dashboard's 26 queries evaluate. 25 return series; the other lists open breakers, and none was open |
+| Finding the collections of a running cluster | No command did that. `feeddb schema list` does |
+
+Not tried: Grafana, which was available from neither Debian nor conda-forge; a running systemd; the container; macOS.

@@ -14,6 +14,9 @@ contents:
   - {src: README.md, dst: /usr/share/doc/feeddb/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/feeddb/CHANGELOG.md}
   - {src: docs, dst: /usr/share/doc/feeddb/docs, type: tree}
+  - {src: api/openapi.yaml, dst: /usr/share/doc/feeddb/api/openapi.yaml}
+  - {src: monitoring/alerts.yaml, dst: /usr/share/doc/feeddb/monitoring/alerts.yaml}
+  - {src: monitoring/dashboard.json, dst: /usr/share/doc/feeddb/monitoring/dashboard.json}
   - {dst: /etc/feeddb, type: dir}
 scripts:
   postinstall: packaging/postinstall.sh

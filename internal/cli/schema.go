@@ -16,12 +16,12 @@ func init() { register(newSchemaCommand) }
 func newSchemaCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "schema",
-		Short: "Set or show the schema of a collection",
+		Short: "List the collections, or set or show the schema of one",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	connection := addConnectionFlags(command)
-	command.AddCommand(newSchemaSetCommand(connection), &cobra.Command{
+	command.AddCommand(newSchemaListCommand(connection), newSchemaSetCommand(connection), &cobra.Command{
 		Use:   "get COLLECTION",
 		Short: "Print a collection's schema as JSON, in the form that 'schema set' reads",
 		Args:  cobra.ExactArgs(1),
@@ -32,6 +32,23 @@ func newSchemaCommand() *cobra.Command {
 			}
 			return printIndentedJSON(command, definition)
 		}),
+	})
+	return command
+}
+
+func newSchemaListCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "Print the name of each collection", Args: cobra.NoArgs}
+	output := addOutputFlags(command)
+	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
+		status, err := cluster.GetStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		return output.printResult(command, status.Collections, func(printer *display.Printer) {
+			for _, name := range status.Collections {
+				printer.Printf("%s\n", name)
+			}
+		})
 	})
 	return command
 }
