@@ -105,8 +105,7 @@ func isTimedFeed(query *workload.Query) bool {
 }
 
 func TestEachGateCanFail(t *testing.T) {
-	var isFirstLost atomic.Bool
-	var feedCount atomic.Int64
+	var isFirstLate, isFirstLost atomic.Bool
 	for expectedGate, system := range map[string]*modelSystem{
 		"good_answers": {changeAnswer: func(query *workload.Query, answer *checker.Answer) {
 			if isTimedFeed(query) && query.Viewer == 0 {
@@ -114,7 +113,7 @@ func TestEachGateCanFail(t *testing.T) {
 			}
 		}},
 		"late_answers": {changeAnswer: func(query *workload.Query, _ *checker.Answer) {
-			if isTimedFeed(query) && feedCount.Add(1) == 100 { // The first can belong to the warm-up.
+			if isTimedFeed(query) && !isFirstLate.Swap(true) {
 				time.Sleep(60 * time.Millisecond)
 			}
 		}},

@@ -21,7 +21,6 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/checker"
-	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -39,6 +38,7 @@ type httpConnection struct {
 	cluster  *Cluster
 	workload *workload.Workload
 	endpoint int
+	dialTCP  dialFunc
 
 	socket net.Conn // Nil while disconnected.
 	reader *bufio.Reader
@@ -57,7 +57,17 @@ var requestBufferPool = sync.Pool{New: func() any { return new(requestBuffers) }
 
 // Connect opens a connection to a router.
 func (c *Cluster) Connect(generator *workload.Workload, endpoint int) Connection {
-	connection := &httpConnection{cluster: c, workload: generator, endpoint: endpoint, reader: bufio.NewReaderSize(nil, 8<<10)}
+	return c.connectWith(dialBlockingSocket, generator, endpoint)
+}
+
+type dialFunc func(address string, timeout time.Duration) (net.Conn, error)
+
+func dialBlockingSocket(address string, timeout time.Duration) (net.Conn, error) {
+	return net.DialTimeout("tcp", address, timeout)
+}
+
+func (c *Cluster) connectWith(dialTCP dialFunc, generator *workload.Workload, endpoint int) Connection {
+	connection := &httpConnection{cluster: c, workload: generator, endpoint: endpoint, dialTCP: dialTCP, reader: bufio.NewReaderSize(nil, 8<<10)}
 	// A router soon closes a connection that has sent nothing. A failure recurs in the next request.
 	_ = connection.sendRequest("GET /healthz", appendNoBody)
 	return connection
@@ -84,11 +94,11 @@ func (c *httpConnection) openSocket() (err error) {
 func (c *httpConnection) dialRouter(endpoint int) error {
 	routerURL := c.cluster.routerURLs[endpoint]
 	address := net.JoinHostPort(routerURL.Hostname(), cmp.Or(routerURL.Port(), routerURL.Scheme))
-	socket, err := net.DialTimeout("tcp", address, dialTimeout)
+	socket, err := c.dialTCP(address, dialTimeout)
 	if err != nil {
 		return err
 	}
-	if socket = rawsocket.Wrap(socket); routerURL.Scheme == "https" {
+	if routerURL.Scheme == "https" {
 		config := cmp.Or(c.cluster.options.TLS.Clone(), &tls.Config{})
 		config.ServerName = routerURL.Hostname()
 		socket = tls.Client(socket, config)

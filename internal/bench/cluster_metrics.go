@@ -57,6 +57,22 @@ func (c *Cluster) CountDivergentShards(ctx context.Context) (int, error) {
 	return len(shards.FindDivergent()) + c.topology.ShardCount - len(shards.Shards), nil
 }
 
+// ReadLag returns the highest max_lag_ms of the nodes.
+func (c *Cluster) ReadLag(ctx context.Context) (lag time.Duration, isKnown bool) {
+	status, err := c.client.GetStatus(ctx)
+	if err != nil {
+		return 0, false
+	}
+	for _, node := range status.Nodes {
+		if node.Storage != nil {
+			lag = max(lag, time.Duration(node.Storage.MaxLagMS+1)*time.Millisecond)
+		} else if slices.Contains(node.Roles, roleStorage) || slices.Contains(node.Roles, roleReader) {
+			return 0, false
+		}
+	}
+	return lag, status.Healthy
+}
+
 // ReadUsage reads every node's process metrics.
 func (c *Cluster) ReadUsage(ctx context.Context) []NodeUsage {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)

@@ -90,7 +90,7 @@ func (s *session) loadEntities(ctx context.Context, name string, from, to, batch
 		s.history.RecordSettled(ops)
 		ctx, cancel := context.WithTimeout(ctx, offlineTimeout)
 		defer cancel()
-		return writeUntilAcknowledged(ctx, connection, ops, func(err error) {
+		return writeUntilAcknowledged(newContextSleep(ctx), connection, ops, func(err error) {
 			if isReportDue() {
 				s.logProgress("  %d%%, resending after: %v", 100*(int(start)-from)/(to-from), err)
 			}
@@ -129,7 +129,7 @@ func (s *session) loadDataSet(ctx context.Context) error {
 // waitUntilQuiet waits until earlier writes must be visible and every region answers completely.
 // It then gives the servers up to 30 s to finish the background work that those writes caused.
 func (s *session) waitUntilQuiet(ctx context.Context) error {
-	concurrency.Sleep(ctx, stalenessLimit)
+	s.waitUntilSettled(ctx)
 	for _, endpoint := range s.topology.listRegionEndpoints() {
 		connection := s.system.Connect(s.workload, endpoint)
 		defer connection.Close()

@@ -1,15 +1,13 @@
 package bench
 
 import (
-	"context"
-	"math"
-	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/taskloop"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
-// maxSendDelay is how far behind its schedule a request may be before it is counted as failed
+// maxSendDelay is how long a request may wait for a connection before it is counted as failed
 // without being sent. It bounds the backlog of an overloaded run.
 const maxSendDelay = time.Second
 
@@ -22,119 +20,112 @@ type request struct {
 	duplicateOps []workload.Op
 }
 
-// workerPool runs each request on a goroutine that owns a connection. It grows on demand, and
-// reuses the most recently idle worker so that few connections stay in the CPU caches.
+// worker is a task that owns one connection, and the request that it is sending.
+type worker struct {
+	*workerPool
+	task       *taskloop.Task
+	connection Connection
+	request    request
+}
+
+// workerPool holds one sender's connections to one endpoint. It grows on demand, and reuses the
+// most recently idle worker so that few connections stay in the CPU caches.
 type workerPool struct {
-	connect func() Connection
-	handle  func(Connection, *request)
-	// slots holds one element for each request in flight.
-	slots   chan struct{}
-	workers sync.WaitGroup
-
-	mutex sync.Mutex
-	idle  []chan request
+	sender        *sender
+	endpoint      int
+	size, maxSize int
+	idle          []*worker
+	backlog       []request // Oldest first. Invariant: it is empty unless size == maxSize and no worker is idle.
+	isClosed      bool
 }
 
-func newWorkerPool(initialSize, maxSize int, connect func() Connection, handle func(Connection, *request)) *workerPool {
-	pool := &workerPool{connect: connect, handle: handle, slots: make(chan struct{}, maxSize)}
-	for range min(initialSize, maxSize) {
-		pool.idle = append(pool.idle, pool.startWorker())
+// startWorker opens a connection, and sends first on it unless that is nil.
+func (p *workerPool) startWorker(first *request) {
+	p.size++
+	w, hasRequest := &worker{workerPool: p}, first != nil
+	if hasRequest {
+		w.request = *first
 	}
-	return pool
-}
-
-func (p *workerPool) startWorker() chan request {
-	requests := make(chan request, 1)
-	p.workers.Go(func() {
-		connection := p.connect()
-		defer connection.Close()
-		var current request
-		for current = range requests {
-			p.handle(connection, &current)
-			p.mutex.Lock()
-			p.idle = append(p.idle, requests)
-			p.mutex.Unlock()
-			<-p.slots
+	p.sender.loop.StartTask(func(task *taskloop.Task) {
+		w.task, w.connection = task, p.sender.trial.connectTask(task, p.endpoint)
+		defer w.connection.Close()
+		for ; hasRequest || w.waitForRequest(); hasRequest = false {
+			p.sender.sendRequest(w)
 		}
 	})
-	return requests
 }
 
-// submitRequest blocks while the pool is full.
-func (p *workerPool) submitRequest(ctx context.Context, next request) bool {
-	if p.trySubmitRequest(next) {
+// waitForRequest sets w.request, or returns false once the pool is closed.
+func (w *worker) waitForRequest() bool {
+	if w.dropExpiredRequests(); len(w.backlog) > 0 {
+		w.request, w.backlog = w.backlog[0], w.backlog[1:]
 		return true
 	}
-	select {
-	case p.slots <- struct{}{}:
-		p.assignWorker(next)
-		return true
-	case <-ctx.Done():
-		return false
+	w.idle = append(w.idle, w)
+	w.task.Suspend()
+	return !w.isClosed
+}
+
+func (p *workerPool) dropExpiredRequests() {
+	for ; len(p.backlog) > 0 && time.Since(p.backlog[0].scheduled) > maxSendDelay; p.backlog = p.backlog[1:] {
+		p.sender.dropRequest(&p.backlog[0])
 	}
 }
 
-func (p *workerPool) trySubmitRequest(next request) bool {
-	select {
-	case p.slots <- struct{}{}:
-		p.assignWorker(next)
-		return true
+// submitRequest queues the request while the pool is full.
+func (p *workerPool) submitRequest(next *request) {
+	if !p.trySubmitRequest(next) {
+		p.dropExpiredRequests()
+		p.backlog = append(p.backlog, *next)
+	}
+}
+
+func (p *workerPool) trySubmitRequest(next *request) bool {
+	switch count := len(p.idle); {
+	case count > 0:
+		w := p.idle[count-1]
+		w.request, p.idle = *next, p.idle[:count-1]
+		w.task.Resume()
+	case p.size < p.maxSize:
+		p.startWorker(next)
 	default:
 		return false
 	}
+	return true
 }
 
-func (p *workerPool) assignWorker(next request) {
-	var worker chan request
-	p.mutex.Lock()
-	if count := len(p.idle); count > 0 {
-		worker, p.idle = p.idle[count-1], p.idle[:count-1]
-	}
-	p.mutex.Unlock()
-	if worker == nil {
-		worker = p.startWorker()
-	}
-	worker <- next
-}
+func (p *workerPool) isBusy() bool { return len(p.idle) < p.size }
 
-// Close waits for the requests in flight. Afterwards the pool is permanently full.
+// Close requires that the pool is not busy.
 func (p *workerPool) Close() {
-	for range cap(p.slots) {
-		p.slots <- struct{}{}
+	p.isClosed = true
+	for _, w := range p.idle {
+		w.task.Resume()
 	}
-	for _, worker := range p.idle {
-		close(worker)
-	}
-	p.workers.Wait()
 }
 
-// schedule is a Poisson arrival process whose rate is set by the current phase.
-type schedule struct {
-	pool     *workerPool
-	random   workload.Random
-	getPhase func() *phaseRun
-	getRate  func(*phaseRun) float64 // Requests per second.
-	onUnsent func(*request)
+// connectTask returns a connection that blocks only task.
+func (s *session) connectTask(task *taskloop.Task, endpoint int) Connection {
+	if s.cluster != nil {
+		return s.cluster.connectWith(task.DialTCP, s.workload, endpoint)
+	}
+	connection := offloadedConnection{task: task}
+	task.RunBlocking(func() { connection.Connection = s.system.Connect(s.workload, endpoint) })
+	return connection
 }
 
-// dispatchRequests submits requests at their scheduled times, whether or not earlier ones have
-// been answered, until ctx is done.
-func (s *schedule) dispatchRequests(ctx context.Context) {
-	// Gaps are memoryless, so a long one can be cut off here and drawn again at the next rate.
-	const maxGap = 10 * time.Millisecond
-	next := request{scheduled: time.Now()}
-	for ctx.Err() == nil {
-		next.phase = s.getPhase().findPhaseAt(next.scheduled)
-		gapSeconds := -math.Log(s.random.Float64()) / s.getRate(next.phase)
-		arrives := gapSeconds < maxGap.Seconds()
-		if !arrives {
-			gapSeconds = maxGap.Seconds()
-		}
-		next.scheduled, next.random = next.scheduled.Add(time.Duration(gapSeconds*1e9)), s.random.Fork()
-		remaining := time.Until(next.scheduled)
-		time.Sleep(remaining)
-		if arrives && (remaining < -maxSendDelay || !s.pool.submitRequest(ctx, next)) {
-			s.onUnsent(&next)
-		}
-	}
+// offloadedConnection runs each call of a blocking connection on its own goroutine.
+type offloadedConnection struct {
+	Connection
+	task *taskloop.Task
+}
+
+func (c offloadedConnection) SendQuery(query *workload.Query) (err error) {
+	c.task.RunBlocking(func() { err = c.Connection.SendQuery(query) })
+	return err
+}
+
+func (c offloadedConnection) WriteOps(ops []workload.Op) (err error) {
+	c.task.RunBlocking(func() { err = c.Connection.WriteOps(ops) })
+	return err
 }

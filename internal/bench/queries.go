@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -53,7 +52,16 @@ func (s *session) annotateError(err error, query *workload.Query) error {
 	return fmt.Errorf("%w; query: %.1000s", err, s.workload.AppendQueryJSON(nil, query))
 }
 
-func (t *trial) runQuery(endpoint int, connection Connection, next *request) {
+func (t *trial) newQueryTraffic() traffic {
+	return traffic{
+		getRate:        func(p *phase) float64 { return p.queryRate },
+		senderCapacity: 10_000, maxConnections: 2048,
+		sendRequest: t.runQuery, recordUnsent: (*measurements).recordUnsentQuery,
+	}
+}
+
+func (t *trial) runQuery(w *worker) {
+	next, endpoint := &w.request, w.endpoint
 	attempt := queryAttempts.Get().(*queryAttempt)
 	defer queryAttempts.Put(attempt)
 	isSide := next.random.Float64() <= next.phase.sideShare
@@ -62,11 +70,11 @@ func (t *trial) runQuery(endpoint int, connection Connection, next *request) {
 	} else {
 		attempt.query = next.phase.drawQuery(&next.random)
 	}
-	if t.sendAndCheck(connection, attempt) && t.sampleRequested.Load() && t.sampleRequested.Swap(false) {
+	if t.sendAndCheck(w.connection, attempt) && t.sampleRequested.Load() && t.sampleRequested.Swap(false) {
 		t.samples <- timedSample{t.history.NewSample(&attempt.query, &attempt.answer), attempt.sent, next.phase}
 	}
 	counts := attempt.classifyOutcome(next.scheduled)
-	next.phase.updateMeasurements(endpoint, func(m *measurements) {
+	next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
 		if attempt.answerErr != nil {
 			m.WrongErrors = appendExamples(m.WrongErrors, t.topology.Endpoints[endpoint].Name+": "+attempt.answerErr.Error())
 		}
@@ -140,11 +148,9 @@ func (a *queryAttempt) findLateCause() string {
 	}
 }
 
-func recordUnsentQuery(endpoint int, next *request) {
-	next.phase.updateMeasurements(endpoint, func(m *measurements) {
-		m.Queries.mergeFrom(&QueryCounts{Offered: 1, Unsent: 1})
-		m.getTimelinePoint(next.scheduled.Sub(next.phase.start)).Offered++
-	})
+func (m *measurements) recordUnsentQuery(dropped request) {
+	m.Queries.mergeFrom(&QueryCounts{Offered: 1, Unsent: 1})
+	m.getTimelinePoint(dropped.scheduled.Sub(dropped.phase.start)).Offered++
 }
 
 type timedSample struct {
@@ -156,7 +162,6 @@ type timedSample struct {
 // checkSamples looks for omitted items in a sample of the answers, using at most 10% of a core.
 // It scans the items of the last three days, which supply most of a feed.
 func (t *trial) checkSamples(ctx context.Context) {
-	const chunkSize = 8192
 	for pause := time.Duration(0); concurrency.Sleep(ctx, max(pause, 20*time.Millisecond)); {
 		t.sampleRequested.Store(true)
 		var next timedSample
@@ -167,16 +172,13 @@ func (t *trial) checkSamples(ctx context.Context) {
 		if next.sample == nil {
 			continue
 		}
-		start, end := time.Now(), t.history.ItemCount()
-		for from := uint32(t.ItemCount - t.ItemCount/10); from < end && next.sample.Err() == nil; from += chunkSize {
-			t.history.CheckOmissions([]*checker.Sample{next.sample}, from, min(from+chunkSize, end))
-			runtime.Gosched()
-		}
+		start := time.Now()
+		t.history.CheckOmissions([]*checker.Sample{next.sample}, uint32(t.ItemCount-t.ItemCount/10), t.history.ItemCount())
 		pause = 9 * time.Since(start)
 		if t.settler.hasSettledSince(next.sent) {
 			continue
 		}
-		next.phase.updateMeasurements(0, func(m *measurements) {
+		next.phase.updateMeasurements(sharedRecorder, func(m *measurements) {
 			m.OmissionSamples++
 			if err := t.annotateError(next.sample.Err(), &next.sample.Query); err != nil {
 				m.Queries.Wrong++

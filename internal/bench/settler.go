@@ -58,18 +58,21 @@ func (s *settler) hasSettledSince(sent time.Time) bool {
 	return sent.Sub(s.horizon) < stalenessLimit
 }
 
-// settleDueBatches settles the batches whose delay has passed, and reports whether others remain.
-func (s *settler) settleDueBatches() (hasMore bool) {
+// settleBatches settles the batches that were acknowledged by the given time. isProven is true if
+// every replica is known to have them already.
+func (s *settler) settleBatches(acknowledgedBy time.Time, isProven bool) {
 	s.settleMutex.Lock()
 	defer s.settleMutex.Unlock()
 	for {
 		s.mutex.Lock()
 		first := s.head
-		if first == nil || time.Since(first.acknowledged) < settleDelay {
+		if first == nil || first.acknowledged.After(acknowledgedBy) {
 			s.mutex.Unlock()
-			return first != nil
+			return
 		}
-		s.head, s.horizon = first.next, first.acknowledged
+		if s.head = first.next; !isProven {
+			s.horizon = first.acknowledged
+		}
 		s.mutex.Unlock()
 		s.history.RecordSettled(first.ops)
 		first.ops = first.ops[:0]
@@ -77,16 +80,29 @@ func (s *settler) settleDueBatches() (hasMore bool) {
 	}
 }
 
-const settleInterval = 10 * time.Millisecond
-
 func (s *settler) settleContinuously(ctx context.Context) {
-	for concurrency.Sleep(ctx, settleInterval) {
-		s.settleDueBatches()
+	for concurrency.Sleep(ctx, 10*time.Millisecond) {
+		s.settleBatches(time.Now().Add(-settleDelay), false)
 	}
 }
 
-// waitUntilSettled returns once every acknowledged op is settled, or ctx is done.
-func (s *settler) waitUntilSettled(ctx context.Context) {
-	for s.settleDueBatches() && concurrency.Sleep(ctx, settleInterval) {
+// waitUntilSettled settles every acknowledged op, once the system reports or promises that all
+// replicas have it. No request may be in flight.
+func (s *session) waitUntilSettled(ctx context.Context) {
+	start := time.Now()
+	for time.Since(start) < stalenessLimit && !s.isLagBelow(ctx, time.Since(start)) {
+		if !concurrency.Sleep(ctx, 200*time.Millisecond) {
+			return
+		}
 	}
+	s.settler.settleBatches(start, true)
+}
+
+func (s *session) isLagBelow(ctx context.Context, limit time.Duration) bool {
+	reporter, ok := s.system.(LagReporter)
+	if !ok {
+		return false
+	}
+	lag, isKnown := reporter.ReadLag(ctx)
+	return isKnown && lag < limit
 }

@@ -47,6 +47,12 @@ type Profiler interface {
 	SaveProfiles(ctx context.Context, directory string, duration time.Duration) error
 }
 
+// LagReporter is a System that can prove sooner than stalenessLimit that a write is visible everywhere.
+type LagReporter interface {
+	// ReadLag returns a bound on the age of the acknowledged writes that a replica lacks, or false if it has none.
+	ReadLag(ctx context.Context) (time.Duration, bool)
+}
+
 // Exchanger is a System through which several load generators coordinate.
 type Exchanger interface {
 	// Exchange publishes this generator's value under key, waits for the other generators to do

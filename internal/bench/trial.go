@@ -57,11 +57,14 @@ type phaseRun struct {
 	phase
 	start, end time.Time
 	previous   *phaseRun
-	recorders  []recorder // Indexed by endpoint, to limit lock contention.
+	recorders  []recorder // sharedRecorder, then one for each sender.
 	// figures and series hold what action measured.
 	figures map[string]float64
 	series  map[string][]float64
 }
+
+// sharedRecorder is the recorder of the visibility probes and the omission checks.
+const sharedRecorder = 0
 
 type recorder struct {
 	mutex sync.Mutex
@@ -78,8 +81,8 @@ func (p *phaseRun) findPhaseAt(instant time.Time) *phaseRun {
 // recordElapsed records the time since the start of the phase as a figure.
 func (p *phaseRun) recordElapsed(name string) { p.figures[name] = time.Since(p.start).Seconds() }
 
-func (p *phaseRun) updateMeasurements(endpoint int, update func(*measurements)) {
-	recorder := &p.recorders[endpoint]
+func (p *phaseRun) updateMeasurements(recorderIndex int, update func(*measurements)) {
+	recorder := &p.recorders[recorderIndex]
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	update(&recorder.measurements)
@@ -88,16 +91,14 @@ func (p *phaseRun) updateMeasurements(endpoint int, update func(*measurements)) 
 // trial is one continuous period of load.
 type trial struct {
 	*session
-	current    atomic.Pointer[phaseRun]
-	queryPools []*workerPool
-	writePools []*workerPool
+	current atomic.Pointer[phaseRun]
+	senders []*sender
 	// sampleRequested asks the next answer to be sent to samples.
 	sampleRequested atomic.Bool
 	samples         chan timedSample
 }
 
-func (t *trial) beginPhase(next phase) *phaseRun {
-	endpointCount := len(t.topology.Endpoints)
+func (t *trial) applyDefaults(next *phase) {
 	if next.batchSize == 0 {
 		// Each region's application collects ops for up to 100 ms.
 		opsPerRegion := next.opRate / float64(len(t.topology.listRegionEndpoints())) / 10
@@ -109,57 +110,46 @@ func (t *trial) beginPhase(next phase) *phaseRun {
 	if next.drawOp == nil {
 		next.drawOp = t.workload.DrawOp
 	}
-	run := &phaseRun{phase: next, previous: t.current.Load(), recorders: make([]recorder, endpointCount), figures: map[string]float64{}}
-	for endpoint := range run.recorders {
-		run.recorders[endpoint].measurements = newMeasurements(endpointCount)
+}
+
+func (t *trial) beginPhase(next phase) *phaseRun {
+	run := &phaseRun{phase: next, previous: t.current.Load(), recorders: make([]recorder, 1+len(t.senders)), figures: map[string]float64{}}
+	for index := range run.recorders {
+		run.recorders[index].measurements = newMeasurements(len(t.topology.Endpoints))
 	}
 	run.start = time.Now()
 	t.current.Store(run)
 	return run
 }
 
-// The most connections to one endpoint. Past them requests wait, and the wait counts as latency.
-const (
-	maxQueryConnections = 2048
-	maxWriteConnections = 1024
-)
-
-// startLoad starts sending. The returned function stops it, and waits for the requests in flight.
-func (t *trial) startLoad(ctx context.Context) (stopLoad func()) {
+// prepareLoad opens the connections that the phases need. stopLoad waits for the requests in flight.
+func (t *trial) prepareLoad(ctx context.Context, phases []phase) (startLoad func(start time.Time), stopLoad func()) {
 	sendCtx, stopSending := context.WithCancel(ctx)
 	resendCtx, stopResending := context.WithCancel(ctx)
-	share := 1 / float64(len(t.topology.Endpoints)) / float64(t.Partition.Count)
-	getQueryRate := func(run *phaseRun) float64 { return run.queryRate * share }
-	getBatchRate := func(run *phaseRun) float64 { return run.opRate * share / float64(run.batchSize) }
-	// Open enough connections in advance for every request to take the whole deadline.
-	getInitialSize := func(rate float64) int { return 2 + int(rate*workload.Deadline.Seconds()) }
-	var schedules []*schedule
-	for endpoint := range t.topology.Endpoints {
-		connect := func() Connection { return t.system.Connect(t.workload, endpoint) }
-		queryPool := newWorkerPool(getInitialSize(getQueryRate(t.current.Load())), maxQueryConnections, connect,
-			func(connection Connection, next *request) { t.runQuery(endpoint, connection, next) })
-		writePool := newWorkerPool(getInitialSize(getBatchRate(t.current.Load())), maxWriteConnections, connect,
-			func(connection Connection, next *request) { t.runBatch(resendCtx, endpoint, connection, next) })
-		t.queryPools, t.writePools = append(t.queryPools, queryPool), append(t.writePools, writePool)
-		schedules = append(schedules,
-			&schedule{queryPool, t.newRandom(), t.current.Load, getQueryRate, func(next *request) { recordUnsentQuery(endpoint, next) }},
-			&schedule{writePool, t.newRandom(), t.current.Load, getBatchRate, func(next *request) { recordUnsentBatch(endpoint, next) }})
+	// Writes have their own senders, so that drawing a burst of them delays no query.
+	t.addSenders(t.newQueryTraffic(), phases)
+	t.addSenders(t.newWriteTraffic(resendCtx), phases)
+	var running sync.WaitGroup
+	for _, sender := range t.senders {
+		running.Go(func() { sender.openConnections(ctx) })
 	}
-	var senders sync.WaitGroup
-	for _, schedule := range schedules {
-		senders.Go(func() { schedule.dispatchRequests(sendCtx) })
+	running.Wait()
+	startLoad = func(start time.Time) {
+		for _, sender := range t.senders {
+			running.Go(func() { sender.runSchedule(sendCtx, start) })
+		}
+		for _, endpoint := range t.topology.listRegionEndpoints() {
+			running.Go(func() { t.probeVisibility(sendCtx, resendCtx, endpoint) })
+		}
+		running.Go(func() { t.checkSamples(sendCtx) })
 	}
-	for _, endpoint := range t.topology.listRegionEndpoints() {
-		senders.Go(func() { t.probeVisibility(sendCtx, resendCtx, endpoint) })
-	}
-	senders.Go(func() { t.checkSamples(sendCtx) })
-	return func() {
+	return startLoad, func() {
 		stopSending()
 		defer stopResending()
 		defer time.AfterFunc(drainTimeout, stopResending).Stop()
-		senders.Wait()
-		for _, pool := range append(t.queryPools, t.writePools...) {
-			pool.Close()
+		running.Wait()
+		for _, sender := range t.senders {
+			sender.Close()
 		}
 	}
 }
@@ -180,9 +170,6 @@ func suspendGarbageCollection() (resume func()) {
 // runTrial offers the load of each phase in turn.
 func (s *session) runTrial(ctx context.Context, scenario string, rate float64, phases []phase) (*TrialResult, error) {
 	defer suspendGarbageCollection()()
-	if _, err := exchangeValues(ctx, s, true); err != nil {
-		return nil, err
-	}
 	s.logProgress("running %s at %.0f queries/s", scenario, rate)
 	t := &trial{session: s, samples: make(chan timedSample, 1)}
 	runs, readings, err := t.runPhases(ctx, fmt.Sprintf("%s-%.0f", scenario, rate), phases)
@@ -207,10 +194,18 @@ func (t *trial) runPhases(ctx context.Context, trialName string, phases []phase)
 	runs, readings := make([]*phaseRun, len(phases)), make([]usageReading, len(phases)+1)
 	var observers errgroup.Group
 	defer observers.Wait()
+	for index := range phases {
+		t.applyDefaults(&phases[index])
+	}
+	startLoad, stopLoad := t.prepareLoad(ctx, phases)
+	defer stopLoad()
+	if _, err := exchangeValues(ctx, t.session, true); err != nil {
+		return nil, nil, err
+	}
 	for index, next := range phases {
 		run := t.beginPhase(next)
 		if runs[index] = run; index == 0 {
-			defer t.startLoad(ctx)()
+			startLoad(run.start)
 		}
 		observers.Go(func() error {
 			readings[index] = t.readUsage(ctx)
@@ -240,11 +235,11 @@ func (t *trial) runPhases(ctx context.Context, trialName string, phases []phase)
 	return runs, readings, nil
 }
 
-// collectMeasurements merges a phase's measurements over all endpoints and load generators.
+// collectMeasurements merges a phase's measurements over all senders and load generators.
 func (s *session) collectMeasurements(ctx context.Context, run *phaseRun, before, after *usageReading) (*measurements, error) {
-	local := newMeasurements(len(run.recorders))
-	for endpoint := range run.recorders {
-		local.mergeFrom(&run.recorders[endpoint].measurements)
+	local := newMeasurements(len(s.topology.Endpoints))
+	for index := range run.recorders {
+		local.mergeFrom(&run.recorders[index].measurements)
 	}
 	local.Seconds = run.end.Sub(run.start).Seconds()
 	local.Nodes, local.GeneratorCores = subtractUsage(before, after)

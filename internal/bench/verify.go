@@ -57,7 +57,7 @@ func (s *session) waitForConvergence(ctx context.Context, timeout time.Duration)
 func (s *session) verifyFinalState(ctx context.Context) (*Verification, error) {
 	s.logProgress("comparing digests")
 	start := time.Now()
-	s.settler.waitUntilSettled(ctx)
+	s.waitUntilSettled(ctx)
 	_, divergentCount, err := s.waitForConvergence(ctx, convergenceLimit-time.Since(start))
 	if err != nil {
 		return nil, fmt.Errorf("compare digests: %w", err)

@@ -56,7 +56,7 @@ func (t *trial) probeVisibility(ctx, resendCtx context.Context, endpoint int) {
 			}
 			run, sent := t.current.Load(), &batch{ops: []workload.Op{probe.op}}
 			t.history.RecordSent(sent.ops)
-			if !t.writeBatch(resendCtx, endpoint, connections[endpoint], run, sent) {
+			if !t.writeBatch(newContextSleep(resendCtx), sharedRecorder, connections[endpoint], run, sent) {
 				return
 			}
 			acknowledged := time.Now()
@@ -65,7 +65,7 @@ func (t *trial) probeVisibility(ctx, resendCtx context.Context, endpoint int) {
 				regions.Go(func() { t.waitUntilVisible(resendCtx, connection, run, &probe) })
 			}
 			regions.Wait()
-			run.updateMeasurements(endpoint, func(m *measurements) { m.VisibilityLag.recordDuration(time.Since(acknowledged)) })
+			run.updateMeasurements(sharedRecorder, func(m *measurements) { m.VisibilityLag.recordDuration(time.Since(acknowledged)) })
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (t *trial) waitUntilVisible(ctx context.Context, connection Connection, run
 			return
 		}
 		if attempt.answerErr != nil {
-			run.updateMeasurements(0, func(m *measurements) {
+			run.updateMeasurements(sharedRecorder, func(m *measurements) {
 				m.SideQueries.Wrong++
 				m.WrongErrors = appendExamples(m.WrongErrors, attempt.answerErr.Error())
 			})

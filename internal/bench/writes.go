@@ -14,16 +14,23 @@ import (
 // drainTimeout is how long unacknowledged ops are resent after the load has stopped.
 const drainTimeout = time.Minute
 
-// writeUntilAcknowledged resends ops, with jittered backoff, until ctx is done. onFailure
+// sleepFunc waits for a duration, and returns false if the caller must stop.
+type sleepFunc func(time.Duration) bool
+
+func newContextSleep(ctx context.Context) sleepFunc {
+	return func(duration time.Duration) bool { return concurrency.Sleep(ctx, duration) }
+}
+
+// writeUntilAcknowledged resends ops, with jittered backoff, until sleep returns false. onFailure
 // receives the error of each failed attempt.
-func writeUntilAcknowledged(ctx context.Context, connection Connection, ops []workload.Op, onFailure func(error)) error {
+func writeUntilAcknowledged(sleep sleepFunc, connection Connection, ops []workload.Op, onFailure func(error)) error {
 	for backoff := 20 * time.Millisecond; ; backoff = min(2*backoff, 200*time.Millisecond) {
 		err := connection.WriteOps(ops)
 		if err == nil {
 			return nil
 		}
 		onFailure(err)
-		if errors.Is(err, ErrInvalidRequest) || !concurrency.Sleep(ctx, backoff/2+rand.N(backoff)) {
+		if errors.Is(err, ErrInvalidRequest) || !sleep(backoff/2+rand.N(backoff)) {
 			return err
 		}
 	}
@@ -48,20 +55,35 @@ func (t *trial) drawBatch(next *request) *batch {
 	return drawn
 }
 
-func (t *trial) runBatch(ctx context.Context, endpoint int, connection Connection, next *request) {
+// newWriteTraffic resends unacknowledged batches until ctx is done.
+func (t *trial) newWriteTraffic(ctx context.Context) traffic {
+	return traffic{
+		getRate:        func(p *phase) float64 { return divide(p.opRate, float64(p.batchSize)) },
+		senderCapacity: 5000, maxConnections: 1024,
+		sendRequest:  func(w *worker) { t.runBatch(ctx, w) },
+		recordUnsent: func(m *measurements, dropped request) { m.Writes.Unsent += int64(dropped.phase.batchSize) },
+	}
+}
+
+func (t *trial) runBatch(ctx context.Context, w *worker) {
+	next, endpoint := &w.request, w.endpoint
 	if next.duplicateOps != nil {
 		// The original is resent until it is acknowledged, so the outcome of this copy is irrelevant.
-		_ = connection.WriteOps(next.duplicateOps)
+		_ = w.connection.WriteOps(next.duplicateOps)
 		return
 	}
 	drawn := t.drawBatch(next)
 	t.history.RecordSent(drawn.ops)
 	if next.random.Float64() <= workload.DuplicateShare {
-		t.writePools[t.topology.findRemoteEndpoint(endpoint, &next.random)].trySubmitRequest(request{duplicateOps: slices.Clone(drawn.ops)})
+		w.sender.pools[t.topology.findRemoteEndpoint(endpoint, &next.random)].trySubmitRequest(&request{duplicateOps: slices.Clone(drawn.ops)})
 	}
-	t.writeBatch(ctx, endpoint, connection, next.phase, drawn)
+	sleep := func(duration time.Duration) bool {
+		w.task.Sleep(duration)
+		return ctx.Err() == nil
+	}
+	t.writeBatch(sleep, w.sender.recorderIndex, w.connection, next.phase, drawn)
 	latency := time.Since(next.scheduled)
-	next.phase.updateMeasurements(endpoint, func(m *measurements) {
+	next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
 		m.WriteLatency[endpoint].recordDuration(latency)
 		point := m.getTimelinePoint(next.scheduled.Sub(next.phase.start))
 		point.MaxWriteMs = max(point.MaxWriteMs, convertToMs(latency))
@@ -69,14 +91,14 @@ func (t *trial) runBatch(ctx context.Context, endpoint int, connection Connectio
 }
 
 // writeBatch takes ownership of a batch that is recorded as sent, and reports whether it was acknowledged.
-func (t *trial) writeBatch(ctx context.Context, endpoint int, connection Connection, run *phaseRun, sent *batch) bool {
-	err := writeUntilAcknowledged(ctx, connection, sent.ops, func(err error) {
-		run.updateMeasurements(endpoint, func(m *measurements) {
+func (t *trial) writeBatch(sleep sleepFunc, recorderIndex int, connection Connection, run *phaseRun, sent *batch) bool {
+	err := writeUntilAcknowledged(sleep, connection, sent.ops, func(err error) {
+		run.updateMeasurements(recorderIndex, func(m *measurements) {
 			m.Writes.ResentBatches++
 			m.OtherErrors = appendExamples(m.OtherErrors, "write: "+err.Error())
 		})
 	})
-	run.updateMeasurements(endpoint, func(m *measurements) {
+	run.updateMeasurements(recorderIndex, func(m *measurements) {
 		m.Writes.Acknowledged += countIf(err == nil) * int64(len(sent.ops))
 		m.Writes.Unacknowledged += countIf(err != nil) * int64(len(sent.ops))
 	})
@@ -84,8 +106,4 @@ func (t *trial) writeBatch(ctx context.Context, endpoint int, connection Connect
 		t.settler.addBatch(sent)
 	}
 	return err == nil
-}
-
-func recordUnsentBatch(endpoint int, next *request) {
-	next.phase.updateMeasurements(endpoint, func(m *measurements) { m.Writes.Unsent += int64(next.phase.batchSize) })
 }
