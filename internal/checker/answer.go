@@ -3,7 +3,6 @@ package checker
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,9 +35,13 @@ func (a *Answer) Reset() {
 	*a = Answer{Hits: a.Hits[:0], MissingShards: a.MissingShards[:0], StaleShards: a.StaleShards[:0], Reasons: a.Reasons[:0]}
 }
 
+// containsSorted is a binary search without unpredictable branches.
 func containsSorted[Value int | uint32](sorted []Value, value Value) bool {
-	_, found := slices.BinarySearch(sorted, value)
-	return found
+	low := 0
+	for count := len(sorted); count > 1; count -= count / 2 {
+		low += count / 2 &^ ((int(value) - int(sorted[low+count/2])) >> 63)
+	}
+	return len(sorted) > 0 && sorted[low] == value
 }
 
 // isCurrent reports whether the answer claims to hold every settled write of the shard.

@@ -21,7 +21,12 @@ func (a *Answer) DecodeJSON(body []byte) error {
 		case "hits":
 			for more := s.openList('[', ']'); more; more = s.continueList(']') {
 				a.Hits = append(a.Hits, Hit{})
-				s.readHit(&a.Hits[len(a.Hits)-1])
+				hit := &a.Hits[len(a.Hits)-1]
+				if length := decodeCompactHit(body[s.offset:], hit); length > 0 {
+					s.offset += length
+				} else {
+					s.readHit(hit)
+				}
 			}
 			requiredCount++
 		case "degraded":

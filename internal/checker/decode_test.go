@@ -61,22 +61,20 @@ func TestImportsNoServerCode(t *testing.T) {
 
 func BenchmarkDecodeAndCheckFeed(b *testing.B) {
 	f := newFixture(b, workload.Partition{})
-	response := api.QueryResponse{Coverage: api.Coverage{MissingShards: []int{}, StaleShards: []int{}, Reasons: []string{}}}
+	var hits []string
 	for _, hit := range f.answer.Hits {
-		fields := api.Fields{"creator": fmt.Appendf(nil, `"c%d"`, hit.Creator)}
-		for counter, name := range workload.CounterNames {
-			fields[name] = fmt.Append(nil, hit.Counters[counter])
-		}
-		response.Hits = append(response.Hits, api.Hit{ID: workload.FormatID(workload.ItemPrefix, hit.Item), Shard: hit.Shard, Score: hit.Score, Fields: fields})
+		hits = append(hits, fmt.Sprintf(`{"id":"v%d","shard":%d,"score":%v,"fields":{"creator":"c%d","views":%d,"likes":%d,"hides":%d}}`,
+			hit.Item, hit.Shard, hit.Score, hit.Creator, hit.Counters[workload.OpView], hit.Counters[workload.OpLike], hit.Counters[workload.OpHideCount]))
 	}
-	body, err := json.Marshal(response)
-	if err != nil {
-		b.Fatal(err)
+	formatBody := func(separator string) []byte {
+		return fmt.Appendf(nil, `{"hits":[%s],"degraded":false,"missing_shards":[],"stale_shards":[]}`, strings.Join(hits, separator))
 	}
+	body, spacedBody := formatBody(","), formatBody(", ")
 	for name, run := range map[string]func() error{
-		"decode":        func() error { return f.answer.DecodeJSON(body) },
-		"encoding-json": func() error { return json.Unmarshal(body, new(api.QueryResponse)) },
-		"check":         func() error { return f.history.CheckAnswer(&f.query, f.answer, true) },
+		"decode-general": func() error { return f.answer.DecodeJSON(spacedBody) },
+		"decode-compact": func() error { return f.answer.DecodeJSON(body) },
+		"encoding-json":  func() error { return json.Unmarshal(body, new(api.QueryResponse)) },
+		"check":          func() error { return f.history.CheckAnswer(&f.query, f.answer, true) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -26,7 +26,25 @@ func (b *itemBound) getCounters() workload.Counters {
 	return workload.Counters{int64(b.counters[0].Load()), int64(b.counters[1].Load()), int64(b.counters[2].Load())}
 }
 
-type itemState struct{ sent, settled itemBound }
+// itemFacts caches what every hit is compared with. Regenerating it costs more than all other checks of a hit.
+type itemFacts struct {
+	creator              uint32
+	shard                uint32
+	topics               [workload.MaxItemTopicCount]uint16 // Of the original revision.
+	topicCount, language uint8
+}
+
+func (h *History) computeFacts(index uint32) itemFacts {
+	item, topics := h.workload.Item(index), h.workload.Topics(index, workload.Original)
+	facts := itemFacts{creator: item.Creator, shard: uint32(h.computeShard(workload.ItemPrefix, index)), language: item.Language}
+	facts.topicCount = uint8(copy(facts.topics[:], topics.Values()))
+	return facts
+}
+
+type itemState struct {
+	sent, settled itemBound
+	facts         itemFacts // Written once, before sent has an OpUpload.
+}
 
 // getLowestEngagement returns the counters that give the item's lowest possible score.
 func (s *itemState) getLowestEngagement() workload.Counters {
@@ -47,7 +65,7 @@ func (l *viewerLists) getFollowState(creator uint32) (possible, certain bool) {
 	if slices.Contains(l.pendingFollows, creator) {
 		return true, false
 	}
-	_, found := slices.BinarySearch(l.follows, creator)
+	found := containsSorted(l.follows, creator)
 	return found, found
 }
 
@@ -120,6 +138,9 @@ func (h *History) RecordSent(ops []workload.Op) {
 	for index := range ops {
 		op := &ops[index]
 		if !op.Kind.IsViewerOp() {
+			if op.Kind == workload.OpUpload {
+				h.items[op.Entity].facts = h.computeFacts(op.Entity)
+			}
 			h.applyItemOp(&h.items[op.Entity].sent, op)
 			continue
 		}

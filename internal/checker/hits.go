@@ -61,9 +61,6 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 	}
 	for position := range answer.Hits {
 		hit := &answer.Hits[position]
-		if shard := h.computeShard(workload.ItemPrefix, hit.Item); hit.Shard != shard {
-			return fmt.Errorf("hit v%d: shard is %d, expected %d", hit.Item, hit.Shard, shard)
-		}
 		if containsSorted(answer.MissingShards, hit.Shard) {
 			return fmt.Errorf("hit v%d: shard %d is in missing_shards", hit.Item, hit.Shard)
 		}
@@ -112,8 +109,17 @@ type hitCheck struct {
 }
 
 func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
-	generator := c.history.workload
-	item := generator.Item(hit.Item)
+	var facts itemFacts
+	state := c.history.findItem(hit.Item)
+	if state != nil {
+		facts = state.facts
+	} else {
+		facts = c.history.computeFacts(hit.Item)
+	}
+	if hit.Shard != int(facts.shard) {
+		return fmt.Errorf("shard is %d, expected %d", hit.Shard, facts.shard)
+	}
+	item := workload.Item{Creator: facts.creator, Language: facts.language, CreatedAtMs: c.history.workload.CreatedAtMs(hit.Item)}
 	if hit.Creator != item.Creator {
 		return fmt.Errorf("creator is c%d, expected c%d", hit.Creator, item.Creator)
 	}
@@ -124,14 +130,14 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 		return errors.New("item is in the viewer's hidden or seen set")
 	}
 	first, last := workload.Original, workload.Edited
-	if state := c.history.findItem(hit.Item); state != nil {
+	if state != nil {
 		if err := checkBounds(hit, state, requireSettled); err != nil {
 			return err
 		}
 		first, last = getRevisions(state, requireSettled)
 	}
 	boost := hit.Score - c.query.ComputeBaseScore(hit.Counters, item.CreatedAtMs)
-	if !c.isBoostPossible(hit, boost, first, last) {
+	if !c.isBoostPossible(hit, &facts, boost, first, last) {
 		return fmt.Errorf("score %v with counters %v implies boost %v, which is not that of the best matching source", hit.Score, hit.Counters, boost)
 	}
 	if c.query.Kind == workload.QuerySearch && !c.isCaptionPossible(hit, first, last) {
@@ -187,7 +193,7 @@ func getRevisions(state *itemState, requireSettled bool) (first, last workload.R
 
 func isNear(a, b float64) bool { return math.Abs(a-b) <= scoreTolerance }
 
-func (c *hitCheck) isBoostPossible(hit *Hit, boost float64, first, last workload.Revision) bool {
+func (c *hitCheck) isBoostPossible(hit *Hit, facts *itemFacts, boost float64, first, last workload.Revision) bool {
 	if c.query.Kind != workload.QueryFeed {
 		return isNear(boost, 0)
 	}
@@ -198,12 +204,14 @@ func (c *hitCheck) isBoostPossible(hit *Hit, boost float64, first, last workload
 	if isNear(boost, workload.FollowBoost) {
 		return mayFollow
 	}
-	for revision := first; revision <= last && !mustFollow; revision++ {
-		if topics := c.history.workload.Topics(hit.Item, revision); isNear(boost, c.query.FindBoost(&topics)) {
-			return true
-		}
+	if mustFollow {
+		return false
 	}
-	return false
+	if first == workload.Original && isNear(boost, c.query.FindBoost(facts.topics[:facts.topicCount])) {
+		return true
+	}
+	editedTopics := c.history.workload.Topics(hit.Item, workload.Edited)
+	return last == workload.Edited && isNear(boost, c.query.FindBoost(editedTopics.Values()))
 }
 
 func (c *hitCheck) isCaptionPossible(hit *Hit, first, last workload.Revision) bool {

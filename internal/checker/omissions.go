@@ -124,7 +124,7 @@ func (h *History) findLowestBoost(sample *Sample, state *itemState, candidate *H
 		_, mustFollow := sample.lists.getFollowState(candidate.Creator)
 		for revision := first; revision <= last && !mustFollow; revision++ {
 			topics := h.workload.Topics(candidate.Item, revision)
-			boost = min(boost, sample.Query.FindBoost(&topics))
+			boost = min(boost, sample.Query.FindBoost(topics.Values()))
 		}
 	case workload.QuerySearch:
 		for revision := first; revision <= last; revision++ {

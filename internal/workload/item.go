@@ -105,7 +105,7 @@ func (w *Workload) InitialCounters(index uint32) Counters {
 // Topics returns an item's 1 to 3 topics.
 func (w *Workload) Topics(index uint32, revision Revision) Terms {
 	random := w.deriveRandom(purposeTopics, uint64(index)<<1|uint64(revision))
-	return drawDistinctTerms(&random, w.topics, 1+random.Uint32N(3))
+	return drawDistinctTerms(&random, w.topics, 1+random.Uint32N(MaxItemTopicCount))
 }
 
 // Caption returns the 4 to 12 words of an item's caption.

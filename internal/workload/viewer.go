@@ -23,9 +23,9 @@ type Interests struct {
 }
 
 // FindBoost returns the highest boost among topics, or FallbackBoost if none is boosted.
-func (i *Interests) FindBoost(topics *Terms) float64 {
+func (i *Interests) FindBoost(topics []uint16) float64 {
 	boost := float64(FallbackBoost)
-	for _, topic := range topics.Values() {
+	for _, topic := range topics {
 		if position := slices.Index(i.Topics.Values(), topic); position >= 0 && i.Boosts[position] > boost {
 			boost = i.Boosts[position]
 		}
@@ -151,7 +151,7 @@ func (w *Workload) findTopResults(viewer uint32, sortedFollows []uint32, count i
 		if _, followed := slices.BinarySearch(sortedFollows, item.creator); followed {
 			item.score += FollowBoost
 		} else {
-			item.score += interests.FindBoost(&item.topics)
+			item.score += interests.FindBoost(item.topics.Values())
 		}
 		if item.score > selector.cutoff {
 			selector.addItem(item)

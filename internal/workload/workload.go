@@ -16,11 +16,12 @@ import (
 
 // The shape of the data.
 const (
-	MinItemCount  = 1000
-	MaxItemCount  = 1_000_000_000
-	TopicCount    = 1000
-	LanguageCount = 8
-	WordCount     = 50_000
+	MinItemCount      = 1000
+	MaxItemCount      = 1_000_000_000
+	TopicCount        = 1000
+	MaxItemTopicCount = 3
+	LanguageCount     = 8
+	WordCount         = 50_000
 
 	itemsPerCreator = 20
 	itemsPerViewer  = 50

@@ -95,7 +95,7 @@ func TestViewerLists(t *testing.T) {
 	ranking := topSelector{limit: len(lists.Seen) / 2}
 	for index := range uint32(w.ItemCount) {
 		if item, topics := w.Item(index), w.Topics(index, Original); item.Language == interests.Language {
-			boost := interests.FindBoost(&topics)
+			boost := interests.FindBoost(topics.Values())
 			if slices.Contains(lists.Follows, item.Creator) {
 				boost = FollowBoost
 			}
