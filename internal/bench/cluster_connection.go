@@ -21,6 +21,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/taskloop"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -41,19 +42,28 @@ type httpConnection struct {
 	dialTCP  dialFunc
 
 	socket net.Conn // Nil while disconnected.
-	reader *bufio.Reader
+	// inputWaiter is the TCP socket, if it can wait without a buffer.
+	inputWaiter      taskloop.InputWaiter
+	*responseBuffers // Nil while a request waits for its response.
 	// header follows the path of every request, and ends before the value of Content-Length.
 	header string
 	// refreshTime is when the socket's deadline is next extended, or a connection to another router is closed.
 	refreshTime time.Time
 	isFailover  bool
-	response    fasthttp.Response
 	afterToken  []byte
 }
 
 type requestBuffers struct{ body, message []byte }
 
 var requestBufferPool = sync.Pool{New: func() any { return new(requestBuffers) }}
+
+// responseBuffers are pooled so that those of the few latest responses stay in the CPU cache.
+type responseBuffers struct {
+	reader   *bufio.Reader
+	response fasthttp.Response
+}
+
+var responseBufferPool = sync.Pool{New: func() any { return &responseBuffers{reader: bufio.NewReaderSize(nil, 16<<10)} }}
 
 // Connect opens a connection to a router.
 func (c *Cluster) Connect(generator *workload.Workload, endpoint int) Connection {
@@ -67,7 +77,7 @@ func dialBlockingSocket(address string, timeout time.Duration) (net.Conn, error)
 }
 
 func (c *Cluster) connectWith(dialTCP dialFunc, generator *workload.Workload, endpoint int) Connection {
-	connection := &httpConnection{cluster: c, workload: generator, endpoint: endpoint, dialTCP: dialTCP, reader: bufio.NewReaderSize(nil, 8<<10)}
+	connection := &httpConnection{cluster: c, workload: generator, endpoint: endpoint, dialTCP: dialTCP}
 	// A router soon closes a connection that has sent nothing. A failure recurs in the next request.
 	_ = connection.sendRequest("GET /healthz", appendNoBody)
 	return connection
@@ -98,13 +108,13 @@ func (c *httpConnection) dialRouter(endpoint int) error {
 	if err != nil {
 		return err
 	}
+	c.inputWaiter, _ = socket.(taskloop.InputWaiter)
 	if routerURL.Scheme == "https" {
 		config := cmp.Or(c.cluster.options.TLS.Clone(), &tls.Config{})
 		config.ServerName = routerURL.Hostname()
 		socket = tls.Client(socket, config)
 	}
 	c.socket, c.isFailover = socket, endpoint != c.endpoint
-	c.reader.Reset(socket)
 	c.header = " HTTP/1.1\r\nHost: " + routerURL.Host
 	if token := c.cluster.options.Token; token != "" {
 		c.header += "\r\nAuthorization: Bearer " + token
@@ -158,6 +168,21 @@ func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]
 	if err != nil {
 		return err
 	}
+	return c.readResponse()
+}
+
+func (c *httpConnection) readResponse() error {
+	if c.responseBuffers != nil {
+		responseBufferPool.Put(c.responseBuffers)
+		c.responseBuffers = nil
+	}
+	if c.inputWaiter != nil {
+		if err := c.inputWaiter.WaitForInput(); err != nil {
+			return err
+		}
+	}
+	c.responseBuffers = responseBufferPool.Get().(*responseBuffers)
+	c.reader.Reset(c.socket)
 	return c.response.Read(c.reader)
 }
 

@@ -31,12 +31,12 @@ type worker struct {
 // workerPool holds one sender's connections to one endpoint. It grows on demand, and reuses the
 // most recently idle worker so that few connections stay in the CPU caches.
 type workerPool struct {
-	sender        *sender
-	endpoint      int
-	size, maxSize int
-	idle          []*worker
-	backlog       []request // Oldest first. Invariant: it is empty unless size == maxSize and no worker is idle.
-	isClosed      bool
+	sender                     *sender
+	endpoint                   int
+	size, initialSize, maxSize int
+	idle                       []*worker
+	backlog                    []request // Oldest first. Invariant: it is empty unless size == maxSize and no worker is idle.
+	isClosed                   bool
 }
 
 // startWorker opens a connection, and sends first on it unless that is nil.

@@ -54,8 +54,8 @@ func (s *session) annotateError(err error, query *workload.Query) error {
 
 func (t *trial) newQueryTraffic() traffic {
 	return traffic{
-		getRate:        func(p *phase) float64 { return p.queryRate },
-		senderCapacity: 10_000, maxConnections: 2048,
+		getRate:     func(p *phase) float64 { return p.queryRate },
+		requestCost: 45 * time.Microsecond, maxConnections: 2048,
 		sendRequest: t.runQuery, recordUnsent: (*measurements).recordUnsentQuery,
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -131,6 +132,7 @@ func openSession(ctx context.Context, system System, options Options) (s *sessio
 		return nil, err
 	}
 	s.history = checker.NewHistory(s.workload, checker.Options{ShardCount: s.topology.ShardCount, Partition: s.Partition, UploadCapacity: uploadCapacity})
+	offheap.AdviseHugePages(s.history.GetItemMemory())
 	s.settler.history = s.history
 	s.report = Report{Seed: s.Seed, ItemCount: s.ItemCount, GeneratorCount: int(s.Partition.Count), Topology: s.topology}
 	s.addFinalQueries(bruteForceQueryCount, s.drawStandardQuery)

@@ -57,7 +57,7 @@ type phaseRun struct {
 	phase
 	start, end time.Time
 	previous   *phaseRun
-	recorders  []recorder // sharedRecorder, then one for each sender.
+	recorders  []recorder // sharedRecorder, then one for each sendThread.
 	// figures and series hold what action measured.
 	figures map[string]float64
 	series  map[string][]float64
@@ -92,7 +92,7 @@ func (p *phaseRun) updateMeasurements(recorderIndex int, update func(*measuremen
 type trial struct {
 	*session
 	current atomic.Pointer[phaseRun]
-	senders []*sender
+	threads []*sendThread
 	// sampleRequested asks the next answer to be sent to samples.
 	sampleRequested atomic.Bool
 	samples         chan timedSample
@@ -113,7 +113,7 @@ func (t *trial) applyDefaults(next *phase) {
 }
 
 func (t *trial) beginPhase(next phase) *phaseRun {
-	run := &phaseRun{phase: next, previous: t.current.Load(), recorders: make([]recorder, 1+len(t.senders)), figures: map[string]float64{}}
+	run := &phaseRun{phase: next, previous: t.current.Load(), recorders: make([]recorder, 1+len(t.threads)), figures: map[string]float64{}}
 	for index := range run.recorders {
 		run.recorders[index].measurements = newMeasurements(len(t.topology.Endpoints))
 	}
@@ -126,17 +126,15 @@ func (t *trial) beginPhase(next phase) *phaseRun {
 func (t *trial) prepareLoad(ctx context.Context, phases []phase) (startLoad func(start time.Time), stopLoad func()) {
 	sendCtx, stopSending := context.WithCancel(ctx)
 	resendCtx, stopResending := context.WithCancel(ctx)
-	// Writes have their own senders, so that drawing a burst of them delays no query.
-	t.addSenders(t.newQueryTraffic(), phases)
-	t.addSenders(t.newWriteTraffic(resendCtx), phases)
+	t.addThreads(t.newQueryTraffic(), t.newWriteTraffic(resendCtx), phases)
 	var running sync.WaitGroup
-	for _, sender := range t.senders {
-		running.Go(func() { sender.openConnections(ctx) })
+	for _, thread := range t.threads {
+		running.Go(func() { thread.openConnections(ctx) })
 	}
 	running.Wait()
 	startLoad = func(start time.Time) {
-		for _, sender := range t.senders {
-			running.Go(func() { sender.runSchedule(sendCtx, start) })
+		for _, thread := range t.threads {
+			running.Go(func() { thread.runSchedules(sendCtx, start) })
 		}
 		for _, endpoint := range t.topology.listRegionEndpoints() {
 			running.Go(func() { t.probeVisibility(sendCtx, resendCtx, endpoint) })
@@ -148,8 +146,8 @@ func (t *trial) prepareLoad(ctx context.Context, phases []phase) (startLoad func
 		defer stopResending()
 		defer time.AfterFunc(drainTimeout, stopResending).Stop()
 		running.Wait()
-		for _, sender := range t.senders {
-			sender.Close()
+		for _, thread := range t.threads {
+			thread.Close()
 		}
 	}
 }
@@ -235,7 +233,7 @@ func (t *trial) runPhases(ctx context.Context, trialName string, phases []phase)
 	return runs, readings, nil
 }
 
-// collectMeasurements merges a phase's measurements over all senders and load generators.
+// collectMeasurements merges a phase's measurements over all recorders and load generators.
 func (s *session) collectMeasurements(ctx context.Context, run *phaseRun, before, after *usageReading) (*measurements, error) {
 	local := newMeasurements(len(s.topology.Endpoints))
 	for index := range run.recorders {

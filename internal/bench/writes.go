@@ -58,8 +58,8 @@ func (t *trial) drawBatch(next *request) *batch {
 // newWriteTraffic resends unacknowledged batches until ctx is done.
 func (t *trial) newWriteTraffic(ctx context.Context) traffic {
 	return traffic{
-		getRate:        func(p *phase) float64 { return divide(p.opRate, float64(p.batchSize)) },
-		senderCapacity: 5000, maxConnections: 1024,
+		getRate:     func(p *phase) float64 { return divide(p.opRate, float64(p.batchSize)) },
+		requestCost: 80 * time.Microsecond, maxConnections: 1024,
 		sendRequest:  func(w *worker) { t.runBatch(ctx, w) },
 		recordUnsent: func(m *measurements, dropped request) { m.Writes.Unsent += int64(dropped.phase.batchSize) },
 	}

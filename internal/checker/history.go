@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/workload"
 )
@@ -102,6 +103,12 @@ func NewHistory(generator *workload.Workload, options Options) *History {
 		items:    make([]itemState, int(generator.FirstUpload())+options.UploadCapacity),
 		viewers:  make([]viewerState, generator.ViewerCount+workload.HeavyViewerCount),
 	}
+}
+
+// GetItemMemory returns the memory of the items' states, which every check reads at random. The
+// caller may only advise the kernel about it.
+func (h *History) GetItemMemory() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&h.items[0])), len(h.items)*int(unsafe.Sizeof(h.items[0])))
 }
 
 // AllocateUpload returns an unused item index of the partition, or false past UploadCapacity.

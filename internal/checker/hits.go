@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/feeddb/feeddb/internal/workload"
 )
@@ -15,11 +14,11 @@ import (
 const scoreTolerance = 1e-9
 
 // indexFilter is a Bloom filter of item indexes with one hash function.
-type indexFilter [512]uint64
+type indexFilter [128]uint64
 
-func (f *indexFilter) addIndex(index uint32) { f[index>>6%512] |= 1 << (index % 64) }
+func (f *indexFilter) addIndex(index uint32) { f[index>>6%128] |= 1 << (index % 64) }
 
-func (f *indexFilter) mayContain(index uint32) bool { return f[index>>6%512]&(1<<(index%64)) != 0 }
+func (f *indexFilter) mayContain(index uint32) bool { return f[index>>6%128]&(1<<(index%64)) != 0 }
 
 // ranksBefore reports whether a precedes b: score descending, then id ascending by bytes.
 func ranksBefore(a, b *Hit) bool {
@@ -39,7 +38,8 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 	if err := h.checkCoverage(query, answer); err != nil {
 		return err
 	}
-	if err := checkOrder(query, answer.Hits); err != nil {
+	var returned indexFilter
+	if err := checkOrder(query, answer.Hits, &returned); err != nil {
 		return err
 	}
 	// This loop is separate so that the cache misses on the items' states overlap.
@@ -57,7 +57,9 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 		check.listsKnown = requireSettled && answer.isCurrent(h.computeShard(workload.ViewerPrefix, query.Viewer))
 	}
 	for _, item := range check.lists.excluded {
-		check.excluded.addIndex(item)
+		if returned.mayContain(item) && check.listsKnown && containsItem(answer.Hits, item) {
+			return fmt.Errorf("hit v%d: item is in the viewer's hidden or seen set", item)
+		}
 	}
 	for position := range answer.Hits {
 		hit := &answer.Hits[position]
@@ -71,11 +73,11 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 	return nil
 }
 
-func checkOrder(query *workload.Query, hits []Hit) error {
+// checkOrder also adds the hits' items to returned.
+func checkOrder(query *workload.Query, hits []Hit, returned *indexFilter) error {
 	if len(hits) > query.Limit {
 		return fmt.Errorf("%d hits exceed limit %d", len(hits), query.Limit)
 	}
-	var returned indexFilter
 	for position := range hits {
 		hit := &hits[position]
 		if returned.mayContain(hit.Item) && containsItem(hits[:position], hit.Item) {
@@ -105,7 +107,6 @@ type hitCheck struct {
 	lists   viewerLists
 	// listsKnown is false if the server may have used any earlier state of the viewer's sets.
 	listsKnown bool
-	excluded   indexFilter
 }
 
 func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
@@ -125,9 +126,6 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 	}
 	if !passesFilters(c.query, hit, item) || isOnEarlierPage(c.query.Page, hit) {
 		return fmt.Errorf("item %+v does not pass the filters", item)
-	}
-	if c.listsKnown && c.excluded.mayContain(hit.Item) && slices.Contains(c.lists.excluded, hit.Item) {
-		return errors.New("item is in the viewer's hidden or seen set")
 	}
 	first, last := workload.Original, workload.Edited
 	if state != nil {

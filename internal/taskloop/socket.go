@@ -16,8 +16,8 @@ type socket struct {
 	descriptor                  int // Non-blocking, or -1 once closed.
 	localAddress, remoteAddress net.Addr
 	readDeadline, writeDeadline time.Time
-	// mayHaveInput is true after a read that filled its buffer. Otherwise a read would probably
-	// fail with EAGAIN, so it waits first.
+	// mayHaveInput is true after an event, or a read that filled its buffer. Otherwise a read would
+	// probably fail with EAGAIN, so it waits first.
 	mayHaveInput bool
 }
 
@@ -49,13 +49,26 @@ func (s *socket) connect(address string, timeout time.Duration) error {
 	return errors.Join(controlErr, os.NewSyscallError("fcntl", err))
 }
 
+// InputWaiter is implemented by the connections of DialTCP.
+type InputWaiter interface {
+	// WaitForInput returns once a Read would probably not block.
+	WaitForInput() error
+}
+
+func (s *socket) WaitForInput() error {
+	if s.descriptor < 0 {
+		return net.ErrClosed
+	}
+	if s.mayHaveInput = s.mayHaveInput || s.task.waitForEvent(s.descriptor, unix.POLLIN, s.readDeadline); !s.mayHaveInput {
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
 func (s *socket) Read(buffer []byte) (int, error) {
 	for len(buffer) > 0 {
-		if s.descriptor < 0 {
-			return 0, net.ErrClosed
-		}
-		if !s.mayHaveInput && !s.task.waitForEvent(s.descriptor, unix.POLLIN, s.readDeadline) {
-			return 0, os.ErrDeadlineExceeded
+		if err := s.WaitForInput(); err != nil {
+			return 0, err
 		}
 		count, err := unix.Read(s.descriptor, buffer)
 		switch s.mayHaveInput = count == len(buffer); {

@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/taskloop"
+)
+
+// pollInterval is the period of a busy thread's loop. A request waits up to this long to be sent
+// and its answer as long to be read, and both waits count as the system's latency.
+var pollInterval = 250 * time.Microsecond
+
+// sendThread is one event loop and the senders that run on it.
+type sendThread struct {
+	loop *taskloop.Loop
+	// recorderIndex selects the thread's own element of phaseRun.recorders.
+	recorderIndex int
+	senders       []*sender
+	pools         []*workerPool // Of all senders.
+}
+
+// CountReservedCores returns the number of cores that the nodes of a local cluster should leave to the load generator.
+func CountReservedCores() int { return runtime.NumCPU() / 8 }
+
+// addThreads adds as many threads as the highest rates of the phases need.
+func (t *trial) addThreads(queries, writes traffic, phases []phase) {
+	queryCores := t.findPeakRate(queries, phases) * queries.requestCost.Seconds()
+	writeCores := t.findPeakRate(writes, phases) * writes.requestCost.Seconds()
+	if writeCores > 1 {
+		// A burst of writes must not delay the queries.
+		t.addSenders(t.createThreads(queryCores), queries, phases)
+		t.addSenders(t.createThreads(writeCores), writes, phases)
+		return
+	}
+	threads := t.createThreads(queryCores + writeCores)
+	t.addSenders(threads, queries, phases)
+	t.addSenders(threads, writes, phases)
+}
+
+// createThreads aims at threads that are 40% busy, or 80% where they would outnumber the reserved cores.
+func (t *trial) createThreads(coreCount float64) []*sendThread {
+	count := max(1, int(math.Ceil(coreCount/0.8)), min(int(math.Ceil(coreCount/0.4)), CountReservedCores()))
+	first := len(t.threads)
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		t.threads = append(t.threads, &sendThread{loop: taskloop.New(), recorderIndex: sharedRecorder + 1 + len(t.threads)})
+	}
+	return t.threads[first:]
+}
+
+// openConnections grows each pool to its initial size, by one connection at a time and for at most 10 s.
+func (s *sendThread) openConnections(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for hasGrown := true; hasGrown && ctx.Err() == nil; s.waitUntilIdle() {
+		hasGrown = false
+		for _, pool := range s.pools {
+			if pool.size < pool.initialSize {
+				pool.startWorker(nil)
+				hasGrown = true
+			}
+		}
+	}
+}
+
+func (s *sendThread) waitUntilIdle() {
+	for slices.ContainsFunc(s.pools, (*workerPool).isBusy) {
+		s.loop.Poll(maxGap)
+	}
+}
+
+// runSchedules sends requests at their scheduled times, whether or not earlier ones have been
+// answered, until ctx is done. It then waits for the requests in flight.
+func (s *sendThread) runSchedules(ctx context.Context, start time.Time) {
+	defer s.waitUntilIdle()
+	for _, sender := range s.senders {
+		sender.next.scheduled = start
+	}
+	for {
+		isStopping, now := ctx.Err() != nil, time.Now()
+		gap, rate := maxGap, 0.0
+		for _, sender := range s.senders {
+			sender.dispatchDueRequests(now)
+			gap, rate = min(gap, sender.next.scheduled.Sub(now)), rate+sender.rate
+		}
+		switch {
+		case gap <= 0:
+			s.loop.Poll(0)
+		case isStopping:
+			return
+		case 2*rate*pollInterval.Seconds() > 1: // Waking for each request and each response would cost more.
+			s.loop.PollAfter(pollInterval - time.Since(now))
+		default:
+			s.loop.Poll(gap - time.Since(now))
+		}
+	}
+}
+
+// Close closes the connections of an idle thread.
+func (s *sendThread) Close() {
+	for _, pool := range s.pools {
+		pool.Close()
+	}
+}
