@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -105,6 +106,9 @@ func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, 
 			progress.printLine("Refused line %d (id %.80q): %v", row.Line, row.ID, row.Cause)
 		}
 	}
+	// The live heap is a few megabytes, so the collector would run hundreds of times a second.
+	// This allocation raises its target, and is never touched.
+	defer runtime.KeepAlive(make([]byte, 128<<20))
 	start := time.Now()
 	result, err := importer.Import(command.Context(), cluster, io.TeeReader(input, progress), options)
 	progress.bar.Finish()

@@ -7,7 +7,9 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -51,8 +53,27 @@ func (f *Format) parseTimestamp(text string) (time.Time, error) {
 		}
 		text = strings.TrimSpace(date + " " + match[4])
 	}
-	for _, layout := range timestampLayouts {
-		if value, err := time.ParseInLocation(layout, text, cmp.Or(f.TimeZone, time.UTC)); err == nil {
+	return parseWithAnyLayout(text, cmp.Or(f.TimeZone, time.UTC))
+}
+
+// layoutHints holds, by a hash of a timestamp's punctuation, the index of a layout that matched
+// such a timestamp. Layouts that accept the same text give the same time, so a hint changes no result.
+var layoutHints [1021]atomic.Int32
+
+func parseWithAnyLayout(text string, zone *time.Location) (time.Time, error) {
+	var hash uint32
+	for _, character := range text {
+		if !unicode.IsLetter(character) && !unicode.IsDigit(character) {
+			hash = hash*131 + uint32(character)
+		}
+	}
+	hint := &layoutHints[hash%uint32(len(layoutHints))]
+	if value, err := time.ParseInLocation(timestampLayouts[hint.Load()], text, zone); err == nil {
+		return value, nil
+	}
+	for index, layout := range timestampLayouts {
+		if value, err := time.ParseInLocation(layout, text, zone); err == nil {
+			hint.Store(int32(index))
 			return value, nil
 		}
 	}
