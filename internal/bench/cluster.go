@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -32,7 +33,8 @@ type Cluster struct {
 	httpClient *http.Client
 	nodes      []api.NodeStatus
 	topology   Topology
-	routerURLs []*url.URL // Indexed by endpoint.
+	routerURLs []*url.URL        // Indexed by endpoint.
+	readiness  []routerReadiness // Indexed by endpoint.
 }
 
 // NewCluster returns the cluster that the routers in options belong to.
@@ -83,7 +85,33 @@ func (c *Cluster) Describe(ctx context.Context) (Topology, error) {
 	if len(c.routerURLs) == 0 {
 		return Topology{}, errors.New("discover the cluster: its status lists no router")
 	}
+	c.readiness = make([]routerReadiness, len(c.routerURLs))
 	return c.topology, nil
+}
+
+// routerReadiness caches a router's /readyz.
+type routerReadiness struct {
+	isWatched, isReady atomic.Bool
+}
+
+// isRouterReady does not block. It starts a watch of the router, and is false until that has a result.
+func (c *Cluster) isRouterReady(endpoint int) bool {
+	const watchDuration, probeInterval = 5 * time.Second, 200 * time.Millisecond
+	state := &c.readiness[endpoint]
+	if state.isWatched.Swap(true) {
+		return state.isReady.Load()
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), watchDuration)
+		defer cancel()
+		for router := (&api.NodeStatus{URL: c.routerURLs[endpoint].String()}); ctx.Err() == nil; concurrency.Sleep(ctx, probeInterval) {
+			_, err := c.fetchPath(ctx, router, "/readyz")
+			state.isReady.Store(err == nil)
+		}
+		state.isReady.Store(false)
+		state.isWatched.Store(false)
+	}()
+	return false
 }
 
 func (c *Cluster) listNodes(role string) []api.NodeStatus {

@@ -20,8 +20,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/bench/taskloop"
 	"github.com/feeddb/feeddb/internal/checker"
-	"github.com/feeddb/feeddb/internal/taskloop"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -29,12 +29,12 @@ const (
 	dialTimeout = 2 * time.Second
 	// responseTimeout exceeds offlineDeadline and the time after which a router abandons a write.
 	responseTimeout = 20 * time.Second
-	// failbackInterval is how long a connection stays with another router before it tries its own again.
-	failbackInterval = 2 * time.Second
+	// failbackInterval is how often a connection to another router checks whether its own is ready again.
+	failbackInterval = time.Second
 )
 
 // httpConnection is one HTTP/1.1 connection to a router. Like an application's client, it moves
-// to another router while its own refuses connections.
+// to another router when its own refuses connections, and returns once that is ready.
 type httpConnection struct {
 	cluster  *Cluster
 	workload *workload.Workload
@@ -150,7 +150,7 @@ func (c *httpConnection) sendRequest(methodAndPath string, appendBody func([]byt
 }
 
 func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]byte) []byte) error {
-	if c.socket != nil && time.Until(c.refreshTime) < 0 && (c.isFailover || c.extendDeadline() != nil) {
+	if c.socket != nil && time.Until(c.refreshTime) < 0 && (c.isFailover && c.cluster.isRouterReady(c.endpoint) || c.extendDeadline() != nil) {
 		c.Close()
 	}
 	if c.socket == nil {

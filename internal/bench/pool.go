@@ -3,7 +3,7 @@ package bench
 import (
 	"time"
 
-	"github.com/feeddb/feeddb/internal/taskloop"
+	"github.com/feeddb/feeddb/internal/bench/taskloop"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 

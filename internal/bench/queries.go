@@ -162,7 +162,8 @@ type timedSample struct {
 // checkSamples looks for omitted items in a sample of the answers, using at most 10% of a core.
 // It scans the items of the last three days, which supply most of a feed.
 func (t *trial) checkSamples(ctx context.Context) {
-	for pause := time.Duration(0); concurrency.Sleep(ctx, max(pause, 20*time.Millisecond)); {
+	const chunkSize = 1 << 15
+	for concurrency.Sleep(ctx, 20*time.Millisecond) {
 		t.sampleRequested.Store(true)
 		var next timedSample
 		select {
@@ -172,9 +173,11 @@ func (t *trial) checkSamples(ctx context.Context) {
 		if next.sample == nil {
 			continue
 		}
-		start := time.Now()
-		t.history.CheckOmissions([]*checker.Sample{next.sample}, uint32(t.ItemCount-t.ItemCount/10), t.history.ItemCount())
-		pause = 9 * time.Since(start)
+		for from, end := uint32(t.ItemCount-t.ItemCount/10), t.history.ItemCount(); from < end; from += chunkSize {
+			start := time.Now()
+			t.history.CheckOmissions([]*checker.Sample{next.sample}, from, min(from+chunkSize, end))
+			time.Sleep(min(9*time.Since(start), 5*time.Millisecond))
+		}
 		if t.settler.hasSettledSince(next.sent) {
 			continue
 		}

@@ -7,12 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/taskloop"
+	"github.com/feeddb/feeddb/internal/bench/taskloop"
+	"github.com/feeddb/feeddb/internal/localcluster"
 )
 
 // pollInterval is the period of a busy thread's loop. A request waits up to this long to be sent
 // and its answer as long to be read, and both waits count as the system's latency.
-var pollInterval = 250 * time.Microsecond
+const pollInterval = 250 * time.Microsecond
 
 // sendThread is one event loop and the senders that run on it.
 type sendThread struct {
@@ -21,10 +22,14 @@ type sendThread struct {
 	recorderIndex int
 	senders       []*sender
 	pools         []*workerPool // Of all senders.
+	pin           *corePin      // Nil without a reserved core.
 }
 
-// CountReservedCores returns the number of cores that the nodes of a local cluster should leave to the load generator.
-func CountReservedCores() int { return runtime.NumCPU() / 8 }
+// ChooseReservedCores returns the cores that the nodes of a local cluster should leave to the load generator.
+func ChooseReservedCores() []int {
+	cores := localcluster.ListCores()
+	return cores[len(cores)-len(cores)/8:]
+}
 
 // addThreads adds as many threads as the highest rates of the phases need.
 func (t *trial) addThreads(queries, writes traffic, phases []phase) {
@@ -43,10 +48,14 @@ func (t *trial) addThreads(queries, writes traffic, phases []phase) {
 
 // createThreads aims at threads that are 40% busy, or 80% where they would outnumber the reserved cores.
 func (t *trial) createThreads(coreCount float64) []*sendThread {
-	count := max(1, int(math.Ceil(coreCount/0.8)), min(int(math.Ceil(coreCount/0.4)), CountReservedCores()))
+	count := max(1, int(math.Ceil(coreCount/0.8)), min(int(math.Ceil(coreCount/0.4)), len(t.ReservedCores)))
 	first := len(t.threads)
 	for range min(count, runtime.GOMAXPROCS(0)) {
-		t.threads = append(t.threads, &sendThread{loop: taskloop.New(), recorderIndex: sharedRecorder + 1 + len(t.threads)})
+		thread := &sendThread{loop: taskloop.New(), recorderIndex: sharedRecorder + 1 + len(t.threads)}
+		if len(t.threads) < len(t.ReservedCores) {
+			thread.pin = &corePin{core: t.ReservedCores[len(t.threads)]}
+		}
+		t.threads = append(t.threads, thread)
 	}
 	return t.threads[first:]
 }
@@ -79,7 +88,13 @@ func (s *sendThread) runSchedules(ctx context.Context, start time.Time) {
 	for _, sender := range s.senders {
 		sender.next.scheduled = start
 	}
+	if s.pin != nil {
+		defer s.pin.releaseThread()
+	}
 	for {
+		if s.pin != nil {
+			s.pin.moveToCore()
+		}
 		isStopping, now := ctx.Err() != nil, time.Now()
 		gap, rate := maxGap, 0.0
 		for _, sender := range s.senders {

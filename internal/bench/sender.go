@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/taskloop"
+	"github.com/feeddb/feeddb/internal/bench/taskloop"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 

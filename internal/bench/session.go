@@ -40,6 +40,8 @@ type Options struct {
 	Duration, Warmup time.Duration
 	// Partition identifies this load generator. The zero value is the only one.
 	Partition workload.Partition
+	// ReservedCores are cores of this machine that no server uses.
+	ReservedCores []int
 	// ProfileDirectory, if set, receives the servers' profiles of each phase.
 	ProfileDirectory string
 	// PauseMonitorCommand, if set, is a program and its arguments that calls PrintPauses.

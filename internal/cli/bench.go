@@ -113,7 +113,10 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	if !flags.Changed("seed") {
 		f.options.Seed = rand.Uint64N(1e12)
 	}
-	if !isLocal {
+	if isLocal {
+		f.local.ReservedCores = bench.ChooseReservedCores()
+		f.options.ReservedCores = f.local.ReservedCores
+	} else {
 		f.options.CollectionSuffix = fmt.Sprintf("_%d", f.options.Seed)
 	}
 	if f.options.Output, f.options.Progress = command.OutOrStdout(), command.ErrOrStderr(); f.jsonPath == "-" {

@@ -45,6 +45,8 @@ type Options struct {
 	ServerArguments []string
 	// Environment holds "NAME=value" pairs that are added to every node's environment.
 	Environment []string
+	// ReservedCores are cores that the nodes do not use, from ListCores. Only Linux has this setting.
+	ReservedCores []int
 	// Logger receives unexpected exits of nodes. It is optional.
 	Logger *slog.Logger
 }

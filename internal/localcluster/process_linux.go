@@ -11,6 +11,22 @@ func getProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
+// initialCores is read before any thread of this process can have been pinned.
+var initialCores = func() (cores unix.CPUSet) {
+	_ = unix.SchedGetaffinity(0, &cores)
+	return cores
+}()
+
+// ListCores returns the cores that this process may use, or none where that is unknown.
+func ListCores() (cores []int) {
+	for core := 0; len(cores) < initialCores.Count(); core++ {
+		if initialCores.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
 // applyToThread sets the policy of this thread, which the processes that it starts inherit.
 // Errors are ignored, because they only cost CPU.
 func (p schedulingPolicy) applyToThread() (restore func()) {
@@ -20,7 +36,19 @@ func (p schedulingPolicy) applyToThread() (restore func()) {
 	if usesBatch {
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: original.Nice}, 0)
 	}
+	var originalCores unix.CPUSet
+	avoidsCores := len(p.reservedCores) > 0 && unix.SchedGetaffinity(0, &originalCores) == nil
+	if avoidsCores {
+		cores := initialCores
+		for _, core := range p.reservedCores {
+			cores.Clear(core)
+		}
+		_ = unix.SchedSetaffinity(0, &cores)
+	}
 	return func() {
+		if avoidsCores {
+			_ = unix.SchedSetaffinity(0, &originalCores)
+		}
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // 0 selects the thread's default.
 		if usesBatch {
 			_ = unix.SchedSetAttr(0, original, 0)

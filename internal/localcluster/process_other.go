@@ -10,3 +10,6 @@ func getProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{S
 
 // applyToThread does nothing: only Linux has these settings.
 func (schedulingPolicy) applyToThread() (restore func()) { return func() {} }
+
+// ListCores returns the cores that this process may use, or none where that is unknown.
+func ListCores() []int { return nil }

@@ -15,6 +15,7 @@ type schedulingPolicy struct {
 	timerSlack time.Duration
 	// usesBatchClass selects SCHED_BATCH, in which a woken thread does not preempt the one that woke it.
 	usesBatchClass bool
+	reservedCores  []int
 }
 
 func chooseSchedulingPolicy(nodeCount, coreCount int) schedulingPolicy {

@@ -5,6 +5,9 @@
 // as well as the receiver's. A task is a coroutine, so resuming it involves no scheduler, and a
 // loop that polls between short sleeps is never woken by a peer. journal/benchmark.md has the
 // measurements.
+//
+// The server's eventloop package moves tasks between threads and exists only on Linux. Here the caller
+// drives the loop, so that a send schedule shares its thread and needs no locks.
 package taskloop
 
 import (

@@ -1,0 +1,42 @@
+package bench
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/feeddb/feeddb/internal/localcluster"
+)
+
+// corePin keeps a goroutine on one core, because the kernel can leave two busy threads on the same
+// core for tens of milliseconds. It follows the goroutine from thread to thread: with
+// runtime.LockOSThread, each preemption would wait for a second thread.
+type corePin struct {
+	core     int
+	threadID int // 0 unless a thread is pinned.
+}
+
+func (p *corePin) moveToCore() {
+	var current uint32
+	if unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0); int(current) == p.core {
+		return
+	}
+	p.releaseThread()
+	p.threadID = unix.Gettid()
+	p.setAffinity(p.core)
+}
+
+func (p *corePin) releaseThread() {
+	if p.threadID != 0 {
+		p.setAffinity(localcluster.ListCores()...)
+	}
+}
+
+// setAffinity ignores errors, since they only cost latency.
+func (p *corePin) setAffinity(cores ...int) {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	_ = unix.SchedSetaffinity(p.threadID, &set)
+}
