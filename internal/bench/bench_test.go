@@ -170,13 +170,19 @@ func TestStallDelaysEveryScheduledQuery(t *testing.T) {
 
 func TestSearchRate(t *testing.T) {
 	for _, testCase := range []struct{ shortCapacity, fullCapacity, expectedMinimum float64 }{{9000, 9000, 8100}, {130, 130, 117}, {9000, 6000, 4800}} {
-		confirmedRate := 0.0
-		err := searchRate(250, func(rate float64, fullLength bool) (bool, error) {
-			if !fullLength {
-				return rate <= testCase.shortCapacity, nil
+		confirmedRate, trialCount := 0.0, 0
+		err := searchRate(250, func(rate float64, length trialLength) (verdict, error) {
+			capacity := testCase.shortCapacity
+			if length != shortTrial {
+				capacity, confirmedRate = testCase.fullCapacity, rate
 			}
-			confirmedRate = rate
-			return rate <= testCase.fullCapacity, nil
+			switch trialCount++; {
+			case rate > capacity:
+				return verdictOverloaded, nil
+			case trialCount == 2: // A pause of the machine.
+				return verdictMarginal, nil
+			}
+			return verdictPassed, nil
 		})
 		if err != nil || confirmedRate < testCase.expectedMinimum || confirmedRate > testCase.fullCapacity {
 			t.Errorf("%+v: confirmed rate is %v, with error %v", testCase, confirmedRate, err)

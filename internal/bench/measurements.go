@@ -33,6 +33,8 @@ type QueryCounts struct {
 	Blank  int64 `json:"blank"`
 }
 
+func (c *QueryCounts) countAnswered() int64 { return c.Offered - c.Failed - c.Unsent }
+
 func (c *QueryCounts) mergeFrom(other *QueryCounts) {
 	c.Offered += other.Offered
 	c.Good += other.Good

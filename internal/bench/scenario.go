@@ -33,9 +33,7 @@ func newScenario(name, summary string, buildPhases func(s *session, rate float64
 
 func listScenarios() []scenario {
 	return slices.Concat([]scenario{
-		newScenario(StandardScenario, "feeds, searches and five ops per query", func(s *session, rate float64) []phase {
-			return s.buildStandardPhases(rate, s.Duration)
-		}),
+		newScenario(StandardScenario, "feeds, searches and five ops per query", (*session).buildStandardPhases),
 		newScenario("parts", "no load, then only the queries, then only the writes", (*session).buildPartPhases),
 		newScenario("overload", "twice --rate, which should be the capacity", (*session).buildOverloadPhases),
 	}, listQueryScenarios(), listWriteScenarios(), listFaultScenarios())
@@ -146,8 +144,8 @@ func (s *session) newWarmup(rate float64) phase { return newPhase(warmupPhaseNam
 // getReferenceDuration returns the length of the phases before and after a disturbance.
 func (s *session) getReferenceDuration() time.Duration { return min(s.Duration/2, 10*time.Second) }
 
-func (s *session) buildStandardPhases(rate float64, duration time.Duration) []phase {
-	return []phase{s.newWarmup(rate), newPhase("steady", rate, duration, standardGates...)}
+func (s *session) buildStandardPhases(rate float64) []phase {
+	return []phase{s.newWarmup(rate), newPhase("steady", rate, s.Duration, standardGates...)}
 }
 
 func (s *session) buildPartPhases(rate float64) []phase {

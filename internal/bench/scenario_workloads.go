@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -53,21 +54,23 @@ func listQueryScenarios() []scenario {
 	}
 }
 
-// newQueryScenario measures the cost of a kind of query alone, at a twentieth of the rate. It
-// then mixes 1% of it into the standard workload, whose queries must stay good.
+// newQueryScenario mixes 1% of a kind of query into the standard workload, whose queries must stay
+// good. It then runs that kind alone at several rates, whose differences give its marginal cost.
 func newQueryScenario(name, summary string, prepare prepareQueriesFunc) scenario {
-	const aloneShare, mixedShare, bruteForceCount = 0.05, 0.01, 20
+	const mixedShare, bruteForceCount = 0.01, 20
 	return scenario{name: name, summary: summary, buildPhases: func(ctx context.Context, s *session, rate float64) ([]phase, error) {
 		drawQuery, err := prepare(ctx, s)
 		if err != nil {
 			return nil, err
 		}
 		s.addFinalQueries(bruteForceCount, drawQuery)
-		warmup := phase{name: warmupPhaseName, duration: s.Warmup, queryRate: rate * aloneShare, drawQuery: drawQuery}
-		alone := phase{name: "alone", duration: s.Duration, queryRate: rate * aloneShare, drawQuery: drawQuery}
 		mixed := newPhase("mixed", rate, s.Duration, queryGates...)
 		mixed.drawSideQuery, mixed.sideShare = drawQuery, mixedShare
-		return []phase{warmup, alone, s.newWarmup(rate), mixed}, nil
+		phases := []phase{s.newWarmup(rate), mixed}
+		for _, percent := range []float64{5, 20, 50} {
+			phases = append(phases, phase{name: fmt.Sprint("alone-", percent), duration: s.Duration, queryRate: rate * percent / 100, drawQuery: drawQuery})
+		}
+		return phases, nil
 	}}
 }
 

@@ -3,10 +3,8 @@ package bench
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +18,6 @@ import (
 const (
 	// uploadCapacity lasts 75 minutes at 300,000 ops/s. Later uploads are replaced by other ops.
 	uploadCapacity       = 1 << 23
-	searchTrialDuration  = 10 * time.Second
 	bruteForceQueryCount = 600
 )
 
@@ -178,40 +175,6 @@ func (s *session) startMonitors(ctx context.Context) (stopMonitors func()) {
 		cancel()
 		monitors.Wait()
 	}
-}
-
-// errIncorrect ends a search, because no rate can pass after a wrong answer.
-var errIncorrect = errors.New("a correctness gate failed")
-
-func (s *session) searchHighestRate(ctx context.Context) error {
-	coreCounts, err := exchangeValues(ctx, s, runtime.GOMAXPROCS(0))
-	if err != nil {
-		return err
-	}
-	err = searchRate(float64(125*coreCounts[0]), func(rate float64, fullLength bool) (bool, error) {
-		duration := s.Duration
-		if !fullLength {
-			duration = min(duration, searchTrialDuration)
-		}
-		result, err := s.runTrial(ctx, StandardScenario, rate, s.buildStandardPhases(rate, duration))
-		if err != nil {
-			return false, err
-		}
-		if s.decisiveGates = result.listGates(); fullLength {
-			s.offerHeadline(result)
-		}
-		if !isCorrect(s.decisiveGates) {
-			return false, errIncorrect
-		}
-		if !result.hasPassed() {
-			return false, s.waitUntilQuiet(ctx)
-		}
-		return true, nil
-	})
-	if errors.Is(err, errIncorrect) {
-		return nil
-	}
-	return err
 }
 
 // offerHeadline makes a standard trial the headline, unless a passing one outranks it.

@@ -74,7 +74,7 @@ func writeUsage(output io.Writer, r *PhaseResult) {
 		writeRow(output, "", "the usage of a node that was down or did not respond is not included")
 	}
 	cpuMicroseconds := r.Servers.Cores * r.Seconds * 1e6
-	if queryCount := float64(r.Queries.Offered + r.SideQueries.Offered); queryCount > 0 {
+	if queryCount := float64(r.Queries.countAnswered() + r.SideQueries.countAnswered()); queryCount > 0 {
 		writeRow(output, "per query", "%.0f us of server CPU with its writes, %.2f calls, %.2f%% of them hedges",
 			cpuMicroseconds/queryCount, r.Servers.Calls/queryCount, 100*divide(r.Servers.Hedges, r.Servers.Calls))
 	} else if r.OpRate > 0 {
