@@ -2,7 +2,7 @@
 
 import hashlib
 import os
-import uuid
+import time
 from datetime import UTC, datetime, timedelta
 
 from ._requests import require_time_zone
@@ -12,7 +12,7 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 def generate_op_id() -> str:
     """Return a random UUIDv7 with the current time."""
-    return _format_op_id(datetime.now(UTC), os.urandom(10))
+    return _format_op_id(time.time_ns() // 1_000_000, os.urandom(10))
 
 
 def derive_op_id(event_time: datetime, key: str) -> str:
@@ -22,12 +22,13 @@ def derive_op_id(event_time: datetime, key: str) -> str:
     The event_time must be stored with the event, not read from the clock on delivery.
     The Go client derives the same id.
     """
-    return _format_op_id(require_time_zone(event_time), hashlib.sha256(key.encode()).digest())
+    unix_ms = (require_time_zone(event_time) - _EPOCH) // timedelta(milliseconds=1)
+    return _format_op_id(unix_ms, hashlib.sha256(key.encode()).digest())
 
 
-def _format_op_id(timestamp: datetime, suffix: bytes) -> str:
-    unix_ms = (timestamp - _EPOCH) // timedelta(milliseconds=1)
+def _format_op_id(unix_ms: int, suffix: bytes) -> str:
     octets = bytearray((unix_ms % (1 << 48)).to_bytes(6, "big") + suffix[:10])
     octets[6] = 0x70 | octets[6] & 0x0F  # Version.
     octets[8] = 0x80 | octets[8] & 0x3F  # Variant.
-    return str(uuid.UUID(bytes=bytes(octets)))
+    digits = octets.hex()
+    return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
