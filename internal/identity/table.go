@@ -86,6 +86,7 @@ type Table struct {
 	frozen    map[Bucket][]byte // Between Freeze and ReleaseFrozen.
 	storedEnd Bucket            // No bucket at or above storedEnd has stored or frozen records.
 
+	spare   recordSet // The memory of the last evicted bucket.
 	cache   map[Bucket]*cachedBucket
 	recency list.List // Of *cachedBucket, by when each last entered recent, newest first.
 }
@@ -203,12 +204,11 @@ func (t *Table) loadBucket(bucket Bucket) (*cachedBucket, error) {
 		expectedCount = max(expectedCount, previous.set.count)
 	}
 
-	cached := &cachedBucket{bucket: bucket}
 	for len(t.cache) >= minimumCachedBuckets && t.budget.UsedBytes() > t.budget.LimitBytes {
-		oldest := t.recency.Back().Value.(*cachedBucket)
-		t.evictBucket(oldest)
-		cached.set = oldest.set // reset reuses its memory.
+		t.evictBucket(t.recency.Back().Value.(*cachedBucket))
 	}
+	cached := &cachedBucket{bucket: bucket}
+	cached.set, t.spare = t.spare, recordSet{}
 	cached.set.reset(expectedCount)
 	for _, records := range parts {
 		for ; len(records) > 0; records = records[RecordSize:] {
@@ -232,6 +232,7 @@ func (t *Table) evictBucket(cached *cachedBucket) {
 	t.budget.usedBytes.Add(-cached.set.sizeBytes())
 	t.recency.Remove(cached.recency)
 	delete(t.cache, cached.bucket)
+	t.spare = cached.set
 	t.recent[cached.bucket%minimumCachedBuckets] = nil
 }
 

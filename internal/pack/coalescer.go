@@ -18,6 +18,7 @@ const maxCombinedChanges = 256
 // number of its entries that are not duplicates. Call Reset, then ReadRows for all entries, then NextOp.
 type Coalescer struct {
 	rows      rowCursor
+	scan      identity.Scan
 	templates templateCursor
 	uses      []templateUse // By template number.
 	// decoded is the op of decodedBody. Most templates have the body of the one before.
@@ -35,7 +36,7 @@ type templateUse struct {
 
 // Reset starts on a pack.
 func (c *Coalescer) Reset(source Pack) {
-	c.rows, c.templates, c.IdentityEnd = source.newRowCursor(), source.newTemplateCursor(), 0
+	c.rows, c.templates, c.scan, c.IdentityEnd = source.newRowCursor(), source.newTemplateCursor(), identity.Scan{}, 0
 	c.uses, c.decodedBody = append(c.uses[:0], make([]templateUse, source.templateCount)...), nil
 }
 
@@ -47,7 +48,7 @@ func (c *Coalescer) ReadRows(identities *identity.Table, maxCount int) (err erro
 		}
 		isNew := true
 		if !c.rows.identity.IsZero() {
-			if isNew, err = identities.Insert(c.rows.identity); err != nil {
+			if isNew, err = c.scan.Insert(identities, c.rows.identity); err != nil {
 				return err
 			}
 			c.IdentityEnd = max(c.IdentityEnd, c.rows.identity.UnixMilli()+1)

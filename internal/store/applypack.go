@@ -11,8 +11,11 @@ import (
 	"github.com/feeddb/feeddb/internal/pack"
 )
 
-// rowSliceLength is the number of identities of a pack that are inserted in one hold of a shard's mutex.
-const rowSliceLength = 2048
+// One hold of a shard's mutex inserts rowSliceLength identities, or applies about maxSliceChanges changes at most.
+const (
+	rowSliceLength  = 2048
+	maxSliceChanges = 512
+)
 
 // packApplier applies one pack to one shard in slices: first all identities, then all ops.
 // Between slices the shard has identities whose increments it lacks. No checkpoint may save that
@@ -21,6 +24,7 @@ type packApplier struct {
 	applyWindow
 	timestamps [windowSize]hlc.Timestamp
 	coalescer  pack.Coalescer
+	cursor     recordCursor
 }
 
 var packApplierPool = sync.Pool{New: func() any { return new(packApplier) }}
@@ -56,23 +60,34 @@ func (s *Store) ApplyPack(source pack.Pack, yield func()) error {
 }
 
 func (a *packApplier) applyPack(state *shardState, source pack.Pack, yield func()) (err error) {
+	defer a.cursor.closeIterator()
 	a.coalescer.Reset(source)
 	for unreadCount := source.Len(); unreadCount > 0 && err == nil; unreadCount -= rowSliceLength {
 		err = a.insertIdentities(state, min(unreadCount, rowSliceLength))
 		yield()
 	}
-	for count := windowSize; count == windowSize && err == nil; {
-		if count, err = a.decodeOps(state.store); err == nil {
-			err = a.applyOps(state, source, count)
+	for count, hasMore := 0, true; hasMore && err == nil; {
+		if count, hasMore, err = a.decodeOps(state.store); err == nil {
+			err = a.applyOps(state, source, count, hasMore)
 		}
 		yield()
 	}
 	return err
 }
 
-func (a *packApplier) insertIdentities(state *shardState, rowCount int) error {
+func (a *packApplier) lockShard(state *shardState) {
 	state.mutex.Lock()
-	defer state.mutex.Unlock()
+	state.cursor = &a.cursor
+}
+
+func (a *packApplier) unlockShard(state *shardState) {
+	state.cursor = nil
+	state.mutex.Unlock()
+}
+
+func (a *packApplier) insertIdentities(state *shardState, rowCount int) error {
+	a.lockShard(state)
+	defer a.unlockShard(state)
 	defer state.recordGrowth()
 	state.active.identityBytes += rowCount * identity.RecordSize
 	err := a.coalescer.ReadRows(state.identities, rowCount)
@@ -80,31 +95,32 @@ func (a *packApplier) insertIdentities(state *shardState, rowCount int) error {
 	return err
 }
 
-// decodeOps fills the window, and returns less than windowSize at the end of the pack.
-func (a *packApplier) decodeOps(s *Store) (count int, err error) {
-	for ; count < windowSize; count++ {
-		decoded, found := &a.decoded[count], false
-		if a.timestamps[count], found, err = a.coalescer.NextOp(&decoded.op); !found {
+// decodeOps fills the window with the ops of one slice.
+func (a *packApplier) decodeOps(s *Store) (count int, hasMore bool, err error) {
+	for changeCount := 0; count < windowSize && changeCount < maxSliceChanges; count++ {
+		decoded := &a.decoded[count]
+		if a.timestamps[count], hasMore, err = a.coalescer.NextOp(&decoded.op); !hasMore {
 			break
 		}
 		if decoded.resolveTarget(s); decoded.err != nil {
-			return 0, decoded.err
+			return 0, false, decoded.err
 		}
+		changeCount += len(decoded.op.Changes)
 	}
 	a.prefetchEntities(s, a.decoded[:count])
-	return count, err
+	return count, hasMore, err
 }
 
-func (a *packApplier) applyOps(state *shardState, source pack.Pack, count int) error {
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
+func (a *packApplier) applyOps(state *shardState, source pack.Pack, count int, hasMore bool) error {
+	a.lockShard(state)
+	defer a.unlockShard(state)
 	for position := range count {
 		decoded := &a.decoded[position]
 		if err := state.applyOp(&decoded.op, &decoded.target, crdt.Stamp{Timestamp: a.timestamps[position], Origin: source.Origin}); err != nil {
 			return err
 		}
 	}
-	if count < windowSize {
+	if !hasMore {
 		state.applied.Advance(source.Origin, source.Through)
 		state.isDirty, state.partialPackEnd = true, 0
 	}

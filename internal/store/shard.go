@@ -39,6 +39,7 @@ type shardState struct {
 	latestFrozenWrite hlc.Timestamp
 	setDigest         setDigest
 	scratch           applyScratch
+	cursor            *recordCursor // Set while a slice of a pack holds the mutex.
 
 	packMutex sync.Mutex // Held while a pack is applied.
 
@@ -76,7 +77,11 @@ func (s *shardState) loadIdentities(bucket identity.Bucket) ([]byte, error) {
 
 // readStoredValue returns the value of scratch.storedKey, which is valid until the next call.
 func (s *shardState) readStoredValue() (_ []byte, err error) {
-	s.scratch.storedValue, err = appendStoredValue(s.scratch.storedValue[:0], s.stored, s.scratch.storedKey)
+	if s.cursor != nil {
+		s.scratch.storedValue, err = s.cursor.appendValue(s.scratch.storedValue[:0], s, s.scratch.storedKey)
+	} else {
+		s.scratch.storedValue, err = appendStoredValue(s.scratch.storedValue[:0], s.stored, s.scratch.storedKey)
+	}
 	return s.scratch.storedValue, err
 }
 
