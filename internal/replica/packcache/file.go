@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -66,7 +67,9 @@ func (c *Cache) readFile(file packFile, buffer *[]byte) (pack.Pack, error) {
 	start := len(*buffer)
 	*buffer = slices.Grow(*buffer, file.size)[:start+file.size]
 	content := (*buffer)[start:]
-	_, err = opened.ReadAt(content, 0)
+	if _, err = opened.ReadAt(content, 0); err == io.EOF {
+		err = fmt.Errorf("%w: %s is truncated", codec.ErrMalformed, c.getPath(file))
+	}
 	if err = errors.Join(err, opened.Close()); err != nil {
 		return pack.Pack{}, err
 	}
