@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/hlc"
@@ -38,6 +39,7 @@ func (s *Store) ApplyPack(source pack.Pack, yield func()) error {
 		return err
 	}
 	defer s.endCall()
+	s.postponement.recordPack(time.Now())
 	if err := s.limitBufferedBytes(); err != nil {
 		return err
 	}

@@ -33,7 +33,8 @@ func (f fileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	case err != nil:
 		return nil, delayIfDiskFull(err)
 	case strings.HasSuffix(path, ".sst"):
-		return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), throttle: &f.store.throttle, sliceStart: time.Since(processStart)}, nil
+		isStaged := f.PathBase(f.PathDir(path)) == stagingDirectory
+		return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), store: f.store, isCompaction: !isStaged, sliceStart: time.Since(processStart)}, nil
 	case strings.HasPrefix(f.PathBase(path), "MANIFEST"):
 		return manifestFile{file, f.store}, nil
 	}
@@ -71,13 +72,17 @@ func (f manifestFile) Write(data []byte) (written int, err error) {
 // since a block's write is the only point at which one of Pebble's compactions can be paused.
 type tableFile struct {
 	vfs.File
-	buffer     *bufio.Writer
-	throttle   *throttle
-	sliceStart time.Duration
+	buffer       *bufio.Writer
+	store        *Store
+	isCompaction bool
+	sliceStart   time.Duration
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
-	f.throttle.endSlice(&f.sliceStart)
+	if f.isCompaction {
+		f.store.delayCompaction()
+	}
+	f.store.throttle.endSlice(&f.sliceStart)
 	written, err := f.buffer.Write(data)
 	return written, delayIfDiskFull(err)
 }

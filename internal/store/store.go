@@ -93,6 +93,7 @@ type Store struct {
 	identityBudget identity.Budget
 	metrics        metrics
 	throttle       throttle
+	postponement   postponement
 
 	catalogMutex sync.Mutex // Serializes the writers of collections.
 	collections  atomic.Pointer[collections]
