@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/replica/storage"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -106,7 +107,7 @@ func (w *applyWorker) endSlice() {
 		time.Sleep(w.pause)
 		w.pause = 0
 	} else {
-		runtime.Gosched()
+		concurrency.Yield()
 	}
 	w.sliceStart = time.Now()
 }

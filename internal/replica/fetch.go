@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/transport"
 	"github.com/feeddb/feeddb/internal/wal"
@@ -53,7 +53,7 @@ func (b *fetchBuffers) compress() []byte {
 	block := make([]byte, s2.MaxEncodedLen(min(len(b.plain), compressionBlockSize)))
 	for chunk := range slices.Chunk(b.plain, compressionBlockSize) {
 		b.compressed = codec.AppendBytes(b.compressed, s2.Encode(block, chunk))
-		runtime.Gosched()
+		concurrency.Yield()
 	}
 	return b.compressed
 }

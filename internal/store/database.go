@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/concurrency"
 )
 
 func newMalformedError(format string, arguments ...any) error {
@@ -147,7 +148,7 @@ func (p *yieldPacer) countRecord(sizeBytes int) {
 	const recordCost, costPerYield = 128, 96 << 10
 	if p.cost += recordCost + sizeBytes; p.cost >= costPerYield {
 		p.cost = 0
-		runtime.Gosched()
+		concurrency.Yield()
 	}
 }
 

@@ -1,9 +1,10 @@
 package store
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/concurrency"
 )
 
 const (
@@ -44,7 +45,7 @@ func (t *throttle) endSlice(sliceStart *time.Duration) {
 		return
 	}
 	if t.waiterCount.Load() > 0 || int64(now) < t.suspendedUntil.Load() {
-		runtime.Gosched()
+		concurrency.Yield()
 	} else {
 		time.Sleep(throttlePause)
 	}

@@ -1,6 +1,8 @@
 package segment
 
-import "runtime"
+import (
+	"github.com/feeddb/feeddb/internal/concurrency"
+)
 
 // stepsPerYield is about 100 µs of work.
 const stepsPerYield = 16 << 10
@@ -19,5 +21,5 @@ func (p *Pacer) Advance(steps int) {
 //go:noinline
 func (p *Pacer) yield() {
 	p.steps = 0
-	runtime.Gosched()
+	concurrency.Yield()
 }

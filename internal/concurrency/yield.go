@@ -1,0 +1,71 @@
+package concurrency
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// pollInterval is about the longest time for which yielding goroutines keep the network from being polled.
+const pollInterval = time.Millisecond
+
+var (
+	processStart = time.Now()
+	nextPollAt   atomic.Int64 // Nanoseconds since processStart.
+	pollMutex    sync.Mutex   // Guards the use of the pipe.
+	getPollPipe  = sync.OnceValues(openPollPipe)
+)
+
+// Yield lets other goroutines run, including those whose sockets have become readable.
+//
+// runtime.Gosched alone does not: a processor polls the network only if no goroutine is runnable, and one
+// that has yielded is. With background work on every processor, a request would wait 10 ms or more to be noticed.
+func Yield() {
+	if !isPollDue() {
+		runtime.Gosched()
+		return
+	}
+	pollMutex.Lock() // The other callers block here, which empties the run queues.
+	defer pollMutex.Unlock()
+	if !isPollDue() {
+		return
+	}
+	if pipe, err := getPollPipe(); err != nil || pipe.waitForPoll() != nil {
+		runtime.Gosched()
+	}
+	nextPollAt.Store(int64(time.Since(processStart) + pollInterval))
+}
+
+func isPollDue() bool { return int64(time.Since(processStart)) >= nextPollAt.Load() }
+
+type pollPipe struct {
+	reader syscall.RawConn
+	writer *os.File
+	buffer [1]byte
+}
+
+func openPollPipe() (*pollPipe, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	connection, err := reader.SyscallConn()
+	return &pollPipe{reader: connection, writer: writer}, err
+}
+
+// waitForPoll makes the pipe readable, and blocks until the runtime's poller reports that.
+func (p *pollPipe) waitForPoll() error {
+	isWritten := false
+	return p.reader.Read(func(descriptor uintptr) (isDone bool) {
+		if isWritten {
+			_, _ = syscall.Read(int(descriptor), p.buffer[:]) // The byte is there.
+			return true
+		}
+		_, err := p.writer.Write(p.buffer[:])
+		isWritten = true
+		return err != nil
+	})
+}
