@@ -44,7 +44,7 @@ func (s *Store) Apply(entries []stream.Entry) error {
 		return err
 	}
 	defer s.endCall()
-	if err := s.limitBufferedBytes(); err != nil {
+	if err := s.limitBufferedBytes(entryStallFactor); err != nil {
 		return err
 	}
 	if s.options.BeforeApply != nil {

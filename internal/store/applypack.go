@@ -40,7 +40,7 @@ func (s *Store) ApplyPack(source pack.Pack, yield func()) error {
 	}
 	defer s.endCall()
 	s.postponement.recordPack(time.Now())
-	if err := s.limitBufferedBytes(); err != nil {
+	if err := s.limitBufferedBytes(packStallFactor); err != nil {
 		return err
 	}
 	if s.options.BeforeApplyPack != nil {

@@ -15,8 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// stallFactor is the multiple of Options.WriteBufferBytes at which Apply waits for a checkpoint.
-const stallFactor = 3
+// The multiples of Options.WriteBufferBytes at which Apply and ApplyPack wait for a checkpoint.
+// Packs wait first, so that a merge does not stall live writes.
+const (
+	entryStallFactor = 3
+	packStallFactor  = 2
+)
 
 // frozenChanges is what one checkpoint saves of one shard. It is immutable.
 type frozenChanges struct {
@@ -55,8 +59,8 @@ func (s *Store) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Ve
 	return vectors, nil
 }
 
-// limitBufferedBytes starts a checkpoint if the write buffer is full, and waits for one if it is far too full.
-func (s *Store) limitBufferedBytes() error {
+// limitBufferedBytes starts a checkpoint if the write buffer is full, and waits for one at stallFactor times that size.
+func (s *Store) limitBufferedBytes(stallFactor int64) error {
 	size := s.bufferedBytes.Load()
 	if size > s.options.WriteBufferBytes+s.options.WriteBufferBytes/4 {
 		s.throttle.suspendFor(suspensionTime)

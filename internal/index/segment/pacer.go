@@ -1,8 +1,6 @@
 package segment
 
-import (
-	"github.com/feeddb/feeddb/internal/concurrency"
-)
+import "github.com/feeddb/feeddb/internal/concurrency"
 
 // stepsPerYield is about 100 µs of work.
 const stepsPerYield = 16 << 10
