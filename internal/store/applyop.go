@@ -38,6 +38,18 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 	if !op.Identity.IsZero() {
 		s.active.identityBytes += identity.RecordSize
 	}
+	var kinds uint
+	for position := range op.Changes {
+		kinds |= 1 << op.Changes[position].Kind
+	}
+	if kinds == 1<<operation.KindIncrement && op.Lifecycle == operation.LifecycleNone {
+		return s.applyIncrements(op, target)
+	}
+	return s.applyChanges(op, kinds, target, stamp)
+}
+
+// applyChanges applies a deduplicated op. kinds has a bit for each operation.Kind among its changes.
+func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityReference, stamp crdt.Stamp) error {
 	isVisible := target.index.Contains(target.id)
 	exists := isVisible
 	if !isVisible {
@@ -45,11 +57,6 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 		if isPurged, exists = s.unindexed[crdt.ComputeSeededHash(target.key)]; isPurged {
 			return nil
 		}
-	}
-
-	var kinds uint
-	for position := range op.Changes {
-		kinds |= 1 << op.Changes[position].Kind
 	}
 	changesSet := kinds&(1<<operation.KindAdd|1<<operation.KindRemove) != 0
 	if !exists && kinds&(1<<operation.KindAdd) != 0 && op.Lifecycle == operation.LifecycleNone {
@@ -59,33 +66,37 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 		s.applySetChanges(op, target, stamp)
 	}
 	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
-	if writesRegister && isVisible && s.isCertainToWin(op, target, stamp) {
+	switch {
+	case writesRegister && isVisible && s.isCertainToWin(op, target, stamp):
 		s.applyWinningEdit(op, target, stamp)
-		return nil
-	}
-	if writesRegister || !isVisible && changesSet { // An entity that has a set always has a record.
+	case writesRegister || !isVisible && changesSet: // An entity that has a set always has a record.
 		return s.rewriteEntity(op, target, stamp, exists)
-	}
-	if kinds&(1<<operation.KindIncrement) != 0 {
-		if !exists {
-			s.hideEntity(target, false, false)
-		}
-		return s.applyIncrements(op, target, isVisible)
+	case kinds&(1<<operation.KindIncrement) != 0:
+		return s.applyIncrements(op, target)
 	}
 	return nil
 }
 
 // applyIncrements reads the entity only if a counter is at a limit of int64.
-func (s *shardState) applyIncrements(op *operation.Op, target *entityReference, isVisible bool) error {
-	deltas := make([]index.Delta, 0, 8)
+func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) error {
+	deltas := make([]index.Delta, 0, 4)
 	for position := range op.Changes {
 		if change := &op.Changes[position]; change.Kind == operation.KindIncrement {
-			s.active.queueIncrement(target.key, change.Field, change.Integer)
-			s.entityDigest = s.entityDigest.Add(target.hash.DigestCounter(change.Field, crdt.Widen(change.Integer)))
 			deltas = append(deltas, index.Delta{Field: change.Field, Amount: change.Integer})
 		}
 	}
-	if _, isExact := target.index.AddToCounters(target.id, deltas); isExact {
+	isVisible, isExact := target.index.AddToCounters(target.id, deltas)
+	if !isVisible {
+		if isPurged := s.unindexed[crdt.ComputeSeededHash(target.key)]; isPurged {
+			return nil
+		}
+		s.hideEntity(target, false, false)
+	}
+	for _, delta := range deltas {
+		s.active.queueIncrement(target.key, delta.Field, delta.Amount)
+		s.entityDigest = s.entityDigest.Add(target.hash.DigestCounter(delta.Field, crdt.Widen(delta.Amount)))
+	}
+	if isExact {
 		return nil
 	}
 	entity, err := s.readEntity(target.key)
