@@ -6,6 +6,8 @@ var (
 		"link.canAcknowledge && c.stream.remotes[index].committed >= c.sequence", "link.index == index")
 	NoDeduplication = NewBug("no deduplication", "crdt/entity.go",
 		"return change.Kind == operation.KindIncrement", "return false")
+	NoDeduplicationInPacks = NewBug("no deduplication in packs", "pack/coalescer.go",
+		"if isNew {", "if isNew || err == nil {")
 	OmitMissingShard = NewBug("omit a missing shard", "routing/merge.go",
 		"result.Missing = g.Shards.", "result.Missing = g.Shards.Subtract(shard.SetOf(0)).")
 	NeverReportStale = NewBug("never report stale", "replication/proof.go",

@@ -2,11 +2,15 @@ package readreplica
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/assertion"
+	"github.com/feeddb/feeddb/internal/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/meta"
+	"github.com/feeddb/feeddb/internal/pack/packtest"
 	"github.com/feeddb/feeddb/internal/shardmap"
 	"github.com/feeddb/feeddb/internal/stream"
 )
@@ -55,6 +59,19 @@ func TestCopyDiscardsEntriesThatTheSourceLost(t *testing.T) {
 	}
 	if state.admitProof(newProof(4), maxLeadTime+1) || state.phase != phaseNeedsSnapshot {
 		t.Errorf("after a lasting lead: %+v, expected to need a snapshot", state)
+	}
+}
+
+func TestFeedExpandsAPack(t *testing.T) {
+	cache, err := meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})
+	assertion.RequireNoError(t, err)
+	feed, entries := NewFeed("source", cache), packtest.SplitStreams(crdttest.NewGenerator(1, 1, 5).DrawEntries(10_000))[0]
+	feed.setReaders([]shardmap.NodeID{"reader"})
+	feed.AppendPack(packtest.BuildPack(t, entries))
+	var reply pullReply
+	err = reply.decode(slices.Concat(reply.encodeHeader(), slices.Concat(feed.batches...)))
+	if err != nil || !reflect.DeepEqual(reply.entries, entries) {
+		t.Errorf("the feed has %d entries (error %v), expected the pack's %d", len(reply.entries), err, len(entries))
 	}
 }
 

@@ -45,7 +45,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("count pairs before their replicas are ready", "shardmap/replicas.go", " && r.Next.IsAnnounced", ""), "availability"},
 	{mutation.NewBug("skip the replay after a snapshot", "replica/storage/storage.go", "return s.replay(&snapshot.Replay, apply)", "return nil"), "storage|freshness|convergence"},
 	{mutation.NewBug("truncate before a checkpoint", "replication/retention.go", "disposable := s.checkpointed", "disposable := s.committed"), "freshness|durability|convergence|catch-up"},
-	{mutation.NewBug("count the duplicates in a pack", "pack/coalescer.go", "if isNew {", "if isNew || err == nil {"), "counter"},
+	{mutation.NoDeduplicationInPacks, "counter"},
 	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
 }
 

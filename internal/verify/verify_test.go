@@ -70,6 +70,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}{
 		{mutation.AcknowledgeAfterOneLog, "unreplicated-disk", audit.Durability},
 		{mutation.NoDeduplication, "split-region", audit.ExactlyOnce},
+		{mutation.NoDeduplicationInPacks, "split-region", audit.ExactlyOnce},
 		{mutation.OmitMissingShard, "split-router", audit.Freshness},
 		{mutation.NeverReportStale, "split-region", audit.Freshness},
 		{mutation.BreakTiesByArrival, "split-three-way", audit.Agreement},
