@@ -121,9 +121,9 @@ func (e *Entity) Apply(op *operation.Op, stamp Stamp) {
 		switch change := &op.Changes[index]; change.Kind {
 		case operation.KindSet:
 			e.Written = true
-			e.MergeField(&Field{ID: change.Field, Stamp: stamp.forChange(change), Value: change.Bytes})
+			e.MergeField(&Field{ID: change.Field, Stamp: stamp.ForChange(change), Value: change.Bytes})
 		case operation.KindInitial:
-			e.MergeField(&Field{ID: change.Field, Stamp: stamp.forChange(change), Initial: change.Integer})
+			e.MergeField(&Field{ID: change.Field, Stamp: stamp.ForChange(change), Initial: change.Integer})
 		case operation.KindIncrement:
 			e.MergeField(&Field{ID: change.Field, Sum: Widen(change.Integer)})
 		case operation.KindAdd:

@@ -36,7 +36,7 @@ func IsSetChange(change *operation.Change) bool {
 
 // ElementOf returns the element that a set change writes.
 func ElementOf(change *operation.Change, stamp Stamp) Element {
-	return NewElement(change.Bytes, stamp.forChange(change), change.Kind == operation.KindRemove)
+	return NewElement(change.Bytes, stamp.ForChange(change), change.Kind == operation.KindRemove)
 }
 
 // Expiry returns the first Unix millisecond at which an add is absent. A ttl of 0 means never.

@@ -22,8 +22,8 @@ type Stamp struct {
 // StampOf returns the stamp of a log entry.
 func StampOf(entry *stream.Entry) Stamp { return Stamp{entry.Timestamp, entry.Origin} }
 
-// forChange returns the stamp of one change of an op that has stamp s.
-func (s Stamp) forChange(change *operation.Change) Stamp {
+// ForChange returns the stamp of one change of an op that has stamp s.
+func (s Stamp) ForChange(change *operation.Change) Stamp {
 	return Stamp{cmp.Or(change.Timestamp, s.Timestamp), s.Origin}
 }
 

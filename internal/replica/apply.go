@@ -16,7 +16,7 @@ import (
 const (
 	maxApplyWorkers = 8
 	// bytesPerWorker is the size of the entries that justifies waking one more goroutine.
-	bytesPerWorker = 32 << 10
+	bytesPerWorker = 96 << 10
 	// sliceLength is the number of entries in one call of Apply. Paced work yields between slices.
 	sliceLength = 256
 	// minPause is the shortest sleep that is worth a timer.

@@ -112,12 +112,22 @@ func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, 
 		s.scratch.writes = slices.Grow(s.scratch.writes, len(op.Changes))
 		writes = s.scratch.writes
 	}
-	for position := range op.Changes {
-		if change := &op.Changes[position]; crdt.IsSetChange(change) {
-			element := crdt.ElementOf(change, stamp)
-			writes = append(writes, listcache.NewWrite(target.index.Hasher(), change.Field, target.Fields[change.Field].TTL, &element))
-			s.active.queueElement(target.key, change.Field, &element)
+	for rest := op.Changes; len(rest) > 0; {
+		first, length := &rest[0], 1
+		if !crdt.IsSetChange(first) {
+			rest = rest[1:]
+			continue
 		}
+		for length < len(rest) && crdt.IsSetChange(&rest[length]) && rest[length].Field == first.Field && rest[length].Timestamp == first.Timestamp {
+			length++
+		}
+		shared := stamp.ForChange(first)
+		s.active.queueElements(target.key, rest[:length], shared)
+		for position := range length {
+			element := crdt.Element{Value: rest[position].Bytes, Stamp: shared, Removed: rest[position].Kind == operation.KindRemove}
+			writes = append(writes, listcache.NewWrite(target.index.Hasher(), first.Field, target.Fields[first.Field].TTL, &element))
+		}
+		rest = rest[length:]
 	}
 	s.setVersion++
 	s.store.lists.Update(crdt.ComputeSeededHash(target.key), writes)

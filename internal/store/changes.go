@@ -16,8 +16,9 @@ const (
 	operandState        // An encoded crdt.Entity follows. A record has at most one, and a replaced record has one.
 
 	sumOperandSize = 18
-	// An operand of a set is: timestamp (8 bytes), origin (8), removed (1), value.
-	elementHeaderSize = 17
+	// An operand of a set is a timestamp (8 bytes) and an origin (8), and then for each element
+	// its length << 1 | removed as a varint, and its value.
+	stampSize = 16
 )
 
 // changes holds what has been applied to one shard between two checkpoints, by key suffix.
@@ -105,7 +106,11 @@ func (c *changes) appendElements(elements []crdt.Element, record writebuffer.Rec
 			Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(operand)),
 			Origin:    stream.Origin(binary.LittleEndian.Uint64(operand[8:])),
 		}
-		elements = append(elements, crdt.NewElement(operand[elementHeaderSize:], stamp, operand[16] != 0))
+		for unread := operand[stampSize:]; len(unread) > 0; {
+			header, start := binary.Uvarint(unread)
+			end := start + int(header>>1)
+			elements, unread = append(elements, crdt.NewElement(unread[start:end], stamp, header&1 != 0)), unread[end:]
+		}
 	}
 	return elements
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/crdt"
+	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/store/writebuffer"
@@ -36,10 +37,21 @@ func (c *changes) queueIncrement(entityKey []byte, field schema.FieldID, amount 
 	c.queue = codec.AppendUint64(append(queue, byte(field)), uint64(amount))
 }
 
-func (c *changes) queueElement(entityKey []byte, field schema.FieldID, element *crdt.Element) {
-	queue := append(append(c.beginUpdate(len(entityKey)+1, elementHeaderSize+len(element.Value)), entityKey...), byte(field))
-	queue = codec.AppendUint64(codec.AppendUint64(queue, element.Stamp.Timestamp), element.Stamp.Origin)
-	c.queue = append(codec.AppendBool(queue, element.Removed), element.Value...)
+// queueElements queues set changes of one field that have the same stamp.
+func (c *changes) queueElements(entityKey []byte, elements []operation.Change, stamp crdt.Stamp) {
+	queue := append(append(c.beginUpdate(len(entityKey)+1, 0), entityKey...), byte(elements[0].Field))
+	operandStart := len(queue)
+	queue = codec.AppendUint64(codec.AppendUint64(queue, stamp.Timestamp), stamp.Origin)
+	for position := range elements {
+		element := &elements[position]
+		header := len(element.Bytes) << 1
+		if element.Kind == operation.KindRemove {
+			header |= 1
+		}
+		queue = append(codec.AppendUvarint(queue, header), element.Bytes...)
+	}
+	binary.LittleEndian.PutUint32(queue[len(c.queue)+2:], uint32(len(queue)-operandStart))
+	c.queue = queue
 }
 
 func (c *changes) drainQueue() {

@@ -60,10 +60,11 @@ func (b *builder) addList(added list, keys query.KeyList, changes []change) {
 		if winner == nil {
 			continue
 		}
-		position, found := keys.Search(winner.key)
-		b.keys, keys = append(b.keys, keys[:8*position]...), keys[8*position:]
-		if found {
-			keys = keys[8:]
+		if len(keys) > 0 {
+			position, found := keys.Search(winner.key)
+			if b.keys, keys = append(b.keys, keys[:8*position]...), keys[8*position:]; found {
+				keys = keys[8:]
+			}
 		}
 		if !winner.removed {
 			b.keys = codec.AppendUint64(b.keys, winner.key)
@@ -84,12 +85,15 @@ func findWinner(changes []change, group []radixsort.Pair, field schema.FieldID) 
 	return winner
 }
 
+// retainChange takes a change of the last list.
 func (b *builder) retainChange(merged *change) {
 	position := len(b.retained)
 	for position > 0 && merged.stamp.Timestamp > b.retained[position-1].stamp.Timestamp {
 		position--
 	}
-	if b.retained = slices.Insert(b.retained, position, *merged); len(b.retained) > retainedChangeCount {
+	if position == retainedChangeCount {
+		b.lists[len(b.lists)-1].absorbStamp(merged)
+	} else if b.retained = slices.Insert(b.retained, position, *merged); len(b.retained) > retainedChangeCount {
 		oldest := &b.retained[retainedChangeCount]
 		b.lists[slices.IndexFunc(b.lists, func(cached list) bool { return cached.field == oldest.field })].absorbStamp(oldest)
 		b.retained = b.retained[:retainedChangeCount]

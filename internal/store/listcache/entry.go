@@ -49,7 +49,7 @@ type Write struct {
 	expiry int64
 }
 
-// NewWrite returns the write of element to a set whose elements expire after ttl.
+// NewWrite returns the write of element to a set whose elements expire after ttl. It needs no Fingerprint.
 func NewWrite(hasher *shard.Hasher, field schema.FieldID, ttl time.Duration, element *crdt.Element) Write {
 	return Write{change{hasher.ComputeKey(element.Value), element.Stamp, field, element.Removed}, element.Expiry(ttl)}
 }
