@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/query"
@@ -146,6 +147,7 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 		g.recoverLostTime(now)
 	}
 	calls, g.wakeAt, isDone = g.planCalls(now)
+	slices.Reverse(calls) // The farthest peers are chosen last, and have the least time to spare.
 	return calls, g.wakeAt, isDone
 }
 

@@ -195,3 +195,14 @@ func TestRoutersReturnToFlappingPeerAtDifferentTimes(t *testing.T) {
 		t.Errorf("breakers closed after %v to %v, expected a spread of 500 ms or more within 2 to 6 s", earliest, latest)
 	}
 }
+
+func TestNetworkDelayAtLowLoadRefusesNothing(t *testing.T) {
+	m := newModel(t, 1, threeNodes, farRoundTrips)
+	m.runQueries(700, time.Second)
+	for _, node := range m.nodes {
+		node.roundTrip += 10 * ms
+	}
+	if result := m.runQueries(700, 300*ms); result.complete != result.queries {
+		t.Errorf("%v; expected all to be complete", result)
+	}
+}
