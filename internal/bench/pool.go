@@ -106,7 +106,7 @@ func (p *workerPool) Close() {
 
 // connectTask returns a connection that blocks only task.
 func (s *session) connectTask(task *taskloop.Task, endpoint int) Connection {
-	if s.cluster != nil {
+	if s.cluster != nil && taskloop.SupportsSockets {
 		return s.cluster.connectWith(task.DialTCP, s.workload, endpoint)
 	}
 	connection := offloadedConnection{task: task}

@@ -55,7 +55,7 @@ func (s *session) annotateError(err error, query *workload.Query) error {
 func (t *trial) newQueryTraffic() traffic {
 	return traffic{
 		getRate:     func(p *phase) float64 { return p.queryRate },
-		requestCost: 45 * time.Microsecond, maxConnections: 2048,
+		requestCost: 55 * time.Microsecond, maxConnections: 2048,
 		sendRequest: t.runQuery, recordUnsent: (*measurements).recordUnsentQuery,
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // pollInterval is the period of a busy thread's loop. A request waits up to this long to be sent
 // and its answer as long to be read, and both waits count as the system's latency.
-const pollInterval = 250 * time.Microsecond
+const pollInterval = 500 * time.Microsecond
 
 // sendThread is one event loop and the senders that run on it.
 type sendThread struct {
@@ -23,12 +23,17 @@ type sendThread struct {
 	senders       []*sender
 	pools         []*workerPool // Of all senders.
 	pin           *corePin      // Nil without a reserved core.
+	// takeoverDelay is how overdue a request must be before this thread takes it.
+	takeoverDelay time.Duration
 }
+
+// isSpare reports whether the thread works only while the others are behind.
+func (s *sendThread) isSpare() bool { return s.takeoverDelay > 0 }
 
 // ChooseReservedCores returns the cores that the nodes of a local cluster should leave to the load generator.
 func ChooseReservedCores() []int {
 	cores := localcluster.ListCores()
-	return cores[len(cores)-len(cores)/8:]
+	return cores[len(cores)-len(cores)/6:]
 }
 
 // addThreads adds as many threads as the highest rates of the phases need.
@@ -46,13 +51,16 @@ func (t *trial) addThreads(queries, writes traffic, phases []phase) {
 	t.addSenders(threads, writes, phases)
 }
 
-// createThreads aims at threads that are 40% busy, or 80% where they would outnumber the reserved cores.
+// createThreads aims at threads that are 40% busy, or 75% where they would outnumber the reserved
+// cores. It adds half as many spare ones.
 func (t *trial) createThreads(coreCount float64) []*sendThread {
-	count := max(1, int(math.Ceil(coreCount/0.8)), min(int(math.Ceil(coreCount/0.4)), len(t.ReservedCores)))
+	count := max(1, int(math.Ceil(coreCount/0.75)), min(int(math.Ceil(coreCount/0.4)), len(t.ReservedCores)))
 	first := len(t.threads)
-	for range min(count, runtime.GOMAXPROCS(0)) {
+	for index := range min(count+count/2, runtime.GOMAXPROCS(0)) {
 		thread := &sendThread{loop: taskloop.New(), recorderIndex: sharedRecorder + 1 + len(t.threads)}
-		if len(t.threads) < len(t.ReservedCores) {
+		if index >= count {
+			thread.takeoverDelay = 2 * pollInterval
+		} else if len(t.threads) < len(t.ReservedCores) {
 			thread.pin = &corePin{core: t.ReservedCores[len(t.threads)]}
 		}
 		t.threads = append(t.threads, thread)
@@ -83,11 +91,8 @@ func (s *sendThread) waitUntilIdle() {
 
 // runSchedules sends requests at their scheduled times, whether or not earlier ones have been
 // answered, until ctx is done. It then waits for the requests in flight.
-func (s *sendThread) runSchedules(ctx context.Context, start time.Time) {
+func (s *sendThread) runSchedules(ctx context.Context) {
 	defer s.waitUntilIdle()
-	for _, sender := range s.senders {
-		sender.next.scheduled = start
-	}
 	if s.pin != nil {
 		defer s.pin.releaseThread()
 	}
@@ -96,10 +101,10 @@ func (s *sendThread) runSchedules(ctx context.Context, start time.Time) {
 			s.pin.moveToCore()
 		}
 		isStopping, now := ctx.Err() != nil, time.Now()
-		gap, rate := maxGap, 0.0
+		dueTime, gap, rate := now.Add(-s.takeoverDelay), maxGap, 0.0
 		for _, sender := range s.senders {
-			sender.dispatchDueRequests(now)
-			gap, rate = min(gap, sender.next.scheduled.Sub(now)), rate+sender.rate
+			gap = min(gap, sender.dispatchRequests(dueTime).Sub(dueTime))
+			rate += sender.share * sender.getRate(&sender.trial.current.Load().phase)
 		}
 		switch {
 		case gap <= 0:

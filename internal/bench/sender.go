@@ -2,6 +2,8 @@ package bench
 
 import (
 	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/bench/taskloop"
@@ -24,19 +26,25 @@ type traffic struct {
 	recordUnsent   func(*measurements, request)
 }
 
-// sender offers a share of one kind of traffic to all endpoints, as a Poisson process.
+// schedule is the Poisson process of one kind of traffic. All its senders take their requests from
+// it, so that a delayed thread delays no request that it has not taken yet.
+type schedule struct {
+	start time.Time
+	seed  uint64
+	// next is the next point, in nanoseconds since start. The point is a request if the value is odd.
+	next atomic.Int64
+}
+
+// sender is one thread's connections for one kind of traffic.
 type sender struct {
 	traffic
 	trial         *trial
+	schedule      *schedule
 	recorderIndex int
-	share         float64
 	loop          *taskloop.Loop
 	pools         []*workerPool // Indexed by endpoint.
-	random        workload.Random
-	// next is the next point of the schedule. It is a request only if nextArrives is true.
-	next        request
-	nextArrives bool
-	rate        float64 // Requests per second at the last point.
+	// share is the expected part of the traffic that this sender takes.
+	share float64
 }
 
 // findPeakRate returns this load generator's highest rate over the phases.
@@ -47,16 +55,22 @@ func (t *trial) findPeakRate(kind traffic, phases []phase) (peakRate float64) {
 	return peakRate / float64(t.Partition.Count)
 }
 
-// addSenders divides a kind of traffic equally among threads.
+// addSenders lets threads share a kind of traffic.
 func (t *trial) addSenders(threads []*sendThread, kind traffic, phases []phase) {
-	// A pool starts large enough for every request at the peak rate to take the promised time.
-	poolRate := t.findPeakRate(kind, phases) / float64(len(threads)*len(t.topology.Endpoints))
-	maxSize := max(1, kind.maxConnections/len(threads))
-	initialSize := min(maxSize, 2+int(poolRate*(workload.Deadline+deadlineSlack).Seconds()))
+	random := t.newRandom()
+	shared := &schedule{seed: random.Uint64()}
+	t.schedules = append(t.schedules, shared)
+	regularCount := len(slices.DeleteFunc(slices.Clone(threads), (*sendThread).isSpare))
+	// Together the pools start large enough for every request at the peak rate to take the promised time.
+	poolRate := t.findPeakRate(kind, phases) / float64(regularCount*len(t.topology.Endpoints))
+	maxSize := max(1, kind.maxConnections/regularCount)
 	for _, thread := range threads {
-		added := &sender{
-			traffic: kind, trial: t, recorderIndex: thread.recorderIndex, loop: thread.loop,
-			share: 1 / float64(len(threads)) / float64(t.Partition.Count), random: t.newRandom(),
+		added := &sender{traffic: kind, trial: t, schedule: shared, recorderIndex: thread.recorderIndex, loop: thread.loop}
+		initialSize := min(maxSize, 2+int(poolRate*(workload.Deadline+deadlineSlack).Seconds()))
+		if thread.isSpare() {
+			initialSize /= 2
+		} else {
+			added.share = 1 / float64(regularCount) / float64(t.Partition.Count)
 		}
 		for endpoint := range t.topology.Endpoints {
 			added.pools = append(added.pools, &workerPool{sender: added, endpoint: endpoint, initialSize: initialSize, maxSize: maxSize})
@@ -65,31 +79,34 @@ func (t *trial) addSenders(threads []*sendThread, kind traffic, phases []phase) 
 	}
 }
 
-// dispatchDueRequests sends the requests that are scheduled up to now. It limits their number, so
-// that a sender that is behind its schedule does not leave answers unread.
-func (s *sender) dispatchDueRequests(now time.Time) {
-	const maxCount = 32
-	for count := 0; count < maxCount && !s.next.scheduled.After(now); count++ {
-		s.dispatchNext(now)
+// dispatchRequests sends the requests that are scheduled up to dueTime, and returns the time of the
+// next point. It limits their number, so that a thread that is behind does not leave answers unread.
+func (s *sender) dispatchRequests(dueTime time.Time) time.Time {
+	const maxCount = 8
+	for count := 0; ; count++ {
+		point := s.schedule.next.Load()
+		next := request{scheduled: s.schedule.start.Add(time.Duration(point))}
+		if count == maxCount || next.scheduled.After(dueTime) {
+			return next.scheduled
+		}
+		next.phase, next.random = s.trial.current.Load().findPhaseAt(next.scheduled), s.trial.workload.NewRandom(s.schedule.seed+uint64(point))
+		rate := s.getRate(&next.phase.phase) / float64(s.trial.Partition.Count)
+		switch {
+		case !s.schedule.next.CompareAndSwap(point, drawNextPoint(&next.random, point, rate)), point%2 == 0, rate == 0:
+		case dueTime.Sub(next.scheduled) > maxSendDelay:
+			s.dropRequest(&next)
+		default:
+			s.pools[next.random.Uint32N(uint32(len(s.pools)))].submitRequest(&next)
+		}
 	}
 }
 
-// dispatchNext submits s.next to a random endpoint, and advances the schedule.
-func (s *sender) dispatchNext(now time.Time) {
-	s.next.phase, s.next.random = s.trial.current.Load().findPhaseAt(s.next.scheduled), s.random.Fork()
-	s.rate = s.share * s.getRate(&s.next.phase.phase)
-	switch {
-	case !s.nextArrives || s.rate == 0:
-	case now.Sub(s.next.scheduled) > maxSendDelay:
-		s.dropRequest(&s.next)
-	default:
-		s.pools[s.random.Uint32N(uint32(len(s.pools)))].submitRequest(&s.next)
+// drawNextPoint returns the value of schedule.next that follows point.
+func drawNextPoint(random *workload.Random, point int64, rate float64) int64 {
+	if gapSeconds := -math.Log(random.Float64()) / rate; gapSeconds < maxGap.Seconds() {
+		return (point + 1 + int64(gapSeconds*1e9)) | 1
 	}
-	gapSeconds := -math.Log(s.random.Float64()) / s.rate
-	if s.nextArrives = gapSeconds < maxGap.Seconds(); !s.nextArrives {
-		gapSeconds = maxGap.Seconds()
-	}
-	s.next.scheduled = s.next.scheduled.Add(time.Duration(gapSeconds * 1e9))
+	return (point + int64(maxGap)) &^ 1
 }
 
 func (s *sender) dropRequest(dropped *request) {

@@ -91,8 +91,9 @@ func (p *phaseRun) updateMeasurements(recorderIndex int, update func(*measuremen
 // trial is one continuous period of load.
 type trial struct {
 	*session
-	current atomic.Pointer[phaseRun]
-	threads []*sendThread
+	current   atomic.Pointer[phaseRun]
+	threads   []*sendThread
+	schedules []*schedule
 	// sampleRequested asks the next answer to be sent to samples.
 	sampleRequested atomic.Bool
 	samples         chan timedSample
@@ -133,8 +134,11 @@ func (t *trial) prepareLoad(ctx context.Context, phases []phase) (startLoad func
 	}
 	running.Wait()
 	startLoad = func(start time.Time) {
+		for _, schedule := range t.schedules {
+			schedule.start = start
+		}
 		for _, thread := range t.threads {
-			running.Go(func() { thread.runSchedules(sendCtx, start) })
+			running.Go(func() { thread.runSchedules(sendCtx) })
 		}
 		for _, endpoint := range t.topology.listRegionEndpoints() {
 			running.Go(func() { t.probeVisibility(sendCtx, resendCtx, endpoint) })

@@ -30,6 +30,9 @@ func runTasks(bodies ...func(*Task)) {
 
 // startServer returns a function that connects a task to a server with the given handler.
 func startServer(t *testing.T, handle func(net.Conn)) func(*Task) net.Conn {
+	if !SupportsSockets {
+		t.Skip("this system has no task sockets")
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -19,6 +19,9 @@ type socket struct {
 	// mayHaveInput is true after an event, or a read that filled its buffer. Otherwise a read would
 	// probably fail with EAGAIN, so it waits first.
 	mayHaveInput bool
+	// hasEnded is true once the peer has closed. No further event follows.
+	hasEnded  bool
+	isWaiting bool
 }
 
 // DialTCP returns a connection that only this task may use.
@@ -28,7 +31,9 @@ func (t *Task) DialTCP(address string, timeout time.Duration) (net.Conn, error) 
 	if t.RunBlocking(func() { err = opened.connect(address, timeout) }); err != nil {
 		return nil, err
 	}
-	t.loop.socketCount++
+	if err := t.loop.addSocket(opened); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
 	return opened, nil
 }
 
@@ -49,17 +54,19 @@ func (s *socket) connect(address string, timeout time.Duration) error {
 	return errors.Join(controlErr, os.NewSyscallError("fcntl", err))
 }
 
-// InputWaiter is implemented by the connections of DialTCP.
-type InputWaiter interface {
-	// WaitForInput returns once a Read would probably not block.
-	WaitForInput() error
+// waitForEvent returns false if the deadline passes first.
+func (s *socket) waitForEvent(deadline time.Time) bool {
+	s.isWaiting = true
+	hasEvent := s.task.suspendUntil(deadline)
+	s.isWaiting = false
+	return hasEvent
 }
 
 func (s *socket) WaitForInput() error {
 	if s.descriptor < 0 {
 		return net.ErrClosed
 	}
-	if s.mayHaveInput = s.mayHaveInput || s.task.waitForEvent(s.descriptor, unix.POLLIN, s.readDeadline); !s.mayHaveInput {
+	if s.mayHaveInput = s.mayHaveInput || s.waitForEvent(s.readDeadline); !s.mayHaveInput {
 		return os.ErrDeadlineExceeded
 	}
 	return nil
@@ -71,7 +78,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		count, err := unix.Read(s.descriptor, buffer)
-		switch s.mayHaveInput = count == len(buffer); {
+		switch s.mayHaveInput = count == len(buffer) || s.hasEnded; {
 		case count > 0:
 			return count, nil
 		case err == nil:
@@ -90,7 +97,7 @@ func (s *socket) Write(buffer []byte) (writtenCount int, err error) {
 			writtenCount += count
 		case err != unix.EAGAIN && err != unix.EINTR:
 			return writtenCount, os.NewSyscallError("write", err)
-		case !s.task.waitForEvent(s.descriptor, unix.POLLOUT, s.writeDeadline):
+		case !s.waitForEvent(s.writeDeadline):
 			return writtenCount, os.ErrDeadlineExceeded
 		}
 	}
@@ -101,9 +108,9 @@ func (s *socket) Close() error {
 	if s.descriptor < 0 {
 		return net.ErrClosed
 	}
+	s.task.loop.removeSocket(s)
 	err := unix.Close(s.descriptor)
 	s.descriptor = -1
-	s.task.loop.socketCount--
 	return os.NewSyscallError("close", err)
 }
 

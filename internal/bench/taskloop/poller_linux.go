@@ -1,0 +1,65 @@
+package taskloop
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// SupportsSockets is true if DialTCP works on this system.
+const SupportsSockets = true
+
+// poller is an edge-triggered epoll instance, which is open while it has sockets.
+type poller struct {
+	descriptor int
+	sockets    map[int32]*socket
+	events     [64]unix.EpollEvent
+}
+
+func (p *poller) hasOpenSockets() bool { return p.sockets != nil }
+
+func (p *poller) addSocket(added *socket) (err error) {
+	if !p.hasOpenSockets() {
+		if p.descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+			return os.NewSyscallError("epoll_create1", err)
+		}
+		p.sockets = map[int32]*socket{}
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(added.descriptor)}
+	p.sockets[event.Fd] = added
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, added.descriptor, &event))
+}
+
+func (p *poller) removeSocket(removed *socket) {
+	if !p.hasOpenSockets() {
+		return
+	}
+	// Closing is not enough while a forked child still has the descriptor. This fails only if addSocket did.
+	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, removed.descriptor, nil)
+	if delete(p.sockets, int32(removed.descriptor)); len(p.sockets) == 0 {
+		unix.Close(p.descriptor)
+		p.sockets = nil
+	}
+}
+
+// pollSockets resumes the tasks that wait for a socket with an event.
+func (p *poller) pollSockets(timeout time.Duration) {
+	// A wait that a signal interrupts returns -1, and leaves its events to the next one.
+	count, _ := unix.EpollWait(p.descriptor, p.events[:], int((max(timeout, 0)+time.Millisecond-1)/time.Millisecond))
+	for _, event := range p.events[:max(count, 0)] {
+		ready := p.sockets[event.Fd]
+		if ready == nil {
+			continue // An earlier task of this round closed it.
+		}
+		ready.mayHaveInput = ready.mayHaveInput || event.Events != unix.EPOLLOUT
+		if ready.hasEnded = event.Events&unix.EPOLLRDHUP != 0; ready.isWaiting {
+			ready.task.Resume()
+		}
+	}
+}
+
+func sleepThread(duration time.Duration) {
+	timeout := unix.NsecToTimespec(int64(duration))
+	_ = unix.Nanosleep(&timeout, nil) // A signal only shortens the sleep.
+}
