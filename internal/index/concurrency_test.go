@@ -109,10 +109,15 @@ func (c *movingCollection) checkConcurrentSearch(random *rand.Rand) error {
 }
 
 func TestSearchIsExactUnderConcurrentWrites(t *testing.T) {
+	t.Run("many segments", func(t *testing.T) { searchUnderConcurrentWrites(t, 1500) })
+	t.Run("long-lived heads", func(t *testing.T) { searchUnderConcurrentWrites(t, 0) })
+}
+
+func searchUnderConcurrentWrites(t *testing.T, maxSegmentEntities int) {
 	definition := newTestSchema()
 	delete(definition.RankProfiles, "hot")
 	delete(definition.RankProfiles, "newest")
-	f := newFixture(t, definition, Options{ShardCount: 8, MaxSegmentEntities: 1500})
+	f := newFixture(t, definition, Options{ShardCount: 8, MaxSegmentEntities: maxSegmentEntities})
 	c := &movingCollection{fixture: f, views: f.findField("views"), hides: f.findField("hides"), topics: f.findField("topics"), caption: f.findField("caption")}
 	for number := range movingEntityCount {
 		c.replaceEntity(fmt.Sprint(number), number, 0, "")

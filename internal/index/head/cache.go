@@ -25,8 +25,6 @@ const (
 
 	// minUses is the search with one definition, counted since the segments changed, that builds its head.
 	minUses = 8
-	// retryUses is the number of searches after which a build that gave no head is repeated.
-	retryUses = 4096
 	// minDeltaStep is the number of new memtable entries from which a search extends Delta.
 	minDeltaStep = 32
 
@@ -144,13 +142,10 @@ func (e *CacheEntry) RecordMiss(view *ranking.View) (length int) {
 	if uses := e.uses.Load(); int64(uses-firstUse) < 0 {
 		e.uses.CompareAndSwap(uses, firstUse)
 	}
-	if e.isClaimed.Load() || e.uses.Add(1)%retryUses != minUses {
+	if e.isClaimed.Load() || uint32(e.uses.Add(1)) < minUses || !e.isClaimed.CompareAndSwap(false, true) {
 		return 0
 	}
-	if !e.isClaimed.CompareAndSwap(false, true) {
-		e.uses.Store(firstUse)
-		return 0
-	}
+	e.uses.Store(firstUse)
 	if e.length > minLength && e.savedCost.Load() < int64(e.length/2*entryNanoseconds) {
 		e.length /= 2
 	}
@@ -175,13 +170,12 @@ func (e *CacheEntry) AddOverflowCost(head *Head, nanoseconds int) (length int) {
 	return e.length
 }
 
-// FinishBuild publishes head, which is nil if a head would not help.
+// FinishBuild publishes head.
 func (e *CacheEntry) FinishBuild(head *Head) {
-	if head != nil {
-		e.head.Store(head)
-	} else {
-		e.length = max(e.length/2, minLength)
+	for e.length > max(minLength, 2*len(head.Base.Entries)) {
+		e.length /= 2
 	}
+	e.head.Store(head)
 	e.savedCost.Store(0)
 	e.overflowCost.Store(0)
 	e.isClaimed.Store(false)

@@ -9,7 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/query"
 )
 
-// maxHeadTies is the number of entries with one bound at which a head is useless, because it cannot end
+// maxHeadTies is the number of entries with one bound before which a head ends, because it cannot end
 // ties by id. It exceeds the number of untied ranks of a segment that share a bound.
 const maxHeadTies = 320
 
@@ -28,8 +28,7 @@ func (s *searcher) startHeadBuild(length int) {
 	})
 }
 
-// buildHead copies about length of the best matches of the definition's filters. It returns nil if a head
-// would not help.
+// buildHead copies about length of the best matches of the definition's filters.
 func (s *searcher) buildHead(definition *head.Definition, length int) *head.Head {
 	s.timer, s.top.threshold = timer{scope: &query.Scope{Yield: runtime.Gosched}}, math.Inf(-1)
 	s.resetTraversal()
@@ -55,14 +54,25 @@ func (s *searcher) buildHead(definition *head.Definition, length int) *head.Head
 		}
 	}
 	sorted := s.sortProposed()
-	origins := make([]head.Origin, len(sorted))
+	origins := make([]head.Origin, countBeforeTies(sorted))
 	for index, candidate := range sorted {
-		if maxHeadTies <= index && sorted[index-maxHeadTies].bound == candidate.bound {
-			return nil
+		if segmentIndex := slices.Index(cursors, s.getCursor(candidate)); index < len(origins) {
+			origins[index] = head.Origin{SegmentIndex: int32(segmentIndex), Rank: candidate.rank}
+		} else {
+			resumeRanks[segmentIndex] = min(resumeRanks[segmentIndex], candidate.rank)
 		}
-		origins[index] = head.Origin{SegmentIndex: int32(slices.Index(cursors, s.getCursor(candidate))), Rank: candidate.rank}
 	}
 	return head.Build(s.getHeadSource(), definition, origins, resumeRanks)
+}
+
+// countBeforeTies returns the number of sorted candidates before the first maxHeadTies with one bound.
+func countBeforeTies(sorted []candidate) int {
+	for start := 0; start+maxHeadTies < len(sorted); start++ {
+		if sorted[start].bound == sorted[start+maxHeadTies].bound {
+			return start
+		}
+	}
+	return len(sorted)
 }
 
 // sortProposed returns the proposed candidates by descending bound.
