@@ -15,9 +15,10 @@ if ((machine_count >= $(nproc))); then
   echo "$machine_count machines and the load generator need more than the $(nproc) cores of this machine" >&2
   exit 2
 fi
+first_core=$(awk '/Cpus_allowed_list/ {print $2 + 0}' /proc/self/status)
 
 directory=$(mktemp -d)
-GOMAXPROCS=2 "$feeddb" local start --dir "$directory" --routers-per-region "$machines_per_region" \
+GOMAXPROCS=2 "$feeddb" local start --dir "$directory" --base-port $((8000 + 200 * first_core)) --routers-per-region "$machines_per_region" \
   --nodes-per-region "$nodes_per_region" --readers-per-node "$readers_per_node" >&2 &
 launcher_pid=$!
 trap 'kill $launcher_pid; wait; rm -rf "$directory"' EXIT
@@ -29,7 +30,7 @@ done
 pin_nodes() {
   local comparison core pid
   for comparison in '==' '!='; do
-    core=0
+    core=$first_core
     for pid in $(jq ".nodes[] | select(.roles[0] $comparison \"router\") | .pid" "$directory/cluster.json"); do
       taskset -apc $((core++)) "$pid" >/dev/null
     done
@@ -37,7 +38,7 @@ pin_nodes() {
 }
 
 urls=$(jq -r '[.nodes[] | select(.roles[0] == "router") | .url] | join(",")' "$directory/cluster.json")
-taskset -c "$machine_count-$(($(nproc) - 1))" "$feeddb" bench --url "$urls" "$@" 2>&1 | while IFS= read -r line; do
+taskset -c "$((first_core + machine_count))-$((first_core + $(nproc) - 1))" "$feeddb" bench --url "$urls" "$@" 2>&1 | while IFS= read -r line; do
   echo "$line"
   if [[ $line == *'] running '* ]]; then
     pin_nodes

@@ -24,3 +24,14 @@ func TrySend(channel chan<- struct{}) bool {
 		return false
 	}
 }
+
+// UntilNextTick returns the time until the process's age is next a multiple of interval.
+// Periodic tasks that wait for it wake an idle process together; journal/idle-cpu.md has the measurements.
+func UntilNextTick(interval time.Duration) time.Duration {
+	return interval - time.Since(processStart)%interval
+}
+
+// WaitForTick sleeps for UntilNextTick(interval), and reports whether ctx is still active.
+func WaitForTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, UntilNextTick(interval))
+}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/search"
 	"github.com/feeddb/feeddb/internal/index/segment"
@@ -135,7 +136,7 @@ func (x *Index) maintain() {
 	}
 	x.store.WaitForWriters()
 	x.store.Epochs.Collect()
-	x.maintenance.Reset(maintenanceInterval)
+	x.maintenance.Reset(concurrency.UntilNextTick(maintenanceInterval))
 }
 
 // Close waits for running searches and releases all memory.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/membership/planner"
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -25,17 +26,10 @@ type changeRequest struct {
 }
 
 func (s *Service) runController() {
-	ticker := time.NewTicker(planInterval)
-	defer ticker.Stop()
 	var leaderPlanner *planner.Planner
 	// Time counts the steps taken, so a leader that was paused blames no node for the pause.
 	var leaderTime time.Duration
-	for {
-		select {
-		case <-ticker.C:
-		case <-s.ctx.Done():
-			return
-		}
+	for concurrency.WaitForTick(s.ctx, planInterval) {
 		if leaderPlanner == nil || !s.options.Meta.IsLeader() {
 			leaderPlanner, leaderTime = planner.New(s.options.Planner), 0
 			continue

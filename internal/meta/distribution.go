@@ -21,7 +21,10 @@ const (
 	minPollInterval = 500 * time.Millisecond
 	// pollIntervalPerNode limits the leader to 250 polls a second at any cluster size.
 	pollIntervalPerNode = 4 * time.Millisecond
-	pollTimeout         = 2 * time.Second
+	// stablePollFactor multiplies the interval once stablePollCount polls in a row have reached one leader.
+	stablePollFactor = 4
+	stablePollCount  = 6
+	pollTimeout      = 2 * time.Second
 	// basePushTimeout plus the poll interval is how long a change waits for a silent node.
 	basePushTimeout        = 1500 * time.Millisecond
 	minRefreshInterval     = 20 * time.Millisecond
@@ -72,7 +75,9 @@ func (s *Service) ListLiveNodes() map[shardmap.NodeID]shardmap.Node {
 }
 
 // LivenessTimeout is the time within which every reachable node polls a leader.
-func (s *Service) LivenessTimeout() time.Duration { return 2*s.getPollInterval() + pollTimeout }
+func (s *Service) LivenessTimeout() time.Duration {
+	return (stablePollFactor+2)*s.getPollInterval() + pollTimeout
+}
 
 func (t *contactTable) recordContact(node shardmap.Node) {
 	t.mutex.Lock()
@@ -89,16 +94,21 @@ func (s *Service) getPollInterval() time.Duration {
 
 func (s *Service) runPolls() {
 	var leader shardmap.NodeID
-	for {
+	for successCount := 0; s.ctx.Err() == nil; {
 		if leader == "" {
 			leader = s.discoverLeader()
 		}
-		if leader != "" {
-			leader = s.pollNode(s.ctx, leader).Leader
+		polled := leader
+		if polled != "" {
+			leader = s.pollNode(s.ctx, polled).Leader
 		}
-		if !concurrency.Sleep(s.ctx, s.getPollInterval()) {
-			return
+		interval := s.getPollInterval()
+		if successCount++; leader == "" || leader != polled {
+			successCount = 0
+		} else if successCount >= stablePollCount {
+			interval *= stablePollFactor
 		}
+		concurrency.WaitForTick(s.ctx, interval)
 	}
 }
 

@@ -9,13 +9,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/meta/voter"
 	"github.com/feeddb/feeddb/internal/transport"
 )
 
 const (
 	voterFileName = "voter"
-	tickInterval  = 100 * time.Millisecond
+	tickInterval  = 250 * time.Millisecond
 	// reopenInterval is the wait after a disk error, and the tick interval of a node that runs no voter.
 	reopenInterval  = 2 * time.Second
 	maxQueuedEvents = 4096
@@ -27,7 +28,7 @@ type driver struct {
 	service *Service
 	events  chan func()
 	status  atomic.Pointer[voter.Status]
-	ticker  *time.Ticker
+	timer   *time.Timer
 
 	voter       *voter.Voter // nil until the node is listed as a voter or addressed as one.
 	lastFailure time.Time
@@ -39,7 +40,7 @@ type driver struct {
 }
 
 func newDriver(service *Service, initialState *State) *driver {
-	d := &driver{service: service, events: make(chan func(), maxQueuedEvents), ticker: time.NewTicker(reopenInterval), initialState: initialState, committed: &encodedState{}}
+	d := &driver{service: service, events: make(chan func(), maxQueuedEvents), timer: time.NewTimer(reopenInterval), initialState: initialState, committed: &encodedState{}}
 	d.confirmations = map[uint64]*transport.Request{}
 	d.status.Store(&voter.Status{})
 	return d
@@ -77,17 +78,18 @@ func (d *driver) post(event func()) bool {
 }
 
 func (d *driver) run() {
-	defer d.ticker.Stop()
+	defer d.timer.Stop()
 	defer d.failRequests()
 	for {
 		var err error
 		select {
 		case event := <-d.events:
 			event()
-		case <-d.ticker.C:
+		case <-d.timer.C:
 			if err = d.openVoterIfListed(); d.voter != nil {
 				d.voter.Tick()
 			}
+			d.scheduleTick()
 		case <-d.service.ctx.Done():
 			return
 		}
@@ -98,6 +100,14 @@ func (d *driver) run() {
 		}
 		d.discardVoterOnError(err)
 	}
+}
+
+func (d *driver) scheduleTick() {
+	interval := tickInterval
+	if d.voter == nil {
+		interval = reopenInterval
+	}
+	d.timer.Reset(concurrency.UntilNextTick(interval))
 }
 
 func (d *driver) openVoterIfListed() error {
@@ -126,7 +136,7 @@ func (d *driver) openVoter() error {
 	if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
-	d.ticker.Reset(tickInterval)
+	d.scheduleTick()
 	return nil
 }
 
@@ -137,7 +147,7 @@ func (d *driver) discardVoterOnError(err error) {
 	}
 	d.service.options.Logger.Error("voter stopped after a disk error", "error", err, "retry_after", reopenInterval)
 	d.voter, d.lastFailure = nil, time.Now()
-	d.ticker.Reset(reopenInterval)
+	d.timer.Reset(reopenInterval)
 	d.updateStatus(voter.Status{})
 }
 

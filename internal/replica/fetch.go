@@ -158,7 +158,7 @@ func (n *Node) serveFetch(request *transport.Request) error {
 
 // runPacking prepares what unreachable replicas will fetch, and deletes the packs that none needs.
 func (n *Node) runPacking() {
-	for waitFor(n, time.After(packingInterval)) {
+	for concurrency.WaitForTick(n.ctx, packingInterval) {
 		var plan *replication.PackingPlan
 		if !n.update(func(time.Duration) { plan = n.machine.PlanPacking(n.storage.Packs().PackedThrough()) }) {
 			return

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/wal"
 )
@@ -22,18 +23,37 @@ func waitFor[T any](n *Node, channel <-chan T) bool {
 }
 
 func (n *Node) runTicks() {
-	ticker := time.NewTicker(replication.TickInterval)
-	defer ticker.Stop()
-	for waitFor(n, ticker.C) {
-		if err := n.store.Err(); err != nil {
-			n.fail(err)
+	for concurrency.WaitForTick(n.ctx, replication.TickInterval) {
+		for skippedCount := n.tick(); skippedCount > 0 && n.waitWhileIdle(skippedCount); {
+			skippedCount = n.tick()
 		}
-		n.update(func(now time.Duration) {
-			n.machine.Tick(now)
-			n.pacer.endInterval(n.machine.TakeDeferredCount())
-			n.publishClock()
-		})
 	}
+}
+
+// tick returns the number of following ticks that the Machine does not need.
+func (n *Node) tick() (skippedCount int) {
+	if err := n.store.Err(); err != nil {
+		n.fail(err)
+	}
+	n.update(func(now time.Duration) {
+		n.machine.Tick(now)
+		n.pacer.endInterval(n.machine.TakeDeferredCount())
+		n.publishClock()
+		skippedCount = n.machine.SkipIdleTicks()
+		n.isSkippingTicks = skippedCount > 0
+	})
+	return skippedCount
+}
+
+// waitWhileIdle waits for the tick that follows skippedCount others. It returns false if the Machine becomes active before.
+func (n *Node) waitWhileIdle(skippedCount int) bool {
+	select {
+	case <-time.After(concurrency.UntilNextTick(time.Duration(1+skippedCount) * replication.TickInterval)):
+		return true
+	case <-n.activitySignal:
+	case <-n.ctx.Done():
+	}
+	return false
 }
 
 // runTruncations deletes log segments outside the live lane, since each deletion needs an fsync.

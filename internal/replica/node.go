@@ -79,6 +79,7 @@ type Node struct {
 
 	lanes            [2]*lane // Indexed by replication.Lane.
 	truncationSignal chan struct{}
+	activitySignal   chan struct{} // Ends the wait of an idle node for its next tick.
 	readSlots        chan struct{} // Bounds the fetches being served.
 	waitingWrites    chan struct{} // Bounds the writes that wait for a catalog.
 	failed           chan error
@@ -88,11 +89,12 @@ type Node struct {
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
 
-	mutex     sync.Mutex // Guards the fields below, and orders goroutines.Go before goroutines.Wait.
-	machine   *replication.Machine
-	stopCause error
-	timer     *time.Timer // Fires at timerAt, the last result of Machine.NextDeadline.
-	timerAt   time.Duration
+	mutex           sync.Mutex // Guards the fields below, and orders goroutines.Go before goroutines.Wait.
+	machine         *replication.Machine
+	stopCause       error
+	isSkippingTicks bool
+	timer           *time.Timer // Fires at timerAt, the last result of Machine.NextDeadline.
+	timerAt         time.Duration
 }
 
 // Open recovers the node's log and store, and starts replicating. Its shards enter Coverage as they catch up.
@@ -104,8 +106,8 @@ func Open(options Options) (*Node, error) {
 	options.applyDefaults()
 	n := &Node{
 		options: options, startedAt: time.Now(), failed: make(chan error, 1), uploads: uploads{byID: map[uint64]*upload{}},
-		truncationSignal: make(chan struct{}, 1),
-		readSlots:        make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
+		truncationSignal: make(chan struct{}, 1), activitySignal: make(chan struct{}, 1),
+		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
 	n.lanes = [...]*lane{newLane(n, replication.LaneLive, nil), newLane(n, replication.LaneBulk, &n.pacer)}
 	if err := n.openStorage(state); err != nil {
@@ -182,6 +184,10 @@ func (n *Node) update(input func(now time.Duration)) bool {
 		if n.machine.HasBatch(lane.id) {
 			concurrency.TrySend(lane.signal)
 		}
+	}
+	if n.isSkippingTicks && !n.machine.IsIdle() {
+		n.isSkippingTicks = false
+		concurrency.TrySend(n.activitySignal)
 	}
 	n.setTimer(now)
 	return true

@@ -221,6 +221,7 @@ func (m *Machine) collectTasks(batch *Batch) {
 // batch, the Machine must receive no input but Stop.
 func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	m.now = now
+	m.recordActivity()
 	lane := &m.lanes[batch.lane]
 	lane.isLogging, lane.committedAt, lane.commitTime = false, now, now-batch.takenAt
 	m.lastLocation = max(m.lastLocation, batch.Location)

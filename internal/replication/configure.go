@@ -12,6 +12,7 @@ import (
 // Configure makes the node follow a shard map and a catalog version. Both must be durable,
 // and the store must already know the catalog.
 func (m *Machine) Configure(shardMap *shardmap.Map, catalogVersion uint64) {
+	m.recordActivity()
 	m.shardMap, m.catalogVersion = shardMap, catalogVersion
 	m.reconcileReplicas()
 	for _, peer := range m.peers {

@@ -84,6 +84,7 @@ type Machine struct {
 	options        Options
 	incarnation    uint64
 	now            time.Duration
+	activeAt       time.Duration // The time of the last input that was not a tick or a heartbeat.
 	tickCount      uint64
 	clock          hlc.Clock
 	shardMap       *shardmap.Map

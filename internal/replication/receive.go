@@ -78,6 +78,7 @@ func (m *Machine) acceptSender(peer *peer, header *header) bool {
 	}
 	peer.incarnation, peer.acceptedAt = header.incarnation, m.now
 	peer.remoteTime, peer.receivedSequence, peer.rejectBefore = 0, 0, 0
+	m.recordActivity()
 	peer.restartSession()
 	peer.abandonFetches()
 	peer.clearPositions()
@@ -162,6 +163,7 @@ func (p *peer) findLink(key linkKey, epoch uint64) *link {
 }
 
 func (m *Machine) receivePosition(link *link, position interval) {
+	m.recordActivity()
 	replica := link.replica
 	stream := replica.ownStream
 	if stream == nil || stream.origin != position.origin {

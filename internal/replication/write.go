@@ -65,6 +65,7 @@ func (c *condition) isMet() bool {
 // The write appears in Actions.Writes when it is finished.
 func (m *Machine) Submit(now time.Duration, write *Write) {
 	m.now = now
+	m.recordActivity()
 	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
 	write.Reply.Failures = write.Reply.Failures[:0]
 	m.prefetchReplicas(write.Ops)

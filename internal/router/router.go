@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/meta"
 	"github.com/feeddb/feeddb/internal/routing"
 	"github.com/feeddb/feeddb/internal/shardmap"
@@ -102,9 +103,7 @@ func (r *Router) runTicker(ctx context.Context) {
 	if _, err := r.Meta.Wait(ctx); err != nil {
 		return
 	}
-	ticker := time.NewTicker(routing.TickInterval)
-	defer ticker.Stop()
-	for start := time.Now(); ctx.Err() == nil; <-ticker.C {
+	for start := time.Now(); ctx.Err() == nil; concurrency.WaitForTick(ctx, r.tracker.GetTickInterval()) {
 		now := time.Now()
 		r.pauses.recordTick(now)
 		for _, peer := range r.tracker.Tick(now, r.readPolicy()) {

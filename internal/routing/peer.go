@@ -107,7 +107,7 @@ func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
 	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
 }
 
-func (p *Peer) getProbeInterval(peerCount int, now time.Time) time.Duration {
+func (p *Peer) getProbeInterval(peerCount int, slowdown time.Duration, now time.Time) time.Duration {
 	isOverdue := p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > p.region.roundTrip+stallTime
 	switch spacedInterval := time.Duration(peerCount) * probeSpacing; {
 	case p.isUnreachable || isOverdue || (!p.region.isHome && len(p.region.samples) < roundTripSamples/2):
@@ -115,9 +115,9 @@ func (p *Peer) getProbeInterval(peerCount int, now time.Time) time.Duration {
 	case !p.isFullyCurrent:
 		return homeProbeInterval
 	case p.region.isHome:
-		return max(homeProbeInterval, spacedInterval)
+		return slowdown * max(homeProbeInterval, spacedInterval)
 	default:
-		return max(remoteProbeInterval, spacedInterval)
+		return slowdown * max(remoteProbeInterval, spacedInterval)
 	}
 }
 

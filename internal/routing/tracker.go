@@ -19,10 +19,14 @@ import (
 )
 
 const (
-	// TickInterval is how often the driver calls Tracker.Tick.
+	// TickInterval is how often the driver calls Tracker.Tick, unless the router is idle.
 	TickInterval = 25 * time.Millisecond
-	// pauseThreshold is the gap between ticks that shows that the router itself was not running.
-	pauseThreshold = 4 * TickInterval
+	// idleSlowdown multiplies the intervals of ticks, and of probes of healthy peers, after idleDelay without requests or failures.
+	// The first requests after that may wait for a node that failed in the last few seconds.
+	idleSlowdown = 5
+	idleDelay    = 10 * time.Second
+	// pauseThreshold is the delay of a tick that shows that the router itself was not running.
+	pauseThreshold = 3 * TickInterval
 
 	// Peers in good health are probed less often than this if the router would otherwise
 	// send more than one probe per probeSpacing.
@@ -63,14 +67,16 @@ type Tracker struct {
 	fullLimitUntil time.Time
 	// isRerouting is set while some node of the home region is unreachable or not current.
 	isRerouting  bool
-	avoidedCount int // The nodes of the home region that are not current, or whose breaker is not closed.
+	avoidedCount int           // The nodes of the home region that are not current, or whose breaker is not closed.
+	slowdown     time.Duration // 1, or idleSlowdown.
+	activeAt     time.Time     // The last tick with a request or a breaker that was not closed.
 	lastTick     time.Time
 	probeIndex   int // The index in peers at which the next Tick starts to probe.
 }
 
 // NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
 func NewTracker(homeRegion string, seed uint64) *Tracker {
-	t := &Tracker{homeRegion: homeRegion, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
+	t := &Tracker{homeRegion: homeRegion, slowdown: 1, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
 	t.Admission.adjustLimits(TickInterval)
 	return t
 }
@@ -146,10 +152,11 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	elapsed := max(now.Sub(t.lastTick), TickInterval/2)
-	wasPaused := elapsed > pauseThreshold
+	wasPaused := elapsed > t.slowdown*TickInterval+pauseThreshold
 	if t.lastTick, t.policy = now, policy; wasPaused {
 		t.resumedAt = now
 	}
+	t.updateSlowdown(now)
 	t.adjustAdmission(now, elapsed)
 	t.hedging.expireTokens()
 	isOverloaded := t.Admission.isShedding() || t.Admission.isCongested.Load()
@@ -170,6 +177,27 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 	return t.selectProbes(now)
 }
 
+// updateSlowdown must precede adjustAdmission, which resets the counts of requests.
+func (t *Tracker) updateSlowdown(now time.Time) {
+	t.WritePacer.mutex.Lock()
+	hasWrites := t.WritePacer.windowBytes > 0
+	t.WritePacer.mutex.Unlock()
+	hasFailure := slices.ContainsFunc(t.peers, func(peer *Peer) bool { return peer.breaker.getState(now) != BreakerClosed })
+	if hasWrites || hasFailure || t.Admission.inProgress.Load() > 0 || t.Admission.completed.Load() > 0 || t.activeAt.IsZero() {
+		t.activeAt = now
+	}
+	if t.slowdown = 1; now.Sub(t.activeAt) > idleDelay {
+		t.slowdown = idleSlowdown
+	}
+}
+
+// GetTickInterval returns the longest time until the next call of Tick.
+func (t *Tracker) GetTickInterval() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.slowdown * TickInterval
+}
+
 func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
 	load := t.Admission.adjustLimits(elapsed)
 	if load == loadNormal && t.hedging.usualDelay > busyCallDelay {
@@ -186,7 +214,7 @@ func (t *Tracker) selectProbes(now time.Time) (probes []*Peer) {
 	for remaining := len(t.peers); remaining > 0 && len(probes) < maxProbesPerTick; remaining-- {
 		t.probeIndex = (t.probeIndex + 1) % len(t.peers)
 		peer := t.peers[t.probeIndex]
-		if now.Sub(peer.lastProbe) >= scale(peer.getProbeInterval(len(t.peers), now), peer.probeJitter) {
+		if now.Sub(peer.lastProbe) >= scale(peer.getProbeInterval(len(t.peers), t.slowdown, now), peer.probeJitter) {
 			peer.lastProbe, peer.probeJitter = now, 0.5+t.random.Float64()*0.7
 			peer.recordSend(now)
 			probes = append(probes, peer)

@@ -43,6 +43,7 @@ type process struct {
 	startedAt    time.Duration
 	requiredAsOf time.Duration
 	pausedUntil  time.Duration
+	skippedTicks int           // The ticks that remain to be omitted while the machine is idle.
 	timerAt      time.Duration // The uptime of the newest event for Machine.NextDeadline.
 	machine      *replication.Machine
 	storage      *storage.Storage
@@ -158,7 +159,12 @@ func (p *process) drawDiskDelay() time.Duration {
 }
 
 func (p *process) tick() {
-	p.machine.Tick(p.getUptime())
+	if p.skippedTicks--; p.skippedTicks < 0 || !p.machine.IsIdle() {
+		p.machine.Tick(p.getUptime())
+		p.skippedTicks = p.machine.SkipIdleTicks()
+	} else {
+		p.world.counts["idle tick"]++
+	}
 	p.after(replication.TickInterval, p.tick)
 }
 

@@ -32,7 +32,7 @@ func (w *world) createCluster() {
 		duration: drawFrom(w, 8*time.Second, 15*time.Second, 30*time.Second), shardCount: 1 + w.random.IntN(3),
 		retryWindow: drawFrom(w, time.Second, 3*time.Second, time.Hour),
 		segmentSize: drawFrom[int64](w, 300, 1500, 20000), fetchSize: drawFrom(w, 200, 2000, 1<<20),
-		writeInterval: drawFrom(w, 40*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond),
+		writeInterval: drawFrom(w, 40*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond, 3*time.Second),
 		faultInterval: drawFrom(w, 300*time.Millisecond, time.Second, 3*time.Second),
 		isSingleFault: w.drawBool(0.15),
 	}

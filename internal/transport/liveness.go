@@ -3,28 +3,23 @@ package transport
 import (
 	"fmt"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/concurrency"
 )
 
 // The accepting end answers received frames within one monitorInterval, with a heartbeat if it has nothing
 // else to send. The dialing end closes a connection that stays silent for maxSilentTicks. Idle connections
 // carry nothing. Silence is counted in ticks, not in time, so a process that was itself paused blames no peer.
 const (
-	monitorInterval = 500 * time.Millisecond
-	maxSilentTicks  = 10
+	monitorInterval = time.Second
+	maxSilentTicks  = 5
 )
 
 var errPeerSilent = fmt.Errorf("the peer sent nothing for %v", maxSilentTicks*monitorInterval)
 
 func (t *Transport) monitorConnections() {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-ticker.C:
-			t.checkConnections()
-		}
+	for concurrency.WaitForTick(t.ctx, monitorInterval) {
+		t.checkConnections()
 	}
 }
 

@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	heartbeatTicks = 2
-	electionTicks  = 10
+	heartbeatTicks = 1
+	electionTicks  = 5
 	// firstElectionStepTicks separates the voters' first elections, so that a new cluster has a
 	// leader sooner than after a full timeout. Pre-votes keep them from disturbing a live leader.
-	firstElectionStepTicks = 3
+	firstElectionStepTicks = 2
 	maxMessageBytes        = 1 << 20
 	maxInflightMessages    = 8
 )

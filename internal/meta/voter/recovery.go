@@ -7,8 +7,6 @@ import (
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
-const recoveryRetryTicks = 2
-
 // recovery is the state of a fenced voter, which neither votes nor acknowledges entries.
 //
 // Every vote or acknowledgement of an earlier incarnation went to another voter, whose own record
@@ -20,9 +18,8 @@ const recoveryRetryTicks = 2
 // Fenced voters answer each other, so the group restarts after all voters lose power. No committed
 // value is lost as long as at most one voter has lost data from which it has not yet recovered.
 type recovery struct {
-	record    record
-	answered  map[shardmap.NodeID]bool
-	tickCount int
+	record   record
+	answered map[shardmap.NodeID]bool
 }
 
 // TrustDisk ends the fence without the awaited voters, and reports whether the voter is unfenced.
@@ -38,13 +35,10 @@ func (v *Voter) TrustDisk() bool {
 }
 
 func (v *Voter) tickRecovery() {
-	if v.recovery.tickCount%recoveryRetryTicks == 0 {
-		// The voters in an old record may all be gone, so the seeds and any caller are asked too.
-		for _, peer := range mergeIDs(v.listAwaitedVoters(), v.options.ListSeeds(), slices.Collect(maps.Keys(v.links))) {
-			v.requestRecord(peer)
-		}
+	// The voters in an old record may all be gone, so the seeds and any caller are asked too.
+	for _, peer := range mergeIDs(v.listAwaitedVoters(), v.options.ListSeeds(), slices.Collect(maps.Keys(v.links))) {
+		v.requestRecord(peer)
 	}
-	v.recovery.tickCount++
 	v.finishRecoveryIfComplete()
 }
 

@@ -85,7 +85,7 @@ func New(options Options) (*Voter, error) {
 	}, nil
 }
 
-// Tick advances time. An election starts after 10 to 20 ticks without a leader.
+// Tick advances time. An election starts after 5 to 9 ticks without a leader.
 func (v *Voter) Tick() {
 	if v.member != nil {
 		v.member.tick()

@@ -1,0 +1,33 @@
+# CPU of an idle node
+
+## Problem
+
+An idle storage node used 1.2 to 2.9% of a core; the target is 1%. The guess was that ticks, which visit every replica, were the cost.
+A profile with kernel time showed that to be wrong. With 85 shards a node, `Tick` was 7% of the samples. Futexes, `epoll` and socket
+writes were over half: the process woke about 210 times a second, at 70 to 85 us each on a virtual machine. One timer or message wakes about
+four threads of the Go runtime.
+
+## Changes
+
+| Source of wakeups | Events a second before | After |
+|---|---|---|
+| Replication tick | 10 | 2, from 2 s after the last write, failure or move |
+| Pebble's compaction scheduler | 10 | 0 |
+| Transport monitor, index maintenance, membership controller, packing | 6.5 | 0 more: they share the tick's wakeup |
+| Transport heartbeats received | 8 | 4 |
+| Routers' probes | 9 | 2, from 10 s after a router's last request |
+| Metadata poll | 2 | 0.5, after six polls of one leader |
+| Raft tick (voters) | 10 | 4 |
+| Router tick | 40 | 8 when idle |
+
+The counts follow from the intervals. CPU was measured only for all changes together.
+
+## Costs
+
+- Proofs of an idle cluster are up to 1.5 s old instead of 1.1 s.
+- An election starts after 1.25 to 2.25 s instead of 1 to 2 s, and nodes take up to 2 s to find a new leader.
+- The first requests at an idle router can wait for a node that failed in the last few seconds. The first version slowed the probes
+  of any router without traffic. Three routing tests then failed, because new routers and those with an open breaker reacted late.
+  A router is now idle only after 10 s with no request and no failure.
+
+Skipping idle replicas within a tick was not built: it would save 0.13% of a core.
