@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	// minRoundTime is how long the first worker runs tasks before it polls again and wakes other workers.
-	minRoundTime = time.Millisecond
-	// tasksPerWorker is the backlog for which one further worker is woken.
-	tasksPerWorker = 32
-	// minBatchedRequests is the number of tasks with a short deadline from which the loop polls only once
-	// in each batch interval. Below it there is little to combine, and waiting would slow sequential clients.
+	// workPerWorker is the work in one round for which one worker is used.
+	workPerWorker = time.Millisecond
+	// maxRoundTime is how long a worker runs tasks before it flushes, and the first worker polls again.
+	maxRoundTime = 2 * time.Millisecond
+	// minBatchedRequests is the number of tasks with a short deadline from which the loop sleeps
+	// between rounds. Below it there is little to combine, and waiting would slow sequential clients.
 	minBatchedRequests = 8
 )
 
@@ -36,14 +36,15 @@ type Loop struct {
 	// flushes run once ready is empty, so that one write carries the output of a whole round.
 	ready, flushes taskQueue
 	timers         timers
+	workTime       time.Duration // Of all workers, since the round began.
 	connections    []*connection // Indexed by descriptor.
 	// isIdle is set while the first worker sleeps for longer than batchInterval, and so must be interrupted.
 	isIdle   bool
 	isClosed bool
 }
 
-// New starts a loop, or returns nil on systems other than Linux. While the loop is busy, it polls its
-// sockets once in each batchInterval instead of being woken by them. 0 disables that.
+// New starts a loop, or returns nil on systems other than Linux. While the loop is busy, it sleeps for
+// batchInterval after each round, instead of being woken by its sockets. 0 disables that.
 func New(batchInterval time.Duration) (*Loop, error) {
 	poller, err := openPoller()
 	if poller == nil {
@@ -79,15 +80,15 @@ func (l *Loop) runFirstWorker() {
 		start := readClock()
 		hasMoreEvents := l.pollLocked()
 		l.timers.expire(start, l.wakeLocked)
+		l.wakeWorkersLocked()
 		l.runRoundLocked(start)
-		switch now, nextRound := readClock(), start+l.batchInterval; {
-		case l.ready.length > 0 || l.flushes.length > 0 || hasMoreEvents:
-			l.wakeWorkersLocked()
+		switch now := readClock(); {
+		case l.hasTasksLocked() || hasMoreEvents:
 		case l.isClosed:
 		case l.batchInterval == 0 || l.timers.countShort() < minBatchedRequests:
 			l.sleepLocked(now, l.timers.getEarliest(), true)
 		default:
-			l.sleepLocked(now, nextRound, false)
+			l.sleepLocked(now, now+l.batchInterval, false)
 		}
 	}
 }
@@ -95,7 +96,7 @@ func (l *Loop) runFirstWorker() {
 func (l *Loop) runExtraWorker() {
 	for range l.workerWakeups {
 		l.mutex.Lock()
-		for l.ready.length > 0 && !l.isClosed {
+		for l.hasTasksLocked() && !l.isClosed {
 			l.runRoundLocked(readClock())
 		}
 		l.interruptLocked() // The tasks may have set earlier deadlines.
@@ -103,21 +104,27 @@ func (l *Loop) runExtraWorker() {
 	}
 }
 
+func (l *Loop) hasTasksLocked() bool { return l.ready.length > 0 || l.flushes.length > 0 }
+
+// wakeWorkersLocked expects a round to hold as much work as the previous one.
+// The queue does not tell, because one connection's task may wake hundreds of others.
 func (l *Loop) wakeWorkersLocked() {
-	for count := l.ready.length; count > 0; count -= tasksPerWorker {
+	for range l.workTime / workPerWorker {
 		concurrency.TrySend(l.workerWakeups)
 	}
+	l.workTime = 0
 }
 
 // runRoundLocked runs ready tasks until there are none or the round's time is over, and then the flushes.
 func (l *Loop) runRoundLocked(start time.Duration) {
 	now := start
-	for end := start + max(minRoundTime, l.batchInterval); l.ready.length > 0 && now < end; now = readClock() {
+	for end := start + maxRoundTime; l.ready.length > 0 && now < end; now = readClock() {
 		l.resumeLocked(l.ready.pop(), now)
 	}
 	for count := l.flushes.length; count > 0 && l.flushes.length > 0; count-- {
 		l.resumeLocked(l.flushes.pop(), now)
 	}
+	l.workTime += min(readClock()-start, maxRoundTime)
 }
 
 // resumeLocked runs a task, without the mutex, until it waits or returns.

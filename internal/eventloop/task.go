@@ -118,6 +118,16 @@ func (t *Task) waitUntil(deadline time.Duration) {
 	}
 }
 
+// YieldToFlushes lets the round's calls leave first, so that their peers work while the task continues. It counts as a Wait.
+func (t *Task) YieldToFlushes() {
+	if queue := t.queue; t.yield != nil {
+		t.queue = &t.loop.flushes
+		t.Wake()
+		t.waitUntil(noDeadline)
+		t.queue = queue
+	}
+}
+
 // Wake ends the task's current or next Wait.
 func (t *Task) Wake() {
 	if t.loop == nil {

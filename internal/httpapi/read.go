@@ -30,6 +30,9 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	}
 	answer := s.Router.Query(query, caller)
 	defer answer.Release()
+	if answer.Missing.IsEmpty() { // Otherwise the deadline may be near.
+		caller.Task.YieldToFlushes()
+	}
 	if answer.IsViewerMissing && query.ViewerRequired {
 		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
 			shard.ForEntity(query.Viewer.ID, len(e.state.Map.Shards)), query.Viewer.ID)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,10 @@ import (
 	"github.com/feeddb/feeddb/internal/store"
 )
 
+// routerBallastBytes is allocated and never touched, so it is not resident. It makes garbage collections
+// rare: a router's heap is small, but each collection scans a stack for every connection.
+const routerBallastBytes = 128 << 20
+
 func (n *node) startRouter(context.Context) error {
 	if !n.config.Self.HasRole(shardmap.RoleRouter) {
 		return nil
@@ -27,7 +32,12 @@ func (n *node) startRouter(context.Context) error {
 		SlowQueryThreshold: n.config.SlowQueryThreshold,
 		RetryWindow:        n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
 	})
-	n.addCloser(func() error { n.router.Close(); return nil })
+	ballast := make([]byte, routerBallastBytes)
+	n.addCloser(func() error {
+		n.router.Close()
+		runtime.KeepAlive(ballast)
+		return nil
+	})
 	return nil
 }
 
