@@ -1,9 +1,10 @@
 package readservice
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/concurrency"
 )
 
 const (
@@ -89,7 +90,7 @@ func (s *scheduler[T]) runTask(task T, replaceWorker func()) (isLong bool) {
 			isLong = true
 			replaceWorker()
 		}
-		runtime.Gosched()
+		concurrency.Yield()
 		s.longTurns <- struct{}{}
 		return true
 	})
