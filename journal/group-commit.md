@@ -35,7 +35,55 @@ to 58 when overwriting, with a p99 of 0.2 to 0.4 ms instead of 4.5 to 5. Commit 
 In `LiveWrite` the log's CPU fell from 1.06, 1.13 and 1.23 s to 0.92, 0.92 and 1.08 s, about 1% of the total. The p99 did not
 improve: 11.5, 11.9 and 14.1 ms before, 12.3, 13.1 and 13.2 after. Padding doubles the bytes written, so 70e2acf removed it.
 
-## A miss
+## Pacing at the origin
 
-With 500 ms fsyncs on the origin, a write can wait for two of them: the slowest took 1,085 ms against a target of 1 s.
-Refusing such writes would send them to another region, but would also stop all writes when every disk is slow.
+With commits 4 ms apart on every node, the origin pushed each write at once, and the write then waited for the partner's next
+commit. The wait bought fewer fsyncs but no fewer messages. Since ff93449 the origin holds its pushes for up to 4 ms and the partner
+commits on arrival, so the same wait batches both. A node sends about 500 replication messages a second at any rate, and a lone write
+does not wait at all. Commits that no write awaits are postponed, so the region that is nobody's nearest fsyncs 100 times a second
+and the region that is nearest to both others up to 500 times. [The cost of a live write](live-write-cost.md) has the gain.
+
+Where a write's time goes in regions a and b, from temporary histograms: 40,000 queries/s, 3 million items, GOMAXPROCS 3, one 15 s
+run of each on a 32-core machine. The last column is an overloaded run at 50,000 with 10 million items.
+
+| Step, p50 / p99 in ms | Buffered log, no throttle | Direct I/O and throttle | Overloaded |
+|---|---|---|---|
+| Router to the origin's handler, beyond the usual transit | 0.6 / 5.0 | 0.5 / 2.2 | 0.9 / 11.6 |
+| Interval between pushes; a write waits for a part of one | 4.4 / 8.8 | 4.4 / 7.6 | 4.4 / 10.1 |
+| A message beyond the usual transit; a write has two | 0.4 / 5.8 | 0.3 / 2.2 | 1.1 / 13.3 |
+| A due commit starts | 0.1 / 3.8 | 0.1 / 1.6 | 0.2 / 8.8 |
+| Write and fsync | 0.9 / 5.8 | 0.6 / 2.5 | 1.2 / 11.6 |
+| Applying, which overlaps the round trip | 0.7 / 3.3 | 0.5 / 2.2 | 0.8 / 7.6 |
+| All of it at the origin, with the round trip of 12 ms | 20.3 / 35.4 | 17.6 / 23.3 | 23.3 / 46.8 |
+| At the client | 23.2 / 48.1 | 21.1 / 28.6 | 39.0 / 76.9 |
+
+Locks and checkpoints had been suspected, but applying is off the critical path. In overload every step grows alike, including those that only
+wake a thread, so the tail is the wait for a processor.
+
+## Direct I/O
+
+Nine threads of a C program each wrote about 22 KB and synced it every 3 ms, on ext4 without a journal. One run on each of two virtual machines.
+CPU is that of the whole machine for one commit.
+
+| Variant | 2 cores: CPU µs, p50 / p99 µs | 32 cores: CPU µs, p50 / p99 µs |
+|---|---|---|
+| Append and `fdatasync` | 264, 822 / 4,207 | 156, 401 / 870 |
+| Overwrite zeros | 194, 515 / 3,971 | 89, 261 / 785 |
+| **`O_DIRECT` after `fallocate`** | 142, 442 / 2,258 | 114, 348 / 981 |
+| `O_DIRECT`, overwrite zeros | 97, 342 / 2,366 | 103, 265 / 677 |
+| `O_DIRECT` and `O_DSYNC`, overwrite zeros | 128, 381 / 2,783 | 83, 256 / 595 |
+| The same through `io_submit` | 186, 483 / 3,354 | 128, 338 / 664 |
+
+Overwriting is cheaper still, but writes every byte twice. Asynchronous I/O only moves the work to kernel threads, and adds to it.
+The choice was made on the small machine; the large one gains a quarter instead of a half. The log also no longer fills the page cache.
+
+## A slow disk
+
+With 500 ms fsyncs on the origin, a write waited for two of them: the slowest took 1,048 ms against a target of 1 s.
+
+| Option | Result |
+|---|---|
+| Refuse writes behind a slow commit | Stops all writes when every disk is slow |
+| Overlap fsyncs | Not built. Recovery relies on only the last record being torn |
+| Acknowledge once both other full replicas have the write | Not built. Seals and proofs assume that a member of the pair acknowledges |
+| **Refuse, and end waiting writes as unknown, only while the partner reports a fast log** (b336f0c) | The slowest write took 443 ms at 10,000 queries/s, and the median in that region 52 ms |

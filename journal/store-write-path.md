@@ -53,6 +53,8 @@ The first version (25f68d0) prefetched within one shard's run of entries. In a c
 |---|---|---|
 | 4.2, 5.1, 5.0 | 5.5, 4.9, 3.9 | 4.2, 3.5, 3.5 |
 
+[The cost of a live write](live-write-cost.md) continues from here.
+
 ## Import and restart
 
 An import costs 15 µs per item and replica, about 70% of it in the index. That is 22,000 items/s per core with three replicas, against a goal of 50,000.

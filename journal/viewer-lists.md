@@ -31,3 +31,24 @@ The first cluster run at 10 million items missed on 75% of feeds, at 78 µs per 
 Convergence is checked by polling digests, so a full scan of the items was too slow. An incremental digest normally needs the old value, which an increment does not read. The solution is a term that is linear in the counter: an odd hash of (entity, field) times the total, modulo 2^128. Registers are read anyway. Every start recomputes this sum and compares it with the saved one, which also detects a lost or repeated merge operand.
 
 Sets have no such form, since an add may or may not be new. They are scanned, and the result is reused until a set changes. A scan takes 40 ms for a shard of about 450,000 elements (48 ms before c27a5c5). By extrapolation, one poll of all 768 replicas costs 30 s of CPU while sets are changing, and almost nothing afterwards. In a cluster run under query load, the digests were confirmed 4.6 s after the merge had ended. Watch a merge through the status endpoint, and ask for digests when it has ended.
+
+## Outside the Go heap
+
+Since bf611d5 an entity's lists are one block of a mapped arena, changed in place and copied out for each read. The cluster's memory
+with 10 million items fell from 21 or 22 GiB to 15.3 GiB, and a read from 8 to 4 µs under load, since it no longer allocates a new list
+after a write. A node's Go heap is now about 350 MB, mostly write buffer and identities, which hold no pointers.
+
+Size classes were rejected without a trial: lists only grow, so the blocks of small classes would stay unused. The arena instead
+compacts itself a little with each allocation, and the same sweep evicts by CLOCK.
+
+The cache, and the map of hidden entities, had found an entity by its unkeyed 128-bit XXH3. Two adjacent words of an id can be exchanged
+without changing that hash, so a chosen id could read another's lists or be taken for purged. Both now use a hash with a random seed.
+
+## Writes that a split held back
+
+One timestamp for all of a list's adds could not decide an older remove, so a merge invalidated nearly every list of follows. The
+bound now has two levels, with a 64-bit Bloom filter of the keys written last, and a read reloads only the invalid lists (9565da9). The gain
+was not timed by itself.
+
+A miss still costs 43 to 86 µs on a 2-core machine, depending on its other load. It is spread evenly over seeking, merging, decoding,
+hashing and sorting, so only storing the keys themselves would cut it, at twice the disk space. That was not built.

@@ -5,7 +5,7 @@
 // vectors. Pebble's own log and memtable are unused: the caller's log makes writes durable, and
 // after a crash the caller replays the entries above Applied.
 //
-// Increments and set changes are written without reading the stored state, as merge operands.
+// Increments, set changes and most edits are written without reading the stored state, as merge operands.
 // Other changes read the entity and replace it. docs/formats/store.md gives the disk format.
 //
 // Lock order: checkpointMutex, packGate, a shard's packMutex, its mutex, then the locks of the list cache or an index.

@@ -9,7 +9,7 @@ import (
 )
 
 // Where the file system allows it, the open segment bypasses the page cache, and its blocks are
-// allocated ahead. That halves the CPU and the duration of a commit: see journal/group-commit.md.
+// allocated ahead. That saves a quarter to a half of the CPU of a commit: see journal/group-commit.md.
 
 const (
 	// blockSize is the alignment of the offsets, sizes and memory of direct I/O.
