@@ -7,6 +7,7 @@ import (
 	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/index"
 	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/store/listcache"
 	"github.com/feeddb/feeddb/internal/store/writebuffer"
@@ -67,8 +68,7 @@ func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityRe
 	}
 	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
 	switch {
-	case writesRegister && isVisible && s.isCertainToWin(op, target, stamp):
-		s.applyWinningEdit(op, target, stamp)
+	case writesRegister && isVisible && s.isCertainToWin(op, target, stamp) && s.tryApplyWinningEdit(op, target, stamp):
 	case writesRegister || !isVisible && changesSet: // An entity that has a set always has a record.
 		return s.rewriteEntity(op, target, stamp, exists)
 	case kinds&(1<<operation.KindIncrement) != 0:
@@ -136,6 +136,7 @@ func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, 
 // rewriteEntity applies everything in op but its set elements, by replacing the entity's state.
 func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, stamp crdt.Stamp, exists bool) (err error) {
 	s.active.entities.PrefetchSlot(writebuffer.HashKey(target.key))
+	prefetch.Line(s.store.writeTimes.getSlot(target.hash))
 	entity := &s.scratch.entity
 	entity.Reset()
 	if exists {
@@ -149,7 +150,7 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 	s.entityDigest = s.entityDigest.Add(digestChange)
 	record := s.active.entities.Insert(target.key)
 	s.active.entities.Replace(record)
-	s.bufferState(record, entity)
+	s.bufferState(target, record, entity)
 
 	if entity.IsVisible() {
 		if digestChange != (crdt.Int128{}) {
@@ -164,10 +165,12 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 	return nil
 }
 
-func (s *shardState) bufferState(record writebuffer.Record, state *crdt.Entity) {
+func (s *shardState) bufferState(target *entityReference, record writebuffer.Record, state *crdt.Entity) {
 	s.scratch.encoded = state.AppendTo(s.scratch.encoded[:0])
 	s.active.addState(record, s.scratch.encoded)
-	s.active.latestWrite = max(s.active.latestWrite, state.FindLatestWrite())
+	latestWrite := state.FindLatestWrite()
+	s.active.latestWrite = max(s.active.latestWrite, latestWrite)
+	s.store.writeTimes.recordWrite(target.hash, latestWrite)
 	s.recordGrowth()
 }
 

@@ -47,6 +47,7 @@ func (s *shardState) loadStoredState() error {
 	err = s.store.scanRecords(s.stored, keyspaceEntity.computeBounds(s.id), func(key, value []byte) error {
 		target, err := decoder.decodeRecord(key[keyPrefixSize:], value)
 		s.latestFrozenWrite = max(s.latestFrozenWrite, decoder.entity.FindLatestWrite())
+		s.latestLoadedWrite = s.latestFrozenWrite
 		switch {
 		case err != nil:
 		case decoder.entity.IsVisible():

@@ -35,11 +35,11 @@ type shardState struct {
 	// unindexed holds the entities that have state and are not visible, and whether each is purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
 	unindexed map[crdt.SeededHash]bool
-	// latestFrozenWrite bounds the timestamps of the entities in stored and frozen.
-	latestFrozenWrite hlc.Timestamp
-	setDigest         setDigest
-	scratch           applyScratch
-	cursor            *recordCursor // Set while a slice of a pack holds the mutex.
+	// latestFrozenWrite bounds the timestamps of the entities in stored and frozen. latestLoadedWrite is its value at the load.
+	latestFrozenWrite, latestLoadedWrite hlc.Timestamp
+	setDigest                            setDigest
+	scratch                              applyScratch
+	cursor                               *recordCursor // Set while a slice of a pack holds the mutex.
 
 	packMutex sync.Mutex // Held while a pack is applied.
 
@@ -61,7 +61,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.saved, s.metadata, s.isDirty = saved, saved, false
 	s.applied = slices.Clone(saved.applied)
 	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
-	s.unindexed, s.latestFrozenWrite = map[crdt.SeededHash]bool{}, 0
+	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[crdt.SeededHash]bool{}, 0, 0
 	s.setVersion++
 	s.generation++
 }

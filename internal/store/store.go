@@ -93,6 +93,7 @@ type Store struct {
 	identityBudget identity.Budget
 	metrics        metrics
 	throttle       throttle
+	writeTimes     writeTimes
 	postponement   postponement
 
 	catalogMutex sync.Mutex // Serializes the writers of collections.
@@ -124,6 +125,7 @@ func Open(options Options) (*Store, error) {
 		options:          options,
 		lists:            listcache.New(int(options.ListCacheBytes)),
 		identityBudget:   identity.Budget{LimitBytes: options.IdentityCacheBytes},
+		writeTimes:       newWriteTimes(options.WriteBufferBytes),
 		checkpointSignal: make(chan struct{}, 1),
 		sweepSignal:      make(chan struct{}, 1),
 	}
