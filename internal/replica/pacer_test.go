@@ -13,6 +13,8 @@ type pacingScenario struct {
 	idleShare           float64
 	usualDelayedPercent int
 	liveEntriesPerTick  int
+	backlog             uint64 // It never shrinks, so any backlog puts the merge behind schedule.
+	extraDelay          time.Duration
 }
 
 // measureMergeShare returns the merge's share of 20 s that follow 10 s without a merge.
@@ -27,12 +29,12 @@ func (s pacingScenario) measureMergeShare() (meanShare float64) {
 		share := min(float64(busyTime)/float64(replication.TickInterval), 1)
 		for query := range 100 {
 			if share > s.idleShare || query < s.usualDelayedPercent {
-				pacer.recordDelay(2 * targetQueryDelay)
+				pacer.recordDelay(2*targetQueryDelay + s.extraDelay)
 			} else {
 				pacer.recordDelay(0)
 			}
 		}
-		pacer.endInterval(s.liveEntriesPerTick)
+		pacer.endInterval(s.liveEntriesPerTick, func() uint64 { return s.backlog })
 		meanShare += share / mergeTicks
 	}
 	return meanShare
@@ -49,6 +51,8 @@ func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
 		{pacingScenario{idleShare: 0}, 0.09, 0.12},
 		{pacingScenario{idleShare: 1, usualDelayedPercent: 100}, 0.09, 0.12},
 		{pacingScenario{idleShare: 0, liveEntriesPerTick: 15_000}, 0.3, 0.4},
+		{pacingScenario{idleShare: 0, backlog: 1}, 0.99, 1.01},
+		{pacingScenario{idleShare: 0, backlog: 1, extraDelay: maxQueryDelay}, 0.09, 0.12},
 	} {
 		if share := testCase.measureMergeShare(); share < testCase.minShare || share > testCase.maxShare {
 			t.Errorf("%+v: merge share = %.3f", testCase, share)
