@@ -86,6 +86,7 @@ type Table struct {
 	frozen    map[Bucket][]byte // Between Freeze and ReleaseFrozen.
 	storedEnd Bucket            // No bucket at or above storedEnd has stored or frozen records.
 
+	scan    scan
 	spare   recordSet // The memory of the last evicted bucket.
 	cache   map[Bucket]*cachedBucket
 	recency list.List // Of *cachedBucket, by when each last entered recent, newest first.

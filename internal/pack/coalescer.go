@@ -18,7 +18,6 @@ const maxCombinedChanges = 256
 // number of its entries that are not duplicates. Call Reset, then ReadRows for all entries, then NextOp.
 type Coalescer struct {
 	rows      rowCursor
-	scan      identity.Scan
 	templates templateCursor
 	uses      []templateUse // By template number.
 	// decoded is the op of decodedBody. Most templates have the body of the one before.
@@ -36,19 +35,22 @@ type templateUse struct {
 
 // Reset starts on a pack.
 func (c *Coalescer) Reset(source Pack) {
-	c.rows, c.templates, c.scan, c.IdentityEnd = source.newRowCursor(), source.newTemplateCursor(), identity.Scan{}, 0
+	c.rows, c.templates, c.IdentityEnd = source.newRowCursor(), source.newTemplateCursor(), 0
 	c.uses, c.decodedBody = append(c.uses[:0], make([]templateUse, source.templateCount)...), nil
 }
 
 // ReadRows reads up to maxCount entries, and inserts their identities into identities.
 func (c *Coalescer) ReadRows(identities *identity.Table, maxCount int) (err error) {
+	if c.IdentityEnd == 0 {
+		identities.BeginScan()
+	}
 	for range maxCount {
 		if !c.rows.next() {
 			return c.rows.err
 		}
 		isNew := true
 		if !c.rows.identity.IsZero() {
-			if isNew, err = c.scan.Insert(identities, c.rows.identity); err != nil {
+			if isNew, err = identities.InsertOld(c.rows.identity); err != nil {
 				return err
 			}
 			c.IdentityEnd = max(c.IdentityEnd, c.rows.identity.UnixMilli()+1)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
+	"weak"
 
 	"github.com/klauspost/compress/s2"
 
@@ -29,7 +29,28 @@ const (
 // fetchBuffers is the reusable memory of one fetch, at either end.
 type fetchBuffers struct{ collected, plain, compressed []byte }
 
-var fetchBufferPool = sync.Pool{New: func() any { return new(fetchBuffers) }}
+// fetchBufferPool holds idle buffers until a garbage collection. A sync.Pool would keep megabytes for each processor.
+var fetchBufferPool = make(chan weak.Pointer[fetchBuffers], 4)
+
+func acquireFetchBuffers() *fetchBuffers {
+	for {
+		select {
+		case pointer := <-fetchBufferPool:
+			if buffers := pointer.Value(); buffers != nil {
+				return buffers
+			}
+		default:
+			return new(fetchBuffers)
+		}
+	}
+}
+
+func (b *fetchBuffers) release() {
+	select {
+	case fetchBufferPool <- weak.Make(b):
+	default:
+	}
+}
 
 // The first byte of the reply to a fetch.
 const (
@@ -94,8 +115,8 @@ func (b *fetchBuffers) decompress(compressed []byte) error {
 }
 
 func (n *Node) runFetch(fetch *replication.Fetch) {
-	buffers := fetchBufferPool.Get().(*fetchBuffers)
-	defer fetchBufferPool.Put(buffers)
+	buffers := acquireFetchBuffers()
+	defer buffers.release()
 	var runs []replication.Run
 	reply, err := n.sendFetch(fetch)
 	if err == nil {
@@ -146,8 +167,8 @@ func (n *Node) serveFetch(request *transport.Request) error {
 	if n.update(func(time.Duration) { plan, err = n.machine.PlanRead(request.From, request.Body) }); err != nil {
 		return err
 	}
-	buffers := fetchBufferPool.Get().(*fetchBuffers)
-	defer fetchBufferPool.Put(buffers)
+	buffers := acquireFetchBuffers()
+	defer buffers.release()
 	runs, err := n.storage.ReadForPeer(plan, &buffers.collected)
 	if err != nil {
 		return n.checkReadError(err)

@@ -59,7 +59,7 @@ func (r *replica) markOverdue() {
 // planFetches requests every missing range for which a source is idle.
 func (m *Machine) planFetches() {
 	firstNew := len(m.actions.Fetches)
-	hasBulkCapacity := len(m.lanes[LaneBulk].next.Record) <= m.options.FetchSize
+	hasBulkCapacity := len(m.lanes[LaneBulk].next.Record) <= 3*m.options.FetchSize/2
 	rotation := 0
 	for _, replica := range m.replicas {
 		if replica.isFull() {

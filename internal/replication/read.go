@@ -12,7 +12,7 @@ import (
 
 // A peer has one fetch in flight, so the reply grows by FetchSize for each fetchRoundTrip of its round trip.
 const (
-	fetchRoundTrip = 25 * time.Millisecond
+	fetchRoundTrip = 50 * time.Millisecond
 	maxFetchScale  = 4
 )
 

@@ -19,7 +19,7 @@ import (
 // Packs wait first, so that a merge does not stall live writes.
 const (
 	entryStallFactor = 3
-	packStallFactor  = 2
+	packStallFactor  = 1.5
 )
 
 // frozenChanges is what one checkpoint saves of one shard. It is immutable.
@@ -60,22 +60,30 @@ func (s *Store) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Ve
 }
 
 // limitBufferedBytes starts a checkpoint if the write buffer is full, and waits for one at stallFactor times that size.
-func (s *Store) limitBufferedBytes(stallFactor int64) error {
-	size := s.bufferedBytes.Load()
-	if size > s.options.WriteBufferBytes+s.options.WriteBufferBytes/4 {
+func (s *Store) limitBufferedBytes(stallFactor float64) error {
+	size, fullSize := s.bufferedBytes.Load(), s.getFullBufferSize()
+	if size > fullSize+fullSize/4 {
 		s.throttle.suspendFor(suspensionTime)
 	}
-	switch {
-	case size > stallFactor*s.options.WriteBufferBytes:
+	switch stallSize := int64(stallFactor * float64(s.options.WriteBufferBytes)); {
+	case size > stallSize:
 		s.metrics.stallCount.Add(1)
-		return s.checkpointIfLarger(stallFactor * s.options.WriteBufferBytes)
-	case size > s.options.WriteBufferBytes:
+		return s.checkpointIfLarger(stallSize)
+	case size > fullSize:
 		concurrency.TrySend(s.checkpointSignal)
 	}
 	return nil
 }
 
-func (s *Store) checkpointIfFull() error { return s.checkpointIfLarger(s.options.WriteBufferBytes) }
+// getFullBufferSize is lower during a merge. Packs bring a shard's changes together, so a larger buffer would combine no more.
+func (s *Store) getFullBufferSize() int64 {
+	if s.postponement.isActive(time.Now()) {
+		return s.options.WriteBufferBytes / 2
+	}
+	return s.options.WriteBufferBytes
+}
+
+func (s *Store) checkpointIfFull() error { return s.checkpointIfLarger(s.getFullBufferSize()) }
 
 func (s *Store) checkpointIfLarger(limitBytes int64) error {
 	s.checkpointMutex.Lock()
@@ -170,7 +178,7 @@ func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
 		defer writers[position].removeTables()
 	}
 	var group errgroup.Group
-	if s.bufferedBytes.Load() <= s.options.WriteBufferBytes {
+	if s.bufferedBytes.Load() <= s.getFullBufferSize() {
 		group.SetLimit(1) // No writer is about to wait, so the other processors are left to queries.
 	}
 	for position, writeSection := range sections {

@@ -36,7 +36,7 @@ func (s *Storage) UpdatePacks(plan *replication.PackingPlan, isCanceled func() b
 func (s *Storage) ReadForPeer(plan *replication.ReadPlan, buffer *[]byte) ([]replication.Run, error) {
 	*buffer = (*buffer)[:0]
 	if s.packs.Size() > int64(plan.Size) {
-		*buffer = slices.Grow(*buffer, 2*plan.Size) // Growing in steps would fault in the pages of each.
+		*buffer = slices.Grow(*buffer, 3*plan.Size/2) // Growing in steps would fault in the pages of each.
 	}
 	readPack := func(id replication.StreamID, after uint64) (pack.Pack, bool) { return s.packs.Read(id, after, buffer) }
 	if runs := plan.CollectPacks(readPack); len(runs) > 0 {
