@@ -183,3 +183,18 @@ func TestRefetchCompletesSkewedAnswer(t *testing.T) {
 		t.Errorf("%v; expected a complete answer after one refetch", m.outcomes)
 	}
 }
+
+func TestReadsStayInTheirRegionDuringMerge(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	m.markAllStale()
+	m.runFor(5 * time.Second)
+	m.nodes["b001"].stale = shard.Set{}
+	m.runFor(5 * time.Second)
+	if result := m.runOneQuery(); result.Stale.Len() != shardCount {
+		t.Errorf("during the merge %d shards are stale, expected all", result.Stale.Len())
+	}
+	m.runFor(maxMergeTime)
+	if result := m.runOneQuery(); !result.Stale.Intersect(m.nodes["b001"].shards).IsEmpty() {
+		t.Errorf("after maxMergeTime %d shards are stale, expected the current replica to be read", result.Stale.Len())
+	}
+}

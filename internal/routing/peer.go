@@ -20,6 +20,8 @@ const (
 	// stallTime is the gap between replies that a queue does not explain.
 	stallTime        = 40 * time.Millisecond
 	roundTripSamples = 32
+	// maxMergeTime is the time in which replicas promise to agree after a split.
+	maxMergeTime = 30 * time.Second
 )
 
 // Peer is one storage or reader node. Its unexported fields are guarded by Tracker.mutex.
@@ -34,6 +36,9 @@ type Peer struct {
 	// order replicas: the coverage of an answer comes from the replies that it merged.
 	assigned, serving, current shard.Set
 	isFullyCurrent             bool // current == assigned
+	// mergingUntil is set while the peer has stale shards of which no replica was current a short time ago, as after a split.
+	// Reads then stay with it. They would otherwise all move to the first replica that finishes its merge.
+	mergingUntil time.Time
 
 	unansweredCount int // Calls and probes sent since the last reply of any kind.
 	firstUnanswered time.Time

@@ -240,6 +240,8 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 		return &peer.serving
 	case s.getSlack(peer.region) == 0, tier == tierPreferred && s.random >= peer.breaker.getAdmittedShare(s.now):
 		return nil
+	case !s.ExcludeStale && s.now.Before(peer.mergingUntil):
+		return &peer.serving
 	default:
 		return &peer.current
 	}

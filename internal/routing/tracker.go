@@ -168,13 +168,33 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 		if wasPaused || isOverloaded {
 			peer.breaker.slowShare = 0
 		}
+		if peer.isFullyCurrent {
+			peer.mergingUntil = time.Time{}
+		}
 		peer.evaluateHealth(now, t.random)
 		if peer.region.isHome && (!peer.isFullyCurrent || peer.breaker.getState(now) != BreakerClosed) {
 			t.isRerouting = t.isRerouting || peer.isUnreachable || !peer.isFullyCurrent
 			t.avoidedCount++
 		}
 	}
+	if t.isRerouting {
+		t.markMergingPeers(now)
+	}
 	return t.selectProbes(now)
+}
+
+func (t *Tracker) markMergingPeers(now time.Time) {
+	var current shard.Set
+	for _, peer := range t.peers {
+		if !peer.isUnreachable {
+			current = current.Union(peer.current)
+		}
+	}
+	for _, peer := range t.peers {
+		if peer.region.isHome && !peer.isUnreachable && !peer.serving.Subtract(current).IsEmpty() {
+			peer.mergingUntil = now.Add(maxMergeTime)
+		}
+	}
 }
 
 // updateSlowdown must precede adjustAdmission, which resets the counts of requests.
