@@ -25,12 +25,13 @@ const (
 
 // LoadResult describes the bulk load of one kind of entity.
 type LoadResult struct {
-	Entities      string  `json:"entities"`
-	Count         int     `json:"count"`
-	Seconds       float64 `json:"seconds"`
-	ServerCores   float64 `json:"server_cores"`
-	PerCoreSecond float64 `json:"per_second_per_server_core"`
-	ResidentBytes float64 `json:"resident_bytes"`
+	Entities      string             `json:"entities"`
+	Count         int                `json:"count"`
+	Seconds       float64            `json:"seconds"`
+	ServerCores   float64            `json:"server_cores"`
+	CoresByRole   map[string]float64 `json:"cores_by_role"`
+	PerCoreSecond float64            `json:"per_second_per_server_core"`
+	ResidentBytes float64            `json:"resident_bytes"`
 }
 
 // forEachRange splits [from, to) into ranges, and processes them in a closed loop on connections
@@ -105,7 +106,7 @@ func (s *session) loadEntities(ctx context.Context, name string, from, to, batch
 	after := s.readUsage(ctx)
 	nodes, _ := subtractUsage(&before, &after)
 	total, seconds := sumNodes(nodes), after.time.Sub(before.time).Seconds()
-	result := LoadResult{name, to - from, seconds, total.Cores, divide(float64(to-from), seconds*total.Cores), total.ResidentBytes}
+	result := LoadResult{name, to - from, seconds, total.Cores, sumCoresByRole(nodes), divide(float64(to-from), seconds*total.Cores), total.ResidentBytes}
 	s.report.Loads = append(s.report.Loads, result)
 	writeLoad(s.Output, &result)
 	return nil

@@ -11,8 +11,8 @@ import (
 const gibibyte = 1 << 30
 
 func writeLoad(output io.Writer, r *LoadResult) {
-	fmt.Fprintf(output, "loaded %d %s in %.1f s on %.1f server cores: %.0f/s per core, %.2f GiB resident\n",
-		r.Count, r.Entities, r.Seconds, r.ServerCores, r.PerCoreSecond, r.ResidentBytes/gibibyte)
+	fmt.Fprintf(output, "loaded %d %s in %.1f s on %.1f server cores (%s): %.0f/s per core, %.2f GiB resident\n",
+		r.Count, r.Entities, r.Seconds, r.ServerCores, formatMap(r.CoresByRole, "%.1f"), r.PerCoreSecond, r.ResidentBytes/gibibyte)
 }
 
 func writeTrial(output io.Writer, trial *TrialResult) {
@@ -65,11 +65,7 @@ func writePhase(output io.Writer, r *PhaseResult) {
 }
 
 func writeUsage(output io.Writer, r *PhaseResult) {
-	coresByRole := map[string]float64{}
-	for _, node := range r.Nodes {
-		coresByRole[node.Role] += node.Cores
-	}
-	writeRow(output, "servers", "%.2f cores (%s), %.2f GiB resident, %.0f open files", r.Servers.Cores, formatMap(coresByRole, "%.2f"), r.Servers.ResidentBytes/gibibyte, r.Servers.OpenFiles)
+	writeRow(output, "servers", "%.2f cores (%s), %.2f GiB resident, %.0f open files", r.Servers.Cores, formatMap(sumCoresByRole(r.Nodes), "%.2f"), r.Servers.ResidentBytes/gibibyte, r.Servers.OpenFiles)
 	if r.Servers.Unmeasured {
 		writeRow(output, "", "the usage of a node that was down or did not respond is not included")
 	}

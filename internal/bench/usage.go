@@ -77,6 +77,14 @@ func subtractUsage(before, after *usageReading) (nodes []NodeResult, generatorCo
 	return nodes, (after.generatorCPU - before.generatorCPU).Seconds() / after.time.Sub(before.time).Seconds()
 }
 
+func sumCoresByRole(nodes []NodeResult) map[string]float64 {
+	coresByRole := map[string]float64{}
+	for _, node := range nodes {
+		coresByRole[node.Role] += node.Cores
+	}
+	return coresByRole
+}
+
 func sumNodes(nodes []NodeResult) (total NodeResult) {
 	for _, node := range nodes {
 		total.Cores += node.Cores
