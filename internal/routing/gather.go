@@ -92,6 +92,7 @@ type Gather struct {
 	isProofValid     bool // unproven and result.Hits reflect the current merged sets.
 	isLookupPending  bool
 	isLookupStalled  bool // Later calls have overtaken the lookup, and it could not be hedged.
+	isLookupAwaited  bool // The read runs with empty lists, but starts again if the lookup arrives by its deadline.
 	isExpensive      bool // A node is still running the query, so slow calls are not stalls.
 	isViewerMissing  bool
 	viewerLists      []query.KeyList
@@ -130,14 +131,10 @@ func (g *Gather) getCutoff() time.Time { return g.Start.Add(g.Timeout * 4 / 5) }
 
 // getCallDeadline returns the time by which a call that is sent now must be answered.
 func (g *Gather) getCallDeadline() time.Time {
-	switch {
-	case !g.isLookupPending || g.ViewerRequired:
-		return g.Deadline()
-	case g.isLookupStalled:
-		return g.Start.Add(g.Timeout / 2) // Leaves time to hedge the calls with empty lists too.
-	default:
+	if g.isLookupPending && !g.ViewerRequired {
 		return g.getCutoff() // Leaves time to run the query with empty lists.
 	}
+	return g.Deadline()
 }
 
 // Advance returns the calls to send now, which are valid until the next Advance, and the time at
@@ -158,6 +155,9 @@ func (g *Gather) recoverLostTime(now time.Time) {
 	if g.firstIndex > 0 || (len(g.attempts) > 0 && timeLeft > g.Timeout/16) {
 		return
 	}
+	if isInProgress := len(g.attempts) > 0; isInProgress && timeLeft < -maxExtension/2 && timeLeft > -2*maxExtension {
+		return // The answer can be on time only if it is given now.
+	}
 	if timeLeft < g.Timeout/4 {
 		timeLeft += maxExtension
 	}
@@ -176,7 +176,10 @@ func (g *Gather) planCalls(now time.Time) (calls []Call, wakeAt time.Time, isDon
 		return nil, now, true
 	}
 	if g.isLookupPending {
-		if wakeAt, isWaiting := g.schedule(g.Shards, now); isWaiting {
+		// Where calls stall, those with empty lists start early enough to be hedged too.
+		if g.isLookupStalled && !g.ViewerRequired && now.Sub(g.Start) >= g.Timeout/3 {
+			g.isLookupAwaited = true
+		} else if wakeAt, isWaiting := g.schedule(g.Shards, now); isWaiting {
 			return g.outbox, wakeAt, false
 		}
 		g.endLookup(true)
@@ -193,6 +196,9 @@ func (g *Gather) planCalls(now time.Time) (calls []Call, wakeAt time.Time, isDon
 		if g.mergeHits(); !g.unproven.IsEmpty() {
 			wakeAt, isWaiting = g.schedule(g.getOutstandingShards(), now)
 		}
+	}
+	if !isWaiting && g.isLookupAwaited && now.Before(g.getCutoff()) {
+		return nil, g.getCutoff(), false
 	}
 	return g.outbox, wakeAt, !isWaiting
 }
@@ -251,7 +257,8 @@ func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
 func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.Time) {
 	attempt := &g.attempts[index]
 	// A lookup that was given up is still better than a blank answer.
-	if isUsable := attempt.isPending || (attempt.IsLookup && g.isViewerMissing && g.merged.IsEmpty()); !isUsable {
+	isLookupUseful := g.isViewerMissing && (g.merged.IsEmpty() || now.Before(g.getCutoff()))
+	if !attempt.isPending && !(attempt.IsLookup && isLookupUseful) {
 		return
 	}
 	attempt.candidateCount, attempt.nodeTime = reply.Hits.Candidates, reply.QueueTime+reply.ExecutionTime
@@ -267,6 +274,10 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 	if attempt.IsLookup && !served.Contains(g.ViewerShard) {
 		g.HandleFailure(index, describeUnserved(shard.SetOf(g.ViewerShard), reply), now)
 		return
+	}
+	if attempt.IsLookup {
+		g.isLookupAwaited = false
+		g.dropShards(g.merged) // Their hits are based on empty lists.
 	}
 	g.mergeReply(attempt, served, reply)
 	attempt.isPending, attempt.finishedAt, attempt.unserved, attempt.reasons = false, now, shard.Set{}, 0

@@ -9,9 +9,15 @@ const (
 	// so the budget follows the recent volume of calls.
 	hedgeBurst = 8
 	// hedgeCredit is how far essential hedges may overdraw the budget. Later calls repay it first.
-	hedgeCredit = 16
+	// At high rates it is the budget of hedgeCreditTime.
+	hedgeCreditTime = 100 * time.Millisecond
+	hedgeCredit     = 16
 	// maxHedgeDepth bounds the chain of hedges that descend from one call.
 	maxHedgeDepth = 3
+
+	// A read gives up a call that is overtaken by hopelessDelay up to maxEarlyFinish before its deadline.
+	hopelessDelay  = 15 * time.Millisecond
+	maxEarlyFinish = 10 * time.Millisecond
 
 	// overtakingMargin exceeds the usual reordering of calls among a node's workers.
 	overtakingMargin = time.Millisecond
@@ -22,16 +28,22 @@ const (
 
 // hedging holds the budget for hedges and the estimate of when a call is overdue.
 type hedging struct {
-	tokens     float64
-	usualDelay time.Duration // A running estimate of the delayQuantile of calls in the home region.
+	tokens               float64
+	earnedTokens, credit float64       // earnedTokens counts from the last tick.
+	usualDelay           time.Duration // A running estimate of the delayQuantile of calls in the home region.
 }
 
-func newHedging() hedging { return hedging{tokens: hedgeBurst, usualDelay: time.Millisecond} }
+func newHedging() hedging {
+	return hedging{tokens: hedgeBurst, credit: hedgeCredit, usualDelay: time.Millisecond}
+}
 
-func (h *hedging) recordCall() { h.tokens += hedgeTokensPerCall }
+func (h *hedging) recordCall() {
+	h.tokens += hedgeTokensPerCall
+	h.earnedTokens += hedgeTokensPerCall
+}
 
 func (h *hedging) takeToken(isEssential bool) bool {
-	if h.tokens < 1 && (!isEssential || h.tokens < 1-hedgeCredit) {
+	if h.tokens < 1 && (!isEssential || h.tokens < 1-h.credit) {
 		return false
 	}
 	h.tokens--
@@ -43,6 +55,7 @@ func (h *hedging) isDepleted() bool { return h.tokens < hedgeBurst/2 }
 
 func (h *hedging) expireTokens() {
 	h.tokens -= max(0, h.tokens-hedgeBurst) * TickInterval.Seconds()
+	h.credit, h.earnedTokens = max(hedgeCredit, h.earnedTokens*float64(hedgeCreditTime/TickInterval)), 0
 }
 
 func (h *hedging) recordDelay(delay time.Duration) {

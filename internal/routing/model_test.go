@@ -159,8 +159,6 @@ func (m *model) repeat(interval time.Duration, run func()) {
 	})
 }
 
-func selectLater(a, b time.Time) time.Time { return a.Add(max(b.Sub(a), 0)) }
-
 func (m *model) runFor(duration time.Duration) {
 	for end := m.now.Add(duration); m.now.Before(end); {
 		next := heap.Pop(&m.events).(event)

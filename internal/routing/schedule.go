@@ -95,6 +95,8 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	switch {
 	case attempt.isPending && attempt.Peer.isUnreachable:
 		return s.waitUntil(expectedAt.Add(min(hedgeDelay, maxUnreachableWait)))
+	case attempt.isPending && s.isHopeless():
+		return true
 	case attempt.isPending:
 		// Most losses are repaired within milliseconds, and the budget must last for the others.
 		if attempt.Peer.isLossy(s.now) {
@@ -102,7 +104,8 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 		}
 		if !s.waitUntil(expectedAt.Add(hedgeDelay)) {
 			s.hedgeAttempt(attempt, shards)
-			s.waitUntil(s.now.Add(hedgeDelay))
+			s.waitUntil(s.now.Add(max(hedgeDelay, s.now.Sub(expectedAt)/2)))
+			s.waitUntil(s.Deadline().Add(-maxEarlyFinish))
 		}
 		return true
 	case attempt.reasons&(ReasonOverloaded|ReasonTimeout) != 0:
@@ -114,6 +117,20 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 		s.waitUntil(attempt.retryAt)
 		return false
 	}
+}
+
+// isHopeless reports whether the deadline is near, and the peer has answered much later calls than every pending one.
+// Answering now leaves more slack for a delay of the router.
+func (s *scheduler) isHopeless() bool {
+	if s.timeLeft > maxEarlyFinish || s.isExpensive || s.merged.IsEmpty() {
+		return false
+	}
+	for index := range s.attempts {
+		if attempt := &s.attempts[index]; attempt.isPending && attempt.Peer.newestAnswered.Sub(attempt.SentAt) < hopelessDelay {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *scheduler) getMaxHedgeDelay(attempt *attempt) time.Duration {

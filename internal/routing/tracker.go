@@ -159,13 +159,13 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 	t.updateSlowdown(now)
 	t.adjustAdmission(now, elapsed)
 	t.hedging.expireTokens()
-	isOverloaded := t.Admission.isShedding() || t.Admission.isCongested.Load()
+	isShedding, isCongested := t.Admission.isShedding(), t.Admission.isCongested.Load()
 	t.isRerouting, t.avoidedCount = false, 0
 	for _, peer := range t.peers {
 		if wasPaused {
 			peer.unansweredCount = 0
 		}
-		if wasPaused || isOverloaded {
+		if wasPaused || isShedding || (isCongested && peer.region.isHome) {
 			peer.breaker.slowShare = 0
 		}
 		if peer.isFullyCurrent {
@@ -363,6 +363,13 @@ func scale(duration time.Duration, factor float64) time.Duration {
 
 func selectEarlier(a, b time.Time) time.Time {
 	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func selectLater(a, b time.Time) time.Time {
+	if b.After(a) {
 		return b
 	}
 	return a
