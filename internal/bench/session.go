@@ -12,6 +12,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/checker"
 	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -92,6 +93,7 @@ func Run(ctx context.Context, system System, options Options) (*Report, error) {
 	if err := options.Validate(cluster != nil && cluster.local != nil); err != nil {
 		return nil, err
 	}
+	rawsocket.ReserveDescriptors(1 << 16)
 	s, err := openSession(ctx, system, options)
 	if err != nil {
 		return nil, err

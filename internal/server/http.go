@@ -10,6 +10,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/httpapi"
+	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/security"
 	"github.com/feeddb/feeddb/internal/statuspage"
 	"github.com/valyala/fasthttp"
@@ -20,6 +21,9 @@ const (
 	// drainTime is how long a node that is stopping keeps working after it has told its
 	// clients or routers to move away, so that requests already on their way succeed.
 	drainTime = 600 * time.Millisecond
+
+	routerDescriptorCount  = 1 << 16
+	storageDescriptorCount = 1 << 12
 )
 
 var requiredPermissions = [...]security.Permission{
@@ -46,6 +50,9 @@ func (n *node) startHTTP(context.Context) error {
 	}
 	if n.router != nil {
 		statuspage.RegisterHandlers(n.extraRoutes)
+		rawsocket.ReserveDescriptors(routerDescriptorCount)
+	} else {
+		rawsocket.ReserveDescriptors(storageDescriptorCount)
 	}
 	server := httpapi.New(httpapi.Options{
 		Loop: n.loop, TLS: n.credentials.HTTPTLS,
