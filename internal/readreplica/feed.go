@@ -26,6 +26,8 @@ const (
 	packBatchBytes     = 64 << 10
 	maxReplyBytes      = 2 << 20
 	maxConcurrentPulls = 256
+	// pullInterval separates the replies to a reader that keeps up. A pull costs as much as applying dozens of entries.
+	pullInterval = 4 * time.Millisecond
 	// readerTimeout is how long the reply to a write waits for a reader. After it, no reply
 	// waits for that reader until it has caught up again.
 	readerTimeout = 250 * time.Millisecond
@@ -43,6 +45,7 @@ type Source interface {
 type readerProgress struct {
 	processedCount uint64 // The batches that the reader has acknowledged.
 	isAwaited      bool
+	servedAt       time.Time // Of the last reply that reached the end of the feed.
 }
 
 // heldReply is the reply to a write whose entries are among the first batchCount batches.
@@ -216,7 +219,8 @@ func (f *Feed) servePull(from shardmap.NodeID, body []byte, source Source) ([]by
 	if request.feedID != f.id {
 		request.batchIndex = 0
 	}
-	reader, appended := f.recordProgress(from, request.batchIndex)
+	reader, appended, dueAt := f.recordProgress(from, request.batchIndex)
+	time.Sleep(time.Until(dueAt))
 	var reply pullReply
 	switch {
 	case reader == nil:
@@ -240,18 +244,18 @@ func (f *Feed) servePull(from shardmap.NodeID, body []byte, source Source) ([]by
 	return slices.Concat(slices.Insert(batches, 0, reply.encodeHeader())...), nil
 }
 
-// recordProgress also returns, if the reader is at the end of the feed, the channel that signals a new batch.
-func (f *Feed) recordProgress(id shardmap.NodeID, processedCount uint64) (reader *readerProgress, appended <-chan struct{}) {
+// recordProgress also returns the earliest time for the reply and, if the reader is at the end of the feed, the channel that signals a new batch.
+func (f *Feed) recordProgress(id shardmap.NodeID, processedCount uint64) (reader *readerProgress, appended <-chan struct{}, dueAt time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if reader = f.readers[id]; reader != nil {
-		reader.processedCount = processedCount
+		reader.processedCount, dueAt = processedCount, reader.servedAt.Add(pullInterval)
 		f.releaseReplies()
 	}
 	if processedCount >= f.countBatches() {
 		appended = f.appended
 	}
-	return reader, appended
+	return reader, appended, dueAt
 }
 
 // readBatches returns the retained batches from startIndex on. A reader that receives the last
@@ -265,6 +269,8 @@ func (f *Feed) readBatches(reader *readerProgress, startIndex uint64) (batches [
 		batches, sizeBytes = append(batches, batch), sizeBytes+len(batch)
 	}
 	isComplete = nextIndex == f.countBatches()
-	reader.isAwaited = reader.isAwaited || isComplete
+	if isComplete {
+		reader.isAwaited, reader.servedAt = true, time.Now()
+	}
 	return batches, nextIndex, isComplete
 }

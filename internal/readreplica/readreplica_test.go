@@ -89,7 +89,7 @@ func TestWriteReplyWaitsForReaderUntilTimeout(t *testing.T) {
 		}
 		newPull := func(batchIndex uint64) func() {
 			return func() {
-				reader, _ := feed.recordProgress("reader", batchIndex)
+				reader, _, _ := feed.recordProgress("reader", batchIndex)
 				feed.readBatches(reader, batchIndex)
 			}
 		}

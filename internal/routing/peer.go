@@ -22,6 +22,8 @@ const (
 	roundTripSamples = 32
 	// maxMergeTime is the time in which replicas promise to agree after a split.
 	maxMergeTime = 30 * time.Second
+	// minCopyDelayGap is the difference in mean delay that moves reads from one copy to another.
+	minCopyDelayGap = 500 * time.Microsecond
 )
 
 // Peer is one storage or reader node. Its unexported fields are guarded by Tracker.mutex.
@@ -31,6 +33,7 @@ type Peer struct {
 	// copies holds a storage node and its readers, which serve the same shards. copies[copyIndex] is this peer.
 	copies    []*Peer
 	copyIndex int
+	meanDelay time.Duration // A moving average of how long replies waited in queues, in the home region.
 
 	// Invariant: current ⊆ serving ⊆ assigned. The first two are the peer's last report, and only
 	// order replicas: the coverage of an answer comes from the replies that it merged.
@@ -56,12 +59,17 @@ type Peer struct {
 }
 
 // rotateCopy permutes the peers of each storage node and its readers, which spreads reads over them.
+// Of two random copies the less delayed one comes first, since the storage node also keeps the log.
 // It uses the low bits of random, in [0, 1), because the high bits decide other choices.
 func (p *Peer) rotateCopy(random float64) *Peer {
 	if len(p.copies) == 1 {
 		return p
 	}
-	return p.copies[(p.copyIndex+int(random*(1<<30)))%len(p.copies)]
+	offset, alternative := int(random*(1<<30))%len(p.copies), int(random*(1<<45))%len(p.copies)
+	if p.copies[offset].meanDelay > p.copies[alternative].meanDelay+minCopyDelayGap {
+		offset = alternative
+	}
+	return p.copies[(p.copyIndex+offset)%len(p.copies)]
 }
 
 // assign presumes that the peer serves the shards that are new to it, until it reports otherwise.

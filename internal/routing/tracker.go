@@ -274,6 +274,7 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	call.Peer.breaker.recordCall(isOverloaded || delay > slowCallDelay)
 	if isHome && !call.isOvertaken() {
 		t.hedging.recordDelay(delay)
+		call.Peer.meanDelay += (delay - call.Peer.meanDelay) / 16
 		t.setDelayed(call.Peer, isOverloaded || delay > t.Admission.getAllowedLatency()/3)
 	}
 }
