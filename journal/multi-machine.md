@@ -49,3 +49,9 @@ were on average three-quarters idle, probably because it took network delay for 
 ## Not run
 
 Capacity was not measured across machines, because the tunnels take CPU from the nodes. No question needed 1,000 machines.
+
+## Capacity on separate machines
+
+Pinned cores of one machine share caches, memory bandwidth and a loopback interface. Does the ratio of 4 times the machines to one
+([read-replicas.md](read-replicas.md)) hold when each has its own kernel, and calls cross a network with TLS? The smallest cluster that
+answers this has twelve servers and a load generator.
