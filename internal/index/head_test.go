@@ -109,16 +109,16 @@ func TestHeadGrowsWhileSearchesPassItsEndAndIsEvictedWhenUnused(t *testing.T) {
 	f := newHeadFixture(t)
 	plan := f.drawFeed()
 	var excluded []string
-	for number := headEntityCount / 2; number < headEntityCount; number++ {
+	for number := headEntityCount * 3 / 4; number < headEntityCount; number++ {
 		excluded = append(excluded, fmt.Sprint(number))
 	}
 	f.searchUntilHeadHas(500, plan)
 	for number := range 100 { // These enter the memtable below the end of the head.
-		f.putRandomEntity(fmt.Sprint(number), headEntityCount/2)
+		f.putRandomEntity(fmt.Sprint(number), headEntityCount*3/4)
 	}
 	plan.ExcludedIDs = f.newKeywordList(excluded...)
 	f.checkSearch(plan, f.newScope(100))
-	f.searchUntilHeadHas(3500, plan)
+	f.searchUntilHeadHas(1800, plan)
 	f.checkSearch(plan, f.newScope(100))
 
 	for range 30 {

@@ -2,9 +2,9 @@ package search
 
 import (
 	"math"
-	"runtime"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/query"
 )
@@ -30,7 +30,7 @@ func (s *searcher) startHeadBuild(length int) {
 
 // buildHead copies about length of the best matches of the definition's filters.
 func (s *searcher) buildHead(definition *head.Definition, length int) *head.Head {
-	s.timer, s.top.threshold = timer{scope: &query.Scope{Yield: runtime.Gosched}}, math.Inf(-1)
+	s.timer, s.top.threshold = timer{scope: &query.Scope{Yield: concurrency.Yield}}, math.Inf(-1)
 	s.resetTraversal()
 	var filters []condition
 	for _, filter := range definition.Filters {
