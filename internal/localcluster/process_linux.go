@@ -37,16 +37,16 @@ func (p schedulingPolicy) applyToThread() (restore func()) {
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: original.Nice}, 0)
 	}
 	var originalCores unix.CPUSet
-	avoidsCores := len(p.reservedCores) > 0 && unix.SchedGetaffinity(0, &originalCores) == nil
-	if avoidsCores {
-		cores := initialCores
-		for _, core := range p.reservedCores {
-			cores.Clear(core)
+	setsCores := len(p.cores) > 0 && unix.SchedGetaffinity(0, &originalCores) == nil
+	if setsCores {
+		var cores unix.CPUSet
+		for _, core := range p.cores {
+			cores.Set(core)
 		}
 		_ = unix.SchedSetaffinity(0, &cores)
 	}
 	return func() {
-		if avoidsCores {
+		if setsCores {
 			_ = unix.SchedSetaffinity(0, &originalCores)
 		}
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // 0 selects the thread's default.

@@ -1,27 +1,48 @@
 package localcluster
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// processorOversubscription is how many times the machine's cores the nodes' GOMAXPROCS add up to.
-// Above 1, a busy node can use cores that others leave idle; far above it, idle schedulers spin.
-const processorOversubscription = 3
+// minPartitionedCores is the core count from which routers and storage nodes run on different cores.
+const minPartitionedCores = 16
 
 // schedulingPolicy reduces thread wakeups, which dominate the CPU of many nodes on one machine.
-// journal/transport.md has the measurements.
+// journal/transport.md and journal/event-loop.md have the measurements.
 type schedulingPolicy struct {
 	// processorCount is GOMAXPROCS. It is at least 2, so that one long goroutine delays no deadline timer.
+	// Above the node's share of the cores, it can use those that others leave idle; far above it, idle schedulers spin.
 	processorCount int
 	// timerSlack is how late timers may fire. It stretches the Go runtime's sleeps of a few microseconds.
 	timerSlack time.Duration
 	// usesBatchClass selects SCHED_BATCH, in which a woken thread does not preempt the one that woke it.
 	usesBatchClass bool
-	reservedCores  []int
+	cores          []int // Empty where affinity is not supported.
 }
 
-func chooseSchedulingPolicy(nodeCount, coreCount int) schedulingPolicy {
-	processorCount := max(2, min(coreCount, processorOversubscription*coreCount/nodeCount))
-	if nodeCount > coreCount {
-		return schedulingPolicy{processorCount: processorCount, timerSlack: time.Millisecond, usesBatchClass: true}
+func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCores []int) schedulingPolicy {
+	policy := schedulingPolicy{processorCount: 3 * coreCount / nodeCount, timerSlack: 500 * time.Microsecond}
+	if isRouter {
+		policy.processorCount /= 2
 	}
-	return schedulingPolicy{processorCount: processorCount, timerSlack: 500 * time.Microsecond}
+	policy.processorCount = max(2, min(coreCount, policy.processorCount))
+	if nodeCount > coreCount {
+		policy.timerSlack, policy.usesBatchClass = time.Millisecond, true
+	}
+	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(reservedCores, core) })
+	policy.cores = selectCores(isRouter, cores)
+	return policy
+}
+
+// selectCores keeps storage nodes off a third of the cores, so that their background work does not make routers late.
+func selectCores(isRouter bool, cores []int) []int {
+	switch {
+	case len(cores) < minPartitionedCores:
+		return cores
+	case isRouter:
+		return cores[:len(cores)*4/9]
+	default:
+		return cores[len(cores)/3:]
+	}
 }
