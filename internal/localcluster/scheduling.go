@@ -22,7 +22,7 @@ type schedulingPolicy struct {
 }
 
 func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCores []int) schedulingPolicy {
-	policy := schedulingPolicy{processorCount: 3 * coreCount / nodeCount, timerSlack: 500 * time.Microsecond}
+	policy := schedulingPolicy{processorCount: 2 * coreCount / nodeCount, timerSlack: 500 * time.Microsecond}
 	if isRouter {
 		policy.processorCount /= 2
 	}
@@ -35,13 +35,13 @@ func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCor
 	return policy
 }
 
-// selectCores keeps storage nodes off a third of the cores, so that their background work does not make routers late.
+// selectCores gives routers a third of the cores, so that the background work of storage nodes does not make them late.
 func selectCores(isRouter bool, cores []int) []int {
 	switch {
 	case len(cores) < minPartitionedCores:
 		return cores
 	case isRouter:
-		return cores[:len(cores)*4/9]
+		return cores[:len(cores)/3]
 	default:
 		return cores[len(cores)/3:]
 	}

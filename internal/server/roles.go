@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,10 +18,6 @@ import (
 	"github.com/feeddb/feeddb/internal/store"
 )
 
-// routerBallastBytes is allocated and never touched, so it is not resident. It makes garbage collections
-// rare: a router's heap is small, but each collection scans a stack for every connection.
-const routerBallastBytes = 128 << 20
-
 func (n *node) startRouter(context.Context) error {
 	if !n.config.Self.HasRole(shardmap.RoleRouter) {
 		return nil
@@ -32,12 +27,7 @@ func (n *node) startRouter(context.Context) error {
 		SlowQueryThreshold: n.config.SlowQueryThreshold,
 		RetryWindow:        n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
 	})
-	ballast := make([]byte, routerBallastBytes)
-	n.addCloser(func() error {
-		n.router.Close()
-		runtime.KeepAlive(ballast)
-		return nil
-	})
+	n.addCloser(func() error { n.router.Close(); return nil })
 	return nil
 }
 

@@ -55,7 +55,7 @@ func Run(ctx context.Context, settings config.Node) error {
 	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: http.NewServeMux()}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
-	for _, start := range []func(context.Context) error{n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
+	for _, start := range []func(context.Context) error{n.prepareHeap, n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
 		if err := start(nodeContext); err != nil {
 			fail(err)
 			break
