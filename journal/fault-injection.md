@@ -19,6 +19,34 @@ Dropping single messages from a connection that stays open is something TCP neve
 a request that arrives after its sender has given up. So a partition holds messages, and the transport's ordinary detection of
 silent peers closes the connection. A node does not see a socket closed on the far side of a partition either.
 
+## The loss model against real TCP
+
+With 5% injected loss a busy connection is stalled nearly all the time, and we suspected the model. **The suspicion was wrong.**
+The comparison sends 2,800-byte calls at random times over one loopback connection and echoes them, on Linux 7.3 with BBR. As root:
+
+```sh
+go test -c -o fault.test ./internal/fault
+ip netns add loss
+ip -n loss link set lo up mtu 1500 gso_max_segs 1
+ip netns exec loss nft 'add table inet loss; add chain inet loss input { type filter hook input priority 0; };
+  add rule inet loss input numgen random mod 100 < 5 drop'
+ip netns exec loss ./fault.test -test.run NoMilder -test.v -test.parallel 4 -calibrate 20s
+ip netns del loss
+```
+
+Calls that take over 50 ms, in single runs of 15 or 20 s:
+
+| Calls a second | Model (three runs) | TCP, MTU 1,500 | TCP, MTU 65,536 | TCP, MTU 1,500, 20 ms minimum timers |
+|---|---|---|---|---|
+| 30 | 4 to 11% | 3% | 5% | 1% |
+| 300 | 20 to 33% | 33% | 23% | 2% |
+| 1,000 | 58 to 64% | 75% | 41% | 5% |
+| 3,300 | 96 to 99% | 95% | 56% | 24% |
+
+The model is unchanged. The last column sets `TCP_RTO_MIN_US` and `TCP_DELACK_MAX_US`. That helps but does not suffice, and needs a
+recent kernel, so feeddb uses [several connections](tail-policies.md#lanes) instead. The model ignores the congestion window, which
+also limits the throughput of a lossy link between regions.
+
 ## The launcher is the parent of every node
 
 `feeddb local restart` could start the node itself, but that node would have no parent to reap it or to stop it. So commands ask the
