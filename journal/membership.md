@@ -48,3 +48,31 @@ against 28 s in the other, so the cause is not established. With 10 s deadlines,
 
 Two more rolling restarts at 6a6b762, on a quieter 32-core machine, had no late, blank or failed answer, but 71 of 117,985 were degraded at
 5,000 queries/s and 199 of 254,056 at 10,000. The reasons were `catching_up` and `timeout`; they were not traced.
+
+Those answers needed two round trips to another region. Routers return to a restarted node over about a second, and the stop check did
+not wait for that. A feed whose viewer was on the first node, while a second node of the region was stopping, spent 44 to 60 ms
+in the network. The check now asks the routers, and routers count both round trips before they bypass a recovering node. A region that
+returned had the same cause: its routers were ready as soon as any region served every shard. They now wait for their own.
+
+## Moves beside a dead node
+
+`feeddb verify` seed 469409127 found shards stale everywhere from 5 s after one node died. A move had begun just after the death. The new
+replica formed a pair with the dead node, and could not vouch for it: a new replica cannot tell that its shard map is not from an old disk
+until it has seen a proof, and no proof was possible without that pair.
+
+| Option | Verdict |
+|---|---|
+| Begin no move without fresh reports from all members | Not built. The node can die just after its report, and a rebuild is a move beside a dead node |
+| Let the new replica vouch once it sees any proof from after its start | Not built. A node that started just before the move may never see one |
+| Count new pairs only from a further step, after the new replicas have seen a proof | Chosen. It adds one map version to a move, and no rule to the proofs |
+
+The simulation had never combined membership changes with its single-fault seeds, the only ones that check availability. Now it does.
+That, and reading the code, found three more defects:
+
+- A dead node could not be replaced if one of its partners had restarted. The new replica waited for a proof, which needed the seal that
+  follows its activation. The simulation missed it because its heal restarts every node.
+- An op on a shard that had just moved away ended its whole batch, so ops on other shards became `unknown`.
+- A node that was removed while it was down got no reply from its former peers, and served its old data, marked stale, until it reached a voter.
+
+The availability check has four exceptions for those seeds: a replica that is not active yet, an op that arrived before its replica became
+active, a cut-off region that a rebuild has left with no log replica, and the 4 s after a split, when a replica may need a snapshot.

@@ -91,3 +91,11 @@ Both failures are open:
   everywhere. The likely cause, from the logs: the new replica forms a pair with the dead one, and neither can vouch for it. The error is on
   the safe side. Waiting for fresh reports from every member before a move would narrow the window; closing it needs a rule by which a
   new replica vouches for a pair that has never been active.
+
+The second failure is [fixed](membership.md#moves-beside-a-dead-node), and the scenario `kill-during-move` now aims at it.
+
+## Rank profiles
+
+`ranking` accepted any of four weights, so it could not see an outdated profile. There are now 64, and a weight must come from a schema
+change that was not refused. `outdated_profile` first required 4 s without faults, and had no case in four runs. It now compares a
+query with the schema version that its own router showed 2 s earlier, under any fault that leaves answers complete.
