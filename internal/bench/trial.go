@@ -128,6 +128,7 @@ func (t *trial) prepareLoad(ctx context.Context, phases []phase) (startLoad func
 	sendCtx, stopSending := context.WithCancel(ctx)
 	resendCtx, stopResending := context.WithCancel(ctx)
 	t.addThreads(t.newQueryTraffic(), t.newWriteTraffic(resendCtx), phases)
+	addProcessors(len(t.threads))
 	var running sync.WaitGroup
 	for _, thread := range t.threads {
 		running.Go(func() { thread.openConnections(ctx) })
@@ -153,7 +154,17 @@ func (t *trial) prepareLoad(ctx context.Context, phases []phase) (startLoad func
 		for _, thread := range t.threads {
 			thread.Close()
 		}
+		addProcessors(-len(t.threads))
 	}
+}
+
+var processorMutex sync.Mutex
+
+// addProcessors changes GOMAXPROCS by count.
+func addProcessors(count int) {
+	processorMutex.Lock()
+	defer processorMutex.Unlock()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
 }
 
 // suspendGarbageCollection keeps the collector from delaying requests. The load allocates little,

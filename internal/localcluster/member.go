@@ -14,6 +14,9 @@ import (
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
+// initialProcessorCount is read once, because a load generator in this process changes GOMAXPROCS.
+var initialProcessorCount = runtime.GOMAXPROCS(0)
+
 var errStopping = errors.New("the cluster is stopping")
 
 // member is a node across its restarts.
@@ -79,7 +82,7 @@ func (l *launcher) startMemberLocked(m *member) error {
 		return errStopping
 	}
 	command, logPath := exec.Command(l.options.Binary, m.arguments...), l.getLogPath(m.node.ID)
-	policy := chooseSchedulingPolicy(m.node.HasRole(shardmap.RoleRouter), l.layout.countInitialNodes(), runtime.GOMAXPROCS(0), l.options.ReservedCores)
+	policy := chooseSchedulingPolicy(m.node.HasRole(shardmap.RoleRouter), l.layout.countInitialNodes(), initialProcessorCount, l.options.ReservedCores)
 	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(policy.processorCount)}, os.Environ(), l.options.Environment)
 	started, err := startProcess(command, logPath, policy, func(state *os.ProcessState) {
 		l.options.Logger.Error("node exited", "node", m.node.ID, "status", state.String(), "log", logPath)

@@ -16,6 +16,7 @@ import (
 )
 
 // Loop and its tasks belong to one goroutine at a time. The zero value is not usable: see New.
+// With open sockets it occupies one of GOMAXPROCS even while it waits.
 type Loop struct {
 	poller
 	tasks map[*Task]struct{}

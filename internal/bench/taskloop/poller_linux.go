@@ -3,6 +3,7 @@ package taskloop
 import (
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,6 +12,9 @@ import (
 const SupportsSockets = true
 
 // poller is an edge-triggered epoll instance, which is open while it has sockets.
+//
+// Its waits are raw system calls. The runtime's monitor thread would take the processor from an
+// ordinary one and then wake every 20 us, which was 40% of the CPU at a low rate.
 type poller struct {
 	descriptor int
 	sockets    map[int32]*socket
@@ -46,8 +50,9 @@ func (p *poller) removeSocket(removed *socket) {
 // pollSockets resumes the tasks that wait for a socket with an event.
 func (p *poller) pollSockets(timeout time.Duration) {
 	// A wait that a signal interrupts returns -1, and leaves its events to the next one.
-	count, _ := unix.EpollWait(p.descriptor, p.events[:], int((max(timeout, 0)+time.Millisecond-1)/time.Millisecond))
-	for _, event := range p.events[:max(count, 0)] {
+	timeoutMs := (max(timeout, 0) + time.Millisecond - 1) / time.Millisecond
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMs), 0, 0)
+	for _, event := range p.events[:max(int(count), 0)] {
 		ready := p.sockets[event.Fd]
 		if ready == nil {
 			continue // An earlier task of this round closed it.
@@ -61,5 +66,5 @@ func (p *poller) pollSockets(timeout time.Duration) {
 
 func sleepThread(duration time.Duration) {
 	timeout := unix.NsecToTimespec(int64(duration))
-	_ = unix.Nanosleep(&timeout, nil) // A signal only shortens the sleep.
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0) // A signal only shortens the sleep.
 }
