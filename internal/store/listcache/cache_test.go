@@ -74,6 +74,9 @@ func TestHitsEqualMergedSet(t *testing.T) {
 		traffic{seed, 40 * time.Millisecond, 100, 1, 12, 1 << 16}.countMisses(t)
 		traffic{seed, 0, 200, 1, 100, 1 << 16}.countMisses(t)
 		traffic{seed, 0, 5, 3, 300, 3 << 10}.countMisses(t) // The entities outgrow the stripe.
+		if missCount := (traffic{seed, time.Hour, 0, 1, 12, 1 << 16}).countMisses(t); missCount != 2 {
+			t.Errorf("seed %d: writes in timestamp order caused %d misses, expected one for each of 2 lists", seed, missCount)
+		}
 	}
 }
 
