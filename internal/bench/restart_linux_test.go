@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -39,7 +40,7 @@ func evictFromPageCache(directory string) error {
 // BenchmarkNodeRestart kills a process that holds every item in 8 shards and has a log to replay.
 // It measures the time until every shard is current again, and the process's memory. Run it with -benchtime 1x.
 func BenchmarkNodeRestart(b *testing.B) {
-	ctx, local := b.Context(), clustertest.Start(b, localcluster.Options{NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8})
+	ctx, local := b.Context(), clustertest.Start(b, localcluster.Options{NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Environment: []string{"GOMAXPROCS=16"}})
 	cluster, err := NewLocalCluster(local)
 	assertion.RequireNoError(b, err)
 	defer cluster.Close()
@@ -66,4 +67,5 @@ func BenchmarkNodeRestart(b *testing.B) {
 	assertion.RequireNoError(b, errors.Join(local.Restart(string(target.ID)), local.WaitUntilReady(ctx)))
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 	reportMemory("B/item-after")
+	fmt.Println(target.ReadLogTail())
 }

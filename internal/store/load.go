@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"runtime"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -20,20 +21,32 @@ func (s *Store) loadState() error {
 	}
 	for _, collectionIndex := range s.collections.Load().indexes {
 		collectionIndex.BeginLoad()
-		defer collectionIndex.FinishLoad()
 	}
+	start := time.Now()
+	err = s.loadShards()
+	readAt := time.Now()
+	for _, collectionIndex := range s.collections.Load().indexes {
+		collectionIndex.FinishLoad()
+	}
+	if count := s.CountEntities(); err == nil && count > 0 {
+		s.options.Logger.Info("loaded the store", "entities", count, "read_time", readAt.Sub(start), "index_time", time.Since(readAt))
+	}
+	return err
+}
+
+func (s *Store) loadShards() error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for id := range shard.ID(s.options.ShardCount) {
 		state := &shardState{id: id, store: s}
 		s.shards = append(s.shards, state)
-		group.Go(state.loadStoredState)
+		group.Go(func() error { return state.loadStoredState(runtime.GOMAXPROCS(0)) })
 	}
 	return group.Wait()
 }
 
 // loadStoredState rebuilds the shard's memory from Pebble. The indexes must hold none of its entities.
-func (s *shardState) loadStoredState() error {
+func (s *shardState) loadStoredState(workerCount int) error {
 	encoded, err := appendStoredValue(nil, s.store.database, keyspaceMetadata.appendKey(nil, s.id, nil))
 	if err != nil {
 		return err
@@ -43,22 +56,9 @@ func (s *shardState) loadStoredState() error {
 		return fmt.Errorf("metadata of shard %d: %w", s.id, err)
 	}
 	s.resetState(saved)
-	decoder := entityDecoder{collections: s.store.collections.Load(), shard: s.id, shardCount: s.store.options.ShardCount}
-	err = s.store.scanRecords(s.stored, keyspaceEntity.computeBounds(s.id), func(key, value []byte) error {
-		target, err := decoder.decodeRecord(key[keyPrefixSize:], value)
-		s.latestFrozenWrite = max(s.latestFrozenWrite, decoder.entity.FindLatestWrite())
-		s.latestLoadedWrite = s.latestFrozenWrite
-		switch {
-		case err != nil:
-		case decoder.entity.IsVisible():
-			s.scratch.indexer.putEntity(target.collection, target.id, &decoder.entity)
-		default:
-			s.unindexed[crdt.ComputeSeededHash(target.key)] = decoder.entity.Purged
-		}
-		return err
-	})
-	if err == nil {
-		err = decoder.verifyDigest(saved.entityDigest)
+	digest, err := s.loadEntities(workerCount)
+	if s.latestFrozenWrite = s.latestLoadedWrite; err == nil {
+		err = verifyEntityDigest(s.id, digest, saved.entityDigest)
 	}
 	if err != nil {
 		return err
@@ -96,10 +96,10 @@ func (d *entityDecoder) decodeRecord(suffix, value []byte) (target entityReferen
 	return target, nil
 }
 
-// verifyDigest detects a lost, repeated or altered record that every checksum has let pass.
-func (d *entityDecoder) verifyDigest(expected crdt.Int128) error {
-	if d.digest != expected {
-		return newMalformedError("the entities of shard %d have digest %x, but its metadata has %x", d.shard, d.digest.Bytes(), expected.Bytes())
+// verifyEntityDigest detects a lost, repeated or altered record that every checksum has let pass.
+func verifyEntityDigest(id shard.ID, actual, expected crdt.Int128) error {
+	if actual != expected {
+		return newMalformedError("the entities of shard %d have digest %x, but its metadata has %x", id, actual.Bytes(), expected.Bytes())
 	}
 	return nil
 }

@@ -145,5 +145,5 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 			collectionIndex.RemoveShard(state.id)
 		}
 	}
-	return s.recordFailure(state.loadStoredState())
+	return s.recordFailure(state.loadStoredState(1))
 }

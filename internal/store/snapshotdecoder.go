@@ -81,7 +81,7 @@ func (d *snapshotDecoder) finishSnapshot() error {
 	if len(d.reader.key) > 0 {
 		return newMalformedError("key %.64x does not belong to shard %d", d.reader.key, d.entities.shard)
 	}
-	return d.entities.verifyDigest(d.metadata.entityDigest)
+	return verifyEntityDigest(d.entities.shard, d.entities.digest, d.metadata.entityDigest)
 }
 
 // SnapshotSummary describes the content of a snapshot.
