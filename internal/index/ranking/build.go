@@ -135,7 +135,7 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 // finish builds and publishes the segments. It returns false if the ranking was closed first.
 func (b *build) finish() bool {
 	defer b.entries.Free()
-	sortEntries(b.store, b.entries.Items)
+	sortEntries(b.store, b.entries.Items, b.parallelism)
 	parts := b.splitEntries()
 	b.forEachPart(parts, func(part *buildPart) {
 		b.indexPart(part)

@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/segment"
 	"github.com/feeddb/feeddb/internal/query"
+	"golang.org/x/sync/errgroup"
 )
 
 // buildEntry is an entity on its way into a segment.
@@ -36,12 +37,33 @@ type sorter struct {
 }
 
 // sortEntries orders entries by descending score, then by ascending id.
-func sortEntries(store *entity.Store, entries []buildEntry) {
+func sortEntries(store *entity.Store, entries []buildEntry, parallelism int) {
 	scratch := offheap.NewBuffer[buildEntry](len(entries))
 	defer scratch.Free()
 	sorter := sorter{store: store, scratch: scratch.Items}
-	sorter.sortByKey(entries)
-	sorter.sortTies(entries, 0)
+	if parallelism == 1 {
+		sorter.sortByKeyAndID(entries)
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(parallelism)
+	ends, _ := sorter.partitionByKey(entries)
+	next := uint32(0)
+	for _, end := range &ends {
+		start := next
+		part := sorter
+		part.scratch, next = scratch.Items[start:end], end
+		group.Go(func() error {
+			part.sortByKeyAndID(entries[start:end])
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
+}
+
+func (s *sorter) sortByKeyAndID(entries []buildEntry) {
+	s.sortByKey(entries)
+	s.sortTies(entries, 0)
 }
 
 // sortByKey is a most-significant-digit radix sort over the range of keys that occur.
@@ -56,16 +78,28 @@ func (s *sorter) sortByKey(entries []buildEntry) {
 		}
 		return
 	}
+	ends, areEqual := s.partitionByKey(entries)
+	start := uint32(0)
+	for _, end := range &ends {
+		if end-start > 1 && !areEqual {
+			s.sortByKey(entries[start:end])
+		}
+		start = end
+	}
+}
+
+// partitionByKey orders entries by the 8 highest bits that distinguish their keys, and returns the end of each part.
+func (s *sorter) partitionByKey(entries []buildEntry) (ends [256]uint32, areEqual bool) {
 	lowest, highest := uint64(math.MaxUint64), uint64(0)
 	for index := range entries {
 		lowest, highest = min(lowest, entries[index].key), max(highest, entries[index].key)
 		s.pacer.Advance(1)
 	}
-	if lowest == highest {
-		return
+	if lowest >= highest {
+		ends[len(ends)-1] = uint32(len(entries))
+		return ends, true
 	}
 	shift := uint(max(0, bits.Len64(highest-lowest)-8)) % 64
-	var ends [256]uint32
 	for index := range entries {
 		ends[uint8((entries[index].key-lowest)>>shift)]++
 		s.pacer.Advance(1)
@@ -81,13 +115,7 @@ func (s *sorter) sortByKey(entries []buildEntry) {
 		s.pacer.Advance(1)
 	}
 	offheap.Copy(entries, s.scratch[:len(entries)])
-	start = 0
-	for _, end := range &ends {
-		if end-start > 1 {
-			s.sortByKey(entries[start:end])
-		}
-		start = end
-	}
+	return ends, false
 }
 
 // idKeyBytes is the number of id bytes in a key. The last byte of the key is the remaining length,
