@@ -138,7 +138,7 @@ func BenchmarkQuery(b *testing.B) {
 					meter.runQuery(node, queries[meter.count%len(queries)], *evictedBytes)
 				}
 			}
-			for start := time.Now(); time.Since(start) < 500*time.Millisecond; { // Heads grow meanwhile.
+			for start := time.Now(); time.Since(start) < time.Second; { // Heads grow meanwhile.
 				node.repeatSearch(&queries[meter.count%len(queries)].plan, queries[meter.count%len(queries)].scope, 1)
 				meter.count++
 			}

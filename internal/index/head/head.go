@@ -69,6 +69,7 @@ const StepLength = 8
 // Run is a list of fewer than 65,536 entries in descending order of their bounds.
 type Run struct {
 	Entries       []Entry
+	IDKeys        []uint64        // Of Entries. A search reads the others only for the ids that it does not exclude.
 	Terms         segment.Segment // The indexes in Entries of each term of the source fields.
 	filter        termFilter
 	stepBounds    []float64
@@ -84,6 +85,10 @@ func (r *Run) LimitDepth(depth int, boost, cutoff float64) int {
 	bounds := r.stepBounds[:(depth+StepLength-1)/StepLength]
 	if len(bounds) == 0 || bounds[0]+boost <= cutoff {
 		return 0
+	}
+	const stride = 32
+	for len(bounds) > stride && bounds[len(bounds)-stride]+boost <= cutoff {
+		bounds = bounds[:len(bounds)-stride]
 	}
 	for bounds[len(bounds)-1]+boost <= cutoff {
 		bounds = bounds[:len(bounds)-1]

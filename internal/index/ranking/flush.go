@@ -1,6 +1,9 @@
 package ranking
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 const (
 	// While writes arrive in a burst, up to maxBurstMemtables sealed memtables become one segment, and
@@ -20,7 +23,9 @@ const (
 func (r *Ranking) sealMemtable() {
 	next := *r.View()
 	r.sealed = append(r.sealed, next.openMemtable())
-	next.Generation++
+	if next.Generation++; next.Generation > maxSequence.Generation() {
+		panic(fmt.Sprintf("generation %d exceeds the range of a placement; a restart numbers memtables from 1", next.Generation))
+	}
 	next.Memtables = append(slices.Clone(next.Memtables), &Memtable{generation: next.Generation})
 	r.view.Store(&next)
 	r.memtableCost.Store(0)

@@ -23,6 +23,7 @@ type placement uint64
 
 const (
 	sumLimitBits        = 20
+	maxSequence         = Sequence(math.MaxUint64 >> sumLimitBits)
 	droppedMantissaBits = 31 - sumLimitBits
 )
 
@@ -98,7 +99,7 @@ func (r *Ranking) loadPlacement(slot entity.Slot) placement {
 	return placement(atomic.LoadUint64(r.placements.Word(slot)))
 }
 
-// PrefetchPlacement prefetches, together with Layout.PrefetchRow, what LoadGeneration and Update read.
+// PrefetchPlacement prefetches, together with Layout.PrefetchRow, what LoadSequence and Update read.
 func (r *Ranking) PrefetchPlacement(slot entity.Slot) { r.placements.PrefetchBesideRow(slot) }
 
 // LoadSequence returns the sequence of the current entry of slot. A replacement raises it before

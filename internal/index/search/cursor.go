@@ -23,7 +23,7 @@ const (
 // cursor iterates over the ranks of a driving list that are in all clauses of its segment,
 // or over a run of the head.
 type cursor struct {
-	run     *head.Run // If it is not nil, plan and segment are.
+	run     *head.Run // If it is set, plan and segment are nil.
 	scan    *runScan  // Of run.
 	plan    *segmentPlan
 	segment *ranking.Segment

@@ -105,6 +105,7 @@ func removeExcluded[T any](e *exclusionSet, items []T, idKeys []uint64, checksSh
 			items[count], idKeys[count] = items[index], idKey
 			count += toInt(e.isInScope(idKey)) & toInt(usesTable || !e.isExcluded(idKey))
 		}
+		e.lookupCount += 8 * (len(items) - count) // A search that meets excluded ids usually meets many more.
 		items, idKeys = items[:count], idKeys[:count]
 	}
 	if !usesTable {

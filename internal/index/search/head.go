@@ -109,7 +109,7 @@ func (s *searcher) queueHead() {
 }
 
 func (s *searcher) queueRun(scan *runScan, run *head.Run) {
-	*scan = runScan{run: run, lists: scan.lists[:0], isMatched: scan.isMatched}
+	*scan = runScan{run: run, level: len(s.sources.conditions), lists: scan.lists[:0], isMatched: scan.isMatched}
 	if len(run.Entries) > 0 {
 		opened := s.cursors.allocate()
 		*opened = cursor{run: run, scan: scan, index: uint32(s.cursors.usedCount - 1)}
@@ -125,7 +125,7 @@ func (s *searcher) pushTask(added task, baseBound float64) {
 // leaveHead goes on to the rest of the segments, and to all of the memtables.
 func (s *searcher) leaveHead() {
 	s.hasLeftHead, s.headNanoseconds = true, s.timer.total
-	s.memtableStart, s.scannedCount = 0, s.baseScan.depth
+	s.memtableStart, s.scannedCount = 0, s.baseScan.topDepth
 	s.queueSegments(s.head.ResumeRanks)
 }
 
@@ -135,7 +135,7 @@ func (s *searcher) reportHeadCosts() {
 	case s.hasLeftHead:
 		s.headEntry.AddSavedCost(s.headNanoseconds)
 		s.startHeadBuild(s.headEntry.AddOverflowCost(s.head, overflowNanoseconds+s.timer.total-s.headNanoseconds))
-	case 2*s.baseScan.depth > len(s.head.Base.Entries):
+	case 2*s.baseScan.topDepth > len(s.head.Base.Entries):
 		s.headEntry.AddSavedCost(2*overflowNanoseconds + s.timer.total)
 	}
 }

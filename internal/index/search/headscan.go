@@ -24,9 +24,12 @@ func (m headMatch) level() int { return int(uint16(m)) }
 type runScan struct {
 	run   *head.Run
 	lists []headList // By descending level.
-	// depth entries have been read with the highest boost, and fallbackDepth with the fallback boost.
-	depth, fallbackDepth int
-	isMatched            []uint64 // A bitmap of entries.
+	// The cutoff is the bound at depth with the boost of level. That is the highest level until the end of
+	// the run, then the lowest with a condition, and then 0.
+	depth, level int
+	// topDepth entries have been read with the highest boost, and fallbackDepth with the fallback boost.
+	topDepth, fallbackDepth int
+	isMatched               []uint64 // A bitmap of entries.
 	// The numbers of matches so far, and of those that were not excluded.
 	matchCount, proposedCount int
 }
@@ -97,33 +100,45 @@ func (s *searcher) chooseDepth(scan *runScan) int {
 func (s *searcher) scanRun(cursor *cursor) {
 	scan, run := cursor.scan, cursor.run
 	depth := s.chooseDepth(scan)
-	if scan.depth == 0 {
+	if scan.topDepth == 0 {
 		s.openLists(scan, 2*depth)
 	}
-	if 8*scan.matchCount >= scan.depth { // Most cache lines have a match.
-		prefetch.Slice(run.Entries[scan.depth:min(depth, scan.depth+maxChunkLength/4)])
+	if depth > scan.topDepth && 8*scan.matchCount >= scan.topDepth { // Most cache lines have a match.
+		prefetch.Slice(run.IDKeys[scan.topDepth:depth])
 	}
-	cutoff := math.Inf(-1)
-	if scan.depth = depth; depth < len(run.Entries) {
-		cutoff = run.Bound(depth) + s.sources.maxBoost
-	}
+	cutoff := s.lowerCutoff(scan, depth)
 	s.findMatches(scan, cutoff)
 	for matches := range slices.Chunk(s.matches, maxChunkLength) {
 		scan.proposedCount += s.proposeMatches(cursor, matches)
 		s.timer.spend(len(matches) * columnNanoseconds)
 	}
-	if scan.matchCount += len(s.matches); depth == len(run.Entries) {
+	if scan.matchCount += len(s.matches); math.IsInf(cutoff, -1) {
 		s.queue.pop()
 	} else {
 		s.queue.replaceFirst(queuedTask{bound: cutoff, index: s.queue[0].index})
 	}
 }
 
-// findMatches sets matches to the unread entries below the scan's depth that may exceed cutoff.
+// lowerCutoff moves scan to depth, and returns the new cutoff. That is -Inf in the last step.
+func (s *searcher) lowerCutoff(scan *runScan, depth int) float64 {
+	run, boost := scan.run, s.sources.getBoost(scan.level)
+	if scan.depth, scan.topDepth = depth, max(scan.topDepth, depth); depth < len(run.Entries) {
+		return run.Bound(depth) + boost
+	}
+	nextLevel := min(scan.level-1, 1)
+	if nextLevel < 0 || math.IsInf(s.sources.getBoost(nextLevel), -1) {
+		return math.Inf(-1)
+	}
+	cutoff := run.Bound(depth-1) + boost
+	scan.level, scan.depth = nextLevel, run.LimitDepth(depth, s.sources.getBoost(nextLevel), cutoff)
+	return cutoff
+}
+
+// findMatches sets matches to the unread entries before topDepth that may exceed cutoff.
 func (s *searcher) findMatches(scan *runScan, cutoff float64) {
-	s.matches = slices.Grow(s.matches[:0], scan.depth+1)
-	matches, count := s.matches[:scan.depth+1], 0
-	depth, level := scan.depth, len(s.sources.conditions)
+	s.matches = slices.Grow(s.matches[:0], scan.topDepth+1)
+	matches, count := s.matches[:scan.topDepth+1], 0
+	depth, level := scan.topDepth, len(s.sources.conditions)
 	for index := range scan.lists {
 		list := &scan.lists[index]
 		if int(list.level) != level {
@@ -166,9 +181,9 @@ func (l *headList) readMatches(matches []headMatch, isMatched []uint64, depth ui
 
 // proposeMatches proposes those of matches that are not excluded, and returns their number.
 func (s *searcher) proposeMatches(cursor *cursor, matches []headMatch) int {
-	entries, idKeys := cursor.run.Entries, s.scratch.words[:len(matches)]
+	entries, column, idKeys := cursor.run.Entries, cursor.run.IDKeys, s.scratch.words[:len(matches)]
 	for index, match := range matches {
-		idKeys[index] = entries[match.index()].IDKey
+		idKeys[index] = column[match.index()]
 	}
 	matches = removeExcluded(&s.exclusions, matches, idKeys, s.checksShards)
 	s.selectedCount += len(idKeys) - len(matches)
