@@ -59,7 +59,7 @@ func (f *fakeStorage) Search(plan *query.Plan, scope *query.Scope, hits *query.H
 	return nil
 }
 
-func (f *fakeStorage) ReadLists(_ schema.CollectionID, _ []byte, _ []schema.FieldID, lists []query.KeyList) ([]query.KeyList, error) {
+func (f *fakeStorage) ReadLists(_ schema.CollectionID, _ []byte, _ []schema.FieldID, lists []query.KeyList, _ func()) ([]query.KeyList, error) {
 	var keys []uint64
 	for rank := range 10 {
 		keys = append(keys, hasher.ComputeKey(fmt.Append(nil, "v", rank)))

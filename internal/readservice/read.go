@@ -12,6 +12,9 @@ import (
 	"github.com/feeddb/feeddb/internal/transport"
 )
 
+// maxListLoads bounds the goroutines that have left a connection to wait for the disk.
+const maxListLoads = 256
+
 var (
 	errOverloaded = errors.New("too many reads are in progress")
 	errInProgress = errors.New("the hedged query is still running")
@@ -59,14 +62,14 @@ func (s *Service) handleQuery(request *transport.Request, yield yieldFunc) {
 			scope.Deadline = request.Received
 		}
 	}
-	s.serveRead(request, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state) })
+	s.serveRead(request, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state, request) })
 	if state.isLong {
 		s.longQueries.Delete(state.request.QueryID)
 	}
 }
 
 // runQuery fills state.reply from the shards that its coverage allows.
-func (s *Service) runQuery(state *readState) (err error) {
+func (s *Service) runQuery(state *readState, request *transport.Request) error {
 	if state.request.IsHedge && !state.isLong {
 		if _, isRunning := s.longQueries.Load(state.request.QueryID); isRunning {
 			return errInProgress
@@ -78,7 +81,7 @@ func (s *Service) runQuery(state *readState) (err error) {
 		if !scope.Shards.Contains(shard.ForEntity(viewer.ID, s.ShardCount)) {
 			return nil
 		}
-		if reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, reply.ViewerLists); err != nil {
+		if err := s.readLists(state, request); err != nil {
 			return err
 		}
 		scope.ViewerLists = append(scope.ViewerLists[:0], reply.ViewerLists...)
@@ -87,6 +90,20 @@ func (s *Service) runQuery(state *readState) (err error) {
 		return nil
 	}
 	return s.GetStore().Search(&state.plan, scope, &reply.Hits)
+}
+
+// readLists gives up the connection's reader before it reads the disk.
+func (s *Service) readLists(state *readState, request *transport.Request) (err error) {
+	viewer, isLoading := &state.request.Viewer, false
+	state.reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, state.reply.ViewerLists, func() {
+		if isLoading = true; s.listLoadCount.Add(1) <= maxListLoads {
+			request.ReleaseReader()
+		}
+	})
+	if isLoading {
+		s.listLoadCount.Add(-1)
+	}
+	return err
 }
 
 func (s *Service) handleEntity(request *transport.Request, _ yieldFunc) {

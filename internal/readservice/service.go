@@ -33,7 +33,7 @@ const maxInlineDelay = 3 * time.Millisecond
 // Store is the merged state that calls read.
 type Store interface {
 	Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error
-	ReadLists(collection schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList) ([]query.KeyList, error)
+	ReadLists(collection schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error)
 	AppendEntity(buffer []byte, collection schema.CollectionID, id []byte) ([]byte, bool, error)
 	Digest(id shard.ID, asOf time.Time) ([16]byte, error)
 }
@@ -64,6 +64,7 @@ type Service struct {
 	reads         *scheduler[call]
 	inspections   *scheduler[call] // Digests and status, which never take a worker from reads.
 	longQueries   sync.Map         // Has the QueryID of each running search that has yielded.
+	listLoadCount atomic.Int32
 	isClosed      atomic.Bool
 	standingQueue standingQueueDetector
 	queueDelay    prometheus.Histogram

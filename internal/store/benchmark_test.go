@@ -96,7 +96,7 @@ func BenchmarkNode(b *testing.B) {
 		random, fields := log.NewRandom(0), []schema.FieldID{0, 1, 2}
 		var lists []query.KeyList
 		for range count {
-			if lists, err = s.ReadLists(viewerCollection, viewers[random.Uint32N(uint32(len(viewers)))], fields, lists[:0]); err != nil {
+			if lists, err = s.ReadLists(viewerCollection, viewers[random.Uint32N(uint32(len(viewers)))], fields, lists[:0], func() {}); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -153,7 +153,7 @@ func (h *harness) compareEntity(collection schema.CollectionID, id []byte) error
 	if err != nil {
 		return err
 	}
-	lists, err := h.store.ReadLists(collection, id, setFields, nil)
+	lists, err := h.store.ReadLists(collection, id, setFields, nil, func() {})
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,8 @@ import (
 
 // ReadLists appends, for each of fields, the query keys of the elements of that set of an entity.
 // It reuses the memory of the lists beyond len(lists). An entity that is not visible has empty lists.
-func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList) ([]query.KeyList, error) {
+// It calls beforeLoad if the lists are not cached.
+func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
 	if err := s.beginCall(); err != nil {
 		return lists, err
 	}
@@ -24,6 +25,7 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 	if isCached || len(fields) == 0 {
 		return lists, nil
 	}
+	beforeLoad()
 	state, target, err := s.resolveEntity(collectionID, id)
 	if err == nil {
 		err = target.checkField(slices.Max(fields))

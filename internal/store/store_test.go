@@ -95,7 +95,7 @@ func TestConcurrentCallsLoseNothing(t *testing.T) {
 	}
 	for _, read := range []func(step int) error{
 		func(step int) error {
-			_, err := h.store.ReadLists(0, crdttest.FormatID(step%h.EntityCount), setFields, nil)
+			_, err := h.store.ReadLists(0, crdttest.FormatID(step%h.EntityCount), setFields, nil, func() {})
 			return err
 		},
 		func(step int) error {
@@ -221,7 +221,7 @@ func TestInvalidEntriesAreRefusedWithoutStoppingStore(t *testing.T) {
 			t.Errorf("%s: the entry was applied", name)
 		}
 	}
-	if _, err := h.store.ReadLists(0, []byte("a"), []schema.FieldID{99}, nil); !errors.Is(err, query.ErrSchemaUnknown) {
+	if _, err := h.store.ReadLists(0, []byte("a"), []schema.FieldID{99}, nil, func() {}); !errors.Is(err, query.ErrSchemaUnknown) {
 		t.Errorf("list of an unknown field: error = %v, expected ErrSchemaUnknown", err)
 	}
 	assertion.RequireNoError(t, h.compareStore())
@@ -266,7 +266,7 @@ func TestEntitiesWithEqualKeyHashStayApart(t *testing.T) {
 		assertion.RequireNoError(t, s.Apply([]stream.Entry{{Origin: 1, Sequence: uint64(1 + position), Timestamp: 1, Payload: op.AppendTo(nil)}}))
 	}
 	for expectedLength, id := range [][]byte{purged, other} {
-		lists, err := s.ReadLists(0, id, []schema.FieldID{crdttest.FieldFollows}, nil)
+		lists, err := s.ReadLists(0, id, []schema.FieldID{crdttest.FieldFollows}, nil, func() {})
 		if assertion.RequireNoError(t, err); lists[0].Len() != expectedLength {
 			t.Errorf("entity %x has %d follows, expected %d", id, lists[0].Len(), expectedLength)
 		}
