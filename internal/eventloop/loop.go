@@ -17,9 +17,9 @@ import (
 
 const (
 	// workPerWorker is the work in one round for which one worker is used.
-	workPerWorker = time.Millisecond
+	workPerWorker = 750 * time.Microsecond
 	// maxRoundTime is how long a worker runs tasks before it flushes, and the first worker polls again.
-	maxRoundTime = 2 * time.Millisecond
+	maxRoundTime = time.Millisecond
 	// minBatchedRequests is the number of tasks with a short deadline from which the loop sleeps
 	// between rounds. Below it there is little to combine, and waiting would slow sequential clients.
 	minBatchedRequests = 8
@@ -43,8 +43,8 @@ type Loop struct {
 	isClosed bool
 }
 
-// New starts a loop, or returns nil on systems other than Linux. While the loop is busy, it sleeps for
-// batchInterval after each round, instead of being woken by its sockets. 0 disables that.
+// New starts a loop, or returns nil on systems other than Linux. While the loop is busy, it starts a
+// round in each batchInterval, instead of being woken by its sockets. 0 disables that.
 func New(batchInterval time.Duration) (*Loop, error) {
 	poller, err := openPoller()
 	if poller == nil {
@@ -81,14 +81,14 @@ func (l *Loop) runFirstWorker() {
 		hasMoreEvents := l.pollLocked()
 		l.timers.expire(start, l.wakeLocked)
 		l.wakeWorkersLocked()
-		l.runRoundLocked(start)
+		l.runRoundLocked()
 		switch now := readClock(); {
 		case l.hasTasksLocked() || hasMoreEvents:
 		case l.isClosed:
 		case l.batchInterval == 0 || l.timers.countShort() < minBatchedRequests:
 			l.sleepLocked(now, l.timers.getEarliest(), true)
 		default:
-			l.sleepLocked(now, now+l.batchInterval, false)
+			l.sleepLocked(now, start+l.batchInterval, false)
 		}
 	}
 }
@@ -97,7 +97,7 @@ func (l *Loop) runExtraWorker() {
 	for range l.workerWakeups {
 		l.mutex.Lock()
 		for l.hasTasksLocked() && !l.isClosed {
-			l.runRoundLocked(readClock())
+			l.runRoundLocked()
 		}
 		l.interruptLocked() // The tasks may have set earlier deadlines.
 		l.mutex.Unlock()
@@ -109,14 +109,21 @@ func (l *Loop) hasTasksLocked() bool { return l.ready.length > 0 || l.flushes.le
 // wakeWorkersLocked expects a round to hold as much work as the previous one.
 // The queue does not tell, because one connection's task may wake hundreds of others.
 func (l *Loop) wakeWorkersLocked() {
+	hasWoken := false
 	for range l.workTime / workPerWorker {
-		concurrency.TrySend(l.workerWakeups)
+		hasWoken = concurrency.TrySend(l.workerWakeups) || hasWoken
 	}
-	l.workTime = 0
+	if l.workTime = 0; hasWoken {
+		// Other processors take the goroutine that this one readied last only after a sleep.
+		l.mutex.Unlock()
+		runtime.Gosched()
+		l.mutex.Lock()
+	}
 }
 
 // runRoundLocked runs ready tasks until there are none or the round's time is over, and then the flushes.
-func (l *Loop) runRoundLocked(start time.Duration) {
+func (l *Loop) runRoundLocked() {
+	start := readClock()
 	now := start
 	for end := start + maxRoundTime; l.ready.length > 0 && now < end; now = readClock() {
 		l.resumeLocked(l.ready.pop(), now)
