@@ -61,6 +61,19 @@ An import costs 15 µs per item and replica, about 70% of it in the index. That 
 
 `-bench Restart -store.items 62000000 -store.shards 8` on a 32-core machine, three runs: the store reopens in 35.3, 36.2 and 37.8 s, with 224 bytes of resident memory and 137 bytes of disk per item. The files had just been written, so they were probably in the page cache, and no log was replayed. Loading is parallel by shard, so it averages only 8 cores. The import before it took 167 to 195 s, at about twice the CPU per item of the smaller run; that was not investigated.
 
+### A whole node
+
+`go test ./internal/bench -run xxx -bench NodeRestart -benchtime 1x -restart.items 62000000` loads three nodes with GOMAXPROCS 16 on a 32-core machine, writes 100,000 ops/s for 30 s, kills one node, evicts its files from the page cache and restarts it. One run of each, on different hosts:
+
+| Loading | Until every shard is current | Resident bytes an item, before and after |
+|---|---|---|
+| One goroutine for each shard (567a44c) | 66.4 s | 257, 238 |
+| **Batches of records on all processors, with prefetching** (5733a9f) | 41.2 s | 249, 242 |
+
+Of the 41 s, reading takes 16 s, building the ranking 23 s, and the log and the first proofs 2 s. The ranking's collection and sort are still serial.
+
+A cluster imports 10 million items at 39,300 a second for each server core, and 3 million at 36,300 and 44,900. The 62 million loaded at 20,400: compactions then take 22% of the CPU, the index about 45%, and the rest of applying 13%.
+
 ## What Pebble does by default
 
 - It ends the process on a bad checksum, and would meet the same block after a restart. The store replaces that handler.

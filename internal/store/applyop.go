@@ -199,7 +199,6 @@ func (s *shardState) purgeSets(target *entityReference) {
 
 // entityIndexer converts entities to the values that an index holds, in reused memory.
 type entityIndexer struct {
-	writes   []listcache.Write
 	values   []schema.Value
 	counters []byte
 }

@@ -54,14 +54,10 @@ func (o *jsonObject) appendName(name string) {
 func (s *shardState) appendScalarFields(object *jsonObject, target *entityReference, setFields []schema.FieldID) (scan *setScan, found bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !target.index.Contains(target.id) {
+	if !target.index.ReadValues(target.id, &s.scratch.values) {
 		return nil, false, nil
 	}
-	entity, err := s.readEntity(target.key)
-	if err != nil {
-		return nil, false, err
-	}
-	for field, value := range s.scratch.indexer.collectValues(target.collection, entity) {
+	for field, value := range s.scratch.values.ByField[:len(target.Fields)] { // The index may have a newer schema.
 		if !value.IsAbsent() {
 			object.appendName(target.Fields[field].Name)
 			object.text = value.AppendJSON(object.text)

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/index"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -148,7 +150,7 @@ func (h *harness) compareEntity(collection schema.CollectionID, id []byte) error
 	expected := h.model.Evaluate(collection, id, h.Now)
 	fieldsJSON, _, err := h.store.AppendEntity(nil, collection, id)
 	if err == nil {
-		err = compareFields("fields", fieldsJSON, expected)
+		err = errors.Join(compareFields("fields", fieldsJSON, expected), h.compareRecordWithIndex(collection, id))
 	}
 	if err != nil {
 		return err
@@ -170,6 +172,29 @@ func (h *harness) compareEntity(collection schema.CollectionID, id []byte) error
 		delete(expected, name)
 	}
 	return h.compareHit(collection, id, expected)
+}
+
+// compareRecordWithIndex covers the write buffer and Pebble, from which no read takes registers or counters.
+func (h *harness) compareRecordWithIndex(collection schema.CollectionID, id []byte) error {
+	state, target, err := h.store.resolveEntity(collection, id)
+	if err != nil {
+		return err
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	entity, err := state.readEntity(target.key)
+	if err != nil {
+		return h.store.recordFailure(err)
+	}
+	var indexed index.Values
+	var stored []schema.Value
+	if target.index.ReadValues(id, &indexed); entity.IsVisible() {
+		stored = new(entityIndexer).collectValues(target.collection, entity)
+	}
+	if !slices.EqualFunc(stored, indexed.ByField, func(a, b schema.Value) bool { return bytes.Equal(a, b) }) {
+		return fmt.Errorf("stored values = %x, expected the index's %x", stored, indexed.ByField)
+	}
+	return nil
 }
 
 func (h *harness) compareHit(collection schema.CollectionID, id []byte, expected crdttest.Fields) error {
