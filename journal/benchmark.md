@@ -18,7 +18,7 @@ take 32 bytes an item, and the same code is the exact check once everything is s
 after 5.5 s, not 5 s, because the history is read after the query was served. A violated lower
 bound is ignored if the answer took longer than those 500 ms.
 
-**Items are regenerated from their index**, not stored.
+**Items are regenerated from their index.** Only the 16 bytes that every hit is compared with are stored.
 
 **A decoder for answers only.** One feed of 50 hits, one run on a busy 2-core machine
 (`go test ./internal/checker -bench .`):
@@ -32,8 +32,82 @@ bound is ignored if the answer took longer than those 500 ms.
 **Each entity has one writer.** Several load generators partition the entities, so none needs
 another's history. They exchange results through the database under test.
 
+## The generator's own cost
+
+With a goroutine for each connection, the generator took 148 us a query at 30,000 queries/s: 33% in the Go scheduler, 15% writing,
+11% reading, 11% decoding and 15% checking. The budget for 60,000 queries/s was 3.5 cores, or 58 us. All runs below are on 32 cores.
+
+One run each at 30,000 queries/s, 1 million items, 5 s:
+
+| Step | Generator cores | Send delay p99, ms |
+|---|---|---|
+| A goroutine for each connection | 4.21 | 1.4 |
+| Connections as coroutines of three event loops that call `poll` every 0.25 ms | 2.79 | 14.4 |
+| Also a decoder for the usual spelling of a hit, and items' immutable facts stored beside their counters | 2.48 | 4.2 |
+| The same, polling every 0.5 ms | 2.42 | 7.2 |
+
+Coroutines keep the HTTP parser, TLS and failover in blocking style, so the loops needed no second client. They were cheaper and
+**less punctual**: a goroutine runs on whichever thread is free, but a loop that shares a core with a server delays its whole share of the schedule.
+Routers were expected to save the cost of waking the generator. Their CPU did not fall.
+
+Three runs each at 40,000 queries/s, 500,000 items, on a host that withheld 0.1 to 7.5 cores:
+
+| Variant | Generator cores | Send delay p99, ms | Late answers |
+|---|---|---|---|
+| Goroutines | 5.15, 4.60, 5.42 | 3.2, 7.2, 2.6 | 695, 366, 0 |
+| Loops among the servers | 2.70, 2.69, 2.56 | 27, 8.7, 4.5 | 1,566, 0, 0 |
+| Servers kept off four cores | 3.06, 3.06, 2.82 | 30, 9.8, 3.5 | over 100, 105, 0 |
+| **Each loop also pinned to one of them** | 2.92, 3.05, 2.93 | 2.4, 7.1, 2.5 | 0, 0, 0 |
+
+Four pinned loops then saturated at 60,000 queries/s, with send delays over 200 ms. `poll` costs in proportion to the requests in
+flight, so a loop that fell behind got slower. The final version uses `epoll` every 0.5 ms and a sixth of the cores. All loops take requests from
+one schedule by compare-and-swap, and spare loops take what is 1 ms overdue. In six runs at 60,000 offered it used **3.74 to 3.87
+cores, with a send delay p99 of 1.4 to 2.1 ms**, although the host withheld 5 to 10 cores. The servers refused 32 to 57% of those queries,
+so a run with every answer costs more. These last changes were not measured apart.
+
+The budget is missed. In the profile of the four loops, the kernel took 32 of 69 us, 12 of them in the write to a loopback socket,
+which also runs the receiver's TCP. Checking took 11 us and decoding 5.
+
+On two cores at 500 queries/s, the runtime's monitor thread was 40% of the generator's CPU. Waiting in raw system calls
+lowered the total from 0.17 cores in three runs to 0.11, 0.11 and 0.12.
+
+## Time around a measurement
+
+Two fixed waits of 5 s let writes become visible. They now end once every node's `max_lag_ms` proves it, which also tests that figure.
+A run of 500,000 items for 6 s fell from 23.5 to 15 s. With 10 million items, loading the items and the viewers took 17 and
+18 s, both bound by the servers' CPU.
+
+## Rate search
+
+A full-length trial ends at its first late answer, since it can no longer pass. That pays for steps of 10% in place of 20%.
+`taskset -c 0,1 feeddb bench`, one search each at commit `fc4d1cb`, side by side on one machine. All ended in a passing 60 s trial, and
+every failed trial failed `write_latency`:
+
+| Nodes | Seconds | Server cores | Good answers/s per core |
+|---|---|---|---|
+| Default | 125 | 0.63 | 749 |
+| At nice 5 | 160 | 0.77 | 859 |
+| `GOMAXPROCS=1` | 133 | 0.86 | 1,087 |
+
+## Returning to a router
+
+A connection that had failed over used to return after 2 s. It now waits for its router's `/readyz`, as a load balancer does.
+**This makes a region's return easier**, and the Go and Python clients do not do it. The return phase of `lose-region` at 20,000
+queries/s, with the same servers, three alternating runs on a host that withheld 3 to 9 cores:
+
+| Rule | Incomplete answers | Late | Blank |
+|---|---|---|---|
+| After 2 s | 9,634; 12,174; 8,204 | 133; 39; 84 | 38; 280; 99 |
+| Once ready | 786; 978; 78 | 0 | 0 |
+
+`restart-routers` gave 1,000 to 2,800 late answers under either rule.
+
 ## What was wrong
 
+- A request was counted in the phase of the previous arrival, so the first of each schedule escaped its phase's gates. The gate test
+  failed on that, and was changed to plant its late answer later. The attribution is fixed and the test restored.
+- Requests that still waited for a connection when a trial ended were never counted.
+- Connections opened during the warm-up, under load. They now open before it.
 - Connections were opened before a run and left unused. The router's read timeout closed them,
   and a later request read the router's 400 as its answer. Each now sends one request when it opens.
 - The first split scenario kept writing during the merge, by mistake. That showed that a merge

@@ -29,3 +29,23 @@ alternating runs on a shared 2-core machine:
 
 The medians improve by about a quarter, but the ranges overlap, so these runs do not establish a gain. The effect on more
 cores, which is the purpose of the change, is not measured.
+
+## Where an import's time goes
+
+`feeddb import` into a local cluster through one router, 32 cores, rows of nine columns. One run each, before and after, ten minutes apart:
+
+| File | Before: seconds, CPU us a row | After |
+|---|---|---|
+| CSV, 1,000 rows | 0.09 | 0.07 |
+| CSV, 1 million rows | 3.5, 20 | 3.3, 12 |
+| JSON Lines, 1 million rows | 4.3, 23 | 3.3, 15 |
+| CSV, 300,000 rows with dates like `March 13, 2026 2:05 PM` | 4.6, **108** | 1.2, 14 |
+
+Such a date was tried against up to 175 layouts; the last match for its punctuation is now tried first. The other gain is from
+collecting garbage less often, since the live heap is tiny and a row allocates 3 KB. `--concurrency 32` gave 4.5 s before and 2.9 s after, so the default stays 8.
+
+In the importer's own profile, the Go client's encoding of an op is a quarter of the CPU. The Python client wrote 1,000 items in 49 ms and
+100,000 in 1.8 s, of which 1.2 s was its own CPU. An increment took 15 us, and generating its op id has since fallen from 6.4 to 2.3 us.
+
+Routers are not the limit of the target of 50,000 items/s per server core. At commit `fc4d1cb`, `feeddb bench` loaded 2 million items at
+30,300 per core: 3.3 us an item in the router and 29 us in the three replicas.

@@ -159,7 +159,7 @@ type timedSample struct {
 	phase  *phaseRun
 }
 
-// checkSamples looks for omitted items in a sample of the answers, using at most 10% of a core.
+// checkSamples looks for omitted items in a sample of the answers, using about 10% of a core.
 // It scans the items of the last three days, which supply most of a feed.
 func (t *trial) checkSamples(ctx context.Context) {
 	const chunkSize = 1 << 15
