@@ -106,7 +106,7 @@ queries/s, with the same servers, three alternating runs on a host that withheld
 
 - A request was counted in the phase of the previous arrival, so the first of each schedule escaped its phase's gates. The gate test
   failed on that, and was changed to plant its late answer later. The attribution is fixed and the test restored.
-- Requests that still waited for a connection when a trial ended were never counted.
+- Requests that were overdue behind a full pool when a trial ended were never counted.
 - Connections opened during the warm-up, under load. They now open before it.
 - Connections were opened before a run and left unused. The router's read timeout closed them,
   and a later request read the router's 400 as its answer. Each now sends one request when it opens.
