@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/security"
@@ -55,6 +56,7 @@ type Cluster struct {
 	endpoint    controlEndpoint
 	credentials client.Options // Token and TLS.
 	launcher    *launcher      // nil after Attach.
+	memberships sync.Map       // For each node id, whether the last status listed it.
 }
 
 // Attach connects to the cluster that another process runs in path.

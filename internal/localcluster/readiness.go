@@ -51,15 +51,22 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	}
 }
 
-// listMembers returns the nodes that are in the shard map. If no router answers, it returns all nodes and an error.
+// listMembers returns the nodes that are in the shard map. If no router answers, it returns an error
+// and the nodes that the last answer did not exclude: a drained node may have been stopped.
 func (c *Cluster) listMembers(ctx context.Context) ([]Node, error) {
 	var status api.Status
 	if err := c.getJSON(ctx, "/v1/status", &status, c.GetRouterURLs("")...); err != nil {
-		return c.Nodes(), err
+		return slices.DeleteFunc(c.Nodes(), func(node Node) bool {
+			isMember, isKnown := c.memberships.Load(node.ID)
+			return isKnown && isMember == false
+		}), err
 	}
 	isMember := map[string]bool{}
 	for _, node := range status.Nodes {
 		isMember[node.ID] = true
+	}
+	for _, node := range c.Nodes() {
+		c.memberships.Store(node.ID, isMember[node.ID])
 	}
 	return slices.DeleteFunc(c.Nodes(), func(node Node) bool { return !isMember[node.ID] }), checkStatus(&status)
 }

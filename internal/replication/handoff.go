@@ -184,10 +184,13 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 }
 
 // admitRun appends a run's new entries. Unless reclamation has waited for the sender (isAwaited), it stops at the
-// first that needs an identity or tombstone below rejectBefore. It reports whether that entry ends the stream for good.
+// first that needs an identity or tombstone below rejectBefore. It reports whether the stream has ended for good.
 func (m *Machine) admitRun(stream *streamState, run Run, isAwaited bool) (isExpired bool) {
-	// A gap after a current replica's position means that more disks were lost than the guarantees cover.
-	hasLostPrefix := run.after > stream.appended && m.now-stream.replica.currentAsOf <= StaleAfter
+	isAtEnd := max(stream.appended, stream.getHighestRemote()) == stream.committed
+	if run.after > stream.appended {
+		// If no member can fill the gap, its entries were never acknowledged and their disk is lost.
+		return isAtEnd && m.now-stream.replica.currentAsOf <= StaleAfter
+	}
 	var op operation.Op
 	isLate := false
 	for entry, err := range run.Entries() {
@@ -195,10 +198,10 @@ func (m *Machine) admitRun(stream *streamState, run Run, isAwaited bool) (isExpi
 			return false
 		}
 		if entry.Sequence > stream.appended && !canMerge(&op, &entry, m.rejectBefore) {
-			if isAwaited && !hasLostPrefix && canMerge(&op, &entry, 0) {
+			if isAwaited && canMerge(&op, &entry, 0) {
 				isLate = true
-			} else if entry.Sequence-1 == max(run.after, stream.appended) {
-				return max(stream.appended, stream.getHighestRemote()) == stream.committed
+			} else if entry.Sequence-1 == stream.appended {
+				return isAtEnd
 			} else {
 				run.trim(run.after, entry.Sequence-1)
 				break

@@ -53,17 +53,17 @@ func (d *driver) changeMembership(action, id string) {
 
 // changeMembershipBesideDeadNode adds or drains a node, and kills another one just before or during the move.
 func (d *driver) changeMembershipBesideDeadNode(action, id string) {
-	victim := d.pickNode(anyRegion, roleStorage).ID
-	for victim == id && id != "" { // Draining a dead node would give up its data.
-		victim = d.pickNode(anyRegion, roleStorage).ID
+	killedNode := d.pickNode(anyRegion, roleStorage).ID
+	for killedNode == id && id != "" { // Draining a dead node would give up its data.
+		killedNode = d.pickNode(anyRegion, roleStorage).ID
 	}
-	steps := []func(){func() { d.killNodes(expectCurrent(), victim) }, func() { d.requestMembershipChange(action, id) }}
+	steps := []func(){func() { d.killNodes(expectCurrent(), killedNode) }, func() { d.requestMembershipChange(action, id) }}
 	for _, index := range d.random.Perm(len(steps)) {
 		steps[index]()
 		d.sleepBetween(0, 3)
 	}
 	d.sleepPastStalenessBound()
-	d.restartNodes(expectCurrent(), victim)
+	d.restartNodes(expectCurrent(), killedNode)
 	d.waitUntilSettled()
 	d.waitUntilReady()
 }
