@@ -55,3 +55,20 @@ Capacity was not measured across machines, because the tunnels take CPU from the
 Pinned cores of one machine share caches, memory bandwidth and a loopback interface. Does the ratio of 4 times the machines to one
 ([read-replicas.md](read-replicas.md)) hold when each has its own kernel, and calls cross a network with TLS? The smallest cluster that
 answers this has twelve servers and a load generator.
+
+Twelve 1-core virtual machines each ran a router and a storage or reader node, with TLS and `near` round trips. `feeddb bench --url --items 200000
+--duration 4s` ran on an 8-core machine. No answer was wrong.
+
+| Machines a region | Good answers at each offered rate | Most good answers/s |
+| --- | --- | --- |
+| 1 | 2,500: 100%; 3,500: 99.4%; 5,000: 87%; 6,500: 0% | 4,280 |
+| 1, again | 2,500: 88%; 3,500: 86%; 5,000: 42% | 2,980 |
+| 1 storage node and 3 readers | 7,000: 94%; 9,000: 37%; 13,000: 55% | 7,170 |
+| The same, again | 3,000: 98%; 5,000: 92%; 7,000: 87%; 9,000: 39% | 6,080 |
+| 4 storage nodes | 3,000: 86%; 5,000: 29% | 2,590 |
+
+Readers gave 1.7 to 2.0 times, so **the ratio is not confirmed**. The machines were a poor instrument: in one 5 s sample the
+hypervisors took from 0.2% to 43% of each, the network tunnels used about half as much CPU as feeddb, and feeddb never got more than about half of
+the cores. The ordering is informative all the same. With spread shards every query waits for the worst machine, and four served less than one.
+The storage node with readers used about twice the CPU of a reader, because it sends every write to each of them. Past capacity, latency rose to
+seconds instead of queries being refused; the likely cause is that a router cannot see a queue in the network.

@@ -99,3 +99,16 @@ The second failure is [fixed](membership.md#moves-beside-a-dead-node), and the s
 `ranking` accepted any of four weights, so it could not see an outdated profile. There are now 64, and a weight must come from a schema
 change that was not refused. `outdated_profile` first required 4 s without faults, and had no case in four runs. It now compares a
 query with the schema version that its own router showed 2 s earlier, under any fault that leaves answers complete.
+
+## Twenty more runs
+
+At 9442b15, on twenty 4-core machines, 15 runs passed, and no check of data failed.
+
+- Seed 4184175307, `recovery`: a defect of the local cluster. While no router answered after `kill-all`, it reported a node that an earlier
+  scenario had drained and killed. It now remembers which nodes have left.
+- Seeds 3641973165, 3364491952, 358599337 and 859494029, `deadline`: answers 0.2, 0.4, 2.2 and 22.6 ms past the limit. The router did not run for
+  10 to 35 ms, while the verifier did. In two of them other nodes stalled at the same moment. The hypervisors took up to 43% of other machines of that
+  cluster, so a stalled virtual processor is likely, but it is not proven. The history now records steal time, and the check is unchanged.
+
+100,000 simulation seeds on the same machines had one failure, seed 1302294: a handoff that never ended. A new replica had got unacknowledged
+entries in a snapshot, their only other copy was lost, and the receivers could not append what followed. Such a stream is now copied at once.

@@ -122,6 +122,7 @@ func driveCluster(ctx context.Context, run scenario.Options) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	monitor.Go(func() { run.Recorder.RecordPauses(ctx) })
+	monitor.Go(func() { run.Recorder.RecordSteal(ctx) })
 
 	stopClients := run.Clients.Start(ctx)
 	if run.Cluster != nil {

@@ -65,6 +65,9 @@ func (a *auditor) addClusterEvent(event *history.Event) {
 		if len(event.Condition.Healthy) > 0 {
 			a.countCase(Recovery)
 		}
+	case event.Steal > 0:
+		a.steals = append(a.steals, event)
+		a.report.Steal += event.Steal
 	case event.Pause:
 		a.pauses = append(a.pauses, event)
 		a.report.Pauses++

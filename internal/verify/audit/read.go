@@ -114,8 +114,8 @@ func (a *auditor) checkDeadline(r *read) {
 	}
 	if isRunning {
 		a.report.MaxOverrun = max(a.report.MaxOverrun, overrun)
-		a.assert(Deadline, overrun-paused <= deadlineSlack, r.Event, "the deadline was %s; took_ms is %.1f, and the verifier was paused for %s",
-			r.getDeadline(), r.TookMS, paused)
+		a.assert(Deadline, overrun-paused <= deadlineSlack, r.Event, "the deadline was %s; took_ms is %.1f, the verifier was paused for %s, and the hypervisor took about %s",
+			r.getDeadline(), r.TookMS, paused, a.sumSteal(r.Event))
 	}
 }
 

@@ -77,7 +77,7 @@ type Statistics struct {
 	LateAnswers, LateInPauses, LateAtFaultyRouters int
 	MaxOverrun                                     time.Duration // Past the deadline, at a running router.
 	Pauses                                         int
-	MaxPause, MaxConvergence                       time.Duration
+	MaxPause, MaxConvergence, Steal                time.Duration
 	// LateUnknownOps describes the ops that had an unknown outcome and overrode a write sent seconds afterwards.
 	// The promises allow that.
 	LateUnknownOps []string
@@ -127,7 +127,7 @@ func (s *Statistics) print(output io.Writer) {
 	fmt.Fprintf(output, "schema changes: %d accepted, %d refused for lack of a leader\n", s.SchemaChanges, s.SchemaRefusals)
 	fmt.Fprintf(output, "late answers: %d; %d from routers under a fault, %d explained by pauses of the verifier; largest overrun %s\n",
 		s.LateAnswers, s.LateAtFaultyRouters, s.LateInPauses, formatTime(s.MaxOverrun))
-	fmt.Fprintf(output, "pauses of the verifier: %d, longest %s\n", s.Pauses, formatTime(s.MaxPause))
+	fmt.Fprintf(output, "pauses of the verifier: %d, longest %s; processor time taken by the hypervisor: %s\n", s.Pauses, formatTime(s.MaxPause), formatTime(s.Steal))
 	fmt.Fprintf(output, "slowest convergence: %s\n", formatTime(s.MaxConvergence))
 	fmt.Fprintf(output, "ops with an unknown outcome that overrode a later write (allowed): %d\n", len(s.LateUnknownOps))
 	for _, description := range s.LateUnknownOps[:min(len(s.LateUnknownOps), maxExamplesPerCondition)] {

@@ -16,6 +16,7 @@ const detectionTime = 2 * time.Second
 type timeline struct {
 	conditions []*history.Event
 	pauses     []*history.Event
+	steals     []*history.Event
 }
 
 // findCondition returns the index of the last condition that started by instant, or -1.
@@ -52,6 +53,15 @@ func (t *timeline) sumPauses(event *history.Event) (sum time.Duration) {
 	index := sort.Search(len(t.pauses), func(index int) bool { return t.pauses[index].End > event.Start })
 	for ; index < len(t.pauses) && t.pauses[index].Start < event.End; index++ {
 		sum += min(t.pauses[index].End, event.End) - max(t.pauses[index].Start, event.Start)
+	}
+	return sum
+}
+
+// sumSteal returns the steal time of the samples that overlap event. It describes a violation and excuses none.
+func (t *timeline) sumSteal(event *history.Event) (sum time.Duration) {
+	index := sort.Search(len(t.steals), func(index int) bool { return t.steals[index].End > event.Start })
+	for ; index < len(t.steals) && t.steals[index].Start < event.End; index++ {
+		sum += t.steals[index].Steal
 	}
 	return sum
 }

@@ -17,6 +17,8 @@ type Event struct {
 	Condition *Condition `json:"condition,omitempty"`
 	// Pause means that the recording process was runnable and did not run.
 	Pause bool `json:"pause,omitempty"`
+	// Steal is the time for which the hypervisor did not run this machine's processors, summed over them.
+	Steal time.Duration `json:"steal_ns,omitempty"`
 	// Convergence starts with no fault in force and writes paused, and ends when the digests agree or polling stops.
 	Convergence *Convergence `json:"convergence,omitempty"`
 	// Failure describes a node that exited without a cause, or a cluster that did not recover.
