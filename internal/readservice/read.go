@@ -43,7 +43,8 @@ func (r *readState) resetReply() {
 
 var readStates = sync.Pool{New: func() any { return new(readState) }}
 
-func (s *Service) handleQuery(request *transport.Request, yield yieldFunc) {
+func (s *Service) handleQuery(c call, yield yieldFunc) {
+	request := c.request
 	state := readStates.Get().(*readState)
 	defer readStates.Put(state)
 	if err := state.decodeQuery(request.Body); err != nil {
@@ -62,14 +63,14 @@ func (s *Service) handleQuery(request *transport.Request, yield yieldFunc) {
 			scope.Deadline = request.Received
 		}
 	}
-	s.serveRead(request, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state, request) })
+	s.serveRead(request, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state, c) })
 	if state.isLong {
 		s.longQueries.Delete(state.request.QueryID)
 	}
 }
 
 // runQuery fills state.reply from the shards that its coverage allows.
-func (s *Service) runQuery(state *readState, request *transport.Request) error {
+func (s *Service) runQuery(state *readState, c call) error {
 	if state.request.IsHedge && !state.isLong {
 		if _, isRunning := s.longQueries.Load(state.request.QueryID); isRunning {
 			return errInProgress
@@ -81,7 +82,7 @@ func (s *Service) runQuery(state *readState, request *transport.Request) error {
 		if !scope.Shards.Contains(shard.ForEntity(viewer.ID, s.ShardCount)) {
 			return nil
 		}
-		if err := s.readLists(state, request); err != nil {
+		if err := s.readLists(state, c); err != nil {
 			return err
 		}
 		scope.ViewerLists = append(scope.ViewerLists[:0], reply.ViewerLists...)
@@ -93,11 +94,11 @@ func (s *Service) runQuery(state *readState, request *transport.Request) error {
 }
 
 // readLists gives up the connection's reader before it reads the disk.
-func (s *Service) readLists(state *readState, request *transport.Request) (err error) {
+func (s *Service) readLists(state *readState, c call) (err error) {
 	viewer, isLoading := &state.request.Viewer, false
 	state.reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, state.reply.ViewerLists, func() {
-		if isLoading = true; s.listLoadCount.Add(1) <= maxListLoads {
-			request.ReleaseReader()
+		if isLoading = true; s.listLoadCount.Add(1) <= maxListLoads && c.isInline {
+			c.request.ReleaseReader()
 		}
 	})
 	if isLoading {
@@ -106,7 +107,8 @@ func (s *Service) readLists(state *readState, request *transport.Request) (err e
 	return err
 }
 
-func (s *Service) handleEntity(request *transport.Request, _ yieldFunc) {
+func (s *Service) handleEntity(c call, _ yieldFunc) {
+	request := c.request
 	var entity storageapi.EntityRequest
 	if err := entity.Decode(request.Body); err != nil {
 		request.ReplyError(err)

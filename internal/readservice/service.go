@@ -71,14 +71,15 @@ type Service struct {
 	refusals      *prometheus.CounterVec
 }
 
-type handlerFunc func(*transport.Request, yieldFunc)
+type handlerFunc func(call, yieldFunc)
 
 type call struct {
-	request *transport.Request
-	handle  handlerFunc
+	request  *transport.Request
+	handle   handlerFunc
+	isInline bool // It runs within the transport's handler, and so may release the reader.
 }
 
-func runCall(c call, yield yieldFunc) { c.handle(c.request, yield) }
+func runCall(c call, yield yieldFunc) { c.handle(c, yield) }
 
 // Start registers the read methods on the transport.
 func Start(options Options) *Service {
@@ -119,8 +120,8 @@ func (s *Service) handleRead(method transport.Method, handle handlerFunc, inline
 	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
 	s.Transport.Handle(method, func(request *transport.Request) {
 		switch {
-		case time.Since(request.Received) < inlineDelay && s.reads.runInline(call{request, handle}, request.ReleaseReader):
-		case s.reads.submit(call{request, handle}):
+		case time.Since(request.Received) < inlineDelay && s.reads.runInline(call{request, handle, true}, request.ReleaseReader):
+		case s.reads.submit(call{request: request, handle: handle}):
 		case s.isClosed.Load():
 			request.Reply(new(storageapi.QueryReply).AppendTo(nil))
 		default:
@@ -131,15 +132,15 @@ func (s *Service) handleRead(method transport.Method, handle handlerFunc, inline
 }
 
 func (s *Service) handleInspection(method transport.Method, inspect func(body []byte) ([]byte, error)) {
-	handle := func(request *transport.Request, _ yieldFunc) {
-		if reply, err := inspect(request.Body); err != nil {
-			request.ReplyError(err)
+	handle := func(c call, _ yieldFunc) {
+		if reply, err := inspect(c.request.Body); err != nil {
+			c.request.ReplyError(err)
 		} else {
-			request.Reply(reply)
+			c.request.Reply(reply)
 		}
 	}
 	s.Transport.Handle(method, func(request *transport.Request) {
-		if !s.inspections.submit(call{request, handle}) {
+		if !s.inspections.submit(call{request: request, handle: handle}) {
 			request.ReplyError(errOverloaded)
 		}
 	})
