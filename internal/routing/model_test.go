@@ -159,6 +159,8 @@ func (m *model) repeat(interval time.Duration, run func()) {
 	})
 }
 
+func selectLater(a, b time.Time) time.Time { return a.Add(max(b.Sub(a), 0)) }
+
 func (m *model) runFor(duration time.Duration) {
 	for end := m.now.Add(duration); m.now.Before(end); {
 		next := heap.Pop(&m.events).(event)
@@ -202,8 +204,9 @@ func (m *model) runOneQuery() *Result {
 
 type modelQuery struct {
 	Gather
-	wakeAt time.Time
-	isDone bool
+	arrival time.Time
+	wakeAt  time.Time
+	isDone  bool
 }
 
 func (m *model) startQuery() {
@@ -213,7 +216,7 @@ func (m *model) startQuery() {
 	}
 	read := m.read
 	read.Start, read.ViewerShard = m.now.Add(-m.socketDelay), shard.ID(m.random.IntN(m.viewerShardCount))
-	q := new(modelQuery)
+	q := &modelQuery{arrival: read.Start}
 	q.Begin(m.tracker, &read)
 	m.advanceQuery(q)
 }
@@ -305,7 +308,7 @@ func (m *model) computeReply(node *modelNode, q *modelQuery, call *Call) *storag
 
 func (m *model) finishQuery(q *modelQuery) {
 	result := q.Finish(m.now)
-	m.lastResult, m.maxLatency = result, max(m.maxLatency, m.now.Sub(q.Start))
+	m.lastResult, m.maxLatency = result, max(m.maxLatency, m.now.Sub(q.arrival))
 	var lists []query.KeyList
 	if q.HasViewer && !result.IsViewerMissing {
 		lists = append(lists, m.seen)

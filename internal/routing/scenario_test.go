@@ -84,12 +84,32 @@ func TestHighLoadWithShortPausesRefusesNothing(t *testing.T) {
 	}
 }
 
-func TestDelayOfRouterGivesNoBlankAnswer(t *testing.T) {
-	for pause := 5 * ms; pause < 100*ms; pause += ms {
-		m := newModel(t, 1, threeNodes, farRoundTrips)
-		m.socketDelay = pause
-		if result := m.runQueries(1, 1); result.complete != 1 {
-			t.Errorf("after %v in the socket: %v; expected a complete answer", pause, result)
+func TestDelayOfRouterExtendsDeadlineWithinSlack(t *testing.T) {
+	const promisedLatency = 60 * ms
+	for pause := 6 * ms; pause < 70*ms; pause += ms {
+		for _, isInProgress := range []bool{false, true} {
+			m := newModel(t, 1, threeNodes, farRoundTrips)
+			m.viewerShardCount, m.nodes["a001"].silentUntil = 1, m.now.Add(time.Hour)
+			if isInProgress { // The lookup is lost, and the router pauses while it waits.
+				m.stallProbability, m.policy.NoHedging, m.tracker.policy.NoHedging = 1, true, true
+				m.scheduleAt(m.now.Add(time.Microsecond), func() { m.stallProbability, m.now = 0, m.now.Add(pause) })
+			} else {
+				m.socketDelay = pause
+			}
+			m.startQuery()
+			m.runFor(200 * ms)
+			// After lastRetry no round of calls fits. A read in progress then prefers a blank answer to a late one.
+			const lastRetry = queryTimeout + maxExtension/2
+			expectedLatency, expectedBlank := queryTimeout+maxExtension, 0
+			if pause >= lastRetry {
+				expectedLatency = pause + queryTimeout + ms
+				if isInProgress && pause < promisedLatency {
+					expectedLatency, expectedBlank = promisedLatency, 1
+				}
+			}
+			if m.lastResult == nil || m.maxLatency > expectedLatency || m.blank != expectedBlank {
+				t.Errorf("pause %v, in progress %t: %v; expected %d blank within %v", pause, isInProgress, m.outcomes, expectedBlank, expectedLatency)
+			}
 		}
 	}
 }

@@ -368,10 +368,3 @@ func selectEarlier(a, b time.Time) time.Time {
 	}
 	return a
 }
-
-func selectLater(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
-}
