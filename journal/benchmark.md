@@ -89,6 +89,20 @@ every failed trial failed `write_latency`:
 | At nice 5 | 160 | 0.77 | 859 |
 | `GOMAXPROCS=1` | 133 | 0.86 | 1,087 |
 
+## TLS and a small list cache
+
+`feeddb bench --items 1000000 --rate 30000 --duration 6s --warmup 1s --profile-dir DIRECTORY` at commit `bbd5a74`, three alternating runs:
+
+| Variant | Server cores | Good | p99, ms | Cores withheld | Runs with every gate |
+|---|---|---|---|---|---|
+| Default | 12.6, 13.1, 12.0 | 100% | 14.3, 11.3, 8.7 | 0.2, 1.5, 0.1 | 2 |
+| `--tls` | 15.7, 15.3, 12.9 | 100% | 13.5, 13.0, 8.7 | 3.1, 1.8, 0.0 | 1 |
+| `--server-arg=--list-cache-mib=3` | 17.7, 18.3, 16.7 | 99.88%, 99.70%, 100% | 33, 37, 12 | 2.5, 2.7, 0.1 | 1 |
+
+TLS runs at this rate used to give 0 to 32% good answers. Handshakes under load were the suspect, and they now precede the load, but that change
+was not measured alone. The small cache holds an eleventh of a node's 34 MB of lists. 89 to 91% of lookups miss, at about 200 us each, and one feed was blank.
+The misses were served from memory below the cache, so a real disk would cost more.
+
 ## Returning to a router
 
 A connection that had failed over used to return after 2 s. It now waits for its router's `/readyz`, as a load balancer does.
