@@ -20,6 +20,7 @@ const maxTransferSize = 256 << 10
 type connection struct {
 	loop                        *Loop
 	reader, writer              *Task
+	inputQueue                  *taskQueue // Where the reader goes when there is input.
 	localAddress, remoteAddress net.Addr
 
 	readDeadline, writeDeadline atomic.Int64 // By readClock.
@@ -44,13 +45,17 @@ func EnableTimestamps(listener *net.TCPListener) {
 	})
 }
 
-// Adopt takes ownership of socket, also if it fails. The reader and the writer may be the same task.
+// Adopt takes ownership of socket, also if it fails. A connection whose reader
+// is also its writer is taken for a client's, whose input has a lower priority.
 func (l *Loop) Adopt(socket *net.TCPConn, reader, writer *Task) (Conn, error) {
 	if l == nil {
 		return wrapSocket(socket), nil
 	}
 	defer socket.Close() // Removes it from the runtime's poller.
 	c := &connection{loop: l, reader: reader, writer: writer, localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
+	if c.inputQueue = &l.ready; reader == writer {
+		c.inputQueue = &l.arrivals
+	}
 	c.readDeadline.Store(int64(noDeadline))
 	c.writeDeadline.Store(int64(noDeadline))
 	var duplicateError error
@@ -92,7 +97,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		case hasPassed(deadline):
 			return 0, c.wrapError("read", os.ErrDeadlineExceeded)
 		case c.unyieldedBytes >= maxTransferSize:
-			c.reader.Wake()
+			c.unyieldedBytes = 0
+			c.reader.yieldInto(c.inputQueue)
+			continue
 		case c.isReadable.Swap(false) || c.hasHangup.Load():
 			if count, err := c.receive(buffer[:min(len(buffer), maxTransferSize)]); count > 0 || err != nil {
 				c.unyieldedBytes += count

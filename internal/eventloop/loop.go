@@ -8,6 +8,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"time"
@@ -17,9 +18,11 @@ import (
 
 const (
 	// workPerWorker is the work in one round for which one worker is used.
-	workPerWorker = 750 * time.Microsecond
+	workPerWorker = 500 * time.Microsecond
 	// maxRoundTime is how long a worker runs tasks before it flushes, and the first worker polls again.
 	maxRoundTime = time.Millisecond
+	// arrivalPeriod is the number of tasks among which at least one is an arrival.
+	arrivalPeriod = 8
 	// minBatchedRequests is the number of tasks with a short deadline from which the loop sleeps
 	// between rounds. Below it there is little to combine, and waiting would slow sequential clients.
 	minBatchedRequests = 8
@@ -33,11 +36,13 @@ type Loop struct {
 	workers       sync.WaitGroup
 
 	mutex sync.Mutex
-	// flushes run once ready is empty, so that one write carries the output of a whole round.
-	ready, flushes taskQueue
-	timers         timers
-	workTime       time.Duration // Of all workers, since the round began.
-	connections    []*connection // Indexed by descriptor.
+	// The queues are in order of priority. New input from clients follows the work in progress, which would otherwise
+	// time out behind it. Flushes come last, so that one write carries the output of a whole round.
+	ready, arrivals, flushes taskQueue
+	popCount                 int
+	timers                   timers
+	workTime                 time.Duration // Of all workers, since the round began.
+	connections              []*connection // Indexed by descriptor.
 	// isIdle is set while the first worker sleeps for longer than batchInterval, and so must be interrupted.
 	isIdle   bool
 	isClosed bool
@@ -96,15 +101,15 @@ func (l *Loop) runFirstWorker() {
 func (l *Loop) runExtraWorker() {
 	for range l.workerWakeups {
 		l.mutex.Lock()
-		for l.hasTasksLocked() && !l.isClosed {
-			l.runRoundLocked()
+		for l.runRoundLocked(); l.hasTasksLocked() && !l.isClosed; l.runRoundLocked() {
+			l.yieldLocked()
 		}
 		l.interruptLocked() // The tasks may have set earlier deadlines.
 		l.mutex.Unlock()
 	}
 }
 
-func (l *Loop) hasTasksLocked() bool { return l.ready.length > 0 || l.flushes.length > 0 }
+func (l *Loop) hasTasksLocked() bool { return l.ready.length+l.arrivals.length+l.flushes.length > 0 }
 
 // wakeWorkersLocked expects a round to hold as much work as the previous one.
 // The queue does not tell, because one connection's task may wake hundreds of others.
@@ -125,13 +130,27 @@ func (l *Loop) wakeWorkersLocked() {
 func (l *Loop) runRoundLocked() {
 	start := readClock()
 	now := start
-	for end := start + maxRoundTime; l.ready.length > 0 && now < end; now = readClock() {
-		l.resumeLocked(l.ready.pop(), now)
+	for end := start + maxRoundTime; l.ready.length+l.arrivals.length > 0 && now < end; now = readClock() {
+		l.resumeLocked(l.popTaskLocked(), now)
 	}
 	for count := l.flushes.length; count > 0 && l.flushes.length > 0; count-- {
 		l.resumeLocked(l.flushes.pop(), now)
 	}
 	l.workTime += min(readClock()-start, maxRoundTime)
+}
+
+func (l *Loop) popTaskLocked() *Task {
+	if l.popCount++; l.ready.length == 0 || (l.arrivals.length > 0 && l.popCount%arrivalPeriod == 0) {
+		return l.arrivals.pop()
+	}
+	return l.ready.pop()
+}
+
+// yieldLocked lets other goroutines, such as those that accept and dial, run while every processor has a worker.
+func (l *Loop) yieldLocked() {
+	l.mutex.Unlock()
+	concurrency.Yield()
+	l.mutex.Lock()
 }
 
 // resumeLocked runs a task, without the mutex, until it waits or returns.
@@ -145,28 +164,31 @@ func (l *Loop) resumeLocked(t *Task, now time.Duration) {
 		t.state = stateDetached
 		t.detached <- struct{}{}
 	case t.state == stateWoken:
-		l.enqueueLocked(t)
+		l.enqueueLocked(t, t.queue)
 	default:
 		t.state = stateWaiting
 		l.timers.add(t, now)
 	}
 }
 
-func (l *Loop) wakeLocked(t *Task) {
+func (l *Loop) wakeLocked(t *Task) { l.wakeIntoLocked(t, nil) }
+
+// wakeIntoLocked uses the task's own queue if queue is nil.
+func (l *Loop) wakeIntoLocked(t *Task, queue *taskQueue) {
 	switch t.state {
 	case stateDetached:
 		concurrency.TrySend(t.wakeups)
 	case stateWaiting:
 		l.timers.remove(t)
-		l.enqueueLocked(t)
+		l.enqueueLocked(t, cmp.Or(queue, t.queue))
 	case stateRunning:
 		t.state = stateWoken
 	}
 }
 
-func (l *Loop) enqueueLocked(t *Task) {
+func (l *Loop) enqueueLocked(t *Task, queue *taskQueue) {
 	t.state = stateQueued
-	t.queue.push(t)
+	queue.push(t)
 	l.interruptLocked()
 }
 

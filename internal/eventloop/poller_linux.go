@@ -110,7 +110,7 @@ func (l *Loop) pollLocked() (hasMoreEvents bool) {
 		}
 		if event.Events != unix.EPOLLOUT {
 			c.isReadable.Store(true)
-			l.wakeLocked(c.reader)
+			l.wakeIntoLocked(c.reader, c.inputQueue)
 		}
 		if c.hasUnsent.Load() {
 			l.wakeLocked(c.writer)

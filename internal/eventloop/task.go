@@ -73,7 +73,7 @@ func (t *Task) Run(body func()) {
 	})
 	for {
 		t.loop.mutex.Lock()
-		t.loop.enqueueLocked(t)
+		t.loop.enqueueLocked(t, t.queue)
 		t.loop.mutex.Unlock()
 		if <-t.detached; t.blockingBody == nil {
 			return
@@ -120,11 +120,18 @@ func (t *Task) waitUntil(deadline time.Duration) {
 
 // YieldToFlushes lets the round's calls leave first, so that their peers work while the task continues. It counts as a Wait.
 func (t *Task) YieldToFlushes() {
-	if queue := t.queue; t.yield != nil {
-		t.queue = &t.loop.flushes
+	if t.loop != nil {
+		t.yieldInto(&t.loop.flushes)
+	}
+}
+
+// yieldInto puts the task at the end of queue, if it is on the loop.
+func (t *Task) yieldInto(queue *taskQueue) {
+	if usualQueue := t.queue; t.yield != nil {
+		t.queue = queue
 		t.Wake()
 		t.waitUntil(noDeadline)
-		t.queue = queue
+		t.queue = usualQueue
 	}
 }
 
