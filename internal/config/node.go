@@ -63,7 +63,7 @@ func (t *Tuning) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&t.RebuildTimeout, "rebuild-timeout", 10*time.Minute, "time after which a dead node's shards are rebuilt in its region; 0 disables rebuilding")
 	flags.Float64Var(&t.RebuildMaxGrowth, "rebuild-max-growth", 1.5, "`factor` by which rebuilds may raise the shard count of a region's remaining nodes")
 	flags.DurationVar(&t.SlowQueryThreshold, "slow-query-threshold", 40*time.Millisecond, "duration from which a router logs a query; 0 disables the log")
-	flags.DurationVar(&t.BatchInterval, "batch-interval", time.Millisecond, "time between two polls of the sockets of a busy router; 0 lowers latency and costs CPU")
+	flags.DurationVar(&t.BatchInterval, "batch-interval", 750*time.Microsecond, "time between two polls of the sockets of a busy router; 0 lowers latency and costs CPU")
 	flags.Int64Var(&t.BlockCacheMiB, "block-cache-mib", 64, "size of a storage node's disk block cache, in MiB")
 	flags.Int64Var(&t.ListCacheMiB, "list-cache-mib", 512, "size of a storage node's cache of viewers' lists, in MiB")
 	flags.TextVar(&t.LogLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")

@@ -32,9 +32,13 @@ func ListCores() (cores []int) {
 func (p schedulingPolicy) applyToThread() (restore func()) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(p.timerSlack), 0, 0, 0)
 	original, err := unix.SchedGetAttr(0, 0)
-	usesBatch := p.usesBatchClass && err == nil && original.Policy == unix.SCHED_NORMAL
-	if usesBatch {
-		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: original.Nice}, 0)
+	setsAttributes := err == nil && original.Policy == unix.SCHED_NORMAL
+	if setsAttributes {
+		attributes := unix.SchedAttr{Nice: original.Nice, Runtime: uint64(p.timeSlice)}
+		if p.usesBatchClass {
+			attributes.Policy = unix.SCHED_BATCH
+		}
+		_ = unix.SchedSetAttr(0, &attributes, 0)
 	}
 	var originalCores unix.CPUSet
 	setsCores := len(p.cores) > 0 && unix.SchedGetaffinity(0, &originalCores) == nil
@@ -50,7 +54,7 @@ func (p schedulingPolicy) applyToThread() (restore func()) {
 			_ = unix.SchedSetaffinity(0, &originalCores)
 		}
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // 0 selects the thread's default.
-		if usesBatch {
+		if setsAttributes {
 			_ = unix.SchedSetAttr(0, original, 0)
 		}
 	}

@@ -8,7 +8,7 @@ import "time"
 const (
 	// pushInterval separates the pushes to a partner for which writes wait. A push joins another
 	// message up to pushAdvance early.
-	pushInterval = 4 * time.Millisecond
+	pushInterval = 2500 * time.Microsecond
 	pushAdvance  = pushInterval / 4
 	// maxPushDelay bounds the wait of the other pushes and confirmations.
 	maxPushDelay = 16 * time.Millisecond
