@@ -24,7 +24,7 @@ import (
 )
 
 // maxDigestWorkers bounds the shards whose sets one call scans at once. Nothing paces those scans.
-const maxDigestWorkers = 3
+const maxDigestWorkers = 2
 
 // maxInlineDelay is how far a connection's reader may fall behind before workers share its queries.
 // Waking a worker costs as much as a usual query.

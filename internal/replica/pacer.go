@@ -12,10 +12,10 @@ const (
 	targetQueryDelay      = 3 * time.Millisecond
 	toleratedDelayedShare = 0.03
 	maxDelayedShare       = 0.5
-	// A merge that is behind schedule tolerates delays up to maxQueryDelay, which still fit a query's deadline.
-	// The schedule removes the backlog evenly over scheduledIntervals, a third of the promised 30 s.
-	maxQueryDelay      = 12 * time.Millisecond
-	scheduledIntervals = 100
+	// The delay that counts rises to maxQueryDelay, half of a feed's deadline, as the projected length of
+	// the merge goes from targetIntervals (10 s) to twice that. The promise is 30 s.
+	maxQueryDelay   = 25 * time.Millisecond
+	targetIntervals = 100
 	// usualShareWeight is the weight of one interval without a merge in the usual share.
 	usualShareWeight = 0.05
 
@@ -35,58 +35,55 @@ const (
 // pacer sets the share of time for which the merge's workers run, by additive increase and
 // multiplicative decrease on the measured query delay. Its zero value allows all of it.
 type pacer struct {
-	queryCount      atomic.Int64
-	delayedCount    atomic.Int64
-	endangeredCount atomic.Int64 // Of the queries delayed beyond maxQueryDelay.
+	queryCount   atomic.Int64
+	delayedCount atomic.Int64
+	extraDelay   atomic.Int64 // The time.Duration tolerated beyond targetQueryDelay.
 
 	mutex             sync.Mutex // Guards the fields below.
 	idleShare         float64
 	usualDelayedShare float64
 	credit            int
-	schedule          mergeSchedule
+	progress          mergeProgress
 	hasMerged         bool // In the current interval.
 }
 
 func (p *pacer) recordDelay(delay time.Duration) {
 	p.queryCount.Add(1)
-	if delay > targetQueryDelay {
+	if delay > targetQueryDelay+time.Duration(p.extraDelay.Load()) {
 		p.delayedCount.Add(1)
 	}
-	if delay > maxQueryDelay {
-		p.endangeredCount.Add(1)
+}
+
+// mergeProgress tracks one merge. It starts again after a second without progress.
+type mergeProgress struct {
+	backlog, peakBacklog        uint64
+	intervalCount, stalledCount int
+}
+
+func (m *mergeProgress) advanceInterval(hasMerged bool, countBacklog func() uint64) {
+	if m.intervalCount++; hasMerged {
+		m.backlog, m.stalledCount = countBacklog(), 0
+		m.peakBacklog = max(m.peakBacklog, m.backlog)
+	} else if m.stalledCount++; m.stalledCount > targetIntervals/10 || m.backlog == 0 {
+		*m = mergeProgress{}
 	}
 }
 
-// mergeSchedule tracks one merge. It starts again after a second without progress.
-type mergeSchedule struct {
-	peakBacklog                 uint64
-	intervalCount, stalledCount uint64
-}
-
-func (s *mergeSchedule) advanceInterval(hasMerged bool, countBacklog func() uint64) (isBehind bool) {
-	if s.intervalCount++; !hasMerged {
-		if s.stalledCount++; s.stalledCount > scheduledIntervals/10 || s.peakBacklog == 0 {
-			*s = mergeSchedule{}
-		}
-		return s.peakBacklog > 0
-	}
-	backlog := countBacklog()
-	s.peakBacklog, s.stalledCount = max(s.peakBacklog, backlog), 0
-	return (s.peakBacklog-backlog)*scheduledIntervals < s.peakBacklog*(s.intervalCount-1)
+func (m *mergeProgress) computeExtraDelay() time.Duration {
+	projectedCount := float64(m.intervalCount-1) * float64(m.peakBacklog) / float64(max(m.peakBacklog-m.backlog, 1))
+	return time.Duration(min(max(projectedCount/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay))
 }
 
 // endInterval adjusts the share. deferredCount is the number of live entries that joined the backlog.
 func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
-	queryCount := float64(max(p.queryCount.Swap(0), 1))
-	delayedShare, endangeredShare := float64(p.delayedCount.Swap(0))/queryCount, float64(p.endangeredCount.Swap(0))/queryCount
+	delayedShare := float64(p.delayedCount.Swap(0)) / float64(max(p.queryCount.Swap(0), 1))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.hasMerged {
 		p.usualDelayedShare += (delayedShare - p.usualDelayedShare) * usualShareWeight
 	}
-	if isBehind := p.schedule.advanceInterval(p.hasMerged, countBacklog); isBehind {
-		delayedShare = endangeredShare
-	}
+	p.progress.advanceInterval(p.hasMerged, countBacklog)
+	p.extraDelay.Store(int64(p.progress.computeExtraDelay()))
 	if delayedShare > min(2*p.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
 		p.idleShare = min(1-(1-p.idleShare)*decreaseFactor, maxIdleShare)
 	} else {

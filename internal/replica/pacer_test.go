@@ -51,8 +51,8 @@ func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
 		{pacingScenario{idleShare: 0}, 0.09, 0.12},
 		{pacingScenario{idleShare: 1, usualDelayedPercent: 100}, 0.09, 0.12},
 		{pacingScenario{idleShare: 0, liveEntriesPerTick: 15_000}, 0.3, 0.4},
-		{pacingScenario{idleShare: 0, backlog: 1}, 0.99, 1.01},
-		{pacingScenario{idleShare: 0, backlog: 1, extraDelay: maxQueryDelay}, 0.09, 0.12},
+		{pacingScenario{idleShare: 0, backlog: 1e6}, 0.98, 1.01}, // The first intervals have no projection.
+		{pacingScenario{idleShare: 0, backlog: 1e6, extraDelay: maxQueryDelay}, 0.09, 0.12},
 	} {
 		if share := testCase.measureMergeShare(); share < testCase.minShare || share > testCase.maxShare {
 			t.Errorf("%+v: merge share = %.3f", testCase, share)

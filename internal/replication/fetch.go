@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -176,6 +177,10 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 	batch := &m.lanes[fetch.Lane].next
 	if len(batch.Record) > maxFetchedBatchSize {
 		return
+	}
+	if len(runs) > 0 && runs[0].isPacked && runs[0].Size() > m.options.FetchSize/64 {
+		// A large backlog fills every batch. Growing in steps would fault in the pages of each.
+		batch.Record = slices.Grow(batch.Record, max(3*m.options.FetchSize-len(batch.Record), 0))
 	}
 	batch.Record = reserveRuns(batch.Record, runs)
 	for index := range runs {
