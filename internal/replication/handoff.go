@@ -113,8 +113,10 @@ func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byt
 		target.retryAt = now + handoffRetryDelay
 	}
 	for _, stream := range target.replica.streams {
-		if slices.Contains(received.expired, stream.origin) {
-			m.beginSalvage(stream, received.committed.Get(stream.origin), received.rejectBefore)
+		// A gap is permanent only if this log cannot fill it either.
+		position, refusal := received.committed.Get(stream.origin), received.refusals.Get(stream.origin)
+		if refusal == refusalExpired || refusal == refusalGap && position < stream.floor {
+			m.beginSalvage(stream, position, received.rejectBefore)
 		}
 	}
 	if target.heldAsOf = handoff.sentAt; !target.hasReply || !target.replica.isLogCovered(target.positions) {
@@ -124,27 +126,27 @@ func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byt
 	}
 }
 
+// The reasons for which a receiver cannot extend a stream, however long it waits for other members.
+const (
+	refusalNone    = iota
+	refusalGap     // No member has the entries before the sender's. They were never acknowledged, and their disk is lost.
+	refusalExpired // The next entry needs an identity or a tombstone that may be reclaimed.
+)
+
 // handoffReply is the reply to a Handoff.
 type handoffReply struct {
 	committed    stream.Vector
 	rejectBefore int64
-	expired      []stream.Origin // The streams that can no longer be extended.
+	refusals     stream.Vector // Holds a reason instead of a sequence number.
 }
 
 func (r *handoffReply) encode() []byte {
-	buffer := codec.AppendUvarint(codec.AppendVarint(r.committed.AppendTo(nil), r.rejectBefore), len(r.expired))
-	for _, origin := range r.expired {
-		buffer = codec.AppendUint64(buffer, origin)
-	}
-	return buffer
+	return r.refusals.AppendTo(codec.AppendVarint(r.committed.AppendTo(nil), r.rejectBefore))
 }
 
 func decodeHandoffReply(data []byte) (handoffReply, error) {
 	reader := codec.NewReader(data)
-	reply := handoffReply{committed: stream.ReadVector(reader), rejectBefore: reader.Varint()}
-	for range reader.Count(8) {
-		reply.expired = append(reply.expired, stream.Origin(reader.Uint64()))
-	}
+	reply := handoffReply{committed: stream.ReadVector(reader), rejectBefore: reader.Varint(), refusals: stream.ReadVector(reader)}
 	if err := reader.Finish(); err != nil {
 		return handoffReply{}, err
 	}
@@ -176,32 +178,33 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 	mayAdmit := slices.ContainsFunc(replica.links, func(l *link) bool { return l.isActiveFull && l.synchronizedAsOf > 0 })
 	for index := 0; index < len(runs) && mayAdmit && !m.isLiveLaneFull(); index++ {
 		runs[index].slot = replica.slot
-		if stream := replica.getStream(runs[index].origin); m.admitRun(stream, runs[index], isAwaited) {
-			reply.expired = append(reply.expired, stream.origin)
-		}
+		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], isAwaited))
 	}
 	return reply.encode(), nil
 }
 
 // admitRun appends a run's new entries. Unless reclamation has waited for the sender (isAwaited), it stops at the
-// first that needs an identity or tombstone below rejectBefore. It reports whether the stream has ended for good.
-func (m *Machine) admitRun(stream *streamState, run Run, isAwaited bool) (isExpired bool) {
+// first that needs an identity or tombstone below rejectBefore. It returns the reason if the stream has ended for good.
+func (m *Machine) admitRun(stream *streamState, run Run, isAwaited bool) (refusal uint64) {
 	isAtEnd := max(stream.appended, stream.getHighestRemote()) == stream.committed
-	if run.after > stream.appended {
-		// If no member can fill the gap, its entries were never acknowledged and their disk is lost.
-		return isAtEnd && m.now-stream.replica.currentAsOf <= StaleAfter
+	if hasGap := run.after > stream.appended; hasGap && isAtEnd && m.now-stream.replica.currentAsOf <= StaleAfter {
+		return refusalGap
+	} else if hasGap {
+		return refusalNone
 	}
 	var op operation.Op
 	isLate := false
 	for entry, err := range run.Entries() {
 		if err != nil {
-			return false
+			return refusalNone
 		}
 		if entry.Sequence > stream.appended && !canMerge(&op, &entry, m.rejectBefore) {
 			if isAwaited && canMerge(&op, &entry, 0) {
 				isLate = true
+			} else if entry.Sequence-1 == stream.appended && isAtEnd {
+				return refusalExpired
 			} else if entry.Sequence-1 == stream.appended {
-				return isAtEnd
+				return refusalNone
 			} else {
 				run.trim(run.after, entry.Sequence-1)
 				break
@@ -212,7 +215,7 @@ func (m *Machine) admitRun(stream *streamState, run Run, isAwaited bool) (isExpi
 	if m.tryAppendRun(stream, &run, LaneLive) && isLate {
 		m.lateHandoff = probeTarget{stream, stream.appended}
 	}
-	return false
+	return refusalNone
 }
 
 // hasUncommittedLateHandoff reports whether the committed positions omit an entry below rejectBefore.

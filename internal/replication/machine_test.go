@@ -119,7 +119,7 @@ func FuzzReceiveHandoff(f *testing.F) {
 }
 
 func FuzzDecodeHandoffReply(f *testing.F) {
-	f.Add((&handoffReply{committed: stream.Vector{{Origin: 1, Sequence: 2}}, rejectBefore: 3, expired: []stream.Origin{4}}).encode())
+	f.Add((&handoffReply{committed: stream.Vector{{Origin: 1, Sequence: 2}}, rejectBefore: 3, refusals: stream.Vector{{Origin: 4, Sequence: refusalGap}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if reply, err := decodeHandoffReply(data); err == nil {
 			if decoded, err := decodeHandoffReply(reply.encode()); err != nil || !reflect.DeepEqual(decoded, reply) {
