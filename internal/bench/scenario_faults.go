@@ -33,7 +33,9 @@ func listFaultScenarios() []scenario {
 		newStallScenario("slow-calls", "30% of calls stall for 200 ms", 0.3, checkExtraCalls, checkLateAnswers),
 		newNodeScenario("kill-node", "a storage node is killed, then restarted", (*localcluster.Cluster).Kill, (*localcluster.Cluster).Restart),
 		newNodeScenario("pause-node", "a storage node is paused, then resumed", (*localcluster.Cluster).Pause, (*localcluster.Cluster).Resume),
-		newNodeScenario("slow-disk", "a storage node's fsyncs take 500 ms", setSyncDelay(500*time.Millisecond), setSyncDelay(0)),
+		newScenario("slow-disk", "a storage node's fsyncs take 500 ms", func(s *session, rate float64) []phase {
+			return s.buildOutagePhases(rate, []api.NodeStatus{s.findFaultTarget()}, setSyncDelay(500*time.Millisecond), setSyncDelay(0))
+		}),
 		newOperationScenario("rolling-restart", "each storage node is restarted once it is safe to stop", (*session).restartStorageInTurn),
 		newOperationScenario("add-drain", "a storage node is added, then drained", (*session).addAndDrainNode),
 		newScenario("lose-region", "a region is killed, and its traffic moves to the others", (*session).buildRegionLossPhases),

@@ -11,6 +11,8 @@ const (
 	// The region is congested while the latest replies of more than congestedShare of its nodes
 	// waited over a third of the allowed latency. One slow node, or a minority of stalled calls, is not congestion.
 	congestedShare = 0.6
+	// delayMemoryTime defines the latest replies. A call on an idle lane can pass a queue, so one is not enough.
+	delayMemoryTime = 2 * time.Millisecond
 
 	// queryWeight is the weight of a query with the default deadline.
 	queryWeight       = 16

@@ -29,6 +29,10 @@ const (
 	minHoldTime   = 100 * time.Millisecond
 	maxHoldTime   = 3 * time.Second
 	slowStartTime = time.Second
+	// Each call that takes over slowStartDelay sets a slow start back by slowStartSetback, at most by maxSlowStartSetback in all.
+	slowStartDelay      = 15 * time.Millisecond
+	slowStartSetback    = 5 * time.Millisecond
+	maxSlowStartSetback = 5 * time.Second
 	// flapWindow is how long a breaker must stay closed for its hold time to return to the minimum.
 	flapWindow = 5 * time.Second
 )
@@ -44,6 +48,7 @@ type breaker struct {
 	isOpen    bool // Open until beginRecovery.
 	holdTime  time.Duration
 	holdUntil time.Time
+	setback   time.Duration // Of the current slow start.
 }
 
 func (b *breaker) recordCall(isSlow bool) {
@@ -72,7 +77,19 @@ func (b *breaker) open(now time.Time, random *rand.Rand) {
 }
 
 func (b *breaker) beginRecovery(now time.Time) {
-	b.isOpen, b.slowShare, b.holdUntil = false, 0, now.Add(b.holdTime)
+	b.isOpen, b.slowShare, b.holdUntil, b.setback = false, 0, now.Add(b.holdTime), 0
+}
+
+func (b *breaker) postponeSlowStart(now time.Time) {
+	if next := now.Add(TickInterval); b.holdUntil.Before(next) && !b.isOpen {
+		b.holdUntil = next
+	}
+}
+
+func (b *breaker) prolongSlowStart(now time.Time) {
+	if b.setback < maxSlowStartSetback && b.getState(now) == BreakerRecovering {
+		b.holdUntil, b.setback = b.holdUntil.Add(slowStartSetback), b.setback+slowStartSetback
+	}
 }
 
 // getAdmittedShare returns the share of reads for which the peer is preferred, from 0 to 1.

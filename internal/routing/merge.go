@@ -144,11 +144,11 @@ func (g *Gather) explainDegradation(now time.Time) {
 			unexplained = unexplained.Subtract(attempt.unserved)
 		}
 	}
-	if !unexplained.IsEmpty() {
-		result.Reasons |= ReasonTimeout
-	}
 	g.tracker.mutex.Lock()
 	defer g.tracker.mutex.Unlock()
+	if !unexplained.IsEmpty() {
+		result.Reasons |= g.tracker.explainUnaskedShards(unexplained)
+	}
 	if !result.Missing.IsEmpty() && !g.tracker.Admission.isShedding() {
 		g.tracker.fullLimitUntil = now.Add(fullLimitTime)
 	}
@@ -158,6 +158,18 @@ func (g *Gather) explainDegradation(now time.Time) {
 	if slices.ContainsFunc(g.tracker.regions, (*region).isUnreachable) {
 		result.Reasons |= ReasonRegionUnreachable
 	}
+}
+
+func (t *Tracker) explainUnaskedShards(shards shard.Set) (reasons Reasons) {
+	for _, peer := range t.peers {
+		if peer.isUnreachable && peer.region.isHome && !shards.Intersect(peer.assigned).IsEmpty() {
+			shards, reasons = shards.Subtract(peer.assigned), ReasonNodeUnreachable
+		}
+	}
+	if !shards.IsEmpty() {
+		reasons |= ReasonTimeout
+	}
+	return reasons
 }
 
 // TraceCalls describes the calls of a finished read.

@@ -19,7 +19,7 @@ const (
 	writeDoublingTime    = 250 * time.Millisecond
 	cautiousDoublingTime = 3 * time.Second
 	cautionTime          = time.Second
-	busyCallDelay        = 5 * time.Millisecond
+	busyCallDelay        = 4 * time.Millisecond
 	sustainedRateTime    = 3 * time.Second
 	// backlogHeadroom is the multiple of the sustained rate that congestion leaves, so that a backlog drains.
 	backlogHeadroom = 1.15

@@ -20,6 +20,9 @@ const (
 	// stallTime is the gap between replies that a queue does not explain.
 	stallTime        = 40 * time.Millisecond
 	roundTripSamples = 32
+	// Beyond maxUnansweredCalls, an unreachable peer is called once in each backloggedCallInterval.
+	maxUnansweredCalls     = 1000
+	backloggedCallInterval = 2 * time.Millisecond
 	// maxMergeTime is the time in which replicas promise to agree after a split.
 	maxMergeTime = 30 * time.Second
 	// minCopyDelayGap is the difference in mean delay that moves reads from one copy to another.
@@ -43,14 +46,15 @@ type Peer struct {
 	// Reads then stay with it. They would otherwise all move to the first replica that finishes its merge.
 	mergingUntil time.Time
 
-	unansweredCount int // Calls and probes sent since the last reply of any kind.
-	firstUnanswered time.Time
-	silentSince     time.Time // When unansweredCount reached silenceCount.
-	stallEnd        time.Time // When a reply last ended a pause of the whole peer.
-	newestAnswered  time.Time // The latest send time among the answered calls and probes.
-	isUnreachable   bool
-	isDelayed       bool // The latest reply waited in a queue. Only in the home region, like lanes.
-	breaker         breaker
+	unansweredCount            int // Calls and probes sent since the last reply of any kind.
+	firstUnanswered            time.Time
+	silentSince                time.Time // When unansweredCount reached silenceCount.
+	stallEnd                   time.Time // When a reply last ended a pause of the whole peer.
+	newestAnswered             time.Time // The latest send time among the answered calls and probes.
+	lastSend, lastDelayedReply time.Time
+	isUnreachable              bool
+	isDelayed                  bool // The latest reply waited in a queue. Only in the home region, like lanes.
+	breaker                    breaker
 	laneSet
 
 	lastProbe   time.Time
@@ -90,6 +94,7 @@ func (p *Peer) recordCoverage(requested *shard.Set, coverage *stream.Coverage) {
 }
 
 func (p *Peer) recordSend(now time.Time) {
+	p.lastSend = now
 	switch p.unansweredCount++; p.unansweredCount {
 	case 1:
 		p.firstUnanswered = now
@@ -140,7 +145,14 @@ func (p *Peer) evaluateHealth(now time.Time, random *rand.Rand) {
 	} else if !p.isUnreachable && p.breaker.recordTick() {
 		p.breaker.open(now, random)
 		p.breaker.beginRecovery(now)
+	} else if p.serving != p.assigned && p.breaker.getState(now) != BreakerClosed {
+		p.breaker.postponeSlowStart(now) // It is busy loading its other shards.
 	}
+}
+
+// isBacklogged reports whether another call would only lengthen the queue that an unreachable peer finds when it returns.
+func (p *Peer) isBacklogged(now time.Time) bool {
+	return p.isUnreachable && p.unansweredCount > maxUnansweredCalls && now.Sub(p.lastSend) < backloggedCallInterval
 }
 
 func (p *Peer) markUnreachable(now time.Time, random *rand.Rand) {

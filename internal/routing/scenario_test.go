@@ -3,6 +3,8 @@ package routing
 import (
 	"testing"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/shard"
 )
 
 // compareWithPolicies runs a scenario with the default policy, whose outcomes must be acceptable,
@@ -81,6 +83,41 @@ func TestHighLoadWithShortPausesRefusesNothing(t *testing.T) {
 	})
 	if result := m.runQueries(0.9*capacity, 2*time.Second); result.complete != result.queries || result.getExtraCallShare() > 0.005 {
 		t.Errorf("%v; expected all to be complete, with at most 0.5%% extra calls", result)
+	}
+}
+
+func TestDelayOfRouterGivesNoBlankAnswer(t *testing.T) {
+	for pause := 5 * ms; pause < 100*ms; pause += ms {
+		m := newModel(t, 1, threeNodes, farRoundTrips)
+		m.socketDelay = pause
+		if result := m.runQueries(1, 1); result.complete != 1 {
+			t.Errorf("after %v in the socket: %v; expected a complete answer", pause, result)
+		}
+	}
+}
+
+func TestRestartedNodeIsAvoidedUntilItServesAllShards(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	node := m.nodes["a001"]
+	node.isKilled = true
+	m.runQueries(100, time.Second)
+	node.isKilled, node.catchingUp = false, shard.SetOf(1)
+	for _, expected := range []BreakerState{BreakerOpen, BreakerClosed} {
+		m.runQueries(100, 3*time.Second)
+		if state := m.tracker.GetBreakerStates(m.now)["a001"]; state != expected {
+			t.Errorf("with %d shards catching up the breaker is %v, expected %v", node.catchingUp.Len(), state, expected)
+		}
+		node.catchingUp = shard.Set{}
+	}
+}
+
+func TestCallsToPausedLastReplicaAreBounded(t *testing.T) {
+	m := newModel(t, 1, threeNodes, farRoundTrips)
+	m.read.Limit, m.nodes["a001"].silentUntil = 5, m.now.Add(time.Hour)
+	m.runQueries(4000, 600*ms)
+	result := m.runQueries(4000, 200*ms)
+	if result.calls[PurposePrimary] > 2*result.queries+125 || m.lastResult.Missing != m.nodes["a001"].shards || m.lastResult.Reasons != ReasonNodeUnreachable {
+		t.Errorf("%v, reasons %b; expected at most 125 calls to the paused node, and its shards named", result, m.lastResult.Reasons)
 	}
 }
 

@@ -119,14 +119,15 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	}
 }
 
-// isHopeless reports whether the deadline is near, and the peer has answered much later calls than every pending one.
+// isHopeless reports whether the deadline is near, and each pending call's peer has answered much later ones or has long been silent.
 // Answering now leaves more slack for a delay of the router.
 func (s *scheduler) isHopeless() bool {
 	if s.timeLeft > maxEarlyFinish || s.isExpensive || s.merged.IsEmpty() {
 		return false
 	}
 	for index := range s.attempts {
-		if attempt := &s.attempts[index]; attempt.isPending && attempt.Peer.newestAnswered.Sub(attempt.SentAt) < hopelessDelay {
+		if attempt := &s.attempts[index]; attempt.isPending &&
+			attempt.Peer.newestAnswered.Sub(attempt.SentAt) < hopelessDelay && !attempt.Peer.isSilent(s.now, s.Timeout) {
 			return false
 		}
 	}
@@ -165,10 +166,17 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing, overdue: &overdue.Call}
 	// Without this hedge the answer may be blank, or the whole node has stopped.
 	hedge.isEssential = (!s.isLookupPending && s.merged.IsEmpty()) || s.isSilent(overdue.Peer)
-	switch isFirst := overdue.hedgeDepth == 0; {
-	case overdue.isOvertaken():
-		s.isLookupStalled = s.isLookupPending // Until a hedge is sent.
+	isOvertaken := overdue.isOvertaken()
+	if isOvertaken || overdue.Peer.isSilent(s.now, s.Timeout) {
+		s.isLookupStalled = s.isLookupPending && !s.tracker.Admission.isCongested.Load() // Until a hedge is sent.
+	}
+	if isOvertaken && !overdue.Peer.isDelayed {
 		s.stalledSince = selectEarlier(s.stalledSince, overdue.SentAt)
+	}
+	switch isFirst := overdue.hedgeDepth == 0; {
+	case overdue.Peer.breaker.getState(s.now) != BreakerClosed:
+		shards = s.assignShards(shards, hedge)
+	case isOvertaken:
 	case isFirst && overdue.isAlone():
 	case isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
 		return
@@ -243,7 +251,7 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 	switch {
 	case s.tracker.policy.ExcludingBreaker && peer.breaker.getState(s.now) == BreakerOpen:
 		return nil
-	case tier == tierLastResort && peer.region.isHome:
+	case tier == tierLastResort && peer.region.isHome && !peer.isBacklogged(s.now):
 		return &peer.assigned
 	case peer.isUnreachable:
 		return nil

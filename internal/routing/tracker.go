@@ -272,10 +272,16 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	// An expensive query is no evidence against its node, so its execution time is subtracted.
 	delay, isOverloaded := now.Sub(call.SentAt)-reply.ExecutionTime-call.RoundTrip, reply.Refusal == storageapi.RefusalOverloaded
 	call.Peer.breaker.recordCall(isOverloaded || delay > slowCallDelay)
-	if isHome && !call.isOvertaken() {
+	if isOverloaded || delay+reply.ExecutionTime > slowStartDelay {
+		call.Peer.breaker.prolongSlowStart(now)
+	}
+	if isHome && !(call.Peer.isLossy(now) && call.isOvertaken()) {
 		t.hedging.recordDelay(delay)
 		call.Peer.meanDelay += (delay - call.Peer.meanDelay) / 16
-		t.setDelayed(call.Peer, isOverloaded || delay > t.Admission.getAllowedLatency()/3)
+		if isOverloaded || delay > t.Admission.getAllowedLatency()/3 {
+			call.Peer.lastDelayedReply = now
+		}
+		t.setDelayed(call.Peer, now.Sub(call.Peer.lastDelayedReply) < delayMemoryTime)
 	}
 }
 
@@ -298,6 +304,7 @@ func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	defer t.mutex.Unlock()
 	if !call.SentAt.Before(t.resumedAt) {
 		call.Peer.breaker.recordCall(now.Sub(call.SentAt)-call.RoundTrip > slowCallDelay)
+		call.Peer.breaker.prolongSlowStart(now)
 	}
 }
 
