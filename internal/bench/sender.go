@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/bench/taskloop"
@@ -63,7 +64,7 @@ func (t *trial) addSenders(threads []*sendThread, kind traffic, phases []phase) 
 	regularCount := len(slices.DeleteFunc(slices.Clone(threads), (*sendThread).isSpare))
 	// Together the pools start large enough for every request at the peak rate to take the promised time.
 	poolRate := t.findPeakRate(kind, phases) / float64(regularCount*len(t.topology.Endpoints))
-	maxSize := max(1, kind.maxConnections/regularCount)
+	maxSize := max(1, min(kind.maxConnections/regularCount, readSocketBudget()/len(threads)/len(t.topology.Endpoints)))
 	for _, thread := range threads {
 		added := &sender{traffic: kind, trial: t, schedule: shared, recorderIndex: thread.recorderIndex, loop: thread.loop}
 		initialSize := min(maxSize, 2+int(poolRate*(workload.Deadline+deadlineSlack).Seconds()))
@@ -77,6 +78,14 @@ func (t *trial) addSenders(threads []*sendThread, kind traffic, phases []phase) 
 		}
 		thread.senders, thread.pools = append(thread.senders, added), append(thread.pools, added.pools...)
 	}
+}
+
+// readSocketBudget returns how many sockets each of the two kinds of traffic may open. It leaves a
+// tenth of the descriptor limit to metrics, probes and fault injection.
+func readSocketBudget() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // A failure leaves the usual default.
+	return int(min(limit.Cur, 1<<20)) * 45 / 100
 }
 
 // dispatchRequests sends the requests that are scheduled up to dueTime, and returns the time of the

@@ -50,7 +50,7 @@ func (p *poller) removeSocket(removed *socket) {
 // pollSockets resumes the tasks that wait for a socket with an event.
 func (p *poller) pollSockets(timeout time.Duration) {
 	// A wait that a signal interrupts returns -1, and leaves its events to the next one.
-	timeoutMs := (max(timeout, 0) + time.Millisecond - 1) / time.Millisecond
+	timeoutMs := (max(timeout, 0) + time.Millisecond - 1).Milliseconds()
 	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMs), 0, 0)
 	for _, event := range p.events[:max(int(count), 0)] {
 		ready := p.sockets[event.Fd]
