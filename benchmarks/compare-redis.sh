@@ -11,7 +11,7 @@ mkdir -p "$1"
 output_directory=$(cd "$1" && pwd)
 cd "$(dirname "$0")/.."
 : "${ITEM_COUNT:=1000000}" "${DURATION:=20s}"
-: "${FEEDDB_RATES:=2500,10000,20000,30000,40000,50000,60000}" "${REDIS_RATES:=100,150,200,250,300,450}"
+: "${FEEDDB_RATES:=2500,10000,20000,30000,40000,50000,60000}" "${REDIS_RATES:=100,140,180,220,270,320,380}"
 
 export PATH="$PATH:$output_directory/redis/bin"
 if ! command -v redis-server >/dev/null; then

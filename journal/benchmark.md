@@ -80,6 +80,10 @@ A run of 500,000 items for 6 s fell from 23.5 to 15 s. With 10 million items, lo
 ## Rate search
 
 A full-length trial ends at its first late answer, since it can no longer pass. That pays for steps of 10% in place of 20%.
+
+Plain `feeddb bench` at commit `64dcc61` ran once on 32 cores, for about 260 s. It chose **50,400 queries/s and 2,943 good answers/s per core**, with a p99 of
+8.9 ms. The generator used 3.1 cores, with a send delay p99 of 0.7 ms. 56,000 for 60 s and 60,000 for 5 s failed only `write_latency`, by up to 3.3 ms.
+
 `taskset -c 0,1 feeddb bench`, one search each at commit `fc4d1cb`, side by side on one machine. All ended in a passing 60 s trial, and
 every failed trial failed `write_latency`:
 
@@ -88,6 +92,26 @@ every failed trial failed `write_latency`:
 | Default | 125 | 0.63 | 749 |
 | At nice 5 | 160 | 0.77 | 859 |
 | `GOMAXPROCS=1` | 133 | 0.86 | 1,087 |
+
+## Off-standard costs
+
+At 1,000 queries/s the cluster's fixed cost hid the differences. These are slopes of server CPU between 1,500 and 6,000 queries/s, from one run of
+`feeddb bench --items 2000000 --rate 30000 --duration 1200ms --warmup 300ms --scenario NAMES` at commit `fc4d1cb` on 26 cores. The phases are short, so differences
+below about 30% mean nothing. With 1% of any kind mixed into 30,000 queries/s, no standard answer was late.
+
+| Scenario | Marginal us a query | Relative to `feed` |
+|---|---|---|
+| `feed` | 460 | 1 |
+| `heavy-viewer` | 1,930 | 4.2 |
+| `limit-500` | 1,450 | 3.2 |
+| `page-after`, `page-exclude` | 640, 660 | 1.4 |
+| `no-match`, `ties` | 540, 530 | 1.2 |
+| `new-viewer`, `rare-language`, `time-window` | 480, 490, 440 | 1.0 to 1.1 |
+| `search`, `disjoint-words`, `chinese`, `japanese`, `thai` | 300, 440, 350, 440, 510 | 0.7 to 1.1 |
+| `entity-reads` | 310 | 0.7 |
+
+Between 6,000 and 15,000 queries/s a feed costs 380 us, which puts `heavy-viewer` at 5.1 times. It overloads the servers at 15,000, and `limit-500` fails there too.
+`hot-item` costs 27 us an op, as standard ops do. At 15,000 ops/s, `single-ops` costs 261 us an op against 90 in batches.
 
 ## TLS and a small list cache
 

@@ -48,4 +48,4 @@ In the importer's own profile, the Go client's encoding of an op is a quarter of
 100,000 in 1.8 s, of which 1.2 s was its own CPU. An increment took 15 us, and generating its op id has since fallen from 6.4 to 2.3 us.
 
 Routers are not the limit of the target of 50,000 items/s per server core. At commit `fc4d1cb`, `feeddb bench` loaded 2 million items at
-30,300 per core: 3.3 us an item in the router and 29 us in the three replicas.
+30,300 per core: 3.3 us an item in the router and 29 us in the three replicas. At `64dcc61` it loaded 10 million at 36,800: 2.8 and 24 us.

@@ -27,19 +27,23 @@ each, 200,000 items, 100 queries/s, on a busy 2-core machine:
 
 ## Result
 
-One run on a 32-core machine, 1 million items, 8 s at each rate:
+One run of commit `64dcc61` on a 32-core machine: `DURATION=6s FEEDDB_RATES=2500,10000,20000,40000,60000
+REDIS_RATES=60,100,140,180,220,270 benchmarks/compare-redis.sh DIRECTORY`, with 1 million items. Every answer was correct.
 
-| System | Queries/s | Good | Good answers/s per core |
-|---|---|---|---|
-| Redis, 3 copies, pipelined | 450 | 99.8% | 236; 342 without the merge's CPU |
-| Redis, 3 copies, Lua | 450 | about 75% | 142 |
-| Redis, 1 copy, pipelined | 150; 300 | 100%; 97.2% | 261; 298 |
-| Redis, 1 copy, Lua | 150 | about 95% | 193 |
-| feeddb | 20,000; 30,000 | 100%; 99.99% | 1,057; 1,459 |
+| System | Best good/s per core with every gate | At queries/s | Best at any rate | At queries/s |
+|---|---|---|---|---|
+| Redis, 3 copies, pipelined | 267 | 300 | 323 | 810, 99.3% good |
+| Redis, 3 copies, Lua | None passes the write gate | | 244 | 540, 98.5% good |
+| Redis, 1 copy, pipelined | 378 | 270 | 378 | 270 |
+| Redis, 1 copy, Lua | 260 | 140 | 291 | 220, 97.4% good |
+| feeddb | 1,890 | 20,000 | 3,176 | 60,000, 100% good, write gate failed |
 
-The rates were too coarse for Redis: only the lowest was below saturation, so its best figure may be somewhat higher. The script's default
-rates are now finer. The comparison also depends on the rate: Redis's cost a query is nearly constant, while feeddb's falls with
-load, and at 2,500 queries/s feeddb gave only 419.
+With every gate, feeddb gives 5.9 times the best figure of three copies at any rate, and 5.0 times that of one copy. At 60,000 the ratios are 9.8 and 8.4.
+Its trial at 40,000 had 346 late answers and some blank ones, which were not traced. One pipelined copy still passed at its highest rate, so its best may be
+higher; its last step gained 1%. The merge is a third of the pipelined variants' CPU.
+
+The ratio depends on the rate, because both systems get cheaper under load. At 2,500 queries/s feeddb gave 884.
+An earlier run with coarser rates, the earlier load generator and another machine gave Redis only 236 and 298, and feeddb 1,057.
 
 Far past saturation the checker found outdated counters in answers from Redis's replicas, which do not report their lag.
 
