@@ -52,7 +52,18 @@ Two more rolling restarts at 6a6b762, on a quieter 32-core machine, had no late,
 Those answers needed two round trips to another region. Routers return to a restarted node over about a second, and the stop check did
 not wait for that. A feed whose viewer was on the first node, while a second node of the region was stopping, spent 44 to 60 ms
 in the network. The check now asks the routers, and routers count both round trips before they bypass a recovering node. A region that
-returned had the same cause: its routers were ready as soon as any region served every shard. They now wait for their own.
+returned had the same cause: its routers were ready as soon as any region served every shard. They now wait for their own, and
+the load generator returns to a router only once it is ready, as a load balancer does.
+
+Three alternating runs of `feeddb bench --items 500000 --rate 5000 --scenario NAME` on a 32-core machine. The commits differ in much else too.
+
+| Incomplete answers | ecedb48 | 2a8c4d2 |
+| --- | --- | --- |
+| `rolling-restart`, of about 125,000 | 10, 3, 134 | 0, 0, 215 |
+| The return in `lose-region`, of about 30,000 | 393, 1,442, 1,182 | 59, 0, 306 |
+| Time that the virtual CPUs waited for the host | 3, 5, 60 s | 6, 0.4, 31 s |
+
+The third new rolling restart also had 387 failed answers and 843 late ones, 645 of those because the load generator sent them late. The other two had none.
 
 ## Moves beside a dead node
 

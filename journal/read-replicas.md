@@ -23,11 +23,30 @@ stops serving after 2 s without a proof. The price is that a dead source takes i
 
 ## Measurements
 
-`scripts/measure-capacity.sh` pins each storage or reader node to one core of a 32-core machine. One run, 500,000 items, 4 s a rate.
+`scripts/measure-capacity.sh FEEDDB NODES READERS --items 500000 --duration 3s --warmup 1s --rate RATES` treats each core of a 32-core machine
+as a machine with one router and one storage or reader node. The workload is the standard one, so writes grow with queries.
 
-| Offered queries/s | 8,000 | 16,000 | 20,000 | 24,000 | 28,000 | 40,000 |
-| --- | --- | --- | --- | --- | --- | --- |
-| Good answers, 4 storage nodes a region | 99.97% | 99.68% | 99.84% | 98.41% | 91.28% | 80.85% |
+The three ways to use four machines a region, one run each, before the two changes below. One machine a region had 96% good answers at 10,000 queries/s.
 
-A step at 12,000 had only 92.45%, so the run was noisy. The runs with 1 node, and with 1 node and 3 readers, did not finish within
-their time limit. The comparison, and the target, are not measured.
+| Storage nodes x copies | Good at 16,000 | Good at 25,000 | Cores at 25,000 |
+| --- | --- | --- | --- |
+| 4 x 1 | 96.95% | 95.90% | 10.6 |
+| 2 x 2 | 98.95% | 99.76% | 10.1 |
+| 1 x 4 | 100% | 100% | 9.7 |
+
+Readers win. Their storage node was the busiest process, so it now answers a reader's pull at most every 4 ms, and a router takes the less
+delayed of two random copies. The two changes were measured only together, in three alternating runs on another machine:
+
+| | Before (662c1c3) | After |
+| --- | --- | --- |
+| 1 machine a region, good at 12,000 queries/s | 99.98, 95.24, 99.21% | 99.74, 99.87, 99.04% |
+| 1 x 4, good at 38,000 | 99.07, 97.07, 99.27% | 98.62, 99.72, 99.65% |
+| Most good answers/s, 1 machine | 14,580, 13,760, 13,790 | 13,700, 13,850, 14,180 |
+| Most good answers/s, 1 x 4 | 45,810, 41,290, 45,010 | 41,110, 43,650, 49,040 |
+| Ratio | 3.14, 3.00, 3.26 | 3.00, 3.15, 3.46 |
+| 1 x 4, write p99 of region a at 26,000 | 120, 139, 114 ms | 79, 47, 47 ms |
+
+The median ratio is 3.15, just below the target. The changes halve the write latency and do not raise the capacity, which was the
+guess. What does not divide among the copies is the writes: at 38,000 queries/s each copy applies all 190,000 ops/s, against 60,000 on the single
+machine. Dividing them means more storage nodes, which costs more in calls than it saves.
+[Separate machines](multi-machine.md#capacity-on-separate-machines) gave the same order of the designs and a lower ratio.
