@@ -60,8 +60,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range bugs {
 		t.Run(bug.Name, func(t *testing.T) {
 			binary := bug.BuildTest(t, "./internal/simulation")
-			output, err := exec.Command(binary, "-test.run=TestSeeds", "-seeds=5000", "-max-failures=3").CombinedOutput()
-			caught := regexp.MustCompile(`seed \d+ at \S+ (` + bug.guarantees + `) violated`).Find(output)
+			pattern := `seed \d+ at \S+ (` + bug.guarantees + `) violated`
+			output, err := exec.Command(binary, "-test.run=TestSeeds", "-seeds=5000", "-max-failures=1", "-counted-failures="+pattern).CombinedOutput()
+			caught := regexp.MustCompile(pattern).Find(output)
 			if err == nil || caught == nil {
 				t.Fatalf("expected a violation of %s, got:\n%s", bug.guarantees, output)
 			}

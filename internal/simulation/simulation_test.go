@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"strings"
@@ -15,10 +16,11 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("seed", 1, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("seeds", 300, "number of seeds of TestSeeds")
-	maxFailures = flag.Int("max-failures", 20, "number of failed seeds after which a test stops")
-	isTraced    = flag.Bool("events", false, "print the events of each run")
+	firstSeed       = flag.Uint64("seed", 1, "first seed of TestSeeds")
+	seedCount       = flag.Uint64("seeds", 300, "number of seeds of TestSeeds")
+	maxFailures     = flag.Int("max-failures", 20, "number of failed seeds after which a test stops")
+	countedFailures = flag.String("counted-failures", "", "regular expression for the failures that count toward -max-failures")
+	isTraced        = flag.Bool("events", false, "print the events of each run")
 )
 
 // runSeeds simulates seeds on all processors and returns the summed counts.
@@ -42,7 +44,9 @@ func runSeeds(t *testing.T, seeds []uint64) map[string]int {
 			}
 			if err != nil {
 				t.Error(err)
-				failureCount++
+				if regexp.MustCompile(*countedFailures).MatchString(err.Error()) {
+					failureCount++
+				}
 			}
 			if failureCount >= *maxFailures {
 				return fmt.Errorf("stopped after %d failed seeds", failureCount)
