@@ -22,6 +22,30 @@ four threads of the Go runtime.
 
 The counts follow from the intervals. CPU was measured only for all changes together.
 
+## Measurements
+
+`feeddb local start --nodes-per-region N --routers-per-region 2` on a 32-core machine, with one empty collection. CPU is from the threads'
+`schedstat` over 8 s, from 14 s after the last request (20 s for 256). One run each. With 3 nodes a region, on one machine:
+
+| Share of a core | Before | After |
+|---|---|---|
+| Storage node | 1.44% | 0.55% |
+| Voter, mean and highest | 2.11%, 2.73% | 0.86%, 1.11% |
+| Router | 1.41% | 0.39% |
+
+On another machine, where the first four clusters ran at the same time:
+
+| Storage nodes a region | Complete answers from every router after | Storage node | Router | Voter, mean and highest |
+|---|---|---|---|---|
+| 3 | 1.9 s | 0.50% | 0.34% | 0.78%, 0.98% |
+| 8 | 2.5 s | 0.41% | 0.43% | 0.69%, 0.95% |
+| 32 | 2.9 s | 0.38% | 0.49% | 0.95%, 1.75% |
+| 64 | 4.1 s | 0.28% | 0.33% | 0.77%, 1.50% |
+| 256 | 10.2 s | 0.27% | 0.43% | 0.68%, 1.24% |
+
+One voter, presumably the leader, which answers every node's poll, stays above the target. So did the busiest of the 765 storage nodes,
+at 1.06%. While 768 nodes started, 32 dials of control connections timed out and were repeated.
+
 ## Costs
 
 - Proofs of an idle cluster are up to 1.5 s old instead of 1.1 s.

@@ -64,6 +64,8 @@ Three alternating runs of `feeddb bench --items 500000 --rate 5000 --scenario NA
 | Time that the virtual CPUs waited for the host | 3, 5, 60 s | 6, 0.4, 31 s |
 
 The third new rolling restart also had 387 failed answers and 843 late ones, 645 of those because the load generator sent them late. The other two had none.
+The remaining incomplete answers of `lose-region` probably come from new connections, which the load generator opens without asking `/readyz`,
+as feeddb's own clients do.
 
 ## Moves beside a dead node
 

@@ -44,3 +44,8 @@ loaded source, and among those to the nearest.
 Seeds 15048 and 41432 of the next 100,000 never settled. A replica admitted a [handoff](handoff.md) only while it served. After a restart
 it could be waiting to hear from a node that had left and rejoined the shard, whose new replica was waiting for the handoff to end.
 Since 6a6b762 it is enough to have synchronized with one active full replica. Seeds 1 to 100,000 pass at that commit.
+
+## After adding moves under a single fault, and idle seeds
+
+Those seeds dilute the older scenarios. At d50dd23 all 24 planted bugs are still caught within the 5,000 seeds of the test, the last at seed 1049.
+"Ignore a newer map" now fails the availability check first, so the test runs on until the guarantee that it names fails (seed 769).
