@@ -30,7 +30,6 @@ type segmentPlan struct {
 	pending   checks
 	// usesColumns is set while one cursor reads all ranks and takes their boosts from the columns.
 	usesColumns bool
-	isHead      bool
 	// With lostBoost, no entry from lostRank on can reach the result.
 	lostBoost   float64
 	lostRank    uint32
