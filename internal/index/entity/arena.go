@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
@@ -70,6 +71,7 @@ func (e *extent) take(size int) (address uint64, ok bool) {
 // arena is the address space of records.
 type arena struct {
 	scratchDirectory string
+	isLoading        *atomic.Bool
 	chunks           [1 << (addressBits - chunkUnitBits)]unsafe.Pointer
 
 	mutex        sync.Mutex // Guards the fields below and stores to chunks.
@@ -106,6 +108,9 @@ func (a *arena) allocateBlock() extent {
 		mapping := offheap.Map(chunkBytes, a.lastSmall != nil) // A small collection gets small pages.
 		if a.lastSmall != nil {
 			offheap.AdviseHugePages(a.lastSmall)
+		}
+		if a.isLoading.Load() && a.chunkCount >= minPopulatedChunks {
+			offheap.Populate(mapping)
 		}
 		a.small, a.lastSmall = a.addMapping(mapping), mapping
 	}

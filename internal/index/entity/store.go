@@ -23,12 +23,16 @@ type Slot = uint32
 const (
 	stripeCount   = 128
 	slotsPerBlock = 64 // The number of slots that a stripe takes at a time.
+	// A bulk load populates whole chunks once the unused part of one is a small share of the memory.
+	minPopulatedSlots  = 1 << 20
+	minPopulatedChunks = 4
 )
 
 // Store holds the entities of one collection.
 type Store struct {
 	Epochs offheap.Epochs
 	shard.Hasher
+	IsLoading atomic.Bool // A bulk load is in progress, so throughput matters and the delay of a write does not.
 
 	seed    maphash.Seed
 	layout  atomic.Pointer[Layout]
@@ -55,6 +59,7 @@ type stripe struct {
 func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory string) *Store {
 	store := &Store{Hasher: hasher, seed: maphash.MakeSeed()}
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
+	store.arena.isLoading = &store.IsLoading
 	layout := Layout{hasher: &store.Hasher}.extend(fields)
 	layout.rows = store.addTable(headerWords + layout.WordCount)
 	store.publishLayout(layout)
@@ -146,6 +151,9 @@ func (s *Store) appendNewSlots(slots []Slot) []Slot {
 	end := s.SlotCount() + slotsPerBlock
 	for _, table := range s.tables {
 		table.Grow(int(end))
+	}
+	if s.IsLoading.Load() && end > minPopulatedSlots {
+		s.Layout().rows.PopulateFrom(end - slotsPerBlock)
 	}
 	s.slotCount.Store(end)
 	for offset := range Slot(slotsPerBlock) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,21 @@ func Map(size int, hugePages bool) []byte {
 		AdviseHugePages(mapping)
 	}
 	return mapping
+}
+
+// Populate faults in the pages of an unused mapping on all processors. Writers that fill a mapping in order
+// all wait for one fault at a time, which on a virtual machine can take milliseconds for a huge page.
+func Populate(mapping []byte) {
+	const hugePageBytes = 2 << 20
+	var workers sync.WaitGroup
+	for hugePage := range slices.Chunk(mapping, hugePageBytes) {
+		workers.Go(func() {
+			for page := range slices.Chunk(hugePage, os.Getpagesize()) {
+				page[0] = 0
+			}
+		})
+	}
+	workers.Wait()
 }
 
 // MapFile returns size zeroed bytes that are backed by an unlinked file in directory,

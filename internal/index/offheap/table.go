@@ -43,6 +43,13 @@ func (t *Table) Grow(rowCount int) {
 	}
 }
 
+// PopulateFrom calls Populate for the chunk that starts at the unused row at index, if one does.
+func (t *Table) PopulateFrom(index uint32) {
+	if index%(1<<chunkBits) == 0 {
+		Populate(t.mappings[index>>chunkBits])
+	}
+}
+
 // Word returns the address of one word of the row at index.
 func (t *Table) Word(index uint32, column int) *uint64 {
 	offset := int(index&(1<<chunkBits-1))*t.stride + column
