@@ -1,5 +1,7 @@
 # The index under moving scores
 
+Heads, memtables and prefetching have changed since: see [index-search-cost.md](index-search-cost.md).
+
 ## Problem
 
 A feed needs the exact top 50 of about 175 terms while 87,000 item writes a second reach each node.
