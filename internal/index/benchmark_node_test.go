@@ -220,9 +220,9 @@ type queryMeter struct {
 }
 
 // runQuery evicts the processor's private caches, and then copies the query as a node receives it.
-func (m *queryMeter) runQuery(node *benchmarkNode, next *nodeQuery, evictedBytes int) {
+func (m *queryMeter) runQuery(node *benchmarkNode, next *nodeQuery) {
 	if m.evictor == nil {
-		m.evictor = make([]byte, evictedBytes)
+		m.evictor = make([]byte, *evictedBytes)
 	}
 	for offset := 0; offset < len(m.evictor); offset += 64 {
 		m.evictor[offset]++

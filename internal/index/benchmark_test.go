@@ -135,7 +135,7 @@ func BenchmarkQuery(b *testing.B) {
 			var meter queryMeter
 			runQueries := func(context.Context) {
 				for b.Loop() {
-					meter.runQuery(node, queries[meter.count%len(queries)], *evictedBytes)
+					meter.runQuery(node, queries[meter.count%len(queries)])
 				}
 			}
 			for start := time.Now(); time.Since(start) < time.Second; { // Heads grow meanwhile.
@@ -161,9 +161,10 @@ func BenchmarkMixed(b *testing.B) {
 	}
 	hot, random := node.index.findRanking(node.collection.FindProfile("hot")), node.NewRandom(2)
 	var (
-		feedMeter, searchMeter, loadMeter    queryMeter
+		feedMeter, searchMeter               queryMeter
 		writeTime, foregroundTime            time.Duration
 		batchCount, writeCount, segmentCount int
+		hits                                 query.Hits
 	)
 	firstSequence := hot.View().EndSequence()
 	processStart := readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
@@ -171,11 +172,15 @@ func BenchmarkMixed(b *testing.B) {
 		ids, writes := node.drawWrites(&random, workload.MaxBatchSize, node.Epoch.Add(time.Duration(batchCount)*time.Second/batchesPerSecond))
 		writeTime += measureCPU(func() { node.applyWrites(ids, writes) })
 		for range queriesPerSecond / batchesPerSecond { // The load of searches decides when segments merge.
-			loadMeter.runQuery(node, feeds[random.Uint32N(uint32(len(feeds)))], 0)
+			feed := feeds[random.Uint32N(uint32(len(feeds)))]
+			hits.Reset()
+			if err := node.index.Search(&feed.plan, feed.scope, &hits); err != nil {
+				b.Fatal(err)
+			}
 		}
 		if batchCount%4 == 0 {
-			feedMeter.runQuery(node, feeds[feedMeter.count%len(feeds)], *evictedBytes)
-			searchMeter.runQuery(node, searches[searchMeter.count%len(searches)], *evictedBytes)
+			feedMeter.runQuery(node, feeds[feedMeter.count%len(feeds)])
+			searchMeter.runQuery(node, searches[searchMeter.count%len(searches)])
 		}
 		batchCount, writeCount, segmentCount = batchCount+1, writeCount+len(writes), segmentCount+len(hot.View().Segments)
 	}
@@ -184,7 +189,6 @@ func BenchmarkMixed(b *testing.B) {
 			foregroundTime += measureCPU(runBatch)
 		}
 	}
-	loadMeter.report(b, "warm-feed-")
 	feedMeter.report(b, "feed-")
 	searchMeter.report(b, "search-")
 	b.ReportMetric(float64(writeTime)/float64(writeCount), "write-cpu-ns")

@@ -19,9 +19,6 @@ type clause struct {
 	// extendBitmap fills by consuming lists.
 	bitmap, storage []uint64
 	merged, scratch []uint32 // Buffers of setTrimmedBuckets.
-	// If the set consists of whole range buckets, bucketIndexes has the bucket of each rank.
-	bucketIndexes []uint8
-	acceptsBucket [256]bool
 }
 
 func (c *clause) reset(isNegated bool) {
@@ -123,19 +120,6 @@ func filterByBitmap(ranks []uint32, bitmap, words []uint64) []uint32 {
 	for index, rank := range ranks {
 		ranks[count] = rank
 		count += int(words[index] >> (rank % 64) & 1)
-	}
-	return ranks[:count]
-}
-
-// filterByBuckets is filterByBitmap for a clause with bucketIndexes. It saves extending the bitmap to a distant rank.
-func (c *clause) filterByBuckets(ranks []uint32, buckets []uint8) []uint32 {
-	for index, rank := range ranks {
-		buckets[index] = c.bucketIndexes[rank]
-	}
-	count := 0
-	for index, rank := range ranks {
-		ranks[count] = rank
-		count += toInt(c.acceptsBucket[buckets[index]])
 	}
 	return ranks[:count]
 }

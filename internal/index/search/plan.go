@@ -161,8 +161,7 @@ func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment
 // planRange adds the buckets that a filter on a number or timestamp overlaps, or the complement of
 // the other buckets if those are smaller. The rows decide within the buckets at the ends.
 func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
-	column := slices.IndexFunc(s.layout.RangeFields, func(field entity.Field) bool { return field.ID == filter.field.ID })
-	buckets := plan.segment.Buckets(column)
+	buckets := plan.segment.Buckets(slices.IndexFunc(s.layout.RangeFields, func(field entity.Field) bool { return field.ID == filter.field.ID }))
 	overlaps := func(bucket *segment.Bucket) bool {
 		return bucket.Maximum != 0 && filter.overlaps(bucket.Minimum, bucket.Maximum)
 	}
@@ -179,8 +178,8 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 		return plan.addClause(values)
 	}
 	for index := range buckets {
-		if values.acceptsBucket[index] = overlaps(&buckets[index]); values.acceptsBucket[index] != values.isNegated {
-			values.lists, values.bucketIndexes = append(values.lists, buckets[index].List()), plan.segment.BucketIndexes(column)
+		if bucket := &buckets[index]; overlaps(bucket) != values.isNegated {
+			values.lists = append(values.lists, bucket.List())
 		}
 	}
 	return plan.addClause(values)

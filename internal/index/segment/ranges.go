@@ -19,7 +19,6 @@ type RangeIndex struct {
 	buckets   []Bucket
 	postings  offheap.Buffer[uint32]
 	fractions offheap.Buffer[uint8]
-	assigned  offheap.Buffer[uint8] // By rank, the index in buckets.
 }
 
 // Bucket lists the ranks whose keys are from Minimum to Maximum.
@@ -88,6 +87,7 @@ func (l *bucketLimits) findBucket(key uint64) (bucket uint8) {
 func buildRangeIndex(keys []uint64, pacer *Pacer) RangeIndex {
 	limits := chooseBucketLimits(keys)
 	assigned := offheap.NewBuffer[uint8](len(keys))
+	defer assigned.Free()
 	var counts [maxBuckets]int
 	var invertedMinimums, maximums [maxBuckets]uint64
 	for rank, key := range keys {
@@ -96,7 +96,7 @@ func buildRangeIndex(keys []uint64, pacer *Pacer) RangeIndex {
 		invertedMinimums[number], maximums[number] = max(invertedMinimums[number], ^key), max(maximums[number], key)
 		pacer.Advance(1)
 	}
-	index := RangeIndex{postings: offheap.NewBuffer[uint32](len(keys)), fractions: offheap.NewBuffer[uint8](len(keys)), assigned: assigned}
+	index := RangeIndex{postings: offheap.NewBuffer[uint32](len(keys)), fractions: offheap.NewBuffer[uint8](len(keys))}
 	var positions [maxBuckets]int
 	start := 0
 	for number, count := range counts {
@@ -110,8 +110,7 @@ func buildRangeIndex(keys []uint64, pacer *Pacer) RangeIndex {
 		}
 	}
 	for rank, key := range keys {
-		assigned.Items[rank] = uint8(positions[assigned.Items[rank]])
-		bucket := &index.buckets[assigned.Items[rank]]
+		bucket := &index.buckets[positions[assigned.Items[rank]]]
 		bucket.fractions = append(bucket.fractions, bucket.findFraction(key))
 		bucket.Head = min(bucket.Head, uint32(rank))
 		bucket.Postings = append(bucket.Postings, uint32(rank)|^uint32(RankMask))

@@ -110,9 +110,6 @@ func (s *Segment) Buckets(column int) []Bucket {
 	return s.ranges[column].buckets
 }
 
-// BucketIndexes returns for each rank its index in the result of Buckets, which must not be empty.
-func (s *Segment) BucketIndexes(column int) []uint8 { return s.ranges[column].assigned.Items }
-
 // Free releases the segment's memory.
 func (s *Segment) Free() {
 	s.dictionary.Free()
@@ -121,6 +118,5 @@ func (s *Segment) Free() {
 	for index := range s.ranges {
 		s.ranges[index].postings.Free()
 		s.ranges[index].fractions.Free()
-		s.ranges[index].assigned.Free()
 	}
 }
