@@ -62,6 +62,36 @@ starts a goroutine or opens a file.
 
 - `statuspage` imports `localcluster` for its fault buttons, so the server depends on the launcher's package. Both are in one binary.
 - Four packages replace a file through `renameio`. Each call is one line, and they differ in the durability that they need.
-- `meta.Cache.Install`, `query.NewKeyList`, `schema.KeywordsValue` and `shard.FingerprintString` are called only by tests, in other packages.
+- `meta.Cache.Install`, `query.NewKeyList` and `schema.KeywordsValue` are called only by tests, in other packages.
 - `client` keeps its own sleep, because it imports nothing from `internal/`.
 - *Vouch* and *seal* are terms of the protocol, which [the manual](../docs/replication.md) explains.
+
+## Second review
+
+It covers the commits after 11f0ca3: packs, the direct-I/O log, edits without a disk read, the list cache, heads, keyed hashes,
+handoffs, idle ticks, the event loop, admission and the load generator. Reading them found no data loss, wrong answer, deadlock
+or leak. Twelve concurrent packages passed under the race detector at 23c1fc3.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| A query that missed the list cache blocked its connection's reader | One 300 ms load delayed two other calls to 304 ms. The benchmark preloads the lists, so it did not show this | Fixed in d5b6a03. That fix could start a second reader, which bbd5a74 fixed. One test fails for either bug |
+| A handoff treated a gap as permanent although the sender could fill it | Traced in the code | Fixed in d50dd23 |
+| The index's 44-bit sequence number wrapped silently | Traced in the code | It panics |
+
+| Changed test | Verdict | Action |
+|---|---|---|
+| The routing model measured latency from a start that the router can move | Weaker | Restored in 2a8c4d2, with a bound on the extension |
+| 2a8c4d2 removed `TestDelayOfRouterGivesNoBlankAnswer` | Weaker | Restored in 64dcc61 |
+| The list cache's check that writes in order cause no miss ran for one seed | Weaker | Restored in c72beb2 |
+| The load generator returns to a router only after `/readyz` succeeds | Easier for a router's restart and a region's return. The Go and Python clients do not wait | Left, and [documented](../docs/benchmark.md) |
+| A planted bug may fail other checks before the one that it targets | Looser in order only. The guarantee and the 5,000 seeds are the same | None |
+| Simulation: single faults now also run with membership changes | As strict for each seed. Seeds with a single fault alone fell from 15% to 9%, and the regression seeds no longer replay their original runs | None |
+| No exemption for old disks; `ranking` checks weights; a kill during a move; a slow disk in the far region; merge time includes digests | Stricter | None |
+| The checker's decoder and cache, the rate search, `TestEachGateCanFail`, the store's model test, the CLI's usage test | As strict | None |
+| The transport's pacer test | Removed with the pacer | None |
+
+Left as it is:
+
+- The store uses a compaction scheduler that Pebble exports for tests, to avoid a wakeup every 100 ms. Check it when upgrading Pebble.
+- A dead node that has not been drained suspends reclamation without a bound. An alert reports it.
+- `eventloop` and `bench/taskloop` are both coroutine loops. The second's package comment gives the reason.
