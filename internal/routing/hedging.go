@@ -15,9 +15,9 @@ const (
 	// maxHedgeDepth bounds the chain of hedges that descend from one call.
 	maxHedgeDepth = 3
 
-	// A read gives up a call that is overtaken by hopelessDelay up to maxEarlyFinish before its deadline.
-	hopelessDelay  = 15 * time.Millisecond
-	maxEarlyFinish = 10 * time.Millisecond
+	// A read gives up a call that is overtaken by stalledCallDelay up to maxEarlyFinish before its deadline.
+	stalledCallDelay = 15 * time.Millisecond
+	maxEarlyFinish   = 10 * time.Millisecond
 
 	// overtakingMargin exceeds the usual reordering of calls among a node's workers.
 	overtakingMargin = time.Millisecond

@@ -95,7 +95,7 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	switch {
 	case attempt.isPending && attempt.Peer.isUnreachable:
 		return s.waitUntil(expectedAt.Add(min(hedgeDelay, maxUnreachableWait)))
-	case attempt.isPending && s.isHopeless():
+	case attempt.isPending && s.arePendingCallsStalled():
 		return true
 	case attempt.isPending:
 		// Most losses are repaired within milliseconds, and the budget must last for the others.
@@ -119,15 +119,15 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	}
 }
 
-// isHopeless reports whether the deadline is near, and each pending call's peer has answered much later ones or has long been silent.
+// arePendingCallsStalled reports whether the deadline is near, and each pending call's peer has answered much later ones or has long been silent.
 // Answering now leaves more slack for a delay of the router.
-func (s *scheduler) isHopeless() bool {
+func (s *scheduler) arePendingCallsStalled() bool {
 	if s.timeLeft > maxEarlyFinish || s.isExpensive || s.merged.IsEmpty() {
 		return false
 	}
 	for index := range s.attempts {
 		if attempt := &s.attempts[index]; attempt.isPending &&
-			attempt.Peer.newestAnswered.Sub(attempt.SentAt) < hopelessDelay && !attempt.Peer.isSilent(s.now, s.Timeout) {
+			attempt.Peer.newestAnswered.Sub(attempt.SentAt) < stalledCallDelay && !attempt.Peer.isSilent(s.now, s.Timeout) {
 			return false
 		}
 	}
