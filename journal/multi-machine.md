@@ -44,7 +44,7 @@ ended with equal digests and exact counters.
 
 Both miss the gates on late answers and write latency, and `far` also those on good answers and blank feeds. All 13 late answers
 were late in transit or in the load generator, not in the router. The refusals are suspect: a router shed load while the servers
-were on average three-quarters idle, probably because it took network delay for congestion. That was not investigated.
+were on average three-quarters idle, probably because it took network delay for congestion. The [model reproduces that](tail-policies.md#admission-and-pacing).
 
 ## Not run
 

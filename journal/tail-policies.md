@@ -2,7 +2,8 @@
 
 Package `routing` has no I/O, so the policies were first compared on a simulated clock, with every answer checked
 against brute force (`go test ./internal/routing -v`), and then on real processes. `feeddb bench --scenario NAME:POLICY`
-runs the naive policies. Real runs below are single runs of 6 to 8 s on a 32-core machine with 500,000 items, unless stated.
+runs the naive policies. The sections up to "The second design" describe the first one; their real runs are single runs of 6 to 8 s
+on a 32-core machine with 500,000 items, unless stated.
 
 ## In the model
 
@@ -67,10 +68,100 @@ With the generator on its own cores (100,000 items), the rate of good answers ho
 | 12 | 22,000, then 44,000 | 19,600, then 19,400 | 12,400, then 516 | 0.3%, 0.07% |
 | 2 | 2,500, then 5,000 | 1,560, then 1,810 | 1,110, then 54 | 1.6%, 0.2% |
 
-## Open problems
+## The second design
 
-- With 1% of calls stalled at fan-out 64 and 500 queries/s, real processes gave 99.3% complete answers (53.2% with
-  `no_hedging`), short of 99.9%. The host withheld about one core during that run; the cause was not traced.
-- While the host withheld three to four cores, routers refused up to 85% of queries, and 25% in the `expensive-queries`
-  scenario. Admission cannot tell such pauses from a queue, and may refuse more than it needs to.
-- Blank answers after a router's pause fell to 41 with the lower restart limit, not to none.
+[docs/routing.md](../docs/routing.md) gives its rules. The first step, 461306a, changed lanes, admission, pacing and hedging together.
+Three alternating runs of a draft of it against the first design, at 28,000 queries/s for 4 s with 300,000 items, on a host that withheld up to 6 cores:
+
+| Scenario | First design | Second design |
+|---|---|---|
+| `packet-loss`: good; blank | 0.6, 0.4, 0.8%; 69,873 to 74,240 | 95, 72, 94%; 35 to 320 |
+| `overload`: good; write p99 | 57, 40, 50%; 1,652, 1,864, 452 ms | 74, **3**, 71%; 111, 1,329, 119 ms |
+| `slow-calls`: late; refused | 756, 5, 102; 2,554, 0, 0 | **983, 1,644, 331; 2,061, 3,403, 516** |
+
+The bold results led to the corrections below. Those were measured in single runs while other parts of the system changed, so only the model isolates them.
+
+### Lanes
+
+Real TCP stalls [as the injected loss does](fault-injection.md#the-loss-model-against-real-tcp). One call in 200 stalls its connection
+for 200 ms, and every call behind it needs a hedge, so the calls in flight on a lane decide whether the budget suffices.
+In the model, at 3,300 queries/s for one router:
+
+| Design | Complete | Extra calls |
+|---|---|---|
+| One connection | 2 to 4% | 5% |
+| 32 lanes, 8 unanswered calls each | 98.0% | 4.4% |
+| 5 each | 99.93% | 4.2% |
+| 3 each | 100% | 3.7% |
+| 2 each | 100% | 3.0% |
+| Also: loss is recognized after two stalls, and hedges then wait 12 ms | 100% | 2.3% |
+
+The window applies only on a lossy path, because it defeats batching. At 100 queries/s a router, 97% were complete: on a quiet
+connection every single loss is slow, and 10% of calls exceed any 5% budget.
+
+### Admission and pacing
+
+| Problem | Cause | Change |
+|---|---|---|
+| Mostly idle routers on real machines returned 429 | Reproduced in the model, not on those machines: 10 ms more network delay for 0.3 s refused 30% of queries. A limit of throughput × 12 ms falls to its minimum if latency exceeds 12 ms for any reason | A burst may take 30 ms. None refused |
+| Past capacity, write p99 was 6 to 19 s | The same 5 ms signal held writers at the rate sustained without congestion, which a cluster that starts overloaded has never seen | Writers keep a share of 800 bytes for each answered query |
+| One overload run collapsed to 3% | The queue was in the router's sockets, where no count of reads in progress sees it | Admission uses the kernel's receive time |
+| Refusals with 30% slow calls | Stalled reads exceeded the limit, so any short delay looked like overload | Their waiting time is added to the limit |
+| A write burst began with a stall | The token bucket held 300 ms of the usual writes | It holds about 20 ms. The scenario still fails |
+| Late answers whenever clients open many connections | Each doubling of the descriptor table blocked for 7 to 24 ms | It is grown at start-up |
+
+### Deadlines
+
+- A read that the router itself had delayed was first run again with a whole new deadline. That turned blank answers at 52 ms into late ones
+  at 100 ms. A read in progress now gets that only if it is late already.
+- Starting the query without the viewer's lists early whenever calls were slow doubled the calls in the model's overload without admission.
+  It now starts early only for a stalled lookup, and a lookup that arrives afterwards replaces it.
+- An answer that waits until 48 ms for a stalled call has 12 ms of slack. It is now given at 38 ms.
+- A restarted node got reads as soon as it served some shards, and 4,929 answers were incomplete; we infer that loading the others
+  slowed it. With its breaker held until it serves all, and slow calls prolonging the slow start, 11 were.
+- Decoding every hit of every reply cost 10 us a query. The merge now decodes only those that it takes; its gain was not timed by itself.
+
+## Results
+
+Single runs on a 32-core machine that also runs the load generator:
+`feeddb bench --items 1000000 --rate 42000 --warmup 1s --duration 4s --scenario NAME`, about 168,000 queries a row.
+Rows that name another rate or network use 200,000 items. The commit is 5debe96, or 2a8c4d2 in rows marked *.
+No run gave a wrong answer or lost a write.
+
+| Scenario | Good | Late | Blank | Refused or failed | Max ms | Notes |
+|---|---|---|---|---|---|---|
+| `kill-node` | 99.93% | 1 | 0 | 3 | 61 | Slowest write 310 ms. None late at 2a8c4d2 |
+| Its return | 99.995% | 0 | 0 | 0 | 50 | |
+| `pause-node`* | 100% | 0 | 0 | 0 | 43 | Slowest write 603 ms. Return 100% good |
+| `slow-disk`* | 100% | 0 | 0 | 0 | 28 | Slowest write 395 ms |
+| `kill-node`*, `far` | 67% | 0 | 0 | 0 | 33 | Exactly its shards are named. Slowest write 529 ms |
+| `pause-node`, `far` | 67% | **5** | **45** | 856 | 64 | Slowest write **1,046 ms** |
+| `slow-disk`*, `far` | 100% | 0 | 0 | 0 | 25 | Slowest write 540 ms |
+| `lose-region`* | 99.87% | 0 | 0 | 218 | 32 | Slowest write **1,060 ms** |
+| Its return* | 68% | 0 | **44** | 0 | 60 | 6,221 incomplete; the rest stale |
+| `slow-calls` | 39% | 0 | 0 | 0 | 59 | 4.6% extra calls |
+| `packet-loss`, 20,000 for 7 s | 99.999% | 0 | 0 | 0 | 45 | 1.8% extra calls. 99.87% and 2 late at 2a8c4d2 |
+| `packet-loss` | 98.2% | 1 | **86** | 65 | 61 | 2.7% extra calls |
+| `flapping-node`, 20,000 for 7 s | 100% | 0 | 0 | 0 | 43 | [Breaker states](../docs/figures/breaker-states.svg) |
+| `pause-router`* | 97.0% | 4,595 | 14 | 4,999 | 574 | Stopped for 500 ms; normal after 0.8 s |
+| `restart-routers` | 95.9% | **2,068** | **36** | 6,015 | 158 | 60 were late inside a router |
+| `overload`, 84,000 offered for 5 s | 60,800/s | 93 | 0 | 115,523 | 89 | None is late without the generator's send delay. Write p99 57 ms |
+| `overload`*, 120,000 offered | **42,700/s** | **1,984** | **445** | 302,598 | 123 | 71% of capacity. 86% good in the next 2 s |
+| `write-burst`* | 51% | **13,648** | **495** | 19,283 | 578 | For 1 s, then 86% good. The host withheld 5 to 7 cores |
+
+The capacity is about 60,000 queries/s, so only the second `overload` row offers twice that. Its repeat at 5debe96 collapsed and was
+stopped: the load generator exhausted its 20,000 descriptors, and could not get all writes acknowledged. Requests then waited 7 to 30 ms on average in the sockets of
+the router that we traced, which suggests that the routers saturate first. A new connection costs a router about 50 us and 25 KiB, and the
+write burst, the restart and the overload each open thousands.
+
+Complete answers with `--nodes-per-region 64 --rate 500`, about 2,000 queries each, with the share of hedges. None was late or blank.
+
+| Scenario | `no_hedging` | `unlimited_hedging` | Default | Default, earlier commits |
+|---|---|---|---|---|
+| `stalls` | 50.6% | 100% (1.2%) | 99.90% (1.5%) | 100% of 5,000 |
+| `node-stalls` | 88.0% | 99.2% (0.4%) | 100% (0.4%) | 99.84% of 5,000; 99.80% of 7,000 |
+
+The longer runs of `node-stalls` miss 99.9%, and that matches a calculation. The viewer's node is paused for 1% of queries, another node for 47% of those,
+and two remote round trips of 22 ms rarely fit in region c: 0.16% in all. Forwarding such a query whole to another region would need one. It is not built.
+
+The 10 ms query that took 21 ms in [verify seed 3934682006](verify.md) was not reproduced or traced.
