@@ -28,10 +28,9 @@ type cursor struct {
 	plan    *segmentPlan
 	segment *ranking.Segment
 	// boost is an upper bound for the entities that no cursor with a higher boost proposes.
-	boost float64
-	index uint32 // In traversal.cursors.
-	// The unread ranks that can reach the result are from nextRank up to, but not including, endRank.
-	nextRank, endRank uint32
+	boost    float64
+	index    uint32 // In traversal.cursors.
+	nextRank uint32 // The first unread one.
 	// The driving list is the unread postings if isSparse is set, else bitmap, else (nil) all ranks.
 	isSparse                bool
 	postings                []uint32
@@ -45,7 +44,7 @@ func (s *searcher) openCursor(task *task) *cursor {
 	plan, opened := task.plan, s.cursors.allocate()
 	*opened = cursor{
 		plan: plan, segment: plan.segment, boost: task.boost, index: uint32(s.cursors.usedCount - 1),
-		nextRank: plan.firstRank, endRank: plan.rankCount, clauses: plan.clauses, chunkLength: minChunkLength,
+		nextRank: plan.firstRank, clauses: plan.clauses, chunkLength: minChunkLength,
 	}
 	if task.term != nil {
 		list := plan.segment.List(task.term)
