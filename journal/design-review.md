@@ -83,11 +83,13 @@ or leak. Twelve concurrent packages passed under the race detector at 23c1fc3.
 | The routing model measured latency from a start that the router can move | Weaker | Restored in 2a8c4d2, with a bound on the extension |
 | 2a8c4d2 removed `TestDelayOfRouterGivesNoBlankAnswer` | Weaker | Restored in 64dcc61 |
 | The list cache's check that writes in order cause no miss ran for one seed | Weaker | Restored in c72beb2 |
+| The head growth test required one doubling instead of two | Weaker. The original could not pass with 12,000 entities | Two doublings again, with 24,000 |
 | The load generator returns to a router only after `/readyz` succeeds | Easier for a router's restart and a region's return. The Go and Python clients do not wait | Left, and [documented](../docs/benchmark.md) |
 | A planted bug may fail other checks before the one that it targets | Looser in order only. The guarantee and the 5,000 seeds are the same | None |
 | Simulation: single faults now also run with membership changes | As strict for each seed. Seeds with a single fault alone fell from 15% to 9%, and the regression seeds no longer replay their original runs | None |
 | No exemption for old disks; `ranking` checks weights; a kill during a move; a slow disk in the far region; merge time includes digests | Stricter | None |
 | The checker's decoder and cache, the rate search, `TestEachGateCanFail`, the store's model test, the CLI's usage test | As strict | None |
+| `WaitUntilReady` ignores a drained node's exit while no router answers | As strict. That branch never reports readiness | None |
 | The transport's pacer test | Removed with the pacer | None |
 
 Left as it is:

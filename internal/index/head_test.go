@@ -10,14 +10,14 @@ import (
 	"github.com/feeddb/feeddb/internal/schema"
 )
 
-// headFixture has 12,000 entities in two languages, and feeds that share one head.
+// headFixture has headEntityCount entities in two languages, and feeds that share one head.
 type headFixture struct {
 	*fixture
 	*rand.Rand
 	definition head.Definition
 }
 
-const headEntityCount = 12_000
+const headEntityCount = 24_000
 
 func newHeadFixture(t *testing.T) *headFixture {
 	definition := newTestSchema()
@@ -118,7 +118,7 @@ func TestHeadGrowsWhileSearchesPassItsEndAndIsEvictedWhenUnused(t *testing.T) {
 	}
 	plan.ExcludedIDs = f.newKeywordList(excluded...)
 	f.checkSearch(plan, f.newScope(100))
-	f.searchUntilHeadHas(1800, plan)
+	f.searchUntilHeadHas(3500, plan) // The length doubles twice.
 	f.checkSearch(plan, f.newScope(100))
 
 	for range 30 {
