@@ -60,6 +60,16 @@ run of each on a 32-core machine. The last column is an overloaded run at 50,000
 Locks and checkpoints had been suspected, but applying is off the critical path. In overload every step grows alike, including those that only
 wake a thread, so the tail is the wait for a processor.
 
+### Two minutes at the peak: a miss
+
+Commit 1d6e54b shortened the interval to 2.5 ms. One 120 s run of 5debe96 at 60,000 queries/s and 10 million items, with the histograms and CPU
+profiling on, had a write p99 of 58 ms and a query p99 of 40 ms. The host withheld 0.5 cores and paused an idle process 123 times. At the origin p50 was 20 ms and
+p99 35 ms, and every step in the table had a p99 of 5 to 7 ms. The rest was outside the storage nodes.
+
+The slowest write of a typical 100 ms rose from about 45 ms in the first 14 s to about 55 ms, and the slowest query rose with it. Checkpoints and compactions
+start then, but so did more of the host's pauses. The disk took 70 to 155 MB/s, and an fsync was no slower than a message, so the disk is not the
+suspect. In the same run region b allowed commits 0.3 ms apart instead of 1.5 ms. That took 1 ms off its partner's p50 and p90 and nothing measurable off p99, and was not kept.
+
 ## Direct I/O
 
 Nine threads of a C program each wrote about 22 KB and synced it every 3 ms, on ext4 without a journal. One run on each of two virtual machines.

@@ -36,7 +36,8 @@ Sets have no such form, since an add may or may not be new. They are scanned, an
 
 Since bf611d5 an entity's lists are one block of a mapped arena, changed in place and copied out for each read. The cluster's memory
 with 10 million items fell from 21 or 22 GiB to 15.3 GiB, and a read from 8 to 4 µs under load, since it no longer allocates a new list
-after a write. A node's Go heap is now about 350 MB, mostly write buffer and identities, which hold no pointers.
+after a write. A node's Go heap is now about 350 MB, mostly write buffer and identities, which hold no pointers. At 5debe96, with the heap on huge
+pages, the cluster used 17.9 GiB after 120 s at the peak.
 
 Size classes were rejected without a trial: lists only grow, so the blocks of small classes would stay unused. The arena instead
 compacts itself a little with each allocation, and the same sweep evicts by CLOCK.
@@ -50,5 +51,5 @@ One timestamp for all of a list's adds could not decide an older remove, so a me
 bound now has two levels, with a 64-bit Bloom filter of the keys written last, and a read reloads only the invalid lists (9565da9). The gain
 was not timed by itself.
 
-A miss still costs 43 to 86 µs on a 2-core machine, depending on its other load. It is spread evenly over seeking, merging, decoding,
+A miss still costs 43 to 86 µs on a 2-core machine, depending on its other load, and [about 200 µs](benchmark.md) in a busy cluster. It is spread evenly over seeking, merging, decoding,
 hashing and sorting, so only storing the keys themselves would cut it, at twice the disk space. That was not built.
