@@ -93,25 +93,26 @@ every failed trial failed `write_latency`:
 | At nice 5 | 160 | 0.77 | 859 |
 | `GOMAXPROCS=1` | 133 | 0.86 | 1,087 |
 
+A search at `259bcd0` passed 1,000 queries/s for 5 s, failed `write_latency` in its first 60 s trial, and was interrupted during the next.
+
 ## Off-standard costs
 
 At 1,000 queries/s the cluster's fixed cost hid the differences. These are slopes of server CPU between 1,500 and 6,000 queries/s, from one run of
-`feeddb bench --items 2000000 --rate 30000 --duration 1200ms --warmup 300ms --scenario NAMES` at commit `fc4d1cb` on 26 cores. The phases are short, so differences
+`feeddb bench --items 2000000 --rate 30000 --duration 1200ms --warmup 300ms --scenario NAMES` at commit `259bcd0` on 26 cores. The phases are short, so differences
 below about 30% mean nothing. With 1% of any kind mixed into 30,000 queries/s, no standard answer was late.
 
 | Scenario | Marginal us a query | Relative to `feed` |
 |---|---|---|
-| `feed` | 460 | 1 |
-| `heavy-viewer` | 1,930 | 4.2 |
-| `limit-500` | 1,450 | 3.2 |
-| `page-after`, `page-exclude` | 640, 660 | 1.4 |
-| `no-match`, `ties` | 540, 530 | 1.2 |
-| `new-viewer`, `rare-language`, `time-window` | 480, 490, 440 | 1.0 to 1.1 |
-| `search`, `disjoint-words`, `chinese`, `japanese`, `thai` | 300, 440, 350, 440, 510 | 0.7 to 1.1 |
-| `entity-reads` | 310 | 0.7 |
+| `feed` | 400 | 1 |
+| `heavy-viewer` | 1,760 | 4.3 |
+| `limit-500` | 1,050 | 2.6 |
+| `page-after`, `page-exclude`, `no-match`, `ties` | 530, 490, 500, 490 | 1.2 to 1.3 |
+| `new-viewer`, `rare-language`, `time-window` | 550, 320, 480 | 0.8 to 1.4 |
+| `search`, `disjoint-words`, `chinese`, `japanese`, `thai` | 480, 420, 320, 400, 450 | 0.8 to 1.2 |
+| `entity-reads` | 230 | 0.6 |
 
-Between 6,000 and 15,000 queries/s a feed costs 380 us, which puts `heavy-viewer` at 5.1 times. It overloads the servers at 15,000, and `limit-500` fails there too.
-`hot-item` costs 27 us an op, as standard ops do. At 15,000 ops/s, `single-ops` costs 261 us an op against 90 in batches.
+Alone, `heavy-viewer` gives 97.7% good answers at 6,000 queries/s and 66% at 15,000, where `limit-500` gives 92%. An earlier run put them at 4.2 and 3.2 times a feed.
+`hot-item` costs 31 us an op, as standard ops do. At 15,000 ops/s, `single-ops` costs 336 us an op against 128 in batches; that is 11 times a batched op at 150,000 ops/s.
 
 ## TLS and a small list cache
 

@@ -35,12 +35,13 @@ REDIS_RATES=60,100,140,180,220,270 benchmarks/compare-redis.sh DIRECTORY`, with 
 | Redis, 3 copies, pipelined | 267 | 300 | 323 | 810, 99.3% good |
 | Redis, 3 copies, Lua | None passes the write gate | | 244 | 540, 98.5% good |
 | Redis, 1 copy, pipelined | 378 | 270 | 378 | 270 |
+| The same, in a later run at 270 to 420 queries/s | 410 | 370 | 410 | 370 |
 | Redis, 1 copy, Lua | 260 | 140 | 291 | 220, 97.4% good |
 | feeddb | 1,890 | 20,000 | 3,176 | 60,000, 100% good, write gate failed |
 
-With every gate, feeddb gives 5.9 times the best figure of three copies at any rate, and 5.0 times that of one copy. At 60,000 the ratios are 9.8 and 8.4.
-Its trial at 40,000 had 346 late answers and some blank ones, which were not traced. One pipelined copy still passed at its highest rate, so its best may be
-higher; its last step gained 1%. The merge is a third of the pipelined variants' CPU.
+With every gate, feeddb gives 5.9 times the best figure of three copies at any rate, and **4.6 times** that of one copy. At 60,000 the ratios are 9.8 and 7.7.
+Its trial at 40,000 had 346 late answers and some blank ones, which were not traced. One pipelined copy still passed at its highest rate, which is why it
+ran again, beside other work. Three copies were not rerun, and their best may also be higher. The merge is a third of the pipelined variants' CPU.
 
 The ratio depends on the rate, because both systems get cheaper under load. At 2,500 queries/s feeddb gave 884.
 An earlier run with coarser rates, the earlier load generator and another machine gave Redis only 236 and 298, and feeddb 1,057.
