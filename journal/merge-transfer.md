@@ -2,10 +2,9 @@
 
 A 10-minute split at 300,000 writes/s leaves 240 million applies. The promise is 30 s and the target 15 s.
 
-**Neither is expected to hold at that size on one 32-core machine.** A 40 s split at 200,000 ops/s (10.7 million applies), with 20,000
-queries/s running, was current after 6.6 s, and query p99 rose from 13 to 44 ms (one run on a noisy machine). That extrapolates to
-about 150 s. The store alone needs over 2 us an apply ([store-write-path.md](store-write-path.md)), which is 18 cores for 30 s.
-The starting design's remedy, coalescing closed segments into per-entity deltas during the split, is not built.
+This entry describes the merge entry by entry, which took 109 s at that size and now handles only short gaps. A 40 s split at
+200,000 ops/s (10.7 million applies), with 20,000 queries/s running, was current after 6.6 s, and query p99 rose from 13 to 44 ms
+(one run on a noisy machine). [packs.md](packs.md) describes what replaced it, and later changes to the pacer.
 
 ## Transfer
 

@@ -39,7 +39,7 @@ Whole store with the index. The base has a 64 MiB write buffer and columnar bloc
 | 32 KiB blocks instead of 8 | 2.14 | 2.46 | 2.35 | no; a list miss costs 16% more |
 | Compactions do not yield after each block | 1.95 | 2.48 | 2.30 | no; the cost is within the noise |
 
-With both kept changes, one run on a 2-core machine (12 shards) gave 1.8 µs live and 2.25 µs for the backlog. That misses the 1 µs that the merge was planned with. In the backlog's profile, compactions take 25%, the index 21%, the list cache 10%, edits' reads 8%, checkpoints 8% and identities 5%. Coalescing log segments during the split was not built. It would save part of the index's share and of the write buffer's, for a second disk format.
+With both kept changes, one run on a 2-core machine (12 shards) gave 1.8 µs live and 2.25 µs for the backlog. That misses the 1 µs that the merge was planned with. In the backlog's profile, compactions take 25%, the index 21%, the list cache 10%, edits' reads 8%, checkpoints 8% and identities 5%. Coalescing during the split came later: see [packs.md](packs.md).
 
 A whole cluster on a noisy 32-core machine, also answering 20,000 queries/s, merged 10.7 million applies in 6.6 s. Extrapolated, the 240 million of a 10-minute split at peak take about 150 s there, not 30. The store's share alone would need 18 cores for 30 s. Two ideas were not tried: ordering identity keys by time before shard, so that compactions do not rewrite them, and postponing compactions until the merge ends. Neither can save more than the 25% that compactions take.
 

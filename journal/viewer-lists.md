@@ -30,7 +30,7 @@ The first cluster run at 10 million items missed on 75% of feeds, at 78 µs per 
 
 Convergence is checked by polling digests, so a full scan of the items was too slow. An incremental digest normally needs the old value, which an increment does not read. The solution is a term that is linear in the counter: an odd hash of (entity, field) times the total, modulo 2^128. Registers are read anyway. Every start recomputes this sum and compares it with the saved one, which also detects a lost or repeated merge operand.
 
-Sets have no such form, since an add may or may not be new. They are scanned, and the result is reused until a set changes. A scan takes 40 ms for a shard of about 450,000 elements (48 ms before c27a5c5). By extrapolation, one poll of all 768 replicas costs 30 s of CPU while sets are changing, and almost nothing afterwards. In a cluster run under query load, the digests were confirmed 4.6 s after the merge had ended. Watch a merge through the status endpoint, and ask for digests when it has ended.
+[packs.md](packs.md) has newer figures for the scan. Sets have no such form, since an add may or may not be new. They are scanned, and the result is reused until a set changes. A scan takes 40 ms for a shard of about 450,000 elements (48 ms before c27a5c5). By extrapolation, one poll of all 768 replicas costs 30 s of CPU while sets are changing, and almost nothing afterwards. In a cluster run under query load, the digests were confirmed 4.6 s after the merge had ended. Watch a merge through the status endpoint, and ask for digests when it has ended.
 
 ## Outside the Go heap
 
