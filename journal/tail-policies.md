@@ -154,6 +154,17 @@ stopped: the load generator exhausted its 20,000 descriptors, and could not get 
 the router that we traced, which suggests that the routers saturate first. A new connection costs a router about 50 us and 25 KiB, and the
 write burst, the restart and the overload each open thousands.
 
+At a83152d the generator bounds its connections. Two runs of 5 s with 200,000 items, while the host withheld 1 to 3 cores:
+
+| Scenario | Good | Late | Blank | Notes |
+|---|---|---|---|---|
+| `overload`, 120,000 offered | **30,900/s** | **936** | **50** | 20 were late inside a router. Write p99 2.7 s |
+| 60,000 before and after it | 85%; 91% | 82; 2 | 0 | 14% and 9% were refused |
+| `write-burst` at 42,000 | 86%, then 99.2% | **2,776** | **35** | |
+
+Six to eight cores were idle throughout that overload, and the median latency at 60,000 was 17 ms. So the sustained target of 12 ms
+is probably too low for a machine whose usual latency is near it: once refusals start, they continue. A higher target is untested.
+
 Complete answers with `--nodes-per-region 64 --rate 500`, about 2,000 queries each, with the share of hedges. None was late or blank.
 
 | Scenario | `no_hedging` | `unlimited_hedging` | Default | Default, earlier commits |
