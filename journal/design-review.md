@@ -90,6 +90,7 @@ or leak. Twelve concurrent packages passed under the race detector at 23c1fc3.
 | No exemption for old disks; `ranking` checks weights; a kill during a move; a slow disk in the far region; merge time includes digests | Stricter | None |
 | The checker's decoder and cache, the rate search, `TestEachGateCanFail`, the store's model test, the CLI's usage test | As strict | None |
 | `WaitUntilReady` ignores a drained node's exit while no router answers | As strict. That branch never reports readiness | None |
+| The verifier's truncation and corruption skip trailing zeros | As strict. They would otherwise often hit only preallocated padding | None |
 | The transport's pacer test | Removed with the pacer | None |
 
 Left as it is:
