@@ -100,7 +100,7 @@ func (p *ReadPlan) collectRun(open *Run, run Run) {
 	if open.count > 0 {
 		p.closed = append(p.closed, *open)
 	}
-	run.data = slices.Clone(run.data)
+	run.slot, run.data = open.slot, slices.Clone(run.data)
 	p.closed = append(p.closed, run)
 	open.after, open.count, open.data = run.through(), 0, open.data[len(open.data):]
 }
