@@ -49,3 +49,24 @@ Since 6a6b762 it is enough to have synchronized with one active full replica. Se
 
 Those seeds dilute the older scenarios. At d50dd23 all 24 planted bugs are still caught within the 5,000 seeds of the test, the last at seed 1049.
 "Ignore a newer map" now fails the availability check first, so the test runs on until the guarantee that it names fails (seed 769).
+
+## A node that reported itself synchronized with no data
+
+Seed 70284 of 100,000 failed the freshness check, but the proof was not at fault: both copies of an acknowledged op were gone.
+Node b0 restarted with a corrupt log, so it had to drop its store and create the replica again. A replica that is being dropped has
+no partners, so for those 23 ms `Progress` found no pair to synchronize. The simulation damages one disk at a time and takes that
+report as the end of a recovery, so it then corrupted a0, the op's other holder. The stop check reads the same report, and readiness
+had the same gap, so either could have told an operator that the second node was safe to stop or replace.
+
+Both now count a dropped replica whose slot is in an active pair. Readiness leaves out a log replica that is handing off, which can
+last as long as a split. No check changed. The seed passes because the second disk is no longer damaged during the first one's
+recovery; losing both copies of a write before either is restored still loses it.
+
+## A log replica that could not fetch a pack
+
+Seed 64589 of the same 100,000 failed the availability check. A read of the log addressed plain runs to the requesting replica, but
+left packed runs with the source's slot. A log replica therefore discarded every packed run of its partner and asked again each tick.
+In a split, a duplicate waits until the log replica holds every stream of the shard, so it timed out as unknown. New writes were not
+affected, since a replica's own stream is never packed in its log. Packed runs now carry the requester's slot.
+
+Both bugs have directed tests in `internal/replication`, which fail without the fixes.

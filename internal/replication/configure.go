@@ -82,6 +82,14 @@ func (m *Machine) isInMap(replica *replica) bool {
 	return slices.Contains(layout.Members(), member) && layout.JoinEpoch(member) == replica.joinEpoch
 }
 
+// isAwaitingRecreation reports whether a replica is being dropped while the shard map has its slot in an active pair.
+// Such a replica has no links, and the one that replaces it starts empty.
+func (m *Machine) isAwaitingRecreation(replica *replica) bool {
+	id, member := replica.slot.shard(), m.getMember(replica)
+	return replica.isDropping && int(id) < len(m.shardMap.Shards) &&
+		slices.ContainsFunc(m.shardMap.Shards[id].ActivePairs(), func(pair shardmap.Pair) bool { return pair.Contains(member) })
+}
+
 func (m *Machine) configureReplica(slot slot, layout shardmap.Replicas, origin stream.Origin) {
 	replica := m.findReplica(slot)
 	if replica == nil {

@@ -177,6 +177,10 @@ func (m *Machine) publishFreshness() {
 				freshness.unvouchedCount++
 			}
 		}
+		// The handoff of a log replica can last as long as a split, during which the node must stay ready.
+		if m.isAwaitingRecreation(replica) && (replica.isFull() || !replica.isHandingOff) {
+			freshness.unvouchedCount++
+		}
 		if replica.isServing && replica.canAppend() {
 			freshness.AddProof(replica.slot.shard(), replica.currentAsOf)
 		}

@@ -94,6 +94,7 @@ func (m *Machine) Progress() shardmap.Progress {
 		default:
 			progress.ReadyLogs = append(progress.ReadyLogs, id)
 		}
+		progress.Unsynchronized = progress.Unsynchronized || m.isAwaitingRecreation(replica)
 		for _, pair := range replica.pairs {
 			progress.Unsynchronized = progress.Unsynchronized || pair.partner != nil && !pair.isVouched
 		}
