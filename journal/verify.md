@@ -112,3 +112,32 @@ At 9442b15, on twenty 4-core machines, 15 runs passed, and no check of data fail
 
 100,000 simulation seeds on the same machines had one failure, seed 1302294: a handoff that never ended. A new replica had got unacknowledged
 entries in a snapshot, their only other copy was lost, and the receivers could not append what followed. Such a stream is now copied at once.
+
+## An independent check
+
+The verifier's backlogs are small, its queries use ids and one keyword, and its HTTP clients behave well. A separate driver, written from
+the docs without reading the server and not kept here, covered the rest through the HTTP API and `feeddb local`. It ran twice at 5debe96
+and once at cc4751c, on a 2-core machine with 30,000 items, 24 shards and a 1 MiB list cache. Its deadlines were seconds, so it did not
+judge latency. It found no violation.
+
+| Subject | Check |
+|---|---|
+| 19,222 queries under moving scores, edits, deletes and hides, with and without a kill, a pause and a split | Each is the exact top for some state that `max_lag_ms` and read-your-writes allow |
+| Three splits with 127,000 to 540,000 distinct ops, resends to every side, 500 ms of skew, and kills once packs were being applied | Every field of every item, in each region |
+| 480 writes abandoned at a paused router or storage node | None overrides a write sent 500 ms later |
+| Pipelined, slow, chunked and disconnecting clients, and 7 MB answers, beside the feeds | Each response belongs to its request |
+| SIGKILL of all storage nodes; a restore onto fewer nodes | The state is equal, and resent ops count once |
+
+Its checker caught an unrecorded increment, all 720 answers with an altered counter, viewer or missing list, and 222 of 240 with a hit
+removed. It accepts an omission that a concurrent write could explain. It skips an item with over nine unproven ops, and the ranking
+for a viewer with over five (under 4% of the queries), so it is weakest in a split. No metric shows whether a query used a head.
+
+At cc4751c, on a 32-core machine:
+
+- Simulation seeds 1 to 100,000 had two failures, 64589 and 70284. Both were [bugs of the server](simulation.md), fixed in 9da8132 and
+  709afda with no change to a check.
+- Of 20 verify runs, seeds 857924931 to 857924950, 14 passed. Those ending in 33, 41, 43, 44, 46 and 49 failed only `deadline`, with ten
+  late answers. Nine coincided with 10 to 270 ms of steal time, but that is summed over 32 cores and proves no cause. One took 24 ms in
+  the router with no steal time, 1 s after a restart. Another 16 late answers came from routers under a fault, and 16 during pauses of the verifier.
+
+On the 2-core machine, the verifier caught its eight planted bugs and the simulation its seven.
