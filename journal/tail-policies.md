@@ -163,7 +163,8 @@ At a83152d the generator bounds its connections. Two runs of 5 s with 200,000 it
 | `write-burst` at 42,000 | 86%, then 99.2% | **2,776** | **35** | |
 
 Six to eight cores were idle throughout that overload, and the median latency at 60,000 was 17 ms. So the sustained target of 12 ms
-is probably too low for a machine whose usual latency is near it: once refusals start, they continue. A higher target is untested.
+is probably too low for a machine whose usual latency is near it: once refusals start, they continue. That guess was wrong. In two alternating runs on a slow host, 20 ms gave 58 and 59% good
+answers at 60,000 against 47 and 63%, with ten times the degraded ones. At 120,000 offered both targets gave at most 13,100 good answers/s.
 
 Complete answers with `--nodes-per-region 64 --rate 500`, about 2,000 queries each, with the share of hedges. None was late or blank.
 
