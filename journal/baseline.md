@@ -33,8 +33,9 @@ the first gate to fail is the write latency, not a query gate.
 
 ## First comparison
 
-Alternating runs of 00341b7 and the baseline at 40,000 queries/s showed [no gain](../docs/performance.md#against-the-baseline). The rate was a
+Alternating runs of 00341b7 and the baseline at 40,000 queries/s showed no gain (a ratio of 0.96). The rate was a
 poor choice, since it overloaded both on that machine; 20,000 to 30,000 would compare capacity. It did show two costs of later changes.
 Memory is 1.6 times as high since viewers' lists are preloaded. Writes wait for seconds, most likely because routers pace them while reads
 are congested, yet the share of good answers is no higher and the servers use fewer cores. The congestion signal, 60% of calls
 waiting over 5 ms, probably fires well before the cores are busy.
+At cc4751c the ratio is [2.0 to 2.2](../docs/performance.md#against-the-baseline).
