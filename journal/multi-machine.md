@@ -72,3 +72,9 @@ hypervisors took from 0.2% to 43% of each, the network tunnels used about half a
 the cores. The ordering is informative all the same. With spread shards every query waits for the worst machine, and four served less than one.
 The storage node with readers used about twice the CPU of a reader, because it sends every write to each of them. Past capacity, latency rose to
 seconds instead of queries being refused; the likely cause is that a router cannot see a queue in the network.
+
+## Power loss with the direct-I/O log
+
+At 709afda, a local cluster on one virtual machine lost power twice while 18 connections wrote. After each restart, all three regions
+returned every acknowledged increment exactly once: 60,800, then 135,120. That machine keeps unsynced direct writes and tears no block,
+so this tests recovery but not a missing fsync of the log, which the simulation covers. The test on separate machines was not repeated.
