@@ -1,5 +1,7 @@
 # The cost of a call between nodes
 
+The pacing and the GOMAXPROCS settings below were later replaced: see [event-loop.md](event-loop.md).
+
 ## Problem
 
 The design budgeted 60 us for all calls of a query, from a loopback round trip of 22 us. That figure holds for threads that never
