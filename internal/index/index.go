@@ -52,6 +52,7 @@ type Index struct {
 	// mutex guards the fields below, and stores to profiles and isClosed.
 	mutex       sync.Mutex
 	collection  *schema.Collection
+	isLoading   bool
 	maintenance *time.Timer
 	closing     sync.WaitGroup // Rankings that are being closed.
 }

@@ -77,7 +77,7 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 	})
 	x.collection = collection
 	x.store.SetFields(collection.Fields)
-	if !x.store.IsLoading.Load() {
+	if !x.isLoading {
 		x.addProfiles(x.Len() > maxForegroundEntities)
 	}
 }
@@ -86,7 +86,7 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 func (x *Index) BeginLoad() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.store.IsLoading.Store(true)
+	x.isLoading = true
 	x.removeProfiles(func(*indexedProfile) bool { return true })
 	x.store.ReuseInlineColumn()
 }
@@ -95,7 +95,7 @@ func (x *Index) BeginLoad() {
 func (x *Index) FinishLoad() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.store.IsLoading.Store(false)
+	x.isLoading = false
 	x.addProfiles(false)
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
@@ -71,15 +70,15 @@ func (e *extent) take(size int) (address uint64, ok bool) {
 // arena is the address space of records.
 type arena struct {
 	scratchDirectory string
-	isLoading        *atomic.Bool
 	chunks           [1 << (addressBits - chunkUnitBits)]unsafe.Pointer
 
-	mutex        sync.Mutex // Guards the fields below and stores to chunks.
-	chunkCount   int
-	mappings     [][]byte
-	lastSmall    []byte // The mapping of small.
-	small, large extent
-	freeLarge    [len(classBytes)][]Reference
+	mutex         sync.Mutex // Guards the fields below and stores to chunks.
+	chunkCount    int
+	smallMemory   offheap.Region
+	smallBytes    int // The used part of smallMemory.
+	largeMappings [][]byte
+	small, large  extent
+	freeLarge     [len(classBytes)][]Reference
 }
 
 func (a *arena) resolve(reference Reference) []byte {
@@ -97,23 +96,16 @@ func (a *arena) addMapping(mapping []byte) extent {
 		a.chunks[a.chunkCount] = unsafe.Pointer(&mapping[offset])
 		a.chunkCount++
 	}
-	a.mappings = append(a.mappings, mapping)
 	return extent{start, uint64(a.chunkCount) << chunkUnitBits}
 }
 
 func (a *arena) allocateBlock() extent {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.small.next == a.small.end {
-		mapping := offheap.Map(chunkBytes, a.lastSmall != nil) // A small collection gets small pages.
-		if a.lastSmall != nil {
-			offheap.AdviseHugePages(a.lastSmall)
-		}
-		if a.isLoading.Load() && a.chunkCount >= minPopulatedChunks {
-			offheap.Populate(mapping)
-		}
-		a.small, a.lastSmall = a.addMapping(mapping), mapping
+	if a.smallMemory.Grow(a.smallBytes + blockBytes); a.small.next == a.small.end {
+		a.small = a.addMapping(a.smallMemory.Chunks[a.smallBytes/chunkBytes])
 	}
+	a.smallBytes += blockBytes
 	address, _ := a.small.take(blockBytes)
 	return extent{address, a.small.next}
 }
@@ -128,7 +120,8 @@ func (a *arena) allocateLarge(class int) Reference {
 	size := classBytes[class]
 	address, ok := a.large.take(size)
 	if !ok {
-		a.large = a.addMapping(a.mapLarge((size + chunkBytes - 1) / chunkBytes * chunkBytes))
+		mapping := a.mapLarge((size + chunkBytes - 1) / chunkBytes * chunkBytes)
+		a.large, a.largeMappings = a.addMapping(mapping), append(a.largeMappings, mapping)
 		address, _ = a.large.take(size)
 	}
 	return newReference(class, address)
@@ -140,7 +133,7 @@ func (a *arena) mapLarge(size int) []byte {
 	if mapping, err := offheap.MapFile(a.scratchDirectory, size); err == nil {
 		return mapping
 	}
-	return offheap.Map(size, false)
+	return offheap.Map(size)
 }
 
 func (a *arena) releaseLarge(reference Reference) {
@@ -151,7 +144,8 @@ func (a *arena) releaseLarge(reference Reference) {
 
 func (a *arena) free() {
 	clear(a.chunks[:a.chunkCount])
-	for _, mapping := range a.mappings {
+	a.smallMemory.Free()
+	for _, mapping := range a.largeMappings {
 		offheap.Unmap(mapping)
 	}
 }

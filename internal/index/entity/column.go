@@ -30,7 +30,7 @@ func (s *Store) AddColumn() Column {
 	if !s.hasInlineColumn.Swap(true) {
 		return Column{s.Layout().rows, inlineColumn}
 	}
-	return Column{table: s.addTable(1)}
+	return Column{table: s.addTable(1, 1)}
 }
 
 // ReuseInlineColumn makes the next column the first one again, provided that no slot was ever used.
@@ -48,16 +48,26 @@ func (s *Store) RemoveColumn(column Column) {
 	}
 	s.tablesMutex.Lock()
 	defer s.tablesMutex.Unlock()
-	s.tables = slices.DeleteFunc(s.tables, func(table *offheap.Table) bool { return table == column.table })
+	s.tables = slices.DeleteFunc(s.tables, func(table slotTable) bool { return table.Table == column.table })
 	s.Epochs.Defer(column.table.Free)
 }
 
-// addTable returns a table that has a row for every present and future slot.
-func (s *Store) addTable(width int) *offheap.Table {
+// slotTable has a row for every slotsPerRow slots.
+type slotTable struct {
+	*offheap.Table
+	slotsPerRow int
+}
+
+func (t slotTable) coverSlots(slotCount Slot) {
+	t.Grow((int(slotCount) + t.slotsPerRow - 1) / t.slotsPerRow)
+}
+
+// addTable returns a table that has a row for every slotsPerRow present and future slots.
+func (s *Store) addTable(width, slotsPerRow int) *offheap.Table {
 	s.tablesMutex.Lock()
 	defer s.tablesMutex.Unlock()
-	table := offheap.NewTable(width)
-	table.Grow(int(s.SlotCount()))
+	table := slotTable{offheap.NewTable(width), slotsPerRow}
+	table.coverSlots(s.SlotCount())
 	s.tables = append(s.tables, table)
-	return table
+	return table.Table
 }

@@ -23,16 +23,12 @@ type Slot = uint32
 const (
 	stripeCount   = 128
 	slotsPerBlock = 64 // The number of slots that a stripe takes at a time.
-	// A bulk load populates whole chunks once the unused part of one is a small share of the memory.
-	minPopulatedSlots  = 1 << 20
-	minPopulatedChunks = 4
 )
 
 // Store holds the entities of one collection.
 type Store struct {
 	Epochs offheap.Epochs
 	shard.Hasher
-	IsLoading atomic.Bool // A bulk load is in progress, so throughput matters and the delay of a write does not.
 
 	seed    maphash.Seed
 	layout  atomic.Pointer[Layout]
@@ -42,8 +38,8 @@ type Store struct {
 	stripes [stripeCount]stripe
 
 	tablesMutex sync.Mutex
-	tables      []*offheap.Table // Guarded by tablesMutex. Invariant: each has at least slotCount rows.
-	slotCount   atomic.Uint32    // Changed under tablesMutex.
+	tables      []slotTable   // Guarded by tablesMutex. Invariant: each has the rows of slotCount slots.
+	slotCount   atomic.Uint32 // Changed under tablesMutex.
 
 	hasInlineColumn atomic.Bool
 }
@@ -59,9 +55,9 @@ type stripe struct {
 func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory string) *Store {
 	store := &Store{Hasher: hasher, seed: maphash.MakeSeed()}
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
-	store.arena.isLoading = &store.IsLoading
+	store.arena.smallMemory = offheap.Region{ChunkBytes: chunkBytes, MaxChunks: len(store.arena.chunks)}
 	layout := Layout{hasher: &store.Hasher}.extend(fields)
-	layout.rows = store.addTable(headerWords + layout.WordCount)
+	layout.rows = store.addTable(headerWords+layout.WordCount, 1)
 	store.publishLayout(layout)
 	return store
 }
@@ -74,7 +70,7 @@ func (s *Store) SetFields(fields []schema.Field) {
 	current := s.Layout()
 	next := current.extend(fields)
 	if addedWords := next.WordCount - current.WordCount; addedWords > 0 {
-		next.addedColumns = append(slices.Clone(current.addedColumns), s.addTable(addedWords))
+		next.addedColumns = append(slices.Clone(current.addedColumns), s.addTable(addedWords, 1))
 	}
 	s.publishLayout(next)
 }
@@ -84,7 +80,7 @@ func (s *Store) publishLayout(layout *Layout) {
 	for index := range layout.Fields {
 		if field := &layout.Fields[index]; field.Type == schema.TypeCounter {
 			if field.zones == nil {
-				field.zoneMap = zoneMap{zones: s.addTable(1), groups: s.addTable(1)}
+				field.zoneMap = zoneMap{zones: s.addTable(1, ZoneSlots), groups: s.addTable(1, ZoneSlots*zonesPerGroup)}
 				if s.Layout() != nil {
 					field.unrecorded = NewMagnitudes(0, 0)
 				}
@@ -150,10 +146,7 @@ func (s *Store) appendNewSlots(slots []Slot) []Slot {
 	defer s.tablesMutex.Unlock()
 	end := s.SlotCount() + slotsPerBlock
 	for _, table := range s.tables {
-		table.Grow(int(end))
-	}
-	if s.IsLoading.Load() && end > minPopulatedSlots {
-		s.Layout().rows.PopulateFrom(end - slotsPerBlock)
+		table.coverSlots(end)
 	}
 	s.slotCount.Store(end)
 	for offset := range Slot(slotsPerBlock) {

@@ -6,37 +6,18 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // Map returns size zeroed bytes of anonymous memory. Like the Go allocator, it panics if there are none.
-func Map(size int, hugePages bool) []byte {
+func Map(size int) []byte {
 	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("map %d bytes of memory: %v", size, err))
 	}
-	if hugePages {
-		AdviseHugePages(mapping)
-	}
 	return mapping
-}
-
-// Populate faults in the pages of an unused mapping on all processors. Writers that fill a mapping in order
-// all wait for one fault at a time, which on a virtual machine can take milliseconds for a huge page.
-func Populate(mapping []byte) {
-	const hugePageBytes = 2 << 20
-	var workers sync.WaitGroup
-	for hugePage := range slices.Chunk(mapping, hugePageBytes) {
-		workers.Go(func() {
-			for page := range slices.Chunk(hugePage, os.Getpagesize()) {
-				page[0] = 0
-			}
-		})
-	}
-	workers.Wait()
 }
 
 // MapFile returns size zeroed bytes that are backed by an unlinked file in directory,
@@ -80,7 +61,7 @@ func NewBuffer[T any](length int) Buffer[T] {
 	if size < minMappedBytes {
 		return Buffer[T]{Items: make([]T, length)}
 	}
-	mapping := Map(size, true)
+	mapping := mapPopulated(size)
 	return Buffer[T]{Items: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), length), mapping: mapping}
 }
 

@@ -15,17 +15,18 @@ const (
 // Grow and Free need external synchronization; Row may run concurrently with Grow.
 type Table struct {
 	width, stride int
-	mappings      [][]byte
+	memory        Region
 	chunks        [MaxRows >> chunkBits]unsafe.Pointer
 }
 
 // NewTable returns an empty table whose rows have width words.
 func NewTable(width int) *Table {
 	const cacheLineWords = 8
+	stride := width
 	if (width+1)%cacheLineWords == 0 { // One word of padding aligns the rows with cache lines.
-		return &Table{width: width, stride: width + 1}
+		stride++
 	}
-	return &Table{width: width, stride: width}
+	return &Table{width: width, stride: stride, memory: Region{ChunkBytes: 8 * stride << chunkBits, MaxChunks: MaxRows >> chunkBits}}
 }
 
 // Grow makes the rows below rowCount accessible.
@@ -33,20 +34,9 @@ func (t *Table) Grow(rowCount int) {
 	if rowCount > MaxRows {
 		panic(fmt.Sprintf("rowCount %d exceeds the table capacity of %d", rowCount, MaxRows))
 	}
-	for index := len(t.mappings); index<<chunkBits < rowCount; index++ {
-		// The first chunk starts with small pages, so that a small table occupies little memory.
-		if index == 1 {
-			AdviseHugePages(t.mappings[0])
-		}
-		mapping := Map(8*t.stride<<chunkBits, index > 0)
-		t.mappings, t.chunks[index] = append(t.mappings, mapping), unsafe.Pointer(&mapping[0])
-	}
-}
-
-// PopulateFrom calls Populate for the chunk that starts at the unused row at index, if one does.
-func (t *Table) PopulateFrom(index uint32) {
-	if index%(1<<chunkBits) == 0 {
-		Populate(t.mappings[index>>chunkBits])
+	index := len(t.memory.Chunks)
+	for t.memory.Grow(8 * t.stride * rowCount); index < len(t.memory.Chunks); index++ {
+		t.chunks[index] = unsafe.Pointer(&t.memory.Chunks[index][0])
 	}
 }
 
@@ -64,9 +54,6 @@ func (t *Table) Width() int { return t.width }
 
 // Free releases all rows.
 func (t *Table) Free() {
-	for index, mapping := range t.mappings {
-		t.chunks[index] = nil
-		Unmap(mapping)
-	}
-	t.mappings = nil
+	clear(t.chunks[:len(t.memory.Chunks)])
+	t.memory.Free()
 }

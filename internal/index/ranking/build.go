@@ -113,8 +113,10 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 	b.generation = max(b.generation, generation)
 	b.entries.Reserve(count)
 	unfiltered := b.entries.Items[len(b.entries.Items):][:count]
+	var pacer segment.Pacer
 	for index := range unfiltered {
 		unfiltered[index].taggedSlot, _ = getEntry(index)
+		pacer.Advance(1)
 	}
 	var row entity.Row
 	b.forEachBatch(unfiltered, &row, func(layout *entity.Layout, start int, batch []buildEntry) {

@@ -11,8 +11,6 @@ import (
 const (
 	blockAlignment = 64
 	maxArenaBytes  = blockAlignment << 31
-	// smallPageBytes is the prefix of an arena that has no huge pages, so that a small cache occupies little memory.
-	smallPageBytes = 2 << 20
 	// One allocation moves at most moveFactor times its size plus minMovedBytes.
 	moveFactor    = 16
 	minMovedBytes = 64 << 10
@@ -23,7 +21,8 @@ const (
 // so free space never fragments. In a full arena it is also the hand of CLOCK eviction.
 type arena struct {
 	capacity              int
-	memory                []byte // Mapped by the first allocation.
+	region                offheap.Region
+	memory                []byte // The one chunk of region. The first allocation maps it.
 	gapStart, gapEnd, end int
 	liveBytes             int
 	directory             directory // Of the live blocks.
@@ -61,10 +60,12 @@ func (a *arena) allocateEntry(entity crdt.SeededHash, sizeBytes int) *entry {
 		return nil
 	}
 	if a.memory == nil {
-		a.memory = offheap.Map(a.capacity, false)
-		offheap.AdviseHugePages(a.memory[min(smallPageBytes, a.capacity):])
+		a.region = offheap.Region{ChunkBytes: a.capacity, MaxChunks: 1}
+		a.region.Grow(sizeBytes)
+		a.memory = a.region.Chunks[0]
 	}
 	added := a.getEntry(a.reserveBlock(sizeBytes))
+	a.region.Grow(a.end)
 	*added = entry{entity: entity, sizeBytes: sizeBytes, isLive: true}
 	a.liveBytes += sizeBytes
 	a.directory.addSlot(a.computeSlot(added))
@@ -107,8 +108,6 @@ func (a *arena) advanceGap(next *entry) (movedBytes int) {
 
 // releaseMemory leaves an arena of no capacity.
 func (a *arena) releaseMemory() {
-	if a.memory != nil {
-		offheap.Unmap(a.memory)
-	}
+	a.region.Free()
 	*a = arena{}
 }
