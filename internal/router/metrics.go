@@ -62,6 +62,9 @@ func (m *metrics) recordCall(purpose routing.Purpose) {
 
 func (m *metrics) recordAnswer(result *routing.Result, took time.Duration) {
 	m.queryLatency.Observe(took.Seconds())
+	if result.DiscardedCalls > 0 {
+		m.callsByPurpose[routing.PurposeHedge].Add(uint64(result.DiscardedCalls))
+	}
 	if result.Reasons != 0 {
 		m.degradedQueries.Add(1)
 		for name := range result.Reasons.Names {

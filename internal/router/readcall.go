@@ -51,7 +51,7 @@ func (a *Answer) sendCall(planned *routing.Call, roundIndex int) {
 	timeLeft := a.gather.Deadline().Sub(planned.SentAt)
 	method := a.encodeCall(planned, roundIndex, timeLeft)
 	a.router.metrics.recordCall(planned.Purpose)
-	a.router.Transport.Go(planned.Peer.ID, transport.SelectQueryLane(planned.Lane), method, a.encoded, timeLeft, call.done)
+	a.router.Transport.Go(planned.Peer.ID, transport.SelectQueryLane(planned.Lane), method, a.encoded, timeLeft+routing.MaxReplyDelay, call.done)
 }
 
 func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Duration) transport.Method {
@@ -68,8 +68,12 @@ func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Du
 	if call.IsLookup {
 		request.Viewer = a.query.Viewer
 	}
+	method := transport.Method(storageapi.MethodQuery)
+	if call.Peer.IsRelay {
+		method, request.TimeLeft = storageapi.MethodRelay, call.RelayTimeout
+	}
 	a.encoded = request.AppendTo(a.encoded[:0])
-	return storageapi.MethodQuery
+	return method
 }
 
 // handleOutcome runs on a goroutine of the transport.

@@ -69,6 +69,7 @@ func New(options Options) *Router {
 	r.estimateClock(time.Now())
 	r.Meta.Subscribe(func(state *meta.State) { r.tracker.SetMap(state.Map) })
 	r.Transport.Handle(storageapi.MethodTraffic, r.handleTraffic)
+	r.Transport.Handle(storageapi.MethodRelay, r.handleRelay)
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
 	r.background.Go(func() { r.runTicker(ctx) })
@@ -106,8 +107,8 @@ func (r *Router) runTicker(ctx context.Context) {
 	for start := time.Now(); ctx.Err() == nil; concurrency.WaitForTick(ctx, r.tracker.GetTickInterval()) {
 		now := time.Now()
 		r.pauses.recordTick(now)
-		for _, peer := range r.tracker.Tick(now, r.readPolicy()) {
-			r.sendProbe(peer, now)
+		for _, probe := range r.tracker.Tick(now, r.readPolicy()) {
+			r.sendProbe(probe, now)
 		}
 		isStarting := now.Sub(start) < startupGracePeriod
 		if isStarting || now.Sub(r.clock.Load().estimatedAt) >= clockInterval {
@@ -131,14 +132,22 @@ func (r *Router) readPolicy() routing.Policy {
 }
 
 // sendProbe uses the query connection, which keeps it open and measures the path that queries take.
-func (r *Router) sendProbe(peer *routing.Peer, sentAt time.Time) {
-	r.Transport.Go(peer.ID, transport.ClassQuery, storageapi.MethodHealth, nil, probeTimeout, func(body []byte, err error) {
+func (r *Router) sendProbe(probe routing.Probe, sentAt time.Time) {
+	peer, method := probe.Peer, transport.Method(storageapi.MethodHealth)
+	if peer.IsRelay {
+		method = storageapi.MethodPing
+	}
+	r.Transport.Go(peer.ID, transport.SelectQueryLane(probe.Lane), method, nil, probeTimeout, func(body []byte, err error) {
+		defer transport.Release(body)
 		var reply storageapi.HealthReply
-		if err == nil && reply.Decode(body) == nil {
-			r.tracker.ObserveProbe(peer, &reply, sentAt, time.Now())
-			transport.Release(body)
-		} else if isDisconnect(err) {
+		switch {
+		case isDisconnect(err):
 			r.tracker.ObserveDisconnect(peer, time.Now())
+		case err != nil:
+		case peer.IsRelay:
+			r.tracker.ObserveRelayProbe(peer, sentAt, time.Now())
+		case reply.Decode(body) == nil:
+			r.tracker.ObserveProbe(peer, &reply, sentAt, time.Now())
 		}
 	})
 }

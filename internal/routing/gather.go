@@ -15,10 +15,6 @@ const (
 	// maxUnreachableWait bounds how long beyond the round trip a read waits for an unreachable peer.
 	maxUnreachableWait = 20 * time.Millisecond
 	minSchemaBackoff   = 2 * time.Millisecond
-	// minRouterDelay is how late a call of Advance must be to show that the router did not run.
-	minRouterDelay = 5 * time.Millisecond
-	// maxExtension is how much of the slack after its deadline a read may then use.
-	maxExtension = 6 * time.Millisecond
 )
 
 // Read describes a query or an entity read.
@@ -29,6 +25,7 @@ type Read struct {
 	ExcludeStale bool
 	// IsUniform states that each needed shard is equally likely to hold any hit.
 	IsUniform      bool
+	IsRelayed      bool // The read runs for another region's router, and uses only the responsive nodes of the home region.
 	HasViewer      bool
 	ViewerRequired bool
 	ViewerShard    shard.ID
@@ -51,18 +48,21 @@ func (p Purpose) String() string { return [...]string{"primary", "failover", "he
 
 // Call is one request that the driver sends to a storage node.
 type Call struct {
-	Index     int // Identifies the call within its Gather.
-	Peer      *Peer
-	Shards    shard.Set
-	Limit     int
-	IsLookup  bool // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
-	Purpose   Purpose
-	SentAt    time.Time
-	RoundTrip time.Duration // Of the network alone. It is 0 in the home region.
-	Lane      uint8         // The query connection to use, below LaneCount.
+	Index        int // Identifies the call within its Gather.
+	Peer         *Peer
+	Shards       shard.Set
+	Limit        int
+	IsLookup     bool // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
+	Purpose      Purpose
+	SentAt       time.Time
+	RoundTrip    time.Duration // Of the network alone. It is 0 in the home region.
+	RelayTimeout time.Duration // The time that a relay has for the query. It is 0 for a storage node.
+	Lane         uint8         // The query connection to use, below LaneCount.
 
 	laneSequence uint32
 }
+
+func (c *Call) getReplyDue() time.Time { return c.SentAt.Add(c.RoundTrip + c.RelayTimeout) }
 
 // attempt is a Call and its outcome.
 type attempt struct {
@@ -84,25 +84,22 @@ type attempt struct {
 // HandleFailure. It repeats that until Advance reports that it is done, then calls Finish.
 type Gather struct {
 	Read
+	timing
+	lookupState
 	tracker  *Tracker
 	attempts []attempt
 	outbox   []Call
 	// Invariant: merged is the disjoint union of the attempts' merged sets, and unproven ⊆ merged.
 	merged, unproven shard.Set
 	isProofValid     bool // unproven and result.Hits reflect the current merged sets.
-	isLookupPending  bool
-	isLookupStalled  bool // Later calls have overtaken the lookup, and it could not be hedged.
-	isLookupAwaited  bool // The read runs with empty lists, but starts again if the lookup arrives by its deadline.
 	isExpensive      bool // A node is still running the query, so slow calls are not stalls.
-	isViewerMissing  bool
 	viewerLists      []query.KeyList
 	random           float64 // In [0, 1). One draw makes all of the read's random choices.
 	weight           int64   // Held in Admission from Begin until Finish.
 	// The read waits without using the home region for maxRoundTrip, and from stalledSince on, which is initially the deadline.
 	maxRoundTrip time.Duration
 	stalledSince time.Time
-	wakeAt       time.Time // When Advance is due.
-	firstIndex   int       // Of the attempts since the restart, or 0 without one.
+	firstIndex   int // Of the attempts since the restart, or 0 without one.
 
 	sources sourceHeap
 	result  Result
@@ -113,9 +110,11 @@ func (g *Gather) Begin(tracker *Tracker, read *Read) {
 	if g.weight == 0 {
 		g.weight = tracker.Admission.beginRead(read.Timeout)
 	}
+	deadline := read.Start.Add(read.Timeout)
 	*g = Gather{
-		weight: g.weight, stalledSince: read.Start.Add(read.Timeout),
-		Read: *read, tracker: tracker, wakeAt: read.Start, isLookupPending: read.HasViewer, attempts: g.attempts[:0], outbox: g.outbox[:0],
+		Read: *read, timing: timing{initialTimeout: read.Timeout, initialDeadline: deadline, wakeAt: read.Start},
+		lookupState: lookupState{isLookupPending: read.HasViewer},
+		tracker:     tracker, weight: g.weight, stalledSince: deadline, attempts: g.attempts[:0], outbox: g.outbox[:0],
 		viewerLists: g.viewerLists[:0], sources: g.sources[:0], result: Result{Hits: g.result.Hits[:0]},
 	}
 }
@@ -123,84 +122,64 @@ func (g *Gather) Begin(tracker *Tracker, read *Read) {
 // ViewerLists returns the lists that calls other than lookups carry.
 func (g *Gather) ViewerLists() []query.KeyList { return g.viewerLists }
 
-// Deadline returns the time by which the read finishes.
-func (g *Gather) Deadline() time.Time { return g.Start.Add(g.Timeout) }
-
-// getCutoff returns the last time at which a round of calls in the home region can safely start.
-func (g *Gather) getCutoff() time.Time { return g.Start.Add(g.Timeout * 4 / 5) }
-
-// getCallDeadline returns the time by which a call that is sent now must be answered.
-func (g *Gather) getCallDeadline() time.Time {
-	if g.isLookupPending && !g.ViewerRequired {
-		return g.getCutoff() // Leaves time to run the query with empty lists.
-	}
-	return g.Deadline()
-}
-
-// Advance returns the calls to send now, which are valid until the next Advance, and the time at
-// which to call Advance again if no outcome arrives earlier. The calls' shards are disjoint.
+// Advance returns the calls to send now, which are valid until the next Advance, and the time at which to
+// call Advance again if no outcome arrives earlier. The shards of the calls other than lookups are disjoint.
 func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone bool) {
-	if now.Sub(g.wakeAt) > minRouterDelay && g.merged.IsEmpty() {
+	delay := now.Sub(g.wakeAt)
+	if len(g.attempts) > 0 {
+		g.tracker.timerDelay.recordDelay(delay)
+	}
+	if delay > minRouterDelay && g.merged.IsEmpty() {
 		g.recoverLostTime(now)
 	}
-	calls, g.wakeAt, isDone = g.planCalls(now)
-	slices.Reverse(calls) // The farthest peers are chosen last, and have the least time to spare.
-	return calls, g.wakeAt, isDone
-}
-
-// recoverLostTime keeps a delay of the router itself from making the answer blank. The read starts afresh in
-// the time that is left, or with its whole timeout if it is late in any case. A read in progress restarts only once.
-func (g *Gather) recoverLostTime(now time.Time) {
-	timeLeft := g.Deadline().Sub(now)
-	if g.firstIndex > 0 || (len(g.attempts) > 0 && timeLeft > g.Timeout/16) {
-		return
-	}
-	if isInProgress := len(g.attempts) > 0; isInProgress && timeLeft < -maxExtension/2 && timeLeft > -2*maxExtension {
-		return // The answer can be on time only if it is given now.
-	}
-	if timeLeft < g.Timeout/4 {
-		timeLeft += maxExtension
-	}
-	if g.Start = now; timeLeft > maxExtension/2 {
-		g.Timeout = min(g.Timeout, timeLeft)
-	}
-	for index := range g.attempts {
-		g.attempts[index] = attempt{Call: g.attempts[index].Call}
-	}
-	g.firstIndex, g.isLookupPending, g.isLookupStalled, g.isViewerMissing = len(g.attempts), g.HasViewer, false, false
-}
-
-func (g *Gather) planCalls(now time.Time) (calls []Call, wakeAt time.Time, isDone bool) {
 	g.outbox = g.outbox[:0]
-	if !now.Before(g.Deadline()) {
-		return nil, now, true
+	g.wakeAt, isDone = g.planCalls(now)
+	slices.Reverse(g.outbox) // The farthest peers are chosen last, and have the least time to spare.
+	return g.outbox, g.wakeAt, isDone
+}
+
+func (g *Gather) planCalls(now time.Time) (wakeAt time.Time, isDone bool) {
+	deadline := g.Deadline()
+	if !now.Before(deadline) || (!g.merged.IsEmpty() && !now.Before(g.getFinishTime()) && g.hasPendingAttempt(g.Shards)) {
+		return now, true
 	}
-	if g.isLookupPending {
-		// Where calls stall, those with empty lists start early enough to be hedged too.
-		if g.isLookupStalled && !g.ViewerRequired && now.Sub(g.Start) >= g.Timeout/3 {
-			g.isLookupAwaited = true
-		} else if wakeAt, isWaiting := g.schedule(g.Shards, now); isWaiting {
-			return g.outbox, wakeAt, false
+	if wakeAt = deadline; g.isLookupPending {
+		wakeAt = g.advanceLookup(now, deadline)
+	}
+	isWaiting := g.isLookupPending
+	switch {
+	case g.isViewerMissing && g.ViewerRequired:
+	case g.isViewerMissing || !g.isLookupPending:
+		if searchWakeAt, isSearching := g.advanceSearch(now, deadline); isSearching {
+			wakeAt, isWaiting = selectEarlier(wakeAt, searchWakeAt), true
 		}
-		g.endLookup(true)
 	}
-	if g.isViewerMissing && g.ViewerRequired {
-		return nil, now, true
-	}
-	wakeAt, isWaiting := g.schedule(g.getOutstandingShards(), now)
+	wakeAt = selectEarlier(wakeAt, g.getFinishTime())
+	return wakeAt, !isWaiting || !now.Before(wakeAt)
+}
+
+// advanceSearch schedules the calls other than lookups.
+func (g *Gather) advanceSearch(now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
+	wakeAt, isWaiting = g.schedule(g.getOutstandingShards(), false, now, deadline)
 	if cutoff := g.getCutoff(); isWaiting && now.Before(cutoff) {
-		return g.outbox, selectEarlier(wakeAt, cutoff), false
+		return selectEarlier(wakeAt, cutoff), true
 	}
 	// The merged shards may be all that the answer gets, so they must prove it exact by themselves.
 	if !g.isProofValid {
 		if g.mergeHits(); !g.unproven.IsEmpty() {
-			wakeAt, isWaiting = g.schedule(g.getOutstandingShards(), now)
+			return g.schedule(g.getOutstandingShards(), false, now, deadline)
 		}
 	}
-	if !isWaiting && g.isLookupAwaited && now.Before(g.getCutoff()) {
-		return nil, g.getCutoff(), false
+	return wakeAt, isWaiting
+}
+
+func (g *Gather) hasPendingAttempt(shards shard.Set) bool {
+	for index := range g.attempts {
+		if attempt := &g.attempts[index]; attempt.isPending && !attempt.Shards.Intersect(shards).IsEmpty() {
+			return true
+		}
 	}
-	return g.outbox, wakeAt, !isWaiting
+	return false
 }
 
 // getOutstandingShards returns the shards for which a reply would improve the answer.
@@ -210,16 +189,6 @@ func (g *Gather) getOutstandingShards() shard.Set {
 		shards.Remove(g.ViewerShard)
 	}
 	return shards
-}
-
-// endLookup discards the pending calls, whose hits could be based on other lists.
-func (g *Gather) endLookup(isMissing bool) {
-	g.isLookupPending, g.isViewerMissing = false, isMissing
-	for index := range g.attempts {
-		// A call with empty lists has not failed, so its peer may be asked again.
-		g.attempts[index].isPending = g.attempts[index].isPending && g.attempts[index].IsLookup
-	}
-	g.abandonPending()
 }
 
 func (g *Gather) abandonPending() {
@@ -256,9 +225,11 @@ func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
 // The memory that reply aliases must stay valid until the Result is no longer used.
 func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.Time) {
 	attempt := &g.attempts[index]
-	// A lookup that was given up is still better than a blank answer.
-	isLookupUseful := g.isViewerMissing && (g.merged.IsEmpty() || now.Before(g.getCutoff()))
-	if !attempt.isPending && !(attempt.IsLookup && isLookupUseful) {
+	// A lookup, even one that was given up, replaces the fallback unless too little time is left for the other shards.
+	if mayReplace := attempt.IsLookup && g.isViewerMissing; !mayReplace && !attempt.isPending {
+		return
+	} else if mayReplace && !g.merged.IsEmpty() && !now.Before(g.getCutoff()) && !attempt.Peer.IsRelay {
+		g.HandleFailure(index, ReasonTimeout, now)
 		return
 	}
 	attempt.candidateCount, attempt.nodeTime = reply.Hits.Candidates, reply.QueueTime+reply.ExecutionTime
@@ -275,19 +246,15 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 		g.HandleFailure(index, describeUnserved(shard.SetOf(g.ViewerShard), reply), now)
 		return
 	}
-	if attempt.IsLookup {
-		g.isLookupAwaited = false
-		g.dropShards(g.merged) // Their hits are based on empty lists.
-	}
-	g.mergeReply(attempt, served, reply)
 	attempt.isPending, attempt.finishedAt, attempt.unserved, attempt.reasons = false, now, shard.Set{}, 0
-	if served != attempt.Shards {
-		attempt.unserved = attempt.Shards.Subtract(served)
-		attempt.reasons = describeUnserved(attempt.unserved, reply)
-	}
 	if attempt.IsLookup {
 		g.viewerLists = append(g.viewerLists, reply.ViewerLists...)
-		g.endLookup(false)
+		g.completeLookup()
+	}
+	g.mergeReply(attempt, served, reply)
+	if served != attempt.Shards && !attempt.Peer.IsRelay {
+		attempt.unserved = attempt.Shards.Subtract(served)
+		attempt.reasons = describeUnserved(attempt.unserved, reply)
 	}
 }
 

@@ -50,6 +50,12 @@ func (h *hedging) takeToken(isEssential bool) bool {
 	return true
 }
 
+// chargeCalls pays for calls that have earned tokens and then proved to be extra.
+func (h *hedging) chargeCalls(count int) { h.tokens -= (1 + hedgeTokensPerCall) * float64(count) }
+
+// isOverdrawn reports whether chargeCalls has left a debt well beyond the credit.
+func (h *hedging) isOverdrawn() bool { return h.tokens < -2*h.credit }
+
 // isDepleted reports whether more calls are slow than the budget can hedge.
 func (h *hedging) isDepleted() bool { return h.tokens < hedgeBurst/2 }
 
@@ -75,6 +81,11 @@ func (h *hedging) getLaneTimeout() time.Duration { return max(h.usualDelay*5/4, 
 
 // isOvertaken reports whether the peer has answered a later call, so that this one is not merely queued.
 func (c *Call) isOvertaken() bool { return c.Peer.newestAnswered.Sub(c.SentAt) > overtakingMargin }
+
+// isStalled reports whether the peer has answered a call that was sent minLead after this one, or has been silent for silenceTimeout.
+func (c *Call) isStalled(now time.Time, minLead, silenceTimeout time.Duration) bool {
+	return c.Peer.newestAnswered.Sub(c.SentAt) >= minLead+c.RelayTimeout || c.Peer.isSilent(now, silenceTimeout)
+}
 
 // isAlone reports whether too few calls have followed this unanswered one to tell a stall from a pause of the peer.
 func (c *Call) isAlone() bool {

@@ -22,6 +22,8 @@ type Result struct {
 	MaxLag          time.Duration
 	Reasons         Reasons
 	IsViewerMissing bool
+	// DiscardedCalls counts the calls of a fallback that a lookup replaced. They were hedges in effect.
+	DiscardedCalls int
 }
 
 // IsDegraded reports whether any shard is missing or stale.

@@ -20,6 +20,7 @@ const (
 	ms           = time.Millisecond
 	shardCount   = 256
 	queryTimeout = 48 * ms
+	relayTime    = 3 * ms // What a relay takes for a query.
 )
 
 var (
@@ -42,6 +43,13 @@ type modelNode struct {
 
 // modelConnection is one direction of a TCP connection, which delivers in order.
 type modelConnection struct{ lastSend, lastArrival time.Time }
+
+func (m *model) getConnection(node *modelNode, lane uint8) *[2]modelConnection {
+	if m.hasOneLane {
+		lane = 0
+	}
+	return &node.connections[lane]
+}
 
 // transmit returns when a message arrives, apart from the round trip.
 func (m *model) transmit(c *modelConnection, sentAt time.Time) time.Time {
@@ -91,6 +99,7 @@ type model struct {
 	stallProbability float64
 	lossProbability  float64
 	socketDelay      time.Duration
+	timerDelay       time.Duration
 	hasOneLane       bool
 	lastResult       *Result
 }
@@ -124,6 +133,9 @@ func newModel(t testing.TB, seed uint64, nodesPerRegion []int, roundTrips []time
 	shardMap := &shardmap.Map{Shards: make([]shardmap.Replicas, shardCount)}
 	for regionIndex, nodeCount := range nodesPerRegion {
 		region := string(rune('a' + regionIndex))
+		relay := shardmap.Node{ID: shardmap.NodeID(region + "-router"), Region: region, Roles: []shardmap.Role{shardmap.RoleRouter}}
+		m.nodes[relay.ID] = &modelNode{roundTrip: roundTrips[regionIndex] + relayTime, shards: m.read.Shards}
+		shardMap.Nodes = append(shardMap.Nodes, relay)
 		for index := range nodeCount {
 			id, node := shardmap.NodeID(fmt.Sprintf("%s%03d", region, index)), &modelNode{roundTrip: roundTrips[regionIndex] + ms/10}
 			for shardID := index; shardID < shardCount; shardID += nodeCount {
@@ -159,8 +171,6 @@ func (m *model) repeat(interval time.Duration, run func()) {
 	})
 }
 
-func selectLater(a, b time.Time) time.Time { return a.Add(max(b.Sub(a), 0)) }
-
 func (m *model) runFor(duration time.Duration) {
 	for end := m.now.Add(duration); m.now.Before(end); {
 		next := heap.Pop(&m.events).(event)
@@ -175,13 +185,19 @@ func (n *modelNode) getCoverage(requested shard.Set) stream.Coverage {
 }
 
 func (m *model) tick() {
-	for _, peer := range m.tracker.Tick(m.now, m.policy) {
+	for _, probe := range m.tracker.Tick(m.now, m.policy) {
+		peer := probe.Peer
 		node, sentAt := m.nodes[peer.ID], m.now
 		if node.isKilled {
 			m.tracker.ObserveDisconnect(peer, m.now)
 			continue
 		}
-		m.scheduleAt(selectLater(m.now, node.silentUntil).Add(node.roundTrip), func() {
+		connection := m.getConnection(node, probe.Lane)
+		m.scheduleAt(m.transmit(&connection[1], m.transmit(&connection[0], selectLater(m.now, node.silentUntil))).Add(node.roundTrip), func() {
+			if peer.IsRelay {
+				m.tracker.ObserveRelayProbe(peer, sentAt, m.now)
+				return
+			}
 			m.tracker.ObserveProbe(peer, &storageapi.HealthReply{Coverage: node.getCoverage(node.shards), Now: m.now.Add(node.clockOffset)}, sentAt, m.now)
 		})
 	}
@@ -235,13 +251,15 @@ func (m *model) advanceQuery(q *modelQuery) {
 	}
 	var asked shard.Set
 	for _, call := range calls {
+		if m.sendCall(q, call); call.IsLookup {
+			continue
+		}
 		if !asked.Intersect(call.Shards).IsEmpty() {
 			m.Fatalf("the calls of one round overlap: %+v", calls)
 		}
 		asked = asked.Union(call.Shards)
-		m.sendCall(q, call)
 	}
-	m.wakeQuery(q, wakeAt)
+	m.wakeQuery(q, wakeAt.Add(m.timerDelay))
 }
 
 func (m *model) wakeQuery(q *modelQuery, wakeAt time.Time) {
@@ -266,10 +284,7 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 		deliver(m.now, func() { m.tracker.ObserveDisconnect(call.Peer, m.now) }, func() { q.HandleFailure(call.Index, ReasonNodeUnreachable, m.now) })
 		return
 	}
-	connection := &node.connections[call.Lane]
-	if m.hasOneLane {
-		connection = &node.connections[0]
-	}
+	connection := m.getConnection(node, call.Lane)
 	start := selectLater(selectLater(m.now, node.silentUntil), node.busyUntil)
 	replyAt := m.transmit(&connection[1], m.transmit(&connection[0], start).Add(m.serviceTime)).Add(node.roundTrip)
 	if start.Add(node.roundTrip).Before(q.Deadline()) {
@@ -278,17 +293,32 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 	if m.random.Float64() < m.stallProbability {
 		replyAt = replyAt.Add(200 * ms)
 	}
-	if replyAt.After(q.Deadline()) {
-		deliver(q.Deadline(), func() { m.tracker.ObserveTimeout(&call, m.now) }, func() { q.HandleFailure(call.Index, ReasonTimeout, m.now) })
+	if timeoutAt := q.Deadline().Add(MaxReplyDelay); replyAt.After(timeoutAt) {
+		deliver(timeoutAt, func() { m.tracker.ObserveTimeout(&call, m.now) }, func() { q.HandleFailure(call.Index, ReasonTimeout, m.now) })
 		return
 	}
 	reply := m.computeReply(node, q, &call)
 	deliver(replyAt, func() { m.tracker.ObserveReply(&call, reply, m.now) }, func() { q.HandleReply(call.Index, reply, m.now) })
 }
 
+// combineResponsiveNodes returns the node that a relay in region amounts to.
+func (m *model) combineResponsiveNodes(region *region) *modelNode {
+	combined := &modelNode{hits: m.hits}
+	for _, peer := range region.peers {
+		if node := m.nodes[peer.ID]; !node.isKilled && node.silentUntil.Before(m.now) && node.refusal == storageapi.RefusalNone {
+			coverage := node.getCoverage(node.shards)
+			combined.shards, combined.stale = combined.shards.Union(coverage.Serving), combined.stale.Union(coverage.Stale)
+		}
+	}
+	return combined
+}
+
 func (m *model) computeReply(node *modelNode, q *modelQuery, call *Call) *storageapi.QueryReply {
 	if node.refusal != storageapi.RefusalNone {
 		return &storageapi.QueryReply{Refusal: node.refusal}
+	}
+	if call.Peer.IsRelay {
+		node = m.combineResponsiveNodes(call.Peer.region)
 	}
 	reply := &storageapi.QueryReply{Coverage: node.getCoverage(call.Shards)}
 	shards, lists := storageapi.SelectReadable(&reply.Coverage, q.ExcludeStale), q.ViewerLists()
@@ -309,6 +339,8 @@ func (m *model) computeReply(node *modelNode, q *modelQuery, call *Call) *storag
 func (m *model) finishQuery(q *modelQuery) {
 	result := q.Finish(m.now)
 	m.lastResult, m.maxLatency = result, max(m.maxLatency, m.now.Sub(q.arrival))
+	m.calls[PurposePrimary] -= result.DiscardedCalls
+	m.calls[PurposeHedge] += result.DiscardedCalls
 	var lists []query.KeyList
 	if q.HasViewer && !result.IsViewerMissing {
 		lists = append(lists, m.seen)

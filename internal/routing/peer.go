@@ -29,10 +29,11 @@ const (
 	minCopyDelayGap = 500 * time.Microsecond
 )
 
-// Peer is one storage or reader node. Its unexported fields are guarded by Tracker.mutex.
+// Peer is one storage node, reader or relay. Its unexported fields are guarded by Tracker.mutex.
 type Peer struct {
-	ID     shardmap.NodeID
-	region *region
+	ID      shardmap.NodeID
+	IsRelay bool
+	region  *region
 	// copies holds a storage node and its readers, which serve the same shards. copies[copyIndex] is this peer.
 	copies    []*Peer
 	copyIndex int
@@ -125,9 +126,16 @@ func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
 	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
 }
 
+// needsLaneProbe reports whether reads pass over the peer although only the lanes that they tried may have stalled.
+func (p *Peer) needsLaneProbe(now time.Time) bool {
+	return p.region.isHome && !p.isUnreachable && p.isSilent(now, minSilence)
+}
+
 func (p *Peer) getProbeInterval(peerCount int, slowdown time.Duration, now time.Time) time.Duration {
 	isOverdue := p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > p.region.roundTrip+stallTime
 	switch spacedInterval := time.Duration(peerCount) * probeSpacing; {
+	case p.needsLaneProbe(now):
+		return 0
 	case p.isUnreachable || isOverdue || (!p.region.isHome && len(p.region.samples) < roundTripSamples/2):
 		return urgentProbeInterval
 	case !p.isFullyCurrent:
@@ -167,6 +175,7 @@ type region struct {
 	name   string
 	isHome bool
 	peers  []*Peer
+	relays []*Peer
 	// roundTrip is the minimum of the recent samples, so it excludes queueing.
 	// It is 0 for the home region, and positive for any other.
 	roundTrip time.Duration

@@ -135,12 +135,14 @@ func TestDelayOfRouterExtendsDeadlineWithinSlack(t *testing.T) {
 			}
 			m.startQuery()
 			m.runFor(200 * ms)
-			// After lastRetry no round of calls fits. A read in progress then prefers a blank answer to a late one.
+			// After lastRetry a new read does not fit. After its extension, a read in progress prefers a blank answer to a late one.
 			const lastRetry = queryTimeout + maxExtension/2
 			expectedLatency, expectedBlank := queryTimeout+maxExtension, 0
 			if pause >= lastRetry {
 				expectedLatency = pause + queryTimeout + ms
-				if isInProgress && pause < promisedLatency {
+				if isInProgress && pause < queryTimeout+maxExtension {
+					expectedLatency = queryTimeout + maxExtension
+				} else if isInProgress && pause < promisedLatency {
 					expectedLatency, expectedBlank = promisedLatency, 1
 				}
 			}

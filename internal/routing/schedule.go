@@ -25,23 +25,24 @@ type scheduler struct {
 	*Gather
 	now, wakeAt time.Time
 	timeLeft    time.Duration
-	priorCount  int // The attempts that existed before this instant.
+	priorCount  int  // The attempts that existed before this instant.
+	isLookup    bool // It schedules the lookup, not the calls that follow it or those of the fallback.
 	isWaiting   bool
 }
 
 // dispatch says how shards are assigned to calls.
 type dispatch struct {
-	purpose     Purpose
-	hedgeDepth  int
-	lastTier    tier
-	isEssential bool  // The hedge may overdraw the budget.
-	overdue     *Call // The call that is hedged, if any.
-	mayRepeat   bool  // A peer may be asked for shards that it has been asked for already.
+	purpose      Purpose
+	hedgeDepth   int
+	lastTier     tier
+	isEssential  bool  // The hedge may overdraw the budget.
+	overdue      *Call // The call that is hedged, if any.
+	isRemoteOnly bool
+	mayRepeat    bool // A peer may be asked for shards that it has been asked for already.
 }
 
 // schedule adds the calls that the outstanding shards need, and reports whether any may still arrive.
-func (g *Gather) schedule(outstanding shard.Set, now time.Time) (wakeAt time.Time, isWaiting bool) {
-	deadline := g.getCallDeadline()
+func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
 	if outstanding.IsEmpty() || !now.Before(deadline) {
 		return now, false
 	}
@@ -52,30 +53,38 @@ func (g *Gather) schedule(outstanding shard.Set, now time.Time) (wakeAt time.Tim
 	}
 	s := scheduler{
 		Gather: g, now: now, wakeAt: selectEarlier(deadline, now.Add(pollInterval)), timeLeft: deadline.Sub(now),
-		priorCount: len(g.attempts),
+		priorCount: len(g.attempts), isLookup: isLookup,
 	}
 	// The newest attempt that still has a claim on a shard decides what happens to it.
 	var failed shard.Set
 	for index := s.priorCount - 1; index >= 0; index-- {
-		if attempt := &g.attempts[index]; attempt.isPending || attempt.reasons != 0 {
+		if attempt := &g.attempts[index]; (attempt.isPending || attempt.reasons != 0) && s.isRelevant(attempt) {
 			shards := attempt.getAskedShards().Intersect(outstanding)
 			switch {
 			case shards.IsEmpty():
 			case !s.followAttempt(index, shards):
 				failed = failed.Union(shards)
-			case g.isLookupPending:
+			case isLookup:
 				return s.wakeAt, s.isWaiting
 			default:
 				outstanding = outstanding.Subtract(shards)
 			}
 		}
 	}
-	purpose := PurposePrimary
+	how := dispatch{purpose: PurposePrimary, lastTier: tierLastResort}
 	if !failed.IsEmpty() {
-		purpose = PurposeFailover
+		how.purpose = PurposeFailover
 	}
-	s.assignShards(outstanding, dispatch{purpose: purpose, lastTier: tierLastResort})
+	if g.IsRelayed {
+		how.lastTier = tierServing
+	}
+	s.assignShards(outstanding, how)
 	return s.wakeAt, s.isWaiting
+}
+
+// isRelevant separates the lookups from the fallback that runs beside them. A finished lookup concerns both.
+func (s *scheduler) isRelevant(attempt *attempt) bool {
+	return attempt.IsLookup == s.isLookup || (attempt.IsLookup && !attempt.isPending)
 }
 
 // getAskedShards returns the shards that the attempt's peer has been asked for without delivering them.
@@ -90,7 +99,7 @@ func (a *attempt) getAskedShards() shard.Set {
 // left to older attempts or, failing those, to a failover.
 func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	attempt := &s.attempts[index]
-	expectedAt := attempt.SentAt.Add(attempt.RoundTrip)
+	expectedAt := attempt.getReplyDue()
 	hedgeDelay := s.tracker.hedging.getDelay(s.Timeout - attempt.SentAt.Sub(s.Start))
 	switch {
 	case attempt.isPending && attempt.Peer.isUnreachable:
@@ -102,7 +111,9 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 		if attempt.Peer.isLossy(s.now) {
 			hedgeDelay = max(hedgeDelay, s.getMaxHedgeDelay(attempt))
 		}
-		if !s.waitUntil(expectedAt.Add(hedgeDelay)) {
+		if s.waitUntil(expectedAt.Add(hedgeDelay)) {
+			s.hedgeRemoteAttemptEarly(attempt, shards)
+		} else {
 			s.hedgeAttempt(attempt, shards)
 			s.waitUntil(s.now.Add(max(hedgeDelay, s.now.Sub(expectedAt)/2)))
 			s.waitUntil(s.Deadline().Add(-maxEarlyFinish))
@@ -122,12 +133,11 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 // arePendingCallsStalled reports whether the deadline is near, and each pending call's peer has answered much later ones or has long been silent.
 // Answering now leaves more slack for a delay of the router.
 func (s *scheduler) arePendingCallsStalled() bool {
-	if s.timeLeft > maxEarlyFinish || s.isExpensive || s.merged.IsEmpty() {
+	if s.Deadline().Sub(s.now) > maxEarlyFinish || s.isExpensive || s.merged.IsEmpty() {
 		return false
 	}
 	for index := range s.attempts {
-		if attempt := &s.attempts[index]; attempt.isPending &&
-			attempt.Peer.newestAnswered.Sub(attempt.SentAt) < stalledCallDelay && !attempt.Peer.isSilent(s.now, s.Timeout) {
+		if attempt := &s.attempts[index]; attempt.isPending && s.isRelevant(attempt) && !attempt.isStalled(s.now, stalledCallDelay, s.Timeout) {
 			return false
 		}
 	}
@@ -135,16 +145,7 @@ func (s *scheduler) arePendingCallsStalled() bool {
 }
 
 func (s *scheduler) getMaxHedgeDelay(attempt *attempt) time.Duration {
-	return s.Deadline().Sub(attempt.SentAt) / 4
-}
-
-func (s *scheduler) hasPendingAttempt(shards shard.Set) bool {
-	for index := range s.attempts {
-		if attempt := &s.attempts[index]; attempt.isPending && !attempt.Shards.Intersect(shards).IsEmpty() {
-			return true
-		}
-	}
-	return false
+	return s.Start.Add(s.Timeout).Sub(attempt.SentAt) / 4
 }
 
 // waitUntil keeps the read waiting until wakeAt at the latest. It returns false if that time has passed.
@@ -165,19 +166,16 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	}
 	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing, overdue: &overdue.Call}
 	// Without this hedge the answer may be blank, or the whole node has stopped.
-	hedge.isEssential = (!s.isLookupPending && s.merged.IsEmpty()) || s.isSilent(overdue.Peer)
+	hedge.isEssential = (!s.isLookup && s.merged.IsEmpty()) || s.isSilent(overdue.Peer)
 	isOvertaken := overdue.isOvertaken()
-	if isOvertaken || overdue.Peer.isSilent(s.now, s.Timeout) {
-		s.isLookupStalled = s.isLookupPending && !s.tracker.Admission.isCongested.Load() // Until a hedge is sent.
-	}
-	if isOvertaken && !overdue.Peer.isDelayed {
+	if (isOvertaken && !overdue.Peer.isDelayed) || s.isSilent(overdue.Peer) {
 		s.stalledSince = selectEarlier(s.stalledSince, overdue.SentAt)
 	}
 	switch isFirst := overdue.hedgeDepth == 0; {
 	case overdue.Peer.breaker.getState(s.now) != BreakerClosed:
 		shards = s.assignShards(shards, hedge)
 	case isOvertaken:
-	case isFirst && overdue.isAlone():
+	case isFirst && overdue.isAlone() && overdue.RoundTrip == 0:
 	case isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
 		return
 	default:
@@ -187,15 +185,36 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	s.assignShards(shards, hedge)
 }
 
+// hedgeRemoteAttemptEarly hedges a remote call that is not overdue yet, at the last time at which a third region can still answer.
+func (s *scheduler) hedgeRemoteAttemptEarly(attempt *attempt, shards shard.Set) {
+	if attempt.RoundTrip == 0 || !s.isSmallPart(shards) {
+		return
+	}
+	farthest := s.tracker.regions[len(s.tracker.regions)-1]
+	hedgeAt := s.now.Add(s.timeLeft - farthest.roundTrip - s.Timeout/8)
+	// The hedge must not be in the same round as its call.
+	if !s.waitUntil(selectLater(hedgeAt, attempt.SentAt.Add(time.Microsecond))) {
+		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, isRemoteOnly: true})
+	}
+}
+
+// isSmallPart reports whether the budget would cover a hedge for shards in every read, as it does from 25 nodes a region.
+func (s *scheduler) isSmallPart(shards shard.Set) bool {
+	return float64(shards.Len()) <= hedgeTokensPerCall*float64(s.Shards.Len())
+}
+
 // assignShards adds calls for shards, and returns those for which no replica qualifies.
 func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
 	if shards.IsEmpty() {
 		return shards
 	}
 	firstIndex := len(s.attempts)
-	regions := s.orderRegions(make([]*region, 0, 8))
+	regions := s.orderRegions(make([]*region, 0, 8), how.isRemoteOnly)
 search:
 	for tier := range how.lastTier + 1 {
+		if tier == tierReachable { // The remaining shards will probably be missing.
+			s.tracker.fullLimitUntil = s.now.Add(fullLimitTime)
+		}
 		for _, region := range regions {
 			for _, peer := range region.peers {
 				peer = peer.rotateCopy(s.random)
@@ -219,12 +238,12 @@ search:
 // orderRegions appends the regions that can answer in time, by distance. While load is rerouted, the
 // first remote region is drawn in proportion to its slack, which spreads that load. Otherwise it is
 // the nearest, which usually confirmed the home region's writes and so holds them already.
-func (s *scheduler) orderRegions(regions []*region) []*region {
+func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region {
 	firstRemote, totalSlack := 0, time.Duration(0)
 	for _, region := range s.tracker.regions {
-		if region.isHome {
+		if region.isHome && !isRemoteOnly {
 			regions, firstRemote = append(regions, region), 1
-		} else if region.roundTrip+time.Millisecond/2 < s.timeLeft {
+		} else if !region.isHome && !s.IsRelayed && region.roundTrip+time.Millisecond/2 < s.timeLeft {
 			regions, totalSlack = append(regions, region), totalSlack+s.getSlack(region)
 		}
 	}
@@ -240,7 +259,7 @@ func (s *scheduler) orderRegions(regions []*region) []*region {
 
 // getSlack allows for a second round trip after a lookup if another node of the home region is avoided too.
 func (s *scheduler) getSlack(region *region) time.Duration {
-	if s.isLookupPending && s.tracker.avoidedCount > 1 {
+	if s.isLookup && s.tracker.avoidedCount > 1 {
 		return max(s.timeLeft*3/4-2*region.roundTrip, 0)
 	}
 	return max(s.timeLeft*3/4-region.roundTrip, 0)
@@ -310,7 +329,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 	unsent := s.attempts[firstIndex:]
 	s.attempts = s.attempts[:firstIndex]
 	for index := range unsent {
-		if s.isLookupPending && !unsent[index].Shards.Contains(s.ViewerShard) {
+		if s.isLookup && !unsent[index].Shards.Contains(s.ViewerShard) {
 			continue
 		}
 		if how.purpose != PurposeHedge {
@@ -318,16 +337,19 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		} else if !s.allowHedge(how) {
 			continue
 		}
+		if s.isLookup {
+			s.relayLookup(&unsent[index].Call)
+		}
 		s.attempts = append(s.attempts, unsent[index])
 		attempt := &s.attempts[len(s.attempts)-1]
-		attempt.Index, attempt.IsLookup, attempt.Purpose, attempt.SentAt = len(s.attempts)-1, s.isLookupPending, how.purpose, s.now
+		attempt.Index, attempt.IsLookup, attempt.Purpose, attempt.SentAt = len(s.attempts)-1, s.isLookup, how.purpose, s.now
 		if how.purpose != PurposeHedge && !attempt.Shards.Intersect(s.unproven).IsEmpty() {
 			attempt.Purpose = PurposeRefetch
 		}
 		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)
 		attempt.Peer.recordSend(s.now)
 		s.assignLane(&attempt.Call, how.overdue)
-		s.isLookupStalled, s.maxRoundTrip = false, max(s.maxRoundTrip, attempt.RoundTrip)
+		s.maxRoundTrip, s.lastReplyDue = max(s.maxRoundTrip, attempt.RoundTrip), selectLater(s.lastReplyDue, attempt.getReplyDue())
 		s.outbox = append(s.outbox, attempt.Call)
 		s.followAttempt(attempt.Index, attempt.Shards)
 	}
@@ -363,7 +385,7 @@ func (s *scheduler) allowHedge(how dispatch) bool {
 // refetch would be slow or likely, and for the first call, so that one reply is always exact by itself.
 func (s *scheduler) chooseLimit(call *Call) int {
 	t := s.tracker
-	if !s.IsUniform || call.Index == s.firstIndex || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome ||
+	if !s.IsUniform || call.Index == s.firstIndex || call.IsLookup || s.isViewerMissing || call.Purpose != PurposePrimary || !call.Peer.region.isHome ||
 		s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.fullLimitUntil) || t.policy.FullLimit {
 		return s.Limit
 	}

@@ -35,6 +35,8 @@ const (
 	probeSpacing        = 25 * time.Millisecond
 	urgentProbeInterval = 100 * time.Millisecond
 	maxProbesPerTick    = 16
+	// probedLaneCount is the number of lanes over which the probes of a silent peer are spread.
+	probedLaneCount = 8
 )
 
 // Policy selects naive behaviours, so that a benchmark can compare them with the default, the
@@ -52,14 +54,17 @@ type Tracker struct {
 	Admission  Admission
 	WritePacer WritePacer
 
-	homeRegion string
-	mutex      sync.Mutex // Guards the fields below, and those of every Peer and region.
-	policy     Policy
-	random     *rand.Rand
-	peers      []*Peer   // Sorted by ID.
-	regions    []*region // Sorted by round trip, the home region first.
-	replicas   [][]*Peer // The full replicas, indexed by shard.
-	hedging    hedging
+	timerDelay  timerDelay
+	homeRegion  string
+	relayOffset int        // Spreads the routers' choices of relays.
+	mutex       sync.Mutex // Guards the fields below, and those of every Peer and region.
+	policy      Policy
+	random      *rand.Rand
+	peers       []*Peer   // Sorted by ID.
+	probed      []*Peer   // The peers, then the relays.
+	regions     []*region // Sorted by round trip, the home region first.
+	replicas    [][]*Peer // The full replicas, indexed by shard.
+	hedging     hedging
 	// delayedCount counts the peers of the home region that have isDelayed set, of homeCount.
 	delayedCount, homeCount int
 	resumedAt               time.Time // Calls sent earlier were delayed by a pause of the router.
@@ -71,12 +76,12 @@ type Tracker struct {
 	slowdown     time.Duration // 1, or idleSlowdown.
 	activeAt     time.Time     // The last tick with a request or a breaker that was not closed.
 	lastTick     time.Time
-	probeIndex   int // The index in peers at which the next Tick starts to probe.
+	probeIndex   int // The index in probed at which the next Tick starts to probe.
 }
 
 // NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
 func NewTracker(homeRegion string, seed uint64) *Tracker {
-	t := &Tracker{homeRegion: homeRegion, slowdown: 1, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
+	t := &Tracker{homeRegion: homeRegion, relayOffset: int(seed % math.MaxInt32), slowdown: 1, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
 	t.Admission.adjustLimits(TickInterval)
 	return t
 }
@@ -120,6 +125,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 			t.homeCount++
 		}
 	}
+	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
 	t.Admission.isCongested.Store(false)
 	t.sortRegions()
 }
@@ -146,9 +152,15 @@ func (t *Tracker) sortRegions() {
 	slices.SortStableFunc(t.regions, func(a, b *region) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 }
 
-// Tick updates the breakers and the admission limit, and returns the peers to probe now.
+// Probe asks the driver to check a peer's health on one lane.
+type Probe struct {
+	Peer *Peer
+	Lane uint8
+}
+
+// Tick updates the breakers and the admission limit, and returns the probes to send now.
 // Only Tick blames a peer for silence or slowness, after it has ruled out the router itself.
-func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
+func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	elapsed := max(now.Sub(t.lastTick), TickInterval/2)
@@ -159,9 +171,10 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []*Peer) {
 	t.updateSlowdown(now)
 	t.adjustAdmission(now, elapsed)
 	t.hedging.expireTokens()
+	t.timerDelay.recordTick()
 	isShedding, isCongested := t.Admission.isShedding(), t.Admission.isCongested.Load()
 	t.isRerouting, t.avoidedCount = false, 0
-	for _, peer := range t.peers {
+	for _, peer := range t.probed {
 		if wasPaused {
 			peer.unansweredCount = 0
 		}
@@ -230,14 +243,18 @@ func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
 	t.WritePacer.adjustRate(now, load, t.Admission.getReadRate())
 }
 
-func (t *Tracker) selectProbes(now time.Time) (probes []*Peer) {
-	for remaining := len(t.peers); remaining > 0 && len(probes) < maxProbesPerTick; remaining-- {
-		t.probeIndex = (t.probeIndex + 1) % len(t.peers)
-		peer := t.peers[t.probeIndex]
-		if now.Sub(peer.lastProbe) >= scale(peer.getProbeInterval(len(t.peers), t.slowdown, now), peer.probeJitter) {
+func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {
+	for remaining := len(t.probed); remaining > 0 && len(probes) < maxProbesPerTick; remaining-- {
+		t.probeIndex = (t.probeIndex + 1) % len(t.probed)
+		peer := t.probed[t.probeIndex]
+		if now.Sub(peer.lastProbe) >= scale(peer.getProbeInterval(len(t.probed), t.slowdown, now), peer.probeJitter) {
 			peer.lastProbe, peer.probeJitter = now, 0.5+t.random.Float64()*0.7
+			probe := Probe{Peer: peer}
+			if peer.needsLaneProbe(now) {
+				probe.Lane = uint8(t.random.IntN(probedLaneCount))
+			}
 			peer.recordSend(now)
-			probes = append(probes, peer)
+			probes = append(probes, probe)
 		}
 	}
 	return probes
@@ -367,6 +384,13 @@ func (t *Tracker) EstimateWallTime(ownWall, now time.Time) time.Time {
 
 func scale(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
+}
+
+func selectLater(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 func selectEarlier(a, b time.Time) time.Time {

@@ -169,6 +169,8 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time
 	}
 	age, isBounded := now.Sub(w.start), reply.Timestamp != 0
 	pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)
+	// After a silent origin the client must resend the ordered ops. A failover of the others would only delay that further.
+	isResendDue := !isBounded && len(pinned) > 0 && age > storageapi.MaxWriteDelay && failures[0].Unknown
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
 	for position, failure := range outcomes {
@@ -178,7 +180,7 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time
 		index := opIndexes[position]
 		w.mayBeLogged[index] = w.mayBeLogged[index] || failure.Unknown
 		isSafe := w.ops[index].Commutes || !pinned[w.ops[index].Fingerprint]
-		mayResend := age < writeFailoverWindow && isSafe && failure.Code.IsRetryable()
+		mayResend := age < writeFailoverWindow && !isResendDue && isSafe && failure.Code.IsRetryable()
 		mayBeHandover := failure.Code == api.CodeNotReady || failure.Unknown && isBounded
 		switch {
 		case mayResend && w.assignOp(index, parent, firstIndex):

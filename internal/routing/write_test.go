@@ -87,18 +87,32 @@ func TestWritesWaitForHandover(t *testing.T) {
 }
 
 func TestWritesLeavePausedOriginWithinOneSecond(t *testing.T) {
-	m := newModel(t, 1, []int{64, 64, 64}, nearRoundTrips) // Routine probes are 5 s apart.
-	m.nodes["a000"].silentUntil = m.now.Add(time.Hour)
-	var write Write
-	start := m.now
-	write.Begin(m.tracker, &testBatch, start)
-	write.Advance(start)
-	var calls []WriteCall
-	for len(calls) == 0 && m.now.Sub(start) < time.Second {
-		m.runFor(pollInterval)
-		calls, _, _ = write.Advance(m.now)
-	}
-	if elapsed := m.now.Sub(start); len(calls) != 1 || calls[0].Peer.ID != "b000" || !slices.Equal(calls[0].OpIndexes, []int{2}) || elapsed <= storageapi.MaxWriteDelay {
-		t.Errorf("calls after %v = %+v, expected only the increment, to b000, after MaxWriteDelay", elapsed, calls)
+	increments := request.Batch{Ops: []request.Op{{Commutes: true}}}
+	for _, batch := range []*request.Batch{&increments, &testBatch} {
+		m := newModel(t, 1, []int{64, 64, 64}, nearRoundTrips) // Routine probes are 5 s apart.
+		m.nodes["a000"].silentUntil = m.now.Add(time.Hour)
+		var write Write
+		start := m.now
+		write.Begin(m.tracker, batch, start)
+		write.Advance(start)
+		var calls []WriteCall
+		for isDone := false; len(calls) == 0 && !isDone && m.now.Sub(start) < time.Second; {
+			m.runFor(pollInterval)
+			calls, _, isDone = write.Advance(m.now)
+		}
+		if elapsed := m.now.Sub(start); elapsed <= storageapi.MaxWriteDelay || elapsed > 650*ms {
+			t.Errorf("%d ops: the origin was given up after %v, expected MaxWriteDelay to 650 ms", len(batch.Ops), elapsed)
+		}
+		if batch == &testBatch { // It has ordered ops, so only the client may send it again.
+			actual := write.Finish().Failures
+			if len(calls) > 0 || len(actual) != len(batch.Ops) || slices.ContainsFunc(actual, func(failure storageapi.WriteFailure) bool { return !failure.Unknown }) {
+				t.Errorf("calls %+v and failures %v, expected no call and an unknown outcome for every op", calls, actual)
+			}
+			write.Begin(m.tracker, batch, m.now)
+			calls, _, _ = write.Advance(m.now)
+		}
+		if len(calls) != 1 || calls[0].Peer.ID != "b000" || len(calls[0].OpIndexes) != len(batch.Ops) {
+			t.Errorf("%d ops: calls = %+v, expected one with all ops to b000", len(batch.Ops), calls)
+		}
 	}
 }

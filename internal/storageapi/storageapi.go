@@ -20,6 +20,7 @@ const (
 	MethodStatus  = 6 // Empty request; StatusReply as JSON
 	MethodTraffic = 7 // To another router. Empty request; api.Traffic as JSON
 	MethodPing    = 8 // To a node of any role. Empty request and reply
+	MethodRelay   = 9 // To a router of another region. QueryRequest with a viewer, QueryReply
 )
 
 // Refusal says why a node served none of a read.

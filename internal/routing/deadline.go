@@ -1,0 +1,90 @@
+package routing
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minRouterDelay is how late a call of Advance must be to show that the router did not run.
+	minRouterDelay = 5 * time.Millisecond
+	// maxExtension is how much of the slack after its deadline a read may then use.
+	maxExtension = 6 * time.Millisecond
+	// MaxReplyDelay is how long after a call's deadline a Gather can still use its reply.
+	MaxReplyDelay = 2 * maxExtension
+	// lateTimeoutFactor multiplies the timeout of a read that is late in any case, for as long as it would be blank.
+	lateTimeoutFactor = 3
+)
+
+// timerDelay is a decaying maximum of how late the router has woken its reads. Concurrent updates may be lost.
+type timerDelay struct{ nanoseconds atomic.Int64 }
+
+func (d *timerDelay) getDelay() time.Duration { return time.Duration(d.nanoseconds.Load()) }
+
+func (d *timerDelay) recordDelay(delay time.Duration) {
+	if delay > d.getDelay() {
+		d.nanoseconds.Store(int64(min(delay, maxEarlyFinish)))
+	}
+}
+
+// recordTick halves the delay in about five ticks.
+func (d *timerDelay) recordTick() { d.nanoseconds.Store(d.nanoseconds.Load() * 7 / 8) }
+
+// timing holds what a Gather needs to adapt Read.Start and Read.Timeout to delays of the router itself.
+type timing struct {
+	initialTimeout  time.Duration
+	initialDeadline time.Time
+	blankDeadline   time.Time // If it is later than Start + Timeout, it applies while nothing is merged.
+	wakeAt          time.Time // When Advance is due.
+	lastReplyDue    time.Time // The latest time at which the reply to any call was expected.
+	isRestarted     bool
+}
+
+// Deadline returns the time by which the read finishes.
+func (g *Gather) Deadline() time.Time {
+	deadline := g.Start.Add(g.Timeout)
+	if g.blankDeadline.After(deadline) && g.merged.IsEmpty() {
+		return g.blankDeadline
+	}
+	return deadline
+}
+
+// getCutoff returns the last time at which a round of calls in the home region can safely start.
+func (g *Gather) getCutoff() time.Time { return g.Start.Add(g.Timeout * 4 / 5) }
+
+// getFinishTime returns when the read stops waiting for overdue calls. That precedes
+// the deadline by the recent delay of timers, so that the answer is written in time.
+func (g *Gather) getFinishTime() time.Time {
+	earliest := g.lastReplyDue.Add(g.Timeout / 16)
+	if g.merged.IsEmpty() {
+		earliest = selectLater(earliest, g.Start.Add(g.Timeout))
+	}
+	deadline := g.Deadline()
+	return selectEarlier(deadline, selectLater(earliest, deadline.Add(-min(g.tracker.timerDelay.getDelay(), g.Timeout/5))))
+}
+
+// recoverLostTime keeps a delay of the router itself from making the answer blank.
+func (g *Gather) recoverLostTime(now time.Time) {
+	if g.isRestarted {
+		return
+	}
+	g.blankDeadline = g.initialDeadline.Add(maxExtension)
+	switch timeLeft, hasCalls := g.initialDeadline.Sub(now), len(g.attempts) > 0; {
+	case timeLeft <= -MaxReplyDelay, timeLeft <= -maxExtension/2 && !hasCalls:
+		g.restartRead(now)
+	case hasCalls: // Their replies may be waiting in the router's sockets.
+	case timeLeft < g.Timeout/4:
+		g.Start, g.Timeout = now, min(g.Timeout, timeLeft+maxExtension)
+	default:
+		g.Start, g.Timeout = now, timeLeft
+	}
+}
+
+// restartRead gives a read that is late in any case its whole timeout again. Its calls have expired.
+func (g *Gather) restartRead(now time.Time) {
+	g.isRestarted, g.Start, g.Timeout, g.blankDeadline = true, now, g.initialTimeout, now.Add(lateTimeoutFactor*g.initialTimeout)
+	for index := range g.attempts {
+		g.attempts[index] = attempt{Call: g.attempts[index].Call}
+	}
+	g.firstIndex, g.lookupState = len(g.attempts), lookupState{isLookupPending: g.HasViewer}
+}

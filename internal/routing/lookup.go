@@ -1,0 +1,87 @@
+package routing
+
+import "time"
+
+// lookupState tracks the call that reads the viewer's lists, on which all other calls of a query depend.
+//
+// While that call is overdue, the query also runs with empty lists. This fallback keeps one node from making the
+// answer blank. Both isLookupPending and isViewerMissing are then set, and the lookup's reply replaces the fallback.
+type lookupState struct {
+	isLookupPending bool // The read still waits for the lists.
+	isViewerMissing bool // Calls carry empty lists.
+	hasUsedRelay    bool
+}
+
+// advanceLookup schedules the pending lookup, gives it up, or starts the fallback. It returns when it is due again.
+func (g *Gather) advanceLookup(now, finishAt time.Time) (wakeAt time.Time) {
+	deadline := finishAt
+	if !g.ViewerRequired && !g.hasUsedRelay {
+		deadline = g.getCutoff() // The other shards need a round of calls after it.
+	}
+	wakeAt, isWaiting := g.schedule(g.Shards, true, now, deadline)
+	switch {
+	case !isWaiting:
+		g.isLookupPending, g.isViewerMissing = false, true
+		g.abandonLookups()
+		return finishAt
+	case g.ViewerRequired || g.isViewerMissing:
+		return wakeAt
+	}
+	fallbackAt := g.getFallbackTime(now)
+	if g.isViewerMissing = !now.Before(fallbackAt); g.isViewerMissing {
+		return wakeAt
+	}
+	return selectEarlier(wakeAt, fallbackAt)
+}
+
+// getFallbackTime returns when to start the fallback or, if that is after now, to consider it again.
+func (g *Gather) getFallbackTime(now time.Time) time.Time {
+	if earliest := g.Start.Add(g.Timeout / 3); now.Before(earliest) {
+		return earliest
+	}
+	for index := range g.attempts {
+		if oldest := &g.attempts[index]; oldest.isPending {
+			if overdueAt := oldest.getReplyDue().Add(g.Timeout / 6); now.Before(overdueAt) || g.isFallbackUseful(&oldest.Call, now) {
+				return selectEarlier(overdueAt, g.getCutoff())
+			}
+			break
+		}
+	}
+	return g.getCutoff()
+}
+
+// isFallbackUseful reports whether other nodes would probably answer before the overdue lookup does, and the budget allows it.
+func (g *Gather) isFallbackUseful(lookup *Call, now time.Time) bool {
+	t := g.tracker
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isRegionSlow := t.Admission.isCongested.Load() || t.Admission.isShedding()
+	return !g.isExpensive && !t.hedging.isOverdrawn() && (!isRegionSlow || lookup.isStalled(now, g.Timeout/4, g.Timeout/4))
+}
+
+// completeLookup discards the fallback, whose hits are based on empty lists, and charges its calls to the hedge budget.
+func (g *Gather) completeLookup() {
+	g.abandonLookups()
+	if g.isViewerMissing {
+		g.dropShards(g.merged)
+		for index := g.firstIndex; index < len(g.attempts); index++ {
+			// The call has not failed, so its peer may be asked again.
+			attempt := &g.attempts[index]
+			if attempt.isPending = false; !attempt.IsLookup && attempt.Purpose != PurposeHedge {
+				g.result.DiscardedCalls++
+			}
+		}
+		g.tracker.mutex.Lock()
+		g.tracker.hedging.chargeCalls(g.result.DiscardedCalls)
+		g.tracker.mutex.Unlock()
+	}
+	g.isLookupPending, g.isViewerMissing = false, false
+}
+
+func (g *Gather) abandonLookups() {
+	for index := range g.attempts {
+		if g.attempts[index].IsLookup {
+			g.HandleFailure(index, ReasonTimeout, time.Time{})
+		}
+	}
+}
