@@ -108,6 +108,14 @@ func drawOperands(t testing.TB, seed uint64, withIncrements bool) (entities, set
 	return entities, sets
 }
 
+func mergeEncodedSets(a, b Set) (Set, error) {
+	elements, err := a.AppendElements(nil)
+	if err != nil {
+		return nil, err
+	}
+	return b.MergeElements(nil, elements)
+}
+
 func TestMergeLaws(t *testing.T) {
 	mergeEntities := func(a, b []byte) []byte {
 		var left, right Entity
@@ -117,7 +125,7 @@ func TestMergeLaws(t *testing.T) {
 		return left.AppendTo(nil)
 	}
 	mergeSets := func(a, b []byte) []byte {
-		merged, err := MergeSets(nil, a, b)
+		merged, err := mergeEncodedSets(a, b)
 		assertNoError(err)
 		return merged
 	}
@@ -153,7 +161,7 @@ func TestMergeOfUnequalSetsEqualsSetOfAllElements(t *testing.T) {
 			elements[index] = NewElement(fmt.Append(nil, random.IntN(600)), stamp, stamp.Timestamp == 1)
 		}
 		split := random.IntN(1 + len(elements)>>random.IntN(6))
-		merged, err := MergeSets(nil, BuildSet(nil, elements[:split]), BuildSet(nil, elements[split:]))
+		merged, err := mergeEncodedSets(BuildSet(nil, elements[:split]), BuildSet(nil, elements[split:]))
 		if expected := BuildSet(nil, elements); err != nil || !bytes.Equal(merged, expected) {
 			t.Fatalf("seed %d: merge = %x with error %v, expected %x", seed, merged, err, expected)
 		}
@@ -248,7 +256,7 @@ func FuzzMergeSets(f *testing.F) {
 	_, sets := drawOperands(f, 1, true)
 	f.Add(sets[0], sets[1])
 	f.Fuzz(func(t *testing.T, a, b []byte) {
-		if merged, err := MergeSets(nil, a, b); Set(a).Validate() == nil && Set(b).Validate() == nil && (err != nil || merged.Validate() != nil) {
+		if merged, err := mergeEncodedSets(a, b); Set(a).Validate() == nil && Set(b).Validate() == nil && (err != nil || merged.Validate() != nil) {
 			t.Fatalf("the merge of %x and %x is malformed: %v", a, b, merged.Validate())
 		}
 	})

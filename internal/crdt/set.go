@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/query"
-	"github.com/feeddb/feeddb/internal/radixsort"
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
@@ -67,85 +64,6 @@ func (w *setWriter) appendElement(element *Element) {
 	header := uint64(len(element.Value))<<1 | selectFlag(element.Removed, 1)
 	w.set = append(element.Stamp.appendWithHeader(w.set, header, w.previous), element.Value...)
 	w.previous = element.Stamp
-}
-
-// elementOrder is the reusable memory of BuildSet.
-type elementOrder struct {
-	radixsort.Sorter
-	pairs []radixsort.Pair
-}
-
-var elementOrderPool = sync.Pool{New: func() any { return new(elementOrder) }}
-
-// BuildSet encodes the merge of elements into the memory of buffer.
-func BuildSet(buffer []byte, elements []Element) Set {
-	order := elementOrderPool.Get().(*elementOrder)
-	defer elementOrderPool.Put(order)
-	order.pairs = order.pairs[:0]
-	for index := range elements {
-		order.pairs = append(order.pairs, radixsort.Pair{Key: elements[index].Fingerprint, Index: uint32(index)})
-	}
-	order.Sort(order.pairs)
-	writer := setWriter{set: buffer[:0]}
-	var group []radixsort.Pair
-	for rest := order.pairs; len(rest) > 0; {
-		group, rest = radixsort.CutGroup(rest)
-		writer.appendWinners(elements, group)
-	}
-	return writer.set
-}
-
-// appendWinners appends the latest write of each value among those elements that group selects.
-func (w *setWriter) appendWinners(elements []Element, group []radixsort.Pair) {
-	if len(group) > 1 {
-		slices.SortFunc(group, func(x, y radixsort.Pair) int {
-			a, b := &elements[x.Index], &elements[y.Index]
-			return cmp.Or(a.compareValue(b), b.Stamp.Compare(a.Stamp))
-		})
-	}
-	for position, pair := range group {
-		if position == 0 || elements[pair.Index].compareValue(&elements[group[position-1].Index]) != 0 {
-			w.appendElement(&elements[pair.Index])
-		}
-	}
-}
-
-// MergeSets encodes the merge of a and b into the memory of buffer, which must not overlap them.
-// It does not validate the parts of the larger set that it only copies.
-func MergeSets(buffer []byte, a, b Set) (Set, error) {
-	if len(a) > len(b) {
-		a, b = b, a
-	}
-	writer := setWriter{set: slices.Grow(buffer[:0], len(a)+len(b))}
-	small, large := a.NewCursor(), b.NewCursor()
-	isSparse := 4*len(a) < len(b)
-	maySkip := isSparse
-	for hasSmall, hasLarge := small.Next(), large.Next(); hasSmall || hasLarge; {
-		order := 1
-		if !hasLarge {
-			order = -1
-		} else if hasSmall {
-			order = small.compareValue(&large.Element)
-		}
-		if order < 0 || order == 0 && small.Stamp.After(large.Stamp) {
-			writer.appendElement(&small.Element)
-		} else {
-			writer.appendElement(&large.Element)
-		}
-		switch {
-		case order <= 0:
-			hasSmall, maySkip = small.Next(), isSparse
-		case !hasSmall:
-			return append(writer.set, large.unread...), small.Err()
-		case maySkip: // The writer and large have the same previous stamp, so bytes can be copied.
-			writer.set, maySkip = append(writer.set, large.skipBelow(small.Fingerprint)...), false
-			writer.previous = large.Stamp
-		}
-		if order >= 0 {
-			hasLarge = large.Next()
-		}
-	}
-	return writer.set, cmp.Or(small.Err(), large.Err())
 }
 
 // Interval is a range of Unix milliseconds that includes Start and excludes End.

@@ -56,6 +56,27 @@ func (s *Stamp) decodeElement(data []byte) (header uint64, start, end int) {
 	return header, start, start + int(header>>1)
 }
 
+// seekFingerprint advances to the first of the following elements whose fingerprint is at least limit.
+// It returns the encoding of those in between, whose order it does not check, and the stamp that ends with them.
+func (c *SetCursor) seekFingerprint(limit uint64) (passed []byte, previous Stamp, found bool) {
+	unread, stamp := c.unread, c.Stamp
+	for passed = unread; len(unread) > 0; {
+		previous = stamp
+		header, start, end := stamp.decodeElement(unread)
+		if end == 0 {
+			c.unread = unread
+			return nil, previous, c.stopWithError("is truncated")
+		}
+		if fingerprint := shard.Fingerprint(unread[start:end]); fingerprint >= limit {
+			c.Element, c.unread = Element{fingerprint, unread[start:end:end], stamp, header&1 != 0}, unread[end:]
+			return passed[:len(passed)-len(unread)], previous, true
+		}
+		unread = unread[end:]
+	}
+	c.unread = nil
+	return passed, stamp, false
+}
+
 // skipBelow advances over most of the following elements whose fingerprint is below limit, and
 // returns their encoding.
 func (c *SetCursor) skipBelow(limit uint64) []byte {

@@ -102,7 +102,7 @@ func (e *entityState) applyOp(op *operation.Op, stamp Stamp) {
 		}
 	}
 	for field, written := range elements {
-		merged, err := MergeSets(nil, e.sets[field], BuildSet(nil, written))
+		merged, err := e.sets[field].MergeElements(nil, written)
 		assertNoError(err)
 		e.sets[field] = merged
 	}

@@ -14,6 +14,9 @@ type valueMerger struct {
 	keyspace      keyspace
 	merged, spare []byte
 	left, right   crdt.Entity
+	// Of a set's operands, merged is the largest. Finish merges the elements of all others into it in one pass.
+	elements      []crdt.Element
+	elementMemory []byte
 }
 
 var valueMergerPool = sync.Pool{New: func() any { return &valueMerger{} }}
@@ -21,6 +24,7 @@ var valueMergerPool = sync.Pool{New: func() any { return &valueMerger{} }}
 func newValueMerger(key, value []byte) (pebble.ValueMerger, error) {
 	merger := valueMergerPool.Get().(*valueMerger)
 	merger.keyspace, merger.merged = keyspace(key[0]), append(merger.merged[:0], value...)
+	merger.elements, merger.elementMemory = merger.elements[:0], merger.elementMemory[:0]
 	return merger, nil
 }
 
@@ -32,7 +36,7 @@ func (m *valueMerger) MergeOlder(value []byte) (err error) {
 		m.merged = append(m.merged, value...)
 		return nil
 	case keyspaceSet:
-		m.spare, err = crdt.MergeSets(m.spare, m.merged, value)
+		return m.addSet(value)
 	case keyspaceEntity:
 		m.spare, err = m.mergeEntities(value)
 	default:
@@ -53,7 +57,25 @@ func (m *valueMerger) mergeEntities(value []byte) ([]byte, error) {
 	return m.left.AppendTo(m.spare[:0]), nil
 }
 
-func (m *valueMerger) Finish(bool) ([]byte, io.Closer, error) { return m.merged, m, nil }
+func (m *valueMerger) addSet(value []byte) (err error) {
+	start := len(m.elementMemory)
+	if len(value) > len(m.merged) {
+		m.elementMemory = append(m.elementMemory, m.merged...)
+		m.merged = append(m.merged[:0], value...)
+	} else {
+		m.elementMemory = append(m.elementMemory, value...)
+	}
+	m.elements, err = crdt.Set(m.elementMemory[start:]).AppendElements(m.elements)
+	return err
+}
+
+func (m *valueMerger) Finish(bool) (_ []byte, _ io.Closer, err error) {
+	if len(m.elements) == 0 {
+		return m.merged, m, nil
+	}
+	m.spare, err = crdt.Set(m.merged).MergeElements(m.spare, m.elements)
+	return m.spare, m, err
+}
 
 // Close is called once Pebble no longer uses the result of Finish.
 func (m *valueMerger) Close() error {

@@ -23,7 +23,7 @@ type setScan struct {
 	buffered map[string]bufferedSet // By key suffix.
 	fields   []schema.FieldID       // The fields to visit, or nil for all.
 
-	bufferedMemory, mergedMemory crdt.Set
+	mergedMemory crdt.Set
 }
 
 // listLayers returns the shard's buffered changes, oldest first.
@@ -105,11 +105,10 @@ func (s *setScan) visitSet(suffix []byte, stored crdt.Set, visit func(suffix []b
 		return visit(suffix, stored)
 	}
 	delete(s.buffered, string(suffix))
-	s.bufferedMemory = crdt.BuildSet(s.bufferedMemory, buffered.elements)
-	if buffered.isReplaced || len(stored) == 0 {
-		return visit(suffix, s.bufferedMemory)
+	if buffered.isReplaced {
+		stored = nil
 	}
-	if s.mergedMemory, err = crdt.MergeSets(s.mergedMemory, s.bufferedMemory, stored); err != nil {
+	if s.mergedMemory, err = stored.MergeElements(s.mergedMemory, buffered.elements); err != nil {
 		return err
 	}
 	return visit(suffix, s.mergedMemory)
