@@ -19,11 +19,14 @@ var (
 	getPollPipe  = sync.OnceValues(openPollPipe)
 )
 
-// Yield lets other goroutines run, including those whose sockets have become readable.
+// Yield lets other threads and goroutines run, including those whose sockets have become readable.
+// The caller should hold no lock that a query needs.
 //
 // runtime.Gosched alone does not: a processor polls the network only if no goroutine is runnable, and one
 // that has yielded is. With background work on every processor, a request would wait 10 ms or more to be noticed.
+// A woken thread can also wait for the kernel's next tick, up to 4 ms, behind one that never blocks.
 func Yield() {
+	yieldCore()
 	if !isPollDue() {
 		runtime.Gosched()
 		return
