@@ -76,6 +76,10 @@ func (e *Entity) MergeField(update *Field) {
 		return
 	}
 	index, found := e.searchField(update.ID)
+	if index == len(e.Fields) {
+		e.Fields = append(e.Fields, *update)
+		return
+	}
 	if !found {
 		e.Fields = slices.Insert(e.Fields, index, *update)
 		return

@@ -7,7 +7,6 @@ import (
 	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/index"
 	"github.com/feeddb/feeddb/internal/operation"
-	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/store/listcache"
 	"github.com/feeddb/feeddb/internal/store/writebuffer"
@@ -51,6 +50,10 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 
 // applyChanges applies a deduplicated op. kinds has a bit for each operation.Kind among its changes.
 func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityReference, stamp crdt.Stamp) error {
+	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
+	if writesRegister {
+		s.active.entities.PrefetchSlot(writebuffer.HashKey(target.key))
+	}
 	isVisible := target.index.Contains(target.id)
 	exists := isVisible
 	if !isVisible {
@@ -66,7 +69,6 @@ func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityRe
 	if changesSet {
 		s.applySetChanges(op, target, stamp)
 	}
-	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
 	switch {
 	case writesRegister && isVisible && s.isCertainToWin(op, target, stamp) && s.tryApplyWinningEdit(op, target, stamp):
 	case writesRegister || !isVisible && changesSet: // An entity that has a set always has a record.
@@ -135,8 +137,6 @@ func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, 
 
 // rewriteEntity applies everything in op but its set elements, by replacing the entity's state.
 func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, stamp crdt.Stamp, exists bool) (err error) {
-	s.active.entities.PrefetchSlot(writebuffer.HashKey(target.key))
-	prefetch.Line(s.store.writeTimes.getSlot(target.hash))
 	entity := &s.scratch.entity
 	entity.Reset()
 	if exists {

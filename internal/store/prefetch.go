@@ -7,6 +7,7 @@ import (
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/index"
+	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/prefetch"
 	"github.com/feeddb/feeddb/internal/shard"
 )
@@ -25,8 +26,12 @@ func (w *applyWindow) prefetchEntities(s *Store, decoded []decodedEntry) {
 	indexes, ids := append(make([]*index.Index, 0, 8), nil), w.ids[:0]
 	for first := range decoded {
 		entry := &decoded[first]
-		if entry.target.index != nil && len(entry.op.Changes) > 0 && crdt.IsSetChange(&entry.op.Changes[0]) {
+		switch changes := entry.op.Changes; {
+		case entry.target.index == nil || len(changes) == 0 || changes[0].Kind == operation.KindIncrement:
+		case crdt.IsSetChange(&changes[0]):
 			s.lists.Prefetch(crdt.ComputeSeededHash(entry.key))
+		default:
+			prefetch.Line(s.writeTimes.getSlot(entry.target.hash))
 		}
 		if slices.Contains(indexes, entry.target.index) {
 			continue

@@ -7,6 +7,8 @@ package text
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -42,23 +44,12 @@ var (
 
 	// baseLetters holds the accented Latin letters that have no Unicode decomposition.
 	baseLetters = map[rune]rune{'ø': 'o', 'ł': 'l', 'đ': 'd', 'ħ': 'h', 'ŧ': 't', 'ı': 'i'}
-
-	// asciiFolded maps a letter or digit to its lower case, and every other ASCII byte to separator.
-	asciiFolded = func() (table [utf8.RuneSelf]byte) {
-		for character := range rune(utf8.RuneSelf) {
-			table[character] = separator
-			if unicode.IsLetter(character) || unicode.IsDigit(character) {
-				table[character] = byte(unicode.ToLower(character))
-			}
-		}
-		return table
-	}()
 )
 
 func classifyRune(character rune) runeClass {
 	switch {
 	case character < utf8.RuneSelf:
-		if asciiFolded[character] == separator {
+		if byte(foldASCII(uint64(character))) == separator {
 			return classSeparator
 		}
 		return classLatin
@@ -89,17 +80,42 @@ type Analyzer struct {
 // normalize returns the tokens of text, each followed by one or more separators.
 // The result is valid until the next call.
 func (a *Analyzer) normalize(text []byte) []byte {
-	a.normalized = append(append(a.normalized[:0], text...), separator)
-	for index, character := range a.normalized {
-		if character >= utf8.RuneSelf {
-			if a.normalizeByCharacter(text) {
-				break
-			}
-			return a.normalizeUnicode(text)
-		}
-		a.normalized[index] = asciiFolded[character]
+	if a.normalizeASCII(text) || a.normalizeByCharacter(text) {
+		return a.normalized
 	}
-	return a.normalized
+	return a.normalizeUnicode(text)
+}
+
+// normalizeASCII returns false if text has other characters.
+func (a *Analyzer) normalizeASCII(text []byte) bool {
+	normalized := slices.Grow(a.normalized[:0], len(text)+8)[:len(text)+8]
+	allBits := uint64(0)
+	if len(text) < 8 {
+		var padded [8]byte
+		copy(padded[:], text)
+		allBits = binary.LittleEndian.Uint64(padded[:])
+		binary.LittleEndian.PutUint64(normalized, foldASCII(allBits))
+	} else {
+		for next := 0; next < len(text); next += 8 {
+			offset := min(next, len(text)-8)
+			word := binary.LittleEndian.Uint64(text[offset:])
+			binary.LittleEndian.PutUint64(normalized[offset:], foldASCII(word))
+			allBits |= word
+		}
+	}
+	a.normalized = append(normalized[:len(text)], separator)
+	return allBits&(utf8.RuneSelf*eachByte) == 0
+}
+
+const eachByte = 0x0101010101010101
+
+// foldASCII maps each of 8 ASCII characters to its lower case if it is a letter or digit, and otherwise to separator.
+func foldASCII(word uint64) uint64 {
+	// Adding 0x80-limit sets the top bit of a character that is at least limit.
+	lower := word | separator*eachByte
+	isLetter := (lower + (0x80-'a')*eachByte) &^ (lower + (0x7f-'z')*eachByte)
+	isDigit := (word + (0x80-'0')*eachByte) &^ (word + (0x7f-'9')*eachByte)
+	return word&((isLetter|isDigit)>>7&eachByte*0xff) | separator*eachByte
 }
 
 func (a *Analyzer) normalizeUnicode(text []byte) []byte {
@@ -120,7 +136,7 @@ func appendWithoutSymbols(buffer, text []byte) []byte {
 	for _, character := range string(text) {
 		switch class := classifyRune(character); {
 		case character < utf8.RuneSelf:
-			buffer = append(buffer, asciiFolded[character])
+			buffer = append(buffer, byte(foldASCII(uint64(character))))
 		case class == classSeparator:
 			buffer = append(buffer, separator)
 		case class != classIgnored:

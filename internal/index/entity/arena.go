@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/prefetch"
 )
 
 const (
@@ -180,6 +181,7 @@ func (a *allocator) allocate(arena *arena, size int) Reference {
 		a.block = arena.allocateBlock()
 		address, _ = a.block.take(classBytes[class])
 	}
+	prefetch.Range(&arena.resolve(newReference(class, address))[0], uintptr(size+TypicalRecordBytes)) // For the next record.
 	return newReference(class, address)
 }
 

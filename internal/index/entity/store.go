@@ -242,6 +242,9 @@ func (h *Handle) AllocateSlot() {
 	}
 	last := len(stripe.freeSlots) - 1
 	h.Exists, h.Slot, stripe.freeSlots = true, stripe.freeSlots[last], stripe.freeSlots[:last]
+	if last > 0 { // The stripe's next insertion would wait for this row at its first atomic instruction.
+		h.store.Layout().PrefetchRow(stripe.freeSlots[last-1])
+	}
 	h.ids.insert(&h.store.pages, h.hash, h.Slot)
 	stripe.entityCount.Add(1)
 }

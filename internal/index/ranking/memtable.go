@@ -101,14 +101,26 @@ func (m *Memtable) appendEntry(entry MemtableEntry, signature Signature) Sequenc
 }
 
 func (m *Memtable) transposeBlock(block int) {
-	var words [64 * signatureWords]uint64
-	for offset := range 64 {
-		for bit := range listBits(m.signatures[64*block+offset][:]) {
-			words[uint8(bit)] |= 1 << offset
+	for part := range signatureWords {
+		var matrix [64]uint64
+		for offset := range matrix {
+			matrix[offset] = m.signatures[64*block+offset][part]
+		}
+		transposeBits(&matrix)
+		for bit, word := range &matrix {
+			m.planes[64*part+bit][block] = word
 		}
 	}
-	for bit, word := range &words {
-		m.planes[bit][block] = word
+}
+
+// transposeBits exchanges bit j of word i with bit i of word j, by exchanging ever smaller quadrants.
+func transposeBits(matrix *[64]uint64) {
+	for width, mask := uint(32), uint64(1<<32-1); width > 0; width, mask = width/2, mask^mask<<(width/2) {
+		for index := uint(0); index < 64; index = (index + width + 1) &^ width {
+			difference := (matrix[index]>>(width%64) ^ matrix[(index+width)%64]) & mask
+			matrix[index] ^= difference << (width % 64)
+			matrix[(index+width)%64] ^= difference
+		}
 	}
 }
 

@@ -3,8 +3,6 @@ package segment
 import (
 	"cmp"
 	"slices"
-
-	"github.com/feeddb/feeddb/internal/index/offheap"
 )
 
 // A posting is a rank below a signature of the entity's dense terms, such as its language and its
@@ -17,22 +15,22 @@ const (
 	RankMask = MaxLength - 1
 )
 
-// assignSignatures returns for each term's ordinal one bit of a signature, or 0 if the term is sparse.
-// It balances the bits, so that each is set for as few entities as possible.
-func (s *Segment) assignSignatures(counters []termCounter) offheap.Buffer[uint16] {
-	var dense []termCounter
-	for _, counter := range counters {
-		if s.isDense(counter.count) && int(counter.count) < s.length*3/4 {
-			dense = append(dense, counter)
+// assignSignatures returns at most one bit of a posting for each dense term, given how many of rankCount ranks
+// it has. It balances the bits, so that each is set for as few entities as possible.
+func assignSignatures(counts []int, rankCount int) []uint32 {
+	var order []int
+	for index, count := range counts {
+		if count < rankCount*3/4 {
+			order = append(order, index)
 		}
 	}
-	slices.SortFunc(dense, func(a, b termCounter) int { return cmp.Compare(b.count, a.count) })
-	signatures := offheap.NewBuffer[uint16](len(counters))
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(counts[b], counts[a]) })
+	signatures := make([]uint32, len(counts))
 	var loads [32 - rankBits]int
-	for _, counter := range dense {
+	for _, index := range order {
 		bit := slices.Index(loads[:], slices.Min(loads[:]))
-		loads[bit] += int(counter.count)
-		signatures.Items[counter.ordinal] = 1 << bit
+		loads[bit] += counts[index]
+		signatures[index] = 1 << (rankBits + bit)
 	}
 	return signatures
 }

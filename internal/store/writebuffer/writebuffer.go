@@ -30,6 +30,8 @@ const (
 	slotSize          = 8
 	// typicalRecordSize covers a record and its oldest operand.
 	typicalRecordSize = 48
+	// lookaheadBytes are prefetched after each allocation. The processor cannot follow the buffers of all shards.
+	lookaheadBytes = 192
 )
 
 // Record refers to the entry of one key. The zero Record means none.
@@ -76,6 +78,7 @@ func (b *Buffer) allocateBytes(size int) uint32 {
 	if b.openOffset+size > len(b.chunks[b.openChunk]) {
 		b.openChunk, b.openOffset = b.addChunk(min(max(minimumChunkSize, b.chunkBytes, size), maximumChunkSize)), 0
 	}
+	prefetch.Range(&b.chunks[b.openChunk][b.openOffset], uintptr(size+lookaheadBytes))
 	b.openOffset += size
 	return uint32(b.openChunk<<offsetBits | (b.openOffset - size))
 }
@@ -239,7 +242,7 @@ func (b *Buffer) SortedRecords() iter.Seq[Record] {
 func (b *Buffer) visitRecord(pairs []radixsort.Pair, position int) Record {
 	const prefetchDistance = 8
 	if position+prefetchDistance < len(pairs) {
-		prefetch.Range(&b.resolveAddress(pairs[position+prefetchDistance].Index)[0], typicalRecordSize)
+		prefetch.Range(&b.resolveAddress(pairs[position+prefetchDistance].Index)[0], uintptr(min(b.chunkBytes/b.recordCount, lookaheadBytes)))
 	}
 	return Record(pairs[position].Index)
 }
