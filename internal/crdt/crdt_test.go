@@ -272,3 +272,25 @@ func FuzzDecodeState(f *testing.F) {
 		}
 	})
 }
+
+func TestSetDigestDependsOnlyOnPresentValues(t *testing.T) {
+	computeDigest := func(elements []Element) Int128 {
+		digester := NewSetDigester(0)
+		assertNoError(digester.AddSet(KeyHash{}, 0, BuildSet(nil, elements), 0))
+		return digester.Sum
+	}
+	for seed := range uint64(seedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var elements, present []Element
+		for index := range 50 {
+			value := fmt.Appendf(nil, "%*d", random.IntN(1<<random.IntN(13)), index)
+			elements = append(elements, NewElement(value, Stamp{Timestamp: hlc.Timestamp(random.IntN(8) / 7)}, random.IntN(5) == 0))
+			if !elements[index].Removed {
+				present = append(present, NewElement(value, Stamp{Timestamp: hlc.Timestamp(index + 1)}, false))
+			}
+		}
+		if actual := computeDigest(elements); actual != computeDigest(present) || actual == computeDigest(present[1:]) {
+			t.Fatalf("seed %d: digest = %v, expected %v, and another without one element", seed, actual, computeDigest(present))
+		}
+	}
+}

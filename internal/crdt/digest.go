@@ -70,8 +70,12 @@ func (d *SetDigester) AddSet(entity KeyHash, field schema.FieldID, set Set, ttl 
 		if end == 0 {
 			return fmt.Errorf("%w: the set element %d bytes before the end is truncated", codec.ErrMalformed, len(set))
 		}
+		sameStampSize, _ := measureSameStamp(set[end:], len(set))
+		if header&1 == 0 {
+			end += sameStampSize // Those adds are present if this one is, and are encoded as they are hashed.
+		}
 		if element.Removed = header&1 != 0; element.IsPresent(ttl, d.asOf, &d.Validity) {
-			content = append(binary.AppendUvarint(content, header), set[start:end]...)
+			content = append(binary.AppendUvarint(content, header<<stampFlagCount), set[start:end]...)
 		}
 		set = set[end:]
 	}

@@ -56,6 +56,26 @@ func (s *Stamp) decodeElement(data []byte) (header uint64, start, end int) {
 	return header, start, start + int(header>>1)
 }
 
+// measureSameStamp returns the size and the number of the adds at the start of data, up to maxCount, that have the
+// previous element's stamp. Lists are mostly imported or written in batches, so this covers most elements.
+func measureSameStamp(data []byte, maxCount int) (size, count int) {
+	const flagMask = 1<<(stampFlagCount+1) - 1
+	for ; count < maxCount && size+1 < len(data) && data[size]&flagMask == 0; count++ {
+		end := size + 1 + int(data[size]>>(stampFlagCount+1))
+		if data[size] >= 0x80 {
+			if data[size+1]-1 >= 0x7f {
+				break
+			}
+			end += 1 + int(data[size+1]-1)<<(7-stampFlagCount-1)
+		}
+		if end > len(data) {
+			break
+		}
+		size = end
+	}
+	return size, count
+}
+
 // seekFingerprint advances to the first of the following elements whose fingerprint is at least limit.
 // It returns the encoding of those in between, whose order it does not check, and the stamp that ends with them.
 func (c *SetCursor) seekFingerprint(limit uint64) (passed []byte, previous Stamp, found bool) {
@@ -82,7 +102,9 @@ func (c *SetCursor) seekFingerprint(limit uint64) (passed []byte, previous Stamp
 func (c *SetCursor) skipBelow(limit uint64) []byte {
 	for initial := c.unread; ; {
 		ahead, unread := c.Element, c.unread
-		for range skipStride {
+		for count := 0; count < skipStride; count++ {
+			size, skippedCount := measureSameStamp(unread, skipStride-1-count)
+			unread, count = unread[size:], count+skippedCount
 			header, start, end := ahead.Stamp.decodeElement(unread)
 			if end == 0 {
 				return initial[:len(initial)-len(c.unread)]
