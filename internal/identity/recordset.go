@@ -2,7 +2,6 @@ package identity
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/feeddb/feeddb/internal/operation"
 )
@@ -69,19 +68,18 @@ func (s *recordSet) grow() int64 {
 	return int64(len(previous)) * RecordSize
 }
 
-func (s *recordSet) computeHomeIndex(key record) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15
-	index, _ := bits.Mul64(uint64(key.hashLow^key.high)*multiplier, uint64(len(s.slots)))
-	return index
+func (r record) computeHomeIndex(slotCount int) int {
+	const multiplier = 0x9e3779b1
+	return int(uint64((r.hashLow^r.high)*multiplier) * uint64(slotCount) >> 32)
 }
 
 // findSlot returns the slot that holds key, or the empty slot where it belongs.
 func (s *recordSet) findSlot(key record) *record {
-	for index := s.computeHomeIndex(key); ; {
+	for index := key.computeHomeIndex(len(s.slots)); ; {
 		if slot := &s.slots[index]; slot.high == 0 || *slot == key {
 			return slot
 		}
-		if index++; index == uint64(len(s.slots)) {
+		if index++; index == len(s.slots) {
 			index = 0
 		}
 	}

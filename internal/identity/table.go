@@ -86,7 +86,6 @@ type Table struct {
 	frozen    map[Bucket][]byte // Between Freeze and ReleaseFrozen.
 	storedEnd Bucket            // No bucket at or above storedEnd has stored or frozen records.
 
-	scan    scan
 	spare   recordSet // The memory of the last evicted bucket.
 	cache   map[Bucket]*cachedBucket
 	recency list.List // Of *cachedBucket, by when each last entered recent, newest first.
@@ -120,7 +119,7 @@ func (t *Table) Prefetch(identity operation.Identity, depth int, isInsertion boo
 		prefetch.Value(*recent)
 	case (*recent).bucket == bucket:
 		cached := *recent
-		prefetch.Range(&cached.set.slots[cached.set.computeHomeIndex(key)], 2*RecordSize)
+		prefetch.Range(&cached.set.slots[key.computeHomeIndex(len(cached.set.slots))], 2*RecordSize)
 		if isInsertion && len(cached.records) > 0 {
 			prefetch.Range(&cached.records[len(cached.records)-1], 4*RecordSize)
 		}
@@ -187,19 +186,24 @@ func (t *Table) fetchBucket(bucket Bucket) (cached *cachedBucket, err error) {
 	return cached, nil
 }
 
-func (t *Table) loadBucket(bucket Bucket) (*cachedBucket, error) {
-	var parts [3][]byte
+// bucketParts holds the stored, frozen and active records of a bucket.
+type bucketParts [3][]byte
+
+func (t *Table) readRecords(bucket Bucket) (parts bucketParts, err error) {
+	parts = bucketParts{nil, t.frozen[bucket], t.active[bucket]}
 	if bucket < t.storedEnd {
-		stored, err := t.load(bucket)
-		if err == nil {
-			err = ValidateRecords(stored)
+		if parts[0], err = t.load(bucket); err == nil {
+			err = ValidateRecords(parts[0])
 		}
-		if err != nil {
-			return nil, err
-		}
-		parts[0] = stored
 	}
-	parts[1], parts[2] = t.frozen[bucket], t.active[bucket]
+	return parts, err
+}
+
+func (t *Table) loadBucket(bucket Bucket) (*cachedBucket, error) {
+	parts, err := t.readRecords(bucket)
+	if err != nil {
+		return nil, err
+	}
 	expectedCount := (len(parts[0]) + len(parts[1]) + len(parts[2])) / RecordSize
 	if previous := t.cache[bucket-1]; previous != nil {
 		expectedCount = max(expectedCount, previous.set.count)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -34,9 +35,12 @@ func TestTableMatchesMap(t *testing.T) {
 	for seed := range uint64(20) {
 		random, disk, budget := rand.New(rand.NewPCG(seed, 0)), &fakeDisk{buckets: map[Bucket][]byte{}}, &Budget{LimitBytes: 4096}
 		table, expected := NewTable(budget, disk.loadBucket, 0), map[operation.Identity]bool{}
+		drawIdentity := func() operation.Identity {
+			return newIdentity(511*random.IntN(40), random.Uint64N(100)<<random.IntN(2)*31)
+		}
 		runLookups := func() {
 			for range random.IntN(500) {
-				identity := newIdentity(511*random.IntN(40), random.Uint64N(100)<<random.IntN(2)*31)
+				identity := drawIdentity()
 				found, _ := table.Contains(identity)
 				if isNew, _ := table.Insert(identity); found != expected[identity] || isNew == found {
 					t.Fatalf("seed %d: identity %v: found = %t and isNew = %t, expected found = %t", seed, identity, found, isNew, expected[identity])
@@ -44,13 +48,35 @@ func TestTableMatchesMap(t *testing.T) {
 				expected[identity] = true
 			}
 		}
+		var batch Batch
+		insertBatch := func() {
+			batch.Reset(0)
+			var duplicates, expectedDuplicates []uint32
+			for tag := range random.Uint32N(100) {
+				identity := drawIdentity()
+				if batch.Add(identity, tag); expected[identity] {
+					expectedDuplicates = append(expectedDuplicates, tag)
+				}
+				expected[identity] = true
+			}
+			for !batch.IsEmpty() {
+				if _, err := batch.InsertBucket(table, func(tag uint32) { duplicates = append(duplicates, tag) }); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if slices.Sort(duplicates); !slices.Equal(duplicates, expectedDuplicates) {
+				t.Fatalf("seed %d: duplicates of a batch = %v, expected %v", seed, duplicates, expectedDuplicates)
+			}
+		}
 		for range 20 {
 			runLookups()
+			insertBatch()
 			runs, storedEnd := table.Freeze()
 			if random.IntN(4) == 0 { // A restart.
 				table.DropBefore(math.MaxUint64)
 				table = NewTable(budget, disk.loadBucket, storedEnd)
 			} else {
+				insertBatch()
 				runLookups()
 			}
 			disk.storeRuns(runs)

@@ -7,7 +7,7 @@ var (
 	NoDeduplication = NewBug("no deduplication", "crdt/entity.go",
 		"return change.Kind == operation.KindIncrement", "return false")
 	NoDeduplicationInPacks = NewBug("no deduplication in packs", "pack/coalescer.go",
-		"if isNew {", "if isNew || err == nil {")
+		"c.uses[number].distinctCount--", "")
 	OmitMissingShard = NewBug("omit a missing shard", "routing/merge.go",
 		"result.Missing = g.Shards.", "result.Missing = g.Shards.Subtract(shard.SetOf(0)).")
 	NeverReportStale = NewBug("never report stale", "replication/proof.go",

@@ -3,8 +3,9 @@ package pack
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
-	"runtime"
+	"hash/crc32"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -16,6 +17,10 @@ import (
 // Builder encodes consecutive entries and packs of one stream as one pack.
 // It reuses its memory, and is not safe for concurrent use.
 type Builder struct {
+	// Yield, if set, is called about every 100 µs.
+	Yield     func()
+	stepCount uint
+
 	shard  shard.ID
 	origin stream.Origin
 	after  uint64
@@ -44,6 +49,13 @@ func (b *Builder) Reset(id shard.ID, origin stream.Origin, after uint64) {
 	b.rows, b.templates, b.bodies = b.rows[:0], b.templates[:0], b.bodies[:0]
 }
 
+func (b *Builder) countStep() {
+	const stepsPerYield = 4096
+	if b.stepCount++; b.stepCount%stepsPerYield == 0 && b.Yield != nil {
+		b.Yield()
+	}
+}
+
 func (b *Builder) checkNext(id shard.ID, origin stream.Origin, after uint64, count int) error {
 	if through := b.after + uint64(len(b.rows)); id != b.shard || origin != b.origin || after != through {
 		return fmt.Errorf("entry %d of stream %x of shard %d does not follow entry %d of stream %x of shard %d", after+1, origin, id, through, b.origin, b.shard)
@@ -59,6 +71,7 @@ func (b *Builder) AddEntry(entry stream.Entry) error {
 	if err := cmp.Or(b.checkNext(entry.Shard, entry.Origin, entry.Sequence-1, 1), b.op.Decode(entry.Payload)); err != nil {
 		return err
 	}
+	b.countStep()
 	b.rows = append(b.rows, row{uint32(len(b.templates)), entry.Timestamp, b.op.Identity})
 	added, start := template{collection: b.op.Collection, id: b.op.ID}, len(b.bodies)
 	b.op.Collection, b.op.ID, b.op.Identity = 0, nil, operation.Identity{}
@@ -77,10 +90,12 @@ func (b *Builder) AddPack(source Pack) error {
 	firstRow, rows := len(b.rows), source.newRowCursor()
 	b.numbers = append(b.numbers[:0], make([]uint32, source.templateCount)...)
 	for rows.next() {
+		b.countStep()
 		b.rows, b.numbers[rows.template] = append(b.rows, rows.row), 1
 	}
 	templates := source.newTemplateCursor()
 	for number := 0; templates.next(); number++ {
+		b.countStep()
 		if isUsed := b.numbers[number] != 0; isUsed {
 			b.numbers[number], b.templates = uint32(len(b.templates)), append(b.templates, templates.template)
 		}
@@ -94,7 +109,6 @@ func (b *Builder) AddPack(source Pack) error {
 // AppendTo encodes the pack.
 func (b *Builder) AppendTo(buffer []byte) []byte {
 	b.sortTemplates()
-	runtime.Gosched() // Queries go first.
 	b.numbers, b.encodedEntities = slices.Grow(b.numbers[:0], len(b.templates))[:len(b.templates)], b.encodedEntities[:0]
 	templateCount := 0
 	for unread := b.order; len(unread) > 0; {
@@ -105,22 +119,27 @@ func (b *Builder) AppendTo(buffer []byte) []byte {
 	var encoder rowEncoder
 	b.encodedRows = b.encodedRows[:0]
 	for _, next := range b.rows {
+		b.countStep()
 		next.template = b.numbers[next.template]
 		b.encodedRows = encoder.appendRow(b.encodedRows, next)
 	}
+	start := len(buffer)
 	buffer = codec.AppendUvarint(codec.AppendUint64(codec.AppendUvarint(append(buffer, formatVersion), b.shard), b.origin), b.after)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, len(b.rows)), templateCount)
-	return append(codec.AppendBytes(buffer, b.encodedRows), b.encodedEntities...)
+	buffer = codec.AppendRaw(codec.AppendRaw(codec.AppendUvarint(buffer, len(b.encodedRows)), b.encodedRows), b.encodedEntities)
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], checksumTable))
 }
 
 // sortTemplates orders by entity, then by body, then by arrival.
 func (b *Builder) sortTemplates() {
 	b.order = b.order[:0]
 	for index := range b.templates {
+		b.countStep()
 		high, low := b.templates[index].computeSortPrefix()
 		b.order = append(b.order, sortKey{high, low, uint32(index)})
 	}
 	slices.SortFunc(b.order, func(x, y sortKey) int {
+		b.countStep()
 		if x.high != y.high {
 			return cmp.Compare(x.high, y.high)
 		}
@@ -176,6 +195,7 @@ func (b *Builder) encodeEntity(keys []sortKey, firstNumber int) int {
 	for offset, repeats := range b.distinct {
 		encoded = codec.AppendBytes(encoded, b.templates[repeats[0].index].body)
 		for _, key := range repeats {
+			b.countStep()
 			b.numbers[key.index] = uint32(firstNumber + offset)
 		}
 	}

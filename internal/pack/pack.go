@@ -9,6 +9,8 @@ package pack
 
 import (
 	"encoding/binary"
+	"fmt"
+	"hash/crc32"
 	"iter"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -25,7 +27,11 @@ const (
 	// maxSharedAmount is the largest increment, in magnitude, of a template that several rows may
 	// use. Its product with MaxEntryCount fits an int64.
 	maxSharedAmount = 1 << 40
+	// maxPrefixedIDSize is the length up to which an id is wholly in its sort prefix.
+	maxPrefixedIDSize = 14
 )
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Pack is a view of an encoded pack.
 type Pack struct {
@@ -50,25 +56,21 @@ func Parse(data []byte) (Pack, error) {
 	entryCount := reader.Bounded(min(MaxEntryCount, reader.Len()/minRowSize))
 	p.encodedAfter, p.Through, p.templateCount = p.After, p.After+uint64(entryCount), reader.Bounded(entryCount)
 	p.rows = reader.Bytes()
-	p.entities = reader.Raw(reader.Len())
+	p.entities = reader.Raw(max(reader.Len()-crc32.Size, 0))
+	reader.Raw(crc32.Size)
 	return p, reader.Err()
 }
 
 // Len returns the number of selected entries.
 func (p *Pack) Len() int { return int(p.Through - p.After) }
 
-// Validate checks the framing of the selected rows and of the templates, but not the ops in them.
+// Validate verifies the checksum. Parse does not, since a log record has its own.
 func (p *Pack) Validate() error {
-	rows := p.newRowCursor()
-	for rows.next() {
+	content := p.Data[:len(p.Data)-crc32.Size]
+	if actual, expected := crc32.Checksum(content, checksumTable), binary.LittleEndian.Uint32(p.Data[len(content):]); actual != expected {
+		return fmt.Errorf("%w: pack has checksum %08x, expected %08x", codec.ErrMalformed, actual, expected)
 	}
-	if rows.err != nil {
-		return rows.err
-	}
-	templates := p.newTemplateCursor()
-	for templates.next() {
-	}
-	return templates.reader.Err()
+	return nil
 }
 
 // Entries iterates over the selected entries, whose payloads are valid until the next one.

@@ -55,9 +55,10 @@ func TestOverlappingPacksGiveTheStateOfTheirEntries(t *testing.T) {
 		for _, entries := range packtest.SplitStreams(generator.DrawEntries(400)) {
 			for start, end := 0, 0; start < len(entries); start = end {
 				end = min(start+1+generator.Random.IntN(100), len(entries))
+				middle := start + generator.Random.IntN(end-start)
 				source := packtest.BuildPack(t, entries[generator.Random.IntN(start+1):])
-				source.Through = entries[end-1].Sequence
-				assertion.RequireNoError(t, actual.ApplyPack(source))
+				source.Through = entries[middle].Sequence
+				assertion.RequireNoError(t, actual.ApplyPacks(source, packtest.BuildPack(t, entries[generator.Random.IntN(middle+1):end])))
 				for _, entry := range entries[start:end] {
 					assertion.RequireNoError(t, expected.Apply(entry))
 				}
@@ -79,7 +80,7 @@ func TestRepeatedIncrementsAreMultipliedWithoutOverflow(t *testing.T) {
 			entries = append(entries, stream.Entry{Sequence: index + 1, Timestamp: hlc.Timestamp(index + 1), Payload: op.AppendTo(nil)})
 		}
 		source, state := packtest.BuildPack(t, entries), crdt.NewState()
-		assertion.RequireNoError(t, state.ApplyPack(source))
+		assertion.RequireNoError(t, state.ApplyPacks(source))
 		var expectedSum crdt.Int128
 		for range distinctCount {
 			expectedSum = expectedSum.Add(crdt.Widen(amount))
@@ -87,6 +88,17 @@ func TestRepeatedIncrementsAreMultipliedWithoutOverflow(t *testing.T) {
 		op.ID, op.Identity = nil, operation.Identity{}
 		if sum, opCount := state.Entity(0, []byte("a")).Field(0).Sum, bytes.Count(source.Data, codec.AppendBytes(nil, op.AppendTo(nil))); sum != expectedSum || opCount != expectedOpCount {
 			t.Errorf("amount %d: sum %v from %d templates, expected %v from %d", amount, sum, opCount, expectedSum, expectedOpCount)
+		}
+	}
+}
+
+func TestEveryFlippedBitIsDetected(t *testing.T) {
+	data := packtest.BuildPack(t, packtest.SplitStreams(crdttest.NewGenerator(1, 1, 3).DrawEntries(10))[0]).Data
+	for bit := range 8 * len(data) {
+		damaged := bytes.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if source, err := pack.Parse(damaged); err == nil && source.Validate() == nil {
+			t.Fatalf("the pack is valid with bit %d flipped", bit)
 		}
 	}
 }
@@ -103,12 +115,12 @@ func FuzzParse(f *testing.F) {
 		var builder pack.Builder
 		builder.Reset(source.Shard, source.Origin, source.After)
 		entries, decodeErr := collectEntries(source)
-		for _, err := range []error{decodeErr, source.Validate(), builder.AddPack(source)} {
+		for _, err := range []error{decodeErr, builder.AddPack(source)} {
 			if err != nil && (decodeErr == nil || !errors.Is(err, codec.ErrMalformed)) {
 				t.Fatalf("error = %v, expected codec.ErrMalformed, and only if Entries fails (%v)", err, decodeErr)
 			}
 		}
-		_ = crdt.NewState().ApplyPack(source) // It must not panic.
+		_ = crdt.NewState().ApplyPacks(source) // It must not panic.
 		if decodeErr != nil {
 			return
 		}

@@ -19,6 +19,8 @@ const (
 	bytesPerWorker = 96 << 10
 	// sliceLength is the number of entries in one call of Apply. Paced work yields between slices.
 	sliceLength = 256
+	// minPackSlice is the work on packs that is worth a yield.
+	minPackSlice = 150 * time.Microsecond
 	// minPause is the shortest sleep that is worth a timer.
 	minPause = time.Millisecond
 )
@@ -93,14 +95,15 @@ func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pac
 			err = store.Apply(w.entries)
 			w.endSlice()
 		} else {
-			err, runs = store.ApplyPack(runs[0].Pack(), w.endSlice), runs[1:]
+			packs, rest := replication.CutPacks(runs)
+			err, runs = store.ApplyPacks(packs, w.endSlice), rest
 		}
 	}
 	return err
 }
 
 func (w *applyWorker) endSlice() {
-	if w.pacer == nil {
+	if w.pacer == nil || len(w.entries) == 0 && time.Since(w.sliceStart) < minPackSlice {
 		return
 	}
 	if w.pause += w.pacer.computePause(len(w.entries), time.Since(w.sliceStart)); w.pause >= minPause {

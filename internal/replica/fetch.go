@@ -70,7 +70,7 @@ func (b *fetchBuffers) encodeReply(runs []replication.Run) []byte {
 
 // compress returns the reply that holds plain.
 func (b *fetchBuffers) compress() []byte {
-	b.compressed = append(slices.Grow(b.compressed[:0], len(b.plain)), replyCompressed)
+	b.compressed = append(codec.Grow(b.compressed[:0], len(b.plain)), replyCompressed)
 	block := make([]byte, s2.MaxEncodedLen(min(len(b.plain), compressionBlockSize)))
 	for chunk := range slices.Chunk(b.plain, compressionBlockSize) {
 		b.compressed = codec.AppendBytes(b.compressed, s2.Encode(block, chunk))
@@ -95,7 +95,7 @@ func (b *fetchBuffers) decodeReply(reply []byte) ([]replication.Run, error) {
 }
 
 func (b *fetchBuffers) decompress(compressed []byte) error {
-	b.plain = slices.Grow(b.plain[:0], 2*len(compressed))
+	b.plain = codec.Grow(b.plain[:0], 2*len(compressed))
 	reader := codec.NewReader(compressed)
 	for reader.Len() > 0 {
 		block, start := reader.Bytes(), len(b.plain)
@@ -104,7 +104,7 @@ func (b *fetchBuffers) decompress(compressed []byte) error {
 			err = s2.ErrTooLarge
 		}
 		if err == nil {
-			b.plain = slices.Grow(b.plain, size)[:start+size]
+			b.plain = codec.Grow(b.plain, size)[:start+size]
 			_, err = s2.Decode(b.plain[start:], block)
 		}
 		if err != nil {
@@ -184,8 +184,10 @@ func (n *Node) runPacking() {
 		if !n.update(func(time.Duration) { plan = n.machine.PlanPacking(n.storage.Packs().PackedThrough()) }) {
 			return
 		}
-		if err := n.storage.UpdatePacks(plan, func() bool { return n.ctx.Err() != nil }); err != nil {
+		buffers := acquireFetchBuffers()
+		if err := n.storage.UpdatePacks(plan, &buffers.collected, func() bool { return n.ctx.Err() != nil }); err != nil {
 			n.options.Logger.Warn("packing failed; the entries will be merged one by one", "error", err)
 		}
+		buffers.release()
 	}
 }

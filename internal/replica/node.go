@@ -149,7 +149,7 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 		FS: options.FS, Directory: options.Directory, Logger: options.Logger,
 		Machine: replication.Options{Self: options.Self.ID, RetryWindow: options.RetryWindow, Random: rand.Uint64, WallClock: options.Now},
 		Map:     state.Map, CatalogVersion: state.Catalog.Version,
-		Apply: newApplier(nil).apply, ErrStoreCorrupt: store.ErrCorrupt,
+		Apply: newApplier(nil).apply, Yield: concurrency.Yield, ErrStoreCorrupt: store.ErrCorrupt,
 		OpenStore: func(directory string) (opened storage.Store, err error) {
 			storeOptions := options.StoreOptions
 			storeOptions.Directory, storeOptions.FS, storeOptions.Now = directory, options.FS, n.Now

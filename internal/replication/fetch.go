@@ -3,7 +3,6 @@ package replication
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
@@ -98,11 +97,13 @@ func (m *Machine) planLogFetches(replica *replica) {
 }
 
 func (m *Machine) planFullFetches(replica *replica, rotation int) {
+	var previous *link
 	for _, stream := range replica.streams {
 		if stream.appended >= stream.overdue || stream.isFetching {
 			continue
 		}
-		if source := m.chooseSource(stream); source != nil {
+		if source := m.chooseSource(stream, previous); source != nil {
+			previous = source
 			m.addToFetch(source, stream, LaneBulk)
 		} else if m.requestSnapshot(stream, rotation) {
 			return
@@ -111,17 +112,20 @@ func (m *Machine) planFullFetches(replica *replica, rotation int) {
 }
 
 // chooseSource returns the reachable member whose log holds most of the overdue entries.
-// Among equals it prefers a full replica, then the least loaded, then the nearest.
-func (m *Machine) chooseSource(stream *streamState) (best *link) {
+// Among equals it prefers a full replica, then one that has packs, then the source of the shard's previous
+// stream, since only different shards are applied in parallel, then the least loaded, then the nearest.
+func (m *Machine) chooseSource(stream *streamState, previous *link) (best *link) {
 	var bestScore uint64
 	for index, link := range stream.replica.links {
 		remote := stream.remotes[index]
 		if remote.base > stream.appended || remote.committed <= stream.appended || !m.isReachable(link.peer) {
 			continue
 		}
-		score := 2 * min(remote.committed, stream.overdue)
-		if link.isFull() {
-			score++
+		score := 8 * min(remote.committed, stream.overdue)
+		for bit, isPreferred := range [...]bool{link == previous, link.peer.mayHavePacks, link.isFull()} {
+			if isPreferred {
+				score |= 1 << bit
+			}
 		}
 		if best == nil || score > bestScore || score == bestScore && compareSources(link.peer, best.peer) < 0 {
 			best, bestScore = link, score
@@ -172,6 +176,7 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 	m.now = now
 	if peer := fetch.peer; peer.fetches[fetch.kind] == fetch {
 		fetch.release()
+		peer.mayHavePacks = len(runs) > 0 && runs[0].isPacked && peer.mayHavePacks
 		peer.fetchTimeout = min(max(2*(now-fetch.sentAt), minFetchTimeout), maxFetchTimeout)
 	}
 	batch := &m.lanes[fetch.Lane].next
@@ -180,7 +185,7 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 	}
 	if len(runs) > 0 && runs[0].isPacked && runs[0].Size() > m.options.FetchSize/64 {
 		// A large backlog fills every batch. Growing in steps would fault in the pages of each.
-		batch.Record = slices.Grow(batch.Record, max(3*m.options.FetchSize-len(batch.Record), 0))
+		batch.Record = codec.Grow(batch.Record, max(4*m.options.FetchSize-len(batch.Record), 0))
 	}
 	batch.Record = reserveRuns(batch.Record, runs)
 	for index := range runs {

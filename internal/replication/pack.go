@@ -13,8 +13,8 @@ import (
 const (
 	// packingDelayTicks is how long a full replica is unreachable before its peers pack what it lacks.
 	packingDelayTicks = 5
-	// minStreamsPerReply keeps one stream's packs from filling a reply, since shards are applied in parallel.
-	minStreamsPerReply = 8
+	// maxPacksPerApply bounds the packs among which pack.Coalescer searches for each entity.
+	maxPacksPerApply = 16
 )
 
 // StreamID names a stream.
@@ -39,6 +39,14 @@ func (r *Run) Pack() pack.Pack {
 		panic(fmt.Sprintf("run of shard %d after %d does not hold a pack of its %d entries", r.Shard(), r.after, r.count))
 	}
 	return selected
+}
+
+// CutPacks returns the packs of one stream at the start of runs, which begin with a packed one, and the other runs.
+func CutPacks(runs []Run) (packs []pack.Pack, rest []Run) {
+	for rest = runs; len(rest) > 0 && len(packs) < maxPacksPerApply && rest[0].isPacked && rest[0].StreamID() == runs[0].StreamID(); rest = rest[1:] {
+		packs = append(packs, rest[0].Pack())
+	}
+	return packs, rest
 }
 
 func (r *Run) parsePack() (selected pack.Pack, isValid bool) {
@@ -101,15 +109,15 @@ func (s *streamState) findLowestRemotes() (ofAll, ofUnreachable uint64) {
 	return ofAll, ofUnreachable
 }
 
-// CollectPacks returns about Size bytes of packed runs from the start of the plan's ranges.
-// readPack returns the pack that holds the entry that follows after, if there is one. Earlier ranges
-// come first, so the receiver merges a few shards at a time, which stay in its processor's caches.
+// CollectPacks returns packed runs from the start of the plan's ranges. The receiver updates an entity once for all
+// packs of a stream that arrive together, so it returns about Size bytes, or up to twice that to finish a stream.
+// readPack returns the pack that holds the entry that follows after, if there is one.
 func (p *ReadPlan) CollectPacks(readPack func(id StreamID, after uint64) (pack.Pack, bool)) (runs []Run) {
 	totalSize := 0
 	for index := 0; index < len(p.ranges) && totalSize < p.Size; index++ {
-		selected, sizeLimit := &p.ranges[index], totalSize+p.Size/minStreamsPerReply
+		selected := &p.ranges[index]
 		run := Run{slot: selected.collected.slot, origin: selected.collected.origin, after: selected.collected.after, isPacked: true}
-		for ; run.slot.kind() == shardmap.KindFull && run.after < selected.through && totalSize <= sizeLimit; run.after += run.count {
+		for ; run.slot.kind() == shardmap.KindFull && run.after < selected.through && totalSize < 2*p.Size; run.after += run.count {
 			stored, found := readPack(run.StreamID(), run.after)
 			if !found {
 				break

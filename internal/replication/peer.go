@@ -28,6 +28,7 @@ type peer struct {
 	rejectBefore     int64
 	unreachableTicks int
 	hasSlowLog       bool
+	mayHavePacks     bool // It was unreachable for long enough to prepare some, and has sent nothing else since.
 
 	receivedSequence uint64
 	isInOrder        bool // No message is missing since the last full state.
@@ -122,6 +123,7 @@ func (m *Machine) tickPeer(peer *peer) {
 		peer.unreachableTicks = 0
 	} else {
 		peer.unreachableTicks++
+		peer.mayHavePacks = peer.mayHavePacks || peer.unreachableTicks >= packingDelayTicks
 		peer.abandonFetches()
 	}
 }

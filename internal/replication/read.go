@@ -62,7 +62,7 @@ func (p *ReadPlan) Reserve(buffer []byte) []byte {
 		longest = max(longest, p.ranges[index].through-p.ranges[index].collected.after)
 	}
 	share := min(int(longest)*typicalEntrySize, 3*p.Size/2/max(len(p.ranges), 1))
-	buffer = slices.Grow(buffer[:0], share*len(p.ranges))
+	buffer = codec.Grow(buffer[:0], share*len(p.ranges))
 	for index := range p.ranges {
 		p.ranges[index].collected.data = buffer[index*share : index*share : (index+1)*share]
 	}
@@ -100,7 +100,7 @@ func (p *ReadPlan) collectRun(open *Run, run Run) {
 	if open.count > 0 {
 		p.closed = append(p.closed, *open)
 	}
-	run.slot, run.data = open.slot, slices.Clone(run.data)
+	run.slot, run.data = open.slot, codec.AppendRaw(nil, run.data)
 	p.closed = append(p.closed, run)
 	open.after, open.count, open.data = run.through(), 0, open.data[len(open.data):]
 }

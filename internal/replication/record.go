@@ -3,7 +3,6 @@ package replication
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
@@ -88,7 +87,7 @@ func (r *Run) trim(after, through uint64) {
 	}
 }
 
-// isWellFormed reports whether data holds exactly count entries.
+// isWellFormed reports whether data holds exactly count entries, or an intact pack of them.
 func (r *Run) isWellFormed() bool {
 	if r.isPacked {
 		selected, isValid := r.parsePack()
@@ -120,7 +119,7 @@ func (r *Run) appendTo(buffer []byte) []byte {
 	if r.isPacked {
 		count |= packedFlag
 	}
-	return append(codec.AppendUint64(buffer, uint64(len(r.data))<<32|count), r.data...)
+	return codec.AppendRaw(codec.AppendUint64(buffer, uint64(len(r.data))<<32|count), r.data)
 }
 
 // read decodes a run without checking its entries.
@@ -150,7 +149,7 @@ func reserveRuns(buffer []byte, runs []Run) []byte {
 	for index := range runs {
 		size += 1 + runHeaderSize + len(runs[index].data)
 	}
-	return slices.Grow(buffer, size)
+	return codec.Grow(buffer, size)
 }
 
 // AppendRuns encodes runs for DecodeRuns.

@@ -25,6 +25,7 @@ type disk struct {
 	metadata    metadata         // The node's copy of the shard map and catalog.
 	// faultCountdown, if positive, is the number of writing operations up to and including one that fails.
 	faultCountdown int
+	isDamaged      bool // A write has been torn, or a bit flipped.
 }
 
 type file struct {
@@ -44,7 +45,7 @@ func newDisk(node *node) *disk {
 
 func (d *disk) clone() *disk {
 	copied := newDisk(d.node)
-	copied.metadata, copied.directories = d.metadata, maps.Clone(d.directories)
+	copied.metadata, copied.isDamaged, copied.directories = d.metadata, d.isDamaged, maps.Clone(d.directories)
 	for name, original := range d.files {
 		copiedFile := *original
 		copiedFile.disk, copiedFile.data, copiedFile.durable = copied, bytes.Clone(original.data), bytes.Clone(original.durable)
@@ -70,6 +71,7 @@ func (d *disk) losePower() {
 		}
 		if file.dirtyFrom < file.dirtyTo {
 			w.record("torn write", d.node.ID, name)
+			d.isDamaged = true
 			start := file.dirtyFrom
 			file.dirtyTo -= drawFrom(w, 0, w.random.IntN(file.dirtyTo-file.dirtyFrom+1))
 			file.dirtyFrom += drawFrom(w, 0, w.random.IntN(file.dirtyTo-file.dirtyFrom+1))

@@ -162,7 +162,7 @@ func (w *world) damageDisk(node *node, outage time.Duration) {
 		w.record("corrupt disk", node.ID, name)
 		file := node.disk.files[name]
 		file.data[w.random.IntN(len(file.data))] ^= 1 << w.random.IntN(8)
-		file.durable, file.isCorrupt = bytes.Clone(file.data), true
+		file.durable, file.isCorrupt, node.disk.isDamaged = bytes.Clone(file.data), true, true
 	default:
 		w.record("empty disk", node.ID)
 		node.disk, node.erasedAt = newDisk(node), w.now

@@ -74,7 +74,7 @@ func (n *node) start() {
 			WallClock: func() time.Time { return wallClockStart.Add(w.now + n.clockOffset) },
 		},
 		Map: n.disk.metadata.shardMap, CatalogVersion: n.disk.metadata.catalogVersion,
-		OpenStore: p.openStore, ErrStoreCorrupt: errStoreCorrupt, Apply: applyRuns,
+		OpenStore: p.openStore, ErrStoreCorrupt: errStoreCorrupt, Apply: applyRuns, Yield: func() {},
 	})
 	if err != nil {
 		p.fail(err)
@@ -92,15 +92,6 @@ func (p *process) drawID() uint64 {
 		p.world.history.salvageOrigins = append(p.world.history.salvageOrigins, stream.Origin(id))
 	}
 	return id
-}
-
-func applyRuns(store storage.Store, runs []replication.Run) error {
-	for _, run := range runs {
-		if err := applyRun(store, run); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // fail ends the process after a storage error, as the server does, and restarts it later.

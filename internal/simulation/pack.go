@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/pack"
+	"github.com/feeddb/feeddb/internal/replica/packcache"
 	"github.com/feeddb/feeddb/internal/replica/storage"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/stream"
@@ -14,25 +14,43 @@ import (
 const maxPackingInterval = 2 * time.Second
 
 func (p *process) updatePacks() {
-	err := p.storage.UpdatePacks(p.machine.PlanPacking(p.storage.Packs().PackedThrough()), func() bool { return false })
-	if isDamagedFile := errors.Is(err, codec.ErrMalformed); err != nil && !isDamagedFile && !errors.Is(err, errDiskFault) {
+	err := p.storage.UpdatePacks(p.machine.PlanPacking(p.storage.Packs().PackedThrough()), new([]byte), func() bool { return false })
+	if isDamagedFile := errors.Is(err, packcache.ErrDamagedFile) && p.disk.isDamaged; err != nil && !isDamagedFile && !errors.Is(err, errDiskFault) {
 		p.world.failf("storage", "%s: %v", p.ID, err)
 	}
 	p.after(p.world.drawDuration(maxPackingInterval), p.updatePacks)
 }
 
-func applyRun(store storage.Store, run replication.Run) error {
-	if run.IsPacked() {
-		return store.ApplyPack(run.Pack(), func() {})
+func applyRuns(store storage.Store, runs []replication.Run) (err error) {
+	for len(runs) > 0 && err == nil {
+		if runs[0].IsPacked() {
+			packs, rest := replication.CutPacks(runs)
+			err, runs = store.ApplyPacks(packs, func() {}), rest
+			continue
+		}
+		var entries []stream.Entry
+		for run := runs[0]; run.Len() > 0; {
+			entries = append(entries, run.Pop())
+		}
+		err, runs = store.Apply(entries), runs[1:]
 	}
-	var entries []stream.Entry
-	for run.Len() > 0 {
-		entries = append(entries, run.Pop())
-	}
-	return store.Apply(entries)
+	return err
 }
 
-func (s *store) ApplyPack(source pack.Pack, _ func()) error {
+func (s *store) ApplyPacks(sources []pack.Pack, _ func()) error {
+	for _, source := range sources {
+		if err := s.checkPack(source); err != nil {
+			return err
+		}
+	}
+	if len(sources) > 1 {
+		s.process.world.record("packs applied together", s.process.ID, len(sources))
+	}
+	s.shards[sources[0].Shard].isDirty = true
+	return s.shards[sources[0].Shard].ApplyPacks(sources...)
+}
+
+func (s *store) checkPack(source pack.Pack) error {
 	for entry, err := range source.Entries() {
 		if err != nil {
 			return err
@@ -44,6 +62,5 @@ func (s *store) ApplyPack(source pack.Pack, _ func()) error {
 		kind = "part of a pack applied"
 	}
 	s.process.world.record(kind, s.process.ID, source.Shard, source.Origin, source.After, source.Through)
-	s.shards[source.Shard].isDirty = true
-	return s.shards[source.Shard].ApplyPack(source)
+	return nil
 }

@@ -9,16 +9,14 @@ import (
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/identity"
+	"github.com/feeddb/feeddb/internal/operation"
 	"github.com/feeddb/feeddb/internal/pack"
 )
 
-// One hold of a shard's mutex inserts rowSliceLength identities, or applies about maxSliceChanges changes at most.
-const (
-	rowSliceLength  = 2048
-	maxSliceChanges = 512
-)
+// One hold of a shard's mutex inserts the identities of one bucket, or applies about maxSliceChanges changes at most.
+const maxSliceChanges = 512
 
-// packApplier applies one pack to one shard in slices: first all identities, then all ops.
+// packApplier applies packs of one stream to its shard in slices: first all identities, then all ops.
 // Between slices the shard has identities whose increments it lacks. No checkpoint may save that
 // state, and no other copy of such an op may be applied to it.
 type packApplier struct {
@@ -30,11 +28,11 @@ type packApplier struct {
 
 var packApplierPool = sync.Pool{New: func() any { return new(packApplier) }}
 
-// ApplyPack has the effect of Apply on the entries of a pack. It calls yield between slices of
-// about 100 µs. Checkpoints wait meanwhile, but reads and other writes do not.
-// An error in the pack's content stops the store.
-func (s *Store) ApplyPack(source pack.Pack, yield func()) error {
-	state, err := s.beginShardCall(source.Shard)
+// ApplyPacks has the effect of Apply on the entries of one or more packs of one stream. It calls yield between
+// slices of at most about 100 µs. Checkpoints wait meanwhile, but reads and other writes do not.
+// An error in the content of a pack stops the store.
+func (s *Store) ApplyPacks(sources []pack.Pack, yield func()) error {
+	state, err := s.beginShardCall(sources[0].Shard)
 	if err != nil {
 		return err
 	}
@@ -44,33 +42,35 @@ func (s *Store) ApplyPack(source pack.Pack, yield func()) error {
 		return err
 	}
 	if s.options.BeforeApplyPack != nil {
-		s.options.BeforeApplyPack(source)
+		for _, source := range sources {
+			s.options.BeforeApplyPack(source)
+		}
 	}
 	s.packGate.RLock()
 	defer s.packGate.RUnlock()
 	state.packMutex.Lock()
 	defer state.packMutex.Unlock()
-	if err := crdt.SkipApplied(s.Applied(source.Shard), &source); err != nil || source.Len() == 0 {
+	if sources, err = crdt.SkipApplied(s.Applied(state.id), sources); len(sources) == 0 {
 		return err
 	}
 	applier := packApplierPool.Get().(*packApplier)
 	defer packApplierPool.Put(applier)
-	if err := s.recordFailure(applier.applyPack(state, source, yield)); err != nil {
-		return fmt.Errorf("apply entries %d to %d of stream %x of shard %d: %w", source.After+1, source.Through, source.Origin, source.Shard, err)
+	if err := s.recordFailure(applier.applyPacks(state, sources, yield)); err != nil {
+		return fmt.Errorf("apply %d packs after entry %d of stream %x of shard %d: %w", len(sources), sources[0].After, sources[0].Origin, state.id, err)
 	}
 	return nil
 }
 
-func (a *packApplier) applyPack(state *shardState, source pack.Pack, yield func()) (err error) {
+func (a *packApplier) applyPacks(state *shardState, sources []pack.Pack, yield func()) (err error) {
 	defer a.cursor.closeIterator()
-	a.coalescer.Reset(source)
-	for unreadCount := source.Len(); unreadCount > 0 && err == nil; unreadCount -= rowSliceLength {
-		err = a.insertIdentities(state, min(unreadCount, rowSliceLength))
+	err = a.coalescer.ReadRows(sources, yield)
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = a.insertIdentities(state)
 		yield()
 	}
 	for count, hasMore := 0, true; hasMore && err == nil; {
 		if count, hasMore, err = a.decodeOps(state.store); err == nil {
-			err = a.applyOps(state, source, count, hasMore)
+			err = a.applyOps(state, sources, count, hasMore)
 		}
 		yield()
 	}
@@ -87,14 +87,12 @@ func (a *packApplier) unlockShard(state *shardState) {
 	state.mutex.Unlock()
 }
 
-func (a *packApplier) insertIdentities(state *shardState, rowCount int) error {
+func (a *packApplier) insertIdentities(state *shardState) (isDone bool, err error) {
 	a.lockShard(state)
 	defer a.unlockShard(state)
-	defer state.recordGrowth()
-	state.active.identityBytes += rowCount * identity.RecordSize
-	err := a.coalescer.ReadRows(state.identities, rowCount)
+	isDone, err = a.coalescer.InsertIdentities(state.identities)
 	state.partialPackEnd = a.coalescer.IdentityEnd
-	return err
+	return isDone, err
 }
 
 // decodeOps fills the window with the ops of one slice.
@@ -113,17 +111,21 @@ func (a *packApplier) decodeOps(s *Store) (count int, hasMore bool, err error) {
 	return count, hasMore, err
 }
 
-func (a *packApplier) applyOps(state *shardState, source pack.Pack, count int, hasMore bool) error {
+func (a *packApplier) applyOps(state *shardState, sources []pack.Pack, count int, hasMore bool) error {
 	a.lockShard(state)
 	defer a.unlockShard(state)
 	for position := range count {
 		decoded := &a.decoded[position]
-		if err := state.applyOp(&decoded.op, &decoded.target, crdt.Stamp{Timestamp: a.timestamps[position], Origin: source.Origin}); err != nil {
+		if err := state.applyOp(&decoded.op, &decoded.target, crdt.Stamp{Timestamp: a.timestamps[position], Origin: sources[0].Origin}); err != nil {
 			return err
 		}
 	}
 	if !hasMore {
-		state.applied.Advance(source.Origin, source.Through)
+		for _, source := range sources {
+			state.applied.Advance(source.Origin, source.Through)
+			state.active.identityBytes += source.Len() * identity.RecordSize
+		}
+		state.recordGrowth()
 		state.isDirty, state.partialPackEnd = true, 0
 	}
 	return nil
@@ -133,18 +135,23 @@ func (a *packApplier) applyOps(state *shardState, source pack.Pack, count int, h
 // is being applied, it first waits for that pack: the copy would become visible without its increments.
 func (s *shardState) lockForEntries(entries []decodedEntry) {
 	s.mutex.Lock()
-	if s.partialPackEnd != 0 && slices.ContainsFunc(entries, s.mayBeInPartialPack) {
-		s.mutex.Unlock()
-		s.packMutex.Lock()
-		defer s.packMutex.Unlock()
-		s.mutex.Lock()
+	if s.partialPackEnd != 0 && slices.ContainsFunc(entries, func(entry decodedEntry) bool { return s.mayBeInPartialPack(entry.op.Identity) }) {
+		s.waitForPacks()
 	}
 }
 
-func (s *shardState) mayBeInPartialPack(entry decodedEntry) bool {
-	if entry.op.Identity.IsZero() || entry.op.Identity.UnixMilli() >= s.partialPackEnd {
+// waitForPacks releases the shard's mutex until no pack is partly applied.
+func (s *shardState) waitForPacks() {
+	s.mutex.Unlock()
+	s.packMutex.Lock()
+	defer s.packMutex.Unlock()
+	s.mutex.Lock()
+}
+
+func (s *shardState) mayBeInPartialPack(opIdentity operation.Identity) bool {
+	if opIdentity.IsZero() || opIdentity.UnixMilli() >= s.partialPackEnd {
 		return false
 	}
-	found, _ := s.identities.Contains(entry.op.Identity) // Applying the entry meets the same error.
+	found, _ := s.identities.Contains(opIdentity) // The caller's own search meets the same error.
 	return found
 }

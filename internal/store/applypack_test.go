@@ -10,7 +10,9 @@ import (
 	"github.com/feeddb/feeddb/internal/assertion"
 	"github.com/feeddb/feeddb/internal/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/pack"
 	"github.com/feeddb/feeddb/internal/pack/packtest"
 	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/stream"
@@ -23,9 +25,9 @@ func TestConcurrentPacksAndEntriesMatchModel(t *testing.T) {
 		for step := range 10 {
 			var writers errgroup.Group
 			for _, entries := range packtest.SplitStreams(h.appendToLog(h.DrawEntries(h.Random.IntN(2000))...)) {
-				source, plainCount := packtest.BuildPack(t, entries), h.Random.IntN(1+len(entries)/2)
+				sources, plainCount := packtest.BuildPacks(t, entries, 1+h.Random.IntN(len(entries))), h.Random.IntN(1+len(entries)/2)
 				writers.Go(func() error {
-					return errors.Join(h.store.Apply(entries[:plainCount]), h.store.ApplyPack(source, runtime.Gosched))
+					return errors.Join(h.store.Apply(entries[:plainCount]), h.store.ApplyPacks(sources, runtime.Gosched))
 				})
 			}
 			err := errors.Join(writers.Wait(), h.compareStore())
@@ -45,6 +47,11 @@ func TestCallsWaitForAPartialPack(t *testing.T) {
 			_, err := s.Checkpoint()
 			return err
 		},
+		"lookup": func(s *Store, duplicate stream.Entry) error {
+			var op operation.Op
+			err := op.Decode(duplicate.Payload)
+			return errors.Join(err, s.FindIdentities([]identity.Lookup{{Shard: duplicate.Shard, Identity: op.Identity}}))
+		},
 		"duplicate": func(s *Store, duplicate stream.Entry) error { return s.Apply([]stream.Entry{duplicate}) },
 	} {
 		h := newHarness(t, 1, Options{})
@@ -56,7 +63,7 @@ func TestCallsWaitForAPartialPack(t *testing.T) {
 		source := packtest.BuildPack(t, []stream.Entry{entry})
 		entry.Origin++
 		var interruptions errgroup.Group
-		assertion.RequireNoError(t, h.store.ApplyPack(source, func() {
+		assertion.RequireNoError(t, h.store.ApplyPacks([]pack.Pack{source}, func() {
 			interruptions.Go(func() error {
 				err := interrupt(h.store, entry)
 				if applied := h.store.Applied(entry.Shard); !slices.Contains(applied, stream.Position{Origin: source.Origin, Sequence: 1}) {

@@ -113,9 +113,9 @@ func BenchmarkNode(b *testing.B) {
 		packs := log.packQueued(b, *packLengthFlag)
 		measurePhase(b, "backlog-op", func() (count int) {
 			defer waitForCompactions(b, s)
-			for _, source := range packs {
-				assertion.RequireNoError(b, s.ApplyPack(source, func() {}))
-				count += source.Len()
+			for _, sources := range packs {
+				assertion.RequireNoError(b, s.ApplyPacks(sources, func() {}))
+				count += int(sources[len(sources)-1].Through - sources[0].After)
 			}
 			return count
 		})

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// The multiples of Options.WriteBufferBytes at which Apply and ApplyPack wait for a checkpoint.
+// The multiples of Options.WriteBufferBytes at which Apply and ApplyPacks wait for a checkpoint.
 // Packs wait first, so that a merge does not stall live writes.
 const (
 	entryStallFactor = 3

@@ -148,6 +148,9 @@ func (s *Store) findIdentity(lookup *identity.Lookup) (err error) {
 	state := s.shards[lookup.Shard]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	if state.mayBeInPartialPack(lookup.Identity) {
+		state.waitForPacks() // Their identities are inserted by time, so those of earlier entries may be absent until then.
+	}
 	lookup.IsFound, err = state.identities.Contains(lookup.Identity)
 	return s.recordFailure(err)
 }

@@ -54,7 +54,7 @@ type Options struct {
 	Registry prometheus.Registerer
 	// BeforeApply, if set, receives the argument of every Apply. It must not keep it.
 	BeforeApply func([]stream.Entry)
-	// BeforeApplyPack is the same for ApplyPack.
+	// BeforeApplyPack is the same for each pack of ApplyPacks.
 	BeforeApplyPack func(pack.Pack)
 
 	// WriteBufferBytes is the size of the buffered changes at which the store starts a checkpoint

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -169,8 +168,8 @@ func (l *workloadLog) applyQueued(applyBatch func([]stream.Entry) error) (count 
 	return count, nil
 }
 
-// packQueued discards the queued entries and returns them as packs, one shard after the other.
-func (l *workloadLog) packQueued(b *testing.B, packLength int) (packs []pack.Pack) {
+// packQueued discards the queued entries and returns them as packs, by shard.
+func (l *workloadLog) packQueued(b *testing.B, packLength int) (packs [][]pack.Pack) {
 	byShard := make([][]stream.Entry, len(l.sequences))
 	count, _ := l.applyQueued(func(entries []stream.Entry) error {
 		for _, entry := range entries {
@@ -181,9 +180,9 @@ func (l *workloadLog) packQueued(b *testing.B, packLength int) (packs []pack.Pac
 	size := 0
 	measurePhase(b, "packed-op", func() int {
 		for _, entries := range byShard {
-			for chunk := range slices.Chunk(entries, packLength) {
-				packs = append(packs, packtest.BuildPack(b, chunk))
-				size += len(packs[len(packs)-1].Data)
+			packs = append(packs, packtest.BuildPacks(b, entries, packLength))
+			for _, built := range packs[len(packs)-1] {
+				size += len(built.Data)
 			}
 		}
 		return count

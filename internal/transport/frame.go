@@ -42,7 +42,7 @@ func (f frame) appendTo(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.body)))
 	buffer = append(buffer, byte(f.kind), f.method)
 	buffer = codec.AppendUint64(codec.AppendUint64(buffer, f.callID), uint64(f.sendTime))
-	return append(buffer, f.body...)
+	return codec.AppendRaw(buffer, f.body)
 }
 
 // readFrame reads one frame, whose body the caller owns.

@@ -33,7 +33,7 @@ var errNoRecord = errors.New("no valid record")
 func appendFrame(buffer []byte, location Location, record []byte) []byte {
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint32(codec.AppendUint64(buffer, location), uint32(len(record)))
-	return append(binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], record)), record...)
+	return codec.AppendRaw(binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], record)), record)
 }
 
 func computeChecksum(header, record []byte) uint32 {

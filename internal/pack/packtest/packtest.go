@@ -37,3 +37,11 @@ func SplitStreams(entries []stream.Entry) (streams [][]stream.Entry) {
 	}
 	return streams
 }
+
+// BuildPacks encodes consecutive entries of one stream as packs of packLength entries.
+func BuildPacks(t testing.TB, entries []stream.Entry, packLength int) (packs []pack.Pack) {
+	for chunk := range slices.Chunk(entries, packLength) {
+		packs = append(packs, BuildPack(t, chunk))
+	}
+	return packs
+}

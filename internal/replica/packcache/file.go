@@ -1,12 +1,9 @@
 package packcache
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 
@@ -17,7 +14,8 @@ import (
 
 const fileNameFormat = "%d-%016x-%d-%d.pack"
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+// ErrDamagedFile means that a file does not hold what was written to it, as after a power loss. The cache has deleted it.
+var ErrDamagedFile = errors.New("pack file is damaged")
 
 // packFile describes the file of the entries in (after, through] of a stream.
 type packFile struct {
@@ -52,12 +50,6 @@ func (c *Cache) listFiles() (files []packFile, _ error) {
 	return files, err
 }
 
-func computeChecksum(data []byte) []byte {
-	return binary.LittleEndian.AppendUint32(nil, crc32.Checksum(data, checksumTable))
-}
-
-func appendChecksum(data []byte) []byte { return append(data, computeChecksum(data)...) }
-
 // readFile appends a file to *buffer, and returns its pack if it is intact.
 func (c *Cache) readFile(file packFile, buffer *[]byte) (pack.Pack, error) {
 	opened, err := c.fs.Open(c.getPath(file))
@@ -65,19 +57,26 @@ func (c *Cache) readFile(file packFile, buffer *[]byte) (pack.Pack, error) {
 		return pack.Pack{}, err
 	}
 	start := len(*buffer)
-	*buffer = slices.Grow(*buffer, file.size)[:start+file.size]
+	*buffer = codec.Grow(*buffer, file.size)[:start+file.size]
 	content := (*buffer)[start:]
-	if _, err = opened.ReadAt(content, 0); err == io.EOF {
-		err = fmt.Errorf("%w: %s is truncated", codec.ErrMalformed, c.getPath(file))
+	_, err = opened.ReadAt(content, 0)
+	if closeErr := opened.Close(); err != io.EOF && cmp.Or(err, closeErr) != nil {
+		return pack.Pack{}, errors.Join(err, closeErr)
 	}
-	if err = errors.Join(err, opened.Close()); err != nil {
-		return pack.Pack{}, err
+	stored, parseErr := file.parseContent(content)
+	if err = cmp.Or(err, parseErr); err != nil {
+		return pack.Pack{}, fmt.Errorf("%w: %s: %v", ErrDamagedFile, c.getPath(file), err)
 	}
-	data := content[:max(len(content)-crc32.Size, 0)]
-	stored, err := pack.Parse(data)
-	described := packFile{replication.StreamID{Shard: stored.Shard, Origin: stored.Origin}, stored.After, stored.Through, file.size}
-	if err == nil && (described != file || !bytes.Equal(computeChecksum(data), content[len(data):])) {
-		err = fmt.Errorf("%w: %s does not match its checksum or its name", codec.ErrMalformed, c.getPath(file))
+	return stored, nil
+}
+
+func (f packFile) parseContent(content []byte) (pack.Pack, error) {
+	stored, err := pack.Parse(content)
+	if err != nil {
+		return stored, err
 	}
-	return stored, err
+	if f != (packFile{replication.StreamID{Shard: stored.Shard, Origin: stored.Origin}, stored.After, stored.Through, f.size}) {
+		return stored, errors.New("the header does not match the name")
+	}
+	return stored, stored.Validate()
 }

@@ -79,12 +79,13 @@ func (c *Cache) Size() (size int64) {
 	return size
 }
 
-// Add packs a run that is at or beyond its stream's PackedThrough.
-func (c *Cache) Add(run replication.Run) error {
+// Add packs a run that is at or beyond its stream's PackedThrough. yield is as in pack.Builder.
+func (c *Cache) Add(run replication.Run, yield func()) error {
 	memory := buildMemoryPool.Get().(*buildMemory)
 	defer buildMemoryPool.Put(memory)
 	added := packFile{StreamID: run.StreamID(), after: run.After(), through: run.After() + uint64(run.Len())}
 	c.packedThrough[added.StreamID] = added.through
+	memory.builder.Yield = yield
 	memory.builder.Reset(added.Shard, added.Origin, added.after)
 	if err := addRun(&memory.builder, run); err != nil {
 		return err
@@ -144,7 +145,7 @@ func (c *Cache) mergeFiles(sources []packFile, memory *buildMemory) error {
 
 // writeFile saves the builder's pack as the newest of its stream, in place of the packs that it covers.
 func (c *Cache) writeFile(file packFile, memory *buildMemory) error {
-	memory.encoded = appendChecksum(memory.builder.AppendTo(memory.encoded[:0]))
+	memory.encoded = memory.builder.AppendTo(memory.encoded[:0])
 	file.size = len(memory.encoded)
 	created, err := c.fs.Create(c.getPath(file), vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -33,7 +33,7 @@ func openCache(t *testing.T, fs vfs.FS, addedRunCount int) *Cache {
 	cache, err := Open(fs, "packs")
 	assertion.RequireNoError(t, err)
 	for range addedRunCount {
-		assertion.RequireNoError(t, cache.Add(newRun(t, cache.PackedThrough()[testStream])))
+		assertion.RequireNoError(t, cache.Add(newRun(t, cache.PackedThrough()[testStream]), nil))
 	}
 	return cache
 }

@@ -37,7 +37,9 @@ type Options struct {
 	// ErrStoreCorrupt is the error by which the store reports damaged data.
 	ErrStoreCorrupt error
 	// Apply replays the log.
-	Apply  ApplyFunc
+	Apply ApplyFunc
+	// Yield is called between slices of reading and packing a backlog.
+	Yield  func()
 	Logger *slog.Logger
 }
 

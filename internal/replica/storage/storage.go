@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/identity"
@@ -21,10 +20,13 @@ import (
 // scanFactor bounds the bytes that one read scans after its first entry, as a multiple of the bytes that it may return.
 const scanFactor = 8
 
+// scannedBytesPerYield is about 200 µs of reading the log.
+const scannedBytesPerYield = 64 << 10
+
 // Store is the merged state of a node's shards. InstallSnapshot and DropShard are atomic and durable.
 type Store interface {
 	Apply(entries []stream.Entry) error
-	ApplyPack(source pack.Pack, yield func()) error
+	ApplyPacks(sources []pack.Pack, yield func()) error
 	Applied(shard.ID) stream.Vector
 	FindIdentities([]identity.Lookup) error
 	InstallSnapshot(shard.ID, io.Reader) (stream.Vector, error)
@@ -109,9 +111,12 @@ func (s *Storage) Read(plan *replication.ReadPlan) ([]replication.Run, error) {
 		return nil, nil
 	}
 	var decodeErr error
-	collectedSize, scannedSize, limit := 0, 0, plan.Size
+	collectedSize, scannedSize, sliceSize, limit := 0, 0, 0, plan.Size
 	err := s.log.Scan(plan.From, func(location wal.Location, record []byte) bool {
-		runtime.Gosched() // Queries go first.
+		if sliceSize += len(record); sliceSize >= scannedBytesPerYield {
+			sliceSize = 0
+			s.options.Yield()
+		}
 		var size int
 		size, decodeErr = plan.Collect(record)
 		if plan.From, collectedSize = location, collectedSize+size; collectedSize > 0 {
