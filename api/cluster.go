@@ -1,5 +1,8 @@
 package api
 
+// HeaderReady is "false" in every response of a router that is starting or stopping. Clients then prefer other routers.
+const HeaderReady = "Feeddb-Ready"
+
 // The kinds of replica.
 const (
 	ReplicaFull = "full"

@@ -228,6 +228,7 @@ paths:
     get:
       operationId: getReadiness
       summary: Check that the node has caught up
+      description: 'While this fails on a router, each of its responses has the header "Feeddb-Ready: false".'
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}

@@ -23,7 +23,7 @@ import (
 type Options struct {
 	// URLs are routers of the nearest region, such as "http://127.0.0.1:7100". Requests rotate over them.
 	URLs []string
-	// FallbackURLs are routers of other regions, used while none of URLs responds.
+	// FallbackURLs are routers of other regions, used while none of URLs is ready.
 	FallbackURLs []string
 	// Token is sent as a bearer token.
 	Token string

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,10 +73,36 @@ func TestRouterPoolOrdersRoutersByPreference(t *testing.T) {
 	expectSelections("a failed", [3]int{0, 6, 0})
 	pool.recordResult(pool.routers[1], false)
 	expectSelections("a and b failed", [3]int{0, 0, 6})
-	pool.routers[0].nextProbe = time.Now().Add(-time.Second)
-	expectSelections("a is due for a probe", [3]int{1, 0, 5})
+	probeTime := time.Now().Add(probeInterval)
+	if first, second := pool.takeDueProbes(probeTime), pool.takeDueProbes(probeTime); len(first) != 2 || len(second) != 0 {
+		t.Errorf("%d and then %d probes are due, expected 2 and 0", len(first), len(second))
+	}
+	expectSelections("a and b are being probed", [3]int{0, 0, 6})
 	pool.recordResult(pool.routers[2], false)
 	expectSelections("all failed", [3]int{2, 2, 2})
+}
+
+func TestUnreadyRouterGetsNoQueryUntilItsProbeSucceeds(t *testing.T) {
+	var probeCount, queryCount atomic.Int64
+	starting := func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/readyz" {
+			queryCount.Add(1)
+			writer.Header().Set(api.HeaderReady, "false")
+		} else if probeCount.Add(1) == 1 {
+			respondWithError(api.CodeNotReady)(writer, request)
+			return
+		}
+		respondWith(http.StatusOK, completeAnswer)(writer, request)
+	}
+	client := newTestClient(t, Options{FallbackURLs: []string{startServer(t, respondWith(http.StatusOK, completeAnswer))}}, starting)
+	for deadline := time.Now().Add(time.Minute); queryCount.Load() < 2; time.Sleep(20 * time.Millisecond) {
+		if _, err := client.Query(t.Context(), videoQuery); err != nil || time.Now().After(deadline) {
+			t.Fatalf("the client has not returned to its router after %d probes; error %v", probeCount.Load(), err)
+		}
+	}
+	if count := probeCount.Load(); count < 2 {
+		t.Errorf("the second query followed %d probes, expected a failed and a successful one", count)
+	}
 }
 
 func TestNewRefusesInvalidURLs(t *testing.T) {

@@ -26,6 +26,7 @@ type request struct {
 type response struct {
 	body       []byte
 	retryAfter time.Duration
+	isUnready  bool // The router answered, but is starting or stopping.
 }
 
 // Call sends an idempotent request to any endpoint. It encodes body, unless that is nil, and decodes
@@ -59,14 +60,22 @@ func (c *Client) call(ctx context.Context, outgoing request, body, result any) (
 
 // send makes one attempt and records whether the router was available.
 func (c *Client) send(ctx context.Context, target *router, outgoing request) (response, error) {
+	for _, due := range c.routers.takeDueProbes(time.Now()) {
+		go c.probeRouter(due)
+	}
 	incoming, err := c.exchange(ctx, target.baseURL+outgoing.path, outgoing)
 	if ctx.Err() == nil {
-		c.routers.recordResult(target, !isRouterFailure(err))
+		c.routers.recordResult(target, !isRouterFailure(err) && !incoming.isUnready)
 	}
 	if err != nil && GetCode(err) == "" {
 		err = fmt.Errorf("%s %s%s: %w", outgoing.method, target.baseURL, outgoing.path, err)
 	}
 	return incoming, err
+}
+
+func (c *Client) probeRouter(target *router) {
+	_, err := c.exchange(context.Background(), target.baseURL+"/readyz", request{method: http.MethodGet, timeout: probeInterval})
+	c.routers.recordResult(target, err == nil)
 }
 
 // exchange returns a response only if the error is nil or an *api.Error.
@@ -93,8 +102,9 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 	if err != nil {
 		return response{}, err
 	}
+	incoming := response{body: body, isUnready: httpResponse.Header.Get(api.HeaderReady) == "false"}
 	if httpResponse.StatusCode < http.StatusMultipleChoices {
-		return response{body: body}, nil
+		return incoming, nil
 	}
 	var envelope struct {
 		Error *api.Error `json:"error"`
@@ -103,7 +113,8 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 		return response{}, fmt.Errorf("status %d with a body that is not a feeddb error: %.200q", httpResponse.StatusCode, body)
 	}
 	retryAfterSeconds, _ := strconv.Atoi(httpResponse.Header.Get("Retry-After"))
-	return response{body: body, retryAfter: time.Duration(retryAfterSeconds) * time.Second}, envelope.Error
+	incoming.retryAfter = time.Duration(retryAfterSeconds) * time.Second
+	return incoming, envelope.Error
 }
 
 // GetCode returns the code of the *api.Error in err's chain, or "" if there is none.

@@ -10,13 +10,13 @@ import (
 	"time"
 )
 
-// probeInterval is the time between two requests to a router that failed, while another one responds.
-const probeInterval = 5 * time.Second
+// probeInterval is the time between two requests for an unavailable router's /readyz, and their timeout.
+const probeInterval = time.Second
 
 type router struct {
 	baseURL    string
 	isFallback bool
-	nextProbe  time.Time // Zero while the router responds. Guarded by routerPool.mutex.
+	nextProbe  time.Time // Zero while the router is available. Guarded by routerPool.mutex.
 }
 
 // routerPool orders routers by preference. It never excludes one.
@@ -47,14 +47,13 @@ func newRouterPool(urls, fallbackURLs []string) (*routerPool, error) {
 func (p *routerPool) selectRouter(excluded []*router) *router {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
 	candidates := make([]*router, 0, 8)
 	for _, candidate := range p.routers {
 		switch {
 		case slices.Contains(excluded, candidate):
-		case len(candidates) == 0 || candidate.getRank(now) == candidates[0].getRank(now):
+		case len(candidates) == 0 || candidate.getRank() == candidates[0].getRank():
 			candidates = append(candidates, candidate)
-		case candidate.getRank(now) < candidates[0].getRank(now):
+		case candidate.getRank() < candidates[0].getRank():
 			candidates = append(candidates[:0], candidate)
 		}
 	}
@@ -63,15 +62,24 @@ func (p *routerPool) selectRouter(excluded []*router) *router {
 	}
 	selected := candidates[p.rotation%len(candidates)]
 	p.rotation++
-	if !selected.nextProbe.IsZero() {
-		selected.nextProbe = now.Add(probeInterval) // Only this request probes it.
-	}
 	return selected
 }
 
+// takeDueProbes returns the unavailable routers that the caller must probe.
+func (p *routerPool) takeDueProbes(now time.Time) (due []*router) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, candidate := range p.routers {
+		if !candidate.nextProbe.IsZero() && !now.Before(candidate.nextProbe) {
+			candidate.nextProbe, due = now.Add(probeInterval), append(due, candidate)
+		}
+	}
+	return due
+}
+
 // getRank is lower for a more preferred router.
-func (r *router) getRank(now time.Time) (rank int) {
-	if now.Before(r.nextProbe) {
+func (r *router) getRank() int {
+	if !r.nextProbe.IsZero() {
 		return 2
 	}
 	if r.isFallback {

@@ -167,8 +167,8 @@ func TestWriteResponses(t *testing.T) {
 func TestDrainingServerStillAnswers(t *testing.T) {
 	c := startCluster(t)
 	c.server.BeginDrain()
-	if response := c.send("GET", "/readyz", "", new(any)); response.StatusCode != http.StatusServiceUnavailable || !response.Close {
-		t.Errorf("/readyz: status %d, close %t; expected 503 and a closed connection", response.StatusCode, response.Close)
+	if response := c.send("GET", "/readyz", "", new(any)); response.StatusCode != http.StatusServiceUnavailable || !response.Close || response.Header.Get(api.HeaderReady) != "false" {
+		t.Errorf("/readyz: status %d, close %t, headers %v; expected 503, a closed connection and %s", response.StatusCode, response.Close, response.Header, api.HeaderReady)
 	}
 	if result := c.runQuery(""); len(result.Hits) != 20 {
 		t.Errorf("result = %+v, expected 20 hits", result)

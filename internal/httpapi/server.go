@@ -104,6 +104,9 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	if s.isDraining.Load() {
 		ctx.SetConnectionClose()
 	}
+	if s.Router != nil && (s.isDraining.Load() || !s.Router.IsReady()) {
+		ctx.Response.Header.Set(api.HeaderReady, "false")
+	}
 }
 
 // handleMalformedRequest answers a request that could not be read. Its connection is then closed.

@@ -28,6 +28,9 @@ func (r *Router) Ready() error {
 	return nil
 }
 
+// IsReady is a cheap form of Ready.
+func (r *Router) IsReady() bool { return r.isReady.Load() }
+
 // ListAvoidedNodes returns the storage nodes of the router's region for which some reads go to another region.
 func (r *Router) ListAvoidedNodes() []shardmap.NodeID { return r.tracker.ListAvoidedNodes(time.Now()) }
 

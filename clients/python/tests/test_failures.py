@@ -4,6 +4,7 @@ import json
 import pickle
 import random
 import threading
+import time
 import unittest
 from collections import Counter
 from collections.abc import Callable
@@ -64,18 +65,30 @@ class FaultyRouter:
 
 
 class FailureTest(unittest.TestCase):
-    def start_router(self, respond: Callable[[dict[str, Any]], Reply]) -> str:
+    def start_router(self, respond: Callable[[dict[str, Any]], Reply], is_ready: bool = True) -> str:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                if reply := respond(json.loads(self.rfile.read(int(self.headers["Content-Length"])))):
+                if reply := respond(json.loads(self.rfile.read(int(self.headers["Content-Length"] or 0)) or "{}")):
                     self.send_response_only(reply[0])
+                    if not is_ready:
+                        self.send_header("Feeddb-Ready", "false")
                     self.end_headers()
                     self.wfile.write(json.dumps(reply[1]).encode())
+
+            do_GET = do_POST
 
         server = self.enterContext(HTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever, args=(0.005,)).start()
         self.addCleanup(server.shutdown)
         return f"http://127.0.0.1:{server.server_port}"
+
+    def query_until(self, url: str, is_done: Callable[[], bool]) -> None:
+        client = feeddb.Client(url, fallback_urls=self.start_router(lambda _: (200, COMPLETE_ANSWER)))
+        deadline = time.monotonic() + 60
+        while not is_done():
+            self.assertLess(time.monotonic(), deadline)
+            client.query("videos", deadline_ms=10_000)
+            time.sleep(0.02)
 
     def test_resends_keep_order_and_count_once(self) -> None:
         self.enterContext(mock.patch("time.sleep"))
@@ -119,6 +132,16 @@ class FailureTest(unittest.TestCase):
         urls = [self.start_router(lambda _: None), self.start_router(lambda _: (503, create_error("not_ready")))]
         client = feeddb.Client(urls, fallback_urls=self.start_router(lambda _: (200, COMPLETE_ANSWER)))
         self.assertFalse(client.query("videos", deadline_ms=10_000).coverage.degraded)
+
+    def test_unready_router_gets_probes_instead_of_queries(self) -> None:
+        respond = mock.Mock(return_value=(200, COMPLETE_ANSWER))
+        self.query_until(self.start_router(respond, is_ready=False), lambda: respond.call_count >= 2)
+        self.assertEqual([bool(call.args[0]) for call in respond.call_args_list[:2]], [True, False])
+
+    def test_client_returns_to_a_router_after_a_successful_probe(self) -> None:
+        respond = mock.Mock(side_effect=[None, (503, create_error("not_ready")), *[(200, COMPLETE_ANSWER)] * 100])
+        self.query_until(self.start_router(respond), lambda: respond.call_count > 1 and bool(respond.call_args.args[0]))
+        self.assertGreaterEqual(respond.call_count, 4)
 
     def test_degraded_answer_raises_unless_allowed(self) -> None:
         answer = {**COMPLETE_ANSWER, "degraded": True, "missing_shards": [3], "reasons": ["timeout"]}

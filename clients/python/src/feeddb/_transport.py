@@ -13,7 +13,8 @@ from urllib.parse import SplitResult, urlsplit
 
 from ._errors import ApiError, TransportError
 
-PROBE_INTERVAL_S = 5.0  # Between two requests to a router that failed, while another one responds.
+PROBE_INTERVAL_S = 1.0  # Between two requests for an unavailable router's /readyz, and their timeout.
+PROBE_PATH = "/readyz"
 CONNECT_TIMEOUT_S = 3.0
 
 
@@ -24,6 +25,7 @@ class Response:
     body: dict[str, Any]
     error: ApiError | TransportError | None = None
     retry_after_s: float = 0.0
+    is_unready: bool = False  # The router answered, but is starting or stopping.
 
     def is_router_failure(self) -> bool:
         """Report whether another router could do better. Repeating a request after overload would add to it."""
@@ -42,12 +44,12 @@ class Response:
 class _Router:
     url: SplitResult
     is_fallback: bool
-    next_probe: float | None = None  # In time.monotonic(); None while the router responds.
+    next_probe: float | None = None  # In time.monotonic(); None while the router is available.
     idle_connections: list[http.client.HTTPConnection] = field(default_factory=list)
 
-    def get_rank(self, now: float) -> int:
+    def get_rank(self) -> int:
         """Return a lower number for a more preferred router."""
-        return 2 if self.next_probe is not None and now < self.next_probe else int(self.is_fallback)
+        return 2 if self.next_probe is not None else int(self.is_fallback)
 
 
 def _parse_routers(urls: str | Sequence[str], is_fallback: bool) -> list[_Router]:
@@ -72,12 +74,13 @@ def _is_closed(connection: http.client.HTTPConnection) -> bool:
 def _read_response(connection: http.client.HTTPConnection) -> Response:
     response = connection.getresponse()
     text = response.read()
+    is_unready = response.getheader("Feeddb-Ready") == "false"
     try:
         body = json.loads(text)
         if response.status == http.HTTPStatus.OK:
-            return Response(dict(body))
+            return Response(dict(body), is_unready=is_unready)
         error = ApiError(response.status, body["error"]["code"], body["error"]["message"])
-        return Response(body, error, float(response.getheader("Retry-After", "0")))
+        return Response(body, error, float(response.getheader("Retry-After", "0")), is_unready)
     except (ValueError, KeyError, TypeError) as cause:
         message = f"status {response.status} with a body that is not from feeddb: {text[:200]!r}"
         raise http.client.HTTPException(message) from cause
@@ -124,16 +127,23 @@ class Transport:
                 return response
 
     def _select_router(self, excluded: list[_Router]) -> _Router:
-        now = time.monotonic()
         remaining = [router for router in self._routers if router not in excluded]
         with self._lock:
-            best_rank = min(router.get_rank(now) for router in remaining)
-            candidates = [router for router in remaining if router.get_rank(now) == best_rank]
+            self._start_due_probes()
+            best_rank = min(router.get_rank() for router in remaining)
+            candidates = [router for router in remaining if router.get_rank() == best_rank]
             selected = candidates[self._rotation % len(candidates)]
             self._rotation += 1
-            if selected.next_probe is not None:
-                selected.next_probe = now + PROBE_INTERVAL_S  # Only this request probes it.
             return selected
+
+    def _start_due_probes(self) -> None:
+        """Request /readyz of unavailable routers on other threads. The caller holds _lock."""
+        now = time.monotonic()
+        for router in self._routers:
+            if router.next_probe is not None and router.next_probe <= now:
+                router.next_probe = now + PROBE_INTERVAL_S
+                arguments = (router, "GET", PROBE_PATH, None, PROBE_INTERVAL_S)
+                threading.Thread(target=self._send_to, args=arguments, daemon=True).start()
 
     def _send_to(self, router: _Router, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
         connection = self._acquire_connection(router, min(timeout_s, CONNECT_TIMEOUT_S))
@@ -150,9 +160,12 @@ class Transport:
             error = TransportError(f"{method} {router.url.geturl()}{path}: {cause}", was_sent)
             error.__cause__ = cause
             response = Response({}, error)
+        is_available = not (response.is_router_failure() or response.is_unready)
         with self._lock:
-            router.next_probe = time.monotonic() + PROBE_INTERVAL_S if response.is_router_failure() else None
-            if connection.sock is not None:
+            router.next_probe = None if is_available else time.monotonic() + PROBE_INTERVAL_S
+            if path == PROBE_PATH:
+                connection.close()  # A probe can finish after close().
+            elif connection.sock is not None:
                 router.idle_connections.append(connection)
         return response
 
