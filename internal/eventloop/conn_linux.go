@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -28,6 +29,7 @@ type connection struct {
 	isReadable, hasHangup atomic.Bool
 	hasUnsent             atomic.Bool // Set while Flush needs events.
 	unyieldedBytes        int         // Read since the reader last waited.
+	isNonblocking         bool
 
 	mutex      sync.Mutex
 	descriptor int // -1 after Close.
@@ -37,52 +39,65 @@ type connection struct {
 	hasWritten bool          // Since lastRead.
 }
 
-// EnableTimestamps makes the kernel record when data arrives on the listener's connections, even
-// before they are accepted. If that fails, GetReceiveTime returns the time of the read.
-func EnableTimestamps(listener *net.TCPListener) {
-	_ = controlSocket(listener, func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-	})
-}
-
 // Adopt takes ownership of socket, also if it fails. A connection whose reader
 // is also its writer is taken for a client's, whose input has a lower priority.
 func (l *Loop) Adopt(socket *net.TCPConn, reader, writer *Task) (Conn, error) {
 	if l == nil {
 		return wrapSocket(socket), nil
 	}
-	defer socket.Close() // Removes it from the runtime's poller.
-	c := &connection{loop: l, reader: reader, writer: writer, localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
-	if c.inputQueue = &l.ready; reader == writer {
-		c.inputQueue = &l.arrivals
-	}
-	c.readDeadline.Store(int64(noDeadline))
-	c.writeDeadline.Store(int64(noDeadline))
-	var duplicateError error
-	err := controlSocket(socket, func(descriptor uintptr) {
-		c.descriptor, duplicateError = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
-	})
-	if err = cmp.Or(err, os.NewSyscallError("fcntl", duplicateError)); err != nil {
-		return nil, err
-	}
-	if err := l.addConnection(c); err != nil {
-		_ = unix.Close(c.descriptor)
+	c := l.newConnection(reader, writer, socket.LocalAddr(), socket.RemoteAddr())
+	if err := c.takeSocket(socket); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
+func (l *Loop) newConnection(reader, writer *Task, localAddress, remoteAddress net.Addr) *connection {
+	c := &connection{loop: l, reader: reader, writer: writer, localAddress: localAddress, remoteAddress: remoteAddress}
+	if c.inputQueue = &l.ready; reader == writer {
+		c.inputQueue = &l.arrivals
+	}
+	c.readDeadline.Store(int64(noDeadline))
+	c.writeDeadline.Store(int64(noDeadline))
+	return c
+}
+
+// netSocket is a connection or listener of package net.
+type netSocket interface {
+	syscall.Conn
+	io.Closer
+}
+
+// takeSocket keeps a duplicate of the descriptor. Closing the original removes the socket from the runtime's poller.
+func (c *connection) takeSocket(socket netSocket) error {
+	defer socket.Close()
+	var duplicateError error
+	err := controlSocket(socket, func(descriptor uintptr) {
+		c.descriptor, duplicateError = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err = cmp.Or(err, os.NewSyscallError("fcntl", duplicateError)); err != nil {
+		return err
+	}
+	return c.loop.addConnection(c)
+}
+
+// addConnection closes the descriptor if it fails.
 func (l *Loop) addConnection(c *connection) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isClosed {
-		return net.ErrClosed
+	err := net.ErrClosed
+	if !l.isClosed {
+		err = l.poller.addSocket(c.descriptor)
+	}
+	if err != nil {
+		_ = unix.Close(c.descriptor)
+		return err
 	}
 	for len(l.connections) <= c.descriptor {
 		l.connections = append(l.connections, nil)
 	}
 	l.connections[c.descriptor] = c
-	return l.poller.addSocket(c.descriptor)
+	return nil
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -106,11 +121,15 @@ func (c *connection) Read(buffer []byte) (int, error) {
 				return count, err
 			}
 		}
-		c.unyieldedBytes = 0
+		if c.unyieldedBytes = 0; c.isNonblocking {
+			return 0, ErrNoInput
+		}
 		c.reader.waitUntil(deadline)
 	}
 	return 0, nil
 }
+
+func (c *connection) SetNonblocking(isNonblocking bool) { c.isNonblocking = isNonblocking }
 
 // receive returns 0 and no error if the socket is empty.
 func (c *connection) receive(buffer []byte) (int, error) {

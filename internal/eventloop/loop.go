@@ -26,6 +26,7 @@ const (
 	// minBatchedRequests is the number of tasks with a short deadline from which the loop sleeps
 	// between rounds. Below it there is little to combine, and waiting would slow sequential clients.
 	minBatchedRequests = 8
+	maxIdleCoroutines  = 1024
 )
 
 // Loop schedules tasks. It is safe for concurrent use.
@@ -42,7 +43,9 @@ type Loop struct {
 	popCount                 int
 	timers                   timers
 	workTime                 time.Duration // Of all workers, since the round began.
+	lastPoll                 time.Duration // By readClock.
 	connections              []*connection // Indexed by descriptor.
+	idleCoroutines           []*coroutine
 	// isIdle is set while the first worker sleeps for longer than batchInterval, and so must be interrupted.
 	isIdle   bool
 	isClosed bool
@@ -73,23 +76,25 @@ func (l *Loop) Close() error {
 	l.interruptLocked()
 	l.mutex.Unlock()
 	l.workers.Wait()
+	for _, idle := range l.idleCoroutines {
+		idle.stop()
+	}
 	return l.poller.close()
 }
 
-// runFirstWorker is the only user of the poller's events and timer.
+// runFirstWorker starts the rounds, and is the only worker that sleeps in the poller.
 func (l *Loop) runFirstWorker() {
 	defer close(l.workerWakeups)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for !l.isClosed {
+	for events := new(eventBuffer); !l.isClosed; {
 		start := readClock()
-		hasMoreEvents := l.pollLocked()
-		l.timers.expire(start, l.wakeLocked)
+		l.collectTasksLocked(events, start)
 		l.wakeWorkersLocked()
 		l.runRoundLocked()
 		switch now := readClock(); {
-		case l.hasTasksLocked() || hasMoreEvents:
 		case l.isClosed:
+		case l.hasTasksLocked():
 		case l.batchInterval == 0 || l.timers.countShort() < minBatchedRequests:
 			l.sleepLocked(now, l.timers.getEarliest(), true)
 		default:
@@ -98,15 +103,32 @@ func (l *Loop) runFirstWorker() {
 	}
 }
 
+// runExtraWorker also polls while the first worker is overdue, as when that waits for a core.
 func (l *Loop) runExtraWorker() {
+	events := new(eventBuffer)
 	for range l.workerWakeups {
 		l.mutex.Lock()
-		for l.runRoundLocked(); l.hasTasksLocked() && !l.isClosed; l.runRoundLocked() {
+		for !l.isClosed {
+			l.runRoundLocked()
+			if now := readClock(); now > l.lastPoll+maxRoundTime {
+				l.collectTasksLocked(events, now)
+			}
+			if !l.hasTasksLocked() {
+				break
+			}
 			l.yieldLocked()
 		}
 		l.interruptLocked() // The tasks may have set earlier deadlines.
 		l.mutex.Unlock()
 	}
+}
+
+// collectTasksLocked queues the tasks that have input, and then those whose deadline has passed.
+func (l *Loop) collectTasksLocked(events *eventBuffer, now time.Duration) {
+	l.lastPoll = now
+	for l.pollLocked(events) {
+	}
+	l.timers.expire(now, l.wakeLocked)
 }
 
 func (l *Loop) hasTasksLocked() bool { return l.ready.length+l.arrivals.length+l.flushes.length > 0 }
@@ -153,22 +175,45 @@ func (l *Loop) yieldLocked() {
 	l.mutex.Lock()
 }
 
-// resumeLocked runs a task, without the mutex, until it waits or returns.
+// resumeLocked runs a task, without the mutex, until it waits or its step returns.
 func (l *Loop) resumeLocked(t *Task, now time.Duration) {
 	t.state = stateRunning
+	if count := len(l.idleCoroutines); t.coroutine == nil && count > 0 {
+		t.coroutine, l.idleCoroutines = l.idleCoroutines[count-1], l.idleCoroutines[:count-1]
+	}
 	l.mutex.Unlock()
-	_, isAlive := t.resume()
+	if t.coroutine == nil {
+		t.coroutine = newCoroutine()
+	}
+	t.coroutine.task = t
+	t.coroutine.resume()
 	l.mutex.Lock()
+	if t.coroutine.task == nil {
+		l.releaseCoroutineLocked(t)
+	}
 	switch {
-	case !isAlive || t.blockingBody != nil:
+	case t.blockingBody != nil:
 		t.state = stateDetached
-		t.detached <- struct{}{}
+		go t.runBlockingBody()
+	case t.step == nil:
+		if t.state = stateDetached; t.finished != nil {
+			close(t.finished)
+		}
 	case t.state == stateWoken:
 		l.enqueueLocked(t, t.queue)
 	default:
 		t.state = stateWaiting
 		l.timers.add(t, now)
 	}
+}
+
+func (l *Loop) releaseCoroutineLocked(t *Task) {
+	if len(l.idleCoroutines) < maxIdleCoroutines {
+		l.idleCoroutines = append(l.idleCoroutines, t.coroutine)
+	} else {
+		t.coroutine.stop()
+	}
+	t.coroutine = nil
 }
 
 func (l *Loop) wakeLocked(t *Task) { l.wakeIntoLocked(t, nil) }

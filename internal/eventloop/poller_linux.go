@@ -22,8 +22,10 @@ type poller struct {
 
 	timerExpiry       time.Duration // By readClock.
 	isWatchingSockets bool
-	events            [256]unix.EpollEvent
+	sleeperEvents     [2]unix.EpollEvent
 }
+
+type eventBuffer [256]unix.EpollEvent
 
 func openPoller() (*poller, error) {
 	sockets, socketsError := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -52,11 +54,11 @@ func (p *poller) addSocket(descriptor int) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
-// readEvents returns the pending events of an epoll instance, which are valid until the next call.
-func (p *poller) readEvents(instance int) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+// readEvents returns the pending events of an epoll instance that fit in buffer.
+func readEvents(instance int, buffer []unix.EpollEvent) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 	assertSuccess("epoll_pwait", errno)
-	return p.events[:count]
+	return buffer[:count]
 }
 
 // sleep returns at wakeTime, after setInterrupted(true) or, if watchesSockets is set, once a socket has an event.
@@ -80,7 +82,9 @@ func (p *poller) sleep(now, wakeTime time.Duration, watchesSockets bool) {
 	_ = p.sleeperControl.Read(p.tryWake) // Fails only if it is interrupted.
 }
 
-func (p *poller) hasWakeEvent(uintptr) bool { return len(p.readEvents(p.sleeper)) > 0 }
+func (p *poller) hasWakeEvent(uintptr) bool {
+	return len(readEvents(p.sleeper, p.sleeperEvents[:])) > 0
+}
 
 func (p *poller) setInterrupted(isInterrupted bool) {
 	var deadline time.Time
@@ -97,9 +101,12 @@ func assertSuccess(name string, errno syscall.Errno) {
 	}
 }
 
-// pollLocked wakes the tasks whose sockets are ready.
-func (l *Loop) pollLocked() (hasMoreEvents bool) {
-	events := l.poller.readEvents(l.poller.sockets)
+// pollLocked wakes the tasks whose sockets are ready. An event may belong to an earlier connection
+// with the same descriptor, which only costs the new one reads that find nothing.
+func (l *Loop) pollLocked(buffer *eventBuffer) (hasMoreEvents bool) {
+	l.mutex.Unlock()
+	events := readEvents(l.poller.sockets, buffer[:])
+	l.mutex.Lock()
 	for _, event := range events {
 		c := l.connections[event.Fd]
 		if c == nil {
@@ -116,5 +123,5 @@ func (l *Loop) pollLocked() (hasMoreEvents bool) {
 			l.wakeLocked(c.writer)
 		}
 	}
-	return len(events) == len(l.poller.events)
+	return len(events) == len(buffer)
 }

@@ -10,14 +10,14 @@ import (
 type taskState uint8
 
 const (
-	stateDetached taskState = iota // The task's code runs on its own goroutine.
+	stateDetached taskState = iota // The task's code runs on an ordinary goroutine.
 	stateWaiting
 	stateQueued
 	stateRunning
 	stateWoken // Running, and to be queued again when it waits.
 )
 
-// Task is one sequence of execution that can move between its own goroutine and a Loop.
+// Task is one sequence of execution that can move between ordinary goroutines and a Loop.
 // Any goroutine may call Wake. Only the task's own code may call the other methods.
 type Task struct {
 	loop  *Loop
@@ -33,19 +33,45 @@ type Task struct {
 	deadline     time.Duration // By readClock.
 	blockingBody func()
 
-	resume func() (struct{}, bool)
-	yield  func(struct{}) bool // Nil while the task is detached.
+	step      StepFunc            // Nil once it has reported that the task is done.
+	coroutine *coroutine          // Nil between steps.
+	yield     func(struct{}) bool // Nil while the task is detached.
 
 	wakeups  chan struct{}
-	detached chan struct{}
+	finished chan struct{} // Set during Run.
 	timer    *time.Timer
+}
+
+// StepFunc is one step of a task. Unless the task is done, the next step follows a Wait for deadline.
+type StepFunc func() (deadline time.Time, isDone bool)
+
+// coroutine runs one step at a time, of any task. Reusing the latest idle one keeps its stack grown and in the CPU cache.
+type coroutine struct {
+	task   *Task // Nil once the step has returned.
+	resume func() (struct{}, bool)
+	stop   func()
+}
+
+func newCoroutine() *coroutine {
+	c := new(coroutine)
+	c.resume, c.stop = iter.Pull(func(yield func(struct{}) bool) {
+		for isAlive := true; isAlive; isAlive = yield(struct{}{}) {
+			t := c.task
+			t.yield = yield
+			deadline, isDone := t.step()
+			if t.deadline, t.yield, c.task = toClockTime(deadline), nil, nil; isDone {
+				t.step = nil
+			}
+		}
+	})
+	return c
 }
 
 // NewTask returns a task that is detached.
 func (l *Loop) NewTask() *Task {
 	t := &Task{loop: l, wakeups: make(chan struct{}, 1)}
 	if l != nil {
-		t.queue, t.detached = &l.ready, make(chan struct{}, 1)
+		t.queue = &l.ready
 	}
 	return t
 }
@@ -66,24 +92,42 @@ func (t *Task) Run(body func()) {
 		body()
 		return
 	}
-	t.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
-		t.yield = yield
+	t.finished = make(chan struct{})
+	t.Start(func() (time.Time, bool) {
 		body()
-		t.yield = nil
+		return time.Time{}, true
 	})
-	for {
-		t.loop.mutex.Lock()
-		t.loop.enqueueLocked(t, t.queue)
-		t.loop.mutex.Unlock()
-		if <-t.detached; t.blockingBody == nil {
-			return
-		}
-		t.blockingBody()
-		t.blockingBody = nil
-	}
+	<-t.finished
+	t.finished = nil
 }
 
-// RunBlocking runs body on the task's own goroutine.
+// Start runs step repeatedly, under the rules of Run, and returns at once. On a loop, the task has no stack between steps.
+func (t *Task) Start(step StepFunc) {
+	if t.loop == nil {
+		go func() {
+			for deadline, isDone := step(); !isDone; deadline, isDone = step() {
+				t.Wait(deadline)
+			}
+		}()
+		return
+	}
+	t.step = step
+	t.attachToLoop()
+}
+
+func (t *Task) attachToLoop() {
+	t.loop.mutex.Lock()
+	t.loop.enqueueLocked(t, t.queue)
+	t.loop.mutex.Unlock()
+}
+
+func (t *Task) runBlockingBody() {
+	t.blockingBody()
+	t.blockingBody = nil
+	t.attachToLoop()
+}
+
+// RunBlocking runs body outside the loop.
 func (t *Task) RunBlocking(body func()) {
 	yield := t.yield
 	if yield == nil {

@@ -8,11 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,11 +23,13 @@ import (
 )
 
 const (
-	// bufferBytes lets a usual request and a usual answer take one system call each. It also limits the headers.
-	bufferBytes    = 16 << 10
-	maxConnections = 1 << 16
-	ioTimeout      = time.Minute
-	idleTimeout    = 10 * time.Minute
+	// bufferBytes lets a usual answer take one system call. It also limits the headers.
+	bufferBytes          = 16 << 10
+	maxActiveRequests    = 1 << 16
+	acceptRetryInterval  = 100 * time.Millisecond
+	shutdownPollInterval = 10 * time.Millisecond
+	ioTimeout            = time.Minute
+	idleTimeout          = 10 * time.Minute
 	// maxPooledBodyBytes is the largest body whose parser is reused, so that pools do not retain large buffers.
 	maxPooledBodyBytes = 1 << 20
 )
@@ -61,7 +64,12 @@ type Server struct {
 	Options
 	server         fasthttp.Server
 	metrics, extra fasthttp.RequestHandler
+	parkedWrites   *parkedWrites
 	isDraining     atomic.Bool
+	// serving is done from the start of Shutdown.
+	serving     context.Context
+	stopServing context.CancelFunc
+	connections sync.Map // Its keys are the open *connection values.
 }
 
 // New returns a Server that is ready for Serve.
@@ -70,21 +78,39 @@ func New(options Options) *Server {
 	if options.Extra != nil {
 		s.extra = fasthttpadaptor.NewFastHTTPHandler(options.Extra)
 	}
+	if options.Router != nil {
+		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
+	}
+	s.serving, s.stopServing = context.WithCancel(context.Background())
 	s.server = fasthttp.Server{
-		Handler: s.handleRequest, ErrorHandler: handleMalformedRequest,
-		Concurrency: maxConnections, MaxRequestBodySize: api.MaxBodyBytes, ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
-		ReadTimeout: ioTimeout, WriteTimeout: ioTimeout, IdleTimeout: idleTimeout,
-		NoDefaultServerHeader: true, DisablePreParseMultipartForm: true, CloseOnShutdown: true,
+		Handler: s.handleRequest, ErrorHandler: handleMalformedRequest, ConnState: recordState,
+		Concurrency: maxActiveRequests, MaxRequestBodySize: api.MaxBodyBytes, ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
+		ReadTimeout: ioTimeout, WriteTimeout: ioTimeout,
+		NoDefaultServerHeader: true, DisablePreParseMultipartForm: true,
 		SecureErrorLogMessage: true, // Keeps headers, and so tokens, out of errors.
 		Logger:                slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
 	return s
 }
 
-// Serve accepts TCP connections until Shutdown.
-func (s *Server) Serve(listener net.Listener) error {
-	eventloop.EnableTimestamps(listener.(*net.TCPListener))
-	return s.server.Serve(servingListener{listener, s})
+// Serve takes ownership of a TCP listener, and accepts connections until Shutdown.
+func (s *Server) Serve(socket net.Listener) error {
+	task := s.Loop.NewTask()
+	listener, err := s.Loop.AdoptListener(socket.(*net.TCPListener), task)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(s.serving, func() { _ = listener.Close() })
+	task.Run(func() {
+		for !errors.Is(err, net.ErrClosed) {
+			if err != nil {
+				s.Logger.Warn("accept failed", "error", err)
+				task.RunBlocking(func() { time.Sleep(acceptRetryInterval) })
+			}
+			err = s.acceptConnection(listener)
+		}
+	})
+	return nil
 }
 
 // BeginDrain makes /readyz fail and closes each connection after its next response,
@@ -94,7 +120,24 @@ func (s *Server) BeginDrain() { s.isDraining.Store(true) }
 // Shutdown closes the listener, and waits for the requests in progress or for the end of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.BeginDrain()
-	return s.server.ShutdownWithContext(ctx)
+	s.stopServing()
+	for s.closeIdleConnections() > 0 {
+		if !concurrency.Sleep(ctx, shutdownPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// closeIdleConnections fails the reads that wait for a request. Each connection's task then closes it.
+func (s *Server) closeIdleConnections() (openCount int) {
+	for key := range s.connections.Range {
+		if c := key.(*connection); !c.hasRequest.Load() {
+			_ = c.socket.SetReadDeadline(time.Now())
+		}
+		openCount++
+	}
+	return openCount
 }
 
 func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
@@ -111,11 +154,6 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 
 // handleMalformedRequest answers a request that could not be read. Its connection is then closed.
 func handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
-	if errors.Is(err, os.ErrDeadlineExceeded) || errors.As(err, new(fasthttp.ErrNothingRead)) {
-		// A client that has sent nothing yet would take a response for that of its first request.
-		_ = ctx.Conn().Close()
-		return
-	}
 	ctx.Conn().(*connection).hasUnreadInput = true
 	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
 		writeError(ctx, api.Errorf(api.CodeBodyTooLarge, "the body exceeds the limit of %d bytes", api.MaxBodyBytes))

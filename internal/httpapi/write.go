@@ -14,7 +14,7 @@ var writeParsers = sync.Pool{New: func() any { return new(request.WriteParser) }
 
 func (s *Server) handleWrite(e exchange) *api.Error {
 	bodyBytes := len(e.PostBody())
-	if err := s.Router.AdmitWrite(bodyBytes, e.getConnection().task); err != nil {
+	if err := s.Router.AdmitWrite(bodyBytes, e.getCaller()); err != nil {
 		return err
 	}
 	defer s.Router.EndWrite(bodyBytes)

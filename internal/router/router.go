@@ -45,14 +45,15 @@ type Options struct {
 // Router sends requests to storage nodes and combines their replies. It is safe for concurrent use.
 type Router struct {
 	Options
-	tracker     *routing.Tracker
-	metrics     *metrics
-	slowQueries slowQueryLog
-	clock       atomic.Pointer[clockEstimate]
-	isReady     atomic.Bool
-	pauses      pauseDetector
-	pacerTurn   chan struct{} // Holds an element while a batch is first in line for the write pacer.
-	writeBytes  atomic.Int64  // The admitted size of the batches in progress.
+	tracker           *routing.Tracker
+	metrics           *metrics
+	slowQueries       slowQueryLog
+	clock             atomic.Pointer[clockEstimate]
+	isReady           atomic.Bool
+	pauses            pauseDetector
+	pacerTurn         chan struct{} // Holds an element while a batch is first in line for the write pacer.
+	waitingWriteCount atomic.Int64
+	writeBytes        atomic.Int64 // The admitted size of the batches in progress.
 
 	stop       context.CancelFunc
 	background sync.WaitGroup

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/request"
 	"github.com/feeddb/feeddb/internal/routing"
 	"github.com/feeddb/feeddb/internal/storageapi"
@@ -46,8 +45,8 @@ var writeStates = sync.Pool{New: func() any { return new(writeState) }}
 
 // AdmitWrite reserves room for a batch with a body of bodyBytes, and waits for its turn.
 // After a success the caller must call EndWrite.
-func (r *Router) AdmitWrite(bodyBytes int, task *eventloop.Task) *api.Error {
-	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes && r.passPacer(bodyBytes, task) {
+func (r *Router) AdmitWrite(bodyBytes int, caller Caller) *api.Error {
+	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes && r.passPacer(bodyBytes, caller) {
 		return nil
 	}
 	r.EndWrite(bodyBytes)
@@ -55,19 +54,23 @@ func (r *Router) AdmitWrite(bodyBytes int, task *eventloop.Task) *api.Error {
 	return errWriteOverload
 }
 
-func (r *Router) passPacer(bodyBytes int, task *eventloop.Task) (isAdmitted bool) {
-	if isAdmitted = len(r.pacerTurn) == 0 && r.tracker.WritePacer.Admit(bodyBytes, time.Now()) == 0; !isAdmitted {
-		task.RunBlocking(func() { isAdmitted = r.waitForPacer(bodyBytes) })
+func (r *Router) passPacer(bodyBytes int, caller Caller) (isAdmitted bool) {
+	if isAdmitted = r.CountWaitingWrites() == 0 && r.tracker.WritePacer.Admit(bodyBytes, time.Now()) == 0; !isAdmitted {
+		r.waitingWriteCount.Add(1)
+		defer r.waitingWriteCount.Add(-1)
+		caller.Task.RunBlocking(func() { isAdmitted = r.waitForPacer(bodyBytes, caller.ReceivedAt) })
 	}
 	return isAdmitted
 }
 
-// waitForPacer admits batches in the order of their arrival. It returns false after maxPacingDelay.
-func (r *Router) waitForPacer(bodyBytes int) bool {
-	start := time.Now()
+// CountWaitingWrites returns the number of batches that wait for their turn in AdmitWrite.
+func (r *Router) CountWaitingWrites() int { return int(r.waitingWriteCount.Load()) }
+
+// waitForPacer admits batches in the order of their arrival. It returns false from maxPacingDelay after receivedAt.
+func (r *Router) waitForPacer(bodyBytes int, receivedAt time.Time) bool {
 	r.pacerTurn <- struct{}{} // Every batch ahead of this one gives up earlier.
 	defer func() { <-r.pacerTurn }()
-	for now := time.Now(); now.Sub(start) < maxPacingDelay; now = time.Now() {
+	for now := time.Now(); now.Sub(receivedAt) < maxPacingDelay; now = time.Now() {
 		delay := r.tracker.WritePacer.Admit(bodyBytes, now)
 		if delay == 0 {
 			return true

@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/eventloop"
+)
+
+const (
+	// maxWaitingWrites is how many batches wait for the router's pacer with their bodies in memory.
+	maxWaitingWrites = 16
+	unparkInterval   = time.Millisecond
+)
+
+var writeRequestPrefix = []byte("POST /v1/write ")
+
+// parkingState is guarded by parkedWrites.mutex.
+type parkingState uint8
+
+const (
+	stateNotParked parkingState = iota
+	stateParked
+	stateReleased
+)
+
+// parkedWrites holds, in the order of their arrival, the batches behind those that wait for the pacer.
+// Their bodies stay in the kernel, so TCP slows the writers. It has at most one entry for each connection.
+type parkedWrites struct {
+	loop         *eventloop.Loop
+	countWaiting func() int
+
+	mutex sync.Mutex
+	queue []parkedWrite // Invariant: a task runs releaseRequests while it is not empty.
+}
+
+type parkedWrite struct {
+	state *parkingState
+	task  *eventloop.Task
+}
+
+// parkRequest reports whether a batch must wait. If so, task is woken later and asks again. A nil p parks nothing.
+func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task) (isParked bool) {
+	if p == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case *state == stateReleased:
+		*state = stateNotParked
+	case *state == stateNotParked && (len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites):
+		*state = stateParked
+		if p.queue = append(p.queue, parkedWrite{state, task}); len(p.queue) == 1 {
+			p.loop.NewTask().Start(p.releaseRequests)
+		}
+	}
+	return *state == stateParked
+}
+
+func (p *parkedWrites) releaseRequests() (deadline time.Time, isDone bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for range min(maxWaitingWrites-p.countWaiting(), len(p.queue)) {
+		first := p.queue[0]
+		p.queue[0], p.queue = parkedWrite{}, p.queue[1:]
+		*first.state = stateReleased
+		first.task.Wake()
+	}
+	if deadline = time.Now(); p.countWaiting() > 0 { // Otherwise the next round releases more.
+		deadline = deadline.Add(unparkInterval)
+	}
+	return deadline, len(p.queue) == 0
+}
