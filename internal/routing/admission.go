@@ -20,9 +20,11 @@ const (
 
 	// A burst may fill most of the deadline. While more than overloadShare of the reads exceed the limit,
 	// the allowed latency and the least limit fall to their sustained values within tighteningTime.
-	overloadShare     = 0.05
-	sustainedLatency  = 12 * time.Millisecond
-	burstLatency      = 30 * time.Millisecond
+	overloadShare    = 0.05
+	sustainedLatency = 12 * time.Millisecond
+	burstLatency     = 30 * time.Millisecond
+	// socketShare is the part of the allowed latency that a read may spend waiting for the router.
+	socketShare       = 0.67
 	minBurstLimit     = 32 * queryWeight
 	minSustainedLimit = 6 * queryWeight
 	tighteningTime    = 400 * time.Millisecond
@@ -49,8 +51,10 @@ const (
 // wait for a stalled node are in progress but use nothing. Its exported methods are safe for concurrent use.
 type Admission struct {
 	isCongested atomic.Bool
-	// All are weights. Invariant: sustainedLimit <= limit.
-	sustainedLimit, limit, minLimit, inProgress atomic.Int64
+	// All are weights. idleLimit is the part of the limit that does not depend on the latency.
+	weightPerSecond, idleLimit, minLimit, inProgress atomic.Int64
+	// overdueAllowance is the weight that may still start in this tick after waiting over burstLatency for the router.
+	overdueAllowance atomic.Int64
 	// Since the last tick: the finished weight, and the reads that arrived to congestion beyond each limit.
 	completed, backlogCount, excessCount atomic.Int64
 	weightedIdleTime                     atomic.Int64 // Of the reads that finished since the last tick.
@@ -70,16 +74,25 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 		return false
 	}
 	// The queue of a router that is itself saturated is in its sockets, where inProgress does not count it.
-	if latency := a.getAllowedLatency(); socketDelay < latency {
-		if inProgress < a.sustainedLimit.Load() || (!a.isCongested.Load() && socketDelay < latency/3) {
+	if latency := a.getAllowedLatency(); socketDelay < scale(latency, socketShare) {
+		if inProgress < a.getLimit(sustainedLatency-socketDelay) || (!a.isCongested.Load() && socketDelay < latency/3) {
 			return true
 		}
-		if a.backlogCount.Add(1); inProgress < a.limit.Load() {
+		if a.backlogCount.Add(1); inProgress < a.getLimit(latency-socketDelay) {
 			return true
 		}
 	}
 	a.excessCount.Add(1)
+	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
+	if socketDelay > burstLatency && a.overdueAllowance.Add(-queryWeight) < 0 {
+		return false
+	}
 	return inProgress < a.minLimit.Load()
+}
+
+// getLimit returns the weight in progress at which a read takes latency.
+func (a *Admission) getLimit(latency time.Duration) int64 {
+	return a.idleLimit.Load() + int64(float64(a.weightPerSecond.Load())*latency.Seconds())
 }
 
 func (a *Admission) getAllowedLatency() time.Duration { return time.Duration(a.allowedLatency.Load()) }
@@ -116,8 +129,11 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	a.pressure = min(max(a.pressure+step, 0), 1)
 	latency := burstLatency - scale(burstLatency-sustainedLatency, a.pressure)
 	a.allowedLatency.Store(int64(latency))
-	a.sustainedLimit.Store(queryWeight + int64(a.idleWeight+a.throughput*sustainedLatency.Seconds()))
-	a.limit.Store(queryWeight + int64(a.idleWeight+a.throughput*latency.Seconds()))
+	a.weightPerSecond.Store(int64(a.throughput))
+	a.idleLimit.Store(queryWeight + int64(a.idleWeight))
+	if a.overdueAllowance.Swap(minBurstLimit) < -minBurstLimit {
+		a.overdueAllowance.Store(0)
+	}
 	a.minLimit.Store(minBurstLimit - int64(a.pressure*(minBurstLimit-minSustainedLimit)))
 
 	switch {
