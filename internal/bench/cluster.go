@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -33,8 +35,8 @@ type Cluster struct {
 	httpClient *http.Client
 	nodes      []api.NodeStatus
 	topology   Topology
-	routerURLs []*url.URL        // Indexed by endpoint.
-	readiness  []routerReadiness // Indexed by endpoint.
+	routerURLs []*url.URL    // Indexed by endpoint.
+	routers    []routerState // Indexed by endpoint.
 }
 
 // NewCluster returns the cluster that the routers in options belong to.
@@ -85,19 +87,29 @@ func (c *Cluster) Describe(ctx context.Context) (Topology, error) {
 	if len(c.routerURLs) == 0 {
 		return Topology{}, errors.New("discover the cluster: its status lists no router")
 	}
-	c.readiness = make([]routerReadiness, len(c.routerURLs))
+	c.routers = make([]routerState, len(c.routerURLs))
+	for endpoint, routerURL := range c.routerURLs {
+		address := net.JoinHostPort(routerURL.Hostname(), cmp.Or(routerURL.Port(), routerURL.Scheme))
+		if c.routers[endpoint].address, err = net.ResolveTCPAddr("tcp", address); err != nil {
+			return Topology{}, fmt.Errorf("router %s: %w", routerURL, err)
+		}
+	}
 	return c.topology, nil
 }
 
-// routerReadiness caches a router's /readyz.
-type routerReadiness struct {
+// routerState is what all connections know about a router.
+type routerState struct {
+	address *net.TCPAddr
+	// isReady caches /readyz while isWatched is set.
 	isWatched, isReady atomic.Bool
+	// refusedAt is when a dial was last refused, and resumedAt when a scenario last ended a pause. Both may be nil.
+	refusedAt, resumedAt atomic.Pointer[time.Time]
 }
 
 // isRouterReady does not block. It starts a watch of the router, and is false until that has a result.
 func (c *Cluster) isRouterReady(endpoint int) bool {
 	const watchDuration, probeInterval = 5 * time.Second, 200 * time.Millisecond
-	state := &c.readiness[endpoint]
+	state := &c.routers[endpoint]
 	if state.isWatched.Swap(true) {
 		return state.isReady.Load()
 	}

@@ -15,18 +15,22 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/bench/taskloop"
 	"github.com/feeddb/feeddb/internal/checker"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
 const (
 	dialTimeout = 2 * time.Second
+	// redialInterval is how long one refused dial stands for those of all connections. While no router
+	// runs, a dial to each for every query would saturate the load generator.
+	redialInterval = time.Millisecond
 	// responseTimeout exceeds offlineDeadline and the time after which a router abandons a write.
 	responseTimeout = 20 * time.Second
 	// failbackInterval is how often a connection to another router checks whether its own is ready again.
@@ -43,13 +47,14 @@ type httpConnection struct {
 
 	socket net.Conn // Nil while disconnected.
 	// inputWaiter is the TCP socket, if it can wait without a buffer.
-	inputWaiter      taskloop.InputWaiter
+	inputWaiter      eventloop.DialedConn
 	*responseBuffers // Nil while a request waits for its response.
 	// header follows the path of every request, and ends before the value of Content-Length.
 	header string
 	// refreshTime is when the socket's deadline is next extended, or a connection to another router is closed.
 	refreshTime time.Time
 	isFailover  bool
+	lostAt      time.Time // When a router last closed or reset the socket.
 	afterToken  []byte
 }
 
@@ -70,10 +75,10 @@ func (c *Cluster) Connect(generator *workload.Workload, endpoint int) Connection
 	return c.connectWith(dialBlockingSocket, generator, endpoint)
 }
 
-type dialFunc func(address string, timeout time.Duration) (net.Conn, error)
+type dialFunc func(address *net.TCPAddr) (net.Conn, error)
 
-func dialBlockingSocket(address string, timeout time.Duration) (net.Conn, error) {
-	return net.DialTimeout("tcp", address, timeout)
+func dialBlockingSocket(address *net.TCPAddr) (net.Conn, error) {
+	return net.DialTimeout("tcp", address.String(), dialTimeout)
 }
 
 func (c *Cluster) connectWith(dialTCP dialFunc, generator *workload.Workload, endpoint int) Connection {
@@ -102,13 +107,18 @@ func (c *httpConnection) openSocket() (err error) {
 }
 
 func (c *httpConnection) dialRouter(endpoint int) error {
-	routerURL := c.cluster.routerURLs[endpoint]
-	address := net.JoinHostPort(routerURL.Hostname(), cmp.Or(routerURL.Port(), routerURL.Scheme))
-	socket, err := c.dialTCP(address, dialTimeout)
+	routerURL, router := c.cluster.routerURLs[endpoint], &c.cluster.routers[endpoint]
+	if refusedAt := router.refusedAt.Load(); refusedAt != nil && time.Since(*refusedAt) < redialInterval {
+		return syscall.ECONNREFUSED
+	}
+	socket, err := c.dialTCP(router.address)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		router.refusedAt.Store(new(time.Now()))
+	}
 	if err != nil {
 		return err
 	}
-	c.inputWaiter, _ = socket.(taskloop.InputWaiter)
+	c.inputWaiter, _ = socket.(eventloop.DialedConn)
 	if routerURL.Scheme == "https" {
 		config := cmp.Or(c.cluster.options.TLS.Clone(), &tls.Config{})
 		config.ServerName = routerURL.Hostname()
@@ -142,11 +152,21 @@ func (c *httpConnection) sendRequest(methodAndPath string, appendBody func([]byt
 		if err = c.attemptRequest(methodAndPath, appendBody); err == nil {
 			return nil
 		}
-		if c.Close(); errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout) {
+		wasConnected := c.socket != nil
+		if c.Close(); !wasConnected || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout) {
 			break
 		}
+		c.lostAt = time.Now()
 	}
 	return err
+}
+
+// getOutageEnd returns when the connection last stopped waiting for a router that was killed or paused.
+func (c *httpConnection) getOutageEnd() time.Time {
+	if resumedAt := c.cluster.routers[c.endpoint].resumedAt.Load(); resumedAt != nil && resumedAt.After(c.lostAt) {
+		return *resumedAt
+	}
+	return c.lostAt
 }
 
 func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]byte) []byte) error {
@@ -186,15 +206,19 @@ func (c *httpConnection) readResponse() error {
 	return c.response.Read(c.reader)
 }
 
+var errOverloaded = errors.New("status 429")
+
 // checkStatus returns an error unless the last response has status 200.
 func (c *httpConnection) checkStatus() error {
 	switch status := c.response.StatusCode(); {
 	case status == http.StatusOK:
 		return nil
-	case status < http.StatusInternalServerError && status != http.StatusTooManyRequests:
+	case status == http.StatusTooManyRequests:
+		return errOverloaded
+	case status < http.StatusInternalServerError:
 		return fmt.Errorf("%w: status %d: %.300s", ErrInvalidRequest, status, c.response.Body())
 	default:
-		// Only the error code is kept, so that an overload gives few distinct errors.
+		// Only the error code is kept, so that an outage gives few distinct errors.
 		code, _, _ := bytes.Cut(c.response.Body(), []byte(`,"message"`))
 		return fmt.Errorf("status %d: %.300s", status, code)
 	}

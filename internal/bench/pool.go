@@ -1,9 +1,10 @@
 package bench
 
 import (
+	"net"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/bench/taskloop"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -23,9 +24,10 @@ type request struct {
 // worker is a task that owns one connection, and the request that it is sending.
 type worker struct {
 	*workerPool
-	task       *taskloop.Task
+	task       *eventloop.Task
 	connection Connection
 	request    request
+	hasRequest bool
 }
 
 // workerPool holds one sender's connections to one endpoint. It grows on demand, and reuses the
@@ -42,14 +44,14 @@ type workerPool struct {
 // startWorker opens a connection, and sends first on it unless that is nil.
 func (p *workerPool) startWorker(first *request) {
 	p.size++
-	w, hasRequest := &worker{workerPool: p}, first != nil
-	if hasRequest {
+	w := &worker{workerPool: p, task: p.sender.loop.NewTask(), hasRequest: first != nil}
+	if w.hasRequest {
 		w.request = *first
 	}
-	p.sender.loop.StartTask(func(task *taskloop.Task) {
-		w.task, w.connection = task, p.sender.trial.connectTask(task, p.endpoint)
+	w.task.Go(func() {
+		w.connection = p.sender.trial.connectTask(p.sender.loop, w.task, p.endpoint)
 		defer w.connection.Close()
-		for ; hasRequest || w.waitForRequest(); hasRequest = false {
+		for ; w.hasRequest || w.waitForRequest(); w.hasRequest = false {
 			p.sender.sendRequest(w)
 		}
 	})
@@ -62,7 +64,9 @@ func (w *worker) waitForRequest() bool {
 		return true
 	}
 	w.idle = append(w.idle, w)
-	w.task.Suspend()
+	for !w.hasRequest && !w.isClosed {
+		w.task.Wait(time.Time{})
+	}
 	return !w.isClosed
 }
 
@@ -84,8 +88,8 @@ func (p *workerPool) trySubmitRequest(next *request) bool {
 	switch count := len(p.idle); {
 	case count > 0:
 		w := p.idle[count-1]
-		w.request, p.idle = *next, p.idle[:count-1]
-		w.task.Resume()
+		w.request, w.hasRequest, p.idle = *next, true, p.idle[:count-1]
+		p.sender.loop.ResumeTask(w.task)
 	case p.size < p.maxSize:
 		p.startWorker(next)
 	default:
@@ -100,14 +104,17 @@ func (p *workerPool) isBusy() bool { return len(p.idle) < p.size }
 func (p *workerPool) Close() {
 	p.isClosed = true
 	for _, w := range p.idle {
-		w.task.Resume()
+		p.sender.loop.ResumeTask(w.task)
 	}
 }
 
 // connectTask returns a connection that blocks only task.
-func (s *session) connectTask(task *taskloop.Task, endpoint int) Connection {
-	if s.cluster != nil && taskloop.SupportsSockets {
-		return s.cluster.connectWith(task.DialTCP, s.workload, endpoint)
+func (s *session) connectTask(loop *eventloop.ManualLoop, task *eventloop.Task, endpoint int) Connection {
+	if s.cluster != nil && eventloop.SupportsDial {
+		dialTCP := func(address *net.TCPAddr) (net.Conn, error) {
+			return loop.Dial(task, address, time.Now().Add(dialTimeout))
+		}
+		return s.cluster.connectWith(dialTCP, s.workload, endpoint)
 	}
 	connection := offloadedConnection{task: task}
 	task.RunBlocking(func() { connection.Connection = s.system.Connect(s.workload, endpoint) })
@@ -117,7 +124,7 @@ func (s *session) connectTask(task *taskloop.Task, endpoint int) Connection {
 // offloadedConnection runs each call of a blocking connection on its own goroutine.
 type offloadedConnection struct {
 	Connection
-	task *taskloop.Task
+	task *eventloop.Task
 }
 
 func (c offloadedConnection) SendQuery(query *workload.Query) (err error) {

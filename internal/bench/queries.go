@@ -21,6 +21,7 @@ type queryAttempt struct {
 	answer             checker.Answer
 	sent, received     time.Time
 	sendErr, answerErr error
+	outageEnd          time.Time // See httpConnection.getOutageEnd.
 }
 
 var queryAttempts = sync.Pool{New: func() any { return new(queryAttempt) }}
@@ -74,6 +75,9 @@ func (t *trial) runQuery(w *worker) {
 		t.samples <- timedSample{t.history.NewSample(&attempt.query, &attempt.answer), attempt.sent, next.phase}
 	}
 	counts := attempt.classifyOutcome(next.scheduled)
+	if connection, ok := w.connection.(*httpConnection); ok {
+		attempt.outageEnd = connection.getOutageEnd()
+	}
 	next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
 		if attempt.answerErr != nil {
 			m.WrongErrors = appendExamples(m.WrongErrors, t.topology.Endpoints[endpoint].Name+": "+attempt.answerErr.Error())
@@ -139,6 +143,8 @@ func (m *measurements) recordQuery(endpointName string, next *request, attempt *
 // findLateCause names the innermost interval that alone exceeds the promised time.
 func (a *queryAttempt) findLateCause() string {
 	switch limit := a.query.Deadline + deadlineSlack; {
+	case a.received.Sub(a.outageEnd) <= limit:
+		return routerOutageCause
 	case a.answer.TookMs > convertToMs(limit):
 		return "late_in_server"
 	case a.received.Sub(a.sent) > limit:

@@ -164,7 +164,7 @@ func (s *session) buildOverloadPhases(rate float64) []phase {
 	return []phase{
 		s.newWarmup(rate),
 		newPhase("before", rate, s.getReferenceDuration()),
-		newPhase("overload", 2*rate, s.Duration, checkGoodput, checkLateAnswers),
+		newPhase("overload", 2*rate, s.Duration, checkGoodput, checkLateAnswers, checkBlankFeeds),
 		newPhase("after", rate, s.getReferenceDuration(), newRecoveryGate(2*time.Second)),
 	}
 }

@@ -50,10 +50,10 @@ func listFaultScenarios() []scenario {
 		}, checkLateAnswers, checkBlankFeeds, checkExtraCalls),
 		newBreakerScenario("pause-router", "a router is paused for 500 ms", func(ctx context.Context, s *session) error {
 			return s.pauseNode(ctx, s.topology.Endpoints[0].Name, 500*time.Millisecond)
-		}, newRecoveryGate(time.Second)),
+		}, newRecoveryGate(time.Second), checkLateAfterOutage, checkBlankFeeds),
 		newBreakerScenario("restart-routers", "all routers are restarted together", func(_ context.Context, s *session) error {
 			return s.forEachNode(s.cluster.listNodes(roleRouter), (*localcluster.Cluster).Restart)
-		}, newRecoveryGate(2*time.Second)),
+		}, newRecoveryGate(2*time.Second), checkLateAfterOutage, checkBlankFeeds),
 		newSplitScenario("split", "a region with 500 ms of skew is cut off for --duration, at 10 ops per query", splitOptions{}),
 		newSplitScenario("split-crash", "split, with a crash and a second split during the merge", splitOptions{disturbsMerge: true}),
 		newSplitScenario("split-live", "split, with writes running during the merge", splitOptions{writesDuringMerge: true}),
@@ -85,6 +85,9 @@ func (s *session) pauseNode(ctx context.Context, id string, duration time.Durati
 		return err
 	}
 	concurrency.Sleep(ctx, duration)
+	if endpoint := slices.IndexFunc(s.topology.Endpoints, func(e Endpoint) bool { return e.Name == id }); endpoint >= 0 {
+		s.cluster.routers[endpoint].resumedAt.Store(new(time.Now()))
+	}
 	return s.cluster.local.Resume(id)
 }
 

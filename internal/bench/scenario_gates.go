@@ -41,6 +41,14 @@ func checkWriteRecovery(r *PhaseResult) Gate {
 	return newGate("write_recovery", slowestMs <= 1000 && r.Writes.Unsent == 0, "slowest batch %.0f ms (limit 1000), %d ops unsent", slowestMs, r.Writes.Unsent)
 }
 
+// routerOutageCause counts the late answers that were in time from the moment at which a running router could have had their query.
+const routerOutageCause = "late_by_router_outage"
+
+func checkLateAfterOutage(r *PhaseResult) Gate {
+	count := r.Queries.Late + r.Queries.Unsent - r.Causes[routerOutageCause]
+	return newGate("late_answers", count == 0, "%d, and %d that waited for a router that was not running", count, r.Causes[routerOutageCause])
+}
+
 // unexpectedShardsCause counts the answers that differ from phase.expectedMissing.
 const unexpectedShardsCause = "unexpected_missing_shards"
 

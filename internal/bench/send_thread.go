@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/bench/taskloop"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/localcluster"
 )
 
@@ -17,7 +17,7 @@ const pollInterval = 500 * time.Microsecond
 
 // sendThread is one event loop and the senders that run on it.
 type sendThread struct {
-	loop *taskloop.Loop
+	loop *eventloop.ManualLoop
 	// recorderIndex selects the thread's own element of phaseRun.recorders.
 	recorderIndex int
 	senders       []*sender
@@ -57,7 +57,7 @@ func (t *trial) createThreads(coreCount float64) []*sendThread {
 	count := max(1, int(math.Ceil(coreCount/0.75)), min(int(math.Ceil(coreCount/0.4)), len(t.ReservedCores)))
 	first := len(t.threads)
 	for index := range min(count+count/2, runtime.GOMAXPROCS(0)) {
-		thread := &sendThread{loop: taskloop.New(), recorderIndex: sharedRecorder + 1 + len(t.threads)}
+		thread := &sendThread{loop: eventloop.NewManual(), recorderIndex: sharedRecorder + 1 + len(t.threads)}
 		if index >= count {
 			thread.takeoverDelay = 2 * pollInterval
 		} else if len(t.threads) < len(t.ReservedCores) {
@@ -107,7 +107,7 @@ func (s *sendThread) runSchedules(ctx context.Context) {
 			rate += sender.share * sender.getRate(&sender.trial.current.Load().phase)
 		}
 		switch {
-		case gap <= 0:
+		case s.loop.RunTasks() || gap <= 0:
 			s.loop.Poll(0)
 		case isStopping:
 			return
@@ -124,4 +124,5 @@ func (s *sendThread) Close() {
 	for _, pool := range s.pools {
 		pool.Close()
 	}
+	_ = s.loop.Close()
 }

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/bench/taskloop"
+	"github.com/feeddb/feeddb/internal/eventloop"
 	"github.com/feeddb/feeddb/internal/workload"
 )
 
@@ -42,7 +42,7 @@ type sender struct {
 	trial         *trial
 	schedule      *schedule
 	recorderIndex int
-	loop          *taskloop.Loop
+	loop          *eventloop.ManualLoop
 	pools         []*workerPool // Indexed by endpoint.
 	// share is the expected part of the traffic that this sender takes.
 	share float64

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/bench/taskloop"
+	"github.com/feeddb/feeddb/internal/eventloop"
 )
 
 // The regular thread stalls for 500 ms at its first request.
@@ -34,7 +34,7 @@ func TestSpareThreadKeepsTheSchedule(t *testing.T) {
 				stall.Do(func() { time.Sleep(500 * time.Millisecond) })
 			}
 		}}
-		tested := &trial{session: opened, threads: []*sendThread{{loop: taskloop.New()}, {loop: taskloop.New(), takeoverDelay: time.Millisecond}}}
+		tested := &trial{session: opened, threads: []*sendThread{{loop: eventloop.NewManual()}, {loop: eventloop.NewManual(), takeoverDelay: time.Millisecond}}}
 		tested.addSenders(tested.threads, kind, []phase{{}})
 		tested.schedules[0].start = tested.beginPhase(phase{}).start
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

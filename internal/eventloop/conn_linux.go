@@ -220,12 +220,13 @@ func (c *connection) Flush() (err error) {
 func (c *connection) Close() error {
 	c.mutex.Lock()
 	descriptor := c.descriptor
-	c.descriptor = -1
+	c.descriptor, c.unsent = -1, nil
 	c.mutex.Unlock()
 	if descriptor < 0 {
 		return c.wrapError("close", net.ErrClosed)
 	}
 	c.hasHangup.Store(true)
+	c.readDeadline.Store(int64(noDeadline))
 	c.loop.mutex.Lock()
 	c.loop.connections[descriptor] = nil
 	c.loop.wakeLocked(c.reader)

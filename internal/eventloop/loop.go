@@ -35,6 +35,7 @@ type Loop struct {
 	batchInterval time.Duration
 	workerWakeups chan struct{}
 	workers       sync.WaitGroup
+	manualWakeups chan struct{} // Set only in a ManualLoop.
 
 	mutex sync.Mutex
 	// The queues are in order of priority. New input from clients follows the work in progress, which would otherwise
@@ -79,6 +80,9 @@ func (l *Loop) Close() error {
 	for _, idle := range l.idleCoroutines {
 		idle.stop()
 	}
+	if l.poller == nil {
+		return nil
+	}
 	return l.poller.close()
 }
 
@@ -89,7 +93,7 @@ func (l *Loop) runFirstWorker() {
 	defer l.mutex.Unlock()
 	for events := new(eventBuffer); !l.isClosed; {
 		start := readClock()
-		l.collectTasksLocked(events, start)
+		l.collectTasksLocked(events, 0)
 		l.wakeWorkersLocked()
 		l.runRoundLocked()
 		switch now := readClock(); {
@@ -110,8 +114,8 @@ func (l *Loop) runExtraWorker() {
 		l.mutex.Lock()
 		for !l.isClosed {
 			l.runRoundLocked()
-			if now := readClock(); now > l.lastPoll+maxRoundTime {
-				l.collectTasksLocked(events, now)
+			if readClock() > l.lastPoll+maxRoundTime {
+				l.collectTasksLocked(events, 0)
 			}
 			if !l.hasTasksLocked() {
 				break
@@ -123,11 +127,13 @@ func (l *Loop) runExtraWorker() {
 	}
 }
 
-// collectTasksLocked queues the tasks that have input, and then those whose deadline has passed.
-func (l *Loop) collectTasksLocked(events *eventBuffer, now time.Duration) {
-	l.lastPoll = now
-	for l.pollLocked(events) {
+// collectTasksLocked queues the tasks that have input within timeout, and then those whose deadline has passed.
+func (l *Loop) collectTasksLocked(events *eventBuffer, timeout time.Duration) {
+	for l.poller != nil && l.pollLocked(events, timeout) {
+		timeout = 0
 	}
+	now := readClock()
+	l.lastPoll = now
 	l.timers.expire(now, l.wakeLocked)
 }
 
@@ -238,8 +244,12 @@ func (l *Loop) enqueueLocked(t *Task, queue *taskQueue) {
 }
 
 func (l *Loop) interruptLocked() {
-	if l.isIdle {
-		l.isIdle = false
+	if !l.isIdle {
+		return
+	}
+	if l.isIdle = false; l.manualWakeups != nil {
+		concurrency.TrySend(l.manualWakeups)
+	} else {
 		l.poller.setInterrupted(true)
 	}
 }

@@ -54,9 +54,13 @@ func (p *poller) addSocket(descriptor int) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
-// readEvents returns the pending events of an epoll instance that fit in buffer.
-func readEvents(instance int, buffer []unix.EpollEvent) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+// readEvents returns the pending events of an epoll instance that fit in buffer. Only a ManualLoop sets timeout.
+func readEvents(instance int, buffer []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
+	timeoutMs := (max(timeout, 0) + time.Millisecond - 1).Milliseconds()
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(timeoutMs), 0, 0)
+	if errno == unix.EINTR {
+		return nil
+	}
 	assertSuccess("epoll_pwait", errno)
 	return buffer[:count]
 }
@@ -83,7 +87,7 @@ func (p *poller) sleep(now, wakeTime time.Duration, watchesSockets bool) {
 }
 
 func (p *poller) hasWakeEvent(uintptr) bool {
-	return len(readEvents(p.sleeper, p.sleeperEvents[:])) > 0
+	return len(readEvents(p.sleeper, p.sleeperEvents[:], 0)) > 0
 }
 
 func (p *poller) setInterrupted(isInterrupted bool) {
@@ -103,9 +107,9 @@ func assertSuccess(name string, errno syscall.Errno) {
 
 // pollLocked wakes the tasks whose sockets are ready. An event may belong to an earlier connection
 // with the same descriptor, which only costs the new one reads that find nothing.
-func (l *Loop) pollLocked(buffer *eventBuffer) (hasMoreEvents bool) {
+func (l *Loop) pollLocked(buffer *eventBuffer, timeout time.Duration) (hasMoreEvents bool) {
 	l.mutex.Unlock()
-	events := readEvents(l.poller.sockets, buffer[:])
+	events := readEvents(l.poller.sockets, buffer[:], timeout)
 	l.mutex.Lock()
 	for _, event := range events {
 		c := l.connections[event.Fd]

@@ -93,12 +93,17 @@ func (t *Task) Run(body func()) {
 		return
 	}
 	t.finished = make(chan struct{})
+	t.Go(body)
+	<-t.finished
+	t.finished = nil
+}
+
+// Go is Run, but returns at once.
+func (t *Task) Go(body func()) {
 	t.Start(func() (time.Time, bool) {
 		body()
 		return time.Time{}, true
 	})
-	<-t.finished
-	t.finished = nil
 }
 
 // Start runs step repeatedly, under the rules of Run, and returns at once. On a loop, the task has no stack between steps.
@@ -142,6 +147,13 @@ func (t *Task) RunBlocking(body func()) {
 // Wait returns after a Wake, or at deadline unless that is zero. It may return earlier. A Wake since the
 // previous Wait counts, unless the task has entered or left Run or RunBlocking since.
 func (t *Task) Wait(deadline time.Time) { t.waitUntil(toClockTime(deadline)) }
+
+// Sleep is a Wait that no Wake ends.
+func (t *Task) Sleep(duration time.Duration) {
+	for deadline := readClock() + duration; readClock() < deadline; {
+		t.waitUntil(deadline)
+	}
+}
 
 func (t *Task) waitUntil(deadline time.Duration) {
 	switch {

@@ -1,4 +1,4 @@
-package taskloop
+package eventloop
 
 import (
 	"bytes"
@@ -8,17 +8,20 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
 // runTasks returns when every body has returned.
-func runTasks(bodies ...func(*Task)) {
-	loop, runningCount := New(), len(bodies)
+func runTasks(bodies ...func(*ManualLoop, *Task)) {
+	loop, runningCount := NewManual(), len(bodies)
+	defer loop.Close()
 	for _, body := range bodies {
-		loop.StartTask(func(task *Task) {
-			body(task)
+		task := loop.NewTask()
+		task.Go(func() {
+			body(loop, task)
 			runningCount--
 		})
 	}
@@ -29,8 +32,8 @@ func runTasks(bodies ...func(*Task)) {
 }
 
 // startServer returns a function that connects a task to a server with the given handler.
-func startServer(t *testing.T, handle func(net.Conn)) func(*Task) net.Conn {
-	if !SupportsSockets {
+func startServer(t *testing.T, handle func(net.Conn)) func(*ManualLoop, *Task) Conn {
+	if !SupportsDial {
 		t.Skip("this system has no task sockets")
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -46,8 +49,8 @@ func startServer(t *testing.T, handle func(net.Conn)) func(*Task) net.Conn {
 			}()
 		}
 	}()
-	return func(task *Task) net.Conn {
-		connection, err := task.DialTCP(listener.Addr().String(), time.Minute)
+	return func(loop *ManualLoop, task *Task) Conn {
+		connection, err := loop.Dial(task, listener.Addr().(*net.TCPAddr), time.Now().Add(time.Minute))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -68,8 +71,8 @@ func TestBlockedSocketDoesNotBlockOtherTasks(t *testing.T) {
 		pendingMessages.Wait()
 		_, _ = connection.Write(received)
 	})
-	runTasks(slices.Repeat([]func(*Task){func(task *Task) {
-		connection := connect(task)
+	runTasks(slices.Repeat([]func(*ManualLoop, *Task){func(loop *ManualLoop, task *Task) {
+		connection := connect(loop, task)
 		_, writeErr := connection.Write(message)
 		reply, readErr := io.ReadAll(connection)
 		if err := errors.Join(writeErr, readErr); err != nil || !bytes.Equal(reply, message) {
@@ -80,17 +83,33 @@ func TestBlockedSocketDoesNotBlockOtherTasks(t *testing.T) {
 
 func TestSocketReportsDeadlineAndClose(t *testing.T) {
 	connect := startServer(t, func(net.Conn) { <-t.Context().Done() })
-	runTasks(func(task *Task) {
-		connection, buffer := connect(task), make([]byte, 64<<20)
+	runTasks(func(loop *ManualLoop, task *Task) {
+		connection, buffer := connect(loop, task), make([]byte, 64<<20)
 		_ = connection.SetDeadline(time.Now().Add(5 * time.Millisecond))
 		_, readErr := connection.Read(buffer)
-		_, writeErr := connection.Write(buffer)
+		_, _ = connection.Write(buffer)
+		writeErr := connection.Flush()
 		if !errors.Is(readErr, os.ErrDeadlineExceeded) || !errors.Is(writeErr, os.ErrDeadlineExceeded) {
 			t.Errorf("errors are %v and %v, expected timeouts", readErr, writeErr)
 		}
 		connection.Close()
 		if _, err := connection.Read(buffer); !errors.Is(err, net.ErrClosed) {
 			t.Errorf("error after Close is %v, expected %v", err, net.ErrClosed)
+		}
+	})
+}
+
+func TestDialReportsRefusal(t *testing.T) {
+	if !SupportsDial {
+		t.Skip("this system has no task sockets")
+	}
+	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
+	defer requireSuccess(net.Dial("tcp", listener.Addr().String())).Close()
+	defer requireSuccess(listener.Accept()).Close() // Keeps the port in use.
+	listener.Close()
+	runTasks(func(loop *ManualLoop, task *Task) {
+		if _, err := loop.Dial(task, listener.Addr().(*net.TCPAddr), time.Now().Add(time.Minute)); !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Errorf("error = %v, expected a refusal", err)
 		}
 	})
 }
@@ -103,10 +122,10 @@ func TestSleepsAndBlockingCallsOverlap(t *testing.T) {
 				t.Errorf("task resumed after %v, expected %v", elapsed, expected)
 			}
 		}
-		runTasks(func(task *Task) {
+		runTasks(func(loop *ManualLoop, task *Task) {
 			task.RunBlocking(func() { time.Sleep(time.Second) })
 			checkElapsed(time.Second)
-		}, func(task *Task) {
+		}, func(loop *ManualLoop, task *Task) {
 			task.Sleep(time.Second / 2)
 			checkElapsed(time.Second / 2)
 		})
