@@ -1,8 +1,11 @@
 package localcluster
 
 import (
+	"os"
+	"sync"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,6 +20,9 @@ var initialCores = func() (cores unix.CPUSet) {
 	return cores
 }()
 
+// initialAttributes is read before RaisePriority can have been called. It is nil if that failed.
+var initialAttributes, _ = unix.SchedGetAttr(0, 0)
+
 // ListCores returns the cores that this process may use, or none where that is unknown.
 func ListCores() (cores []int) {
 	for core := 0; len(cores) < initialCores.Count(); core++ {
@@ -27,19 +33,56 @@ func ListCores() (cores []int) {
 	return cores
 }
 
+// setAttributes keeps the initial nice value if this process may not lower it, which needs CAP_SYS_NICE or RLIMIT_NICE.
+func (p schedulingPolicy) setAttributes(threadID int) {
+	if initialAttributes == nil || initialAttributes.Policy != unix.SCHED_NORMAL {
+		return
+	}
+	attributes := unix.SchedAttr{Nice: initialAttributes.Nice + p.niceOffset, Runtime: uint64(p.timeSlice)}
+	if p.usesBatchClass {
+		attributes.Policy = unix.SCHED_BATCH
+	}
+	if unix.SchedSetAttr(threadID, &attributes, 0) != nil {
+		attributes.Nice = initialAttributes.Nice
+		_ = unix.SchedSetAttr(threadID, &attributes, 0)
+	}
+}
+
+// applyToProcess sets the attributes of this process's threads, which later threads inherit.
+func (p schedulingPolicy) applyToProcess() {
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		p.setAttributes(thread.PID)
+	}
+}
+
+var priorityRequests struct {
+	sync.Mutex
+	count int
+}
+
+// RaisePriority gives this process a router's priority until every caller has called restore.
+// A client that measures latency would otherwise count its own wait for a core.
+func RaisePriority() (restore func()) {
+	priorityRequests.Lock()
+	defer priorityRequests.Unlock()
+	priorityRequests.count++
+	schedulingPolicy{timeSlice: priorityTimeSlice, niceOffset: priorityNiceOffset}.applyToProcess()
+	return func() {
+		priorityRequests.Lock()
+		defer priorityRequests.Unlock()
+		if priorityRequests.count--; priorityRequests.count == 0 {
+			schedulingPolicy{}.applyToProcess()
+		}
+	}
+}
+
 // applyToThread sets the policy of this thread, which the processes that it starts inherit.
 // Errors are ignored, because they only cost CPU.
 func (p schedulingPolicy) applyToThread() (restore func()) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(p.timerSlack), 0, 0, 0)
 	original, err := unix.SchedGetAttr(0, 0)
-	setsAttributes := err == nil && original.Policy == unix.SCHED_NORMAL
-	if setsAttributes {
-		attributes := unix.SchedAttr{Nice: original.Nice, Runtime: uint64(p.timeSlice)}
-		if p.usesBatchClass {
-			attributes.Policy = unix.SCHED_BATCH
-		}
-		_ = unix.SchedSetAttr(0, &attributes, 0)
-	}
+	p.setAttributes(0)
 	var originalCores unix.CPUSet
 	setsCores := len(p.cores) > 0 && unix.SchedGetaffinity(0, &originalCores) == nil
 	if setsCores {
@@ -54,7 +97,7 @@ func (p schedulingPolicy) applyToThread() (restore func()) {
 			_ = unix.SchedSetaffinity(0, &originalCores)
 		}
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // 0 selects the thread's default.
-		if setsAttributes {
+		if err == nil {
 			_ = unix.SchedSetAttr(0, original, 0)
 		}
 	}

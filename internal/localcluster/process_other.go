@@ -13,3 +13,6 @@ func (schedulingPolicy) applyToThread() (restore func()) { return func() {} }
 
 // ListCores returns the cores that this process may use, or none where that is unknown.
 func ListCores() []int { return nil }
+
+// RaisePriority does nothing on this system.
+func RaisePriority() (restore func()) { return func() {} }

@@ -8,6 +8,13 @@ import (
 // timeSlice is how long a thread runs while others wait for its core. Linux honors it from version 6.12.
 const timeSlice = 300 * time.Microsecond
 
+// Where they share cores with storage nodes, routers get a shorter time slice, so that they preempt when they wake, and a lower
+// nice value, so that they need not wait for every runnable thread to have its share. journal/verify.md has the measurements.
+const (
+	priorityTimeSlice  = 100 * time.Microsecond
+	priorityNiceOffset = -15
+)
+
 // minPartitionedCores is the core count from which routers and storage nodes run on different cores.
 const minPartitionedCores = 16
 
@@ -22,6 +29,7 @@ type schedulingPolicy struct {
 	// usesBatchClass selects SCHED_BATCH, in which a woken thread does not preempt the one that woke it.
 	usesBatchClass bool
 	timeSlice      time.Duration
+	niceOffset     int32
 	cores          []int // Empty where affinity is not supported.
 }
 
@@ -39,6 +47,9 @@ func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCor
 	}
 	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(reservedCores, core) })
 	policy.cores = selectCores(isRouter, cores)
+	if isRouter && len(cores) < minPartitionedCores {
+		policy.timeSlice, policy.niceOffset = priorityTimeSlice, priorityNiceOffset
+	}
 	return policy
 }
 

@@ -117,6 +117,7 @@ func recordHistory(ctx context.Context, options Options) (err error) {
 
 // driveCluster runs the clients during the faults, and then reads the final state.
 func driveCluster(ctx context.Context, run scenario.Options) (err error) {
+	defer localcluster.RaisePriority()()
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	ctx, cancel := context.WithCancel(ctx)
