@@ -12,7 +12,12 @@ const (
 	maxExtension = 6 * time.Millisecond
 	// MaxReplyDelay is how long after a call's deadline a Gather can still use its reply.
 	MaxReplyDelay = 2 * maxExtension
-	// lateTimeoutFactor multiplies the timeout of a read that is late in any case, for as long as it would be blank.
+	// deadlineSlack is how long after its deadline an answer is still on time.
+	deadlineSlack = 10 * time.Millisecond
+	// minCallTime is the least time in which a round of calls is attempted.
+	minCallTime = time.Millisecond
+	// A pause of minLongPause leaves a backlog, so lateTimeoutFactor then multiplies the timeout of a read while it would be blank.
+	minLongPause      = 100 * time.Millisecond
 	lateTimeoutFactor = 3
 )
 
@@ -70,19 +75,29 @@ func (g *Gather) recoverLostTime(now time.Time) {
 	}
 	g.blankDeadline = g.initialDeadline.Add(maxExtension)
 	switch timeLeft, hasCalls := g.initialDeadline.Sub(now), len(g.attempts) > 0; {
-	case timeLeft <= -MaxReplyDelay, timeLeft <= -maxExtension/2 && !hasCalls:
+	case timeLeft <= -MaxReplyDelay, timeLeft+deadlineSlack < minCallTime && !hasCalls:
 		g.restartRead(now)
 	case hasCalls: // Their replies may be waiting in the router's sockets.
 	case timeLeft < g.Timeout/4:
-		g.Start, g.Timeout = now, min(g.Timeout, timeLeft+maxExtension)
+		g.Start, g.Timeout = now, min(g.Timeout, max(timeLeft+maxExtension, maxExtension/2), timeLeft+deadlineSlack)
 	default:
 		g.Start, g.Timeout = now, timeLeft
 	}
 }
 
-// restartRead gives a read that is late in any case its whole timeout again. Its calls have expired.
+// hasResumedSince reports whether a long pause of the router has ended after start.
+func (t *Tracker) hasResumedSince(start time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.resumedAt.After(start)
+}
+
+// restartRead gives a read that is late in any case the time that it had left when the router stopped. Its calls have expired.
 func (g *Gather) restartRead(now time.Time) {
-	g.isRestarted, g.Start, g.Timeout, g.blankDeadline = true, now, g.initialTimeout, now.Add(lateTimeoutFactor*g.initialTimeout)
+	g.isRestarted, g.Start, g.Timeout = true, now, min(g.initialTimeout, max(g.initialDeadline.Sub(g.wakeAt), 0)+maxExtension)
+	if now.Sub(g.wakeAt) >= minLongPause || g.tracker.hasResumedSince(g.wakeAt.Add(-minLongPause)) {
+		g.Timeout, g.blankDeadline = g.initialTimeout, now.Add(lateTimeoutFactor*g.initialTimeout)
+	}
 	for index := range g.attempts {
 		g.attempts[index] = attempt{Call: g.attempts[index].Call}
 	}

@@ -138,7 +138,9 @@ func TestDelayOfRouterExtendsDeadlineWithinSlack(t *testing.T) {
 			// After lastRetry a new read does not fit. After its extension, a read in progress prefers a blank answer to a late one.
 			const lastRetry = queryTimeout + maxExtension/2
 			expectedLatency, expectedBlank := queryTimeout+maxExtension, 0
-			if pause >= lastRetry {
+			if pause >= lastRetry && pause <= queryTimeout+deadlineSlack-minCallTime && !isInProgress {
+				expectedLatency = queryTimeout + deadlineSlack
+			} else if pause >= lastRetry {
 				expectedLatency = pause + queryTimeout + ms
 				if isInProgress && pause < queryTimeout+maxExtension {
 					expectedLatency = queryTimeout + maxExtension
@@ -149,6 +151,22 @@ func TestDelayOfRouterExtendsDeadlineWithinSlack(t *testing.T) {
 			if m.lastResult == nil || m.maxLatency > expectedLatency || m.blank != expectedBlank {
 				t.Errorf("pause %v, in progress %t: %v; expected %d blank within %v", pause, isInProgress, m.outcomes, expectedBlank, expectedLatency)
 			}
+		}
+	}
+}
+
+func TestShortPauseOfRouterDelaysBlankAnswerOnlyByItsLength(t *testing.T) {
+	const timeout = 9 * ms
+	for pause := ms; pause < minLongPause; pause += 2 * ms {
+		m := newModel(t, 1, threeNodes, farRoundTrips)
+		m.read.Timeout, m.socketDelay, m.stallProbability = timeout, pause, 1
+		m.runOneQuery()
+		expectedLatency := timeout + deadlineSlack
+		if pause > expectedLatency-minCallTime {
+			expectedLatency = pause + timeout
+		}
+		if m.maxLatency == 0 || m.maxLatency > expectedLatency {
+			t.Errorf("pause %v: %v; expected an answer within %v", pause, m.outcomes, expectedLatency)
 		}
 	}
 }
