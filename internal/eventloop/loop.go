@@ -17,6 +17,9 @@ import (
 )
 
 const (
+	// extraWorkerDelay is how long the first worker runs without sleeping before others join it.
+	// Workers share a mutex and each task's memory, so two cost a fifth more for each request than one.
+	extraWorkerDelay = 1500 * time.Microsecond
 	// workPerWorker is the work in one round for which one worker is used.
 	workPerWorker = 500 * time.Microsecond
 	// maxRoundTime is how long a worker runs tasks before it flushes, and the first worker polls again.
@@ -44,7 +47,7 @@ type Loop struct {
 	popCount                 int
 	timers                   timers
 	workTime                 time.Duration // Of all workers, since the round began.
-	lastPoll                 time.Duration // By readClock.
+	lastPoll, lastWakeup     time.Duration // By readClock.
 	connections              []*connection // Indexed by descriptor.
 	idleCoroutines           []*coroutine
 	// isIdle is set while the first worker sleeps for longer than batchInterval, and so must be interrupted.
@@ -142,6 +145,9 @@ func (l *Loop) hasTasksLocked() bool { return l.ready.length+l.arrivals.length+l
 // wakeWorkersLocked expects a round to hold as much work as the previous one.
 // The queue does not tell, because one connection's task may wake hundreds of others.
 func (l *Loop) wakeWorkersLocked() {
+	if l.lastPoll-l.lastWakeup < extraWorkerDelay {
+		l.workTime = 0
+	}
 	hasWoken := false
 	for range l.workTime / workPerWorker {
 		hasWoken = concurrency.TrySend(l.workerWakeups) || hasWoken
@@ -256,7 +262,7 @@ func (l *Loop) interruptLocked() {
 
 // sleepLocked returns at wakeTime or, if isIdle is set, once a socket or a task is ready.
 func (l *Loop) sleepLocked(now, wakeTime time.Duration, isIdle bool) {
-	if wakeTime <= now {
+	if l.lastWakeup = now; wakeTime <= now {
 		return
 	}
 	l.isIdle = isIdle
@@ -266,7 +272,7 @@ func (l *Loop) sleepLocked(now, wakeTime time.Duration, isIdle bool) {
 	if isIdle && !l.isIdle {
 		l.poller.setInterrupted(false)
 	}
-	l.isIdle = false
+	l.isIdle, l.lastWakeup = false, readClock()
 }
 
 var processStart = time.Now()

@@ -36,7 +36,8 @@ type schedulingPolicy struct {
 func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCores []int) schedulingPolicy {
 	policy := schedulingPolicy{processorCount: 2 * coreCount / nodeCount, timerSlack: 500 * time.Microsecond, timeSlice: timeSlice}
 	if isRouter {
-		policy.processorCount /= 2
+		// A worker that has waited for the event loop's mutex resumes only after one of the runtime's sleeps.
+		policy.processorCount, policy.timerSlack = policy.processorCount/2, time.Microsecond
 	}
 	policy.processorCount = max(2, min(coreCount, policy.processorCount))
 	if nodeCount > coreCount {
