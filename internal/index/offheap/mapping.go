@@ -61,7 +61,7 @@ func NewBuffer[T any](length int) Buffer[T] {
 	if size < minMappedBytes {
 		return Buffer[T]{Items: make([]T, length)}
 	}
-	mapping := mapPopulated(size)
+	mapping := Map(size)
 	return Buffer[T]{Items: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), length), mapping: mapping}
 }
 

@@ -78,6 +78,7 @@ type build struct {
 	inputs      []*Segment
 	generation  Generation
 	entries     offheap.Buffer[buildEntry]
+	totalWeight int // Of entries.
 }
 
 // buildPart is a range of a build's sorted entries that becomes one segment.
@@ -129,7 +130,7 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 				sum = b.addHeadroom(sum)
 			}
 			entry.key, entry.weight = encodeScore(b.Score(sum, row.Words)), uint32(computeWeight(row.Record.Size()))
-			b.entries.Items = append(b.entries.Items, entry)
+			b.entries.Items, b.totalWeight = append(b.entries.Items, entry), b.totalWeight+int(entry.weight)
 		}
 	})
 }
@@ -163,15 +164,13 @@ func (b *build) finish() bool {
 
 // splitEntries divides the sorted entries into parts of equal weight.
 func (b *build) splitEntries() (parts []*buildPart) {
-	entries, totalWeight := b.entries.Items, 0
-	for index := range entries {
-		totalWeight += int(entries[index].weight)
-	}
-	partWeight := totalWeight/(1+totalWeight/b.maxSegmentWeight) + 1
+	entries, partWeight := b.entries.Items, b.totalWeight/(1+b.totalWeight/b.maxSegmentWeight)+1
+	var pacer segment.Pacer
 	for start, end := 0, 0; start < len(entries); start = end {
 		output := &Segment{Generation: b.generation, RankOffset: uint32(start), isBusy: true}
 		for ; end < len(entries) && output.weight < partWeight; end++ {
 			output.weight += int(entries[end].weight)
+			pacer.Advance(1)
 		}
 		b.assignBounds(output, entries, start, end)
 		parts = append(parts, &buildPart{entries: entries[start:end], output: output})

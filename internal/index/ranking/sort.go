@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/offheap"
@@ -114,7 +115,10 @@ func (s *sorter) partitionByKey(entries []buildEntry) (ends [256]uint32, areEqua
 		ends[digit]++
 		s.pacer.Advance(1)
 	}
-	offheap.Copy(entries, s.scratch[:len(entries)])
+	const stepLength = 4096
+	for start := 0; start < len(entries); start += stepLength {
+		s.pacer.Advance(copy(entries[start:min(start+stepLength, len(entries))], s.scratch[start:]))
+	}
 	return ends, false
 }
 
@@ -128,16 +132,21 @@ func (s *sorter) sortTies(entries []buildEntry, idOffset int) {
 		key := entries[start].key
 		for end < len(entries) && entries[end].key == key {
 			end++
+			s.pacer.Advance(1)
 		}
 		if end-start == 1 || (idOffset > 0 && uint8(key) <= idKeyBytes) {
 			continue
 		}
 		tied := entries[start:end]
-		s.loadIDKeys(tied, idOffset)
+		for batch := range slices.Chunk(tied, batchLength) {
+			s.loadIDKeys(batch, idOffset)
+			s.pacer.Advance(8 * len(batch))
+		}
 		s.sortByKey(tied)
 		s.sortTies(tied, idOffset+idKeyBytes)
 		for index := range tied {
 			tied[index].key = key
+			s.pacer.Advance(1)
 		}
 	}
 }
@@ -147,12 +156,19 @@ func (s *sorter) loadIDKeys(entries []buildEntry, idOffset int) {
 	defer s.store.Epochs.Exit(s.store.Epochs.Enter())
 	layout := s.store.Layout()
 	for index := range entries {
+		layout.PrefetchRow(entries[index].slot())
+	}
+	for index := range entries {
+		if reference := layout.LoadReference(entries[index].slot()); reference != 0 {
+			s.store.PrefetchRecord(reference, idOffset+2*idKeyBytes)
+		}
+	}
+	for index := range entries {
 		var key [idKeyBytes + 1]byte
 		if reference := layout.LoadReference(entries[index].slot()); reference != 0 {
 			id := s.store.Record(reference).ID()
 			key[idKeyBytes] = byte(copy(key[:], id[min(idOffset, len(id)):]))
 		}
 		entries[index].key = binary.BigEndian.Uint64(key[:])
-		s.pacer.Advance(8)
 	}
 }

@@ -26,7 +26,7 @@ func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer
 	cursors := offheap.NewBuffer[uint32](1 + len(terms))
 	defer cursors.Free()
 	for _, chunk := range chunks {
-		for ordinals := range slices.Chunk(chunk.Items, stepsPerYield) {
+		for ordinals := range slices.Chunk(chunk.Items, stepsPerReading) {
 			for _, ordinal := range ordinals {
 				cursors.Items[ordinal]++
 			}

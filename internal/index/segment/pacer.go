@@ -1,23 +1,38 @@
 package segment
 
-import "github.com/feeddb/feeddb/internal/concurrency"
+import (
+	"time"
 
-// stepsPerYield is about 100 µs of work.
-const stepsPerYield = 16 << 10
+	"github.com/feeddb/feeddb/internal/concurrency"
+)
+
+const (
+	// stepsPerReading is about 10 µs of work, or many times that if it meets page faults.
+	stepsPerReading = 2 << 10
+	yieldInterval   = 200 * time.Microsecond
+)
 
 // Pacer makes a long computation yield its processor far more often than the scheduler's 10 ms,
 // so that searches do not queue behind it. The zero value is ready.
-type Pacer struct{ steps int }
+type Pacer struct {
+	steps      int
+	sliceStart time.Time
+}
 
 // Advance records steps of a few nanoseconds each.
 func (p *Pacer) Advance(steps int) {
-	if p.steps += steps; p.steps >= stepsPerYield {
-		p.yield()
+	if p.steps += steps; p.steps >= stepsPerReading {
+		p.yieldIfDue()
 	}
 }
 
 //go:noinline
-func (p *Pacer) yield() {
-	p.steps = 0
-	concurrency.Yield()
+func (p *Pacer) yieldIfDue() {
+	if p.steps = 0; !p.sliceStart.IsZero() {
+		if time.Since(p.sliceStart) < yieldInterval {
+			return
+		}
+		concurrency.Yield()
+	}
+	p.sliceStart = time.Now()
 }

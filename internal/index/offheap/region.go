@@ -1,10 +1,9 @@
 package offheap
 
-import "slices"
-
 // The first access to a huge page can take 30 ms on a virtual machine whose host has to supply the memory.
 // A goroutine in such a page fault keeps its processor and its locks, and a garbage collection that starts
-// meanwhile stops all others. So huge pages are faulted in by system calls, before any goroutine accesses them.
+// meanwhile stops all others. So a Buffer has small pages, and a Region, which grows slowly, faults in its huge
+// pages by system calls before they are accessed. journal/page-faults.md has the measurements.
 
 const (
 	hugePageBytes = 2 << 20
@@ -14,40 +13,33 @@ const (
 	maxLookaheadBytes = 16 * hugePageBytes
 )
 
-// mapPopulated is Map for memory that is about to be used whole.
-func mapPopulated(size int) []byte {
-	mapping := Map(size)
-	AdviseHugePages(mapping)
-	for page := range slices.Chunk(mapping, hugePageBytes) { // Each call blocks changes to the address space.
-		populatePages(page)
-	}
-	return mapping
-}
-
-// Region is memory that is used from its start, in mappings of ChunkBytes. Its first 2 MiB have small pages,
-// so that a small region occupies little memory. The rest is populated in the background.
+// Region is memory that is used from its start, in mappings of ChunkBytes. The size of the first Grow, and at
+// least 2 MiB, has small pages. The rest is populated in the background.
 // It is not safe for concurrent use.
 type Region struct {
 	// ChunkBytes is a multiple of 2 MiB, unless MaxChunks is 1.
 	ChunkBytes, MaxChunks int
 	Chunks                [][]byte
-	hugePageCount         int // Of the pages whose population has started.
+	// The end of the small pages, and of the huge pages whose population has started.
+	smallEnd, populatedEnd int
 }
 
 // Grow makes the first sizeBytes of the region accessible. It may map further chunks.
 func (r *Region) Grow(sizeBytes int) {
 	end := min(sizeBytes+min(max(sizeBytes/lookaheadDivisor, minLookaheadBytes), maxLookaheadBytes), r.MaxChunks*r.ChunkBytes)
-	for len(r.Chunks)*r.ChunkBytes < end {
-		chunk := Map(r.ChunkBytes)
-		if r.Chunks = append(r.Chunks, chunk); len(r.Chunks) == 1 {
-			chunk = chunk[min(hugePageBytes, len(chunk)):]
-		}
-		AdviseHugePages(chunk)
+	if r.smallEnd == 0 {
+		r.smallEnd = (end + hugePageBytes - 1) &^ (hugePageBytes - 1)
+		r.populatedEnd = r.smallEnd
 	}
-	for start := (1 + r.hugePageCount) * hugePageBytes; start < end; start += hugePageBytes {
-		rest := r.Chunks[start/r.ChunkBytes][start%r.ChunkBytes:]
+	for start := len(r.Chunks) * r.ChunkBytes; start < end; start += r.ChunkBytes {
+		chunk := Map(r.ChunkBytes)
+		if r.Chunks = append(r.Chunks, chunk); start+len(chunk) > r.smallEnd {
+			AdviseHugePages(chunk[max(r.smallEnd-start, 0):])
+		}
+	}
+	for ; r.populatedEnd < end; r.populatedEnd += hugePageBytes {
+		rest := r.Chunks[r.populatedEnd/r.ChunkBytes][r.populatedEnd%r.ChunkBytes:]
 		go populatePages(rest[:min(hugePageBytes, len(rest))])
-		r.hugePageCount++
 	}
 }
 
@@ -56,5 +48,5 @@ func (r *Region) Free() {
 	for _, chunk := range r.Chunks {
 		Unmap(chunk)
 	}
-	r.Chunks, r.hugePageCount = nil, 0
+	r.Chunks, r.smallEnd = nil, 0
 }
