@@ -147,7 +147,14 @@ func (r *Reader) Bounded(maximum int) int {
 func (r *Reader) Count(elementSize int) int { return r.Bounded(len(r.data) / elementSize) }
 
 // Bytes reads a length-prefixed byte string.
-func (r *Reader) Bytes() []byte { return r.Raw(r.Count(1)) }
+func (r *Reader) Bytes() []byte {
+	if data := r.data; len(data) > 0 && int(data[0]) < min(0x80, len(data)) {
+		end := 1 + int(data[0])
+		r.data = data[end:]
+		return data[1:end:end]
+	}
+	return r.Raw(r.Count(1))
+}
 
 // Text reads a length-prefixed byte string into a new string.
 func (r *Reader) Text() string { return string(r.Bytes()) }

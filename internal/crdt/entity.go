@@ -70,24 +70,32 @@ func (e *Entity) Total(id schema.FieldID) int64 {
 	return field.Total()
 }
 
+// addField returns the state of a field, which it adds if the field has never been written.
+func (e *Entity) addField(id schema.FieldID) *Field {
+	index, found := e.searchField(id)
+	if index == len(e.Fields) {
+		e.Fields = append(e.Fields, Field{})
+	} else if !found {
+		e.Fields = slices.Insert(e.Fields, index, Field{})
+	}
+	e.Fields[index].ID = id
+	return &e.Fields[index]
+}
+
+// mergeWrite keeps the later of two writes.
+func (f *Field) mergeWrite(stamp Stamp, value schema.Value, initial int64) {
+	if stamp.After(f.Stamp) {
+		f.Stamp, f.Value, f.Initial = stamp, value, initial
+	}
+}
+
 // MergeField keeps the later of two writes to a field, and adds update.Sum.
 func (e *Entity) MergeField(update *Field) {
 	if e.Purged {
 		return
 	}
-	index, found := e.searchField(update.ID)
-	if index == len(e.Fields) {
-		e.Fields = append(e.Fields, *update)
-		return
-	}
-	if !found {
-		e.Fields = slices.Insert(e.Fields, index, *update)
-		return
-	}
-	field := &e.Fields[index]
-	if update.Stamp.After(field.Stamp) {
-		field.Stamp, field.Value, field.Initial = update.Stamp, update.Value, update.Initial
-	}
+	field := e.addField(update.ID)
+	field.mergeWrite(update.Stamp, update.Value, update.Initial)
 	field.Sum = field.Sum.Add(update.Sum)
 }
 
@@ -125,9 +133,9 @@ func (e *Entity) Apply(op *operation.Op, stamp Stamp) {
 		switch change := &op.Changes[index]; change.Kind {
 		case operation.KindSet:
 			e.Written = true
-			e.MergeField(&Field{ID: change.Field, Stamp: stamp.ForChange(change), Value: change.Bytes})
+			e.addField(change.Field).mergeWrite(stamp.ForChange(change), change.Bytes, 0)
 		case operation.KindInitial:
-			e.MergeField(&Field{ID: change.Field, Stamp: stamp.ForChange(change), Initial: change.Integer})
+			e.addField(change.Field).mergeWrite(stamp.ForChange(change), nil, change.Integer)
 		case operation.KindIncrement:
 			e.MergeField(&Field{ID: change.Field, Sum: Widen(change.Integer)})
 		case operation.KindAdd:

@@ -119,6 +119,31 @@ func (t *Terms) GetFieldKeys(id schema.FieldID) []uint64 {
 	return t.Keys[t.spans[id].start:t.spans[id].end]
 }
 
+// AppendTerms appends a copy of a result of ExtractTerms: the number of keys, the keys, and a word for each
+// span of a field with terms.
+func (l *Layout) AppendTerms(encoded []uint64, terms *Terms) []uint64 {
+	encoded = append(append(encoded, uint64(len(terms.Keys))), terms.Keys...)
+	for id := range l.Fields {
+		if span := terms.spans[id]; l.Fields[id].HasTerms() {
+			encoded = append(encoded, uint64(id)<<(2*spanBits)|uint64(span.start)<<spanBits|uint64(span.end))
+		}
+	}
+	return encoded
+}
+
+// spanBits holds an index in Terms.Keys.
+const spanBits = 28
+
+// DecodeTerms is the inverse of the AppendTerms of this or an earlier layout.
+func (l *Layout) DecodeTerms(terms *Terms, encoded []uint64) {
+	terms.Keys = append(terms.Keys[:0], encoded[1:][:encoded[0]]...)
+	clear(terms.spans[:len(l.Fields)])
+	for _, word := range encoded[1+encoded[0]:] {
+		span := &terms.spans[word>>(2*spanBits)]
+		span.start, span.end = int32(word>>spanBits%(1<<spanBits)), int32(word%(1<<spanBits))
+	}
+}
+
 // ExtractTerms replaces terms with those of an entity.
 func (l *Layout) ExtractTerms(terms *Terms, words []uint64, record Record) {
 	keys := terms.Keys[:0]

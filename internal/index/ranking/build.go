@@ -7,6 +7,7 @@ import (
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/segment"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -205,14 +206,11 @@ func (b *build) indexPart(part *buildPart) {
 		columnKeys []uint64
 	)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
-		for index := range batch {
-			b.store.PrefetchRecordOf(layout, batch[index].slot())
-		}
+		b.prefetchTerms(layout, batch)
 		for index, entry := range batch {
 			rank := start + index
 			output.slots.Items[rank], terms.Keys, columnKeys = entry.taggedSlot, terms.Keys[:0], columnKeys[:0]
-			if layout.ReadRow(entry.slot(), &row) {
-				layout.ExtractTerms(&terms, row.Words, b.store.Record(row.Record))
+			if layout.ReadRow(entry.slot(), &row) && b.readTerms(layout, entry.slot(), &row, &terms) {
 				for column := range rangeFields {
 					key, _ := rangeFields[column].Key(row.Words)
 					columnKeys = append(columnKeys, key)
@@ -226,6 +224,47 @@ func (b *build) indexPart(part *buildPart) {
 		}
 	})
 	output.Segment = builder.Finish()
+}
+
+// findMemtableEntry locates the current entry of slot. The memtable is nil if it is not one of the build's.
+func (b *build) findMemtableEntry(slot entity.Slot) (_ *Memtable, index int) {
+	offset := b.LoadSequence(slot) - b.memtables[0].firstSequence()
+	if offset/memtableCapacity >= Sequence(len(b.memtables)) {
+		return nil, 0
+	}
+	return b.memtables[offset/memtableCapacity], int(offset % memtableCapacity)
+}
+
+func (b *build) prefetchTerms(layout *entity.Layout, batch []buildEntry) {
+	if b.memtables == nil {
+		for index := range batch {
+			b.store.PrefetchRecordOf(layout, batch[index].slot())
+		}
+		return
+	}
+	for _, entry := range batch {
+		if memtable, index := b.findMemtableEntry(entry.slot()); memtable != nil {
+			prefetch.Line(&memtable.termOffsets[index])
+		}
+	}
+	for _, entry := range batch {
+		if memtable, index := b.findMemtableEntry(entry.slot()); memtable != nil {
+			prefetch.Slice(memtable.getTerms(index))
+		}
+	}
+}
+
+// readTerms replaces terms with those of the row of slot. It may return false for an outdated entry.
+func (b *build) readTerms(layout *entity.Layout, slot entity.Slot, row *entity.Row, terms *entity.Terms) bool {
+	if b.memtables == nil {
+		layout.ExtractTerms(terms, row.Words, b.store.Record(row.Record))
+		return true
+	}
+	memtable, index := b.findMemtableEntry(slot)
+	if memtable != nil {
+		layout.DecodeTerms(terms, memtable.getTerms(index))
+	}
+	return memtable != nil
 }
 
 func (b *build) publish(parts []*buildPart) bool {

@@ -15,6 +15,8 @@ const (
 	// writer's goroutine, which bounds their number.
 	maxBackgroundFlushes = 2
 	maxSealedMemtables   = 96
+	// maxReservedTerms limits the initial capacity of Memtable.terms.
+	maxReservedTerms = 32 * memtableCapacity
 	// minSealNanoseconds is the time that searches lose to an open memtable before it is sealed early.
 	minSealNanoseconds = 2_000_000
 )
@@ -26,7 +28,8 @@ func (r *Ranking) sealMemtable() {
 	if next.Generation++; next.Generation > maxSequence.Generation() {
 		panic(fmt.Sprintf("generation %d exceeds the range of a placement; a restart numbers memtables from 1", next.Generation))
 	}
-	next.Memtables = append(slices.Clone(next.Memtables), &Memtable{generation: next.Generation})
+	opened := &Memtable{generation: next.Generation, terms: make([]uint64, 0, min(len(next.openMemtable().terms)*9/8, maxReservedTerms))}
+	next.Memtables = append(slices.Clone(next.Memtables), opened)
 	r.view.Store(&next)
 	r.memtableCost.Store(0)
 }

@@ -30,14 +30,15 @@ func (s Sequence) Generation() Generation { return Generation(s / memtableCapaci
 type Signature [signatureWords]uint64
 
 // NewSignature returns the signature of term keys.
-func NewSignature(keys []uint64) (signature Signature) {
+func NewSignature(keys []uint64) Signature {
+	var first, second, third, fourth uint64 // The elements of an array would not stay in registers.
 	for _, key := range keys {
-		signature[0] |= 1 << (key >> 58)
-		signature[1] |= 1 << (key >> 52 % 64)
-		signature[2] |= 1 << (key >> 46 % 64)
-		signature[3] |= 1 << (key >> 40 % 64)
+		first |= 1 << (key >> 58)
+		second |= 1 << (key >> 52 % 64)
+		third |= 1 << (key >> 46 % 64)
+		fourth |= 1 << (key >> 40 % 64)
 	}
-	return signature
+	return Signature{first, second, third, fourth}
 }
 
 func (s *Signature) contains(other *Signature) bool {
@@ -77,11 +78,13 @@ func (e *MemtableEntry) Slot() entity.Slot { return e.taggedSlot &^ risingFlag }
 
 // Memtable is an append-only list of the entries that are in no segment yet.
 type Memtable struct {
-	generation Generation
-	weight     int // Guarded by Ranking.mutex.
-	length     atomic.Int32
-	entries    [memtableCapacity]MemtableEntry
-	signatures [memtableCapacity]Signature
+	weight      int      // Guarded by Ranking.mutex.
+	terms       []uint64 // The Layout.AppendTerms of each entry, so that a flush analyzes no text. Only a flush reads it.
+	termOffsets [memtableCapacity + 1]uint32
+	generation  Generation
+	length      atomic.Int32
+	entries     [memtableCapacity]MemtableEntry
+	signatures  [memtableCapacity]Signature
 	// planes is the transpose of the signatures of the full blocks: one bitmap of entries for each
 	// signature bit. A search reads 4 bits of an entry for each of its terms.
 	planes [64 * signatureWords][blocksPerMemtable]uint64
@@ -90,14 +93,19 @@ type Memtable struct {
 func (m *Memtable) firstSequence() Sequence { return Sequence(m.generation) * memtableCapacity }
 
 // appendEntry publishes an entry. The caller holds Ranking.mutex.
-func (m *Memtable) appendEntry(entry MemtableEntry, signature Signature) Sequence {
+func (m *Memtable) appendEntry(entry MemtableEntry, signature Signature, change *Change) Sequence {
 	index := int(m.length.Load())
-	m.entries[index], m.signatures[index] = entry, signature
+	m.terms = change.Layout.AppendTerms(m.terms, &change.terms)
+	m.entries[index], m.signatures[index], m.termOffsets[index+1] = entry, signature, uint32(len(m.terms))
 	if index%64 == 63 {
 		m.transposeBlock(index / 64)
 	}
 	m.length.Add(1)
 	return m.firstSequence() + Sequence(index)
+}
+
+func (m *Memtable) getTerms(index int) []uint64 {
+	return m.terms[m.termOffsets[index]:m.termOffsets[index+1]]
 }
 
 func (m *Memtable) transposeBlock(block int) {

@@ -151,7 +151,7 @@ func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (n
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	memtable := r.View().openMemtable()
-	sequence := memtable.appendEntry(entry, signature) // Before the placement, so that a search that skips the old entry finds this one.
+	sequence := memtable.appendEntry(entry, signature, change) // Before the placement, so that a search that skips the old entry finds this one.
 	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(sequence, sumLimit)))
 	if memtable.weight += computeWeight(len(record)); memtable.weight < min(memtableCapacity, r.maxSegmentWeight/4) {
 		return false
