@@ -161,8 +161,12 @@ func (g *Gather) planCalls(now time.Time) (wakeAt time.Time, isDone bool) {
 // advanceSearch schedules the calls other than lookups.
 func (g *Gather) advanceSearch(now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
 	wakeAt, isWaiting = g.schedule(g.getOutstandingShards(), false, now, deadline)
-	if cutoff := g.getCutoff(); isWaiting && now.Before(cutoff) {
-		return selectEarlier(wakeAt, cutoff), true
+	proofAt := g.getCutoff()
+	if g.stalledSince.Before(now) {
+		proofAt = g.Start.Add(g.Timeout / 2)
+	}
+	if isWaiting && now.Before(proofAt) {
+		return selectEarlier(wakeAt, proofAt), true
 	}
 	// The merged shards may be all that the answer gets, so they must prove it exact by themselves.
 	if !g.isProofValid {

@@ -15,7 +15,7 @@ type lookupState struct {
 // advanceLookup schedules the pending lookup, gives it up, or starts the fallback. It returns when it is due again.
 func (g *Gather) advanceLookup(now, finishAt time.Time) (wakeAt time.Time) {
 	deadline := finishAt
-	if !g.ViewerRequired && !g.hasUsedRelay {
+	if !g.ViewerRequired && !g.hasUsedRelay && !g.merged.IsEmpty() {
 		deadline = g.getCutoff() // The other shards need a round of calls after it.
 	}
 	wakeAt, isWaiting := g.schedule(g.Shards, true, now, deadline)

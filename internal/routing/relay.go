@@ -11,8 +11,12 @@ import (
 // A relay is a router of another region that runs a whole query there. A viewer whose node is away
 // otherwise costs one remote round trip, and a second one if any other node of the home region is away too.
 
-// relaysPerRegion keeps the connections between routers from growing with the square of their number.
-const relaysPerRegion = 2
+const (
+	// relaysPerRegion keeps the connections between routers from growing with the square of their number.
+	relaysPerRegion = 2
+	// maxRelaysPerTick is under a tenth of a router's capacity. More would make the relay's own queries late.
+	maxRelaysPerTick = 16
+)
 
 // chooseRelays sets the relays of each remote region, and returns them all. It keeps those that remain in shardMap.
 func (t *Tracker) chooseRelays(shardMap *shardmap.Map) (relays []*Peer) {
@@ -40,7 +44,7 @@ func (t *Tracker) chooseRelays(shardMap *shardmap.Map) (relays []*Peer) {
 // relayLookup redirects an unsent lookup in another region to a relay there, if a second round trip may be needed and would not fit.
 func (s *scheduler) relayLookup(call *Call) {
 	timeLeft := s.Start.Add(s.Timeout).Sub(s.now)
-	if call.RoundTrip == 0 || call.RoundTrip*7/2 < timeLeft || s.hasUsedRelay || s.tracker.policy.NoHedging {
+	if call.RoundTrip == 0 || call.RoundTrip*7/2 < timeLeft || s.hasUsedRelay || s.tracker.relayCount == maxRelaysPerTick || s.tracker.policy.NoHedging {
 		return
 	}
 	relay := s.findRelay(call.Peer.region)
@@ -57,6 +61,7 @@ func (s *scheduler) relayLookup(call *Call) {
 		}
 	}
 	if offered.Contains(s.ViewerShard) {
+		s.tracker.relayCount++
 		// The last third of the time is for the home region to supply what the relay could not.
 		call.Peer, call.Shards, call.RelayTimeout, s.hasUsedRelay = relay, s.Shards.Intersect(offered), (timeLeft-call.RoundTrip)*2/3, true
 	}

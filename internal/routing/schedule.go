@@ -55,6 +55,9 @@ func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline ti
 		Gather: g, now: now, wakeAt: selectEarlier(deadline, now.Add(pollInterval)), timeLeft: deadline.Sub(now),
 		priorCount: len(g.attempts), isLookup: isLookup,
 	}
+	if isLookup && !g.ViewerRequired {
+		s.timeLeft = min(s.timeLeft, g.getCutoff().Sub(now))
+	}
 	// The newest attempt that still has a claim on a shard decides what happens to it.
 	var failed shard.Set
 	for index := s.priorCount - 1; index >= 0; index-- {
@@ -75,7 +78,7 @@ func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline ti
 	if !failed.IsEmpty() {
 		how.purpose = PurposeFailover
 	}
-	if g.IsRelayed {
+	if g.IsRelayed && !isLookup {
 		how.lastTier = tierServing
 	}
 	s.assignShards(outstanding, how)

@@ -73,6 +73,7 @@ type Tracker struct {
 	// isRerouting is set while some node of the home region is unreachable or not current.
 	isRerouting  bool
 	avoidedCount int           // The nodes of the home region that are not current, or whose breaker is not closed.
+	relayCount   int           // The lookups sent to relays since the last tick.
 	slowdown     time.Duration // 1, or idleSlowdown.
 	activeAt     time.Time     // The last tick with a request or a breaker that was not closed.
 	lastTick     time.Time
@@ -173,7 +174,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 	t.hedging.expireTokens()
 	t.timerDelay.recordTick()
 	isShedding, isCongested := t.Admission.isShedding(), t.Admission.isCongested.Load()
-	t.isRerouting, t.avoidedCount = false, 0
+	t.isRerouting, t.avoidedCount, t.relayCount = false, 0, 0
 	for _, peer := range t.probed {
 		if wasPaused {
 			peer.unansweredCount = 0
