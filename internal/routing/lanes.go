@@ -15,13 +15,14 @@ const (
 	laneRetryTime = 250 * time.Millisecond
 	// maxSilentLanes is how many lanes are tried before the silence is attributed to the peer.
 	maxSilentLanes = 3
-	// Each stall is remembered for stallMemoryTime more, up to maxStallMemoryTime. While more than one is, the path is
-	// lossy, and a lane carries at most lossyLaneWindow unanswered calls. That bounds the hedges for each stall.
-	stallMemoryTime    = 250 * time.Millisecond
-	maxStallMemoryTime = time.Second
-	lossyLaneWindow    = 2
+	// A path is lossy while a lane is stalled, and for minLossyTime afterwards. Each further stall adds lossyTimeStep, up
+	// to maxLossyTime. A lane then carries at most lossyLaneWindow unanswered calls, which bounds the hedges for each stall.
+	minLossyTime    = 50 * time.Millisecond
+	lossyTimeStep   = 250 * time.Millisecond
+	maxLossyTime    = 750 * time.Millisecond
+	lossyLaneWindow = 2
 	// minStallTime is how long other lanes must have been answered for a lane to count as stalled.
-	minStallTime = 25 * time.Millisecond
+	minStallTime = 12 * time.Millisecond
 )
 
 // lane is one connection to a peer. A lost packet stalls every later call on it.
@@ -33,8 +34,8 @@ type lane struct {
 
 // laneSet puts each call on the first lane that is not stalled. Without a fault that is lane 0, so calls share writes.
 type laneSet struct {
-	lanes          []lane
-	stallMemoryEnd time.Time
+	lanes      []lane
+	lossyUntil time.Time
 }
 
 // assignLane sets the lane of call, which is not avoidedLane.
@@ -71,7 +72,7 @@ func (p *Peer) findLane(now time.Time, avoidedLane int, timeout time.Duration) i
 			if silentCount++; silentCount == maxSilentLanes && !p.isLossy(now) {
 				return index
 			}
-		case p.newestAnswered.Sub(lane.waitingSince) > minStallTime && p.stallEnd.Before(lane.waitingSince):
+		case p.newestAnswered.Sub(selectLater(lane.waitingSince, p.stallEnd)) > minStallTime:
 			p.countStall(lane, now)
 		}
 	}
@@ -82,13 +83,16 @@ func (p *Peer) findLane(now time.Time, avoidedLane int, timeout time.Duration) i
 func (s *laneSet) countStall(lane *lane, now time.Time) {
 	if !lane.isStallCounted && (lane.sentCount-lane.answeredCount > lossyLaneWindow+1 || s.isLossy(now)) {
 		lane.isStallCounted = true
-		s.stallMemoryEnd = now.Add(min(max(s.stallMemoryEnd.Sub(now), 0)+stallMemoryTime, maxStallMemoryTime))
+		if s.isLossy(now) {
+			s.lossyUntil = selectEarlier(s.lossyUntil.Add(lossyTimeStep), now.Add(maxLossyTime))
+		}
+	}
+	if lane.isStallCounted {
+		s.lossyUntil = selectLater(s.lossyUntil, now.Add(minLossyTime))
 	}
 }
 
-func (s *laneSet) isLossy(now time.Time) bool {
-	return s.stallMemoryEnd.After(now.Add(stallMemoryTime))
-}
+func (s *laneSet) isLossy(now time.Time) bool { return s.lossyUntil.After(now) }
 
 func (s *laneSet) recordLaneReply(call *Call, now time.Time) {
 	if lane := &s.lanes[call.Lane]; int32(call.laneSequence-lane.answeredCount) > 0 {

@@ -51,6 +51,16 @@ func TestFallbackPrecedesDelayOfRouter(t *testing.T) {
 	}
 }
 
+func TestOnsetOfPacketLossAtHighRate(t *testing.T) {
+	m := newModel(t, 1, threeNodes, []time.Duration{3 * ms, 15 * ms, 25 * ms})
+	m.read.Limit = 2
+	m.runQueries(7000, time.Second)
+	m.lossProbability = 0.05
+	if result := m.runQueries(7000, 500*ms); result.getCompleteShare() < 0.995 || result.blank > 0 {
+		t.Errorf("%v; expected 99.5%% complete, and none blank", result)
+	}
+}
+
 func TestDiscardedFallbacksStayWithinBudget(t *testing.T) {
 	m := newModel(t, 1, threeNodes, farRoundTrips)
 	m.read.Limit, m.nodes["a000"].roundTrip = 5, 30*ms

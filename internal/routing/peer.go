@@ -110,7 +110,7 @@ func (p *Peer) recordReply(sentAt, now time.Time) {
 	} else if p.isUnreachable {
 		p.breaker.beginRecovery(now)
 	}
-	if p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > minStallTime/2 {
+	if p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > minStallTime {
 		p.stallEnd = now
 	}
 	p.unansweredCount, p.isUnreachable = 0, false

@@ -178,6 +178,10 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	case overdue.Peer.breaker.getState(s.now) != BreakerClosed:
 		shards = s.assignShards(shards, hedge)
 	case isOvertaken:
+	case s.isSmallPart(shards) && s.isRemoteHedgeUrgent():
+		remoteHedge := hedge
+		remoteHedge.isRemoteOnly = true
+		shards = s.assignShards(shards, remoteHedge)
 	case isFirst && overdue.isAlone() && overdue.RoundTrip == 0:
 	case isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
 		return
@@ -199,6 +203,12 @@ func (s *scheduler) hedgeRemoteAttemptEarly(attempt *attempt, shards shard.Set) 
 	if !s.waitUntil(selectLater(hedgeAt, attempt.SentAt.Add(time.Microsecond))) {
 		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, isRemoteOnly: true})
 	}
+}
+
+// isRemoteHedgeUrgent reports whether no other region could answer any more if a hedge to the same node came first.
+func (s *scheduler) isRemoteHedgeUrgent() bool {
+	regions := s.tracker.regions
+	return len(regions) > 1 && regions[1].roundTrip < s.timeLeft && s.now.Sub(s.Start)+regions[1].roundTrip > s.Timeout*2/3
 }
 
 // isSmallPart reports whether the budget would cover a hedge for shards in every read, as it does from 25 nodes a region.
@@ -379,7 +389,7 @@ func (s *scheduler) allowHedge(how dispatch) bool {
 	if t.Admission.isShedding() {
 		return how.isEssential && how.overdue.isOvertaken() && t.hedging.takeToken(true)
 	}
-	isUseful := how.isEssential || !t.Admission.isCongested.Load() || (how.overdue != nil && how.overdue.isOvertaken())
+	isUseful := how.isEssential || how.isRemoteOnly || !t.Admission.isCongested.Load() || (how.overdue != nil && how.overdue.isOvertaken())
 	return isUseful && t.hedging.takeToken(how.isEssential)
 }
 
