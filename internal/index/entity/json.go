@@ -1,6 +1,7 @@
 package entity
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"unsafe"
@@ -11,14 +12,16 @@ import (
 )
 
 // Template is the JSON of a hit without its score and counters, which are the values that change
-// in place. It is a sequence of fragments, each after its 32-bit length: the id, the text before the score,
-// the text before each counter, and the remaining text. copyStepBytes of padding follow.
+// in place, and without the text that all hits share. It is a sequence of fragments, each after its 32-bit length:
+// the id, the text before the score, the text before each counter, and the remaining text. Padding follows.
 type Template []byte
 
 const (
 	fragmentHeaderBytes = 4
 	copyStepBytes       = 16
 	maxNumberBytes      = 32 // Exceeds the length of the JSON of any float64 or int64.
+
+	idPrefix, scorePrefix, fieldsPrefix = `{"id":`, `,"score":`, `,"fields":{`
 )
 
 // templateWriter appends fragments to buffer. The last one is open, and its text begins at start.
@@ -42,11 +45,11 @@ func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row
 	w.beginFragment("")
 	w.buffer = append(w.buffer, id...)
 	w.endFragment()
-	w.beginFragment(`{"id":`)
+	w.beginFragment("")
 	w.buffer = append(jsonformat.AppendString(w.buffer, id), `,"shard":`...)
-	w.buffer = append(jsonformat.AppendInt(w.buffer, int64(shard.ForFingerprint(row.IDKey, l.hasher.ShardCount))), `,"score":`...)
+	w.buffer = jsonformat.AppendInt(w.buffer, int64(shard.ForFingerprint(row.IDKey, l.hasher.ShardCount)))
 	w.endFragment()
-	w.beginFragment(`,"fields":{`)
+	w.beginFragment("")
 	for _, id := range fields {
 		switch field := &l.Fields[id]; {
 		case field.Type == schema.TypeCounter:
@@ -63,9 +66,9 @@ func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row
 			}
 		}
 	}
-	w.buffer = append(closeJSON(w.buffer, '}'), '}')
+	w.buffer = bytes.TrimSuffix(w.buffer, []byte{','}) // The length of the open fragment is still 0.
 	w.endFragment()
-	return append(w.buffer, make([]byte, copyStepBytes)...)
+	return append(w.buffer, make([]byte, copyStepBytes-1)...)
 }
 
 // MeasureBodies returns the size in record of the values of fields.
@@ -94,16 +97,16 @@ func (t Template) appendFragment(buffer []byte, offset int) (appended []byte, ne
 // AppendJSON appends the hit, and also returns its id. counterPositions holds the positions in words of
 // the counters among the template's fields.
 func (t Template) AppendJSON(buffer []byte, score float64, words []uint64, counterPositions []int) (appended, id []byte) {
-	buffer = slices.Grow(buffer, len(t)+maxNumberBytes*(1+len(counterPositions)))
+	buffer = slices.Grow(buffer, len(t)+len(idPrefix+scorePrefix+fieldsPrefix)+maxNumberBytes*(1+len(counterPositions)))
 	idEnd := fragmentHeaderBytes + int(binary.LittleEndian.Uint32(t))
-	buffer, offset := t.appendFragment(buffer, idEnd)
-	buffer = jsonformat.AppendNumber(buffer, score)
+	buffer, offset := t.appendFragment(append(buffer, idPrefix...), idEnd)
+	buffer = append(jsonformat.AppendNumber(append(buffer, scorePrefix...), score), fieldsPrefix...)
 	for _, position := range counterPositions {
 		buffer, offset = t.appendFragment(buffer, offset)
 		buffer = jsonformat.AppendInt(buffer, int64(words[position]))
 	}
 	buffer, _ = t.appendFragment(buffer, offset)
-	return buffer, t[fragmentHeaderBytes:idEnd]
+	return append(buffer, "}}"...), t[fragmentHeaderBytes:idEnd]
 }
 
 // closeJSON ends an object or array whose members are each followed by a comma.

@@ -16,7 +16,8 @@ const (
 	batchLength = 64
 	// An entity whose template would exceed maxTemplateBytes is read from its record.
 	maxTemplateBytes = 1024
-	typicalCopyBytes = 200
+	cacheLineBytes   = 64
+	typicalCopyBytes = 2 * cacheLineBytes
 	sampleRowCount   = 16
 )
 
@@ -40,7 +41,7 @@ type copier struct {
 
 func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier {
 	c := &copier{Source: source, head: head, layout: source.Store.Layout()}
-	c.run = Run{Entries: make([]Entry, 0, entryCount), copies: copies, meanCopyBytes: head.Base.meanCopyBytes}
+	c.run = Run{Entries: make([]Entry, 0, entryCount), IDKeys: make([]uint64, 0, entryCount), copies: copies, meanCopyBytes: head.Base.meanCopyBytes}
 	c.terms = termLists{make([]uint64, 0, 4*entryCount), make([]uint32, 0, entryCount)}
 	c.layout.ResizeRow(&c.row)
 	return c
@@ -48,8 +49,9 @@ func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier
 
 // appendEntry appends an entry, with the terms and values of the row if isRowCurrent is set.
 func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequence ranking.Sequence, isRowCurrent bool) {
-	entry, values := Entry{bound, idKey, slot, uint32(len(c.run.copies))}, Copy{Sequence: sequence}
-	c.run.Entries, c.run.copies = append(c.run.Entries, entry), append(c.run.copies, make([]byte, copyHeaderBytes)...)
+	entry, values := Entry{bound, slot, uint32(len(c.run.copies))}, Copy{Sequence: sequence}
+	c.run.appendEntry(entry, idKey)
+	c.run.copies = append(c.run.copies, make([]byte, copyHeaderBytes)...)
 	c.head.Shards.Add(shard.ForFingerprint(idKey, c.Store.ShardCount))
 	if isRowCurrent {
 		c.appendTerms()
@@ -58,6 +60,11 @@ func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequ
 		c.terms.appendList(UnknownTerm)
 	}
 	*c.run.Copy(&entry) = values
+	c.run.copies = append(c.run.copies, make([]byte, -len(c.run.copies)&(cacheLineBytes-1))...)
+}
+
+func (r *Run) appendEntry(entry Entry, idKey uint64) {
+	r.Entries, r.IDKeys = append(r.Entries, entry), append(r.IDKeys, idKey)
 }
 
 func (c *copier) appendTerms() {
@@ -79,9 +86,7 @@ func (c *copier) appendTemplate(values *Copy) {
 		return
 	}
 	if copies := c.layout.AppendTemplate(c.run.copies, fields, &c.row, record); len(copies)-start <= maxTemplateBytes {
-		c.run.copies = append(copies, make([]byte, -len(copies)&7)...) // Aligns the next Copy.
-		values.Record, values.templateBytes, values.Sum = c.row.Record, len(copies)-start, c.Ranking.Sum(c.row.Words)
-		values.BaseScore = c.Ranking.Score(values.Sum, c.row.Words)
+		c.run.copies, values.Record = copies, c.row.Record
 	}
 }
 
@@ -106,7 +111,7 @@ func Build(source Source, definition *Definition, origins []Origin, resumeRanks 
 	}
 	c.run.indexTerms(&c.terms)
 	head.Base = c.run
-	head.Base.meanCopyBytes = uintptr(len(c.run.copies) / max(1, len(c.run.Entries)))
+	head.Base.meanCopyBytes = uintptr(len(c.run.copies)/max(1, len(c.run.Entries))+cacheLineBytes*3/4) &^ (cacheLineBytes - 1)
 	return head.extendDelta(source, end)
 }
 
@@ -213,18 +218,18 @@ func (c *copier) passesFilters() bool {
 // ascending replacedSlots.
 func (c *copier) mergeDelta(previous *Head, replacedSlots []entity.Slot) (merged Run, terms termLists) {
 	older, newer, next := previous.Delta.Entries, c.run.Entries, 0
-	merged = Run{Entries: make([]Entry, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
+	merged = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
 	terms = termLists{make([]uint64, 0, len(previous.deltaTerms.keys)+len(c.terms.keys)), make([]uint32, 0, cap(merged.Entries))}
 	appendNewer := func(lowestBound float64) {
 		for ; next < len(newer) && newer[next].Bound >= lowestBound; next++ {
-			merged.Entries = append(merged.Entries, newer[next])
+			merged.appendEntry(newer[next], c.run.IDKeys[next])
 			terms.appendList(c.terms.getList(next)...)
 		}
 	}
 	for index, entry := range older {
 		appendNewer(entry.Bound)
 		if _, isReplaced := slices.BinarySearch(replacedSlots, entry.Slot); !isReplaced {
-			merged.Entries = append(merged.Entries, entry)
+			merged.appendEntry(entry, previous.Delta.IDKeys[index])
 			terms.appendList(previous.deltaTerms.getList(index)...)
 		}
 	}

@@ -58,7 +58,6 @@ type Origin struct {
 // Entry is an entity in a run.
 type Entry struct {
 	Bound      float64 // Of the base score, while the entry is current.
-	IDKey      uint64
 	Slot       entity.Slot
 	copyOffset uint32
 }
@@ -107,14 +106,12 @@ func (r *Run) PrefetchCopy(entry *Entry) { prefetch.Range(r.Copy(entry), r.meanC
 type Copy struct {
 	Sequence ranking.Sequence
 	Record   entity.Reference // 0 if the values are absent.
-	// BaseScore is the base score at the weighted sum Sum. It saves a logarithm while the row has that sum.
-	Sum, BaseScore float64
-	templateBytes  int
 }
 
 const copyHeaderBytes = int(unsafe.Sizeof(Copy{}))
 
-// Template returns the template of the entity's hit.
-func (c *Copy) Template() entity.Template {
-	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(c), copyHeaderBytes)), c.templateBytes)
+// Template returns the template of an entry whose Copy has a Record. Other memory may follow it.
+func (r *Run) Template(entry *Entry) entity.Template {
+	template := r.copies[int(entry.copyOffset)+copyHeaderBytes:]
+	return template[:min(len(template), maxTemplateBytes)]
 }

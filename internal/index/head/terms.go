@@ -72,9 +72,7 @@ func (l *termLists) getList(index int) []uint64 {
 func (r *Run) indexTerms(terms *termLists) {
 	builder := segment.NewSparseBuilder(len(r.Entries), len(terms.keys))
 	r.stepBounds = make([]float64, 0, len(r.Entries)/StepLength+1)
-	r.IDKeys = make([]uint64, len(r.Entries))
 	for index := range r.Entries {
-		r.IDKeys[index] = r.Entries[index].IDKey
 		if builder.Add(terms.getList(index), nil); index%StepLength == 0 {
 			r.stepBounds = append(r.stepBounds, r.Entries[index].Bound)
 		}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/feeddb/feeddb/internal/schema"
 )
@@ -83,15 +84,18 @@ func AppendString(buffer, text []byte) []byte {
 	if paddedLength > cap(text) {
 		return schema.AppendJSONString(buffer, text)
 	}
-	quoted, padded := append(buffer, '"'), text[:paddedLength]
+	quoted, padded, allBits := append(buffer, '"'), text[:paddedLength], uint64(0)
 	for offset := 0; offset < paddedLength; offset += 8 {
 		word := binary.LittleEndian.Uint64(padded[offset:])
-		// The lowest flag marks the first byte that is not ASCII, or needs an escape.
-		flags := (word | (word - ' '*eachByte) | (word ^ '"'*eachByte - eachByte) | (word ^ '\\'*eachByte - eachByte)) & (0x80 * eachByte)
+		// The lowest flag marks the first byte that needs an escape.
+		flags := ((word - ' '*eachByte) | (word ^ '"'*eachByte - eachByte) | (word ^ '\\'*eachByte - eachByte)) &^ word & (0x80 * eachByte)
 		if bits.TrailingZeros64(flags)/8 < min(8, len(text)-offset) {
 			return schema.AppendJSONString(buffer, text)
 		}
-		quoted = binary.LittleEndian.AppendUint64(quoted, word)
+		quoted, allBits = binary.LittleEndian.AppendUint64(quoted, word), allBits|word
+	}
+	if allBits&(0x80*eachByte) != 0 && !utf8.Valid(text) {
+		return schema.AppendJSONString(buffer, text)
 	}
 	return append(quoted[:len(buffer)+1+len(text)], '"')
 }

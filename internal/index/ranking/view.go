@@ -3,10 +3,12 @@ package ranking
 import (
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/segment"
+	"github.com/feeddb/feeddb/internal/prefetch"
 	"golang.org/x/sys/cpu"
 )
 
@@ -20,6 +22,13 @@ type View struct {
 }
 
 func (v *View) openMemtable() *Memtable { return v.Memtables[len(v.Memtables)-1] }
+
+// PrefetchSegments prefetches the fields of the segments that searches read.
+func (v *View) PrefetchSegments() {
+	for _, segment := range v.Segments {
+		prefetch.Range(segment, unsafe.Offsetof(segment.untiedBounds))
+	}
+}
 
 // Segment is an inverted index whose ranks are in descending order of score, then ascending order
 // of id, as of the time when it was built.
@@ -51,6 +60,9 @@ func (s *Segment) Slot(rank uint32) entity.Slot { return s.slots.Items[rank] &^ 
 
 // Bound returns an upper bound of the base scores of the current entries from rank on.
 func (s *Segment) Bound(rank uint32) float64 { return s.bounds[findStep(rank)] }
+
+// PrefetchBound prefetches the result of Bound.
+func (s *Segment) PrefetchBound(rank uint32) { prefetch.Line(&s.bounds[findStep(rank)]) }
 
 // OrdersTiesByID reports whether, among the current entries from rank on, one that scores
 // Bound(rank)+boost with boost has a higher id than all before it. Only rounding prevents that.

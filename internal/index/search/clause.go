@@ -10,9 +10,10 @@ import (
 // clause is a set of ranks of one segment that contains every match:
 // a union of posting lists, or the complement of one.
 type clause struct {
-	lists     []segment.List
-	isNegated bool
-	count     int // An estimate of the number of ranks.
+	lists      []segment.List
+	listMemory [1]segment.List // Holds lists while that is short.
+	isNegated  bool
+	count      int // An estimate of the number of ranks.
 	// postings is the whole set if that is one sparse list.
 	postings []uint32
 	// bitmap is a prefix of the set. It is either the one dense list, or storage, which
@@ -23,6 +24,9 @@ type clause struct {
 
 func (c *clause) reset(isNegated bool) {
 	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], merged: c.merged[:0], scratch: c.scratch}
+	if c.lists == nil {
+		c.lists = c.listMemory[:0]
+	}
 }
 
 // setTrimmedBuckets makes one list of the ranks of buckets whose keys may be from minimum to maximum.

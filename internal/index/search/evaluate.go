@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/head"
 )
 
 // maxBatchLength is the number of candidates whose cache misses are overlapped.
@@ -27,31 +26,35 @@ const (
 // scoredRow is a copy of a row that passes the filters on fixed-width fields and may reach the result.
 type scoredRow struct {
 	entity.Row
-	values    *head.Copy // Nil unless the head has a valid copy of the entity.
-	baseScore float64
-	slot      entity.Slot
-	pending   checks
-	boost     float64 // Valid if values is set.
+	template   entity.Template // Nil unless the head has a valid copy of the entity.
+	baseScore  float64
+	slot       entity.Slot
+	pending    checks
+	boost      float64   // Valid if template is set.
+	wordMemory [5]uint64 // Holds a short Words, so that the row is contiguous.
 }
 
 // readRow copies a row to the end of the batch, and returns nil if the slot is free.
 func (s *searcher) readRow(slot entity.Slot) *scoredRow {
 	row := s.rows[s.rowCount]
-	if row == nil || len(row.Words) != s.layout.WordCount {
-		row = s.prepareRow()
+	if row == nil {
+		row = s.allocateRow()
 	}
-	if row.slot, row.values = slot, nil; !s.layout.ReadRow(slot, &row.Row) {
+	if row.slot, row.template = slot, nil; !s.layout.ReadRow(slot, &row.Row) {
 		return nil
 	}
 	return row
 }
 
-func (s *searcher) prepareRow() *scoredRow {
-	if s.rows[s.rowCount] == nil {
-		s.rows[s.rowCount] = new(scoredRow)
+func (s *searcher) allocateRow() *scoredRow {
+	row := s.rowPool.allocate()
+	if s.layout.WordCount <= len(row.wordMemory) {
+		row.Words = row.wordMemory[:s.layout.WordCount]
+	} else {
+		s.layout.ResizeRow(&row.Row)
 	}
-	s.layout.ResizeRow(&s.rows[s.rowCount].Row)
-	return s.rows[s.rowCount]
+	s.rows[s.rowCount] = row
+	return row
 }
 
 // keepRow adds the result of readRow to the batch if it can reach the result with boost.
@@ -62,11 +65,7 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 			return
 		}
 	}
-	if sum := s.scorer.Sum(row.Words); row.values != nil && sum == row.values.Sum {
-		row.baseScore = row.values.BaseScore
-	} else {
-		row.baseScore = s.scorer.Score(sum, row.Words)
-	}
+	row.baseScore = s.scorer.Score(s.scorer.Sum(row.Words), row.Words)
 	if row.pending = pending; row.baseScore+boost >= s.top.threshold {
 		s.rowCount++
 	}
@@ -76,12 +75,12 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 func (s *searcher) evaluateRows() {
 	rows := s.rows[:s.rowCount]
 	for _, row := range rows {
-		if row.values == nil || row.pending != 0 {
+		if row.template == nil || row.pending != 0 {
 			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)
 		}
 	}
 	for index, row := range rows {
-		if row.values == nil {
+		if row.template == nil {
 			row.boost = s.findBoost(row.Words, s.store.Record(row.Record))
 		}
 		score := row.baseScore + row.boost

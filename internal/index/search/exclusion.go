@@ -14,6 +14,7 @@ type exclusionSet struct {
 	shardCount            int
 	lists                 []query.KeyList
 	keyCount, lookupCount int
+	hasMetOtherShard      bool // A row of the search was outside the scope.
 	// table is a linear-probing hash set of the lists' keys in shards, indexed by a key's top bits. It is
 	// built once binary searches have cost about as much as building it does.
 	table  []uint64
@@ -143,7 +144,7 @@ func (s *searcher) loadIDKeys(idKeys []uint64, candidates []candidate) {
 	for index, candidate := range candidates {
 		switch cursor := s.getCursor(candidate); {
 		case cursor.run != nil:
-			idKeys[index] = cursor.run.Entries[headMatch(candidate.rank).index()].IDKey
+			idKeys[index] = cursor.run.IDKeys[headMatch(candidate.rank).index()]
 		case cursor.segment.IDKeys.Items != nil:
 			idKeys[index] = cursor.segment.IDKeys.Items[candidate.rank]
 		default:

@@ -87,7 +87,7 @@ func (s *searcher) chooseDepth(scan *runScan) int {
 	case depth == 0 && (scan.run == &s.head.Delta || len(s.sources.conditions) == 0):
 		depth = missingCount
 	case depth == 0:
-		depth = 5 * missingCount
+		depth = 5*missingCount + min(s.exclusions.keyCount/3, 5*missingCount) // Excluded ids tend to rank high.
 	case 4*scan.matchCount < missingCount:
 		depth *= 4
 	default:
@@ -104,7 +104,7 @@ func (s *searcher) scanRun(cursor *cursor) {
 		s.openLists(scan, 2*depth)
 	}
 	if depth > scan.topDepth && 8*scan.matchCount >= scan.topDepth { // Most cache lines have a match.
-		prefetch.Slice(run.IDKeys[scan.topDepth:depth])
+		prefetch.Slice(run.IDKeys[scan.topDepth:min(depth, scan.topDepth+maxChunkLength)])
 	}
 	cutoff := s.lowerCutoff(scan, depth)
 	s.findMatches(scan, cutoff)
@@ -203,7 +203,7 @@ func (s *searcher) readHeadCandidate(run *head.Run, match headMatch) *scoredRow 
 	switch sequence := s.ranking.LoadSequence(entry.Slot); {
 	case row == nil:
 	case sequence == values.Sequence && row.Record == values.Record:
-		row.values, row.boost = values, s.sources.getBoost(match.level())
+		row.template, row.boost = run.Template(entry), s.sources.getBoost(match.level())
 		s.keepRow(row, row.boost, s.headPending)
 	case sequence > values.Sequence:
 		s.keepOutdatedRow(row, sequence)

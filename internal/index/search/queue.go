@@ -1,5 +1,7 @@
 package search
 
+import "github.com/feeddb/feeddb/internal/prefetch"
+
 // taskQueue is a binary heap. container/heap would cost an interface call per comparison.
 type taskQueue []queuedTask
 
@@ -57,10 +59,20 @@ func (p *pool[T]) reset() { p.usedCount = 0 }
 
 func (p *pool[T]) allocated() []*T { return p.objects[:p.usedCount] }
 
+// prefetchObjects prefetches the results of the next count calls of allocate.
+func (p *pool[T]) prefetchObjects(count int) {
+	for _, object := range p.objects[p.usedCount:min(p.usedCount+count, len(p.objects))] {
+		prefetch.Value(object)
+	}
+}
+
 // allocate returns an object in the state in which an earlier search left it.
 func (p *pool[T]) allocate() *T {
 	if p.usedCount == len(p.objects) {
-		p.objects = append(p.objects, new(T))
+		added := make([]T, 1+p.usedCount) // The processor prefetches adjacent objects.
+		for index := range added {
+			p.objects = append(p.objects, &added[index])
+		}
 	}
 	p.usedCount++
 	return p.objects[p.usedCount-1]

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 )
@@ -16,10 +15,8 @@ func (s *searcher) renderHits(hits *query.Hits) {
 	rendered := query.Hit{JSON: s.hitJSON}
 	for _, hit := range s.top.hits {
 		row := hit.row
-		var template entity.Template
-		if row.values != nil {
-			template = row.values.Template()
-		} else {
+		template := row.template
+		if template == nil {
 			s.buffer = s.layout.AppendTemplate(s.buffer[:0], s.plan.Fields, &row.Row, s.store.Record(row.Record))
 			template = s.buffer
 		}

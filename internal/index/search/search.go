@@ -51,6 +51,7 @@ type searcher struct {
 	slots    []entity.Slot
 	rowCount int
 	rows     [maxBatchLength]*scoredRow // From rowCount on, nil or reusable.
+	rowPool  pool[scoredRow]
 
 	sources sourceSet
 	headState
@@ -96,7 +97,9 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 // openView chooses the view and the head, and prefetches what the search reads of them first.
 func (s *searcher) openView(heads *head.Cache) {
 	s.view, s.signature, s.memtableStart = s.ranking.BeginSearch(), ranking.NewSignature(s.requiredTerms), 0
-	s.findHead(heads)
+	if s.findHead(heads); s.head == nil {
+		s.view.PrefetchSegments()
+	}
 	s.view.PrefetchEntries(s.memtableStart, &s.signature)
 }
 
@@ -141,6 +144,8 @@ func (s *searcher) prepare() bool {
 		threshold = s.scope.MinScore
 	}
 	s.top.reset(s.store, s.scope.Limit, threshold)
+	s.rowPool.reset()
+	clear(s.rows[:])
 	s.slots, s.rowCount, s.candidateCount = s.slots[:0], 0, 0
 	return s.prepareSources() && s.prepareFilters()
 }

@@ -16,7 +16,6 @@ type topHits struct {
 	// threshold is the lowest score that can still enter.
 	threshold float64
 	hits      []hit
-	spareRows []*scoredRow
 }
 
 type hit struct {
@@ -25,11 +24,7 @@ type hit struct {
 }
 
 func (t *topHits) reset(store *entity.Store, limit int, threshold float64) {
-	spareRows := t.spareRows
-	for _, hit := range t.hits {
-		spareRows = append(spareRows, hit.row)
-	}
-	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0], spareRows: spareRows}
+	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0]}
 }
 
 func (t *topHits) isFull() bool { return len(t.hits) == t.limit }
@@ -64,8 +59,6 @@ func (t *topHits) insert(score float64, row *scoredRow) (unused *scoredRow) {
 	}
 	if len(hits) > t.limit {
 		unused, t.hits = hits[t.limit].row, t.hits[:t.limit]
-	} else if last := len(t.spareRows) - 1; last >= 0 {
-		unused, t.spareRows = t.spareRows[last], t.spareRows[:last]
 	}
 	return unused
 }

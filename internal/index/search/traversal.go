@@ -116,7 +116,9 @@ func (s *searcher) resetTraversal() {
 
 // queueSegments queues each segment from its element of firstRanks, or from its start if that is nil.
 func (s *searcher) queueSegments(firstRanks []uint32) {
+	s.plans.prefetchObjects(len(s.view.Segments))
 	s.prefetchSegments()
+	s.clauses.prefetchObjects(len(s.view.Segments) * len(s.requiredTerms))
 	for index, target := range s.view.Segments {
 		firstRank := uint32(0)
 		if firstRanks != nil {
@@ -130,6 +132,7 @@ func (s *searcher) queueSegments(firstRanks []uint32) {
 func (s *searcher) prefetchSegments() {
 	keys := s.requiredTerms[:min(len(s.requiredTerms), 4)]
 	for _, target := range s.view.Segments {
+		target.PrefetchBound(0)
 		for _, key := range keys {
 			target.PrefetchTerm(key)
 		}
@@ -138,6 +141,7 @@ func (s *searcher) prefetchSegments() {
 		for _, key := range keys {
 			if term := target.FindTerm(key); term != nil {
 				target.PrefetchList(term)
+				target.PrefetchBound(term.Head())
 			}
 		}
 	}
@@ -240,7 +244,8 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 	s.selected = slices.Grow(s.selected[:0], len(s.proposed))
 	selected := s.selected[:partitionCandidates(s.proposed, s.selected[:len(s.proposed)], lowestBound)]
 	s.proposed, s.selectedCount = s.proposed[:len(s.proposed)-len(selected)], s.selectedCount+len(selected)
-	if s.head != nil && !s.hasLeftHead { // The head proposes no excluded entity.
+	// The head proposes no excluded entity, and most scopes have all shards of the index.
+	if (s.head != nil && !s.hasLeftHead) || (s.exclusions.keyCount == 0 && !s.exclusions.hasMetOtherShard) {
 		s.eligible = append(s.eligible, selected...)
 		return
 	}
@@ -355,6 +360,8 @@ func (s *searcher) readSegmentCandidate(cursor *cursor, slot entity.Slot) *score
 	case sequence > cursor.segment.LastSequence():
 		s.keepOutdatedRow(row, sequence)
 		return nil
+	case !s.exclusions.isInScope(row.IDKey):
+		s.exclusions.hasMetOtherShard = true
 	default:
 		s.keepRow(row, cursor.boost, cursor.plan.pending)
 	}
