@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/ranking"
-	"github.com/feeddb/feeddb/internal/index/segment"
 	"github.com/feeddb/feeddb/internal/shard"
 )
 
@@ -104,7 +104,7 @@ func Build(source Source, definition *Definition, origins []Origin, resumeRanks 
 		}
 	}
 	c := newCopier(source, head, len(origins), make([]byte, 0, len(origins)*typicalCopyBytes))
-	var pacer segment.Pacer
+	var pacer concurrency.Pacer
 	for batch := range slices.Chunk(origins, batchLength) {
 		c.copyOrigins(batch, end)
 		pacer.Advance(48 * batchLength)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"golang.org/x/sys/unix"
 )
 
@@ -45,8 +46,11 @@ func Unmap(mapping []byte) {
 	}
 }
 
-// minMappedBytes is the size from which a Buffer is worth two system calls.
-const minMappedBytes = 1 << 20
+const (
+	// minMappedBytes is the size from which a Buffer is worth its system calls.
+	minMappedBytes      = 1 << 20
+	populationStepBytes = 64 << 10
+)
 
 // Buffer is a slice of a pointer-free type. A small one is on the Go heap. The zero value is empty.
 type Buffer[T any] struct {
@@ -62,6 +66,12 @@ func NewBuffer[T any](length int) Buffer[T] {
 		return Buffer[T]{Items: make([]T, length)}
 	}
 	mapping := Map(size)
+	// A page that is read before it is written faults twice, and the second fault interrupts every core of the process.
+	var pacer concurrency.Pacer
+	for pages := range slices.Chunk(mapping, populationStepBytes) {
+		populatePages(pages)
+		pacer.Advance(len(pages))
+	}
 	return Buffer[T]{Items: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), length), mapping: mapping}
 }
 

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/segment"
@@ -95,7 +96,7 @@ type buildPart struct {
 func (r *Ranking) forEachBatch(entries []buildEntry, row *entity.Row, visit func(layout *entity.Layout, start int, batch []buildEntry)) {
 	layout := r.store.Layout()
 	layout.ResizeRow(row)
-	var pacer segment.Pacer
+	var pacer concurrency.Pacer
 	for start := 0; start < len(entries) && !r.isClosed.Load(); start += batchLength {
 		batch := entries[start:min(start+batchLength, len(entries))]
 		for index := range batch {
@@ -115,7 +116,7 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 	b.generation = max(b.generation, generation)
 	b.entries.Reserve(count)
 	unfiltered := b.entries.Items[len(b.entries.Items):][:count]
-	var pacer segment.Pacer
+	var pacer concurrency.Pacer
 	for index := range unfiltered {
 		unfiltered[index].taggedSlot, _ = getEntry(index)
 		pacer.Advance(1)
@@ -166,7 +167,7 @@ func (b *build) finish() bool {
 // splitEntries divides the sorted entries into parts of equal weight.
 func (b *build) splitEntries() (parts []*buildPart) {
 	entries, partWeight := b.entries.Items, b.totalWeight/(1+b.totalWeight/b.maxSegmentWeight)+1
-	var pacer segment.Pacer
+	var pacer concurrency.Pacer
 	for start, end := 0, 0; start < len(entries); start = end {
 		output := &Segment{Generation: b.generation, RankOffset: uint32(start), isBusy: true}
 		for ; end < len(entries) && output.weight < partWeight; end++ {

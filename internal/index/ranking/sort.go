@@ -6,9 +6,9 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/index/offheap"
-	"github.com/feeddb/feeddb/internal/index/segment"
 	"github.com/feeddb/feeddb/internal/query"
 	"golang.org/x/sync/errgroup"
 )
@@ -34,7 +34,7 @@ func (e *buildEntry) score() float64 {
 type sorter struct {
 	store   *entity.Store
 	scratch []buildEntry
-	pacer   segment.Pacer
+	pacer   concurrency.Pacer
 }
 
 // sortEntries orders entries by descending score, then by ascending id.

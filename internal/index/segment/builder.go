@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/prefetch"
 )
@@ -19,7 +20,7 @@ const (
 
 // Builder builds a Segment from entities that are added in rank order.
 type Builder struct {
-	pacer    Pacer
+	pacer    concurrency.Pacer
 	isSparse bool
 	// terms is a linear-probing table that is indexed by the top bits of a key.
 	terms     offheap.Buffer[builderTerm]

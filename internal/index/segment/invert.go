@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/offheap"
 )
 
@@ -14,7 +15,7 @@ const denseFlag = 1 << 31
 // inverter writes the occurrences of terms into the lists of a segment.
 type inverter struct {
 	*Segment
-	pacer      *Pacer
+	pacer      *concurrency.Pacer
 	cursors    []uint32 // By ordinal.
 	signatures []uint32 // By the number of a bitmap.
 	// The ordinals of the sparse terms of one rank, and the numbers of its bitmaps.
@@ -22,11 +23,11 @@ type inverter struct {
 }
 
 // invertOccurrences fills the dictionary and the lists, and frees chunks. terms is in descending key order.
-func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer[uint32], pacer *Pacer) {
+func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer[uint32], pacer *concurrency.Pacer) {
 	cursors := offheap.NewBuffer[uint32](1 + len(terms))
 	defer cursors.Free()
 	for _, chunk := range chunks {
-		for ordinals := range slices.Chunk(chunk.Items, stepsPerReading) {
+		for ordinals := range slices.Chunk(chunk.Items, 8*keysPerBatch) {
 			for _, ordinal := range ordinals {
 				cursors.Items[ordinal]++
 			}

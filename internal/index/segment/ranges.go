@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/offheap"
 )
 
@@ -84,7 +85,7 @@ func (l *bucketLimits) findBucket(key uint64) (bucket uint8) {
 	return bucket
 }
 
-func buildRangeIndex(keys []uint64, pacer *Pacer) RangeIndex {
+func buildRangeIndex(keys []uint64, pacer *concurrency.Pacer) RangeIndex {
 	limits := chooseBucketLimits(keys)
 	assigned := offheap.NewBuffer[uint8](len(keys))
 	defer assigned.Free()

@@ -1,10 +1,6 @@
-package segment
+package concurrency
 
-import (
-	"time"
-
-	"github.com/feeddb/feeddb/internal/concurrency"
-)
+import "time"
 
 const (
 	// stepsPerReading is about 10 µs of work, or many times that if it meets page faults.
@@ -13,7 +9,7 @@ const (
 )
 
 // Pacer makes a long computation yield its processor far more often than the scheduler's 10 ms,
-// so that searches do not queue behind it. The zero value is ready.
+// so that queries do not queue behind it. The zero value is ready.
 type Pacer struct {
 	steps      int
 	sliceStart time.Time
@@ -32,7 +28,7 @@ func (p *Pacer) yieldIfDue() {
 		if time.Since(p.sliceStart) < yieldInterval {
 			return
 		}
-		concurrency.Yield()
+		Yield()
 	}
 	p.sliceStart = time.Now()
 }
