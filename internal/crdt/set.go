@@ -107,19 +107,24 @@ func (s Summary) Clone() Summary {
 // SummarizeForQueries evaluates the set at the Unix millisecond asOf. Keys uses the memory of buffer.
 func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
 	summary := Summary{Keys: buffer[:0], Validity: UnboundedInterval()}
-	cursor := s.NewCursor()
-	for cursor.Next() {
-		if cursor.Removed {
-			summary.LastRemove = max(summary.LastRemove, cursor.Stamp.Timestamp)
+	var element Element
+	for len(s) > 0 { // A SetCursor would compute each fingerprint only to check the order.
+		header, start, end := element.Stamp.decodeElement(s)
+		if end == 0 {
+			return summary, s.Validate()
+		}
+		if element.Removed = header&1 != 0; element.Removed {
+			summary.LastRemove = max(summary.LastRemove, element.Stamp.Timestamp)
 		} else {
-			summary.LastAdd = max(summary.LastAdd, cursor.Stamp.Timestamp)
+			summary.LastAdd = max(summary.LastAdd, element.Stamp.Timestamp)
 		}
-		if cursor.IsPresent(ttl, asOf, &summary.Validity) {
-			summary.Keys = codec.AppendUint64(summary.Keys, hasher.ComputeKey(cursor.Value))
+		if element.IsPresent(ttl, asOf, &summary.Validity) {
+			summary.Keys = codec.AppendUint64(summary.Keys, hasher.ComputeKey(s[start:end]))
 		}
+		s = s[end:]
 	}
 	summary.Keys = query.SortHashes(summary.Keys)
-	return summary, cursor.Err()
+	return summary, nil
 }
 
 // Reclaim encodes the set without its garbage into the memory of buffer. Garbage is a remove

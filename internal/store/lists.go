@@ -33,10 +33,12 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 	if err != nil {
 		return lists, err
 	}
+	memory := listMemoryPool.Get().(*[]byte)
+	defer listMemoryPool.Put(memory)
 	// The lists must be of one instant, so those that are loaded alone are then read from the cache.
 	if missing := s.lists.ListMissingFields(entity, fields, now); len(missing) > 0 && len(missing) < len(fields) {
 		load := listLoad{shard: state, target: target, fields: missing}
-		if err := load.readSummaries(now); err != nil {
+		if err := load.readSummaries(memory, now); err != nil {
 			return lists, s.recordFailure(err)
 		}
 		if lists, isCached = s.lists.Lookup(entity, fields, now, lists); isCached {
@@ -44,7 +46,7 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 		}
 	}
 	load := listLoad{shard: state, target: target, fields: fields}
-	if err := load.readSummaries(now); err != nil {
+	if err := load.readSummaries(memory, now); err != nil {
 		return lists, s.recordFailure(err)
 	}
 	for _, summary := range load.summaries {
@@ -72,20 +74,20 @@ type listLoad struct {
 	newest []writebuffer.Operand
 }
 
-// summaryBufferPool holds the memory in which a list is built before its length is known.
-var summaryBufferPool = sync.Pool{New: func() any { return new(query.KeyList) }}
+// listMemoryPool holds the memory of the keys of a listLoad.
+var listMemoryPool = sync.Pool{New: func() any { return new([]byte) }}
 
-func (l *listLoad) readSummaries(now int64) error {
+// readSummaries sets summaries, whose keys alias memory, and caches them.
+func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
 	scan, err := l.openScan()
 	if scan == nil || err != nil {
 		return err
 	}
-	buffer := summaryBufferPool.Get().(*query.KeyList)
-	defer summaryBufferPool.Put(buffer)
+	*memory = (*memory)[:0]
 	err = scan.visitSets(func(suffix []byte, set crdt.Set) error {
 		field := schema.FieldID(suffix[len(suffix)-1])
-		summary, err := set.SummarizeForQueries(l.target.index.Hasher(), *buffer, l.target.Fields[field].TTL, now)
-		*buffer, summary = summary.Keys, summary.Clone()
+		summary, err := set.SummarizeForQueries(l.target.index.Hasher(), (*memory)[len(*memory):], l.target.Fields[field].TTL, now)
+		*memory = append(*memory, summary.Keys...) // This moves nothing once memory is large enough.
 		for position := range l.fields {
 			if l.fields[position] == field {
 				l.summaries[position] = summary
