@@ -128,3 +128,20 @@ func TestHeadGrowsWhileSearchesPassItsEndAndIsEvictedWhenUnused(t *testing.T) {
 		t.Error("the head is cached after 30 calls of Maintain without a search, expected its eviction")
 	}
 }
+
+func TestPopularHeadIsReadyWhenTheSegmentsChange(t *testing.T) {
+	f := newHeadFixture(t)
+	plan := f.drawFeed()
+	f.searchUntilHeadHas(500, plan)
+	profile := f.index.findRanking(&plan.Profile)
+	profile.heads.FindEntry(&f.definition).MarkPopular()
+	initial := profile.View()
+	for number := 0; profile.View().Generation == initial.Generation; number++ {
+		f.putRandomEntity(fmt.Sprint(number), f.Int64N(2*headEntityCount))
+	}
+	f.waitUntil("the memtable is a segment", func() bool { return profile.View().SegmentsVersion > initial.SegmentsVersion })
+	if f.loadHead() == nil {
+		t.Error("the new segments have no head, expected one that was built before they were published")
+	}
+	f.checkSearch(plan, f.newScope(100))
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/index/head"
 	"github.com/feeddb/feeddb/internal/index/ranking"
+	"github.com/feeddb/feeddb/internal/index/search"
 	"github.com/feeddb/feeddb/internal/schema"
 )
 
@@ -117,6 +118,11 @@ func (x *Index) addProfiles(inBackground bool) {
 			continue
 		}
 		added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.maxSegmentEntities)}
+		added.BeforePublish = func(view *ranking.View) {
+			added.heads.PrepareHeads(func(definition *head.Definition, length int) *head.Head {
+				return search.BuildHead(head.Source{Store: x.store, Ranking: added.Ranking, View: view}, definition, length)
+			})
+		}
 		x.profiles.Store(new(append(slices.Clone(*x.profiles.Load()), added)))
 		x.store.WaitForWriters() // The build sees every write that did not see the new ranking.
 		if inBackground {

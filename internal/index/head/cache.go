@@ -45,6 +45,7 @@ type Cache struct {
 type CacheEntry struct {
 	key       []byte
 	head      atomic.Pointer[Head]
+	prepared  atomic.Pointer[Head] // For a view that is about to be published. A head leaves it before it is extended.
 	idleCount atomic.Int32
 	cache     *Cache
 
@@ -53,6 +54,7 @@ type CacheEntry struct {
 	// isClaimed is set while one goroutine replaces head. It guards length.
 	isClaimed atomic.Bool
 	length    int
+	isPopular atomic.Bool // A sampled search has used the head since it was built.
 	// uses holds a View.SegmentsVersion above the 32-bit number of its searches that found no head.
 	uses atomic.Uint64
 	// Nanoseconds that the second half of the head has saved searches, and that they have spent beyond its end.
@@ -117,11 +119,39 @@ func (c *Cache) Maintain() {
 	c.totalLength.Store(int64(totalLength))
 }
 
+// PrepareHeads builds the popular heads for a view that is about to be published, one at a time.
+// Otherwise all searches would lose their heads at once, and start as many builds.
+func (c *Cache) PrepareHeads(buildHead func(definition *Definition, length int) *Head) {
+	for index := range c.entries {
+		if entry := c.entries[index].Load(); entry != nil && entry.isPopular.Swap(false) && entry.isClaimed.CompareAndSwap(false, true) {
+			entry.finishBuild(&entry.prepared, buildHead(&entry.Definition, entry.chooseLength()))
+		}
+	}
+}
+
+// MarkPopular has PrepareHeads build the next head. A sample of the searches that use a head calls it.
+func (e *CacheEntry) MarkPopular() { e.isPopular.Store(true) }
+
+func (h *Head) belongsTo(view *ranking.View) bool {
+	return h != nil && h.segmentsVersion == view.SegmentsVersion
+}
+
 // LoadHead returns a head for source.View, or nil.
 func (e *CacheEntry) LoadHead(source Source) *Head {
 	head := e.head.Load()
+	if !head.belongsTo(source.View) {
+		if head = e.prepared.Load(); !head.belongsTo(source.View) {
+			return nil
+		}
+		if e.isClaimed.CompareAndSwap(false, true) {
+			if e.prepared.CompareAndSwap(head, nil) {
+				e.head.Store(head)
+			}
+			e.isClaimed.Store(false)
+		}
+	}
 	end := source.View.EndSequence()
-	if head == nil || head.segmentsVersion != source.View.SegmentsVersion || head.EndSequence > end {
+	if head.EndSequence > end {
 		return nil
 	}
 	isBehind := int(end-head.EndSequence) >= minDeltaStep+len(head.Delta.Entries)/4
@@ -146,6 +176,10 @@ func (e *CacheEntry) RecordMiss(view *ranking.View) (length int) {
 		return 0
 	}
 	e.uses.Store(firstUse)
+	return e.chooseLength()
+}
+
+func (e *CacheEntry) chooseLength() int {
 	if e.length > minLength && e.savedCost.Load() < int64(e.length/2*entryNanoseconds) {
 		e.length /= 2
 	}
@@ -171,11 +205,13 @@ func (e *CacheEntry) AddOverflowCost(head *Head, nanoseconds int) (length int) {
 }
 
 // FinishBuild publishes head.
-func (e *CacheEntry) FinishBuild(head *Head) {
+func (e *CacheEntry) FinishBuild(head *Head) { e.finishBuild(&e.head, head) }
+
+func (e *CacheEntry) finishBuild(destination *atomic.Pointer[Head], head *Head) {
 	for e.length > max(minLength, 2*len(head.Base.Entries)) {
 		e.length /= 2
 	}
-	e.head.Store(head)
+	destination.Store(head)
 	e.savedCost.Store(0)
 	e.overflowCost.Store(0)
 	e.isClaimed.Store(false)

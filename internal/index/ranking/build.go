@@ -269,23 +269,35 @@ func (b *build) readTerms(layout *entity.Layout, slot entity.Slot, row *entity.R
 }
 
 func (b *build) publish(parts []*buildPart) bool {
+	b.publishMutex.Lock()
+	defer b.publishMutex.Unlock()
+	if b.BeforePublish != nil && !b.isClosed.Load() {
+		epoch := b.store.Epochs.Enter()
+		b.BeforePublish(b.replaceInputs(b.View(), parts))
+		b.store.Epochs.Exit(epoch)
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed.Load() {
 		return false
 	}
-	next := &View{
-		Generation:      b.View().Generation,
-		SegmentsVersion: b.View().SegmentsVersion + 1,
-		Segments:        slices.DeleteFunc(slices.Clone(b.View().Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
-		Memtables:       slices.DeleteFunc(slices.Clone(b.View().Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
-	}
-	for _, part := range parts {
-		next.Segments = append(next.Segments, part.output)
-	}
-	b.view.Store(next)
+	b.view.Store(b.replaceInputs(b.View(), parts))
 	for _, input := range b.inputs {
 		b.store.Epochs.Defer(input.free)
 	}
 	return true
+}
+
+// replaceInputs returns view with the segments of parts instead of the build's memtables and inputs.
+func (b *build) replaceInputs(view *View, parts []*buildPart) *View {
+	next := &View{
+		Generation:      view.Generation,
+		SegmentsVersion: view.SegmentsVersion + 1,
+		Segments:        slices.DeleteFunc(slices.Clone(view.Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
+		Memtables:       slices.DeleteFunc(slices.Clone(view.Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
+	}
+	for _, part := range parts {
+		next.Segments = append(next.Segments, part.output)
+	}
+	return next
 }

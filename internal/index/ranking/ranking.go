@@ -45,6 +45,10 @@ func (p placement) sumLimit() float64 {
 // Ranking is the index of one rank profile. It is safe for concurrent use.
 type Ranking struct {
 	Scorer
+	// BeforePublish, if set before the first write, is called within an epoch with each view that has new segments.
+	// The view is valid, but no search uses it yet. Calls do not overlap.
+	BeforePublish func(*View)
+
 	store              *entity.Store
 	placements         entity.Column
 	largestIncrement   float64
@@ -55,6 +59,7 @@ type Ranking struct {
 	isReady            atomic.Bool
 	isClosed           atomic.Bool
 	builds             sync.WaitGroup
+	publishMutex       sync.Mutex // Held while the segments change. It is acquired before mutex.
 
 	_ cpu.CacheLinePad // Searches read the fields above, and every new entry writes those below.
 	// mutex guards the fields below, appends to the open memtable, and stores to view and isClosed.

@@ -131,6 +131,9 @@ func (s *searcher) leaveHead() {
 
 // reportHeadCosts tells the head's cache entry whether its length suited the search.
 func (s *searcher) reportHeadCosts() {
+	if s.reportsCosts {
+		s.headEntry.MarkPopular()
+	}
 	switch {
 	case s.hasLeftHead:
 		s.headEntry.AddSavedCost(s.headNanoseconds)

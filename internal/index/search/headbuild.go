@@ -21,15 +21,15 @@ func (s *searcher) startHeadBuild(length int) {
 	store, order, entry := s.store, s.ranking, s.headEntry
 	order.RunInBackground(func() {
 		defer store.Epochs.Exit(store.Epochs.Enter())
-		builder := searcherPool.Get().(*searcher)
-		defer searcherPool.Put(builder)
-		builder.store, builder.layout, builder.ranking, builder.view = store, store.Layout(), order, order.View()
-		entry.FinishBuild(builder.buildHead(&entry.Definition, length))
+		entry.FinishBuild(BuildHead(head.Source{Store: store, Ranking: order, View: order.View()}, &entry.Definition, length))
 	})
 }
 
-// buildHead copies about length of the best matches of the definition's filters.
-func (s *searcher) buildHead(definition *head.Definition, length int) *head.Head {
+// BuildHead copies about length of the best matches of the definition's filters.
+func BuildHead(source head.Source, definition *head.Definition, length int) *head.Head {
+	s := searcherPool.Get().(*searcher)
+	defer searcherPool.Put(s)
+	s.store, s.layout, s.ranking, s.view = source.Store, source.Store.Layout(), source.Ranking, source.View
 	s.timer, s.top.threshold = timer{scope: &query.Scope{Yield: concurrency.Yield}}, math.Inf(-1)
 	s.resetTraversal()
 	var filters []condition
@@ -37,8 +37,8 @@ func (s *searcher) buildHead(definition *head.Definition, length int) *head.Head
 		filters = append(filters, condition{field: &s.layout.Fields[filter.Field], operator: query.OperatorIn, keys: filter.Keys})
 	}
 	cursors, resumeRanks := make([]*cursor, len(s.view.Segments)), make([]uint32, len(s.view.Segments))
-	for index, source := range s.view.Segments {
-		if plan := s.newPlan(source, 0); !s.planFilters(plan, filters) {
+	for index, target := range s.view.Segments {
+		if plan := s.newPlan(target, 0); !s.planFilters(plan, filters) {
 			resumeRanks[index] = plan.rankCount
 		} else {
 			cursors[index], plan.isOpen = s.openCursor(&task{plan: plan}), true
@@ -62,7 +62,7 @@ func (s *searcher) buildHead(definition *head.Definition, length int) *head.Head
 			resumeRanks[segmentIndex] = min(resumeRanks[segmentIndex], candidate.rank)
 		}
 	}
-	return head.Build(s.getHeadSource(), definition, origins, resumeRanks)
+	return head.Build(source, definition, origins, resumeRanks)
 }
 
 // countBeforeTies returns the number of sorted candidates before the first maxHeadTies with one bound.
