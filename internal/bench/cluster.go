@@ -101,28 +101,27 @@ func (c *Cluster) Describe(ctx context.Context) (Topology, error) {
 type routerState struct {
 	address *net.TCPAddr
 	// isReady caches /readyz while isWatched is set.
-	isWatched, isReady atomic.Bool
+	isAvoided, isProbed atomic.Bool
 	// refusedAt is when a dial was last refused, and resumedAt when a scenario last ended a pause. Both may be nil.
 	refusedAt, resumedAt atomic.Pointer[time.Time]
 }
 
-// isRouterReady does not block. It starts a watch of the router, and is false until that has a result.
+// isRouterReady is false from a failed dial until the router's /readyz succeeds, which it checks in the background.
 func (c *Cluster) isRouterReady(endpoint int) bool {
-	const watchDuration, probeInterval = 5 * time.Second, 200 * time.Millisecond
+	const probeTimeout, probeInterval = time.Second, 200 * time.Millisecond
 	state := &c.routers[endpoint]
-	if state.isWatched.Swap(true) {
-		return state.isReady.Load()
+	if !state.isAvoided.Load() {
+		return true
 	}
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), watchDuration)
-		defer cancel()
-		for router := (&api.NodeStatus{URL: c.routerURLs[endpoint].String()}); ctx.Err() == nil; concurrency.Sleep(ctx, probeInterval) {
-			_, err := c.fetchPath(ctx, router, "/readyz")
-			state.isReady.Store(err == nil)
-		}
-		state.isReady.Store(false)
-		state.isWatched.Store(false)
-	}()
+	if !state.isProbed.Swap(true) {
+		time.AfterFunc(probeInterval, func() {
+			ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+			defer cancel()
+			_, err := c.fetchPath(ctx, &api.NodeStatus{URL: c.routerURLs[endpoint].String()}, "/readyz")
+			state.isAvoided.Store(err != nil)
+			state.isProbed.Store(false)
+		})
+	}
 	return false
 }
 

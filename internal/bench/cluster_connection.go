@@ -90,14 +90,15 @@ func (c *Cluster) connectWith(dialTCP dialFunc, generator *workload.Workload, en
 
 func appendNoBody(body []byte) []byte { return body }
 
-// openSocket tries the connection's own router, then the others of its region, then the rest.
+// openSocket tries the connection's own router, then the others of its region, then the rest, and last those that are not ready.
 func (c *httpConnection) openSocket() (err error) {
 	endpoints := c.cluster.topology.Endpoints
-	getDistance := func(index int) int64 {
-		return countIf(index != c.endpoint) + countIf(endpoints[index].Region != endpoints[c.endpoint].Region)
+	ranks := make([]int64, len(endpoints))
+	for index, endpoint := range endpoints {
+		ranks[index] = countIf(index != c.endpoint) + countIf(endpoint.Region != endpoints[c.endpoint].Region) + 3*countIf(!c.cluster.isRouterReady(index))
 	}
 	order := rand.Perm(len(endpoints))
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
 	for _, index := range order {
 		if err = c.dialRouter(index); err == nil {
 			break
@@ -116,6 +117,7 @@ func (c *httpConnection) dialRouter(endpoint int) error {
 		router.refusedAt.Store(new(time.Now()))
 	}
 	if err != nil {
+		router.isAvoided.Store(true)
 		return err
 	}
 	c.inputWaiter, _ = socket.(eventloop.DialedConn)
