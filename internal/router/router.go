@@ -128,6 +128,7 @@ func (r *Router) readPolicy() routing.Policy {
 		UnlimitedHedging: r.HasPolicy("unlimited_hedging"),
 		ExcludingBreaker: r.HasPolicy("excluding_breaker"),
 		NoAdmission:      r.HasPolicy("no_admission"),
+		Aggregate:        r.HasPolicy("aggregate"),
 		FullLimit:        r.HasPolicy("full_limit"),
 	}
 }

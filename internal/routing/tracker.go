@@ -47,6 +47,7 @@ type Policy struct {
 	ExcludingBreaker bool // Never call a peer whose breaker is open.
 	NoAdmission      bool // Never refuse a query or delay a write because of congestion.
 	FullLimit        bool // Ask every node for the query's whole limit.
+	Aggregate        bool // Send the calls of a wide query through one node of each group.
 }
 
 // Tracker holds the health of the storage nodes as one router observes it. It is safe for concurrent use.
@@ -127,6 +128,9 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		}
 	}
 	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
+	for _, region := range t.regions {
+		region.assignAggregators()
+	}
 	t.Admission.isCongested.Store(false)
 	t.sortRegions()
 }
@@ -282,7 +286,10 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	}
 	isHome := call.RoundTrip == 0
 	if isHome {
-		call.Peer.recordLaneReply(call, now)
+		call.GetNextHop().recordLaneReply(call, now)
+	}
+	if call.Via != nil {
+		call.Via.recordReply(call.SentAt, now)
 	}
 	if call.SentAt.Before(t.resumedAt) {
 		return
@@ -320,7 +327,7 @@ func (t *Tracker) setDelayed(peer *Peer, isDelayed bool) {
 func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !call.SentAt.Before(t.resumedAt) {
+	if call.Via == nil && !call.SentAt.Before(t.resumedAt) {
 		call.Peer.breaker.recordCall(now.Sub(call.SentAt)-call.RoundTrip > slowCallDelay)
 		call.Peer.breaker.prolongSlowStart(now)
 	}
