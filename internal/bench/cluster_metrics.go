@@ -15,9 +15,11 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/localcluster"
 )
 
 // fetchPath returns the body of a GET request to one node.
@@ -73,32 +75,62 @@ func (c *Cluster) ReadLag(ctx context.Context) (lag time.Duration, isKnown bool)
 	return lag, status.Healthy
 }
 
-// ReadUsage reads every node's process metrics.
+// ReadUsage reads every node's process metrics. Local nodes other than routers are read from /proc,
+// because hundreds of simultaneous requests for /metrics saturate the machine for over 100 ms.
 func (c *Cluster) ReadUsage(ctx context.Context) []NodeUsage {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	usages := make([]NodeUsage, len(c.nodes))
+	pids := map[string]int{}
+	if c.local != nil {
+		for _, node := range c.local.Nodes() {
+			if node.State != localcluster.StateExited {
+				pids[node.ID] = node.PID
+			}
+		}
+	}
 	var readers sync.WaitGroup
 	for index := range c.nodes {
-		readers.Go(func() { usages[index] = c.readNodeUsage(ctx, &c.nodes[index]) })
+		node, usage := &c.nodes[index], &usages[index]
+		*usage = NodeUsage{Node: node.ID, Role: selectMainRole(node)}
+		if usage.Role == roleRouter || !usage.readProcess(pids[node.ID]) {
+			readers.Go(func() { usage.copyMetrics(c.fetchMetrics(ctx, node)) })
+		}
 	}
 	readers.Wait()
 	return usages
 }
 
-func (c *Cluster) readNodeUsage(ctx context.Context, node *api.NodeStatus) NodeUsage {
-	usage := NodeUsage{Node: node.ID, Role: "meta"}
-	for _, role := range []string{roleRouter, roleStorage, roleReader} {
+func selectMainRole(node *api.NodeStatus) string {
+	for _, role := range []string{roleReader, roleStorage, roleRouter} {
 		if slices.Contains(node.Roles, role) {
-			usage.Role = role
+			return role
 		}
 	}
-	if metrics := c.fetchMetrics(ctx, node); metrics["process_start_time_seconds"] > 0 {
-		usage.Time, usage.CPUSeconds = time.Now(), metrics["process_cpu_seconds_total"]
-		usage.ResidentBytes, usage.OpenFiles = metrics["process_resident_memory_bytes"], metrics["process_open_fds"]
-		usage.Calls, usage.Hedges = metrics["feeddb_router_calls_total"], metrics["feeddb_router_hedges_total"]
+	return "meta"
+}
+
+// readProcess reports whether /proc describes the process with pid.
+func (u *NodeUsage) readProcess(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
 	}
-	return usage
+	stat, statError := process.Stat()
+	fileCount, fileError := process.FileDescriptorsLen()
+	if statError != nil || fileError != nil {
+		return false
+	}
+	u.Time, u.CPUSeconds, u.ResidentBytes, u.OpenFiles = time.Now(), stat.CPUTime(), float64(stat.ResidentMemory()), float64(fileCount)
+	return true
+}
+
+func (u *NodeUsage) copyMetrics(metrics map[string]float64) {
+	if metrics["process_start_time_seconds"] > 0 {
+		u.Time, u.CPUSeconds = time.Now(), metrics["process_cpu_seconds_total"]
+		u.ResidentBytes, u.OpenFiles = metrics["process_resident_memory_bytes"], metrics["process_open_fds"]
+		u.Calls, u.Hedges = metrics["feeddb_router_calls_total"], metrics["feeddb_router_hedges_total"]
+	}
 }
 
 // fetchMetrics returns a node's counters and gauges, summed over their labels, or nil if it cannot be read.
