@@ -109,6 +109,10 @@ func (s *Service) runPolls() {
 			interval *= stablePollFactor
 		}
 		concurrency.WaitForTick(s.ctx, interval)
+		if successCount >= stablePollCount {
+			// Polls that are aligned to the wall clock share the leader's wakeups.
+			concurrency.Sleep(s.ctx, minPollInterval-time.Duration(time.Now().UnixNano())%minPollInterval)
+		}
 	}
 }
 
