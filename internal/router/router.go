@@ -35,6 +35,7 @@ type Options struct {
 	MetaClient         *meta.Client
 	RetryWindow        time.Duration
 	SlowQueryThreshold time.Duration    // 0 disables the slow-query log.
+	NoBatching         bool             // Selects routing.Policy.NoBatching.
 	Now                func() time.Time // The node's wall clock.
 	// HasPolicy reports whether fault injection selects the named naive policy. It may be nil.
 	HasPolicy func(name string) bool
@@ -121,7 +122,7 @@ func (r *Router) runTicker(ctx context.Context) {
 
 func (r *Router) readPolicy() routing.Policy {
 	if r.HasPolicy == nil {
-		return routing.Policy{}
+		return routing.Policy{NoBatching: r.NoBatching}
 	}
 	return routing.Policy{
 		NoHedging:        r.HasPolicy("no_hedging"),
@@ -129,6 +130,7 @@ func (r *Router) readPolicy() routing.Policy {
 		ExcludingBreaker: r.HasPolicy("excluding_breaker"),
 		NoAdmission:      r.HasPolicy("no_admission"),
 		Aggregate:        r.HasPolicy("aggregate"),
+		NoBatching:       r.HasPolicy("no_batching") || r.NoBatching,
 		FullLimit:        r.HasPolicy("full_limit"),
 	}
 }

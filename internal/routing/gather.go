@@ -95,8 +95,10 @@ type Gather struct {
 	isProofValid     bool // unproven and result.Hits reflect the current merged sets.
 	isExpensive      bool // A node is still running the query, so slow calls are not stalls.
 	viewerLists      []query.KeyList
-	random           float64 // In [0, 1). One draw makes all of the read's random choices.
-	weight           int64   // Held in Admission from Begin until Finish.
+	random           float64   // In [0, 1). One draw makes all of the read's random choices.
+	copyRandom       float64   // Chooses among a node and its readers instead.
+	batchTime        time.Time // The result of getBatchTime, once it is decided.
+	weight           int64     // Held in Admission from Begin until Finish.
 	// The read waits without using the home region for maxRoundTrip, and from stalledSince on, which is initially the deadline.
 	maxRoundTrip time.Duration
 	stalledSince time.Time
@@ -132,6 +134,9 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 	}
 	if delay > minRouterDelay && g.merged.IsEmpty() {
 		g.recoverLostTime(now)
+	}
+	if g.wakeAt = g.getBatchTime(now); now.Before(g.wakeAt) {
+		return nil, g.wakeAt, false
 	}
 	g.outbox = g.outbox[:0]
 	g.wakeAt, isDone = g.planCalls(now)

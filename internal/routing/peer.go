@@ -25,8 +25,6 @@ const (
 	backloggedCallInterval = 2 * time.Millisecond
 	// maxMergeTime is the time in which replicas promise to agree after a split.
 	maxMergeTime = 30 * time.Second
-	// minCopyDelayGap is the difference in mean delay that moves reads from one copy to another.
-	minCopyDelayGap = 500 * time.Microsecond
 )
 
 // Peer is one storage node, reader or relay. Its unexported fields are guarded by Tracker.mutex.
@@ -62,20 +60,6 @@ type Peer struct {
 	lastProbe   time.Time
 	probeJitter float64
 	clock       clockSample
-}
-
-// rotateCopy permutes the peers of each storage node and its readers, which spreads reads over them.
-// Of two random copies the less delayed one comes first, since the storage node also keeps the log.
-// It uses the low bits of random, in [0, 1), because the high bits decide other choices.
-func (p *Peer) rotateCopy(random float64) *Peer {
-	if len(p.copies) == 1 {
-		return p
-	}
-	offset, alternative := int(random*(1<<30))%len(p.copies), int(random*(1<<45))%len(p.copies)
-	if p.copies[offset].meanDelay > p.copies[alternative].meanDelay+minCopyDelayGap {
-		offset = alternative
-	}
-	return p.copies[(p.copyIndex+offset)%len(p.copies)]
 }
 
 // assign presumes that the peer serves the shards that are new to it, until it reports otherwise.

@@ -50,6 +50,7 @@ func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline ti
 	defer g.tracker.mutex.Unlock()
 	if len(g.attempts) == 0 {
 		g.random = g.tracker.random.Float64()
+		g.copyRandom = g.tracker.copyDraw.shareDraw(g.random, now)
 	}
 	s := scheduler{
 		Gather: g, now: now, wakeAt: selectEarlier(deadline, now.Add(pollInterval)), timeLeft: deadline.Sub(now),
@@ -230,7 +231,7 @@ search:
 		}
 		for _, region := range regions {
 			for _, peer := range region.peers {
-				peer = peer.rotateCopy(s.random)
+				peer = peer.rotateCopy(s.copyRandom)
 				offered := s.getOfferedShards(peer, tier)
 				if offered == nil {
 					continue

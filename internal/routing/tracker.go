@@ -46,6 +46,7 @@ type Policy struct {
 	UnlimitedHedging bool // Hedge every slow call, with no budget.
 	ExcludingBreaker bool // Never call a peer whose breaker is open.
 	NoAdmission      bool // Never refuse a query or delay a write because of congestion.
+	NoBatching       bool // Never delay a round of calls so that it shares socket writes with others.
 	FullLimit        bool // Ask every node for the query's whole limit.
 	Aggregate        bool // Send the calls of a wide query through one node of each group.
 }
@@ -66,6 +67,8 @@ type Tracker struct {
 	regions     []*region // Sorted by round trip, the home region first.
 	replicas    [][]*Peer // The full replicas, indexed by shard.
 	hedging     hedging
+	batcher     batcher
+	copyDraw    copyDraw
 	// delayedCount counts the peers of the home region that have isDelayed set, of homeCount.
 	delayedCount, homeCount int
 	resumedAt               time.Time // Calls sent earlier were delayed by a pause of the router.
@@ -116,7 +119,11 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 			t.replicas[id] = append(t.replicas[id], peer)
 		}
 	}
+	t.batcher.fanOut = 0
 	for _, copies := range copiesBySource {
+		if copies[0].region.isHome {
+			t.batcher.fanOut++
+		}
 		for index, peer := range copies {
 			peer.copies, peer.copyIndex = copies, index
 		}

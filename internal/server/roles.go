@@ -25,8 +25,8 @@ func (n *node) startRouter(context.Context) error {
 	}
 	n.router = router.New(router.Options{
 		Self: n.config.Self, Transport: n.transport, Meta: n.meta.Cache(), MetaClient: n.meta.Client(),
-		SlowQueryThreshold: n.config.SlowQueryThreshold,
-		RetryWindow:        n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
+		SlowQueryThreshold: n.config.SlowQueryThreshold, NoBatching: n.config.BatchInterval == 0,
+		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
 	})
 	n.addCloser(func() error { n.router.Close(); return nil })
 	return nil

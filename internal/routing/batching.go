@@ -1,0 +1,56 @@
+package routing
+
+import "time"
+
+// A socket write that wakes a node costs both ends more than the rest of a call. So in a large region
+// reads make their round of calls together, and share those writes. journal/fan-out.md has the measurements.
+const (
+	minBatchedFanOut = 8
+	// Batches start at least batchIntervalPerNode for each storage node apart, up to maxBatchInterval.
+	batchIntervalPerNode = 200 * time.Microsecond
+	maxBatchInterval     = 6 * time.Millisecond
+	// targetBatchSize shortens that interval at high rates. A larger batch saves little, and is a queue on every node.
+	targetBatchSize = 12
+	// maxReadSpacing bounds the effect of an idle period on batcher.readSpacing.
+	maxReadSpacing = 8 * maxBatchInterval
+)
+
+// batcher decides when reads call the nodes of the home region. Its fields are guarded by Tracker.mutex.
+type batcher struct {
+	fanOut      int       // The storage nodes of the home region.
+	sendAt      time.Time // Of the latest batch.
+	lastReadAt  time.Time
+	readSpacing time.Duration // A moving average of the time between reads.
+}
+
+// joinBatch returns when a read that is ready now makes its calls. It does not wait if its batch
+// would be after latest, if the previous batch is an interval old, or if reads are too rare to combine.
+func (b *batcher) joinBatch(now, latest time.Time) time.Time {
+	b.readSpacing += (min(now.Sub(b.lastReadAt), maxReadSpacing) - b.readSpacing) / 32
+	b.lastReadAt = now
+	interval := min(time.Duration(b.fanOut)*batchIntervalPerNode, maxBatchInterval, targetBatchSize*b.readSpacing)
+	if b.fanOut < minBatchedFanOut || b.readSpacing > interval*3/2 {
+		return now
+	}
+	if !b.sendAt.After(now) {
+		b.sendAt = selectLater(now, b.sendAt.Add(interval))
+	}
+	if b.sendAt.After(latest) {
+		return now
+	}
+	return b.sendAt
+}
+
+// getBatchTime returns the time before which the read makes no further call.
+// Only the first round over all shards waits, and only if no call has been repeated before it.
+func (g *Gather) getBatchTime(now time.Time) time.Time {
+	if g.batchTime.IsZero() && g.IsUniform && !g.IsRelayed && !g.isLookupPending && len(g.attempts) <= 1 {
+		t := g.tracker
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if g.batchTime = now; !t.policy.NoBatching {
+			g.batchTime = t.batcher.joinBatch(now, g.Start.Add(g.Timeout/5))
+		}
+	}
+	return g.batchTime
+}
