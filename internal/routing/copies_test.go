@@ -7,19 +7,38 @@ import (
 	"time"
 )
 
-func TestDelayedCopyGetsFewerReads(t *testing.T) {
+func TestLoadedCopyGetsFewerReads(t *testing.T) {
 	const drawCount = 10_000
-	for delay, expectedShare := range map[time.Duration]float64{minCopyDelayGap: 1.0 / 4, 2 * minCopyDelayGap: 1.0 / 16} {
-		copies := []*Peer{{}, {}, {meanDelay: delay}, {}}
-		copies[0].copies = copies
+	for _, testCase := range []struct {
+		isReader          bool
+		delay, otherDelay time.Duration
+		expectedShare     float64
+	}{
+		{true, minCopyDelayGap, 0, 1.0 / 4},
+		{true, 2 * minCopyDelayGap, 0, 1.0 / 64},
+		{false, 0, 0, 1.0 / 64},
+		{false, 0, sourcePenalty, 1.0 / 4},
+		{false, 0, 2 * sourcePenalty, 1 - 27.0/64},
+	} {
+		other := &Peer{isReader: true, meanDelay: testCase.otherDelay}
+		other.copies = []*Peer{other, other, {isReader: testCase.isReader, meanDelay: testCase.delay}, other}
 		random, share := rand.New(rand.NewPCG(1, 0)), 0.0
 		for range drawCount {
-			if copies[0].rotateCopy(random.Float64()) == copies[2] {
+			if other.rotateCopy(random.Float64()) != other {
 				share += 1.0 / drawCount
 			}
 		}
-		if math.Abs(share-expectedShare) > 0.02 {
-			t.Errorf("a copy with a delay of %v gets %.3f of the reads, expected %.3f", delay, share, expectedShare)
+		if math.Abs(share-testCase.expectedShare) > 0.01 {
+			t.Errorf("%+v: the copy gets %.3f of the reads", testCase, share)
 		}
+	}
+}
+
+func TestCopyDrawIsSharedUntilItExpires(t *testing.T) {
+	var draw copyDraw
+	start := time.Unix(1e9, 0)
+	draws := [...]float64{draw.shareDraw(0.1, start), draw.shareDraw(0.2, start.Add(copyDrawLifetime-1)), draw.shareDraw(0.3, start.Add(copyDrawLifetime))}
+	if expected := [...]float64{0.1, 0.1, 0.3}; draws != expected {
+		t.Errorf("draws = %v, expected %v", draws, expected)
 	}
 }

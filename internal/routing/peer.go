@@ -34,6 +34,7 @@ type Peer struct {
 	region  *region
 	// copies holds a storage node and its readers, which serve the same shards. copies[copyIndex] is this peer.
 	copies     []*Peer
+	isReader   bool
 	copyIndex  int
 	aggregator *Peer         // Forwards calls to this peer, if not nil.
 	meanDelay  time.Duration // A moving average of how long replies waited in queues, in the home region.

@@ -108,6 +108,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		}
 		peer := cmp.Or(t.findPeer(node.ID), &Peer{ID: node.ID})
 		peer.assign(assigned)
+		peer.isReader = node.Source != ""
 		peer.region = t.ensureRegion(node.Region)
 		peer.region.peers = append(peer.region.peers, peer)
 		peers = append(peers, peer)
