@@ -24,6 +24,10 @@ const (
 	workPerWorker = 500 * time.Microsecond
 	// maxRoundTime is how long a worker runs tasks before it flushes, and the first worker polls again.
 	maxRoundTime = time.Millisecond
+	// A round that has output for many sockets lasts roundTimePerWriter for each, up to maxWideRoundTime.
+	// Writing to all of them would otherwise take several times as long as the round.
+	roundTimePerWriter = 50 * time.Microsecond
+	maxWideRoundTime   = 5 * time.Millisecond
 	// arrivalPeriod is the number of tasks among which at least one is an arrival.
 	arrivalPeriod = 8
 	// minBatchedRequests is the number of tasks with a short deadline from which the loop sleeps
@@ -45,6 +49,7 @@ type Loop struct {
 	// time out behind it. Flushes come last, so that one write carries the output of a whole round.
 	ready, arrivals, flushes taskQueue
 	popCount                 int
+	writerCount              int // The flush tasks woken since the last flush.
 	timers                   timers
 	workTime                 time.Duration // Of all workers, since the round began.
 	lastPoll, lastWakeup     time.Duration // By readClock.
@@ -164,13 +169,18 @@ func (l *Loop) wakeWorkersLocked() {
 func (l *Loop) runRoundLocked() {
 	start := readClock()
 	now := start
-	for end := start + maxRoundTime; l.ready.length+l.arrivals.length > 0 && now < end; now = readClock() {
+	for ; l.ready.length+l.arrivals.length > 0 && now < start+l.getRoundTimeLocked(); now = readClock() {
 		l.resumeLocked(l.popTaskLocked(), now)
 	}
+	l.writerCount = 0
 	for count := l.flushes.length; count > 0 && l.flushes.length > 0; count-- {
 		l.resumeLocked(l.flushes.pop(), now)
 	}
 	l.workTime += min(readClock()-start, maxRoundTime)
+}
+
+func (l *Loop) getRoundTimeLocked() time.Duration {
+	return min(max(time.Duration(l.writerCount)*roundTimePerWriter, maxRoundTime), maxWideRoundTime)
 }
 
 func (l *Loop) popTaskLocked() *Task {
@@ -236,6 +246,9 @@ func (l *Loop) wakeIntoLocked(t *Task, queue *taskQueue) {
 	case stateDetached:
 		concurrency.TrySend(t.wakeups)
 	case stateWaiting:
+		if t.queue == &l.flushes {
+			l.writerCount++
+		}
 		l.timers.remove(t)
 		l.enqueueLocked(t, cmp.Or(queue, t.queue))
 	case stateRunning:
