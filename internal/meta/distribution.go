@@ -21,10 +21,11 @@ const (
 	minPollInterval = 500 * time.Millisecond
 	// pollIntervalPerNode limits the leader to 250 polls a second at any cluster size.
 	pollIntervalPerNode = 4 * time.Millisecond
-	// stablePollFactor multiplies the interval once stablePollCount polls in a row have reached one leader.
-	stablePollFactor = 4
-	stablePollCount  = 6
-	pollTimeout      = 2 * time.Second
+	// These intervals apply instead once stablePollCount polls in a row have reached one leader.
+	minStablePollInterval     = 2 * time.Second
+	stablePollIntervalPerNode = 32 * time.Millisecond
+	stablePollCount           = 6
+	pollTimeout               = 2 * time.Second
 	// basePushTimeout plus the poll interval is how long a change waits for a silent node.
 	basePushTimeout        = 1500 * time.Millisecond
 	minRefreshInterval     = 20 * time.Millisecond
@@ -76,7 +77,7 @@ func (s *Service) ListLiveNodes() map[shardmap.NodeID]shardmap.Node {
 
 // LivenessTimeout is the time within which every reachable node polls a leader.
 func (s *Service) LivenessTimeout() time.Duration {
-	return (stablePollFactor+2)*s.getPollInterval() + pollTimeout
+	return s.getStablePollInterval() + 2*s.getPollInterval() + pollTimeout
 }
 
 func (t *contactTable) recordContact(node shardmap.Node) {
@@ -90,6 +91,10 @@ func (t *contactTable) recordContact(node shardmap.Node) {
 
 func (s *Service) getPollInterval() time.Duration {
 	return max(minPollInterval, time.Duration(len(s.Cache().listNodes()))*pollIntervalPerNode)
+}
+
+func (s *Service) getStablePollInterval() time.Duration {
+	return max(minStablePollInterval, time.Duration(len(s.Cache().listNodes()))*stablePollIntervalPerNode)
 }
 
 func (s *Service) runPolls() {
@@ -106,7 +111,7 @@ func (s *Service) runPolls() {
 		if successCount++; leader == "" || leader != polled {
 			successCount = 0
 		} else if successCount >= stablePollCount {
-			interval *= stablePollFactor
+			interval = s.getStablePollInterval()
 		}
 		concurrency.WaitForTick(s.ctx, interval)
 		if successCount >= stablePollCount {
