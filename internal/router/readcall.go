@@ -2,11 +2,9 @@ package router
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/aggregator"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/routing"
 	"github.com/feeddb/feeddb/internal/storageapi"
@@ -39,12 +37,11 @@ func (a *Answer) sendCalls(calls []routing.Call) {
 	}
 	a.mailbox.expect(len(calls))
 	for index := range calls {
-		a.sendCall(calls, index)
+		a.sendCall(&calls[index], index)
 	}
 }
 
-func (a *Answer) sendCall(round []routing.Call, roundIndex int) {
-	planned := &round[roundIndex]
+func (a *Answer) sendCall(planned *routing.Call, roundIndex int) {
 	call, ok := readCalls.Get().(*readCall)
 	if !ok {
 		call = new(readCall)
@@ -53,21 +50,8 @@ func (a *Answer) sendCall(round []routing.Call, roundIndex int) {
 	call.Call, call.router, call.mailbox, call.generation = *planned, a.router, &a.mailbox, a.mailbox.generation
 	timeLeft := a.gather.Deadline().Sub(planned.SentAt)
 	method := a.encodeCall(planned, roundIndex, timeLeft)
-	if planned.Via != nil {
-		header := aggregator.Header{Target: planned.Peer.ID, Timeout: timeLeft, RoundID: a.queryID, CallCount: countForwardedCalls(round, planned.Via)}
-		method, a.encoded = aggregator.MethodForward, slices.Insert(a.encoded, 0, header.AppendTo(make([]byte, 0, 64))...)
-	}
 	a.router.metrics.recordCall(planned.Purpose)
-	a.router.Transport.Go(planned.GetNextHop().ID, transport.SelectQueryLane(planned.Lane), method, a.encoded, timeLeft+routing.MaxReplyDelay, call.done)
-}
-
-func countForwardedCalls(round []routing.Call, via *routing.Peer) (count int) {
-	for index := range round {
-		if round[index].Via == via {
-			count++
-		}
-	}
-	return count
+	a.router.Transport.Go(planned.Peer.ID, transport.SelectQueryLane(planned.Lane), method, a.encoded, timeLeft+routing.MaxReplyDelay, call.done)
 }
 
 func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Duration) transport.Method {
@@ -98,7 +82,7 @@ func (c *readCall) handleOutcome(body []byte, err error) {
 	c.body, c.finishedAt, c.failure = body, time.Now(), 0
 	switch {
 	case isDisconnect(err):
-		tracker.ObserveDisconnect(c.GetNextHop(), c.finishedAt)
+		tracker.ObserveDisconnect(c.Peer, c.finishedAt)
 		c.failure = routing.ReasonNodeUnreachable
 	case errors.Is(err, transport.ErrTimeout):
 		tracker.ObserveTimeout(&c.Call, c.finishedAt)

@@ -129,7 +129,6 @@ func (r *Router) readPolicy() routing.Policy {
 		UnlimitedHedging: r.HasPolicy("unlimited_hedging"),
 		ExcludingBreaker: r.HasPolicy("excluding_breaker"),
 		NoAdmission:      r.HasPolicy("no_admission"),
-		Aggregate:        r.HasPolicy("aggregate"),
 		NoBatching:       r.HasPolicy("no_batching") || r.NoBatching,
 		FullLimit:        r.HasPolicy("full_limit"),
 	}

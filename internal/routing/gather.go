@@ -50,7 +50,6 @@ func (p Purpose) String() string { return [...]string{"primary", "failover", "he
 type Call struct {
 	Index        int // Identifies the call within its Gather.
 	Peer         *Peer
-	Via          *Peer // The aggregator that forwards the call, or nil.
 	Shards       shard.Set
 	Limit        int
 	IsLookup     bool // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
@@ -218,9 +217,6 @@ func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
 	attempt.isPending, attempt.finishedAt, attempt.unserved, attempt.reasons = false, now, attempt.Shards, reason
 	if attempt.IsLookup {
 		attempt.unserved = shard.SetOf(g.ViewerShard) // The node may still serve its other shards.
-	}
-	if attempt.Via != nil && reason&(ReasonNodeUnreachable|ReasonNodeError) != 0 {
-		attempt.retryAt = now // The aggregator may be at fault.
 	}
 	switch reason {
 	case ReasonSchemaNotReady:

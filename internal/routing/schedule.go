@@ -361,8 +361,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 			attempt.Purpose = PurposeRefetch
 		}
 		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)
-		attempt.Via = s.chooseAggregator(&attempt.Call)
-		attempt.GetNextHop().recordSend(s.now)
+		attempt.Peer.recordSend(s.now)
 		s.assignLane(&attempt.Call, how.overdue)
 		s.maxRoundTrip, s.lastReplyDue = max(s.maxRoundTrip, attempt.RoundTrip), selectLater(s.lastReplyDue, attempt.getReplyDue())
 		s.outbox = append(s.outbox, attempt.Call)
@@ -376,10 +375,10 @@ func (s *scheduler) assignLane(call, overdue *Call) {
 		return
 	}
 	avoidedLane := -1
-	if overdue != nil && overdue.GetNextHop() == call.Peer {
+	if overdue != nil && overdue.Peer == call.Peer {
 		avoidedLane = int(overdue.Lane)
 	}
-	call.GetNextHop().assignLane(call, avoidedLane, s.tracker.hedging.getLaneTimeout())
+	call.Peer.assignLane(call, avoidedLane, s.tracker.hedging.getLaneTimeout())
 }
 
 func (s *scheduler) allowHedge(how dispatch) bool {

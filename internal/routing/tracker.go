@@ -48,7 +48,6 @@ type Policy struct {
 	NoAdmission      bool // Never refuse a query or delay a write because of congestion.
 	NoBatching       bool // Never delay a round of calls so that it shares socket writes with others.
 	FullLimit        bool // Ask every node for the query's whole limit.
-	Aggregate        bool // Send the calls of a wide query through one node of each group.
 }
 
 // Tracker holds the health of the storage nodes as one router observes it. It is safe for concurrent use.
@@ -136,9 +135,6 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		}
 	}
 	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
-	for _, region := range t.regions {
-		region.assignAggregators()
-	}
 	t.Admission.isCongested.Store(false)
 	t.sortRegions()
 }
@@ -294,10 +290,7 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	}
 	isHome := call.RoundTrip == 0
 	if isHome {
-		call.GetNextHop().recordLaneReply(call, now)
-	}
-	if call.Via != nil {
-		call.Via.recordReply(call.SentAt, now)
+		call.Peer.recordLaneReply(call, now)
 	}
 	if call.SentAt.Before(t.resumedAt) {
 		return
@@ -335,7 +328,7 @@ func (t *Tracker) setDelayed(peer *Peer, isDelayed bool) {
 func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if call.Via == nil && !call.SentAt.Before(t.resumedAt) {
+	if !call.SentAt.Before(t.resumedAt) {
 		call.Peer.breaker.recordCall(now.Sub(call.SentAt)-call.RoundTrip > slowCallDelay)
 		call.Peer.breaker.prolongSlowStart(now)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/feeddb/feeddb/internal/aggregator"
 	"github.com/feeddb/feeddb/internal/backup"
 	"github.com/feeddb/feeddb/internal/membership"
 	"github.com/feeddb/feeddb/internal/membership/planner"
@@ -65,7 +64,6 @@ func (n *node) startStorage(ctx context.Context) error {
 		time.Sleep(drainTime)
 		return nil
 	})
-	aggregator.Serve(n.transport)
 	n.replica.Store(&storage)
 	go func() {
 		select {
