@@ -46,7 +46,9 @@ func (b *Batch) Add(identity operation.Identity, tag uint32) {
 		b.spans = append(b.spans, radixsort.Pair{Key: uint64(bucket), Index: uint32(len(b.members))})
 		b.pendingSpans, tag = b.spans, tag|spanStartFlag
 	}
-	b.members = append(b.members, batchMember{key, tag})
+	b.members = append(b.members, batchMember{})
+	added := &b.members[len(b.members)-1] // Copying a whole struct would stall on the recent stores to its fields.
+	added.hashLow, added.hashHigh, added.high, added.tag = key.hashLow, key.hashHigh, key.high, tag
 }
 
 // IsEmpty reports whether every identity has been inserted.

@@ -108,6 +108,13 @@ func (x *Index) Prefetch(ids [][]byte) {
 	}
 }
 
+// PostponeMerges holds back the rebuilding of large segments until the given time. A flood of writes would soon outdate them again.
+func (x *Index) PostponeMerges(until time.Time) {
+	for _, profile := range *x.profiles.Load() {
+		profile.PostponeMerges(until)
+	}
+}
+
 // Search appends the best scope.Limit matches of plan to hits, in the order of an answer.
 func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	defer x.store.Epochs.Exit(x.store.Epochs.Enter())

@@ -174,8 +174,10 @@ func (b *Builder) canShare(key sortKey) bool {
 }
 
 func isLargeIncrement(change operation.Change) bool {
-	return change.Kind == operation.KindIncrement && (change.Integer > maxSharedAmount || change.Integer < -maxSharedAmount)
+	return change.Kind == operation.KindIncrement && isLargeAmount(change.Integer)
 }
+
+func isLargeAmount(amount int64) bool { return amount > maxSharedAmount || amount < -maxSharedAmount }
 
 // encodeEntity numbers and encodes the distinct templates of one entity in the order of their first
 // use, so that an upload is applied before its edits. It returns their count.

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/identity"
 	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/prefetch"
+	"github.com/feeddb/feeddb/internal/schema"
 )
 
 const (
@@ -16,6 +19,7 @@ const (
 	maxCombinedChanges = 256
 	// An increment is added to one of the same field among the first maxSearchedChanges changes of its op.
 	maxSearchedChanges = 8
+	prefetchDistance   = 16
 	rowsPerYield       = 4096
 )
 
@@ -76,19 +80,37 @@ func (c *Coalescer) resetFor(sources []Pack) {
 	c.identities.Reset(entryCount)
 }
 
+// countUses prefetches the use of each row's template, and updates it prefetchDistance rows later.
 func (c *Coalescer) countUses(rows rowCursor, firstUse uint32, yield func()) error {
+	var pending [prefetchDistance]pendingUse
 	for rows.next() {
 		number := firstUse + rows.template
 		if !rows.identity.IsZero() {
 			c.identities.Add(rows.identity, number)
 		}
-		use := &c.uses[number]
-		use.timestamp, use.distinctCount, use.isSelected = max(use.timestamp, rows.timestamp), use.distinctCount+1, true
+		oldest := &pending[rows.sequence%prefetchDistance]
+		oldest.recordUse()
+		oldest.use, oldest.timestamp = &c.uses[number], rows.timestamp
+		prefetch.Line(oldest.use)
 		if rows.sequence%rowsPerYield == 0 {
 			yield()
 		}
 	}
+	for index := range pending {
+		pending[index].recordUse()
+	}
 	return rows.err
+}
+
+type pendingUse struct {
+	use       *templateUse
+	timestamp hlc.Timestamp
+}
+
+func (p *pendingUse) recordUse() {
+	if use := p.use; use != nil {
+		use.timestamp, use.distinctCount, use.isSelected = max(use.timestamp, p.timestamp), use.distinctCount+1, true
+	}
 }
 
 // InsertIdentities inserts the entries' identities of one bucket into identities.
@@ -161,28 +183,29 @@ func (c *Coalescer) addTemplate(op *operation.Op, body []byte, use *templateUse)
 		c.decodedBody = body
 	}
 	op.Lifecycle = c.decoded.Lifecycle
-	for _, change := range c.decoded.Changes {
-		switch {
-		case change.Kind != operation.KindIncrement || use.distinctCount == 1:
-		case use.distinctCount == 0:
-			continue
-		case isLargeIncrement(change):
-			return fmt.Errorf("%w: %d entries of a pack share the increment %d", codec.ErrMalformed, use.distinctCount, change.Integer)
-		default:
-			change.Integer *= int64(use.distinctCount)
+	for index := range c.decoded.Changes {
+		change := &c.decoded.Changes[index]
+		integer := change.Integer
+		if change.Kind == operation.KindIncrement {
+			if use.distinctCount > 1 && isLargeAmount(integer) {
+				return fmt.Errorf("%w: %d entries of a pack share the increment %d", codec.ErrMalformed, use.distinctCount, integer)
+			}
+			if integer *= int64(use.distinctCount); use.distinctCount == 0 || tryAddIncrement(op.Changes, change.Field, integer) {
+				continue
+			}
 		}
-		if change.Timestamp = use.timestamp; change.Kind != operation.KindIncrement || !tryAddIncrement(op.Changes, &change) {
-			op.Changes = append(op.Changes, change)
-		}
+		op.Changes = slices.Grow(op.Changes, 1)[:len(op.Changes)+1]
+		added := &op.Changes[len(op.Changes)-1] // Copying the whole struct would stall on the recent stores to its fields.
+		added.Kind, added.Field, added.Integer, added.Bytes, added.Timestamp = change.Kind, change.Field, integer, change.Bytes, use.timestamp
 	}
 	return nil
 }
 
-// tryAddIncrement adds increment to one of changes, unless the sum could overflow.
-func tryAddIncrement(changes []operation.Change, increment *operation.Change) bool {
+// tryAddIncrement adds amount to an increment of field among changes, unless the sum could overflow.
+func tryAddIncrement(changes []operation.Change, field schema.FieldID, amount int64) bool {
 	for index := range min(len(changes), maxSearchedChanges) {
-		if sum := &changes[index]; sum.Kind == operation.KindIncrement && sum.Field == increment.Field && !isLargeIncrement(*sum) && !isLargeIncrement(*increment) {
-			sum.Integer += increment.Integer
+		if sum := &changes[index]; sum.Kind == operation.KindIncrement && sum.Field == field && !isLargeAmount(sum.Integer) && !isLargeAmount(amount) {
+			sum.Integer += amount
 			return true
 		}
 	}

@@ -118,6 +118,15 @@ func (t *template) decodeOp(op *operation.Op) error {
 
 // computeSortPrefix returns the first 16 bytes of the entity's key in the store.
 func (t *template) computeSortPrefix() (high, low uint64) {
+	if id, length := t.id, len(t.id); length >= 4 && length < 0x80 { // Loading words is several times faster than copying.
+		first, second := uint64(binary.BigEndian.Uint32(id))<<32, uint64(0)
+		if end := min(length, 16); length <= 8 {
+			first |= uint64(binary.BigEndian.Uint32(id[length-4:])) << (64 - 8*length)
+		} else {
+			first, second = binary.BigEndian.Uint64(id), binary.BigEndian.Uint64(id[end-8:])<<(128-8*end)
+		}
+		return uint64(t.collection)<<56 | uint64(length)<<48 | first>>16, first<<48 | second>>16
+	}
 	var prefix [16]byte
 	copy(prefix[len(codec.AppendUvarint(append(prefix[:0], byte(t.collection)), len(t.id))):], t.id)
 	return binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])

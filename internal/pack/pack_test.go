@@ -3,8 +3,11 @@ package pack_test
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/feeddb/feeddb/internal/assertion"
@@ -88,6 +91,25 @@ func TestRepeatedIncrementsAreMultipliedWithoutOverflow(t *testing.T) {
 		op.ID, op.Identity = nil, operation.Identity{}
 		if sum, opCount := state.Entity(0, []byte("a")).Field(0).Sum, bytes.Count(source.Data, codec.AppendBytes(nil, op.AppendTo(nil))); sum != expectedSum || opCount != expectedOpCount {
 			t.Errorf("amount %d: sum %v from %d templates, expected %v from %d", amount, sum, opCount, expectedSum, expectedOpCount)
+		}
+	}
+}
+
+func TestPacksGiveOneOpForEachEntityInKeyOrder(t *testing.T) {
+	random, expectedKeys := rand.New(rand.NewPCG(1, 0)), map[string]bool{}
+	var entries []stream.Entry
+	for index := range uint64(3000) {
+		op := operation.Op{ID: bytes.Repeat([]byte("a"), 1+random.IntN(20)), Changes: []operation.Change{{Kind: operation.KindIncrement, Integer: 1}}}
+		op.ID[random.IntN(len(op.ID))]++
+		expectedKeys[string(crdt.AppendKey(nil, 0, op.ID))] = true
+		entries = append(entries, stream.Entry{Sequence: index + 1, Payload: op.AppendTo(nil)})
+	}
+	var coalescer pack.Coalescer
+	assertion.RequireNoError(t, coalescer.ReadRows(packtest.BuildPacks(t, entries, 500), func() {}))
+	for _, expectedKey := range slices.Sorted(maps.Keys(expectedKeys)) {
+		var op operation.Op
+		if _, _, err := coalescer.NextOp(&op); err != nil || string(crdt.AppendKey(nil, 0, op.ID)) != expectedKey || len(op.Changes) != 1 {
+			t.Fatalf("op = %+v with error %v, expected one change of the key %q", op, err, expectedKey)
 		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 	// sliceLength is the number of entries in one call of Apply. Paced work yields between slices.
 	sliceLength = 256
 	// minPackSlice is the work on packs that is worth a yield.
-	minPackSlice = 150 * time.Microsecond
+	minPackSlice = 250 * time.Microsecond
 	// minPause is the shortest sleep that is worth a timer.
 	minPause = time.Millisecond
 )
@@ -55,7 +55,7 @@ func (a *applier) apply(store storage.Store, runs []replication.Run) (err error)
 		size += runs[index].Size()
 	}
 	workers := a.workers[:min(len(a.workers), 1+size/bytesPerWorker)]
-	if len(workers) == 1 {
+	if len(workers) == 1 || a.pacer != nil && !a.pacer.isParallel.Load() {
 		return workers[0].applyRuns(store, runs, a.pacer)
 	}
 	distributeRuns(runs, workers)

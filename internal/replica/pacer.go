@@ -16,6 +16,9 @@ const (
 	// the merge goes from targetIntervals (10 s) to twice that. The promise is 30 s.
 	maxQueryDelay   = 25 * time.Millisecond
 	targetIntervals = 100
+	// One worker merges while the projected length is below parallelIntervals (8 s), and all of them otherwise.
+	// On a busy machine each further thread delays queries.
+	parallelIntervals = 80
 	// usualShareWeight is the weight of one interval without a merge in the usual share.
 	usualShareWeight = 0.05
 
@@ -38,6 +41,7 @@ type pacer struct {
 	queryCount   atomic.Int64
 	delayedCount atomic.Int64
 	extraDelay   atomic.Int64 // The time.Duration tolerated beyond targetQueryDelay.
+	isParallel   atomic.Bool
 
 	mutex             sync.Mutex // Guards the fields below.
 	idleShare         float64
@@ -69,9 +73,9 @@ func (m *mergeProgress) advanceInterval(hasMerged bool, countBacklog func() uint
 	}
 }
 
-func (m *mergeProgress) computeExtraDelay() time.Duration {
-	projectedCount := float64(m.intervalCount-1) * float64(m.peakBacklog) / float64(max(m.peakBacklog-m.backlog, 1))
-	return time.Duration(min(max(projectedCount/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay))
+// projectLength returns the number of intervals that the whole merge takes at its mean rate so far.
+func (m *mergeProgress) projectLength() float64 {
+	return float64(m.intervalCount-1) * float64(m.peakBacklog) / float64(max(m.peakBacklog-m.backlog, 1))
 }
 
 // endInterval adjusts the share. deferredCount is the number of live entries that joined the backlog.
@@ -83,7 +87,10 @@ func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
 		p.usualDelayedShare += (delayedShare - p.usualDelayedShare) * usualShareWeight
 	}
 	p.progress.advanceInterval(p.hasMerged, countBacklog)
-	p.extraDelay.Store(int64(p.progress.computeExtraDelay()))
+	length := p.progress.projectLength()
+	isStarting := p.progress.backlog == p.progress.peakBacklog && p.progress.intervalCount <= targetIntervals/10 // No rate is known.
+	p.isParallel.Store(length > parallelIntervals && !isStarting)
+	p.extraDelay.Store(int64(min(max(length/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay)))
 	if delayedShare > min(2*p.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
 		p.idleShare = min(1-(1-p.idleShare)*decreaseFactor, maxIdleShare)
 	} else {

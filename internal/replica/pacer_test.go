@@ -51,11 +51,28 @@ func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
 		{pacingScenario{idleShare: 0}, 0.09, 0.12},
 		{pacingScenario{idleShare: 1, usualDelayedPercent: 100}, 0.09, 0.12},
 		{pacingScenario{idleShare: 0, liveEntriesPerTick: 15_000}, 0.3, 0.4},
-		{pacingScenario{idleShare: 0, backlog: 1e6}, 0.98, 1.01}, // The first intervals have no projection.
+		{pacingScenario{idleShare: 0, backlog: 1e6}, 0.985, 1.01}, // The first intervals have no projection.
 		{pacingScenario{idleShare: 0, backlog: 1e6, extraDelay: maxQueryDelay}, 0.09, 0.12},
 	} {
 		if share := testCase.measureMergeShare(); share < testCase.minShare || share > testCase.maxShare {
 			t.Errorf("%+v: merge share = %.3f", testCase, share)
+		}
+	}
+}
+
+func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
+	for _, testCase := range []struct {
+		tickCount          uint64
+		isParallel         bool
+		minDelay, maxDelay time.Duration
+	}{{50, false, 0, 0}, {90, true, 0, 0}, {150, true, 10 * time.Millisecond, 12 * time.Millisecond}, {300, true, 22 * time.Millisecond, 22 * time.Millisecond}} {
+		var pacer pacer
+		for tick := range uint64(20) {
+			pacer.computePause(0, time.Millisecond)
+			pacer.endInterval(0, func() uint64 { return testCase.tickCount - tick })
+		}
+		if delay := time.Duration(pacer.extraDelay.Load()); pacer.isParallel.Load() != testCase.isParallel || delay < testCase.minDelay || delay > testCase.maxDelay {
+			t.Errorf("%+v: isParallel = %t and extra delay = %v", testCase, pacer.isParallel.Load(), delay)
 		}
 	}
 }

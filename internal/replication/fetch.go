@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/shard"
 	"github.com/feeddb/feeddb/internal/shardmap"
 )
 
@@ -59,22 +60,34 @@ func (r *replica) markOverdue() {
 // planFetches requests every missing range for which a source is idle.
 func (m *Machine) planFetches() {
 	firstNew := len(m.actions.Fetches)
-	hasBulkCapacity := len(m.lanes[LaneBulk].next.Record) <= 3*m.options.FetchSize/2
+	hasBulkCapacity := len(m.lanes[LaneBulk].next.Record) <= 5*m.options.FetchSize/2
+	var batched shard.Set
+	for index := range m.lanes[LaneBulk].next.appends {
+		batched.Add(m.lanes[LaneBulk].next.appends[index].slot.shard())
+	}
+	// Packs answer the first ranges of a fetch, and a batch of different shards is applied in parallel.
+	m.planReplicaFetches(hasBulkCapacity, func(id shard.ID) bool { return !batched.Contains(id) })
+	if !batched.IsEmpty() {
+		m.planReplicaFetches(hasBulkCapacity, batched.Contains)
+	}
+	for _, fetch := range m.actions.Fetches[firstNew:] {
+		fetch.Body = append(codec.AppendUvarint([]byte{wireVersion}, len(fetch.streams)), fetch.intervals...)
+	}
+}
+
+func (m *Machine) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard.ID) bool) {
 	rotation := 0
 	for _, replica := range m.replicas {
 		if replica.isFull() {
 			rotation++
 		}
 		switch {
-		case !replica.canAppend() || !replica.isLogged:
+		case !replica.canAppend() || !replica.isLogged || !isSelected(replica.slot.shard()):
 		case !replica.isFull():
 			m.planLogFetches(replica)
 		case hasBulkCapacity && replica.snapshot == nil:
 			m.planFullFetches(replica, rotation)
 		}
-	}
-	for _, fetch := range m.actions.Fetches[firstNew:] {
-		fetch.Body = append(codec.AppendUvarint([]byte{wireVersion}, len(fetch.streams)), fetch.intervals...)
 	}
 }
 
@@ -185,7 +198,7 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 	}
 	if len(runs) > 0 && runs[0].isPacked && runs[0].Size() > m.options.FetchSize/64 {
 		// A large backlog fills every batch. Growing in steps would fault in the pages of each.
-		batch.Record = codec.Grow(batch.Record, max(4*m.options.FetchSize-len(batch.Record), 0))
+		batch.Record = codec.Grow(batch.Record, max(5*m.options.FetchSize-len(batch.Record), 0))
 	}
 	batch.Record = reserveRuns(batch.Record, runs)
 	for index := range runs {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/hlc"
@@ -37,7 +36,7 @@ func (s *Store) ApplyPacks(sources []pack.Pack, yield func()) error {
 		return err
 	}
 	defer s.endCall()
-	s.postponement.recordPack(time.Now())
+	s.postponeMaintenance(sources)
 	if err := s.limitBufferedBytes(packStallFactor); err != nil {
 		return err
 	}

@@ -75,12 +75,10 @@ func (s *Store) limitBufferedBytes(stallFactor float64) error {
 	return nil
 }
 
-// getFullBufferSize is lower during a merge. Packs bring a shard's changes together, so a larger buffer would combine no more.
+// getFullBufferSize falls to half during a merge. Packs bring a shard's changes together, so a larger buffer would
+// combine no more. It falls gradually, so that a heal does not start a checkpoint on every node at once.
 func (s *Store) getFullBufferSize() int64 {
-	if s.postponement.isActive(time.Now()) {
-		return s.options.WriteBufferBytes / 2
-	}
-	return s.options.WriteBufferBytes
+	return s.options.WriteBufferBytes - min(s.postponement.getMergedBytes(time.Now())/2, s.options.WriteBufferBytes/2)
 }
 
 func (s *Store) checkpointIfFull() error { return s.checkpointIfLarger(s.getFullBufferSize()) }
@@ -178,7 +176,7 @@ func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
 		defer writers[position].removeTables()
 	}
 	var group errgroup.Group
-	if s.bufferedBytes.Load() <= s.getFullBufferSize() {
+	if s.bufferedBytes.Load() <= s.options.WriteBufferBytes {
 		group.SetLimit(1) // No writer is about to wait, so the other processors are left to queries.
 	}
 	for position, writeSection := range sections {

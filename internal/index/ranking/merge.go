@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	buildNanoseconds = 1500
 	// maxMergeOutputs bounds the memory that a merge needs beside its inputs.
 	maxMergeOutputs = 4
+	// maxUnpostponedWeight is the largest merge that PostponeMerges allows.
+	maxUnpostponedWeight = 1 << 17
 	// maxWaitingSegments is the number of mergeable segments at which flushes, and so writers, wait for a merge.
 	maxWaitingSegments = 64
 	// A segment is rebuilt if more than maxOutdatedSamples of sampleCount random entries are outdated.
@@ -52,6 +55,9 @@ func (r *Ranking) sampleOutdatedEntries(segment *Segment) {
 		segment.AddOutdatedCost(segment.weight * buildNanoseconds)
 	}
 }
+
+// PostponeMerges holds back large merges until the given time, unless too many segments wait.
+func (r *Ranking) PostponeMerges(until time.Time) { r.postponedUntil.Store(&until) }
 
 // startMerges starts the merges that are due. If merges have fallen behind, it runs one itself.
 func (r *Ranking) startMerges(ratio float64) {
@@ -104,6 +110,9 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 	weightLimit := maxMergeOutputs * r.maxSegmentWeight
 	if len(r.mergeWeights) > 0 {
 		weightLimit = slices.Min(r.mergeWeights) / 4
+	}
+	if until := r.postponedUntil.Load(); until != nil && time.Now().Before(*until) {
+		weightLimit = min(weightLimit, maxUnpostponedWeight)
 	}
 	inputs = r.chooseMerge(mergeable, ratio, weightLimit)
 	if inputs == nil && len(mergeable) > maxWaitingSegments {

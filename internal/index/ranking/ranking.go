@@ -11,6 +11,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/index/entity"
 	"github.com/feeddb/feeddb/internal/schema"
@@ -54,8 +55,9 @@ type Ranking struct {
 	largestIncrement   float64
 	maxSegmentWeight   int
 	view               atomic.Pointer[View]
-	searchedGeneration atomic.Uint64 // The open generation at the last search.
-	memtableCost       atomic.Int64  // Nanoseconds that searches have lost to memtables since the last seal.
+	searchedGeneration atomic.Uint64             // The open generation at the last search.
+	memtableCost       atomic.Int64              // Nanoseconds that searches have lost to memtables since the last seal.
+	postponedUntil     atomic.Pointer[time.Time] // No large merge starts before it.
 	isReady            atomic.Bool
 	isClosed           atomic.Bool
 	builds             sync.WaitGroup

@@ -198,6 +198,7 @@ func (s *stripe) applyWrites(target *entry, writes []Write) {
 	changes := target.getChanges()
 	isInPlace := len(changes)+len(writes) <= cap(changes)
 	if !isInPlace {
+		prefetch.Range(target, uintptr(min(target.sizeBytes, 4*maxPrefetchedBytes)))
 		s.changes = slices.Grow(s.changes[:0], len(changes)+len(writes))
 		changes = append(s.changes, changes...)
 	}
