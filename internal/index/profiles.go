@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/index/head"
+	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/search"
 	"github.com/feeddb/feeddb/internal/schema"
@@ -52,6 +53,7 @@ func (x *Index) findRanking(definition *schema.RankProfile) *indexedProfile {
 	}
 	if !profile.wasUsed.Load() {
 		profile.wasUsed.Store(true)
+		offheap.PreferSmallPages()
 	}
 	return profile
 }

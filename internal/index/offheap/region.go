@@ -2,8 +2,8 @@ package offheap
 
 // The first access to a huge page can take 30 ms on a virtual machine whose host has to supply the memory.
 // A goroutine in such a page fault keeps its processor and its locks, and a garbage collection that starts
-// meanwhile stops all others. So a Buffer has small pages, and a Region, which grows slowly, faults in its huge
-// pages by system calls before they are accessed. journal/page-faults.md has the measurements.
+// meanwhile stops all others. So huge pages are faulted in by system calls, before they are accessed.
+// journal/page-faults.md has the measurements.
 
 const (
 	hugePageBytes = 2 << 20

@@ -104,7 +104,7 @@ func (s *searcher) scanRun(cursor *cursor) {
 		s.openLists(scan, 2*depth)
 	}
 	if depth > scan.topDepth && 8*scan.matchCount >= scan.topDepth { // Most cache lines have a match.
-		prefetch.Slice(run.IDKeys[scan.topDepth:min(depth, scan.topDepth+maxChunkLength)])
+		prefetch.Slice(run.IDKeys[scan.topDepth:depth])
 	}
 	cutoff := s.lowerCutoff(scan, depth)
 	s.findMatches(scan, cutoff)
