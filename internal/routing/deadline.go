@@ -41,7 +41,6 @@ type timing struct {
 	initialDeadline time.Time
 	blankDeadline   time.Time // If it is later than Start + Timeout, it applies while nothing is merged.
 	wakeAt          time.Time // When Advance is due.
-	lastReplyDue    time.Time // The latest time at which the reply to any call was expected.
 	isRestarted     bool
 }
 
@@ -60,12 +59,19 @@ func (g *Gather) getCutoff() time.Time { return g.Start.Add(g.Timeout * 4 / 5) }
 // getFinishTime returns when the read stops waiting for overdue calls. That precedes
 // the deadline by the recent delay of timers, so that the answer is written in time.
 func (g *Gather) getFinishTime() time.Time {
-	earliest := g.lastReplyDue.Add(g.Timeout / 16)
-	if g.merged.IsEmpty() {
-		earliest = selectLater(earliest, g.Start.Add(g.Timeout))
-	}
 	deadline := g.Deadline()
-	return selectEarlier(deadline, selectLater(earliest, deadline.Add(-min(g.tracker.timerDelay.getDelay(), g.Timeout/5))))
+	finishAt := deadline.Add(-min(g.tracker.timerDelay.getDelay(), g.Timeout/5))
+	if g.merged.IsEmpty() {
+		finishAt = selectLater(finishAt, g.Start.Add(g.Timeout))
+	}
+	for index := range g.attempts {
+		if attempt := &g.attempts[index]; attempt.isPending && attempt.Purpose == PurposeHedge {
+			finishAt = selectLater(finishAt, attempt.getReplyDue().Add(g.Timeout/16))
+		} else if attempt.isPending {
+			finishAt = selectLater(finishAt, attempt.getReplyDue().Add(g.Timeout/4))
+		}
+	}
+	return selectEarlier(deadline, finishAt)
 }
 
 // recoverLostTime keeps a delay of the router itself from making the answer blank.

@@ -363,7 +363,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)
 		attempt.Peer.recordSend(s.now)
 		s.assignLane(&attempt.Call, how.overdue)
-		s.maxRoundTrip, s.lastReplyDue = max(s.maxRoundTrip, attempt.RoundTrip), selectLater(s.lastReplyDue, attempt.getReplyDue())
+		s.maxRoundTrip = max(s.maxRoundTrip, attempt.RoundTrip)
 		s.outbox = append(s.outbox, attempt.Call)
 		s.followAttempt(attempt.Index, attempt.Shards)
 	}
