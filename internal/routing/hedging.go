@@ -30,6 +30,7 @@ const (
 type hedging struct {
 	tokens               float64
 	earnedTokens, credit float64       // earnedTokens counts from the last tick.
+	debt                 float64       // For calls that proved to be extra after they were sent. Half of the earnings repay it.
 	usualDelay           time.Duration // A running estimate of the delayQuantile of calls in the home region.
 }
 
@@ -40,6 +41,12 @@ func newHedging() hedging {
 func (h *hedging) recordCall() {
 	h.tokens += hedgeTokensPerCall
 	h.earnedTokens += hedgeTokensPerCall
+	h.repayDebt(hedgeTokensPerCall / 2)
+}
+
+func (h *hedging) repayDebt(maxAmount float64) {
+	amount := min(h.debt, maxAmount)
+	h.tokens, h.debt = h.tokens-amount, h.debt-amount
 }
 
 func (h *hedging) takeToken(isEssential bool) bool {
@@ -51,10 +58,13 @@ func (h *hedging) takeToken(isEssential bool) bool {
 }
 
 // chargeCalls pays for calls that have earned tokens and then proved to be extra.
-func (h *hedging) chargeCalls(count int) { h.tokens -= (1 + hedgeTokensPerCall) * float64(count) }
+// It leaves hedgeBurst tokens, because one fallback at a high fan-out would otherwise stop all hedges for a while.
+func (h *hedging) chargeCalls(count int) {
+	h.debt += (1 + hedgeTokensPerCall) * float64(count)
+	h.repayDebt(max(h.tokens-hedgeBurst, 0))
+}
 
-// isOverdrawn reports whether chargeCalls has left a debt well beyond the credit.
-func (h *hedging) isOverdrawn() bool { return h.tokens < -2*h.credit }
+func (h *hedging) isOverdrawn() bool { return h.debt > h.credit }
 
 // isDepleted reports whether more calls are slow than the budget can hedge.
 func (h *hedging) isDepleted() bool { return h.tokens < hedgeBurst/2 }

@@ -13,8 +13,9 @@ import (
 const (
 	// silenceCount is how many consecutive calls and probes must be unanswered before a peer
 	// counts as silent. Fewer could be single stalled calls.
-	silenceCount = 3
-	minSilence   = 10 * time.Millisecond
+	silenceCount   = 3
+	minSilence     = 10 * time.Millisecond
+	minLongSilence = 100 * time.Millisecond
 	// unreachableTimeout is the silence, beyond the round trip, that makes a peer unreachable.
 	unreachableTimeout = 400 * time.Millisecond
 	// stallTime is the gap between replies that a queue does not explain.

@@ -106,7 +106,7 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	expectedAt := attempt.getReplyDue()
 	hedgeDelay := s.tracker.hedging.getDelay(s.Timeout - attempt.SentAt.Sub(s.Start))
 	switch {
-	case attempt.isPending && attempt.Peer.isUnreachable:
+	case attempt.isPending && s.isUnlikelyToReply(attempt.Peer):
 		return s.waitUntil(expectedAt.Add(min(hedgeDelay, maxUnreachableWait)))
 	case attempt.isPending && s.arePendingCallsStalled():
 		return true
@@ -137,7 +137,7 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 // arePendingCallsStalled reports whether the deadline is near, and each pending call's peer has answered much later ones or has long been silent.
 // Answering now leaves more slack for a delay of the router.
 func (s *scheduler) arePendingCallsStalled() bool {
-	if s.Deadline().Sub(s.now) > maxEarlyFinish || s.isExpensive || s.merged.IsEmpty() {
+	if s.Deadline().Sub(s.now) > maxEarlyFinish || s.isExpensive || s.merged == s.unproven {
 		return false
 	}
 	for index := range s.attempts {
@@ -170,7 +170,7 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	}
 	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing, overdue: &overdue.Call}
 	// Without this hedge the answer may be blank, or the whole node has stopped.
-	hedge.isEssential = (!s.isLookup && s.merged.IsEmpty()) || s.isSilent(overdue.Peer)
+	hedge.isEssential = (!s.isLookup && s.merged == s.unproven) || s.isSilent(overdue.Peer)
 	isOvertaken := overdue.isOvertaken()
 	if (isOvertaken && !overdue.Peer.isDelayed) || s.isSilent(overdue.Peer) {
 		s.stalledSince = selectEarlier(s.stalledSince, overdue.SentAt)
@@ -309,6 +309,11 @@ func (s *scheduler) isSilent(peer *Peer) bool {
 	return peer.isSilent(s.now, max(s.Timeout/4, minSilence))
 }
 
+// isUnlikelyToReply reports whether peer is unreachable or, if the answer has other shards, has been silent for several deadlines.
+func (s *scheduler) isUnlikelyToReply(peer *Peer) bool {
+	return peer.isUnreachable || (!s.merged.IsEmpty() && peer.isSilent(s.now, max(2*s.Timeout, minLongSilence)))
+}
+
 // removeAsked returns shards without those that peer has failed to deliver or, unless mayRepeat is set, still owes.
 func (s *scheduler) removeAsked(shards shard.Set, peer *Peer, mayRepeat bool) shard.Set {
 	if shards.IsEmpty() {
@@ -316,7 +321,7 @@ func (s *scheduler) removeAsked(shards shard.Set, peer *Peer, mayRepeat bool) sh
 	}
 	for index := range s.attempts[:s.priorCount] {
 		attempt := &s.attempts[index]
-		if attempt.Peer != peer || (attempt.isPending && mayRepeat) {
+		if attempt.Peer != peer || (attempt.isPending && mayRepeat) || !s.isRelevant(attempt) {
 			continue
 		}
 		if attempt.retryAt.IsZero() || s.now.Before(attempt.retryAt) {

@@ -51,6 +51,15 @@ func TestFallbackPrecedesDelayOfRouter(t *testing.T) {
 	}
 }
 
+func TestPausedLastReplicaIsNamedEarly(t *testing.T) {
+	m := newModel(t, 1, threeNodes, farRoundTrips)
+	m.nodes["a001"].silentUntil = m.now.Add(time.Hour)
+	m.runQueries(1000, 60*ms)
+	if result := m.runQueries(1000, 200*ms); result.maxLatency > 20*ms || m.lastResult.Missing != m.nodes["a001"].shards {
+		t.Errorf("%v; expected the node's shards to be named within 20 ms", result)
+	}
+}
+
 func TestOnsetOfPacketLossAtHighRate(t *testing.T) {
 	m := newModel(t, 1, threeNodes, []time.Duration{3 * ms, 15 * ms, 25 * ms})
 	m.read.Limit = 2
