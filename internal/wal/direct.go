@@ -17,6 +17,10 @@ const (
 	// A segment is extended by a quarter of its size, within these bounds.
 	minExtension = 64 << 10
 	maxExtension = 4 << 20
+	// The first write to a block changes the file's metadata, which costs its fsync further disk requests.
+	// So a write of up to maxPaddedSize that reaches such a block also writes paddingSize zeros.
+	maxPaddedSize = 128 << 10
+	paddingSize   = 512 << 10
 )
 
 func alignUp(size int) int { return (size + blockSize - 1) &^ (blockSize - 1) }
@@ -38,6 +42,7 @@ type segmentWriter struct {
 	// buffer holds, between the writes of a direct segment, the frames in its last partial block.
 	buffer        []byte
 	allocatedSize int64
+	writtenSize   int64 // Including zeros.
 	fullSize      int64 // No block beyond it is allocated ahead.
 }
 
@@ -59,13 +64,20 @@ func (w *segmentWriter) writeFrame(location Location, record []byte) error {
 }
 
 func (w *segmentWriter) writeBlocks(offset int64) error {
-	blocks := w.buffer[:alignUp(len(w.buffer))]
-	clear(blocks[len(w.buffer):])
-	if end := offset + int64(len(blocks)); end > w.allocatedSize {
+	size := alignUp(len(w.buffer))
+	end := offset + int64(size)
+	if end > w.allocatedSize {
 		newSize := max(end, min(end+int64(alignUp(int(min(max(end/4, minExtension), maxExtension)))), w.fullSize))
 		extendFile(w.File, w.allocatedSize, newSize)
 		w.allocatedSize = newSize
 	}
+	if end > w.writtenSize && size <= maxPaddedSize {
+		w.writtenSize = min(end+paddingSize, w.allocatedSize&^(blockSize-1))
+		size = int(w.writtenSize - offset)
+		w.buffer = reserveAligned(w.buffer, size)
+	}
+	blocks := w.buffer[:size]
+	clear(blocks[len(w.buffer):])
 	if _, err := w.WriteAt(blocks, offset); err != nil {
 		return err
 	}
