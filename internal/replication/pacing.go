@@ -15,7 +15,7 @@ const (
 	// maxCommitDelay bounds the wait of entries whose commit no write awaits yet.
 	maxCommitDelay = 10 * time.Millisecond
 	// minCommitInterval separates the starts of the live lane's commits, whatever the number of peers.
-	minCommitInterval = 1500 * time.Microsecond
+	minCommitInterval = 500 * time.Microsecond
 	// unpacedSize is the size in bytes of a push or a record whose fixed costs are negligible.
 	unpacedSize = 128 << 10
 )
