@@ -86,9 +86,12 @@ func (x *Index) Hasher() *shard.Hasher { return &x.store.Hasher }
 // Len returns the number of entities.
 func (x *Index) Len() int { return x.store.Len() }
 
-// Contains reports whether the index holds id.
+// Contains reports whether the index holds id. If not, it prefetches the memory that a Put of id writes.
 func (x *Index) Contains(id []byte) bool {
 	handle := x.store.Lock(id)
+	if !handle.Exists {
+		handle.PrefetchInsertion()
+	}
 	handle.Unlock()
 	return handle.Exists
 }

@@ -80,6 +80,9 @@ func (w *writer) changesOnlyCounters(store *entity.Store) bool {
 func (x *Index) Put(id []byte, values []schema.Value) {
 	w := x.beginWrite(id)
 	defer w.finish()
+	if !w.handle.Exists {
+		w.handle.PrefetchInsertion()
+	}
 	change := &w.change
 	w.encoded = change.Layout.Encode(w.encoded[:0], change.Words, id, values)
 	if !w.handle.Exists {

@@ -8,7 +8,6 @@ import (
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
-	"github.com/feeddb/feeddb/internal/prefetch"
 )
 
 const (
@@ -181,7 +180,6 @@ func (a *allocator) allocate(arena *arena, size int) Reference {
 		a.block = arena.allocateBlock()
 		address, _ = a.block.take(classBytes[class])
 	}
-	prefetch.Range(&arena.resolve(newReference(class, address))[0], uintptr(size+TypicalRecordBytes)) // For the next record.
 	return newReference(class, address)
 }
 

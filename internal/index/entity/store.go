@@ -205,7 +205,7 @@ func (s *Store) PrefetchIDs(slots []Slot, ids [][]byte) []Slot {
 		stripeIndexes[index], hashes[index] = s.hashID(id)
 	}
 	for index := range ids {
-		prefetch.Line(&s.stripes[stripeIndexes[index]].entityCount)
+		prefetch.Line(&s.stripes[stripeIndexes[index]].mutex)
 		if entry := s.ids[stripeIndexes[index]].findEntry(hashes[index]); entry != nil {
 			pages[index] = entry.page.Load()
 		}
@@ -234,6 +234,21 @@ func (s *Store) PrefetchIDs(slots []Slot, ids [][]byte) []Slot {
 // Unlock ends the access.
 func (h *Handle) Unlock() { h.stripe.mutex.Unlock() }
 
+// PrefetchInsertion prefetches the row, the zones and the record that the stripe's next new entity probably gets.
+// Otherwise each of its atomic instructions would wait for one of them.
+func (h *Handle) PrefetchInsertion() {
+	if free := h.stripe.freeSlots; len(free) > 0 {
+		slot, layout := free[len(free)-1], h.store.Layout()
+		layout.PrefetchRow(slot)
+		for _, counter := range layout.counters {
+			prefetch.Line(counter.zones.Word(slot/ZoneSlots, 0))
+		}
+	}
+	if block := h.stripe.records.block; block.next < block.end {
+		prefetch.Range(&h.store.Record(newReference(1, block.next))[0], TypicalRecordBytes)
+	}
+}
+
 // AllocateSlot gives a slot to an id that does not exist. Readers see the entity after Replace.
 func (h *Handle) AllocateSlot() {
 	stripe := h.stripe
@@ -242,9 +257,6 @@ func (h *Handle) AllocateSlot() {
 	}
 	last := len(stripe.freeSlots) - 1
 	h.Exists, h.Slot, stripe.freeSlots = true, stripe.freeSlots[last], stripe.freeSlots[:last]
-	if last > 0 { // The stripe's next insertion would wait for this row at its first atomic instruction.
-		h.store.Layout().PrefetchRow(stripe.freeSlots[last-1])
-	}
 	h.ids.insert(&h.store.pages, h.hash, h.Slot)
 	stripe.entityCount.Add(1)
 }

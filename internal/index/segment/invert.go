@@ -15,9 +15,11 @@ const denseFlag = 1 << 31
 // inverter writes the occurrences of terms into the lists of a segment.
 type inverter struct {
 	*Segment
-	pacer      *concurrency.Pacer
-	cursors    []uint32 // By ordinal.
-	signatures []uint32 // By the number of a bitmap.
+	pacer   *concurrency.Pacer
+	cursors []uint32 // By ordinal.
+	// By the number of a bitmap: its signature, and its word for the current 64 ranks.
+	signatures []uint32
+	openWords  []uint64
 	// The ordinals of the sparse terms of one rank, and the numbers of its bitmaps.
 	sparse, dense []uint32
 }
@@ -75,6 +77,7 @@ func (v *inverter) allocateLists(terms []builderTerm) {
 	}
 	v.dictionary, v.postings = offheap.NewBuffer[Term](dictionaryLength), offheap.NewBuffer[uint32](postingCount)
 	v.bitmaps, v.signatures = offheap.NewBuffer[uint64](len(denseCounts)*v.WordCount()), assignSignatures(denseCounts, v.length)
+	v.openWords = make([]uint64, len(denseCounts))
 }
 
 // assignCursors writes the header of each list, and replaces the counts in cursors.
@@ -107,9 +110,9 @@ func (v *inverter) addRank(rank uint32, ordinals []uint32) {
 		sparse[index-denseCount], dense[denseCount] = ordinal, cursor&^denseFlag
 		denseCount += int(cursor / denseFlag)
 	}
-	posting, wordCount := rank, v.WordCount()
+	posting, postings := rank, v.postings.Items
 	for _, number := range dense[:denseCount] {
-		v.bitmaps.Items[int(number)*wordCount+int(rank/64)] |= 1 << (rank % 64)
+		v.openWords[number] |= 1 << (rank % 64)
 		posting |= v.signatures[number]
 	}
 	for _, ordinal := range sparse[:len(ordinals)-denseCount] {
@@ -118,7 +121,13 @@ func (v *inverter) addRank(rank uint32, ordinals []uint32) {
 		if cursor == 0 {
 			next = posting
 		}
-		v.postings.Items[cursor], cursors[ordinal] = posting, next
+		postings[cursor], cursors[ordinal] = posting, next
+	}
+	if rank%64 == 63 || int(rank) == v.length-1 {
+		for number, word := range v.openWords {
+			v.findBitmap(uint32(number))[rank/64] = word
+		}
+		clear(v.openWords)
 	}
 	v.pacer.Advance(1 + len(ordinals))
 }
