@@ -144,4 +144,4 @@ On the 2-core machine, the verifier caught its eight planted bugs and the simula
 
 After the two fixes, at 709afda, all 100,000 seeds pass. Of 20 more verify runs, each on its own 4-core machine, 16 passed. Seeds 2252246983, 125976169,
 3308879551 and 422391731 each had one late answer, of 28, 31, 62 and 30 ms against a 10 ms deadline. The verifier itself was paused for 3, 11, 27 and 7 ms of those,
-and the hypervisor took 70, 10, 0 and 40 ms. The machines lost 18 to 111 s to their hosts, against 1 to 46 s for those that passed. That suggests the hosts, but no late answer was traced.
+and the hypervisor took 70, 10, 0 and 40 ms. The machines lost 18 to 111 s to their hosts, against 1 to 46 s for those that passed. That suggests the hosts, but [traces](late-answers.md) later showed other causes.

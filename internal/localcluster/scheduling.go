@@ -9,7 +9,7 @@ import (
 const timeSlice = 300 * time.Microsecond
 
 // Where they share cores with storage nodes, routers get a shorter time slice, so that they preempt when they wake, and a lower
-// nice value, so that they need not wait for every runnable thread to have its share. journal/verify.md has the measurements.
+// nice value, so that they need not wait for every runnable thread to have its share. journal/late-answers.md has the measurements.
 const (
 	priorityTimeSlice  = 100 * time.Microsecond
 	priorityNiceOffset = -15
