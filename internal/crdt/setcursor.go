@@ -2,10 +2,13 @@ package crdt
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/feeddb/feeddb/internal/codec"
+	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/stream"
 )
 
 // skipStride is the number of elements that skipBelow passes for each fingerprint that it computes.
@@ -50,6 +53,15 @@ func (c *SetCursor) stopWithError(problem string) bool {
 // decodeElement replaces the previous stamp with that of the element at the start of data, whose
 // value is data[start:end]. end is 0 if data is malformed.
 func (s *Stamp) decodeElement(data []byte) (header uint64, start, end int) {
+	if len(data) >= 32 && data[0] < 0x80 { // The flags vary from element to element, so this path selects without branching.
+		flags := int(data[0])
+		originStart := 1 + flags&hasTimestampFlag*8
+		timestamp, origin := hlc.Timestamp(binary.LittleEndian.Uint64(data[1:])), stream.Origin(binary.LittleEndian.Uint64(data[originStart:]))
+		s.Timestamp ^= (s.Timestamp ^ timestamp) & -hlc.Timestamp(flags&hasTimestampFlag)
+		s.Origin ^= (s.Origin ^ origin) & -stream.Origin(flags&hasOriginFlag/hasOriginFlag)
+		start = originStart + flags&hasOriginFlag*(8/hasOriginFlag)
+		return uint64(flags >> stampFlagCount), start, start + flags>>(stampFlagCount+1)
+	}
 	if header, start = s.decodeWithHeader(data); header>>1 > uint64(len(data)-start) {
 		return 0, 0, 0
 	}

@@ -3,6 +3,7 @@ package pack
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"github.com/feeddb/feeddb/internal/codec"
 	"github.com/feeddb/feeddb/internal/hlc"
@@ -63,11 +64,11 @@ func (c *rowCursor) next() bool {
 	if c.sequence >= c.through {
 		return false
 	}
-	header, headerSize := binary.Uvarint(c.unread)
+	header, headerSize := decodeUvarint(c.unread)
 	if headerSize <= 0 || header>>1 >= c.templateCount {
 		return c.stopWithError()
 	}
-	elapsed, elapsedSize := binary.Uvarint(c.unread[headerSize:])
+	elapsed, elapsedSize := decodeUvarint(c.unread[headerSize:])
 	if elapsedSize <= 0 {
 		return c.stopWithError()
 	}
@@ -85,6 +86,18 @@ func (c *rowCursor) next() bool {
 	c.unread = unread
 	c.sequence++
 	return true
+}
+
+// decodeUvarint is binary.Uvarint without a branch on lengths of up to 4 bytes, which vary from row to row.
+func decodeUvarint(data []byte) (value uint64, size int) {
+	if len(data) >= 4 {
+		word := binary.LittleEndian.Uint32(data)
+		if ends := ^word & 0x80808080; ends != 0 {
+			word &= ends ^ (ends - 1)
+			return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)), bits.TrailingZeros32(ends)/8 + 1
+		}
+	}
+	return binary.Uvarint(data)
 }
 
 func (c *rowCursor) stopWithError() bool {

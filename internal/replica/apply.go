@@ -55,7 +55,10 @@ func (a *applier) apply(store storage.Store, runs []replication.Run) (err error)
 		size += runs[index].Size()
 	}
 	workers := a.workers[:min(len(a.workers), 1+size/bytesPerWorker)]
-	if len(workers) == 1 || a.pacer != nil && !a.pacer.isParallel.Load() {
+	if a.pacer != nil {
+		workers = workers[:min(len(workers), a.pacer.getWorkerCount())]
+	}
+	if len(workers) == 1 {
 		return workers[0].applyRuns(store, runs, a.pacer)
 	}
 	distributeRuns(runs, workers)

@@ -16,9 +16,10 @@ const (
 	// the merge goes from targetIntervals (10 s) to twice that. The promise is 30 s.
 	maxQueryDelay   = 25 * time.Millisecond
 	targetIntervals = 100
-	// One worker merges while the projected length is below parallelIntervals (8 s), and all of them otherwise.
-	// On a busy machine each further thread delays queries.
-	parallelIntervals = 80
+	// A merge has one worker for each entriesPerWorker of its backlog, which are about 6 s of work on packs, because each
+	// further thread delays queries on a busy machine. It has twice as many while it is projected to exceed lateIntervals (16 s).
+	entriesPerWorker = 12_000_000
+	lateIntervals    = 160
 	// usualShareWeight is the weight of one interval without a merge in the usual share.
 	usualShareWeight = 0.05
 
@@ -38,10 +39,10 @@ const (
 // pacer sets the share of time for which the merge's workers run, by additive increase and
 // multiplicative decrease on the measured query delay. Its zero value allows all of it.
 type pacer struct {
-	queryCount   atomic.Int64
-	delayedCount atomic.Int64
-	extraDelay   atomic.Int64 // The time.Duration tolerated beyond targetQueryDelay.
-	isParallel   atomic.Bool
+	queryCount       atomic.Int64
+	delayedCount     atomic.Int64
+	extraDelay       atomic.Int64 // The time.Duration tolerated beyond targetQueryDelay.
+	extraWorkerCount atomic.Int32
 
 	mutex             sync.Mutex // Guards the fields below.
 	idleShare         float64
@@ -78,6 +79,17 @@ func (m *mergeProgress) projectLength() float64 {
 	return float64(m.intervalCount-1) * float64(m.peakBacklog) / float64(max(m.peakBacklog-m.backlog, 1))
 }
 
+func (m *mergeProgress) countWorkers() int {
+	count := max(m.peakBacklog/entriesPerWorker, 1)
+	if isRateKnown := m.intervalCount > targetIntervals/3; isRateKnown && m.projectLength() > lateIntervals {
+		count *= 2
+	}
+	return int(min(count, maxApplyWorkers))
+}
+
+// getWorkerCount returns the number of goroutines that should merge.
+func (p *pacer) getWorkerCount() int { return 1 + int(p.extraWorkerCount.Load()) }
+
 // endInterval adjusts the share. deferredCount is the number of live entries that joined the backlog.
 func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
 	delayedShare := float64(p.delayedCount.Swap(0)) / float64(max(p.queryCount.Swap(0), 1))
@@ -88,8 +100,7 @@ func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
 	}
 	p.progress.advanceInterval(p.hasMerged, countBacklog)
 	length := p.progress.projectLength()
-	isStarting := p.progress.backlog == p.progress.peakBacklog && p.progress.intervalCount <= targetIntervals/10 // No rate is known.
-	p.isParallel.Store(length > parallelIntervals && !isStarting)
+	p.extraWorkerCount.Store(int32(p.progress.countWorkers() - 1))
 	p.extraDelay.Store(int64(min(max(length/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay)))
 	if delayedShare > min(2*p.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
 		p.idleShare = min(1-(1-p.idleShare)*decreaseFactor, maxIdleShare)

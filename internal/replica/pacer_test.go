@@ -63,16 +63,17 @@ func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
 func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
 	for _, testCase := range []struct {
 		tickCount          uint64
-		isParallel         bool
+		backlog            uint64
+		workerCount        int
 		minDelay, maxDelay time.Duration
-	}{{50, false, 0, 0}, {90, true, 0, 0}, {150, true, 10 * time.Millisecond, 12 * time.Millisecond}, {300, true, 22 * time.Millisecond, 22 * time.Millisecond}} {
+	}{{50, 1e6, 1, 0, 0}, {90, 40e6, 3, 0, 0}, {150, 20e6, 1, 10 * time.Millisecond, 12 * time.Millisecond}, {300, 20e6, 2, 22 * time.Millisecond, 22 * time.Millisecond}} {
 		var pacer pacer
-		for tick := range uint64(20) {
+		for tick := range uint64(40) {
 			pacer.computePause(0, time.Millisecond)
-			pacer.endInterval(0, func() uint64 { return testCase.tickCount - tick })
+			pacer.endInterval(0, func() uint64 { return testCase.backlog - testCase.backlog*tick/testCase.tickCount })
 		}
-		if delay := time.Duration(pacer.extraDelay.Load()); pacer.isParallel.Load() != testCase.isParallel || delay < testCase.minDelay || delay > testCase.maxDelay {
-			t.Errorf("%+v: isParallel = %t and extra delay = %v", testCase, pacer.isParallel.Load(), delay)
+		if delay := time.Duration(pacer.extraDelay.Load()); pacer.getWorkerCount() != testCase.workerCount || delay < testCase.minDelay || delay > testCase.maxDelay {
+			t.Errorf("%+v: workers = %d and extra delay = %v", testCase, pacer.getWorkerCount(), delay)
 		}
 	}
 }

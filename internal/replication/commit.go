@@ -49,13 +49,14 @@ type Batch struct {
 	// TruncateBefore, if not 0, is the oldest location that the log must keep once Record is durable.
 	TruncateBefore wal.Location
 
-	lane         Lane
-	lastOrigin   stream.Origin // Of the last run in Record.
-	takenAt      time.Duration
-	appends      []appendedRun
-	created      []*replica
-	dropped      []*replica
-	rejectBefore int64
+	lane           Lane
+	fullReplyCount int           // Of the fetches that added FetchSize or more to Record.
+	lastOrigin     stream.Origin // Of the last run in Record.
+	takenAt        time.Duration
+	appends        []appendedRun
+	created        []*replica
+	dropped        []*replica
+	rejectBefore   int64
 }
 
 // appendedRun describes one run of a record.
@@ -77,6 +78,7 @@ type lane struct {
 	spares                  []*Batch      // Finished; their buffers are reused.
 	isLogging               bool          // The newest of taken is not committed.
 	takenAfter              wal.Location  // A lower bound on that batch's location.
+	width                   int           // The number of full replies that one bulk batch should hold, if above 1.
 	hasTasks                bool          // A replica may be waiting for a drop or an installation.
 }
 

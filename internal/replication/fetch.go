@@ -57,10 +57,28 @@ func (r *replica) markOverdue() {
 	}
 }
 
+// SetMergeWidth sets the number of shards of a backlog that the driver applies in parallel.
+// A full reply holds about one, so a batch collects that many.
+func (m *Machine) SetMergeWidth(width int) { m.lanes[LaneBulk].width = width }
+
+func (m *Machine) hasBulkCapacity() bool {
+	lane := &m.lanes[LaneBulk]
+	if len(lane.next.Record) < m.options.FetchSize {
+		return true
+	}
+	replyCount := max(lane.next.fullReplyCount, len(lane.next.Record)/(2*m.options.FetchSize))
+	for _, peer := range m.peers {
+		if peer.fetches[shardmap.KindFull] != nil {
+			replyCount++
+		}
+	}
+	return replyCount < lane.width && len(lane.next.Record) < maxFetchedBatchSize/2
+}
+
 // planFetches requests every missing range for which a source is idle.
 func (m *Machine) planFetches() {
 	firstNew := len(m.actions.Fetches)
-	hasBulkCapacity := len(m.lanes[LaneBulk].next.Record) <= 5*m.options.FetchSize/2
+	hasBulkCapacity := m.hasBulkCapacity()
 	var batched shard.Set
 	for index := range m.lanes[LaneBulk].next.appends {
 		batched.Add(m.lanes[LaneBulk].next.appends[index].slot.shard())
@@ -196,9 +214,10 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 	if len(batch.Record) > maxFetchedBatchSize {
 		return
 	}
-	if len(runs) > 0 && runs[0].isPacked && runs[0].Size() > m.options.FetchSize/64 {
+	if measureRuns(runs) >= m.options.FetchSize {
 		// A large backlog fills every batch. Growing in steps would fault in the pages of each.
-		batch.Record = codec.Grow(batch.Record, max(5*m.options.FetchSize-len(batch.Record), 0))
+		batch.Record = codec.Grow(batch.Record, (m.lanes[fetch.Lane].width+1)*m.options.FetchSize-len(batch.Record))
+		batch.fullReplyCount++
 	}
 	batch.Record = reserveRuns(batch.Record, runs)
 	for index := range runs {

@@ -144,12 +144,14 @@ func (r *Run) checkSlot(reader *codec.Reader) {
 func readSequence(reader *codec.Reader) uint64 { return uint64(reader.Bounded(maxSequence)) }
 
 // reserveRuns grows buffer once for runs. Growing by appends would copy megabytes several times.
-func reserveRuns(buffer []byte, runs []Run) []byte {
-	size := 0
+func reserveRuns(buffer []byte, runs []Run) []byte { return codec.Grow(buffer, measureRuns(runs)) }
+
+// measureRuns bounds the size of runs as items of a record.
+func measureRuns(runs []Run) (size int) {
 	for index := range runs {
 		size += 1 + runHeaderSize + len(runs[index].data)
 	}
-	return codec.Grow(buffer, size)
+	return size
 }
 
 // AppendRuns encodes runs for DecodeRuns.

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A merge is over once no pack has been applied for mergeEndDelay, which leaves time for the digests.
-	mergeEndDelay = 5 * time.Second
+	mergeEndDelay = 10 * time.Second
 	// maxPostponement keeps a long merge from piling up the tables that each read visits.
 	maxPostponement = 30 * time.Second
 	// postponedBlockDelay slows a postponed compaction to about 1 MB/s.

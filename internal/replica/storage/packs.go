@@ -37,7 +37,7 @@ func (s *Storage) UpdatePacks(plan *replication.PackingPlan, buffer *[]byte, isC
 func (s *Storage) ReadForPeer(plan *replication.ReadPlan, buffer *[]byte) ([]replication.Run, error) {
 	*buffer = (*buffer)[:0]
 	if s.packs.Size() > int64(plan.Size) {
-		*buffer = codec.Grow(*buffer, 5*plan.Size/2) // Growing in steps would fault in the pages of each.
+		*buffer = codec.Grow(*buffer, 3*plan.Size/2) // Growing in steps would fault in the pages of each.
 	}
 	readPack := func(id replication.StreamID, after uint64) (pack.Pack, bool) { return s.packs.Read(id, after, buffer) }
 	if runs := plan.CollectPacks(readPack); len(runs) > 0 {
