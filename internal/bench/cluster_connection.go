@@ -72,7 +72,9 @@ var responseBufferPool = sync.Pool{New: func() any { return &responseBuffers{rea
 
 // Connect opens a connection to a router.
 func (c *Cluster) Connect(generator *workload.Workload, endpoint int) Connection {
-	return c.connectWith(dialBlockingSocket, generator, endpoint)
+	connection := c.connectWith(dialBlockingSocket, generator, endpoint)
+	connection.openInAdvance()
+	return connection
 }
 
 type dialFunc func(address *net.TCPAddr) (net.Conn, error)
@@ -81,12 +83,13 @@ func dialBlockingSocket(address *net.TCPAddr) (net.Conn, error) {
 	return net.DialTimeout("tcp", address.String(), dialTimeout)
 }
 
-func (c *Cluster) connectWith(dialTCP dialFunc, generator *workload.Workload, endpoint int) Connection {
-	connection := &httpConnection{cluster: c, workload: generator, endpoint: endpoint, dialTCP: dialTCP}
-	// A router soon closes a connection that has sent nothing. A failure recurs in the next request.
-	_ = connection.sendRequest("GET /healthz", appendNoBody)
-	return connection
+// connectWith leaves the dial to the first request.
+func (c *Cluster) connectWith(dialTCP dialFunc, generator *workload.Workload, endpoint int) *httpConnection {
+	return &httpConnection{cluster: c, workload: generator, endpoint: endpoint, dialTCP: dialTCP}
 }
+
+// openInAdvance sends a request, because a router soon closes a connection that has sent nothing. A failure recurs in the next request.
+func (c *httpConnection) openInAdvance() { _ = c.sendRequest("GET /healthz", appendNoBody) }
 
 func appendNoBody(body []byte) []byte { return body }
 

@@ -33,12 +33,12 @@ type worker struct {
 // workerPool holds one sender's connections to one endpoint. It grows on demand, and reuses the
 // most recently idle worker so that few connections stay in the CPU caches.
 type workerPool struct {
-	sender                     *sender
-	endpoint                   int
-	size, initialSize, maxSize int
-	idle                       []*worker
-	backlog                    []request // Oldest first. Invariant: it is empty unless size == maxSize and no worker is idle.
-	isClosed                   bool
+	sender            *sender
+	endpoint          int
+	size, initialSize int
+	idle              []*worker
+	backlog           []request // Oldest first. Invariant: it is empty unless no worker is idle and none may start.
+	isClosed          bool
 }
 
 // startWorker opens a connection, and sends first on it unless that is nil.
@@ -50,6 +50,9 @@ func (p *workerPool) startWorker(first *request) {
 	}
 	w.task.Go(func() {
 		w.connection = p.sender.trial.connectTask(p.sender.loop, w.task, p.endpoint)
+		if connection, ok := w.connection.(*httpConnection); ok && !w.hasRequest {
+			connection.openInAdvance()
+		}
 		defer w.connection.Close()
 		for ; w.hasRequest || w.waitForRequest(); w.hasRequest = false {
 			p.sender.sendRequest(w)
@@ -90,7 +93,7 @@ func (p *workerPool) trySubmitRequest(next *request) bool {
 		w := p.idle[count-1]
 		w.request, w.hasRequest, p.idle = *next, true, p.idle[:count-1]
 		p.sender.loop.ResumeTask(w.task)
-	case p.size < p.maxSize:
+	case p.sender.schedule.spareConnections.Add(-1) >= 0:
 		p.startWorker(next)
 	default:
 		return false

@@ -56,7 +56,7 @@ func (s *session) annotateError(err error, query *workload.Query) error {
 func (t *trial) newQueryTraffic() traffic {
 	return traffic{
 		getRate:     func(p *phase) float64 { return p.queryRate },
-		requestCost: 55 * time.Microsecond, maxConnections: 2048,
+		requestCost: 55 * time.Microsecond, maxConnections: 3072,
 		sendRequest: t.runQuery, recordUnsent: (*measurements).recordUnsentQuery,
 	}
 }
@@ -135,15 +135,15 @@ func (m *measurements) recordQuery(endpointName string, next *request, attempt *
 		m.Causes[reason]++
 	}
 	if counts.Late > 0 {
-		m.Causes[attempt.findLateCause()]++
+		m.Causes[attempt.findLateCause(next.scheduled)]++
 		m.addLateAnswer(LateAnswer{endpointName, convertToMs(offset), convertToMs(latency), convertToMs(sendDelay), attempt.answer.TookMs})
 	}
 }
 
 // findLateCause names the innermost interval that alone exceeds the promised time.
-func (a *queryAttempt) findLateCause() string {
+func (a *queryAttempt) findLateCause(scheduled time.Time) string {
 	switch limit := a.query.Deadline + deadlineSlack; {
-	case a.received.Sub(a.outageEnd) <= limit:
+	case a.outageEnd.Sub(scheduled) > limit, a.received.Sub(a.outageEnd) <= limit:
 		return routerOutageCause
 	case a.answer.TookMs > convertToMs(limit):
 		return "late_in_server"

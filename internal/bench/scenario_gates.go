@@ -41,7 +41,8 @@ func checkWriteRecovery(r *PhaseResult) Gate {
 	return newGate("write_recovery", slowestMs <= 1000 && r.Writes.Unsent == 0, "slowest batch %.0f ms (limit 1000), %d ops unsent", slowestMs, r.Writes.Unsent)
 }
 
-// routerOutageCause counts the late answers that were in time from the moment at which a running router could have had their query.
+// routerOutageCause counts the late answers that waited for a killed or paused router, and were
+// either late before that wait ended, or given within the promised time after it.
 const routerOutageCause = "late_by_router_outage"
 
 func checkLateAfterOutage(r *PhaseResult) Gate {

@@ -21,7 +21,7 @@ type traffic struct {
 	getRate func(*phase) float64
 	// requestCost is the approximate CPU time of one request in the load generator.
 	requestCost time.Duration
-	// maxConnections is for one endpoint. Past it requests wait, and the wait counts as latency.
+	// maxConnections is the mean over the endpoints. Past it requests wait, and the wait counts as latency.
 	maxConnections int
 	sendRequest    func(*worker)
 	recordUnsent   func(*measurements, request)
@@ -34,6 +34,8 @@ type schedule struct {
 	seed  uint64
 	// next is the next point, in nanoseconds since start. The point is a request if the value is odd.
 	next atomic.Int64
+	// spareConnections is how many the senders may still open, to any endpoint. It is negative once that has been refused.
+	spareConnections atomic.Int64
 }
 
 // sender is one thread's connections for one kind of traffic.
@@ -64,17 +66,19 @@ func (t *trial) addSenders(threads []*sendThread, kind traffic, phases []phase) 
 	regularCount := len(slices.DeleteFunc(slices.Clone(threads), (*sendThread).isSpare))
 	// Together the pools start large enough for every request at the peak rate to take the promised time.
 	poolRate := t.findPeakRate(kind, phases) / float64(regularCount*len(t.topology.Endpoints))
-	maxSize := max(1, min(kind.maxConnections/regularCount, readSocketBudget()/len(threads)/len(t.topology.Endpoints)))
+	budget := min(kind.maxConnections*len(t.topology.Endpoints), readSocketBudget())
+	shared.spareConnections.Store(int64(budget))
 	for _, thread := range threads {
 		added := &sender{traffic: kind, trial: t, schedule: shared, recorderIndex: thread.recorderIndex, loop: thread.loop}
-		initialSize := min(maxSize, 2+int(poolRate*(workload.Deadline+deadlineSlack).Seconds()))
+		initialSize := min(max(2, budget/len(threads)/len(t.topology.Endpoints)), 2+int(poolRate*(workload.Deadline+deadlineSlack).Seconds()))
 		if thread.isSpare() {
 			initialSize /= 2
 		} else {
 			added.share = 1 / float64(regularCount) / float64(t.Partition.Count)
 		}
 		for endpoint := range t.topology.Endpoints {
-			added.pools = append(added.pools, &workerPool{sender: added, endpoint: endpoint, initialSize: initialSize, maxSize: maxSize})
+			added.pools = append(added.pools, &workerPool{sender: added, endpoint: endpoint, initialSize: initialSize})
+			shared.spareConnections.Add(-int64(initialSize))
 		}
 		thread.senders, thread.pools = append(thread.senders, added), append(thread.pools, added.pools...)
 	}

@@ -59,7 +59,7 @@ func (t *trial) drawBatch(next *request) *batch {
 func (t *trial) newWriteTraffic(ctx context.Context) traffic {
 	return traffic{
 		getRate:     func(p *phase) float64 { return divide(p.opRate, float64(p.batchSize)) },
-		requestCost: 80 * time.Microsecond, maxConnections: 1024,
+		requestCost: 80 * time.Microsecond, maxConnections: 1536,
 		sendRequest:  func(w *worker) { t.runBatch(ctx, w) },
 		recordUnsent: func(m *measurements, dropped request) { m.Writes.Unsent += int64(dropped.phase.batchSize) },
 	}

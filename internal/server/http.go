@@ -21,6 +21,8 @@ const (
 	// drainTime is how long a node that is stopping keeps working after it has told its
 	// clients or routers to move away, so that requests already on their way succeed.
 	drainTime = 600 * time.Millisecond
+	// maxListenDelay is how long a new router refuses clients while it connects to its region's storage nodes.
+	maxListenDelay = 100 * time.Millisecond
 
 	routerDescriptorCount  = 1 << 16
 	storageDescriptorCount = 1 << 12
@@ -37,11 +39,13 @@ func (n *node) authorizeRequest(request *fasthttp.Request, access httpapi.Access
 	return n.credentials.Authorize(&request.Header, requiredPermissions[access])
 }
 
-func (n *node) startHTTP(context.Context) error {
-	listener, err := net.Listen("tcp", n.config.HTTPListen)
-	if err != nil {
-		return fmt.Errorf("listen for HTTP on %s: %w", n.config.HTTPListen, err)
+func (n *node) waitForStorageConnections() {
+	for start := time.Now(); len(n.router.ListAvoidedNodes()) > 0 && time.Since(start) < maxListenDelay; {
+		time.Sleep(time.Millisecond)
 	}
+}
+
+func (n *node) startHTTP(context.Context) error {
 	if n.faults != nil {
 		statuspage.RegisterLocalControls(n.extraRoutes, filepath.Dir(n.config.FaultDirectory))
 		n.extraRoutes.HandleFunc("/debug/pprof/", pprof.Index)
@@ -51,8 +55,14 @@ func (n *node) startHTTP(context.Context) error {
 	if n.router != nil {
 		statuspage.RegisterHandlers(n.extraRoutes)
 		rawsocket.ReserveDescriptors(routerDescriptorCount)
+		n.waitForStorageConnections()
 	} else {
 		rawsocket.ReserveDescriptors(storageDescriptorCount)
+	}
+	// Requests wait from here on, so every slow step precedes it. A client that is refused tries another router.
+	listener, err := net.Listen("tcp", n.config.HTTPListen)
+	if err != nil {
+		return fmt.Errorf("listen for HTTP on %s: %w", n.config.HTTPListen, err)
 	}
 	server := httpapi.New(httpapi.Options{
 		Loop: n.loop, TLS: n.credentials.HTTPTLS,
