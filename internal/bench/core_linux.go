@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -8,22 +9,22 @@ import (
 	"github.com/feeddb/feeddb/internal/localcluster"
 )
 
-// corePin keeps a goroutine on one core, because the kernel can leave two busy threads on the same
+// corePin keeps a goroutine on some cores, because the kernel can leave two busy threads on the same
 // core for tens of milliseconds. It follows the goroutine from thread to thread: with
 // runtime.LockOSThread, each preemption would wait for a second thread.
 type corePin struct {
-	core     int
+	cores    []int
 	threadID int // 0 unless a thread is pinned.
 }
 
-func (p *corePin) moveToCore() {
+func (p *corePin) moveToCores() {
 	var current uint32
-	if unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0); int(current) == p.core {
+	if unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0); slices.Contains(p.cores, int(current)) {
 		return
 	}
 	p.releaseThread()
 	p.threadID = unix.Gettid()
-	p.setAffinity(p.core)
+	p.setAffinity(p.cores...)
 }
 
 func (p *corePin) releaseThread() {

@@ -3,7 +3,7 @@
 package bench
 
 // corePin does nothing: only Linux has core affinity.
-type corePin struct{ core int }
+type corePin struct{ cores []int }
 
-func (*corePin) moveToCore()    {}
+func (*corePin) moveToCores()   {}
 func (*corePin) releaseThread() {}

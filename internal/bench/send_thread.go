@@ -22,7 +22,7 @@ type sendThread struct {
 	recorderIndex int
 	senders       []*sender
 	pools         []*workerPool // Of all senders.
-	pin           *corePin      // Nil without a reserved core.
+	pin           *corePin      // Nil without reserved cores.
 	// takeoverDelay is how overdue a request must be before this thread takes it.
 	takeoverDelay time.Duration
 }
@@ -55,13 +55,19 @@ func (t *trial) addThreads(queries, writes traffic, phases []phase) {
 // cores. It adds half as many spare ones.
 func (t *trial) createThreads(coreCount float64) []*sendThread {
 	count := max(1, int(math.Ceil(coreCount/0.75)), min(int(math.Ceil(coreCount/0.4)), len(t.ReservedCores)))
-	first := len(t.threads)
-	for index := range min(count+count/2, runtime.GOMAXPROCS(0)) {
+	first, totalCount := len(t.threads), min(count+count/2, runtime.GOMAXPROCS(0))
+	if freeCount := len(t.ReservedCores) - first; 3*freeCount > count { // The reserved cores are filled before the servers' are used.
+		count, totalCount = min(count, freeCount), min(totalCount, max(count, freeCount+freeCount/2))
+	}
+	for index := range totalCount {
 		thread := &sendThread{loop: eventloop.NewManual(), recorderIndex: sharedRecorder + 1 + len(t.threads)}
 		if index >= count {
 			thread.takeoverDelay = 2 * pollInterval
-		} else if len(t.threads) < len(t.ReservedCores) {
-			thread.pin = &corePin{core: t.ReservedCores[len(t.threads)]}
+		}
+		if index < count && len(t.threads) < len(t.ReservedCores) {
+			thread.pin = &corePin{cores: t.ReservedCores[len(t.threads):][:1]}
+		} else if cores := localcluster.ListCores(); len(t.ReservedCores) > 0 {
+			thread.pin = &corePin{cores: cores[len(cores)/2:]} // The routers' cores are in the first half.
 		}
 		t.threads = append(t.threads, thread)
 	}
@@ -98,7 +104,7 @@ func (s *sendThread) runSchedules(ctx context.Context) {
 	}
 	for {
 		if s.pin != nil {
-			s.pin.moveToCore()
+			s.pin.moveToCores()
 		}
 		isStopping, now := ctx.Err() != nil, time.Now()
 		dueTime, gap, rate := now.Add(-s.takeoverDelay), maxGap, 0.0

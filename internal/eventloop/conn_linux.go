@@ -81,23 +81,19 @@ func (c *connection) takeSocket(socket netSocket) error {
 	return c.loop.addConnection(c)
 }
 
-// addConnection closes the descriptor if it fails.
+// addConnection closes c if it fails.
 func (l *Loop) addConnection(c *connection) error {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	err := net.ErrClosed
-	if !l.isClosed {
-		err = l.poller.addSocket(c.descriptor)
-	}
-	if err != nil {
-		_ = unix.Close(c.descriptor)
-		return err
-	}
 	for len(l.connections) <= c.descriptor {
 		l.connections = append(l.connections, nil)
 	}
 	l.connections[c.descriptor] = c
-	return nil
+	l.mutex.Unlock()
+	err := l.poller.addSocket(c.descriptor)
+	if err != nil {
+		_ = c.Close()
+	}
+	return err
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {

@@ -1,13 +1,16 @@
 package eventloop
 
 import (
+	"encoding/binary"
 	"net"
+	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // maxAcceptsPerTurn is how many connections a listener accepts before it lets other tasks run.
-const maxAcceptsPerTurn = 16
+const maxAcceptsPerTurn = 48
 
 // inheritedOptions are set once on the listener, instead of on each connection. The kernel records when data
 // arrives even before its connection is accepted. The others are the defaults of package net.
@@ -54,15 +57,12 @@ func (l *listener) Accept(task *Task) (Conn, error) {
 		l.reader.yieldInto(l.inputQueue)
 	}
 	for {
-		l.mutex.Lock()
-		descriptor, address, err := unix.Accept4(l.descriptor, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
-		l.mutex.Unlock()
-		switch err {
-		case nil:
+		switch descriptor, address, errno := l.takeNextSocket(); errno {
+		case 0:
 			if !l.hasEmptiedQueue {
 				setOptions(descriptor)
 			}
-			c := l.loop.newConnection(task, task, l.localAddress, convertAddress(address))
+			c := l.loop.newConnection(task, task, l.localAddress, address)
 			c.descriptor = descriptor
 			return c, l.loop.addConnection(c)
 		case unix.EAGAIN:
@@ -70,15 +70,21 @@ func (l *listener) Accept(task *Task) (Conn, error) {
 			l.reader.waitUntil(noDeadline)
 		case unix.EINTR, unix.ECONNABORTED:
 		default:
-			return nil, l.wrapError("accept", err)
+			return nil, l.wrapError("accept", errno)
 		}
 	}
 }
 
-func convertAddress(address unix.Sockaddr) net.Addr {
-	if version4, ok := address.(*unix.SockaddrInet4); ok {
-		return &net.TCPAddr{IP: version4.Addr[:], Port: version4.Port}
+// takeNextSocket makes a raw system call, so that the runtime does not hand the worker's processor to another thread.
+func (l *listener) takeNextSocket() (descriptor int, address *net.TCPAddr, errno syscall.Errno) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	raw, size := new(unix.RawSockaddrInet6), uint32(unix.SizeofSockaddrInet6)
+	result, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.descriptor),
+		uintptr(unsafe.Pointer(raw)), uintptr(unsafe.Pointer(&size)), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	address = &net.TCPAddr{IP: raw.Addr[:], Port: int(binary.BigEndian.Uint16((*[2]byte)(unsafe.Pointer(&raw.Port))[:]))}
+	if raw.Family == unix.AF_INET {
+		address.IP = (*unix.RawSockaddrInet4)(unsafe.Pointer(raw)).Addr[:]
 	}
-	version6 := address.(*unix.SockaddrInet6)
-	return &net.TCPAddr{IP: version6.Addr[:], Port: version6.Port}
+	return int(result), address, errno
 }

@@ -3,7 +3,9 @@ package eventloop
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -19,6 +21,9 @@ type poller struct {
 	sleeperFile             *os.File
 	sleeperControl          syscall.RawConn
 	tryWake                 func(uintptr) bool // hasWakeEvent, bound once.
+
+	closeMutex sync.RWMutex
+	isClosed   bool // Guarded by closeMutex.
 
 	timerExpiry       time.Duration // By readClock.
 	isWatchingSockets bool
@@ -46,10 +51,18 @@ func openPoller() (*poller, error) {
 }
 
 func (p *poller) close() error {
+	p.closeMutex.Lock()
+	defer p.closeMutex.Unlock()
+	p.isClosed = true
 	return errors.Join(p.sleeperFile.Close(), unix.Close(p.timer), unix.Close(p.sockets))
 }
 
 func (p *poller) addSocket(descriptor int) error {
+	p.closeMutex.RLock()
+	defer p.closeMutex.RUnlock()
+	if p.isClosed {
+		return net.ErrClosed
+	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, descriptor, &event))
 }

@@ -21,7 +21,7 @@ const (
 	// A burst may fill most of the deadline. While more than overloadShare of the reads exceed the limit,
 	// the allowed latency and the least limit fall to their sustained values within tighteningTime.
 	overloadShare    = 0.05
-	sustainedLatency = 12 * time.Millisecond
+	sustainedLatency = 16 * time.Millisecond
 	burstLatency     = 30 * time.Millisecond
 	// socketShare is the part of the allowed latency that a read may spend waiting for the router.
 	socketShare       = 0.67
@@ -30,6 +30,10 @@ const (
 	tighteningTime    = 400 * time.Millisecond
 	// sheddingPressure is the pressure from which an excess counts as overload.
 	sheddingPressure = 0.25
+
+	// Writers are slowed once backlogShare of the reads expect over backlogLatency, which is before any read is refused.
+	backlogLatency = 12 * time.Millisecond
+	backlogShare   = 0.2
 
 	// throughputDecayTime is the time constant with which the estimate follows a falling throughput.
 	throughputDecayTime = 200 * time.Millisecond
@@ -62,6 +66,7 @@ type Admission struct {
 
 	// Guarded by Tracker.mutex.
 	throughput float64 // Weight per second.
+	readRate   float64 // In queries with the default deadline per second. Unlike throughput, it is an unbiased mean.
 	idleWeight float64 // The mean weight of the reads that wait without using the region.
 	pressure   float64 // From 0, with no recent excess, to 1 in a sustained overload.
 }
@@ -75,7 +80,7 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 	}
 	// The queue of a router that is itself saturated is in its sockets, where inProgress does not count it.
 	if latency := a.getAllowedLatency(); socketDelay < scale(latency, socketShare) {
-		if inProgress < a.getLimit(sustainedLatency-socketDelay) || (!a.isCongested.Load() && socketDelay < latency/3) {
+		if inProgress < a.getLimit(backlogLatency-socketDelay) || (!a.isCongested.Load() && socketDelay < latency/3) {
 			return true
 		}
 		if a.backlogCount.Add(1); inProgress < a.getLimit(latency-socketDelay) {
@@ -116,12 +121,13 @@ func (a *Admission) endRead(weight int64, idleTime time.Duration) {
 
 // adjustLimits ends a tick of length elapsed.
 func (a *Admission) adjustLimits(elapsed time.Duration) load {
-	completed, backlogCount := a.completed.Swap(0), a.backlogCount.Swap(0)
+	completed, backlogCount, excessCount := a.completed.Swap(0), a.backlogCount.Swap(0), a.excessCount.Swap(0)
 	followRate(&a.throughput, float64(completed), elapsed)
+	a.readRate += (float64(completed)/queryWeight - a.readRate*elapsed.Seconds()) / max(throughputDecayTime, elapsed).Seconds()
 	followRate(&a.idleWeight, time.Duration(a.weightedIdleTime.Swap(0)).Seconds(), elapsed)
 
 	step := TickInterval.Seconds() / tighteningTime.Seconds()
-	if excessShare := float64(a.excessCount.Swap(0)*queryWeight) / float64(completed+minSustainedLimit); excessShare <= overloadShare {
+	if excessShare := float64(excessCount*queryWeight) / float64(completed+minSustainedLimit); excessShare <= overloadShare {
 		step = -step / 2
 	} else if a.pressure > 0 { // One tick can be a pause of the machine.
 		step = max(step, excessShare)
@@ -136,10 +142,10 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	}
 	a.minLimit.Store(minBurstLimit - int64(a.pressure*(minBurstLimit-minSustainedLimit)))
 
-	switch {
-	case a.isShedding() || (a.getReadRate() >= minPacedReadRate && 2*backlogCount*queryWeight > completed):
+	switch isLight := a.throughput < minPacedReadRate*queryWeight; {
+	case a.isShedding() || (!isLight && float64((backlogCount+excessCount)*queryWeight) > backlogShare*float64(completed)):
 		return loadCongested
-	case a.getReadRate() < minPacedReadRate:
+	case isLight:
 		return loadLight
 	default:
 		return loadNormal
@@ -151,8 +157,5 @@ func followRate(estimate *float64, amount float64, elapsed time.Duration) {
 	change := amount/elapsed.Seconds() - *estimate
 	*estimate += max(change/2, change*min(elapsed.Seconds()/throughputDecayTime.Seconds(), 0.25))
 }
-
-// getReadRate returns the throughput in queries with the default deadline per second.
-func (a *Admission) getReadRate() float64 { return a.throughput / queryWeight }
 
 func (a *Admission) isShedding() bool { return a.pressure >= sheddingPressure }

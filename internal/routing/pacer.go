@@ -25,8 +25,8 @@ const (
 	backlogHeadroom = 1.15
 	// minPacedReadRate is the rate of queries per second below which a router does not pace.
 	minPacedReadRate = 30
-	// writeBytesPerRead is the writers' share of a congested region: about 7 ops for each query that it answers.
-	writeBytesPerRead = 800
+	// writeBytesPerRead is the writers' share of a congested region: about 6 ops for each query that it answers.
+	writeBytesPerRead = 600
 )
 
 // WritePacer slows writers so that they do not make reads late. Their rate may rise only

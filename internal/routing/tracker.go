@@ -249,7 +249,7 @@ func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
 		load = loadLight
 		t.Admission.allowedLatency.Store(math.MaxInt64)
 	}
-	t.WritePacer.adjustRate(now, load, t.Admission.getReadRate())
+	t.WritePacer.adjustRate(now, load, t.Admission.readRate)
 }
 
 func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {
