@@ -113,10 +113,10 @@ func (s *sendThread) runSchedules(ctx context.Context) {
 			rate += sender.share * sender.getRate(&sender.trial.current.Load().phase)
 		}
 		switch {
+		case isStopping && gap > 0:
+			return
 		case s.loop.RunTasks() || gap <= 0:
 			s.loop.Poll(0)
-		case isStopping:
-			return
 		case 2*rate*pollInterval.Seconds() > 1: // Waking for each request and each response would cost more.
 			s.loop.PollAfter(pollInterval - time.Since(now))
 		default:

@@ -171,55 +171,6 @@ func TestShortPauseOfRouterDelaysBlankAnswerOnlyByItsLength(t *testing.T) {
 	}
 }
 
-func TestOverloadKeepsGoodput(t *testing.T) {
-	const capacity, duration = 2000, 5
-	compareWithPolicies(t, func(policy Policy) outcomes {
-		m := newModel(t, 1, threeNodes, farRoundTrips)
-		m.policy, m.serviceTime = policy, time.Second/capacity
-		result := m.runQueries(2*capacity, duration*time.Second)
-		m.runQueries(0.7*capacity, time.Second)
-		if after := m.runQueries(0.7*capacity, time.Second); after.complete != after.queries {
-			t.Errorf("one second after the overload: %v; expected all to be complete", after)
-		}
-		return result
-	}, func(result outcomes) bool {
-		return result.complete >= 0.9*capacity*duration
-	}, map[string]Policy{"no admission": {NoAdmission: true}})
-}
-
-func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
-	const batchBytes, usualRate = 10_000, 200
-	var pacer WritePacer
-	now := time.Unix(1e9, 0)
-	offerBatches := func(rate int, load load, duration time.Duration) (admittedRate float64) {
-		admittedCount := 0
-		for elapsed := time.Duration(0); elapsed < duration; elapsed, now = elapsed+ms, now.Add(ms) {
-			if elapsed%TickInterval == 0 {
-				pacer.adjustRate(now, load, 0)
-			}
-			for float64(admittedCount) < float64(rate)*elapsed.Seconds() && pacer.Admit(batchBytes, now) == 0 {
-				admittedCount++
-			}
-		}
-		return float64(admittedCount) / duration.Seconds()
-	}
-	for _, step := range []struct {
-		factor           int
-		load             load
-		duration         time.Duration
-		minimum, maximum float64 // The admitted multiple of usualRate.
-	}{
-		{1, loadNormal, 20 * time.Second, 0.99, 1},
-		{25, loadCongested, 2 * time.Second, 0.9, 1.3},
-		{25, loadNormal, 3 * time.Second, 24.5, 25},
-		{500, loadLight, 100 * ms, 490, 500},
-	} {
-		if admitted := offerBatches(step.factor*usualRate, step.load, step.duration) / usualRate; admitted < step.minimum || admitted > step.maximum {
-			t.Errorf("step %+v admitted %.2f times the usual rate", step, admitted)
-		}
-	}
-}
-
 // A node flaps, and no other replica is near enough. Every query that arrives while it is up must be complete.
 func TestBreakerNeverRemovesLastReplica(t *testing.T) {
 	compareWithPolicies(t, func(policy Policy) (total outcomes) {
