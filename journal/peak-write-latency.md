@@ -26,6 +26,7 @@ slept for the whole timer slack of 0.5 ms, because another processor takes a rea
 | Two cores for each router, taken from the storage nodes | 6.8 | 1.4 | 23.1 / 43 | 6.5 / 26 |
 | **A second worker only after 1.5 ms without a sleep** (72441f4) | 6.0 | 0.6 | 22.5 / 43 | 6.8 / 25 |
 
+The kernel's default slack of 50 us did as well as none, so the systemd unit, which routers share, no longer raises it.
 A delay of 4 ms saved no more CPU and added 1 ms. After this change neither way of pinning helped, and two cores for each router took p99 from 29 to 44.
 
 Three routers a region, each within one core, do better still: 20.0 / 29 and 4.9 / 11 on 6.1 cores, in a separate and quieter run. The default stays two,
