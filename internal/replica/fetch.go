@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"time"
-	"weak"
 
 	"github.com/klauspost/compress/s2"
 
@@ -29,28 +28,7 @@ const (
 // fetchBuffers is the reusable memory of one fetch, at either end.
 type fetchBuffers struct{ collected, plain, compressed []byte }
 
-// fetchBufferPool holds idle buffers until a garbage collection. A sync.Pool would keep megabytes for each processor.
-var fetchBufferPool = make(chan weak.Pointer[fetchBuffers], 4)
-
-func acquireFetchBuffers() *fetchBuffers {
-	for {
-		select {
-		case pointer := <-fetchBufferPool:
-			if buffers := pointer.Value(); buffers != nil {
-				return buffers
-			}
-		default:
-			return new(fetchBuffers)
-		}
-	}
-}
-
-func (b *fetchBuffers) release() {
-	select {
-	case fetchBufferPool <- weak.Make(b):
-	default:
-	}
-}
+var fetchBufferPool concurrency.LargePool[fetchBuffers]
 
 // The first byte of the reply to a fetch.
 const (
@@ -115,8 +93,8 @@ func (b *fetchBuffers) decompress(compressed []byte) error {
 }
 
 func (n *Node) runFetch(fetch *replication.Fetch) {
-	buffers := acquireFetchBuffers()
-	defer buffers.release()
+	buffers := fetchBufferPool.Get()
+	defer fetchBufferPool.Put(buffers)
 	var runs []replication.Run
 	reply, err := n.sendFetch(fetch)
 	if err == nil {
@@ -167,8 +145,8 @@ func (n *Node) serveFetch(request *transport.Request) error {
 	if n.update(func(time.Duration) { plan, err = n.machine.PlanRead(request.From, request.Body) }); err != nil {
 		return err
 	}
-	buffers := acquireFetchBuffers()
-	defer buffers.release()
+	buffers := fetchBufferPool.Get()
+	defer fetchBufferPool.Put(buffers)
 	runs, err := n.storage.ReadForPeer(plan, &buffers.collected)
 	if err != nil {
 		return n.checkReadError(err)
@@ -184,10 +162,10 @@ func (n *Node) runPacking() {
 		if !n.update(func(time.Duration) { plan = n.machine.PlanPacking(n.storage.Packs().PackedThrough()) }) {
 			return
 		}
-		buffers := acquireFetchBuffers()
+		buffers := fetchBufferPool.Get()
 		if err := n.storage.UpdatePacks(plan, &buffers.collected, func() bool { return n.ctx.Err() != nil }); err != nil {
 			n.options.Logger.Warn("packing failed; the entries will be merged one by one", "error", err)
 		}
-		buffers.release()
+		fetchBufferPool.Put(buffers)
 	}
 }

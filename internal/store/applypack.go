@@ -3,8 +3,8 @@ package store
 import (
 	"fmt"
 	"slices"
-	"sync"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/crdt"
 	"github.com/feeddb/feeddb/internal/hlc"
 	"github.com/feeddb/feeddb/internal/identity"
@@ -25,7 +25,7 @@ type packApplier struct {
 	cursor     recordCursor
 }
 
-var packApplierPool = sync.Pool{New: func() any { return new(packApplier) }}
+var packApplierPool concurrency.LargePool[packApplier]
 
 // ApplyPacks has the effect of Apply on the entries of one or more packs of one stream. It calls yield between
 // slices of at most about 100 µs. Checkpoints wait meanwhile, but reads and other writes do not.
@@ -52,7 +52,7 @@ func (s *Store) ApplyPacks(sources []pack.Pack, yield func()) error {
 	if sources, err = crdt.SkipApplied(s.Applied(state.id), sources); len(sources) == 0 {
 		return err
 	}
-	applier := packApplierPool.Get().(*packApplier)
+	applier := packApplierPool.Get()
 	defer packApplierPool.Put(applier)
 	if err := s.recordFailure(applier.applyPacks(state, sources, yield)); err != nil {
 		return fmt.Errorf("apply %d packs after entry %d of stream %x of shard %d: %w", len(sources), sources[0].After, sources[0].Origin, state.id, err)

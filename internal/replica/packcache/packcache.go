@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/pack"
 	"github.com/feeddb/feeddb/internal/replication"
 )
@@ -45,7 +46,7 @@ type buildMemory struct {
 	sources, encoded []byte
 }
 
-var buildMemoryPool = sync.Pool{New: func() any { return new(buildMemory) }}
+var buildMemoryPool concurrency.LargePool[buildMemory]
 
 // Open lists the packs in directory, which it creates if necessary.
 func Open(fs vfs.FS, directory string) (*Cache, error) {
@@ -81,7 +82,7 @@ func (c *Cache) Size() (size int64) {
 
 // Add packs a run that is at or beyond its stream's PackedThrough. yield is as in pack.Builder.
 func (c *Cache) Add(run replication.Run, yield func()) error {
-	memory := buildMemoryPool.Get().(*buildMemory)
+	memory := buildMemoryPool.Get()
 	defer buildMemoryPool.Put(memory)
 	added := packFile{StreamID: run.StreamID(), after: run.After(), through: run.After() + uint64(run.Len())}
 	c.packedThrough[added.StreamID] = added.through
