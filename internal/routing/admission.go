@@ -45,7 +45,6 @@ type load uint8
 const (
 	loadLight load = iota // Too few reads to judge.
 	loadNormal
-	loadBusy // Some calls wait, but reads have no backlog.
 	loadCongested
 )
 

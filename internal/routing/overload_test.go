@@ -29,7 +29,7 @@ func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
 		admittedCount := 0
 		for elapsed := time.Duration(0); elapsed < duration; elapsed, now = elapsed+ms, now.Add(ms) {
 			if elapsed%TickInterval == 0 {
-				pacer.adjustRate(now, load, 0)
+				pacer.adjustRate(now, load, 0, 0)
 			}
 			for float64(admittedCount) < float64(rate)*elapsed.Seconds() && pacer.Admit(batchBytes, now) == 0 {
 				admittedCount++
@@ -50,6 +50,23 @@ func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
 	} {
 		if admitted := offerBatches(step.factor*usualRate, step.load, step.duration) / usualRate; admitted < step.minimum || admitted > step.maximum {
 			t.Errorf("step %+v admitted %.2f times the usual rate", step, admitted)
+		}
+	}
+}
+
+// Writers never stop asking, and calls wait as in a single queue that the writes fill at saturationRate.
+func TestWritersStayBelowSaturation(t *testing.T) {
+	const saturationRate = 30e6
+	for _, idleDelay := range []time.Duration{ms, 10 * ms} {
+		var pacer WritePacer
+		now, peakRate := time.Unix(1e9, 0), 0.0
+		for tick := range 800 {
+			now, pacer.hasDelayed = now.Add(TickInterval), tick >= 200
+			pacer.adjustRate(now, loadNormal, 5000, scale(idleDelay, 1/max(1-pacer.rate/saturationRate, 0.01)))
+			peakRate = max(peakRate, pacer.rate)
+		}
+		if pacer.rate < 0.3*saturationRate || peakRate > 0.85*saturationRate {
+			t.Errorf("idle delay %v: rate %.0f with a peak of %.0f, expected 30%% to 85%% of %.0f", idleDelay, pacer.rate, peakRate, saturationRate)
 		}
 	}
 }

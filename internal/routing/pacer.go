@@ -14,13 +14,15 @@ const (
 	// A burst of writes runs at once and delays the reads behind it, so it is short.
 	writeBurstTime     = 10 * time.Millisecond
 	minWriteBurstBytes = 128 << 10
-	// The rate of waiting writers doubles in writeDoublingTime. It takes cautiousDoublingTime
-	// for cautionTime after congestion, and while hedging.usualDelay exceeds busyCallDelay.
+	// The rate of waiting writers doubles in writeDoublingTime. It takes cautiousDoublingTime while calls
+	// wait over busyCallDelay and, beyond the headroom, for cautionTime after it was lowered.
 	writeDoublingTime    = 250 * time.Millisecond
 	cautiousDoublingTime = 3 * time.Second
 	cautionTime          = time.Second
 	busyCallDelay        = 4 * time.Millisecond
 	sustainedRateTime    = 3 * time.Second
+	// maxDelayGrowth is the factor by which writers beyond the headroom may raise the delay of busy calls.
+	maxDelayGrowth = 1.5
 	// backlogHeadroom is the multiple of the sustained rate that congestion leaves, so that a backlog drains.
 	backlogHeadroom = 1.15
 	// minPacedReadRate is the rate of queries per second below which a router does not pace.
@@ -39,10 +41,11 @@ type WritePacer struct {
 	balance             float64 // Bytes that may be admitted now. A large batch makes it negative.
 	lastRefill          time.Time
 
-	lastCongestion time.Time
-	windowStart    time.Time
-	windowBytes    int
-	hasDelayed     bool // In the current window.
+	lastDecrease time.Time
+	baseDelay    time.Duration // The mean delay of calls while writers are within the headroom.
+	windowStart  time.Time
+	windowBytes  int
+	hasDelayed   bool // In the current window.
 }
 
 // Admit admits a batch of size bytes and returns 0, or returns the time after which to ask again.
@@ -61,7 +64,8 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 	return 0
 }
 
-func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64) {
+// adjustRate ends a tick. callDelay is a high quantile of the time that read calls wait in queues.
+func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64, callDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	elapsed := min(max(now.Sub(p.windowStart), TickInterval), time.Second).Seconds()
@@ -69,17 +73,25 @@ func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64) {
 	if !p.hasDelayed {
 		p.sustainedRate += (float64(p.windowBytes) - p.sustainedRate*elapsed) / sustainedRateTime.Seconds()
 	}
-	switch minimum := max(backlogHeadroom*p.sustainedRate, writeBytesPerRead*readRate, minWriteRate); {
+	minimum := max(backlogHeadroom*p.sustainedRate, writeBytesPerRead*readRate, minWriteRate)
+	headroom := max(writeHeadroom*p.sustainedRate, minimum, minUncongestedWriteRate)
+	isBeyondHeadroom := p.hasDelayed && p.rate > headroom
+	if !isBeyondHeadroom {
+		p.baseDelay += scale(callDelay-p.baseDelay, elapsed)
+	}
+	switch {
 	case load == loadLight:
 		p.rate = 0
 	case load == loadCongested:
-		p.rate, p.lastCongestion = max(p.rate*2/3, minimum), now
-	case p.hasDelayed && (load == loadBusy || now.Sub(p.lastCongestion) < cautionTime):
+		p.rate, p.lastDecrease = max(p.rate*2/3, minimum), now
+	case !p.hasDelayed:
+		p.rate = max(headroom, p.rate*math.Exp2(-elapsed))
+	case isBeyondHeadroom && callDelay > max(busyCallDelay, scale(p.baseDelay, maxDelayGrowth)):
+		p.rate, p.lastDecrease = max(p.rate*math.Exp2(-elapsed/writeDoublingTime.Seconds()), minimum), now
+	case callDelay > busyCallDelay || (isBeyondHeadroom && now.Sub(p.lastDecrease) < cautionTime):
 		p.rate = max(p.rate*math.Exp2(elapsed/cautiousDoublingTime.Seconds()), minimum)
-	case p.hasDelayed:
-		p.rate = max(p.rate*math.Exp2(elapsed/writeDoublingTime.Seconds()), minimum)
 	default:
-		p.rate = max(writeHeadroom*p.sustainedRate, minimum, minUncongestedWriteRate, p.rate*math.Exp2(-elapsed))
+		p.rate = max(p.rate*math.Exp2(elapsed/writeDoublingTime.Seconds()), minimum)
 	}
 	p.windowStart, p.windowBytes, p.hasDelayed = now, 0, false
 }

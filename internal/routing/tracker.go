@@ -242,14 +242,11 @@ func (t *Tracker) GetTickInterval() time.Duration {
 
 func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
 	load := t.Admission.adjustLimits(elapsed)
-	if load == loadNormal && t.hedging.usualDelay > busyCallDelay {
-		load = loadBusy
-	}
 	if t.policy.NoAdmission {
 		load = loadLight
 		t.Admission.allowedLatency.Store(math.MaxInt64)
 	}
-	t.WritePacer.adjustRate(now, load, t.Admission.readRate)
+	t.WritePacer.adjustRate(now, load, t.Admission.readRate, t.hedging.usualDelay)
 }
 
 func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {
