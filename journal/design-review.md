@@ -97,4 +97,4 @@ Left as it is:
 
 - The store uses a compaction scheduler that Pebble exports for tests, to avoid a wakeup every 100 ms. Check it when upgrading Pebble.
 - A dead node that has not been drained suspends reclamation without a bound. An alert reports it.
-- `eventloop` and `bench/taskloop` are both coroutine loops. The second's package comment gives the reason.
+- `eventloop` and `bench/taskloop` were both coroutine loops, until 5880004 merged them.

@@ -104,6 +104,23 @@ func isTimedFeed(query *workload.Query) bool {
 	return query.Kind == workload.QueryFeed && query.Deadline == workload.Deadline
 }
 
+func TestOutageExcusesOnlyAnswersThatItMadeLate(t *testing.T) {
+	scheduled := time.Now()
+	for _, testCase := range []struct {
+		outageEndMs, receivedMs time.Duration // Since the query was scheduled.
+		expectedPass            bool
+	}{{500, 700, true}, {30, 89, true}, {30, 91, false}, {-1, 61, false}} {
+		attempt := queryAttempt{
+			query: workload.Query{Deadline: workload.Deadline}, sent: scheduled,
+			outageEnd: scheduled.Add(testCase.outageEndMs * time.Millisecond), received: scheduled.Add(testCase.receivedMs * time.Millisecond),
+		}
+		result := PhaseResult{Queries: attempt.classifyOutcome(scheduled), Causes: map[string]int64{attempt.findLateCause(scheduled): 1}}
+		if gate := checkLateAfterOutage(&result); gate.Passed != testCase.expectedPass {
+			t.Errorf("%+v: gate = %+v", testCase, gate)
+		}
+	}
+}
+
 func TestEachGateCanFail(t *testing.T) {
 	var isFirstLate, isFirstLost atomic.Bool
 	for expectedGate, system := range map[string]*modelSystem{

@@ -100,7 +100,7 @@ func (c *Cluster) Describe(ctx context.Context) (Topology, error) {
 // routerState is what all connections know about a router.
 type routerState struct {
 	address *net.TCPAddr
-	// isReady caches /readyz while isWatched is set.
+	// isAvoided is set from a failed dial until /readyz succeeds, and isProbed while a goroutine asks for that.
 	isAvoided, isProbed atomic.Bool
 	// refusedAt is when a dial was last refused, and resumedAt when a scenario last ended a pause. Both may be nil.
 	refusedAt, resumedAt atomic.Pointer[time.Time]

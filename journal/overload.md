@@ -1,0 +1,86 @@
+# Overload, write bursts and router restarts
+
+## Problem
+
+[Admission control](tail-policies.md) held 99% of the capacity in its model, but real processes gave 34 to 71%, with thousands of late answers.
+`write-burst` and `restart-routers` failed alike. All three open thousands of connections.
+
+Every run here is on a 32-core virtual machine that also runs the load generator. The six routers share 9 cores, and the generator has 5.
+Hosts differed by up to a factor of two, so only the figures of one table are comparable.
+
+## Where the time went
+
+A profile of the whole machine with its kernel, at 450ee87 with 1 million items. Figures are cores.
+
+| | 55,000 queries/s | 110,000 offered | 42,000 | Its write burst |
+|---|---|---|---|---|
+| Routers | 6.2 | 7.2 | 4.6 | 6.1 |
+| Of that, sending | 1.3 | 1.7 | 1.1 | 1.3 |
+| Of that, page faults | 0.01 | **0.40** | 0.04 | **0.60** |
+| Idle among the routers' cores; the storage nodes' | 2.4; 5.3 | 1.2; 5.3 | 4.2; 8.3 | 2.3; 6.1 |
+| Load generator | 3.4 | 5.3 | 2.2 | 4.5 |
+
+- **Late answers came from memory.** A connection held two goroutines and two 16 KiB buffers, and a paced write its body too. The routers grew by 430 MiB
+  in the overload. Their heaps were on huge pages, and fault time over growth gives 4 to 7 ms for each page, during which the event loop stood still.
+  The slowest answers of both scenarios fell in their first 120 ms, while connections opened.
+- **The routers' CPU bounds the good answers.** An answer costs a router about 90 us. A refusal costs about 19, of which 13 are in the kernel.
+- A trace of every 25 ms tick showed two more causes. The writers' share was computed from a throughput estimate that follows peaks, so they kept up to twice
+  their usual rate while queries were refused. And single tasks often took 4 ms, one scheduler tick, while the generator's unpinned threads ran on the routers' cores.
+
+## Connections without goroutines or buffers
+
+| Option | Verdict |
+|---|---|
+| fasthttp's `ReduceMemoryUsage` | Not built. It reads each request's first byte with a system call of its own, and keeps the stack and a paced body |
+| An HTTP server loop of our own | Not built. It would repeat the library's handling of `Expect`, pipelining and malformed input |
+| Refusing paced writes at once | Not built. Thousands of clients that resend cost more than the same clients waiting |
+| Each request borrows a coroutine and a `ServeConn` call, which sees the connection end after the response | Built (70f8dfc) |
+
+The same commit accepts on the loop, and leaves all but 16 paced batches in the kernel after a first read of 2 KiB. The next one counts a query's wait in the socket
+against its allowed latency. The two had separate limits of 30 ms, which together exceeded the deadline.
+
+Three alternating runs of 966987f, which no longer uses huge pages, against those two changes and a cheaper dial in the generator, with 200,000 items.
+This host's capacity was below 55,000 queries/s. It withheld 7 to 10 cores in the phases marked *, and up to 5 in the others.
+
+| Scenario | Figure | Before | After |
+|---|---|---|---|
+| `overload`, 110,000 offered | Good answers/s | 3,892; 27,371; 23,053 | 33,568; 7,636*; 33,696 |
+| | Late | 202,004; 0; 10 | 0; 18,211*; 0 |
+| | Growth of the routers, MiB | 433; 315; 350 | 27; 23*; 50 |
+| `write-burst` at 42,000 | Late | 2,136; 4,945; 5,516 | 5*; 801*; 0 |
+| | Blank | 0; 2; 10 | 0*; 1*; 0 |
+| `restart-routers` | Late | 6,255; 4,548; 5,619 | 4,791*; 1,630; 1,673 |
+| | Blank | 16; 30; 5 | 5*; 0; 0 |
+| `pause-router` | Blank | 10; 0; 1 | 0; 0; 0 |
+
+## Smaller changes
+
+| Change | Evidence |
+|---|---|
+| A router listens only after it has grown its descriptor table and reached its storage nodes | Not timed by itself. With it, 569 answers of a restart were still late for other reasons than the outage, on a host that withheld 4.6 cores |
+| `accept4` is a raw call outside the loop's mutex, 48 to a turn | Not timed by itself. With the next two rows, two restarts on a quiet host had no late answer |
+| The writers' share uses the mean read rate, is 600 bytes a query instead of 800, and applies before any query is refused | Not timed by itself |
+| The generator's extra threads stay off the routers' cores | 49,200 good answers/s, against 44,900 to 47,900 in three other variants on that host. **This favours the routers**, as clients on other machines would |
+| The generator fills its own cores first | 4.9 to 5.2 cores at 120,000 queries/s, against 5.4 in one run without |
+| The generator's pools share one connection budget, and a new connection sends its query first | Harder for a paused router: its 3,000 waiting queries now arrive on as many connections, where most used to wait in the generator |
+
+## What did not help
+
+Single runs of 2 s at 120,000 queries/s offered, with 300,000 items. The host's withheld cores explain more than any variant.
+
+| Variant of 9cef688 | Good answers/s | Cores withheld |
+|---|---|---|
+| None | 76,600 | 0.1 |
+| Rounds of 2 ms instead of 1 | 65,200 | 1.0 |
+| Rounds of 3.5 ms | 70,700 | 0.2 |
+| 2 ms, and routers on 12 cores | 73,800 | 0.1 |
+| 2 ms, and each router on its own two | 79,400 | 0 |
+| 2 ms, and a precomputed 429 without parsing the headers | 69,000 | 0.5 |
+
+The precomputed refusal could save about 5 of 19 us, and would skip authorization. Only the run with 2 ms had late answers. The slowest of its 188 were scheduled within 6 ms
+of each other and left four routers after about 25 ms, so one of the generator's threads probably stalled.
+
+## Clients that half-close
+
+A router still refuses a write whose client has sent a FIN. A half-close and a close are the same packet, and applying the write of a client that has gone
+[overwrote a newer value 20 times of 20](write-failover.md#a-paused-router). The refusal names its cause, nothing is lost, and neither of feeddb's clients half-closes.
