@@ -107,12 +107,12 @@ func isTimedFeed(query *workload.Query) bool {
 func TestOutageExcusesOnlyAnswersThatItMadeLate(t *testing.T) {
 	scheduled := time.Now()
 	for _, testCase := range []struct {
-		outageEndMs, receivedMs time.Duration // Since the query was scheduled.
+		outageEndMs, receivedMs int // Since the query was scheduled.
 		expectedPass            bool
 	}{{500, 700, true}, {30, 89, true}, {30, 91, false}, {-1, 61, false}} {
 		attempt := queryAttempt{
 			query: workload.Query{Deadline: workload.Deadline}, sent: scheduled,
-			outageEnd: scheduled.Add(testCase.outageEndMs * time.Millisecond), received: scheduled.Add(testCase.receivedMs * time.Millisecond),
+			outageEnd: scheduled.Add(time.Duration(testCase.outageEndMs) * time.Millisecond), received: scheduled.Add(time.Duration(testCase.receivedMs) * time.Millisecond),
 		}
 		result := PhaseResult{Queries: attempt.classifyOutcome(scheduled), Causes: map[string]int64{attempt.findLateCause(scheduled): 1}}
 		if gate := checkLateAfterOutage(&result); gate.Passed != testCase.expectedPass {
