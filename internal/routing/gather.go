@@ -60,6 +60,7 @@ type Call struct {
 	Lane         uint8         // The query connection to use, below LaneCount.
 
 	laneSequence uint32
+	relayFanOut  int
 }
 
 func (c *Call) getReplyDue() time.Time { return c.SentAt.Add(c.RoundTrip + c.RelayTimeout) }

@@ -64,18 +64,24 @@ func (g *Gather) completeLookup() {
 	g.abandonLookups()
 	if g.isViewerMissing {
 		g.dropShards(g.merged)
+		discardedCount := 0
 		for index := g.firstIndex; index < len(g.attempts); index++ {
 			// The call has not failed, so its peer may be asked again.
 			attempt := &g.attempts[index]
 			if attempt.isPending = false; !attempt.IsLookup && attempt.Purpose != PurposeHedge {
-				g.result.DiscardedCalls++
+				discardedCount++
 			}
 		}
-		g.tracker.mutex.Lock()
-		g.tracker.hedging.chargeCalls(g.result.DiscardedCalls)
-		g.tracker.mutex.Unlock()
+		g.chargeDiscardedCalls(discardedCount)
 	}
 	g.isLookupPending, g.isViewerMissing = false, false
+}
+
+func (g *Gather) chargeDiscardedCalls(count int) {
+	g.result.DiscardedCalls += count
+	g.tracker.mutex.Lock()
+	defer g.tracker.mutex.Unlock()
+	g.tracker.hedging.chargeCalls(count)
 }
 
 func (g *Gather) abandonLookups() {

@@ -22,7 +22,7 @@ type Result struct {
 	MaxLag          time.Duration
 	Reasons         Reasons
 	IsViewerMissing bool
-	// DiscardedCalls counts the calls of a fallback that a lookup replaced. They were hedges in effect.
+	// DiscardedCalls counts the calls of a replaced fallback, and those that a relay made for an unused hedge. They were hedges in effect.
 	DiscardedCalls int
 }
 
@@ -112,6 +112,9 @@ func (g *Gather) Finish(now time.Time) *Result {
 	g.tracker.Admission.endRead(g.weight, max(g.maxRoundTrip, now.Sub(g.stalledSince)))
 	g.weight = 0
 	g.abandonPending()
+	if g.hasUsedRelay {
+		g.chargeUnusedRelay()
+	}
 	for !g.getUnproven().IsEmpty() {
 		g.dropShards(g.unproven)
 	}

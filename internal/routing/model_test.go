@@ -336,11 +336,32 @@ func (m *model) computeReply(node *modelNode, q *modelQuery, call *Call) *storag
 	return reply
 }
 
+// countUnusedCalls adds the calls that relays made, and counts those of unused relays and of a replaced fallback as hedges.
+func (m *model) countUnusedCalls(q *modelQuery) {
+	var listsAt time.Time
+	for _, attempt := range q.attempts {
+		isUsed := !attempt.merged.IsEmpty()
+		if attempt.IsLookup && isUsed {
+			listsAt = attempt.finishedAt
+		}
+		if attempt.Peer.IsRelay && isUsed {
+			m.calls[PurposePrimary] += len(attempt.Peer.region.peers)
+		} else if attempt.Peer.IsRelay {
+			m.calls[PurposeHedge] += len(attempt.Peer.region.peers)
+		}
+	}
+	for _, attempt := range q.attempts {
+		if !attempt.IsLookup && attempt.SentAt.Before(listsAt) {
+			m.calls[attempt.Purpose]--
+			m.calls[PurposeHedge]++
+		}
+	}
+}
+
 func (m *model) finishQuery(q *modelQuery) {
 	result := q.Finish(m.now)
 	m.lastResult, m.maxLatency = result, max(m.maxLatency, m.now.Sub(q.arrival))
-	m.calls[PurposePrimary] -= result.DiscardedCalls
-	m.calls[PurposeHedge] += result.DiscardedCalls
+	m.countUnusedCalls(q)
 	var lists []query.KeyList
 	if q.HasViewer && !result.IsViewerMissing {
 		lists = append(lists, m.seen)

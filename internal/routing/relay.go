@@ -54,6 +54,9 @@ func (s *scheduler) relayLookup(call *Call) {
 	var offered shard.Set
 	isCurrent := call.Peer.current.Contains(s.ViewerShard)
 	for _, peer := range relay.region.peers {
+		if peer.copyIndex == 0 {
+			call.relayFanOut++
+		}
 		if isCurrent {
 			offered = offered.Union(peer.current)
 		} else {
@@ -64,6 +67,15 @@ func (s *scheduler) relayLookup(call *Call) {
 		s.tracker.relayCount++
 		// The last third of the time is for the home region to supply what the relay could not.
 		call.Peer, call.Shards, call.RelayTimeout, s.hasUsedRelay = relay, s.Shards.Intersect(offered), (timeLeft-call.RoundTrip)*2/3, true
+	}
+}
+
+// chargeUnusedRelay charges a hedge that went to a relay, and was not merged, for a call to each of that region's storage nodes.
+func (g *Gather) chargeUnusedRelay() {
+	for index := range g.attempts {
+		if attempt := &g.attempts[index]; attempt.Peer.IsRelay && attempt.Purpose == PurposeHedge && attempt.merged.IsEmpty() {
+			g.chargeDiscardedCalls(attempt.relayFanOut)
+		}
 	}
 }
 

@@ -356,7 +356,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		} else if !s.allowHedge(how) {
 			continue
 		}
-		if s.isLookup {
+		if s.isLookup && (how.purpose != PurposeHedge || !s.tracker.hedging.isOverdrawn()) {
 			s.relayLookup(&unsent[index].Call)
 		}
 		s.attempts = append(s.attempts, unsent[index])

@@ -87,6 +87,17 @@ func TestLateTimerDoesNotAbandonRecentCall(t *testing.T) {
 	}
 }
 
+func TestUnusedRelaysStayWithinBudget(t *testing.T) {
+	m := newModel(t, 1, []int{64, 64, 64}, distantRoundTrips)
+	m.read.Limit = 5
+	for index := 0; index < 64; index += 3 {
+		m.nodes[m.tracker.peers[index].ID].roundTrip = 14 * ms
+	}
+	if result := m.runQueries(100, 10*time.Second); result.complete != result.queries || result.getExtraCallShare() > 0.05 {
+		t.Errorf("%v; expected all to be complete, with at most 5%% extra calls", result)
+	}
+}
+
 func TestLateTimersDoNotDelayAnswers(t *testing.T) {
 	m := newModel(t, 1, threeNodes, farRoundTrips)
 	m.read.HasViewer, m.timerDelay, m.nodes["a001"].roundTrip = false, 7*ms, 55*ms
