@@ -121,7 +121,7 @@ connection every single loss is slow, and 10% of calls exceed any 5% budget.
   slowed it. With its breaker held until it serves all, and slow calls prolonging the slow start, 11 were.
 - Decoding every hit of every reply cost 10 us a query. The merge now decodes only those that it takes; its gain was not timed by itself.
 
-## Results
+### Results of the second design
 
 Single runs on a 32-core machine that also runs the load generator:
 `feeddb bench --items 1000000 --rate 42000 --warmup 1s --duration 4s --scenario NAME`, about 168,000 queries a row.
@@ -142,7 +142,7 @@ No run gave a wrong answer or lost a write.
 | `slow-calls` | 39% | 0 | 0 | 0 | 59 | 4.6% extra calls |
 | `packet-loss`, 20,000 for 7 s | 99.999% | 0 | 0 | 0 | 45 | 1.8% extra calls. 99.87% and 2 late at 2a8c4d2 |
 | `packet-loss` | 98.2% | 1 | **86** | 65 | 61 | 2.7% extra calls |
-| `flapping-node`, 20,000 for 7 s | 100% | 0 | 0 | 0 | 43 | [Breaker states](../docs/figures/breaker-states.svg) |
+| `flapping-node`, 20,000 for 7 s | 100% | 0 | 0 | 0 | 43 |  |
 | `pause-router`* | 97.0% | 4,595 | 14 | 4,999 | 574 | Stopped for 500 ms; normal after 0.8 s |
 | `restart-routers` | 95.9% | **2,068** | **36** | 6,015 | 158 | 60 were late inside a router |
 | `overload`, 84,000 offered for 5 s | 60,800/s | 93 | 0 | 115,523 | 89 | None is late without the generator's send delay. Write p99 57 ms |
@@ -174,6 +174,98 @@ Complete answers with `--nodes-per-region 64 --rate 500`, about 2,000 queries ea
 | `node-stalls` | 88.0% | 99.2% (0.4%) | 100% (0.4%) | 99.84% of 5,000; 99.80% of 7,000 |
 
 The longer runs of `node-stalls` miss 99.9%, and that matches a calculation. The viewer's node is paused for 1% of queries, another node for 47% of those,
-and two remote round trips of 22 ms rarely fit in region c: 0.16% in all. Forwarding such a query whole to another region would need one. It is not built.
+and two remote round trips of 22 ms rarely fit in region c: 0.16% in all. Forwarding such a query whole to another region would need one. [Relays](#two-remote-round-trips) now do that.
 
 The 10 ms query that took 21 ms in [verify seed 3934682006](verify.md) was not reproduced or traced.
+
+## Blank answers
+
+A temporary trace logged the calls of every blank or late answer, and how late its timers had fired. Timers are usually 1 to 2.5 ms late.
+Nearly all of 213 blank answers fell in the first 300 ms of a fault. Queries in progress then rise tenfold, clients open as many
+connections, and timers fired **5 to 30 ms** late. The policies turned that delay into blank answers:
+
+| Trace | Change |
+|---|---|
+| The lookup waited until 38 ms, and the router then lost the remaining 10 ms. The early start with empty lists was off, because a delayed router sees its region as congested | The fallback starts at 16 ms beside the lookup, which is still hedged |
+| A read that was restarted at 48 ms discarded its calls, and asked the same paused node again | It keeps its calls, and only its deadline moves |
+| Calls timed out in the transport while the router was behind with reading replies | The transport waits 12 ms longer |
+| A lossy home node was passed over, and only a probe on its stalled lane could end that | Probes of a silent node use several lanes |
+| Answers that had shards waited for a timer at 48 ms, which fired at 58 to 74 ms | They finish earlier by the recent delay of timers |
+
+These went in together (09fc63a). Three alternating runs of 3 s at 42,000 queries/s, with huge pages off on both sides:
+
+| Scenario | Blank before | Blank after | Late before | Late after |
+|---|---|---|---|---|
+| `pause-node`, `far` | 18; 14; 1 | 0; 0; 0 | 0; 1; 0 | 0; 0; 0 |
+| `pause-router` | 45; 17; 52 | 0; 4; 0 | | |
+| `packet-loss` (the output of one run was cut off) | 252; 143 | 23; 1; **189** | 292; 95 | 67; 49; **533** |
+| The return of a lost region | 142; 115; 300 | **258; 323; 145** | 71; 2; 0 | 0; **577**; 2 |
+
+Sending every lookup twice was rejected on paper: it is 27% more calls. A fallback is charged to the budget only if it is discarded.
+
+The bold results had other causes. The returning region relayed most feeds and overloaded the other routers, so relays are now limited.
+Under packet loss, nearly all bad answers came in the first 500 ms, before each node's path counted as lossy. A stall traps 30 calls until then.
+
+| A path counts as lossy after | Complete in the model's first 500 ms | Incomplete of 84,000, four real runs | Blank |
+|---|---|---|---|
+| Two stalls of 25 ms | 98.2% | 4,826; 264; 2,470; 764 | 24 |
+| Two stalls of 12 ms | 96.3% | | |
+| Two such stalls on any nodes | 99.7% | | |
+| **One stall of 12 ms** | 99.9% | 312; 327; 505; 125 | 0 |
+| The same, with all lanes dialed in advance | | 3,140; 591; 194; 11 | 0 |
+
+Dialing in advance had a better first 100 ms but no clear gain overall, and costs 32 connections a node. It was not kept.
+Much of the later improvement under "Results" comes from cheaper connections and from the heap leaving huge pages ([event-loop.md](event-loop.md)), which shortened the router's delays.
+
+## Two remote round trips
+
+`node-stalls` at a fan-out of 64 had two causes, where the earlier calculation saw one. The second is that two replicas of a shard are paused for 0.6% of queries,
+and region c learns that the nearer remote one is silent only when the third no longer fits.
+
+| Option | Result |
+|---|---|
+| Ask for the other shards before the lists arrive | Not exact, because follows change scores. Not built |
+| Cache lists in routers | Helps only viewers who return to that router within seconds. Not built |
+| Relay only the shards of nodes known to be silent | Loses a calculated 0.05% to nodes that pause meanwhile. Not built |
+| Relay the whole query, and hedge a remote call before it is overdue | 99.92% in the model of region c |
+| Also skip the hedge to the same node when time is short | 99.99% in that model |
+
+On real processes the share went from 99.12% of 6,007 (450ee87) to 99.85% of 10,037 with the first built row, and 99.95% of 20,157 with the second.
+The hosts withheld about 2 cores each time. In the first run all three replicas of one node also stalled together twice, probably on huge pages.
+
+A review found that a hedge to a relay cost one token but made 64 calls, up to 19% extra in the model. Unused ones are now charged in full.
+That raised the model's extra calls for pauses from 0.3% to 0.9% in region a, and left region c at 1.5%.
+Charging a discarded fallback at once can stop all hedges for 300 ms, so half of the earnings repay it instead.
+
+## Results
+
+Single runs at b0b1e82 with the trace, on a 32-core machine whose host withheld under 2 cores:
+`feeddb bench --items 1000000 --rate 42000 --warmup 1s --duration 4s --scenario NAME`. Rows with another rate or network use 200,000 items.
+No answer was blank or wrong. "Recovery" is the time from which 99% of answers are good.
+
+| Scenario | Good | Late | Max ms | Recovery | Slowest write ms | Notes |
+|---|---|---|---|---|---|---|
+| `kill-node` | 99.998% | 0 | 53 | 0 s | 302 | Its return: 99.984% good |
+| `pause-node` | 100% | 0 | 42 | 0 s | 545 | Its return: 100% |
+| `slow-disk` | 100% | 0 | 16 | 0 s | 376 | |
+| `kill-node`, `far` | 67% | 0 | 47 | | 555 | Exactly its shards are named. Complete 1.5 s after the restart |
+| `pause-node`, `far` | 67% | 0 | 58 | | 753 | 25 refused, and 27 more name other shards. Complete 0.1 s after it resumes |
+| `lose-region` | 99.6% | 5 | 61 | 0.1 s | 119 | The late queries were in the killed routers. 631 fail |
+| Its return | 61% | 0 | 37 | 2.9 s | 43 | All complete; the rest are stale |
+| `slow-calls` | 38% | 0 | 56 | | 52 | 4.6% extra calls |
+| `packet-loss` | 99.987% | 0 | 50 | 0 s | 640 | 2.1% extra calls |
+| `packet-loss`, 20,000 for 7 s | 99.988% | 0 | 50 | 0 s | 1,417 | 1.8% extra calls |
+| `flapping-node`, 20,000 for 7 s | 100% | 0 | 30 | 0 s | 562 | [Breaker states](../docs/figures/breaker-states.svg) |
+| `flapping-link` | 100% | 0 | 14 | 0 s | 80 | |
+| `pause-router` | 97.6% | 3,713 | 515 | 0.6 s | 734 | The router stops for 500 ms |
+| `profile-change` | 100% | 0 | 12 | 0 s | 36 | |
+
+A slightly earlier build did worse on a host that withheld 2 to 6 cores: `packet-loss` was 99.4% good, `slow-calls` had **89** late answers,
+a region's return **12**, and `pause-node` on `far` **6**, which the generator had sent late. `split-crash` had **6** blank feeds, and no other scenario had any.
+
+Complete answers and hedges with `--nodes-per-region 64 --rate 500 --duration 6s`, before unused relays were counted:
+
+| Scenario | `no_hedging` | `unlimited_hedging` | Default |
+|---|---|---|---|
+| `stalls` | 52.7% | 100% (1.0%) | 100% (1.0%) |
+| `node-stalls` | 87.9% | 99.97% (1.0%) | 100% (1.1%) |

@@ -25,6 +25,15 @@ connection's lowest transit time, so it needs no synchronized clocks. The same m
 One case remains. An origin can stamp an op and stop before shipping it. If its clock is ahead, that copy can outrank a
 write made within the skew. The client was told `unknown` for that op, and it has no token for it.
 
+## Resuming within a second
+
+With a paused origin on `far`, a mixed batch paid for three steps: 450 ms of silence, 250 ms for the failover of its increments, and 250 ms for the
+client's resend of the rest. Such a call now ends as `unknown` without the failover. In three alternating runs the slowest write went from
+1,135, 1,008 and 1,009 ms to 799, 786 and 807 ms.
+
+One write of 1,060 ms in `lose-region` did not recur in nine runs, four of them on the old code, whose slowest writes took 107 to 185 ms.
+Our guess is a retransmitted SYN to a router that was being killed.
+
 ## A paused router
 
 The same history holds with the router in place of the origin: the request waits in the router's socket, the client times out,
