@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// MaxEntryCount is the most entries of one pack.
 	MaxEntryCount = 1 << 22
 	// maxSharedAmount is the largest increment, in magnitude, of a template that several rows may

@@ -17,9 +17,9 @@ const (
 	maxQueryDelay   = 25 * time.Millisecond
 	targetIntervals = 100
 	// A merge has one worker for each entriesPerWorker of its backlog, which are about 6 s of work on packs, because each
-	// further thread delays queries on a busy machine. It has twice as many while it is projected to exceed lateIntervals (16 s).
+	// further thread delays queries on a busy machine. Costlier entries get as many as end it within lateIntervals (20 s).
 	entriesPerWorker = 12_000_000
-	lateIntervals    = 160
+	lateIntervals    = 200
 	// usualShareWeight is the weight of one interval without a merge in the usual share.
 	usualShareWeight = 0.05
 
@@ -63,6 +63,7 @@ func (p *pacer) recordDelay(delay time.Duration) {
 type mergeProgress struct {
 	backlog, peakBacklog        uint64
 	intervalCount, stalledCount int
+	lateFactor                  uint64 // The highest number of times that lateIntervals has fitted into the projected length.
 }
 
 func (m *mergeProgress) advanceInterval(hasMerged bool, countBacklog func() uint64) {
@@ -79,12 +80,14 @@ func (m *mergeProgress) projectLength() float64 {
 	return float64(m.intervalCount-1) * float64(m.peakBacklog) / float64(max(m.peakBacklog-m.backlog, 1))
 }
 
-func (m *mergeProgress) countWorkers() int {
-	count := max(m.peakBacklog/entriesPerWorker, 1)
-	if isRateKnown := m.intervalCount > targetIntervals/3; isRateKnown && m.projectLength() > lateIntervals {
-		count *= 2
+func (m *mergeProgress) updateWorkerCount(hasQueries bool) int {
+	if isRateKnown := m.intervalCount > targetIntervals/3; isRateKnown {
+		m.lateFactor = max(m.lateFactor, uint64(min(m.projectLength()/lateIntervals, maxApplyWorkers)))
 	}
-	return int(min(count, maxApplyWorkers))
+	if !hasQueries {
+		return maxApplyWorkers
+	}
+	return int(min(max(m.peakBacklog/entriesPerWorker, 1)*(1+m.lateFactor), maxApplyWorkers))
 }
 
 // getWorkerCount returns the number of goroutines that should merge.
@@ -92,7 +95,8 @@ func (p *pacer) getWorkerCount() int { return 1 + int(p.extraWorkerCount.Load())
 
 // endInterval adjusts the share. deferredCount is the number of live entries that joined the backlog.
 func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
-	delayedShare := float64(p.delayedCount.Swap(0)) / float64(max(p.queryCount.Swap(0), 1))
+	queryCount := p.queryCount.Swap(0)
+	delayedShare := float64(p.delayedCount.Swap(0)) / float64(max(queryCount, 1))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.hasMerged {
@@ -100,7 +104,7 @@ func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
 	}
 	p.progress.advanceInterval(p.hasMerged, countBacklog)
 	length := p.progress.projectLength()
-	p.extraWorkerCount.Store(int32(p.progress.countWorkers() - 1))
+	p.extraWorkerCount.Store(int32(p.progress.updateWorkerCount(queryCount > 0) - 1))
 	p.extraDelay.Store(int64(min(max(length/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay)))
 	if delayedShare > min(2*p.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
 		p.idleShare = min(1-(1-p.idleShare)*decreaseFactor, maxIdleShare)

@@ -66,14 +66,21 @@ func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
 		backlog            uint64
 		workerCount        int
 		minDelay, maxDelay time.Duration
-	}{{50, 1e6, 1, 0, 0}, {90, 40e6, 3, 0, 0}, {150, 20e6, 1, 10 * time.Millisecond, 12 * time.Millisecond}, {300, 20e6, 2, 22 * time.Millisecond, 22 * time.Millisecond}} {
+	}{
+		{50, 1e6, 1, 0, 0}, {90, 40e6, 3, 0, 0}, {150, 20e6, 1, 10 * time.Millisecond, 12 * time.Millisecond},
+		{1100, 5e6, 6, 22 * time.Millisecond, 22 * time.Millisecond}, {300, 20e6, 2, 22 * time.Millisecond, 22 * time.Millisecond},
+	} {
 		var pacer pacer
 		for tick := range uint64(40) {
+			pacer.recordDelay(0)
 			pacer.computePause(0, time.Millisecond)
 			pacer.endInterval(0, func() uint64 { return testCase.backlog - testCase.backlog*tick/testCase.tickCount })
 		}
 		if delay := time.Duration(pacer.extraDelay.Load()); pacer.getWorkerCount() != testCase.workerCount || delay < testCase.minDelay || delay > testCase.maxDelay {
 			t.Errorf("%+v: workers = %d and extra delay = %v", testCase, pacer.getWorkerCount(), delay)
+		}
+		if pacer.endInterval(0, nil); pacer.getWorkerCount() != maxApplyWorkers {
+			t.Errorf("%d workers without queries, expected %d", pacer.getWorkerCount(), maxApplyWorkers)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 const maxPackingInterval = 2 * time.Second
 
 func (p *process) updatePacks() {
+	p.machine.SetMergeWidth(1 + int(p.world.now%4))
 	err := p.storage.UpdatePacks(p.machine.PlanPacking(p.storage.Packs().PackedThrough()), new([]byte), func() bool { return false })
 	if isDamagedFile := errors.Is(err, packcache.ErrDamagedFile) && p.disk.isDamaged; err != nil && !isDamagedFile && !errors.Is(err, errDiskFault) {
 		p.world.failf("storage", "%s: %v", p.ID, err)
