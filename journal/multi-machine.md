@@ -78,3 +78,11 @@ seconds instead of queries being refused; the likely cause is that a router cann
 At 709afda, a local cluster on one virtual machine lost power twice while 18 connections wrote. After each restart, all three regions
 returned every acknowledged increment exactly once: 60,800, then 135,120. That machine keeps unsynced direct writes and tears no block,
 so this tests recovery but not a missing fsync of the log, which the simulation covers. The test on separate machines was not repeated.
+
+## The second test
+
+The log now uses direct I/O and the merge uses packs, so questions 1 to 3 are open again. The capacity test above left a fourth:
+do four times the storage machines serve 3.2 times the good answers when routers and load generators have spare cores on other machines?
+
+The smallest cluster for both has twelve 1-core machines for storage nodes and readers, six 4-core machines that are the routers
+of the capacity test and the servers of the others, and three 4-core load generators.
