@@ -19,7 +19,7 @@ All runs used a 32-core virtual machine, with four pinned cores for each verify 
 
 | Cause | Evidence | Change |
 |---|---|---|
-| First touch of the heap's huge pages | Seed 3308879551 failed again, at 0.447 s against 0.393 s before. Nine or more processes were in huge-page faults, and a thread of the router slept uninterruptibly for 28 ms | No huge pages for the Go heap (8ba1bb8) |
+| First touch of the heap's huge pages | Seed 3308879551 failed again, at 0.447 s against 0.393 s before. At least eight processes were in huge-page faults, and a thread of the router slept uninterruptibly for 28 ms | No huge pages for the Go heap (8ba1bb8) |
 | The router's own recovery | That answer took 23.2 ms, which fits a start 14 ms after its arrival and then a whole new timeout. The routing model shows that behaviour | It is answered within the slack. After a stall under 100 ms, a late read gets back only the lost time (20ed64a) |
 | Routers wait behind storage nodes | Waits of 3 to 7 ms, several in a row, while shards moved or nodes started. The scheduler makes a thread that has just run wait until the others have had their share | Routers that share cores get nice -15 and a 0.1 ms slice (9c86aa8) |
 | The verifier waits behind every node | Waits of up to 20 ms: it had the default slice, and the nodes 0.3 ms. Its timer missed some, such as an answer of 14.6 ms with `took_ms` 1.4 and no recorded pause | It has a router's priority while it records (9c86aa8) |
