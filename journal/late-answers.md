@@ -41,6 +41,14 @@ Single traced runs, so the small counts are weak evidence. The last two rows use
 The one sample in each of the last two rows is the host's episode. The slices appear to give most of the gain. Nice shows only in the
 count of pauses; it is kept because the other slow answer without it waited 13 ms behind storage threads.
 
+The routers' priority has a small cost. `feeddb bench --items 50000 --duration 6s` at 171b2aa alternated without and with it; every answer was good.
+A third pair of runs with it printed no result, and its error was not kept.
+
+| Cores, queries/s | Server us a query, without | With | Write p99 ms, without | With |
+|---|---|---|---|---|
+| 2, 938 | 917; 928; 903 | 978; 921 | 20.4; 20.3; 21.0 | 19.7; 22.1 |
+| 8, 10,000 | 533; 544; 537 | 548; 571 | 22.3; 22.0; 21.0 | 23.6; 25.1 |
+
 The `deadline` check is unchanged. A pinned timer on every core could excuse a stall of one virtual processor. It was not built: it
 would also excuse stalls of cores that ran no router, and no traced answer needed it.
 
@@ -58,6 +66,7 @@ node, with four processors, left many cores idle.
 | The same, alternating, with all rerouted reads sent to the nearest region (not kept) | 0; 0; 50 | 0; 0; 61 | 35; 38; 55 |
 | 44f9603 under perf | 2 | 0 | 50 |
 | 5044c17, while the host withheld 1.6 cores | 0 | 0 | 47 |
+| 171b2aa, six runs on a quiet host | 0 of 3,459,347 | 0 | 41 to 52 |
 
 The nearest region lowers p99 from 35 to 28 ms, but doubles one node's load. Its bad run was not traced.
 

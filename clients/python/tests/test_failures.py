@@ -75,7 +75,8 @@ class FailureTest(unittest.TestCase):
                     self.end_headers()
                     self.wfile.write(json.dumps(reply[1]).encode())
 
-            do_GET = do_POST
+            def do_GET(self) -> None:
+                self.do_POST()
 
         server = self.enterContext(HTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever, args=(0.005,)).start()
