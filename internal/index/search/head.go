@@ -30,6 +30,7 @@ type headState struct {
 	sourceTerms   []uint64
 	sourceLevels  []uint16
 	termPositions []uint32
+	listReads     []listRead
 	matches       []headMatch
 }
 

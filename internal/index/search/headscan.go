@@ -35,9 +35,14 @@ type runScan struct {
 }
 
 type headList struct {
-	nextIndex, level uint32
+	nextIndex        uint32 // The first unread posting.
+	level, readCount uint16
 	term             *segment.Term
-	postings         []uint32 // From nextIndex on. Nil until the list is first read.
+}
+
+// listRead is a list that a step reads, and the depth to which it does.
+type listRead struct {
+	listIndex, depth uint32
 }
 
 // listSourceTerms sets sourceTerms and sourceLevels.
@@ -60,24 +65,23 @@ func (c *condition) copyTerms(terms []uint64, levels []uint16, level uint16) (co
 	return len(keys)
 }
 
-// openLists finds the lists of the sources, and prefetches those that start before prefetchedDepth.
-func (s *searcher) openLists(scan *runScan, prefetchedDepth int) {
+// openLists finds the lists of the sources for a scan to about expectedDepth.
+func (s *searcher) openLists(scan *runScan, expectedDepth int) {
 	dictionary, keys := &scan.run.Terms, s.sourceTerms
 	s.termPositions = slices.Grow(s.termPositions[:0], len(keys))
 	positions := scan.run.SelectTerms(s.termPositions[:len(keys)], keys)
 	for _, position := range positions {
 		dictionary.PrefetchTerm(keys[position])
 	}
-	s.exclusions.expectLookups(prefetchedDepth / 8) // While the prefetches are under way.
+	s.exclusions.expectLookups(expectedDepth / 8) // While the prefetches are under way.
 	scan.isMatched = append(scan.isMatched[:0], make([]uint64, dictionary.WordCount())...)
+	lists, count := slices.Grow(scan.lists, len(positions))[:len(positions)], 0
 	for _, position := range positions {
-		if term := dictionary.FindTerm(keys[position]); term != nil {
-			scan.lists = append(scan.lists, headList{nextIndex: term.Head(), level: uint32(s.sourceLevels[position]), term: term})
-			if int(term.Head()) < prefetchedDepth {
-				dictionary.PrefetchList(term)
-			}
-		}
+		term := dictionary.ProbeTerm(keys[position])
+		lists[count] = headList{nextIndex: term.Head(), level: s.sourceLevels[position], term: term}
+		count += toInt(term.HasKey(keys[position]))
 	}
+	scan.lists = lists[:count]
 }
 
 // chooseDepth returns the depth at which the next step probably has proposed enough candidates.
@@ -138,22 +142,17 @@ func (s *searcher) lowerCutoff(scan *runScan, depth int) float64 {
 func (s *searcher) findMatches(scan *runScan, cutoff float64) {
 	s.matches = slices.Grow(s.matches[:0], scan.topDepth+1)
 	matches, count := s.matches[:scan.topDepth+1], 0
-	depth, level := scan.topDepth, len(s.sources.conditions)
-	for index := range scan.lists {
-		list := &scan.lists[index]
-		if int(list.level) != level {
-			level = int(list.level)
-			depth = scan.run.LimitDepth(depth, s.sources.getBoost(level), cutoff)
-		}
-		if int(list.nextIndex) < depth {
-			if list.postings == nil {
-				list.postings = scan.run.Terms.Postings(list.term)
-			}
-			count += list.readMatches(matches[count:], scan.isMatched, uint32(depth))
-		}
+	reads := s.selectLists(scan, cutoff)
+	for _, read := range reads {
+		scan.run.Terms.PrefetchList(scan.lists[read.listIndex].term)
 	}
-	if level != 0 {
-		depth = scan.run.LimitDepth(depth, s.sources.fallbackBoost, cutoff)
+	depth := scan.run.LimitDepth(scan.topDepth, s.sources.fallbackBoost, cutoff)
+	if len(s.sources.conditions) == 0 {
+		depth = scan.topDepth
+	}
+	for _, read := range reads {
+		list := &scan.lists[read.listIndex]
+		count += list.readMatches(matches[count:], scan.run.Terms.Postings(list.term), scan.isMatched, read.depth)
 	}
 	for ; scan.fallbackDepth < depth; scan.fallbackDepth++ {
 		matches[count] = headMatch(scan.fallbackDepth << 16)
@@ -162,17 +161,33 @@ func (s *searcher) findMatches(scan *runScan, cutoff float64) {
 	s.matches = matches[:count]
 }
 
+// selectLists returns the lists that have unread entries before topDepth that may exceed cutoff.
+func (s *searcher) selectLists(scan *runScan, cutoff float64) []listRead {
+	s.listReads = slices.Grow(s.listReads[:0], len(scan.lists))
+	reads, count := s.listReads[:len(scan.lists)], 0
+	depth, level := scan.topDepth, len(s.sources.conditions)
+	for index, list := range scan.lists {
+		if int(list.level) != level {
+			level = int(list.level)
+			depth = scan.run.LimitDepth(depth, s.sources.getBoost(level), cutoff)
+		}
+		reads[count] = listRead{uint32(index), uint32(depth)}
+		count += toInt(int(list.nextIndex) < depth)
+	}
+	return reads[:count]
+}
+
 // readMatches stores the list's entries before depth that no list of a higher level has matched.
 //
 //go:noinline
-func (l *headList) readMatches(matches []headMatch, isMatched []uint64, depth uint32) (count int) {
-	for position, index := range l.postings {
+func (l *headList) readMatches(matches []headMatch, postings []uint32, isMatched []uint64, depth uint32) (count int) {
+	for position, index := range postings[l.readCount:] {
 		if index >= depth {
-			l.postings, l.nextIndex = l.postings[position:], index
+			l.readCount, l.nextIndex = l.readCount+uint16(position), index
 			return count
 		}
 		word := isMatched[index/64]
-		isMatched[index/64], matches[count] = word|1<<(index%64), headMatch(index<<16|l.level)
+		isMatched[index/64], matches[count] = word|1<<(index%64), headMatch(index<<16|uint32(l.level))
 		count += toInt(word&(1<<(index%64)) == 0)
 	}
 	l.nextIndex = math.MaxInt32

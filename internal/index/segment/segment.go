@@ -67,15 +67,26 @@ func (s *Segment) PrefetchList(term *Term) { prefetch.Line(&s.postings.Items[ter
 
 // FindTerm returns the dictionary entry of a nonzero key, or nil.
 func (s *Segment) FindTerm(key uint64) *Term {
-	dictionary, position := s.dictionary.Items, s.findHome(key)
-	for dictionary[position].key > key {
-		position++
+	if term := s.ProbeTerm(key); term.HasKey(key) {
+		return term
 	}
-	if dictionary[position].key != key {
-		return nil
+	return nil
+}
+
+// ProbeTerm returns the only dictionary entry that can have a nonzero key. Its first two steps take no branch.
+func (s *Segment) ProbeTerm(key uint64) *Term {
+	dictionary, position := s.dictionary.Items, s.findHome(key)
+	_, isAbove := bits.Sub64(key, dictionary[position].key, 0)
+	position += isAbove
+	_, isAbove = bits.Sub64(key, dictionary[position].key, 0)
+	for position += isAbove; dictionary[position].key > key; {
+		position++
 	}
 	return &dictionary[position]
 }
+
+// HasKey reports whether the entry belongs to key.
+func (t *Term) HasKey(key uint64) bool { return t.key == key }
 
 // CountRanks returns the length of the list of a term of this segment.
 func (s *Segment) CountRanks(term *Term) int { return max(1, int(s.postings.Items[term.offset])) }
