@@ -5,7 +5,7 @@ import (
 )
 
 // One search in costSampleInterval tells the segments what they cost it, which drives their merges.
-const costSampleInterval = 16
+const costSampleInterval = 32
 
 func (s *searcher) reportVisits() {
 	for _, plan := range s.plans.allocated() {

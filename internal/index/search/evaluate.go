@@ -23,14 +23,14 @@ const (
 	allChecks = checkFilters | checkText | checkID
 )
 
-// scoredRow is a copy of a row that passes the filters on fixed-width fields and may reach the result.
+// scoredRow is a copy of a row that passes the filters on fixed-width fields.
 type scoredRow struct {
 	entity.Row
 	template   entity.Template // Nil unless the head has a valid copy of the entity.
 	baseScore  float64
 	slot       entity.Slot
 	pending    checks
-	boost      float64   // Valid if template is set.
+	boost      float64   // An upper bound, unless template is set.
 	wordMemory [5]uint64 // Holds a short Words, so that the row is contiguous.
 }
 
@@ -57,7 +57,7 @@ func (s *searcher) allocateRow() *scoredRow {
 	return row
 }
 
-// keepRow adds the result of readRow to the batch if it can reach the result with boost.
+// keepRow adds the result of readRow to the batch if it passes the filters on fixed-width fields.
 func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 	for index := range s.rowFilters {
 		if !s.rowFilters[index].matchesWords(row.Words) {
@@ -65,15 +65,29 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 			return
 		}
 	}
-	row.baseScore = s.scorer.Score(s.scorer.Sum(row.Words), row.Words)
-	if row.pending = pending; row.baseScore+boost >= s.top.threshold {
-		s.rowCount++
+	row.boost, row.pending = boost, pending
+	s.rowCount++
+}
+
+// scoreRows returns those of the batch that can reach the result. In a loop of their own, the logarithms overlap.
+func (s *searcher) scoreRows() []*scoredRow {
+	rows, count := s.rows[:s.rowCount], 0
+	for _, row := range rows {
+		row.baseScore = s.scorer.Sum(row.Words)
 	}
+	for _, row := range rows {
+		row.baseScore = s.scorer.Score(row.baseScore, row.Words)
+	}
+	for index, row := range rows {
+		rows[index], rows[count] = rows[count], row
+		count += toInt(row.baseScore+row.boost >= s.top.threshold)
+	}
+	return rows[:count]
 }
 
 // evaluateRows empties the batch, and adds the rows that belong there to the result.
 func (s *searcher) evaluateRows() {
-	rows := s.rows[:s.rowCount]
+	rows := s.scoreRows()
 	for _, row := range rows {
 		if row.template == nil || row.pending != 0 {
 			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)
