@@ -5,3 +5,5 @@ package prefetch
 func prefetchLine(address uintptr)
 
 func prefetchRange(start, end uintptr)
+
+func prefetchRangeForWrite(start, end uintptr)

@@ -5,3 +5,5 @@ package prefetch
 func prefetchLine(uintptr) {}
 
 func prefetchRange(_, _ uintptr) {}
+
+func prefetchRangeForWrite(_, _ uintptr) {}
