@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
 )
@@ -62,8 +63,9 @@ func (f *Field) FindZones(magnitudes Magnitudes, slotCount Slot) iter.Seq[Slot] 
 			if !f.mayContain(f.groups.Word(start/zonesPerGroup, 0), magnitudes) {
 				continue
 			}
-			for zone := start; zone < min(start+zonesPerGroup, zoneCount); zone++ {
-				if f.mayContain(f.zones.Word(zone, 0), magnitudes) && !yield(zone*ZoneSlots) {
+			summaries := (*[zonesPerGroup]uint64)(unsafe.Pointer(f.zones.Word(start, 0))) // A group is within one chunk.
+			for offset := range min(zonesPerGroup, zoneCount-start) {
+				if f.mayContain(&summaries[offset], magnitudes) && !yield((start+offset)*ZoneSlots) {
 					return
 				}
 			}

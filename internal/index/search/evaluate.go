@@ -57,14 +57,21 @@ func (s *searcher) allocateRow() *scoredRow {
 	return row
 }
 
-// keepRow adds the result of readRow to the batch if it passes the filters on fixed-width fields.
-func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
-	for index := range s.rowFilters {
+// readMatchingRow is readRow, but also returns nil for a row that fails a filter on a fixed-width field.
+func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
+	row := s.readRow(slot)
+	for index := 0; index < len(s.rowFilters) && row != nil; index++ {
 		if !s.rowFilters[index].matchesWords(row.Words) {
 			s.rowFilters[index].rejectionCount++
-			return
+			s.rejectedCount++
+			return nil
 		}
 	}
+	return row
+}
+
+// keepRow adds the result of readMatchingRow to the batch.
+func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 	row.boost, row.pending = boost, pending
 	s.rowCount++
 }

@@ -214,7 +214,7 @@ func (s *searcher) proposeMatches(cursor *cursor, matches []headMatch) int {
 // entry is outdated.
 func (s *searcher) readHeadCandidate(run *head.Run, match headMatch) *scoredRow {
 	entry := &run.Entries[match.index()]
-	row, values := s.readRow(entry.Slot), run.Copy(entry)
+	row, values := s.readMatchingRow(entry.Slot), run.Copy(entry)
 	switch sequence := s.ranking.LoadSequence(entry.Slot); {
 	case row == nil:
 	case sequence == values.Sequence && row.Record == values.Record:

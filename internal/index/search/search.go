@@ -41,6 +41,7 @@ type searcher struct {
 	top              topHits
 	accepted         slotSet
 	candidateCount   int
+	rejectedCount    int // Of the candidates, by rowFilters.
 	analyzer         text.Analyzer
 	buffer           []byte
 	keys             []uint64
@@ -146,7 +147,7 @@ func (s *searcher) prepare() bool {
 	s.top.reset(s.store, s.scope.Limit, threshold)
 	s.rowPool.reset()
 	clear(s.rows[:])
-	s.slots, s.rowCount, s.candidateCount = s.slots[:0], 0, 0
+	s.slots, s.rowCount, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0, 0
 	return s.prepareSources() && s.prepareFilters()
 }
 

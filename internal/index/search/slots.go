@@ -22,7 +22,7 @@ func (s *searcher) evaluateSlots() {
 		s.layout.PrefetchRow(slot)
 	}
 	for _, slot := range s.slots {
-		if row := s.readRow(slot); row != nil {
+		if row := s.readMatchingRow(slot); row != nil {
 			s.keepRow(row, s.sources.maxBoost, allChecks)
 		}
 	}

@@ -327,8 +327,9 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	for index, candidate := range batch {
 		if cursor := s.getCursor(candidate); cursor.run != nil {
 			entry := &cursor.run.Entries[headMatch(candidate.rank).index()]
-			s.slots[index] = entry.Slot
-			cursor.run.PrefetchCopy(entry)
+			if s.slots[index] = entry.Slot; 4*s.rejectedCount <= 3*s.candidateCount {
+				cursor.run.PrefetchCopy(entry)
+			}
 		} else {
 			s.slots[index] = cursor.segment.Slot(candidate.rank)
 		}
@@ -339,12 +340,13 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	}
 	for index, candidate := range batch {
 		var row *scoredRow
+		rejectedCount := s.rejectedCount
 		if cursor := s.getCursor(candidate); cursor.run != nil {
 			row = s.readHeadCandidate(cursor.run, headMatch(candidate.rank))
 		} else {
 			row = s.readSegmentCandidate(cursor, s.slots[index])
 		}
-		if s.reportsCosts {
+		if s.reportsCosts && s.rejectedCount == rejectedCount {
 			s.reportCandidate(candidate, row)
 		}
 	}
@@ -354,7 +356,7 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 
 // readSegmentCandidate is readHeadCandidate for a candidate from a segment.
 func (s *searcher) readSegmentCandidate(cursor *cursor, slot entity.Slot) *scoredRow {
-	row := s.readRow(slot)
+	row := s.readMatchingRow(slot)
 	switch sequence := s.ranking.LoadSequence(slot); {
 	case row == nil:
 	case sequence > cursor.segment.LastSequence():
