@@ -5,5 +5,3 @@ package prefetch
 func prefetchLine(address uintptr)
 
 func prefetchRange(start, end uintptr)
-
-func prefetchRangeForWrite(start, end uintptr)

@@ -15,14 +15,3 @@ loop:
 	CMPQ AX, BX
 	JCS loop
 	RET
-
-TEXT ·prefetchRangeForWrite(SB), NOSPLIT|NOFRAME, $0-16
-	MOVQ start+0(FP), AX
-	MOVQ end+8(FP), BX
-	ANDQ $~63, AX
-loop:
-	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX)
-	ADDQ $64, AX
-	CMPQ AX, BX
-	JCS loop
-	RET

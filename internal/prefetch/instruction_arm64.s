@@ -15,14 +15,3 @@ loop:
 	CMP R1, R0
 	BLO loop
 	RET
-
-TEXT ·prefetchRangeForWrite(SB), NOSPLIT|NOFRAME, $0-16
-	MOVD start+0(FP), R0
-	MOVD end+8(FP), R1
-	AND $~63, R0
-loop:
-	PRFM (R0), PSTL1KEEP
-	ADD $64, R0
-	CMP R1, R0
-	BLO loop
-	RET

@@ -5,5 +5,3 @@ package prefetch
 func prefetchLine(uintptr) {}
 
 func prefetchRange(_, _ uintptr) {}
-
-func prefetchRangeForWrite(_, _ uintptr) {}

@@ -14,12 +14,6 @@ func Range[T any](address *T, sizeBytes uintptr) {
 	prefetchRange(start, start+sizeBytes)
 }
 
-// ForWrite is Range for memory that the caller is about to write. It also takes the lines from other cores' caches.
-func ForWrite[T any](address *T, sizeBytes uintptr) {
-	start := uintptr(unsafe.Pointer(address))
-	prefetchRangeForWrite(start, start+sizeBytes)
-}
-
 // Value prefetches the cache lines of *address.
 func Value[T any](address *T) { Range(address, unsafe.Sizeof(*address)) }
 

@@ -31,7 +31,7 @@ func (w *applyWindow) prefetchEntities(s *Store, decoded []decodedEntry) {
 		case crdt.IsSetChange(&changes[0]):
 			s.lists.Prefetch(crdt.ComputeSeededHash(entry.key))
 		default:
-			prefetch.ForWrite(s.writeTimes.getSlot(entry.target.hash), 1)
+			prefetch.Line(s.writeTimes.getSlot(entry.target.hash))
 		}
 		if slices.Contains(indexes, entry.target.index) {
 			continue
@@ -55,7 +55,7 @@ func (s *Store) prefetchShards(lookups []identity.Lookup, isWrite bool) {
 		if id := lookups[position].Shard; int(id) < len(s.shards) && !isLocked.Contains(id) {
 			isLocked.Add(id)
 			states = append(states, s.shards[id])
-			prefetch.ForWrite(s.shards[id], hotShardBytes)
+			prefetch.Range(s.shards[id], hotShardBytes)
 		}
 	}
 	for _, state := range states {
@@ -85,9 +85,9 @@ func (s *Store) prefetchShards(lookups []identity.Lookup, isWrite bool) {
 func (s *shardState) prefetchChanges(depth int) {
 	switch depth {
 	case 0:
-		prefetch.ForWrite(s.active, 1)
-		prefetch.ForWrite(unsafe.SliceData(s.applied), 1)
+		prefetch.Line(s.active)
+		prefetch.Line(unsafe.SliceData(s.applied))
 	case 1:
-		prefetch.ForWrite(unsafe.SliceData(s.active.queue[len(s.active.queue):]), 2*typicalPayloadBytes)
+		prefetch.Range(unsafe.SliceData(s.active.queue[len(s.active.queue):]), 2*typicalPayloadBytes)
 	}
 }

@@ -152,10 +152,6 @@ func (l *Layout) PrefetchRow(slot Slot) {
 	prefetch.Range(l.rows.Word(slot, 0), uintptr(8*l.rows.Width()))
 }
 
-func (l *Layout) prefetchRowForWrite(slot Slot) {
-	prefetch.ForWrite(l.rows.Word(slot, 0), uintptr(8*l.rows.Width()))
-}
-
 // LoadReference returns the current record of slot, or 0 if the slot is free.
 func (l *Layout) LoadReference(slot Slot) Reference {
 	return Reference(atomic.LoadUint64(l.rows.Word(slot, stateColumn)) % versionUnit)

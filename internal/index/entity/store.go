@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/prefetch"
@@ -51,9 +50,6 @@ type stripe struct {
 	freeSlots   []Slot
 	records     allocator
 }
-
-// hotStripeBytes is the prefix of a stripe that an insertion writes.
-const hotStripeBytes = unsafe.Offsetof(stripe{}.records) + unsafe.Offsetof(allocator{}.freeLists)
 
 // NewStore returns an empty store. Large records go to files in scratchDirectory.
 func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory string) *Store {
@@ -209,7 +205,7 @@ func (s *Store) PrefetchIDs(slots []Slot, ids [][]byte) []Slot {
 		stripeIndexes[index], hashes[index] = s.hashID(id)
 	}
 	for index := range ids {
-		prefetch.ForWrite(&s.stripes[stripeIndexes[index]], hotStripeBytes)
+		prefetch.Line(&s.stripes[stripeIndexes[index]].mutex)
 		if entry := s.ids[stripeIndexes[index]].findEntry(hashes[index]); entry != nil {
 			pages[index] = entry.page.Load()
 		}
@@ -230,7 +226,7 @@ func (s *Store) PrefetchIDs(slots []Slot, ids [][]byte) []Slot {
 	layout, slotCount := s.Layout(), s.SlotCount()
 	slots = slices.DeleteFunc(slots, func(slot Slot) bool { return slot >= slotCount })
 	for _, slot := range slots {
-		layout.prefetchRowForWrite(slot)
+		layout.PrefetchRow(slot)
 	}
 	return slots
 }
@@ -243,13 +239,13 @@ func (h *Handle) Unlock() { h.stripe.mutex.Unlock() }
 func (h *Handle) PrefetchInsertion() {
 	if free := h.stripe.freeSlots; len(free) > 0 {
 		slot, layout := free[len(free)-1], h.store.Layout()
-		layout.prefetchRowForWrite(slot)
+		layout.PrefetchRow(slot)
 		for _, counter := range layout.counters {
 			prefetch.Line(counter.zones.Word(slot/ZoneSlots, 0))
 		}
 	}
 	if block := h.stripe.records.block; block.next < block.end {
-		prefetch.ForWrite(&h.store.Record(newReference(1, block.next))[0], TypicalRecordBytes)
+		prefetch.Range(&h.store.Record(newReference(1, block.next))[0], TypicalRecordBytes)
 	}
 }
 

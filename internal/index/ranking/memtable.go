@@ -97,19 +97,11 @@ func (m *Memtable) appendEntry(entry MemtableEntry, signature Signature, change 
 	index := int(m.length.Load())
 	m.terms = change.Layout.AppendTerms(m.terms, &change.terms)
 	m.entries[index], m.signatures[index], m.termOffsets[index+1] = entry, signature, uint32(len(m.terms))
-	prefetch.Range(&m.terms[len(m.terms)-1], 512) // For the next entries.
 	if index%64 == 63 {
 		m.transposeBlock(index / 64)
 	}
 	m.length.Add(1)
 	return m.firstSequence() + Sequence(index)
-}
-
-// prefetchEnd prefetches most of what the next appendEntry writes. It needs no lock.
-func (m *Memtable) prefetchEnd() {
-	index := m.length.Load() % memtableCapacity
-	prefetch.ForWrite(&m.entries[index], 1)
-	prefetch.ForWrite(&m.signatures[index], 1)
 }
 
 func (m *Memtable) getTerms(index int) []uint64 {

@@ -150,7 +150,6 @@ func (r *Ranking) Update(change *Change, previousWords []uint64) (needsFlush boo
 func (r *Ranking) addHeadroom(sum float64) float64 { return 1.5*sum + r.largestIncrement }
 
 func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (needsFlush bool) {
-	r.View().openMemtable().prefetchEnd()
 	record := r.store.Record(change.Record)
 	entry := MemtableEntry{Bound: r.Score(sumLimit, change.Words), IDKey: change.IDKey, Record: change.Record, taggedSlot: change.Slot | flags}
 	change.Layout.ExtractTerms(&change.terms, change.Words, record)
