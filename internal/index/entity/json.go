@@ -68,7 +68,9 @@ func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row
 	}
 	w.buffer = bytes.TrimSuffix(w.buffer, []byte{','}) // The length of the open fragment is still 0.
 	w.endFragment()
-	return append(w.buffer, make([]byte, copyStepBytes-1)...)
+	// The last step of a fragment can end in the padding. At least a header follows every fragment but the last.
+	paddingBytes := max(copyStepBytes-1-fragmentHeaderBytes, (w.start-len(w.buffer))&(copyStepBytes-1))
+	return append(w.buffer, make([]byte, paddingBytes)...)
 }
 
 // MeasureBodies returns the size in record of the values of fields.

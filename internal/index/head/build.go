@@ -49,17 +49,19 @@ func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier
 
 // appendEntry appends an entry, with the terms and values of the row if isRowCurrent is set.
 func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequence ranking.Sequence, isRowCurrent bool) {
-	entry, values := Entry{bound, slot, uint32(len(c.run.copies))}, Copy{Sequence: sequence}
-	c.run.appendEntry(entry, idKey)
+	entry, values := Entry{Bound: bound, Slot: slot, copyOffset: uint32(len(c.run.copies))}, Copy{Sequence: sequence}
 	c.run.copies = append(c.run.copies, make([]byte, copyHeaderBytes)...)
 	c.head.Shards.Add(shard.ForFingerprint(idKey, c.Store.ShardCount))
 	if isRowCurrent {
 		c.appendTerms()
 		c.appendTemplate(&values)
+		entry.Sum = c.Ranking.Sum(c.row.Words)
+		entry.BaseScore = c.Ranking.Score(entry.Sum, c.row.Words)
 	} else {
 		c.terms.appendList(UnknownTerm)
 	}
 	*c.run.Copy(&entry) = values
+	c.run.appendEntry(entry, idKey)
 	c.run.copies = append(c.run.copies, make([]byte, -len(c.run.copies)&(cacheLineBytes-1))...)
 }
 

@@ -26,12 +26,13 @@ const (
 // scoredRow is a copy of a row that passes the filters on fixed-width fields.
 type scoredRow struct {
 	entity.Row
-	template   entity.Template // Nil unless the head has a valid copy of the entity.
-	baseScore  float64
-	slot       entity.Slot
-	pending    checks
-	boost      float64   // An upper bound, unless template is set.
-	wordMemory [5]uint64 // Holds a short Words, so that the row is contiguous.
+	template  entity.Template // Nil unless the head has a valid copy of the entity.
+	baseScore float64
+	slot      entity.Slot
+	pending   checks
+	// If template is set: the exact boost, and the weighted sum at which the head gave baseScore.
+	boost, knownSum float64
+	wordMemory      [5]uint64 // Holds a short Words, so that the row is contiguous.
 }
 
 // readRow copies a row to the end of the batch, and returns nil if the slot is free.
@@ -70,31 +71,19 @@ func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
 	return row
 }
 
-// keepRow adds the result of readMatchingRow to the batch.
+// keepRow adds the result of readMatchingRow to the batch if it can reach the result with boost.
 func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
-	row.boost, row.pending = boost, pending
-	s.rowCount++
-}
-
-// scoreRows returns those of the batch that can reach the result. In a loop of their own, the logarithms overlap.
-func (s *searcher) scoreRows() []*scoredRow {
-	rows, count := s.rows[:s.rowCount], 0
-	for _, row := range rows {
-		row.baseScore = s.scorer.Sum(row.Words)
+	if sum := s.scorer.Sum(row.Words); row.template == nil || sum != row.knownSum {
+		row.baseScore = s.scorer.Score(sum, row.Words)
 	}
-	for _, row := range rows {
-		row.baseScore = s.scorer.Score(row.baseScore, row.Words)
+	if row.pending = pending; row.baseScore+boost >= s.top.threshold {
+		s.rowCount++
 	}
-	for index, row := range rows {
-		rows[index], rows[count] = rows[count], row
-		count += toInt(row.baseScore+row.boost >= s.top.threshold)
-	}
-	return rows[:count]
 }
 
 // evaluateRows empties the batch, and adds the rows that belong there to the result.
 func (s *searcher) evaluateRows() {
-	rows := s.scoreRows()
+	rows := s.rows[:s.rowCount]
 	for _, row := range rows {
 		if row.template == nil || row.pending != 0 {
 			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)

@@ -219,6 +219,7 @@ func (s *searcher) readHeadCandidate(run *head.Run, match headMatch) *scoredRow 
 	case row == nil:
 	case sequence == values.Sequence && row.Record == values.Record:
 		row.template, row.boost = run.Template(entry), s.sources.getBoost(match.level())
+		row.knownSum, row.baseScore = entry.Sum, entry.BaseScore
 		s.keepRow(row, row.boost, s.headPending)
 	case sequence > values.Sequence:
 		s.keepOutdatedRow(row, sequence)
