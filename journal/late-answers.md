@@ -52,7 +52,8 @@ A third pair of runs with it printed no result, and its error was not kept.
 The `deadline` check is unchanged. A pinned timer on every core could excuse a stall of one virtual processor. It was not built: it
 would also excuse stalls of cores that ran no router, and no traced answer needed it.
 
-At 5044c17, eight untraced runs of 150 s side by side (seeds 595680142 to 595680149) all passed. The largest overrun was 4 ms, before any pause is subtracted.
+At 5044c17, eight untraced runs of 150 s side by side (seeds 595680142 to 595680149) all passed. So did eight at c9131c4 (seeds 2494184213 to
+2494184220). The largest overruns were 4 and 5 ms, before any pause is subtracted.
 
 ## Rolling restart
 
