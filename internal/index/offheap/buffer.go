@@ -62,23 +62,10 @@ func (b *Buffer[T]) Reserve(count int) {
 	}
 	grown := NewBuffer[T](max(len(b.Items)+count, 2*cap(b.Items)))
 	grown.Items = grown.Items[:len(b.Items)]
-	Copy(grown.Items, b.Items)
+	copy(grown.Items, b.Items)
 	b.Free()
 	*b = grown
 }
-
-// Copy copies source in small steps. One long copy cannot be preempted, so a garbage collection
-// that starts meanwhile would stop all other goroutines until it ends.
-func Copy[T any](destination, source []T) {
-	for step := range slices.Chunk(source, 4096) {
-		destination = destination[copyStep(destination, step):]
-	}
-}
-
-// copyStep has a prologue, at which the goroutine can be preempted.
-//
-//go:noinline
-func copyStep[T any](destination, source []T) int { return copy(destination, source) }
 
 // Free empties the buffer. No slice of Items may be used afterwards.
 func (b *Buffer[T]) Free() {
