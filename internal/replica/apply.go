@@ -41,10 +41,11 @@ type applyWorker struct {
 }
 
 func newApplier(pacer *pacer) *applier {
-	workerCount := runtime.GOMAXPROCS(0)
+	// More workers for live writes contend for the index's memtable. journal/import.md has the measurements.
+	workerCount := max(runtime.GOMAXPROCS(0)/2, 1)
 	if pacer != nil {
 		// Only an idle processor polls the network promptly, and a yielding worker is never idle.
-		workerCount = max(workerCount-1, 1)
+		workerCount = max(runtime.GOMAXPROCS(0)-1, 1)
 	}
 	return &applier{pacer: pacer, workers: make([]applyWorker, min(workerCount, maxApplyWorkers))}
 }
