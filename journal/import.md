@@ -49,3 +49,37 @@ In the importer's own profile, the Go client's encoding of an op is a quarter of
 
 Routers are not the limit of the target of 50,000 items/s per server core. At commit `fc4d1cb`, `feeddb bench` loaded 2 million items at
 30,300 per core: 3.3 us an item in the router and 29 us in the three replicas. At `64dcc61` it loaded 10 million at 36,800: 2.8 and 24 us.
+
+## The storage nodes
+
+At b0b1e82 a replica spends 7.0 us on an item, and the target allows 5.8. No function takes more than 0.3 us.
+
+| Part | us |
+|---|---|
+| Decoding, merging, the digest, the write buffer and lookups | 2.4 |
+| `Index.Put`, with the analysis of the text | 1.6 |
+| Building segments | 1.2 |
+| Replication and the log | 0.5 |
+| Checkpoints | 0.4 |
+| Growth of memory, sockets and the Go runtime | 0.9 |
+
+Items/s per server core in `feeddb bench`'s load of 10 million items on 32 cores:
+
+| Commit | Change | Result |
+|---|---|---|
+| 8ba1bb8 | Before | 32,500; 40,400; 40,300 |
+| 061827e, alternating with it | Postings written in place (966987f), terms kept for the flush (48e6a2e), and [small pages for builds](page-faults.md) | 38,900; 39,800; 40,800 |
+| b0b1e82, another host | Huge pages while no search arrives; an insertion's memory prefetched | 43,000 while profiled. 43,200 for 4 million items, and 44,600 for 2 million |
+
+The first two changes were not timed without the third. Then, with 4 million items on a slow host that became faster during the series, two rounds:
+
+| Variant | Items/s per core | Seconds |
+|---|---|---|
+| 4 apply workers, as many as a node has processors | 23,800; 33,400 | 9.4; 6.6 |
+| With `PREFETCHW` for locks, rows and shards (adff250, removed) | 32,100; 33,500 | 7.0; 6.5 |
+| That with 2 workers | 36,400; 44,000 | 5.9; 4.9 |
+| That with 1 worker | 41,200; 40,900 | 5.5; 5.5 |
+
+All workers append to one memtable, and segment builds need processors too. Live writes now use half of the processors.
+
+Not built: skipping the memtable's signatures while no search arrives, for about 0.5 us. The first search would then analyze up to 262,144 texts and miss its deadline.

@@ -75,6 +75,43 @@ Five cases still cost more than 5 times the index time of a standard feed, which
 - Prefetching a head's lists in the step that first reads them, and not when they are found: 22.9 against 21.9 µs. Not kept.
 - A posting list for each shard was not built. It costs 4 bytes an item, and longer heads brought that case to 3.4 times.
 
+## A second attempt gained little
+
+At b0b1e82 and 60,000 queries/s, a query's three searches take 92 µs, and applying its writes 27:
+
+| Part | µs |
+|---|---|
+| Heads: finding the terms, reading their lists, exclusions | 27 |
+| Reading and scoring rows | 24 |
+| Segments, mostly for text | 15 |
+| Rendering | 9 |
+| Preparing, extending deltas, memtables and the rest | 17 |
+
+No function takes more than 7 µs. `-bench Mixed -benchtime 12x -items 10000000`, CPU µs, with all 20 processes at once on a slow 32-core machine.
+Each row includes those above it.
+
+| Change | Feed, four runs | Search, median |
+|---|---|---|
+| Before | 27.6 to 28.9 | 46.7 |
+| Shorter copies without base scores, adjacent rows, a deeper first step, no id keys for text (cda4aa2) | 29.3 to 31.0 | 46.9 |
+| Lists found and selected without branches (b3bf9c0) | 25.8 to 28.5 | 45.6 |
+| Logarithms in a loop of their own (b9d4a0f, removed) | 25.5 to 28.8 | 45.2 |
+| Filters tested before a copy is read (4355e73) | 25.4 to 28.8 | 46.2 |
+
+The first change lost. It assumed that the best items' counters change too often for a saved base score to be of use, but a logarithm's share of a
+cluster's profile doubled without it. Padding had also made its copies three cache lines instead of two. 270d6f2 corrects both.
+
+The last change took the filter for 1,000 views from 335 to 279 µs (medians of three). The other four expensive cases did not improve beyond
+the noise. For 30,000 seen items, hashing the list and probing it alone take 160 µs. For a 24-hour window, building its bitmap takes 120.
+
+Not built, with the estimated gain for a query:
+
+| Idea | µs | Why not |
+|---|---|---|
+| The reduced limit for the first call too | 11 | [One reply must be exact by itself](scatter-gather.md) |
+| An exact code for a single-valued keyword in each posting's signature | 3 | It complicates every build for 1% |
+| A table-driven logarithm; `math.Log2` takes 20 ns | 3 | Bounds depend on its monotonicity |
+
 ## Loading 62 million items
 
 Sorting on all processors (953f297) cut the ranking step from 11.5 and 12.0 s to between 9.6 and 10.9 s in alternating runs.

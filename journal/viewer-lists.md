@@ -53,3 +53,7 @@ was not timed by itself.
 
 A miss still costs 43 to 86 µs on a 2-core machine, depending on its other load, and [about 200 µs](benchmark.md) in a busy cluster. It is spread evenly over seeking, merging, decoding,
 hashing and sorting, so only storing the keys themselves would cut it, at twice the disk space. That was not built.
+
+A miss hashed each element three times: to check the set's order, for its shard and for its key. Without the first, and with reused memory for the keys
+(0107862), it takes 43, 41 and 49 µs instead of 58, 56 and 57 (alternating runs of `-bench Node -store.items 2000000 -store.shards 24 -store.traffic 5s`
+on a 2-core machine; the later build also has other changes to the store). About half of the rest is Pebble's seeks. It was not measured in a cluster.
