@@ -53,9 +53,11 @@ const (
 // Neither condition suffices alone: a busy region can be congested and in time, and reads that
 // wait for a stalled node are in progress but use nothing. Its exported methods are safe for concurrent use.
 type Admission struct {
-	isCongested atomic.Bool
+	isCongested  atomic.Bool
+	isOverloaded atomic.Bool // pressure >= sheddingPressure
 	// All are weights. idleLimit is the part of the limit that does not depend on the latency.
 	weightPerSecond, idleLimit, minLimit, inProgress atomic.Int64
+	abandoned                                        atomic.Int64 // The part of inProgress that has timed out. Each tick releases half.
 	// overdueAllowance is the weight that may still start in this tick after waiting over burstLatency for the router.
 	overdueAllowance atomic.Int64
 	// Since the last tick: the finished weight, and the reads that arrived to congestion beyond each limit.
@@ -79,7 +81,7 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 	}
 	// The queue of a router that is itself saturated is in its sockets, where inProgress does not count it.
 	if latency := a.getAllowedLatency(); socketDelay < scale(latency, socketShare) {
-		if inProgress < a.getLimit(backlogLatency-socketDelay) || (!a.isCongested.Load() && socketDelay < latency/3) {
+		if inProgress < a.getLimit(backlogLatency-socketDelay) || (!a.hasQueue() && socketDelay < latency/3) {
 			return true
 		}
 		if a.backlogCount.Add(1); inProgress < a.getLimit(latency-socketDelay) {
@@ -118,9 +120,19 @@ func (a *Admission) endRead(weight int64, idleTime time.Duration) {
 	a.completed.Add(weight)
 }
 
+// abandonRead records that a read has timed out with no reply. Its calls are probably
+// still queued, so it stays in progress until adjustLimits releases it.
+func (a *Admission) abandonRead(weight int64) { a.abandoned.Add(weight) }
+
+// hasQueue stays true during an overload, because behind a queue that exceeds the deadline only the calls that pass it reply.
+func (a *Admission) hasQueue() bool { return a.isCongested.Load() || a.isShedding() }
+
 // adjustLimits ends a tick of length elapsed.
 func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	completed, backlogCount, excessCount := a.completed.Swap(0), a.backlogCount.Swap(0), a.excessCount.Swap(0)
+	released := (a.abandoned.Load() + 1) / 2
+	a.abandoned.Add(-released)
+	a.inProgress.Add(-released)
 	followRate(&a.throughput, float64(completed), elapsed)
 	a.readRate += (float64(completed)/queryWeight - a.readRate*elapsed.Seconds()) / max(throughputDecayTime, elapsed).Seconds()
 	followRate(&a.idleWeight, time.Duration(a.weightedIdleTime.Swap(0)).Seconds(), elapsed)
@@ -132,6 +144,7 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 		step = max(step, excessShare)
 	}
 	a.pressure = min(max(a.pressure+step, 0), 1)
+	a.isOverloaded.Store(a.pressure >= sheddingPressure)
 	latency := burstLatency - scale(burstLatency-sustainedLatency, a.pressure)
 	a.allowedLatency.Store(int64(latency))
 	a.weightPerSecond.Store(int64(a.throughput))
@@ -157,4 +170,4 @@ func followRate(estimate *float64, amount float64, elapsed time.Duration) {
 	*estimate += max(change/2, change*min(elapsed.Seconds()/throughputDecayTime.Seconds(), 0.25))
 }
 
-func (a *Admission) isShedding() bool { return a.pressure >= sheddingPressure }
+func (a *Admission) isShedding() bool { return a.isOverloaded.Load() }

@@ -109,7 +109,11 @@ func (g *Gather) mergeHits() {
 // Finish ends the read. Shards that are still unproven become missing, so the hits are always exact.
 // The result is valid until the next Begin.
 func (g *Gather) Finish(now time.Time) *Result {
-	g.tracker.Admission.endRead(g.weight, max(g.maxRoundTrip, now.Sub(g.stalledSince)))
+	if admission := &g.tracker.Admission; g.merged.IsEmpty() && now.Sub(g.Start) > burstLatency && admission.hasQueue() {
+		admission.abandonRead(g.weight)
+	} else {
+		admission.endRead(g.weight, max(g.maxRoundTrip, now.Sub(g.stalledSince)))
+	}
 	g.weight = 0
 	g.abandonPending()
 	if g.hasUsedRelay {

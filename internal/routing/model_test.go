@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
@@ -92,16 +93,18 @@ type model struct {
 	hits    []query.Hit
 	seen    query.KeyList // Every viewer's list, which queries exclude.
 
-	policy           Policy
-	read             Read
-	viewerShardCount int // Viewers are drawn from the shards below this.
-	serviceTime      time.Duration
-	stallProbability float64
-	lossProbability  float64
-	socketDelay      time.Duration
-	timerDelay       time.Duration
-	hasOneLane       bool
-	lastResult       *Result
+	policy             Policy
+	read               Read
+	viewerShardCount   int // Viewers are drawn from the shards below this.
+	serviceTime        time.Duration
+	stallProbability   float64
+	lossProbability    float64
+	socketDelay        time.Duration
+	timerDelay         time.Duration
+	hasNetworkQueue    bool    // All regions have the same load, and their queues are where expired calls cannot be dropped.
+	passingProbability float64 // That a call passes that queue, as one on an idle connection does.
+	hasOneLane         bool
+	lastResult         *Result
 }
 
 type event struct {
@@ -285,10 +288,17 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 		return
 	}
 	connection := m.getConnection(node, call.Lane)
-	start := selectLater(selectLater(m.now, node.silentUntil), node.busyUntil)
+	queue := node
+	if m.hasNetworkQueue { // By symmetry, a call to another region loads the home region as that region's calls do.
+		queue = cmp.Or(m.nodes["a"+call.Peer.ID[1:]], m.nodes["a000"])
+	}
+	start := selectLater(selectLater(m.now, node.silentUntil), queue.busyUntil)
 	replyAt := m.transmit(&connection[1], m.transmit(&connection[0], start).Add(m.serviceTime)).Add(node.roundTrip)
-	if start.Add(node.roundTrip).Before(q.Deadline()) {
-		node.busyUntil = start.Add(m.serviceTime)
+	if m.hasNetworkQueue || start.Add(node.roundTrip).Before(q.Deadline()) {
+		queue.busyUntil = start.Add(m.serviceTime)
+	}
+	if m.hasNetworkQueue && m.random.Float64() < m.passingProbability {
+		replyAt = m.now.Add(node.roundTrip + 3*ms)
 	}
 	if m.random.Float64() < m.stallProbability {
 		replyAt = replyAt.Add(200 * ms)

@@ -298,14 +298,22 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	if isOverloaded || delay+reply.ExecutionTime > slowStartDelay {
 		call.Peer.breaker.prolongSlowStart(now)
 	}
-	if isHome && !(call.Peer.isLossy(now) && call.isOvertaken()) {
-		t.hedging.recordDelay(delay)
-		call.Peer.meanDelay += (delay - call.Peer.meanDelay) / 16
-		if isOverloaded || delay > t.Admission.getAllowedLatency()/3 {
-			call.Peer.lastDelayedReply = now
-		}
-		t.setDelayed(call.Peer, now.Sub(call.Peer.lastDelayedReply) < delayMemoryTime)
+	if isHome {
+		t.recordQueueDelay(call, delay, isOverloaded, now)
 	}
+}
+
+// recordQueueDelay decides whether a node of the home region has a queue. Its latest replies show that first, but may all
+// have passed the queue on idle lanes. The mean shows it then. Stalled calls time out, and so do not raise the mean.
+func (t *Tracker) recordQueueDelay(call *Call, delay time.Duration, isOverloaded bool, now time.Time) {
+	peer, allowedLatency := call.Peer, t.Admission.getAllowedLatency()
+	peer.meanDelay += (delay - peer.meanDelay) / 16
+	if !(peer.isLossy(now) && call.isOvertaken()) {
+		if t.hedging.recordDelay(delay); isOverloaded || delay > allowedLatency/3 {
+			peer.lastDelayedReply = now
+		}
+	}
+	t.setDelayed(peer, now.Sub(peer.lastDelayedReply) < delayMemoryTime || peer.meanDelay > allowedLatency/4)
 }
 
 func (t *Tracker) setDelayed(peer *Peer, isDelayed bool) {
