@@ -14,6 +14,11 @@ const (
 	// delayMemoryTime defines the latest replies. A call on an idle lane can pass a queue, so one is not enough.
 	delayMemoryTime = 2 * time.Millisecond
 
+	// A queue longer than the deadline gives no replies to measure. One is presumed for timeoutMemoryTicks
+	// after a tick in which several reads, and more than timeoutShare of them, timed out with no shard.
+	timeoutShare       = 0.02
+	timeoutMemoryTicks = 20
+
 	// queryWeight is the weight of a query with the default deadline.
 	queryWeight       = 16
 	maxAdmissionLimit = 2048 * queryWeight
@@ -58,6 +63,8 @@ type Admission struct {
 	// All are weights. idleLimit is the part of the limit that does not depend on the latency.
 	weightPerSecond, idleLimit, minLimit, inProgress atomic.Int64
 	abandoned                                        atomic.Int64 // The part of inProgress that has timed out. Each tick releases half.
+	// timeoutCount counts the reads that timed out with no shard since the last tick. timeoutTicks is what remains of timeoutMemoryTicks.
+	timeoutCount, timeoutTicks atomic.Int64
 	// overdueAllowance is the weight that may still start in this tick after waiting over burstLatency for the router.
 	overdueAllowance atomic.Int64
 	// Since the last tick: the finished weight, and the reads that arrived to congestion beyond each limit.
@@ -125,11 +132,22 @@ func (a *Admission) endRead(weight int64, idleTime time.Duration) {
 func (a *Admission) abandonRead(weight int64) { a.abandoned.Add(weight) }
 
 // hasQueue stays true during an overload, because behind a queue that exceeds the deadline only the calls that pass it reply.
-func (a *Admission) hasQueue() bool { return a.isCongested.Load() || a.isShedding() }
+func (a *Admission) hasQueue() bool {
+	return a.isCongested.Load() || a.isShedding() || a.timeoutTicks.Load() > 0
+}
+
+func (a *Admission) evaluateTimeouts(completed int64) {
+	if float64((a.timeoutCount.Swap(0)-1)*queryWeight) > timeoutShare*float64(completed) {
+		a.timeoutTicks.Store(timeoutMemoryTicks)
+	} else if a.timeoutTicks.Load() > 0 {
+		a.timeoutTicks.Add(-1)
+	}
+}
 
 // adjustLimits ends a tick of length elapsed.
 func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	completed, backlogCount, excessCount := a.completed.Swap(0), a.backlogCount.Swap(0), a.excessCount.Swap(0)
+	a.evaluateTimeouts(completed)
 	released := (a.abandoned.Load() + 1) / 2
 	a.abandoned.Add(-released)
 	a.inProgress.Add(-released)

@@ -134,7 +134,16 @@ func (g *Gather) Finish(now time.Time) *Result {
 	if result.IsDegraded() {
 		g.explainDegradation(now)
 	}
+	if g.hasRegionTimedOut() {
+		g.tracker.Admission.timeoutCount.Add(1)
+	}
 	return result
+}
+
+// hasRegionTimedOut reports whether no node answered a finished read. It ignores reads that can time out
+// in a healthy region: those that depend on one node, are expensive or have a short deadline.
+func (g *Gather) hasRegionTimedOut() bool {
+	return g.result.Reasons&ReasonTimeout != 0 && g.merged.IsEmpty() && g.IsUniform && !g.ViewerRequired && !g.isExpensive && g.initialTimeout > burstLatency
 }
 
 func (g *Gather) getUnproven() shard.Set {

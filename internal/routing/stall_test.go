@@ -106,3 +106,22 @@ func TestLateTimersDoNotDelayAnswers(t *testing.T) {
 		t.Errorf("%v; expected none blank, and all within 50 ms", result)
 	}
 }
+
+func TestRegionRecoversFromQueueLongerThanDeadline(t *testing.T) {
+	const capacity, duration = 2000, 3
+	for _, nodeCount := range []int{1, 3} {
+		for _, roundTrips := range [][]time.Duration{nearRoundTrips, farRoundTrips} {
+			compareWithPolicies(t, func(policy Policy) outcomes {
+				m := newModel(t, 1, []int{nodeCount, nodeCount, nodeCount}, roundTrips)
+				m.policy, m.read.Limit, m.serviceTime, m.hasNetworkQueue = policy, 2, time.Second/capacity, true
+				m.runQueries(0.75*capacity, time.Second)
+				for _, node := range m.nodes {
+					node.busyUntil = m.now.Add(70 * ms)
+				}
+				return m.runQueries(1.2*capacity, duration*time.Second)
+			}, func(result outcomes) bool {
+				return result.complete >= 0.8*capacity*duration
+			}, map[string]Policy{"no admission": {NoAdmission: true}})
+		}
+	}
+}
