@@ -237,6 +237,12 @@ A review found that a hedge to a relay cost one token but made 64 calls, up to 1
 That raised the model's extra calls for pauses from 0.3% to 0.9% in region a, and left region c at 1.5%.
 Charging a discarded fallback at once can stop all hedges for 300 ms, so half of the earnings repay it instead.
 
+## A queue longer than the deadline
+
+Once a queue in the network exceeds the deadline, no reply arrives to show congestion, nothing is refused, and fallbacks double the calls.
+In the model, a backlog of 70 ms at 1.2 times the capacity left 0 to 12% of the capacity for the rest of the run, and the other answers were blank.
+With timed-out reads counted as a queue, it is 92 to 94%. This was not repeated on real machines.
+
 ## Results
 
 Single runs at b0b1e82 with the trace, on a 32-core machine whose host withheld under 2 cores:
@@ -269,3 +275,23 @@ Complete answers and hedges with `--nodes-per-region 64 --rate 500 --duration 6s
 |---|---|---|---|
 | `stalls` | 52.7% | 100% (1.0%) | 100% (1.0%) |
 | `node-stalls` | 87.9% | 99.97% (1.0%) | 100% (1.1%) |
+
+### On a slower host
+
+The same commands at eea7ea6, without the trace. The host's p99 without a fault was 8.5 ms instead of 6.5, and it withheld up to 2.4 cores.
+Admission had changed too, and the two causes were not separated. In the model, calls of 6 ms alone lower the first second of `packet-loss` to 94%.
+
+| Scenario | Good | Late | Blank | Max ms | Slowest write ms | Notes |
+|---|---|---|---|---|---|---|
+| `kill-node` | 99.7% | 0 | 0 | 58 | 337 | Recovery 0.5 s. Its return: **7** late |
+| `pause-node` | 99.98% | **5** | 0 | 72 | 560 | |
+| `slow-disk`, `profile-change` | 100% | 0 | 0 | 26 | 405 | |
+| `kill-node`, `far` | 67% | 0 | 0 | 54 | 833 | Its return: **6,370** failed |
+| `pause-node`, `far` | 67% | 0 | 0 | 49 | 819 | |
+| `lose-region` | 99.5% | 287 | 0 | 89 | 288 | All in the killed routers. Its return: 310 incomplete, **4,812** failed |
+| `slow-calls` | 37% | 0 | **1** | 58 | 59 | 4.4% extra calls |
+| `packet-loss` | **95.1%** | 0 | 0 | 59 | 677 | 4,604 failed |
+| `pause-router` | 97.6% | 3,534 | 0 | 520 | 1,150 | Recovery 0.7 s |
+| `node-stalls`, 30 s | 99.56% | **16** | 0 | 74 | 260 | **99.84%** of 15,084 complete, with 2.1% extra calls, unused relays included |
+
+The bold late answers were on time by the router's own clock.

@@ -31,7 +31,7 @@ With a paused origin on `far`, a mixed batch paid for three steps: 450 ms of sil
 client's resend of the rest. Such a call now ends as `unknown` without the failover. In three alternating runs the slowest write went from
 1,135, 1,008 and 1,009 ms to 799, 786 and 807 ms.
 
-One write of 1,060 ms in `lose-region` did not recur in nine runs, four of them on the old code, whose slowest writes took 107 to 185 ms.
+One write of 1,060 ms in `lose-region` did not recur in eleven runs, four of them on the old code, whose slowest writes took 107 to 288 ms.
 Our guess is a retransmitted SYN to a router that was being killed.
 
 ## A paused router
