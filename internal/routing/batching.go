@@ -41,28 +41,16 @@ func (b *batcher) joinBatch(now, latest time.Time) time.Time {
 	return b.sendAt
 }
 
-// getBatchTime returns the time before which the read makes no further call. Only its first round over all shards waits.
+// getBatchTime returns the time before which the read makes no further call.
+// Only the first round over all shards waits, and only if no call has been repeated before it.
 func (g *Gather) getBatchTime(now time.Time) time.Time {
-	if g.batchTime.IsZero() && g.IsUniform && !g.IsRelayed && !g.isLookupPending && !g.isViewerMissing {
+	if g.batchTime.IsZero() && g.IsUniform && !g.IsRelayed && !g.isLookupPending && len(g.attempts) <= 1 {
 		t := g.tracker
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		g.batchTime = t.batcher.joinBatch(now, g.getLatestBatchTime(now))
+		if g.batchTime = now; !t.policy.NoBatching {
+			g.batchTime = t.batcher.joinBatch(now, g.Start.Add(g.Timeout/5))
+		}
 	}
 	return g.batchTime
-}
-
-// getLatestBatchTime keeps a read that a stall has delayed from waiting again. If calls are slow in general it does
-// wait, because unbatched reads cost twice as much and would keep the region overloaded. It requires Tracker.mutex.
-func (g *Gather) getLatestBatchTime(now time.Time) time.Time {
-	switch t := g.tracker; {
-	case t.policy.NoBatching:
-		return now
-	case t.hedging.usualDelay > maxBatchInterval:
-		return now.Add(g.Start.Add(g.Timeout).Sub(now) / 3)
-	case len(g.attempts) > 1:
-		return now
-	default:
-		return g.Start.Add(g.Timeout / 5)
-	}
 }

@@ -51,19 +51,3 @@ func TestOnlyFrequentReadsWaitForBatch(t *testing.T) {
 		}
 	}
 }
-
-func TestDelayedReadWaitsForBatchOnlyInSlowRegion(t *testing.T) {
-	for usualDelay, expectedWait := range map[time.Duration]time.Duration{ms: 0, 10 * ms: 5 * ms} {
-		m := newModel(t, 1, []int{32, 32, 32}, nearRoundTrips)
-		m.tracker.hedging.usualDelay, m.tracker.batcher.sendAt = usualDelay, m.now.Add(20*ms)
-		read := m.read
-		read.Start = m.now
-		var gather Gather
-		gather.Begin(m.tracker, &read)
-		gather.completeLookup()
-		now := m.now.Add(15 * ms)
-		if wait := gather.getBatchTime(now).Sub(now); wait != expectedWait {
-			t.Errorf("usual delay %v: the read waits %v, expected %v", usualDelay, wait, expectedWait)
-		}
-	}
-}
