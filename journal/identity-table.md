@@ -16,7 +16,7 @@ CPU per increment, with decoding, checkpoints and compactions, by the method of 
 
 Buckets beat the plain map because the bucket in use is about 25 KB and stays in the processor's cache. They take 12 bytes of disk per identity, since the bucket implies most of the time.
 
-The starting design had older identities in sorted files, and a merge that subtracts sorted runs. Neither is needed. A log is in time order, so a merge reads each bucket once and then does about a thousand lookups in it; a test checks that. Old identities then cost little more than new ones, nothing is sorted, and the merge uses the live code path. The backlog measured here was two minutes long, and its older buckets came from disk.
+The starting design had older identities in sorted files, and a merge that subtracts sorted runs. Neither is needed. A log is in time order, so a merge reads each bucket once and then does about a thousand lookups in it; a test checks that. Old identities then cost little more than new ones, nothing is sorted, and the merge uses the live code path. The backlog measured here was two minutes long, and its older buckets came from disk. Packs now [use their own path](merge-latency.md).
 
 ## Limits
 

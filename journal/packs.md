@@ -3,7 +3,7 @@
 ## Problem
 
 A 10-minute split at 300,000 writes/s leaves 240 million applies. At about 5 µs each, replicas agreed after 109 s. The promise is
-30 s and the target 15 s. Cores are idle during the split, so work can move there.
+30 s and the target 15 s. Cores are idle during the split, so work can move there. [merge-latency.md](merge-latency.md) has later changes and figures.
 
 ## Result
 
@@ -87,5 +87,5 @@ Not measured alone: one op for each entity and digests without a hash for each e
 
 ## Not tried
 
-Merge threads at a low kernel priority, which might lower p99 but hold locks while they wait. Shorter encodings of ids and
+Shorter encodings of ids and
 templates, estimated at 17.5 bytes an op. Sending packs to reader nodes instead of their entries.
