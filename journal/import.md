@@ -80,6 +80,8 @@ The first two changes were not timed without the third. Then, with 4 million ite
 | That with 2 workers | 36,400; 44,000 | 5.9; 4.9 |
 | That with 1 worker | 41,200; 40,900 | 5.5; 5.5 |
 
-All workers append to one memtable, and segment builds need processors too. Live writes now use half of the processors.
+All workers append to one memtable, and segment builds need processors too. Live writes now use half of the processors (ab10b49).
+The drift of the host weakens that comparison. On the same slow host, eea7ea6 then loaded 10 million items at 30,800, 31,700 and 34,200 per core, with no
+older commit beside it. The target is missed.
 
 Not built: skipping the memtable's signatures while no search arrives, for about 0.5 us. The first search would then analyze up to 262,144 texts and miss its deadline.

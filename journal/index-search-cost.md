@@ -100,6 +100,8 @@ Each row includes those above it.
 
 The first change lost. It assumed that the best items' counters change too often for a saved base score to be of use, but a logarithm's share of a
 cluster's profile doubled without it. Padding had also made its copies three cache lines instead of two. 270d6f2 corrects both.
+In a second session with five processes of each, a feed took 22.2 µs (19.4 to 26.1) against 23.8 (20.7 to 27.5) before all these changes, and a search 34.9 against 35.5.
+The ranges overlap, so no gain is established.
 
 The last change took the filter for 1,000 views from 335 to 279 µs (medians of three). The other four expensive cases did not improve beyond
 the noise. For 30,000 seen items, hashing the list and probing it alone take 160 µs. For a 24-hour window, building its bitmap takes 120.

@@ -56,4 +56,6 @@ hashing and sorting, so only storing the keys themselves would cut it, at twice 
 
 A miss hashed each element three times: to check the set's order, for its shard and for its key. Without the first, and with reused memory for the keys
 (0107862), it takes 43, 41 and 49 µs instead of 58, 56 and 57 (alternating runs of `-bench Node -store.items 2000000 -store.shards 24 -store.traffic 5s`
-on a 2-core machine; the later build also has other changes to the store). About half of the rest is Pebble's seeks. It was not measured in a cluster.
+on a 2-core machine; the later build also has other changes to the store). About half of the rest is Pebble's seeks.
+At eea7ea6, `feeddb bench --items 2000000 --rate 30000 --duration 3s --warmup 1s` took 612 µs a query with `--server-arg=--list-cache-mib=3` and 468 with 512 MiB, in one run each.
+That is 31% more CPU, where earlier runs gave 40%.
