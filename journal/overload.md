@@ -80,6 +80,61 @@ Single runs of 2 s at 120,000 queries/s offered, with 300,000 items. The host's 
 The precomputed refusal could save about 5 of 19 us, and would skip authorization. Only the run with 2 ms had late answers. The slowest of its 188 were scheduled within 6 ms
 of each other and left four routers after about 25 ms, so one of the generator's threads probably stalled.
 
+## Writers after a burst
+
+At 9cef688 the writers' rate rose to eight times the usual one, until storage nodes saturated. f00f3ac lowers it once the calls' delay exceeds 1.5 times its earlier value.
+After the burst, 99.1% of the answers were good in two runs before that change, with a p99 of 35 and 40 ms. With it 99.9% were, at 20 ms, but on another host and over 4 s instead of 1.5.
+
+## A queue that some calls pass
+
+On separate machines, one saturated storage node a region gave 32% blank answers and almost no refusal. Calls on idle lanes passed its queue, so the
+latest replies looked prompt and the queued calls looked stalled. In the model, with one node, 40% of calls passing, and 3 s from a cold start:
+
+| Rule | Blank of 3,063 at 1.2 times the capacity | Of 5,120 at twice |
+|---|---|---|
+| Before | 960 | 1,712 |
+| A high mean delay is congestion too | 190 | 94 |
+| Also: the region counts as congested while reads are being refused, and a blank read earns no allowance for stalls | 108 | 94 |
+| Also: such a read counts as four refusals. Rejected: with 30% of calls stalling, shedding never ended | 136 | 94 |
+| Instead: it adds no throughput, and stays in progress for about two ticks (eea7ea6) | 44 | 27 |
+
+With three nodes none is blank. On real processes, with three storage nodes on one core at about 1, 1.7 and 3 times their capacity,
+blank answers fell from 17, 56 and 63% to **0.9, 3.1 and 4.2%**. The separate machines were not measured again.
+
+## Results
+
+One run at eea7ea6, on a host that withheld 0.2 to 1.9 cores: `feeddb bench --items 1000000 --warmup 1s --duration 4s --rate 42000 --scenario NAME`,
+with `--rate 60000` for `overload`. No answer was blank.
+
+| Scenario | Good answers/s | Late | Refused or failed | Notes |
+|---|---|---|---|---|
+| 60,000 before and after `overload` | 55,500; 53,500 | 0 | 8,207; 12,543 | Above this host's capacity |
+| `overload`, 120,000 offered | **37,600** | 0 | 328,308 | **68%** of 55,500. The routers grew by 56 MiB. Write p99 3.3 s |
+| `expensive-queries` | 41,900 | 0 | 0 | All good, the slowest in 26 ms, and so were the 39 expensive ones |
+| `write-burst`, and the 4 s after it | 42,000; 41,800 | 0 | 34; 155 | 4 and 8 incomplete. Write p99 3.5 s |
+| `restart-routers` | 40,200 | 344 | 8,145 | Every late answer had waited for a killed router. Normal after 1.1 s |
+| `pause-router` | 40,900 | 3,661 | 4,221 | **466** were not yet late when the router resumed. Normal after 0.7 s |
+
+The goodput misses 90% where the routers' CPU is the limit. They had 0.9 of 9 cores idle, and the storage nodes 4.6 of 18. With the costs above, a router that is
+saturated at its capacity keeps about 70% at twice that load. Even a refusal that cost only its system calls would leave about 80%.
+
+A faster host gave 76,600 good answers/s of 120,000, and refused 127 queries in the next 2 s, but its capacity was not measured. With the servers on 18 cores
+and the generator on the other 14, 30,000 queries/s was the highest rate with 99.9% good answers, in steps of 6,000 that each began from idle. Twice that gave 49,700 a second, none late or blank.
+
+Three alternating runs with 200,000 items tested a pressure that rises over at least 0.2 s, instead of within two ticks, and falls as fast once no read waits.
+It was kept on weak evidence: another host had failed 14 to 20% of the queries after a step from idle to 30,000 queries/s, which this one did not reproduce.
+
+| | Before | After |
+|---|---|---|
+| Refused in 1.2 s, shortly after a step to 40,000 | 0; 74; 29 | 0; 0; 0 |
+| `overload --rate 45000 --duration 2s`: good answers/s of 90,000 | 48,400; 48,400; 57,600 | 44,100; 57,300; 46,900 |
+| Late, none inside a router. None was blank | 0; **232**; 0 | **12**; 0; 0 |
+| Cores withheld | 0.3; 0.5; 0.1 | 1.1; 0; 1.6 |
+
+Every answer at 45,000 was good, so that is a lower bound on this host's capacity.
+
+The 466 of `pause-router` probably wait in the kernel's accept queue, behind 3,000 connections that are late already. That queue can be read only in order.
+
 ## Clients that half-close
 
 A router still refuses a write whose client has sent a FIN. A half-close and a close are the same packet, and applying the write of a client that has gone
