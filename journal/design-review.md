@@ -98,3 +98,32 @@ Left as it is:
 - The store uses a compaction scheduler that Pebble exports for tests, to avoid a wakeup every 100 ms. Check it when upgrading Pebble.
 - A dead node that has not been drained suspends reclamation without a bound. An alert reports it.
 - `eventloop` and `bench/taskloop` were both coroutine loops, until 5880004 merged them.
+
+## Third review
+
+It covers the commits after 450ee87: pooled coroutines and connection buffers, fallbacks, relays, batches, admission, merges of
+several packs and set operands, log padding, segment builds and the clients' failover. Reading them found no data loss, wrong answer,
+deadlock or leak. Seven concurrent packages, and the store's tests of packs, passed under the race detector at 171b2aa or 657c711.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| A hedge to a relay counted as one call, in the budget and in the benchmark's gate | 15 to 19% extra calls in the routing model, with a third of 64 nodes slow | Fixed in 926ce81, with a test |
+| A backlog under 24 million entries got at most two workers, whatever its entries cost | Calculated: about 50 s for 5 million uploads | Fixed in 657c711. Such a merge was not timed |
+| Packs gained a checksum without a new version | Traced in the code | Version 2 (657c711) |
+| No test gave the nonblocking first read an incomplete TLS record | | Added in 171b2aa. It passes |
+
+| Changed test or harness | Verdict |
+|---|---|
+| `feeddb verify` runs routers and itself at a higher priority, and its new results are from pinned cores of one machine | **An easier environment** for the timing checks, whose limits are the same. Without permission to lower nice values, only the shorter time slice applies |
+| The load generator stays off the routers' cores, and opens new connections to ready routers | **Easier.** Both clients now wait for `/readyz` too. [overload.md](overload.md#smaller-changes) gives the gain of the first |
+| The generator reads local storage nodes' CPU time from `/proc` | The same counter, with less load on the nodes |
+| The generator may open more connections, and does not repeat a failed dial | Stricter |
+| New gates for blank and late answers in `overload`, `pause-router` and `restart-routers` | Stricter. The last two excuse answers that a stopped router made late, an exception that was widened once after it was added |
+| The simulation accepts a damaged pack only on a damaged disk, and must apply several packs together | Stricter |
+| The routing model loses probes, counts discarded calls as hedges, and expects more of a delayed router | Stricter. Lookups may now overlap the other calls of a round, as a fallback requires |
+| The test of a paused origin expects `unknown` for a mixed batch, and failover for increments alone | Follows the new behaviour. Its limit fell from 1 s to 650 ms |
+| `FuzzParse` no longer compares `Validate` with decoding | As strict. `Validate` is now a checksum, which a test of every flipped bit covers |
+| The merge pacer's lower bound of 0.985 | Stricter than 0.98, and still below its first value of 0.99 |
+| The tests of router order, readers' shares, set merges and the generator's loop; the planted bug in packs | As strict |
+
+Left as it is: `index/search`, `routing/schedule.go` and admission have many tuned constants, and several of their changes were not timed alone.
