@@ -279,7 +279,6 @@ Complete answers and hedges with `--nodes-per-region 64 --rate 500 --duration 6s
 ### On a slower host
 
 The same commands at eea7ea6, without the trace. The host's p99 without a fault was 8.5 ms instead of 6.5, and it withheld up to 2.4 cores.
-Admission had changed too, and the two causes were not separated. In the model, calls of 6 ms alone lower the first second of `packet-loss` to 94%.
 
 | Scenario | Good | Late | Blank | Max ms | Slowest write ms | Notes |
 |---|---|---|---|---|---|---|
@@ -295,3 +294,16 @@ Admission had changed too, and the two causes were not separated. In the model, 
 | `node-stalls`, 30 s | 99.56% | **16** | 0 | 74 | 260 | **99.84%** of 15,084 complete, with 2.1% extra calls, unused relays included |
 
 The bold late answers were on time by the router's own clock.
+A repeat of `node-stalls` at 42610bd gave 99.99% of 15,034 complete, with 2.0% extra calls and **22** such late answers.
+
+We suspected that changes to admission had made `packet-loss` worse. Alternating runs on that host showed no such effect:
+
+| Build | Good | Late | Blank |
+|---|---|---|---|
+| 42610bd | 89.1; 78.9; 86.5% | 1; 6; 1 | 0 |
+| Without the mean delay as a sign of congestion | 84.0; 84.7; 89.7% | 2; 32; 32 | 0; 1; 3 |
+| 42610bd, second series | 94.1; 93.5; 95.0% | 5; 1; 37 | 0 |
+| b0b1e82, which gave 99.987% above | 77.3; 92.3; 97.0% | 12; 106; 5 | 1; 0; 0 |
+
+So the scenario needs spare capacity. Lanes of two calls give up batching, and congestion stops most hedges. In the model, calls of 6 ms
+alone lower the first second to 94%.
