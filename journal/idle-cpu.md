@@ -55,3 +55,18 @@ at 1.06%. While 768 nodes started, 32 dials of control connections timed out and
   A router is now idle only after 10 s with no request and no failure.
 
 Skipping idle replicas within a tick was not built: it would save 0.13% of a core.
+
+## The leader
+
+The leader's extra CPU is the polls that it answers. Stable polls now wait for a multiple of 500 ms on the wall clock, so that many share a wakeup (2dd931b).
+Side by side with 32 nodes a region, that took the busiest voter from 1.71% to 1.11%. Clusters of over 62 nodes also poll less often, at most 31 times a second in all (43e41eb).
+With 774 nodes, a missed push is then repaired within 25 s instead of 12.
+
+That second change was measured only on a slow host, with four clusters at once and both changes:
+
+| Storage nodes a region | 3 | 8 | 32 | 64 |
+|---|---|---|---|---|
+| Storage node | 0.78% | 0.66% | 0.57% | 0.40% |
+| Busiest voter | 1.51% | 1.37% | 1.31% | 0.98% |
+
+Storage nodes cost 1.5 times as much there as in the table above. The leader's cost no longer grows with the cluster, but was not shown to be under 1% at every size.

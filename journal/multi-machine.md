@@ -77,7 +77,7 @@ seconds instead of queries being refused; the likely cause is that a router cann
 
 At 709afda, a local cluster on one virtual machine lost power twice while 18 connections wrote. After each restart, all three regions
 returned every acknowledged increment exactly once: 60,800, then 135,120. That machine keeps unsynced direct writes and tears no block,
-so this tests recovery but not a missing fsync of the log, which the simulation covers. The test on separate machines was not repeated.
+so this tests recovery but not a missing fsync of the log, which the simulation covers.
 
 ## The second test
 
@@ -86,3 +86,51 @@ do four times the storage machines serve 3.2 times the good answers when routers
 
 The smallest cluster for both has twelve 1-core machines for storage nodes and readers, six 4-core machines that are the routers
 of the capacity test and the servers of the others, and three 4-core load generators.
+
+All runs are of b0b1e82, deployed by `feeddb init` with TLS. The tunnels add about 2 ms to every round trip.
+
+### Faults again
+
+`feeddb verify --url` recorded 105 s through the five routers that survive (seed 1538658917).
+
+| From | Fault |
+| --- | --- |
+| 5 s | Power loss on the schema leader, for 6 s |
+| 20 s | Power loss on all servers, for 4 s |
+| 34 s | Region c's system clocks jump 500 ms ahead |
+| 36 s | Region c is cut off for 32 s. It loses power after 14 s, and restarts while cut off |
+| 78 s | A voter's machine is destroyed. 8 s later `feeddb node replace` moves its shards and its vote to a 1-core spare, in 8.2 s |
+
+The history has 39,894 acknowledged op attempts, 3,196 with an unknown outcome, 28,465 reads and 187 accepted schema changes. No check found a violation, and no
+surviving server logged an error. Three answers were late; the verifier excuses them, because it does not know when external faults occur. The limits of the first test apply,
+and these machines also keep unsynced direct writes.
+
+### Standard workload again
+
+`feeddb bench --url --items 200000 --rate 2000 --duration 15s --warmup 2s`, one run each, on 2.2 and 2.3 of the 24 server cores. No answer was wrong, blank or refused.
+
+| Network | Good answers | Late | Query p99 | Write p99 by region (limit) |
+| --- | --- | --- | --- | --- |
+| `near` | 100% | 0 | 8.6 ms | 24, 23, 33 ms (32, 32, 42) |
+| `far` | 99.97% | **3**, up to 66 ms | 10.8 ms | 90, **103**, **134** ms (96, 95, 105) |
+
+`near` passed every gate. On `far` the three late answers came from one router within 9 ms, and were late in transit. Writes were slow at that moment and two others.
+
+### Capacity again
+
+`feeddb bench --url --generators 3 --items 200000 --duration 2s --warmup 500ms --rate RATES`. Each pair of runs put the storage nodes on other machines.
+
+| Storage machines a region | Most good answers/s | Good at that rate | feeddb's share of a storage node's core; the hypervisor's |
+| --- | --- | --- | --- |
+| 1 | 5,434; 4,646; 4,963 | 91; 77; 99% | 37 to 39%; 17 to 21% |
+| 1 storage node and 3 readers | 20,374; 22,515; 19,729 | 85; 97; 98% | 46 to 49%; 13 to 16% |
+| Ratio | **3.7; 4.8; 4.0** | | |
+
+Routers' machines were at most 41% busy, and the first load generator's at most half. The rest of each storage core went to the tunnel.
+A ratio above 4 shows that part of a machine's cost does not grow with the load, such as packets and fsyncs at fixed intervals.
+Faster machines have less of that, so expect them to be nearer to [pinned cores](read-replicas.md). No run on these machines met the write gate: p99 was 57 ms or more.
+
+Past capacity, routers gave blank answers instead of refusing: 32% were blank and 0.2% refused at 1.2 times one machine's capacity.
+The routing model shows the same (31% and 0.7%) once some calls pass a node's queue, as those on an idle lane can. The queued calls then look stalled rather than congested.
+A node's mean delay now counts as congestion. On one machine, with three storage nodes on one core and 4,000, 7,000 and 12,000 queries/s, that took blank answers from
+17, 56 and 63% (6dbfd4b) to 0.9, 3.1 and 4.2% (eea7ea6), in one run each. It was not repeated on separate machines.

@@ -50,3 +50,37 @@ The median ratio is 3.15, just below the target. The changes halve the write lat
 guess. What does not divide among the copies is the writes: at 38,000 queries/s each copy applies all 190,000 ops/s, against 60,000 on the single
 machine. Dividing them means more storage nodes, which costs more in calls than it saves.
 [Separate machines](multi-machine.md#capacity-on-separate-machines) gave the same order of the designs and a lower ratio.
+
+## The source is the limit
+
+The next guess was that a reader's apply had to become cheaper. A profile of both layouts near their capacity gave, in us for one query and its five ops:
+
+| Part | 1 machine | 1 x 4 |
+| --- | --- | --- |
+| Routers | 71 | 70 |
+| Queries on storage nodes and readers, about | 65 | 65 |
+| Writes on the storage node, about | 50 | 40 |
+| Applying on three readers | | 55 |
+
+The totals allow a ratio of 3.2. But the source's machine also runs a quarter of the routing, and 58 us a query limits it to about the same ratio even if it serves no read.
+It served a sixth of them. So a cheaper reader would gain nothing here, and these were not built:
+
+| Option | Estimated gain, of a reader's 18.5 us | Cost |
+| --- | --- | --- |
+| Coalescing the increments of one pull | Under 2 us | A pull has only about 280 entries |
+| Deduplicating only on the source | About 2 us | A restarted source may count the other copy of an op, so each restart needs snapshots |
+| Keeping counters only in the index | 2 us, and part of the checkpoints | Edits and restarts read the stored counters |
+
+Two changes to routing were made instead. Reads of the same 0.5 ms choose the same copies, so that they share socket writes (39b8530): routers used 28% of a core instead of 29%
+at 42,000 queries/s, in one run each, which is noise. And routers take the best of three copies and prefer readers (8f872df). In three alternating runs of 2 s a rate on a noisy host:
+
+| 1 x 4 | Before | After |
+| --- | --- | --- |
+| Good answers/s at 46,000 offered | Timed out; 38,610; 43,475 | 42,133; 45,225; 44,970 |
+| Most good answers/s | Timed out; 45,603; 46,795 | 42,133; 46,431; 44,970 |
+
+Readers and source are now about equally busy, but the peak did not move. Those runs have no valid figure for one machine, whose routers were given a higher priority by mistake.
+Before 8f872df, one host gave 14,365 and 43,663, a ratio of 3.0. Near the peak, writers are slowed and their p99 is 0.5 to 4 s.
+
+One storage node a region is the worst case, because it takes all of the region's writes. With routers on machines of their own,
+[the second test on separate machines](multi-machine.md#capacity-again) gave 3.7 to 4.8.

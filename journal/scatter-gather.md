@@ -60,3 +60,4 @@ Those figures hold for busy processes. In the full benchmark with 32 mostly idle
 the router 66 µs, because each one wakes a sleeping process. Removing goroutine handoffs did not help. With one query at a
 time on two noisy cores, the router took 209, 268 and 481 µs; with frames written on the caller's goroutine, 212, 277 and 363;
 and with searches also run on the connection's reader, 238, 280 and 373. Neither experiment was kept.
+[fan-out.md](fan-out.md) compares batches and aggregators for that case.
