@@ -39,7 +39,8 @@ Single traced runs, so the small counts are weak evidence. The last two rows use
 | 44f9603, at the same time | 28,526 | 1 | 0 | 3 | 47 to 56 |
 
 The one sample in each of the last two rows is the host's episode. The slices appear to give most of the gain. Nice shows only in the
-count of pauses; it is kept because the other slow answer without it waited 13 ms behind storage threads.
+count of pauses. It was kept at first, because the other slow answer without it waited 13 ms behind storage threads, and then removed: an overloaded router
+starved the storage nodes. On two cores at 2,000 queries/s, four runs with it had 604 to 1,056 blank answers, and four without it, at the same time, 164 to 726.
 
 The routers' priority has a small cost. `feeddb bench --items 50000 --duration 6s` at 171b2aa alternated without and with it; every answer was good.
 A third pair of runs with it printed no result, and its error was not kept.

@@ -33,19 +33,15 @@ func ListCores() (cores []int) {
 	return cores
 }
 
-// setAttributes keeps the initial nice value if this process may not lower it, which needs CAP_SYS_NICE or RLIMIT_NICE.
 func (p schedulingPolicy) setAttributes(threadID int) {
 	if initialAttributes == nil || initialAttributes.Policy != unix.SCHED_NORMAL {
 		return
 	}
-	attributes := unix.SchedAttr{Nice: initialAttributes.Nice + p.niceOffset, Runtime: uint64(p.timeSlice)}
+	attributes := unix.SchedAttr{Nice: initialAttributes.Nice, Runtime: uint64(p.timeSlice)}
 	if p.usesBatchClass {
 		attributes.Policy = unix.SCHED_BATCH
 	}
-	if unix.SchedSetAttr(threadID, &attributes, 0) != nil {
-		attributes.Nice = initialAttributes.Nice
-		_ = unix.SchedSetAttr(threadID, &attributes, 0)
-	}
+	_ = unix.SchedSetAttr(threadID, &attributes, 0)
 }
 
 // applyToProcess sets the attributes of this process's threads, which later threads inherit.
@@ -67,7 +63,7 @@ func RaisePriority() (restore func()) {
 	priorityRequests.Lock()
 	defer priorityRequests.Unlock()
 	priorityRequests.count++
-	schedulingPolicy{timeSlice: priorityTimeSlice, niceOffset: priorityNiceOffset}.applyToProcess()
+	schedulingPolicy{timeSlice: priorityTimeSlice}.applyToProcess()
 	return func() {
 		priorityRequests.Lock()
 		defer priorityRequests.Unlock()

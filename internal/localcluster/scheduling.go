@@ -8,12 +8,9 @@ import (
 // timeSlice is how long a thread runs while others wait for its core. Linux honors it from version 6.12.
 const timeSlice = 300 * time.Microsecond
 
-// Where they share cores with storage nodes, routers get a shorter time slice, so that they preempt when they wake, and a lower
-// nice value, so that they need not wait for every runnable thread to have its share. journal/late-answers.md has the measurements.
-const (
-	priorityTimeSlice  = 100 * time.Microsecond
-	priorityNiceOffset = -15
-)
+// priorityTimeSlice is for routers that share cores with storage nodes, so that they preempt when they wake.
+// journal/late-answers.md has the measurements.
+const priorityTimeSlice = 100 * time.Microsecond
 
 // minPartitionedCores is the core count from which routers and storage nodes run on different cores.
 const minPartitionedCores = 16
@@ -29,7 +26,6 @@ type schedulingPolicy struct {
 	// usesBatchClass selects SCHED_BATCH, in which a woken thread does not preempt the one that woke it.
 	usesBatchClass bool
 	timeSlice      time.Duration
-	niceOffset     int32
 	cores          []int // Empty where affinity is not supported.
 }
 
@@ -49,7 +45,7 @@ func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCor
 	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(reservedCores, core) })
 	policy.cores = selectCores(isRouter, cores)
 	if isRouter && len(cores) < minPartitionedCores {
-		policy.timeSlice, policy.niceOffset = priorityTimeSlice, priorityNiceOffset
+		policy.timeSlice = priorityTimeSlice
 	}
 	return policy
 }
