@@ -114,7 +114,7 @@ deadlock or leak. Seven concurrent packages, and the store's tests of packs, pas
 
 | Changed test or harness | Verdict |
 |---|---|
-| `feeddb verify` runs routers and itself at a higher priority, and its new results are from pinned cores of one machine | **An easier environment** for the timing checks, whose limits are the same. Without permission to lower nice values, only the shorter time slice applies |
+| `feeddb verify` gives routers and itself a shorter time slice, and its new results are from pinned cores of one machine | **An easier environment** for the timing checks, whose limits are the same. The 16 runs before 3b520c5 also had lower nice values |
 | The load generator stays off the routers' cores, and opens new connections to ready routers | **Easier.** Both clients now wait for `/readyz` too. [overload.md](overload.md#smaller-changes) gives the gain of the first |
 | The generator reads local storage nodes' CPU time from `/proc` | The same counter, with less load on the nodes |
 | The generator may open more connections, and does not repeat a failed dial | Stricter |

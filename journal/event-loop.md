@@ -67,7 +67,7 @@ shorter period and time slice, and pushes every 2.5 ms instead of 4, which toget
 | Change | Result | Kept |
 |---|---|---|
 | A scanner for usual JSON, with `jsontext` for the rest | Parsing a feed 3.0 to 2.2 us, 100 increments 53 to 39 us (medians of three, warm) | Yes |
-| Go heap on huge pages | Routers 7% less CPU, paired; 9 MB more memory a node | Yes |
+| Go heap on huge pages | Routers 7% less CPU, paired; 9 MB more memory a node | Until 8ba1bb8: [their faults made answers late](late-answers.md#causes) |
 | Routers on their own third of the cores | On a host that withheld 3 to 4 cores, at 45,000 queries/s: 100% good instead of 96% | Yes |
 | GOMAXPROCS 2 for routers instead of 3; 4 for storage nodes instead of 6 | About 6% and 3% less CPU, paired | Yes |
 | GOMAXPROCS 3 for storage nodes | About 10% less CPU, paired, but 88% good instead of 93 to 96% in overload | No |

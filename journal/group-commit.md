@@ -34,6 +34,7 @@ to 58 when overwriting, with a p99 of 0.2 to 0.4 ms instead of 4.5 to 5. Commit 
 
 In `LiveWrite` the log's CPU fell from 1.06, 1.13 and 1.23 s to 0.92, 0.92 and 1.08 s, about 1% of the total. The p99 did not
 improve: 11.5, 11.9 and 14.1 ms before, 12.3, 13.1 and 13.2 after. Padding doubles the bytes written, so 70e2acf removed it.
+89f07e5 restored it for small records, [for write latency at the peak](peak-write-latency.md#the-log).
 
 ## Pacing at the origin
 

@@ -30,7 +30,7 @@ at once on a 32-core virtual machine; runs of one commit differed by up to 12%. 
 | Posting lists in heads (d72e961) | 24.8 | 38.6 | |
 | Buckets by rank, and heads that end before ties (up to cbd6745) | 24.7 | 40.1 | 6.2 |
 
-A second session, with 18 processes and 30 iterations, gave 33.0 for a feed before, 22.2 at cbd6745 and 21.9 at af71877.
+A second series, with 18 processes and 30 iterations, gave 33.0 for a feed before, 22.2 at cbd6745 and 21.9 at af71877.
 Text searches gained nothing.
 
 In a cluster with 2 million items at 25,000 queries/s, three alternating runs gave 170 µs a query (168 to 172) before and 133
@@ -42,7 +42,7 @@ Rendering is 12 of those, which is the most that returning scores first could sa
 Both designs of a head were built. The scan (beaf887) looks up four 16-bit hashes of every entry in a table of the query's terms,
 and verifies each match. The lists (d72e961) look up each of the query's terms in the head. `BenchmarkQuery`, CPU µs:
 
-| Query | Before | Scan | Lists (cbd6745) | After af71877, second session |
+| Query | Before | Scan | Lists (cbd6745) | After af71877, second series |
 |---|---|---|---|---|
 | Standard feed | 38 | 32 | 30 | 25 |
 | Uniformly drawn interests | 140 | 202 | 107 | 33 |
@@ -100,7 +100,7 @@ Each row includes those above it.
 
 The first change lost. It assumed that the best items' counters change too often for a saved base score to be of use, but a logarithm's share of a
 cluster's profile doubled without it. Padding had also made its copies three cache lines instead of two. 270d6f2 corrects both.
-In a second session with five processes of each, a feed took 22.2 µs (19.4 to 26.1) against 23.8 (20.7 to 27.5) before all these changes, and a search 34.9 against 35.5.
+In a second series with five processes of each, a feed took 22.2 µs (19.4 to 26.1) against 23.8 (20.7 to 27.5) before all these changes, and a search 34.9 against 35.5.
 The ranges overlap, so no gain is established.
 
 The last change took the filter for 1,000 views from 335 to 279 µs (medians of three). The other four expensive cases did not improve beyond
