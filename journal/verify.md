@@ -145,3 +145,35 @@ On the 2-core machine, the verifier caught its eight planted bugs and the simula
 After the two fixes, at 709afda, all 100,000 seeds pass. Of 20 more verify runs, each on its own 4-core machine, 16 passed. Seeds 2252246983, 125976169,
 3308879551 and 422391731 each had one late answer, of 28, 31, 62 and 30 ms against a 10 ms deadline. The verifier itself was paused for 3, 11, 27 and 7 ms of those,
 and the hypervisor took 70, 10, 0 and 40 ms. The machines lost 18 to 111 s to their hosts, against 1 to 46 s for those that passed. That suggests the hosts, but [traces](late-answers.md) later showed other causes.
+
+### The check repeated with 50 ms deadlines
+
+That driver had gaps. With deadlines of seconds it left viewer fallbacks and relays untested. It accepted `viewer_missing` without the
+viewer's shard in `missing_shards`, gave every shard the lag bound of a stale one, and would have passed a constant digest. The second
+version closes these, and adds packet loss, stalls, two absent nodes in a region, empty and old disks, router restarts and overload.
+A separate process times 50 ms queries at one router by the kernel's receive timestamps.
+
+It found no wrong answer and no lost write. This run is at 3b520c5, on four cores of a 32-core machine, at a few hundred queries/s outside the overload:
+
+| Promise | Result |
+|---|---|
+| No hit from a missing shard, and nothing absent that is not named | Holds in 40,453 answers: 1,333 with missing shards, 5,604 with stale ones, 447 with `viewer_missing` |
+| Hidden and seen items are excluded unless `viewer_missing` is true | Holds in 31,000 answers |
+| Acknowledged writes survive and count once | 2.2 million ops, resends included. After each scenario every item, and the sets of 240 viewers, match in each region |
+| Replicas agree within 30 s | At most 0.6 s after writes pause, which is some seconds after the heal. The largest split lasted 25 s, with 500 ms of skew, 1.1 million distinct ops and kills during the merge |
+| Digests differ when replicas do | For all 20 kinds of difference, such as increments that cancel and values or elements swapped between entities |
+| A cut-off region refuses a schema change | Refused within 3 s, and absent after the heal; one trial |
+| An answer takes at most its deadline plus 10 ms | None of 15,834 timed answers is late. Two other answers came 2 s late from a paused router |
+
+Of the timed answers, 63 were blank and said so: 52 when all storage nodes were killed, and 11 of 1,086 under up to 10% packet loss with up to half of the calls stalled.
+
+Other runs found no wrong answer either. The same scenarios at 2d3ddd1 had 40,943 answers, and none of 16,346 timed ones was late. At 3b520c5 on the busy 2-core
+machine, 7,285 answers came from a cluster with readers, and 4,290 from one with eight nodes a region. In the latter, 3 of 2,720 timed answers took 63 to 73 ms.
+
+The checker caught an unrecorded increment and all 517 answers with an altered counter, viewer or `viewer_missing`, or a hit from a missing shard.
+It caught 90 of 95 with `missing_shards` emptied and 146 of 160 with a hit removed. For 4% of the answers it checked exclusions and fields but not the ranking.
+It does not judge whether a shard is named without need. No metric or `explain` entry showed a relay, so a build with coverage counters did: 155 relay calls in a run of two scenarios at eea7ea6.
+
+At eea7ea6, the tutorial, a six-node deployment with TLS, a backup and a restore worked as documented. During a rolling restart, the Go and Python
+clients had no error or degraded answer in 880 queries and as many writes, and the counters were exact. Of 33 kinds of HTTP exchange, each with and without TLS,
+one was wasteful: a request with `Expect: 100-continue` and a length above the limit gets `100 Continue` instead of an immediate 413.
