@@ -177,3 +177,5 @@ It does not judge whether a shard is named without need. No metric or `explain` 
 At eea7ea6, the tutorial, a six-node deployment with TLS, a backup and a restore worked as documented. During a rolling restart, the Go and Python
 clients had no error or degraded answer in 880 queries and as many writes, and the counters were exact. Of 33 kinds of HTTP exchange, each with and without TLS,
 one was wasteful: a request with `Expect: 100-continue` and a length above the limit gets `100 Continue` instead of an immediate 413.
+
+At c3775ef, whose code is that of 3b520c5, the verifier again caught its eight planted bugs and the simulation its seven.
