@@ -33,8 +33,6 @@ const (
 	minBurstLimit     = 32 * queryWeight
 	minSustainedLimit = 6 * queryWeight
 	tighteningTime    = 400 * time.Millisecond
-	// fastStepFactor bounds how much faster the pressure rises with a large excess, and falls with no backlog.
-	fastStepFactor = 2
 	// sheddingPressure is the pressure from which an excess counts as overload.
 	sheddingPressure = 0.25
 
@@ -158,13 +156,10 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	followRate(&a.idleWeight, time.Duration(a.weightedIdleTime.Swap(0)).Seconds(), elapsed)
 
 	step := TickInterval.Seconds() / tighteningTime.Seconds()
-	switch excessShare := float64(excessCount*queryWeight) / float64(completed+minSustainedLimit); {
-	case backlogCount+excessCount == 0:
-		step *= -fastStepFactor
-	case excessShare <= overloadShare:
+	if excessShare := float64(excessCount*queryWeight) / float64(completed+minSustainedLimit); excessShare <= overloadShare {
 		step = -step / 2
-	case a.pressure > 0: // One tick can be a pause of the machine.
-		step = min(max(step, excessShare), fastStepFactor*step)
+	} else if a.pressure > 0 { // One tick can be a pause of the machine.
+		step = max(step, excessShare)
 	}
 	a.pressure = min(max(a.pressure+step, 0), 1)
 	a.isOverloaded.Store(a.pressure >= sheddingPressure)
