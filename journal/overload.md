@@ -122,7 +122,7 @@ A faster host gave 76,600 good answers/s of 120,000, and refused 127 queries in 
 and the generator on the other 14, 30,000 queries/s was the highest rate with 99.9% good answers, in steps of 6,000 that each began from idle. Twice that gave 49,700 a second, none late or blank.
 
 Three alternating runs with 200,000 items tested a pressure that rises over at least 0.2 s, instead of within two ticks, and falls as fast once no read waits.
-It was kept on weak evidence: another host had failed 14 to 20% of the queries after a step from idle to 30,000 queries/s, which this one did not reproduce.
+It was kept at first (d251ecc), on weak evidence: another host had failed 14 to 20% of the queries after a step from idle to 30,000 queries/s, which this one did not reproduce.
 
 | | Before | After |
 |---|---|---|
@@ -134,6 +134,22 @@ It was kept on weak evidence: another host had failed 14 to 20% of the queries a
 Every answer at 45,000 was good, so that is a lower bound on this host's capacity.
 
 The 466 of `pause-router` probably wait in the kernel's accept queue, behind 3,000 connections that are late already. That queue can be read only in order.
+
+## Two saturated cores
+
+`taskset` gave each cluster two cores: `feeddb bench --items 100000 --rate 1000 --warmup 1s --duration 3s --scenario overload`, with about 6,000 queries in the overload.
+Side by side, 3b520c5 had 198 to 459 blank answers and 3 to 19% good ones, where 450ee87 had 34 to 91 and 30 to 54%. Each row below undoes one suspect, in four runs on a busier host.
+
+| Undone | Blank | Good |
+|---|---|---|
+| The routers' shorter time slice | 423 to 761 | 0 to 9% |
+| Relays | 535 to 838 | 0 to 6% |
+| The log's padding, its shorter commit interval and `sched_yield` | 544 to 823 | 1 to 4% |
+| The shorter timeout of a read that is already late | 277 to 352 | 0 to 3% |
+| **The gradual pressure** (aa3ff6a) | 60 to 96 | 3 to 39% |
+
+A blank feed is worse than a refusal, so aa3ff6a removes the gradual pressure. A sudden rise in load can again cause refusals below the capacity.
+Most answers on such a machine are still late: the load generator and the routers wait for the same two cores.
 
 ## Clients that half-close
 

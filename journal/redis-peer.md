@@ -49,3 +49,6 @@ An earlier run with coarser rates, the earlier load generator and another machin
 Far past saturation the checker found outdated counters in answers from Redis's replicas, which do not report their lag.
 
 Not tried: sharding Redis by language, which raises its capacity but not its work per core, and a client that parses without allocating.
+
+A repeat at 3b520c5 on a slow host gave 1,561 good answers/s per core at 20,000 queries/s, with the write gate failed, against 294 for three pipelined
+copies and 306 for one: 5.3 and 5.1 times. Its higher rates are void, because other clusters had started on the machine.
