@@ -56,6 +56,10 @@ would also excuse stalls of cores that ran no router, and no traced answer neede
 At 5044c17, eight untraced runs of 150 s side by side (seeds 595680142 to 595680149) all passed. So did eight at c9131c4 (seeds 2494184213 to
 2494184220). The largest overruns were 4 and 5 ms, before any pause is subtracted.
 
+Those 16 runs had the lower nice value. Without it, 20 of 20 passed at 3b520c5 (seeds 627393910 to 627393929), where a pause of the verifier explained one
+overrun of 12 ms. After one more change to admission, 20 of 20 passed at aa3ff6a (seeds 2015830431 to 2015830450), with no such case.
+Both series shared one machine, seven runs at a time. The series that had failed used 20 separate machines, and so met more hosts; that set-up was not repeated.
+
 ## Rolling restart
 
 `feeddb bench --items 500000 --rate 20000 --scenario rolling-restart` on 32 cores. While a node is away, a third of its region's

@@ -179,3 +179,5 @@ clients had no error or degraded answer in 880 queries and as many writes, and t
 one was wasteful: a request with `Expect: 100-continue` and a length above the limit gets `100 Continue` instead of an immediate 413.
 
 At c3775ef, whose code is that of 3b520c5, the verifier again caught its eight planted bugs and the simulation its seven.
+
+After the last change to admission (aa3ff6a), the same driver and scenarios ran with a new seed: 1.8 million acknowledged ops, no violation and no late timed answer.
