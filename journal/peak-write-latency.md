@@ -69,3 +69,7 @@ Touching 64 MiB (256 on storage nodes) at the start avoids that, but saved only 
 The host. In one 90 s run, 2 s windows in which it withheld under 0.5 cores had 0 to 89 writes over 32 ms, where p99 allows about 40 in these two regions.
 Windows with over 3.5 cores withheld had 1,100 to 2,300. The kernel also leaves woken threads behind busy ones: when a storage thread had waited over 1 ms, five of
 the 18 storage cores were idle on average.
+
+The target is still missed: three 60 s runs of cdd3e73 had a write p99 of 86, 32.5 and 39 ms, with the routers on 7.8, 6.0 and 6.7 cores.
+A last series at 3b520c5 alternated 54,000 queries/s with two routers a region and 60,000 with three. It decided nothing, because the host withheld 4 to 18 cores:
+50, 40 and 68% of the answers were good in the first, and 9, 43 and 69% in the second.
