@@ -7,7 +7,7 @@ The guess was the hypervisor, since the failed runs had more steal time. It was 
 
 ## Method
 
-Two `perf record -k CLOCK_MONOTONIC -C CORES` sessions ran around the cluster: one for `sched:sched_switch` and `sched:sched_waking`, and one for
+Two `perf record -k CLOCK_MONOTONIC -C CORES` processes ran around the cluster: one for `sched:sched_switch` and `sched:sched_waking`, and one for
 `cpu-clock` at 1 kHz with stacks. A sample is an answer over 3 ms past its deadline, or with over 6 ms outside the router. The first trace shows
 how long its threads waited for a core, and behind whom. A gap in the second shows a core that took no timer interrupt.
 Gaps on idle cores are unreliable: some recurred once a second and delayed no answer, probably because perf throttled the event.
