@@ -19,6 +19,14 @@ const (
 	timeoutShare       = 0.02
 	timeoutMemoryTicks = 20
 
+	// congestionMemoryTicks spans the life of a read.
+	congestionMemoryTicks = 3
+	// The limit follows the mean latency, which can hide a long tail. So each tick in which over timeoutShare of
+	// the reads were queued for over burstLatency multiplies it by tailDecrease. Other ticks add tailIncrease.
+	tailDecrease  = 0.7
+	tailIncrease  = 0.02
+	minTailFactor = 0.2
+
 	// queryWeight is the weight of a query with the default deadline.
 	queryWeight       = 16
 	maxAdmissionLimit = 2048 * queryWeight
@@ -31,8 +39,10 @@ const (
 	// socketShare is the part of the allowed latency that a read may spend waiting for the router.
 	socketShare       = 0.67
 	minBurstLimit     = 32 * queryWeight
-	minSustainedLimit = 6 * queryWeight
+	minSustainedLimit = 2 * queryWeight
 	tighteningTime    = 400 * time.Millisecond
+	// minSampleWeight keeps one refusal among few reads from counting as a large share.
+	minSampleWeight = 6 * queryWeight
 	// sheddingPressure is the pressure from which an excess counts as overload.
 	sheddingPressure = 0.25
 
@@ -65,6 +75,8 @@ type Admission struct {
 	abandoned                                        atomic.Int64 // The part of inProgress that has timed out. Each tick releases half.
 	// timeoutCount counts the reads that timed out with no shard since the last tick. timeoutTicks is what remains of timeoutMemoryTicks.
 	timeoutCount, timeoutTicks atomic.Int64
+	// slowCount counts the reads of this tick that were queued for over burstLatency. congestedTicks is what remains of congestionMemoryTicks.
+	slowCount, congestedTicks atomic.Int64
 	// overdueAllowance is the weight that may still start in this tick after waiting over burstLatency for the router.
 	overdueAllowance atomic.Int64
 	// Since the last tick: the finished weight, and the reads that arrived to congestion beyond each limit.
@@ -76,6 +88,7 @@ type Admission struct {
 	throughput float64 // Weight per second.
 	readRate   float64 // In queries with the default deadline per second. Unlike throughput, it is an unbiased mean.
 	idleWeight float64 // The mean weight of the reads that wait without using the region.
+	tailCut    float64 // The part of the limit that slow reads have removed.
 	pressure   float64 // From 0, with no recent excess, to 1 in a sustained overload.
 }
 
@@ -95,7 +108,10 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 			return true
 		}
 	}
-	a.excessCount.Add(1)
+	// Without a queue, refusals do not lower the latency. Counting them would sustain the pressure that causes them.
+	if a.wasCongested() || a.timeoutTicks.Load() > 0 || socketDelay >= a.getAllowedLatency()/3 {
+		a.excessCount.Add(1)
+	}
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
 	if socketDelay > burstLatency && a.overdueAllowance.Add(-queryWeight) < 0 {
 		return false
@@ -131,6 +147,26 @@ func (a *Admission) endRead(weight int64, idleTime time.Duration) {
 // still queued, so it stays in progress until adjustLimits releases it.
 func (a *Admission) abandonRead(weight int64) { a.abandoned.Add(weight) }
 
+func (a *Admission) setCongested(isCongested bool) {
+	if a.isCongested.Swap(isCongested) {
+		a.congestedTicks.Store(congestionMemoryTicks)
+	}
+}
+
+// wasCongested reports whether a queue may explain the delay of a read that is in progress.
+func (a *Admission) wasCongested() bool { return a.isCongested.Load() || a.congestedTicks.Load() > 0 }
+
+func (a *Admission) evaluateTail(completed int64) {
+	if a.congestedTicks.Load() > 0 {
+		a.congestedTicks.Add(-1)
+	}
+	if float64(a.slowCount.Swap(0)*queryWeight) > timeoutShare*float64(completed) {
+		a.tailCut = 1 - max((1-a.tailCut)*tailDecrease, minTailFactor)
+	} else {
+		a.tailCut = max(a.tailCut-tailIncrease, 0)
+	}
+}
+
 // hasQueue stays true during an overload, because behind a queue that exceeds the deadline only the calls that pass it reply.
 func (a *Admission) hasQueue() bool {
 	return a.isCongested.Load() || a.isShedding() || a.timeoutTicks.Load() > 0
@@ -148,6 +184,7 @@ func (a *Admission) evaluateTimeouts(completed int64) {
 func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	completed, backlogCount, excessCount := a.completed.Swap(0), a.backlogCount.Swap(0), a.excessCount.Swap(0)
 	a.evaluateTimeouts(completed)
+	a.evaluateTail(completed)
 	released := (a.abandoned.Load() + 1) / 2
 	a.abandoned.Add(-released)
 	a.inProgress.Add(-released)
@@ -156,7 +193,7 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	followRate(&a.idleWeight, time.Duration(a.weightedIdleTime.Swap(0)).Seconds(), elapsed)
 
 	step := TickInterval.Seconds() / tighteningTime.Seconds()
-	if excessShare := float64(excessCount*queryWeight) / float64(completed+minSustainedLimit); excessShare <= overloadShare {
+	if excessShare := float64(excessCount*queryWeight) / float64(completed+minSampleWeight); excessShare <= overloadShare {
 		step = -step / 2
 	} else if a.pressure > 0 { // One tick can be a pause of the machine.
 		step = max(step, excessShare)
@@ -165,12 +202,12 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	a.isOverloaded.Store(a.pressure >= sheddingPressure)
 	latency := burstLatency - scale(burstLatency-sustainedLatency, a.pressure)
 	a.allowedLatency.Store(int64(latency))
-	a.weightPerSecond.Store(int64(a.throughput))
+	a.weightPerSecond.Store(int64(a.throughput * (1 - a.tailCut)))
 	a.idleLimit.Store(queryWeight + int64(a.idleWeight))
 	if a.overdueAllowance.Swap(minBurstLimit) < -minBurstLimit {
 		a.overdueAllowance.Store(0)
 	}
-	a.minLimit.Store(minBurstLimit - int64(a.pressure*(minBurstLimit-minSustainedLimit)))
+	a.minLimit.Store(minBurstLimit - int64(max(a.pressure, a.tailCut/(1-minTailFactor))*(minBurstLimit-minSustainedLimit)))
 
 	switch isLight := a.throughput < minPacedReadRate*queryWeight; {
 	case a.isShedding() || (!isLight && float64((backlogCount+excessCount)*queryWeight) > backlogShare*float64(completed)):

@@ -50,6 +50,7 @@ func (g *Gather) getBatchTime(now time.Time) time.Time {
 		defer t.mutex.Unlock()
 		if g.batchTime = now; !t.policy.NoBatching {
 			g.batchTime = t.batcher.joinBatch(now, g.Start.Add(g.Timeout/5))
+			g.batchWait = g.batchTime.Sub(now)
 		}
 	}
 	return g.batchTime

@@ -98,7 +98,8 @@ type Gather struct {
 	random           float64   // In [0, 1). One draw makes all of the read's random choices.
 	copyRandom       float64   // Chooses among a node and its readers instead.
 	batchTime        time.Time // The result of getBatchTime, once it is decided.
-	weight           int64     // Held in Admission from Begin until Finish.
+	batchWait        time.Duration
+	weight           int64 // Held in Admission from Begin until Finish.
 	// The read waits without using the home region for maxRoundTrip, and from stalledSince on, which is initially the deadline.
 	maxRoundTrip time.Duration
 	stalledSince time.Time

@@ -20,7 +20,9 @@ const (
 	minLossyTime    = 50 * time.Millisecond
 	lossyTimeStep   = 250 * time.Millisecond
 	maxLossyTime    = 750 * time.Millisecond
-	lossyLaneWindow = 2
+	lossyLaneWindow = 4
+	// minStalledCalls is how many calls must wait on one lane to show that the path is lossy.
+	minStalledCalls = 4
 	// minStallTime is how long other lanes must have been answered for a lane to count as stalled.
 	minStallTime = 12 * time.Millisecond
 )
@@ -79,9 +81,17 @@ func (p *Peer) findLane(now time.Time, avoidedLane int, timeout time.Duration) i
 	return leastBusyIndex
 }
 
+// findIdleLane returns the first lane from index on that has no unanswered call, or else the last one.
+func (s *laneSet) findIdleLane(index int) uint8 {
+	for index < min(len(s.lanes), LaneCount-1) && s.lanes[index].sentCount != s.lanes[index].answeredCount {
+		index++
+	}
+	return uint8(index)
+}
+
 // countStall ignores a lane with few calls unless the window limited them, since each call may have stalled by itself.
 func (s *laneSet) countStall(lane *lane, now time.Time) {
-	if !lane.isStallCounted && (lane.sentCount-lane.answeredCount > lossyLaneWindow+1 || s.isLossy(now)) {
+	if !lane.isStallCounted && (lane.sentCount-lane.answeredCount >= minStalledCalls || s.isLossy(now)) {
 		lane.isStallCounted = true
 		if s.isLossy(now) {
 			s.lossyUntil = selectEarlier(s.lossyUntil.Add(lossyTimeStep), now.Add(maxLossyTime))

@@ -10,9 +10,6 @@ import (
 	"github.com/feeddb/feeddb/internal/storageapi"
 )
 
-// fullLimitTime is how long after an answer with missing shards every call asks for the whole limit.
-const fullLimitTime = 20 * time.Millisecond
-
 // Result is the outcome of a read.
 type Result struct {
 	// Hits is the exact top of the needed shards that are not in Missing.
@@ -109,12 +106,7 @@ func (g *Gather) mergeHits() {
 // Finish ends the read. Shards that are still unproven become missing, so the hits are always exact.
 // The result is valid until the next Begin.
 func (g *Gather) Finish(now time.Time) *Result {
-	if admission := &g.tracker.Admission; g.merged.IsEmpty() && now.Sub(g.Start) > burstLatency && admission.hasQueue() {
-		admission.abandonRead(g.weight)
-	} else {
-		admission.endRead(g.weight, max(g.maxRoundTrip, now.Sub(g.stalledSince)))
-	}
-	g.weight = 0
+	g.leaveAdmission(now)
 	g.abandonPending()
 	if g.hasUsedRelay {
 		g.chargeUnusedRelay()
@@ -138,6 +130,24 @@ func (g *Gather) Finish(now time.Time) *Result {
 		g.tracker.Admission.timeoutCount.Add(1)
 	}
 	return result
+}
+
+// leaveAdmission counts no call as stalled in a congested region, where queued calls look alike.
+// The allowance for them would raise the limit, which would lengthen the queues.
+func (g *Gather) leaveAdmission(now time.Time) {
+	admission, took := &g.tracker.Admission, now.Sub(g.Start)
+	idleTime := g.maxRoundTrip + g.batchWait
+	if !admission.wasCongested() {
+		idleTime = max(idleTime, now.Sub(g.stalledSince))
+	} else if took-idleTime > max(burstLatency, g.initialTimeout*5/8) && !g.isExpensive {
+		admission.slowCount.Add(1)
+	}
+	if g.merged.IsEmpty() && took > burstLatency && admission.hasQueue() {
+		admission.abandonRead(g.weight)
+	} else {
+		admission.endRead(g.weight, idleTime)
+	}
+	g.weight = 0
 }
 
 // hasRegionTimedOut reports whether no node answered a finished read. It ignores reads that can time out
@@ -168,7 +178,7 @@ func (g *Gather) explainDegradation(now time.Time) {
 		result.Reasons |= g.tracker.explainUnaskedShards(unexplained)
 	}
 	if !result.Missing.IsEmpty() && !g.tracker.Admission.isShedding() {
-		g.tracker.fullLimitUntil = now.Add(fullLimitTime)
+		g.tracker.cautiousUntil = now.Add(cautiousLimitTime)
 	}
 	if !result.Stale.IsEmpty() {
 		result.Reasons |= ReasonReplicationLag

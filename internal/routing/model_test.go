@@ -97,6 +97,7 @@ type model struct {
 	read               Read
 	viewerShardCount   int // Viewers are drawn from the shards below this.
 	serviceTime        time.Duration
+	executionTime      time.Duration // Added to each call, as on a node with idle cores.
 	stallProbability   float64
 	lossProbability    float64
 	socketDelay        time.Duration
@@ -104,6 +105,7 @@ type model struct {
 	hasNetworkQueue    bool    // All regions have the same load, and their queues are where expired calls cannot be dropped.
 	passingProbability float64 // That a call passes that queue, as one on an idle connection does.
 	hasOneLane         bool
+	hasUnfairQueue     bool // A call waits a random multiple of the queue, as among threads that share cores.
 	lastResult         *Result
 }
 
@@ -293,9 +295,12 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 		queue = cmp.Or(m.nodes["a"+call.Peer.ID[1:]], m.nodes["a000"])
 	}
 	start := selectLater(selectLater(m.now, node.silentUntil), queue.busyUntil)
-	replyAt := m.transmit(&connection[1], m.transmit(&connection[0], start).Add(m.serviceTime)).Add(node.roundTrip)
+	replyAt := m.transmit(&connection[1], m.transmit(&connection[0], start).Add(m.serviceTime)).Add(node.roundTrip + m.executionTime)
 	if m.hasNetworkQueue || start.Add(node.roundTrip).Before(q.Deadline()) {
 		queue.busyUntil = start.Add(m.serviceTime)
+	}
+	if m.hasUnfairQueue {
+		replyAt = replyAt.Add(scale(start.Sub(m.now), m.random.ExpFloat64()-1))
 	}
 	if m.hasNetworkQueue && m.random.Float64() < m.passingProbability {
 		replyAt = m.now.Add(node.roundTrip + 3*ms)
@@ -330,7 +335,7 @@ func (m *model) computeReply(node *modelNode, q *modelQuery, call *Call) *storag
 	if call.Peer.IsRelay {
 		node = m.combineResponsiveNodes(call.Peer.region)
 	}
-	reply := &storageapi.QueryReply{Coverage: node.getCoverage(call.Shards)}
+	reply := &storageapi.QueryReply{Coverage: node.getCoverage(call.Shards), ExecutionTime: m.executionTime}
 	shards, lists := storageapi.SelectReadable(&reply.Coverage, q.ExcludeStale), q.ViewerLists()
 	if call.IsLookup {
 		if !shards.Contains(q.ViewerShard) {

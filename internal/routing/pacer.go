@@ -7,13 +7,16 @@ import (
 )
 
 const (
-	minWriteRate            = 64 << 10 // Bytes per second.
-	minUncongestedWriteRate = 1 << 20
+	minWriteRate = 64 << 10 // Bytes per second.
 	// writeHeadroom is the multiple of the sustained rate that is admitted without any wait.
 	writeHeadroom = 2
+	// Few batches vary more, so a low rate has lowRateHeadroom instead, within these bounds.
+	lowRateHeadroom        = 3
+	minLowRate, maxLowRate = 256 << 10, 1 << 20
 	// A burst of writes runs at once and delays the reads behind it, so it is short.
-	writeBurstTime     = 10 * time.Millisecond
-	minWriteBurstBytes = 128 << 10
+	// It holds writeBurstTime of the rate, and lowRateBurstTime of its part up to maxLowRate.
+	writeBurstTime   = 10 * time.Millisecond
+	lowRateBurstTime = 125 * time.Millisecond
 	// The rate of waiting writers doubles in writeDoublingTime. It takes cautiousDoublingTime while calls
 	// wait over busyCallDelay and, beyond the headroom, for cautionTime after it was lowered.
 	writeDoublingTime    = 250 * time.Millisecond
@@ -53,7 +56,8 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.rate > 0 {
-		p.balance = min(p.balance+p.rate*now.Sub(p.lastRefill).Seconds(), minWriteBurstBytes+p.rate*writeBurstTime.Seconds())
+		burstBytes := p.rate*writeBurstTime.Seconds() + min(p.rate, maxLowRate)*lowRateBurstTime.Seconds()
+		p.balance = min(p.balance+p.rate*now.Sub(p.lastRefill).Seconds(), burstBytes)
 		if p.lastRefill = now; p.balance < 0 {
 			p.hasDelayed = true
 			return min(scale(time.Second, -p.balance/p.rate)+time.Millisecond, TickInterval)
@@ -74,7 +78,7 @@ func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64, call
 		p.sustainedRate += (float64(p.windowBytes) - p.sustainedRate*elapsed) / sustainedRateTime.Seconds()
 	}
 	minimum := max(backlogHeadroom*p.sustainedRate, writeBytesPerRead*readRate, minWriteRate)
-	headroom := max(writeHeadroom*p.sustainedRate, minimum, minUncongestedWriteRate)
+	headroom := max(writeHeadroom*p.sustainedRate, minimum, min(max(lowRateHeadroom*minimum, minLowRate), maxLowRate))
 	isBeyondHeadroom := p.hasDelayed && p.rate > headroom
 	if !isBeyondHeadroom {
 		p.baseDelay += scale(callDelay-p.baseDelay, elapsed)

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"math"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/shard"
@@ -227,7 +226,7 @@ func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
 search:
 	for tier := range how.lastTier + 1 {
 		if tier == tierReachable { // The remaining shards will probably be missing.
-			s.tracker.fullLimitUntil = s.now.Add(fullLimitTime)
+			s.tracker.cautiousUntil = s.now.Add(cautiousLimitTime)
 		}
 		for _, region := range regions {
 			for _, peer := range region.peers {
@@ -305,7 +304,11 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 	}
 }
 
+// isSilent allows a whole deadline in a congested region, whose load would otherwise move to the other regions.
 func (s *scheduler) isSilent(peer *Peer) bool {
+	if s.tracker.Admission.wasCongested() {
+		return peer.isSilent(s.now, max(s.Timeout, stallTime))
+	}
 	return peer.isSilent(s.now, max(s.Timeout/4, minSilence))
 }
 
@@ -393,22 +396,8 @@ func (s *scheduler) allowHedge(how dispatch) bool {
 	}
 	// Under overload a hedge would only lengthen the queues, unless a single stalled call would leave the answer blank.
 	if t.Admission.isShedding() {
-		return how.isEssential && how.overdue.isOvertaken() && t.hedging.takeToken(true)
+		return how.overdue != nil && how.overdue.isOvertaken() && (how.isEssential || how.overdue.Peer.isLossy(s.now)) && t.hedging.takeToken(how.isEssential)
 	}
 	isUseful := how.isEssential || how.isRemoteOnly || !t.Admission.isCongested.Load() || (how.overdue != nil && how.overdue.isOvertaken())
 	return isUseful && t.hedging.takeToken(how.isEssential)
-}
-
-// chooseLimit returns the number of hits to ask for. A node's part of the answer is binomial, so a
-// little more than its mean usually proves the answer exact. The whole limit is used where a
-// refetch would be slow or likely, and for the first call, so that one reply is always exact by itself.
-func (s *scheduler) chooseLimit(call *Call) int {
-	t := s.tracker
-	if !s.IsUniform || call.Index == s.firstIndex || call.IsLookup || s.isViewerMissing || call.Purpose != PurposePrimary || !call.Peer.region.isHome ||
-		s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.fullLimitUntil) || t.policy.FullLimit {
-		return s.Limit
-	}
-	share := float64(call.Shards.Len()) / float64(s.Shards.Len())
-	mean := share * float64(s.Limit)
-	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)
 }

@@ -71,8 +71,8 @@ type Tracker struct {
 	// delayedCount counts the peers of the home region that have isDelayed set, of homeCount.
 	delayedCount, homeCount int
 	resumedAt               time.Time // Calls sent earlier were delayed by a pause of the router.
-	// fullLimitUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
-	fullLimitUntil time.Time
+	// cautiousUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
+	cautiousUntil time.Time
 	// isRerouting is set while some node of the home region is unreachable or not current.
 	isRerouting  bool
 	avoidedCount int           // The nodes of the home region that are not current, or whose breaker is not closed.
@@ -257,7 +257,7 @@ func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {
 			peer.lastProbe, peer.probeJitter = now, 0.5+t.random.Float64()*0.7
 			probe := Probe{Peer: peer}
 			if peer.needsLaneProbe(now) {
-				probe.Lane = uint8(t.random.IntN(probedLaneCount))
+				probe.Lane = peer.findIdleLane(t.random.IntN(probedLaneCount))
 			}
 			peer.recordSend(now)
 			probes = append(probes, probe)
@@ -325,7 +325,7 @@ func (t *Tracker) setDelayed(peer *Peer, isDelayed bool) {
 	} else {
 		t.delayedCount--
 	}
-	t.Admission.isCongested.Store(float64(t.delayedCount) > congestedShare*float64(t.homeCount))
+	t.Admission.setCongested(float64(t.delayedCount) > congestedShare*float64(t.homeCount))
 }
 
 // ObserveTimeout records that a read got no reply by its deadline. That is no sign of

@@ -1,0 +1,60 @@
+package routing
+
+import (
+	"testing"
+	"time"
+)
+
+// Calls overtake each other, so a queued call looks like a stalled one.
+func TestUnfairQueuesKeepGoodput(t *testing.T) {
+	const capacity, duration = 700, 4
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	m.read.Limit, m.serviceTime, m.hasNetworkQueue, m.hasUnfairQueue = 5, time.Second/capacity, true, true
+	m.runQueries(2*capacity, time.Second)
+	result := m.runQueries(2*capacity, duration*time.Second)
+	incompleteCount := result.queries - result.refused - result.complete
+	if t.Log(result); result.complete < 0.9*capacity*duration || incompleteCount > result.complete/100 || result.blank > 0 {
+		t.Error("expected 90% of the capacity, at most 1% incomplete and none blank")
+	}
+}
+
+func TestRefusalsEndAlthoughQueriesExceedSustainedLatency(t *testing.T) {
+	const capacity = 1000
+	m := newModel(t, 1, threeNodes, farRoundTrips)
+	m.read.Limit, m.serviceTime, m.executionTime = 5, time.Second/capacity, sustainedLatency*2/3
+	m.runQueries(2*capacity, time.Second)
+	m.runQueries(0.6*capacity, 2*time.Second)
+	if result := m.runQueries(0.6*capacity, time.Second); result.refused > 0 {
+		t.Errorf("%v; expected no refusal", result)
+	}
+}
+
+func TestMissingNodeAtHighFanOutAddsFewHits(t *testing.T) {
+	const nodeCount = 64
+	m := newModel(t, 1, []int{nodeCount, nodeCount, nodeCount}, farRoundTrips)
+	m.nodes["a001"].isKilled = true
+	result := m.runQueries(200, time.Second)
+	if result.fetchedHits > result.queries*nodeCount*m.read.Limit/6 || result.calls[PurposeRefetch] > 0 || m.lastResult.Missing != m.nodes["a001"].shards {
+		t.Errorf("%v; expected a sixth of the limit from each node, no refetch, and one node's shards missing", result)
+	}
+}
+
+func TestFewSurvivingNodesAreAllMerged(t *testing.T) {
+	const nodeCount, survivorCount = 64, 3
+	m := newModel(t, 1, []int{nodeCount, nodeCount, nodeCount}, farRoundTrips)
+	for _, peer := range m.tracker.peers[:nodeCount-survivorCount] {
+		m.nodes[peer.ID].isKilled = true
+	}
+	if result := m.runQueries(100, time.Second); result.blank > 0 || m.lastResult.Missing.Len() != shardCount/nodeCount*(nodeCount-survivorCount) {
+		t.Errorf("%v, %d shards missing; expected only those of the killed nodes", result, m.lastResult.Missing.Len())
+	}
+}
+
+func TestSilentPeerIsProbedOnIdleLane(t *testing.T) {
+	lanes := laneSet{lanes: []lane{{sentCount: 1}, {}, {sentCount: 3, answeredCount: 2}}}
+	for index, expected := range []uint8{1, 1, 3, 3, 4} {
+		if actual := lanes.findIdleLane(index); actual != expected {
+			t.Errorf("findIdleLane(%d) = %d, expected %d", index, actual, expected)
+		}
+	}
+}

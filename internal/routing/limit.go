@@ -1,0 +1,39 @@
+package routing
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A cautious call asks for enough hits to prove an answer that has only one in cautiousShareFactor of the shards.
+	// The whole limit would double the cost of a query at 64 nodes, just when the region is slow.
+	cautiousShareFactor = 4
+	// cautiousLimitTime is how long after an answer with missing shards every call is cautious.
+	cautiousLimitTime = 20 * time.Millisecond
+)
+
+// chooseLimit returns the number of hits to ask for. A node's part of the answer is binomial, so a
+// little more than its mean usually proves the answer exact. A call is cautious where a refetch would be
+// slow or likely. The first call has the whole limit, so that one reply is always exact by itself.
+func (s *scheduler) chooseLimit(call *Call) int {
+	t := s.tracker
+	if !s.IsUniform || s.isFirstSearch(call) || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome || t.policy.FullLimit {
+		return s.Limit
+	}
+	share := float64(call.Shards.Len()) / float64(s.Shards.Len())
+	if s.isViewerMissing || s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.cautiousUntil) {
+		share = min(share*cautiousShareFactor, 1)
+	}
+	mean := share * float64(s.Limit)
+	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)
+}
+
+// isFirstSearch reports whether call is the first one of the read, or of its fallback.
+func (s *scheduler) isFirstSearch(call *Call) bool {
+	index := s.firstIndex
+	for s.isViewerMissing && index < call.Index && s.attempts[index].IsLookup {
+		index++
+	}
+	return index == call.Index
+}
