@@ -115,12 +115,12 @@ func (s *Service) Close() {
 	s.inspections.close()
 }
 
-// handleRead runs a call on its connection's reader if it has waited less than inlineDelay, otherwise on a worker.
+// handleRead runs a call on its connection's reader if that is less than inlineDelay behind, otherwise on a worker.
 func (s *Service) handleRead(method transport.Method, handle handlerFunc, inlineDelay time.Duration) {
 	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
 	s.Transport.Handle(method, func(request *transport.Request) {
 		switch {
-		case time.Since(request.Received) < inlineDelay && s.reads.runInline(call{request, handle, true}, request.ReleaseReader):
+		case request.ReaderDelay < inlineDelay && s.reads.runInline(call{request, handle, true}, request.ReleaseReader):
 		case s.reads.submit(call{request: request, handle: handle}):
 		case s.isClosed.Load():
 			request.Reply(new(storageapi.QueryReply).AppendTo(nil))

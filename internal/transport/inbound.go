@@ -22,6 +22,8 @@ type Request struct {
 	// Received is when the request would have arrived at the connection's usual transit time. Its age
 	// therefore includes time in the sender's queue, in a partition, and in the socket while this node was paused.
 	Received time.Time
+	// ReaderDelay is how long the connection's reader has handled earlier requests without catching up.
+	ReaderDelay time.Duration
 
 	connection *inboundConnection // nil in a one-way message, and after the reply.
 	callID     uint64
@@ -66,7 +68,11 @@ func (r *Request) sendReply(kind frameKind, body []byte) {
 type inboundConnection struct {
 	transport *Transport
 	receiver
-	transit transitEstimator // Used only by the reader.
+	// Used only by the reader.
+	transit      transitEstimator
+	hasBacklog   bool // More input was buffered behind the previous frame.
+	backlogStart time.Time
+
 	// needsHeartbeat is set if a frame has arrived since the last one was sent.
 	needsHeartbeat atomic.Bool
 	isInHandler    atomic.Bool
@@ -120,7 +126,11 @@ func (c *inboundConnection) receiveFrame(received frame) error {
 	hello := &c.hello
 	now := time.Now()
 	excessTransit := c.transit.recordFrame(received.sendTime, now.Sub(processStart))
-	request := &Request{From: hello.from, Body: received.body, Received: now.Add(-excessTransit)}
+	if !c.hasBacklog {
+		c.backlogStart = now
+	}
+	c.hasBacklog = c.reader.Buffered() > 0
+	request := &Request{From: hello.from, Body: received.body, Received: now.Add(-excessTransit), ReaderDelay: now.Sub(c.backlogStart)}
 	c.needsHeartbeat.Store(true)
 	switch received.kind {
 	case kindHeartbeat:
