@@ -44,6 +44,8 @@ type connection struct {
 	// isBetweenRequests is set while fasthttp has written a response, keeps the connection, and has buffered no further input.
 	isBetweenRequests bool
 	hasUnreadInput    bool
+	requestBytes      int // Read after the prefix.
+	reservedBytes     int64
 }
 
 func (s *Server) acceptConnection(listener eventloop.Listener) error {
@@ -115,6 +117,7 @@ func (c *connection) setPrefix(prefix []byte) {
 func (c *connection) serveRequest() (isOpen bool) {
 	c.isBetweenRequests = false
 	err := c.server.server.ServeConn(c)
+	c.releaseMemory()
 	c.idleDeadline = time.Now().Add(idleTimeout)
 	c.hasRequest.Store(false)
 	return err == nil && c.isBetweenRequests
@@ -135,10 +138,12 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	case c.isBetweenRequests:
 		return 0, io.EOF
 	}
-	if err := c.Conn.SetReadDeadline(c.requestDeadline); err != nil {
+	if err := cmp.Or(c.reserveMemory(len(buffer)), c.Conn.SetReadDeadline(c.requestDeadline)); err != nil {
 		return 0, err
 	}
-	return c.Conn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
+	c.requestBytes += count
+	return count, err
 }
 
 // SetReadDeadline takes effect in Read, since most requests need no more than their prefix.

@@ -10,7 +10,8 @@ import (
 const (
 	// maxWaitingWrites is how many batches wait for the router's pacer with their bodies in memory.
 	maxWaitingWrites = 16
-	unparkInterval   = time.Millisecond
+	// unparkInterval bounds the wait after a released batch that never reached the pacer.
+	unparkInterval = 25 * time.Millisecond
 )
 
 var writeRequestPrefix = []byte("POST /v1/write ")
@@ -30,8 +31,9 @@ type parkedWrites struct {
 	loop         *eventloop.Loop
 	countWaiting func() int
 
-	mutex sync.Mutex
-	queue []parkedWrite // Invariant: a task runs releaseRequests while it is not empty.
+	mutex    sync.Mutex
+	queue    []parkedWrite
+	releaser *eventloop.Task // Runs releaseRequests while queue is not empty.
 }
 
 type parkedWrite struct {
@@ -52,10 +54,20 @@ func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task) (i
 	case *state == stateNotParked && (len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites):
 		*state = stateParked
 		if p.queue = append(p.queue, parkedWrite{state, task}); len(p.queue) == 1 {
-			p.loop.NewTask().Start(p.releaseRequests)
+			p.releaser = p.loop.NewTask()
+			p.releaser.Start(p.releaseRequests)
 		}
 	}
 	return *state == stateParked
+}
+
+// wakeReleaser is called when a batch has stopped waiting for the pacer.
+func (p *parkedWrites) wakeReleaser() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.queue) > 0 {
+		p.releaser.Wake()
+	}
 }
 
 func (p *parkedWrites) releaseRequests() (deadline time.Time, isDone bool) {

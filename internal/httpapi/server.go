@@ -66,6 +66,7 @@ type Server struct {
 	metrics, extra fasthttp.RequestHandler
 	parkedWrites   *parkedWrites
 	isDraining     atomic.Bool
+	reservedBytes  atomic.Int64 // The sum over all connections.
 	// serving is done from the start of Shutdown.
 	serving     context.Context
 	stopServing context.CancelFunc
@@ -83,7 +84,7 @@ func New(options Options) *Server {
 	}
 	s.serving, s.stopServing = context.WithCancel(context.Background())
 	s.server = fasthttp.Server{
-		Handler: s.handleRequest, ErrorHandler: handleMalformedRequest, ConnState: recordState,
+		Handler: s.handleRequest, ErrorHandler: handleMalformedRequest, ExpectHandler: handleExpectation, ConnState: recordState,
 		Concurrency: maxActiveRequests, MaxRequestBodySize: api.MaxBodyBytes, ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
 		ReadTimeout: ioTimeout, WriteTimeout: ioTimeout,
 		NoDefaultServerHeader: true, DisablePreParseMultipartForm: true,
@@ -141,6 +142,7 @@ func (s *Server) closeIdleConnections() (openCount int) {
 }
 
 func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
+	defer ctx.Conn().(*connection).releaseMemory()
 	if err := s.dispatchRequest(ctx); err != nil {
 		writeError(ctx, err)
 	}
@@ -156,7 +158,9 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 func handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
 	ctx.Conn().(*connection).hasUnreadInput = true
 	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
-		writeError(ctx, api.Errorf(api.CodeBodyTooLarge, "the body exceeds the limit of %d bytes", api.MaxBodyBytes))
+		writeError(ctx, errBodyTooLarge)
+	} else if errors.Is(err, errBodyOverload) {
+		writeError(ctx, errBodyOverload)
 	} else if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
 		writeError(ctx, api.Errorf(api.CodeLimitExceeded, "the URL and headers exceed the limit of %d bytes", bufferBytes))
 	} else {

@@ -14,7 +14,8 @@ var writeParsers = sync.Pool{New: func() any { return new(request.WriteParser) }
 
 func (s *Server) handleWrite(e exchange) *api.Error {
 	bodyBytes := len(e.PostBody())
-	if err := s.Router.AdmitWrite(bodyBytes, e.getCaller()); err != nil {
+	err := s.Router.AdmitWrite(bodyBytes, e.getCaller())
+	if s.parkedWrites.wakeReleaser(); err != nil {
 		return err
 	}
 	defer s.Router.EndWrite(bodyBytes)
