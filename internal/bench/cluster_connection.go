@@ -174,6 +174,16 @@ func (c *httpConnection) getOutageEnd() time.Time {
 	return c.lostAt
 }
 
+// getReadDelay returns how long before now the last response reached this machine, or 0 if that is unknown.
+func (c *httpConnection) getReadDelay(now time.Time) time.Duration {
+	if c.inputWaiter != nil && c.socket != nil {
+		if receivedAt, isKnown := c.inputWaiter.GetReceiveTime(); isKnown {
+			return now.Sub(receivedAt)
+		}
+	}
+	return 0
+}
+
 func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]byte) []byte) error {
 	if c.socket != nil && time.Until(c.refreshTime) < 0 && (c.isFailover && c.cluster.isRouterReady(c.endpoint) || c.extendDeadline() != nil) {
 		c.Close()

@@ -21,7 +21,8 @@ type queryAttempt struct {
 	answer             checker.Answer
 	sent, received     time.Time
 	sendErr, answerErr error
-	outageEnd          time.Time // See httpConnection.getOutageEnd.
+	outageEnd          time.Time     // See httpConnection.getOutageEnd.
+	readDelay          time.Duration // See httpConnection.getReadDelay.
 }
 
 var queryAttempts = sync.Pool{New: func() any { return new(queryAttempt) }}
@@ -76,7 +77,7 @@ func (t *trial) runQuery(w *worker) {
 	}
 	counts := attempt.classifyOutcome(next.scheduled)
 	if connection, ok := w.connection.(*httpConnection); ok {
-		attempt.outageEnd = connection.getOutageEnd()
+		attempt.outageEnd, attempt.readDelay = connection.getOutageEnd(), connection.getReadDelay(attempt.received)
 	}
 	next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
 		if attempt.answerErr != nil {
@@ -147,8 +148,10 @@ func (a *queryAttempt) findLateCause(scheduled time.Time) string {
 		return routerOutageCause
 	case a.answer.TookMs > convertToMs(limit):
 		return "late_in_server"
-	case a.received.Sub(a.sent) > limit:
+	case a.received.Sub(a.sent)-a.readDelay > limit:
 		return "late_in_transit"
+	case a.received.Sub(a.sent) > limit:
+		return "late_by_read_delay"
 	default:
 		return "late_by_send_delay"
 	}

@@ -114,7 +114,7 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 		f.options.Seed = rand.Uint64N(1e12)
 	}
 	if isLocal {
-		f.local.ReservedCores = bench.ChooseReservedCores()
+		f.local.ReservedCores, f.local.LowPriority = bench.ChooseReservedCores(), true
 		f.options.ReservedCores = f.local.ReservedCores
 	} else {
 		f.options.CollectionSuffix = fmt.Sprintf("_%d", f.options.Seed)

@@ -29,6 +29,7 @@ func (l *ManualLoop) Dial(task *Task, address *net.TCPAddr, deadline time.Time) 
 	if c.descriptor, err = unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
 		return nil, c.wrapError("dial", err)
 	}
+	_ = unix.SetsockoptInt(c.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // As in setOptions.
 	err = cmp.Or(unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1), unix.Connect(c.descriptor, target))
 	if addError := l.addConnection(c); addError != nil {
 		return nil, addError

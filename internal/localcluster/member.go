@@ -82,7 +82,11 @@ func (l *launcher) startMemberLocked(m *member) error {
 		return errStopping
 	}
 	command, logPath := exec.Command(l.options.Binary, m.arguments...), l.getLogPath(m.node.ID)
-	policy := chooseSchedulingPolicy(m.node.HasRole(shardmap.RoleRouter), l.layout.countInitialNodes(), initialProcessorCount, l.options.ReservedCores)
+	isRouter := m.node.HasRole(shardmap.RoleRouter)
+	policy := chooseSchedulingPolicy(isRouter, l.layout.countInitialNodes(), initialProcessorCount, l.options.ReservedCores)
+	if l.options.LowPriority {
+		policy.niceIncrement = chooseNiceIncrement(isRouter)
+	}
 	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(policy.processorCount)}, os.Environ(), l.options.Environment)
 	started, err := startProcess(command, logPath, policy, func(state *os.ProcessState) {
 		l.options.Logger.Error("node exited", "node", m.node.ID, "status", state.String(), "log", logPath)

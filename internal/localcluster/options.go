@@ -47,6 +47,9 @@ type Options struct {
 	Environment []string
 	// ReservedCores are cores that the nodes do not use, from ListCores. Only Linux has this setting.
 	ReservedCores []int
+	// LowPriority runs the nodes below this process. A load generator that got only a fair share
+	// of saturated cores would send in bursts, and count its own wait as latency. Only Linux has this setting.
+	LowPriority bool
 	// Logger receives unexpected exits of nodes. It is optional.
 	Logger *slog.Logger
 }

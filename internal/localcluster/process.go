@@ -44,12 +44,11 @@ func startProcess(command *exec.Cmd, logPath string, policy schedulingPolicy, re
 	started, startResult := &process{command: command, exited: make(chan struct{})}, make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the starting thread ends, so this goroutine holds on to it.
+		// The thread keeps the node's policy, and therefore ends with the goroutine.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
 		defer close(started.exited)
-		restorePolicy := policy.applyToThread()
+		policy.applyToThread()
 		err := command.Start()
-		restorePolicy()
 		if startResult <- err; err != nil {
 			return
 		}

@@ -37,7 +37,7 @@ func (p schedulingPolicy) setAttributes(threadID int) {
 	if initialAttributes == nil || initialAttributes.Policy != unix.SCHED_NORMAL {
 		return
 	}
-	attributes := unix.SchedAttr{Nice: initialAttributes.Nice, Runtime: uint64(p.timeSlice)}
+	attributes := unix.SchedAttr{Nice: initialAttributes.Nice + p.niceIncrement, Runtime: uint64(p.timeSlice)}
 	if p.usesBatchClass {
 		attributes.Policy = unix.SCHED_BATCH
 	}
@@ -73,28 +73,16 @@ func RaisePriority() (restore func()) {
 	}
 }
 
-// applyToThread sets the policy of this thread, which the processes that it starts inherit.
-// Errors are ignored, because they only cost CPU.
-func (p schedulingPolicy) applyToThread() (restore func()) {
+// applyToThread sets the policy of this thread, which the processes that it starts inherit. Only a
+// privileged thread could undo that. Errors are ignored, because they only cost CPU.
+func (p schedulingPolicy) applyToThread() {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(p.timerSlack), 0, 0, 0)
-	original, err := unix.SchedGetAttr(0, 0)
 	p.setAttributes(0)
-	var originalCores unix.CPUSet
-	setsCores := len(p.cores) > 0 && unix.SchedGetaffinity(0, &originalCores) == nil
-	if setsCores {
+	if len(p.cores) > 0 {
 		var cores unix.CPUSet
 		for _, core := range p.cores {
 			cores.Set(core)
 		}
 		_ = unix.SchedSetaffinity(0, &cores)
-	}
-	return func() {
-		if setsCores {
-			_ = unix.SchedSetaffinity(0, &originalCores)
-		}
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // 0 selects the thread's default.
-		if err == nil {
-			_ = unix.SchedSetAttr(0, original, 0)
-		}
 	}
 }

@@ -9,7 +9,7 @@ import "syscall"
 func getProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 // applyToThread does nothing: only Linux has these settings.
-func (schedulingPolicy) applyToThread() (restore func()) { return func() {} }
+func (schedulingPolicy) applyToThread() {}
 
 // ListCores returns the cores that this process may use, or none where that is unknown.
 func ListCores() []int { return nil }

@@ -26,6 +26,7 @@ type schedulingPolicy struct {
 	// usesBatchClass selects SCHED_BATCH, in which a woken thread does not preempt the one that woke it.
 	usesBatchClass bool
 	timeSlice      time.Duration
+	niceIncrement  int32
 	cores          []int // Empty where affinity is not supported.
 }
 
@@ -48,6 +49,14 @@ func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCor
 		policy.timeSlice = priorityTimeSlice
 	}
 	return policy
+}
+
+// chooseNiceIncrement ranks a load generator above routers, and routers above storage nodes. journal/overload.md has the measurements.
+func chooseNiceIncrement(isRouter bool) int32 {
+	if isRouter {
+		return 5
+	}
+	return 10
 }
 
 // selectCores gives routers a third of the cores, so that the background work of storage nodes does not make them late.
