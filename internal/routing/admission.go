@@ -108,10 +108,7 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 			return true
 		}
 	}
-	// Without a queue, refusals do not lower the latency. Counting them would sustain the pressure that causes them.
-	if a.wasCongested() || a.timeoutTicks.Load() > 0 || socketDelay >= a.getAllowedLatency()/3 {
-		a.excessCount.Add(1)
-	}
+	a.excessCount.Add(1)
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
 	if socketDelay > burstLatency && a.overdueAllowance.Add(-queryWeight) < 0 {
 		return false
@@ -167,10 +164,7 @@ func (a *Admission) evaluateTail(completed int64) {
 	}
 }
 
-// hasQueue stays true during an overload, because behind a queue that exceeds the deadline only the calls that pass it reply.
-func (a *Admission) hasQueue() bool {
-	return a.isCongested.Load() || a.isShedding() || a.timeoutTicks.Load() > 0
-}
+func (a *Admission) hasQueue() bool { return a.wasCongested() || a.timeoutTicks.Load() > 0 }
 
 func (a *Admission) evaluateTimeouts(completed int64) {
 	if float64((a.timeoutCount.Swap(0)-1)*queryWeight) > timeoutShare*float64(completed) {

@@ -139,7 +139,7 @@ func (g *Gather) leaveAdmission(now time.Time) {
 	idleTime := g.maxRoundTrip + g.batchWait
 	if !admission.wasCongested() {
 		idleTime = max(idleTime, now.Sub(g.stalledSince))
-	} else if took-idleTime > max(burstLatency, g.initialTimeout*5/8) && !g.isExpensive {
+	} else if len(g.attempts) > 0 && now.Sub(g.attempts[0].SentAt)-idleTime > max(burstLatency, g.initialTimeout*5/8) && !g.isExpensive {
 		admission.slowCount.Add(1)
 	}
 	if g.merged.IsEmpty() && took > burstLatency && admission.hasQueue() {
