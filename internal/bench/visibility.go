@@ -49,9 +49,7 @@ func (t *trial) probeVisibility(ctx, resendCtx context.Context, endpoint int) {
 	random := t.newRandom()
 	for item, ok := t.history.AllocateUpload(); ok; item, ok = t.history.AllocateUpload() {
 		for _, probe := range t.buildProbes(item, &random) {
-			// At most 10 probes a second, and at low rates few enough to add about 1% to the queries.
-			probeRate := min(max(t.current.Load().queryRate/2000, 1), 10)
-			if !concurrency.Sleep(ctx, time.Duration(float64(time.Second)/probeRate)) {
+			if !t.waitForProbeTime(ctx) {
 				return
 			}
 			run, sent := t.current.Load(), &batch{ops: []workload.Op{probe.op}}
@@ -66,6 +64,17 @@ func (t *trial) probeVisibility(ctx, resendCtx context.Context, endpoint int) {
 			}
 			regions.Wait()
 			run.updateMeasurements(sharedRecorder, func(m *measurements) { m.VisibilityLag.recordDuration(time.Since(acknowledged)) })
+		}
+	}
+}
+
+// waitForProbeTime returns false once ctx is done. A phase without writes has no probes, which would keep the digests from agreeing.
+func (t *trial) waitForProbeTime(ctx context.Context) bool {
+	for {
+		// At most 10 probes a second, and at low rates few enough to add about 1% to the queries.
+		probeRate := min(max(t.current.Load().queryRate/2000, 1), 10)
+		if isActive := concurrency.Sleep(ctx, time.Duration(float64(time.Second)/probeRate)); !isActive || t.current.Load().opRate > 0 {
+			return isActive
 		}
 	}
 }
