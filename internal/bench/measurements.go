@@ -71,6 +71,7 @@ type LateAnswer struct {
 	ScheduledMs float64 `json:"scheduled_ms"` // Since the start of the phase.
 	LatencyMs   float64 `json:"latency_ms"`
 	SendDelayMs float64 `json:"send_delay_ms"`
+	ReadDelayMs float64 `json:"read_delay_ms"`
 	ServerMs    float64 `json:"server_ms"`
 }
 

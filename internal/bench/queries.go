@@ -137,11 +137,11 @@ func (m *measurements) recordQuery(endpointName string, next *request, attempt *
 	}
 	if counts.Late > 0 {
 		m.Causes[attempt.findLateCause(next.scheduled)]++
-		m.addLateAnswer(LateAnswer{endpointName, convertToMs(offset), convertToMs(latency), convertToMs(sendDelay), attempt.answer.TookMs})
+		m.addLateAnswer(LateAnswer{endpointName, convertToMs(offset), convertToMs(latency), convertToMs(sendDelay), convertToMs(attempt.readDelay), attempt.answer.TookMs})
 	}
 }
 
-// findLateCause names the innermost interval that alone exceeds the promised time.
+// findLateCause names the innermost interval that exceeds the promised time. Each contains the previous one.
 func (a *queryAttempt) findLateCause(scheduled time.Time) string {
 	switch limit := a.query.Deadline + deadlineSlack; {
 	case a.outageEnd.Sub(scheduled) > limit, a.received.Sub(a.outageEnd) <= limit:

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/checker"
-	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/offheap"
 	"github.com/feeddb/feeddb/internal/rawsocket"
 	"github.com/feeddb/feeddb/internal/workload"
 )

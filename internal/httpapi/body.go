@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"math/bits"
 	"net/http"
 
 	"github.com/valyala/fasthttp"
@@ -9,9 +10,9 @@ import (
 )
 
 const (
-	// maxReservedBytes bounds the memory of all requests in progress. Their bodies are read before any other admission.
+	// maxReservedBytes bounds the large bodies of all requests in progress, which are read before any other admission.
 	maxReservedBytes = 512 << 20
-	// unreservedBytes of each request do not count, so that large requests cannot exclude usual ones.
+	// A request of up to unreservedBytes does not count, so that large requests cannot exclude usual ones.
 	unreservedBytes = 64 << 10
 )
 
@@ -22,10 +23,10 @@ var (
 
 // reserveMemory precedes a read of up to size bytes. fasthttp allocates a body of a known length at once, and reads into all of it.
 func (c *connection) reserveMemory(size int) error {
-	added := int64(c.requestBytes+size-unreservedBytes) - c.reservedBytes
-	if added <= 0 {
+	if size += c.requestBytes; size <= unreservedBytes || int64(size) <= c.reservedBytes {
 		return nil
 	}
+	added := 1<<bits.Len(uint(size-1)) - c.reservedBytes // fasthttp rounds up to a power of two.
 	if c.reservedBytes += added; c.server.reservedBytes.Add(added) > maxReservedBytes {
 		c.releaseMemory()
 		return errBodyOverload
@@ -40,11 +41,34 @@ func (c *connection) releaseMemory() {
 	c.requestBytes, c.reservedBytes = 0, 0
 }
 
-// handleExpectation refuses an oversized body before a client that sent "Expect: 100-continue" transmits it.
-func handleExpectation(ctx *fasthttp.RequestCtx) (status int) {
-	if ctx.Request.Header.ContentLength() <= api.MaxBodyBytes {
+// limitBody keeps a client without a valid token from reserving memory.
+func (s *Server) limitBody(header *fasthttp.RequestHeader) (config fasthttp.RequestConfig) {
+	if mayBeLarge(header) {
+		if err := s.authorize(header, AccessRead); err != nil {
+			s.authorizationErrors.Store(header, err)
+			config.MaxRequestBodySize = bufferBytes
+		}
+	}
+	return config
+}
+
+func mayBeLarge(header *fasthttp.RequestHeader) bool {
+	const chunkedLength = -1
+	return header.ContentLength() > bufferBytes || header.ContentLength() == chunkedLength
+}
+
+// handleExpectation refuses a body before a client that sent "Expect: 100-continue" transmits it.
+func (s *Server) handleExpectation(ctx *fasthttp.RequestCtx) (status int) {
+	if _, isRefused := s.authorizationErrors.Load(&ctx.Request.Header); !isRefused && ctx.Request.Header.ContentLength() <= api.MaxBodyBytes {
 		return http.StatusContinue
 	}
-	handleMalformedRequest(ctx, fasthttp.ErrBodyTooLarge)
+	s.handleMalformedRequest(ctx, fasthttp.ErrBodyTooLarge)
 	return ctx.Response.StatusCode()
+}
+
+// releaseBody drops a large buffer, which fasthttp would give to a later request.
+func (s *Server) releaseBody(ctx *fasthttp.RequestCtx) {
+	s.authorizationErrors.Delete(&ctx.Request.Header)
+	ctx.Request.ReleaseBody(maxPooledBodyBytes)
+	ctx.Conn().(*connection).releaseMemory()
 }

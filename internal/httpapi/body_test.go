@@ -1,12 +1,17 @@
 package httpapi
 
 import (
+	"bufio"
 	"fmt"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"github.com/feeddb/feeddb/api"
 )
@@ -29,6 +34,21 @@ func TestOversizedBodyIsRefusedBeforeItIsSent(t *testing.T) {
 	client.checkError(t, api.CodeBodyTooLarge)
 }
 
+func TestLargeBodyWithoutTokenIsRefusedBeforeItIsRead(t *testing.T) {
+	server := New(Options{Logger: slog.New(slog.DiscardHandler), Authorize: func(*fasthttp.RequestHeader, Access) *api.Error {
+		return api.Errorf(api.CodeUnauthorized, "the request has no token")
+	}})
+	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
+	go server.Serve(listener)
+	defer server.Shutdown(t.Context())
+	for _, rest := range []string{"Content-Length: 999000\r\n\r\n", "Content-Length: 999000\r\nExpect: 100-continue\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\nf0000\r\n"} {
+		socket := requireSuccess(net.Dial("tcp", listener.Addr().String()))
+		requireSuccess(io.WriteString(socket, "POST /v1/write HTTP/1.1\r\nHost: localhost\r\n"+rest))
+		rawClient{socket, bufio.NewReader(socket)}.checkError(t, api.CodeUnauthorized)
+		socket.Close()
+	}
+}
+
 func TestIncompleteBodiesHaveMemoryLimit(t *testing.T) {
 	const senderCount, largeSize = maxReservedBytes / api.MaxBodyBytes, 999_000
 	c := startCluster(t)
@@ -41,12 +61,9 @@ func TestIncompleteBodiesHaveMemoryLimit(t *testing.T) {
 		}
 	}
 	var senders []rawClient
-	for index := range senderCount + 1 {
-		if senders = append(senders, c.dialRouter()); index < senderCount {
-			senders[index].sendWriteHeader(api.MaxBodyBytes, "")
-		} else {
-			senders[index].sendWriteHeader((senderCount+1)*unreservedBytes, "")
-		}
+	for index := range senderCount {
+		senders = append(senders, c.dialRouter())
+		senders[index].sendWriteHeader(api.MaxBodyBytes*3/4, "")
 	}
 	waitForReservedBytes(maxReservedBytes)
 

@@ -107,3 +107,27 @@ func TestParkedWritesAreReleasedInOrderAsThePacerDrains(t *testing.T) {
 		}
 	})
 }
+
+func TestReleasedWritesCountUntilTheyReachThePacer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var waitingCount atomic.Int64
+		var loop *eventloop.Loop
+		parked := &parkedWrites{countWaiting: func() int { return int(waitingCount.Load()) }}
+		waitingCount.Store(maxWaitingWrites)
+		states := make([]parkingState, maxWaitingWrites+1)
+		for index := range states {
+			parked.parkRequest(&states[index], loop.NewTask())
+		}
+		waitingCount.Store(0)
+		for step, expected := range []bool{true, true, false} {
+			if !expected {
+				parked.recordArrival()
+			}
+			parked.wakeReleaser()
+			synctest.Wait()
+			if isParked := parked.parkRequest(&states[maxWaitingWrites], loop.NewTask()); isParked != expected {
+				t.Errorf("step %d: isParked = %t for the last request, expected %t", step, isParked, expected)
+			}
+		}
+	})
+}

@@ -34,6 +34,9 @@ type parkedWrites struct {
 	mutex    sync.Mutex
 	queue    []parkedWrite
 	releaser *eventloop.Task // Runs releaseRequests while queue is not empty.
+	// releasedCount counts the released batches that have not reached the pacer, until releaseExpiry.
+	releasedCount int
+	releaseExpiry time.Time
 }
 
 type parkedWrite struct {
@@ -61,6 +64,13 @@ func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task) (i
 	return *state == stateParked
 }
 
+// recordArrival is called when a batch reaches the pacer.
+func (p *parkedWrites) recordArrival() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.releasedCount = max(p.releasedCount-1, 0)
+}
+
 // wakeReleaser is called when a batch has stopped waiting for the pacer.
 func (p *parkedWrites) wakeReleaser() {
 	p.mutex.Lock()
@@ -73,14 +83,15 @@ func (p *parkedWrites) wakeReleaser() {
 func (p *parkedWrites) releaseRequests() (deadline time.Time, isDone bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for range min(maxWaitingWrites-p.countWaiting(), len(p.queue)) {
+	if now := time.Now(); !now.Before(p.releaseExpiry) {
+		p.releasedCount, p.releaseExpiry = 0, now.Add(unparkInterval)
+	}
+	for range min(maxWaitingWrites-p.countWaiting()-p.releasedCount, len(p.queue)) {
+		p.releasedCount++
 		first := p.queue[0]
 		p.queue[0], p.queue = parkedWrite{}, p.queue[1:]
 		*first.state = stateReleased
 		first.task.Wake()
 	}
-	if deadline = time.Now(); p.countWaiting() > 0 { // Otherwise the next round releases more.
-		deadline = deadline.Add(unparkInterval)
-	}
-	return deadline, len(p.queue) == 0
+	return p.releaseExpiry, len(p.queue) == 0
 }

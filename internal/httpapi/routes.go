@@ -99,15 +99,15 @@ func newMethodError(ctx *fasthttp.RequestCtx) *api.Error {
 	return api.Errorf(api.CodeMethodNotAllowed, "the method is %.20s, but path %.200q allows %s", ctx.Method(), ctx.Path(), ctx.Response.Header.Peek("Allow"))
 }
 
-func (s *Server) authorize(ctx *fasthttp.RequestCtx, access Access) *api.Error {
+func (s *Server) authorize(header *fasthttp.RequestHeader, access Access) *api.Error {
 	if s.Authorize == nil {
 		return nil
 	}
-	return s.Authorize(&ctx.Request, access)
+	return s.Authorize(header, access)
 }
 
 func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
-	if err := s.authorize(e.RequestCtx, route.access); err != nil {
+	if err := s.authorize(&e.Request.Header, route.access); err != nil {
 		return err
 	}
 	if len(e.URI().QueryString()) > 0 {
@@ -139,7 +139,7 @@ func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
 // serveExtra passes a request to Options.Extra, and turns its plain-text 404 and 405 into JSON errors.
 func (s *Server) serveExtra(e exchange) *api.Error {
 	ctx := e.RequestCtx
-	if err := s.authorize(ctx, classifyExtra(ctx)); err != nil {
+	if err := s.authorize(&ctx.Request.Header, classifyExtra(ctx)); err != nil {
 		return err
 	}
 	if s.extra != nil {

@@ -55,7 +55,7 @@ type Options struct {
 	// Extra, if set, serves the paths that this package does not know.
 	Extra http.Handler
 	// Authorize, if set, runs before every handler, and refuses the request by returning an error.
-	Authorize func(request *fasthttp.Request, access Access) *api.Error
+	Authorize func(header *fasthttp.RequestHeader, access Access) *api.Error
 	Logger    *slog.Logger
 }
 
@@ -67,6 +67,8 @@ type Server struct {
 	parkedWrites   *parkedWrites
 	isDraining     atomic.Bool
 	reservedBytes  atomic.Int64 // The sum over all connections.
+	// authorizationErrors maps a *fasthttp.RequestHeader to the error of limitBody. fasthttp clears the header before it reports a failed read.
+	authorizationErrors sync.Map
 	// serving is done from the start of Shutdown.
 	serving     context.Context
 	stopServing context.CancelFunc
@@ -84,7 +86,7 @@ func New(options Options) *Server {
 	}
 	s.serving, s.stopServing = context.WithCancel(context.Background())
 	s.server = fasthttp.Server{
-		Handler: s.handleRequest, ErrorHandler: handleMalformedRequest, ExpectHandler: handleExpectation, ConnState: recordState,
+		Handler: s.handleRequest, ErrorHandler: s.handleMalformedRequest, HeaderReceived: s.limitBody, ExpectHandler: s.handleExpectation, ConnState: recordState,
 		Concurrency: maxActiveRequests, MaxRequestBodySize: api.MaxBodyBytes, ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
 		ReadTimeout: ioTimeout, WriteTimeout: ioTimeout,
 		NoDefaultServerHeader: true, DisablePreParseMultipartForm: true,
@@ -142,7 +144,7 @@ func (s *Server) closeIdleConnections() (openCount int) {
 }
 
 func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
-	defer ctx.Conn().(*connection).releaseMemory()
+	defer s.releaseBody(ctx)
 	if err := s.dispatchRequest(ctx); err != nil {
 		writeError(ctx, err)
 	}
@@ -155,9 +157,12 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 }
 
 // handleMalformedRequest answers a request that could not be read. Its connection is then closed.
-func handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
+func (s *Server) handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
+	defer s.releaseBody(ctx)
 	ctx.Conn().(*connection).hasUnreadInput = true
-	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
+	if refusal, found := s.authorizationErrors.Load(&ctx.Request.Header); found {
+		writeError(ctx, refusal.(*api.Error))
+	} else if errors.Is(err, fasthttp.ErrBodyTooLarge) {
 		writeError(ctx, errBodyTooLarge)
 	} else if errors.Is(err, errBodyOverload) {
 		writeError(ctx, errBodyOverload)

@@ -14,6 +14,7 @@ var writeParsers = sync.Pool{New: func() any { return new(request.WriteParser) }
 
 func (s *Server) handleWrite(e exchange) *api.Error {
 	bodyBytes := len(e.PostBody())
+	s.parkedWrites.recordArrival()
 	err := s.Router.AdmitWrite(bodyBytes, e.getCaller())
 	if s.parkedWrites.wakeReleaser(); err != nil {
 		return err

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/index/head"
-	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/ranking"
 	"github.com/feeddb/feeddb/internal/index/search"
+	"github.com/feeddb/feeddb/internal/offheap"
 	"github.com/feeddb/feeddb/internal/schema"
 )
 

@@ -98,20 +98,20 @@ func (m *Machine) appendRun(stream *streamState, run *Run, laneID Lane) {
 	batch := &m.lanes[laneID].next
 	batch.Record = run.appendItem(batch.Record, &batch.lastOrigin)
 	end := int32(len(batch.Record))
-	batch.appends = append(batch.appends, appendedRun{stream, run.origin, run.after, run.through(), end - int32(len(run.data)), end, run.slot, run.isPacked})
-	stream.appended, stream.lane = run.through(), laneID
+	batch.appends = append(batch.appends, appendedRun{stream, run.origin, run.after, run.lastSequence(), end - int32(len(run.data)), end, run.slot, run.isPacked})
+	stream.appended, stream.lane = run.lastSequence(), laneID
 }
 
 // tryAppendRun appends the new entries of a run. It returns false if they cannot be appended yet:
 // they follow a gap, or the stream has unapplied entries in the other lane.
 func (m *Machine) tryAppendRun(stream *streamState, run *Run, laneID Lane) bool {
-	if run.through() <= stream.appended {
+	if run.lastSequence() <= stream.appended {
 		return true
 	}
 	if run.after > stream.appended || stream.appended > stream.applied && stream.lane != laneID {
 		return false
 	}
-	run.trim(stream.appended, run.through())
+	run.trim(stream.appended, run.lastSequence())
 	m.appendRun(stream, run, laneID)
 	return true
 }

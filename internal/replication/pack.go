@@ -51,8 +51,8 @@ func CutPacks(runs []Run) (packs []pack.Pack, rest []Run) {
 
 func (r *Run) parsePack() (selected pack.Pack, isValid bool) {
 	selected, err := pack.Parse(r.data)
-	isValid = err == nil && r.StreamID() == StreamID{selected.Shard, selected.Origin} && selected.After <= r.after && r.through() <= selected.Through
-	selected.After, selected.Through = r.after, r.through()
+	isValid = err == nil && r.StreamID() == StreamID{selected.Shard, selected.Origin} && selected.After <= r.after && r.lastSequence() <= selected.Through
+	selected.After, selected.Through = r.after, r.lastSequence()
 	return selected, isValid
 }
 

@@ -81,10 +81,10 @@ func (p *ReadPlan) Collect(record []byte) (size int, err error) {
 			continue
 		}
 		if run, selected := &next.run, p.findRange(&next.run); selected != nil {
-			run.trim(selected.collected.through(), selected.through)
+			run.trim(selected.collected.lastSequence(), selected.through)
 			p.collectRun(&selected.collected, *run)
 			size += len(run.data)
-			if run.through() == selected.through {
+			if run.lastSequence() == selected.through {
 				p.openCount--
 			}
 		}
@@ -102,7 +102,7 @@ func (p *ReadPlan) collectRun(open *Run, run Run) {
 	}
 	run.slot, run.data = open.slot, codec.AppendRaw(nil, run.data)
 	p.closed = append(p.closed, run)
-	open.after, open.count, open.data = run.through(), 0, open.data[len(open.data):]
+	open.after, open.count, open.data = run.lastSequence(), 0, open.data[len(open.data):]
 }
 
 // findRange returns the range whose next entry is in run, or nil.
@@ -112,8 +112,8 @@ func (p *ReadPlan) findRange(run *Run) *readRange {
 	}
 	for link := p.firstLink[run.slot]; link != 0; link = p.ranges[link-1].nextLink {
 		selected := &p.ranges[link-1]
-		after := selected.collected.through()
-		if selected.collected.origin == run.origin && run.after <= after && after < min(run.through(), selected.through) {
+		after := selected.collected.lastSequence()
+		if selected.collected.origin == run.origin && run.after <= after && after < min(run.lastSequence(), selected.through) {
 			return selected
 		}
 	}
@@ -127,7 +127,7 @@ func (p *ReadPlan) TakeCollected() (runs []Run) {
 	for index := range p.ranges {
 		if run := &p.ranges[index].collected; run.count > 0 {
 			runs = append(runs, *run)
-			run.after, run.count, run.data = run.through(), 0, run.data[:0]
+			run.after, run.count, run.data = run.lastSequence(), 0, run.data[:0]
 		}
 	}
 	return runs

@@ -54,7 +54,7 @@ func (r *Run) Len() int { return int(r.count) }
 // Size returns the size of the encoded entries in bytes.
 func (r *Run) Size() int { return len(r.data) }
 
-func (r *Run) through() uint64 { return r.after + r.count }
+func (r *Run) lastSequence() uint64 { return r.after + r.count }
 
 // Pop removes the first entry of a Run that is neither empty nor packed. The payload aliases the Run's buffer.
 func (r *Run) Pop() stream.Entry {
@@ -72,13 +72,13 @@ func (r *Run) Pop() stream.Entry {
 // trim reduces the run to the entries in (after, through], of which it must hold the first.
 func (r *Run) trim(after, through uint64) {
 	if r.isPacked {
-		r.after, r.count = after, min(through, r.through())-after
+		r.after, r.count = after, min(through, r.lastSequence())-after
 		return
 	}
 	for r.after < after {
 		r.Pop()
 	}
-	if r.through() > through {
+	if r.lastSequence() > through {
 		rest := *r
 		for rest.after < through {
 			rest.Pop()

@@ -8,24 +8,13 @@ import (
 )
 
 const (
-	// The region is congested while the latest replies of more than congestedShare of its nodes
-	// waited over a third of the allowed latency. One slow node, or a minority of stalled calls, is not congestion.
-	congestedShare = 0.6
-	// delayMemoryTime defines the latest replies. A call on an idle lane can pass a queue, so one is not enough.
-	delayMemoryTime = 2 * time.Millisecond
-
 	// A queue longer than the deadline gives no replies to measure. One is presumed for timeoutMemoryTicks
 	// after a tick in which several reads, and more than timeoutShare of them, timed out with no shard.
 	timeoutShare       = 0.02
 	timeoutMemoryTicks = 20
 
-	// congestionMemoryTicks spans the life of a read.
+	// congestionMemoryTicks spans a read with the default deadline.
 	congestionMemoryTicks = 3
-	// The limit follows the mean latency, which can hide a long tail. So each tick in which over timeoutShare of
-	// the reads were queued for over burstLatency multiplies it by tailDecrease. Other ticks add tailIncrease.
-	tailDecrease  = 0.7
-	tailIncrease  = 0.02
-	minTailFactor = 0.2
 
 	// queryWeight is the weight of a query with the default deadline.
 	queryWeight       = 16
@@ -75,8 +64,7 @@ type Admission struct {
 	abandoned                                        atomic.Int64 // The part of inProgress that has timed out. Each tick releases half.
 	// timeoutCount counts the reads that timed out with no shard since the last tick. timeoutTicks is what remains of timeoutMemoryTicks.
 	timeoutCount, timeoutTicks atomic.Int64
-	// slowCount counts the reads of this tick that were queued for over burstLatency. congestedTicks is what remains of congestionMemoryTicks.
-	slowCount, congestedTicks atomic.Int64
+	congestedTicks             atomic.Int64 // What remains of congestionMemoryTicks.
 	// overdueAllowance is the weight that may still start in this tick after waiting over burstLatency for the router.
 	overdueAllowance atomic.Int64
 	// Since the last tick: the finished weight, and the reads that arrived to congestion beyond each limit.
@@ -88,7 +76,6 @@ type Admission struct {
 	throughput float64 // Weight per second.
 	readRate   float64 // In queries with the default deadline per second. Unlike throughput, it is an unbiased mean.
 	idleWeight float64 // The mean weight of the reads that wait without using the region.
-	tailCut    float64 // The part of the limit that slow reads have removed.
 	pressure   float64 // From 0, with no recent excess, to 1 in a sustained overload.
 }
 
@@ -100,7 +87,7 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 		return false
 	}
 	// The queue of a router that is itself saturated is in its sockets, where inProgress does not count it.
-	if latency := a.getAllowedLatency(); socketDelay < scale(latency, socketShare) {
+	if latency := a.getAllowedLatency(); socketDelay < scaleDuration(latency, socketShare) {
 		if inProgress < a.getLimit(backlogLatency-socketDelay) || (!a.hasQueue() && socketDelay < latency/3) {
 			return true
 		}
@@ -131,7 +118,7 @@ func (a *Admission) beginRead(deadline time.Duration) (weight int64) {
 	return weight
 }
 
-// endRead records that a read has finished, after waiting idleTime for another region or a stalled call.
+// endRead records that a read has finished, of whose time idleTime does not count against the allowed latency.
 func (a *Admission) endRead(weight int64, idleTime time.Duration) {
 	if idleTime > 0 {
 		a.weightedIdleTime.Add(weight * int64(idleTime))
@@ -150,21 +137,15 @@ func (a *Admission) setCongested(isCongested bool) {
 	}
 }
 
-// wasCongested reports whether a queue may explain the delay of a read that is in progress.
-func (a *Admission) wasCongested() bool { return a.isCongested.Load() || a.congestedTicks.Load() > 0 }
-
-func (a *Admission) evaluateTail(completed int64) {
-	if a.congestedTicks.Load() > 0 {
-		a.congestedTicks.Add(-1)
-	}
-	if float64(a.slowCount.Swap(0)*queryWeight) > timeoutShare*float64(completed) {
-		a.tailCut = 1 - max((1-a.tailCut)*tailDecrease, minTailFactor)
-	} else {
-		a.tailCut = max(a.tailCut-tailIncrease, 0)
-	}
+// isRecentlyCongested reports whether a queue may explain the delay of a read that is in progress.
+func (a *Admission) isRecentlyCongested() bool {
+	return a.isCongested.Load() || a.congestedTicks.Load() > 0
 }
 
-func (a *Admission) hasQueue() bool { return a.wasCongested() || a.timeoutTicks.Load() > 0 }
+// hasQueue stays true during an overload, because behind a queue that exceeds the deadline only the calls that pass it reply.
+func (a *Admission) hasQueue() bool {
+	return a.isRecentlyCongested() || a.isShedding() || a.timeoutTicks.Load() > 0
+}
 
 func (a *Admission) evaluateTimeouts(completed int64) {
 	if float64((a.timeoutCount.Swap(0)-1)*queryWeight) > timeoutShare*float64(completed) {
@@ -178,7 +159,9 @@ func (a *Admission) evaluateTimeouts(completed int64) {
 func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	completed, backlogCount, excessCount := a.completed.Swap(0), a.backlogCount.Swap(0), a.excessCount.Swap(0)
 	a.evaluateTimeouts(completed)
-	a.evaluateTail(completed)
+	if a.congestedTicks.Load() > 0 {
+		a.congestedTicks.Add(-1)
+	}
 	released := (a.abandoned.Load() + 1) / 2
 	a.abandoned.Add(-released)
 	a.inProgress.Add(-released)
@@ -194,14 +177,18 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	}
 	a.pressure = min(max(a.pressure+step, 0), 1)
 	a.isOverloaded.Store(a.pressure >= sheddingPressure)
-	latency := burstLatency - scale(burstLatency-sustainedLatency, a.pressure)
+	latency := burstLatency - scaleDuration(burstLatency-sustainedLatency, a.pressure)
 	a.allowedLatency.Store(int64(latency))
-	a.weightPerSecond.Store(int64(a.throughput * (1 - a.tailCut)))
+	weightPerSecond := a.throughput
+	if a.isRecentlyCongested() { // With a few reads in each tick, the peaks are twice the mean.
+		weightPerSecond -= a.pressure * max(a.throughput-a.readRate*queryWeight, 0)
+	}
+	a.weightPerSecond.Store(int64(weightPerSecond))
 	a.idleLimit.Store(queryWeight + int64(a.idleWeight))
 	if a.overdueAllowance.Swap(minBurstLimit) < -minBurstLimit {
 		a.overdueAllowance.Store(0)
 	}
-	a.minLimit.Store(minBurstLimit - int64(max(a.pressure, a.tailCut/(1-minTailFactor))*(minBurstLimit-minSustainedLimit)))
+	a.minLimit.Store(minBurstLimit - int64(a.pressure*(minBurstLimit-minSustainedLimit)))
 
 	switch isLight := a.throughput < minPacedReadRate*queryWeight; {
 	case a.isShedding() || (!isLight && float64((backlogCount+excessCount)*queryWeight) > backlogShare*float64(completed)):

@@ -24,7 +24,7 @@ func TestBatchesFollowFanOutAndRate(t *testing.T) {
 		b, now, random := batcher{fanOut: testCase.fanOut}, time.Unix(1e9, 0), rand.New(rand.NewPCG(1, 0))
 		sendTimes, longestWait := map[time.Time]bool{}, time.Duration(0)
 		for range readCount {
-			now = now.Add(1 + scale(time.Second, random.ExpFloat64()/testCase.rate))
+			now = now.Add(1 + scaleDuration(time.Second, random.ExpFloat64()/testCase.rate))
 			sendAt := b.joinBatch(now, now.Add(testCase.allowedWait))
 			sendTimes[sendAt], longestWait = true, max(longestWait, sendAt.Sub(now))
 		}

@@ -73,7 +73,7 @@ func (b *breaker) open(now time.Time, random *rand.Rand) {
 	if now.Sub(b.holdUntil) < flapWindow {
 		holdTime = min(3*b.holdTime, maxHoldTime)
 	}
-	b.isOpen, b.holdTime = true, scale(holdTime, 0.75+random.Float64()/2)
+	b.isOpen, b.holdTime = true, scaleDuration(holdTime, 0.75+random.Float64()/2)
 }
 
 func (b *breaker) beginRecovery(now time.Time) {

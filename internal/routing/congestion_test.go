@@ -58,3 +58,24 @@ func TestSilentPeerIsProbedOnIdleLane(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadIsDetectedWithHalfOfTheNodesDead(t *testing.T) {
+	const capacity, duration = 1000, 3
+	m := newModel(t, 1, []int{2, 2, 2}, nearRoundTrips)
+	m.read.Limit, m.serviceTime, m.nodes["a001"].isKilled = 5, time.Second/capacity, true
+	m.runQueries(2*capacity, time.Second)
+	if result := m.runQueries(2*capacity, duration*time.Second); result.complete < 0.9*capacity*duration || result.blank > 0 {
+		t.Errorf("%v; expected 90%% of the capacity, and none blank", result)
+	}
+}
+
+func TestCongestionExpiresWhileRouterIsIdle(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	m.read.Limit, m.serviceTime = 5, ms
+	m.runQueries(2000, time.Second)
+	m.runFor(30 * time.Second)
+	m.serviceTime = ms / 20
+	if result := m.runQueries(100_000, ms); result.complete != result.queries {
+		t.Errorf("%v; expected all to be complete", result)
+	}
+}

@@ -100,10 +100,9 @@ type Gather struct {
 	batchTime        time.Time // The result of getBatchTime, once it is decided.
 	batchWait        time.Duration
 	weight           int64 // Held in Admission from Begin until Finish.
-	// The read waits without using the home region for maxRoundTrip, and from stalledSince on, which is initially the deadline.
-	maxRoundTrip time.Duration
-	stalledSince time.Time
-	firstIndex   int // Of the attempts since the restart, or 0 without one.
+	maxRoundTrip     time.Duration
+	hasStalledCall   bool
+	firstIndex       int // Of the attempts since the restart, or 0 without one.
 
 	sources sourceHeap
 	result  Result
@@ -118,7 +117,7 @@ func (g *Gather) Begin(tracker *Tracker, read *Read) {
 	*g = Gather{
 		Read: *read, timing: timing{initialTimeout: read.Timeout, initialDeadline: deadline, wakeAt: read.Start},
 		lookupState: lookupState{isLookupPending: read.HasViewer},
-		tracker:     tracker, weight: g.weight, stalledSince: deadline, attempts: g.attempts[:0], outbox: g.outbox[:0],
+		tracker:     tracker, weight: g.weight, attempts: g.attempts[:0], outbox: g.outbox[:0],
 		viewerLists: g.viewerLists[:0], sources: g.sources[:0], result: Result{Hits: g.result.Hits[:0]},
 	}
 }
@@ -169,7 +168,7 @@ func (g *Gather) planCalls(now time.Time) (wakeAt time.Time, isDone bool) {
 func (g *Gather) advanceSearch(now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
 	wakeAt, isWaiting = g.schedule(g.getOutstandingShards(), false, now, deadline)
 	proofAt := g.getCutoff()
-	if g.stalledSince.Before(now) {
+	if g.hasStalledCall {
 		proofAt = g.Start.Add(g.Timeout / 2)
 	}
 	if isWaiting && now.Before(proofAt) {

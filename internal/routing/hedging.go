@@ -79,7 +79,7 @@ func (h *hedging) recordDelay(delay time.Duration) {
 	if delay > h.usualDelay {
 		step = delayQuantileGain * delayQuantile
 	}
-	h.usualDelay = min(max(scale(h.usualDelay, 1+step), time.Millisecond), slowCallDelay)
+	h.usualDelay = min(max(scaleDuration(h.usualDelay, 1+step), time.Millisecond), slowCallDelay)
 }
 
 // getDelay returns how long beyond its round trip a call may take before it is hedged.

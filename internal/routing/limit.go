@@ -6,15 +6,15 @@ import (
 )
 
 const (
-	// A cautious call asks for enough hits to prove an answer that has only one in cautiousShareFactor of the shards.
+	// A raised limit is enough hits to prove an answer that has only one in raisedShareFactor of the shards.
 	// The whole limit would double the cost of a query at 64 nodes, just when the region is slow.
-	cautiousShareFactor = 4
-	// cautiousLimitTime is how long after an answer with missing shards every call is cautious.
-	cautiousLimitTime = 20 * time.Millisecond
+	raisedShareFactor = 4
+	// raisedLimitTime is how long after an answer with missing shards every limit is raised.
+	raisedLimitTime = 20 * time.Millisecond
 )
 
 // chooseLimit returns the number of hits to ask for. A node's part of the answer is binomial, so a
-// little more than its mean usually proves the answer exact. A call is cautious where a refetch would be
+// little more than its mean usually proves the answer exact. The limit is raised where a refetch would be
 // slow or likely. The first call has the whole limit, so that one reply is always exact by itself.
 func (s *scheduler) chooseLimit(call *Call) int {
 	t := s.tracker
@@ -22,8 +22,8 @@ func (s *scheduler) chooseLimit(call *Call) int {
 		return s.Limit
 	}
 	share := float64(call.Shards.Len()) / float64(s.Shards.Len())
-	if s.isViewerMissing || s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.cautiousUntil) {
-		share = min(share*cautiousShareFactor, 1)
+	if s.isViewerMissing || s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.raisedLimitUntil) {
+		share = min(share*raisedShareFactor, 1)
 	}
 	mean := share * float64(s.Limit)
 	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)

@@ -132,30 +132,6 @@ func (g *Gather) Finish(now time.Time) *Result {
 	return result
 }
 
-// leaveAdmission counts no call as stalled in a congested region, where queued calls look alike.
-// The allowance for them would raise the limit, which would lengthen the queues.
-func (g *Gather) leaveAdmission(now time.Time) {
-	admission, took := &g.tracker.Admission, now.Sub(g.Start)
-	idleTime := g.maxRoundTrip + g.batchWait
-	if !admission.wasCongested() {
-		idleTime = max(idleTime, now.Sub(g.stalledSince))
-	} else if len(g.attempts) > 0 && now.Sub(g.attempts[0].SentAt)-idleTime > max(burstLatency, g.initialTimeout*5/8) && !g.isExpensive {
-		admission.slowCount.Add(1)
-	}
-	if g.merged.IsEmpty() && took > burstLatency && admission.hasQueue() {
-		admission.abandonRead(g.weight)
-	} else {
-		admission.endRead(g.weight, idleTime)
-	}
-	g.weight = 0
-}
-
-// hasRegionTimedOut reports whether no node answered a finished read. It ignores reads that can time out
-// in a healthy region: those that depend on one node, are expensive or have a short deadline.
-func (g *Gather) hasRegionTimedOut() bool {
-	return g.result.Reasons&ReasonTimeout != 0 && g.merged.IsEmpty() && g.IsUniform && !g.ViewerRequired && !g.isExpensive && g.initialTimeout > burstLatency
-}
-
 func (g *Gather) getUnproven() shard.Set {
 	if !g.isProofValid {
 		g.mergeHits()
@@ -178,7 +154,7 @@ func (g *Gather) explainDegradation(now time.Time) {
 		result.Reasons |= g.tracker.explainUnaskedShards(unexplained)
 	}
 	if !result.Missing.IsEmpty() && !g.tracker.Admission.isShedding() {
-		g.tracker.cautiousUntil = now.Add(cautiousLimitTime)
+		g.tracker.raisedLimitUntil = now.Add(raisedLimitTime)
 	}
 	if !result.Stale.IsEmpty() {
 		result.Reasons |= ReasonReplicationLag

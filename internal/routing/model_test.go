@@ -211,7 +211,7 @@ func (m *model) tick() {
 // runQueries offers rate queries a second, and returns their outcomes.
 func (m *model) runQueries(rate float64, duration time.Duration) outcomes {
 	m.outcomes = outcomes{}
-	for elapsed := time.Duration(0); elapsed < duration; elapsed += scale(time.Second, m.random.ExpFloat64()/rate) {
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += scaleDuration(time.Second, m.random.ExpFloat64()/rate) {
 		m.scheduleAt(m.now.Add(elapsed), m.startQuery)
 	}
 	m.runFor(duration + m.read.Timeout + ms)
@@ -300,7 +300,7 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 		queue.busyUntil = start.Add(m.serviceTime)
 	}
 	if m.hasUnfairQueue {
-		replyAt = replyAt.Add(scale(start.Sub(m.now), m.random.ExpFloat64()-1))
+		replyAt = replyAt.Add(scaleDuration(start.Sub(m.now), m.random.ExpFloat64()-1))
 	}
 	if m.hasNetworkQueue && m.random.Float64() < m.passingProbability {
 		replyAt = m.now.Add(node.roundTrip + 3*ms)

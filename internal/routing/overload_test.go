@@ -62,7 +62,7 @@ func TestWritersStayBelowSaturation(t *testing.T) {
 		now, peakRate := time.Unix(1e9, 0), 0.0
 		for tick := range 800 {
 			now, pacer.hasDelayed = now.Add(TickInterval), tick >= 200
-			pacer.adjustRate(now, loadNormal, 5000, scale(idleDelay, 1/max(1-pacer.rate/saturationRate, 0.01)))
+			pacer.adjustRate(now, loadNormal, 5000, scaleDuration(idleDelay, 1/max(1-pacer.rate/saturationRate, 0.01)))
 			peakRate = max(peakRate, pacer.rate)
 		}
 		if pacer.rate < 0.3*saturationRate || peakRate > 0.85*saturationRate {

@@ -60,7 +60,7 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 		p.balance = min(p.balance+p.rate*now.Sub(p.lastRefill).Seconds(), burstBytes)
 		if p.lastRefill = now; p.balance < 0 {
 			p.hasDelayed = true
-			return min(scale(time.Second, -p.balance/p.rate)+time.Millisecond, TickInterval)
+			return min(scaleDuration(time.Second, -p.balance/p.rate)+time.Millisecond, TickInterval)
 		}
 		p.balance = max(p.balance-float64(size), -p.rate/2) // No batch delays the next by over half a second.
 	}
@@ -81,7 +81,7 @@ func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64, call
 	headroom := max(writeHeadroom*p.sustainedRate, minimum, min(max(lowRateHeadroom*minimum, minLowRate), maxLowRate))
 	isBeyondHeadroom := p.hasDelayed && p.rate > headroom
 	if !isBeyondHeadroom {
-		p.baseDelay += scale(callDelay-p.baseDelay, elapsed)
+		p.baseDelay += scaleDuration(callDelay-p.baseDelay, elapsed)
 	}
 	switch {
 	case load == loadLight:
@@ -90,7 +90,7 @@ func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64, call
 		p.rate, p.lastDecrease = max(p.rate*2/3, minimum), now
 	case !p.hasDelayed:
 		p.rate = max(headroom, p.rate*math.Exp2(-elapsed))
-	case isBeyondHeadroom && callDelay > max(busyCallDelay, scale(p.baseDelay, maxDelayGrowth)):
+	case isBeyondHeadroom && callDelay > max(busyCallDelay, scaleDuration(p.baseDelay, maxDelayGrowth)):
 		p.rate, p.lastDecrease = max(p.rate*math.Exp2(-elapsed/writeDoublingTime.Seconds()), minimum), now
 	case callDelay > busyCallDelay || (isBeyondHeadroom && now.Sub(p.lastDecrease) < cautionTime):
 		p.rate = max(p.rate*math.Exp2(elapsed/cautiousDoublingTime.Seconds()), minimum)

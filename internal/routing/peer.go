@@ -53,6 +53,7 @@ type Peer struct {
 	stallEnd                   time.Time // When a reply last ended a pause of the whole peer.
 	newestAnswered             time.Time // The latest send time among the answered calls and probes.
 	lastSend, lastDelayedReply time.Time
+	lastReadReply              time.Time
 	isUnreachable              bool
 	isDelayed                  bool // The latest reply waited in a queue. Only in the home region, like lanes.
 	breaker                    breaker

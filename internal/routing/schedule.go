@@ -172,7 +172,7 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	hedge.isEssential = (!s.isLookup && s.merged == s.unproven) || s.isSilent(overdue.Peer)
 	isOvertaken := overdue.isOvertaken()
 	if (isOvertaken && !overdue.Peer.isDelayed) || s.isSilent(overdue.Peer) {
-		s.stalledSince = selectEarlier(s.stalledSince, overdue.SentAt)
+		s.hasStalledCall = true
 	}
 	switch isFirst := overdue.hedgeDepth == 0; {
 	case overdue.Peer.breaker.getState(s.now) != BreakerClosed:
@@ -226,7 +226,7 @@ func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
 search:
 	for tier := range how.lastTier + 1 {
 		if tier == tierReachable { // The remaining shards will probably be missing.
-			s.tracker.cautiousUntil = s.now.Add(cautiousLimitTime)
+			s.tracker.raisedLimitUntil = s.now.Add(raisedLimitTime)
 		}
 		for _, region := range regions {
 			for _, peer := range region.peers {
@@ -260,7 +260,7 @@ func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region
 			regions, totalSlack = append(regions, region), totalSlack+s.getSlack(region)
 		}
 	}
-	draw := scale(totalSlack, s.random)
+	draw := scaleDuration(totalSlack, s.random)
 	for index := firstRemote; s.tracker.isRerouting && index < len(regions); index++ {
 		if draw -= s.getSlack(regions[index]); draw < 0 {
 			regions[firstRemote], regions[index] = regions[index], regions[firstRemote]
@@ -306,7 +306,7 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 
 // isSilent allows a whole deadline in a congested region, whose load would otherwise move to the other regions.
 func (s *scheduler) isSilent(peer *Peer) bool {
-	if s.tracker.Admission.wasCongested() {
+	if s.tracker.Admission.isRecentlyCongested() {
 		return peer.isSilent(s.now, max(s.Timeout, stallTime))
 	}
 	return peer.isSilent(s.now, max(s.Timeout/4, minSilence))
@@ -394,7 +394,7 @@ func (s *scheduler) allowHedge(how dispatch) bool {
 	if t.policy.NoHedging || t.policy.UnlimitedHedging {
 		return t.policy.UnlimitedHedging
 	}
-	// Under overload a hedge would only lengthen the queues, unless a single stalled call would leave the answer blank.
+	// Under overload a hedge would only lengthen the queues, unless its call is stalled on a lossy path or would leave the answer blank.
 	if t.Admission.isShedding() {
 		return how.overdue != nil && how.overdue.isOvertaken() && (how.isEssential || how.overdue.Peer.isLossy(s.now)) && t.hedging.takeToken(how.isEssential)
 	}

@@ -68,11 +68,11 @@ type Tracker struct {
 	hedging     hedging
 	batcher     batcher
 	copyDraw    copyDraw
-	// delayedCount counts the peers of the home region that have isDelayed set, of homeCount.
+	// delayedCount counts the peers of the home region that have isDelayed set, and homeCount the reachable ones.
 	delayedCount, homeCount int
 	resumedAt               time.Time // Calls sent earlier were delayed by a pause of the router.
-	// cautiousUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
-	cautiousUntil time.Time
+	// raisedLimitUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
+	raisedLimitUntil time.Time
 	// isRerouting is set while some node of the home region is unreachable or not current.
 	isRerouting  bool
 	avoidedCount int           // The nodes of the home region that are not current, or whose breaker is not closed.
@@ -128,14 +128,9 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 			peer.copies, peer.copyIndex = copies, index
 		}
 	}
-	t.peers, t.delayedCount, t.homeCount = peers, 0, 0
-	for _, peer := range peers {
-		if peer.isDelayed = false; peer.region.isHome {
-			t.homeCount++
-		}
-	}
+	t.peers = peers
 	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
-	t.Admission.isCongested.Store(false)
+	t.countDelayedPeers(t.lastTick)
 	t.sortRegions()
 }
 
@@ -178,6 +173,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 		t.resumedAt = now
 	}
 	t.updateSlowdown(now)
+	t.countDelayedPeers(now)
 	t.adjustAdmission(now, elapsed)
 	t.hedging.expireTokens()
 	t.timerDelay.recordTick()
@@ -242,6 +238,7 @@ func (t *Tracker) GetTickInterval() time.Duration {
 
 func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
 	load := t.Admission.adjustLimits(elapsed)
+	t.batcher.pressure = t.Admission.pressure
 	if t.policy.NoAdmission {
 		load = loadLight
 		t.Admission.allowedLatency.Store(math.MaxInt64)
@@ -253,7 +250,7 @@ func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {
 	for remaining := len(t.probed); remaining > 0 && len(probes) < maxProbesPerTick; remaining-- {
 		t.probeIndex = (t.probeIndex + 1) % len(t.probed)
 		peer := t.probed[t.probeIndex]
-		if now.Sub(peer.lastProbe) >= scale(peer.getProbeInterval(len(t.probed), t.slowdown, now), peer.probeJitter) {
+		if now.Sub(peer.lastProbe) >= scaleDuration(peer.getProbeInterval(len(t.probed), t.slowdown, now), peer.probeJitter) {
 			peer.lastProbe, peer.probeJitter = now, 0.5+t.random.Float64()*0.7
 			probe := Probe{Peer: peer}
 			if peer.needsLaneProbe(now) {
@@ -301,31 +298,6 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	if isHome {
 		t.recordQueueDelay(call, delay, isOverloaded, now)
 	}
-}
-
-// recordQueueDelay decides whether a node of the home region has a queue. Its latest replies show that first, but may all
-// have passed the queue on idle lanes. The mean shows it then. Stalled calls time out, and so do not raise the mean.
-func (t *Tracker) recordQueueDelay(call *Call, delay time.Duration, isOverloaded bool, now time.Time) {
-	peer, allowedLatency := call.Peer, t.Admission.getAllowedLatency()
-	peer.meanDelay += (delay - peer.meanDelay) / 16
-	if !(peer.isLossy(now) && call.isOvertaken()) {
-		if t.hedging.recordDelay(delay); isOverloaded || delay > allowedLatency/3 {
-			peer.lastDelayedReply = now
-		}
-	}
-	t.setDelayed(peer, now.Sub(peer.lastDelayedReply) < delayMemoryTime || peer.meanDelay > allowedLatency/4)
-}
-
-func (t *Tracker) setDelayed(peer *Peer, isDelayed bool) {
-	if peer.isDelayed == isDelayed || t.findPeer(peer.ID) != peer {
-		return
-	}
-	if peer.isDelayed = isDelayed; isDelayed {
-		t.delayedCount++
-	} else {
-		t.delayedCount--
-	}
-	t.Admission.setCongested(float64(t.delayedCount) > congestedShare*float64(t.homeCount))
 }
 
 // ObserveTimeout records that a read got no reply by its deadline. That is no sign of
@@ -378,25 +350,7 @@ func (t *Tracker) FindUnservedShards() shard.Set {
 	return unserved
 }
 
-// clockSample is a reading of a peer's wall clock.
-type clockSample struct{ wall, receivedAt time.Time }
-
-// EstimateWallTime returns the median of the storage nodes' wall clocks and the router's own,
-// so that a minority of wrong clocks, the router's included, has no effect.
-func (t *Tracker) EstimateWallTime(ownWall, now time.Time) time.Time {
-	t.mutex.Lock()
-	readings := append(make([]time.Time, 0, 1+len(t.peers)), ownWall.Round(0))
-	for _, peer := range t.peers {
-		if !peer.clock.receivedAt.IsZero() {
-			readings = append(readings, peer.clock.wall.Add(now.Sub(peer.clock.receivedAt)))
-		}
-	}
-	t.mutex.Unlock()
-	slices.SortFunc(readings, time.Time.Compare)
-	return readings[len(readings)/2]
-}
-
-func scale(duration time.Duration, factor float64) time.Duration {
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 

@@ -35,8 +35,8 @@ var requiredPermissions = [...]security.Permission{
 	httpapi.AccessAdmin:  security.PermissionAdmin,
 }
 
-func (n *node) authorizeRequest(request *fasthttp.Request, access httpapi.Access) *api.Error {
-	return n.credentials.Authorize(&request.Header, requiredPermissions[access])
+func (n *node) authorizeRequest(header *fasthttp.RequestHeader, access httpapi.Access) *api.Error {
+	return n.credentials.Authorize(header, requiredPermissions[access])
 }
 
 func (n *node) waitForStorageConnections() {

@@ -59,7 +59,7 @@ func call[T any](caller *process, to *node, timeout time.Duration, serve func(*p
 			finish(reply)
 		}
 	}
-	caller.after(timeout, func() { finishOnce(*new(T)) })
+	caller.scheduleStep(timeout, func() { finishOnce(*new(T)) })
 	caller.world.transmit(caller.endpoint, to, func(server *process) {
 		reply := serve(server)
 		caller.world.transmit(to.endpoint, caller.node, func(receiver *process) {

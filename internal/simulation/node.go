@@ -80,9 +80,9 @@ func (n *node) start() {
 		p.fail(err)
 		return
 	}
-	p.after(w.drawDuration(replication.TickInterval), p.tick)
-	p.after(w.drawDuration(maxCheckpointInterval), p.checkpoint)
-	p.after(w.drawDuration(maxPackingInterval), p.updatePacks)
+	p.scheduleStep(w.drawDuration(replication.TickInterval), p.tick)
+	p.scheduleStep(w.drawDuration(maxCheckpointInterval), p.checkpoint)
+	p.scheduleStep(w.drawDuration(maxPackingInterval), p.updatePacks)
 }
 
 // drawID returns the id of an incarnation or a stream.
@@ -114,7 +114,7 @@ func (p *process) getCoverage() stream.Coverage { return p.freshness.Evaluate(p.
 
 func (n *node) isRunning() bool { return n.process != nil && n.world.now >= n.process.pausedUntil }
 
-func (p *process) after(delay time.Duration, step func()) {
+func (p *process) scheduleStep(delay time.Duration, step func()) {
 	p.world.schedule(delay, func() { p.run(step) })
 }
 
@@ -123,7 +123,7 @@ func (p *process) run(step func()) {
 	if p.process != p {
 		return
 	} else if !p.isRunning() {
-		p.after(p.pausedUntil-p.world.now, step)
+		p.scheduleStep(p.pausedUntil-p.world.now, step)
 		return
 	}
 	if step(); p.process != p {
@@ -133,12 +133,12 @@ func (p *process) run(step func()) {
 	for lane := range replication.Lane(len(p.isLaneBusy)) {
 		if !p.isLaneBusy[lane] && p.machine.HasBatch(lane) {
 			p.isLaneBusy[lane] = true
-			p.after(p.drawDiskDelay(), func() { p.commitBatch(lane) })
+			p.scheduleStep(p.drawDiskDelay(), func() { p.commitBatch(lane) })
 		}
 	}
 	if next := p.machine.NextDeadline(); next != 0 && (p.timerAt <= p.getUptime() || next < p.timerAt) {
 		p.timerAt = next
-		p.after(next-p.getUptime(), func() {})
+		p.scheduleStep(next-p.getUptime(), func() {})
 	}
 }
 
@@ -156,7 +156,7 @@ func (p *process) tick() {
 	} else {
 		p.world.counts["idle tick"]++
 	}
-	p.after(replication.TickInterval, p.tick)
+	p.scheduleStep(replication.TickInterval, p.tick)
 }
 
 // commitBatch takes, logs and commits a batch in three steps, between which anything may happen.
@@ -165,11 +165,11 @@ func (p *process) commitBatch(lane replication.Lane) {
 	if p.isLaneBusy[lane] = batch != nil; batch == nil {
 		return
 	}
-	p.after(p.drawDiskDelay(), func() {
+	p.scheduleStep(p.drawDiskDelay(), func() {
 		if err := p.storage.Log(batch); err != nil {
 			p.fail(err)
 		}
-		p.after(p.drawDiskDelay(), func() {
+		p.scheduleStep(p.drawDiskDelay(), func() {
 			p.machine.Commit(p.getUptime(), batch)
 			p.isLaneBusy[lane] = false
 			if p.committed[lane] = append(p.committed[lane], batch); len(p.committed[lane]) == 1 {
@@ -182,14 +182,14 @@ func (p *process) commitBatch(lane replication.Lane) {
 // finishBatch executes and finishes the lane's oldest committed batch, in two more steps.
 func (p *process) finishBatch(lane replication.Lane) {
 	batch := p.committed[lane][0]
-	p.after(max(p.storeStalledUntil-p.world.now, p.drawDiskDelay()), func() {
+	p.scheduleStep(max(p.storeStalledUntil-p.world.now, p.drawDiskDelay()), func() {
 		if err := p.storage.Execute(batch, applyRuns); err != nil {
 			p.fail(err)
 		}
 		if keep := batch.TruncateBefore; keep != 0 {
-			p.after(p.drawDiskDelay(), func() { p.truncate(keep) })
+			p.scheduleStep(p.drawDiskDelay(), func() { p.truncate(keep) })
 		}
-		p.after(p.drawDiskDelay(), func() {
+		p.scheduleStep(p.drawDiskDelay(), func() {
 			p.machine.FinishBatch(p.getUptime(), batch)
 			if p.committed[lane] = p.committed[lane][1:]; len(p.committed[lane]) > 0 {
 				p.finishBatch(lane)
@@ -207,13 +207,13 @@ func (p *process) truncate(keep wal.Location) {
 
 func (p *process) checkpoint() {
 	isNeeded := p.machine.BeginCheckpoint()
-	p.after(p.drawDiskDelay(), func() {
+	p.scheduleStep(p.drawDiskDelay(), func() {
 		isSaved := isNeeded && p.store.checkpoint() == nil
-		p.after(p.drawDiskDelay(), func() {
+		p.scheduleStep(p.drawDiskDelay(), func() {
 			if isSaved {
 				p.machine.FinishCheckpoint()
 			}
-			p.after(p.world.drawDuration(maxCheckpointInterval), p.checkpoint)
+			p.scheduleStep(p.world.drawDuration(maxCheckpointInterval), p.checkpoint)
 		})
 	})
 }
@@ -237,7 +237,7 @@ func (p *process) performActions(actions *replication.Actions) {
 		p.startHandoff(handoff)
 	}
 	for _, salvage := range actions.Salvages {
-		p.after(p.drawDiskDelay(), func() { p.runSalvage(salvage) })
+		p.scheduleStep(p.drawDiskDelay(), func() { p.runSalvage(salvage) })
 	}
 	for _, snapshot := range actions.Downloads {
 		p.startDownload(snapshot)

@@ -19,7 +19,7 @@ func (p *process) updatePacks() {
 	if isDamagedFile := errors.Is(err, packcache.ErrDamagedFile) && p.disk.isDamaged; err != nil && !isDamagedFile && !errors.Is(err, errDiskFault) {
 		p.world.failf("storage", "%s: %v", p.ID, err)
 	}
-	p.after(p.world.drawDuration(maxPackingInterval), p.updatePacks)
+	p.scheduleStep(p.world.drawDuration(maxPackingInterval), p.updatePacks)
 }
 
 func applyRuns(store storage.Store, runs []replication.Run) (err error) {

@@ -44,9 +44,6 @@ func (r *Random) Uint64() uint64 {
 	return mixBits(r.state)
 }
 
-// Fork returns an independent generator.
-func (r *Random) Fork() Random { return Random{r.Uint64()} }
-
 // Float64 returns a uniform value in (0, 1].
 func (r *Random) Float64() float64 { return float64(int64(r.Uint64()>>11)+1) / (1 << 53) }
 

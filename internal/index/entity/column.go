@@ -3,7 +3,7 @@ package entity
 import (
 	"slices"
 
-	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/offheap"
 	"github.com/feeddb/feeddb/internal/prefetch"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/offheap"
 	"github.com/feeddb/feeddb/internal/index/segment"
+	"github.com/feeddb/feeddb/internal/offheap"
 	"github.com/feeddb/feeddb/internal/prefetch"
 	"golang.org/x/sync/errgroup"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/index/entity"
-	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/offheap"
 	"github.com/feeddb/feeddb/internal/query"
 	"golang.org/x/sync/errgroup"
 )

@@ -119,7 +119,7 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 		return true
 	}
 	s.buffer = s.layout.AppendText(s.buffer[:0], record)
-	if s.timer.spend(8 * len(s.buffer)); row.pending == allChecks {
+	if s.timer.chargeTime(8 * len(s.buffer)); row.pending == allChecks {
 		return s.analyzer.Matches(&s.text, s.buffer)
 	}
 	return s.analyzer.ContainsPhrases(&s.text, s.buffer)

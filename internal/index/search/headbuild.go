@@ -84,7 +84,7 @@ func (s *searcher) sortProposed() []candidate {
 			sorted[next] = sorted[next-1]
 		}
 		sorted[next] = inserted
-		s.timer.spend((1 + start - next) * postingNanoseconds)
+		s.timer.chargeTime((1 + start - next) * postingNanoseconds)
 	}
 	return sorted
 }

@@ -114,7 +114,7 @@ func (s *searcher) scanRun(cursor *cursor) {
 	s.findMatches(scan, cutoff)
 	for matches := range slices.Chunk(s.matches, maxChunkLength) {
 		scan.proposedCount += s.proposeMatches(cursor, matches)
-		s.timer.spend(len(matches) * columnNanoseconds)
+		s.timer.chargeTime(len(matches) * columnNanoseconds)
 	}
 	if scan.matchCount += len(s.matches); math.IsInf(cutoff, -1) {
 		s.queue.pop()

@@ -48,7 +48,7 @@ func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPl
 // openSegment plans a segment and queues its cursors.
 func (s *searcher) openSegment(plan *segmentPlan) {
 	plan.isOpen = true
-	s.timer.spend(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
+	s.timer.chargeTime(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
 	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
 		return
 	}
@@ -143,7 +143,7 @@ func isScanCheaper(nanoseconds int, candidateCount float64) bool {
 func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment.Term {
 	target, field, terms := plan.segment.Segment, condition.field.ID, s.terms[:0]
 	plan.lookupCount += condition.keys.Len()
-	s.timer.spend(condition.keys.Len() * lookupNanoseconds)
+	s.timer.chargeTime(condition.keys.Len() * lookupNanoseconds)
 	for keys := range slices.Chunk(condition.keys, 8*2*maxBatchLength) {
 		for index := range keys.Len() {
 			target.PrefetchTerm(entity.TermKey(field, keys.At(index)))

@@ -31,7 +31,7 @@ func (s *searcher) evaluateSlots() {
 }
 
 func (s *searcher) finishBatch() {
-	s.timer.spend(len(s.slots) * candidateNanoseconds)
+	s.timer.chargeTime(len(s.slots) * candidateNanoseconds)
 	s.candidateCount, s.slots = s.candidateCount+len(s.slots), s.slots[:0]
 }
 
@@ -45,7 +45,7 @@ func (s *searcher) searchIDs() {
 				s.slots = append(s.slots, handle.Slot)
 			}
 		}
-		if s.evaluateSlots(); s.timer.spend(len(ids) * candidateNanoseconds) {
+		if s.evaluateSlots(); s.timer.chargeTime(len(ids) * candidateNanoseconds) {
 			return
 		}
 	}
@@ -127,7 +127,7 @@ func (s *searcher) readZones(filter *condition, zones []entity.Slot) {
 				s.addSlot(findSlot(index))
 			}
 		}
-		if s.timer.spend(len(batch) * zoneNanoseconds) {
+		if s.timer.chargeTime(len(batch) * zoneNanoseconds) {
 			break
 		}
 	}

@@ -173,7 +173,7 @@ func (s *searcher) findBoost(words []uint64, record entity.Record) float64 {
 			index := int(set.levels[field.findIndex(key)]) - 1
 			if index == maxLevel-1 {
 				index = len(set.conditions) - 1
-				s.timer.spend(index * lookupNanoseconds)
+				s.timer.chargeTime(index * lookupNanoseconds)
 			}
 			for index > bestIndex && (set.conditions[index].field != field.Field || !set.conditions[index].keys.Contains(key)) {
 				index--

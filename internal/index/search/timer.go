@@ -29,8 +29,8 @@ type timer struct {
 	hasExpired         bool
 }
 
-// spend records estimated work, and reports whether the deadline has passed.
-func (t *timer) spend(nanoseconds int) bool {
+// chargeTime records estimated work, and reports whether the deadline has passed.
+func (t *timer) chargeTime(nanoseconds int) bool {
 	if t.total += nanoseconds; t.total-t.lastReading >= clockNanoseconds {
 		t.readClock()
 	}

@@ -178,7 +178,7 @@ func (s *searcher) runTask() {
 		cursor := current.cursor
 		ranks, nanoseconds := cursor.readChunk(&s.scratch)
 		s.proposeRanks(cursor, ranks)
-		if s.timer.spend(nanoseconds + len(ranks)*columnNanoseconds); cursor.nextRank >= plan.rankCount {
+		if s.timer.chargeTime(nanoseconds + len(ranks)*columnNanoseconds); cursor.nextRank >= plan.rankCount {
 			s.queue.pop()
 		} else {
 			s.queue.replaceFirst(current.prioritize(cursor.nextRank, first.index))
@@ -251,7 +251,7 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 	}
 	for batch := range slices.Chunk(selected, maxBatchLength) {
 		s.eligible = s.appendIncluded(s.eligible, batch)
-		s.timer.spend(len(batch) * lookupNanoseconds)
+		s.timer.chargeTime(len(batch) * lookupNanoseconds)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/concurrency"
-	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/offheap"
 	"github.com/feeddb/feeddb/internal/prefetch"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/concurrency"
-	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/offheap"
 )
 
 // A term's cursor tells where its next posting goes. It is an index in Segment.postings, or denseFlag and

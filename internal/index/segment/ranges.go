@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/concurrency"
-	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/offheap"
 )
 
 const (

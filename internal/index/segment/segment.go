@@ -5,7 +5,7 @@ package segment
 import (
 	"math/bits"
 
-	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/offheap"
 	"github.com/feeddb/feeddb/internal/prefetch"
 )
 

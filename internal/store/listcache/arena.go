@@ -4,7 +4,7 @@ import (
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/crdt"
-	"github.com/feeddb/feeddb/internal/index/offheap"
+	"github.com/feeddb/feeddb/internal/offheap"
 	"github.com/feeddb/feeddb/internal/prefetch"
 )
 

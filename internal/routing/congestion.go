@@ -1,0 +1,79 @@
+package routing
+
+import "time"
+
+const (
+	// The region is congested while the latest replies of more than congestedShare of its reachable nodes
+	// waited over a third of the allowed latency. One slow node, or a minority of stalled calls, is not congestion.
+	congestedShare = 0.6
+	// delayMemoryTime defines the latest replies. A call on an idle lane can pass a queue, so one is not enough.
+	delayMemoryTime = 2 * time.Millisecond
+	// delayExpiryTime is the age at which a node's last reply says nothing about its queue.
+	delayExpiryTime = 100 * time.Millisecond
+)
+
+// recordQueueDelay decides whether a node of the home region has a queue. Its latest replies show that first, but may all
+// have passed the queue on idle lanes. The mean shows it then. Stalled calls time out, and so do not raise the mean.
+func (t *Tracker) recordQueueDelay(call *Call, delay time.Duration, isOverloaded bool, now time.Time) {
+	peer, allowedLatency := call.Peer, t.Admission.getAllowedLatency()
+	peer.meanDelay, peer.lastReadReply = peer.meanDelay+(delay-peer.meanDelay)/16, now
+	if !(peer.isLossy(now) && call.isOvertaken()) {
+		if t.hedging.recordDelay(delay); isOverloaded || delay > allowedLatency/3 {
+			peer.lastDelayedReply = now
+		}
+	}
+	isDelayed := now.Sub(peer.lastDelayedReply) < delayMemoryTime || peer.meanDelay > allowedLatency/4
+	if peer.isDelayed == isDelayed || t.findPeer(peer.ID) != peer {
+		return
+	}
+	if peer.isDelayed = isDelayed; isDelayed {
+		t.delayedCount++
+	} else {
+		t.delayedCount--
+	}
+	t.updateCongestion()
+}
+
+// countDelayedPeers first discards expired delays.
+func (t *Tracker) countDelayedPeers(now time.Time) {
+	t.delayedCount, t.homeCount = 0, 0
+	for _, peer := range t.peers {
+		if now.Sub(peer.lastReadReply) > delayExpiryTime {
+			peer.isDelayed, peer.meanDelay = false, 0
+		}
+		if peer.isDelayed {
+			t.delayedCount++
+		}
+		if peer.region.isHome && !peer.isUnreachable {
+			t.homeCount++
+		}
+	}
+	t.updateCongestion()
+}
+
+func (t *Tracker) updateCongestion() {
+	t.Admission.setCongested(float64(t.delayedCount) > congestedShare*float64(t.homeCount))
+}
+
+// leaveAdmission decides which part of the read's time counts against the allowed latency.
+//
+// Without congestion at most half of sustainedLatency does, whether the read stalled or was expensive, so the limit grows
+// until nothing is refused. With it no call counts as stalled, because queued calls look alike.
+func (g *Gather) leaveAdmission(now time.Time) {
+	admission, idleTime := &g.tracker.Admission, g.maxRoundTrip+g.batchWait
+	if !admission.isRecentlyCongested() && len(g.attempts) > 0 {
+		idleTime = max(idleTime, now.Sub(g.attempts[0].SentAt)-sustainedLatency/2)
+	}
+	if g.merged.IsEmpty() && now.Sub(g.Start) > burstLatency && admission.hasQueue() {
+		admission.abandonRead(g.weight)
+	} else {
+		admission.endRead(g.weight, idleTime)
+	}
+	g.weight = 0
+}
+
+// hasRegionTimedOut reports whether no node answered a finished read. It ignores reads that can time out
+// in a healthy region: those that depend on one node, are expensive or have a short deadline.
+func (g *Gather) hasRegionTimedOut() bool {
+	return g.result.Reasons&ReasonTimeout != 0 && g.merged.IsEmpty() && g.IsUniform && !g.ViewerRequired && !g.isExpensive && g.initialTimeout > burstLatency
+}
