@@ -21,8 +21,6 @@ type batcher struct {
 	sendAt      time.Time // Of the latest batch.
 	lastReadAt  time.Time
 	readSpacing time.Duration // A moving average of the time between reads.
-	// pressure is that of Admission, and doubles the interval at 1. A refusal only makes a batch smaller, which saves little.
-	pressure float64
 }
 
 // joinBatch returns when a read that is ready now makes its calls. It does not wait if its batch
@@ -30,7 +28,7 @@ type batcher struct {
 func (b *batcher) joinBatch(now, latest time.Time) time.Time {
 	b.readSpacing += (min(now.Sub(b.lastReadAt), maxReadSpacing) - b.readSpacing) / 32
 	b.lastReadAt = now
-	interval := min(scaleDuration(min(time.Duration(b.fanOut)*batchIntervalPerNode, maxBatchInterval), 1+b.pressure), targetBatchSize*b.readSpacing)
+	interval := min(time.Duration(b.fanOut)*batchIntervalPerNode, maxBatchInterval, targetBatchSize*b.readSpacing)
 	if b.fanOut < minBatchedFanOut || b.readSpacing > interval*3/2 {
 		return now
 	}
@@ -51,7 +49,7 @@ func (g *Gather) getBatchTime(now time.Time) time.Time {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if g.batchTime = now; !t.policy.NoBatching {
-			g.batchTime = t.batcher.joinBatch(now, g.Start.Add(scaleDuration(g.Timeout, 0.2+0.3*t.batcher.pressure)))
+			g.batchTime = t.batcher.joinBatch(now, g.Start.Add(g.Timeout/5))
 			g.batchWait = g.batchTime.Sub(now)
 		}
 	}

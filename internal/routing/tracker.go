@@ -238,7 +238,6 @@ func (t *Tracker) GetTickInterval() time.Duration {
 
 func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
 	load := t.Admission.adjustLimits(elapsed)
-	t.batcher.pressure = t.Admission.pressure
 	if t.policy.NoAdmission {
 		load = loadLight
 		t.Admission.allowedLatency.Store(math.MaxInt64)
