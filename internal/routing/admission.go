@@ -28,10 +28,8 @@ const (
 	// socketShare is the part of the allowed latency that a read may spend waiting for the router.
 	socketShare       = 0.67
 	minBurstLimit     = 32 * queryWeight
-	minSustainedLimit = 4 * queryWeight
+	minSustainedLimit = 2 * queryWeight
 	tighteningTime    = 400 * time.Millisecond
-	// congestedLimitShare scales the sustained limit while storage nodes have queues, whose tails are several times their mean.
-	congestedLimitShare = 0.7
 	// minSampleWeight keeps one refusal among few reads from counting as a large share.
 	minSampleWeight = 6 * queryWeight
 	// sheddingPressure is the pressure from which an excess counts as overload.
@@ -183,7 +181,7 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	a.allowedLatency.Store(int64(latency))
 	weightPerSecond := a.throughput
 	if a.isRecentlyCongested() { // With a few reads in each tick, the peaks are twice the mean.
-		weightPerSecond -= a.pressure * max(a.throughput-congestedLimitShare*a.readRate*queryWeight, 0)
+		weightPerSecond -= a.pressure * max(a.throughput-a.readRate*queryWeight, 0)
 	}
 	a.weightPerSecond.Store(int64(weightPerSecond))
 	a.idleLimit.Store(queryWeight + int64(a.idleWeight))

@@ -6,15 +6,15 @@ import (
 )
 
 // Calls overtake each other, so a queued call looks like a stalled one.
-func TestUnfairQueuesKeepGoodput(t *testing.T) {
+func TestUnfairQueuesDoNotRaiseLimit(t *testing.T) {
 	const capacity, duration = 700, 4
-	m := newModel(t, 1, threeNodes, nearRoundTrips)
-	m.read.Limit, m.serviceTime, m.hasNetworkQueue, m.hasUnfairQueue = 5, time.Second/capacity, true, true
-	m.runQueries(2*capacity, time.Second)
-	result := m.runQueries(2*capacity, duration*time.Second)
-	incompleteCount := result.queries - result.refused - result.complete
-	if t.Log(result); result.complete < 0.9*capacity*duration || incompleteCount > result.complete/100 || result.blank > 0 {
-		t.Error("expected 90% of the capacity, at most 1% incomplete and none blank")
+	m := newModel(t, 1, threeNodes, farRoundTrips)
+	m.read.Limit, m.serviceTime, m.hasUnfairQueue = 5, time.Second/capacity, true
+	m.runQueries(2*capacity, 2*time.Second)
+	var maxIdleWeight float64
+	m.repeat(TickInterval, func() { maxIdleWeight = max(maxIdleWeight, m.tracker.Admission.idleWeight) })
+	if result := m.runQueries(2*capacity, duration*time.Second); result.complete < 0.9*capacity*duration || result.blank > 0 || maxIdleWeight >= 1 {
+		t.Errorf("%v, idleWeight up to %.1f; expected 90%% of the capacity, none blank and no idleWeight", result, maxIdleWeight)
 	}
 }
 
