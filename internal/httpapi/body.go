@@ -3,6 +3,7 @@ package httpapi
 import (
 	"math/bits"
 	"net/http"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -26,7 +27,7 @@ func (c *connection) reserveMemory(size int) error {
 	if size += c.requestBytes; size <= unreservedBytes || int64(size) <= c.reservedBytes {
 		return nil
 	}
-	added := 1<<bits.Len(uint(size-1)) - c.reservedBytes // fasthttp rounds up to a power of two.
+	added := min(int64(1)<<bits.Len(uint(size-1)), api.MaxBodyBytes) - c.reservedBytes // fasthttp rounds up to a power of two.
 	if c.reservedBytes += added; c.server.reservedBytes.Add(added) > maxReservedBytes {
 		c.releaseMemory()
 		return errBodyOverload
@@ -43,9 +44,12 @@ func (c *connection) releaseMemory() {
 
 // limitBody keeps a client without a valid token from reserving memory.
 func (s *Server) limitBody(header *fasthttp.RequestHeader) (config fasthttp.RequestConfig) {
+	s.authorizationErrors.Delete(header) // fasthttp calls no handler for a chunked request that ends early, and reuses its header.
 	if mayBeLarge(header) {
 		if err := s.authorize(header, AccessRead); err != nil {
-			s.authorizationErrors.Store(header, err)
+			refusal := new(*err) // The copy identifies this request.
+			s.authorizationErrors.Store(header, refusal)
+			time.AfterFunc(2*ioTimeout, func() { s.authorizationErrors.CompareAndDelete(header, refusal) })
 			config.MaxRequestBodySize = bufferBytes
 		}
 	}

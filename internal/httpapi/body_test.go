@@ -49,6 +49,20 @@ func TestLargeBodyWithoutTokenIsRefusedBeforeItIsRead(t *testing.T) {
 	}
 }
 
+func TestReusedHeaderLosesEarlierAuthorizationError(t *testing.T) {
+	refusal := api.Errorf(api.CodeUnauthorized, "the request has no token")
+	server := &Server{Options: Options{Authorize: func(*fasthttp.RequestHeader, Access) *api.Error { return refusal }}}
+	var ctx fasthttp.RequestCtx
+	ctx.Init2(&connection{server: server}, nil, false)
+	ctx.Request.Header.SetContentLength(api.MaxBodyBytes)
+	server.limitBody(&ctx.Request.Header)
+	refusal = nil
+	server.limitBody(&ctx.Request.Header)
+	if status := server.handleExpectation(&ctx); status != http.StatusContinue {
+		t.Errorf("status = %d, expected 100", status)
+	}
+}
+
 func TestIncompleteBodiesHaveMemoryLimit(t *testing.T) {
 	const senderCount, largeSize = maxReservedBytes / api.MaxBodyBytes, 999_000
 	c := startCluster(t)

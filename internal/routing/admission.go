@@ -28,10 +28,9 @@ const (
 	// socketShare is the part of the allowed latency that a read may spend waiting for the router.
 	socketShare       = 0.67
 	minBurstLimit     = 32 * queryWeight
-	minSustainedLimit = 2 * queryWeight
+	minSustainedLimit = 6 * queryWeight
+	minSevereLimit    = 2 * queryWeight
 	tighteningTime    = 400 * time.Millisecond
-	// minSampleWeight keeps one refusal among few reads from counting as a large share.
-	minSampleWeight = 6 * queryWeight
 	// sheddingPressure is the pressure from which an excess counts as overload.
 	sheddingPressure = 0.25
 
@@ -57,8 +56,9 @@ const (
 // Neither condition suffices alone: a busy region can be congested and in time, and reads that
 // wait for a stalled node are in progress but use nothing. Its exported methods are safe for concurrent use.
 type Admission struct {
-	isCongested  atomic.Bool
-	isOverloaded atomic.Bool // pressure >= sheddingPressure
+	isCongested   atomic.Bool
+	isHalfDelayed atomic.Bool // At least half of the region's nodes have a queue.
+	isOverloaded  atomic.Bool // pressure >= sheddingPressure
 	// All are weights. idleLimit is the part of the limit that does not depend on the latency.
 	weightPerSecond, idleLimit, minLimit, inProgress atomic.Int64
 	abandoned                                        atomic.Int64 // The part of inProgress that has timed out. Each tick releases half.
@@ -75,7 +75,8 @@ type Admission struct {
 	// Guarded by Tracker.mutex.
 	throughput float64 // Weight per second.
 	readRate   float64 // In queries with the default deadline per second. Unlike throughput, it is an unbiased mean.
-	idleWeight float64 // The mean weight of the reads that wait without using the region.
+	excessRate float64 // Like readRate, for the reads beyond the limit.
+	idleWeight float64 // The mean weight in progress during the idleTime of endRead.
 	pressure   float64 // From 0, with no recent excess, to 1 in a sustained overload.
 }
 
@@ -166,11 +167,12 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	a.abandoned.Add(-released)
 	a.inProgress.Add(-released)
 	followRate(&a.throughput, float64(completed), elapsed)
-	a.readRate += (float64(completed)/queryWeight - a.readRate*elapsed.Seconds()) / max(throughputDecayTime, elapsed).Seconds()
+	averageRate(&a.readRate, float64(completed)/queryWeight, elapsed)
+	averageRate(&a.excessRate, float64(excessCount), elapsed)
 	followRate(&a.idleWeight, time.Duration(a.weightedIdleTime.Swap(0)).Seconds(), elapsed)
 
 	step := TickInterval.Seconds() / tighteningTime.Seconds()
-	if excessShare := float64(excessCount*queryWeight) / float64(completed+minSampleWeight); excessShare <= overloadShare {
+	if excessShare := float64(excessCount*queryWeight) / float64(completed+minSustainedLimit); excessShare <= overloadShare {
 		step = -step / 2
 	} else if a.pressure > 0 { // One tick can be a pause of the machine.
 		step = max(step, excessShare)
@@ -179,16 +181,19 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	a.isOverloaded.Store(a.pressure >= sheddingPressure)
 	latency := burstLatency - scaleDuration(burstLatency-sustainedLatency, a.pressure)
 	a.allowedLatency.Store(int64(latency))
+	// severity rises from 0 to 1 as the excess grows from a third to half of the reads. Below that, its rules would cause the excess.
+	severity := min(max(2*a.excessRate/max(a.readRate, 1)-1, 0), 1)
 	weightPerSecond := a.throughput
 	if a.isRecentlyCongested() { // With a few reads in each tick, the peaks are twice the mean.
-		weightPerSecond -= a.pressure * max(a.throughput-a.readRate*queryWeight, 0)
+		weightPerSecond -= severity * max(a.throughput-a.readRate*queryWeight, 0)
 	}
 	a.weightPerSecond.Store(int64(weightPerSecond))
 	a.idleLimit.Store(queryWeight + int64(a.idleWeight))
 	if a.overdueAllowance.Swap(minBurstLimit) < -minBurstLimit {
 		a.overdueAllowance.Store(0)
 	}
-	a.minLimit.Store(minBurstLimit - int64(a.pressure*(minBurstLimit-minSustainedLimit)))
+	minLimit := minSustainedLimit - severity*(minSustainedLimit-minSevereLimit)
+	a.minLimit.Store(minBurstLimit - int64(a.pressure*(minBurstLimit-minLimit)))
 
 	switch isLight := a.throughput < minPacedReadRate*queryWeight; {
 	case a.isShedding() || (!isLight && float64((backlogCount+excessCount)*queryWeight) > backlogShare*float64(completed)):
@@ -198,6 +203,10 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	default:
 		return loadNormal
 	}
+}
+
+func averageRate(mean *float64, amount float64, elapsed time.Duration) {
+	*mean += (amount - *mean*elapsed.Seconds()) / max(throughputDecayTime, elapsed).Seconds()
 }
 
 // followRate moves estimate toward amount per second of elapsed, quickly if that is higher.

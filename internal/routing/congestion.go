@@ -52,6 +52,7 @@ func (t *Tracker) countDelayedPeers(now time.Time) {
 }
 
 func (t *Tracker) updateCongestion() {
+	t.Admission.isHalfDelayed.Store(2*t.delayedCount >= max(t.homeCount, 1))
 	t.Admission.setCongested(float64(t.delayedCount) > congestedShare*float64(t.homeCount))
 }
 
@@ -59,9 +60,10 @@ func (t *Tracker) updateCongestion() {
 //
 // Without congestion at most half of sustainedLatency does, whether the read stalled or was expensive, so the limit grows
 // until nothing is refused. With it no call counts as stalled, because queued calls look alike.
+// Half of the nodes suffice for that, since the queue of two overloaded copies moves between them.
 func (g *Gather) leaveAdmission(now time.Time) {
 	admission, idleTime := &g.tracker.Admission, g.maxRoundTrip+g.batchWait
-	if !admission.isRecentlyCongested() && len(g.attempts) > 0 {
+	if !admission.isRecentlyCongested() && !admission.isHalfDelayed.Load() && len(g.attempts) > 0 {
 		idleTime = max(idleTime, now.Sub(g.attempts[0].SentAt)-sustainedLatency/2)
 	}
 	if g.merged.IsEmpty() && now.Sub(g.Start) > burstLatency && admission.hasQueue() {

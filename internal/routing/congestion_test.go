@@ -8,13 +8,26 @@ import (
 // Calls overtake each other, so a queued call looks like a stalled one.
 func TestUnfairQueuesDoNotRaiseLimit(t *testing.T) {
 	const capacity, duration = 700, 4
-	m := newModel(t, 1, threeNodes, farRoundTrips)
-	m.read.Limit, m.serviceTime, m.hasUnfairQueue = 5, time.Second/capacity, true
-	m.runQueries(2*capacity, 2*time.Second)
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	m.read.Limit, m.serviceTime, m.hasNetworkQueue, m.hasUnfairQueue = 5, time.Second/capacity, true, true
+	m.runQueries(2*capacity, time.Second)
 	var maxIdleWeight float64
 	m.repeat(TickInterval, func() { maxIdleWeight = max(maxIdleWeight, m.tracker.Admission.idleWeight) })
-	if result := m.runQueries(2*capacity, duration*time.Second); result.complete < 0.9*capacity*duration || result.blank > 0 || maxIdleWeight >= 1 {
-		t.Errorf("%v, idleWeight up to %.1f; expected 90%% of the capacity, none blank and no idleWeight", result, maxIdleWeight)
+	result := m.runQueries(2*capacity, duration*time.Second)
+	incompleteCount := result.queries - result.refused - result.complete
+	if result.complete < 0.9*capacity*duration || incompleteCount > result.complete/25 || result.blank > 0 || maxIdleWeight >= 1 {
+		t.Errorf("%v, idleWeight up to %.1f; expected 90%% of the capacity, at most 4%% incomplete, none blank and no idleWeight", result, maxIdleWeight)
+	}
+}
+
+func TestSmallRegionBelowCapacityRefusesLittle(t *testing.T) {
+	const capacity = 150
+	m := newModel(t, 1, threeNodes, farRoundTrips)
+	m.read.Limit, m.serviceTime = 5, time.Second/capacity
+	m.runQueries(3*capacity, time.Second)
+	m.runQueries(0.6*capacity, 2*time.Second)
+	if result := m.runQueries(0.6*capacity, 20*time.Second); result.refused > result.queries/50 {
+		t.Errorf("%v; expected at most 2%% refused", result)
 	}
 }
 
