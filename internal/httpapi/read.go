@@ -28,6 +28,11 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if err != nil {
 		return err
 	}
+	release, err := s.Router.AdmitBulkQuery(query, caller)
+	if err != nil {
+		return err
+	}
+	defer release()
 	answer := s.Router.Query(query, caller)
 	defer answer.Release()
 	if answer.Missing.IsEmpty() { // Otherwise the deadline may be near.

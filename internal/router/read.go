@@ -51,6 +51,7 @@ func (r *Router) AdmitRead(socketDelay time.Duration) *api.Error {
 // Query runs a query. The caller must release the answer.
 func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	arrival := caller.ReceivedAt
+	r.bulk.recordRead(query.Deadline, arrival)
 	read := r.describeRead(arrival, query.Deadline)
 	read.Limit, read.ExcludeStale, read.IsUniform = query.Limit, query.ExcludeStale, !query.Plan.HasIDs
 	if read.IsUniform {
@@ -78,6 +79,7 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 // of its fields. The caller must release the answer.
 func (r *Router) ReadEntity(collection schema.CollectionID, id []byte, deadline time.Duration, caller Caller) *Answer {
 	arrival := caller.ReceivedAt
+	r.bulk.recordRead(deadline, arrival)
 	read := r.describeRead(arrival, deadline)
 	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(id, read.ShardCount))
 	answer := answers.Get().(*Answer)

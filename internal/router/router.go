@@ -48,6 +48,7 @@ type Router struct {
 	Options
 	tracker           *routing.Tracker
 	metrics           *metrics
+	bulk              *bulkLimiter
 	slowQueries       slowQueryLog
 	clock             atomic.Pointer[clockEstimate]
 	isReady           atomic.Bool
@@ -65,7 +66,7 @@ type clockEstimate struct{ wall, estimatedAt time.Time }
 
 // New starts a Router. Its cache need not have a state yet.
 func New(options Options) *Router {
-	r := &Router{Options: options, pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
+	r := &Router{Options: options, bulk: newBulkLimiter(), pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
 	r.metrics = newMetrics(options.Registry, r.tracker)
 	r.pauses.origin = time.Now()
 	r.estimateClock(time.Now())
