@@ -27,6 +27,8 @@ type readState struct {
 	reply   storageapi.QueryReply
 	buffer  []byte
 	isLong  bool // The search has yielded.
+
+	requestedShards shard.Set // runQuery narrows those of request.
 }
 
 func (r *readState) decodeQuery(body []byte) error {
@@ -53,7 +55,7 @@ func (s *Service) handleQuery(c call, yield yieldFunc) {
 	}
 	scope := &state.request.Scope
 	scope.Deadline = request.Received.Add(state.request.TimeLeft)
-	state.isLong = false
+	state.isLong, state.requestedShards = false, scope.Shards
 	scope.Yield = func() {
 		if !state.isLong {
 			state.isLong = true
@@ -77,6 +79,13 @@ func (s *Service) runQuery(state *readState, c call) error {
 		}
 	}
 	scope, viewer, reply := &state.request.Scope, &state.request.Viewer, &state.reply
+	if isSparse(reply.Coverage.Serving, state.requestedShards) {
+		defer s.sparseSearchCount.Add(-1)
+		if int(s.sparseSearchCount.Add(1)) > cap(s.reads.longTurns) {
+			reply.Coverage = stream.Coverage{}
+			return nil
+		}
+	}
 	scope.Shards = storageapi.SelectReadable(&reply.Coverage, state.request.ExcludeStale)
 	if len(viewer.ID) > 0 {
 		if !scope.Shards.Contains(shard.ForEntity(viewer.ID, s.ShardCount)) {
@@ -91,6 +100,12 @@ func (s *Service) runQuery(state *readState, c call) error {
 		return nil
 	}
 	return s.GetStore().Search(&state.plan, scope, &reply.Hits)
+}
+
+// isSparse reports whether the node is catching up on at least half of the requested shards. A search of the others passes over
+// much of the index, so only half of the cores may run one. More would stop the catch-up, and so stay expensive.
+func isSparse(serving, requested shard.Set) bool {
+	return serving != requested && 2*serving.Len() <= requested.Len()
 }
 
 // readLists gives up the connection's reader before it reads the disk.

@@ -61,14 +61,15 @@ type Options struct {
 // Service serves read calls until it is closed.
 type Service struct {
 	Options
-	reads         *scheduler[call]
-	inspections   *scheduler[call] // Digests and status, which never take a worker from reads.
-	longQueries   sync.Map         // Has the QueryID of each running search that has yielded.
-	listLoadCount atomic.Int32
-	isClosed      atomic.Bool
-	standingQueue standingQueueDetector
-	queueDelay    prometheus.Histogram
-	refusals      *prometheus.CounterVec
+	reads             *scheduler[call]
+	inspections       *scheduler[call] // Digests and status, which never take a worker from reads.
+	longQueries       sync.Map         // Has the QueryID of each running search that has yielded.
+	listLoadCount     atomic.Int32
+	sparseSearchCount atomic.Int32
+	isClosed          atomic.Bool
+	standingQueue     standingQueueDetector
+	queueDelay        prometheus.Histogram
+	refusals          *prometheus.CounterVec
 }
 
 type handlerFunc func(call, yieldFunc)

@@ -1,11 +1,14 @@
 package readservice
 
 import (
+	"errors"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/assertion"
+	"github.com/feeddb/feeddb/internal/concurrency"
 	"github.com/feeddb/feeddb/internal/query"
 	"github.com/feeddb/feeddb/internal/schema"
 	"github.com/feeddb/feeddb/internal/shard"
@@ -19,15 +22,23 @@ import (
 type uncachedNode struct {
 	Store
 	Replica
-	finishLoads chan struct{}
+	startedLoads, finishLoads chan struct{}
+	slowSearchCount           atomic.Int64 // That many further searches are slow.
 }
 
-func (*uncachedNode) Search(*query.Plan, *query.Scope, *query.Hits) error { return nil }
-func (*uncachedNode) ReportQueryDelay(time.Duration)                      {}
-func (*uncachedNode) Coverage() stream.Coverage                           { return stream.Coverage{Serving: shard.SetOf(0)} }
+func (n *uncachedNode) Search(*query.Plan, *query.Scope, *query.Hits) error {
+	if n.slowSearchCount.Add(-1) >= 0 {
+		time.Sleep(10 * maxInlineDelay)
+	}
+	return nil
+}
+
+func (*uncachedNode) ReportQueryDelay(time.Duration) {}
+func (*uncachedNode) Coverage() stream.Coverage      { return stream.Coverage{Serving: shard.SetOf(0)} }
 
 func (n *uncachedNode) ReadLists(_ schema.CollectionID, _ []byte, _ []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
 	beforeLoad()
+	concurrency.TrySend(n.startedLoads)
 	<-n.finishLoads
 	return lists, nil
 }
@@ -44,12 +55,16 @@ func startService(t *testing.T, node *uncachedNode) *transport.Transport {
 	return endpoint
 }
 
-// sendQuery dates the call age ago. It returns the channel of the call's outcome.
-func sendQuery(endpoint *transport.Transport, viewerID string, age time.Duration) <-chan error {
+func encodeQuery(viewerID string, shards shard.Set) []byte {
 	request := storageapi.QueryRequest{Plan: new(query.Plan).AppendTo(nil), TimeLeft: time.Minute}
-	request.Scope.Shards, request.Viewer.ID = shard.SetOf(0), []byte(viewerID)
+	request.Scope.Shards, request.Viewer.ID = shards, []byte(viewerID)
+	return request.AppendTo(nil)
+}
+
+// sendQuery returns the channel of the call's outcome.
+func sendQuery(endpoint *transport.Transport, viewerID string, shardCount int) <-chan error {
 	outcome := make(chan error, 1)
-	endpoint.GoAt(time.Now().Add(-age), "a", transport.ClassQuery, storageapi.MethodQuery, request.AppendTo(nil), 10*time.Second, func(_ []byte, err error) { outcome <- err })
+	endpoint.Go("a", transport.ClassQuery, storageapi.MethodQuery, encodeQuery(viewerID, shard.FullSet(shardCount)), 10*time.Second, func(_ []byte, err error) { outcome <- err })
 	return outcome
 }
 
@@ -57,7 +72,7 @@ func sendQuery(endpoint *transport.Transport, viewerID string, age time.Duration
 func sendBurst(t *testing.T, endpoint *transport.Transport) {
 	outcomes := make([]<-chan error, 2000)
 	for index := range outcomes {
-		outcomes[index] = sendQuery(endpoint, "", 0)
+		outcomes[index] = sendQuery(endpoint, "", 1)
 	}
 	for _, outcome := range outcomes {
 		assertion.RequireNoError(t, <-outcome)
@@ -66,14 +81,16 @@ func sendBurst(t *testing.T, endpoint *transport.Transport) {
 
 func TestLoadOfListsDelaysNoOtherCall(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // The load may occupy one worker.
-	// A call that is older than maxInlineDelay runs on a worker, which must leave the connection's reader alone.
-	for _, age := range []time.Duration{0, 10 * maxInlineDelay} {
-		t.Run(age.String(), func(t *testing.T) {
+	// A call that is read together with a slow one runs on a worker, which must leave the connection's reader alone.
+	for name, slowCount := range map[string]int64{"inline": 0, "on a worker": 2} {
+		t.Run(name, func(t *testing.T) {
 			node := &uncachedNode{finishLoads: make(chan struct{})}
 			endpoint := startService(t, node)
-			time.Sleep(age) // A call cannot be older than the process.
-			assertion.RequireNoError(t, <-sendQuery(endpoint, "", 0))
-			load := sendQuery(endpoint, "viewer", age)
+			node.slowSearchCount.Store(slowCount)
+			for range slowCount {
+				sendQuery(endpoint, "", 1)
+			}
+			load := sendQuery(endpoint, "viewer", 1)
 			defer func() {
 				close(node.finishLoads)
 				assertion.RequireNoError(t, <-load)
@@ -83,4 +100,25 @@ func TestLoadOfListsDelaysNoOtherCall(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSparseSearchesUseHalfOfTheCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	node := &uncachedNode{finishLoads: make(chan struct{}), startedLoads: make(chan struct{}, 1)}
+	endpoint := startService(t, node)
+	checkServed := func(requestedCount, expected int) {
+		t.Helper()
+		var reply storageapi.QueryReply
+		body, err := endpoint.Call(t.Context(), "a", transport.ClassQuery, storageapi.MethodQuery, encodeQuery("", shard.FullSet(requestedCount)))
+		if err = errors.Join(err, reply.Decode(body)); err != nil || reply.Coverage.Serving.Len() != expected {
+			t.Errorf("%d of %d shards served with error %v, expected %d", reply.Coverage.Serving.Len(), requestedCount, err, expected)
+		}
+	}
+	load := sendQuery(endpoint, "viewer", 2)
+	<-node.startedLoads
+	checkServed(2, 0)
+	checkServed(1, 1)
+	close(node.finishLoads)
+	assertion.RequireNoError(t, <-load)
+	checkServed(2, 1)
 }

@@ -21,6 +21,10 @@ const (
 	sliceLength = 256
 	// minPackSlice is the work on packs that is worth a yield.
 	minPackSlice = 250 * time.Microsecond
+	// A yield of over minSaturatedYield shows that queries occupy every processor. The worker then runs for as long without
+	// yielding, up to maxUnyieldedTime, because one slice for each turn would fall behind the live writes.
+	minSaturatedYield = 3 * time.Millisecond
+	maxUnyieldedTime  = 20 * time.Millisecond
 	// minPause is the shortest sleep that is worth a timer.
 	minPause = time.Millisecond
 )
@@ -36,6 +40,7 @@ type applyWorker struct {
 	entries    []stream.Entry
 	pacer      *pacer
 	sliceStart time.Time
+	nextYield  time.Time
 	pause      time.Duration // Owed to the pacer.
 	err        error
 }
@@ -113,8 +118,11 @@ func (w *applyWorker) endSlice() {
 	if w.pause += w.pacer.computePause(len(w.entries), time.Since(w.sliceStart)); w.pause >= minPause {
 		time.Sleep(w.pause)
 		w.pause = 0
-	} else {
+	} else if start := time.Now(); !start.Before(w.nextYield) {
 		concurrency.Yield()
+		if delay := time.Since(start); delay > minSaturatedYield && len(w.entries) > 0 {
+			w.nextYield = start.Add(delay + min(delay, maxUnyieldedTime))
+		}
 	}
 	w.sliceStart = time.Now()
 }
