@@ -69,7 +69,7 @@ Pacing was kept, at 6 ms, because it removes cost and a lone query never waits. 
 
 - The event loop flushed after 1 ms of work, which split a batch into several writes. A round that has output for many sockets now lasts longer (b388521).
   With 64 nodes at 6,000 queries/s, router CPU fell from 1,144, 1,101 and 1,112 us to 928, 785 and 845, and good answers rose from 63, 86 and 91% to 99.9, 99.9 and 96.5%.
-- **Unsolved:** in the same runs, the preceding phase at 4,000 queries/s had only 0 to 28% good answers, at twice the CPU for each query. Unbatched calls would overload
+- **[Solved later](congestion.md):** in the same runs, the preceding phase at 4,000 queries/s had only 0 to 28% good answers, at twice the CPU for each query. Unbatched calls would overload
   the machine at that rate. The guess was that queries with a slow lookup skip their batch, which keeps lookups slow. Making them wait (6dbfd4b, reverted in fbbd80b)
   did not help in one run on a busy host: 0.1% good at 4,000 and 71% at 6,000.
 

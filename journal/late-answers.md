@@ -98,3 +98,9 @@ The load generator had waited for `/readyz` only on its existing connections, an
 `--items 1000000 --rate 42000 --duration 4s --scenario lose-region` at 44f9603, under perf: the return had 0 blank and 31 incomplete
 answers, against 44 and 6,221 before these and the routing changes. The other two regions refused 4,999 of 242,356 queries: they carried 1.5 times their load
 and supplied the backlog, on the cores where three nodes were starting, and the host withheld 3.3 cores.
+
+## Pauses of one core
+
+Groups of 30 to 290 answers were late although their router had sent them in time. The load generator now reads the kernel's receive time, and they count as `late_by_read_delay`.
+A temporary log showed its sleeps of 0.5 ms lasting 15 to 60 ms, on cores that no node uses. In the one case with a scheduler trace, a management process of the virtual machine,
+at nice -10, took that core, and the generator's thread ran again 60 ms later. These answers still fail the gate.

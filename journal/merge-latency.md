@@ -102,3 +102,15 @@ A sum over the writes would prove only that the same entries arrived. A hash of 
 Packing was allowed to fail with any `codec.ErrMalformed`, on any disk, which would also have hidden a bug in the encoder. A damaged file is
 harmless, because it has a checksum and the log holds its entries. The simulation now accepts only `packcache.ErrDamagedFile`, and only on
 a disk that has had a torn write or a flipped bit. Seeds 1 to 100,000 pass at 657c711.
+
+## Where a whole merge goes
+
+The same backlog, written in 250 s without queries, with half of the nodes' directories in memory. Core-seconds of the storage nodes in the 20 s after the heal, on two hosts:
+
+| Variant of 9b4e6a1 | Searches | Packs; their disk reads | Checkpoints | Index builds | Current after |
+|---|---|---|---|---|---|
+| None | 84 | 81; 8.1 | 20 | 23 | 15.0 s |
+| Four times the write times, and only index merges a quarter as large | 103 | 98; 7.5 | 24 | 20 | 18.2 s |
+
+Scaled by the searches, the variant saves about 5% of the merge. It was not kept. The first run compared digests for 5 s, because the visibility probes were still writing; they now pause (6644982).
+A real 600 s split at 5f9dcda, on a host that withheld 2 to 6 cores, was current after 26.3 s, and its digests returned after 30.4 s.

@@ -73,3 +73,6 @@ the 18 storage cores were idle on average.
 The target is still missed: three 60 s runs of cdd3e73 had a write p99 of 86, 32.5 and 39 ms, with the routers on 7.8, 6.0 and 6.7 cores.
 A last series at 3b520c5 alternated 54,000 queries/s with two routers a region and 60,000 with three. It decided nothing, because the host withheld 4 to 18 cores:
 50, 40 and 68% of the answers were good in the first, and 9, 43 and 69% in the second.
+
+After the [changes to admission](congestion.md), and with the nodes below the generator's priority, 5f9dcda passed every gate at 60,000 in two of three runs, and at 64,000 on another host.
+Hosts differ too much to attribute that. At 20,000 queries/s, cdd3e73 had served 2.3 times as many answers per core as the baseline.
