@@ -135,4 +135,4 @@ The routing model shows the same (31% and 0.7%) once some calls pass a node's qu
 A node's mean delay now counts as congestion. On one machine, with three storage nodes on one core and 4,000, 7,000 and 12,000 queries/s, that took blank answers from
 17, 56 and 63% (6dbfd4b) to 0.9, 3.1 and 4.2% (eea7ea6), in one run each. It was not repeated on separate machines.
 
-[Later changes to admission](congestion.md) nearly removed those blank answers on one machine. Separate machines were not used again, since the log and the replication protocol have not changed.
+[Later changes to admission](congestion.md) nearly removed those blank answers on one machine. Separate machines were not used again, since the log and the rules of acknowledgement have not changed.

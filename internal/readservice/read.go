@@ -79,7 +79,7 @@ func (s *Service) runQuery(state *readState, c call) error {
 		}
 	}
 	scope, viewer, reply := &state.request.Scope, &state.request.Viewer, &state.reply
-	if isSparse(reply.Coverage.Serving, state.requestedShards) {
+	if !state.plan.HasIDs && isSparse(reply.Coverage.Serving, state.requestedShards) {
 		defer s.sparseSearchCount.Add(-1)
 		if int(s.sparseSearchCount.Add(1)) > cap(s.reads.longTurns) {
 			reply.Coverage = stream.Coverage{}
