@@ -104,3 +104,6 @@ and supplied the backlog, on the cores where three nodes were starting, and the 
 Groups of 30 to 290 answers were late although their router had sent them in time. The load generator now reads the kernel's receive time, and they count as `late_by_read_delay`.
 A temporary log showed its sleeps of 0.5 ms lasting 15 to 60 ms, on cores that no node uses. In the one case with a scheduler trace, a management process of the virtual machine,
 at nice -10, took that core, and the generator's thread ran again 60 ms later. These answers still fail the gate.
+
+At 5f9dcda, 20 of 20 verify runs passed (seeds 501960151 to 501960170). At 42b8b68 the same host had become busy, and seeds 907568151, 907568153 and 907568156 had
+five late answers. Each coincided with steal time, but none was traced, and the series was not repeated.
