@@ -151,6 +151,17 @@ Side by side, 3b520c5 had 198 to 459 blank answers and 3 to 19% good ones, where
 A blank feed is worse than a refusal, so aa3ff6a removes the gradual pressure. A sudden rise in load can again cause refusals below the capacity.
 Most answers on such a machine are still late: the load generator and the routers wait for the same two cores.
 
+## The memory of request bodies
+
+Bodies are read before admission, so each connection could hold 16 MiB. Those over 64 KiB now share 512 MiB.
+
+| Option | Result |
+|---|---|
+| Count the bytes received | Not built. fasthttp allocates the declared length at once |
+| Reserve the declared length (15f6061) | 309 MiB reserved were 721 MiB of heap, because buffers round up to a power of two. Reused buffers held 548 MiB with nothing reserved |
+| Reserve the rounded size, and drop buffers over 1 MiB (cf747bc) | Kept. It first charged a body of exactly 16 MiB twice, which the black-box check found (b2cfad3) |
+| Authorize after the read | Removed. 33 headers without a token excluded every large request for a minute |
+
 ## Clients that half-close
 
 A router still refuses a write whose client has sent a FIN. A half-close and a close are the same packet, and applying the write of a client that has gone

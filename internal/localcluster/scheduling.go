@@ -51,7 +51,7 @@ func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCor
 	return policy
 }
 
-// chooseNiceIncrement ranks a load generator above routers, and routers above storage nodes. journal/overload.md has the measurements.
+// chooseNiceIncrement ranks a load generator above routers, and routers above storage nodes. journal/congestion.md has the measurements.
 func chooseNiceIncrement(isRouter bool) int32 {
 	if isRouter {
 		return 5

@@ -29,7 +29,7 @@ const (
 	socketShare       = 0.67
 	minBurstLimit     = 32 * queryWeight
 	minSustainedLimit = 6 * queryWeight
-	minSevereLimit    = 2 * queryWeight
+	minSevereLimit    = 2 * queryWeight // Replaces minSustainedLimit while half of the reads exceed the limit.
 	tighteningTime    = 400 * time.Millisecond
 	// sheddingPressure is the pressure from which an excess counts as overload.
 	sheddingPressure = 0.25
@@ -119,7 +119,7 @@ func (a *Admission) beginRead(deadline time.Duration) (weight int64) {
 	return weight
 }
 
-// endRead records that a read has finished, of whose time idleTime does not count against the allowed latency.
+// endRead records that a read has finished. idleTime is the part of its latency that does not count against the limit.
 func (a *Admission) endRead(weight int64, idleTime time.Duration) {
 	if idleTime > 0 {
 		a.weightedIdleTime.Add(weight * int64(idleTime))
@@ -167,8 +167,8 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	a.abandoned.Add(-released)
 	a.inProgress.Add(-released)
 	followRate(&a.throughput, float64(completed), elapsed)
-	averageRate(&a.readRate, float64(completed)/queryWeight, elapsed)
-	averageRate(&a.excessRate, float64(excessCount), elapsed)
+	updateMeanRate(&a.readRate, float64(completed)/queryWeight, elapsed)
+	updateMeanRate(&a.excessRate, float64(excessCount), elapsed)
 	followRate(&a.idleWeight, time.Duration(a.weightedIdleTime.Swap(0)).Seconds(), elapsed)
 
 	step := TickInterval.Seconds() / tighteningTime.Seconds()
@@ -205,7 +205,7 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 	}
 }
 
-func averageRate(mean *float64, amount float64, elapsed time.Duration) {
+func updateMeanRate(mean *float64, amount float64, elapsed time.Duration) {
 	*mean += (amount - *mean*elapsed.Seconds()) / max(throughputDecayTime, elapsed).Seconds()
 }
 
