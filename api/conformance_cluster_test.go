@@ -10,8 +10,8 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
-	"github.com/feeddb/feeddb/internal/assertion"
-	"github.com/feeddb/feeddb/internal/localcluster"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
 )
 
 func (t tester) getDigests() *api.ShardList {

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/assertion"
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/gorillamux"

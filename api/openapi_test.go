@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/assertion"
+	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/getkin/kin-openapi/openapi3"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 )
 
 func scrapeNode(t *testing.T, cluster *localcluster.Cluster, url string) string {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"github.com/feeddb/feeddb/internal/bench"
-	"github.com/feeddb/feeddb/internal/checker"
-	"github.com/feeddb/feeddb/internal/workload"
+	"github.com/feeddb/feeddb/internal/lab/bench"
+	"github.com/feeddb/feeddb/internal/lab/checker"
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 // connection reads from one copy and writes to the primary.

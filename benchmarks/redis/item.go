@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/feeddb/feeddb/internal/checker"
-	"github.com/feeddb/feeddb/internal/codec"
-	"github.com/feeddb/feeddb/internal/workload"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/lab/checker"
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 // packedItem is an item as one Redis string, so that one MGET reads a whole page. write.lua gives the layout.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/feeddb/feeddb/internal/bench"
+	"github.com/feeddb/feeddb/internal/lab/bench"
 )
 
 func main() {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"github.com/feeddb/feeddb/internal/checker"
-	"github.com/feeddb/feeddb/internal/workload"
+	"github.com/feeddb/feeddb/internal/lab/checker"
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 // The number of items that the first read of a source asks for, and its growth in each further round.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/bench"
+	"github.com/feeddb/feeddb/internal/lab/bench"
 )
 
 func TestBothMergesPassTheChecker(t *testing.T) {

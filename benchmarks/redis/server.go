@@ -13,7 +13,7 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"github.com/feeddb/feeddb/internal/bench"
+	"github.com/feeddb/feeddb/internal/lab/bench"
 )
 
 const startTimeout = 30 * time.Second

@@ -8,8 +8,8 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"github.com/feeddb/feeddb/internal/bench"
-	"github.com/feeddb/feeddb/internal/workload"
+	"github.com/feeddb/feeddb/internal/lab/bench"
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 // system is a Redis primary and its replicas, as a bench.System. Every copy serves queries.

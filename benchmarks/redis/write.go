@@ -5,7 +5,7 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"github.com/feeddb/feeddb/internal/workload"
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 //go:embed write.lua

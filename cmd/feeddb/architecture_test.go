@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/feeddb/feeddb/internal/assertion"
+	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
 const modulePrefix = "github.com/feeddb/feeddb/"

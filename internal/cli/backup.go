@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/backup"
-	"github.com/feeddb/feeddb/internal/display"
+	"github.com/feeddb/feeddb/internal/cli/display"
+	"github.com/feeddb/feeddb/internal/storagenode/backup"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 )

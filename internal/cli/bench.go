@@ -16,9 +16,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/feeddb/feeddb/internal/bench"
-	"github.com/feeddb/feeddb/internal/config"
-	"github.com/feeddb/feeddb/internal/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/bench"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/server/config"
 )
 
 func init() { register(newBenchCommand) }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
-	"github.com/feeddb/feeddb/internal/security"
+	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/spf13/cobra"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/demo"
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/workload"
+	"github.com/feeddb/feeddb/internal/lab/demo"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/workload"
 	"github.com/spf13/cobra"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/feeddb/feeddb/client"
-	"github.com/feeddb/feeddb/internal/display"
+	"github.com/feeddb/feeddb/internal/cli/display"
 	"github.com/spf13/cobra"
 )
 

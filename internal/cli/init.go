@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/feeddb/feeddb/internal/config"
-	"github.com/feeddb/feeddb/internal/deployment"
-	"github.com/feeddb/feeddb/internal/security"
-	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/cli/deployment"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/server/config"
+	"github.com/feeddb/feeddb/internal/server/security"
 )
 
 func init() { register(newInitCommand) }

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/feeddb/feeddb/internal/config"
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/security"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/server/config"
+	"github.com/feeddb/feeddb/internal/server/security"
 )
 
 func init() { register(newLocalCommand) }

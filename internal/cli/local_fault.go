@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/feeddb/feeddb/internal/fault"
-	"github.com/feeddb/feeddb/internal/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/rpc/fault"
 )
 
 func newLocalFaultCommands() []*cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
 )
 
 func newLocalProcessCommands() []*cobra.Command {

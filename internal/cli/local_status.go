@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/feeddb/feeddb/internal/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
 )
 
 func newLocalStatusCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
-	"github.com/feeddb/feeddb/internal/concurrency"
-	"github.com/feeddb/feeddb/internal/display"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/cli/display"
 )
 
 const nodePollInterval = 500 * time.Millisecond

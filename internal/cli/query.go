@@ -12,8 +12,8 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
-	"github.com/feeddb/feeddb/internal/display"
-	"github.com/feeddb/feeddb/internal/importer"
+	"github.com/feeddb/feeddb/internal/cli/display"
+	"github.com/feeddb/feeddb/internal/cli/importer"
 	"github.com/spf13/cobra"
 )
 

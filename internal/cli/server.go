@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/feeddb/feeddb/internal/config"
 	"github.com/feeddb/feeddb/internal/server"
+	"github.com/feeddb/feeddb/internal/server/config"
 )
 
 func init() { register(newServerCommand) }

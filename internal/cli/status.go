@@ -5,7 +5,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
-	"github.com/feeddb/feeddb/internal/display"
+	"github.com/feeddb/feeddb/internal/cli/display"
 	"github.com/spf13/cobra"
 )
 

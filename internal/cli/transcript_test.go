@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 )
 
 var rewriteTranscripts = flag.Bool("rewrite", false, "replace the expected output in the transcripts")

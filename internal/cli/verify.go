@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/verify"
-	"github.com/feeddb/feeddb/internal/verify/audit"
-	"github.com/feeddb/feeddb/internal/verify/scenario"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/verify"
+	"github.com/feeddb/feeddb/internal/lab/verify/audit"
+	"github.com/feeddb/feeddb/internal/lab/verify/scenario"
 )
 
 func init() { register(newVerifyCommand) }

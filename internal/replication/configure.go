@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // Configure makes the node follow a shard map and a catalog version. Both must be durable,

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/codec"
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // A fetch timeout is twice the duration of the previous fetch, so that a slow link still makes progress.

@@ -11,11 +11,11 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/hlc"
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/storageapi"
-	"github.com/feeddb/feeddb/internal/wal"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 const (

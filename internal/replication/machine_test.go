@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
-	"github.com/feeddb/feeddb/internal/wal"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // The protocol's behaviour is tested in package simulation. These tests cover its decoders, and cases that few seeds reach.

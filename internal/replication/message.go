@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/codec"
-	"github.com/feeddb/feeddb/internal/hlc"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // wireVersion starts every message and fetch request. docs/formats/replication.md gives their layouts.

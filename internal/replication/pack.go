@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/feeddb/feeddb/internal/pack"
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/pack"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 const (

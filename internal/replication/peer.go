@@ -3,9 +3,9 @@ package replication
 import (
 	"time"
 
-	"github.com/feeddb/feeddb/internal/codec"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // peer is the session with one node that shares a shard with this one. A node that holds both

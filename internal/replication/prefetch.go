@@ -3,8 +3,8 @@ package replication
 import (
 	"unsafe"
 
-	"github.com/feeddb/feeddb/internal/prefetch"
-	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
 // A write or a message names each replica about once, and queries evict the replicas' state in between.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/codec"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/wal"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/wal"
 )
 
 // A peer has one fetch in flight, so the reply grows by FetchSize for each fetchRoundTrip of its round trip.

@@ -3,8 +3,8 @@ package replication
 import (
 	"testing"
 
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 func TestPackedRunIsAddressedToTheRequestingReplica(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/hlc"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/feeddb/feeddb/internal/codec"
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
-	"github.com/feeddb/feeddb/internal/wal"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // ErrStoreBehindLog means that entries are neither in the store nor in the log.

@@ -3,7 +3,7 @@ package replication
 import (
 	"testing"
 
-	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 func TestNodeIsUnsynchronizedWhileItDropsAStoreWithoutALog(t *testing.T) {

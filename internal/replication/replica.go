@@ -6,10 +6,10 @@ import (
 	"sort"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
-	"github.com/feeddb/feeddb/internal/wal"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // slot names one replica of a node: the shard times two, plus the kind.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
 // The refusals of Restore.

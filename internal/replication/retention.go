@@ -3,7 +3,7 @@ package replication
 import (
 	"slices"
 
-	"github.com/feeddb/feeddb/internal/wal"
+	"github.com/feeddb/feeddb/internal/engine/wal"
 )
 
 // BeginCheckpoint reports whether the store holds entries that are not durable in it.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/operation"
-	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // Salvage divides one part of a stream whose handoff a receiver has refused for good. Streams have no

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/hlc"
-	"github.com/feeddb/feeddb/internal/operation"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
 )
 
 func TestSalvageMergesWhatNeedsNoReclaimedState(t *testing.T) {

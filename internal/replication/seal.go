@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/stream"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // maxReadyLag leaves a joining replica time for its activation before its proof is stale.

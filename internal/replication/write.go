@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/hlc"
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // maxPendingOps is the number of unacknowledged ops beyond which writes are refused.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/request"
+	"github.com/feeddb/feeddb/internal/server/request"
 )
 
 // A bulk query, such as a page of an export, has a long deadline and many hits or ids. It shares

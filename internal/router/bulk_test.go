@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/eventloop"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 )
 
 func TestBulkQueriesWaitForEachOtherOnlyAfterShortReads(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/eventloop"
-	"github.com/feeddb/feeddb/internal/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 var (

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/routing"
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/storageapi"
-	"github.com/feeddb/feeddb/internal/transport"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/feeddb/feeddb/internal/query"
-	"github.com/feeddb/feeddb/internal/routing"
-	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/router/routing"
 )
 
 func TestOnlyListsOfIDsArePartitioned(t *testing.T) {

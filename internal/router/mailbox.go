@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/eventloop"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 )
 
 // mailbox passes the outcomes of calls from the transport to the task of one

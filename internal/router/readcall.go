@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/query"
-	"github.com/feeddb/feeddb/internal/routing"
-	"github.com/feeddb/feeddb/internal/storageapi"
-	"github.com/feeddb/feeddb/internal/transport"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
 // readCall is one call of a read, and its outcome. It belongs to the transport until

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
 const (

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/eventloop"
-	"github.com/feeddb/feeddb/internal/request"
-	"github.com/feeddb/feeddb/internal/routing"
-	"github.com/feeddb/feeddb/internal/shard"
-	"github.com/feeddb/feeddb/internal/storageapi"
-	"github.com/feeddb/feeddb/internal/stream"
-	"github.com/feeddb/feeddb/internal/transport"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+	"github.com/feeddb/feeddb/internal/server/request"
 )
 
 var errInvalidRelay = errors.New("a relayed query needs a positive limit, and a viewer whose shard is among its shards")

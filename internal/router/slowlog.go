@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/routing"
+	"github.com/feeddb/feeddb/internal/router/routing"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/request"
-	"github.com/feeddb/feeddb/internal/routing"
-	"github.com/feeddb/feeddb/internal/storageapi"
-	"github.com/feeddb/feeddb/internal/transport"
+	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+	"github.com/feeddb/feeddb/internal/server/request"
 )
 
 const (

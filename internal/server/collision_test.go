@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/assertion"
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
-	"github.com/feeddb/feeddb/internal/shard"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 func TestStringsWithEqualFingerprintsStayDistinct(t *testing.T) {

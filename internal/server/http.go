@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/httpapi"
-	"github.com/feeddb/feeddb/internal/rawsocket"
-	"github.com/feeddb/feeddb/internal/security"
-	"github.com/feeddb/feeddb/internal/statuspage"
+	"github.com/feeddb/feeddb/internal/rpc/rawsocket"
+	"github.com/feeddb/feeddb/internal/server/httpapi"
+	"github.com/feeddb/feeddb/internal/server/security"
+	"github.com/feeddb/feeddb/internal/server/statuspage"
 	"github.com/valyala/fasthttp"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"runtime"
 
-	"github.com/feeddb/feeddb/internal/shardmap"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
 const (

@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/feeddb/feeddb/internal/backup"
-	"github.com/feeddb/feeddb/internal/membership"
-	"github.com/feeddb/feeddb/internal/membership/planner"
-	"github.com/feeddb/feeddb/internal/readreplica"
-	"github.com/feeddb/feeddb/internal/readservice"
-	"github.com/feeddb/feeddb/internal/replica"
+	"github.com/feeddb/feeddb/internal/cluster/membership"
+	"github.com/feeddb/feeddb/internal/cluster/membership/planner"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/router"
-	"github.com/feeddb/feeddb/internal/shardmap"
-	"github.com/feeddb/feeddb/internal/store"
+	"github.com/feeddb/feeddb/internal/storagenode"
+	"github.com/feeddb/feeddb/internal/storagenode/backup"
+	"github.com/feeddb/feeddb/internal/storagenode/follower"
+	"github.com/feeddb/feeddb/internal/storagenode/readservice"
 )
 
 func (n *node) startRouter(context.Context) error {
@@ -80,11 +80,11 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	storeOptions := store.Options{BlockCacheBytes: n.config.BlockCacheMiB << 20, ListCacheBytes: n.config.ListCacheMiB << 20}
 	if self.HasRole(shardmap.RoleReader) {
 		storeOptions.Directory, storeOptions.Registry = filepath.Join(n.config.DataDirectory, "reader"), n.registry
-		return readreplica.Open(readreplica.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
+		return follower.Open(follower.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
 	}
-	feed := readreplica.NewFeed(self.ID, cache)
+	feed := follower.NewFeed(self.ID, cache)
 	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = feed.Append, feed.AppendPack
-	storage, err := replica.Open(replica.Options{
+	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
 		Transport: n.transport, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: feed.HoldReply,
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/assertion"
-	"github.com/feeddb/feeddb/internal/bench"
-	"github.com/feeddb/feeddb/internal/localcluster"
-	"github.com/feeddb/feeddb/internal/localcluster/clustertest"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/lab/bench"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 )
 
 var soakDuration = flag.Duration("soak", 0, "length of TestMemoryAndDiskLevelOff, such as 30m")

@@ -1,0 +1,76 @@
+package offheap
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+)
+
+const (
+	// minMappedBytes is the size from which a Buffer is worth its system calls.
+	minMappedBytes      = 1 << 20
+	populationStepBytes = 64 << 10
+	smallPageDuration   = 10 * time.Second
+)
+
+var smallPageDeadline atomic.Pointer[time.Time]
+
+// PreferSmallPages gives small pages to the buffers that the process allocates during smallPageDuration.
+// Huge pages are faster to fill and to read, but populating one delays every mmap of the process.
+func PreferSmallPages() { smallPageDeadline.Store(new(time.Now().Add(smallPageDuration))) }
+
+// mapPopulated is Map for memory that is about to be used whole. A page that is read before it is written
+// would fault twice, and the second fault interrupts every core of the process.
+func mapPopulated(size int) []byte {
+	mapping, stepBytes := Map(size), populationStepBytes
+	if deadline := smallPageDeadline.Load(); deadline == nil || time.Now().After(*deadline) {
+		AdviseHugePages(mapping)
+		stepBytes = hugePageBytes
+	}
+	var pacer concurrency.Pacer
+	for pages := range slices.Chunk(mapping, stepBytes) {
+		populatePages(pages)
+		pacer.Advance(len(pages))
+	}
+	return mapping
+}
+
+// Buffer is a slice of a pointer-free type. A small one is on the Go heap. The zero value is empty.
+type Buffer[T any] struct {
+	Items   []T
+	mapping []byte
+}
+
+// NewBuffer returns a buffer of length zero values.
+func NewBuffer[T any](length int) Buffer[T] {
+	var item T
+	size := length * int(unsafe.Sizeof(item))
+	if size < minMappedBytes {
+		return Buffer[T]{Items: make([]T, length)}
+	}
+	mapping := mapPopulated(size)
+	return Buffer[T]{Items: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), length), mapping: mapping}
+}
+
+// Reserve ensures that count more items can be appended to Items within its capacity.
+func (b *Buffer[T]) Reserve(count int) {
+	if len(b.Items)+count <= cap(b.Items) {
+		return
+	}
+	grown := NewBuffer[T](max(len(b.Items)+count, 2*cap(b.Items)))
+	grown.Items = grown.Items[:len(b.Items)]
+	copy(grown.Items, b.Items)
+	b.Free()
+	*b = grown
+}
+
+// Free empties the buffer. No slice of Items may be used afterwards.
+func (b *Buffer[T]) Free() {
+	if b.mapping != nil {
+		Unmap(b.mapping)
+	}
+	*b = Buffer[T]{}
+}

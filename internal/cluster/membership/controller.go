@@ -1,0 +1,111 @@
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/cluster/membership/planner"
+	"github.com/feeddb/feeddb/internal/cluster/meta"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+const (
+	planInterval  = 500 * time.Millisecond
+	commitTimeout = 10 * time.Second
+)
+
+// changeRequest adds Node, or drains it if Drain is set.
+type changeRequest struct {
+	Node  shardmap.NodeID   `json:"node"`
+	Drain *api.DrainRequest `json:"drain,omitempty"`
+}
+
+func (s *Service) runController() {
+	var leaderPlanner *planner.Planner
+	// Time counts the steps taken, so a leader that was paused blames no node for the pause.
+	var leaderTime time.Duration
+	for concurrency.WaitForTick(s.ctx, planInterval) {
+		if leaderPlanner == nil || !s.options.Meta.IsLeader() {
+			leaderPlanner, leaderTime = planner.New(s.options.Planner), 0
+			continue
+		}
+		leaderTime += planInterval
+		// The planner's clock stands still until every reachable node has found the new leader.
+		s.planStep(leaderPlanner, max(0, leaderTime-s.options.Meta.LivenessTimeout()))
+	}
+}
+
+func (s *Service) planStep(leaderPlanner *planner.Planner, now time.Duration) {
+	current := s.getMap()
+	observation := planner.Observation{Now: now, Live: s.options.Meta.ListLiveNodes(), Progress: map[shardmap.NodeID]shardmap.Progress{}}
+	reporters := slices.DeleteFunc(planner.ListMovingNodes(current), func(node shardmap.Node) bool { return observation.Live[node.ID].ID == "" })
+	for id, received := range s.collectReports(s.ctx, reporters) {
+		observation.Progress[id] = received.Progress
+	}
+	next := leaderPlanner.PlanNextMap(current, observation)
+	if next == current {
+		return
+	}
+	_, err := s.commitMap(func(newest *shardmap.Map) (*shardmap.Map, error) {
+		if newest.Epoch != current.Epoch {
+			return newest, nil
+		}
+		return next, nil
+	})
+	if err != nil {
+		s.options.Logger.Warn("cannot commit the next shard map", "epoch", next.Epoch, "error", err)
+	}
+}
+
+func (s *Service) handleChange(request *transport.Request) {
+	var change changeRequest
+	if err := json.Unmarshal(request.Body, &change); err != nil {
+		request.ReplyError(err)
+		return
+	}
+	live := s.options.Meta.ListLiveNodes()
+	if change.Drain != nil {
+		// Polls lag by seconds, and this decides whether the node's data is given up.
+		leaving := shardmap.Node{ID: change.Node}
+		delete(live, leaving.ID)
+		if len(s.collectReports(s.ctx, []shardmap.Node{leaving})) > 0 {
+			live[leaving.ID] = leaving
+		}
+	}
+	epoch, err := s.commitMap(func(current *shardmap.Map) (*shardmap.Map, error) {
+		if change.Drain != nil {
+			return planner.DrainNode(current, change.Node, *change.Drain, live)
+		}
+		return planner.AddNode(current, change.Node, live)
+	})
+	meta.ReplyAsLeader(request, api.MembershipChange{MapEpoch: epoch}, err)
+}
+
+// commitMap commits and logs a change, and returns the resulting epoch.
+func (s *Service) commitMap(change func(*shardmap.Map) (*shardmap.Map, error)) (uint64, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, commitTimeout)
+	defer cancel()
+	var previous, next *shardmap.Map
+	err := s.options.Meta.UpdateMap(ctx, func(current *shardmap.Map) (_ *shardmap.Map, err error) {
+		previous = current
+		next, err = change(current)
+		return next, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	if next != previous {
+		s.options.Logger.Info("shard map changed", "epoch", next.Epoch, "nodes", len(next.Nodes), "moving_shards", planner.ListMovingShards(next).Len())
+	}
+	for _, node := range next.Nodes {
+		if before, _ := previous.FindNode(node.ID); node.IsDead && !before.IsDead {
+			s.options.Logger.Warn("node declared dead; its region rebuilds its replicas", "dead_node", node.ID)
+		}
+	}
+	return next.Epoch, nil
+}

@@ -1,0 +1,81 @@
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/membership/planner"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+	"github.com/feeddb/feeddb/internal/server/endpoint"
+)
+
+const maxBodyBytes = 4096
+
+// RegisterHandlers adds the endpoints under /v1/nodes to mux.
+func (s *Service) RegisterHandlers(mux *http.ServeMux) {
+	mux.Handle("/v1/nodes", newEndpoint(http.MethodGet, s.serveList))
+	mux.Handle("/v1/nodes/{id}/safe-to-stop", newEndpoint(http.MethodGet, s.serveStopCheck))
+	mux.Handle("/v1/nodes/{id}/add", newEndpoint(http.MethodPost, s.serveAdd))
+	mux.Handle("/v1/nodes/{id}/drain", newEndpoint(http.MethodPost, s.serveDrain))
+	mux.Handle("/v1/nodes/{id}/trust-disk", newEndpoint(http.MethodPost, s.serveTrustDisk))
+}
+
+func newEndpoint(method string, serve func(*http.Request, shardmap.NodeID) (any, error)) http.HandlerFunc {
+	return endpoint.New(method, func(request *http.Request) (any, error) {
+		return serve(request, shardmap.NodeID(request.PathValue("id")))
+	})
+}
+
+func (s *Service) serveList(request *http.Request, _ shardmap.NodeID) (any, error) {
+	layout := s.getMap()
+	return buildNodeList(layout, s.collectReports(request.Context(), layout.Nodes)), nil
+}
+
+func (s *Service) serveStopCheck(request *http.Request, id shardmap.NodeID) (any, error) {
+	layout := s.getMap()
+	node, err := planner.GetMember(layout, id)
+	if err != nil {
+		return nil, err
+	}
+	return checkStop(layout, node, s.collectReports(request.Context(), layout.Nodes)), nil
+}
+
+func (s *Service) serveAdd(request *http.Request, id shardmap.NodeID) (any, error) {
+	return s.requestChange(request.Context(), changeRequest{Node: id})
+}
+
+func (s *Service) serveDrain(request *http.Request, id shardmap.NodeID) (any, error) {
+	var drain api.DrainRequest
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxBodyBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&drain); err != nil && !errors.Is(err, io.EOF) {
+		return nil, api.Errorf(api.CodeInvalidJSON, "request body: %v", err)
+	}
+	return s.requestChange(request.Context(), changeRequest{Node: id, Drain: &drain})
+}
+
+func (s *Service) requestChange(ctx context.Context, change changeRequest) (result api.MembershipChange, err error) {
+	err = s.options.Meta.Client().CallLeader(ctx, methodChange, change, &result)
+	return result, err
+}
+
+func (s *Service) serveTrustDisk(request *http.Request, id shardmap.NodeID) (any, error) {
+	layout := s.getMap()
+	if _, err := planner.GetMember(layout, id); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), reportTimeout)
+	defer cancel()
+	_, err := s.options.Transport.Call(ctx, id, transport.ClassControl, methodTrustDisk, nil)
+	if _, isRefusal := errors.AsType[*transport.RemoteError](err); isRefusal {
+		return nil, api.Errorf(api.CodeMembershipConflict, "node %s: %v", id, err)
+	} else if err != nil {
+		return nil, api.Errorf(api.CodeOutcomeUnknown, "node %s is unreachable: %v", id, err)
+	}
+	return api.MembershipChange{MapEpoch: layout.Epoch}, nil
+}

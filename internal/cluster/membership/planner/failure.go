@@ -1,0 +1,85 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+const (
+	// maxReturnDelay is how long a dead node must stay reachable before it is given replicas again,
+	// unless the rebuild timeout is shorter.
+	maxReturnDelay = 30 * time.Second
+	// massFailureDivisor defines a mass failure: more than one machine, and more than one in this
+	// many, are unreachable. A cut-off region always is one, unless it has no node to rebuild on.
+	massFailureDivisor = 10
+)
+
+// updateDeadNodes sets and clears Node.IsDead, and reports whether it changed a node.
+func (p *Planner) updateDeadNodes(next *shardmap.Map, observation Observation) (isChanged bool) {
+	isSilent := func(node shardmap.Node) bool { return observation.Live[node.ID].ID == "" }
+	isMassFailure := isMassFailure(next, isSilent)
+	previous := p.contradictedSince
+	p.contradictedSince = map[shardmap.NodeID]time.Duration{}
+	for index, node := range next.Nodes {
+		if !holdsState(node) || isSilent(node) == node.IsDead {
+			continue
+		}
+		// The timer restarts, so the last node to return from a larger failure is not declared dead.
+		if !node.IsDead && (isMassFailure || !p.canRebuild(next, node, isSilent)) {
+			continue
+		}
+		since, found := previous[node.ID]
+		if !found {
+			since = observation.Now
+		}
+		elapsed := observation.Now - since
+		hasReturned := node.IsDead && elapsed >= min(maxReturnDelay, p.options.RebuildTimeout)
+		hasTimedOut := !node.IsDead && p.options.RebuildTimeout > 0 && elapsed >= p.options.RebuildTimeout
+		if hasReturned || hasTimedOut {
+			next.Nodes[index].IsDead, isChanged = !node.IsDead, true
+		} else {
+			p.contradictedSince[node.ID] = since
+		}
+	}
+	return isChanged
+}
+
+// holdsState includes a dead node, which may have lost its only such role.
+func holdsState(node shardmap.Node) bool {
+	return node.IsDead || node.HasRole(shardmap.RoleStorage) || node.HasRole(shardmap.RoleMeta)
+}
+
+func isMassFailure(layout *shardmap.Map, isSilent func(shardmap.Node) bool) bool {
+	machines, silentMachines := map[[2]string]bool{}, map[[2]string]bool{}
+	for _, node := range layout.Nodes {
+		if machine := [2]string{node.Region, node.Machine}; holdsState(node) && !node.IsDead {
+			machines[machine] = true
+			if isSilent(node) {
+				silentMachines[machine] = true
+			}
+		}
+	}
+	return len(silentMachines) > max(1, len(machines)/massFailureDivisor)
+}
+
+// canRebuild requires a survivor in each of the node's pairs, and room in its region.
+func (p *Planner) canRebuild(layout *shardmap.Map, lost shardmap.Node, isSilent func(shardmap.Node) bool) bool {
+	if _, found := findPairPartner(layout, lost.ID, func(partner shardmap.Node) bool { return partner.IsDead || isSilent(partner) }); found {
+		return false
+	}
+	if lost.IsDraining || !lost.HasRole(shardmap.RoleStorage) {
+		return true
+	}
+	// Dead nodes count toward the planned size, so that rebuilds cannot cascade.
+	plannedCount, survivorCount := 0, 0
+	for _, node := range layout.Nodes {
+		if node.Region == lost.Region && node.HasRole(shardmap.RoleStorage) && !node.IsDraining {
+			plannedCount++
+			if !node.IsDead && !isSilent(node) {
+				survivorCount++
+			}
+		}
+	}
+	return float64(plannedCount) <= float64(survivorCount)*p.options.MaxRebuildGrowth
+}

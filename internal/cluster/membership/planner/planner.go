@@ -1,0 +1,167 @@
+// Package planner derives each shard map from the previous one: it applies operators' commands,
+// declares nodes dead, moves voters, and steps replicas toward their placement. It is deterministic
+// and performs no I/O.
+package planner
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/placement"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// Observation is what the schema leader knows about the nodes at one instant.
+type Observation struct {
+	Now time.Duration // On a monotonic clock.
+	// Live holds the nodes in contact with the leader, as they describe themselves.
+	Live map[shardmap.NodeID]shardmap.Node
+	// Progress needs to hold only the reachable nodes of ListMovingNodes.
+	Progress map[shardmap.NodeID]shardmap.Progress
+}
+
+// Options configures a Planner.
+type Options struct {
+	// RebuildTimeout is how long a node is unreachable before it is declared dead. 0 means never.
+	RebuildTimeout time.Duration
+	// MaxRebuildGrowth is the factor by which rebuilds may raise the shard count of a region's
+	// remaining nodes. 0 means DefaultMaxRebuildGrowth.
+	MaxRebuildGrowth float64
+}
+
+// DefaultMaxRebuildGrowth lets a region rebuild up to a third of its nodes.
+const DefaultMaxRebuildGrowth = 1.5
+
+// Planner keeps only timers, so a new leader starts with a new one. It is not safe for concurrent use.
+type Planner struct {
+	options Options
+	// contradictedSince holds, for each node whose liveness contradicts Node.IsDead, since when.
+	contradictedSince map[shardmap.NodeID]time.Duration
+	// settled is the last map found to need no step, which spares an idle cluster the placement.
+	settled *shardmap.Map
+}
+
+// New returns a Planner.
+func New(options Options) *Planner {
+	if options.MaxRebuildGrowth == 0 {
+		options.MaxRebuildGrowth = DefaultMaxRebuildGrowth
+	}
+	return &Planner{options: options}
+}
+
+// PlanNextMap returns the successor of current, or current itself if no step is due. The caller
+// commits the result only if current is still the newest map.
+func (p *Planner) PlanNextMap(current *shardmap.Map, observation Observation) *shardmap.Map {
+	next := newDraft(current)
+	if !p.updateDeadNodes(next, observation) && current == p.settled {
+		return current
+	}
+	moveVoter(next, observation.Live)
+	moveReplicas(next, observation.Progress)
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(node shardmap.Node) bool {
+		return node.IsDraining && canLeave(current, next, node, observation.Progress[node.ID])
+	})
+	placement.AssignSources(next)
+	if next = finishDraft(current, next); next == current && ListUnreclaimedShards(current).IsEmpty() && IsSettled(current) {
+		p.settled = current
+	}
+	return next
+}
+
+// canLeave reports whether a draining node holds no replica and, unless its data is given up, has handed off all its entries.
+func canLeave(current, next *shardmap.Map, node shardmap.Node, progress shardmap.Progress) bool {
+	// A former voter stays for one more map: Raft needs its address to remove it.
+	if previous, _ := current.FindNode(node.ID); previous.HasRole(shardmap.RoleMeta) || !ListShards(next, node.ID).IsEmpty() {
+		return false
+	}
+	return node.IsDead || !slices.ContainsFunc(next.Shards, func(replicas shardmap.Replicas) bool {
+		return replicas.HasFormerNode(node.ID) && (progress.Epoch < replicas.Epoch || len(progress.Handoffs) > 0)
+	})
+}
+
+func moveReplicas(next *shardmap.Map, progress map[shardmap.NodeID]shardmap.Progress) {
+	isLost := func(id shardmap.NodeID) bool {
+		node, _ := next.FindNode(id)
+		return node.IsDead
+	}
+	hasLeft := func(id shardmap.NodeID) bool {
+		_, found := next.FindNode(id)
+		return !found
+	}
+	for id, target := range placement.ComputeTargets(next) {
+		replicas := &next.Shards[id]
+		isActive := target.Equal(replicas.Full, replicas.Log)
+		switch {
+		case isActive && replicas.Next != nil:
+			*replicas = replicas.Abort(next.Epoch)
+		case !isActive && (replicas.Next == nil || !target.Equal(replicas.Next.Full, replicas.Next.Log)):
+			// If Begin refuses because too many pairs are retired, a later step tries again.
+			*replicas, _ = replicas.Begin(target.Full, target.Log, next.Epoch)
+		}
+		*replicas, _ = replicas.Advance(shard.ID(id), progress, isLost, next.Epoch)
+		*replicas = replicas.ReleaseFormerPairs(shard.ID(id), progress, hasLeft, next.Epoch)
+	}
+}
+
+// moveVoter hands the meta role of one inactive node to a live node of its region. It waits while
+// another voter is unreachable, because the change of voters needs all of them.
+func moveVoter(next *shardmap.Map, live map[shardmap.NodeID]shardmap.Node) {
+	isLive := func(node shardmap.Node) bool { return live[node.ID].ID != "" }
+	for index, leaving := range next.Nodes {
+		isOtherVoterDown := func(node shardmap.Node) bool {
+			return node.ID != leaving.ID && node.HasRole(shardmap.RoleMeta) && !isLive(node)
+		}
+		if leaving.IsActive() || !leaving.HasRole(shardmap.RoleMeta) || slices.ContainsFunc(next.Nodes, isOtherVoterDown) {
+			continue
+		}
+		candidates := slices.DeleteFunc(listVoterCandidates(next, leaving), func(node shardmap.Node) bool { return !isLive(node) })
+		if len(candidates) > 0 {
+			next.Nodes[index].Roles = leaving.WithoutRole(shardmap.RoleMeta).Roles
+			findDraftNode(next, candidates[0].ID).Roles = append(slices.Clone(candidates[0].Roles), shardmap.RoleMeta)
+			return
+		}
+	}
+}
+
+// listVoterCandidates returns the nodes that can take over from a voter: its successor first, then
+// the storage nodes, whose disks are meant to last.
+func listVoterCandidates(layout *shardmap.Map, leaving shardmap.Node) []shardmap.Node {
+	var successors, storage, others []shardmap.Node
+	for _, node := range layout.Nodes {
+		switch {
+		case node.Region != leaving.Region || !node.IsActive() || node.HasRole(shardmap.RoleMeta):
+		case node.ID == leaving.Successor:
+			successors = append(successors, node)
+		case node.HasRole(shardmap.RoleStorage):
+			storage = append(storage, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	return slices.Concat(successors, storage, others)
+}
+
+// newDraft returns a copy of current for the next epoch, whose nodes and shards may be replaced.
+func newDraft(current *shardmap.Map) *shardmap.Map {
+	next := *current
+	next.Epoch, next.Nodes, next.Shards = current.Epoch+1, slices.Clone(current.Nodes), slices.Clone(current.Shards)
+	return &next
+}
+
+// finishDraft returns current if the draft changes nothing.
+func finishDraft(current, draft *shardmap.Map) *shardmap.Map {
+	if reflect.DeepEqual(current.Nodes, draft.Nodes) && reflect.DeepEqual(current.Shards, draft.Shards) {
+		return current
+	}
+	return draft
+}
+
+// findDraftNode returns a pointer into draft.Nodes, or nil.
+func findDraftNode(draft *shardmap.Map, id shardmap.NodeID) *shardmap.Node {
+	if index := slices.IndexFunc(draft.Nodes, func(node shardmap.Node) bool { return node.ID == id }); index >= 0 {
+		return &draft.Nodes[index]
+	}
+	return nil
+}

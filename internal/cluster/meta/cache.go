@@ -1,0 +1,182 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+const (
+	stateFileName      = "state"
+	maxQueuedRefreshes = 64
+)
+
+// CacheOptions configures a Cache.
+type CacheOptions struct {
+	// Directory holds the node's metadata files. It is created if necessary.
+	Directory string
+	// InitialNodes is the topology in the node's configuration. It tells a node with an empty
+	// disk whom to ask, and is the layout of a new cluster. It is never assumed to be current.
+	InitialNodes []shardmap.Node
+	Logger       *slog.Logger
+}
+
+// encodedState is a State together with its encoding.
+type encodedState struct {
+	*State
+	data []byte
+}
+
+// Cache holds the newest committed State that this node has seen. It is safe for concurrent use.
+type Cache struct {
+	options CacheOptions
+	// Invariant: current.Version <= durable.Version; they differ only while subscribers run.
+	durable         atomic.Pointer[encodedState]
+	current         atomic.Pointer[State]
+	known           chan struct{} // Closed once current is not nil.
+	refreshRequests chan shardmap.NodeID
+	refreshSources  sync.Map // The nodes with a queued or running refresh.
+
+	mutex       sync.Mutex // Serializes installations and guards subscribers.
+	subscribers []func(*State)
+}
+
+// OpenCache loads the State on disk, if there is one. Start makes the Cache follow the voters.
+func OpenCache(options CacheOptions) (*Cache, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create metadata directory: %w", err)
+	}
+	cache := &Cache{options: options, known: make(chan struct{}), refreshRequests: make(chan shardmap.NodeID, maxQueuedRefreshes)}
+	cache.durable.Store(&encodedState{})
+	path := cache.getPath(stateFileName)
+	data, err := readFile(path, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	if data != nil {
+		state, err := decodeState(data)
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+		cache.publish(&encodedState{state, data})
+	}
+	return cache, nil
+}
+
+// Current returns the newest State without locking. It is nil until a node with an empty disk
+// has heard from the cluster.
+func (c *Cache) Current() *State { return c.current.Load() }
+
+// Wait returns Current once it is not nil.
+func (c *Cache) Wait(ctx context.Context) (*State, error) {
+	select {
+	case <-c.known:
+		return c.Current(), nil
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wait for the cluster's metadata: %w", context.Cause(ctx))
+	}
+}
+
+// Subscribe calls callback with the current State, if there is one, and then with each newer one,
+// in order. Each call happens after the State is on disk and before Current returns it.
+func (c *Cache) Subscribe(callback func(*State)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.subscribers = append(c.subscribers, callback)
+	if state := c.Current(); state != nil {
+		callback(state)
+	}
+}
+
+// Refresh fetches the State of a node that has shown a newer catalog version or map epoch.
+// It does not block, and drops the request if one to the same node is in progress.
+func (c *Cache) Refresh(from shardmap.NodeID) {
+	if _, isInProgress := c.refreshSources.LoadOrStore(from, nil); isInProgress {
+		return
+	}
+	select {
+	case c.refreshRequests <- from:
+	default:
+		c.refreshSources.Delete(from)
+	}
+}
+
+// ResolveNode finds a node in the newest map, or else in the initial topology.
+func (c *Cache) ResolveNode(id shardmap.NodeID) (shardmap.Node, bool) {
+	if state := c.durable.Load().State; state != nil {
+		if node, found := state.Map.FindNode(id); found {
+			return node, true
+		}
+	}
+	index := slices.IndexFunc(c.options.InitialNodes, func(node shardmap.Node) bool { return node.ID == id })
+	if index < 0 {
+		return shardmap.Node{}, false
+	}
+	return c.options.InitialNodes[index], true
+}
+
+// Install saves and publishes a committed State, unless the Cache holds that version or a newer one.
+func (c *Cache) Install(state *State) error {
+	data, err := state.encode()
+	if err != nil {
+		return err
+	}
+	return c.installEncoded(&encodedState{state, data})
+}
+
+// installEncoded saves the encoding as received, so fields of a newer release survive.
+func (c *Cache) installEncoded(state *encodedState) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if state.Version <= c.Current().getVersion() {
+		return nil
+	}
+	if err := writeFile(c.getPath(stateFileName), state.data); err != nil {
+		return err
+	}
+	c.publish(state)
+	return nil
+}
+
+func (c *Cache) publish(state *encodedState) {
+	c.durable.Store(state)
+	for _, callback := range c.subscribers {
+		callback(state.State)
+	}
+	if c.current.Swap(state.State) == nil {
+		close(c.known)
+	}
+}
+
+func (c *Cache) getPath(fileName string) string { return filepath.Join(c.options.Directory, fileName) }
+
+// listNodes returns the nodes of the newest map, or else those of the initial topology.
+func (c *Cache) listNodes() []shardmap.Node {
+	if state := c.durable.Load().State; state != nil {
+		return state.Map.Nodes
+	}
+	return c.options.InitialNodes
+}
+
+func (c *Cache) listVoters() []shardmap.NodeID { return selectVoters(c.listNodes()) }
+
+// selectVoters returns the sorted ids of the nodes that have the meta role.
+func selectVoters(nodes []shardmap.Node) (voters []shardmap.NodeID) {
+	for _, node := range nodes {
+		if node.HasRole(shardmap.RoleMeta) {
+			voters = append(voters, node.ID)
+		}
+	}
+	slices.Sort(voters)
+	return voters
+}

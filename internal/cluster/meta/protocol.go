@@ -1,0 +1,97 @@
+package meta
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+// The transport methods. docs/formats/meta.md describes them.
+const (
+	methodVoter   = 64 // One-way voter.Message.
+	methodPoll    = 65 // pollRequest, pollReply
+	methodInstall = 66 // An encoded State; empty reply.
+	methodConfirm = 67 // The caller's State.Version, leaderReply. It changes nothing.
+	methodPropose = 68 // command, leaderReply
+)
+
+// command is a change to the State. Exactly one field is set.
+type command struct {
+	PutCollection *putCollectionCommand `json:"put_collection,omitempty"`
+}
+
+type putCollectionCommand struct {
+	Name       string     `json:"name"`
+	Definition api.Schema `json:"definition"`
+	IfVersion  *uint64    `json:"if_version,omitempty"`
+}
+
+// apply runs only on the leader. The log holds its outcome, so voters of different releases cannot
+// derive different States from one command.
+func (c command) apply(state *State) (result any, err error) {
+	switch {
+	case c.PutCollection != nil:
+		catalog, err := state.Catalog.Evolve(c.PutCollection.Name, c.PutCollection.Definition, c.PutCollection.IfVersion)
+		if err != nil {
+			return nil, err
+		}
+		if len(state.Catalog.Collections) == 0 {
+			catalog.Secret = shard.NewSecret()
+		}
+		state.Catalog = catalog
+		return catalog.FindCollection(c.PutCollection.Name), nil
+	default:
+		return nil, errors.New("the schema leader does not know this command")
+	}
+}
+
+type leaderReply struct {
+	Result any        `json:"result,omitempty"`
+	Error  *api.Error `json:"error,omitempty"`
+}
+
+// ReplyAsLeader answers a Client.CallLeader. An err with the code schema_leader_unreachable states
+// that the request had no effect, and makes the client look for the leader again.
+func ReplyAsLeader(request *transport.Request, result any, err error) {
+	if err == nil {
+		ReplyJSON(request, leaderReply{Result: result})
+	} else {
+		ReplyJSON(request, leaderReply{Error: ToAPIError(err)})
+	}
+}
+
+// ToAPIError returns the *api.Error in err, or else an internal error with its text.
+func ToAPIError(err error) *api.Error {
+	if failure, ok := errors.AsType[*api.Error](err); ok {
+		return failure
+	}
+	return api.Errorf(api.CodeInternal, "%v", err)
+}
+
+// CallJSON makes a control call whose request and reply are JSON.
+func CallJSON(ctx context.Context, t *transport.Transport, to shardmap.NodeID, method transport.Method, request, reply any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return fmt.Errorf("encode the request of method %d: %w", method, err)
+	}
+	if body, err = t.Call(ctx, to, transport.ClassControl, method, body); err != nil {
+		return err
+	}
+	defer transport.Release(body)
+	return json.Unmarshal(body, reply)
+}
+
+// ReplyJSON answers a CallJSON.
+func ReplyJSON(request *transport.Request, reply any) {
+	if body, err := json.Marshal(reply); err != nil {
+		request.ReplyError(err)
+	} else {
+		request.Reply(body)
+	}
+}

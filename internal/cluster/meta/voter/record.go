@@ -1,0 +1,182 @@
+package voter
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+const recordFormatVersion = 1
+
+// value is the whole state machine. Each entry, except a new leader's empty one, replaces it.
+type value struct {
+	voters       []shardmap.NodeID // Sorted; the Raft configuration.
+	targetVoters []shardmap.NodeID // Sorted; the leader changes voters to this, one voter at a time.
+	data         []byte            // Empty until the first proposal.
+}
+
+// log is a snapshot at the commit index, and the entries that follow it.
+type log struct {
+	appliedIndex uint64 // 0 only before the voter has joined a group.
+	appliedTerm  uint64
+	applied      value
+	entries      []*raftpb.Entry
+}
+
+// record is a voter's durable state. Invariant: no term in log exceeds term.
+type record struct {
+	term uint64
+	vote uint64
+	log
+}
+
+// toRaftID derives an id that is neither 0 nor one of the highest values, which Raft reserves.
+func toRaftID(id shardmap.NodeID) uint64 { return xxhash.Sum64String(string(id))>>1 + 1 }
+
+func (l log) isEmpty() bool { return l.appliedIndex == 0 }
+
+func (l log) lastIndex() uint64 { return l.appliedIndex + uint64(len(l.entries)) }
+
+func (l log) lastTerm() uint64 {
+	if len(l.entries) == 0 {
+		return l.appliedTerm
+	}
+	return l.entries[len(l.entries)-1].GetTerm()
+}
+
+// compare orders logs by Raft's "up-to-date" relation, and equal logs by their commit index.
+func (l log) compare(other log) int {
+	return cmp.Or(cmp.Compare(l.lastTerm(), other.lastTerm()), cmp.Compare(l.lastIndex(), other.lastIndex()), cmp.Compare(l.appliedIndex, other.appliedIndex))
+}
+
+func (l log) listAllVoters() []shardmap.NodeID {
+	voters := mergeIDs(l.applied.voters)
+	for _, entry := range l.entries {
+		voters = mergeIDs(voters, must(decodeEntry(entry)).voters)
+	}
+	return voters
+}
+
+func (l log) listLatestVoters() []shardmap.NodeID {
+	for _, entry := range slices.Backward(l.entries) {
+		if voters := must(decodeEntry(entry)).voters; voters != nil {
+			return voters
+		}
+	}
+	return l.applied.voters
+}
+
+func (v value) toConfState() *raftpb.ConfState {
+	configuration := &raftpb.ConfState{}
+	for _, id := range v.voters {
+		configuration.Voters = append(configuration.Voters, toRaftID(id))
+	}
+	return configuration
+}
+
+func (v value) appendTo(buffer []byte) []byte {
+	for _, ids := range [][]shardmap.NodeID{v.voters, v.targetVoters} {
+		buffer = codec.AppendUvarint(buffer, len(ids))
+		for _, id := range ids {
+			buffer = codec.AppendBytes(buffer, id)
+		}
+	}
+	return codec.AppendBytes(buffer, v.data)
+}
+
+func readValue(reader *codec.Reader) value {
+	readIDs := func() (ids []shardmap.NodeID) {
+		for range reader.Count(1) {
+			ids = append(ids, shardmap.NodeID(reader.Text()))
+		}
+		return ids
+	}
+	return value{voters: readIDs(), targetVoters: readIDs(), data: reader.Bytes()}
+}
+
+func decodeValue(data []byte) (value, error) {
+	reader := codec.NewReader(data)
+	decoded := readValue(reader)
+	if len(decoded.voters) == 0 || len(decoded.targetVoters) == 0 {
+		reader.Failf("value has the voters %v and the target voters %v; neither may be empty", decoded.voters, decoded.targetVoters)
+	}
+	return decoded, reader.Finish()
+}
+
+// entryContent is a decoded entry. Both fields are zero for a new leader's empty entry.
+type entryContent struct {
+	value
+	change *raftpb.ConfChange
+}
+
+func decodeEntry(entry *raftpb.Entry) (content entryContent, err error) {
+	data := entry.GetData()
+	switch entry.GetType() {
+	case raftpb.EntryNormal:
+		if len(data) == 0 {
+			return content, nil
+		}
+	case raftpb.EntryConfChange:
+		content.change = &raftpb.ConfChange{}
+		if err := proto.Unmarshal(data, content.change); err != nil {
+			return content, err
+		}
+		data = content.change.GetContext()
+	default:
+		return content, fmt.Errorf("entry %d has the unexpected type %v", entry.GetIndex(), entry.GetType())
+	}
+	content.value, err = decodeValue(data)
+	return content, err
+}
+
+func (r record) encode() []byte {
+	buffer := []byte{recordFormatVersion}
+	for _, field := range []uint64{r.term, r.vote, r.appliedIndex, r.appliedTerm} {
+		buffer = codec.AppendUvarint(buffer, field)
+	}
+	buffer = codec.AppendUvarint(r.applied.appendTo(buffer), len(r.entries))
+	for _, entry := range r.entries {
+		buffer = append(codec.AppendUvarint(buffer, entry.GetTerm()), byte(entry.GetType()))
+		buffer = codec.AppendBytes(buffer, entry.GetData())
+	}
+	return buffer
+}
+
+func decodeRecord(data []byte) (record, error) {
+	reader := codec.NewReader(data)
+	if version := reader.Byte(); version != recordFormatVersion {
+		reader.Failf("record has format version %d, expected %d", version, recordFormatVersion)
+	}
+	decoded := record{term: reader.Uvarint(), vote: reader.Uvarint()}
+	decoded.log = log{appliedIndex: reader.Uvarint(), appliedTerm: reader.Uvarint(), applied: readValue(reader)}
+	for range reader.Count(3) {
+		entry := &raftpb.Entry{Index: new(decoded.lastIndex() + 1), Term: new(reader.Uvarint()), Type: new(raftpb.EntryType(reader.Byte())), Data: reader.Bytes()}
+		if _, err := decodeEntry(entry); err != nil {
+			reader.Failf("%v", err)
+		}
+		decoded.entries = append(decoded.entries, entry)
+	}
+	if decoded.lastTerm() > decoded.term {
+		reader.Failf("last log term %d exceeds the current term %d", decoded.lastTerm(), decoded.term)
+	}
+	return decoded, reader.Finish()
+}
+
+// must and mustSucceed panic on an error that only a violated invariant can cause.
+func must[T any](result T, err error) T {
+	mustSucceed(err)
+	return result
+}
+
+func mustSucceed(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("voter invariant violated: %v", err))
+	}
+}

@@ -1,0 +1,135 @@
+package crdttest
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+type loggedOp struct {
+	operation.Op
+	entry stream.Entry
+}
+
+type entityID struct {
+	collection schema.CollectionID
+	id         string
+}
+
+// Model keeps every op, and evaluates an entity by executing its ops in the order of their stamps.
+// The zero value is empty.
+type Model struct{ histories map[entityID][]loggedOp }
+
+// AddEntries records entries of a Generator.
+func (m *Model) AddEntries(entries ...stream.Entry) {
+	if m.histories == nil {
+		m.histories = map[entityID][]loggedOp{}
+	}
+	for _, entry := range entries {
+		logged := loggedOp{entry: entry}
+		if err := logged.Decode(entry.Payload); err != nil {
+			panic(err)
+		}
+		id := entityID{logged.Collection, string(logged.ID)}
+		m.histories[id] = append(m.histories[id], logged)
+	}
+}
+
+// Fields holds the fields of a visible entity by name: an int64 for a counter, a sorted []string
+// for a set, and a json.RawMessage for a register.
+type Fields map[string]any
+
+type execution struct {
+	isWritten, isDeleted bool
+	counted              map[operation.Identity]bool
+	fields               []executedField
+}
+
+type executedField struct {
+	value   schema.Value
+	initial int64
+	sum     big.Int
+	addedAt map[string]time.Time
+}
+
+// Evaluate returns the fields of an entity as of a time, or nil if the entity is not visible.
+func (m *Model) Evaluate(collection schema.CollectionID, id []byte, asOf time.Time) Fields {
+	history, definitions := m.histories[entityID{collection, string(id)}], Catalog.Collections[collection].Fields
+	slices.SortFunc(history, func(a, b loggedOp) int {
+		return cmp.Or(cmp.Compare(a.entry.Timestamp, b.entry.Timestamp), cmp.Compare(a.entry.Origin, b.entry.Origin))
+	})
+	state := execution{counted: map[operation.Identity]bool{}, fields: make([]executedField, len(definitions))}
+	for _, logged := range history {
+		if logged.Lifecycle == operation.LifecyclePurge {
+			return nil
+		}
+		state.executeOp(&logged)
+	}
+	if !state.isWritten || state.isDeleted {
+		return nil
+	}
+	fields := Fields{}
+	for index, definition := range definitions {
+		if value := state.fields[index].evaluateField(definition, asOf); value != nil {
+			fields[definition.Name] = value
+		}
+	}
+	return fields
+}
+
+func (e *execution) executeOp(logged *loggedOp) {
+	if logged.Lifecycle != operation.LifecycleNone {
+		e.isDeleted = logged.Lifecycle == operation.LifecycleDelete
+	}
+	for _, change := range logged.Changes {
+		switch field := &e.fields[change.Field]; change.Kind {
+		case operation.KindSet:
+			field.value, e.isWritten = change.Bytes, true
+		case operation.KindInitial:
+			field.initial = change.Integer
+		case operation.KindIncrement:
+			if !e.counted[logged.Identity] {
+				field.sum.Add(&field.sum, big.NewInt(change.Integer))
+			}
+		case operation.KindAdd:
+			if field.addedAt == nil {
+				field.addedAt = map[string]time.Time{}
+			}
+			field.addedAt[string(change.Bytes)], e.isWritten = logged.entry.Timestamp.Time(), true
+		case operation.KindRemove:
+			delete(field.addedAt, string(change.Bytes))
+		}
+	}
+	e.counted[logged.Identity] = true
+}
+
+func (f *executedField) evaluateField(definition schema.Field, asOf time.Time) any {
+	switch {
+	case definition.Type == schema.TypeCounter:
+		total := new(big.Int).Add(&f.sum, big.NewInt(f.initial))
+		if total.IsInt64() {
+			return total.Int64()
+		}
+		return map[int]int64{-1: math.MinInt64, 1: math.MaxInt64}[total.Sign()]
+	case definition.Type == schema.TypeSet:
+		elements := []string{}
+		for element, addedAt := range f.addedAt {
+			if definition.TTL == 0 || asOf.Sub(addedAt) < definition.TTL {
+				elements = append(elements, element)
+			}
+		}
+		slices.Sort(elements)
+		return elements
+	case f.value.IsAbsent():
+		return nil
+	default:
+		return json.RawMessage(f.value.AppendJSON(nil))
+	}
+}

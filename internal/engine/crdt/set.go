@@ -1,0 +1,153 @@
+package crdt
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// Element is an add or a remove of one string.
+type Element struct {
+	Fingerprint uint64 // Of Value.
+	Value       []byte
+	Stamp       Stamp
+	Removed     bool
+}
+
+// NewElement returns an add or a remove of value.
+func NewElement(value []byte, stamp Stamp, removed bool) Element {
+	return Element{Fingerprint: shard.Fingerprint(value), Value: value, Stamp: stamp, Removed: removed}
+}
+
+// IsSetChange reports whether change adds or removes an element.
+func IsSetChange(change *operation.Change) bool {
+	return change.Kind == operation.KindAdd || change.Kind == operation.KindRemove
+}
+
+// ElementOf returns the element that a set change writes.
+func ElementOf(change *operation.Change, stamp Stamp) Element {
+	return NewElement(change.Bytes, stamp.ForChange(change), change.Kind == operation.KindRemove)
+}
+
+// Expiry returns the first Unix millisecond at which an add is absent. A ttl of 0 means never.
+func (e *Element) Expiry(ttl time.Duration) int64 {
+	if ttl == 0 {
+		return math.MaxInt64
+	}
+	return e.Stamp.Timestamp.UnixMilli() + ttl.Milliseconds()
+}
+
+func (e *Element) compareValue(other *Element) int {
+	if e.Fingerprint != other.Fingerprint {
+		return cmp.Compare(e.Fingerprint, other.Fingerprint)
+	}
+	return bytes.Compare(e.Value, other.Value)
+}
+
+// Set is the encoded state of one set: the winning Element of each string, sorted by fingerprint
+// and then by bytes. The empty Set has no elements.
+type Set []byte
+
+type setWriter struct {
+	set      Set
+	previous Stamp
+}
+
+func (w *setWriter) appendElement(element *Element) {
+	header := uint64(len(element.Value))<<1 | selectFlag(element.Removed, 1)
+	w.set = append(element.Stamp.appendWithHeader(w.set, header, w.previous), element.Value...)
+	w.previous = element.Stamp
+}
+
+// Interval is a range of Unix milliseconds that includes Start and excludes End.
+type Interval struct{ Start, End int64 }
+
+// UnboundedInterval returns the interval that contains every time.
+func UnboundedInterval() Interval { return Interval{Start: math.MinInt64, End: math.MaxInt64} }
+
+// Contains reports whether unixMilli is in the interval.
+func (i Interval) Contains(unixMilli int64) bool { return i.Start <= unixMilli && unixMilli < i.End }
+
+// IsPresent reports whether the element is in its set at the Unix millisecond asOf.
+// It narrows validity to the times at which the answer is the same.
+func (e *Element) IsPresent(ttl time.Duration, asOf int64, validity *Interval) bool {
+	if e.Removed {
+		return false
+	}
+	expiry := e.Expiry(ttl)
+	if expiry <= asOf {
+		validity.Start = max(validity.Start, expiry)
+		return false
+	}
+	validity.End = min(validity.End, expiry)
+	return true
+}
+
+// Summary is what queries need of a set at one time.
+type Summary struct {
+	Keys     query.KeyList // The hashes of the present elements.
+	Validity Interval      // No element expires within it.
+	// LastAdd and LastRemove have the highest Timestamp of the set's adds and removes.
+	LastAdd, LastRemove hlc.Timestamp
+}
+
+// Clone returns a copy that shares no memory with s.
+func (s Summary) Clone() Summary {
+	s.Keys = append(query.KeyList(nil), s.Keys...)
+	return s
+}
+
+// SummarizeForQueries evaluates the set at the Unix millisecond asOf. Keys uses the memory of buffer.
+func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
+	summary := Summary{Keys: buffer[:0], Validity: UnboundedInterval()}
+	var element Element
+	for len(s) > 0 { // A SetCursor would compute each fingerprint only to check the order.
+		header, start, end := element.Stamp.decodeElement(s)
+		if end == 0 {
+			return summary, s.Validate()
+		}
+		if element.Removed = header&1 != 0; element.Removed {
+			summary.LastRemove = max(summary.LastRemove, element.Stamp.Timestamp)
+		} else {
+			summary.LastAdd = max(summary.LastAdd, element.Stamp.Timestamp)
+		}
+		if element.IsPresent(ttl, asOf, &summary.Validity) {
+			summary.Keys = codec.AppendUint64(summary.Keys, hasher.ComputeKey(s[start:end]))
+		}
+		s = s[end:]
+	}
+	summary.Keys = query.SortHashes(summary.Keys)
+	return summary, nil
+}
+
+// Reclaim encodes the set without its garbage into the memory of buffer. Garbage is a remove
+// stamped before the Unix millisecond horizon, or an add that is absent at expiredBy. The caller
+// guarantees that expiredBy <= horizon, that every write stamped before horizon is already in the
+// set, and that the set is not evaluated before expiredBy again.
+func (s Set) Reclaim(buffer []byte, ttl time.Duration, horizon, expiredBy int64) (remaining Set, droppedCount int, err error) {
+	writer := setWriter{set: buffer[:0]}
+	cursor := s.NewCursor()
+	for cursor.Next() {
+		if cursor.Removed && cursor.Stamp.Timestamp.UnixMilli() < horizon || cursor.Expiry(ttl) <= expiredBy {
+			droppedCount++
+		} else {
+			writer.appendElement(&cursor.Element)
+		}
+	}
+	return writer.set, droppedCount, cursor.Err()
+}
+
+// Validate returns an error if the set is not well formed.
+func (s Set) Validate() error {
+	cursor := s.NewCursor()
+	for cursor.Next() {
+	}
+	return cursor.Err()
+}

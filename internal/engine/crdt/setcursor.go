@@ -1,0 +1,131 @@
+package crdt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+// skipStride is the number of elements that skipBelow passes for each fingerprint that it computes.
+const skipStride = 12
+
+// SetCursor iterates over a Set.
+type SetCursor struct {
+	Element // The current element. It aliases the Set.
+	unread  []byte
+	err     error
+}
+
+// NewCursor returns a cursor positioned before the first element.
+func (s Set) NewCursor() SetCursor { return SetCursor{unread: s} }
+
+// Next advances to the next element. It returns false at the end and after an error.
+func (c *SetCursor) Next() bool {
+	if len(c.unread) == 0 {
+		return false
+	}
+	header, start, end := c.Stamp.decodeElement(c.unread)
+	if end == 0 {
+		return c.stopWithError("is truncated")
+	}
+	value := c.unread[start:end:end]
+	fingerprint := shard.Fingerprint(value)
+	if fingerprint <= c.Fingerprint && c.Value != nil && (fingerprint < c.Fingerprint || bytes.Compare(value, c.Value) <= 0) {
+		return c.stopWithError("is out of order")
+	}
+	c.Fingerprint, c.Value, c.Removed, c.unread = fingerprint, value, header&1 != 0, c.unread[end:]
+	return true
+}
+
+// Err returns the decoding error that ended the iteration, if any.
+func (c *SetCursor) Err() error { return c.err }
+
+func (c *SetCursor) stopWithError(problem string) bool {
+	c.unread, c.err = nil, fmt.Errorf("%w: the set element %d bytes before the end %s", codec.ErrMalformed, len(c.unread), problem)
+	return false
+}
+
+// decodeElement replaces the previous stamp with that of the element at the start of data, whose
+// value is data[start:end]. end is 0 if data is malformed.
+func (s *Stamp) decodeElement(data []byte) (header uint64, start, end int) {
+	if len(data) >= 32 && data[0] < 0x80 { // The flags vary from element to element, so this path selects without branching.
+		flags := int(data[0])
+		originStart := 1 + flags&hasTimestampFlag*8
+		timestamp, origin := hlc.Timestamp(binary.LittleEndian.Uint64(data[1:])), stream.Origin(binary.LittleEndian.Uint64(data[originStart:]))
+		s.Timestamp ^= (s.Timestamp ^ timestamp) & -hlc.Timestamp(flags&hasTimestampFlag)
+		s.Origin ^= (s.Origin ^ origin) & -stream.Origin(flags&hasOriginFlag/hasOriginFlag)
+		start = originStart + flags&hasOriginFlag*(8/hasOriginFlag)
+		return uint64(flags >> stampFlagCount), start, start + flags>>(stampFlagCount+1)
+	}
+	if header, start = s.decodeWithHeader(data); header>>1 > uint64(len(data)-start) {
+		return 0, 0, 0
+	}
+	return header, start, start + int(header>>1)
+}
+
+// measureSameStamp returns the size and the number of the adds at the start of data, up to maxCount, that have the
+// previous element's stamp. Lists are mostly imported or written in batches, so this covers most elements.
+func measureSameStamp(data []byte, maxCount int) (size, count int) {
+	const flagMask = 1<<(stampFlagCount+1) - 1
+	for ; count < maxCount && size+1 < len(data) && data[size]&flagMask == 0; count++ {
+		end := size + 1 + int(data[size]>>(stampFlagCount+1))
+		if data[size] >= 0x80 {
+			if data[size+1]-1 >= 0x7f {
+				break
+			}
+			end += 1 + int(data[size+1]-1)<<(7-stampFlagCount-1)
+		}
+		if end > len(data) {
+			break
+		}
+		size = end
+	}
+	return size, count
+}
+
+// seekFingerprint advances to the first of the following elements whose fingerprint is at least limit.
+// It returns the encoding of those in between, whose order it does not check, and the stamp that ends with them.
+func (c *SetCursor) seekFingerprint(limit uint64) (passed []byte, previous Stamp, found bool) {
+	unread, stamp := c.unread, c.Stamp
+	for passed = unread; len(unread) > 0; {
+		previous = stamp
+		header, start, end := stamp.decodeElement(unread)
+		if end == 0 {
+			c.unread = unread
+			return nil, previous, c.stopWithError("is truncated")
+		}
+		if fingerprint := shard.Fingerprint(unread[start:end]); fingerprint >= limit {
+			c.Element, c.unread = Element{fingerprint, unread[start:end:end], stamp, header&1 != 0}, unread[end:]
+			return passed[:len(passed)-len(unread)], previous, true
+		}
+		unread = unread[end:]
+	}
+	c.unread = nil
+	return passed, stamp, false
+}
+
+// skipBelow advances over most of the following elements whose fingerprint is below limit, and
+// returns their encoding.
+func (c *SetCursor) skipBelow(limit uint64) []byte {
+	for initial := c.unread; ; {
+		ahead, unread := c.Element, c.unread
+		for count := 0; count < skipStride; count++ {
+			size, skippedCount := measureSameStamp(unread, skipStride-1-count)
+			unread, count = unread[size:], count+skippedCount
+			header, start, end := ahead.Stamp.decodeElement(unread)
+			if end == 0 {
+				return initial[:len(initial)-len(c.unread)]
+			}
+			ahead.Value, ahead.Removed, unread = unread[start:end:end], header&1 != 0, unread[end:]
+		}
+		if ahead.Fingerprint = shard.Fingerprint(ahead.Value); ahead.Fingerprint >= limit {
+			return initial[:len(initial)-len(c.unread)]
+		}
+		c.Element, c.unread = ahead, unread
+	}
+}

@@ -1,0 +1,295 @@
+// Package entity stores the field values of one collection's entities outside the Go heap.
+//
+// An entity occupies a slot. The slot's row holds the fixed-width values, which change in place, and
+// refers to an immutable record with the id and the other values. A writer locks the stripe of the
+// entity's id. A reader takes no lock, and uses records only within an epoch of Store.Epochs.
+package entity
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// Slot numbers a row. An entity keeps its slot until it is removed; the slot is then reused.
+type Slot = uint32
+
+const (
+	stripeCount   = 128
+	slotsPerBlock = 64 // The number of slots that a stripe takes at a time.
+)
+
+// Store holds the entities of one collection.
+type Store struct {
+	Epochs offheap.Epochs
+	shard.Hasher
+
+	seed    maphash.Seed
+	layout  atomic.Pointer[Layout]
+	arena   arena
+	pages   pagePool
+	ids     [stripeCount]idTable // Apart from the stripes, whose cache lines every write changes.
+	stripes [stripeCount]stripe
+
+	tablesMutex sync.Mutex
+	tables      []slotTable   // Guarded by tablesMutex. Invariant: each has the rows of slotCount slots.
+	slotCount   atomic.Uint32 // Changed under tablesMutex.
+
+	hasInlineColumn atomic.Bool
+}
+
+type stripe struct {
+	mutex       sync.Mutex
+	entityCount atomic.Int64
+	freeSlots   []Slot
+	records     allocator
+}
+
+// NewStore returns an empty store. Large records go to files in scratchDirectory.
+func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory string) *Store {
+	store := &Store{Hasher: hasher, seed: maphash.MakeSeed()}
+	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
+	store.arena.smallMemory = offheap.Region{ChunkBytes: chunkBytes, MaxChunks: len(store.arena.chunks)}
+	layout := Layout{hasher: &store.Hasher}.extend(fields)
+	layout.rows = store.addTable(headerWords+layout.WordCount, 1)
+	store.publishLayout(layout)
+	return store
+}
+
+// Layout returns the layout of the newest schema version. A writer calls it under the entity's lock.
+func (s *Store) Layout() *Layout { return s.layout.Load() }
+
+// SetFields adds the fields that the layout lacks. Calls must not overlap.
+func (s *Store) SetFields(fields []schema.Field) {
+	current := s.Layout()
+	next := current.extend(fields)
+	if addedWords := next.WordCount - current.WordCount; addedWords > 0 {
+		next.addedColumns = append(slices.Clone(current.addedColumns), s.addTable(addedWords, 1))
+	}
+	s.publishLayout(next)
+}
+
+func (s *Store) publishLayout(layout *Layout) {
+	layout.counters = nil
+	for index := range layout.Fields {
+		if field := &layout.Fields[index]; field.Type == schema.TypeCounter {
+			if field.zones == nil {
+				field.zoneMap = zoneMap{zones: s.addTable(1, ZoneSlots), groups: s.addTable(1, ZoneSlots*zonesPerGroup)}
+				if s.Layout() != nil {
+					field.unrecorded = NewMagnitudes(0, 0)
+				}
+			}
+			layout.counters = append(layout.counters, field)
+		}
+	}
+	s.layout.Store(layout)
+}
+
+// SlotCount returns a number that exceeds every slot in use.
+func (s *Store) SlotCount() Slot { return s.slotCount.Load() }
+
+// Len returns the number of entities.
+func (s *Store) Len() (count int) {
+	for index := range s.stripes {
+		count += int(s.stripes[index].entityCount.Load())
+	}
+	return count
+}
+
+// Record resolves a reference that was read within the caller's epoch or under the entity's lock.
+func (s *Store) Record(reference Reference) Record { return s.arena.resolve(reference) }
+
+// TypicalRecordBytes is the prefix to prefetch of a record that is read whole.
+const TypicalRecordBytes = 192
+
+// PrefetchRecord loads the cache lines of up to byteCount bytes of a record.
+func (s *Store) PrefetchRecord(reference Reference, byteCount int) {
+	record := s.Record(reference)
+	prefetch.Slice(record[:min(len(record), byteCount)])
+}
+
+// PrefetchRecordOf reads the row of slot, and prefetches TypicalRecordBytes of its record, if any.
+func (s *Store) PrefetchRecordOf(layout *Layout, slot Slot) {
+	if reference := layout.LoadReference(slot); reference != 0 {
+		s.PrefetchRecord(reference, TypicalRecordBytes)
+	}
+}
+
+// WaitForWriters returns once every lock that is held at the time of the call has been released.
+// It also frees the records that no reader can use any more.
+func (s *Store) WaitForWriters() {
+	for index := range s.stripes {
+		stripe := &s.stripes[index]
+		stripe.mutex.Lock()
+		stripe.records.reclaim(&s.arena, &s.Epochs)
+		stripe.mutex.Unlock()
+	}
+}
+
+// Free releases all memory. There must be no reader or writer.
+func (s *Store) Free() {
+	for _, table := range s.tables {
+		table.Free()
+	}
+	s.pages.table.Free()
+	s.arena.free()
+}
+
+func (s *Store) appendNewSlots(slots []Slot) []Slot {
+	s.tablesMutex.Lock()
+	defer s.tablesMutex.Unlock()
+	end := s.SlotCount() + slotsPerBlock
+	for _, table := range s.tables {
+		table.coverSlots(end)
+	}
+	s.slotCount.Store(end)
+	for offset := range Slot(slotsPerBlock) {
+		slots = append(slots, end-1-offset)
+	}
+	return slots
+}
+
+// Handle is exclusive write access to one id.
+type Handle struct {
+	Exists bool
+	Slot   Slot // Valid if Exists is set.
+	IDKey  uint64
+
+	hash   uint32
+	store  *Store
+	stripe *stripe
+	ids    *idTable
+}
+
+// Lock locks id and finds its slot.
+//
+// Ids are equal if their keys and 38 bits of a randomly seeded hash are equal. That makes an
+// accidental collision negligible, and saves the cache miss of reading the record.
+func (s *Store) Lock(id []byte) Handle {
+	handle := Handle{IDKey: s.ComputeKey(id), store: s}
+	stripeIndex, hash := s.hashID(id)
+	handle.hash, handle.stripe, handle.ids = hash, &s.stripes[stripeIndex], &s.ids[stripeIndex]
+	handle.stripe.mutex.Lock()
+	for slot := range handle.ids.findSlots(hash) {
+		if *s.Layout().rows.Word(slot, idKeyColumn) == handle.IDKey {
+			handle.Exists, handle.Slot = true, slot
+			break
+		}
+	}
+	return handle
+}
+
+func (s *Store) hashID(id []byte) (stripeIndex uint8, hash uint32) {
+	seeded := maphash.Bytes(s.seed, id)
+	return uint8(seeded % stripeCount), skewHash(uint32(seeded >> 32))
+}
+
+// MaxPrefetchedIDs is the number of ids whose cache misses PrefetchIDs overlaps.
+const MaxPrefetchedIDs = 64
+
+// PrefetchIDs loads what Lock and ReadRow read for up to MaxPrefetchedIDs ids, in one pass for each
+// dependent cache miss. It takes no lock, so the slots that it appends are only hints.
+func (s *Store) PrefetchIDs(slots []Slot, ids [][]byte) []Slot {
+	var (
+		stripeIndexes [MaxPrefetchedIDs]uint8
+		hashes        [MaxPrefetchedIDs]uint32
+		pages         [MaxPrefetchedIDs]*idPage
+	)
+	for index, id := range ids {
+		stripeIndexes[index], hashes[index] = s.hashID(id)
+	}
+	for index := range ids {
+		prefetch.Line(&s.stripes[stripeIndexes[index]].mutex)
+		if entry := s.ids[stripeIndexes[index]].findEntry(hashes[index]); entry != nil {
+			pages[index] = entry.page.Load()
+		}
+	}
+	for index, page := range pages[:len(ids)] {
+		if page != nil {
+			prefetch.Line(&page[hashes[index]%pageEntries])
+			prefetch.Line(&page[(hashes[index]+7)%pageEntries])
+		}
+	}
+	for index := range ids {
+		for slot := range s.ids[stripeIndexes[index]].findSlots(hashes[index]) {
+			slots = append(slots, slot)
+			break
+		}
+	}
+	// Loading the count orders this after the growth of the tables that hold the slots.
+	layout, slotCount := s.Layout(), s.SlotCount()
+	slots = slices.DeleteFunc(slots, func(slot Slot) bool { return slot >= slotCount })
+	for _, slot := range slots {
+		layout.PrefetchRow(slot)
+	}
+	return slots
+}
+
+// Unlock ends the access.
+func (h *Handle) Unlock() { h.stripe.mutex.Unlock() }
+
+// PrefetchInsertion prefetches the row, the zones and the record that the stripe's next new entity probably gets.
+// Otherwise each of its atomic instructions would wait for one of them.
+func (h *Handle) PrefetchInsertion() {
+	if free := h.stripe.freeSlots; len(free) > 0 {
+		slot, layout := free[len(free)-1], h.store.Layout()
+		layout.PrefetchRow(slot)
+		for _, counter := range layout.counters {
+			prefetch.Line(counter.zones.Word(slot/ZoneSlots, 0))
+		}
+	}
+	if block := h.stripe.records.block; block.next < block.end {
+		prefetch.Range(&h.store.Record(newReference(1, block.next))[0], TypicalRecordBytes)
+	}
+}
+
+// AllocateSlot gives a slot to an id that does not exist. Readers see the entity after Replace.
+func (h *Handle) AllocateSlot() {
+	stripe := h.stripe
+	if len(stripe.freeSlots) == 0 {
+		stripe.freeSlots = h.store.appendNewSlots(stripe.freeSlots)
+	}
+	last := len(stripe.freeSlots) - 1
+	h.Exists, h.Slot, stripe.freeSlots = true, stripe.freeSlots[last], stripe.freeSlots[:last]
+	h.ids.insert(&h.store.pages, h.hash, h.Slot)
+	stripe.entityCount.Add(1)
+}
+
+// StoreRecord copies a result of Layout.Encode. The caller passes the reference to Replace.
+func (h *Handle) StoreRecord(record Record) Reference {
+	reference := h.stripe.records.allocate(&h.store.arena, len(record))
+	copy(h.store.Record(reference), record)
+	return reference
+}
+
+// Replace atomically replaces all values.
+func (h *Handle) Replace(layout *Layout, words []uint64, reference Reference) {
+	for _, counter := range layout.counters {
+		counter.recordCounter(h.Slot, words[counter.Position])
+	}
+	h.replaceRow(layout, &Row{IDKey: h.IDKey, Record: reference, Words: words})
+}
+
+// Remove deletes an entity that exists.
+func (h *Handle) Remove() {
+	h.replaceRow(h.store.Layout(), &Row{})
+	h.ids.remove(h.hash, h.Slot)
+	h.stripe.freeSlots = append(h.stripe.freeSlots, h.Slot)
+	h.stripe.entityCount.Add(-1)
+	h.Exists = false
+}
+
+func (h *Handle) replaceRow(layout *Layout, row *Row) {
+	previous := layout.LoadReference(h.Slot)
+	layout.writeRow(h.Slot, row)
+	if records := &h.stripe.records; previous != 0 {
+		records.retired = append(records.retired, retiredRecord{previous, h.store.Epochs.Current()})
+		records.reclaim(&h.store.arena, &h.store.Epochs)
+	}
+}

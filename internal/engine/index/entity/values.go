@@ -1,0 +1,42 @@
+package entity
+
+import (
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// Values holds copies of an entity's values in reusable memory. The zero value is ready.
+type Values struct {
+	ByField []schema.Value // Indexed by FieldID.
+	memory  []byte
+}
+
+// Decode is the inverse of Encode.
+func (l *Layout) Decode(values *Values, words []uint64, record Record) {
+	values.ByField, values.memory = values.ByField[:0], values.memory[:0]
+	for index := range l.Fields {
+		start := len(values.memory)
+		values.memory = l.Fields[index].appendValue(values.memory, words, record)
+		values.ByField = append(values.ByField, values.memory[start:])
+	}
+}
+
+// appendValue appends the field's schema.Value, which is empty if it is absent.
+func (f *Field) appendValue(buffer []byte, words []uint64, record Record) []byte {
+	switch {
+	case f.Type == schema.TypeSet:
+	case !f.IsFixedWidth():
+		if body, isPresent := record.Body(f); isPresent {
+			return append(append(buffer, byte(f.Type)), body...)
+		}
+	case f.Type == schema.TypeCounter:
+		return codec.AppendUint64(append(buffer, byte(f.Type)), words[f.Position])
+	case words[f.Position] == 0:
+	case f.Type == schema.TypeNumber:
+		return codec.AppendUint64(append(buffer, byte(f.Type)), ^words[f.Position])
+	default: // IntegerKey is its own inverse.
+		return codec.AppendUint64(append(buffer, byte(f.Type)), query.IntegerKey(int64(words[f.Position])))
+	}
+	return buffer
+}

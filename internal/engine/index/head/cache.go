@@ -1,0 +1,218 @@
+package head
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"golang.org/x/sys/cpu"
+)
+
+const (
+	// A head has about minLength entries at first. Its length doubles or halves according to the time that
+	// searches spend beyond its end, or would spend beyond its middle.
+	minLength = 1000
+	maxLength = 64_000
+	// maxTotalLength is the length of all heads of a cache from which none grows.
+	maxTotalLength = 1 << 18
+	// entryNanoseconds is the cost of building an entry.
+	entryNanoseconds = 800
+
+	// minUses is the search with one definition, counted since the segments changed, that builds its head.
+	minUses = 8
+	// minDeltaStep is the number of new memtable entries from which a search extends Delta.
+	minDeltaStep = 32
+
+	cacheCapacity = 128
+	maxProbes     = 8
+	// A definition is evicted after this many calls of Maintain without a search; after 2 if it has no head.
+	maxIdleCount = 20
+)
+
+// Cache is a lock-free hash table of the definitions that recent searches of one ranking have used.
+// The zero value is ready.
+type Cache struct {
+	entries     [cacheCapacity]atomic.Pointer[CacheEntry]
+	totalLength atomic.Int64
+}
+
+// CacheEntry holds the head of one definition, and decides when to build it.
+type CacheEntry struct {
+	key       []byte
+	head      atomic.Pointer[Head]
+	prepared  atomic.Pointer[Head] // For a view that is about to be published. A head leaves it before it is extended.
+	idleCount atomic.Int32
+	cache     *Cache
+
+	_          cpu.CacheLinePad // Every search reads the fields above.
+	Definition Definition
+	// isClaimed is set while one goroutine replaces head. It guards length.
+	isClaimed atomic.Bool
+	length    int
+	isPopular atomic.Bool // A sampled search has used the head since it was built.
+	// uses holds a View.SegmentsVersion above the 32-bit number of its searches that found no head.
+	uses atomic.Uint64
+	// Nanoseconds that the second half of the head has saved searches, and that they have spent beyond its end.
+	savedCost, overflowCost atomic.Int64
+}
+
+var keySeed = maphash.MakeSeed()
+
+func (d *Definition) appendKey(key []byte) []byte {
+	key = query.AppendIndexes(query.AppendIndexes(key, d.SourceFields), d.OutputFields)
+	for _, filter := range d.Filters {
+		key = codec.AppendBytes(binary.LittleEndian.AppendUint16(key, uint16(filter.Field)), filter.Keys)
+	}
+	return key
+}
+
+func (d *Definition) clone() Definition {
+	cloned := Definition{slices.Clone(d.Filters), slices.Clone(d.SourceFields), slices.Clone(d.OutputFields)}
+	for index := range cloned.Filters {
+		cloned.Filters[index].Keys = slices.Clone(d.Filters[index].Keys)
+	}
+	return cloned
+}
+
+// FindEntry returns the entry of definition, which it adds if there is room, or nil.
+func (c *Cache) FindEntry(definition *Definition) *CacheEntry {
+	key := definition.appendKey(make([]byte, 0, 128))
+	var vacant *atomic.Pointer[CacheEntry]
+	for probe, hash := uint64(0), maphash.Bytes(keySeed, key); probe < maxProbes; probe++ {
+		position := &c.entries[(hash+probe)%cacheCapacity]
+		if entry := position.Load(); entry != nil && bytes.Equal(entry.key, key) {
+			if entry.idleCount.Load() != 0 {
+				entry.idleCount.Store(0)
+			}
+			return entry
+		} else if entry == nil && vacant == nil {
+			vacant = position
+		}
+	}
+	if vacant != nil {
+		if added := (&CacheEntry{key: bytes.Clone(key), cache: c, Definition: definition.clone(), length: minLength}); vacant.CompareAndSwap(nil, added) {
+			return added
+		}
+	}
+	return nil
+}
+
+// Maintain evicts unused definitions. The owner calls it a few times a second.
+func (c *Cache) Maintain() {
+	totalLength := 0
+	for index := range c.entries {
+		entry := c.entries[index].Load()
+		if entry == nil {
+			continue
+		}
+		if head, idleCount := entry.head.Load(), entry.idleCount.Add(1); idleCount > maxIdleCount || (head == nil && idleCount > 2) {
+			c.entries[index].Store(nil)
+		} else if head != nil {
+			totalLength += len(head.Base.Entries)
+		}
+	}
+	c.totalLength.Store(int64(totalLength))
+}
+
+// PrepareHeads builds the popular heads for a view that is about to be published, one at a time.
+// Otherwise all searches would lose their heads at once, and start as many builds.
+func (c *Cache) PrepareHeads(buildHead func(definition *Definition, length int) *Head) {
+	for index := range c.entries {
+		if entry := c.entries[index].Load(); entry != nil && entry.isPopular.Swap(false) && entry.isClaimed.CompareAndSwap(false, true) {
+			entry.finishBuild(&entry.prepared, buildHead(&entry.Definition, entry.chooseLength()))
+		}
+	}
+}
+
+// MarkPopular has PrepareHeads build the next head. A sample of the searches that use a head calls it.
+func (e *CacheEntry) MarkPopular() { e.isPopular.Store(true) }
+
+func (h *Head) belongsTo(view *ranking.View) bool {
+	return h != nil && h.segmentsVersion == view.SegmentsVersion
+}
+
+// LoadHead returns a head for source.View, or nil.
+func (e *CacheEntry) LoadHead(source Source) *Head {
+	head := e.head.Load()
+	if !head.belongsTo(source.View) {
+		if head = e.prepared.Load(); !head.belongsTo(source.View) {
+			return nil
+		}
+		if e.isClaimed.CompareAndSwap(false, true) {
+			if e.prepared.CompareAndSwap(head, nil) {
+				e.head.Store(head)
+			}
+			e.isClaimed.Store(false)
+		}
+	}
+	end := source.View.EndSequence()
+	if head.EndSequence > end {
+		return nil
+	}
+	isBehind := int(end-head.EndSequence) >= minDeltaStep+len(head.Delta.Entries)/4
+	if isBehind && len(head.Delta.Entries) < maxDeltaLength && e.isClaimed.CompareAndSwap(false, true) {
+		if e.head.Load() == head {
+			head = head.extendDelta(source, end)
+			e.head.Store(head)
+		}
+		e.isClaimed.Store(false)
+	}
+	return head
+}
+
+// RecordMiss counts a search of view that found no head. If the result is not 0, the caller builds a head
+// of that length and calls FinishBuild.
+func (e *CacheEntry) RecordMiss(view *ranking.View) (length int) {
+	firstUse := view.SegmentsVersion << 32
+	if uses := e.uses.Load(); int64(uses-firstUse) < 0 {
+		e.uses.CompareAndSwap(uses, firstUse)
+	}
+	if e.isClaimed.Load() || uint32(e.uses.Add(1)) < minUses || !e.isClaimed.CompareAndSwap(false, true) {
+		return 0
+	}
+	e.uses.Store(firstUse)
+	return e.chooseLength()
+}
+
+func (e *CacheEntry) chooseLength() int {
+	if e.length > minLength && e.savedCost.Load() < int64(e.length/2*entryNanoseconds) {
+		e.length /= 2
+	}
+	return e.length
+}
+
+// AddSavedCost records time that a search would have lost without the second half of the head.
+func (e *CacheEntry) AddSavedCost(nanoseconds int) { e.savedCost.Add(int64(nanoseconds)) }
+
+// AddOverflowCost records time that a search has spent beyond the end of head. The result is that of RecordMiss.
+func (e *CacheEntry) AddOverflowCost(head *Head, nanoseconds int) (length int) {
+	if e.overflowCost.Add(int64(nanoseconds)) < int64(2*max(len(head.Base.Entries), minLength)*entryNanoseconds) ||
+		e.cache.totalLength.Load() >= maxTotalLength || !e.isClaimed.CompareAndSwap(false, true) {
+		return 0
+	}
+	if e.length == maxLength {
+		e.isClaimed.Store(false)
+		return 0
+	}
+	e.cache.totalLength.Add(int64(e.length))
+	e.length *= 2
+	return e.length
+}
+
+// FinishBuild publishes head.
+func (e *CacheEntry) FinishBuild(head *Head) { e.finishBuild(&e.head, head) }
+
+func (e *CacheEntry) finishBuild(destination *atomic.Pointer[Head], head *Head) {
+	for e.length > max(minLength, 2*len(head.Base.Entries)) {
+		e.length /= 2
+	}
+	destination.Store(head)
+	e.savedCost.Store(0)
+	e.overflowCost.Store(0)
+	e.isClaimed.Store(false)
+}

@@ -1,0 +1,165 @@
+// Package index holds the visible entities of one collection on one node, and answers exact ranked
+// queries over them while their counters change. docs/index.md describes the design.
+package index
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/search"
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// ErrClosed is the result of a search of a closed index.
+var ErrClosed = errors.New("index is closed")
+
+const maintenanceInterval = 500 * time.Millisecond
+
+// Options configures an Index.
+type Options struct {
+	// ShardCount is the number of shards of the cluster.
+	ShardCount int
+	// Secret is that of the catalog.
+	Secret shard.Secret
+	// ScratchDirectory receives unlinked files that back the entities larger than 1 KiB.
+	// If it is empty, the default temporary directory is used.
+	ScratchDirectory string
+	// MaxSegmentEntities bounds the time and temporary memory of building one segment. An entity counts
+	// once for every 256 bytes. The default and maximum is 1,048,576; lower values
+	// make searches open more segments.
+	MaxSegmentEntities int
+}
+
+// Index is the in-memory index of one collection. It is safe for concurrent use,
+// except that only Search and Close may overlap or follow Close.
+type Index struct {
+	store              *entity.Store
+	maxSegmentEntities int
+	profiles           atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
+	isClosed           atomic.Bool
+
+	// mutex guards the fields below, and stores to profiles and isClosed.
+	mutex       sync.Mutex
+	collection  *schema.Collection
+	isLoading   bool
+	maintenance *time.Timer
+	closing     sync.WaitGroup // Rankings that are being closed.
+}
+
+// New returns an empty index.
+func New(collection *schema.Collection, options Options) (*Index, error) {
+	if options.ShardCount < 1 || options.ShardCount > shard.MaxCount {
+		return nil, fmt.Errorf("create index: ShardCount is %d; expected 1 to %d", options.ShardCount, shard.MaxCount)
+	}
+	if options.MaxSegmentEntities < 0 || options.MaxSegmentEntities > segment.MaxLength {
+		return nil, fmt.Errorf("create index: MaxSegmentEntities is %d; expected 0 to %d", options.MaxSegmentEntities, segment.MaxLength)
+	}
+	if options.ScratchDirectory != "" {
+		if err := os.MkdirAll(options.ScratchDirectory, 0o700); err != nil {
+			return nil, fmt.Errorf("create index: %w", err)
+		}
+	}
+	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory), collection: collection}
+	index.maxSegmentEntities = cmp.Or(options.MaxSegmentEntities, segment.MaxLength)
+	index.profiles.Store(new([]*indexedProfile))
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.addProfiles(false)
+	index.maintenance = time.AfterFunc(maintenanceInterval, index.maintain)
+	return index, nil
+}
+
+// Hasher returns the hasher of the ids and keywords in queries.
+func (x *Index) Hasher() *shard.Hasher { return &x.store.Hasher }
+
+// Len returns the number of entities.
+func (x *Index) Len() int { return x.store.Len() }
+
+// Contains reports whether the index holds id. If not, it prefetches the memory that a Put of id writes.
+func (x *Index) Contains(id []byte) bool {
+	handle := x.store.Lock(id)
+	if !handle.Exists {
+		handle.PrefetchInsertion()
+	}
+	handle.Unlock()
+	return handle.Exists
+}
+
+// Prefetch loads into the processor's cache what Contains and AddToCounters read for ids.
+// Overlapping the cache misses of a batch is several times faster than taking them one by one.
+func (x *Index) Prefetch(ids [][]byte) {
+	defer x.store.Epochs.Exit(x.store.Epochs.Enter())
+	var buffer [entity.MaxPrefetchedIDs]entity.Slot
+	for batch := range slices.Chunk(ids, entity.MaxPrefetchedIDs) {
+		slots := x.store.PrefetchIDs(buffer[:0], batch)
+		for _, profile := range *x.profiles.Load() {
+			for _, slot := range slots {
+				profile.PrefetchPlacement(slot)
+			}
+		}
+	}
+}
+
+// PostponeMerges holds back the rebuilding of large segments until the given time. A flood of writes would soon outdate them again.
+func (x *Index) PostponeMerges(until time.Time) {
+	for _, profile := range *x.profiles.Load() {
+		profile.PostponeMerges(until)
+	}
+}
+
+// Search appends the best scope.Limit matches of plan to hits, in the order of an answer.
+func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
+	defer x.store.Epochs.Exit(x.store.Epochs.Enter())
+	if x.isClosed.Load() {
+		return ErrClosed
+	}
+	if profile := x.findRanking(&plan.Profile); profile != nil {
+		return search.Run(x.store, profile.Ranking, &profile.heads, plan, scope, hits)
+	}
+	if !plan.HasIDs && !x.shouldScan(plan.Profile.Name) {
+		return query.ErrProfileNotReady
+	}
+	return search.Run(x.store, nil, nil, plan, scope, hits)
+}
+
+func (x *Index) maintain() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed.Load() {
+		return
+	}
+	x.removeUnusedProfiles()
+	for _, profile := range *x.profiles.Load() {
+		profile.Maintain()
+		profile.heads.Maintain()
+	}
+	x.store.WaitForWriters()
+	x.store.Epochs.Collect()
+	x.maintenance.Reset(concurrency.UntilNextTick(maintenanceInterval))
+}
+
+// Close waits for running searches and releases all memory.
+func (x *Index) Close() error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed.Swap(true) {
+		return nil
+	}
+	x.maintenance.Stop()
+	x.removeProfiles(func(*indexedProfile) bool { return true })
+	x.closing.Wait()
+	x.store.Epochs.Drain()
+	x.store.Free()
+	return nil
+}

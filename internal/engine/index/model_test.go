@@ -1,0 +1,135 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// model answers queries by brute force. Its texts are lower-case ASCII words and runs of Han characters.
+type model struct {
+	fields     []schema.Field
+	shardCount int
+	entities   map[string][]schema.Value
+}
+
+func (m *model) getValue(values []schema.Value, field schema.FieldID) schema.Value {
+	if int(field) < len(values) && !values[field].IsAbsent() {
+		return values[field]
+	}
+	if m.fields[field].Type == schema.TypeCounter {
+		return schema.CounterValue(0)
+	}
+	return nil
+}
+
+var testSecret = shard.Secret{3, 4}
+
+func (m *model) computeKey(value []byte) uint64 {
+	return (&shard.Hasher{Secret: testSecret, ShardCount: m.shardCount}).ComputeKey(value)
+}
+
+func (m *model) listKeys(value schema.Value) (keys []uint64) {
+	switch {
+	case value.IsAbsent():
+	case value.Type() == schema.TypeKeyword || value.Type() == schema.TypeKeywords:
+		for keyword := range value.Keywords() {
+			keys = append(keys, m.computeKey(keyword))
+		}
+	case value.Type() == schema.TypeNumber:
+		keys = append(keys, query.NumberKey(value.Float64()))
+	default:
+		keys = append(keys, query.IntegerKey(value.Int64()))
+	}
+	return keys
+}
+
+func (m *model) matchesCondition(condition *query.Condition, scope *query.Scope, values []schema.Value) bool {
+	if condition.Operator == query.OperatorAll {
+		return true
+	}
+	keys := m.listKeys(m.getValue(values, condition.Field))
+	if condition.Operator == query.OperatorRange {
+		return len(keys) > 0 && condition.Minimum <= keys[0] && keys[0] <= condition.Maximum
+	}
+	return slices.ContainsFunc(keys, scope.ResolveKeys(condition).Contains) == (condition.Operator == query.OperatorIn)
+}
+
+func containsWord(values []schema.Value, word string) bool {
+	if word[0] < 0x80 {
+		word = " " + word + " "
+	}
+	return slices.ContainsFunc(values, func(value schema.Value) bool {
+		return !value.IsAbsent() && value.Type() == schema.TypeText && strings.Contains(" "+string(value.Bytes())+" ", word)
+	})
+}
+
+func (m *model) isCandidate(plan *query.Plan, scope *query.Scope, id string, values []schema.Value) bool {
+	idKey := m.computeKey([]byte(id))
+	return scope.Shards.Contains(shard.ForEntity([]byte(id), m.shardCount)) &&
+		!plan.ExcludedIDs.Contains(idKey) &&
+		!slices.ContainsFunc(plan.ExcludedLists, func(list int) bool { return scope.ViewerList(list).Contains(idKey) }) &&
+		(!plan.HasIDs || slices.ContainsFunc(plan.IDs, func(listed []byte) bool { return string(listed) == id })) &&
+		!slices.ContainsFunc(plan.Filters, func(filter query.Condition) bool { return !m.matchesCondition(&filter, scope, values) }) &&
+		!slices.ContainsFunc(strings.Fields(string(plan.Text)), func(word string) bool { return !containsWord(values, word) })
+}
+
+// computeScore returns -Inf if no source matches.
+func (m *model) computeScore(plan *query.Plan, scope *query.Scope, values []schema.Value) float64 {
+	boost := math.Inf(-1)
+	if len(plan.Sources) == 0 {
+		boost = 0
+	}
+	for _, source := range plan.Sources {
+		if m.matchesCondition(&source.Condition, scope, values) {
+			boost = max(boost, source.Boost)
+		}
+	}
+	sum, unixMicros := 0.0, int64(0)
+	for _, weight := range plan.Profile.Weights {
+		switch value := m.getValue(values, weight.Field); {
+		case value.IsAbsent():
+		case value.Type() == schema.TypeNumber:
+			sum += float64(weight.Factor * value.Float64())
+		default:
+			sum += float64(weight.Factor * float64(value.Int64()))
+		}
+	}
+	if value := m.getValue(values, plan.Profile.TimeField); plan.Profile.HalfLife > 0 && !value.IsAbsent() {
+		unixMicros = value.Int64()
+	}
+	return plan.Profile.Score(sum, unixMicros) + boost
+}
+
+// search returns the JSON of each hit.
+func (m *model) search(plan *query.Plan, scope *query.Scope) (rendered []string) {
+	var hits []query.Hit
+	for id, values := range m.entities {
+		if !m.isCandidate(plan, scope, id, values) {
+			continue
+		}
+		hit := query.Hit{ID: []byte(id), Score: m.computeScore(plan, scope, values)}
+		if !math.IsInf(hit.Score, -1) && (!scope.HasMinScore || hit.Score >= scope.MinScore) &&
+			(plan.PageAfter == nil || hit.Compare(&query.Hit{Score: plan.PageAfter.Score, ID: plan.PageAfter.ID}) > 0) {
+			hits = append(hits, hit)
+		}
+	}
+	slices.SortFunc(hits, func(a, b query.Hit) int { return a.Compare(&b) })
+	for _, hit := range hits[:min(len(hits), scope.Limit)] {
+		var members [][]byte
+		for _, field := range plan.Fields {
+			if value := m.getValue(m.entities[string(hit.ID)], field); !value.IsAbsent() {
+				members = append(members, value.AppendJSON(fmt.Appendf(nil, "%q:", m.fields[field].Name)))
+			}
+		}
+		rendered = append(rendered, fmt.Sprintf(`{"id":%s,"shard":%d,"score":%s,"fields":{%s}}`, schema.AppendJSONString(nil, hit.ID),
+			shard.ForEntity(hit.ID, m.shardCount), schema.AppendJSONNumber(nil, hit.Score), bytes.Join(members, []byte(","))))
+	}
+	return rendered
+}

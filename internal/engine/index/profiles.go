@@ -1,0 +1,166 @@
+package index
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/engine/index/search"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+const (
+	// maxForegroundEntities is the size of the largest collection that SetCollection indexes before it returns.
+	maxForegroundEntities = 2000
+	// A search by a definition that is not indexed scans up to maxScannedEntities, or up to
+	// maxReplacedEntities if the router can fall back on another definition of the profile.
+	maxScannedEntities  = 200_000
+	maxReplacedEntities = 20_000
+	// profileRetention is how long a definition that the schema no longer has stays indexed after its
+	// last use. Routers ask for it until every node has indexed its replacement.
+	profileRetention = time.Minute
+)
+
+// indexedProfile is the ranking of one definition of a rank profile.
+type indexedProfile struct {
+	*ranking.Ranking
+	heads      head.Cache
+	wasUsed    atomic.Bool   // A search has used it since the last maintenance.
+	unusedTime time.Duration // Guarded by Index.mutex.
+}
+
+func (p *indexedProfile) hasDefinition(definition *schema.RankProfile) bool {
+	return definition != nil && p.Profile.Version == definition.Version && p.Profile.Name == definition.Name
+}
+
+func (x *Index) findProfile(definition *schema.RankProfile) *indexedProfile {
+	for _, profile := range *x.profiles.Load() {
+		if profile.hasDefinition(definition) {
+			return profile
+		}
+	}
+	return nil
+}
+
+// findRanking returns the ranking for a search, or nil if definition is not indexed yet.
+func (x *Index) findRanking(definition *schema.RankProfile) *indexedProfile {
+	profile := x.findProfile(definition)
+	if profile == nil || !profile.IsReady() {
+		return nil
+	}
+	if !profile.wasUsed.Load() {
+		profile.wasUsed.Store(true)
+		offheap.PreferSmallPages()
+	}
+	return profile
+}
+
+func (x *Index) shouldScan(profileName string) bool {
+	if slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == profileName && other.IsReady() }) {
+		return x.Len() <= maxReplacedEntities
+	}
+	return x.Len() <= maxScannedEntities
+}
+
+// SetCollection adopts a newer version of the schema. New and changed rank profiles are indexed
+// in the background, while the definitions that they replace keep serving.
+func (x *Index) SetCollection(collection *schema.Collection) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if collection.Version <= x.collection.Version {
+		return
+	}
+	// Only the definitions of the two latest versions stay, which bounds the number of rankings.
+	x.removeProfiles(func(profile *indexedProfile) bool {
+		current := x.findDefinition(profile.Profile.Name)
+		return !profile.hasDefinition(current) && (current == nil || !profile.hasDefinition(current.Previous))
+	})
+	x.collection = collection
+	x.store.SetFields(collection.Fields)
+	if !x.isLoading {
+		x.addProfiles(x.Len() > maxForegroundEntities)
+	}
+}
+
+// BeginLoad starts a bulk load: until FinishLoad, writes store entities without ranking them.
+func (x *Index) BeginLoad() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.isLoading = true
+	x.removeProfiles(func(*indexedProfile) bool { return true })
+	x.store.ReuseInlineColumn()
+}
+
+// FinishLoad ranks all entities, on all processors, and returns when every profile is indexed.
+func (x *Index) FinishLoad() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.isLoading = false
+	x.addProfiles(false)
+}
+
+// listDefinitions returns the schema's profiles. Without any, queries use the zero profile.
+func (x *Index) listDefinitions() []schema.RankProfile {
+	if len(x.collection.Profiles) == 0 {
+		return []schema.RankProfile{{}}
+	}
+	return x.collection.Profiles
+}
+
+func (x *Index) findDefinition(name string) *schema.RankProfile {
+	return (&schema.Collection{Profiles: x.listDefinitions()}).FindProfile(name)
+}
+
+func (x *Index) addProfiles(inBackground bool) {
+	for _, definition := range x.listDefinitions() {
+		if x.findProfile(&definition) != nil {
+			continue
+		}
+		added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.maxSegmentEntities)}
+		added.BeforePublish = func(view *ranking.View) {
+			added.heads.PrepareHeads(func(definition *head.Definition, length int) *head.Head {
+				return search.BuildHead(head.Source{Store: x.store, Ranking: added.Ranking, View: view}, definition, length)
+			})
+		}
+		x.profiles.Store(new(append(slices.Clone(*x.profiles.Load()), added)))
+		x.store.WaitForWriters() // The build sees every write that did not see the new ranking.
+		if inBackground {
+			added.BuildInBackground()
+		} else {
+			added.Build()
+		}
+	}
+}
+
+func (x *Index) removeProfiles(shouldRemove func(*indexedProfile) bool) {
+	var kept, removed []*indexedProfile
+	for _, profile := range *x.profiles.Load() {
+		if shouldRemove(profile) {
+			removed = append(removed, profile)
+		} else {
+			kept = append(kept, profile)
+		}
+	}
+	if len(removed) == 0 {
+		return
+	}
+	x.profiles.Store(&kept)
+	x.store.WaitForWriters()
+	for _, profile := range removed {
+		x.closing.Go(profile.Close)
+	}
+}
+
+func (x *Index) removeUnusedProfiles() {
+	x.removeProfiles(func(profile *indexedProfile) bool {
+		current := x.findProfile(x.findDefinition(profile.Profile.Name))
+		profile.unusedTime += maintenanceInterval
+		if profile.wasUsed.Swap(false) || current == profile || (current != nil && !current.IsReady()) {
+			profile.unusedTime = 0
+		}
+		return profile.unusedTime >= profileRetention
+	})
+}

@@ -1,0 +1,303 @@
+package ranking
+
+import (
+	"runtime"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxRisingEntries is the size of the largest build in which rising entities keep their headroom.
+	maxRisingEntries = 1 << 15
+	// batchLength is the number of entities whose cache misses are overlapped.
+	batchLength = 64
+)
+
+// Build adds the existing entities, on all processors.
+func (r *Ranking) Build() { r.buildAll(runtime.GOMAXPROCS(0)) }
+
+// BuildInBackground starts to add the existing entities, on a quarter of the processors.
+func (r *Ranking) BuildInBackground() {
+	r.RunInBackground(func() { r.buildAll(max(1, runtime.GOMAXPROCS(0)/4)) })
+}
+
+// RunInBackground starts work, for which Close waits, unless the ranking is closed.
+func (r *Ranking) RunInBackground(work func()) {
+	go func() { // A search that calls this must not wait for the mutex.
+		r.mutex.Lock()
+		if r.isClosed.Load() {
+			r.mutex.Unlock()
+			return
+		}
+		r.builds.Add(1)
+		r.mutex.Unlock()
+		defer r.builds.Done()
+		work()
+	}()
+}
+
+func (r *Ranking) buildAll(parallelism int) {
+	build := build{Ranking: r, parallelism: parallelism}
+	build.collect(int(r.store.SlotCount()), 0, func(index int) (uint32, Sequence) { return uint32(index), 0 })
+	if build.finish() {
+		r.isReady.Store(true)
+	}
+}
+
+func (r *Ranking) mergeSegments(inputs []*Segment) {
+	entryCount := 0
+	for _, input := range inputs {
+		entryCount += input.Len()
+	}
+	build := build{Ranking: r, parallelism: 1, inputs: inputs}
+	build.entries.Reserve(entryCount)
+	for _, input := range inputs {
+		clearedFlags := uint32(0)
+		if entryCount > maxRisingEntries || input.needsRebuild() {
+			clearedFlags = risingFlag
+		}
+		build.collect(input.Len(), input.Generation, func(rank int) (uint32, Sequence) {
+			return input.slots.Items[rank] &^ clearedFlags, input.LastSequence()
+		})
+	}
+	build.finish()
+}
+
+// build replaces memtables or segments with new segments that hold their current entries.
+//
+// It locks no entity. One that is replaced meanwhile gets a generation above the build's,
+// so whatever the build has read of it ends up in an outdated entry.
+type build struct {
+	*Ranking
+	parallelism int
+	memtables   []*Memtable
+	inputs      []*Segment
+	generation  Generation
+	entries     offheap.Buffer[buildEntry]
+	totalWeight int // Of entries.
+}
+
+// buildPart is a range of a build's sorted entries that becomes one segment.
+type buildPart struct {
+	entries    []buildEntry
+	output     *Segment
+	sumLimits  offheap.Buffer[uint32] // By rank.
+	needsFlush bool
+}
+
+// forEachBatch calls visit within an epoch for consecutive batches of entries, after prefetching their
+// rows and resizing row. It stops early once the ranking is closed.
+func (r *Ranking) forEachBatch(entries []buildEntry, row *entity.Row, visit func(layout *entity.Layout, start int, batch []buildEntry)) {
+	layout := r.store.Layout()
+	layout.ResizeRow(row)
+	var pacer concurrency.Pacer
+	for start := 0; start < len(entries) && !r.isClosed.Load(); start += batchLength {
+		batch := entries[start:min(start+batchLength, len(entries))]
+		for index := range batch {
+			layout.PrefetchRow(batch[index].slot())
+			r.PrefetchPlacement(batch[index].slot())
+		}
+		epoch := r.store.Epochs.Enter()
+		visit(layout, start, batch)
+		r.store.Epochs.Exit(epoch)
+		pacer.Advance(8 * batchLength)
+	}
+}
+
+// collect scores and adds those of count entries of one generation that are current.
+// getEntry returns the highest sequence at which the entry at index is current.
+func (b *build) collect(count int, generation Generation, getEntry func(index int) (taggedSlot uint32, last Sequence)) {
+	b.generation = max(b.generation, generation)
+	b.entries.Reserve(count)
+	unfiltered := b.entries.Items[len(b.entries.Items):][:count]
+	var pacer concurrency.Pacer
+	for index := range unfiltered {
+		unfiltered[index].taggedSlot, _ = getEntry(index)
+		pacer.Advance(1)
+	}
+	var row entity.Row
+	b.forEachBatch(unfiltered, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
+		for index, entry := range batch {
+			if _, last := getEntry(start + index); b.LoadSequence(entry.slot()) > last || !layout.ReadRow(entry.slot(), &row) {
+				continue
+			}
+			sum := b.Sum(row.Words)
+			if entry.taggedSlot&risingFlag != 0 {
+				sum = b.addHeadroom(sum)
+			}
+			entry.key, entry.weight = encodeScore(b.Score(sum, row.Words)), uint32(computeWeight(row.Record.Size()))
+			b.entries.Items, b.totalWeight = append(b.entries.Items, entry), b.totalWeight+int(entry.weight)
+		}
+	})
+}
+
+// finish builds and publishes the segments. It returns false if the ranking was closed first.
+func (b *build) finish() bool {
+	defer b.entries.Free()
+	sortEntries(b.store, b.entries.Items, b.parallelism)
+	parts := b.splitEntries()
+	b.forEachPart(parts, func(part *buildPart) {
+		b.indexPart(part)
+		part.needsFlush = b.largestIncrement > 0 && b.lowerSumLimits(part)
+	})
+	isPublished := b.publish(parts)
+	b.forEachPart(parts, func(part *buildPart) {
+		if !isPublished {
+			part.output.free()
+		} else if b.largestIncrement > 0 {
+			b.raiseSumLimits(part)
+		}
+		part.sumLimits.Free()
+		b.mutex.Lock()
+		part.output.isBusy = false
+		b.mutex.Unlock()
+		if part.needsFlush {
+			b.Flush()
+		}
+	})
+	return isPublished
+}
+
+// splitEntries divides the sorted entries into parts of equal weight.
+func (b *build) splitEntries() (parts []*buildPart) {
+	entries, partWeight := b.entries.Items, b.totalWeight/(1+b.totalWeight/b.maxSegmentWeight)+1
+	var pacer concurrency.Pacer
+	for start, end := 0, 0; start < len(entries); start = end {
+		output := &Segment{Generation: b.generation, RankOffset: uint32(start), isBusy: true}
+		for ; end < len(entries) && output.weight < partWeight; end++ {
+			output.weight += int(entries[end].weight)
+			pacer.Advance(1)
+		}
+		b.assignBounds(output, entries, start, end)
+		parts = append(parts, &buildPart{entries: entries[start:end], output: output})
+	}
+	return parts
+}
+
+func (b *build) forEachPart(parts []*buildPart, process func(*buildPart)) {
+	if len(parts) == 1 {
+		process(parts[0])
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(b.parallelism)
+	for _, part := range parts {
+		group.Go(func() error { process(part); return nil })
+	}
+	_ = group.Wait() // No function returns an error.
+}
+
+// indexPart builds the inverted index of a part and computes its sum limits.
+func (b *build) indexPart(part *buildPart) {
+	output, rangeFields := part.output, b.store.Layout().RangeFields
+	output.slots, part.sumLimits = offheap.NewBuffer[uint32](len(part.entries)), offheap.NewBuffer[uint32](len(part.entries))
+	if output.isFirst() {
+		output.Columns = b.newColumns(part.entries)
+	}
+	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
+	var (
+		row        entity.Row
+		terms      entity.Terms
+		columnKeys []uint64
+	)
+	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
+		b.prefetchTerms(layout, batch)
+		for index, entry := range batch {
+			rank := start + index
+			output.slots.Items[rank], terms.Keys, columnKeys = entry.taggedSlot, terms.Keys[:0], columnKeys[:0]
+			if layout.ReadRow(entry.slot(), &row) && b.readTerms(layout, entry.slot(), &row, &terms) {
+				for column := range rangeFields {
+					key, _ := rangeFields[column].Key(row.Words)
+					columnKeys = append(columnKeys, key)
+				}
+				if output.isFirst() {
+					output.Columns.setRank(rank, row.IDKey, &terms)
+				}
+				part.sumLimits.Items[rank] = b.computeSumLimit(output.Bound(uint32(rank)), row.Words)
+			}
+			builder.Add(terms.Keys, columnKeys)
+		}
+	})
+	output.Segment = builder.Finish()
+}
+
+// findMemtableEntry locates the current entry of slot. The memtable is nil if it is not one of the build's.
+func (b *build) findMemtableEntry(slot entity.Slot) (_ *Memtable, index int) {
+	offset := b.LoadSequence(slot) - b.memtables[0].firstSequence()
+	if offset/memtableCapacity >= Sequence(len(b.memtables)) {
+		return nil, 0
+	}
+	return b.memtables[offset/memtableCapacity], int(offset % memtableCapacity)
+}
+
+func (b *build) prefetchTerms(layout *entity.Layout, batch []buildEntry) {
+	if b.memtables == nil {
+		for index := range batch {
+			b.store.PrefetchRecordOf(layout, batch[index].slot())
+		}
+		return
+	}
+	for _, entry := range batch {
+		if memtable, index := b.findMemtableEntry(entry.slot()); memtable != nil {
+			prefetch.Line(&memtable.termOffsets[index])
+		}
+	}
+	for _, entry := range batch {
+		if memtable, index := b.findMemtableEntry(entry.slot()); memtable != nil {
+			prefetch.Slice(memtable.getTerms(index))
+		}
+	}
+}
+
+// readTerms replaces terms with those of the row of slot. It may return false for an outdated entry.
+func (b *build) readTerms(layout *entity.Layout, slot entity.Slot, row *entity.Row, terms *entity.Terms) bool {
+	if b.memtables == nil {
+		layout.ExtractTerms(terms, row.Words, b.store.Record(row.Record))
+		return true
+	}
+	memtable, index := b.findMemtableEntry(slot)
+	if memtable != nil {
+		layout.DecodeTerms(terms, memtable.getTerms(index))
+	}
+	return memtable != nil
+}
+
+func (b *build) publish(parts []*buildPart) bool {
+	b.publishMutex.Lock()
+	defer b.publishMutex.Unlock()
+	if b.BeforePublish != nil && !b.isClosed.Load() {
+		epoch := b.store.Epochs.Enter()
+		b.BeforePublish(b.replaceInputs(b.View(), parts))
+		b.store.Epochs.Exit(epoch)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClosed.Load() {
+		return false
+	}
+	b.view.Store(b.replaceInputs(b.View(), parts))
+	for _, input := range b.inputs {
+		b.store.Epochs.Defer(input.free)
+	}
+	return true
+}
+
+// replaceInputs returns view with the segments of parts instead of the build's memtables and inputs.
+func (b *build) replaceInputs(view *View, parts []*buildPart) *View {
+	next := &View{
+		Generation:      view.Generation,
+		SegmentsVersion: view.SegmentsVersion + 1,
+		Segments:        slices.DeleteFunc(slices.Clone(view.Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
+		Memtables:       slices.DeleteFunc(slices.Clone(view.Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
+	}
+	for _, part := range parts {
+		next.Segments = append(next.Segments, part.output)
+	}
+	return next
+}

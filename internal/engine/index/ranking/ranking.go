@@ -1,0 +1,181 @@
+// Package ranking keeps the entities of a collection ordered by one rank profile while scores move.
+//
+// It is a log-structured index. Every entity has one current entry, in a memtable or in an immutable
+// segment, with an upper bound of its score. A counter update that stays within the bound changes
+// nothing here. One that exceeds it, and any replacement, appends a new entry to the open memtable,
+// which makes the old entry outdated. Full memtables become segments, and merges rebuild segments
+// from the entities' present values.
+package ranking
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"golang.org/x/sys/cpu"
+)
+
+// placement describes the current entry of a slot: its Sequence, above a weighted sum up to which its
+// bound certainly holds. At a million entries a second, sequences last for 200 days.
+type placement uint64
+
+const (
+	sumLimitBits        = 20
+	maxSequence         = Sequence(math.MaxUint64 >> sumLimitBits)
+	droppedMantissaBits = 31 - sumLimitBits
+)
+
+// newPlacement rounds sumLimit down to an unsigned 20-bit floating-point number.
+func newPlacement(sequence Sequence, sumLimit float64) placement {
+	limitBits := uint32(0)
+	if sumLimit >= math.SmallestNonzeroFloat32 {
+		limitBits = math.Float32bits(float32(min(sumLimit, math.MaxFloat32))) - 1
+	}
+	return placement(sequence)<<sumLimitBits | placement(limitBits>>droppedMantissaBits)
+}
+
+func (p placement) sequence() Sequence { return Sequence(p >> sumLimitBits) }
+
+func (p placement) sumLimit() float64 {
+	return float64(math.Float32frombits(uint32(p) % (1 << sumLimitBits) << droppedMantissaBits))
+}
+
+// Ranking is the index of one rank profile. It is safe for concurrent use.
+type Ranking struct {
+	Scorer
+	// BeforePublish, if set before the first write, is called within an epoch with each view that has new segments.
+	// The view is valid, but no search uses it yet. Calls do not overlap.
+	BeforePublish func(*View)
+
+	store              *entity.Store
+	placements         entity.Column
+	largestIncrement   float64
+	maxSegmentWeight   int
+	view               atomic.Pointer[View]
+	searchedGeneration atomic.Uint64             // The open generation at the last search.
+	memtableCost       atomic.Int64              // Nanoseconds that searches have lost to memtables since the last seal.
+	postponedUntil     atomic.Pointer[time.Time] // No large merge starts before it.
+	isReady            atomic.Bool
+	isClosed           atomic.Bool
+	builds             sync.WaitGroup
+	publishMutex       sync.Mutex // Held while the segments change. It is acquired before mutex.
+
+	_ cpu.CacheLinePad // Searches read the fields above, and every new entry writes those below.
+	// mutex guards the fields below, appends to the open memtable, and stores to view and isClosed.
+	// It is acquired after an entity's lock. Searches never acquire it.
+	mutex            sync.Mutex
+	sealed           []*Memtable // Full memtables that no flush has claimed yet.
+	burstLength      int         // The number of sealed memtables at which the next flush is due.
+	flushCount       int         // The number of running flushes.
+	mergeWeights     []int       // The input weights of the running merges.
+	maintenanceStart Sequence    // The end of the entries at the previous call of Maintain.
+}
+
+// New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds
+// the entities that already exist.
+func New(store *entity.Store, profile schema.RankProfile, maxSegmentWeight int) *Ranking {
+	ranking := &Ranking{Scorer: NewScorer(&profile, store.Layout().Fields), store: store, placements: store.AddColumn()}
+	ranking.largestIncrement, ranking.maxSegmentWeight = ranking.findLargestIncrement(), maxSegmentWeight
+	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}, Generation: 1})
+	return ranking
+}
+
+// IsReady reports whether the initial build has finished.
+func (r *Ranking) IsReady() bool { return r.isReady.Load() }
+
+// HasConstantScores reports whether a score changes only when its entity is replaced.
+func (r *Ranking) HasConstantScores() bool { return r.largestIncrement == 0 }
+
+// BeginSearch returns the current view, and records that the ranking is in use.
+func (r *Ranking) BeginSearch() *View {
+	view := r.View()
+	if previous := r.searchedGeneration.Load(); previous < uint64(view.Generation) &&
+		r.searchedGeneration.CompareAndSwap(previous, uint64(view.Generation)) && len(view.Memtables) > 1 {
+		go r.Flush()
+	}
+	return view
+}
+
+// View returns the current view. The caller is within an epoch of the store.
+func (r *Ranking) View() *View { return r.view.Load() }
+
+func (r *Ranking) loadPlacement(slot entity.Slot) placement {
+	return placement(atomic.LoadUint64(r.placements.Word(slot)))
+}
+
+// PrefetchPlacement prefetches, together with Layout.PrefetchRow, what LoadSequence and Update read.
+func (r *Ranking) PrefetchPlacement(slot entity.Slot) { r.placements.PrefetchBesideRow(slot) }
+
+// LoadSequence returns the sequence of the current entry of slot. A replacement raises it before
+// it changes the row, so a row that was read earlier has the terms of any entry that is still current.
+func (r *Ranking) LoadSequence(slot entity.Slot) Sequence {
+	return r.loadPlacement(slot).sequence()
+}
+
+// LoadGeneration returns the generation of the result of LoadSequence.
+func (r *Ranking) LoadGeneration(slot entity.Slot) Generation {
+	return r.LoadSequence(slot).Generation()
+}
+
+// Change is the new state of a locked entity. Its buffers are reused from one change to the next.
+type Change struct {
+	Layout *entity.Layout
+	Slot   entity.Slot
+	entity.Row
+
+	terms entity.Terms
+}
+
+// Insert gives an entity a new entry before its row is replaced.
+// If the result is true, the caller calls Flush after it has unlocked the entity.
+func (r *Ranking) Insert(change *Change) (needsFlush bool) {
+	return r.appendEntry(change, r.Sum(change.Words), 0)
+}
+
+// Update restores the bound of an entity after the counters of its row have changed from
+// previousWords. The result is that of Insert.
+func (r *Ranking) Update(change *Change, previousWords []uint64) (needsFlush bool) {
+	sum := r.Sum(change.Words)
+	if sum <= r.loadPlacement(change.Slot).sumLimit() || sum <= r.Sum(previousWords) {
+		return false
+	}
+	return r.appendEntry(change, r.addHeadroom(sum), risingFlag)
+}
+
+// addHeadroom returns the weighted sum at which an entity that is rising is indexed.
+// The number of its entries then grows with the logarithm of its counters.
+func (r *Ranking) addHeadroom(sum float64) float64 { return 1.5*sum + r.largestIncrement }
+
+func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (needsFlush bool) {
+	record := r.store.Record(change.Record)
+	entry := MemtableEntry{Bound: r.Score(sumLimit, change.Words), IDKey: change.IDKey, Record: change.Record, taggedSlot: change.Slot | flags}
+	change.Layout.ExtractTerms(&change.terms, change.Words, record)
+	signature := NewSignature(change.terms.Keys)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	memtable := r.View().openMemtable()
+	sequence := memtable.appendEntry(entry, signature, change) // Before the placement, so that a search that skips the old entry finds this one.
+	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(sequence, sumLimit)))
+	if memtable.weight += computeWeight(len(record)); memtable.weight < min(memtableCapacity, r.maxSegmentWeight/4) {
+		return false
+	}
+	r.sealMemtable()
+	return true
+}
+
+// Close stops the builds, and frees the memory once the current readers have exited.
+// No Insert or Update may be running or follow.
+func (r *Ranking) Close() {
+	r.mutex.Lock()
+	r.isClosed.Store(true)
+	r.mutex.Unlock()
+	r.builds.Wait()
+	for _, segment := range r.View().Segments {
+		r.store.Epochs.Defer(segment.free)
+	}
+	r.store.RemoveColumn(r.placements)
+}

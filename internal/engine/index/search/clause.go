@@ -1,0 +1,171 @@
+package search
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
+)
+
+// clause is a set of ranks of one segment that contains every match:
+// a union of posting lists, or the complement of one.
+type clause struct {
+	lists      []segment.List
+	listMemory [1]segment.List // Holds lists while that is short.
+	isNegated  bool
+	count      int // An estimate of the number of ranks.
+	// postings is the whole set if that is one sparse list.
+	postings []uint32
+	// bitmap is a prefix of the set. It is either the one dense list, or storage, which
+	// extendBitmap fills by consuming lists.
+	bitmap, storage []uint64
+	merged, scratch []uint32 // Buffers of setTrimmedBuckets.
+}
+
+func (c *clause) reset(isNegated bool) {
+	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], merged: c.merged[:0], scratch: c.scratch}
+	if c.lists == nil {
+		c.lists = c.listMemory[:0]
+	}
+}
+
+// setTrimmedBuckets makes one list of the ranks of buckets whose keys may be from minimum to maximum.
+func (c *clause) setTrimmedBuckets(buckets []segment.Bucket, minimum, maximum uint64) {
+	for index := range buckets {
+		c.scratch = buckets[index].AppendPostings(c.scratch[:0], max(minimum, 1), maximum)
+		// Merging from the back needs no third buffer.
+		left, right := len(c.merged), len(c.scratch)
+		for c.merged = append(c.merged, c.scratch...); right > 0; {
+			if left > 0 && c.merged[left-1] > c.scratch[right-1] {
+				left--
+				c.merged[left+right] = c.merged[left]
+			} else {
+				right--
+				c.merged[left+right] = c.scratch[right]
+			}
+		}
+	}
+	if len(c.merged) > 0 {
+		c.lists = append(c.lists, segment.List{Postings: c.merged, Head: c.merged[0] & segment.RankMask, Count: uint32(len(c.merged))})
+	}
+}
+
+// finish is called once lists is complete. It returns a lower bound of the first rank.
+func (c *clause) finish(rankCount int) (head uint32) {
+	head = uint32(rankCount)
+	for index := range c.lists {
+		c.count += int(c.lists[index].Count)
+		head = min(head, c.lists[index].Head)
+	}
+	if c.count = min(c.count, rankCount); c.isNegated {
+		c.count = max(rankCount-c.count, 1)
+		return 0
+	}
+	if len(c.lists) == 1 {
+		c.postings, c.bitmap = c.lists[0].Postings, c.lists[0].Bitmap
+	}
+	return head
+}
+
+// getBitmap returns at least the first wordCount words of the set, of totalWordCount.
+func (c *clause) getBitmap(wordCount, totalWordCount int) []uint64 {
+	if wordCount > len(c.bitmap) {
+		c.extendBitmap(min(max(wordCount, len(c.bitmap)*3/2, 16), totalWordCount))
+	}
+	return c.bitmap
+}
+
+func (c *clause) extendBitmap(end int) {
+	start := len(c.storage)
+	bitmap := slices.Grow(c.storage, end-start)[:end]
+	added := bitmap[start:]
+	clear(added)
+	for index := range c.lists {
+		switch list := &c.lists[index]; {
+		case int(list.Head/64) >= end:
+		case list.Bitmap != nil:
+			for offset, word := range list.Bitmap[start:end] {
+				added[offset] |= word
+			}
+		default:
+			postings := list.Postings
+			for ; len(postings) > 0 && int(postings[0]&segment.RankMask/64) < len(bitmap); postings = postings[1:] {
+				bitmap[postings[0]&segment.RankMask/64] |= 1 << (postings[0] % 64)
+			}
+			list.Postings = postings
+		}
+	}
+	if c.isNegated {
+		for offset := range added {
+			added[offset] = ^added[offset]
+		}
+	}
+	c.bitmap, c.storage = bitmap, bitmap
+}
+
+// filterBySignature stores in output the ranks of the postings that have all bits of signature.
+func filterBySignature(output, postings []uint32, signature uint32) []uint32 {
+	output = output[:len(postings)]
+	count := 0
+	for _, posting := range postings {
+		output[count] = posting & segment.RankMask
+		count += toInt(posting&signature == signature)
+	}
+	return output[:count]
+}
+
+// filterByBitmap removes the ranks that are not in bitmap. It loads all words before it uses any, so
+// that their cache misses overlap. words is scratch space of the length of ranks.
+func filterByBitmap(ranks []uint32, bitmap, words []uint64) []uint32 {
+	for index, rank := range ranks {
+		words[index] = bitmap[rank/64]
+	}
+	count := 0
+	for index, rank := range ranks {
+		ranks[count] = rank
+		count += int(words[index] >> (rank % 64) & 1)
+	}
+	return ranks[:count]
+}
+
+// findRank returns the index of the first posting of list whose rank is not less than rank.
+// It gallops from the index guess, so it touches few cache lines if that is close.
+func findRank(list []uint32, guess int, rank uint32) int {
+	low, high := guess, guess
+	for step := 4; low > 0 && list[low]&segment.RankMask > rank; step *= 2 {
+		low, high = max(low-step, 0), low
+	}
+	for step := 4; high < len(list) && list[high]&segment.RankMask < rank; step *= 2 {
+		low, high = high, min(high+step, len(list))
+	}
+	return low + sort.Search(high-low, func(offset int) bool { return list[low+offset]&segment.RankMask >= rank })
+}
+
+// filterByList is filterByBitmap for a sparse list. Most terms are spread evenly over the rankCount
+// ranks, so a few steps of interpolation find the neighbourhood of a rank. Each step handles all
+// ranks, so that their cache misses overlap. positions is scratch space of the length of ranks.
+func filterByList(ranks, list []uint32, rankCount uint32, positions []uint32) []uint32 {
+	const windowLength = 8
+	density, last := int64(len(list))<<32/int64(rankCount), int64(len(list)-1)
+	for index, rank := range ranks {
+		positions[index] = uint32(int64(rank) * density >> 32)
+	}
+	for remaining := len(list); remaining > windowLength; remaining >>= 6 {
+		for index, rank := range ranks {
+			position := int64(positions[index])
+			positions[index] = uint32(min(max(position+(int64(rank)-int64(list[position]&segment.RankMask))*density>>32, 0), last))
+		}
+	}
+	count := 0
+	for index, rank := range ranks {
+		ranks[count] = rank
+		window := list[max(int(positions[index])-3, 0):]
+		if len(window) >= windowLength && (rank-window[0])&segment.RankMask <= (window[windowLength-1]-window[0])&segment.RankMask {
+			differ := func(offset int) uint32 { return window[offset]&segment.RankMask ^ rank }
+			count += toInt(min(differ(0), differ(1), differ(2), differ(3), differ(4), differ(5), differ(6), differ(7)) == 0)
+		} else if position := findRank(list, int(positions[index]), rank); position < len(list) && list[position]&segment.RankMask == rank {
+			count++
+		}
+	}
+	return ranks[:count]
+}

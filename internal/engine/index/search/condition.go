@@ -1,0 +1,94 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/query"
+)
+
+// condition is a source or filter whose field and keys are resolved.
+type condition struct {
+	field            *entity.Field
+	operator         query.Operator
+	keys             query.KeyList
+	minimum, maximum uint64 // The lowest and highest key that an In or Range condition accepts.
+	boost            float64
+	// For a filter: the number of rows that it has rejected, and the highest number of zones tried.
+	rejectionCount, zoneLimit int
+}
+
+func (s *searcher) resolveCondition(planned *query.Condition, boost float64) condition {
+	resolved := condition{
+		field: &s.layout.Fields[planned.Field], operator: planned.Operator, keys: s.scope.ResolveKeys(planned),
+		minimum: planned.Minimum, maximum: planned.Maximum, boost: boost,
+	}
+	if keys := resolved.keys; resolved.operator == query.OperatorIn && keys.Len() > 0 {
+		resolved.minimum, resolved.maximum = keys.At(0), keys.At(keys.Len()-1)
+	}
+	return resolved
+}
+
+func (c *condition) matchesNothing() bool {
+	return (c.operator == query.OperatorIn && c.keys.Len() == 0) || (c.operator == query.OperatorRange && c.minimum > c.maximum)
+}
+
+// prepareFilters reports whether every filter can match.
+func (s *searcher) prepareFilters() bool {
+	s.rowFilters, s.recordFilters = s.rowFilters[:0], s.recordFilters[:0]
+	for index := range s.plan.Filters {
+		if s.plan.Filters[index].Operator == query.OperatorAll {
+			continue
+		}
+		switch filter := s.resolveCondition(&s.plan.Filters[index], 0); {
+		case filter.matchesNothing():
+			return false
+		case filter.operator == query.OperatorNotIn && filter.keys.Len() == 0:
+		case filter.field.IsFixedWidth():
+			if s.addRowFilter(filter).matchesNothing() {
+				return false
+			}
+		default:
+			s.recordFilters = append(s.recordFilters, filter)
+			if filter.operator == query.OperatorIn && filter.keys.Len() == 1 {
+				s.requiredTerms = append(s.requiredTerms, entity.TermKey(filter.field.ID, filter.minimum))
+			}
+		}
+	}
+	return true
+}
+
+// addRowFilter intersects ranges on one field, because each half of a narrow window is wide.
+func (s *searcher) addRowFilter(added condition) *condition {
+	for index := range s.rowFilters {
+		if filter := &s.rowFilters[index]; filter.field == added.field && filter.operator == query.OperatorRange && added.operator == query.OperatorRange {
+			filter.minimum, filter.maximum = max(filter.minimum, added.minimum), min(filter.maximum, added.maximum)
+			return filter
+		}
+	}
+	s.rowFilters = append(s.rowFilters, added)
+	return &s.rowFilters[len(s.rowFilters)-1]
+}
+
+// matchesWords tests a condition on a fixed-width field.
+func (c *condition) matchesWords(words []uint64) bool {
+	key, present := c.field.Key(words)
+	if c.operator == query.OperatorRange {
+		return present && c.minimum <= key && key <= c.maximum
+	}
+	return (present && c.keys.Contains(key)) == (c.operator == query.OperatorIn)
+}
+
+// matchesKeys tests an In or NotIn condition on the keys of a value's elements.
+func (c *condition) matchesKeys(keys []uint64) bool {
+	return slices.ContainsFunc(keys, c.keys.Contains) == (c.operator == query.OperatorIn)
+}
+
+// overlaps reports whether an In or Range condition accepts any key from minimum to maximum.
+func (c *condition) overlaps(minimum, maximum uint64) bool {
+	if c.operator == query.OperatorRange {
+		return c.minimum <= maximum && minimum <= c.maximum
+	}
+	index, _ := c.keys.Search(minimum)
+	return index < c.keys.Len() && c.keys.At(index) <= maximum
+}

@@ -1,0 +1,131 @@
+package search
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+)
+
+// maxBatchLength is the number of candidates whose cache misses are overlapped.
+const maxBatchLength = 64
+
+// checks is the set of conditions that the index has not proven for a candidate.
+type checks uint8
+
+const (
+	checkFilters checks = 1 << iota
+	checkText
+	// checkID covers the shard mask and the exclusions, and that an entity that is removed and added
+	// during a search can appear in two slots.
+	checkID
+
+	allChecks = checkFilters | checkText | checkID
+)
+
+// scoredRow is a copy of a row that passes the filters on fixed-width fields.
+type scoredRow struct {
+	entity.Row
+	template  entity.Template // Nil unless the head has a valid copy of the entity.
+	baseScore float64
+	slot      entity.Slot
+	pending   checks
+	// If template is set: the exact boost, and the weighted sum at which the head gave baseScore.
+	boost, knownSum float64
+	wordMemory      [5]uint64 // Holds a short Words, so that the row is contiguous.
+}
+
+// readRow copies a row to the end of the batch, and returns nil if the slot is free.
+func (s *searcher) readRow(slot entity.Slot) *scoredRow {
+	row := s.rows[s.rowCount]
+	if row == nil {
+		row = s.allocateRow()
+	}
+	if row.slot, row.template = slot, nil; !s.layout.ReadRow(slot, &row.Row) {
+		return nil
+	}
+	return row
+}
+
+func (s *searcher) allocateRow() *scoredRow {
+	row := s.rowPool.allocate()
+	if s.layout.WordCount <= len(row.wordMemory) {
+		row.Words = row.wordMemory[:s.layout.WordCount]
+	} else {
+		s.layout.ResizeRow(&row.Row)
+	}
+	s.rows[s.rowCount] = row
+	return row
+}
+
+// readMatchingRow is readRow, but also returns nil for a row that fails a filter on a fixed-width field.
+func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
+	row := s.readRow(slot)
+	for index := 0; index < len(s.rowFilters) && row != nil; index++ {
+		if !s.rowFilters[index].matchesWords(row.Words) {
+			s.rowFilters[index].rejectionCount++
+			s.rejectedCount++
+			return nil
+		}
+	}
+	return row
+}
+
+// keepRow adds the result of readMatchingRow to the batch if it can reach the result with boost.
+func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
+	if sum := s.scorer.Sum(row.Words); row.template == nil || sum != row.knownSum {
+		row.baseScore = s.scorer.Score(sum, row.Words)
+	}
+	if row.pending = pending; row.baseScore+boost >= s.top.threshold {
+		s.rowCount++
+	}
+}
+
+// evaluateRows empties the batch, and adds the rows that belong there to the result.
+func (s *searcher) evaluateRows() {
+	rows := s.rows[:s.rowCount]
+	for _, row := range rows {
+		if row.template == nil || row.pending != 0 {
+			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)
+		}
+	}
+	for index, row := range rows {
+		if row.template == nil {
+			row.boost = s.findBoost(row.Words, s.store.Record(row.Record))
+		}
+		score := row.baseScore + row.boost
+		if score >= s.top.threshold && !math.IsInf(score, -1) && (s.plan.PageAfter == nil || s.isAfterCursor(score, row.Record)) &&
+			(row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot) {
+			rows[index] = s.top.insert(score, row)
+		}
+	}
+	s.rowCount = 0
+}
+
+func (s *searcher) passesChecks(row *scoredRow) bool {
+	record := s.store.Record(row.Record)
+	if row.pending&checkID != 0 && (s.exclusions.isExcluded(row.IDKey) || s.top.containsID(&row.Row)) {
+		return false
+	}
+	if row.pending&checkFilters != 0 {
+		for index := range s.recordFilters {
+			filter := &s.recordFilters[index]
+			if s.keys = filter.field.AppendKeys(s.keys[:0], row.Words, record); !filter.matchesKeys(s.keys) {
+				return false
+			}
+		}
+	}
+	if row.pending&checkText == 0 || len(s.text.Terms) == 0 {
+		return true
+	}
+	s.buffer = s.layout.AppendText(s.buffer[:0], record)
+	if s.timer.chargeTime(8 * len(s.buffer)); row.pending == allChecks {
+		return s.analyzer.Matches(&s.text, s.buffer)
+	}
+	return s.analyzer.ContainsPhrases(&s.text, s.buffer)
+}
+
+func (s *searcher) isAfterCursor(score float64, record entity.Reference) bool {
+	cursor := s.plan.PageAfter
+	return score < cursor.Score || (score == cursor.Score && bytes.Compare(s.store.Record(record).ID(), cursor.ID) > 0)
+}

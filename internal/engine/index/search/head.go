@@ -1,0 +1,145 @@
+package search
+
+import (
+	"math"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+const (
+	// maxHeadFilterKeys is the length of the longest list of a filter that a head applies.
+	maxHeadFilterKeys = 4
+	// overflowNanoseconds is the cost of the cache misses with which a search goes on to the segments.
+	overflowNanoseconds = 30_000
+)
+
+// headState is the part of a searcher that reads a head.
+type headState struct {
+	head                *head.Head // Nil if the search reads the segments from their first ranks.
+	headEntry           *head.CacheEntry
+	headDefinition      head.Definition
+	headPending         checks
+	hasLeftHead         bool // The search has gone on to the segments.
+	headNanoseconds     int  // The estimated work until then.
+	checksShards        bool // The head has entries of shards outside the scope.
+	baseScan, deltaScan runScan
+	// The term keys of the sources and their levels, by descending level.
+	sourceTerms   []uint64
+	sourceLevels  []uint16
+	termPositions []uint32
+	listReads     []listRead
+	matches       []headMatch
+}
+
+func (s *searcher) getHeadSource() head.Source {
+	return head.Source{Store: s.store, Ranking: s.ranking, View: s.view}
+}
+
+// findHead sets head to the head for the search's filters and fields, or to nil.
+func (s *searcher) findHead(cache *head.Cache) {
+	s.head, s.hasLeftHead = nil, false
+	if len(s.text.Terms) > 0 || len(s.view.Segments) == 0 || len(s.sources.conditions) > maxHeadLevel || !s.defineHead() {
+		return
+	}
+	if s.headEntry = cache.FindEntry(&s.headDefinition); s.headEntry == nil {
+		return
+	}
+	if found := s.headEntry.LoadHead(s.getHeadSource()); found == nil {
+		s.startHeadBuild(s.headEntry.RecordMiss(s.view))
+	} else if s.acceptsMostRows(found.SampleRows) {
+		s.head, s.memtableStart = found, found.EndSequence
+		found.Base.Prefetch()
+		found.Delta.Prefetch()
+	}
+}
+
+// defineHead sets headDefinition, and reports whether a head suits the search.
+func (s *searcher) defineHead() bool {
+	definition := &s.headDefinition
+	*definition = head.Definition{Filters: definition.Filters[:0], SourceFields: definition.SourceFields[:0], OutputFields: s.plan.Fields}
+	for index := range s.sources.fields {
+		if !s.sources.fields[index].HasTerms() {
+			return false
+		}
+		definition.SourceFields = append(definition.SourceFields, s.sources.fields[index].ID)
+	}
+	slices.Sort(definition.SourceFields)
+	s.headPending = 0
+	for _, filters := range [...][]condition{s.recordFilters, s.rowFilters} {
+		for index := range filters {
+			switch filter := &filters[index]; {
+			case filter.operator == query.OperatorIn && filter.field.HasTerms() && filter.keys.Len() <= maxHeadFilterKeys:
+				definition.Filters = append(definition.Filters, head.Filter{Field: filter.field.ID, Keys: filter.keys})
+			case filter.field.IsFixedWidth():
+			case filter.operator == query.OperatorIn:
+				return false
+			default:
+				s.headPending = checkFilters
+			}
+		}
+	}
+	return true
+}
+
+// acceptsMostRows reports whether at least half of rows pass the filters on fixed-width fields.
+// Otherwise the range buckets of the segments are faster than a head.
+func (s *searcher) acceptsMostRows(rows [][]uint64) bool {
+	rejectedCount := 0
+	for index := range s.rowFilters {
+		if filter := &s.rowFilters[index]; filter.field.Type != schema.TypeCounter { // A counter has no buckets.
+			for _, words := range rows {
+				rejectedCount += toInt(filter.field.Position >= len(words) || !filter.matchesWords(words))
+			}
+		}
+	}
+	return 2*rejectedCount <= len(rows)
+}
+
+// queueHead queues a cursor over each run of the head, and a task that queues the rest of the segments.
+func (s *searcher) queueHead() {
+	s.listSourceTerms()
+	s.checksShards = !s.head.Shards.Subtract(s.scope.Shards).IsEmpty()
+	s.queueRun(&s.baseScan, &s.head.Base)
+	s.queueRun(&s.deltaScan, &s.head.Delta)
+	if !math.IsInf(s.head.ResumeBound, -1) {
+		s.pushTask(task{}, s.head.ResumeBound)
+	}
+}
+
+func (s *searcher) queueRun(scan *runScan, run *head.Run) {
+	*scan = runScan{run: run, level: len(s.sources.conditions), lists: scan.lists[:0], isMatched: scan.isMatched}
+	if len(run.Entries) > 0 {
+		opened := s.cursors.allocate()
+		*opened = cursor{run: run, scan: scan, index: uint32(s.cursors.usedCount - 1)}
+		s.pushTask(task{cursor: opened}, run.Bound(0))
+	}
+}
+
+func (s *searcher) pushTask(added task, baseBound float64) {
+	s.queue.push(queuedTask{bound: baseBound + s.sources.maxBoost, index: uint32(len(s.tasks))})
+	s.tasks = append(s.tasks, added)
+}
+
+// leaveHead goes on to the rest of the segments, and to all of the memtables.
+func (s *searcher) leaveHead() {
+	s.hasLeftHead, s.headNanoseconds = true, s.timer.total
+	s.memtableStart, s.scannedCount = 0, s.baseScan.topDepth
+	s.queueSegments(s.head.ResumeRanks)
+}
+
+// reportHeadCosts tells the head's cache entry whether its length suited the search.
+func (s *searcher) reportHeadCosts() {
+	if s.reportsCosts {
+		s.headEntry.MarkPopular()
+	}
+	switch {
+	case s.hasLeftHead:
+		s.headEntry.AddSavedCost(s.headNanoseconds)
+		s.startHeadBuild(s.headEntry.AddOverflowCost(s.head, overflowNanoseconds+s.timer.total-s.headNanoseconds))
+	case 2*s.baseScan.topDepth > len(s.head.Base.Entries):
+		s.headEntry.AddSavedCost(2*overflowNanoseconds + s.timer.total)
+	}
+}

@@ -1,0 +1,278 @@
+package search
+
+import (
+	"math"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// maxNegatedKeys is the length of the longest not_in list that becomes a clause.
+// A longer one, such as a viewer's blocked creators, is tested on the candidates.
+const maxNegatedKeys = 32
+
+// maxTrimmedBuckets is the width, in buckets of average size, of the widest range that becomes one list.
+const maxTrimmedBuckets = 4
+
+// segmentPlan is the way in which a search reads one segment.
+type segmentPlan struct {
+	segment   *ranking.Segment
+	rankCount uint32
+	isOpen    bool
+	clauses   []*clause // By ascending count.
+	firstRank uint32    // No lower rank is in all clauses.
+	matchRate float64   // The share of the ranks that is in all clauses, if those are independent.
+	signature uint32    // Part of the posting of every match.
+	pending   checks
+	// usesColumns is set while one cursor reads all ranks and takes their boosts from the columns.
+	usesColumns bool
+	// With lostBoost, no entry from lostRank on can reach the result.
+	lostBoost   float64
+	lostRank    uint32
+	lookupCount int
+}
+
+func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPlan {
+	plan := s.plans.allocate()
+	*plan = segmentPlan{
+		segment: target, rankCount: uint32(target.Len()), firstRank: firstRank,
+		clauses: plan.clauses[:0], matchRate: 1, lostRank: math.MaxUint32,
+	}
+	return plan
+}
+
+// openSegment plans a segment and queues its cursors.
+func (s *searcher) openSegment(plan *segmentPlan) {
+	plan.isOpen = true
+	s.timer.chargeTime(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
+	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
+		return
+	}
+	s.skipEarlierPages(plan)
+	if plan.usesColumns = s.sources.hasColumns(&plan.segment.Columns); plan.usesColumns {
+		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, plan.firstRank)
+	} else {
+		s.queueSources(plan)
+	}
+}
+
+// addClause adds a clause whose lists are complete, and reports whether anything can still match.
+func (p *segmentPlan) addClause(added *clause) bool {
+	p.firstRank = max(p.firstRank, added.finish(int(p.rankCount)))
+	if len(added.lists) == 0 {
+		return added.isNegated
+	}
+	if len(added.lists) == 1 && !added.isNegated {
+		p.signature |= added.lists[0].Signature
+	}
+	p.matchRate *= float64(added.count) / float64(p.rankCount)
+	position := len(p.clauses)
+	for p.clauses = append(p.clauses, added); position > 0 && p.clauses[position-1].count > added.count; position-- {
+		p.clauses[position] = p.clauses[position-1]
+	}
+	p.clauses[position] = added
+	return true
+}
+
+func (s *searcher) newClause(isNegated bool) *clause {
+	allocated := s.clauses.allocate()
+	allocated.reset(isNegated)
+	return allocated
+}
+
+func (s *searcher) planText(plan *segmentPlan) bool {
+	if s.text.NeedsVerification() {
+		plan.pending |= checkText
+	}
+	plan.lookupCount += len(s.text.Terms)
+	for _, term := range s.text.Terms {
+		plan.segment.PrefetchTerm(entity.TermKey(entity.TextField, term))
+	}
+	s.terms = s.terms[:0]
+	for _, term := range s.text.Terms {
+		found := plan.segment.FindTerm(entity.TermKey(entity.TextField, term))
+		if found == nil {
+			return false
+		}
+		plan.segment.PrefetchList(found)
+		s.terms = append(s.terms, found)
+	}
+	for _, term := range s.terms {
+		word := s.newClause(false)
+		word.lists = append(word.lists, plan.segment.List(term))
+		plan.addClause(word)
+	}
+	return true
+}
+
+func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {
+	for index := range filters {
+		filter := &filters[index]
+		isNegated := filter.operator == query.OperatorNotIn
+		switch {
+		case !filter.field.HasTerms():
+			if filter.field.Type != schema.TypeCounter && !isNegated && !s.planRange(plan, filter) {
+				return false
+			}
+		case filter.operator == query.OperatorRange:
+		case (isNegated && filter.keys.Len() > maxNegatedKeys) ||
+			(filter.keys.Len() > maxHeadFilterKeys && isScanCheaper(filter.keys.Len()*lookupNanoseconds, float64(plan.rankCount))):
+			plan.pending |= checkFilters
+		default:
+			values := s.newClause(isNegated)
+			for _, term := range s.findTerms(plan, filter) {
+				values.lists = append(values.lists, plan.segment.List(term))
+			}
+			if !plan.addClause(values) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func isScanCheaper(nanoseconds int, candidateCount float64) bool {
+	return candidateCount*candidateNanoseconds < float64(nanoseconds)
+}
+
+// findTerms returns the dictionary entries of a condition's keys. The result is valid until the next call.
+func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment.Term {
+	target, field, terms := plan.segment.Segment, condition.field.ID, s.terms[:0]
+	plan.lookupCount += condition.keys.Len()
+	s.timer.chargeTime(condition.keys.Len() * lookupNanoseconds)
+	for keys := range slices.Chunk(condition.keys, 8*2*maxBatchLength) {
+		for index := range keys.Len() {
+			target.PrefetchTerm(entity.TermKey(field, keys.At(index)))
+		}
+		for index := range keys.Len() {
+			if term := target.FindTerm(entity.TermKey(field, keys.At(index))); term != nil {
+				terms = append(terms, term)
+			}
+		}
+	}
+	s.terms = terms
+	return terms
+}
+
+// planRange adds the buckets that a filter on a number or timestamp overlaps, or the complement of
+// the other buckets if those are smaller. The rows decide within the buckets at the ends.
+func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
+	buckets := plan.segment.Buckets(slices.IndexFunc(s.layout.RangeFields, func(field entity.Field) bool { return field.ID == filter.field.ID }))
+	overlaps := func(bucket *segment.Bucket) bool {
+		return bucket.Maximum != 0 && filter.overlaps(bucket.Minimum, bucket.Maximum)
+	}
+	count, head := 0, plan.rankCount
+	for index := range buckets {
+		if bucket := &buckets[index]; overlaps(bucket) {
+			count, head = count+len(bucket.Postings), min(head, bucket.Head)
+		}
+	}
+	plan.firstRank = max(plan.firstRank, head)
+	values := s.newClause(2*count > int(plan.rankCount))
+	if count > 0 && count*len(buckets) <= maxTrimmedBuckets*int(plan.rankCount) && !values.isNegated {
+		values.setTrimmedBuckets(buckets, filter.minimum, filter.maximum)
+		return plan.addClause(values)
+	}
+	for index := range buckets {
+		if bucket := &buckets[index]; overlaps(bucket) != values.isNegated {
+			values.lists = append(values.lists, bucket.List())
+		}
+	}
+	return plan.addClause(values)
+}
+
+// shouldUsePostings reports whether reading columns has wasted as much time as the posting lists
+// of all sources cost, and whether the rest of the cursor's segment would do so again.
+func (s *searcher) shouldUsePostings(scan *cursor) bool {
+	remainingCount := float64(scan.plan.rankCount-scan.nextRank) * scan.plan.matchRate
+	return s.hasWastedPostingsCost(s.scannedCount*columnNanoseconds) &&
+		remainingCount*columnNanoseconds > float64(s.sources.keyCount*lookupNanoseconds)
+}
+
+// hasWastedPostingsCost reports whether the sources' posting lists would have proposed the selected
+// candidates in less than scanNanoseconds.
+func (s *searcher) hasWastedPostingsCost(scanNanoseconds int) bool {
+	return scanNanoseconds > segmentNanoseconds+(s.sources.keyCount+2*s.selectedCount)*cursorNanoseconds
+}
+
+// queueSources queues a cursor for each term of each source. Where the clauses leave so few ranks that
+// testing them is cheaper, a source is instead left to the cursor over all of those ranks.
+func (s *searcher) queueSources(plan *segmentPlan) {
+	sources := s.sources.conditions
+	for index := range sources {
+		plan.segment.PrefetchTerm(entity.TermKey(sources[index].field.ID, sources[index].keys.At(0)))
+	}
+	scanBoost, firstTask := s.sources.fallbackBoost, len(s.tasks)
+	for index := len(sources) - 1; index >= 0; index-- {
+		if !s.queueSource(plan, &sources[index]) {
+			scanBoost = sources[index].boost // The remaining sources have no higher boost.
+			break
+		}
+	}
+	if len(s.tasks) > firstTask {
+		for _, clause := range plan.clauses {
+			clause.postings = nil // Many cursors probe the clause, which is faster in its bitmap.
+		}
+	}
+	for index := firstTask; index < len(s.tasks); index++ {
+		plan.segment.PrefetchList(s.tasks[index].term)
+	}
+	if !math.IsInf(scanBoost, -1) {
+		s.queueTask(task{plan: plan, boost: scanBoost}, plan.firstRank)
+	}
+}
+
+func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
+	if plan.segment.Bound(plan.firstRank)+source.boost < s.top.threshold {
+		return true
+	}
+	matchCount := float64(plan.rankCount) * plan.matchRate
+	if !source.field.HasTerms() || isScanCheaper(source.keys.Len()*lookupNanoseconds, matchCount) {
+		return false
+	}
+	terms := s.findTerms(plan, source)
+	if maxListCost := plan.segment.WordCount() * postingNanoseconds; isScanCheaper(len(terms)*maxListCost/8, matchCount) {
+		cost := 0
+		for _, term := range terms {
+			cost += cursorNanoseconds + min(plan.segment.CountRanks(term)*postingNanoseconds, maxListCost)
+		}
+		if isScanCheaper(cost, matchCount) {
+			return false
+		}
+	}
+	for _, term := range terms {
+		s.queueTask(task{plan: plan, term: term, boost: source.boost}, max(term.Head(), plan.firstRank))
+	}
+	return true
+}
+
+// skipEarlierPages raises firstRank past the hits of earlier pages if the order of ranks is the
+// order of hits, so that paging through a whole collection takes linear time.
+func (s *searcher) skipEarlierPages(plan *segmentPlan) {
+	if s.plan.PageAfter == nil || !s.ranking.HasConstantScores() || len(s.sources.conditions) > 0 || s.sources.fallbackBoost != 0 {
+		return
+	}
+	for end := plan.rankCount; plan.firstRank+maxBatchLength < end; {
+		middle := (plan.firstRank + end) / 2
+		if row := s.readCurrentRow(plan.segment, middle, middle+maxBatchLength/2); row != nil &&
+			!s.isAfterCursor(s.scorer.Score(s.scorer.Sum(row.Words), row.Words), row.Record) {
+			plan.firstRank = middle
+		} else {
+			end = middle
+		}
+	}
+}
+
+// readCurrentRow returns the row of the first current entry from rank start to before end, or nil.
+func (s *searcher) readCurrentRow(target *ranking.Segment, start, end uint32) *scoredRow {
+	for rank := start; rank < end; rank++ {
+		if row := s.readRow(target.Slot(rank)); row != nil && s.ranking.LoadGeneration(row.slot) <= target.Generation {
+			return row
+		}
+	}
+	return nil
+}

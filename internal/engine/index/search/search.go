@@ -1,0 +1,163 @@
+// Package search executes a query plan on the entities and a ranking of one collection.
+//
+// Segments only propose candidates, in descending order of an upper bound of their scores.
+// Every hit is scored, filtered and rendered from one consistent copy of its row. A search ends
+// when no bound reaches the worst hit of a full result, and takes no lock.
+package search
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/engine/text"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// searcher holds the state of one search. Its slices are reused by later ones.
+type searcher struct {
+	store   *entity.Store
+	layout  *entity.Layout
+	ranking *ranking.Ranking
+	view    *ranking.View
+	scorer  ranking.Scorer
+	plan    *query.Plan
+	scope   *query.Scope
+	timer   timer
+
+	rowFilters, recordFilters []condition
+	exclusions                exclusionSet
+	text                      text.Query
+	requiredTerms             []uint64          // Dictionary keys that every match has.
+	signature                 ranking.Signature // Of requiredTerms.
+	memtableStart             ranking.Sequence  // The first memtable entry that the head does not cover.
+	entryIndexes              []uint16
+	usedRecordBytes           int // An estimate of the prefix of a record that the search reads.
+
+	top              topHits
+	accepted         slotSet
+	candidateCount   int
+	rejectedCount    int // Of the candidates, by rowFilters.
+	analyzer         text.Analyzer
+	buffer           []byte
+	keys             []uint64
+	hitJSON          []byte
+	counterPositions []int // Of the counters among the plan's fields.
+
+	// The batch that is being evaluated.
+	slots    []entity.Slot
+	rowCount int
+	rows     [maxBatchLength]*scoredRow // From rowCount on, nil or reusable.
+	rowPool  pool[scoredRow]
+
+	sources sourceSet
+	headState
+	traversal
+}
+
+var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
+
+// Run appends the result of plan to hits. order and heads belong to the plan's profile, or are nil to
+// scan all entities. The caller is within an epoch of store, in which it obtained order.
+func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
+	s := searcherPool.Get().(*searcher)
+	defer searcherPool.Put(s)
+	s.store, s.layout, s.ranking, s.plan, s.scope = store, store.Layout(), order, plan, scope
+	if !s.hasPlanFields() {
+		return query.ErrSchemaUnknown
+	}
+	if scope.Limit <= 0 || scope.Shards.IsEmpty() || !s.prepare() {
+		return nil
+	}
+	switch {
+	case plan.HasIDs:
+		s.searchIDs()
+	case order != nil:
+		s.openView(heads)
+		if isComplete := s.searchSegments(); !isComplete {
+			s.searchMemtables()
+		}
+		if s.head != nil {
+			s.reportHeadCosts()
+		}
+	default:
+		s.searchAllSlots()
+	}
+	hits.Candidates += s.candidateCount
+	if s.timer.hasExpired {
+		return query.ErrDeadlineExceeded
+	}
+	s.renderHits(hits)
+	return nil
+}
+
+// openView chooses the view and the head, and prefetches what the search reads of them first.
+func (s *searcher) openView(heads *head.Cache) {
+	s.view, s.signature, s.memtableStart = s.ranking.BeginSearch(), ranking.NewSignature(s.requiredTerms), 0
+	if s.findHead(heads); s.head == nil {
+		s.view.PrefetchSegments()
+	}
+	s.view.PrefetchEntries(s.memtableStart, &s.signature)
+}
+
+// hasPlanFields reports whether every field that the plan names exists and has a suitable type.
+func (s *searcher) hasPlanFields() bool {
+	fields, profile := s.layout.Fields, &s.plan.Profile
+	isFixedWidth := func(id schema.FieldID) bool { return int(id) < len(fields) && fields[id].IsFixedWidth() }
+	isValid := func(condition *query.Condition) bool {
+		return condition.Operator == query.OperatorAll || isFixedWidth(condition.Field) ||
+			(int(condition.Field) < len(fields) && fields[condition.Field].HasTerms() && condition.Operator != query.OperatorRange)
+	}
+	hasFields := profile.HalfLife <= 0 || isFixedWidth(profile.TimeField)
+	for _, weight := range profile.Weights {
+		hasFields = hasFields && isFixedWidth(weight.Field)
+	}
+	for index := range s.plan.Sources {
+		hasFields = hasFields && isValid(&s.plan.Sources[index].Condition)
+	}
+	for index := range s.plan.Filters {
+		hasFields = hasFields && isValid(&s.plan.Filters[index])
+	}
+	return hasFields && (len(s.plan.Fields) == 0 || int(slices.Max(s.plan.Fields)) < len(fields))
+}
+
+// prepare resets the searcher for its plan, and reports whether anything can match.
+func (s *searcher) prepare() bool {
+	if s.ranking != nil {
+		s.scorer = s.ranking.Scorer
+	} else {
+		s.scorer = ranking.NewScorer(&s.plan.Profile, s.layout.Fields)
+	}
+	s.timer = timer{scope: s.scope}
+	s.prepareExclusions()
+	s.analyzer.ParseQuery(&s.text, s.plan.Text)
+	s.requiredTerms, s.usedRecordBytes = s.requiredTerms[:0], s.estimateUsedRecordBytes()
+	for _, term := range s.text.Terms {
+		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))
+	}
+	s.accepted.reset(s.scope.Limit)
+	threshold := math.Inf(-1)
+	if s.scope.HasMinScore {
+		threshold = s.scope.MinScore
+	}
+	s.top.reset(s.store, s.scope.Limit, threshold)
+	s.rowPool.reset()
+	clear(s.rows[:])
+	s.slots, s.rowCount, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0, 0
+	return s.prepareSources() && s.prepareFilters()
+}
+
+// estimateUsedRecordBytes relies on records starting with the id and the keywords.
+func (s *searcher) estimateUsedRecordBytes() int {
+	isLong := func(id schema.FieldID) bool {
+		return s.layout.Fields[id].Type == schema.TypeText || s.layout.Fields[id].Type == schema.TypeJSON
+	}
+	if s.text.NeedsVerification() || slices.ContainsFunc(s.plan.Fields, isLong) {
+		return entity.TypicalRecordBytes
+	}
+	return 32
+}

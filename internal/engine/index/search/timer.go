@@ -1,0 +1,52 @@
+package search
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/query"
+)
+
+// Estimated costs. They choose between strategies and space the readings of the clock.
+const (
+	postingNanoseconds   = 2
+	columnNanoseconds    = 16
+	lookupNanoseconds    = 25
+	cursorNanoseconds    = 80
+	candidateNanoseconds = 80
+	segmentNanoseconds   = 3000
+)
+
+const (
+	clockNanoseconds = 50_000 // The estimated work between two readings of the clock.
+	yieldInterval    = 200 * time.Microsecond
+)
+
+// timer enforces Scope.Deadline and calls Scope.Yield. A short search never reads the clock.
+type timer struct {
+	scope              *query.Scope
+	total, lastReading int // The estimated work so far, and at the last reading of the clock.
+	lastYield          time.Time
+	hasExpired         bool
+}
+
+// chargeTime records estimated work, and reports whether the deadline has passed.
+func (t *timer) chargeTime(nanoseconds int) bool {
+	if t.total += nanoseconds; t.total-t.lastReading >= clockNanoseconds {
+		t.readClock()
+	}
+	return t.hasExpired
+}
+
+func (t *timer) readClock() {
+	t.lastReading = t.total
+	now := time.Now()
+	switch {
+	case !t.scope.Deadline.IsZero() && now.After(t.scope.Deadline):
+		t.hasExpired = true
+	case t.lastYield.IsZero():
+		t.lastYield = now
+	case t.scope.Yield != nil && now.Sub(t.lastYield) >= yieldInterval:
+		t.scope.Yield()
+		t.lastYield = time.Now()
+	}
+}

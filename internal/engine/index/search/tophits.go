@@ -1,0 +1,109 @@
+package search
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+)
+
+// topHits holds the best hits so far. Candidates arrive nearly in order, so it is a sorted array.
+type topHits struct {
+	store *entity.Store
+	limit int
+	// threshold is the lowest score that can still enter.
+	threshold float64
+	hits      []hit
+}
+
+type hit struct {
+	score float64
+	row   *scoredRow
+}
+
+func (t *topHits) reset(store *entity.Store, limit int, threshold float64) {
+	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0]}
+}
+
+func (t *topHits) isFull() bool { return len(t.hits) == t.limit }
+
+// compareID compares the id of the hit at index with the id in a record.
+func (t *topHits) compareID(index int, record entity.Reference) int {
+	return bytes.Compare(t.store.Record(t.hits[index].row.Record).ID(), t.store.Record(record).ID())
+}
+
+func (t *topHits) containsID(row *entity.Row) bool {
+	for index, hit := range t.hits {
+		if hit.row.IDKey == row.IDKey && t.compareID(index, row.Record) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// insert takes the ownership of row. In exchange it returns a row that it does not use, or nil.
+func (t *topHits) insert(score float64, row *scoredRow) (unused *scoredRow) {
+	t.hits = append(t.hits, hit{})
+	hits, position := t.hits, len(t.hits)-1
+	for ; position > 0 && hits[position-1].score < score; position-- {
+		hits[position] = hits[position-1]
+	}
+	if position > 0 && hits[position-1].score == score {
+		position = t.shiftTies(position, score, row.Record)
+	}
+	hits[position] = hit{score, row}
+	if len(hits) >= t.limit {
+		t.threshold = hits[t.limit-1].score
+	}
+	if len(hits) > t.limit {
+		unused, t.hits = hits[t.limit].row, t.hits[:t.limit]
+	}
+	return unused
+}
+
+// shiftTies moves the gap in hits before the tied hits whose ids exceed that in record, and returns its position.
+func (t *topHits) shiftTies(gap int, score float64, record entity.Reference) int {
+	if t.compareID(gap-1, record) <= 0 {
+		return gap
+	}
+	position := sort.Search(gap-1, func(index int) bool { return t.hits[index].score == score && t.compareID(index, record) > 0 })
+	copy(t.hits[position+1:], t.hits[position:gap])
+	return position
+}
+
+// slotSet is a linear-probing hash set. An entry is a slot plus one.
+type slotSet struct {
+	entries []uint32
+	count   int
+}
+
+func (s *slotSet) reset(expectedCount int) {
+	size := 4 << bits.Len(uint(min(expectedCount, 1024)))
+	s.entries, s.count = slices.Grow(s.entries[:0], size)[:size], 0
+	clear(s.entries)
+}
+
+// add inserts slot and reports whether it is new.
+func (s *slotSet) add(slot entity.Slot) bool {
+	if 2*s.count > len(s.entries) {
+		previous := s.entries
+		s.entries, s.count = make([]uint32, 4*len(previous)), 0
+		for _, entry := range previous {
+			if entry != 0 {
+				s.add(entry - 1)
+			}
+		}
+	}
+	for position := uint64(slot) * 0x9e3779b97f4a7c15 >> 32; ; position++ {
+		switch entry := &s.entries[position&uint64(len(s.entries)-1)]; *entry {
+		case 0:
+			*entry = slot + 1
+			s.count++
+			return true
+		case slot + 1:
+			return false
+		}
+	}
+}

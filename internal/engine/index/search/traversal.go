@@ -1,0 +1,379 @@
+package search
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
+)
+
+const minBatchLength = 8
+
+// traversal is the state of the best-first search over all segments.
+type traversal struct {
+	queue   taskQueue
+	tasks   []task
+	plans   pool[segmentPlan]
+	clauses pool[clause]
+	cursors pool[cursor]
+	terms   []*segment.Term
+	// A candidate waits in proposed until no task has a higher bound. Then, unless it is excluded,
+	// it waits in eligible until there are enough to fill the result.
+	proposed, eligible, selected []candidate
+	// unboosted holds the proposed candidates that match no source with a field. Most searches end
+	// above their highest bound, unboostedBound, so rounds do not read them until then.
+	unboosted      []candidate
+	unboostedBound float64
+	// The numbers of candidates that columns have proposed, and that have left proposed.
+	scannedCount, selectedCount int
+	reportsCosts                bool
+	scratch                     chunkScratch
+}
+
+// task is a plan to open, a cursor to open (for a term, or for all ranks), or an open cursor.
+// The zero value stands for all segments behind a head.
+type task struct {
+	plan   *segmentPlan
+	term   *segment.Term
+	cursor *cursor
+	boost  float64
+}
+
+type candidate struct {
+	// bound is an upper bound of the score, unless another cursor proposes the entity with a higher one.
+	bound       float64
+	rank        uint32 // A headMatch if the cursor reads the head.
+	cursorIndex uint32
+}
+
+func (s *searcher) getCursor(candidate candidate) *cursor {
+	return s.cursors.objects[candidate.cursorIndex]
+}
+
+func (t *task) prioritize(rank, index uint32) queuedTask {
+	return queuedTask{t.plan.segment.Bound(rank) + t.boost, t.plan.segment.RankOffset + rank, index}
+}
+
+func (s *searcher) queueTask(added task, rank uint32) {
+	if rank >= added.plan.rankCount {
+		return
+	}
+	if queued := added.prioritize(rank, uint32(len(s.tasks))); queued.bound >= s.top.threshold {
+		s.queue.push(queued)
+		s.tasks = append(s.tasks, added)
+	}
+}
+
+// searchSegments evaluates candidates in rounds of descending bounds. Each step of a round handles
+// many candidates, because a cache miss costs ten times less if it overlaps with others.
+// It returns true if it also covered the entities of the memtables.
+func (s *searcher) searchSegments() (isComplete bool) {
+	s.resetTraversal()
+	if s.reportsCosts = rand.IntN(costSampleInterval) == 0; s.reportsCosts {
+		defer s.reportVisits()
+	}
+	if s.head != nil {
+		s.queueHead()
+	} else {
+		s.queueSegments(nil)
+	}
+	for hasTask := true; hasTask && !s.timer.hasExpired; {
+		missingCount := s.estimateMissingCount()
+		// Rounds grow with proposed, which every round reads.
+		for end := len(s.proposed) + len(s.unboosted) + max(missingCount, len(s.proposed)/2, 32); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
+			s.runTask()
+		}
+		lowestBound := s.top.threshold
+		if hasTask = s.hasTask(); hasTask {
+			lowestBound = s.queue[0].bound
+		}
+		if s.selectCandidates(lowestBound); len(s.eligible) >= missingCount || !hasTask {
+			if s.evaluateEligible() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// estimateMissingCount returns the number of candidates that probably completes the result.
+// A few too many cost less than a further batch, whose cache misses would overlap with nothing.
+func (s *searcher) estimateMissingCount() int {
+	missingCount := s.top.limit - len(s.top.hits)
+	return max(missingCount+missingCount/8+2, minBatchLength)
+}
+
+func (s *searcher) resetTraversal() {
+	s.queue, s.tasks, s.proposed, s.eligible = s.queue[:0], s.tasks[:0], s.proposed[:0], s.eligible[:0]
+	s.scannedCount, s.selectedCount, s.unboosted, s.unboostedBound = 0, 0, s.unboosted[:0], math.Inf(-1)
+	s.plans.reset()
+	s.clauses.reset()
+	s.cursors.reset()
+}
+
+// queueSegments queues each segment from its element of firstRanks, or from its start if that is nil.
+func (s *searcher) queueSegments(firstRanks []uint32) {
+	s.plans.prefetchObjects(len(s.view.Segments))
+	s.prefetchSegments()
+	s.clauses.prefetchObjects(len(s.view.Segments) * len(s.requiredTerms))
+	for index, target := range s.view.Segments {
+		firstRank := uint32(0)
+		if firstRanks != nil {
+			firstRank = firstRanks[index]
+		}
+		s.queueTask(task{plan: s.newPlan(target, firstRank), boost: s.sources.maxBoost}, firstRank)
+	}
+}
+
+// prefetchSegments overlaps the chains of cache misses with which opening each segment starts.
+func (s *searcher) prefetchSegments() {
+	keys := s.requiredTerms[:min(len(s.requiredTerms), 4)]
+	for _, target := range s.view.Segments {
+		target.PrefetchBound(0)
+		for _, key := range keys {
+			target.PrefetchTerm(key)
+		}
+	}
+	for _, target := range s.view.Segments {
+		for _, key := range keys {
+			if term := target.FindTerm(key); term != nil {
+				target.PrefetchList(term)
+				target.PrefetchBound(term.Head())
+			}
+		}
+	}
+}
+
+func (s *searcher) hasTask() bool {
+	return len(s.queue) > 0 && s.queue[0].bound >= s.top.threshold && !s.timer.hasExpired
+}
+
+// runTask advances the task with the highest bound by one step.
+func (s *searcher) runTask() {
+	first := s.queue[0]
+	current := &s.tasks[first.index]
+	plan := current.plan
+	switch {
+	case plan == nil && current.cursor != nil:
+		s.scanRun(current.cursor)
+	case plan == nil:
+		s.queue.pop()
+		s.leaveHead()
+	case first.bound == s.top.threshold && s.losesAllTies(plan, first.order-plan.segment.RankOffset, current.boost):
+		s.queue.pop()
+	case !plan.isOpen:
+		s.queue.pop()
+		s.openSegment(plan)
+	case plan.usesColumns && current.cursor != nil && s.shouldUsePostings(current.cursor):
+		s.queue.pop()
+		plan.usesColumns, plan.firstRank = false, current.cursor.nextRank
+		s.queueSources(plan)
+	default:
+		if current.cursor == nil {
+			current.cursor = s.openCursor(current)
+		}
+		cursor := current.cursor
+		ranks, nanoseconds := cursor.readChunk(&s.scratch)
+		s.proposeRanks(cursor, ranks)
+		if s.timer.chargeTime(nanoseconds + len(ranks)*columnNanoseconds); cursor.nextRank >= plan.rankCount {
+			s.queue.pop()
+		} else {
+			s.queue.replaceFirst(current.prioritize(cursor.nextRank, first.index))
+		}
+	}
+}
+
+// losesAllTies reports whether the entries from rank on, which with boost can at best tie with the
+// result's last hit, all have higher ids than that hit.
+func (s *searcher) losesAllTies(plan *segmentPlan, rank uint32, boost float64) bool {
+	if boost == plan.lostBoost && rank >= plan.lostRank {
+		return true
+	}
+	if !s.top.isFull() || !plan.segment.OrdersTiesByID(rank, boost) {
+		return false
+	}
+	row := s.readCurrentRow(plan.segment, rank, rank+1)
+	if row == nil || s.top.compareID(s.top.limit-1, row.Record) >= 0 {
+		return false
+	}
+	plan.lostBoost, plan.lostRank = boost, rank
+	return true
+}
+
+func (s *searcher) proposeRanks(cursor *cursor, ranks []uint32) {
+	start := len(s.proposed)
+	s.proposed = slices.Grow(s.proposed, len(ranks))[:start+len(ranks)]
+	added, target := s.proposed[start:][:len(ranks)], cursor.segment
+	if !cursor.plan.usesColumns {
+		for index, rank := range ranks {
+			added[index] = candidate{target.Bound(rank) + cursor.boost, rank, cursor.index}
+		}
+		return
+	}
+	levels := s.scratch.levels[:len(ranks)]
+	s.sources.findLevels(levels, ranks, &target.Columns)
+	s.unboosted = slices.Grow(s.unboosted, len(ranks))
+	unboosted, unboostedCount := s.unboosted[len(s.unboosted):][:len(ranks)], 0
+	for index, rank := range ranks {
+		next := candidate{target.Bound(rank) + s.sources.boosts[levels[index]], rank, cursor.index}
+		added[index-unboostedCount], unboosted[unboostedCount] = next, next
+		unboostedCount += toInt(levels[index] == 0)
+	}
+	s.proposed, s.scannedCount = s.proposed[:len(s.proposed)-unboostedCount], s.scannedCount+len(ranks)
+	if unboostedCount > 0 && unboosted[0].bound >= max(s.top.threshold, -math.MaxFloat64) {
+		s.unboosted, s.unboostedBound = s.unboosted[:len(s.unboosted)+unboostedCount], max(s.unboostedBound, unboosted[0].bound)
+	}
+}
+
+// toInt compiles without a branch.
+func toInt(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// selectCandidates moves the proposed candidates that reach lowestBound to eligible.
+func (s *searcher) selectCandidates(lowestBound float64) {
+	if s.unboostedBound >= lowestBound {
+		s.proposed, s.unboosted, s.unboostedBound = append(s.proposed, s.unboosted...), s.unboosted[:0], math.Inf(-1)
+	}
+	s.selected = slices.Grow(s.selected[:0], len(s.proposed))
+	selected := s.selected[:partitionCandidates(s.proposed, s.selected[:len(s.proposed)], lowestBound)]
+	s.proposed, s.selectedCount = s.proposed[:len(s.proposed)-len(selected)], s.selectedCount+len(selected)
+	// The head proposes no excluded entity, and most scopes have all shards of the index.
+	if (s.head != nil && !s.hasLeftHead) || (s.exclusions.keyCount == 0 && !s.exclusions.hasMetOtherShard) {
+		s.eligible = append(s.eligible, selected...)
+		return
+	}
+	for batch := range slices.Chunk(selected, maxBatchLength) {
+		s.eligible = s.appendIncluded(s.eligible, batch)
+		s.timer.chargeTime(len(batch) * lookupNanoseconds)
+	}
+}
+
+// partitionCandidates moves the candidates that reach lowestBound to selected, and the others to the
+// start of candidates.
+//
+//go:noinline
+func partitionCandidates(candidates, selected []candidate, lowestBound float64) (selectedCount int) {
+	for index, candidate := range candidates {
+		candidates[index-selectedCount], selected[selectedCount] = candidate, candidate
+		selectedCount += toInt(candidate.bound >= lowestBound)
+	}
+	return selectedCount
+}
+
+// sortRoughly returns candidates in roughly descending order of their bounds, so that
+// the threshold has risen before the worse ones would be evaluated. It is one pass of a bucket sort.
+func (s *searcher) sortRoughly(candidates []candidate) []candidate {
+	const bucketCount = 128
+	lowest, highest := math.Inf(1), math.Inf(-1)
+	for _, candidate := range candidates {
+		if candidate.bound < lowest { // The built-in min takes several times as long, because of NaN.
+			lowest = candidate.bound
+		}
+		if candidate.bound > highest {
+			highest = candidate.bound
+		}
+	}
+	if !(lowest < highest) {
+		return candidates
+	}
+	var starts [bucketCount]uint32
+	usedCount := min(len(candidates), bucketCount)
+	scale := float64(usedCount-1) / (highest - lowest)
+	findStart := func(bound float64) *uint32 { return &starts[int((highest-bound)*scale)&(bucketCount-1)] }
+	for _, candidate := range candidates {
+		*findStart(candidate.bound)++
+	}
+	start := uint32(0)
+	for bucket, count := range starts[:usedCount] {
+		starts[bucket], start = start, start+count
+	}
+	s.selected = slices.Grow(s.selected[:0], len(candidates))[:len(candidates)]
+	for _, candidate := range candidates {
+		next := findStart(candidate.bound)
+		s.selected[*next] = candidate
+		*next++
+	}
+	return s.selected
+}
+
+// evaluateEligible empties eligible. It returns true if searchZones has completed the search.
+func (s *searcher) evaluateEligible() (isComplete bool) {
+	for remaining := s.sortRoughly(s.eligible); len(remaining) > 0 && !s.timer.hasExpired; {
+		batch := remaining[:0]
+		batchLength := min(max(s.estimateMissingCount(), s.candidateCount/4), maxBatchLength)
+		for ; len(remaining) > 0 && len(batch) < batchLength; remaining = remaining[1:] {
+			if candidate := remaining[0]; candidate.bound >= s.top.threshold {
+				batch = append(batch, candidate)
+			}
+		}
+		if s.evaluateCandidates(batch); s.searchZones() {
+			return true
+		}
+	}
+	s.eligible = s.eligible[:0]
+	return false
+}
+
+// evaluateCandidates makes one pass over the batch for each dependent cache miss.
+func (s *searcher) evaluateCandidates(batch []candidate) {
+	s.slots = slices.Grow(s.slots, len(batch))[:len(batch)]
+	for index, candidate := range batch {
+		if cursor := s.getCursor(candidate); cursor.run != nil {
+			entry := &cursor.run.Entries[headMatch(candidate.rank).index()]
+			if s.slots[index] = entry.Slot; 4*s.rejectedCount <= 3*s.candidateCount {
+				cursor.run.PrefetchCopy(entry)
+			}
+		} else {
+			s.slots[index] = cursor.segment.Slot(candidate.rank)
+		}
+	}
+	for _, slot := range s.slots {
+		s.layout.PrefetchRow(slot)
+		s.ranking.PrefetchPlacement(slot)
+	}
+	for index, candidate := range batch {
+		var row *scoredRow
+		rejectedCount := s.rejectedCount
+		if cursor := s.getCursor(candidate); cursor.run != nil {
+			row = s.readHeadCandidate(cursor.run, headMatch(candidate.rank))
+		} else {
+			row = s.readSegmentCandidate(cursor, s.slots[index])
+		}
+		if s.reportsCosts && s.rejectedCount == rejectedCount {
+			s.reportCandidate(candidate, row)
+		}
+	}
+	s.evaluateRows()
+	s.finishBatch()
+}
+
+// readSegmentCandidate is readHeadCandidate for a candidate from a segment.
+func (s *searcher) readSegmentCandidate(cursor *cursor, slot entity.Slot) *scoredRow {
+	row := s.readMatchingRow(slot)
+	switch sequence := s.ranking.LoadSequence(slot); {
+	case row == nil:
+	case sequence > cursor.segment.LastSequence():
+		s.keepOutdatedRow(row, sequence)
+		return nil
+	case !s.exclusions.isInScope(row.IDKey):
+		s.exclusions.hasMetOtherShard = true
+	default:
+		s.keepRow(row, cursor.boost, cursor.plan.pending)
+	}
+	return row
+}
+
+// keepOutdatedRow handles an entry whose replacement has sequence. The search finds the replacement
+// if that is in its view. Otherwise the entry stands in for it, but proves nothing.
+func (s *searcher) keepOutdatedRow(row *scoredRow, sequence ranking.Sequence) {
+	if sequence.Generation() > s.view.Generation {
+		s.keepRow(row, s.sources.maxBoost, allChecks)
+	}
+}

@@ -1,0 +1,184 @@
+package segment
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+)
+
+const (
+	// keysPerBatch is the number of term keys whose cache misses are overlapped.
+	keysPerBatch = 256
+	// endOfRank follows the term keys of a rank, and their ordinals.
+	endOfRank = 0
+	// maxChunkLength occurrences fill a huge page.
+	maxChunkLength = 1 << 19
+)
+
+// Builder builds a Segment from entities that are added in rank order.
+type Builder struct {
+	pacer    concurrency.Pacer
+	isSparse bool
+	// terms is a linear-probing table that is indexed by the top bits of a key.
+	terms     offheap.Buffer[builderTerm]
+	shift     uint
+	termCount uint32
+	// chunks holds the ordinals of the distinct terms of each rank. No rank spans two chunks.
+	chunks      []offheap.Buffer[uint32]
+	chunkLength int
+	pendingKeys []uint64 // The terms that are not in chunks yet.
+	columns     []offheap.Buffer[uint64]
+	// The numbers of ranks that have been added, and that are in chunks.
+	rankCount, storedCount uint32
+}
+
+type builderTerm struct {
+	key     uint64
+	ordinal uint32 // From 1.
+	// position is one more than the term's last rank so far. Finish replaces it with Term.offset.
+	position uint32
+}
+
+// NewBuilder returns a builder for rankCount entities with columnCount range columns.
+func NewBuilder(rankCount, columnCount int) *Builder {
+	return newBuilder(rankCount, columnCount, 16*rankCount)
+}
+
+// NewSparseBuilder returns a builder for rankCount entities with keyCount term keys in all. Its segment
+// has no bitmaps, and is on the Go heap, so it needs no Free.
+func NewSparseBuilder(rankCount, keyCount int) *Builder {
+	builder := newBuilder(rankCount, 0, keyCount)
+	builder.isSparse = true
+	return builder
+}
+
+// TermCount returns the number of distinct terms of the finished segment.
+func (b *Builder) TermCount() int { return int(b.termCount) }
+
+func newBuilder(rankCount, columnCount, keyCount int) *Builder {
+	builder := &Builder{columns: make([]offheap.Buffer[uint64], columnCount), chunkLength: min(keyCount+rankCount, maxChunkLength)}
+	for index := range builder.columns {
+		builder.columns[index] = offheap.NewBuffer[uint64](rankCount)
+	}
+	builder.resizeTerms(bits.Len(uint(max(rankCount/4, min(keyCount/4, 1<<15), 1))))
+	return builder
+}
+
+func findTerm(terms []builderTerm, shift uint, key uint64) *builderTerm {
+	for position := key >> (shift % 64); ; position++ {
+		if term := &terms[position&uint64(len(terms)-1)]; min(term.key, term.key^key) == 0 {
+			return term
+		}
+	}
+}
+
+func (b *Builder) resizeTerms(sizeBits int) {
+	previous := b.terms
+	b.terms, b.shift = offheap.NewBuffer[builderTerm](1<<sizeBits), uint(64-sizeBits)
+	for _, term := range previous.Items {
+		if term.key != 0 {
+			*findTerm(b.terms.Items, b.shift, term.key) = term
+		}
+		b.pacer.Advance(1)
+	}
+	previous.Free()
+}
+
+// Add adds the next rank, with its nonzero term keys, which may repeat, and its key in each range column.
+func (b *Builder) Add(termKeys, columnKeys []uint64) {
+	b.pendingKeys = append(append(b.pendingKeys, termKeys...), endOfRank)
+	for column, key := range columnKeys {
+		b.columns[column].Items[b.rankCount] = key
+	}
+	if b.rankCount++; len(b.pendingKeys) >= keysPerBatch {
+		b.storePendingKeys()
+	}
+}
+
+// reserveChunk returns the last chunk, with room for count ordinals.
+func (b *Builder) reserveChunk(count int) *offheap.Buffer[uint32] {
+	if last := len(b.chunks) - 1; last < 0 || len(b.chunks[last].Items)+count > cap(b.chunks[last].Items) {
+		b.chunks = append(b.chunks, offheap.Buffer[uint32]{})
+		b.chunks[last+1].Reserve(max(count, b.chunkLength))
+	}
+	return &b.chunks[len(b.chunks)-1]
+}
+
+func (b *Builder) storePendingKeys() {
+	chunk := b.reserveChunk(len(b.pendingKeys))
+	for keys := range slices.Chunk(b.pendingKeys, 2*keysPerBatch) {
+		for (int(b.termCount)+len(keys))*3 > len(b.terms.Items)*2 {
+			b.resizeTerms(65 - int(b.shift))
+		}
+		chunk.Items = b.appendOrdinals(chunk.Items, keys)
+		b.pacer.Advance(4 * len(keys))
+	}
+	b.pendingKeys = b.pendingKeys[:0]
+}
+
+// appendOrdinals appends the ordinals of keys, without the repeats within a rank.
+func (b *Builder) appendOrdinals(ordinals []uint32, keys []uint64) []uint32 {
+	terms, shift := b.terms.Items, b.shift%64
+	for _, key := range keys {
+		prefetch.Line(&terms[key>>shift])
+	}
+	for _, key := range keys {
+		if key == endOfRank {
+			ordinals = append(ordinals, endOfRank)
+			b.storedCount++
+			continue
+		}
+		term := findTerm(terms, shift, key)
+		if term.key == 0 {
+			b.termCount++
+			term.key, term.ordinal = key, b.termCount
+		}
+		if term.position <= b.storedCount {
+			term.position, ordinals = b.storedCount+1, append(ordinals, term.ordinal)
+		}
+	}
+	return ordinals
+}
+
+// Finish returns the segment and frees the builder.
+func (b *Builder) Finish() Segment {
+	b.storePendingKeys()
+	segment := Segment{length: int(b.rankCount), isSparse: b.isSparse}
+	segment.invertOccurrences(b.sortTerms(), b.chunks, &b.pacer)
+	b.terms.Free()
+	for index := range b.columns {
+		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.pacer))
+		b.columns[index].Free()
+	}
+	return segment
+}
+
+// sortTerms destroys the hash table and returns its entries in descending key order.
+// The table is sorted except within clusters, so an insertion sort takes linear time.
+func (b *Builder) sortTerms() []builderTerm {
+	sorted := b.terms.Items[:0]
+	var wrapped []builderTerm // Entries whose probes ran past the end of the table.
+	insert := func(term builderTerm) {
+		position := len(sorted)
+		for sorted = sorted[:position+1]; position > 0 && sorted[position-1].key > term.key; position-- {
+			sorted[position] = sorted[position-1]
+		}
+		sorted[position] = term
+	}
+	for position, term := range b.terms.Items {
+		if term.key>>b.shift > uint64(position) {
+			wrapped = append(wrapped, term)
+		} else if term.key != 0 {
+			insert(term)
+		}
+		b.pacer.Advance(1)
+	}
+	for _, term := range wrapped {
+		insert(term)
+	}
+	slices.Reverse(sorted)
+	return sorted
+}

@@ -1,0 +1,133 @@
+// Package segment implements an immutable inverted index over a sequence of entities.
+// An entity's position in the sequence is its rank, and every posting list holds ascending ranks.
+package segment
+
+import (
+	"math/bits"
+
+	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+)
+
+// denseRatio selects the representation: a list with at least one in denseRatio of all ranks is a bitmap.
+const denseRatio = 64
+
+// Segment is an immutable inverted index.
+type Segment struct {
+	length   int
+	isSparse bool // No list is a bitmap.
+	// dictionary is an ordered hash table: a key is at or after its home position, keys descend,
+	// and an empty entry (key 0) ends every probe.
+	dictionary offheap.Buffer[Term]
+	homeCount  uint64
+	// postings holds for each list its length, followed by its postings, or by the number of its bitmap and its signature.
+	postings offheap.Buffer[uint32]
+	bitmaps  offheap.Buffer[uint64]
+	ranges   []RangeIndex
+}
+
+// Term is a dictionary entry.
+type Term struct {
+	key    uint64
+	head   [1]uint32 // The first posting, so that a list out of reach costs no further cache miss.
+	offset uint32    // In Segment.postings; 0 if head is the whole list.
+}
+
+// Head returns the first rank of the term's list.
+func (t *Term) Head() uint32 { return t.head[0] & RankMask }
+
+// List is a non-empty set of ranks. Exactly one of Postings and Bitmap is not nil.
+type List struct {
+	Postings []uint32
+	Bitmap   []uint64
+	Head     uint32
+	Count    uint32
+	// Signature is part of the posting of each of the ranks in every term's list. It may be 0.
+	Signature uint32
+}
+
+// Len returns the number of ranks.
+func (s *Segment) Len() int { return s.length }
+
+// WordCount returns the length of a bitmap over all ranks.
+func (s *Segment) WordCount() int { return (s.length + 63) / 64 }
+
+func (s *Segment) findHome(key uint64) uint64 {
+	home, _ := bits.Mul64(^key, s.homeCount)
+	return home
+}
+
+func (s *Segment) isDense(count uint32) bool { return !s.isSparse && int(count)*denseRatio >= s.length }
+
+// PrefetchTerm loads the cache line at which FindTerm starts.
+func (s *Segment) PrefetchTerm(key uint64) { prefetch.Line(&s.dictionary.Items[s.findHome(key)]) }
+
+// PrefetchList loads the first cache line of a term's list.
+func (s *Segment) PrefetchList(term *Term) { prefetch.Line(&s.postings.Items[term.offset]) }
+
+// FindTerm returns the dictionary entry of a nonzero key, or nil.
+func (s *Segment) FindTerm(key uint64) *Term {
+	if term := s.ProbeTerm(key); term.HasKey(key) {
+		return term
+	}
+	return nil
+}
+
+// ProbeTerm returns the only dictionary entry that can have a nonzero key. Its first two steps take no branch.
+func (s *Segment) ProbeTerm(key uint64) *Term {
+	dictionary, position := s.dictionary.Items, s.findHome(key)
+	_, isAbove := bits.Sub64(key, dictionary[position].key, 0)
+	position += isAbove
+	_, isAbove = bits.Sub64(key, dictionary[position].key, 0)
+	for position += isAbove; dictionary[position].key > key; {
+		position++
+	}
+	return &dictionary[position]
+}
+
+// HasKey reports whether the entry belongs to key.
+func (t *Term) HasKey(key uint64) bool { return t.key == key }
+
+// CountRanks returns the length of the list of a term of this segment.
+func (s *Segment) CountRanks(term *Term) int { return max(1, int(s.postings.Items[term.offset])) }
+
+// List returns the posting list of a term of this segment.
+func (s *Segment) List(term *Term) List {
+	if stored := s.postings.Items[term.offset:]; term.offset != 0 && s.isDense(stored[0]) {
+		return List{Bitmap: s.findBitmap(stored[1]), Signature: stored[2], Head: term.Head(), Count: stored[0]}
+	}
+	postings := s.Postings(term)
+	return List{Postings: postings, Head: term.Head(), Count: uint32(len(postings))}
+}
+
+// Postings returns the list of a term of this segment that is not a bitmap.
+func (s *Segment) Postings(term *Term) []uint32 {
+	if term.offset == 0 {
+		return term.head[:]
+	}
+	return s.postings.Items[term.offset+1:][:s.postings.Items[term.offset]]
+}
+
+func (s *Segment) findBitmap(number uint32) []uint64 {
+	return s.bitmaps.Items[int(number)*s.WordCount():][:s.WordCount()]
+}
+
+// Buckets returns the buckets of a range column, in ascending key order.
+// A column that the segment was built without has none.
+func (s *Segment) Buckets(column int) []Bucket {
+	if column >= len(s.ranges) {
+		return nil
+	}
+	return s.ranges[column].buckets
+}
+
+// Free releases the segment's memory.
+func (s *Segment) Free() {
+	s.dictionary.Free()
+	s.postings.Free()
+	s.bitmaps.Free()
+	for index := range s.ranges {
+		s.ranges[index].postings.Free()
+		s.ranges[index].fractions.Free()
+	}
+}

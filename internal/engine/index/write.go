@@ -1,0 +1,153 @@
+package index
+
+import (
+	"bytes"
+	"math"
+	"sync"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// Delta is an amount to add to a counter field.
+type Delta struct {
+	Field  schema.FieldID
+	Amount int64
+}
+
+// writer is exclusive access to one entity, with reusable buffers.
+type writer struct {
+	handle    entity.Handle
+	profiles  []*indexedProfile
+	previous  entity.Row // The entity's state, if it exists.
+	change    ranking.Change
+	encoded   entity.Record
+	unflushed []*indexedProfile
+}
+
+var writerPool = sync.Pool{New: func() any { return new(writer) }}
+
+// beginWrite locks id. If it exists, the writer's change starts as its current state.
+func (x *Index) beginWrite(id []byte) *writer {
+	w := writerPool.Get().(*writer)
+	w.handle = x.store.Lock(id)
+	w.profiles = *x.profiles.Load() // Before the layout, which then has all of their fields.
+	layout := x.store.Layout()
+	layout.ResizeRow(&w.previous)
+	if w.handle.Exists {
+		layout.ReadRow(w.handle.Slot, &w.previous)
+	}
+	w.change.Layout, w.change.Slot = layout, w.handle.Slot
+	w.change.Row = entity.Row{IDKey: w.handle.IDKey, Record: w.previous.Record, Words: append(w.change.Words[:0], w.previous.Words...)}
+	return w
+}
+
+func (w *writer) finish() {
+	w.handle.Unlock()
+	for _, profile := range w.unflushed {
+		profile.Flush()
+	}
+	w.unflushed = w.unflushed[:0]
+	writerPool.Put(w)
+}
+
+// writeCounters stores a change that differs from the previous state only in counters.
+func (w *writer) writeCounters() {
+	change := &w.change
+	change.Layout.WriteCounters(change.Slot, &w.previous, change.Words)
+	for _, profile := range w.profiles {
+		if profile.Update(change, w.previous.Words) {
+			w.unflushed = append(w.unflushed, profile)
+		}
+	}
+}
+
+// changesOnlyCounters compares the encoded values with the previous state of an entity that exists.
+func (w *writer) changesOnlyCounters(store *entity.Store) bool {
+	for index := range w.change.Layout.Fields {
+		field := &w.change.Layout.Fields[index]
+		if field.IsFixedWidth() && field.Type != schema.TypeCounter && w.change.Words[field.Position] != w.previous.Words[field.Position] {
+			return false
+		}
+	}
+	return bytes.HasPrefix(store.Record(w.previous.Record), w.encoded) // A stored record is followed by padding.
+}
+
+// Put adds an entity or atomically replaces all of its values. values is indexed by FieldID;
+// an empty or missing element is absent, or 0 for a counter. Put keeps neither argument.
+func (x *Index) Put(id []byte, values []schema.Value) {
+	w := x.beginWrite(id)
+	defer w.finish()
+	if !w.handle.Exists {
+		w.handle.PrefetchInsertion()
+	}
+	change := &w.change
+	w.encoded = change.Layout.Encode(w.encoded[:0], change.Words, id, values)
+	if !w.handle.Exists {
+		w.handle.AllocateSlot()
+	} else if w.changesOnlyCounters(x.store) {
+		w.writeCounters()
+		return
+	}
+	change.Slot, change.Record = w.handle.Slot, w.handle.StoreRecord(w.encoded)
+	for _, profile := range w.profiles {
+		if profile.Insert(change) {
+			w.unflushed = append(w.unflushed, profile)
+		}
+	}
+	w.handle.Replace(change.Layout, change.Words, change.Record)
+}
+
+// AddToCounters atomically adds deltas to the counters of id, and does nothing for an unknown id.
+// If one of those counters is or would be at a limit of int64, it changes nothing and exact is false:
+// only the caller knows the exact total, and calls Put.
+func (x *Index) AddToCounters(id []byte, deltas []Delta) (exists, exact bool) {
+	w := x.beginWrite(id)
+	defer w.finish()
+	if !w.handle.Exists {
+		return false, true
+	}
+	for _, delta := range deltas {
+		word := &w.change.Words[w.change.Layout.Fields[delta.Field].Position]
+		total := int64(*word) + delta.Amount
+		if isSaturated(int64(*word)) || isSaturated(total) || (total < int64(*word)) != (delta.Amount < 0) {
+			return true, false
+		}
+		*word = uint64(total)
+	}
+	w.writeCounters()
+	return true, true
+}
+
+func isSaturated(total int64) bool { return total == math.MaxInt64 || total == math.MinInt64 }
+
+// Remove deletes id, if the index holds it.
+func (x *Index) Remove(id []byte) {
+	handle := x.store.Lock(id)
+	defer handle.Unlock()
+	if handle.Exists {
+		handle.Remove()
+	}
+}
+
+// RemoveShard deletes all entities of a shard.
+func (x *Index) RemoveShard(removed shard.ID) {
+	var row entity.Row
+	layout := x.store.Layout()
+	layout.ResizeRow(&row)
+	isInShard := func(slot entity.Slot) bool {
+		return layout.ReadRow(slot, &row) && shard.ForFingerprint(row.IDKey, x.store.ShardCount) == removed
+	}
+	for slot := range x.store.SlotCount() {
+		if !isInShard(slot) {
+			continue
+		}
+		epoch := x.store.Epochs.Enter()
+		if isInShard(slot) { // The record is valid only if the row is read within the epoch.
+			x.Remove(x.store.Record(row.Record).ID())
+		}
+		x.store.Epochs.Exit(epoch)
+	}
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+// windowSize is the number of entries that are decoded and prefetched together.
+// It also bounds how many are applied in one hold of a shard's mutex.
+const windowSize = 64
+
+type decodedEntry struct {
+	op     operation.Op
+	target entityReference // target.index is nil if the entry has no op to apply.
+	key    []byte          // The memory of target.key.
+	err    error
+	// A typical op and its key fit in this memory, so a window is contiguous.
+	changeMemory [1]operation.Change
+	keyMemory    [40]byte
+}
+
+// applyWindow decodes, prefetches and applies consecutive entries.
+type applyWindow struct {
+	decoded [windowSize]decodedEntry
+	ids     [windowSize][]byte
+	lookups [windowSize]identity.Lookup
+}
+
+var applyWindowPool = sync.Pool{New: func() any { return new(applyWindow) }}
+
+// Apply merges log entries of any shards. The entries of one stream must be in order with no gap;
+// those already applied are skipped. The caller must have passed their catalog version to
+// SetCatalog. Apply copies what it keeps. After an error, a prefix of entries has been applied.
+// It is quickest if the entries of each shard are adjacent.
+func (s *Store) Apply(entries []stream.Entry) error {
+	if err := s.beginCall(); err != nil {
+		return err
+	}
+	defer s.endCall()
+	if err := s.limitBufferedBytes(entryStallFactor); err != nil {
+		return err
+	}
+	if s.options.BeforeApply != nil {
+		s.options.BeforeApply(entries)
+	}
+	window := applyWindowPool.Get().(*applyWindow)
+	defer applyWindowPool.Put(window)
+	for chunk := range slices.Chunk(entries, windowSize) {
+		if err := window.applyEntries(s, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
+	decoded := w.decoded[:len(entries)]
+	for position := range entries {
+		prefetch.Slice(entries[position].Payload[:min(len(entries[position].Payload), typicalPayloadBytes)])
+	}
+	for position := range entries {
+		decoded[position].decodePayload(s, entries[position].Payload)
+		w.lookups[position] = identity.Lookup{Shard: entries[position].Shard, Identity: decoded[position].op.Identity}
+	}
+	s.prefetchShards(w.lookups[:len(entries)], true)
+	w.prefetchEntities(s, decoded)
+	for len(entries) > 0 {
+		id, length := entries[0].Shard, 1
+		for length < len(entries) && entries[length].Shard == id {
+			length++
+		}
+		if err := s.checkShard(id); err != nil {
+			return err
+		}
+		if err := w.applyRun(s.shards[id], entries[:length], decoded[:length]); err != nil {
+			return err
+		}
+		entries, decoded = entries[length:], decoded[length:]
+	}
+	return nil
+}
+
+func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
+	if d.target, d.err = (entityReference{}), nil; len(payload) == 0 {
+		return
+	}
+	if d.key == nil || cap(d.op.Changes) > max(len(payload), windowSize) { // That releases the memory of a much larger op.
+		d.op.Changes, d.key = d.changeMemory[:], d.keyMemory[:]
+	}
+	if d.err = d.op.Decode(payload); d.err == nil {
+		d.resolveTarget(s)
+	}
+}
+
+// resolveTarget sets target from op, or else err.
+func (d *decodedEntry) resolveTarget(s *Store) {
+	var target collection
+	target, d.err = s.findCollection(d.op.Collection)
+	for position := 0; position < len(d.op.Changes) && d.err == nil; position++ {
+		d.err = target.checkField(d.op.Changes[position].Field)
+	}
+	if d.err == nil {
+		d.key = slices.Grow(crdt.AppendKey(d.key[:0], d.op.Collection, d.op.ID), 1) // A set's key is one byte longer.
+		d.target = entityReference{target, d.op.ID, d.key, crdt.HashKey(d.key)}
+	}
+}
+
+func (w *applyWindow) applyRun(s *shardState, entries []stream.Entry, decoded []decodedEntry) (err error) {
+	s.lockForEntries(decoded)
+	defer s.mutex.Unlock()
+	for position := 0; position < len(entries) && err == nil; position++ {
+		err = s.applyEntry(&entries[position], &decoded[position])
+	}
+	return err
+}
+
+func (s *shardState) applyEntry(entry *stream.Entry, decoded *decodedEntry) error {
+	if isNext, err := crdt.CheckSequence(s.applied, entry); !isNext {
+		return err
+	}
+	err := decoded.err
+	if decoded.target.index != nil {
+		err = s.store.recordFailure(s.applyOp(&decoded.op, &decoded.target, crdt.StampOf(entry)))
+	}
+	if err != nil {
+		return fmt.Errorf("apply entry %d of stream %x of shard %d: %w", entry.Sequence, entry.Origin, s.id, err)
+	}
+	s.applied.Advance(entry.Origin, entry.Sequence)
+	s.isDirty = true
+	return nil
+}

@@ -1,0 +1,229 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/engine/store/listcache"
+	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// applyScratch is memory that a shard reuses from one op to the next.
+type applyScratch struct {
+	entity                          crdt.Entity
+	encoded, storedKey, storedValue []byte
+	writes                          []listcache.Write
+	values                          index.Values
+	indexer                         entityIndexer
+}
+
+// entityReference identifies the entity that an op changes.
+type entityReference struct {
+	collection
+	id, key []byte // key is crdt.AppendKey.
+	hash    crdt.KeyHash
+}
+
+func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp crdt.Stamp) error {
+	if len(s.active.queue) >= maxQueueBytes {
+		s.drainQueue()
+	}
+	if err := crdt.Deduplicate(s.identities, op); err != nil {
+		return err
+	}
+	if !op.Identity.IsZero() {
+		s.active.identityBytes += identity.RecordSize
+	}
+	var kinds uint
+	for position := range op.Changes {
+		kinds |= 1 << op.Changes[position].Kind
+	}
+	if kinds == 1<<operation.KindIncrement && op.Lifecycle == operation.LifecycleNone {
+		return s.applyIncrements(op, target)
+	}
+	return s.applyChanges(op, kinds, target, stamp)
+}
+
+// applyChanges applies a deduplicated op. kinds has a bit for each operation.Kind among its changes.
+func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityReference, stamp crdt.Stamp) error {
+	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
+	if writesRegister {
+		s.active.entities.PrefetchSlot(writebuffer.HashKey(target.key))
+	}
+	isVisible := target.index.Contains(target.id)
+	exists := isVisible
+	if !isVisible {
+		var isPurged bool
+		if isPurged, exists = s.unindexed[crdt.ComputeSeededHash(target.key)]; isPurged {
+			return nil
+		}
+	}
+	changesSet := kinds&(1<<operation.KindAdd|1<<operation.KindRemove) != 0
+	if !exists && kinds&(1<<operation.KindAdd) != 0 && op.Lifecycle == operation.LifecycleNone {
+		s.preloadLists(target.collection, target.key, nil)
+	}
+	if changesSet {
+		s.applySetChanges(op, target, stamp)
+	}
+	switch {
+	case writesRegister && isVisible && s.isCertainToWin(op, target, stamp) && s.tryApplyWinningEdit(op, target, stamp):
+	case writesRegister || !isVisible && changesSet: // An entity that has a set always has a record.
+		return s.rewriteEntity(op, target, stamp, exists)
+	case kinds&(1<<operation.KindIncrement) != 0:
+		return s.applyIncrements(op, target)
+	}
+	return nil
+}
+
+// applyIncrements reads the entity only if a counter is at a limit of int64.
+func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) error {
+	deltas := make([]index.Delta, 0, 4)
+	for position := range op.Changes {
+		if change := &op.Changes[position]; change.Kind == operation.KindIncrement {
+			deltas = append(deltas, index.Delta{Field: change.Field, Amount: change.Integer})
+		}
+	}
+	isVisible, isExact := target.index.AddToCounters(target.id, deltas)
+	if !isVisible {
+		if isPurged := s.unindexed[crdt.ComputeSeededHash(target.key)]; isPurged {
+			return nil
+		}
+		s.hideEntity(target, false, false)
+	}
+	for _, delta := range deltas {
+		s.active.queueIncrement(target.key, delta.Field, delta.Amount)
+		s.entityDigest = s.entityDigest.Add(target.hash.DigestCounter(delta.Field, crdt.Widen(delta.Amount)))
+	}
+	if isExact {
+		return nil
+	}
+	entity, err := s.readEntity(target.key)
+	if err == nil {
+		s.scratch.indexer.putEntity(target.collection, target.id, entity)
+	}
+	return err
+}
+
+func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
+	writes := make([]listcache.Write, 0, 4)
+	if len(op.Changes) > cap(writes) {
+		s.scratch.writes = slices.Grow(s.scratch.writes, len(op.Changes))
+		writes = s.scratch.writes
+	}
+	for rest := op.Changes; len(rest) > 0; {
+		first, length := &rest[0], 1
+		if !crdt.IsSetChange(first) {
+			rest = rest[1:]
+			continue
+		}
+		for length < len(rest) && crdt.IsSetChange(&rest[length]) && rest[length].Field == first.Field && rest[length].Timestamp == first.Timestamp {
+			length++
+		}
+		shared := stamp.ForChange(first)
+		s.active.queueElements(target.key, rest[:length], shared)
+		for position := range length {
+			element := crdt.Element{Value: rest[position].Bytes, Stamp: shared, Removed: rest[position].Kind == operation.KindRemove}
+			writes = append(writes, listcache.NewWrite(target.index.Hasher(), first.Field, target.Fields[first.Field].TTL, &element))
+		}
+		rest = rest[length:]
+	}
+	s.setVersion++
+	s.store.lists.Update(crdt.ComputeSeededHash(target.key), writes)
+}
+
+// rewriteEntity applies everything in op but its set elements, by replacing the entity's state.
+func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, stamp crdt.Stamp, exists bool) (err error) {
+	entity := &s.scratch.entity
+	entity.Reset()
+	if exists {
+		if entity, err = s.readEntity(target.key); err != nil {
+			return err
+		}
+	}
+	wasVisible, previousDigest := entity.IsVisible(), target.hash.DigestEntity(entity)
+	entity.Apply(op, stamp)
+	digestChange := target.hash.DigestEntity(entity).Subtract(previousDigest)
+	s.entityDigest = s.entityDigest.Add(digestChange)
+	record := s.active.entities.Insert(target.key)
+	s.active.entities.Replace(record)
+	s.bufferState(target, record, entity)
+
+	if entity.IsVisible() {
+		if digestChange != (crdt.Int128{}) {
+			s.scratch.indexer.putEntity(target.collection, target.id, entity)
+		}
+		if exists && !wasVisible {
+			delete(s.unindexed, crdt.ComputeSeededHash(target.key))
+		}
+		return nil
+	}
+	s.hideEntity(target, entity.Purged, wasVisible)
+	return nil
+}
+
+func (s *shardState) bufferState(target *entityReference, record writebuffer.Record, state *crdt.Entity) {
+	s.scratch.encoded = state.AppendTo(s.scratch.encoded[:0])
+	s.active.addState(record, s.scratch.encoded)
+	latestWrite := state.FindLatestWrite()
+	s.active.latestWrite = max(s.active.latestWrite, latestWrite)
+	s.store.writeTimes.recordWrite(target.hash, latestWrite)
+	s.recordGrowth()
+}
+
+// hideEntity records an entity that has state and is not visible.
+func (s *shardState) hideEntity(target *entityReference, isPurged, wasVisible bool) {
+	s.unindexed[crdt.ComputeSeededHash(target.key)] = isPurged
+	if wasVisible {
+		target.index.Remove(target.id)
+		s.store.lists.Remove(crdt.ComputeSeededHash(target.key))
+	}
+	if isPurged {
+		s.purgeSets(target)
+	}
+}
+
+func (s *shardState) purgeSets(target *entityReference) {
+	s.drainQueue()
+	s.purgeCount++
+	s.setVersion++
+	for id, field := range target.Fields {
+		if field.Type == schema.TypeSet {
+			s.active.sets.Replace(s.active.sets.Insert(append(target.key, byte(id))))
+		}
+	}
+}
+
+// entityIndexer converts entities to the values that an index holds, in reused memory.
+type entityIndexer struct {
+	values   []schema.Value
+	counters []byte
+}
+
+func (i *entityIndexer) putEntity(target collection, id []byte, entity *crdt.Entity) {
+	target.index.Put(id, i.collectValues(target, entity))
+}
+
+// collectValues returns the value of each field. A counter is never absent, and a set always is.
+func (i *entityIndexer) collectValues(target collection, entity *crdt.Entity) []schema.Value {
+	i.values, i.counters = i.values[:0], i.counters[:0]
+	var unwritten crdt.Field
+	written := entity.Fields
+	for id := range target.Fields {
+		field := &unwritten
+		if len(written) > 0 && int(written[0].ID) == id {
+			field, written = &written[0], written[1:]
+		}
+		value := field.Value
+		if target.Fields[id].Type == schema.TypeCounter {
+			start := len(i.counters)
+			i.counters = append(i.counters, schema.CounterValue(field.Total())...)
+			value = i.counters[start:]
+		}
+		i.values = append(i.values, value)
+	}
+	return i.values
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+// The first byte of an operand of an entity. These layouts exist in memory only.
+const (
+	operandSum   = iota // The field (1 byte) and the sum of its increments (16) follow.
+	operandState        // An encoded crdt.Entity follows. A record has at most one, and a replaced record has one.
+
+	sumOperandSize = 18
+	// An operand of a set is a timestamp (8 bytes) and an origin (8), and then for each element
+	// its length << 1 | removed as a varint, and its value.
+	stampSize = 16
+)
+
+// changes holds what has been applied to one shard between two checkpoints, by key suffix.
+type changes struct {
+	// queue holds the increments and set elements that are not in entities and sets yet.
+	queue          []byte
+	identityBytes  int
+	entities, sets writebuffer.Buffer
+	latestWrite    hlc.Timestamp // Of the states in entities.
+	countedBytes   int64         // The part of Store.bufferedBytes that is due to these changes.
+}
+
+func (c *changes) sizeBytes() int64 {
+	return int64(c.entities.SizeBytes() + c.sets.SizeBytes() + c.identityBytes)
+}
+
+func (c *changes) addIncrement(record writebuffer.Record, field schema.FieldID, amount int64) {
+	var target []byte
+	for operand := range c.entities.Operands(record, 0) {
+		if operand[0] == operandSum && operand[1] == byte(field) {
+			target = operand
+			break
+		}
+	}
+	if target == nil {
+		target = c.entities.AddOperand(record, sumOperandSize)
+		target[0], target[1] = operandSum, byte(field)
+	}
+	*(*[16]byte)(target[2:]) = crdt.DecodeInt128(target[2:]).Add(crdt.Widen(amount)).Bytes()
+}
+
+func (c *changes) addState(record writebuffer.Record, encoded []byte) {
+	operand := c.entities.AddOperand(record, 1+len(encoded))
+	operand[0] = operandState
+	copy(operand[1:], encoded)
+}
+
+// findState returns the encoded crdt.Entity of record, or nil if it holds only sums.
+func (c *changes) findState(record writebuffer.Record) []byte {
+	for operand := range c.entities.Operands(record, 0) {
+		if operand[0] == operandState {
+			return operand[1:]
+		}
+	}
+	return nil
+}
+
+// appendEntity appends the encoding of what applyToEntity does to an empty entity. It overwrites scratch.
+func (c *changes) appendEntity(buffer []byte, record writebuffer.Record, scratch *crdt.Entity) ([]byte, error) {
+	for operand := range c.entities.Operands(record, 0) {
+		if operand[0] == operandSum {
+			scratch.Reset()
+			err := c.applyToEntity(record, scratch)
+			return scratch.AppendTo(buffer), err
+		}
+	}
+	return append(buffer, c.findState(record)...), nil
+}
+
+// applyToEntity turns the state of an entity before the changes into its state after them.
+func (c *changes) applyToEntity(record writebuffer.Record, entity *crdt.Entity) error {
+	if state := c.findState(record); c.entities.IsReplaced(record) {
+		if err := entity.Decode(state); err != nil {
+			return err
+		}
+	} else if state != nil {
+		var edit crdt.Entity
+		if err := edit.Decode(state); err != nil {
+			return err
+		}
+		entity.Merge(&edit)
+	}
+	for operand := range c.entities.Operands(record, 0) {
+		if operand[0] == operandSum {
+			entity.MergeField(&crdt.Field{ID: schema.FieldID(operand[1]), Sum: crdt.DecodeInt128(operand[2:])})
+		}
+	}
+	return nil
+}
+
+// appendElements appends the writes to a set that are newer than end. Their values are immutable.
+func (c *changes) appendElements(elements []crdt.Element, record writebuffer.Record, end writebuffer.Operand) []crdt.Element {
+	for operand := range c.sets.Operands(record, end) {
+		stamp := crdt.Stamp{
+			Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(operand)),
+			Origin:    stream.Origin(binary.LittleEndian.Uint64(operand[8:])),
+		}
+		for unread := operand[stampSize:]; len(unread) > 0; {
+			header, start := binary.Uvarint(unread)
+			end := start + int(header>>1)
+			elements, unread = append(elements, crdt.NewElement(unread[start:end], stamp, header&1 != 0)), unread[end:]
+		}
+	}
+	return elements
+}

@@ -1,0 +1,237 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"golang.org/x/sync/errgroup"
+)
+
+// The multiples of Options.WriteBufferBytes at which Apply and ApplyPacks wait for a checkpoint.
+// Packs wait first, so that a merge does not stall live writes.
+const (
+	entryStallFactor = 3
+	packStallFactor  = 1.5
+)
+
+// frozenChanges is what one checkpoint saves of one shard. It is immutable.
+type frozenChanges struct {
+	*changes
+	shard      shard.ID
+	metadata   metadata
+	identities []identity.Run
+}
+
+// Checkpoint makes everything that has been applied durable, atomically with the identities and the
+// version vectors, and returns the saved vector of each shard that has one. It blocks a shard only
+// to exchange a pointer. After an error such as a full disk nothing is lost, and it can be retried.
+func (s *Store) Checkpoint() (map[shard.ID]stream.Vector, error) {
+	defer s.throttle.addWaiter()()
+	return s.CheckpointThrottled(context.Background())
+}
+
+// CheckpointThrottled is Checkpoint with its CPU use limited until ctx ends.
+func (s *Store) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Vector, error) {
+	defer context.AfterFunc(ctx, func() { s.throttle.suspendFor(suspensionTime) })()
+	if err := s.beginCall(); err != nil {
+		return nil, err
+	}
+	defer s.endCall()
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if err := s.checkpointShards(s.shards); err != nil {
+		return nil, err
+	}
+	vectors := map[shard.ID]stream.Vector{}
+	for _, state := range s.shards {
+		if len(state.saved.applied) > 0 {
+			vectors[state.id] = slices.Clone(state.saved.applied)
+		}
+	}
+	return vectors, nil
+}
+
+// limitBufferedBytes starts a checkpoint if the write buffer is full, and waits for one at stallFactor times that size.
+func (s *Store) limitBufferedBytes(stallFactor float64) error {
+	size, fullSize := s.bufferedBytes.Load(), s.getFullBufferSize()
+	if size > fullSize+fullSize/4 {
+		s.throttle.suspendFor(suspensionTime)
+	}
+	switch stallSize := int64(stallFactor * float64(s.options.WriteBufferBytes)); {
+	case size > stallSize:
+		s.metrics.stallCount.Add(1)
+		return s.checkpointIfLarger(stallSize)
+	case size > fullSize:
+		concurrency.TrySend(s.checkpointSignal)
+	}
+	return nil
+}
+
+// getFullBufferSize falls to half during a merge. Packs bring a shard's changes together, so a larger buffer would
+// combine no more. It falls gradually, so that a heal does not start a checkpoint on every node at once.
+func (s *Store) getFullBufferSize() int64 {
+	return s.options.WriteBufferBytes - min(s.postponement.getMergedBytes(time.Now())/2, s.options.WriteBufferBytes/2)
+}
+
+func (s *Store) checkpointIfFull() error { return s.checkpointIfLarger(s.getFullBufferSize()) }
+
+func (s *Store) checkpointIfLarger(limitBytes int64) error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if s.bufferedBytes.Load() <= limitBytes {
+		return nil
+	}
+	return s.checkpointShards(s.shards)
+}
+
+// checkpointShards saves shards, which are sorted by id. The caller holds checkpointMutex.
+func (s *Store) checkpointShards(shards []*shardState) (err error) {
+	// What a failed checkpoint has frozen is older than the active changes, so it is saved first.
+	if slices.ContainsFunc(shards, func(state *shardState) bool { return state.frozen != nil }) {
+		err = s.saveChanges(shards)
+	}
+	if err == nil {
+		err = s.saveChanges(shards)
+	}
+	if err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	if excess := s.database.Metrics().Levels[0].Sublevels - maxThrottledSublevels; excess > 0 {
+		s.throttle.suspendFor(time.Duration(excess) * suspensionTime)
+	}
+	concurrency.TrySend(s.sweepSignal)
+	return nil
+}
+
+func (s *Store) saveChanges(shards []*shardState) error {
+	start := time.Now()
+	snapshot := s.database.NewSnapshot()
+	defer snapshot.Close()
+	var frozen []*frozenChanges
+	s.packGate.Lock()
+	for _, state := range shards {
+		if state.freezeChanges(snapshot) {
+			frozen = append(frozen, state.frozen)
+		}
+	}
+	s.packGate.Unlock()
+	if len(frozen) == 0 {
+		return nil
+	}
+	err := s.writeCheckpoint(frozen)
+	for _, saved := range frozen {
+		s.shards[saved.shard].finishCheckpoint(err == nil)
+	}
+	s.metrics.checkpointCount.Add(1)
+	s.metrics.checkpointNanoseconds.Add(uint64(time.Since(start)))
+	return err
+}
+
+// freezeChanges reports whether the shard has something to save. If so, the shard reads from
+// snapshot until finishCheckpoint, so that no reader sees the frozen increments twice.
+func (s *shardState) freezeChanges(snapshot *pebble.Snapshot) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.frozen == nil {
+		if !s.isDirty {
+			return false
+		}
+		s.drainQueue()
+		s.frozen = &frozenChanges{changes: s.active, shard: s.id}
+		s.frozen.identities, s.identityEnd = s.identities.Freeze()
+		s.frozen.metadata, s.latestFrozenWrite = s.metadata, max(s.latestFrozenWrite, s.active.latestWrite)
+		s.active, s.applied, s.isDirty = &changes{}, slices.Clone(s.applied), false
+		s.scratch = applyScratch{} // Releases the memory that an unusually large op has needed.
+	}
+	s.stored = snapshot
+	return true
+}
+
+func (s *shardState) finishCheckpoint(isSaved bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stored = s.store.database
+	if isSaved {
+		s.store.bufferedBytes.Add(-s.frozen.countedBytes)
+		s.saved, s.frozen = s.frozen.metadata, nil
+		s.identities.ReleaseFrozen()
+	}
+}
+
+func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
+	sections := []func(*frozenChanges, *tableWriter) error{
+		(*frozenChanges).writeMetadata, (*frozenChanges).writeEntities, (*frozenChanges).writeSets, (*frozenChanges).writeIdentities,
+	}
+	writers := make([]*tableWriter, len(sections))
+	for position := range writers {
+		writers[position] = &tableWriter{store: s}
+		defer writers[position].removeTables()
+	}
+	var group errgroup.Group
+	if s.bufferedBytes.Load() <= s.options.WriteBufferBytes {
+		group.SetLimit(1) // No writer is about to wait, so the other processors are left to queries.
+	}
+	for position, writeSection := range sections {
+		group.Go(func() error {
+			for _, changes := range frozen {
+				if err := writeSection(changes, writers[position]); err != nil {
+					return err
+				}
+			}
+			return writers[position].finishTable()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := s.saveCatalog(); err != nil {
+		return err
+	}
+	return s.ingestTables(writers...)
+}
+
+func (f *frozenChanges) writeMetadata(writer *tableWriter) error {
+	writer.writeRecord(keyspaceMetadata.appendKey(nil, f.shard, nil), f.metadata.appendTo(nil), true)
+	return writer.err
+}
+
+func (f *frozenChanges) writeEntities(writer *tableWriter) (err error) {
+	var entity crdt.Entity
+	var key, value []byte
+	for record := range f.entities.SortedRecords() {
+		if value, err = f.appendEntity(value[:0], record, &entity); err != nil {
+			return err
+		}
+		key = keyspaceEntity.appendKey(key[:0], f.shard, f.entities.Key(record))
+		writer.writeRecord(key, value, f.entities.IsReplaced(record))
+	}
+	return writer.err
+}
+
+func (f *frozenChanges) writeSets(writer *tableWriter) error {
+	var elements []crdt.Element
+	var key, value []byte
+	for record := range f.sets.SortedRecords() {
+		elements = f.appendElements(elements[:0], record, 0)
+		key, value = keyspaceSet.appendKey(key[:0], f.shard, f.sets.Key(record)), crdt.BuildSet(value, elements)
+		writer.writeRecord(key, value, f.sets.IsReplaced(record))
+	}
+	return writer.err
+}
+
+func (f *frozenChanges) writeIdentities(writer *tableWriter) error {
+	var key []byte
+	for _, run := range f.identities {
+		key = appendIdentityKey(key[:0], f.shard, run.Bucket)
+		writer.writeRecord(key, run.Records, false)
+	}
+	return writer.err
+}

@@ -1,0 +1,174 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+)
+
+func newMalformedError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", codec.ErrMalformed, fmt.Sprintf(format, arguments...))
+}
+
+func (s *Store) joinPath(names ...string) string {
+	return s.options.FS.PathJoin(append([]string{s.options.Directory}, names...)...)
+}
+
+// selectScratchDirectory returns the directory for the indexes' temporary files. They need the real
+// file system, so with another one they use their default.
+func (s *Store) selectScratchDirectory() string {
+	if vfs.Root(s.options.FS) != vfs.Default {
+		return ""
+	}
+	return s.joinPath(stagingDirectory)
+}
+
+func (s *Store) newDatabaseConfig() *pebble.Options {
+	logger := pebbleLogger{s.options.Logger}
+	config := &pebble.Options{
+		FS:                 fileSystem{s.options.FS, s},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		MemTableSize:       256 << 10, // Nothing is written to it.
+		CacheSize:          s.options.BlockCacheBytes,
+		Merger:             &pebble.Merger{Name: "feeddb", Merge: newValueMerger},
+		Logger:             logger,
+		// Every checkpoint overlaps the whole base level, so each compaction out of L0 rewrites
+		// that level. This threshold lets four checkpoints share one rewrite.
+		L0CompactionThreshold:      8,
+		LBaseMaxBytes:              4 * s.options.WriteBufferBytes,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+		EventListener: &pebble.EventListener{
+			// The default handler ends the process, which would then meet the same block after a restart.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = s.recordFailure(newMalformedError("%s: %v", info.Path, info.Details))
+			},
+			BackgroundError: func(err error) { logger.Errorf("background error: %v", err) },
+		},
+	}
+	config.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
+	config.TargetFileSizes[0] = s.options.WriteBufferBytes / 4
+	config.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 64 << 10,
+		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	// Row blocks are quicker to write than columnar ones, and the store mostly writes.
+	config.Experimental.EnableColumnarBlocks = func() bool { return false }
+	// The default scheduler also wakes every 100 ms, to see whether more compactions may run at once.
+	// This one finds that out when a compaction or a memtable flush finishes.
+	config.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	config.EnsureDefaults()
+	return config
+}
+
+func (s *Store) openDatabase() (err error) {
+	disk, directory, staging := s.options.FS, s.joinPath("pebble"), s.joinPath(stagingDirectory)
+	if err := disk.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	s.databaseConfig = s.newDatabaseConfig()
+	if s.databaseConfig.Lock, err = pebble.LockDirectory(directory, disk); err != nil {
+		return fmt.Errorf("lock the directory: %w", err)
+	}
+	_, err = pebble.Peek(directory, disk) // Refuses the format of a newer Pebble.
+	err = errors.Join(err, disk.RemoveAll(staging), disk.MkdirAll(staging, 0o700), s.checkFreeSpace(),
+		syncDirectory(disk, s.options.Directory), syncDirectory(disk, disk.PathDir(s.options.Directory)))
+	if err == nil {
+		if s.database, err = pebble.Open(directory, s.databaseConfig); isDamage(err) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, s.databaseConfig.Lock.Close())
+	}
+	return nil
+}
+
+// isDamage classifies an error of pebble.Open. Pebble does not mark a missing or truncated file as
+// corruption, so everything is damage except a refusal by the operating system, such as a full disk.
+func isDamage(err error) bool {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	return err != nil && (!isSystemError || errno == syscall.ENOENT)
+}
+
+// appendStoredValue appends the value of key, or nothing if there is none.
+func appendStoredValue(buffer []byte, reader pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return buffer, nil
+	}
+	if err != nil {
+		return buffer, fmt.Errorf("read key %x: %w", key, err)
+	}
+	return append(buffer, value...), closer.Close()
+}
+
+// recordVisitor receives one record. Its arguments are valid during the call.
+type recordVisitor func(key, value []byte) error
+
+// errStopScan is returned by a recordVisitor to end a scan without an error.
+var errStopScan = errors.New("stop the scan")
+
+// scanRecords calls visit for each record within bounds.
+func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit recordVisitor) error {
+	iterator, err := reader.NewIter(bounds)
+	if err != nil {
+		return s.recordFailure(err)
+	}
+	return s.drainIterator(iterator, visit)
+}
+
+// drainIterator is scanRecords for an open iterator, which it closes.
+func (s *Store) drainIterator(iterator *pebble.Iterator, visit recordVisitor) (err error) {
+	var pacer yieldPacer
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		value, valueErr := iterator.ValueAndErr()
+		if err = errors.Join(s.recordFailure(valueErr), s.Err()); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+		pacer.countRecord(len(value))
+	}
+	if errors.Is(err, errStopScan) {
+		err = nil
+	}
+	return errors.Join(err, s.recordFailure(iterator.Close()))
+}
+
+// yieldPacer makes a long loop yield the processor about every 200 µs. The Go scheduler would
+// preempt it only after 10 ms, and a query might wait for that long.
+type yieldPacer struct{ cost int }
+
+func (p *yieldPacer) countRecord(sizeBytes int) {
+	const recordCost, costPerYield = 128, 96 << 10
+	if p.cost += recordCost + sizeBytes; p.cost >= costPerYield {
+		p.cost = 0
+		concurrency.Yield()
+	}
+}
+
+// pebbleLogger adapts slog to Pebble.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf reports a failed write or sync of Pebble's manifest, or a violated invariant.
+// Pebble requires that it does not return.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.Errorf(format, arguments...)
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,140 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/store/listcache"
+	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// ReadLists appends, for each of fields, the query keys of the elements of that set of an entity.
+// It reuses the memory of the lists beyond len(lists). An entity that is not visible has empty lists.
+// It calls beforeLoad if the lists are not cached.
+func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
+	if err := s.beginCall(); err != nil {
+		return lists, err
+	}
+	defer s.endCall()
+	now, entity := s.options.Now().UnixMilli(), crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id))
+	lists, isCached := s.lists.Lookup(entity, fields, now, lists)
+	if isCached || len(fields) == 0 {
+		return lists, nil
+	}
+	beforeLoad()
+	state, target, err := s.resolveEntity(collectionID, id)
+	if err == nil {
+		err = target.checkField(slices.Max(fields))
+	}
+	if err != nil {
+		return lists, err
+	}
+	memory := listMemoryPool.Get().(*[]byte)
+	defer listMemoryPool.Put(memory)
+	// The lists must be of one instant, so those that are loaded alone are then read from the cache.
+	if missing := s.lists.ListMissingFields(entity, fields, now); len(missing) > 0 && len(missing) < len(fields) {
+		load := listLoad{shard: state, target: target, fields: missing}
+		if err := load.readSummaries(memory, now); err != nil {
+			return lists, s.recordFailure(err)
+		}
+		if lists, isCached = s.lists.Lookup(entity, fields, now, lists); isCached {
+			return lists, nil
+		}
+	}
+	load := listLoad{shard: state, target: target, fields: fields}
+	if err := load.readSummaries(memory, now); err != nil {
+		return lists, s.recordFailure(err)
+	}
+	for _, summary := range load.summaries {
+		lists = listcache.AppendCopy(lists, summary.Keys)
+	}
+	return lists, nil
+}
+
+func (s *Store) resolveEntity(collectionID schema.CollectionID, id []byte) (*shardState, entityReference, error) {
+	target, err := s.findCollection(collectionID)
+	key := crdt.AppendKey(make([]byte, 0, len(id)+3), collectionID, id)
+	return s.shards[shard.ForEntity(id, len(s.shards))], entityReference{target, id, key, crdt.HashKey(key)}, err
+}
+
+// listLoad is one miss of the list cache. It reads the disk without the shard's mutex, and then
+// hands the cache the writes that were applied meanwhile.
+type listLoad struct {
+	shard     *shardState
+	target    entityReference
+	fields    []schema.FieldID
+	summaries []crdt.Summary // By position in fields.
+
+	// active was the shard's write buffer when the scan began, and newest the last write to each set in it.
+	active *changes
+	newest []writebuffer.Operand
+}
+
+// listMemoryPool holds the memory of the keys of a listLoad.
+var listMemoryPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// readSummaries sets summaries, whose keys alias memory, and caches them.
+func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
+	scan, err := l.openScan()
+	if scan == nil || err != nil {
+		return err
+	}
+	*memory = (*memory)[:0]
+	err = scan.visitSets(func(suffix []byte, set crdt.Set) error {
+		field := schema.FieldID(suffix[len(suffix)-1])
+		summary, err := set.SummarizeForQueries(l.target.index.Hasher(), (*memory)[len(*memory):], l.target.Fields[field].TTL, now)
+		*memory = append(*memory, summary.Keys...) // This moves nothing once memory is large enough.
+		for position := range l.fields {
+			if l.fields[position] == field {
+				l.summaries[position] = summary
+			}
+		}
+		return err
+	})
+	if err == nil {
+		l.fillCache()
+	}
+	return err
+}
+
+// openScan returns nil if the entity is not visible.
+func (l *listLoad) openScan() (*setScan, error) {
+	l.summaries = make([]crdt.Summary, len(l.fields))
+	l.shard.mutex.Lock()
+	defer l.shard.mutex.Unlock()
+	if !l.target.index.Contains(l.target.id) {
+		return nil, nil
+	}
+	l.shard.drainQueue()
+	l.active, l.newest = l.shard.active, make([]writebuffer.Operand, len(l.fields))
+	for position, field := range l.fields {
+		l.newest[position] = l.active.sets.Newest(l.active.findSet(l.target.key, field))
+		l.summaries[position].Validity = crdt.UnboundedInterval()
+	}
+	return l.shard.openEntitySetScan(l.target.key, l.fields)
+}
+
+func (l *listLoad) fillCache() {
+	l.shard.mutex.Lock()
+	defer l.shard.mutex.Unlock()
+	if l.shard.active != l.active || !l.target.index.Contains(l.target.id) {
+		return // A checkpoint, a snapshot or a delete has intervened.
+	}
+	l.shard.drainQueue()
+	sets := make([]listcache.Set, 0, 4)
+	var missedWrites []listcache.Write
+	for position, field := range l.fields {
+		if slices.Contains(l.fields[:position], field) {
+			continue
+		}
+		sets = append(sets, listcache.Set{Field: field, Summary: l.summaries[position]})
+		for _, element := range l.active.appendElements(nil, l.active.findSet(l.target.key, field), l.newest[position]) {
+			missedWrites = append(missedWrites, listcache.NewWrite(l.target.index.Hasher(), field, l.target.Fields[field].TTL, &element))
+		}
+	}
+	l.shard.store.lists.Insert(l.shard.id, crdt.ComputeSeededHash(l.target.key), sets, missedWrites)
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"golang.org/x/sync/errgroup"
+)
+
+// loadState reads the header, and rebuilds the memory of every shard in parallel.
+func (s *Store) loadState() error {
+	err := s.loadHeader()
+	if err == nil {
+		err = s.adoptCatalog(s.options.Catalog)
+	}
+	if err != nil {
+		return err
+	}
+	for _, collectionIndex := range s.collections.Load().indexes {
+		collectionIndex.BeginLoad()
+	}
+	start := time.Now()
+	err = s.loadShards()
+	readAt := time.Now()
+	for _, collectionIndex := range s.collections.Load().indexes {
+		collectionIndex.FinishLoad()
+	}
+	if count := s.CountEntities(); err == nil && count > 0 {
+		s.options.Logger.Info("loaded the store", "entities", count, "read_time", readAt.Sub(start), "index_time", time.Since(readAt))
+	}
+	return err
+}
+
+func (s *Store) loadShards() error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for id := range shard.ID(s.options.ShardCount) {
+		state := &shardState{id: id, store: s}
+		s.shards = append(s.shards, state)
+		group.Go(func() error { return state.loadStoredState(runtime.GOMAXPROCS(0)) })
+	}
+	return group.Wait()
+}
+
+// loadStoredState rebuilds the shard's memory from Pebble. The indexes must hold none of its entities.
+func (s *shardState) loadStoredState(workerCount int) error {
+	encoded, err := appendStoredValue(nil, s.store.database, keyspaceMetadata.appendKey(nil, s.id, nil))
+	if err != nil {
+		return err
+	}
+	saved, err := decodeMetadata(encoded)
+	if err != nil {
+		return fmt.Errorf("metadata of shard %d: %w", s.id, err)
+	}
+	s.resetState(saved)
+	digest, err := s.loadEntities(workerCount)
+	if s.latestFrozenWrite = s.latestLoadedWrite; err == nil {
+		err = verifyEntityDigest(s.id, digest, saved.entityDigest)
+	}
+	if err != nil {
+		return err
+	}
+	return s.preloadStoredLists()
+}
+
+// entityDecoder decodes and checks the entity records of one shard, and sums their digest terms.
+type entityDecoder struct {
+	collections *collections
+	shardCount  int
+	shard       shard.ID
+	entity      crdt.Entity // Of the last record.
+	digest      crdt.Int128
+}
+
+func (d *entityDecoder) decodeRecord(suffix, value []byte) (target entityReference, err error) {
+	target.key, target.hash = suffix, crdt.HashKey(suffix)
+	if target.collection, target.id, err = d.collections.parseEntitySuffix(suffix); err != nil {
+		return target, err
+	}
+	if err := d.entity.Decode(value); err != nil {
+		return target, fmt.Errorf("entity %q of shard %d: %w", target.id, d.shard, err)
+	}
+	if actual := shard.ForEntity(target.id, d.shardCount); actual != d.shard {
+		return target, newMalformedError("entity %q of shard %d is among the records of shard %d", target.id, actual, d.shard)
+	}
+	for position := range d.entity.Fields {
+		field := &d.entity.Fields[position]
+		if int(field.ID) >= len(target.Fields) || !field.Value.IsAbsent() && field.Value.Type() != target.Fields[field.ID].Type {
+			return target, newMalformedError("field %d of entity %q does not match the schema of collection %q", field.ID, target.id, target.Name)
+		}
+	}
+	d.digest = d.digest.Add(target.hash.DigestEntity(&d.entity))
+	return target, nil
+}
+
+// verifyEntityDigest detects a lost, repeated or altered record that every checksum has let pass.
+func verifyEntityDigest(id shard.ID, actual, expected crdt.Int128) error {
+	if actual != expected {
+		return newMalformedError("the entities of shard %d have digest %x, but its metadata has %x", id, actual.Bytes(), expected.Bytes())
+	}
+	return nil
+}

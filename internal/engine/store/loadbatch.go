@@ -1,0 +1,93 @@
+package store
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"golang.org/x/sync/errgroup"
+)
+
+const loadBatchBytes = 32 << 10
+
+// entityLoader rebuilds what a shard keeps in memory of its entities. Indexing a record takes several
+// times as long as reading it, so other goroutines do that, in batches.
+type entityLoader struct {
+	shard  *shardState
+	mutex  sync.Mutex // Guards digest and shard.
+	digest crdt.Int128
+}
+
+// loadBatch holds records as pairs of length-prefixed key suffix and value, and the memory to index them.
+type loadBatch struct {
+	records []byte
+	decoder entityDecoder
+	indexer entityIndexer
+	ids     [][]byte
+}
+
+var loadBatchPool = sync.Pool{New: func() any { return new(loadBatch) }}
+
+// loadEntities returns the digest of the stored entities.
+func (s *shardState) loadEntities(workerCount int) (crdt.Int128, error) {
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	loader, batch := &entityLoader{shard: s}, loadBatchPool.Get().(*loadBatch)
+	startBatch := func(full *loadBatch) { workers.Go(func() error { return loader.indexBatch(full) }) }
+	err := s.store.scanRecords(s.stored, keyspaceEntity.computeBounds(s.id), func(key, value []byte) error {
+		if batch.records = codec.AppendBytes(codec.AppendBytes(batch.records, key[keyPrefixSize:]), value); len(batch.records) >= loadBatchBytes {
+			startBatch(batch)
+			batch = loadBatchPool.Get().(*loadBatch)
+		}
+		return nil
+	})
+	startBatch(batch)
+	err = errors.Join(err, workers.Wait())
+	return loader.digest, err
+}
+
+// indexBatch adds the batch's entities and releases it.
+func (l *entityLoader) indexBatch(batch *loadBatch) error {
+	defer loadBatchPool.Put(batch)
+	s, decoder, reader := l.shard, &batch.decoder, codec.NewReader(batch.records)
+	*decoder = entityDecoder{collections: s.store.collections.Load(), shard: s.id, shardCount: s.store.options.ShardCount, entity: decoder.entity}
+	batch.records = batch.records[:0]
+	var latestWrite hlc.Timestamp
+	for count := 0; reader.Len() > 0; count++ {
+		if count%windowSize == 0 {
+			batch.prefetchWindow(*reader)
+		}
+		target, err := decoder.decodeRecord(reader.Bytes(), reader.Bytes())
+		if err != nil {
+			return err
+		}
+		if latestWrite = max(latestWrite, decoder.entity.FindLatestWrite()); decoder.entity.IsVisible() {
+			batch.indexer.putEntity(target.collection, target.id, &decoder.entity)
+			continue
+		}
+		l.mutex.Lock()
+		s.unindexed[crdt.ComputeSeededHash(target.key)] = decoder.entity.Purged
+		l.mutex.Unlock()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.digest, s.latestLoadedWrite = l.digest.Add(decoder.digest), max(s.latestLoadedWrite, latestWrite)
+	return nil
+}
+
+// prefetchWindow covers the next windowSize records of reader, as far as they are of one collection.
+func (b *loadBatch) prefetchWindow(reader codec.Reader) {
+	var first collection
+	for b.ids = b.ids[:0]; len(b.ids) < windowSize && reader.Len() > 0; reader.Bytes() {
+		target, id, err := b.decoder.collections.parseEntitySuffix(reader.Bytes())
+		if err != nil || len(b.ids) > 0 && target != first {
+			break
+		}
+		first, b.ids = target, append(b.ids, id)
+	}
+	if len(b.ids) > 0 {
+		first.index.Prefetch(b.ids)
+	}
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+// FormatVersion is the version of the store's records, on disk and in snapshots.
+const FormatVersion = 1
+
+// header describes a store or a snapshot. It has the catalog, since the records cannot be
+// indexed without one that is at least as new as they are.
+type header struct {
+	FormatVersion int             `json:"format_version"`
+	ShardCount    int             `json:"shard_count"`
+	Catalog       *schema.Catalog `json:"catalog"`
+}
+
+func (s *Store) encodeHeader(catalog *schema.Catalog) ([]byte, error) {
+	return json.Marshal(header{FormatVersion: FormatVersion, ShardCount: s.options.ShardCount, Catalog: catalog})
+}
+
+// saveCatalog makes the current catalog durable. It precedes the ingestion of records that may need
+// that catalog. The caller holds checkpointMutex.
+func (s *Store) saveCatalog() error {
+	catalog := s.Catalog()
+	if catalog == s.savedCatalog {
+		return nil
+	}
+	encoded, err := s.encodeHeader(catalog)
+	if err != nil {
+		return err
+	}
+	tables := &tableWriter{store: s}
+	defer tables.removeTables()
+	tables.writeRecord(keyspaceHeader.appendKey(nil, 0, nil), encoded, true)
+	if err = s.ingestTables(tables); err == nil {
+		s.savedCatalog = catalog
+	}
+	return err
+}
+
+func decodeHeader(encoded []byte) (decoded header, err error) {
+	switch err := json.Unmarshal(encoded, &decoded); {
+	case err != nil:
+		return header{}, newMalformedError("header: %v", err)
+	case decoded.FormatVersion != FormatVersion:
+		return header{}, fmt.Errorf("the data has format version %d, but this binary reads version %d", decoded.FormatVersion, FormatVersion)
+	case decoded.ShardCount < 1 || decoded.Catalog == nil || slices.Contains(decoded.Catalog.Collections, nil):
+		return header{}, newMalformedError("header %.80q lacks a shard count or a catalog", encoded)
+	}
+	return decoded, nil
+}
+
+func (s *Store) checkShardCount(source header) error {
+	if source.ShardCount != s.options.ShardCount {
+		return fmt.Errorf("the data has shard count %d, but the cluster has %d", source.ShardCount, s.options.ShardCount)
+	}
+	return nil
+}
+
+// adoptHeader prepares the store for the records that follow source.
+func (s *Store) adoptHeader(source header) error {
+	if err := s.checkShardCount(source); err != nil {
+		return err
+	}
+	return s.adoptCatalog(source.Catalog)
+}
+
+func (s *Store) loadHeader() error {
+	encoded, err := appendStoredValue(nil, s.database, keyspaceHeader.appendKey(nil, 0, nil))
+	if err != nil || len(encoded) == 0 {
+		return err
+	}
+	saved, err := decodeHeader(encoded)
+	if err != nil {
+		return err
+	}
+	return s.adoptHeader(saved)
+}
+
+// metadata is the record that every checkpoint saves for each shard that has changed.
+type metadata struct {
+	applied stream.Vector
+	// entityDigest is the digest without the terms of sets. Loading the shard verifies it.
+	entityDigest crdt.Int128
+	identityEnd  identity.Bucket // No stored bucket is at or above it.
+	// horizon is the highest argument of Reclaim, and sweptHorizon the one that the last sweep
+	// used, both in Unix milliseconds. Invariant: sweptHorizon <= horizon.
+	horizon, sweptHorizon int64
+	// Of purgeCount purges, the content of the first erasedPurgeCount has left every table.
+	purgeCount, erasedPurgeCount uint64
+}
+
+func (m *metadata) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint64(codec.AppendUint64(m.applied.AppendTo(buffer), m.entityDigest.Low), m.entityDigest.High)
+	buffer = codec.AppendVarint(codec.AppendVarint(codec.AppendUvarint(buffer, m.identityEnd), m.horizon), m.sweptHorizon)
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, m.purgeCount), m.erasedPurgeCount)
+}
+
+// decodeMetadata decodes a stored record. An empty one stands for a shard that has never been saved.
+func decodeMetadata(data []byte) (decoded metadata, err error) {
+	if len(data) == 0 {
+		return metadata{}, nil
+	}
+	reader := codec.NewReader(data)
+	decoded.applied = stream.ReadVector(reader)
+	decoded.entityDigest = crdt.Int128{Low: reader.Uint64(), High: reader.Uint64()}
+	decoded.identityEnd = identity.Bucket(reader.Uvarint())
+	decoded.horizon, decoded.sweptHorizon = reader.Varint(), reader.Varint()
+	decoded.purgeCount, decoded.erasedPurgeCount = reader.Uvarint(), reader.Uvarint()
+	return decoded, reader.Finish()
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+const (
+	// expiryMargin keeps an expired element for readers and digests whose clock is behind the horizon.
+	expiryMargin = 10 * time.Second
+	// sweepsPerWindow is the number of sweeps of a shard while the horizon advances by its own age.
+	// A sweep reads every set, and garbage lasts up to 1 + 1/sweepsPerWindow times that age.
+	sweepsPerWindow      = 4
+	minimumSweepInterval = 10 * time.Second
+	// sweepBatchBytes bounds the sets that a sweep reads while it blocks checkpoints.
+	sweepBatchBytes = 16 << 20
+)
+
+// computeExpiredBy returns the time, in Unix milliseconds, by which an element must have expired to be reclaimed.
+func computeExpiredBy(horizon int64) int64 { return horizon - expiryMargin.Milliseconds() }
+
+// Reclaim lets the store delete a shard's identities, removed elements and expired elements that
+// precede horizon. The caller guarantees that it has applied every op of the shard whose op_id time
+// or timestamp precedes horizon. The call is quick: a sweep does the work after a later checkpoint.
+func (s *Store) Reclaim(id shard.ID, horizon time.Time) error {
+	state, err := s.beginShardCall(id)
+	if err != nil {
+		return err
+	}
+	defer s.endCall()
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if horizon.UnixMilli() <= state.horizon {
+		return nil
+	}
+	if state.horizon == 0 {
+		state.sweptHorizon = horizon.UnixMilli() // The first sweep is due one interval from now.
+	}
+	state.horizon, state.isDirty = horizon.UnixMilli(), true
+	state.identities.DropBefore(identity.BucketAt(horizon))
+	return nil
+}
+
+// Horizon returns the highest time that has been passed to Reclaim for a shard, or the Unix epoch.
+// Checkpoints and snapshots preserve it.
+func (s *Store) Horizon(id shard.ID) time.Time {
+	state := s.shards[id]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return time.UnixMilli(state.horizon)
+}
+
+// sweep is one pass over the stored records of one shard. It uses the horizon of the last
+// checkpoint, not the current one: an add that is still in the write buffer may be older than a
+// stored remove, and deleting that remove would bring the element back.
+type sweep struct {
+	store *Store
+	shard *shardState
+	saved metadata
+	// generation is the shard's when the sweep began. A sweep ends if the shard is replaced.
+	generation uint64
+}
+
+func (s *Store) sweepShards() error {
+	for _, state := range s.shards {
+		s.checkpointMutex.Lock()
+		pass := sweep{store: s, shard: state, saved: state.saved, generation: state.generation}
+		s.checkpointMutex.Unlock()
+		if !pass.isDue(s.options.Now()) {
+			continue
+		}
+		if err := pass.sweepShard(); err != nil {
+			return fmt.Errorf("sweep shard %d: %w", state.id, err)
+		}
+	}
+	return nil
+}
+
+func (p *sweep) isDue(now time.Time) bool {
+	interval := max((now.UnixMilli()-p.saved.horizon)/sweepsPerWindow, minimumSweepInterval.Milliseconds())
+	return len(p.saved.applied) > 0 && p.saved.horizon-p.saved.sweptHorizon >= interval
+}
+
+func (p *sweep) sweepShard() error {
+	id := p.shard.id
+	err := p.runStep(func(tables *tableWriter) error {
+		tables.beginReplacement(keyspaceIdentity.appendKey(nil, id, nil))
+		tables.endReplacement(appendIdentityKey(nil, id, identity.BucketAt(time.UnixMilli(p.saved.horizon))))
+		return nil
+	})
+	for next := keyspaceSet.appendKey(nil, id, nil); next != nil && err == nil; {
+		start := next
+		next = nil
+		err = p.runStep(func(tables *tableWriter) (err error) {
+			next, err = p.rewriteSets(tables, start)
+			return err
+		})
+	}
+	if err == nil && p.saved.erasedPurgeCount < p.saved.purgeCount {
+		err = errors.Join(p.compactKeyspace(keyspaceEntity), p.compactKeyspace(keyspaceSet))
+	}
+	if err != nil {
+		return err
+	}
+	return p.runStep(func(*tableWriter) error {
+		p.shard.mutex.Lock()
+		defer p.shard.mutex.Unlock()
+		p.shard.sweptHorizon, p.shard.erasedPurgeCount, p.shard.isDirty = p.saved.horizon, p.saved.purgeCount, true
+		p.shard.saved.sweptHorizon, p.shard.saved.erasedPurgeCount = p.saved.horizon, p.saved.purgeCount
+		return nil
+	})
+}
+
+// runStep ingests what step writes, with no other change to Pebble between its reads and that.
+// It does nothing if the shard has been replaced.
+func (p *sweep) runStep(step func(*tableWriter) error) error {
+	p.store.checkpointMutex.Lock()
+	defer p.store.checkpointMutex.Unlock()
+	if p.shard.generation != p.generation {
+		return nil
+	}
+	tables := &tableWriter{store: p.store}
+	defer tables.removeTables()
+	if err := step(tables); err != nil {
+		return err
+	}
+	return p.store.ingestTables(tables)
+}
+
+// rewriteSets replaces the sets from the key start that hold garbage.
+// It returns the key at which to continue, or nil at the end of the shard.
+func (p *sweep) rewriteSets(tables *tableWriter, start []byte) (next []byte, err error) {
+	bounds := keyspaceSet.computeBounds(p.shard.id)
+	bounds.LowerBound = start
+	var remaining crdt.Set
+	var readBytes, droppedCount int
+	err = p.store.scanRecords(p.store.database, bounds, func(key, value []byte) error {
+		if readBytes >= sweepBatchBytes {
+			next = bytes.Clone(key)
+			return errStopScan
+		}
+		readBytes += len(key) + len(value)
+		_, _, field, err := p.store.collections.Load().parseSetSuffix(key[keyPrefixSize:])
+		if err == nil {
+			remaining, droppedCount, err = crdt.Set(value).Reclaim(remaining, field.TTL, p.saved.horizon, computeExpiredBy(p.saved.horizon))
+		}
+		if err == nil && droppedCount > 0 {
+			tables.writeRecord(key, remaining, true)
+			p.store.metrics.reclaimedElementCount.Add(uint64(droppedCount))
+		}
+		return p.store.recordFailure(err)
+	})
+	return next, err
+}
+
+// compactKeyspace rewrites the shard's tables, so that the content that a purge has replaced leaves the disk.
+func (p *sweep) compactKeyspace(space keyspace) error {
+	bounds := space.computeBounds(p.shard.id)
+	return p.store.database.Compact(p.store.backgroundContext, bounds.LowerBound, bounds.UpperBound, false)
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+// WriteSnapshot writes the state and identities of a shard, and returns the version vector that
+// they correspond to. That covers everything applied before the call. Apply may run meanwhile.
+func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector, error) {
+	state, err := s.beginShardCall(id)
+	if err != nil {
+		return nil, err
+	}
+	defer s.endCall()
+	snapshot, vector, err := s.pinShard(state)
+	if err == nil {
+		defer snapshot.Close()
+		err = s.writeSnapshotRecords(id, destination, func(space keyspace, visit recordVisitor) error {
+			return s.scanRecords(snapshot, space.computeBounds(id), visit)
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("write snapshot of shard %d: %w", id, err)
+	}
+	return vector, nil
+}
+
+// pinShard saves a shard, and returns a view of Pebble in which it has the returned vector.
+func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, error) {
+	defer s.throttle.addWaiter()()
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if err := s.checkpointShards([]*shardState{state}); err != nil {
+		return nil, nil, err
+	}
+	return s.database.NewSnapshot(), slices.Clone(state.saved.applied), nil
+}
+
+// writeSnapshotRecords writes the store's header and the records that readKeyspace supplies.
+func (s *Store) writeSnapshotRecords(id shard.ID, destination io.Writer, readKeyspace func(keyspace, recordVisitor) error) error {
+	encoded, err := s.encodeHeader(s.Catalog())
+	if err != nil {
+		return err
+	}
+	writer := newRecordWriter(destination)
+	if err := writer.writeRecord(keyspaceHeader.appendKey(nil, id, nil), encoded); err != nil {
+		return err
+	}
+	for _, space := range shardKeyspaces {
+		if err := readKeyspace(space, writer.writeRecord); err != nil {
+			return err
+		}
+	}
+	return writer.finishStream()
+}
+
+// InstallSnapshot replaces a shard with the output of WriteSnapshot, and returns its version vector.
+// The replacement is atomic and durable. If the snapshot is damaged or truncated, nothing changes.
+// The caller must not serve the shard during the call.
+func (s *Store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {
+	state, err := s.beginShardCall(id)
+	if err != nil {
+		return nil, err
+	}
+	defer s.endCall()
+	defer s.throttle.addWaiter()()
+	tables := &tableWriter{store: s}
+	defer tables.removeTables()
+	vector, err := s.stageSnapshot(id, source, tables)
+	if err == nil {
+		err = s.replaceShard(state, tables)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("install snapshot of shard %d: %w", id, err)
+	}
+	return vector, nil
+}
+
+// stageSnapshot writes tables that replace every keyspace of a shard.
+func (s *Store) stageSnapshot(id shard.ID, source io.Reader, tables *tableWriter) (stream.Vector, error) {
+	decoder, err := openSnapshot(id, source)
+	if err != nil {
+		return nil, err
+	}
+	for _, space := range shardKeyspaces {
+		bounds := space.computeBounds(id)
+		tables.beginReplacement(bounds.LowerBound)
+		err := decoder.readKeyspace(space, func(key, value []byte) error {
+			tables.writeRecord(key, value, true)
+			return tables.err
+		})
+		if err != nil {
+			return nil, err
+		}
+		tables.endReplacement(bounds.UpperBound)
+	}
+	if err := decoder.finishSnapshot(); err != nil {
+		return nil, err
+	}
+	return decoder.metadata.applied, s.adoptHeader(decoder.header)
+}
+
+// DropShard deletes everything of a shard, atomically and durably.
+func (s *Store) DropShard(id shard.ID) error {
+	state, err := s.beginShardCall(id)
+	if err != nil {
+		return err
+	}
+	defer s.endCall()
+	defer s.throttle.addWaiter()()
+	tables := &tableWriter{store: s}
+	defer tables.removeTables()
+	for _, space := range shardKeyspaces {
+		bounds := space.computeBounds(id)
+		tables.beginReplacement(bounds.LowerBound)
+		tables.endReplacement(bounds.UpperBound)
+	}
+	if err := s.replaceShard(state, tables); err != nil {
+		return fmt.Errorf("drop shard %d: %w", id, err)
+	}
+	return nil
+}
+
+// replaceShard ingests tables that replace every keyspace of a shard, and rebuilds its memory.
+func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if err := s.saveCatalog(); err != nil {
+		return err
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if err := s.ingestTables(tables); err != nil {
+		return err
+	}
+	if len(state.applied) > 0 {
+		s.lists.RemoveShard(state.id)
+		for _, collectionIndex := range s.collections.Load().indexes {
+			collectionIndex.RemoveShard(state.id)
+		}
+	}
+	return s.recordFailure(state.loadStoredState(1))
+}

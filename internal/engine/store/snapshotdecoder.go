@@ -1,0 +1,154 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+// snapshotDecoder reads and checks a snapshot. The caller reads each of shardKeyspaces in turn,
+// and trusts no record until finishSnapshot has returned nil.
+type snapshotDecoder struct {
+	reader      *recordReader
+	header      header
+	metadata    metadata
+	entities    entityDecoder
+	entityCount int // Of the visible entities so far.
+}
+
+func openSnapshot(id shard.ID, source io.Reader) (*snapshotDecoder, error) {
+	reader := newRecordReader(source)
+	if err := reader.readRecord(); err != nil {
+		return nil, err
+	}
+	if expected := keyspaceHeader.appendKey(nil, id, nil); !bytes.Equal(reader.key, expected) {
+		return nil, newMalformedError("the first key is %.64x, expected %x", reader.key, expected)
+	}
+	decoded, err := decodeHeader(reader.value)
+	if err != nil {
+		return nil, err
+	}
+	unindexed := &collections{catalog: decoded.Catalog, indexes: make([]*index.Index, len(decoded.Catalog.Collections))}
+	entities := entityDecoder{collections: unindexed, shard: id, shardCount: decoded.ShardCount}
+	return &snapshotDecoder{reader: reader, header: decoded, entities: entities}, reader.readRecord()
+}
+
+func (d *snapshotDecoder) readKeyspace(space keyspace, visit recordVisitor) (err error) {
+	for prefix := space.appendKey(nil, d.entities.shard, nil); err == nil && bytes.HasPrefix(d.reader.key, prefix); {
+		if err = d.checkRecord(space, d.reader.key[keyPrefixSize:], d.reader.value); err == nil {
+			err = visit(d.reader.key, d.reader.value)
+		}
+		if err == nil {
+			err = d.reader.readRecord()
+		}
+	}
+	return err
+}
+
+func (d *snapshotDecoder) checkRecord(space keyspace, suffix, value []byte) (err error) {
+	switch space {
+	case keyspaceMetadata:
+		if len(suffix) > 0 {
+			return newMalformedError("the key of the metadata has suffix %.64x", suffix)
+		}
+		d.metadata, err = decodeMetadata(value)
+	case keyspaceEntity:
+		if _, err = d.entities.decodeRecord(suffix, value); d.entities.entity.IsVisible() {
+			d.entityCount++
+		}
+	case keyspaceSet:
+		if _, _, _, err = d.entities.collections.parseSetSuffix(suffix); err == nil {
+			err = crdt.Set(value).Validate()
+		}
+	case keyspaceIdentity:
+		err = identity.ValidateRecords(value)
+	}
+	return err
+}
+
+func (d *snapshotDecoder) finishSnapshot() error {
+	if len(d.reader.key) > 0 {
+		return newMalformedError("key %.64x does not belong to shard %d", d.reader.key, d.entities.shard)
+	}
+	return verifyEntityDigest(d.entities.shard, d.entities.digest, d.metadata.entityDigest)
+}
+
+// SnapshotSummary describes the content of a snapshot.
+type SnapshotSummary struct {
+	Catalog     *schema.Catalog
+	EntityCount int // Of visible entities.
+	Digest      [16]byte
+}
+
+// InspectSnapshot checks every record of a snapshot, and computes the digest that a store which
+// installed it would return for asOf.
+func InspectSnapshot(id shard.ID, source io.Reader, asOf time.Time) (SnapshotSummary, error) {
+	decoder, err := openSnapshot(id, source)
+	if err != nil {
+		return SnapshotSummary{}, err
+	}
+	sets := crdt.NewSetDigester(asOf.UnixMilli())
+	digestSet := newDigestVisitor(decoder.entities.collections, sets)
+	for _, space := range shardKeyspaces {
+		err := decoder.readKeyspace(space, func(key, value []byte) error {
+			if space != keyspaceSet {
+				return nil
+			}
+			return digestSet(key[keyPrefixSize:], value)
+		})
+		if err != nil {
+			return SnapshotSummary{}, err
+		}
+	}
+	return SnapshotSummary{decoder.header.Catalog, decoder.entityCount, decoder.entities.digest.Add(sets.Sum).Bytes()}, decoder.finishSnapshot()
+}
+
+// AdaptSnapshot copies another cluster's snapshot so that InstallSnapshot accepts it, and returns
+// its version vector. Catalog versions of two clusters are not comparable, so the copy has this
+// store's catalog, which must have the snapshot's collections and fields under the same ids.
+func (s *Store) AdaptSnapshot(id shard.ID, source io.Reader, destination io.Writer) (stream.Vector, error) {
+	decoder, err := openSnapshot(id, source)
+	if err == nil {
+		err = s.checkShardCount(decoder.header)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for position, foreign := range decoder.header.Catalog.Collections {
+		if err := checkCompatibility(s.Catalog().Collection(schema.CollectionID(position)), foreign); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.writeSnapshotRecords(id, destination, decoder.readKeyspace); err != nil {
+		return nil, err
+	}
+	return decoder.metadata.applied, decoder.finishSnapshot()
+}
+
+// ErrIncompatibleCatalog means that no later catalog of this cluster can suit a snapshot.
+var ErrIncompatibleCatalog = errors.New("the cluster's collections or fields were created differently from the snapshot's")
+
+func checkCompatibility(own, foreign *schema.Collection) error {
+	if own == nil {
+		own = &schema.Collection{Name: foreign.Name}
+	}
+	commonCount := min(len(own.Fields), len(foreign.Fields))
+	switch {
+	case own.Name != foreign.Name || !slices.Equal(own.Fields[:commonCount], foreign.Fields[:commonCount]):
+		return fmt.Errorf("collection %q: %w", foreign.Name, ErrIncompatibleCatalog)
+	case commonCount < len(foreign.Fields):
+		return fmt.Errorf("collection %q: %w", foreign.Name, query.ErrSchemaUnknown)
+	}
+	return nil
+}

@@ -1,0 +1,230 @@
+// Package store holds the merged state of the shards of one node.
+//
+// Apply updates the indexes and a write buffer in memory. A checkpoint writes the buffer as sorted
+// tables and adds them to Pebble in one atomic step, together with the identities and the version
+// vectors. Pebble's own log and memtable are unused: the caller's log makes writes durable, and
+// after a crash the caller replays the entries above Applied.
+//
+// Increments, set changes and most edits are written without reading the stored state, as merge operands.
+// Other changes read the entity and replace it. docs/formats/store.md gives the disk format.
+//
+// Lock order: checkpointMutex, packGate, a shard's packMutex, its mutex, then the locks of the list cache or an index.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/engine/store/listcache"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/pack"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+var (
+	// ErrCorrupt means that the directory holds damaged data. The caller deletes it and rebuilds
+	// the shards from other replicas.
+	ErrCorrupt = errors.New("store is corrupt")
+	// ErrClosed is returned by calls that begin after Close.
+	ErrClosed = errors.New("store is closed")
+)
+
+// Options configures a Store. Only Directory and ShardCount are required.
+type Options struct {
+	Directory  string
+	ShardCount int
+	// Catalog is the newest catalog that the caller knows. The store uses its saved one if that is newer.
+	Catalog  *schema.Catalog
+	FS       vfs.FS
+	Now      func() time.Time // The wall clock by which set elements expire.
+	Logger   *slog.Logger
+	Registry prometheus.Registerer
+	// BeforeApply, if set, receives the argument of every Apply. It must not keep it.
+	BeforeApply func([]stream.Entry)
+	// BeforeApplyPack is the same for each pack of ApplyPacks.
+	BeforeApplyPack func(pack.Pack)
+
+	// WriteBufferBytes is the size of the buffered changes at which the store starts a checkpoint
+	// by itself. Apply blocks at three times that. Default 128 MiB.
+	WriteBufferBytes int64
+	// ListCacheBytes bounds the viewers' lists in memory, at 8 bytes an element. Default 512 MiB.
+	ListCacheBytes int64
+	// IdentityCacheBytes bounds the identities in memory, at about 26 bytes each. Default 64 MiB.
+	IdentityCacheBytes int64
+	// BlockCacheBytes is the size of Pebble's block cache. Default 64 MiB.
+	BlockCacheBytes int64
+}
+
+func (o *Options) applyDefaults() {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	o.Catalog = cmp.Or(o.Catalog, &schema.Catalog{})
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, 128<<20)
+	o.ListCacheBytes = cmp.Or(o.ListCacheBytes, 512<<20)
+	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, 64<<20)
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 64<<20)
+}
+
+// Store is the state of one node. It is safe for concurrent use.
+type Store struct {
+	options        Options
+	database       *pebble.DB
+	databaseConfig *pebble.Options
+	shards         []*shardState // Indexed by shard.ID. A shard that the node does not hold is empty.
+	lists          *listcache.Cache
+	identityBudget identity.Budget
+	metrics        metrics
+	throttle       throttle
+	writeTimes     writeTimes
+	postponement   postponement
+
+	catalogMutex sync.Mutex // Serializes the writers of collections.
+	collections  atomic.Pointer[collections]
+
+	checkpointMutex sync.Mutex      // Serializes every change to database.
+	packGate        sync.RWMutex    // Read-locked while a pack is applied, and locked while shards are frozen.
+	savedCatalog    *schema.Catalog // Guarded by checkpointMutex.
+	bufferedBytes   atomic.Int64    // Of the active and frozen changes of all shards.
+	stagingCount    atomic.Uint64
+
+	failure           atomic.Pointer[error]
+	activeCallCount   atomic.Int64
+	checkpointSignal  chan struct{}
+	sweepSignal       chan struct{}
+	backgroundContext context.Context
+	stopBackground    context.CancelFunc
+	background        sync.WaitGroup
+	closeOnce         sync.Once
+}
+
+// Open opens or creates the store in options.Directory, and rebuilds the indexes from it.
+func Open(options Options) (*Store, error) {
+	if options.ShardCount < 1 || options.ShardCount > shard.MaxCount {
+		return nil, fmt.Errorf("open store: ShardCount %d is not between 1 and %d", options.ShardCount, shard.MaxCount)
+	}
+	options.applyDefaults()
+	s := &Store{
+		options:          options,
+		lists:            listcache.New(int(options.ListCacheBytes)),
+		identityBudget:   identity.Budget{LimitBytes: options.IdentityCacheBytes},
+		writeTimes:       newWriteTimes(options.WriteBufferBytes),
+		checkpointSignal: make(chan struct{}, 1),
+		sweepSignal:      make(chan struct{}, 1),
+	}
+	s.backgroundContext, s.stopBackground = context.WithCancel(context.Background())
+	s.collections.Store(&collections{catalog: &schema.Catalog{}})
+	if err := s.openDatabase(); err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", options.Directory, err)
+	}
+	if err := s.loadState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load store in %s: %w", options.Directory, s.recordFailure(err)), s.Close())
+	}
+	s.registerMetrics()
+	s.background.Go(func() { s.runOnSignal(s.checkpointSignal, "checkpoint", s.checkpointIfFull) })
+	s.background.Go(func() { s.runOnSignal(s.sweepSignal, "sweep", s.sweepShards) })
+	return s, nil
+}
+
+// Close waits for running calls and releases the store. Changes since the last checkpoint are discarded.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		s.failure.CompareAndSwap(nil, &ErrClosed)
+		s.stopBackground()
+		s.background.Wait()
+		for s.activeCallCount.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		s.unregisterMetrics()
+		s.lists.Close()
+		for _, collectionIndex := range s.collections.Load().indexes {
+			err = errors.Join(err, collectionIndex.Close())
+		}
+		err = errors.Join(err, s.database.Close(), s.databaseConfig.Lock.Close())
+	})
+	return err
+}
+
+// Err returns the failure that has stopped the store, or nil. After a failed read the state in
+// memory is not trusted, so every later call returns the same error.
+func (s *Store) Err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// recordFailure stops the store because of err, unless that is nil, and returns Err.
+func (s *Store) recordFailure(err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := err
+	if pebble.IsCorruptionError(err) || errors.Is(err, codec.ErrMalformed) {
+		failure = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if s.failure.CompareAndSwap(nil, &failure) {
+		s.options.Logger.Error("store failed", "error", failure)
+	}
+	return s.Err()
+}
+
+// beginCall keeps the store open until endCall. Unlike a read lock, it may be nested.
+func (s *Store) beginCall() error {
+	s.activeCallCount.Add(1)
+	err := s.Err()
+	if err != nil {
+		s.endCall()
+	}
+	return err
+}
+
+func (s *Store) endCall() { s.activeCallCount.Add(-1) }
+
+// beginShardCall is beginCall for a call on one shard.
+func (s *Store) beginShardCall(id shard.ID) (*shardState, error) {
+	if err := s.checkShard(id); err != nil {
+		return nil, err
+	}
+	return s.shards[id], s.beginCall()
+}
+
+func (s *Store) checkShard(id shard.ID) error {
+	if int(id) >= len(s.shards) {
+		return fmt.Errorf("shard %d is not below the shard count %d", id, len(s.shards))
+	}
+	return nil
+}
+
+// runOnSignal runs task after each signal, until Close.
+func (s *Store) runOnSignal(signal <-chan struct{}, name string, task func() error) {
+	const retryDelay = time.Second
+	for {
+		select {
+		case <-s.backgroundContext.Done():
+			return
+		case <-signal:
+		}
+		if err := task(); err != nil && s.Err() == nil {
+			s.options.Logger.Error("store task failed", "task", name, "error", err)
+			concurrency.Sleep(s.backgroundContext, retryDelay)
+		}
+	}
+}

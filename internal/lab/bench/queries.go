@@ -1,0 +1,201 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/lab/checker"
+	"github.com/feeddb/feeddb/internal/lab/workload"
+)
+
+// deadlineSlack is how long after its deadline an answer is promised at the latest.
+const deadlineSlack = 10 * time.Millisecond
+
+// queryAttempt is one query and its outcome. Attempts are pooled for the answer's buffers.
+type queryAttempt struct {
+	query              workload.Query
+	answer             checker.Answer
+	sent, received     time.Time
+	sendErr, answerErr error
+	outageEnd          time.Time     // See httpConnection.getOutageEnd.
+	readDelay          time.Duration // See httpConnection.getReadDelay.
+}
+
+var queryAttempts = sync.Pool{New: func() any { return new(queryAttempt) }}
+
+// sendAndCheck runs attempt.query, and reports whether it got a correct answer.
+func (s *session) sendAndCheck(connection Connection, attempt *queryAttempt) bool {
+	attempt.answer.Reset()
+	attempt.sent, attempt.answerErr = time.Now(), nil
+	attempt.sendErr = connection.SendQuery(&attempt.query)
+	if attempt.received = time.Now(); attempt.sendErr != nil {
+		return false
+	}
+	err := connection.DecodeAnswer(&attempt.query, &attempt.answer)
+	if err == nil {
+		err = s.history.CheckAnswer(&attempt.query, &attempt.answer, true)
+		if err != nil && s.settler.hasSettledSince(attempt.sent) {
+			err = s.history.CheckAnswer(&attempt.query, &attempt.answer, false)
+		}
+	}
+	attempt.answerErr = s.annotateError(err, &attempt.query)
+	return err == nil
+}
+
+// annotateError adds the query to the description of a wrong answer.
+func (s *session) annotateError(err error, query *workload.Query) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; query: %.1000s", err, s.workload.AppendQueryJSON(nil, query))
+}
+
+func (t *trial) newQueryTraffic() traffic {
+	return traffic{
+		getRate:     func(p *phase) float64 { return p.queryRate },
+		requestCost: 55 * time.Microsecond, maxConnections: 3072,
+		sendRequest: t.runQuery, recordUnsent: (*measurements).recordUnsentQuery,
+	}
+}
+
+func (t *trial) runQuery(w *worker) {
+	next, endpoint := &w.request, w.endpoint
+	attempt := queryAttempts.Get().(*queryAttempt)
+	defer queryAttempts.Put(attempt)
+	isSide := next.random.Float64() <= next.phase.sideShare
+	if isSide {
+		attempt.query = next.phase.drawSideQuery(&next.random)
+	} else {
+		attempt.query = next.phase.drawQuery(&next.random)
+	}
+	if t.sendAndCheck(w.connection, attempt) && t.sampleRequested.Load() && t.sampleRequested.Swap(false) {
+		t.samples <- timedSample{t.history.NewSample(&attempt.query, &attempt.answer), attempt.sent, next.phase}
+	}
+	counts := attempt.classifyOutcome(next.scheduled)
+	if connection, ok := w.connection.(*httpConnection); ok {
+		attempt.outageEnd, attempt.readDelay = connection.getOutageEnd(), connection.getReadDelay(attempt.received)
+	}
+	next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
+		if attempt.answerErr != nil {
+			m.WrongErrors = appendExamples(m.WrongErrors, t.topology.Endpoints[endpoint].Name+": "+attempt.answerErr.Error())
+		}
+		if attempt.sendErr != nil && len(m.OtherErrors) < maxErrorExamples {
+			m.OtherErrors = appendExamples(m.OtherErrors, "query: "+attempt.sendErr.Error())
+		}
+		if expected := next.phase.expectedMissing; expected != nil && !slices.Equal(attempt.answer.MissingShards, expected[t.topology.Endpoints[endpoint].Region]) {
+			m.Causes[unexpectedShardsCause]++
+		}
+		if isSide {
+			m.SideQueries.mergeFrom(&counts)
+		} else {
+			m.recordQuery(t.topology.Endpoints[endpoint].Name, next, attempt, &counts)
+		}
+	})
+}
+
+func countIf(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (a *queryAttempt) classifyOutcome(scheduled time.Time) QueryCounts {
+	latency, answered := a.received.Sub(scheduled), a.sendErr == nil && a.answerErr == nil
+	counts := QueryCounts{
+		Offered:    1,
+		Degraded:   countIf(a.answer.Degraded),
+		Incomplete: countIf(len(a.answer.MissingShards) > 0),
+		Slow:       countIf(latency > a.query.Deadline),
+		Late:       countIf(latency > a.query.Deadline+deadlineSlack),
+		Failed:     countIf(a.sendErr != nil),
+		Wrong:      countIf(a.answerErr != nil),
+		Blank:      countIf(answered && a.query.ExpectsHits() && len(a.answer.Hits) == 0),
+	}
+	counts.Good = countIf(counts == QueryCounts{Offered: 1})
+	return counts
+}
+
+func (m *measurements) recordQuery(endpointName string, next *request, attempt *queryAttempt, counts *QueryCounts) {
+	offset, latency, sendDelay := next.scheduled.Sub(next.phase.start), attempt.received.Sub(next.scheduled), attempt.sent.Sub(next.scheduled)
+	m.Queries.mergeFrom(counts)
+	m.SendDelay.recordDuration(sendDelay)
+	if attempt.sendErr == nil || counts.Slow > 0 {
+		// A quick refusal would lower the percentiles.
+		m.QueryLatency.recordDuration(latency)
+	}
+	point := m.getTimelinePoint(offset)
+	point.Offered++
+	point.Good += counts.Good
+	point.MaxQueryMs = max(point.MaxQueryMs, convertToMs(latency))
+	for _, reason := range attempt.answer.Reasons {
+		m.Causes[reason]++
+	}
+	if counts.Late > 0 {
+		m.Causes[attempt.findLateCause(next.scheduled)]++
+		m.addLateAnswer(LateAnswer{endpointName, convertToMs(offset), convertToMs(latency), convertToMs(sendDelay), convertToMs(attempt.readDelay), attempt.answer.TookMs})
+	}
+}
+
+// findLateCause names the innermost interval that exceeds the promised time. Each contains the previous one.
+func (a *queryAttempt) findLateCause(scheduled time.Time) string {
+	switch limit := a.query.Deadline + deadlineSlack; {
+	case a.outageEnd.Sub(scheduled) > limit, a.received.Sub(a.outageEnd) <= limit:
+		return routerOutageCause
+	case a.answer.TookMs > convertToMs(limit):
+		return "late_in_server"
+	case a.received.Sub(a.sent)-a.readDelay > limit:
+		return "late_in_transit"
+	case a.received.Sub(a.sent) > limit:
+		return "late_by_read_delay"
+	default:
+		return "late_by_send_delay"
+	}
+}
+
+func (m *measurements) recordUnsentQuery(dropped request) {
+	m.Queries.mergeFrom(&QueryCounts{Offered: 1, Unsent: 1})
+	m.getTimelinePoint(dropped.scheduled.Sub(dropped.phase.start)).Offered++
+}
+
+type timedSample struct {
+	sample *checker.Sample // Nil if the answer cannot be checked.
+	sent   time.Time
+	phase  *phaseRun
+}
+
+// checkSamples looks for omitted items in a sample of the answers, using about 10% of a core.
+// It scans the items of the last three days, which supply most of a feed.
+func (t *trial) checkSamples(ctx context.Context) {
+	const chunkSize = 1 << 15
+	for concurrency.Sleep(ctx, 20*time.Millisecond) {
+		t.sampleRequested.Store(true)
+		var next timedSample
+		select {
+		case next = <-t.samples:
+		case <-ctx.Done():
+		}
+		if next.sample == nil {
+			continue
+		}
+		for from, end := uint32(t.ItemCount-t.ItemCount/10), t.history.ItemCount(); from < end; from += chunkSize {
+			start := time.Now()
+			t.history.CheckOmissions([]*checker.Sample{next.sample}, from, min(from+chunkSize, end))
+			time.Sleep(min(9*time.Since(start), 5*time.Millisecond))
+		}
+		if t.settler.hasSettledSince(next.sent) {
+			continue
+		}
+		next.phase.updateMeasurements(sharedRecorder, func(m *measurements) {
+			m.OmissionSamples++
+			if err := t.annotateError(next.sample.Err(), &next.sample.Query); err != nil {
+				m.Queries.Wrong++
+				m.WrongErrors = appendExamples(m.WrongErrors, err.Error())
+			}
+		})
+	}
+}

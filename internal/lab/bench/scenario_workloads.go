@@ -1,0 +1,228 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/lab/workload"
+)
+
+type drawQueryFunc = func(*workload.Random) workload.Query
+
+// prepareQueriesFunc loads what an off-standard kind of query needs, and returns its generator.
+type prepareQueriesFunc func(ctx context.Context, s *session) (drawQueryFunc, error)
+
+// impossibleViewCount exceeds every item's views.
+const impossibleViewCount = 1 << 40
+
+func listQueryScenarios() []scenario {
+	return []scenario{
+		newQueryScenario("feed", "the standard feed, as the reference for the next scenarios", changeFeed(func(*session, *workload.Random, *workload.Query) {})),
+		newQueryScenario("search", "the standard search", func(_ context.Context, s *session) (drawQueryFunc, error) { return s.workload.DrawSearchQuery, nil }),
+		newQueryScenario("heavy-viewer", "30,000 seen items, most at the top, and 3,000 follows", prepareHeavyViewers),
+		newQueryScenario("new-viewer", "a viewer with no lists", changeFeed(func(s *session, _ *workload.Random, query *workload.Query) {
+			query.Viewer += uint32(s.workload.ViewerCount + workload.HeavyViewerCount)
+		})),
+		newQueryScenario("limit-500", "a feed of 500 hits", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) { query.Limit = 500 })),
+		newQueryScenario("page-after", "the tenth page, by page_after", prepareTenthPages(false)),
+		newQueryScenario("page-exclude", "the tenth page, by excluding 450 ids", prepareTenthPages(true)),
+		newQueryScenario("rare-language", "a feed in the language of 1 item in 10,000", withExtraItems(changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
+			query.Language = workload.RareLanguage
+		}))),
+		newQueryScenario("time-window", "a feed from 10 minutes of the 30 days", changeFeed(func(s *session, random *workload.Random, query *workload.Query) {
+			s.workload.DrawTimeWindow(random, query)
+		})),
+		newQueryScenario("no-match", "a feed with a counter filter that matches nothing", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
+			query.MinViews = impossibleViewCount
+		})),
+		newQueryScenario("ties", "a feed under a profile that gives every item one score", prepareTies),
+		newQueryScenario("disjoint-words", "a search for common words that rarely occur together", func(_ context.Context, s *session) (drawQueryFunc, error) {
+			return s.workload.DrawDisjointSearchQuery, nil
+		}),
+		newQueryScenario("chinese", "a search in Chinese", prepareUnspacedSearch(workload.Chinese)),
+		newQueryScenario("japanese", "a search in Japanese", prepareUnspacedSearch(workload.Japanese)),
+		newQueryScenario("thai", "a search in Thai", prepareUnspacedSearch(workload.Thai)),
+		newQueryScenario("entity-reads", "one item read by its id", changeFeed(func(s *session, random *workload.Random, query *workload.Query) {
+			*query = workload.NewLookupQuery([]uint32{s.workload.DrawPopularItem(random, time.Now())})
+			query.Kind = workload.QueryEntity
+		})),
+		newScenario("expensive-queries", "10 queries/s that scan for a match, among standard ones", (*session).buildExpensiveQueryPhases),
+	}
+}
+
+// newQueryScenario mixes 1% of a kind of query into the standard workload, whose queries must stay
+// good. It then runs that kind alone at several rates, whose differences give its marginal cost.
+func newQueryScenario(name, summary string, prepare prepareQueriesFunc) scenario {
+	const mixedShare, bruteForceCount = 0.01, 20
+	return scenario{name: name, summary: summary, buildPhases: func(ctx context.Context, s *session, rate float64) ([]phase, error) {
+		drawQuery, err := prepare(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		s.addFinalQueries(bruteForceCount, drawQuery)
+		mixed := newPhase("mixed", rate, s.Duration, queryGates...)
+		mixed.drawSideQuery, mixed.sideShare = drawQuery, mixedShare
+		phases := []phase{s.newWarmup(rate), mixed}
+		for _, percent := range []float64{5, 20, 50} {
+			phases = append(phases, phase{name: fmt.Sprint("alone-", percent), duration: s.Duration, queryRate: rate * percent / 100, drawQuery: drawQuery})
+		}
+		return phases, nil
+	}}
+}
+
+// changeFeed returns the standard feed with a change.
+func changeFeed(change func(*session, *workload.Random, *workload.Query)) prepareQueriesFunc {
+	return func(_ context.Context, s *session) (drawQueryFunc, error) {
+		return func(random *workload.Random) workload.Query {
+			query := s.workload.NewFeedQuery(s.workload.DrawViewer(random, s.Partition))
+			change(s, random, &query)
+			return query
+		}, nil
+	}
+}
+
+// loadOnce is loadEntities and waitUntilQuiet for data that several scenarios may ask for.
+func (s *session) loadOnce(ctx context.Context, name string, from, to, batchSize int, createOp func(uint32) workload.Op) error {
+	if slices.ContainsFunc(s.report.Loads, func(load LoadResult) bool { return load.Entities == name }) {
+		return nil
+	}
+	if err := s.loadEntities(ctx, name, from, to, batchSize, createOp); err != nil {
+		return err
+	}
+	return s.waitUntilQuiet(ctx)
+}
+
+func withExtraItems(prepare prepareQueriesFunc) prepareQueriesFunc {
+	return func(ctx context.Context, s *session) (drawQueryFunc, error) {
+		if err := s.loadOnce(ctx, "extra items", s.ItemCount, int(s.workload.FirstUpload()), itemsPerLoadBatch, newUploadOp); err != nil {
+			return nil, err
+		}
+		return prepare(ctx, s)
+	}
+}
+
+func prepareUnspacedSearch(language uint8) prepareQueriesFunc {
+	return withExtraItems(func(_ context.Context, s *session) (drawQueryFunc, error) {
+		return func(random *workload.Random) workload.Query {
+			return s.workload.DrawUnspacedSearchQuery(random, language)
+		}, nil
+	})
+}
+
+func drawFrom(queries []workload.Query) drawQueryFunc {
+	return func(random *workload.Random) workload.Query { return queries[random.Uint32N(uint32(len(queries)))] }
+}
+
+func prepareHeavyViewers(ctx context.Context, s *session) (drawQueryFunc, error) {
+	from, to := s.workload.ViewerCount, s.workload.ViewerCount+workload.HeavyViewerCount
+	var queries []workload.Query
+	for _, viewer := range s.Partition.ListIndexes(uint32(from), uint32(to)) {
+		queries = append(queries, s.workload.NewFeedQuery(viewer))
+	}
+	return drawFrom(queries), s.loadOnce(ctx, "heavy viewers", from, to, 1, s.workload.NewCreateHeavyViewerOp)
+}
+
+// prepareTenthPages reads the first nine pages of 500 viewers.
+func prepareTenthPages(excludeShown bool) prepareQueriesFunc {
+	return func(ctx context.Context, s *session) (drawQueryFunc, error) {
+		connection, random := s.system.Connect(s.workload, 0), s.newRandom()
+		defer connection.Close()
+		queries := make([]workload.Query, 500)
+		for index := range queries {
+			query := s.workload.NewFeedQuery(s.workload.DrawViewer(&random, s.Partition))
+			query.Limit = 9 * workload.FeedLimit
+			attempt, err := s.fetchCompleteAnswer(ctx, connection, query)
+			if err != nil {
+				return nil, err
+			}
+			query.Limit, query.Page = workload.FeedLimit, &workload.Page{}
+			for _, hit := range attempt.answer.Hits {
+				if query.Page.LastScore, query.Page.LastItem = hit.Score, hit.Item; excludeShown {
+					query.Page.ShownItems = append(query.Page.ShownItems, hit.Item)
+				}
+			}
+			slices.Sort(query.Page.ShownItems)
+			queries[index] = query
+		}
+		return drawFrom(queries), nil
+	}
+}
+
+// putFlatProfile adds or changes a profile whose weighted sum is never positive.
+func (s *session) putFlatProfile(ctx context.Context, counter string) error {
+	if s.cluster == nil {
+		return errors.New("the system has no rank profiles")
+	}
+	schema := workload.ItemSchema()
+	schema.RankProfiles[workload.FlatProfile] = api.RankProfile{Weights: map[string]float64{counter: -1}}
+	return s.cluster.putSchema(ctx, s.workload.ItemCollection, schema)
+}
+
+func useFlatProfile(_ *session, _ *workload.Random, query *workload.Query) {
+	query.UsesFlatProfile = true
+}
+
+func prepareTies(ctx context.Context, s *session) (drawQueryFunc, error) {
+	if err := s.putFlatProfile(ctx, "hides"); err != nil {
+		return nil, err
+	}
+	if err := s.waitUntilQuiet(ctx); err != nil {
+		return nil, err
+	}
+	return changeFeed(useFlatProfile)(ctx, s)
+}
+
+func (s *session) buildExpensiveQueryPhases(rate float64) []phase {
+	mixed := newPhase("mixed", rate, s.Duration, queryGates...)
+	mixed.sideShare = min(10/rate, 0.01)
+	mixed.drawSideQuery = func(random *workload.Random) workload.Query {
+		query := s.workload.NewFeedQuery(s.workload.DrawViewer(random, s.Partition))
+		// About 100 items have this many views, so the page never fills and no score bound ends the search.
+		query.Limit, query.MinViews, query.Deadline = api.MaxLimit, int64(s.ItemCount/50), time.Second
+		return query
+	}
+	return []phase{s.newWarmup(rate), mixed}
+}
+
+func listWriteScenarios() []scenario {
+	return []scenario{
+		newWriteScenario("hot-item", "a third of all ops increment one item", 1, func(s *session, changed *phase) {
+			changed.drawOp = func(random *workload.Random, now time.Time) workload.Op {
+				if random.Uint32N(3) == 0 {
+					return workload.NewIncrementOp(random, workload.OpView, uint32(s.ItemCount-1), now)
+				}
+				return s.workload.DrawOp(random, now)
+			}
+		}),
+		newWriteScenario("single-ops", "one op per request, at a tenth of the ops", 0.1, func(_ *session, changed *phase) { changed.batchSize = 1 }),
+		newScenario("write-burst", "25 times the ops for one second", func(s *session, rate float64) []phase {
+			return []phase{
+				s.newWarmup(rate),
+				newPhase("burst", rate, time.Second, queryGates...).withOpRate(25 * rate * workload.OpsPerQuery),
+				newPhase("after", rate, s.Duration, queryGates...),
+			}
+		}),
+		newScenario("profile-change", "a rank profile is added or changed under load", func(s *session, rate float64) []phase {
+			return []phase{s.newWarmup(rate), newPhase("change", rate, s.Duration, standardGates...).withAction(func(ctx context.Context, run *phaseRun) error {
+				defer run.recordElapsed("put_seconds")
+				return s.putFlatProfile(ctx, "likes")
+			})}
+		}),
+	}
+}
+
+// newWriteScenario measures the cost of standard and of changed writes with no queries, and then
+// the changed writes beside the standard queries. opShare scales the standard op rate.
+func newWriteScenario(name, summary string, opShare float64, change func(*session, *phase)) scenario {
+	return newScenario(name, summary, func(s *session, rate float64) []phase {
+		opRate := opShare * rate * workload.OpsPerQuery
+		alone, mixed := newPhase("alone", 0, s.Duration).withOpRate(opRate), newPhase("mixed", rate, s.Duration, standardGates...).withOpRate(opRate)
+		change(s, &alone)
+		change(s, &mixed)
+		return []phase{s.newWarmup(rate).withOpRate(opRate), mixed, alone, newPhase("reference", 0, s.Duration).withOpRate(opRate)}
+	})
+}

@@ -1,0 +1,249 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/lab/checker"
+	"github.com/feeddb/feeddb/internal/lab/workload"
+	"github.com/feeddb/feeddb/internal/rpc/rawsocket"
+)
+
+const (
+	// uploadCapacity lasts 75 minutes at 300,000 ops/s. Later uploads are replaced by other ops.
+	uploadCapacity       = 1 << 23
+	bruteForceQueryCount = 600
+)
+
+// Options configures Run.
+type Options struct {
+	Seed             uint64
+	ItemCount        int
+	CollectionSuffix string
+	// Rates are in queries per second over all load generators. Without any, Run searches for
+	// the highest rate at which the standard workload passes.
+	Rates []float64
+	// Scenarios are run at each rate. The default is the standard workload.
+	Scenarios []string
+	// FeedsOnly replaces searches with feeds, for comparison with a system that has no text search.
+	FeedsOnly bool
+	// Duration is the length of a trial's measured phase, which follows Warmup.
+	Duration, Warmup time.Duration
+	// Partition identifies this load generator. The zero value is the only one.
+	Partition workload.Partition
+	// ReservedCores are cores of this machine that no server uses.
+	ReservedCores []int
+	// ProfileDirectory, if set, receives the servers' profiles of each phase.
+	ProfileDirectory string
+	// PauseMonitorCommand, if set, is a program and its arguments that calls PrintPauses.
+	PauseMonitorCommand []string
+	// Output receives the results as text, and Progress the current activity.
+	Output, Progress io.Writer
+}
+
+// Validate reports the first option that Run would refuse. isLocal is true for a system from NewLocalCluster.
+func (o *Options) Validate(isLocal bool) error {
+	if _, err := workload.New(workload.Config{ItemCount: o.ItemCount}); err != nil {
+		return err
+	}
+	const maxRate, maxGeneratorCount = 1e8, 16
+	if index := slices.IndexFunc(o.Rates, func(rate float64) bool { return !(rate >= 1 && rate <= maxRate) }); index >= 0 {
+		return fmt.Errorf("rate %v is outside [1, %.0f]", o.Rates[index], maxRate)
+	}
+	if o.Duration <= 0 || o.Warmup < 0 {
+		return fmt.Errorf("duration %v must be positive and warmup %v must not be negative", o.Duration, o.Warmup)
+	}
+	if o.Partition.Count > maxGeneratorCount || o.Partition.Index >= max(o.Partition.Count, 1) {
+		return fmt.Errorf("generator index %d must be below the generator count %d, which is at most %d", o.Partition.Index, o.Partition.Count, maxGeneratorCount)
+	}
+	return o.validateScenarios(isLocal)
+}
+
+// session is one data set in one system. Its history spans all trials.
+type session struct {
+	Options
+	system   System
+	cluster  *Cluster // Nil unless system is a feeddb cluster.
+	topology Topology
+	workload *workload.Workload
+	history  *checker.History
+	settler  settler
+	pauses   pauseMonitor
+	report   Report
+	start    time.Time
+	// finalQueries are compared with brute force after the last trial.
+	finalQueries []workload.Query
+	// decisiveGates are the gates of the trials that decide Report.Passed.
+	decisiveGates []Gate
+	randomCount   atomic.Uint64
+	exchangeCount int
+}
+
+// Run loads the data set into system, runs the trials and verifies the final state. A failed gate
+// is not an error: see Report.Passed.
+func Run(ctx context.Context, system System, options Options) (*Report, error) {
+	cluster, _ := system.(*Cluster)
+	if err := options.Validate(cluster != nil && cluster.local != nil); err != nil {
+		return nil, err
+	}
+	rawsocket.ReserveDescriptors(1 << 16)
+	s, err := openSession(ctx, system, options)
+	if err != nil {
+		return nil, err
+	}
+	s.cluster = cluster
+	defer s.startMonitors(ctx)()
+	if err := s.loadDataSet(ctx); err != nil {
+		return nil, err
+	}
+	if len(s.Rates) == 0 {
+		err = s.searchHighestRate(ctx)
+	} else {
+		err = s.runScenarios(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s.report.Verification, err = s.verifyFinalState(ctx); err != nil {
+		return nil, err
+	}
+	s.concludeReport()
+	return &s.report, nil
+}
+
+func openSession(ctx context.Context, system System, options Options) (s *session, err error) {
+	options.Partition.Count = max(options.Partition.Count, 1)
+	s = &session{Options: options, system: system, start: time.Now()}
+	if s.topology, err = system.Describe(ctx); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(s.Output, "seed %d, %d items, %d shards, %d endpoints\n", s.Seed, s.ItemCount, s.topology.ShardCount, len(s.topology.Endpoints))
+	config, err := s.agreeOnConfig(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if s.workload, err = workload.New(config); err != nil {
+		return nil, err
+	}
+	s.history = checker.NewHistory(s.workload, checker.Options{ShardCount: s.topology.ShardCount, Partition: s.Partition, UploadCapacity: uploadCapacity})
+	offheap.AdviseHugePages(s.history.GetItemMemory())
+	s.settler.history = s.history
+	s.report = Report{Seed: s.Seed, ItemCount: s.ItemCount, GeneratorCount: int(s.Partition.Count), Topology: s.topology}
+	s.addFinalQueries(bruteForceQueryCount, s.drawStandardQuery)
+	return s, nil
+}
+
+// agreeOnConfig returns the first load generator's configuration, if all have the same options.
+func (s *session) agreeOnConfig(ctx context.Context) (workload.Config, error) {
+	type proposal struct {
+		Config  workload.Config
+		Options string
+	}
+	own := proposal{
+		workload.Config{Seed: s.Seed, ItemCount: s.ItemCount, Epoch: time.Now(), CollectionSuffix: s.CollectionSuffix},
+		fmt.Sprintf("items %d, rates %v, scenarios %v, duration %v, warmup %v", s.ItemCount, s.Rates, s.Scenarios, s.Duration, s.Warmup),
+	}
+	all, err := exchangeValues(ctx, s, own)
+	if err != nil {
+		return workload.Config{}, err
+	}
+	for index, other := range all {
+		if other.Options != own.Options {
+			return workload.Config{}, fmt.Errorf("generator %d has %s, but this one has %s", index, other.Options, own.Options)
+		}
+	}
+	return all[0].Config, nil
+}
+
+func (s *session) startMonitors(ctx context.Context) (stopMonitors func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var monitors sync.WaitGroup
+	monitors.Go(func() { s.settler.settleContinuously(ctx) })
+	if len(s.PauseMonitorCommand) > 0 {
+		monitors.Go(func() {
+			if err := s.pauses.collectPauses(ctx, s.PauseMonitorCommand); ctx.Err() == nil {
+				s.logProgress("the pause monitor exited, so later pauses are not reported: %v", err)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		monitors.Wait()
+	}
+}
+
+// offerHeadline makes a standard trial the headline, unless a passing one outranks it.
+func (s *session) offerHeadline(result *TrialResult) {
+	current := s.report.Headline
+	if current == nil || len(listFailedGates(current.Gates)) > 0 || result.hasPassed() && result.Rate >= current.QueryRate {
+		s.report.Headline = result.Phases[len(result.Phases)-1]
+	}
+}
+
+func (s *session) concludeReport() {
+	gates := slices.Concat(s.decisiveGates, s.report.Verification.Gates)
+	for _, trial := range s.report.Trials {
+		gates = append(gates, slices.DeleteFunc(trial.listGates(), func(gate Gate) bool { return !gate.Correctness })...)
+	}
+	failedGates := listFailedGates(gates)
+	s.report.Correct, s.report.Passed = isCorrect(gates), len(failedGates) == 0
+	writeConclusion(s.Output, &s.report, failedGates)
+}
+
+func (s *session) logProgress(format string, arguments ...any) {
+	fmt.Fprintf(s.Progress, "[%4.0f s] %s\n", time.Since(s.start).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// newRandom returns a sequence that no other goroutine or load generator uses.
+func (s *session) newRandom() workload.Random {
+	return s.workload.NewRandom(s.randomCount.Add(1)<<16 | uint64(s.Partition.Index))
+}
+
+func (s *session) drawStandardQuery(random *workload.Random) workload.Query {
+	if s.FeedsOnly {
+		return s.workload.NewFeedQuery(s.workload.DrawViewer(random, s.Partition))
+	}
+	return s.workload.DrawQuery(random, s.Partition)
+}
+
+func (s *session) addFinalQueries(count int, drawQuery func(*workload.Random) workload.Query) {
+	random := s.newRandom()
+	for range count {
+		s.finalQueries = append(s.finalQueries, drawQuery(&random))
+	}
+}
+
+// exchangeValues returns the value of every load generator, and so is also a barrier. All
+// generators must make the same sequence of calls.
+func exchangeValues[Value any](ctx context.Context, s *session, value Value) ([]Value, error) {
+	if s.Partition.Count == 1 {
+		return []Value{value}, nil
+	}
+	exchanger, ok := s.system.(Exchanger)
+	if !ok {
+		return nil, fmt.Errorf("generator count is %d, but the system supports only one", s.Partition.Count)
+	}
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	s.exchangeCount++
+	all, err := exchanger.Exchange(ctx, fmt.Sprintf("%d-%d", s.Seed, s.exchangeCount), s.Partition, encoded)
+	if err != nil {
+		return nil, fmt.Errorf("wait for the other load generators: %w", err)
+	}
+	values := make([]Value, len(all))
+	for index := range all {
+		if err := json.Unmarshal(all[index], &values[index]); err != nil {
+			return nil, fmt.Errorf("decode the value of generator %d: %w", index, err)
+		}
+	}
+	return values, nil
+}

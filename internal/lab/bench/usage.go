@@ -1,0 +1,98 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/feeddb/feeddb/internal/base/resourceusage"
+)
+
+// usageReading is the resource usage of the servers and of this process at one time.
+type usageReading struct {
+	nodes        []NodeUsage
+	time         time.Time
+	generatorCPU time.Duration
+	machine      procfs.CPUStat // Zero where there is no /proc.
+}
+
+func (s *session) readUsage(ctx context.Context) usageReading {
+	return usageReading{time: time.Now(), machine: readMachineCPU(), generatorCPU: resourceusage.ReadCPUTime(), nodes: s.system.ReadUsage(ctx)}
+}
+
+func readMachineCPU() (total procfs.CPUStat) {
+	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
+		if stat, err := fileSystem.Stat(); err == nil {
+			total = stat.CPUTotal
+		}
+	}
+	return total
+}
+
+// MachineResult describes the cores of the load generator's machine during a phase.
+type MachineResult struct {
+	IdleCores float64 `json:"idle_cores"`
+	// StolenCores were runnable while the hypervisor ran something else.
+	StolenCores float64 `json:"stolen_cores"`
+}
+
+func subtractMachineUsage(before, after *usageReading) MachineResult {
+	seconds, a, b := after.time.Sub(before.time).Seconds(), after.machine, before.machine
+	return MachineResult{divide(a.Idle+a.Iowait-b.Idle-b.Iowait, seconds), divide(a.Steal-b.Steal, seconds)}
+}
+
+// NodeResult is what one server process used during a phase. Memory and files are read at its end.
+type NodeResult struct {
+	Node          string  `json:"node,omitempty"`
+	Role          string  `json:"role,omitempty"`
+	Cores         float64 `json:"cores"`
+	ResidentBytes float64 `json:"resident_bytes"`
+	OpenFiles     float64 `json:"open_files"`
+	Calls         float64 `json:"calls"`
+	Hedges        float64 `json:"hedges"`
+	// Unmeasured is true if the node, or a node of a sum, could not be read.
+	Unmeasured bool `json:"unmeasured,omitempty"`
+}
+
+// subtractUsage returns the usage between two readings. A node that restarted between them
+// counts from its start.
+func subtractUsage(before, after *usageReading) (nodes []NodeResult, generatorCores float64) {
+	earlier := map[string]NodeUsage{}
+	for _, node := range before.nodes {
+		earlier[node.Node] = node
+	}
+	for _, node := range after.nodes {
+		start := earlier[node.Node]
+		if node.Time.IsZero() {
+			nodes = append(nodes, NodeResult{Node: node.Node, Role: node.Role, Unmeasured: true})
+			continue
+		}
+		if start.Time.IsZero() || start.CPUSeconds > node.CPUSeconds || start.Calls > node.Calls {
+			start = NodeUsage{Time: before.time}
+		}
+		cores := (node.CPUSeconds - start.CPUSeconds) / node.Time.Sub(start.Time).Seconds()
+		nodes = append(nodes, NodeResult{node.Node, node.Role, cores, node.ResidentBytes, node.OpenFiles, node.Calls - start.Calls, node.Hedges - start.Hedges, false})
+	}
+	return nodes, (after.generatorCPU - before.generatorCPU).Seconds() / after.time.Sub(before.time).Seconds()
+}
+
+func sumCoresByRole(nodes []NodeResult) map[string]float64 {
+	coresByRole := map[string]float64{}
+	for _, node := range nodes {
+		coresByRole[node.Role] += node.Cores
+	}
+	return coresByRole
+}
+
+func sumNodes(nodes []NodeResult) (total NodeResult) {
+	for _, node := range nodes {
+		total.Cores += node.Cores
+		total.ResidentBytes += node.ResidentBytes
+		total.OpenFiles += node.OpenFiles
+		total.Calls += node.Calls
+		total.Hedges += node.Hedges
+		total.Unmeasured = total.Unmeasured || node.Unmeasured
+	}
+	return total
+}

@@ -1,0 +1,160 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/lab/checker"
+	"github.com/feeddb/feeddb/internal/lab/workload"
+)
+
+// convergenceLimit is how long after the last write the replicas are promised to agree.
+const convergenceLimit = 30 * time.Second
+
+// Verification holds the results of the checks that follow the load.
+type Verification struct {
+	DivergentShards int `json:"divergent_shards"`
+	// CheckedItems counts each item once for every region that it was read from.
+	CheckedItems int `json:"checked_items"`
+	// WrongItemRanges counts the reads of up to 1,000 items in which one was wrong or absent.
+	WrongItemRanges int      `json:"wrong_item_ranges"`
+	CheckedQueries  int      `json:"checked_queries"`
+	WrongQueries    int      `json:"wrong_queries"`
+	Errors          []string `json:"errors,omitempty"`
+	Gates           []Gate   `json:"gates"`
+
+	mutex sync.Mutex
+}
+
+func (v *Verification) recordError(counter *int, err error) {
+	if err != nil {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		*counter++
+		v.Errors = appendExamples(v.Errors, err.Error())
+	}
+}
+
+// waitForConvergence compares the replicas until they agree, or until a comparison that began
+// after timeout finds a difference. It returns when the last comparison began.
+func (s *session) waitForConvergence(ctx context.Context, timeout time.Duration) (elapsed time.Duration, divergentCount int, err error) {
+	for start := time.Now(); ; {
+		elapsed = time.Since(start)
+		divergentCount, err = s.system.CountDivergentShards(ctx)
+		if err == nil && divergentCount == 0 || elapsed >= timeout || !concurrency.Sleep(ctx, 250*time.Millisecond) {
+			return elapsed, divergentCount, err
+		}
+	}
+}
+
+// verifyFinalState checks the digests, every item in every region, and a sample of queries.
+func (s *session) verifyFinalState(ctx context.Context) (*Verification, error) {
+	s.logProgress("comparing digests")
+	start := time.Now()
+	s.waitUntilSettled(ctx)
+	_, divergentCount, err := s.waitForConvergence(ctx, convergenceLimit-time.Since(start))
+	if err != nil {
+		return nil, fmt.Errorf("compare digests: %w", err)
+	}
+	result := &Verification{DivergentShards: divergentCount}
+	s.logProgress("reading every counter in every region")
+	for _, endpoint := range s.topology.listRegionEndpoints() {
+		if err := s.verifyItems(ctx, endpoint, result); err != nil {
+			return nil, fmt.Errorf("read counters: %w", err)
+		}
+	}
+	s.logProgress("comparing queries with brute force")
+	if err := s.verifyQueries(ctx, result); err != nil {
+		return nil, fmt.Errorf("compare queries with brute force: %w", err)
+	}
+	all, err := exchangeValues(ctx, s, result)
+	if err != nil {
+		return nil, err
+	}
+	return mergeVerifications(all), nil
+}
+
+func mergeVerifications(all []*Verification) *Verification {
+	merged := &Verification{}
+	for _, other := range all {
+		merged.DivergentShards = max(merged.DivergentShards, other.DivergentShards)
+		merged.CheckedItems += other.CheckedItems
+		merged.WrongItemRanges += other.WrongItemRanges
+		merged.CheckedQueries += other.CheckedQueries
+		merged.WrongQueries += other.WrongQueries
+		merged.Errors = appendExamples(merged.Errors, other.Errors...)
+	}
+	merged.Gates = []Gate{
+		newCorrectnessGate("digests", merged.DivergentShards == 0, "%d shards differ", merged.DivergentShards),
+		newCorrectnessGate("counters", merged.WrongItemRanges == 0, "%d items read, %d wrong ranges", merged.CheckedItems, merged.WrongItemRanges),
+		newCorrectnessGate("brute_force", merged.WrongQueries == 0, "%d of %d answers differ", merged.WrongQueries, merged.CheckedQueries),
+	}
+	return merged
+}
+
+func (s *session) verifyItems(ctx context.Context, endpoint int, result *Verification) error {
+	const itemsPerQuery = 1000
+	return s.forEachRange(ctx, []int{endpoint}, 0, s.history.ItemCount(), itemsPerQuery*s.Partition.Count, func(ctx context.Context, connection Connection, from, to uint32) error {
+		items := s.Partition.ListIndexes(from, to)
+		if len(items) == 0 {
+			return nil
+		}
+		attempt, err := s.fetchCompleteAnswer(ctx, connection, workload.NewLookupQuery(items))
+		if err != nil {
+			return err
+		}
+		if err = attempt.answerErr; err == nil {
+			sample := s.history.NewSample(&attempt.query, &attempt.answer)
+			s.history.CheckOmissions([]*checker.Sample{sample}, from, to)
+			err = sample.Err()
+		}
+		if err != nil {
+			result.recordError(&result.WrongItemRanges, fmt.Errorf("region %s: %.200v", s.topology.Endpoints[endpoint].Region, err))
+		}
+		result.mutex.Lock()
+		defer result.mutex.Unlock()
+		result.CheckedItems += len(attempt.answer.Hits)
+		return nil
+	})
+}
+
+// verifyQueries ranks all items for each of the session's finalQueries, in one pass over the items.
+func (s *session) verifyQueries(ctx context.Context, result *Verification) error {
+	var samples []*checker.Sample
+	result.CheckedQueries = len(s.finalQueries)
+	err := s.forEachRange(ctx, s.listEndpoints(), 0, uint32(len(s.finalQueries)), 1, func(ctx context.Context, connection Connection, index, _ uint32) error {
+		attempt, err := s.fetchCompleteAnswer(ctx, connection, s.finalQueries[index])
+		if err != nil {
+			return err
+		}
+		if result.recordError(&result.WrongQueries, attempt.answerErr); attempt.answerErr == nil {
+			result.mutex.Lock()
+			defer result.mutex.Unlock()
+			samples = append(samples, s.history.NewSample(&attempt.query, &attempt.answer))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	const chunkSize = 1 << 14
+	var scans errgroup.Group
+	scans.SetLimit(runtime.GOMAXPROCS(0))
+	for from, end := uint32(0), s.history.ItemCount(); from < end && ctx.Err() == nil; from += chunkSize {
+		scans.Go(func() error {
+			s.history.CheckOmissions(samples, from, min(from+chunkSize, end))
+			return ctx.Err()
+		})
+	}
+	err = scans.Wait()
+	for _, sample := range samples {
+		result.recordError(&result.WrongQueries, s.annotateError(sample.Err(), &sample.Query))
+	}
+	return err
+}

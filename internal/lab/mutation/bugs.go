@@ -1,0 +1,26 @@
+package mutation
+
+// The bugs that both a simulation and 'feeddb verify' must catch. Each breaks one guarantee directly.
+var (
+	AcknowledgeAfterOneLog = NewBug("acknowledge after one log", "replication/write.go",
+		"link.canAcknowledge && c.stream.remotes[index].committed >= c.sequence", "link.index == index")
+	NoDeduplication = NewBug("no deduplication", "engine/crdt/entity.go",
+		"return change.Kind == operation.KindIncrement", "return false")
+	NoDeduplicationInPacks = NewBug("no deduplication in packs", "replication/pack/coalescer.go",
+		"c.uses[number].distinctCount--", "")
+	OmitMissingShard = NewBug("omit a missing shard", "router/routing/merge.go",
+		"result.Missing = g.Shards.", "result.Missing = g.Shards.Subtract(shard.SetOf(0)).")
+	NeverReportStale = NewBug("never report stale", "replication/proof.go",
+		"coverage.MaxLag <= StaleAfter", "true")
+	BreakTiesByArrival = NewBug("break register ties by arrival", "engine/crdt/stamp.go",
+		"cmp.Compare(s.Origin, other.Origin)", "0")
+	ServeFromOldDisk = NewBug("serve from an old disk", "replication/proof.go",
+		"link.peer.unreachableTicks < startupGraceTicks", "false")
+	VoteFromOldDisk = NewBug("vote from an old disk", "cluster/meta/voter/recovery.go",
+		"if len(v.listAwaitedVoters()) > 0 {", "if len(v.listAwaitedVoters()) > 0 && v.recovery.record.isEmpty() {")
+)
+
+// NewBug returns a bug with one edit. file is relative to the directory internal.
+func NewBug(name, file, old, replacement string) Bug {
+	return Bug{Name: name, Edits: []Edit{{File: "internal/" + file, Old: old, New: replacement}}}
+}

@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/membership/planner"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+const controllerInterval = 400 * time.Millisecond
+
+// metadata is one committed version of the shard map and the catalog.
+type metadata struct {
+	version        uint64
+	shardMap       *shardmap.Map
+	catalogVersion uint64
+}
+
+// controller stands for the Raft leader. It runs the production planner.
+type controller struct {
+	metadata
+	endpoint
+	planner *planner.Planner
+	reports map[shardmap.NodeID]shardmap.Progress // Some are outdated.
+	// drainedNodes has a bit for each node that has left the shard map at some time.
+	drainedNodes uint64
+}
+
+func (w *world) startController(firstMap *shardmap.Map) {
+	options := planner.Options{MaxRebuildGrowth: 3}
+	if w.scenario.hasMembership {
+		options.RebuildTimeout = drawFrom(w, 0, time.Second, 3*time.Second)
+	}
+	w.controller = controller{
+		endpoint: endpoint{index: len(w.nodes), region: w.random.IntN(regionCount)},
+		planner:  planner.New(options), reports: map[shardmap.NodeID]shardmap.Progress{},
+	}
+	w.commitMap(firstMap)
+	w.schedule(controllerInterval, w.runController)
+}
+
+func (w *world) commitMap(next *shardmap.Map) {
+	if next == w.controller.shardMap {
+		return
+	}
+	if previous := w.controller.shardMap; previous != nil {
+		for _, member := range previous.Nodes {
+			if _, found := next.FindNode(member.ID); !found {
+				w.controller.drainedNodes |= 1 << w.findNode(member.ID).index
+			}
+		}
+	}
+	w.controller.shardMap = next
+	w.controller.version++
+	for id, layout := range next.Shards {
+		if layout.Epoch == next.Epoch || w.now == 0 {
+			w.record("layout", "epoch", next.Epoch, "shard", id, layout.Full, layout.Log, "next", layout.Next, "retired", layout.Retired)
+		}
+	}
+}
+
+func (w *world) isInContact(node *node) bool {
+	return node.isRunning() && w.network.isConnected(node.endpoint, w.controller.endpoint)
+}
+
+// listLiveNodes hides every outage while a node is regaining lost data: giving up
+// a second node then would be a second loss.
+func (w *world) listLiveNodes() map[shardmap.NodeID]shardmap.Node {
+	live := map[shardmap.NodeID]shardmap.Node{}
+	for _, node := range w.nodes {
+		if w.isInContact(node) || w.recovering != nil {
+			live[node.ID] = node.Node
+		}
+	}
+	return live
+}
+
+func (w *world) runController() {
+	c := &w.controller
+	w.updateRecovering()
+	if w.scenario.hasMembership {
+		for _, node := range w.nodes {
+			if w.isInContact(node) && w.drawBool(0.8) {
+				c.reports[node.ID] = node.process.machine.Progress()
+			}
+		}
+		w.commitMap(c.planner.PlanNextMap(c.shardMap, planner.Observation{Now: w.now, Live: w.listLiveNodes(), Progress: c.reports}))
+	}
+	for _, node := range w.nodes {
+		if committed := c.metadata; node.disk.metadata.version < committed.version && w.now >= node.callsStalledUntil && w.drawBool(0.5) {
+			w.transmit(c.endpoint, node, func(receiver *process) { receiver.installMetadata(committed) })
+		}
+	}
+	w.schedule(controllerInterval, w.runController)
+}
+
+// changeMembership adds or drains a random node, unless the planner refuses.
+func (w *world) changeMembership() {
+	current, id := w.controller.shardMap, drawFrom(w, w.nodes...).ID
+	kind := "add"
+	next, err := planner.AddNode(current, id, w.listLiveNodes())
+	if member, isMember := current.FindNode(id); isMember && !member.IsDraining {
+		kind = "drain"
+		// Force accepts a region without log replicas, but for a silent node it also accepts a loss of data.
+		next, err = planner.DrainNode(current, id, api.DrainRequest{Force: w.isInContact(w.findNode(id)) && !w.scenario.isSingleFault}, w.listLiveNodes())
+	}
+	if err == nil {
+		w.record(kind, id)
+		w.commitMap(next)
+	}
+}
+
+func (w *world) changeCatalog() {
+	w.controller.catalogVersion++
+	w.controller.version++
+	w.record("catalog change", w.controller.catalogVersion)
+}
+
+// updateRecovering ends a recovery once the node vouches for all of its pairs.
+func (w *world) updateRecovering() {
+	if node := w.recovering; node != nil && node.isRunning() && planner.ListMovingShards(w.controller.shardMap).IsEmpty() {
+		if progress := node.process.machine.Progress(); progress.Epoch == w.controller.shardMap.Epoch && !progress.Unsynchronized {
+			w.record("recovered", node.ID)
+			w.recovering = nil
+		}
+	}
+}
+
+// canLoseData reports whether no other node's loss is still being repaired.
+func (w *world) canLoseData(node *node) bool {
+	for _, member := range w.controller.shardMap.Nodes {
+		if member.IsDead && !planner.ListShards(w.controller.shardMap, member.ID).IsEmpty() {
+			return false
+		}
+	}
+	return w.recovering == nil || w.recovering == node
+}

@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+const entitiesPerShard = 3
+
+// marker precedes an op's index inside its identity, so that the op can be found in raw disk blocks.
+var marker = []byte("\xf5op\xfe\xd7#")
+
+func encodeMarker(opIndex int) uint64 {
+	return binary.LittleEndian.Uint64(binary.LittleEndian.AppendUint16(bytes.Clone(marker), uint16(opIndex)))
+}
+
+// history is the ground truth against which the nodes are checked.
+type history struct {
+	ops          []*op
+	entities     []*entity // entitiesPerShard for each shard in turn.
+	acknowledged [][]*op   // For each shard, in the order of their first acknowledgement.
+	token        hlc.Timestamp
+	// unprovable holds the ops that a removed pair may have acknowledged. They must be durable, but no proof can cover them.
+	unprovable []*op
+	// salvageOrigins holds the streams whose entries repeat those of another stream.
+	salvageOrigins []stream.Origin
+	// splitStart and splitEnd bound the latest split of a single-fault scenario.
+	splitStart, splitEnd time.Duration
+}
+
+type entity struct {
+	id    []byte
+	shard shard.ID
+	ops   []*op
+}
+
+type op struct {
+	index     int
+	entity    *entity
+	after     hlc.Timestamp
+	amount    int64 // Random, so that a loss and a duplicate cannot cancel out.
+	isRemove  bool
+	createdAt time.Duration
+
+	attemptCount   int
+	admittedCount  int            // The attempts that were not refused.
+	copies         []stream.Entry // Without payloads.
+	durableNodes   uint64         // The nodes whose disk has ever held it durably.
+	acknowledgedAt time.Duration
+	isUnmerged     bool // A file of unmerged ops has held it durably.
+}
+
+func (h *history) create(shardCount int) {
+	h.acknowledged = make([][]*op, shardCount)
+	for number := 0; len(h.entities) < shardCount*entitiesPerShard; number++ {
+		id, neededShard := fmt.Append(nil, number), shard.ID(len(h.entities)/entitiesPerShard)
+		if shard.ForEntity(id, shardCount) == neededShard {
+			h.entities = append(h.entities, &entity{id: id, shard: neededShard})
+		}
+	}
+}
+
+func (h *history) listEntities(id shard.ID) []*entity {
+	return h.entities[id*entitiesPerShard:][:entitiesPerShard]
+}
+
+// findOp returns the first op in data and the bytes after its marker, or nil.
+func (h *history) findOp(data []byte) (*op, []byte) {
+	if _, rest, _ := bytes.Cut(data, marker); len(rest) >= 2 {
+		return h.ops[binary.LittleEndian.Uint16(rest)], rest
+	}
+	return nil, nil
+}
+
+func (h *history) observeDurable(node *node, data []byte) {
+	for op, rest := h.findOp(data); op != nil; op, rest = h.findOp(rest) {
+		op.durableNodes |= 1 << node.index
+	}
+}
+
+func (h *history) observeUnmerged(disk *disk) {
+	for name, file := range disk.files {
+		if !isInDirectory(name, "data/unmerged") || !file.isLinked {
+			continue
+		}
+		for _, op := range h.ops {
+			op.isUnmerged = op.isUnmerged || bytes.Contains(file.durable, fmt.Appendf(nil, `"increment":{"counter":%d}`, op.amount))
+		}
+	}
+}
+
+// countLoggedAttempts returns the number of times that an origin has logged op.
+func (h *history) countLoggedAttempts(op *op) (count int) {
+	for _, entry := range op.copies {
+		if !slices.Contains(h.salvageOrigins, entry.Origin) {
+			count++
+		}
+	}
+	return max(count, min(len(op.copies), 1))
+}
+
+func (h *history) observeSnapshot(node *node, id shard.ID, vector stream.Vector) {
+	for _, op := range h.ops {
+		if op.entity.shard == id && op.isIn(vector) {
+			op.durableNodes |= 1 << node.index
+		}
+	}
+}
+
+// isIn reports whether a version vector of the op's shard includes a copy of it.
+func (o *op) isIn(vector stream.Vector) bool {
+	return slices.ContainsFunc(o.copies, func(entry stream.Entry) bool { return entry.Sequence <= vector.Get(entry.Origin) })
+}

@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"flag"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/lab/mutation"
+)
+
+var plantsAllBugs = flag.Bool("all-bugs", false, "also plant the bugs that break one rule of the protocol")
+
+type plantedBug struct {
+	mutation.Bug
+	// guarantees is a regular expression for the guarantees whose violation reveals the bug.
+	guarantees string
+}
+
+// promiseBugs each break one promise directly.
+var promiseBugs = []plantedBug{
+	{mutation.AcknowledgeAfterOneLog, "durability"},
+	{mutation.NewBug("skip fsync", "engine/wal/wal.go", "l.file.SyncData()", "error(nil)"), "durability"},
+	{mutation.NoDeduplication, "counter"},
+	{mutation.OmitMissingShard, "missing list"},
+	{mutation.NeverReportStale, "stale list"},
+	{mutation.BreakTiesByArrival, "register|set"},
+	{mutation.ServeFromOldDisk, "catch-up"},
+}
+
+// ruleBugs each remove one rule of the protocol, to show that the rule is needed and that the simulation reaches it.
+var ruleBugs = []plantedBug{
+	{mutation.NewBug("date a status by its receipt", "replication/receive.go", "asOf: echo", "asOf: m.now"), "freshness"},
+	{mutation.NewBug("vouch without synchronizing", "replication/proof.go", "replica.isMapConfirmed && pair", "pair"), "freshness|catch-up"},
+	{mutation.NewBug("trust a status after a lost message", "replication/receive.go", "link != nil && peer.isInOrder", "link != nil"), "freshness"},
+	{mutation.NewBug("acknowledge a duplicate at once", "replication/write.go", "range replica.streams {", "range replica.streams[:0] {"), "durability|freshness"},
+	{mutation.NewBug("acknowledge before the local commit", "replication/write.go", "c.stream.applied < c.sequence", "false"), "durability|visibility|freshness"},
+	{mutation.NewBug("count committed entries as applied", "replication/proof.go", "return s.committed", "return s.applied"), "freshness"},
+	{mutation.NewBug("raise the watermark on one replica", "replication/replica.go", "min(s.getReplicated(), s.committed)", "s.committed"), "durability"},
+	{mutation.NewBug("serve from an empty disk", "replication/proof.go", "replica.isInitialized && !isBehind", "!isBehind"), "catch-up"},
+	{mutation.NewBug("ignore a newer catalog", "replication/receive.go", " || received.catalogVersion > m.catalogVersion", ""), "schema order"},
+	{mutation.NewBug("ignore a newer map", "replication/receive.go", "received.epoch > m.shardMap.Epoch || ", ""), "freshness|durability"},
+	{mutation.NewBug("forget a pair without a seal", "cluster/shardmap/transition.go", "return isSealed(id, retired, reports, isLost)", "return true"), "freshness|durability"},
+	{mutation.NewBug("keep coverage across a seal", "replication/proof.go", "state.isVouched = previous[index].isVouched", "state = previous[index]"), "freshness"},
+	{mutation.NewBug("count pairs before their replicas are ready", "cluster/shardmap/replicas.go", " && r.Next.IsAnnounced", ""), "availability"},
+	{mutation.NewBug("skip the replay after a snapshot", "storagenode/storage/storage.go", "return s.replay(&snapshot.Replay, apply)", "return nil"), "storage|freshness|convergence"},
+	{mutation.NewBug("truncate before a checkpoint", "replication/retention.go", "disposable := s.checkpointed", "disposable := s.committed"), "freshness|durability|convergence|catch-up"},
+	{mutation.NoDeduplicationInPacks, "counter"},
+	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the simulation once for each bug")
+	}
+	bugs := promiseBugs
+	if *plantsAllBugs {
+		bugs = append(bugs, ruleBugs...)
+	}
+	for _, bug := range bugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			binary := bug.BuildTest(t, "./internal/lab/simulation")
+			pattern := `seed \d+ at \S+ (` + bug.guarantees + `) violated`
+			output, err := exec.Command(binary, "-test.run=TestSeeds", "-seeds=5000", "-max-failures=1", "-counted-failures="+pattern).CombinedOutput()
+			caught := regexp.MustCompile(pattern).Find(output)
+			if err == nil || caught == nil {
+				t.Fatalf("expected a violation of %s, got:\n%s", bug.guarantees, output)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/placement"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+const regionCount = 3
+
+// scenario holds the parameters that a seed draws once.
+type scenario struct {
+	duration      time.Duration
+	shardCount    int
+	retryWindow   time.Duration
+	segmentSize   int64
+	fetchSize     int
+	writeInterval time.Duration
+	faultInterval time.Duration
+	// isSingleFault limits the run to one fault at a time, under which availability is checked too.
+	isSingleFault bool
+	// hasMembership enables spare nodes, drains and rebuilds.
+	hasMembership bool
+	// wrongClockNode is the only node whose wall clock may be hours off.
+	wrongClockNode *node
+}
+
+func (w *world) createCluster() {
+	w.scenario = scenario{
+		duration: drawFrom(w, 8*time.Second, 15*time.Second, 30*time.Second), shardCount: 1 + w.random.IntN(3),
+		retryWindow: drawFrom(w, time.Second, 3*time.Second, time.Hour),
+		segmentSize: drawFrom[int64](w, 300, 1500, 20000), fetchSize: drawFrom(w, 200, 2000, 1<<20),
+		writeInterval: drawFrom(w, 40*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond, 3*time.Second),
+		faultInterval: drawFrom(w, 300*time.Millisecond, time.Second, 3*time.Second),
+		isSingleFault: w.drawBool(0.15),
+	}
+	w.scenario.hasMembership = w.drawBool(0.4)
+	w.record("scenario", fmt.Sprintf("%+v", w.scenario))
+	var members []shardmap.Node
+	for region := range regionCount {
+		memberCount := drawFrom(w, 1, 2, 2, 2, 3)
+		if w.scenario.isSingleFault {
+			memberCount = max(memberCount, 2)
+		}
+		for index := range memberCount {
+			members = append(members, w.addNode(region, index).Node)
+		}
+		if w.scenario.hasMembership && w.drawBool(0.7) {
+			w.addNode(region, memberCount)
+		}
+	}
+	firstMap, err := placement.NewMap(members, w.scenario.shardCount)
+	if err != nil {
+		panic(err)
+	}
+	w.scenario.wrongClockNode = drawFrom(w, w.nodes...)
+	w.startCluster(firstMap)
+}
+
+func (w *world) startCluster(firstMap *shardmap.Map) {
+	w.createNetwork()
+	w.history.create(w.scenario.shardCount)
+	w.startController(firstMap)
+	for _, node := range w.nodes {
+		node.start()
+	}
+}
+
+func (w *world) addNode(region, index int) *node {
+	regionName := string(rune('a' + region))
+	id := fmt.Sprint(regionName, index)
+	added := &node{
+		Node:  shardmap.Node{ID: shardmap.NodeID(id), Region: regionName, Machine: id, Roles: []shardmap.Role{shardmap.RoleStorage}},
+		world: w, endpoint: endpoint{index: len(w.nodes), region: region}, clockOffset: w.drawSkew(),
+	}
+	added.disk = newDisk(added)
+	w.nodes = append(w.nodes, added)
+	return added
+}
+
+func (w *world) drawSkew() time.Duration { return w.drawDuration(time.Second) - 500*time.Millisecond }
+
+func (w *world) findNode(id shardmap.NodeID) *node {
+	for _, node := range w.nodes {
+		if node.ID == id {
+			return node
+		}
+	}
+	panic(fmt.Sprintf("unknown node %q", id))
+}

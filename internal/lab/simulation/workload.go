@@ -1,0 +1,153 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+const (
+	counterField schema.FieldID = iota
+	registerField
+	setField
+)
+
+const (
+	// writeTimeout is the promised time within which writes resume after a single fault.
+	writeTimeout = time.Second
+	maxAttempts  = 5
+)
+
+var (
+	catalog = &schema.Catalog{Collections: []*schema.Collection{{Fields: []schema.Field{
+		counterField: {Name: "counter", Type: schema.TypeCounter}, registerField: {Type: schema.TypeKeyword}, setField: {Type: schema.TypeSet},
+	}}}}
+	setElement = []byte("e")
+)
+
+func (w *world) startWorkload() {
+	w.repeat(w.scenario.writeInterval, w.sendNewOps)
+	w.repeat(time.Second, w.checkRead)
+}
+
+func (w *world) sendNewOps() {
+	target := drawFrom(w, w.history.entities...)
+	if w.drawBool(0.1) {
+		// Two origins that receive the same token, ahead of their clocks, issue the same timestamp.
+		token := hlc.FromTime(wallClockStart.Add(w.now + time.Second))
+		w.sendOps(w.createOp(target, token))
+		w.sendOps(w.createOp(target, token))
+		return
+	}
+	ops := []*op{w.createOp(target, w.history.token)}
+	for w.drawBool(0.3) {
+		ops = append(ops, w.createOp(drawFrom(w, w.history.entities...), w.history.token))
+	}
+	w.sendOps(ops...)
+}
+
+// createOp returns an op that changes each field of an entity.
+func (w *world) createOp(target *entity, after hlc.Timestamp) *op {
+	created := &op{
+		index: len(w.history.ops), entity: target, after: after, createdAt: w.now,
+		amount: w.random.Int64N(1 << 40), isRemove: w.drawBool(0.5),
+	}
+	w.history.ops, target.ops = append(w.history.ops, created), append(target.ops, created)
+	return created
+}
+
+func (o *op) getRegisterValue() schema.Value {
+	return schema.StringValue(schema.TypeKeyword, fmt.Sprint(o.index))
+}
+
+func (o *op) encode(catalogVersion uint64) []byte {
+	setChange := operation.Change{Kind: operation.KindAdd, Field: setField, Bytes: setElement}
+	if o.isRemove {
+		setChange.Kind = operation.KindRemove
+	}
+	encoded := operation.Op{
+		CatalogVersion: catalogVersion, ID: o.entity.id,
+		Identity: operation.Identity{High: uint64(wallClockStart.Add(o.createdAt).UnixMilli()) << 16, Low: encodeMarker(o.index)},
+		Changes: []operation.Change{
+			{Kind: operation.KindIncrement, Field: counterField, Integer: o.amount},
+			{Kind: operation.KindSet, Field: registerField, Bytes: o.getRegisterValue()},
+			setChange,
+		},
+	}
+	return encoded.AppendTo(nil)
+}
+
+// sendOps submits ops to one node, chosen with a random node's map. It later sends again
+// those that are not acknowledged, and a few that are.
+func (w *world) sendOps(ops ...*op) {
+	layout := w.controller.shardMap
+	if outdated := drawFrom(w, w.nodes...).disk.metadata.shardMap; outdated != nil {
+		layout = outdated
+	}
+	sentAt := w.now
+	if origin := w.findNode(drawFrom(w, layout.Shards[ops[0].entity.shard].Full...)).process; origin != nil {
+		origin.run(func() { origin.submitOps(ops, sentAt) })
+	}
+	for _, op := range ops {
+		if op.attemptCount++; op.attemptCount < maxAttempts {
+			w.schedule(w.drawDuration(drawFrom(w, writeTimeout, 10*time.Second)), func() {
+				if !w.isHealed && (op.acknowledgedAt == 0 || w.drawBool(0.3)) {
+					w.sendOps(op)
+				}
+			})
+		}
+	}
+}
+
+// attempt is one write in progress.
+type attempt struct {
+	ops    []*op
+	active shard.Set // The origin's active shards when it received the write.
+}
+
+func (p *process) submitOps(ops []*op, sentAt time.Duration) {
+	request := storageapi.WriteRequest{TimeLeft: writeTimeout, After: ops[0].after}
+	for _, op := range ops {
+		request.Ops = append(request.Ops, op.encode(p.disk.metadata.catalogVersion))
+		op.admittedCount++
+	}
+	write := &replication.Write{SentAt: sentAt - p.startedAt, Caller: attempt{ops, p.freshness.Active}}
+	if err := p.storage.PrepareWrite(write, &request, catalog); err != nil {
+		p.world.failf("protocol", "%s: %v", p.ID, err)
+	}
+	p.machine.Submit(p.getUptime(), write)
+}
+
+func (p *process) finishWrite(write *replication.Write) {
+	w, sent := p.world, write.Caller.(attempt)
+	for index, op := range sent.ops {
+		failureIndex := slices.IndexFunc(write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Index == index })
+		if failureIndex < 0 {
+			p.checkAcknowledgement(op, write.Reply.Timestamp)
+			if write.Ops[index].IsDuplicate {
+				w.record("duplicate acknowledged", p.ID, op.index)
+			}
+			continue
+		}
+		failure := write.Reply.Failures[failureIndex]
+		w.record(string(failure.Code), p.ID, "op", op.index)
+		if !failure.Unknown {
+			op.admittedCount--
+		}
+		isExpired := failure.Code == api.CodeOpIDExpired
+		if isExpired && w.now-op.createdAt < w.scenario.retryWindow || failure.Code == api.CodeInvalidToken {
+			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
+		}
+		if !isExpired && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
+			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
+		}
+	}
+}

@@ -1,0 +1,24 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/lab/verify/history"
+)
+
+// checkExpiry checks that the element which each applied op added to FieldRecent lasts for its ttl, and no longer.
+func (a *auditor) checkExpiry(r *read, elements []string, applied []*op) {
+	for _, writer := range applied {
+		attempts := writer.listEffectiveAttempts(r.End)
+		mayBePresent := slices.ContainsFunc(attempts, func(sent attempt) bool {
+			return sent.outcome != outcomeAcknowledged || r.Start < sent.End+history.RecentTTL+clockDisagreement
+		})
+		for _, element := range writer.Add[history.FieldRecent] {
+			if isPresent := slices.Contains(elements, element); !mayBePresent {
+				a.assert(Expiry, !isPresent, r.Event, "element %s is present after the ttl of %s of %s", element, history.RecentTTL, writer)
+			} else if r.End < attempts[0].Start+history.RecentTTL-clockDisagreement {
+				a.assert(Expiry, isPresent, r.Event, "element %s is absent within the ttl of %s of %s", element, history.RecentTTL, writer)
+			}
+		}
+	}
+}

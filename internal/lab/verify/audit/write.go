@@ -1,0 +1,207 @@
+package audit
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/lab/verify/history"
+)
+
+const (
+	outcomeAcknowledged api.Outcome = "acknowledged"
+
+	// clockDisagreement bounds the difference between two nodes' stamps: each is within 2 s of the median clock.
+	clockDisagreement = 4 * time.Second
+	// writeTimeLimit is how long a write may stay unacknowledged in a writable region.
+	writeTimeLimit = 3 * time.Second
+)
+
+// A cell is a last-writer-wins value of an entity: the register, the deletion flag or one set element.
+// The empty value is that of a cell that is unwritten, cleared, restored or removed.
+const (
+	cellDeleted      = "deleted"
+	cellMemberPrefix = "member "
+	valueTrue        = "true"
+)
+
+type entity struct {
+	id    string
+	shard int
+	group string
+	ops   []*op
+	// finalStates maps a region to the entity's fields in its final read.
+	finalStates map[string]string
+}
+
+// op is all attempts with one op_id on one entity.
+type op struct {
+	api.Op
+	amount       int64
+	cells        map[string]string
+	attempts     []attempt // In the order sent. Never empty.
+	isLateWinner bool
+}
+
+type attempt struct {
+	*history.Event
+	batchIndex   int
+	outcome      api.Outcome
+	after, token string
+}
+
+func (a *auditor) getEntity(id string) *entity {
+	if a.entities[id] == nil {
+		shard := int(xxhash.Sum64String(id) % uint64(a.ShardCount))
+		a.entities[id] = &entity{id: id, shard: shard, finalStates: map[string]string{}}
+	}
+	return a.entities[id]
+}
+
+func (a *auditor) getOp(sent api.Op) *op {
+	target := a.getEntity(sent.ID)
+	if index := slices.IndexFunc(target.ops, func(known *op) bool { return known.OpID == sent.OpID }); index >= 0 {
+		return target.ops[index]
+	}
+	if group, ok := sent.Set[history.FieldGroup].(string); ok && target.group == "" {
+		target.group = group
+		a.groups[group] = append(a.groups[group], target)
+	}
+	created := &op{Op: sent, amount: sent.Increment[history.FieldTotal], cells: listWrittenCells(sent)}
+	target.ops = append(target.ops, created)
+	return created
+}
+
+func listWrittenCells(sent api.Op) map[string]string {
+	cells := map[string]string{}
+	if value, ok := sent.Set[history.FieldRegister]; ok {
+		cells[history.FieldRegister], _ = value.(string)
+	}
+	for _, element := range sent.Add[history.FieldMembers] {
+		cells[cellMemberPrefix+element] = valueTrue
+	}
+	for _, element := range sent.Remove[history.FieldMembers] {
+		cells[cellMemberPrefix+element] = ""
+	}
+	if sent.Delete {
+		cells[cellDeleted] = valueTrue
+	} else if sent.Restore {
+		cells[cellDeleted] = ""
+	}
+	return cells
+}
+
+func (a *auditor) addWrite(event *history.Event) {
+	var request api.WriteRequest
+	var response api.WriteResponse
+	exchange := event.Exchange
+	if !a.decodeBody(event, exchange.Request, &request) {
+		return
+	}
+	status := exchange.Status
+	if status != 0 && !a.decodeBody(event, exchange.Response, &response) {
+		status = 0
+	}
+	acknowledgedCount, isResend := 0, false
+	for index, sent := range request.Ops {
+		target, outcome := a.getOp(sent), classifyOutcome(status, &response, index)
+		if len(target.attempts) > 0 {
+			isResend = true
+			a.report.RepeatedAttempts++
+		}
+		target.attempts = append(target.attempts, attempt{event, index, outcome, request.After, response.Token})
+		switch outcome {
+		case outcomeAcknowledged:
+			acknowledgedCount++
+		case api.OutcomeRefused:
+			a.report.RefusedAttempts++
+		default:
+			a.report.UnknownAttempts++
+		}
+	}
+	a.report.AcknowledgedAttempts += acknowledgedCount
+	a.assert(AnswerFormat, response.Acknowledged == acknowledgedCount && (acknowledgedCount == 0 || response.Token != ""), event,
+		"expected a token and \"acknowledged\": %d in %s", acknowledgedCount, exchange.Response)
+
+	expectation := a.getExpectation(event.Start-detectionTime, min(event.End, event.Start+writeTimeLimit))
+	mayHaveExpired := isResend && slices.ContainsFunc(response.Failures, func(failure api.WriteFailure) bool { return failure.Code == api.CodeOpIDExpired })
+	if slices.Contains(expectation.Writable, exchange.Region) && !mayHaveExpired {
+		a.assert(WriteAvailability, status == http.StatusOK && event.End-event.Start <= writeTimeLimit, event,
+			"expected an acknowledgement within %s; status %d %.400s%s", writeTimeLimit, status, exchange.Response, exchange.Error)
+	}
+}
+
+// classifyOutcome returns what a response says about the op at index of its batch.
+func classifyOutcome(status int, response *api.WriteResponse, index int) api.Outcome {
+	switch {
+	case status == http.StatusOK:
+		return outcomeAcknowledged
+	case status/100 == 4, status == http.StatusServiceUnavailable && len(response.Failures) == 0:
+		return api.OutcomeRefused
+	case status != http.StatusServiceUnavailable:
+		return api.OutcomeUnknown
+	}
+	for _, failure := range response.Failures {
+		if failure.Index == index {
+			return failure.Outcome
+		}
+	}
+	return outcomeAcknowledged
+}
+
+func (o *op) makesVisible() bool { return len(o.Set) > 0 || len(o.Add) > 0 }
+
+// listEffectiveAttempts returns the attempts that may have taken effect by instant.
+func (o *op) listEffectiveAttempts(instant time.Duration) (effective []attempt) {
+	for _, candidate := range o.attempts {
+		if candidate.outcome != api.OutcomeRefused && candidate.Start <= instant {
+			effective = append(effective, candidate)
+		}
+	}
+	return effective
+}
+
+func (o *op) mayBeApplied(instant time.Duration) bool {
+	return len(o.listEffectiveAttempts(instant)) > 0
+}
+
+// precedes reports whether isOrdered holds between all attempts of o and of later that may have taken effect by
+// instant. Each attempt can be logged under a stamp of its own, so one unordered pair leaves the ops unordered.
+func (o *op) precedes(later *op, instant time.Duration, isOrdered func(first, second attempt) bool) bool {
+	for _, first := range o.listEffectiveAttempts(instant) {
+		for _, second := range later.listEffectiveAttempts(instant) {
+			if !isOrdered(first, second) {
+				return false
+			}
+		}
+	}
+	return o != later
+}
+
+// hasLowerStamp reports whether the promises give first a lower stamp than second.
+func hasLowerStamp(first, second attempt) bool {
+	if first.outcome != outcomeAcknowledged {
+		return false
+	}
+	if first.Event == second.Event {
+		return first.batchIndex < second.batchIndex
+	}
+	return second.after >= first.token || endedLongBefore(first, second)
+}
+
+func endedLongBefore(first, second attempt) bool { return first.End+clockDisagreement < second.Start }
+
+func (o *op) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "op %s on %s (increment %#o, cells %v, purge %t;", o.OpID, o.ID, o.amount, o.cells, o.Purge)
+	for _, sent := range o.attempts {
+		fmt.Fprintf(&text, " %s with status %d via %s %s-%s after=%q token=%q;", sent.outcome, sent.Exchange.Status,
+			sent.Exchange.Router, formatTime(sent.Start), formatTime(sent.End), sent.after, sent.token)
+	}
+	return strings.TrimSuffix(text.String(), ";") + ")"
+}

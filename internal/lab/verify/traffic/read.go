@@ -1,0 +1,66 @@
+package traffic
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/lab/verify/history"
+)
+
+const (
+	longDeadlineMS = 1000
+	idsPerQuery    = 10
+	shortLimit     = 5
+)
+
+var deadlinesMS = []int{10, 50, 50, 50, longDeadlineMS, longDeadlineMS}
+
+// readEntities reads one entity, a list of ids, or a group, which needs every shard.
+func (c *Clients) readEntities(ctx context.Context, random *rand.Rand, target router) {
+	number, deadlineMS := c.entities.pickNumber(random), PickElement(random, deadlinesMS)
+	request := newGroupQuery(number, deadlineMS)
+	switch random.IntN(6) {
+	case 0, 1:
+		c.getEntity(ctx, target, number, deadlineMS, false)
+		return
+	case 2:
+		request.Sources = nil
+		for range idsPerQuery {
+			request.IDs = append(request.IDs, formatEntityID(c.entities.pickNumber(random)))
+		}
+	case 3:
+		request.Limit = shortLimit
+	}
+	if random.IntN(6) == 0 {
+		request.Stale = api.StaleExclude
+	}
+	if random.IntN(4) == 0 { // The viewer's set holds no ids, so it changes only which shards are needed.
+		request.Viewer = &api.Viewer{Collection: c.collection, ID: formatEntityID(c.entities.pickNumber(random))}
+		request.Exclude = &api.Exclude{ViewerFields: []string{history.FieldMembers}}
+	}
+	c.sendQuery(ctx, target, request, false)
+}
+
+func newGroupQuery(entityNumber, deadlineMS int) api.QueryRequest {
+	source := api.Source{Field: history.FieldGroup, In: api.Values(formatGroup(entityNumber))}
+	return api.QueryRequest{Sources: []api.Source{source}, Limit: groupSize + 1, DeadlineMS: deadlineMS}
+}
+
+// sendQuery reports whether an answer arrived that is not degraded.
+func (c *Clients) sendQuery(ctx context.Context, target router, request api.QueryRequest, isFinal bool) bool {
+	var coverage api.Coverage
+	request.Collection = c.collection
+	exchange := history.Exchange{Kind: history.KindQuery, Method: http.MethodPost, Path: "/v1/query", Final: isFinal}
+	return c.call(ctx, target, exchange, request, &coverage) == nil && !coverage.Degraded
+}
+
+// getEntity reports whether an answer arrived that is not degraded.
+func (c *Clients) getEntity(ctx context.Context, target router, number, deadlineMS int, isFinal bool) bool {
+	var response api.EntityResponse
+	exchange := history.Exchange{Kind: history.KindGetEntity, Method: http.MethodGet, Final: isFinal,
+		Path: collectionsPath + c.collection + "/entities/" + formatEntityID(number), Query: history.FormatDeadline(deadlineMS)}
+	err := c.call(ctx, target, exchange, nil, &response)
+	return (err == nil || response.Error != nil && response.Error.Code == api.CodeEntityNotFound) && !response.Degraded
+}

@@ -1,0 +1,89 @@
+package verify
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
+	"github.com/feeddb/feeddb/internal/lab/mutation"
+	"github.com/feeddb/feeddb/internal/lab/verify/audit"
+	"github.com/feeddb/feeddb/internal/lab/verify/traffic"
+)
+
+var plantsBugs = flag.Bool("planted-bugs", false, "build and verify a server for each planted bug")
+
+func newTestOptions(t *testing.T, binary string, scenarios ...string) Options {
+	return Options{
+		Options:   traffic.Options{Seed: 1, RecoveryTimeout: 3 * time.Minute},
+		Directory: t.TempDir(),
+		Scenarios: scenarios,
+		Cluster:   localcluster.Options{Binary: binary, NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: 16},
+		Progress:  t.Output(),
+	}
+}
+
+func runVerifier(t *testing.T, options Options) *audit.Report {
+	t.Helper()
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log(report)
+	return report
+}
+
+// requireSafety fails for a safety violation, and for a run that exercised nothing.
+func requireSafety(t *testing.T, report *audit.Report) {
+	t.Helper()
+	if violated := report.FindViolated(audit.SafetyChecks); len(violated) > 0 {
+		t.Errorf("violated checks: %v", violated)
+	}
+	for _, check := range []audit.Check{audit.Durability, audit.ExactlyOnce, audit.WriteOrder, audit.Agreement} {
+		if count := report.Results[check].CaseCount; count < 2 {
+			t.Errorf("check %s has only %d cases", check, count)
+		}
+	}
+}
+
+func TestGuaranteesHoldUnderFaults(t *testing.T) {
+	options := newTestOptions(t, clustertest.BuildBinary(t), "split-three-way", "unreplicated-disk", "old-voter", "kill-all")
+	requireSafety(t, runVerifier(t, options))
+}
+
+func TestRemoteClusterIsRecordedOverTLS(t *testing.T) {
+	options := newTestOptions(t, clustertest.BuildBinary(t))
+	options.Cluster.TLS = true
+	options.Remote, options.Duration = clustertest.Start(t, options.Cluster).GetClientOptions(""), 3*time.Second
+	requireSafety(t, runVerifier(t, options))
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plantsBugs {
+		t.Skip("compiles and runs a cluster for each bug; enable with -planted-bugs")
+	}
+	for _, testCase := range []struct {
+		bug      mutation.Bug
+		scenario string
+		expected audit.Check
+	}{
+		{mutation.AcknowledgeAfterOneLog, "unreplicated-disk", audit.Durability},
+		{mutation.NoDeduplication, "split-region", audit.ExactlyOnce},
+		{mutation.NoDeduplicationInPacks, "split-region", audit.ExactlyOnce},
+		{mutation.OmitMissingShard, "split-router", audit.Freshness},
+		{mutation.NeverReportStale, "split-region", audit.Freshness},
+		{mutation.BreakTiesByArrival, "split-three-way", audit.Agreement},
+		{mutation.ServeFromOldDisk, "slow-catch-up", audit.CatchUp},
+		{mutation.VoteFromOldDisk, "old-voter", audit.SchemaRefusal},
+	} {
+		t.Run(testCase.bug.Name, func(t *testing.T) {
+			t.Parallel()
+			options := newTestOptions(t, testCase.bug.BuildServer(t), testCase.scenario)
+			options.RecoveryTimeout = 30 * time.Second
+			if report := runVerifier(t, options); report.Results[testCase.expected].ViolationCount == 0 {
+				t.Errorf("expected a violation of %s", testCase.expected)
+			}
+		})
+	}
+}

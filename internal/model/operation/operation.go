@@ -1,0 +1,128 @@
+// Package operation defines a validated write operation and its binary encoding,
+// which routers send to storage nodes and storage nodes append to their logs unchanged.
+package operation
+
+import (
+	"encoding/binary"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// Lifecycle is an op's effect on the existence of its entity.
+type Lifecycle uint8
+
+// The lifecycle changes. The numbers are part of the disk format.
+const (
+	LifecycleNone Lifecycle = iota
+	LifecycleDelete
+	LifecycleRestore
+	LifecyclePurge
+)
+
+// Kind is the kind of a Change.
+type Kind uint8
+
+// The kinds of change. The numbers are part of the disk format.
+const (
+	KindSet       Kind = iota // Bytes is a schema.Value; an empty one clears the register.
+	KindInitial               // Integer is the counter's initial value.
+	KindIncrement             // Integer is the amount.
+	KindAdd                   // Bytes is one set element.
+	KindRemove                // Bytes is one set element.
+)
+
+func (k Kind) hasInteger() bool { return k == KindInitial || k == KindIncrement }
+
+// Change is one modification of one field.
+type Change struct {
+	Kind    Kind
+	Field   schema.FieldID
+	Integer int64
+	Bytes   []byte
+	// Timestamp, if not 0, replaces that of the op. Only an op that combines several entries has it, and it is not encoded.
+	Timestamp hlc.Timestamp
+}
+
+// Op is an atomic change to one entity.
+type Op struct {
+	// CatalogVersion is the version of the catalog that validated the op.
+	// A node needs at least that version to apply it.
+	CatalogVersion uint64
+	Collection     schema.CollectionID
+	ID             []byte
+	Identity       Identity // Zero if the client sent no op_id.
+	Lifecycle      Lifecycle
+	Changes        []Change // In the order that Canonicalize gives.
+}
+
+const (
+	lifecycleMask   = 0b011
+	hasIdentityFlag = 0b100
+)
+
+// AppendTo encodes the op. docs/formats/operation.md gives the layout.
+func (o *Op) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(buffer, o.CatalogVersion)
+	if o.Identity.IsZero() {
+		buffer = append(buffer, byte(o.Lifecycle))
+	} else {
+		buffer = append(buffer, byte(o.Lifecycle)|hasIdentityFlag)
+		buffer = codec.AppendUint64(codec.AppendUint64(buffer, o.Identity.High), o.Identity.Low)
+	}
+	return o.appendContent(buffer)
+}
+
+func (o *Op) appendContent(buffer []byte) []byte {
+	buffer = codec.AppendBytes(codec.AppendUvarint(buffer, o.Collection), o.ID)
+	for index := range o.Changes {
+		change := &o.Changes[index]
+		buffer = append(buffer, byte(change.Kind), byte(change.Field))
+		if change.Kind.hasInteger() {
+			buffer = codec.AppendVarint(buffer, change.Integer)
+		} else {
+			buffer = codec.AppendBytes(buffer, change.Bytes)
+		}
+	}
+	return buffer
+}
+
+// Decode replaces the op with the one in payload. It reuses Changes, and the result aliases payload.
+func (o *Op) Decode(payload []byte) error {
+	reader := codec.NewReader(payload)
+	o.readHeader(reader)
+	for reader.Len() > 0 {
+		o.Changes = append(o.Changes, Change{})
+		change := &o.Changes[len(o.Changes)-1]
+		change.Kind, change.Field = Kind(reader.Bounded(int(KindRemove))), schema.FieldID(reader.Byte())
+		if change.Kind.hasInteger() {
+			change.Integer = reader.Varint()
+		} else {
+			change.Bytes = reader.Bytes()
+		}
+		if change.Kind == KindSet && !schema.Value(change.Bytes).IsWellFormed() {
+			reader.Failf("invalid value for field %d", change.Field)
+		}
+	}
+	return reader.Err()
+}
+
+func (o *Op) readHeader(reader *codec.Reader) {
+	o.CatalogVersion = reader.Uvarint()
+	flags := reader.Bounded(lifecycleMask | hasIdentityFlag)
+	o.Lifecycle = Lifecycle(flags & lifecycleMask)
+	o.Identity = Identity{}
+	if flags&hasIdentityFlag != 0 {
+		o.Identity = Identity{High: reader.Uint64(), Low: reader.Uint64()}
+	}
+	o.Collection = schema.CollectionID(reader.Bounded(schema.MaxCollections - 1))
+	o.ID = reader.Bytes()
+	o.Changes = o.Changes[:0]
+}
+
+// CatalogVersion returns the CatalogVersion of an encoded op, or 0 for an empty payload.
+func CatalogVersion(payload []byte) uint64 {
+	version, _ := binary.Uvarint(payload)
+	return version
+}

@@ -1,0 +1,62 @@
+package operation
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+func newIdentifiedOp(modify func(*Op)) Op {
+	op := Op{CatalogVersion: 3, Collection: 1, ID: []byte("v1"), Changes: []Change{
+		{Kind: KindIncrement, Field: 2, Integer: -5},
+		{Kind: KindAdd, Field: 1, Bytes: []byte("b")},
+		{Kind: KindSet, Field: 0, Bytes: schema.NumberValue(2)},
+	}}
+	modify(&op)
+	op.Canonicalize()
+	op.SetIdentity([16]byte{4: 1, 5: 2, 6: 0x70})
+	return op
+}
+
+func TestIdentityDependsOnContentOnly(t *testing.T) {
+	original := newIdentifiedOp(func(*Op) {}).Identity
+	if original.UnixMilli() != 258 {
+		t.Errorf("UnixMilli = %d, expected 258", original.UnixMilli())
+	}
+	for name, testCase := range map[string]struct {
+		modify       func(*Op)
+		expectedSame bool
+	}{
+		"order":           {func(op *Op) { slices.Reverse(op.Changes) }, true},
+		"catalog version": {func(op *Op) { op.CatalogVersion++ }, true},
+		"entity":          {func(op *Op) { op.ID = []byte("v2") }, false},
+		"collection":      {func(op *Op) { op.Collection++ }, false},
+		"amount":          {func(op *Op) { op.Changes[0].Integer++ }, false},
+		"lifecycle":       {func(op *Op) { op.Lifecycle = LifecycleDelete }, false},
+	} {
+		if same := newIdentifiedOp(testCase.modify).Identity == original; same != testCase.expectedSame {
+			t.Errorf("other %s: same identity = %v, expected %v", name, same, testCase.expectedSame)
+		}
+	}
+}
+
+func checkRoundTrip(t testing.TB, op Op) {
+	var decoded Op
+	if err := decoded.Decode(op.AppendTo(nil)); err != nil || !reflect.DeepEqual(decoded, op) {
+		t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, op)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	seed := newIdentifiedOp(func(*Op) {})
+	checkRoundTrip(f, seed)
+	f.Add(seed.AppendTo(nil))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var op Op
+		if op.Decode(payload) == nil {
+			checkRoundTrip(t, op)
+		}
+	})
+}

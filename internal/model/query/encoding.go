@@ -1,0 +1,127 @@
+package query
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// AppendTo encodes the plan.
+func (p *Plan) AppendTo(buffer []byte) []byte {
+	buffer = appendProfile(codec.AppendUvarint(buffer, p.Collection), &p.Profile)
+	buffer = codec.AppendUvarint(buffer, len(p.Sources))
+	for index := range p.Sources {
+		buffer = codec.AppendFloat64(p.Sources[index].appendTo(buffer), p.Sources[index].Boost)
+	}
+	buffer = codec.AppendUvarint(buffer, len(p.Filters))
+	for index := range p.Filters {
+		buffer = p.Filters[index].appendTo(buffer)
+	}
+	buffer = codec.AppendBytes(buffer, p.Text)
+	buffer = codec.AppendUvarint(codec.AppendBool(buffer, p.HasIDs), len(p.IDs))
+	for _, id := range p.IDs {
+		buffer = codec.AppendBytes(buffer, id)
+	}
+	buffer = AppendIndexes(codec.AppendBytes(buffer, p.ExcludedIDs), p.ExcludedLists)
+	buffer = codec.AppendBool(buffer, p.PageAfter != nil)
+	if p.PageAfter != nil {
+		buffer = codec.AppendBytes(codec.AppendFloat64(buffer, p.PageAfter.Score), p.PageAfter.ID)
+	}
+	return AppendIndexes(buffer, p.Fields)
+}
+
+// Decode replaces the plan with the encoded one. It reuses the plan's slices, and the result aliases data.
+func (p *Plan) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	p.Collection = schema.CollectionID(reader.Bounded(schema.MaxCollections - 1))
+	readProfile(reader, &p.Profile)
+	p.Sources, p.Filters, p.IDs, p.PageAfter = p.Sources[:0], p.Filters[:0], p.IDs[:0], nil
+	for range reader.Count(10) {
+		p.Sources = append(p.Sources, Source{Condition: readCondition(reader), Boost: reader.Float64()})
+	}
+	for range reader.Count(2) {
+		p.Filters = append(p.Filters, readCondition(reader))
+	}
+	p.Text = reader.Bytes()
+	p.HasIDs = reader.Bool()
+	for range reader.Count(1) {
+		p.IDs = append(p.IDs, reader.Bytes())
+	}
+	p.ExcludedIDs = ReadKeyList(reader)
+	p.ExcludedLists = ReadIndexes(reader, p.ExcludedLists)
+	if reader.Bool() {
+		p.PageAfter = &Cursor{Score: reader.Float64(), ID: reader.Bytes()}
+	}
+	p.Fields = ReadIndexes(reader, p.Fields)
+	return reader.Finish()
+}
+
+// AppendIndexes encodes field ids or viewer list indexes, which are below 256, as one byte each.
+func AppendIndexes[T int | schema.FieldID](buffer []byte, indexes []T) []byte {
+	buffer = codec.AppendUvarint(buffer, len(indexes))
+	for _, index := range indexes {
+		buffer = append(buffer, byte(index))
+	}
+	return buffer
+}
+
+// ReadIndexes decodes the output of AppendIndexes into the memory of indexes.
+func ReadIndexes[T int | schema.FieldID](reader *codec.Reader, indexes []T) []T {
+	indexes = indexes[:0]
+	for _, index := range reader.Bytes() {
+		indexes = append(indexes, T(index))
+	}
+	return indexes
+}
+
+func appendProfile(buffer []byte, profile *schema.RankProfile) []byte {
+	buffer = codec.AppendUvarint(codec.AppendBytes(buffer, profile.Name), profile.Version)
+	buffer = codec.AppendVarint(append(buffer, byte(profile.TimeField)), profile.HalfLife)
+	buffer = codec.AppendUvarint(buffer, len(profile.Weights))
+	for _, weight := range profile.Weights {
+		buffer = codec.AppendFloat64(append(buffer, byte(weight.Field)), weight.Factor)
+	}
+	return buffer
+}
+
+func readProfile(reader *codec.Reader, profile *schema.RankProfile) {
+	if name := reader.Bytes(); string(name) != profile.Name {
+		profile.Name = string(name)
+	}
+	profile.Version = reader.Uvarint()
+	profile.TimeField = schema.FieldID(reader.Byte())
+	profile.HalfLife = time.Duration(reader.Varint())
+	profile.Weights = profile.Weights[:0]
+	for range reader.Count(9) {
+		profile.Weights = append(profile.Weights, schema.Weight{Field: schema.FieldID(reader.Byte()), Factor: reader.Float64()})
+	}
+}
+
+func (c *Condition) appendTo(buffer []byte) []byte {
+	buffer = append(buffer, byte(c.Operator), byte(c.Field))
+	switch {
+	case c.Operator == OperatorAll:
+		return buffer
+	case c.Operator == OperatorRange:
+		return codec.AppendUint64(codec.AppendUint64(buffer, c.Minimum), c.Maximum)
+	case c.FromViewer:
+		return append(codec.AppendBool(buffer, true), byte(c.ViewerList))
+	default:
+		return codec.AppendBytes(codec.AppendBool(buffer, false), c.Keys)
+	}
+}
+
+func readCondition(reader *codec.Reader) Condition {
+	condition := Condition{Operator: Operator(reader.Bounded(int(OperatorRange))), Field: schema.FieldID(reader.Byte())}
+	switch {
+	case condition.Operator == OperatorAll:
+	case condition.Operator == OperatorRange:
+		condition.Minimum, condition.Maximum = reader.Uint64(), reader.Uint64()
+	case reader.Bool():
+		condition.FromViewer, condition.ViewerList = true, int(reader.Byte())
+	default:
+		condition.Keys = ReadKeyList(reader)
+	}
+	return condition
+}

@@ -1,0 +1,103 @@
+// Package query defines a validated query as routers send it and indexes execute it, and its hits.
+package query
+
+import (
+	"errors"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// Errors of a search.
+var (
+	// ErrDeadlineExceeded means that Scope.Deadline passed before the search finished.
+	ErrDeadlineExceeded = errors.New("query deadline exceeded")
+	// ErrProfileNotReady means that the plan's rank profile is not indexed on this node.
+	ErrProfileNotReady = errors.New("rank profile is not indexed")
+	// ErrSchemaUnknown means that the plan names a collection or field that this node does not know yet.
+	ErrSchemaUnknown = errors.New("collection or field is unknown to this node")
+)
+
+// Operator is the test that a Condition applies.
+type Operator uint8
+
+// The operators. For a keywords field, In matches if any element is listed and NotIn if none is.
+// An absent value matches only All and NotIn.
+const (
+	OperatorAll   Operator = iota // Matches every entity. Sources only.
+	OperatorIn                    // The value's key is in the condition's list.
+	OperatorNotIn                 // The value's key is not in the condition's list. Filters only.
+	OperatorRange                 // Minimum <= key <= Maximum. Filters on counters, numbers and timestamps only.
+)
+
+// Condition tests one keyword, keywords, counter, number, boolean or timestamp field.
+type Condition struct {
+	Operator Operator
+	Field    schema.FieldID
+	// The list of In and NotIn is Scope.ViewerLists[ViewerList] if FromViewer is set, otherwise Keys.
+	Keys             KeyList
+	FromViewer       bool
+	ViewerList       int
+	Minimum, Maximum uint64
+}
+
+// Source admits candidates and boosts their scores.
+type Source struct {
+	Condition
+	Boost float64
+}
+
+// Cursor is the last hit of the previous page.
+type Cursor struct {
+	Score float64
+	ID    []byte
+}
+
+// Plan is the part of a query that is the same for every node.
+type Plan struct {
+	Collection schema.CollectionID
+	// Profile is the whole definition, without Previous, so every node scores by the same one.
+	Profile schema.RankProfile
+	Sources []Source // Empty means that every entity matches, with boost 0.
+	Filters []Condition
+	Text    []byte // Empty means no text condition.
+	// IDs restricts the candidates if HasIDs is set. It has no repeats.
+	IDs    [][]byte
+	HasIDs bool
+	// ExcludedIDs and the Scope.ViewerLists at the indexes ExcludedLists hold keys of ids.
+	ExcludedIDs   KeyList
+	ExcludedLists []int
+	PageAfter     *Cursor
+	Fields        []schema.FieldID // The fields of each hit; no sets and no repeats.
+}
+
+// Scope is the part of a query that is particular to one call.
+type Scope struct {
+	Shards shard.Set
+	Limit  int
+	// MinScore excludes hits with a lower score if HasMinScore is set.
+	MinScore    float64
+	HasMinScore bool
+	ViewerLists []KeyList
+	Deadline    time.Time // Zero means none.
+	// Yield, if not nil, is called by a long search about every 250 µs, with no lock held,
+	// so that the caller can run short searches first.
+	Yield func()
+}
+
+// ViewerList returns the viewer's list at index. A list that was not supplied is empty.
+func (s *Scope) ViewerList(index int) KeyList {
+	if index >= len(s.ViewerLists) {
+		return nil
+	}
+	return s.ViewerLists[index]
+}
+
+// ResolveKeys returns the list of an In or NotIn condition.
+func (s *Scope) ResolveKeys(condition *Condition) KeyList {
+	if condition.FromViewer {
+		return s.ViewerList(condition.ViewerList)
+	}
+	return condition.Keys
+}

@@ -1,0 +1,142 @@
+// Package schema holds the committed definitions of collections and the encoding of field values.
+// Catalogs and collections are immutable once built, and marshal to JSON.
+package schema
+
+import (
+	"math"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// Limits of a catalog.
+const (
+	MaxCollections = 256
+	MaxFields      = 256
+	MaxProfiles    = 16
+)
+
+// CollectionID is a collection's index in Catalog.Collections. It never changes.
+type CollectionID uint16
+
+// FieldID is a field's index in Collection.Fields. It never changes.
+type FieldID uint16
+
+// Type is the type of a field. The numbers are part of the disk format.
+type Type uint8
+
+// The field types.
+const (
+	TypeCounter Type = iota
+	TypeSet
+	TypeKeyword
+	TypeKeywords
+	TypeText
+	TypeNumber
+	TypeBoolean
+	TypeTimestamp
+	TypeJSON
+)
+
+var typeNames = []string{"counter", "set", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json"}
+
+func (t Type) String() string { return typeNames[t] }
+
+// Field is one field of a collection.
+type Field struct {
+	// Name consists of letters, digits, '_', '-' and '.', so it needs no escaping in JSON.
+	Name string        `json:"name"`
+	Type Type          `json:"type"`
+	TTL  time.Duration `json:"ttl_ns,omitempty"` // Sets only; 0 means no expiry.
+}
+
+// Weight is the factor of one counter or number in a rank profile.
+type Weight struct {
+	Field  FieldID `json:"field"`
+	Factor float64 `json:"factor"`
+}
+
+// RankProfile is one definition of a base score. The zero value scores everything 0.
+type RankProfile struct {
+	Name string `json:"name"`
+	// Version is the collection version that introduced this definition.
+	// (Name, Version) identifies the definition within its collection.
+	Version   uint64        `json:"version"`
+	Weights   []Weight      `json:"weights,omitempty"`      // Sorted by Field.
+	TimeField FieldID       `json:"time_field,omitempty"`   // Meaningful only if HalfLife > 0.
+	HalfLife  time.Duration `json:"half_life_ns,omitempty"` // 0 means no time component.
+	// Previous is the definition that this one replaced. It serves while this one is being indexed.
+	Previous *RankProfile `json:"previous,omitempty"`
+}
+
+// Score returns the base score for the sum of Factor * value over Weights, in that order,
+// and for the time field's value in Unix microseconds (0 if absent). The result is always finite.
+func (p *RankProfile) Score(weightedSum float64, unixMicros int64) (score float64) {
+	if weightedSum > 0 {
+		score = math.Log2(1 + min(weightedSum, math.MaxFloat64))
+	}
+	if p.HalfLife > 0 {
+		unixMillis := unixMicros / 1000
+		if unixMicros%1000 < 0 {
+			unixMillis--
+		}
+		score += float64(unixMillis) / (float64(p.HalfLife) / float64(time.Millisecond))
+	}
+	return score
+}
+
+// Collection is one version of a collection's schema.
+type Collection struct {
+	ID       CollectionID  `json:"id"`
+	Name     string        `json:"name"`
+	Version  uint64        `json:"version"`
+	Fields   []Field       `json:"fields"`             // Later versions only append.
+	Profiles []RankProfile `json:"profiles,omitempty"` // Sorted by Name.
+}
+
+// FindField returns the id of the field with the given name.
+func (c *Collection) FindField(name string) (FieldID, bool) {
+	for index := range c.Fields {
+		if c.Fields[index].Name == name {
+			return FieldID(index), true
+		}
+	}
+	return 0, false
+}
+
+// FindProfile returns the rank profile with the given name, or nil.
+func (c *Collection) FindProfile(name string) *RankProfile {
+	for index := range c.Profiles {
+		if c.Profiles[index].Name == name {
+			return &c.Profiles[index]
+		}
+	}
+	return nil
+}
+
+// Catalog is one version of all schemas. The zero value is the empty catalog.
+type Catalog struct {
+	Version     uint64        `json:"version"`     // Rises by one with each change to any collection.
+	Collections []*Collection `json:"collections"` // Later versions only append or replace.
+	// Secret keys the hashes by which queries compare strings. It is drawn with the first collection
+	// and never changes. No stored entity depends on it, and no client sees it.
+	Secret shard.Secret `json:"hash_key"`
+}
+
+// FindCollection returns the collection with the given name, or nil.
+func (c *Catalog) FindCollection(name string) *Collection {
+	for _, collection := range c.Collections {
+		if collection.Name == name {
+			return collection
+		}
+	}
+	return nil
+}
+
+// Collection returns the collection with the given id, or nil.
+func (c *Catalog) Collection(id CollectionID) *Collection {
+	if int(id) >= len(c.Collections) {
+		return nil
+	}
+	return c.Collections[id]
+}

@@ -1,0 +1,213 @@
+package pack
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+const (
+	// maxCombinedChanges is the number of changes at which an op takes in no further template.
+	maxCombinedChanges = 256
+	// An increment is added to one of the same field among the first maxSearchedChanges changes of its op.
+	maxSearchedChanges = 8
+	prefetchDistance   = 16
+	rowsPerYield       = 4096
+)
+
+// Coalescer reduces the selected entries of packs of one stream to about one op for each entity, with the same
+// effect. A template's changes get the timestamp of its last entry, and its increments are multiplied by the
+// number of its entries that are not duplicates. Call ReadRows, then InsertIdentities until it is done, then NextOp.
+type Coalescer struct {
+	entities   []entitySource // Those that have templates left, in the order of the stream.
+	uses       []templateUse  // Of the templates of each pack in turn.
+	identities identity.Batch
+	// decoded is the op of decodedBody. Most templates have the body of the one before.
+	decoded     operation.Op
+	decodedBody []byte
+	// IdentityEnd exceeds the time, in Unix milliseconds, of every identity that has been inserted.
+	IdentityEnd int64
+}
+
+type templateUse struct {
+	timestamp     hlc.Timestamp
+	distinctCount uint32
+	isSelected    bool
+}
+
+// entitySource is a pack's next template.
+type entitySource struct {
+	high, low uint64 // Its sort prefix.
+	use       int
+	templateCursor
+}
+
+// ReadRows starts on consecutive packs. It calls yield about every 100 µs.
+func (c *Coalescer) ReadRows(sources []Pack, yield func()) error {
+	c.resetFor(sources)
+	for _, source := range sources {
+		entities := entitySource{use: len(c.uses), templateCursor: source.newTemplateCursor()}
+		if entities.next() {
+			entities.high, entities.low = entities.computeSortPrefix()
+			c.entities = append(c.entities, entities)
+		}
+		c.uses = append(c.uses, make([]templateUse, source.templateCount)...)
+		if err := cmp.Or(entities.reader.Err(), c.countUses(source.newRowCursor(), uint32(entities.use), yield)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resetFor allocates ahead, because growing a large slice cannot be preempted.
+func (c *Coalescer) resetFor(sources []Pack) {
+	entryCount, templateCount := 0, 0
+	for _, source := range sources {
+		entryCount, templateCount = entryCount+source.Len(), templateCount+source.templateCount
+	}
+	if cap(c.uses) < templateCount {
+		c.uses = make([]templateUse, 0, templateCount+templateCount/4)
+	}
+	c.entities, c.uses, c.decodedBody, c.IdentityEnd = nil, c.uses[:0], nil, 0
+	c.identities.Reset(entryCount)
+}
+
+// countUses prefetches the use of each row's template, and updates it prefetchDistance rows later.
+func (c *Coalescer) countUses(rows rowCursor, firstUse uint32, yield func()) error {
+	var pending [prefetchDistance]pendingUse
+	for rows.next() {
+		number := firstUse + rows.template
+		if !rows.identity.IsZero() {
+			c.identities.Add(rows.identity, number)
+		}
+		oldest := &pending[rows.sequence%prefetchDistance]
+		oldest.recordUse()
+		oldest.use, oldest.timestamp = &c.uses[number], rows.timestamp
+		prefetch.Line(oldest.use)
+		if rows.sequence%rowsPerYield == 0 {
+			yield()
+		}
+	}
+	for index := range pending {
+		pending[index].recordUse()
+	}
+	return rows.err
+}
+
+type pendingUse struct {
+	use       *templateUse
+	timestamp hlc.Timestamp
+}
+
+func (p *pendingUse) recordUse() {
+	if use := p.use; use != nil {
+		use.timestamp, use.distinctCount, use.isSelected = max(use.timestamp, p.timestamp), use.distinctCount+1, true
+	}
+}
+
+// InsertIdentities inserts the entries' identities of one bucket into identities.
+func (c *Coalescer) InsertIdentities(identities *identity.Table) (isDone bool, err error) {
+	if !c.identities.IsEmpty() {
+		c.IdentityEnd, err = c.identities.InsertBucket(identities, func(number uint32) { c.uses[number].distinctCount-- })
+	}
+	return c.identities.IsEmpty(), err
+}
+
+// NextOp builds the next op, which has no identity and aliases the packs. found is false after the last.
+// Each change has its own timestamp, and the result is that of the lifecycle.
+func (c *Coalescer) NextOp(op *operation.Op) (timestamp hlc.Timestamp, found bool, err error) {
+	*op = operation.Op{Changes: op.Changes[:0]}
+	for index, isSameEntity := 0, false; len(c.entities) > 0 && op.Lifecycle == operation.LifecycleNone && len(op.Changes) < maxCombinedChanges; {
+		if !isSameEntity {
+			index = c.findLowestEntity()
+			source := &c.entities[index]
+			if found && (source.collection != op.Collection || !bytes.Equal(source.id, op.ID)) {
+				break
+			}
+			op.Collection, op.ID = source.collection, source.id
+		}
+		if source := &c.entities[index]; c.uses[source.use].isSelected {
+			if err := c.addTemplate(op, source.body, &c.uses[source.use]); err != nil {
+				return 0, false, err
+			}
+			timestamp, found = c.uses[source.use].timestamp, true
+		}
+		if isSameEntity, err = c.advanceSource(index); err != nil {
+			return 0, false, err
+		}
+	}
+	return timestamp, found, nil
+}
+
+// findLowestEntity returns the index of the first source whose entity has the lowest key.
+func (c *Coalescer) findLowestEntity() (lowestIndex int) {
+	lowest := &c.entities[0]
+	for index := 1; index < len(c.entities); index++ {
+		other := &c.entities[index]
+		if other.high < lowest.high || other.high == lowest.high && (other.low < lowest.low ||
+			other.low == lowest.low && len(other.id) > maxPrefixedIDSize && bytes.Compare(other.id, lowest.id) < 0) {
+			lowestIndex, lowest = index, other
+		}
+	}
+	return lowestIndex
+}
+
+// advanceSource moves a source to its next template, or removes it after its last.
+func (c *Coalescer) advanceSource(index int) (isSameEntity bool, err error) {
+	source := &c.entities[index]
+	isSameEntity = source.unreadInEntity > 0
+	if source.use++; !source.next() {
+		err = source.reader.Err()
+		c.entities = append(c.entities[:index], c.entities[index+1:]...)
+		return false, err
+	}
+	if !isSameEntity {
+		source.high, source.low = source.computeSortPrefix()
+	}
+	return isSameEntity, nil
+}
+
+func (c *Coalescer) addTemplate(op *operation.Op, body []byte, use *templateUse) error {
+	if c.decodedBody == nil || !bytes.Equal(c.decodedBody, body) {
+		if err := c.decoded.Decode(body); err != nil {
+			return err
+		}
+		c.decodedBody = body
+	}
+	op.Lifecycle = c.decoded.Lifecycle
+	for index := range c.decoded.Changes {
+		change := &c.decoded.Changes[index]
+		integer := change.Integer
+		if change.Kind == operation.KindIncrement {
+			if use.distinctCount > 1 && isLargeAmount(integer) {
+				return fmt.Errorf("%w: %d entries of a pack share the increment %d", codec.ErrMalformed, use.distinctCount, integer)
+			}
+			if integer *= int64(use.distinctCount); use.distinctCount == 0 || tryAddIncrement(op.Changes, change.Field, integer) {
+				continue
+			}
+		}
+		op.Changes = slices.Grow(op.Changes, 1)[:len(op.Changes)+1]
+		added := &op.Changes[len(op.Changes)-1] // Copying the whole struct would stall on the recent stores to its fields.
+		added.Kind, added.Field, added.Integer, added.Bytes, added.Timestamp = change.Kind, change.Field, integer, change.Bytes, use.timestamp
+	}
+	return nil
+}
+
+// tryAddIncrement adds amount to an increment of field among changes, unless the sum could overflow.
+func tryAddIncrement(changes []operation.Change, field schema.FieldID, amount int64) bool {
+	for index := range min(len(changes), maxSearchedChanges) {
+		if sum := &changes[index]; sum.Kind == operation.KindIncrement && sum.Field == field && !isLargeAmount(sum.Integer) && !isLargeAmount(amount) {
+			sum.Integer += amount
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,155 @@
+package pack_test
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/replication/pack"
+	"github.com/feeddb/feeddb/internal/replication/pack/packtest"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+func collectEntries(source pack.Pack) (entries []stream.Entry, _ error) {
+	for entry, err := range source.Entries() {
+		if err != nil {
+			return nil, err
+		}
+		entry.Payload = bytes.Clone(entry.Payload)
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func TestMergedPartsHoldTheOriginalEntries(t *testing.T) {
+	for seed := range uint64(20) {
+		generator := crdttest.NewGenerator(seed, 2, 5)
+		for _, entries := range packtest.SplitStreams(generator.DrawEntries(500)) {
+			whole := packtest.BuildPack(t, entries)
+			var builder pack.Builder
+			builder.Reset(whole.Shard, whole.Origin, whole.After)
+			for part := whole; part.After < whole.Through; part.After = part.Through {
+				part.Through = min(part.After+1+generator.Random.Uint64N(30), whole.Through)
+				assertion.RequireNoError(t, builder.AddPack(part))
+			}
+			merged, err := pack.Parse(builder.AppendTo(nil))
+			assertion.RequireNoError(t, errors.Join(err, merged.Validate()))
+			if actual, err := collectEntries(merged); err != nil || !reflect.DeepEqual(actual, entries) {
+				t.Fatalf("seed %d: entries = %v, %v, expected %v", seed, actual, err, entries)
+			}
+		}
+	}
+}
+
+func TestOverlappingPacksGiveTheStateOfTheirEntries(t *testing.T) {
+	for seed := range uint64(100) {
+		generator, actual, expected := crdttest.NewGenerator(seed, 1, 1+int(seed%8)), crdt.NewState(), crdt.NewState()
+		for _, entries := range packtest.SplitStreams(generator.DrawEntries(400)) {
+			for start, end := 0, 0; start < len(entries); start = end {
+				end = min(start+1+generator.Random.IntN(100), len(entries))
+				middle := start + generator.Random.IntN(end-start)
+				source := packtest.BuildPack(t, entries[generator.Random.IntN(start+1):])
+				source.Through = entries[middle].Sequence
+				assertion.RequireNoError(t, actual.ApplyPacks(source, packtest.BuildPack(t, entries[generator.Random.IntN(middle+1):end])))
+				for _, entry := range entries[start:end] {
+					assertion.RequireNoError(t, expected.Apply(entry))
+				}
+				if !bytes.Equal(actual.AppendTo(nil), expected.AppendTo(nil)) {
+					t.Fatalf("seed %d: the states differ after entry %d of stream %x", seed, source.Through, source.Origin)
+				}
+			}
+		}
+	}
+}
+
+func TestRepeatedIncrementsAreMultipliedWithoutOverflow(t *testing.T) {
+	const entryCount, distinctCount = 1000, 900
+	for amount, expectedOpCount := range map[int64]int{1: 1, -1 << 40: 1, math.MaxInt64: entryCount} {
+		op := operation.Op{ID: []byte("a"), Changes: []operation.Change{{Kind: operation.KindIncrement, Integer: amount}}}
+		var entries []stream.Entry
+		for index := range uint64(entryCount) {
+			op.Identity = operation.Identity{High: 1 << 40, Low: index % distinctCount}
+			entries = append(entries, stream.Entry{Sequence: index + 1, Timestamp: hlc.Timestamp(index + 1), Payload: op.AppendTo(nil)})
+		}
+		source, state := packtest.BuildPack(t, entries), crdt.NewState()
+		assertion.RequireNoError(t, state.ApplyPacks(source))
+		var expectedSum crdt.Int128
+		for range distinctCount {
+			expectedSum = expectedSum.Add(crdt.Widen(amount))
+		}
+		op.ID, op.Identity = nil, operation.Identity{}
+		if sum, opCount := state.Entity(0, []byte("a")).Field(0).Sum, bytes.Count(source.Data, codec.AppendBytes(nil, op.AppendTo(nil))); sum != expectedSum || opCount != expectedOpCount {
+			t.Errorf("amount %d: sum %v from %d templates, expected %v from %d", amount, sum, opCount, expectedSum, expectedOpCount)
+		}
+	}
+}
+
+func TestPacksGiveOneOpForEachEntityInKeyOrder(t *testing.T) {
+	random, expectedKeys := rand.New(rand.NewPCG(1, 0)), map[string]bool{}
+	var entries []stream.Entry
+	for index := range uint64(3000) {
+		op := operation.Op{ID: bytes.Repeat([]byte("a"), 1+random.IntN(20)), Changes: []operation.Change{{Kind: operation.KindIncrement, Integer: 1}}}
+		op.ID[random.IntN(len(op.ID))]++
+		expectedKeys[string(crdt.AppendKey(nil, 0, op.ID))] = true
+		entries = append(entries, stream.Entry{Sequence: index + 1, Payload: op.AppendTo(nil)})
+	}
+	var coalescer pack.Coalescer
+	assertion.RequireNoError(t, coalescer.ReadRows(packtest.BuildPacks(t, entries, 500), func() {}))
+	for _, expectedKey := range slices.Sorted(maps.Keys(expectedKeys)) {
+		var op operation.Op
+		if _, _, err := coalescer.NextOp(&op); err != nil || string(crdt.AppendKey(nil, 0, op.ID)) != expectedKey || len(op.Changes) != 1 {
+			t.Fatalf("op = %+v with error %v, expected one change of the key %q", op, err, expectedKey)
+		}
+	}
+}
+
+func TestEveryFlippedBitIsDetected(t *testing.T) {
+	data := packtest.BuildPack(t, packtest.SplitStreams(crdttest.NewGenerator(1, 1, 3).DrawEntries(10))[0]).Data
+	for bit := range 8 * len(data) {
+		damaged := bytes.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if source, err := pack.Parse(damaged); err == nil && source.Validate() == nil {
+			t.Fatalf("the pack is valid with bit %d flipped", bit)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, entries := range packtest.SplitStreams(crdttest.NewGenerator(1, 1, 3).DrawEntries(30)) {
+		f.Add(packtest.BuildPack(f, entries).Data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		source, err := pack.Parse(data)
+		if err != nil {
+			return
+		}
+		var builder pack.Builder
+		builder.Reset(source.Shard, source.Origin, source.After)
+		entries, decodeErr := collectEntries(source)
+		for _, err := range []error{decodeErr, builder.AddPack(source)} {
+			if err != nil && (decodeErr == nil || !errors.Is(err, codec.ErrMalformed)) {
+				t.Fatalf("error = %v, expected codec.ErrMalformed, and only if Entries fails (%v)", err, decodeErr)
+			}
+		}
+		_ = crdt.NewState().ApplyPacks(source) // It must not panic.
+		if decodeErr != nil {
+			return
+		}
+		rebuilt, err := pack.Parse(builder.AppendTo(nil))
+		assertion.RequireNoError(t, err)
+		if actual, err := collectEntries(rebuilt); err != nil || !reflect.DeepEqual(actual, entries) {
+			t.Errorf("entries of the rebuilt pack = %v, %v, expected %v", actual, err, entries)
+		}
+	})
+}

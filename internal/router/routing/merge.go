@@ -1,0 +1,231 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+// Result is the outcome of a read.
+type Result struct {
+	// Hits is the exact top of the needed shards that are not in Missing.
+	Hits []query.Hit
+	// Missing is the needed shards minus the merged ones. Stale is a subset of the merged ones.
+	Missing, Stale  shard.Set
+	MaxLag          time.Duration
+	Reasons         Reasons
+	IsViewerMissing bool
+	// DiscardedCalls counts the calls of a replaced fallback, and those that a relay made for an unused hedge. They were hedges in effect.
+	DiscardedCalls int
+}
+
+// IsDegraded reports whether any shard is missing or stale.
+func (r *Result) IsDegraded() bool { return !r.Missing.IsEmpty() || !r.Stale.IsEmpty() }
+
+// contribution is the part of an answer that comes from one reply.
+type contribution struct {
+	merged, stale  shard.Set
+	hits           query.Hits
+	hasForeignHits bool // Some hits may be of shards that are not in merged.
+	// cursor is at the best hit that the last merge did not take. If it took all, isExhausted is set and cursor is at the last.
+	cursor         query.HitCursor
+	isExhausted    bool
+	maxLag         time.Duration
+	candidateCount int
+	nodeTime       time.Duration
+}
+
+// mergeReply makes attempt the source of the served shards that have no source yet, or whose
+// source is unproven and has fewer hits.
+func (g *Gather) mergeReply(attempt *attempt, served shard.Set, reply *storageapi.QueryReply) {
+	if attempt.Limit == g.Limit {
+		g.dropShards(served.Intersect(g.unproven))
+	}
+	attempt.merged, attempt.stale, attempt.maxLag, attempt.hits = served, reply.Coverage.Stale, reply.Coverage.MaxLag, reply.Hits
+	attempt.removeShards(g.merged)
+	g.merged, g.isProofValid = g.merged.Union(attempt.merged), false
+}
+
+// dropShards removes shards, and all of their hits, from the answer.
+func (g *Gather) dropShards(shards shard.Set) {
+	if shards.IsEmpty() {
+		return
+	}
+	for index := range g.attempts {
+		g.attempts[index].removeShards(shards)
+	}
+	g.merged, g.unproven, g.isProofValid = g.merged.Subtract(shards), g.unproven.Subtract(shards), false
+}
+
+func (c *contribution) removeShards(shards shard.Set) {
+	if remaining := c.merged.Subtract(shards); remaining != c.merged {
+		c.merged, c.hasForeignHits = remaining, true
+	}
+}
+
+// advanceCursor moves to the next hit of a merged shard, and reports whether there is one.
+func (c *contribution) advanceCursor(shardCount int) bool {
+	for c.cursor.Next() {
+		if !c.hasForeignHits || c.merged.Contains(shard.ForEntity(c.cursor.ID, shardCount)) {
+			return true
+		}
+	}
+	c.isExhausted = true
+	return false
+}
+
+// mergeHits computes the top hits of the merged shards, and marks as unproven the shards of each
+// truncated reply whose node could hold a further hit that belongs among them.
+func (g *Gather) mergeHits() {
+	g.sources = g.sources[:0]
+	for index := range g.attempts {
+		if source := &g.attempts[index].contribution; !source.merged.IsEmpty() {
+			if source.cursor, source.isExhausted = source.hits.NewCursor(), false; source.advanceCursor(g.ShardCount) {
+				g.sources = append(g.sources, source)
+			}
+		}
+	}
+	top := g.sources.appendTop(g.result.Hits[:0], g.Limit, g.ShardCount)
+	g.result.Hits, g.unproven, g.isProofValid = top, shard.Set{}, true
+	for index := range g.attempts {
+		switch attempt := &g.attempts[index]; {
+		case !attempt.isExhausted || attempt.merged.IsEmpty():
+		case attempt.cursor.IsMalformed():
+			attempt.unserved, attempt.reasons = attempt.Shards, ReasonNodeError
+			g.unproven = g.unproven.Union(attempt.merged)
+		case attempt.hits.Count >= attempt.Limit && (len(top) < g.Limit || attempt.cursor.Compare(&top[g.Limit-1]) < 0):
+			g.unproven = g.unproven.Union(attempt.merged)
+		}
+	}
+}
+
+// Finish ends the read. Shards that are still unproven become missing, so the hits are always exact.
+// The result is valid until the next Begin.
+func (g *Gather) Finish(now time.Time) *Result {
+	g.leaveAdmission(now)
+	g.abandonPending()
+	if g.hasUsedRelay {
+		g.chargeUnusedRelay()
+	}
+	for !g.getUnproven().IsEmpty() {
+		g.dropShards(g.unproven)
+	}
+	result := &g.result
+	result.Missing = g.Shards.Subtract(g.merged)
+	result.IsViewerMissing = g.HasViewer && result.Missing.Contains(g.ViewerShard)
+	for index := range g.attempts {
+		if attempt := &g.attempts[index]; !attempt.merged.IsEmpty() {
+			result.Stale = result.Stale.Union(attempt.stale.Intersect(attempt.merged))
+			result.MaxLag = max(result.MaxLag, attempt.maxLag)
+		}
+	}
+	if result.IsDegraded() {
+		g.explainDegradation(now)
+	}
+	if g.hasRegionTimedOut() {
+		g.tracker.Admission.timeoutCount.Add(1)
+	}
+	return result
+}
+
+func (g *Gather) getUnproven() shard.Set {
+	if !g.isProofValid {
+		g.mergeHits()
+	}
+	return g.unproven
+}
+
+func (g *Gather) explainDegradation(now time.Time) {
+	result := &g.result
+	unexplained := result.Missing
+	for index := range g.attempts {
+		if attempt := &g.attempts[index]; !attempt.unserved.Intersect(result.Missing).IsEmpty() {
+			result.Reasons |= attempt.reasons
+			unexplained = unexplained.Subtract(attempt.unserved)
+		}
+	}
+	g.tracker.mutex.Lock()
+	defer g.tracker.mutex.Unlock()
+	if !unexplained.IsEmpty() {
+		result.Reasons |= g.tracker.explainUnaskedShards(unexplained)
+	}
+	if !result.Missing.IsEmpty() && !g.tracker.Admission.isShedding() {
+		g.tracker.raisedLimitUntil = now.Add(raisedLimitTime)
+	}
+	if !result.Stale.IsEmpty() {
+		result.Reasons |= ReasonReplicationLag
+	}
+	if slices.ContainsFunc(g.tracker.regions, (*region).isUnreachable) {
+		result.Reasons |= ReasonRegionUnreachable
+	}
+}
+
+func (t *Tracker) explainUnaskedShards(shards shard.Set) (reasons Reasons) {
+	for _, peer := range t.peers {
+		if peer.isUnreachable && peer.region.isHome && !shards.Intersect(peer.assigned).IsEmpty() {
+			shards, reasons = shards.Subtract(peer.assigned), ReasonNodeUnreachable
+		}
+	}
+	if !shards.IsEmpty() {
+		reasons |= ReasonTimeout
+	}
+	return reasons
+}
+
+// TraceCalls describes the calls of a finished read.
+func (g *Gather) TraceCalls() []api.CallTrace {
+	traces := make([]api.CallTrace, len(g.attempts))
+	for index := range g.attempts {
+		attempt := &g.attempts[index]
+		trace := api.CallTrace{
+			Node: string(attempt.Peer.ID), Purpose: attempt.Purpose.String(), Outcome: "unanswered", ViewerLookup: attempt.IsLookup,
+			Shards: attempt.Shards.Len(), MergedShards: attempt.merged.Len(), Hits: attempt.hits.Count, Candidates: attempt.candidateCount,
+			SentMS: ToMilliseconds(attempt.SentAt.Sub(g.Start)), NodeMS: ToMilliseconds(attempt.nodeTime),
+		}
+		if !attempt.finishedAt.IsZero() {
+			trace.Outcome, trace.TookMS = "ok", ToMilliseconds(attempt.finishedAt.Sub(attempt.SentAt))
+			for name := range attempt.reasons.Names {
+				trace.Outcome = name
+			}
+		}
+		traces[index] = trace
+	}
+	return traces
+}
+
+// ToMilliseconds converts a duration to the unit of the HTTP interface, with microsecond precision.
+func ToMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+
+// sourceHeap is a binary heap of contributions, ordered by the hit at their cursor.
+// It does not use container/heap, whose indirect calls would be most of the cost of a merge.
+type sourceHeap []*contribution
+
+// appendTop consumes the heap, and appends its hits to top, in order, until top holds limit.
+func (h sourceHeap) appendTop(top []query.Hit, limit, shardCount int) []query.Hit {
+	for index := len(h)/2 - 1; index >= 0; index-- {
+		h.siftDown(index)
+	}
+	for len(h) > 0 && len(top) < limit {
+		if top = append(top, h[0].cursor.Hit); !h[0].advanceCursor(shardCount) {
+			h[0], h = h[len(h)-1], h[:len(h)-1]
+		}
+		h.siftDown(0)
+	}
+	return top
+}
+
+func (h sourceHeap) siftDown(index int) {
+	for child := 2*index + 1; child < len(h); index, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].cursor.Precedes(&h[child].cursor.Hit) {
+			child++
+		}
+		if !h[child].cursor.Precedes(&h[index].cursor.Hit) {
+			return
+		}
+		h[index], h[child] = h[child], h[index]
+	}
+}

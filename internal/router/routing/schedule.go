@@ -1,0 +1,403 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// tier ranks replicas. A shard is read from the nearest replica of the first tier that has one.
+// A breaker only moves a replica to a later tier. The only replicas in no tier are remote ones that
+// are too far for the deadline, or that answer no probe.
+type tier uint8
+
+const (
+	tierPreferred  tier = iota // As tierCurrent, and its breaker admits the read.
+	tierCurrent                // Responsive and current, and near enough to leave slack.
+	tierServing                // Responsive, and possibly stale.
+	tierReachable              // Silent for a short time, or last seen catching up.
+	tierLastResort             // Unreachable, but in the home region, where trying it costs little time.
+)
+
+// scheduler decides the calls of one Gather at one instant. It lives while Tracker.mutex is held.
+type scheduler struct {
+	*Gather
+	now, wakeAt time.Time
+	timeLeft    time.Duration
+	priorCount  int  // The attempts that existed before this instant.
+	isLookup    bool // It schedules the lookup, not the calls that follow it or those of the fallback.
+	isWaiting   bool
+}
+
+// dispatch says how shards are assigned to calls.
+type dispatch struct {
+	purpose      Purpose
+	hedgeDepth   int
+	lastTier     tier
+	isEssential  bool  // The hedge may overdraw the budget.
+	overdue      *Call // The call that is hedged, if any.
+	isRemoteOnly bool
+	mayRepeat    bool // A peer may be asked for shards that it has been asked for already.
+}
+
+// schedule adds the calls that the outstanding shards need, and reports whether any may still arrive.
+func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
+	if outstanding.IsEmpty() || !now.Before(deadline) {
+		return now, false
+	}
+	g.tracker.mutex.Lock()
+	defer g.tracker.mutex.Unlock()
+	if len(g.attempts) == 0 {
+		g.random = g.tracker.random.Float64()
+		g.copyRandom = g.tracker.copyDraw.shareDraw(g.random, now)
+	}
+	s := scheduler{
+		Gather: g, now: now, wakeAt: selectEarlier(deadline, now.Add(pollInterval)), timeLeft: deadline.Sub(now),
+		priorCount: len(g.attempts), isLookup: isLookup,
+	}
+	if isLookup && !g.ViewerRequired {
+		s.timeLeft = min(s.timeLeft, g.getCutoff().Sub(now))
+	}
+	// The newest attempt that still has a claim on a shard decides what happens to it.
+	var failed shard.Set
+	for index := s.priorCount - 1; index >= 0; index-- {
+		if attempt := &g.attempts[index]; (attempt.isPending || attempt.reasons != 0) && s.isRelevant(attempt) {
+			shards := attempt.getAskedShards().Intersect(outstanding)
+			switch {
+			case shards.IsEmpty():
+			case !s.followAttempt(index, shards):
+				failed = failed.Union(shards)
+			case isLookup:
+				return s.wakeAt, s.isWaiting
+			default:
+				outstanding = outstanding.Subtract(shards)
+			}
+		}
+	}
+	how := dispatch{purpose: PurposePrimary, lastTier: tierLastResort}
+	if !failed.IsEmpty() {
+		how.purpose = PurposeFailover
+	}
+	if g.IsRelayed && !isLookup {
+		how.lastTier = tierServing
+	}
+	s.assignShards(outstanding, how)
+	return s.wakeAt, s.isWaiting
+}
+
+// isRelevant separates the lookups from the fallback that runs beside them. A finished lookup concerns both.
+func (s *scheduler) isRelevant(attempt *attempt) bool {
+	return attempt.IsLookup == s.isLookup || (attempt.IsLookup && !attempt.isPending)
+}
+
+// getAskedShards returns the shards that the attempt's peer has been asked for without delivering them.
+func (a *attempt) getAskedShards() shard.Set {
+	if a.isPending {
+		return a.Shards
+	}
+	return a.unserved
+}
+
+// followAttempt waits for the attempt at index or hedges it. It returns false if its shards are
+// left to older attempts or, failing those, to a failover.
+func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
+	attempt := &s.attempts[index]
+	expectedAt := attempt.getReplyDue()
+	hedgeDelay := s.tracker.hedging.getDelay(s.Timeout - attempt.SentAt.Sub(s.Start))
+	switch {
+	case attempt.isPending && s.isUnlikelyToReply(attempt.Peer):
+		return s.waitUntil(expectedAt.Add(min(hedgeDelay, maxUnreachableWait)))
+	case attempt.isPending && s.arePendingCallsStalled():
+		return true
+	case attempt.isPending:
+		// Most losses are repaired within milliseconds, and the budget must last for the others.
+		if attempt.Peer.isLossy(s.now) {
+			hedgeDelay = max(hedgeDelay, s.getMaxHedgeDelay(attempt))
+		}
+		if s.waitUntil(expectedAt.Add(hedgeDelay)) {
+			s.hedgeRemoteAttemptEarly(attempt, shards)
+		} else {
+			s.hedgeAttempt(attempt, shards)
+			s.waitUntil(s.now.Add(max(hedgeDelay, s.now.Sub(expectedAt)/2)))
+			s.waitUntil(s.Deadline().Add(-maxEarlyFinish))
+		}
+		return true
+	case attempt.reasons&(ReasonOverloaded|ReasonTimeout) != 0:
+		// A retry after overload draws on the hedge budget. An older attempt may still answer.
+		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing})
+		s.isWaiting = s.isWaiting || s.hasPendingAttempt(shards)
+		return true
+	default:
+		s.waitUntil(attempt.retryAt)
+		return false
+	}
+}
+
+// arePendingCallsStalled reports whether the deadline is near, and each pending call's peer has answered much later ones or has long been silent.
+// Answering now leaves more slack for a delay of the router.
+func (s *scheduler) arePendingCallsStalled() bool {
+	if s.Deadline().Sub(s.now) > maxEarlyFinish || s.isExpensive || s.merged == s.unproven {
+		return false
+	}
+	for index := range s.attempts {
+		if attempt := &s.attempts[index]; attempt.isPending && s.isRelevant(attempt) && !attempt.isStalled(s.now, stalledCallDelay, s.Timeout) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *scheduler) getMaxHedgeDelay(attempt *attempt) time.Duration {
+	return s.Start.Add(s.Timeout).Sub(attempt.SentAt) / 4
+}
+
+// waitUntil keeps the read waiting until wakeAt at the latest. It returns false if that time has passed.
+func (s *scheduler) waitUntil(wakeAt time.Time) bool {
+	if !s.now.Before(wakeAt) {
+		return false
+	}
+	s.isWaiting, s.wakeAt = true, selectEarlier(s.wakeAt, wakeAt)
+	return true
+}
+
+// hedgeAttempt asks again for the shards of an overdue attempt. If only this call or its lane may have
+// stalled, the peer itself is the nearest replica to ask. If the peer is behind with all of its calls,
+// it usually catches up before another region could answer, so the hedge waits as long as it safely can.
+func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
+	if overdue.hedgeDepth == maxHedgeDepth || (s.isExpensive && !s.isSilent(overdue.Peer)) {
+		return
+	}
+	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing, overdue: &overdue.Call}
+	// Without this hedge the answer may be blank, or the whole node has stopped.
+	hedge.isEssential = (!s.isLookup && s.merged == s.unproven) || s.isSilent(overdue.Peer)
+	isOvertaken := overdue.isOvertaken()
+	if (isOvertaken && !overdue.Peer.isDelayed) || s.isSilent(overdue.Peer) {
+		s.hasStalledCall = true
+	}
+	switch isFirst := overdue.hedgeDepth == 0; {
+	case overdue.Peer.breaker.getState(s.now) != BreakerClosed:
+		shards = s.assignShards(shards, hedge)
+	case isOvertaken:
+	case s.isSmallPart(shards) && s.isRemoteHedgeUrgent():
+		remoteHedge := hedge
+		remoteHedge.isRemoteOnly = true
+		shards = s.assignShards(shards, remoteHedge)
+	case isFirst && overdue.isAlone() && overdue.RoundTrip == 0:
+	case isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
+		return
+	default:
+		shards = s.assignShards(shards, hedge)
+	}
+	hedge.mayRepeat = true
+	s.assignShards(shards, hedge)
+}
+
+// hedgeRemoteAttemptEarly hedges a remote call that is not overdue yet, at the last time at which a third region can still answer.
+func (s *scheduler) hedgeRemoteAttemptEarly(attempt *attempt, shards shard.Set) {
+	if attempt.RoundTrip == 0 || !s.isSmallPart(shards) {
+		return
+	}
+	farthest := s.tracker.regions[len(s.tracker.regions)-1]
+	hedgeAt := s.now.Add(s.timeLeft - farthest.roundTrip - s.Timeout/8)
+	// The hedge must not be in the same round as its call.
+	if !s.waitUntil(selectLater(hedgeAt, attempt.SentAt.Add(time.Microsecond))) {
+		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, isRemoteOnly: true})
+	}
+}
+
+// isRemoteHedgeUrgent reports whether no other region could answer any more if a hedge to the same node came first.
+func (s *scheduler) isRemoteHedgeUrgent() bool {
+	regions := s.tracker.regions
+	return len(regions) > 1 && regions[1].roundTrip < s.timeLeft && s.now.Sub(s.Start)+regions[1].roundTrip > s.Timeout*2/3
+}
+
+// isSmallPart reports whether the budget would cover a hedge for shards in every read, as it does from 25 nodes a region.
+func (s *scheduler) isSmallPart(shards shard.Set) bool {
+	return float64(shards.Len()) <= hedgeTokensPerCall*float64(s.Shards.Len())
+}
+
+// assignShards adds calls for shards, and returns those for which no replica qualifies.
+func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
+	if shards.IsEmpty() {
+		return shards
+	}
+	firstIndex := len(s.attempts)
+	regions := s.orderRegions(make([]*region, 0, 8), how.isRemoteOnly)
+search:
+	for tier := range how.lastTier + 1 {
+		if tier == tierReachable { // The remaining shards will probably be missing.
+			s.tracker.raisedLimitUntil = s.now.Add(raisedLimitTime)
+		}
+		for _, region := range regions {
+			for _, peer := range region.peers {
+				peer = peer.rotateCopy(s.copyRandom)
+				offered := s.getOfferedShards(peer, tier)
+				if offered == nil {
+					continue
+				}
+				if part := s.removeAsked(shards.Intersect(*offered), peer, how.mayRepeat); !part.IsEmpty() {
+					s.addShards(firstIndex, peer, part, tier > tierPreferred)
+					if shards = shards.Subtract(part); shards.IsEmpty() {
+						break search
+					}
+				}
+			}
+		}
+	}
+	s.sendAttempts(firstIndex, how)
+	return shards
+}
+
+// orderRegions appends the regions that can answer in time, by distance. While load is rerouted, the
+// first remote region is drawn in proportion to its slack, which spreads that load. Otherwise it is
+// the nearest, which usually confirmed the home region's writes and so holds them already.
+func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region {
+	firstRemote, totalSlack := 0, time.Duration(0)
+	for _, region := range s.tracker.regions {
+		if region.isHome && !isRemoteOnly {
+			regions, firstRemote = append(regions, region), 1
+		} else if !region.isHome && !s.IsRelayed && region.roundTrip+time.Millisecond/2 < s.timeLeft {
+			regions, totalSlack = append(regions, region), totalSlack+s.getSlack(region)
+		}
+	}
+	draw := scaleDuration(totalSlack, s.random)
+	for index := firstRemote; s.tracker.isRerouting && index < len(regions); index++ {
+		if draw -= s.getSlack(regions[index]); draw < 0 {
+			regions[firstRemote], regions[index] = regions[index], regions[firstRemote]
+			break
+		}
+	}
+	return regions
+}
+
+// getSlack allows for a second round trip after a lookup if another node of the home region is avoided too.
+func (s *scheduler) getSlack(region *region) time.Duration {
+	if s.isLookup && s.tracker.avoidedCount > 1 {
+		return max(s.timeLeft*3/4-2*region.roundTrip, 0)
+	}
+	return max(s.timeLeft*3/4-region.roundTrip, 0)
+}
+
+// getOfferedShards returns the shards for which peer belongs to tier, or nil.
+func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
+	switch {
+	case s.tracker.policy.ExcludingBreaker && peer.breaker.getState(s.now) == BreakerOpen:
+		return nil
+	case tier == tierLastResort && peer.region.isHome && !peer.isBacklogged(s.now):
+		return &peer.assigned
+	case peer.isUnreachable:
+		return nil
+	case tier == tierReachable:
+		return &peer.assigned
+	case s.isSilent(peer):
+		return nil
+	case tier == tierServing && s.ExcludeStale:
+		return &peer.current
+	case tier == tierServing:
+		return &peer.serving
+	case s.getSlack(peer.region) == 0, tier == tierPreferred && s.random >= peer.breaker.getAdmittedShare(s.now):
+		return nil
+	case !s.ExcludeStale && s.now.Before(peer.mergingUntil):
+		return &peer.serving
+	default:
+		return &peer.current
+	}
+}
+
+// isSilent allows a whole deadline in a congested region, whose load would otherwise move to the other regions.
+func (s *scheduler) isSilent(peer *Peer) bool {
+	if s.tracker.Admission.isRecentlyCongested() {
+		return peer.isSilent(s.now, max(s.Timeout, stallTime))
+	}
+	return peer.isSilent(s.now, max(s.Timeout/4, minSilence))
+}
+
+// isUnlikelyToReply reports whether peer is unreachable or, if the answer has other shards, has been silent for several deadlines.
+func (s *scheduler) isUnlikelyToReply(peer *Peer) bool {
+	return peer.isUnreachable || (!s.merged.IsEmpty() && peer.isSilent(s.now, max(2*s.Timeout, minLongSilence)))
+}
+
+// removeAsked returns shards without those that peer has failed to deliver or, unless mayRepeat is set, still owes.
+func (s *scheduler) removeAsked(shards shard.Set, peer *Peer, mayRepeat bool) shard.Set {
+	if shards.IsEmpty() {
+		return shards
+	}
+	for index := range s.attempts[:s.priorCount] {
+		attempt := &s.attempts[index]
+		if attempt.Peer != peer || (attempt.isPending && mayRepeat) || !s.isRelevant(attempt) {
+			continue
+		}
+		if attempt.retryAt.IsZero() || s.now.Before(attempt.retryAt) {
+			shards = shards.Subtract(attempt.getAskedShards())
+		}
+	}
+	return shards
+}
+
+// addShards adds an unsent attempt. If mayExist is set, it first looks for one to peer from firstIndex on.
+func (s *scheduler) addShards(firstIndex int, peer *Peer, shards shard.Set, mayExist bool) {
+	for index := firstIndex; mayExist && index < len(s.attempts); index++ {
+		if attempt := &s.attempts[index]; attempt.Peer == peer {
+			attempt.Shards = attempt.Shards.Union(shards)
+			return
+		}
+	}
+	s.attempts = append(s.attempts, attempt{Call: Call{Peer: peer, Shards: shards, RoundTrip: peer.region.roundTrip}})
+}
+
+// sendAttempts moves the unsent attempts, from firstIndex on, to the outbox. It drops those that
+// the hedge budget refuses, and those that must wait for the viewer's lists.
+func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
+	unsent := s.attempts[firstIndex:]
+	s.attempts = s.attempts[:firstIndex]
+	for index := range unsent {
+		if s.isLookup && !unsent[index].Shards.Contains(s.ViewerShard) {
+			continue
+		}
+		if how.purpose != PurposeHedge {
+			s.tracker.hedging.recordCall()
+		} else if !s.allowHedge(how) {
+			continue
+		}
+		if s.isLookup && (how.purpose != PurposeHedge || !s.tracker.hedging.isOverdrawn()) {
+			s.relayLookup(&unsent[index].Call)
+		}
+		s.attempts = append(s.attempts, unsent[index])
+		attempt := &s.attempts[len(s.attempts)-1]
+		attempt.Index, attempt.IsLookup, attempt.Purpose, attempt.SentAt = len(s.attempts)-1, s.isLookup, how.purpose, s.now
+		if how.purpose != PurposeHedge && !attempt.Shards.Intersect(s.unproven).IsEmpty() {
+			attempt.Purpose = PurposeRefetch
+		}
+		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)
+		attempt.Peer.recordSend(s.now)
+		s.assignLane(&attempt.Call, how.overdue)
+		s.maxRoundTrip = max(s.maxRoundTrip, attempt.RoundTrip)
+		s.outbox = append(s.outbox, attempt.Call)
+		s.followAttempt(attempt.Index, attempt.Shards)
+	}
+}
+
+// assignLane leaves a remote call on lane 0, because opening another would take too much of the deadline.
+func (s *scheduler) assignLane(call, overdue *Call) {
+	if call.RoundTrip > 0 {
+		return
+	}
+	avoidedLane := -1
+	if overdue != nil && overdue.Peer == call.Peer {
+		avoidedLane = int(overdue.Lane)
+	}
+	call.Peer.assignLane(call, avoidedLane, s.tracker.hedging.getLaneTimeout())
+}
+
+func (s *scheduler) allowHedge(how dispatch) bool {
+	t := s.tracker
+	if t.policy.NoHedging || t.policy.UnlimitedHedging {
+		return t.policy.UnlimitedHedging
+	}
+	// Under overload a hedge would only lengthen the queues, unless its call is stalled on a lossy path or would leave the answer blank.
+	if t.Admission.isShedding() {
+		return how.overdue != nil && how.overdue.isOvertaken() && (how.isEssential || how.overdue.Peer.isLossy(s.now)) && t.hedging.takeToken(how.isEssential)
+	}
+	isUseful := how.isEssential || how.isRemoteOnly || !t.Admission.isCongested.Load() || (how.overdue != nil && how.overdue.isOvertaken())
+	return isUseful && t.hedging.takeToken(how.isEssential)
+}

@@ -1,0 +1,368 @@
+// Package routing decides which storage nodes a router calls, and what their replies amount to.
+//
+// It performs no I/O and reads no clock: times and replies are inputs, and calls are outputs.
+// A Tracker holds what a router knows about the storage nodes. A Gather runs one read, and a
+// Write runs one batch. Times passed to this package must come from a monotonic clock.
+package routing
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+const (
+	// TickInterval is how often the driver calls Tracker.Tick, unless the router is idle.
+	TickInterval = 25 * time.Millisecond
+	// idleSlowdown multiplies the intervals of ticks, and of probes of healthy peers, after idleDelay without requests or failures.
+	// The first requests after that may wait for a node that failed in the last few seconds.
+	idleSlowdown = 5
+	idleDelay    = 10 * time.Second
+	// pauseThreshold is the delay of a tick that shows that the router itself was not running.
+	pauseThreshold = 3 * TickInterval
+
+	// Peers in good health are probed less often than this if the router would otherwise
+	// send more than one probe per probeSpacing.
+	homeProbeInterval   = 400 * time.Millisecond
+	remoteProbeInterval = time.Second
+	probeSpacing        = 25 * time.Millisecond
+	urgentProbeInterval = 100 * time.Millisecond
+	maxProbesPerTick    = 16
+	// probedLaneCount is the number of lanes over which the probes of a silent peer are spread.
+	probedLaneCount = 8
+)
+
+// Policy selects naive behaviours, so that a benchmark can compare them with the default, the
+// zero value. None gains anything in production; journal/tail-policies.md has the measurements.
+type Policy struct {
+	NoHedging        bool
+	UnlimitedHedging bool // Hedge every slow call, with no budget.
+	ExcludingBreaker bool // Never call a peer whose breaker is open.
+	NoAdmission      bool // Never refuse a query or delay a write because of congestion.
+	NoBatching       bool // Never delay a round of calls so that it shares socket writes with others.
+	FullLimit        bool // Ask every node for the query's whole limit.
+}
+
+// Tracker holds the health of the storage nodes as one router observes it. It is safe for concurrent use.
+type Tracker struct {
+	Admission  Admission
+	WritePacer WritePacer
+
+	timerDelay  timerDelay
+	homeRegion  string
+	relayOffset int        // Spreads the routers' choices of relays.
+	mutex       sync.Mutex // Guards the fields below, and those of every Peer and region.
+	policy      Policy
+	random      *rand.Rand
+	peers       []*Peer   // Sorted by ID.
+	probed      []*Peer   // The peers, then the relays.
+	regions     []*region // Sorted by round trip, the home region first.
+	replicas    [][]*Peer // The full replicas, indexed by shard.
+	hedging     hedging
+	batcher     batcher
+	copyDraw    copyDraw
+	// delayedCount counts the peers of the home region that have isDelayed set, and homeCount the reachable ones.
+	delayedCount, homeCount int
+	resumedAt               time.Time // Calls sent earlier were delayed by a pause of the router.
+	// raisedLimitUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
+	raisedLimitUntil time.Time
+	// isRerouting is set while some node of the home region is unreachable or not current.
+	isRerouting  bool
+	avoidedCount int           // The nodes of the home region that are not current, or whose breaker is not closed.
+	relayCount   int           // The lookups sent to relays since the last tick.
+	slowdown     time.Duration // 1, or idleSlowdown.
+	activeAt     time.Time     // The last tick with a request or a breaker that was not closed.
+	lastTick     time.Time
+	probeIndex   int // The index in probed at which the next Tick starts to probe.
+}
+
+// NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
+func NewTracker(homeRegion string, seed uint64) *Tracker {
+	t := &Tracker{homeRegion: homeRegion, relayOffset: int(seed % math.MaxInt32), slowdown: 1, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
+	t.Admission.adjustLimits(TickInterval)
+	return t
+}
+
+// SetMap installs a shard map. It keeps what is known about the nodes that remain.
+func (t *Tracker) SetMap(shardMap *shardmap.Map) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, region := range t.regions {
+		region.peers = nil
+	}
+	var peers []*Peer
+	copiesBySource := map[shardmap.NodeID][]*Peer{}
+	t.replicas = make([][]*Peer, len(shardMap.Shards))
+	for _, node := range shardMap.Nodes {
+		assigned := shardMap.ListReadableShards(node.ID)
+		if assigned.IsEmpty() {
+			continue
+		}
+		peer := cmp.Or(t.findPeer(node.ID), &Peer{ID: node.ID})
+		peer.assign(assigned)
+		peer.isReader = node.Source != ""
+		peer.region = t.ensureRegion(node.Region)
+		peer.region.peers = append(peer.region.peers, peer)
+		peers = append(peers, peer)
+		source := cmp.Or(node.Source, node.ID)
+		if copiesBySource[source] = append(copiesBySource[source], peer); source != node.ID {
+			continue
+		}
+		for id := range peer.assigned.All() {
+			t.replicas[id] = append(t.replicas[id], peer)
+		}
+	}
+	t.batcher.fanOut = 0
+	for _, copies := range copiesBySource {
+		if copies[0].region.isHome {
+			t.batcher.fanOut++
+		}
+		for index, peer := range copies {
+			peer.copies, peer.copyIndex = copies, index
+		}
+	}
+	t.peers = peers
+	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
+	t.countDelayedPeers(t.lastTick)
+	t.sortRegions()
+}
+
+func (t *Tracker) findPeer(id shardmap.NodeID) *Peer {
+	index, found := slices.BinarySearchFunc(t.peers, id, func(peer *Peer, id shardmap.NodeID) int { return cmp.Compare(peer.ID, id) })
+	if !found {
+		return nil
+	}
+	return t.peers[index]
+}
+
+func (t *Tracker) ensureRegion(name string) *region {
+	for _, region := range t.regions {
+		if region.name == name {
+			return region
+		}
+	}
+	t.regions = append(t.regions, newRegion(name, name == t.homeRegion))
+	return t.regions[len(t.regions)-1]
+}
+
+func (t *Tracker) sortRegions() {
+	slices.SortStableFunc(t.regions, func(a, b *region) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+}
+
+// Probe asks the driver to check a peer's health on one lane.
+type Probe struct {
+	Peer *Peer
+	Lane uint8
+}
+
+// Tick updates the breakers and the admission limit, and returns the probes to send now.
+// Only Tick blames a peer for silence or slowness, after it has ruled out the router itself.
+func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	elapsed := max(now.Sub(t.lastTick), TickInterval/2)
+	wasPaused := elapsed > t.slowdown*TickInterval+pauseThreshold
+	if t.lastTick, t.policy = now, policy; wasPaused {
+		t.resumedAt = now
+	}
+	t.updateSlowdown(now)
+	t.countDelayedPeers(now)
+	t.adjustAdmission(now, elapsed)
+	t.hedging.expireTokens()
+	t.timerDelay.recordTick()
+	isShedding, isCongested := t.Admission.isShedding(), t.Admission.isCongested.Load()
+	t.isRerouting, t.avoidedCount, t.relayCount = false, 0, 0
+	for _, peer := range t.probed {
+		if wasPaused {
+			peer.unansweredCount = 0
+		}
+		if wasPaused || isShedding || (isCongested && peer.region.isHome) {
+			peer.breaker.slowShare = 0
+		}
+		if peer.isFullyCurrent {
+			peer.mergingUntil = time.Time{}
+		}
+		peer.evaluateHealth(now, t.random)
+		if peer.region.isHome && (!peer.isFullyCurrent || peer.breaker.getState(now) != BreakerClosed) {
+			t.isRerouting = t.isRerouting || peer.isUnreachable || !peer.isFullyCurrent
+			t.avoidedCount++
+		}
+	}
+	if t.isRerouting {
+		t.markMergingPeers(now)
+	}
+	return t.selectProbes(now)
+}
+
+func (t *Tracker) markMergingPeers(now time.Time) {
+	var current shard.Set
+	for _, peer := range t.peers {
+		if !peer.isUnreachable {
+			current = current.Union(peer.current)
+		}
+	}
+	for _, peer := range t.peers {
+		if peer.region.isHome && !peer.isUnreachable && !peer.serving.Subtract(current).IsEmpty() {
+			peer.mergingUntil = now.Add(maxMergeTime)
+		}
+	}
+}
+
+// updateSlowdown must precede adjustAdmission, which resets the counts of requests.
+func (t *Tracker) updateSlowdown(now time.Time) {
+	t.WritePacer.mutex.Lock()
+	hasWrites := t.WritePacer.windowBytes > 0
+	t.WritePacer.mutex.Unlock()
+	hasFailure := slices.ContainsFunc(t.peers, func(peer *Peer) bool { return peer.breaker.getState(now) != BreakerClosed })
+	if hasWrites || hasFailure || t.Admission.inProgress.Load() > 0 || t.Admission.completed.Load() > 0 || t.activeAt.IsZero() {
+		t.activeAt = now
+	}
+	if t.slowdown = 1; now.Sub(t.activeAt) > idleDelay {
+		t.slowdown = idleSlowdown
+	}
+}
+
+// GetTickInterval returns the longest time until the next call of Tick.
+func (t *Tracker) GetTickInterval() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.slowdown * TickInterval
+}
+
+func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
+	load := t.Admission.adjustLimits(elapsed)
+	if t.policy.NoAdmission {
+		load = loadLight
+		t.Admission.allowedLatency.Store(math.MaxInt64)
+	}
+	t.WritePacer.adjustRate(now, load, t.Admission.readRate, t.hedging.usualDelay)
+}
+
+func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {
+	for remaining := len(t.probed); remaining > 0 && len(probes) < maxProbesPerTick; remaining-- {
+		t.probeIndex = (t.probeIndex + 1) % len(t.probed)
+		peer := t.probed[t.probeIndex]
+		if now.Sub(peer.lastProbe) >= scaleDuration(peer.getProbeInterval(len(t.probed), t.slowdown, now), peer.probeJitter) {
+			peer.lastProbe, peer.probeJitter = now, 0.5+t.random.Float64()*0.7
+			probe := Probe{Peer: peer}
+			if peer.needsLaneProbe(now) {
+				probe.Lane = peer.findIdleLane(t.random.IntN(probedLaneCount))
+			}
+			peer.recordSend(now)
+			probes = append(probes, probe)
+		}
+	}
+	return probes
+}
+
+// ObserveProbe records the reply to a probe.
+func (t *Tracker) ObserveProbe(peer *Peer, reply *storageapi.HealthReply, sentAt, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer.recordReply(sentAt, now)
+	peer.recordCoverage(&peer.assigned, &reply.Coverage)
+	peer.clock = clockSample{wall: reply.Now, receivedAt: now}
+	peer.region.recordRoundTrip(now.Sub(sentAt))
+	t.sortRegions()
+}
+
+// ObserveReply records the reply to a read, whether or not its Gather still waits for it.
+func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	call.Peer.recordReply(call.SentAt, now)
+	if reply.Refusal == storageapi.RefusalNone {
+		call.Peer.recordCoverage(&call.Shards, &reply.Coverage)
+	}
+	isHome := call.RoundTrip == 0
+	if isHome {
+		call.Peer.recordLaneReply(call, now)
+	}
+	if call.SentAt.Before(t.resumedAt) {
+		return
+	}
+	// An expensive query is no evidence against its node, so its execution time is subtracted.
+	delay, isOverloaded := now.Sub(call.SentAt)-reply.ExecutionTime-call.RoundTrip, reply.Refusal == storageapi.RefusalOverloaded
+	call.Peer.breaker.recordCall(isOverloaded || delay > slowCallDelay)
+	if isOverloaded || delay+reply.ExecutionTime > slowStartDelay {
+		call.Peer.breaker.prolongSlowStart(now)
+	}
+	if isHome {
+		t.recordQueueDelay(call, delay, isOverloaded, now)
+	}
+}
+
+// ObserveTimeout records that a read got no reply by its deadline. That is no sign of
+// congestion: an overloaded node keeps replying, and refusing queries does not help a stalled one.
+func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !call.SentAt.Before(t.resumedAt) {
+		call.Peer.breaker.recordCall(now.Sub(call.SentAt)-call.RoundTrip > slowCallDelay)
+		call.Peer.breaker.prolongSlowStart(now)
+	}
+}
+
+// ObserveDisconnect records that the connection to peer failed or could not be opened.
+func (t *Tracker) ObserveDisconnect(peer *Peer, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer.markUnreachable(now, t.random)
+}
+
+// IsUnreachable reports whether id is a storage node that is disconnected or has long been silent.
+func (t *Tracker) IsUnreachable(id shardmap.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.findPeer(id)
+	return peer != nil && peer.isUnreachable
+}
+
+// GetBreakerStates returns the state of each storage node's breaker.
+func (t *Tracker) GetBreakerStates(now time.Time) map[shardmap.NodeID]BreakerState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	states := make(map[shardmap.NodeID]BreakerState, len(t.peers))
+	for _, peer := range t.peers {
+		states[peer.ID] = peer.breaker.getState(now)
+	}
+	return states
+}
+
+// FindUnservedShards returns the shards that no reachable node has reported to serve.
+func (t *Tracker) FindUnservedShards() shard.Set {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	unserved := shard.FullSet(len(t.replicas))
+	for _, peer := range t.peers {
+		if peer.hasReplied() && !peer.isUnreachable {
+			unserved = unserved.Subtract(peer.serving)
+		}
+	}
+	return unserved
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+func selectLater(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+func selectEarlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,271 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/server/request"
+)
+
+const (
+	// writeFailoverWindow is the age of a batch after which its failed ops are not sent to another replica.
+	writeFailoverWindow = 2 * time.Second
+	// handoverWindow is the age of a batch up to which an op with no replica left to try is routed again. The old
+	// replica of a moving shard, the new one and the router each learn of the handover at a different time.
+	handoverWindow = 500 * time.Millisecond
+)
+
+// WriteCall asks one node to be the origin of some ops of a batch.
+type WriteCall struct {
+	Index     int // Identifies the call within its Write.
+	Peer      *Peer
+	OpIndexes []int // Ascending indexes in the batch.
+
+	parent    int // The index of the failed call that this one repeats, or -1.
+	isPending bool
+	sentAt    time.Time
+	roundTrip time.Duration
+}
+
+// WriteResult is the outcome of a batch. Every op that is not in Failures is acknowledged.
+type WriteResult struct {
+	// Timestamp is at least the batch's After and the timestamp of every acknowledged op.
+	Timestamp hlc.Timestamp
+	Failures  []storageapi.WriteFailure // In ascending order of their index in the batch.
+}
+
+// Write runs one batch: it sends each op to the nearest live full replica of its shard, and sends
+// failed ops to the next replica where that is safe. It is not safe for concurrent use.
+// The zero value is ready for Begin, and can be reused.
+//
+// An op whose outcome is unknown fails over only if it commutes, or if its origin replied with a
+// bound on its timestamp. Otherwise its first copy could overwrite a write that was acknowledged later.
+type Write struct {
+	tracker      *Tracker
+	ops          []request.Op
+	start        time.Time
+	calls        []WriteCall
+	sentCount    int
+	pendingCount int
+	mayBeLogged  []bool // Indexed like ops: some attempt had an unknown outcome.
+	deferredOps  []int  // Indexes of the ops to route again at retryAt.
+	retryAt      time.Time
+	result       WriteResult
+}
+
+// Begin starts a batch.
+func (w *Write) Begin(tracker *Tracker, batch *request.Batch, now time.Time) {
+	*w = Write{
+		tracker: tracker, ops: batch.Ops, start: now, calls: w.calls[:0],
+		mayBeLogged: append(w.mayBeLogged[:0], make([]bool, len(batch.Ops))...),
+		result:      WriteResult{Timestamp: batch.After},
+	}
+	w.tracker.mutex.Lock()
+	defer w.tracker.mutex.Unlock()
+	for index := range w.ops {
+		if !w.assignOp(index, -1, 0) {
+			w.recordFailure(index, api.CodeReplicasUnavailable)
+		}
+	}
+}
+
+// After returns the lower bound on the timestamps of the calls that are sent now.
+func (w *Write) After() hlc.Timestamp { return w.result.Timestamp }
+
+// Advance returns the calls to send now, and the time at which to call Advance again if no
+// outcome arrives earlier. The driver bounds each call with a timeout.
+func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isDone bool) {
+	for index := range w.sentCount {
+		if call := &w.calls[index]; call.isPending && w.checkOrigin(call, now) {
+			w.HandleFailure(index, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown}, now)
+		}
+	}
+	if len(w.deferredOps) > 0 && !now.Before(w.retryAt) {
+		w.routeDeferredOps()
+	}
+	calls, w.sentCount = w.calls[w.sentCount:], len(w.calls)
+	for index := range calls {
+		calls[index].sentAt = now
+	}
+	return calls, now.Add(pollInterval), w.pendingCount == 0 && len(w.deferredOps) == 0
+}
+
+func (w *Write) routeDeferredOps() {
+	firstIndex := len(w.calls)
+	slices.Sort(w.deferredOps)
+	w.tracker.mutex.Lock()
+	defer w.tracker.mutex.Unlock()
+	for _, index := range w.deferredOps {
+		if !w.assignOp(index, -1, firstIndex) {
+			w.recordFailure(index, api.CodeReplicasUnavailable)
+		}
+	}
+	w.deferredOps = nil
+}
+
+// checkOrigin reports whether a pending call must be given up. It brings forward
+// the next probe of a slow origin, so that a silent one is found soon even without reads.
+func (w *Write) checkOrigin(call *WriteCall, now time.Time) (isLost bool) {
+	delay := now.Sub(call.sentAt) - call.roundTrip
+	if delay < urgentProbeInterval {
+		return false
+	}
+	w.tracker.mutex.Lock()
+	defer w.tracker.mutex.Unlock()
+	if now.Sub(call.Peer.lastProbe) > urgentProbeInterval {
+		call.Peer.probeJitter = 0
+	}
+	return call.Peer.isUnreachable && delay > storageapi.MaxWriteDelay
+}
+
+// CancelCalls fails the ops of calls that Advance has just returned, and that the driver does not send.
+func (w *Write) CancelCalls(calls []WriteCall) {
+	for index := range calls {
+		calls[index].isPending = false
+		w.pendingCount--
+		for _, opIndex := range calls[index].OpIndexes {
+			w.recordFailure(opIndex, api.CodeTimeout)
+		}
+	}
+}
+
+// HandleFailure records the same failure for every op of the call at index.
+func (w *Write) HandleFailure(index int, failure storageapi.WriteFailure, now time.Time) {
+	reply := storageapi.WriteReply{Failures: slices.Repeat([]storageapi.WriteFailure{failure}, len(w.calls[index].OpIndexes))}
+	for position := range reply.Failures {
+		reply.Failures[position].Index = position
+	}
+	w.HandleReply(index, &reply, now)
+}
+
+// HandleReply records the reply to the call at index.
+func (w *Write) HandleReply(index int, reply *storageapi.WriteReply, now time.Time) {
+	call := &w.calls[index]
+	if !call.isPending {
+		return
+	}
+	if slices.ContainsFunc(reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Index >= len(call.OpIndexes) }) {
+		w.HandleFailure(index, storageapi.WriteFailure{Unknown: true, Code: api.CodeInternal}, now)
+		return
+	}
+	call.isPending = false
+	w.pendingCount--
+	w.result.Timestamp = max(w.result.Timestamp, reply.Timestamp)
+	if len(reply.Failures) > 0 {
+		w.failOver(index, reply, now)
+	}
+}
+
+func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time) {
+	failures, opIndexes, firstIndex := reply.Failures, w.calls[parent].OpIndexes, len(w.calls)
+	outcomes := make([]*storageapi.WriteFailure, len(opIndexes)) // Nil for an acknowledged op.
+	for index := range failures {
+		outcomes[failures[index].Index] = &failures[index]
+	}
+	age, isBounded := now.Sub(w.start), reply.Timestamp != 0
+	pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)
+	// After a silent origin the client must resend the ordered ops. A failover of the others would only delay that further.
+	isResendDue := !isBounded && len(pinned) > 0 && age > storageapi.MaxWriteDelay && failures[0].Unknown
+	w.tracker.mutex.Lock()
+	defer w.tracker.mutex.Unlock()
+	for position, failure := range outcomes {
+		if failure == nil {
+			continue
+		}
+		index := opIndexes[position]
+		w.mayBeLogged[index] = w.mayBeLogged[index] || failure.Unknown
+		isSafe := w.ops[index].Commutes || !pinned[w.ops[index].Fingerprint]
+		mayResend := age < writeFailoverWindow && !isResendDue && isSafe && failure.Code.IsRetryable()
+		mayBeHandover := failure.Code == api.CodeNotReady || failure.Unknown && isBounded
+		switch {
+		case mayResend && w.assignOp(index, parent, firstIndex):
+		case mayResend && mayBeHandover && age < handoverWindow:
+			w.deferredOps, w.retryAt = append(w.deferredOps, index), now.Add(pollInterval)
+		default:
+			w.recordFailure(index, failure.Code)
+		}
+	}
+}
+
+// findPinnedEntities returns the entities whose ordered ops must not fail over, because one has an
+// unknown outcome, or because one was acknowledged after an earlier one failed. If the origin has
+// bounded the timestamps, an unknown outcome pins only an entity whose ordered ops are partly
+// deduplicated: a second copy of one op could then outrank the only copy of a later one.
+func (w *Write) findPinnedEntities(opIndexes []int, outcomes []*storageapi.WriteFailure, isBounded bool) map[uint64]bool {
+	hasIdentity, isMixed := map[uint64]bool{}, map[uint64]bool{}
+	for _, index := range opIndexes {
+		if op := &w.ops[index]; !op.Commutes {
+			if previous, found := hasIdentity[op.Fingerprint]; found && previous != op.HasIdentity {
+				isMixed[op.Fingerprint] = true
+			}
+			hasIdentity[op.Fingerprint] = op.HasIdentity
+		}
+	}
+	pinned := map[uint64]bool{} // Has a key for each entity with a failed op.
+	for position, failure := range outcomes {
+		op := &w.ops[opIndexes[position]]
+		if isPinned, hasFailed := pinned[op.Fingerprint]; !op.Commutes && (hasFailed || failure != nil) {
+			pinned[op.Fingerprint] = isPinned || failure == nil || (failure.Unknown && (!isBounded || isMixed[op.Fingerprint]))
+		}
+	}
+	return pinned
+}
+
+// assignOp adds an op to one of the calls from firstIndex on, and reports whether it found an origin.
+func (w *Write) assignOp(opIndex, parent, firstIndex int) bool {
+	origin := w.chooseOrigin(shard.ForFingerprint(w.ops[opIndex].Fingerprint, len(w.tracker.replicas)), parent)
+	if origin == nil {
+		return false
+	}
+	index := firstIndex
+	for index < len(w.calls) && w.calls[index].Peer != origin {
+		index++
+	}
+	if index == len(w.calls) {
+		w.calls = slices.Grow(w.calls, 1)[:index+1] // Keeps the OpIndexes memory of an earlier batch.
+		w.calls[index] = WriteCall{Index: index, Peer: origin, OpIndexes: w.calls[index].OpIndexes[:0], parent: parent, isPending: true, roundTrip: origin.region.roundTrip}
+		w.pendingCount++
+	}
+	w.calls[index].OpIndexes = append(w.calls[index].OpIndexes, opIndex)
+	return true
+}
+
+// chooseOrigin returns the nearest reachable replica that the op has not been sent to, preferring
+// one that serves the shard. Breakers play no part, so writes stay where the region's reads go.
+func (w *Write) chooseOrigin(id shard.ID, parent int) (origin *Peer) {
+	var lowestCost time.Duration
+	for _, peer := range w.tracker.replicas[id] {
+		cost := peer.region.roundTrip
+		if !peer.serving.Contains(id) {
+			cost += time.Hour
+		}
+		if (origin == nil || cost < lowestCost) && !peer.isUnreachable && !w.wasSentTo(peer, parent) {
+			origin, lowestCost = peer, cost
+		}
+	}
+	return origin
+}
+
+func (w *Write) wasSentTo(peer *Peer, index int) bool {
+	for ; index >= 0; index = w.calls[index].parent {
+		if w.calls[index].Peer == peer {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *Write) recordFailure(opIndex int, code api.Code) {
+	w.result.Failures = append(w.result.Failures, storageapi.WriteFailure{Index: opIndex, Unknown: w.mayBeLogged[opIndex], Code: code})
+}
+
+// Finish returns the result of a batch that is done.
+func (w *Write) Finish() WriteResult {
+	slices.SortFunc(w.result.Failures, func(a, b storageapi.WriteFailure) int { return cmp.Compare(a.Index, b.Index) })
+	return w.result
+}

@@ -1,0 +1,118 @@
+package routing
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/server/request"
+)
+
+type failures = []storageapi.WriteFailure
+
+func newRefusal(index int) storageapi.WriteFailure {
+	return storageapi.WriteFailure{Index: index, Code: api.CodeReplicasUnavailable}
+}
+
+func newUnknown(index int) storageapi.WriteFailure {
+	return storageapi.WriteFailure{Index: index, Unknown: true, Code: api.CodeReplicasUnavailable}
+}
+
+// Ops 0 and 1 assign registers of one entity, op 2 increments it, and op 3 assigns another entity of its shard.
+// Only op 1 is deduplicated, so a second copy of op 0 could outrank it.
+var testBatch = request.Batch{After: 1, Ops: []request.Op{{}, {HasIdentity: true}, {Commutes: true}, {Fingerprint: shardCount}}}
+
+func TestWriteFailover(t *testing.T) {
+	expired := storageapi.WriteFailure{Index: 2, Code: api.CodeOpIDExpired}
+	for name, testCase := range map[string]struct {
+		replies          []failures // To successive calls; later calls succeed.
+		expectedCalls    string
+		expectedFailures failures
+	}{
+		"no fault":                 {nil, "a000[0 1 2 3]", nil},
+		"refused ops fail over":    {[]failures{{newRefusal(0), newRefusal(1), newRefusal(3)}}, "a000[0 1 2 3]b000[0 1 3]", nil},
+		"unknown with a timestamp": {[]failures{{newUnknown(2), newUnknown(3)}}, "a000[0 1 2 3]b000[2 3]", nil},
+		"order after a success":    {[]failures{{newRefusal(0), newRefusal(3)}}, "a000[0 1 2 3]b000[3]", failures{newRefusal(0)}},
+		"order after an unknown":   {[]failures{{newUnknown(0), newRefusal(1)}}, "a000[0 1 2 3]", failures{newUnknown(0), newRefusal(1)}},
+		"unknown is never revised": {[]failures{{newUnknown(2)}, {newRefusal(0)}, {newRefusal(0)}}, "a000[0 1 2 3]b000[2]c000[2]", failures{newUnknown(2)}},
+		"a final refusal":          {[]failures{{expired}}, "a000[0 1 2 3]", failures{expired}},
+	} {
+		m := newModel(t, 1, threeNodes, nearRoundTrips)
+		var write Write
+		write.Begin(m.tracker, &testBatch, m.now)
+		sent := ""
+		for calls, _, isDone := write.Advance(m.now); !isDone; calls, _, isDone = write.Advance(m.now) {
+			call, reply := calls[0], storageapi.WriteReply{Timestamp: write.After() + 1}
+			if sent += fmt.Sprint(call.Peer.ID, call.OpIndexes); call.Index < len(testCase.replies) {
+				reply.Failures = testCase.replies[call.Index]
+			}
+			if write.HandleReply(call.Index, &reply, m.now); write.After() != reply.Timestamp {
+				t.Errorf("%s: After = %d, expected %d", name, write.After(), reply.Timestamp)
+			}
+		}
+		if result := write.Finish(); sent != testCase.expectedCalls || !slices.Equal(result.Failures, testCase.expectedFailures) {
+			t.Errorf("%s: calls %s and failures %v, expected %s and %v", name, sent, result.Failures, testCase.expectedCalls, testCase.expectedFailures)
+		}
+	}
+}
+
+func TestWritesWaitForHandover(t *testing.T) {
+	batch := request.Batch{Ops: []request.Op{{HasIdentity: true}, {HasIdentity: true}}}
+	notReady := failures{{Index: 0, Code: api.CodeNotReady}, {Index: 1, Code: api.CodeNotReady}}
+	for handoverTime, expectedFailureCount := range map[time.Duration]int{handoverWindow / 2: 0, 2 * handoverWindow: 2} {
+		m := newModel(t, 1, threeNodes, nearRoundTrips)
+		var write Write
+		start := m.now
+		write.Begin(m.tracker, &batch, start)
+		for calls, _, isDone := write.Advance(m.now); !isDone; calls, _, isDone = write.Advance(m.now) {
+			for _, call := range calls {
+				reply := storageapi.WriteReply{Timestamp: 1}
+				if call.Index == 0 {
+					reply.Failures = failures{newUnknown(0), newUnknown(1)}
+				} else if m.now.Sub(start) < handoverTime {
+					reply.Failures = notReady
+				}
+				write.HandleReply(call.Index, &reply, m.now)
+			}
+			m.runFor(10 * time.Millisecond)
+		}
+		actual := write.Finish().Failures
+		if len(actual) != expectedFailureCount || slices.ContainsFunc(actual, func(failure storageapi.WriteFailure) bool { return !failure.Unknown }) {
+			t.Errorf("handover after %v: failures %v, expected %d with an unknown outcome", handoverTime, actual, expectedFailureCount)
+		}
+	}
+}
+
+func TestWritesLeavePausedOriginWithinOneSecond(t *testing.T) {
+	increments := request.Batch{Ops: []request.Op{{Commutes: true}}}
+	for _, batch := range []*request.Batch{&increments, &testBatch} {
+		m := newModel(t, 1, []int{64, 64, 64}, nearRoundTrips) // Routine probes are 5 s apart.
+		m.nodes["a000"].silentUntil = m.now.Add(time.Hour)
+		var write Write
+		start := m.now
+		write.Begin(m.tracker, batch, start)
+		write.Advance(start)
+		var calls []WriteCall
+		for isDone := false; len(calls) == 0 && !isDone && m.now.Sub(start) < time.Second; {
+			m.runFor(pollInterval)
+			calls, _, isDone = write.Advance(m.now)
+		}
+		if elapsed := m.now.Sub(start); elapsed <= storageapi.MaxWriteDelay || elapsed > 650*ms {
+			t.Errorf("%d ops: the origin was given up after %v, expected MaxWriteDelay to 650 ms", len(batch.Ops), elapsed)
+		}
+		if batch == &testBatch { // It has ordered ops, so only the client may send it again.
+			actual := write.Finish().Failures
+			if len(calls) > 0 || len(actual) != len(batch.Ops) || slices.ContainsFunc(actual, func(failure storageapi.WriteFailure) bool { return !failure.Unknown }) {
+				t.Errorf("calls %+v and failures %v, expected no call and an unknown outcome for every op", calls, actual)
+			}
+			write.Begin(m.tracker, batch, m.now)
+			calls, _, _ = write.Advance(m.now)
+		}
+		if len(calls) != 1 || calls[0].Peer.ID != "b000" || len(calls[0].OpIndexes) != len(batch.Ops) {
+			t.Errorf("%d ops: calls = %+v, expected one with all ops to b000", len(batch.Ops), calls)
+		}
+	}
+}

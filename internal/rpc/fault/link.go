@@ -1,0 +1,82 @@
+package fault
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+const (
+	// minRetransmissionTimeout and maxRetransmissionTimeout are the bounds that Linux puts on TCP's timer.
+	minRetransmissionTimeout = 200 * time.Millisecond
+	maxRetransmissionTimeout = 120 * time.Second
+	blockedPollInterval      = 20 * time.Millisecond
+)
+
+// Link is the simulated network path from this node to one peer. A nil *Link has no delay and is never blocked.
+type Link struct {
+	injector *Injector
+	peer     shardmap.Node
+}
+
+// NewLink returns the path to peer, of which only the id and the region are used.
+func (i *Injector) NewLink(peer shardmap.Node) *Link {
+	if i == nil || peer.ID == i.self.ID {
+		return nil
+	}
+	return &Link{injector: i, peer: peer}
+}
+
+// SampleDelay returns the transit time of one message. sendInterval is the time since the connection's previous one.
+func (l *Link) SampleDelay(sendInterval time.Duration) time.Duration {
+	if l == nil {
+		return 0
+	}
+	state, self := l.injector.loadState(), &l.injector.self
+	roundTrip := state.findRoundTrip(self.Region, l.peer.Region)
+	return roundTrip/2 + SampleLossDelay(findSetting(state.PacketLoss, self), sendInterval, roundTrip, rand.Float64)
+}
+
+// SampleLossDelay returns the time that the loss of packets, each with probability loss, adds to one message.
+//
+// A loss delays the message as it does in TCP. The sender learns of it from the acknowledgement of the
+// next message, or from the retransmission timer on a quiet connection. A lost retransmission always
+// waits for the timer, which doubles each time. journal/fault-injection.md compares this with Linux.
+func SampleLossDelay(loss float64, sendInterval, roundTrip time.Duration, drawUniform func() float64) (delay time.Duration) {
+	detectionTime := min(sendInterval, minRetransmissionTimeout)
+	for loss > 0 && detectionTime < maxRetransmissionTimeout && drawUniform() < loss {
+		delay += detectionTime + roundTrip
+		detectionTime = max(2*detectionTime, minRetransmissionTimeout)
+	}
+	return delay
+}
+
+// IsOpen reports whether WaitUntilOpen would return at once.
+func (l *Link) IsOpen() bool { return l == nil || l.isDirectionOpen(&l.injector.self, &l.peer) }
+
+func (l *Link) isDirectionOpen(from, to *shardmap.Node) bool {
+	state := l.injector.loadState()
+	return len(state.Partitions) == 0 || !state.IsBlocked(from, to, time.Now())
+}
+
+// WaitUntilOpen blocks while a partition covers traffic to the peer. It returns false if cancel closes first.
+func (l *Link) WaitUntilOpen(cancel <-chan struct{}) bool {
+	return l == nil || l.waitForDirection(&l.injector.self, &l.peer, cancel)
+}
+
+// WaitUntilReverseOpen is WaitUntilOpen for traffic from the peer.
+func (l *Link) WaitUntilReverseOpen(cancel <-chan struct{}) bool {
+	return l == nil || l.waitForDirection(&l.peer, &l.injector.self, cancel)
+}
+
+func (l *Link) waitForDirection(from, to *shardmap.Node, cancel <-chan struct{}) bool {
+	for !l.isDirectionOpen(from, to) {
+		select {
+		case <-cancel:
+			return false
+		case <-time.After(blockedPollInterval):
+		}
+	}
+	return true
+}

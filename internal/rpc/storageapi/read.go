@@ -1,0 +1,122 @@
+package storageapi
+
+import (
+	"math"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+// ViewerLookup names the sets of one entity. The list at index i comes from Fields[i].
+type ViewerLookup struct {
+	Collection schema.CollectionID
+	ID         []byte // Empty means no lookup.
+	Fields     []schema.FieldID
+}
+
+// QueryRequest asks one node for the top hits of some of its shards.
+type QueryRequest struct {
+	TimeLeft     time.Duration
+	ExcludeStale bool
+	QueryID      uint64 // Random, and the same in all calls of one query.
+	IsHedge      bool
+	// Scope travels without Deadline and Yield. For a lookup, its Shards include the viewer's.
+	Scope query.Scope
+	// Viewer makes the node read the lists, search with them instead of Scope.ViewerLists, and
+	// return them. If it cannot read the viewer's shard, it returns only its coverage.
+	Viewer ViewerLookup
+	Plan   []byte // An encoded query.Plan.
+}
+
+// AppendTo encodes the request.
+func (r *QueryRequest) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendVarint(buffer, r.TimeLeft), r.ExcludeStale)
+	buffer = codec.AppendBool(codec.AppendUint64(buffer, r.QueryID), r.IsHedge)
+	buffer = codec.AppendUvarint(r.Scope.Shards.AppendTo(buffer), r.Scope.Limit)
+	buffer = codec.AppendFloat64(codec.AppendBool(buffer, r.Scope.HasMinScore), r.Scope.MinScore)
+	buffer = appendLists(buffer, r.Scope.ViewerLists)
+	buffer = codec.AppendBytes(append(buffer, byte(r.Viewer.Collection)), r.Viewer.ID)
+	return codec.AppendBytes(query.AppendIndexes(buffer, r.Viewer.Fields), r.Plan)
+}
+
+// Decode replaces the request with the encoded one.
+func (r *QueryRequest) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	r.TimeLeft, r.ExcludeStale = time.Duration(reader.Varint()), reader.Bool()
+	r.QueryID, r.IsHedge = reader.Uint64(), reader.Bool()
+	r.Scope.Shards, r.Scope.Limit = shard.ReadSet(reader), reader.Bounded(math.MaxUint16)
+	r.Scope.HasMinScore, r.Scope.MinScore = reader.Bool(), reader.Float64()
+	r.Scope.ViewerLists = readLists(reader, r.Scope.ViewerLists)
+	r.Viewer.Collection, r.Viewer.ID = schema.CollectionID(reader.Byte()), reader.Bytes()
+	r.Viewer.Fields = query.ReadIndexes(reader, r.Viewer.Fields)
+	r.Plan = reader.Bytes()
+	return reader.Finish()
+}
+
+// QueryReply holds the exact top hits of the shards that SelectReadable returns for Coverage.
+type QueryReply struct {
+	Refusal Refusal
+	// Coverage is restricted to the requested shards. It is empty after a refusal.
+	Coverage    stream.Coverage
+	ViewerLists []query.KeyList // The result of the lookup.
+	Hits        query.Hits
+	// QueueTime is how long the request waited on the node before ExecutionTime began.
+	QueueTime, ExecutionTime time.Duration
+}
+
+// AppendTo encodes the reply.
+func (r *QueryReply) AppendTo(buffer []byte) []byte {
+	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), r.ViewerLists)
+	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), r.Hits.Candidates)
+	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Hits.Count), r.Hits.Data)
+}
+
+// Decode replaces the reply with the encoded one.
+func (r *QueryReply) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalInProgress))), readCoverage(reader)
+	r.ViewerLists = readLists(reader, r.ViewerLists)
+	r.QueueTime, r.ExecutionTime = time.Duration(reader.Varint()), time.Duration(reader.Varint())
+	r.Hits = query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}
+	return reader.Finish()
+}
+
+func appendLists(buffer []byte, lists []query.KeyList) []byte {
+	buffer = codec.AppendUvarint(buffer, len(lists))
+	for _, list := range lists {
+		buffer = codec.AppendBytes(buffer, list)
+	}
+	return buffer
+}
+
+func readLists(reader *codec.Reader, lists []query.KeyList) []query.KeyList {
+	lists = lists[:0]
+	for range reader.Bounded(schema.MaxFields) {
+		lists = append(lists, query.ReadKeyList(reader))
+	}
+	return lists
+}
+
+// EntityRequest asks for all fields of one entity. If it is visible, the reply has one hit,
+// whose JSON is the object of those fields.
+type EntityRequest struct {
+	TimeLeft   time.Duration
+	Collection schema.CollectionID
+	ID         []byte
+}
+
+// AppendTo encodes the request.
+func (r *EntityRequest) AppendTo(buffer []byte) []byte {
+	return codec.AppendBytes(append(codec.AppendVarint(buffer, r.TimeLeft), byte(r.Collection)), r.ID)
+}
+
+// Decode replaces the request with the encoded one.
+func (r *EntityRequest) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	r.TimeLeft, r.Collection, r.ID = time.Duration(reader.Varint()), schema.CollectionID(reader.Byte()), reader.Bytes()
+	return reader.Finish()
+}

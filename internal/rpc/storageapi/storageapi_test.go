@@ -1,0 +1,84 @@
+package storageapi
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+type message interface {
+	AppendTo([]byte) []byte
+	Decode([]byte) error
+}
+
+func newExampleMessages() []message {
+	keys := query.NewKeyList(3, 1, 2)
+	coverage := stream.Coverage{Serving: shard.SetOf(1, 200), Stale: shard.SetOf(200), MaxLag: 7}
+	var hits query.Hits
+	hits.Append(query.Hit{Score: 2.5, ID: []byte("v1"), JSON: []byte("{}")})
+	return []message{
+		&query.Plan{
+			Collection: 2,
+			Profile:    schema.RankProfile{Name: "hot", Version: 4, Weights: []schema.Weight{{Field: 1, Factor: -3}}, TimeField: 2, HalfLife: 9},
+			Sources:    []query.Source{{Condition: query.Condition{Operator: query.OperatorIn, Field: 3, FromViewer: true, ViewerList: 1}, Boost: 4}, {Boost: -8}},
+			Filters:    []query.Condition{{Operator: query.OperatorNotIn, Keys: keys}, {Operator: query.OperatorRange, Minimum: 1, Maximum: 2}},
+			Text:       []byte("cat"), IDs: [][]byte{[]byte("v1")}, HasIDs: true, ExcludedIDs: keys, ExcludedLists: []int{0}, Fields: []schema.FieldID{255},
+		},
+		&QueryRequest{
+			TimeLeft: 5, ExcludeStale: true, Plan: []byte("plan"),
+			Scope:  query.Scope{Shards: shard.SetOf(9), Limit: 50, MinScore: 1, HasMinScore: true, ViewerLists: []query.KeyList{keys}},
+			Viewer: ViewerLookup{Collection: 1, ID: []byte("u7"), Fields: []schema.FieldID{1, 2}},
+		},
+		&QueryReply{Coverage: coverage, ViewerLists: []query.KeyList{keys}, Hits: hits},
+		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
+		&EntityRequest{TimeLeft: 5, Collection: 1, ID: []byte("v1")},
+		&WriteRequest{TimeLeft: 5, After: 6, Ops: [][]byte{{1}, {2, 3}}},
+		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}},
+	}
+}
+
+func decodeLike(example message, data []byte) (message, error) {
+	decoded := reflect.New(reflect.TypeOf(example).Elem()).Interface().(message)
+	return decoded, decoded.Decode(data)
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	for _, expected := range newExampleMessages() {
+		encoded := expected.AppendTo(nil)
+		if decoded, err := decodeLike(expected, encoded); err != nil || fmt.Sprint(decoded) != fmt.Sprint(expected) {
+			t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, expected)
+		}
+		for length := range encoded {
+			if _, err := decodeLike(expected, encoded[:length]); err == nil {
+				t.Errorf("%T truncated to %d bytes decodes without an error", expected, length)
+			}
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	examples := newExampleMessages()
+	for _, example := range examples {
+		f.Add(example.AppendTo(nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, example := range examples {
+			decoded, err := decodeLike(example, data)
+			if err != nil {
+				continue
+			}
+			encoded := decoded.AppendTo(nil)
+			if again, err := decodeLike(example, encoded); err != nil || !bytes.Equal(again.AppendTo(nil), encoded) {
+				t.Errorf("%T does not survive a round trip: %v", example, err)
+			}
+		}
+	})
+}

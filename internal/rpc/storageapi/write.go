@@ -1,0 +1,77 @@
+package storageapi
+
+import (
+	"math"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+)
+
+// MaxWriteDelay is how long a WriteRequest may have been queued, beyond the network's latency, when its
+// ops are stamped. A node refuses an older one, and a router waits longer before it gives up on a
+// silent node. So a node that resumes after a pause cannot overwrite what was written meanwhile.
+const MaxWriteDelay = 400 * time.Millisecond
+
+// WriteRequest asks a node to be the origin of some ops. It stamps them in order.
+type WriteRequest struct {
+	// TimeLeft is how long the node may wait for a second log before it replies.
+	TimeLeft time.Duration
+	// After is a lower bound (exclusive) on the ops' timestamps.
+	After hlc.Timestamp
+	Ops   [][]byte // Encoded operation.Op values.
+}
+
+// AppendTo encodes the request.
+func (r *WriteRequest) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUint64(codec.AppendVarint(buffer, r.TimeLeft), r.After), len(r.Ops))
+	for _, op := range r.Ops {
+		buffer = codec.AppendBytes(buffer, op)
+	}
+	return buffer
+}
+
+// Decode replaces the request with the encoded one.
+func (r *WriteRequest) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	r.TimeLeft, r.After, r.Ops = time.Duration(reader.Varint()), hlc.Timestamp(reader.Uint64()), r.Ops[:0]
+	for range reader.Count(1) {
+		r.Ops = append(r.Ops, reader.Bytes())
+	}
+	return reader.Finish()
+}
+
+// WriteFailure describes an op that was not acknowledged.
+type WriteFailure struct {
+	Index int // In WriteRequest.Ops.
+	// Unknown is set if the op may be in a log. Otherwise it was refused and never takes effect.
+	Unknown bool
+	Code    api.Code
+}
+
+// WriteReply acknowledges every op that is not in Failures.
+type WriteReply struct {
+	// Timestamp is at least the timestamp of every op that was logged, now or as an earlier copy.
+	Timestamp hlc.Timestamp
+	Failures  []WriteFailure
+}
+
+// AppendTo encodes the reply.
+func (r *WriteReply) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.Timestamp), len(r.Failures))
+	for _, failure := range r.Failures {
+		buffer = codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, failure.Index), failure.Unknown), failure.Code)
+	}
+	return buffer
+}
+
+// Decode replaces the reply with the encoded one.
+func (r *WriteReply) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	r.Timestamp, r.Failures = hlc.Timestamp(reader.Uint64()), r.Failures[:0]
+	for range reader.Count(3) {
+		r.Failures = append(r.Failures, WriteFailure{Index: reader.Bounded(math.MaxInt32), Unknown: reader.Bool(), Code: api.Code(reader.Bytes())})
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+)
+
+// MaxBodySize is the largest body of a message, call or reply, in bytes.
+const MaxBodySize = 128 << 20
+
+const headerSize = 22
+
+type frameKind uint8
+
+const (
+	kindHello     frameKind = iota + 1 // The dialer's first frame.
+	kindMessage                        // One-way.
+	kindCall                           // Answered by one of the next three kinds.
+	kindReply                          // Also accepts a hello.
+	kindError                          // The body is the handler's error text.
+	kindRefusal                        // No handler ran; the body is the reason. Also refuses a hello.
+	kindHeartbeat                      // Shows the dialer that its frames arrive, and the listener the dialer's clock.
+)
+
+type frame struct {
+	kind   frameKind
+	method Method
+	callID uint64
+	// sendTime is the dialer's readClock when it accepted the frame, and 0 in the other direction.
+	sendTime time.Duration
+	body     []byte
+}
+
+func (f frame) size() int { return headerSize + len(f.body) }
+
+func (f frame) appendTo(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.body)))
+	buffer = append(buffer, byte(f.kind), f.method)
+	buffer = codec.AppendUint64(codec.AppendUint64(buffer, f.callID), uint64(f.sendTime))
+	return codec.AppendRaw(buffer, f.body)
+}
+
+// readFrame reads one frame, whose body the caller owns.
+func readFrame(reader *bufio.Reader, maxBodySize uint32) (frame, error) {
+	header, err := reader.Peek(headerSize)
+	if err != nil {
+		return frame{}, err
+	}
+	bodySize := binary.LittleEndian.Uint32(header)
+	decoded := frame{kind: frameKind(header[4]), method: header[5], callID: binary.LittleEndian.Uint64(header[6:])}
+	decoded.sendTime = time.Duration(binary.LittleEndian.Uint64(header[14:]))
+	if decoded.kind < kindHello || decoded.kind > kindHeartbeat {
+		return frame{}, newFrameKindError(decoded.kind)
+	}
+	if bodySize > maxBodySize {
+		return frame{}, fmt.Errorf("%w: frame body of %d bytes exceeds the limit of %d", codec.ErrMalformed, bodySize, maxBodySize)
+	}
+	_, _ = reader.Discard(headerSize) // Cannot fail after Peek.
+	if decoded.kind == kindMessage || bodySize == 0 {
+		decoded.body = make([]byte, bodySize) // Handlers keep one-way bodies, so these are not rounded up.
+	} else {
+		decoded.body = allocateBuffer(int(bodySize))
+	}
+	_, err = io.ReadFull(reader, decoded.body)
+	return decoded, err
+}
+
+// peekBodySize waits for the next frame's header.
+func peekBodySize(reader *bufio.Reader) (uint32, error) {
+	header, err := reader.Peek(headerSize)
+	if err != nil {
+		return 0, err
+	}
+	return binary.LittleEndian.Uint32(header), nil
+}
+
+// hasBufferedFrame reports whether readFrame would return without reading from the socket.
+func hasBufferedFrame(reader *bufio.Reader) bool {
+	if reader.Buffered() < headerSize {
+		return false
+	}
+	bodySize, _ := peekBodySize(reader)
+	return uint32(reader.Buffered()-headerSize) >= bodySize
+}
+
+func newFrameKindError(kind frameKind) error {
+	return fmt.Errorf("%w: unexpected frame kind %d", codec.ErrMalformed, kind)
+}
+
+func checkBodySize(body []byte) error {
+	if len(body) > MaxBodySize {
+		return fmt.Errorf("body of %d bytes exceeds the limit of %d", len(body), MaxBodySize)
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/feeddb/feeddb/internal/rpc/fault"
+)
+
+const (
+	protocolMagic   = "feeddb"
+	protocolVersion = 1
+	maxHelloSize    = 4096
+	readBufferSize  = 64 << 10
+	// dialTimeout keeps the kernel's exponential SYN backoff from delaying a reconnection.
+	dialTimeout      = time.Second
+	handshakeTimeout = 5 * time.Second
+)
+
+// hello is the body of a connection's first frame.
+type hello struct {
+	cluster    string
+	from       shardmap.NodeID
+	fromRegion string
+	to         shardmap.NodeID
+	class      Class
+}
+
+func (h hello) encode() []byte {
+	buffer := codec.AppendUvarint([]byte(protocolMagic), protocolVersion)
+	for _, text := range []string{h.cluster, string(h.from), h.fromRegion, string(h.to)} {
+		buffer = codec.AppendBytes(buffer, text)
+	}
+	return codec.AppendUvarint(buffer, h.class)
+}
+
+func decodeHello(body []byte) (hello, error) {
+	reader := codec.NewReader(body)
+	if magic := reader.Raw(len(protocolMagic)); string(magic) != protocolMagic {
+		reader.Failf("hello starts with %q, expected %q", magic, protocolMagic)
+	}
+	if version := reader.Uvarint(); version != protocolVersion {
+		reader.Failf("protocol version is %d, expected %d", version, protocolVersion)
+	}
+	decoded := hello{
+		cluster:    reader.Text(),
+		from:       shardmap.NodeID(reader.Text()),
+		fromRegion: reader.Text(),
+		to:         shardmap.NodeID(reader.Text()),
+		class:      Class(reader.Bounded(int(classCount) - 1)),
+	}
+	return decoded, reader.Finish()
+}
+
+// session is a socket with what its handshake established.
+type session struct {
+	socket                 eventloop.Conn
+	stream                 net.Conn // socket, or TLS over it.
+	reader                 *bufio.Reader
+	readerTask, writerTask *eventloop.Task
+	isOnLoop               bool
+	hello                  hello
+	link                   *fault.Link
+}
+
+// newSession takes ownership of socket, and closes it when ctx ends. loop may be nil.
+func newSession(ctx context.Context, socket net.Conn, loop *eventloop.Loop) (s *session, err error) {
+	s = &session{readerTask: loop.NewTask(), writerTask: loop.NewFlushTask(), isOnLoop: loop != nil}
+	if s.socket, err = loop.Adopt(socket.(*net.TCPConn), s.readerTask, s.writerTask); err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = s.socket.Close() })
+	s.stream, s.reader = s.socket, bufio.NewReaderSize(s.socket, readBufferSize)
+	return s, s.socket.SetDeadline(time.Now().Add(handshakeTimeout))
+}
+
+func (s *session) useTLS(stream *tls.Conn) {
+	s.stream = stream
+	s.reader.Reset(stream)
+}
+
+func (s *session) writeAll(data []byte) error {
+	if _, err := s.stream.Write(data); err != nil {
+		return err
+	}
+	return s.socket.Flush()
+}
+
+// writeHandshakeFrame writes directly to the socket, unless an injected partition outlasts the handshake.
+func (s *session) writeHandshakeFrame(ctx context.Context, kind frameKind, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if !s.link.WaitUntilOpen(ctx.Done()) {
+		return os.ErrDeadlineExceeded
+	}
+	return s.writeAll(frame{kind: kind, body: body}.appendTo(nil))
+}
+
+func dialSocket(ctx context.Context, address string, link *fault.Link) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	if !link.WaitUntilOpen(ctx.Done()) || !link.WaitUntilReverseOpen(ctx.Done()) {
+		return nil, fmt.Errorf("dial tcp %s: %w", address, os.ErrDeadlineExceeded)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// dialSession connects to a peer. The socket closes when ctx ends, also after an error.
+func (t *Transport) dialSession(ctx context.Context, to shardmap.NodeID, class Class) (*session, error) {
+	self := t.options.Self
+	node, found := t.options.Resolve(to)
+	if !found {
+		return nil, errors.New("the node has no known address")
+	}
+	link := t.options.Faults.NewLink(node)
+	socket, err := dialSocket(ctx, node.Address, link)
+	if err != nil {
+		return nil, err
+	}
+	var loop *eventloop.Loop
+	if class == ClassQuery || class == ClassWrite {
+		loop = t.options.Loop
+	}
+	dialed, err := newSession(ctx, socket, loop)
+	if err != nil {
+		return nil, err
+	}
+	if t.options.TLS != nil {
+		config := t.options.TLS.Clone()
+		config.ServerName = string(to)
+		dialed.useTLS(tls.Client(dialed.socket, config))
+	}
+	dialed.link = link
+	dialed.hello = hello{cluster: t.options.Cluster, from: self.ID, fromRegion: self.Region, to: to, class: class}
+	if err := dialed.exchangeHello(ctx); err != nil {
+		return nil, fmt.Errorf("handshake with %s: %w", node.Address, err)
+	}
+	return dialed, dialed.socket.SetDeadline(time.Time{})
+}
+
+func (s *session) exchangeHello(ctx context.Context) error {
+	if err := s.writeHandshakeFrame(ctx, kindHello, s.hello.encode()); err != nil {
+		return err
+	}
+	answer, err := readFrame(s.reader, 2*maxHelloSize)
+	if err == nil && answer.kind != kindReply {
+		return fmt.Errorf("refused: %s", answer.body)
+	}
+	return err
+}
+
+// acceptSession answers a peer's handshake. The socket closes when ctx ends, also after an error.
+func (t *Transport) acceptSession(ctx context.Context, socket net.Conn) (*session, error) {
+	accepted, err := newSession(ctx, socket, nil)
+	if err != nil {
+		return nil, err
+	}
+	if t.options.TLS != nil {
+		accepted.useTLS(tls.Server(accepted.socket, t.options.TLS))
+	}
+	first, err := readFrame(accepted.reader, maxHelloSize)
+	if err != nil {
+		return nil, err
+	}
+	if accepted.hello, err = t.verifyHello(first, accepted.stream); err != nil {
+		return nil, errors.Join(err, accepted.writeHandshakeFrame(ctx, kindRefusal, []byte(err.Error())))
+	}
+	accepted.link = t.options.Faults.NewLink(shardmap.Node{ID: accepted.hello.from, Region: accepted.hello.fromRegion})
+	if err := accepted.writeHandshakeFrame(ctx, kindReply, nil); err != nil {
+		return nil, err
+	}
+	return accepted, accepted.socket.SetDeadline(time.Time{})
+}
+
+func (t *Transport) verifyHello(first frame, socket net.Conn) (hello, error) {
+	received, err := decodeHello(first.body)
+	switch {
+	case first.kind != kindHello:
+		return hello{}, newFrameKindError(first.kind)
+	case err != nil:
+		return hello{}, err
+	case received.cluster != t.options.Cluster:
+		return hello{}, fmt.Errorf("the listener belongs to cluster %q, not %q", t.options.Cluster, received.cluster)
+	case received.to != t.options.Self.ID:
+		return hello{}, fmt.Errorf("the listener is node %q, not %q", t.options.Self.ID, received.to)
+	}
+	if secured, isTLS := socket.(*tls.Conn); isTLS {
+		chains := secured.ConnectionState().VerifiedChains
+		if len(chains) == 0 || chains[0][0].VerifyHostname(string(received.from)) != nil {
+			return hello{}, fmt.Errorf("the client certificate is not valid for node %q", received.from)
+		}
+	}
+	return received, nil
+}

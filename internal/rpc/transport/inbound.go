@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+const acceptRetryInterval = 100 * time.Millisecond
+
+// Request is a received call or one-way message.
+type Request struct {
+	From shardmap.NodeID
+	// Body belongs to the handler until Reply or ReplyError, and permanently in a one-way message.
+	Body []byte
+	// Received is when the request would have arrived at the connection's usual transit time. Its age
+	// therefore includes time in the sender's queue, in a partition, and in the socket while this node was paused.
+	Received time.Time
+	// ReaderDelay is how long the connection's reader has handled earlier requests without catching up.
+	ReaderDelay time.Duration
+
+	connection *inboundConnection // nil in a one-way message, and after the reply.
+	callID     uint64
+	buffer     []byte             // The original Body.
+	reader     *inboundConnection // Set while the handler's goroutine is the connection's reader.
+}
+
+// ReleaseReader lets a new goroutine read the connection, so that the handler delays no other call.
+// Only the handler may call it, before it returns.
+func (r *Request) ReleaseReader() {
+	if c := r.reader; c != nil {
+		r.reader = nil
+		c.isInHandler.Store(false)
+		c.sender.endDeferral()
+		c.transport.startGoroutine(c.runReader)
+	}
+}
+
+// Reply answers the call with a copy of body, which may alias Body. Any goroutine may call it.
+// It does nothing for a one-way message or a call that has been answered.
+func (r *Request) Reply(body []byte) {
+	if err := checkBodySize(body); err != nil {
+		r.ReplyError(fmt.Errorf("reply: %w", err))
+		return
+	}
+	r.sendReply(kindReply, body)
+}
+
+// ReplyError is Reply for a failure. The caller receives a *RemoteError with the text of err.
+func (r *Request) ReplyError(err error) { r.sendReply(kindError, []byte(err.Error())) }
+
+func (r *Request) sendReply(kind frameKind, body []byte) {
+	if r.connection == nil {
+		return
+	}
+	r.connection.sendFrame(frame{kind: kind, callID: r.callID, body: body})
+	Release(r.buffer)
+	r.connection, r.Body, r.buffer = nil, nil, nil
+}
+
+// inboundConnection is the accepting end of one connection.
+type inboundConnection struct {
+	transport *Transport
+	receiver
+	// Used only by the reader.
+	transit      transitEstimator
+	hasBacklog   bool // More input was buffered behind the previous frame.
+	backlogStart time.Time
+
+	// needsHeartbeat is set if a frame has arrived since the last one was sent.
+	needsHeartbeat atomic.Bool
+	isInHandler    atomic.Bool
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		socket, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.options.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		t.startGoroutine(func() { t.serveConnection(socket) })
+	}
+}
+
+func (t *Transport) serveConnection(socket net.Conn) {
+	ctx, cancel := context.WithCancelCause(t.ctx)
+	defer cancel(nil)
+	accepted, err := t.acceptSession(ctx, socket)
+	if err != nil {
+		if ctx.Err() == nil && !errors.Is(err, io.EOF) {
+			t.options.Logger.Warn("inbound handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+		}
+		return
+	}
+	t.allowRedial(accepted.hello.from)
+	connection := &inboundConnection{transport: t}
+	connection.receiver = receiver{
+		session: accepted, sender: t.newSender(accepted), ctx: ctx, cancel: cancel,
+		receive: connection.receiveFrame, defersWrites: accepted.hello.class == ClassQuery,
+	}
+	t.inbound.Store(connection, nil)
+	defer t.inbound.Delete(connection)
+	connection.runSession()
+}
+
+// sendFrame closes the connection if the queue is full, so that the peer's calls fail instead of waiting.
+func (c *inboundConnection) sendFrame(outgoing frame) {
+	c.needsHeartbeat.Store(false)
+	if err := c.sender.enqueueFrame(outgoing); err != nil {
+		c.cancel(err)
+	}
+}
+
+func (c *inboundConnection) receiveFrame(received frame) error {
+	hello := &c.hello
+	now := time.Now()
+	excessTransit := c.transit.recordFrame(received.sendTime, now.Sub(processStart))
+	if !c.hasBacklog {
+		c.backlogStart = now
+	}
+	c.hasBacklog = c.reader.Buffered() > 0
+	request := &Request{From: hello.from, Body: received.body, Received: now.Add(-excessTransit), ReaderDelay: now.Sub(c.backlogStart)}
+	c.needsHeartbeat.Store(true)
+	switch received.kind {
+	case kindHeartbeat:
+		return nil
+	case kindMessage:
+	case kindCall:
+		request.connection, request.callID, request.buffer = c, received.callID, received.body
+	default:
+		return newFrameKindError(received.kind)
+	}
+	handler := c.transport.handlers[received.method].Load()
+	if handler == nil {
+		request.sendReply(kindRefusal, fmt.Appendf(nil, "method %d has no handler", received.method))
+		return nil
+	}
+	if hello.class == ClassQuery {
+		if stall := c.transport.options.Faults.SampleStall(); stall > 0 {
+			time.AfterFunc(stall, func() { (*handler)(request) })
+			return nil
+		}
+	}
+	c.isInHandler.Store(true)
+	request.reader = c
+	if (*handler)(request); request.reader == nil {
+		return errReaderReplaced
+	}
+	c.isInHandler.Store(false)
+	return nil
+}

@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/server/request"
+)
+
+// findCollection resolves the first variable of the path.
+func (e exchange) findCollection() (*schema.Collection, *api.Error) {
+	if collection := e.state.Catalog.FindCollection(e.variables[0]); collection != nil {
+		return collection, nil
+	}
+	return nil, api.Errorf(api.CodeCollectionNotFound, "collection %.80q does not exist", e.variables[0])
+}
+
+func (s *Server) handleGetCollection(e exchange) *api.Error {
+	collection, err := e.findCollection()
+	if err == nil {
+		writeJSON(e.RequestCtx, collection.Definition())
+	}
+	return err
+}
+
+func (s *Server) handlePutCollection(e exchange) *api.Error {
+	ifVersion, invalid := e.readIntegerParameter("if_version", 0, math.MaxInt64)
+	if invalid != nil {
+		return invalid
+	}
+	definition, invalid := request.ParseSchema(e.PostBody())
+	if invalid != nil {
+		return invalid
+	}
+	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
+		return err
+	}
+	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion)
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
+	} else if err != nil {
+		return api.Errorf(api.CodeInternal, "put collection %.80q: %v", e.variables[0], err)
+	}
+	writeJSON(e.RequestCtx, collection.Definition())
+	return nil
+}
+
+func (s *Server) handleShards(e exchange) *api.Error {
+	text := e.QueryArgs().Peek("digest")
+	withDigests, err := strconv.ParseBool(string(text))
+	if err != nil && e.QueryArgs().Has("digest") {
+		return api.Errorf(api.CodeInvalidValue, "digest is %.80q; expected true or false", text)
+	}
+	writeJSON(e.RequestCtx, s.Router.ListShards(withDigests))
+	return nil
+}
+
+func (s *Server) handleStatus(e exchange) *api.Error {
+	writeJSON(e.RequestCtx, s.Router.GetStatus())
+	return nil
+}
+
+func (s *Server) handleHealth(e exchange) *api.Error {
+	writeJSON(e.RequestCtx, map[string]string{"status": "ok"})
+	return nil
+}
+
+func (s *Server) handleReadiness(e exchange) *api.Error {
+	if s.isDraining.Load() {
+		return api.Errorf(api.CodeNotReady, "the node is shutting down")
+	}
+	if err := s.Ready(); err != nil {
+		return api.Errorf(api.CodeNotReady, "%v", err)
+	}
+	return s.handleHealth(e)
+}
+
+func (s *Server) handleMetrics(e exchange) *api.Error {
+	s.metrics(e.RequestCtx)
+	return nil
+}

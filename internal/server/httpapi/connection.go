@@ -1,0 +1,198 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/router"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	lingerTimeout = 5 * time.Second
+	// prefixBytes is the size of the first read of a request. It holds a usual query, and is all that a parked write keeps in memory.
+	prefixBytes = 2 << 10
+	// Larger requests and responses are processed outside the event loop, so that they delay no others.
+	maxInlineRequestBytes  = 32 << 10
+	maxInlineResponseBytes = 256 << 10
+)
+
+var prefixBuffers = sync.Pool{New: func() any { return new([prefixBytes]byte) }}
+
+// connection is a client's connection. fasthttp sees it end after each response, and so returns its buffers to
+// their pools. Memory then follows the requests in progress, not the connections: see journal/overload.md.
+type connection struct {
+	net.Conn // socket, or TLS over it.
+	server   *Server
+	socket   eventloop.Conn
+	task     *eventloop.Task
+
+	// prefix is the start of a request that fasthttp has not read. prefixBuffer backs it, and is nil while it is empty.
+	prefix                        []byte
+	prefixBuffer                  *[prefixBytes]byte
+	parking                       parkingState
+	idleDeadline, requestDeadline time.Time
+	hasRequest                    atomic.Bool // From the read of a prefix until the response is written.
+	// isBetweenRequests is set while fasthttp has written a response, keeps the connection, and has buffered no further input.
+	isBetweenRequests bool
+	hasUnreadInput    bool
+	requestBytes      int // Read after the prefix.
+	reservedBytes     int64
+}
+
+func (s *Server) acceptConnection(listener eventloop.Listener) error {
+	task := s.Loop.NewTask()
+	socket, err := listener.Accept(task)
+	if err != nil {
+		return err
+	}
+	c := &connection{Conn: socket, server: s, socket: socket, task: task, idleDeadline: time.Now().Add(s.server.ReadTimeout)}
+	s.connections.Store(c, nil)
+	task.Start(c.serveInput)
+	return nil
+}
+
+// serveInput serves the requests that have arrived. It ignores errors, which concern only that client and end its connection.
+func (c *connection) serveInput() (deadline time.Time, isDone bool) {
+	for isOpen := c.completeHandshake(); isOpen; isOpen = c.serveRequest() {
+		if err := c.readPrefix(); errors.Is(err, eventloop.ErrNoInput) && c.server.serving.Err() == nil {
+			return c.idleDeadline, false
+		} else if err != nil {
+			break
+		}
+		if bytes.HasPrefix(c.prefix, writeRequestPrefix) && c.server.parkedWrites.parkRequest(&c.parking, c.task) {
+			return time.Time{}, false
+		}
+	}
+	c.closeSocket()
+	return time.Time{}, true
+}
+
+func (c *connection) completeHandshake() (isOpen bool) {
+	if _, isEncrypted := c.Conn.(*tls.Conn); isEncrypted || c.server.TLS == nil {
+		return true
+	}
+	encrypted, err := tls.Server(c.socket, c.server.TLS), c.SetDeadline(c.idleDeadline)
+	if c.task.RunBlocking(func() { err = cmp.Or(err, encrypted.Handshake()) }); err == nil {
+		c.Conn = encrypted
+	}
+	return err == nil
+}
+
+// readPrefix does nothing if a request was parked with its prefix.
+func (c *connection) readPrefix() error {
+	if len(c.prefix) > 0 {
+		return nil
+	}
+	if err := c.Conn.SetReadDeadline(c.idleDeadline); err != nil {
+		return err
+	}
+	c.prefixBuffer = prefixBuffers.Get().(*[prefixBytes]byte)
+	c.socket.SetNonblocking(true)
+	count, err := c.Conn.Read(c.prefixBuffer[:])
+	c.socket.SetNonblocking(false)
+	if c.setPrefix(c.prefixBuffer[:count]); count == 0 {
+		return cmp.Or(err, io.ErrNoProgress)
+	}
+	c.hasRequest.Store(true)
+	return nil
+}
+
+func (c *connection) setPrefix(prefix []byte) {
+	if c.prefix = prefix; len(prefix) == 0 {
+		prefixBuffers.Put(c.prefixBuffer)
+		c.prefix, c.prefixBuffer = nil, nil
+	}
+}
+
+// serveRequest serves the request that starts with c.prefix, and those that are pipelined with it.
+func (c *connection) serveRequest() (isOpen bool) {
+	c.isBetweenRequests = false
+	err := c.server.server.ServeConn(c)
+	c.releaseMemory()
+	c.idleDeadline = time.Now().Add(idleTimeout)
+	c.hasRequest.Store(false)
+	return err == nil && c.isBetweenRequests
+}
+
+func recordState(c net.Conn, state fasthttp.ConnState) {
+	if state != fasthttp.StateClosed {
+		c.(*connection).isBetweenRequests = state == fasthttp.StateIdle
+	}
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	switch {
+	case len(c.prefix) > 0:
+		count := copy(buffer, c.prefix)
+		c.setPrefix(c.prefix[count:])
+		return count, nil
+	case c.isBetweenRequests:
+		return 0, io.EOF
+	}
+	if err := cmp.Or(c.reserveMemory(len(buffer)), c.Conn.SetReadDeadline(c.requestDeadline)); err != nil {
+		return 0, err
+	}
+	count, err := c.Conn.Read(buffer)
+	c.requestBytes += count
+	return count, err
+}
+
+// SetReadDeadline takes effect in Read, since most requests need no more than their prefix.
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	c.requestDeadline = deadline
+	return nil
+}
+
+func (c *connection) Write(data []byte) (count int, err error) {
+	if len(data) > maxInlineResponseBytes {
+		return c.writeLarge(data)
+	}
+	if count, err = c.Conn.Write(data); err == nil {
+		err = c.socket.Flush()
+	}
+	return count, err
+}
+
+func (c *connection) writeLarge(data []byte) (writtenCount int, err error) {
+	c.task.RunBlocking(func() {
+		for count := 0; writtenCount < len(data) && err == nil; writtenCount += count {
+			count, err = c.Write(data[writtenCount:min(len(data), writtenCount+maxInlineResponseBytes)])
+		}
+	})
+	return writtenCount, err
+}
+
+// Close does nothing, because fasthttp calls it after each response.
+func (c *connection) Close() error { return nil }
+
+// closeSocket first discards unread input. Closing at once would reset the connection, and a client
+// that is still sending an oversized body would never see the 413. Errors only end that early.
+func (c *connection) closeSocket() {
+	defer c.server.connections.Delete(c)
+	if c.hasUnreadInput {
+		_ = c.SetDeadline(time.Now().Add(lingerTimeout))
+		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+		_, _ = io.Copy(io.Discard, c.Conn)
+	}
+	_ = c.Conn.Close()
+}
+
+func (e exchange) getConnection() *connection { return e.Conn().(*connection) }
+
+func (e exchange) getCaller() router.Caller {
+	c := e.getConnection()
+	receivedAt, isKnown := c.socket.GetReceiveTime()
+	if !isKnown {
+		receivedAt = e.Time()
+	}
+	return router.Caller{Task: c.task, Socket: c.socket, ReceivedAt: receivedAt}
+}

@@ -1,0 +1,116 @@
+package httpapi
+
+import (
+	"strconv"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/server/request"
+)
+
+var queryParsers = sync.Pool{New: func() any { return new(request.QueryParser) }}
+
+func (s *Server) handleQuery(e exchange) *api.Error {
+	caller := e.getCaller()
+	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
+		return err
+	}
+	parser := queryParsers.Get().(*request.QueryParser)
+	if len(e.PostBody()) <= maxPooledBodyBytes {
+		defer queryParsers.Put(parser)
+	}
+	query, err := parser.Parse(e.PostBody(), e.state.Catalog, len(e.state.Map.Shards))
+	if err != nil {
+		return err
+	}
+	release, err := s.Router.AdmitBulkQuery(query, caller)
+	if err != nil {
+		return err
+	}
+	defer release()
+	answer := s.Router.Query(query, caller)
+	defer answer.Release()
+	if answer.Missing.IsEmpty() { // Otherwise the deadline may be near.
+		caller.Task.YieldToFlushes()
+	}
+	if answer.IsViewerMissing && query.ViewerRequired {
+		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
+			shard.ForEntity(query.Viewer.ID, len(e.state.Map.Shards)), query.Viewer.ID)
+	}
+	body := beginObject(e.RequestCtx, err)
+	if err == nil {
+		body = append(closeList(e.appendHits(append(body, `"hits":[`...), answer.Result), ']'), ',')
+	}
+	if query.Explain {
+		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')
+	}
+	body = append(strconv.AppendBool(append(body, `"viewer_missing":`...), answer.IsViewerMissing), ',')
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, caller.ReceivedAt))
+	return nil
+}
+
+// appendHits appends each hit and a comma.
+func (e exchange) appendHits(body []byte, result *routing.Result) []byte {
+	for index, hit := range result.Hits {
+		if len(body)+len(hit.JSON) > maxInlineResponseBytes {
+			large := body
+			e.getConnection().task.RunBlocking(func() {
+				for _, hit := range result.Hits[index:] {
+					large = append(append(large, hit.JSON...), ',')
+				}
+			})
+			return large
+		}
+		body = append(append(body, hit.JSON...), ',')
+	}
+	return body
+}
+
+func (s *Server) handleEntity(e exchange) *api.Error {
+	collection, err := e.findCollection()
+	if err != nil {
+		return err
+	}
+	id, deadline, err := e.parseEntityRead()
+	if err != nil {
+		return err
+	}
+	caller := e.getCaller()
+	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
+		return err
+	}
+	answer := s.Router.ReadEntity(collection.ID, id, deadline, caller)
+	defer answer.Release()
+	entityShard := shard.ForEntity(id, len(e.state.Map.Shards))
+	if !answer.Missing.IsEmpty() {
+		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds entity %q, is missing", entityShard, id)
+	} else if len(answer.Hits) == 0 {
+		err = api.Errorf(api.CodeEntityNotFound, "collection %q has no visible entity with id %q", collection.Name, id)
+	}
+	body := schema.AppendJSONString(append(beginObject(e.RequestCtx, err), `"id":`...), id)
+	body = append(strconv.AppendInt(append(body, `,"shard":`...), int64(entityShard), 10), ',')
+	if err == nil {
+		body = e.appendHits(append(body, `"fields":`...), answer.Result)
+	}
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, caller.ReceivedAt))
+	return nil
+}
+
+func (e exchange) parseEntityRead() (id []byte, deadline time.Duration, err *api.Error) {
+	switch id = []byte(e.variables[1]); {
+	case len(id) > api.MaxIDBytes:
+		return nil, 0, api.Errorf(api.CodeLimitExceeded, "id %.80q has %d bytes; the limit is %d", id, len(id), api.MaxIDBytes)
+	case !utf8.Valid(id):
+		return nil, 0, api.Errorf(api.CodeInvalidValue, "id %q is not valid UTF-8", id)
+	}
+	deadlineMS, err := e.readIntegerParameter("deadline_ms", 1, uint64(api.MaxDeadline.Milliseconds()))
+	if deadlineMS == nil {
+		return id, api.DefaultDeadline, err
+	}
+	return id, time.Duration(*deadlineMS) * time.Millisecond, nil
+}

@@ -1,0 +1,174 @@
+// Package httpapi serves feeddb's HTTP interface, which docs/api.md describes.
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/router"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/valyala/fasthttp"
+	"github.com/valyala/fasthttp/fasthttpadaptor"
+)
+
+const (
+	// bufferBytes lets a usual answer take one system call. It also limits the headers.
+	bufferBytes          = 16 << 10
+	maxActiveRequests    = 1 << 16
+	acceptRetryInterval  = 100 * time.Millisecond
+	shutdownPollInterval = 10 * time.Millisecond
+	ioTimeout            = time.Minute
+	idleTimeout          = 10 * time.Minute
+	// maxPooledBodyBytes is the largest body whose parser is reused, so that pools do not retain large buffers.
+	maxPooledBodyBytes = 1 << 20
+)
+
+// Access is the permission that a request needs.
+type Access uint8
+
+// The permissions.
+const (
+	AccessPublic Access = iota
+	AccessRead
+	AccessWrite
+	AccessAdmin
+)
+
+// Options are the dependencies of a Server.
+type Options struct {
+	Router   *router.Router  // Nil on a node without the router role.
+	Loop     *eventloop.Loop // Optional.
+	TLS      *tls.Config     // Optional.
+	Ready    func() error    // Answers /readyz.
+	Registry prometheus.Gatherer
+	// Extra, if set, serves the paths that this package does not know.
+	Extra http.Handler
+	// Authorize, if set, runs before every handler, and refuses the request by returning an error.
+	Authorize func(header *fasthttp.RequestHeader, access Access) *api.Error
+	Logger    *slog.Logger
+}
+
+// Server is the HTTP server of one node.
+type Server struct {
+	Options
+	server         fasthttp.Server
+	metrics, extra fasthttp.RequestHandler
+	parkedWrites   *parkedWrites
+	isDraining     atomic.Bool
+	reservedBytes  atomic.Int64 // The sum over all connections.
+	// authorizationErrors maps a *fasthttp.RequestHeader to the error of limitBody. fasthttp clears the header before it reports a failed read.
+	authorizationErrors sync.Map
+	// serving is done from the start of Shutdown.
+	serving     context.Context
+	stopServing context.CancelFunc
+	connections sync.Map // Its keys are the open *connection values.
+}
+
+// New returns a Server that is ready for Serve.
+func New(options Options) *Server {
+	s := &Server{Options: options, metrics: fasthttpadaptor.NewFastHTTPHandler(promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{}))}
+	if options.Extra != nil {
+		s.extra = fasthttpadaptor.NewFastHTTPHandler(options.Extra)
+	}
+	if options.Router != nil {
+		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
+	}
+	s.serving, s.stopServing = context.WithCancel(context.Background())
+	s.server = fasthttp.Server{
+		Handler: s.handleRequest, ErrorHandler: s.handleMalformedRequest, HeaderReceived: s.limitBody, ExpectHandler: s.handleExpectation, ConnState: recordState,
+		Concurrency: maxActiveRequests, MaxRequestBodySize: api.MaxBodyBytes, ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
+		ReadTimeout: ioTimeout, WriteTimeout: ioTimeout,
+		NoDefaultServerHeader: true, DisablePreParseMultipartForm: true,
+		SecureErrorLogMessage: true, // Keeps headers, and so tokens, out of errors.
+		Logger:                slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}
+	return s
+}
+
+// Serve takes ownership of a TCP listener, and accepts connections until Shutdown.
+func (s *Server) Serve(socket net.Listener) error {
+	task := s.Loop.NewTask()
+	listener, err := s.Loop.AdoptListener(socket.(*net.TCPListener), task)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(s.serving, func() { _ = listener.Close() })
+	task.Run(func() {
+		for !errors.Is(err, net.ErrClosed) {
+			if err != nil {
+				s.Logger.Warn("accept failed", "error", err)
+				task.RunBlocking(func() { time.Sleep(acceptRetryInterval) })
+			}
+			err = s.acceptConnection(listener)
+		}
+	})
+	return nil
+}
+
+// BeginDrain makes /readyz fail and closes each connection after its next response,
+// so that load balancers and clients move away while requests are still served.
+func (s *Server) BeginDrain() { s.isDraining.Store(true) }
+
+// Shutdown closes the listener, and waits for the requests in progress or for the end of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.BeginDrain()
+	s.stopServing()
+	for s.closeIdleConnections() > 0 {
+		if !concurrency.Sleep(ctx, shutdownPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// closeIdleConnections fails the reads that wait for a request. Each connection's task then closes it.
+func (s *Server) closeIdleConnections() (openCount int) {
+	for key := range s.connections.Range {
+		if c := key.(*connection); !c.hasRequest.Load() {
+			_ = c.socket.SetReadDeadline(time.Now())
+		}
+		openCount++
+	}
+	return openCount
+}
+
+func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
+	defer s.releaseBody(ctx)
+	if err := s.dispatchRequest(ctx); err != nil {
+		writeError(ctx, err)
+	}
+	if s.isDraining.Load() {
+		ctx.SetConnectionClose()
+	}
+	if s.Router != nil && (s.isDraining.Load() || !s.Router.IsReady()) {
+		ctx.Response.Header.Set(api.HeaderReady, "false")
+	}
+}
+
+// handleMalformedRequest answers a request that could not be read. Its connection is then closed.
+func (s *Server) handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
+	defer s.releaseBody(ctx)
+	ctx.Conn().(*connection).hasUnreadInput = true
+	if refusal, found := s.authorizationErrors.Load(&ctx.Request.Header); found {
+		writeError(ctx, refusal.(*api.Error))
+	} else if errors.Is(err, fasthttp.ErrBodyTooLarge) {
+		writeError(ctx, errBodyTooLarge)
+	} else if errors.Is(err, errBodyOverload) {
+		writeError(ctx, errBodyOverload)
+	} else if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+		writeError(ctx, api.Errorf(api.CodeLimitExceeded, "the URL and headers exceed the limit of %d bytes", bufferBytes))
+	} else {
+		writeError(ctx, api.Errorf(api.CodeInvalidRequest, "the HTTP request is malformed or incomplete: %.200v", err))
+	}
+}

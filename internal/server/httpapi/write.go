@@ -1,0 +1,98 @@
+package httpapi
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/server/request"
+)
+
+var writeParsers = sync.Pool{New: func() any { return new(request.WriteParser) }}
+
+func (s *Server) handleWrite(e exchange) *api.Error {
+	bodyBytes := len(e.PostBody())
+	s.parkedWrites.recordArrival()
+	err := s.Router.AdmitWrite(bodyBytes, e.getCaller())
+	if s.parkedWrites.wakeReleaser(); err != nil {
+		return err
+	}
+	defer s.Router.EndWrite(bodyBytes)
+	parser := writeParsers.Get().(*request.WriteParser)
+	if bodyBytes <= maxPooledBodyBytes {
+		defer writeParsers.Put(parser)
+	}
+	rules := request.WriteRules{Catalog: e.state.Catalog, Now: s.Router.GetClusterTime(), RetryWindow: s.Router.RetryWindow}
+	batch, invalidOps, err := parser.Parse(e.PostBody(), rules)
+	if len(invalidOps) > 0 {
+		e.writeFailures(describeInvalidOps(invalidOps))
+		return nil
+	} else if err != nil {
+		return err
+	}
+	result, err := s.Router.Write(batch, e.getCaller())
+	if err != nil {
+		e.writeFailures(describeRefusedBatch(err, len(batch.Ops)))
+		return nil
+	}
+	if len(result.Failures) > 0 {
+		e.writeFailures(describeFailedOps(result, len(batch.Ops)))
+		return nil
+	}
+	body := strconv.AppendInt(append(takeBuffer(e.RequestCtx), `{"acknowledged":`...), int64(len(batch.Ops)), 10)
+	body = request.AppendToken(append(body, `,"token":"`...), result.Timestamp)
+	writeBody(e.RequestCtx, nil, append(body, `"}`...))
+	return nil
+}
+
+func (e exchange) writeFailures(response api.WriteResponse) {
+	writeBody(e.RequestCtx, response.Error, appendJSON(takeBuffer(e.RequestCtx), response))
+}
+
+func describeInvalidOps(invalidOps []request.InvalidOp) api.WriteResponse {
+	response := api.WriteResponse{Error: new(*invalidOps[0].Err)}
+	if len(invalidOps) > 1 {
+		response.Error.Message += fmt.Sprintf(" (the first of %d invalid ops)", len(invalidOps))
+	}
+	for _, op := range invalidOps {
+		response.Failures = append(response.Failures, api.WriteFailure{Index: op.Index, Outcome: api.OutcomeRefused, Code: op.Err.Code, Message: op.Err.Message})
+	}
+	return response
+}
+
+func describeRefusedBatch(err *api.Error, opCount int) api.WriteResponse {
+	response := api.WriteResponse{Error: err}
+	for index := range opCount {
+		response.Failures = append(response.Failures, api.WriteFailure{Index: index, Outcome: api.OutcomeRefused, Code: err.Code, Retryable: true})
+	}
+	return response
+}
+
+func describeFailedOps(result routing.WriteResult, opCount int) api.WriteResponse {
+	response := api.WriteResponse{Acknowledged: opCount - len(result.Failures)}
+	if result.Timestamp != 0 {
+		response.Token = string(request.AppendToken(nil, result.Timestamp))
+	}
+	unknownCount, permanentCount := 0, 0
+	for _, failure := range result.Failures {
+		outcome, isRetryable := api.OutcomeRefused, failure.Code.IsRetryable()
+		if failure.Unknown {
+			outcome = api.OutcomeUnknown
+			unknownCount++
+		} else if !isRetryable {
+			permanentCount++
+		}
+		response.Failures = append(response.Failures, api.WriteFailure{Index: failure.Index, Outcome: outcome, Code: failure.Code, Retryable: isRetryable})
+	}
+	first, code := result.Failures[0], api.CodeReplicasUnavailable
+	if unknownCount > 0 {
+		code = api.CodeOutcomeUnknown
+	} else if permanentCount == opCount { // Nothing was applied, so the batch is simply invalid.
+		code = first.Code
+	}
+	response.Error = api.Errorf(code, "of %d ops, %d were refused and %d have an unknown outcome; the first is ops[%d], with %s",
+		opCount, len(result.Failures)-unknownCount, unknownCount, first.Index, first.Code)
+	return response
+}

@@ -1,0 +1,126 @@
+package request
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/jsontree"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// readChanges adds the changes of one "set", "initial", "increment", "add" or "remove" object to p.op.
+func (p *WriteParser) readChanges(kind operation.Kind, object jsontree.Value, collection *schema.Collection) {
+	for name, value := range object.Members {
+		field, fieldType := p.findField(name, value, collection)
+		if isAllowed, allowedKeys := checkKind(kind, fieldType); !isAllowed {
+			p.failf(api.CodeInvalidValue, value, "names a %s field, which takes %s", fieldType, allowedKeys)
+		}
+		if p.err != nil {
+			return
+		}
+		switch fieldType {
+		case schema.TypeCounter:
+			change := operation.Change{Kind: kind, Field: field}
+			if kind == operation.KindIncrement || value.IsPresent() { // A null initial value is the default, 0.
+				change.Integer = p.readInteger(value, math.MinInt64, math.MaxInt64)
+			}
+			p.op.Changes = append(p.op.Changes, change)
+		case schema.TypeSet:
+			p.readSetElements(kind, field, value)
+		default:
+			start := len(p.values)
+			p.values = p.appendRegister(p.values, value, collection, field)
+			p.op.Changes = append(p.op.Changes, operation.Change{Kind: kind, Field: field, Bytes: p.values[start:]})
+		}
+	}
+}
+
+// checkKind reports whether kind applies to fieldType, and names the keys that do.
+func checkKind(kind operation.Kind, fieldType schema.Type) (isAllowed bool, allowedKeys string) {
+	switch fieldType {
+	case schema.TypeCounter:
+		return kind == operation.KindInitial || kind == operation.KindIncrement, `"initial" or "increment"`
+	case schema.TypeSet:
+		return kind == operation.KindAdd || kind == operation.KindRemove, `"add" or "remove"`
+	default:
+		return kind == operation.KindSet, `"set"`
+	}
+}
+
+func (p *WriteParser) readSetElements(kind operation.Kind, field schema.FieldID, list jsontree.Value) {
+	if p.expectKind(list, jsontext.KindBeginArray, "an array of strings") && p.hasElements(list, api.MaxSetElements) {
+		for _, element := range list.Elements {
+			p.op.Changes = append(p.op.Changes, operation.Change{Kind: kind, Field: field, Bytes: p.readKeyword(element)})
+		}
+	}
+}
+
+// appendRegister appends value as a schema.Value, which is empty for null.
+func (p *WriteParser) appendRegister(buffer []byte, value jsontree.Value, collection *schema.Collection, field schema.FieldID) []byte {
+	if !value.IsPresent() {
+		return buffer
+	}
+	switch fieldType := collection.Fields[field].Type; fieldType {
+	case schema.TypeKeyword:
+		return append(append(buffer, byte(fieldType)), p.readKeyword(value)...)
+	case schema.TypeText:
+		return append(append(buffer, byte(fieldType)), p.readString(value, api.MaxTextBytes)...)
+	case schema.TypeKeywords:
+		buffer = append(buffer, byte(fieldType))
+		if p.hasElements(value, api.MaxKeywords) {
+			for _, element := range value.Elements {
+				buffer = codec.AppendBytes(buffer, p.readKeyword(element))
+			}
+		}
+		return buffer
+	case schema.TypeNumber:
+		return append(buffer, schema.NumberValue(p.readNumber(value))...)
+	case schema.TypeBoolean:
+		return append(buffer, schema.BooleanValue(p.readBoolean(value))...)
+	case schema.TypeTimestamp:
+		timestamp := p.readTimestamp(value)
+		p.checkTimeField(value, timestamp, collection, field)
+		return append(buffer, schema.TimestampValue(timestamp)...)
+	default:
+		p.checkSize(value, len(value.Raw()), api.MaxJSONBytes)
+		// The op's identity must not depend on whitespace or key order. Parse validated the text.
+		buffer, _ = jsontext.AppendFormat(append(buffer, byte(fieldType)), value.Raw(), jsontext.ReorderRawObjects(true))
+		return buffer
+	}
+}
+
+func (p *WriteParser) checkTimeField(value jsontree.Value, timestamp time.Time, collection *schema.Collection, field schema.FieldID) {
+	if timestamp.Sub(p.rules.Now) <= api.MaxTimeFieldAhead {
+		return
+	}
+	for _, profile := range collection.Profiles {
+		if profile.HalfLife > 0 && profile.TimeField == field {
+			p.rejectf(api.CodeInvalidValue, value, "the time_field of rank profile %q may be at most %g hours ahead", profile.Name, api.MaxTimeFieldAhead.Hours())
+		}
+	}
+}
+
+// checkSetConflicts requires p.op to be canonicalized.
+func (p *WriteParser) checkSetConflicts(collection *schema.Collection) {
+	for index := 1; index < len(p.op.Changes); index++ {
+		previous, change := &p.op.Changes[index-1], &p.op.Changes[index]
+		if change.Kind == operation.KindRemove && previous.Field == change.Field && bytes.Equal(previous.Bytes, change.Bytes) {
+			p.failf(api.CodeInvalidValue, p.root, "has the element %.80q in both add.%[2]s and remove.%[2]s", change.Bytes, collection.Fields[change.Field].Name)
+			return
+		}
+	}
+}
+
+func countIncrements(changes []operation.Change) (count int) {
+	for index := range changes {
+		if changes[index].Kind == operation.KindIncrement {
+			count++
+		}
+	}
+	return count
+}

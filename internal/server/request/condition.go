@@ -1,0 +1,186 @@
+package request
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/jsontree"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+func (p *QueryParser) readSources(list jsontree.Value) {
+	if p.hasElements(list, api.MaxConditions) {
+		for _, source := range list.Elements {
+			p.query.Plan.Sources = append(p.query.Plan.Sources, p.readSource(source))
+		}
+	}
+}
+
+func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
+	var field, in, inViewer, boost jsontree.Value
+	if !p.bindObject(value, optional("field", &field), optional("in", &in), optional("in_viewer", &inViewer), optional("boost", &boost)) {
+		return source
+	}
+	if boost.IsPresent() {
+		if source.Boost = p.readNumber(boost); math.Abs(source.Boost) > api.MaxBoost {
+			p.rejectf(api.CodeInvalidValue, boost, "expected a number from %g to %g", -api.MaxBoost, api.MaxBoost)
+		}
+	}
+	switch {
+	case !field.IsPresent() && (in.IsPresent() || inViewer.IsPresent()):
+		p.failf(api.CodeMissingKey, value, `lacks the key "field", which "in" and "in_viewer" require`)
+	case !field.IsPresent():
+		source.Operator = query.OperatorAll
+	case in.IsPresent() == inViewer.IsPresent():
+		p.rejectf(api.CodeInvalidValue, value, `a source with "field" requires exactly one of "in" and "in_viewer"`)
+	case in.IsPresent():
+		source.Condition = p.readListCondition(query.OperatorIn, field, in)
+	default:
+		source.Condition = p.readViewerCondition(query.OperatorIn, field, inViewer)
+	}
+	return source
+}
+
+func (p *QueryParser) readFilters(list jsontree.Value) {
+	if p.hasElements(list, api.MaxConditions) {
+		for _, filter := range list.Elements {
+			p.readFilter(filter)
+		}
+	}
+}
+
+// bounds holds the comparison operators of one filter.
+type bounds struct{ gt, gte, lt, lte jsontree.Value }
+
+// readFilter adds one condition for each list operator of the filter, and one for its bounds.
+func (p *QueryParser) readFilter(value jsontree.Value) {
+	var field, in, notIn, inViewer, notInViewer jsontree.Value
+	var limits bounds
+	if !p.bindObject(value, required("field", &field), optional("in", &in), optional("not_in", &notIn),
+		optional("in_viewer", &inViewer), optional("not_in_viewer", &notInViewer),
+		optional("gt", &limits.gt), optional("gte", &limits.gte), optional("lt", &limits.lt), optional("lte", &limits.lte)) {
+		return
+	}
+	filters := p.query.Plan.Filters
+	if in.IsPresent() {
+		filters = append(filters, p.readListCondition(query.OperatorIn, field, in))
+	}
+	if notIn.IsPresent() {
+		filters = append(filters, p.readListCondition(query.OperatorNotIn, field, notIn))
+	}
+	if inViewer.IsPresent() {
+		filters = append(filters, p.readViewerCondition(query.OperatorIn, field, inViewer))
+	}
+	if notInViewer.IsPresent() {
+		filters = append(filters, p.readViewerCondition(query.OperatorNotIn, field, notInViewer))
+		p.query.ViewerRequired = true
+	}
+	if limits.gt.IsPresent() || limits.gte.IsPresent() || limits.lt.IsPresent() || limits.lte.IsPresent() {
+		filters = append(filters, p.readRangeCondition(field, limits))
+	}
+	if len(filters) == len(p.query.Plan.Filters) {
+		p.rejectf(api.CodeMissingKey, value, "a filter requires one of in, not_in, in_viewer, not_in_viewer, gt, gte, lt, lte")
+	}
+	p.query.Plan.Filters = filters
+}
+
+func (p *QueryParser) readListCondition(operator query.Operator, name, list jsontree.Value) query.Condition {
+	field, fieldType := p.readField(name, p.collection)
+	if fieldType == schema.TypeSet || fieldType == schema.TypeText || fieldType == schema.TypeJSON {
+		p.rejectf(api.CodeInvalidValue, name, "a source or filter cannot test a %s field", fieldType)
+	}
+	return query.Condition{Operator: operator, Field: field, Keys: p.readKeyList(list, fieldType)}
+}
+
+func (p *QueryParser) readViewerCondition(operator query.Operator, name, setName jsontree.Value) query.Condition {
+	field, fieldType := p.readField(name, p.collection)
+	if fieldType != schema.TypeKeyword && fieldType != schema.TypeKeywords {
+		p.rejectf(api.CodeInvalidValue, name, "a viewer's set applies to a keyword or keywords field, not a %s field", fieldType)
+	}
+	return query.Condition{Operator: operator, Field: field, FromViewer: true, ViewerList: p.readViewerList(setName)}
+}
+
+func (p *QueryParser) readKeyList(list jsontree.Value, fieldType schema.Type) query.KeyList {
+	if !p.hasListValues(list) {
+		return nil
+	}
+	p.keys = p.keys[:0]
+	for _, element := range list.Elements {
+		p.keys = append(p.keys, p.readKey(element, fieldType))
+	}
+	start := len(p.keyLists)
+	p.keyLists = query.AppendKeys(p.keyLists, p.keys)
+	return p.keyLists[start:]
+}
+
+func (p *QueryParser) readKey(value jsontree.Value, fieldType schema.Type) uint64 {
+	switch fieldType {
+	case schema.TypeCounter:
+		return query.IntegerKey(p.readInteger(value, math.MinInt64, math.MaxInt64))
+	case schema.TypeNumber:
+		return query.NumberKey(p.readNumber(value))
+	case schema.TypeTimestamp:
+		return query.IntegerKey(p.readTimestamp(value).UnixMicro())
+	case schema.TypeBoolean:
+		return query.IntegerKey(schema.BooleanValue(p.readBoolean(value)).Int64())
+	default:
+		return p.hasher.ComputeKey(p.readKeyword(value))
+	}
+}
+
+// readRangeCondition returns the intersection of the bounds. An empty one is an In with no keys.
+func (p *QueryParser) readRangeCondition(name jsontree.Value, limits bounds) query.Condition {
+	field, fieldType := p.readField(name, p.collection)
+	if fieldType != schema.TypeCounter && fieldType != schema.TypeNumber && fieldType != schema.TypeTimestamp {
+		p.rejectf(api.CodeInvalidValue, name, "gt, gte, lt and lte apply to a counter, number or timestamp field, not a %s field", fieldType)
+	}
+	minimum, maximum, isEmpty := uint64(0), uint64(math.MaxUint64), false
+	for _, bound := range []struct {
+		value             jsontree.Value
+		isLower, isStrict bool
+	}{{limits.gt, true, true}, {limits.gte, true, false}, {limits.lt, false, true}, {limits.lte, false, false}} {
+		if !bound.value.IsPresent() {
+			continue
+		}
+		key, remainder := p.readBound(bound.value, fieldType)
+		excludesKey := bound.isStrict
+		if remainder != 0 {
+			excludesKey = (remainder > 0) == bound.isLower
+		}
+		switch {
+		case bound.isLower && excludesKey:
+			minimum, isEmpty = max(minimum, key+1), isEmpty || key == math.MaxUint64
+		case bound.isLower:
+			minimum = max(minimum, key)
+		case excludesKey:
+			maximum, isEmpty = min(maximum, key-1), isEmpty || key == 0
+		default:
+			maximum = min(maximum, key)
+		}
+	}
+	if isEmpty || minimum > maximum {
+		return query.Condition{Operator: query.OperatorIn, Field: field}
+	}
+	return query.Condition{Operator: query.OperatorRange, Field: field, Minimum: minimum, Maximum: maximum}
+}
+
+// readBound returns the key of a value of the field's type that is adjacent or equal to the bound.
+// The sign of remainder is that of the bound minus that value: a counter may be compared with 2.5 or 1e30.
+func (p *QueryParser) readBound(value jsontree.Value, fieldType schema.Type) (key uint64, remainder float64) {
+	if fieldType != schema.TypeCounter {
+		return p.readKey(value, fieldType), 0
+	}
+	if integer, err := strconv.ParseInt(string(value.Raw()), 10, 64); err == nil {
+		return query.IntegerKey(integer), 0
+	}
+	switch number := p.readNumber(value); {
+	case number >= math.MaxInt64:
+		return math.MaxUint64, 1
+	case number <= math.MinInt64:
+		return 0, -1
+	default:
+		return query.IntegerKey(int64(number)), number - math.Trunc(number)
+	}
+}

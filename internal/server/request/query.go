@@ -1,0 +1,226 @@
+package request
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/jsontree"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+// Query is a validated body of POST /v1/query.
+type Query struct {
+	Plan           query.Plan // Plan.Profile.Previous is kept, as the router's fallback.
+	Limit          int
+	Deadline       time.Duration
+	ExcludeStale   bool
+	Viewer         storageapi.ViewerLookup // ID is empty if the query has no viewer.
+	ViewerRequired bool
+	Explain        bool
+}
+
+// QueryParser parses queries and reuses its memory. The zero value is ready to use.
+type QueryParser struct {
+	reader
+	query            Query
+	collection       *schema.Collection
+	viewerCollection *schema.Collection // Nil if the query has no viewer.
+	hasher           shard.Hasher
+	listValueCount   int
+	keys             []uint64 // The list that is being read.
+	keyLists         []byte   // Backs every query.KeyList of the plan.
+}
+
+// Parse validates body. The result aliases body and is valid until the next call.
+func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int) (*Query, *api.Error) {
+	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
+	var collection, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, explain jsontree.Value
+	if !p.parseBody(body) || !p.bindObject(p.root,
+		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit),
+		optional("deadline_ms", &deadline), optional("viewer", &viewer), optional("sources", &sources),
+		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("ids", &ids),
+		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("explain", &explain)) {
+		return nil, p.err
+	}
+	if p.collection = p.readCollection(collection, catalog); p.err != nil {
+		return nil, p.err
+	}
+	p.resetQuery()
+	if limit.IsPresent() {
+		p.query.Limit = int(p.readInteger(limit, 1, api.MaxLimit))
+	}
+	if deadline.IsPresent() {
+		p.query.Deadline = time.Duration(p.readInteger(deadline, 1, api.MaxDeadline.Milliseconds())) * time.Millisecond
+	}
+	if text.IsPresent() {
+		p.query.Plan.Text = p.readString(text, api.MaxQueryTextBytes)
+	}
+	p.query.Explain = p.readFlag(explain)
+	p.readProfile(profile)
+	p.readStale(stale)
+	viewerRequired := p.readViewer(viewer, catalog)
+	p.readSources(sources)
+	p.readFilters(filters)
+	if viewerRequired.IsPresent() { // Overrides the default, which depends on the filters.
+		p.query.ViewerRequired = p.readBoolean(viewerRequired)
+	}
+	p.readExclude(exclude)
+	p.readIDs(ids)
+	p.readFields(fields)
+	p.readPageAfter(pageAfter)
+	if p.err != nil {
+		return nil, p.err
+	}
+	return &p.query, nil
+}
+
+func (p *QueryParser) resetQuery() {
+	plan := &p.query.Plan
+	p.query = Query{
+		Plan: query.Plan{
+			Collection: p.collection.ID, Sources: plan.Sources[:0], Filters: plan.Filters[:0],
+			IDs: plan.IDs[:0], ExcludedLists: plan.ExcludedLists[:0], Fields: plan.Fields[:0],
+		},
+		Limit:    api.DefaultLimit,
+		Deadline: api.DefaultDeadline,
+		Viewer:   storageapi.ViewerLookup{Fields: p.query.Viewer.Fields[:0]},
+	}
+	p.viewerCollection, p.listValueCount, p.keyLists = nil, 0, p.keyLists[:0]
+}
+
+func (p *QueryParser) readProfile(value jsontree.Value) {
+	switch profiles := p.collection.Profiles; {
+	case value.IsPresent():
+		if profile := p.collection.FindProfile(string(p.readKeyword(value))); profile != nil {
+			p.query.Plan.Profile = *profile
+		} else {
+			p.rejectf(api.CodeUnknownRankProfile, value, "collection %q has the rank profiles %q", p.collection.Name, listNames(profiles))
+		}
+	case len(profiles) == 1:
+		p.query.Plan.Profile = profiles[0]
+	case len(profiles) > 1:
+		p.failf(api.CodeMissingKey, p.root, `lacks "rank_profile"; collection %q has several: %q`, p.collection.Name, listNames(profiles))
+	}
+}
+
+func listNames(profiles []schema.RankProfile) (names []string) {
+	for _, profile := range profiles {
+		names = append(names, profile.Name)
+	}
+	return names
+}
+
+func (p *QueryParser) readStale(value jsontree.Value) {
+	if !value.IsPresent() {
+		return
+	}
+	switch string(p.readKeyword(value)) {
+	case "include":
+	case "exclude":
+		p.query.ExcludeStale = true
+	default:
+		p.rejectf(api.CodeInvalidValue, value, `expected "include" or "exclude"`)
+	}
+}
+
+// readViewer returns the value of the viewer's "required" key.
+func (p *QueryParser) readViewer(value jsontree.Value, catalog *schema.Catalog) (isRequired jsontree.Value) {
+	var collection, id jsontree.Value
+	if value.IsPresent() && p.bindObject(value, required("collection", &collection), required("id", &id), optional("required", &isRequired)) {
+		if p.viewerCollection = p.readCollection(collection, catalog); p.err == nil {
+			p.query.Viewer.Collection, p.query.Viewer.ID = p.viewerCollection.ID, p.readID(id)
+		}
+	}
+	return isRequired
+}
+
+// readViewerList returns the index, in the viewer lookup, of the set that value names.
+func (p *QueryParser) readViewerList(value jsontree.Value) int {
+	if p.viewerCollection == nil {
+		p.rejectf(api.CodeMissingKey, value, `it requires the key "viewer" in the query`)
+		return 0
+	}
+	field, fieldType := p.readField(value, p.viewerCollection)
+	if fieldType != schema.TypeSet {
+		p.rejectf(api.CodeInvalidValue, value, "expected a set field, not a %s field", fieldType)
+	}
+	lookup := &p.query.Viewer
+	if !slices.Contains(lookup.Fields, field) {
+		lookup.Fields = append(lookup.Fields, field)
+	}
+	return slices.Index(lookup.Fields, field)
+}
+
+func (p *QueryParser) readExclude(value jsontree.Value) {
+	var ids, viewerFields jsontree.Value
+	if !value.IsPresent() || !p.bindObject(value, optional("ids", &ids), optional("viewer_fields", &viewerFields)) {
+		return
+	}
+	plan := &p.query.Plan
+	plan.ExcludedIDs = p.readKeyList(ids, schema.TypeKeyword)
+	if !p.hasElements(viewerFields, schema.MaxFields) {
+		return
+	}
+	for _, name := range viewerFields.Elements {
+		if list := p.readViewerList(name); !slices.Contains(plan.ExcludedLists, list) {
+			plan.ExcludedLists = append(plan.ExcludedLists, list)
+		}
+	}
+}
+
+// hasListValues is hasElements for a list that counts toward api.MaxListValues.
+func (p *QueryParser) hasListValues(list jsontree.Value) bool {
+	if !p.hasElements(list, api.MaxListValues) {
+		return false
+	}
+	if p.listValueCount += list.Len(); p.listValueCount > api.MaxListValues {
+		p.failf(api.CodeLimitExceeded, list, "brings the query's lists to %d values; the limit is %d", p.listValueCount, api.MaxListValues)
+	}
+	return p.err == nil
+}
+
+func (p *QueryParser) readIDs(list jsontree.Value) {
+	plan := &p.query.Plan
+	if plan.HasIDs = p.hasListValues(list); !plan.HasIDs {
+		return
+	}
+	for _, id := range list.Elements {
+		plan.IDs = append(plan.IDs, p.readID(id))
+	}
+	slices.SortFunc(plan.IDs, bytes.Compare)
+	plan.IDs = slices.CompactFunc(plan.IDs, bytes.Equal)
+}
+
+func (p *QueryParser) readFields(list jsontree.Value) {
+	plan := &p.query.Plan
+	if !p.hasElements(list, schema.MaxFields) {
+		for index := range p.collection.Fields {
+			if p.collection.Fields[index].Type != schema.TypeSet {
+				plan.Fields = append(plan.Fields, schema.FieldID(index))
+			}
+		}
+		return
+	}
+	for _, name := range list.Elements {
+		field, fieldType := p.readField(name, p.collection)
+		if fieldType == schema.TypeSet {
+			p.rejectf(api.CodeInvalidValue, name, "a hit cannot include a set field; read the entity instead")
+		}
+		if !slices.Contains(plan.Fields, field) {
+			plan.Fields = append(plan.Fields, field)
+		}
+	}
+}
+
+// readPageAfter ignores "shard" and "fields", so that a whole hit can be passed.
+func (p *QueryParser) readPageAfter(value jsontree.Value) {
+	var score, id, ignored jsontree.Value
+	if value.IsPresent() && p.bindObject(value, required("score", &score), required("id", &id), optional("shard", &ignored), optional("fields", &ignored)) {
+		p.query.Plan.PageAfter = &query.Cursor{Score: p.readNumber(score), ID: p.readID(id)}
+	}
+}

@@ -1,0 +1,180 @@
+package request
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"strconv"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/jsontree"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/google/uuid"
+)
+
+// Op is one validated op of a batch.
+type Op struct {
+	Payload     []byte // An encoded operation.Op.
+	Fingerprint uint64 // Of the entity's id.
+	// Commutes is set if the op only increments, so that neither its order nor a late copy matters.
+	Commutes bool
+	// HasIdentity is set if a replica that has the op does not log it again.
+	HasIdentity bool
+}
+
+// Batch is a validated body of POST /v1/write.
+type Batch struct {
+	After hlc.Timestamp
+	Ops   []Op
+}
+
+// InvalidOp describes an op that failed validation.
+type InvalidOp struct {
+	Index int
+	Err   *api.Error
+}
+
+// WriteRules holds what a batch is validated against.
+type WriteRules struct {
+	Catalog     *schema.Catalog
+	Now         time.Time
+	RetryWindow time.Duration
+}
+
+// WriteParser parses batches and reuses its memory. The zero value is ready to use.
+type WriteParser struct {
+	reader
+	rules    WriteRules
+	batch    Batch
+	op       operation.Op // The op that is being read.
+	values   []byte       // Backs the register values of op.
+	payloads []byte       // Backs every Op.Payload of batch.
+}
+
+// Parse validates body. The batch is valid until the next call.
+// If any op is invalid, Parse returns all such ops and the error of the first.
+func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp, *api.Error) {
+	var ops, after jsontree.Value
+	if !p.parseBody(body) || !p.bindObject(p.root, required("ops", &ops), optional("after", &after)) {
+		return nil, nil, p.err
+	}
+	p.rules, p.payloads = rules, p.payloads[:0]
+	p.batch = Batch{After: p.readToken(after), Ops: p.batch.Ops[:0]}
+	if !p.hasElements(ops, api.MaxBatchOps) {
+		return nil, nil, p.err
+	}
+	var invalidOps []InvalidOp
+	for index, op := range ops.Elements {
+		p.root, p.opIndex, p.err = op, index, nil
+		if p.readOp(op); p.err != nil {
+			invalidOps = append(invalidOps, InvalidOp{Index: index, Err: p.err})
+		}
+	}
+	if len(invalidOps) > 0 {
+		return nil, invalidOps, invalidOps[0].Err
+	}
+	return &p.batch, nil, nil
+}
+
+// AppendToken appends the token of a timestamp: 16 hexadecimal digits, so tokens sort by time.
+func AppendToken(buffer []byte, timestamp hlc.Timestamp) []byte {
+	return hex.AppendEncode(buffer, binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(timestamp)))
+}
+
+func (p *WriteParser) readToken(value jsontree.Value) hlc.Timestamp {
+	if !value.IsPresent() {
+		return 0
+	}
+	token := p.readKeyword(value)
+	timestamp, err := strconv.ParseUint(string(token), 16, 63)
+	if len(token) > 0 && (len(token) != 16 || err != nil) {
+		p.rejectf(api.CodeInvalidToken, value, "expected the token of an earlier write")
+	}
+	return hlc.Timestamp(timestamp)
+}
+
+func (p *WriteParser) readOp(value jsontree.Value) {
+	var collectionName, id, opID jsontree.Value
+	var changes [operation.KindRemove + 1]jsontree.Value
+	var flags [operation.LifecyclePurge + 1]jsontree.Value
+	if !p.bindObject(value, required("collection", &collectionName), required("id", &id), optional("op_id", &opID),
+		optional("increment", &changes[operation.KindIncrement]), optional("set", &changes[operation.KindSet]),
+		optional("initial", &changes[operation.KindInitial]), optional("add", &changes[operation.KindAdd]),
+		optional("remove", &changes[operation.KindRemove]), optional("delete", &flags[operation.LifecycleDelete]),
+		optional("restore", &flags[operation.LifecycleRestore]), optional("purge", &flags[operation.LifecyclePurge])) {
+		return
+	}
+	collection := p.readCollection(collectionName, p.rules.Catalog)
+	if p.err != nil {
+		return
+	}
+	p.op = operation.Op{CatalogVersion: p.rules.Catalog.Version, Collection: collection.ID, ID: p.readID(id), Changes: p.op.Changes[:0]}
+	p.values = p.values[:0]
+	hasChanges := false
+	for kind, object := range changes {
+		if p.hasMembers(object) {
+			p.readChanges(operation.Kind(kind), object, collection)
+			hasChanges = true
+		}
+	}
+	p.readLifecycle(flags[:], hasChanges)
+	p.op.Canonicalize()
+	p.checkSetConflicts(collection)
+	incrementCount := countIncrements(p.op.Changes)
+	if opID.IsPresent() {
+		p.readOpID(opID)
+	} else if incrementCount > 0 {
+		p.failf(api.CodeOpIDRequired, value, `has "increment", which requires a UUIDv7 to count once; add "op_id": %q`, generateOpID(p.rules.Now))
+	}
+	start := len(p.payloads)
+	p.payloads = p.op.AppendTo(p.payloads)
+	p.batch.Ops = append(p.batch.Ops, Op{
+		Payload:     p.payloads[start:],
+		Fingerprint: shard.Fingerprint(p.op.ID),
+		Commutes:    incrementCount > 0 && incrementCount == len(p.op.Changes),
+		HasIdentity: !p.op.Identity.IsZero(),
+	})
+}
+
+// readLifecycle reads flags, which is indexed by operation.Lifecycle.
+func (p *WriteParser) readLifecycle(flags []jsontree.Value, hasChanges bool) {
+	for lifecycle, flag := range flags {
+		if !p.readFlag(flag) {
+			continue
+		}
+		if hasChanges || p.op.Lifecycle != operation.LifecycleNone {
+			p.rejectf(api.CodeInvalidValue, flag, "delete, restore and purge each require an op with no other change")
+		}
+		p.op.Lifecycle = operation.Lifecycle(lifecycle)
+	}
+	if !hasChanges && p.op.Lifecycle == operation.LifecycleNone {
+		p.rejectf(api.CodeMissingKey, p.root, "an op requires set, initial, increment, add or remove, or true for delete, restore or purge")
+	}
+}
+
+func (p *WriteParser) readOpID(value jsontree.Value) {
+	now := p.rules.Now
+	opID, err := uuid.ParseBytes(p.readKeyword(value))
+	if err != nil || opID.Version() != 7 || opID.Variant() != uuid.RFC4122 {
+		p.rejectf(api.CodeOpIDInvalid, value, "expected a UUIDv7 such as %q", generateOpID(now))
+		return
+	}
+	p.op.SetIdentity(opID)
+	created := time.UnixMilli(p.op.Identity.UnixMilli()).UTC()
+	switch ageMillis := now.UnixMilli() - created.UnixMilli(); {
+	case ageMillis > p.rules.RetryWindow.Milliseconds():
+		p.rejectf(api.CodeOpIDExpired, value, "its time %s is older than the retry window of %s", created.Format(time.RFC3339), p.rules.RetryWindow)
+	case -ageMillis > api.MaxOpIDAhead.Milliseconds():
+		p.rejectf(api.CodeOpIDInFuture, value, "its time %s is more than %s ahead", created.Format(time.RFC3339), api.MaxOpIDAhead)
+	}
+}
+
+// generateOpID returns a random UUIDv7 whose time is now, which may differ from the system clock.
+func generateOpID(now time.Time) uuid.UUID {
+	opID := uuid.New()
+	binary.BigEndian.PutUint64(opID[:], uint64(now.UnixMilli())<<16|0x7000|uint64(opID[7]))
+	return opID
+}

@@ -1,0 +1,139 @@
+package storagenode
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/storagenode/storage"
+)
+
+const (
+	maxApplyWorkers = 8
+	// bytesPerWorker is the size of the entries that justifies waking one more goroutine.
+	bytesPerWorker = 96 << 10
+	// sliceLength is the number of entries in one call of Apply. Paced work yields between slices.
+	sliceLength = 256
+	// minPackSlice is the work on packs that is worth a yield.
+	minPackSlice = 250 * time.Microsecond
+	// A yield of over minSaturatedYield shows that queries occupy every processor. The worker then runs for as long without
+	// yielding, up to maxUnyieldedTime, because one slice for each turn would fall behind the live writes.
+	minSaturatedYield = 3 * time.Millisecond
+	maxUnyieldedTime  = 20 * time.Millisecond
+	// minPause is the shortest sleep that is worth a timer.
+	minPause = time.Millisecond
+)
+
+// applier spreads runs over goroutines by shard. It is not safe for concurrent use.
+type applier struct {
+	pacer   *pacer // nil means no pacing.
+	workers []applyWorker
+}
+
+type applyWorker struct {
+	runs       []replication.Run
+	entries    []stream.Entry
+	pacer      *pacer
+	sliceStart time.Time
+	nextYield  time.Time
+	pause      time.Duration // Owed to the pacer.
+	err        error
+}
+
+func newApplier(pacer *pacer) *applier {
+	// More workers for live writes contend for the index's memtable. journal/import.md has the measurements.
+	workerCount := max(runtime.GOMAXPROCS(0)/2, 1)
+	if pacer != nil {
+		// Only an idle processor polls the network promptly, and a yielding worker is never idle.
+		workerCount = max(runtime.GOMAXPROCS(0)-1, 1)
+	}
+	return &applier{pacer: pacer, workers: make([]applyWorker, min(workerCount, maxApplyWorkers))}
+}
+
+func (a *applier) apply(store storage.Store, runs []replication.Run) (err error) {
+	size := 0
+	for index := range runs {
+		size += runs[index].Size()
+	}
+	workers := a.workers[:min(len(a.workers), 1+size/bytesPerWorker)]
+	if a.pacer != nil {
+		workers = workers[:min(len(workers), a.pacer.getWorkerCount())]
+	}
+	if len(workers) == 1 {
+		return workers[0].applyRuns(store, runs, a.pacer)
+	}
+	distributeRuns(runs, workers)
+	var running sync.WaitGroup
+	for index := range workers {
+		worker := &workers[index]
+		running.Go(func() { worker.err = worker.applyRuns(store, worker.runs, a.pacer) })
+	}
+	running.Wait()
+	for index := range workers {
+		err = errors.Join(err, workers[index].err)
+	}
+	return err
+}
+
+// distributeRuns assigns the shards to the workers in turn.
+func distributeRuns(runs []replication.Run, workers []applyWorker) {
+	var assignments [shard.MaxCount]uint8 // 1 + the index of the shard's worker.
+	for index := range workers {
+		workers[index].runs = workers[index].runs[:0]
+	}
+	shardCount := 0
+	for _, run := range runs {
+		if assignments[run.Shard()] == 0 {
+			assignments[run.Shard()] = uint8(1 + shardCount%len(workers))
+			shardCount++
+		}
+		worker := &workers[assignments[run.Shard()]-1]
+		worker.runs = append(worker.runs, run)
+	}
+}
+
+func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pacer *pacer) (err error) {
+	w.pacer, w.sliceStart = pacer, time.Now()
+	for len(runs) > 0 && err == nil {
+		if runs = w.fillSlice(runs); len(w.entries) > 0 {
+			err = store.Apply(w.entries)
+			w.endSlice()
+		} else {
+			packs, rest := replication.CutPacks(runs)
+			err, runs = store.ApplyPacks(packs, w.endSlice), rest
+		}
+	}
+	return err
+}
+
+func (w *applyWorker) endSlice() {
+	if w.pacer == nil || len(w.entries) == 0 && time.Since(w.sliceStart) < minPackSlice {
+		return
+	}
+	if w.pause += w.pacer.computePause(len(w.entries), time.Since(w.sliceStart)); w.pause >= minPause {
+		time.Sleep(w.pause)
+		w.pause = 0
+	} else if start := time.Now(); !start.Before(w.nextYield) {
+		concurrency.Yield()
+		if delay := time.Since(start); delay > minSaturatedYield && len(w.entries) > 0 {
+			w.nextYield = start.Add(delay + min(delay, maxUnyieldedTime))
+		}
+	}
+	w.sliceStart = time.Now()
+}
+
+// fillSlice moves up to sliceLength entries from runs to w.entries, and returns the rest. It stops at a pack.
+func (w *applyWorker) fillSlice(runs []replication.Run) []replication.Run {
+	w.entries = w.entries[:0]
+	for len(runs) > 0 && !runs[0].IsPacked() && len(w.entries) < sliceLength {
+		if w.entries = append(w.entries, runs[0].Pop()); runs[0].Len() == 0 {
+			runs = runs[1:]
+		}
+	}
+	return runs
+}

@@ -1,0 +1,161 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"golang.org/x/sync/errgroup"
+)
+
+// Options configures Create, Verify and Restore.
+type Options struct {
+	Directory string
+	// Client names a router. Its token and TLS settings are also used for the storage nodes.
+	Client      client.Options
+	Parallelism int // The number of shards that are transferred at a time.
+	// AllowStale lets Create read a replica that is not proven to be within 5 s of every acknowledged write.
+	AllowStale bool
+	// Timeout is how long one step of one shard is retried.
+	Timeout time.Duration
+	// ReportProgress, if set, is called, also concurrently, after a phase has finished with a shard.
+	ReportProgress func(phase string, shardCount int)
+}
+
+func (o *Options) runForEachShard(ctx context.Context, phase string, shardCount int, run func(context.Context, shard.ID) error) error {
+	if o.Parallelism < 1 || o.Parallelism > MaxParallelism {
+		return fmt.Errorf("--parallelism is %d; expected 1 to %d", o.Parallelism, MaxParallelism)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(o.Parallelism)
+	for id := shard.ID(0); int(id) < shardCount && groupContext.Err() == nil; id++ {
+		group.Go(func() error {
+			if err := run(groupContext, id); err != nil {
+				return fmt.Errorf("shard %d: %w", id, err)
+			}
+			if o.ReportProgress != nil {
+				o.ReportProgress(phase, shardCount)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// retryStep repeats step until it succeeds, fails permanently, or has been failing for Timeout.
+func (o *Options) retryStep(ctx context.Context, step func() error) error {
+	const initialDelay, maximumDelay = 50 * time.Millisecond, 2 * time.Second
+	err := step()
+	deadline := time.Now().Add(o.Timeout)
+	for delay := initialDelay; isRetryable(err) && time.Now().Before(deadline); delay = min(2*delay, maximumDelay) {
+		if !concurrency.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+		err = step()
+	}
+	return err
+}
+
+// nodeError is the failure of a call, as opposed to that of a local file.
+type nodeError struct{ error }
+
+func (e nodeError) Unwrap() error { return e.error }
+
+func isRetryable(err error) bool {
+	_, isNodeError := errors.AsType[nodeError](err)
+	code := client.GetCode(err)
+	// A node that is still loading its data has not registered its endpoints.
+	return isNodeError && (code == "" || code == api.CodeNotFound || code.IsRetryable())
+}
+
+type storageNode struct {
+	id     string
+	client *client.Client
+}
+
+func (n storageNode) wrapError(err error) error {
+	return nodeError{fmt.Errorf("node %s: %w", n.id, err)}
+}
+
+func (n storageNode) callEndpoint(ctx context.Context, path string, call *request, reply any) error {
+	if err := n.client.Call(ctx, http.MethodPost, path, call, reply); err != nil {
+		return n.wrapError(err)
+	}
+	return nil
+}
+
+// cluster holds a client of each node.
+type cluster struct {
+	router *client.Client
+	nodes  map[string]storageNode
+	// replicas lists the full replicas of each shard, that of the router's region first.
+	replicas        [][]storageNode
+	collectionNames []string
+}
+
+func connectCluster(ctx context.Context, options *Options) (*cluster, error) {
+	router, err := client.New(options.Client)
+	if err != nil {
+		return nil, err
+	}
+	connected := &cluster{router: router, nodes: map[string]storageNode{}}
+	if err := connected.discoverNodes(ctx, options); err != nil {
+		connected.closeClients()
+		return nil, err
+	}
+	return connected, nil
+}
+
+func (c *cluster) discoverNodes(ctx context.Context, options *Options) error {
+	shards, err := c.router.GetShards(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := c.router.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	c.collectionNames = status.Collections
+	for _, node := range status.Nodes {
+		nodeOptions := options.Client
+		nodeOptions.URLs, nodeOptions.RequestTimeout = []string{node.URL}, max(chunkTimeout, options.Timeout)
+		nodeClient, err := client.New(nodeOptions)
+		if err != nil {
+			return fmt.Errorf("node %s: %w", node.ID, err)
+		}
+		c.nodes[node.ID] = storageNode{node.ID, nodeClient}
+	}
+	for _, listed := range shards.Shards {
+		var local, remote []storageNode
+		for _, replica := range listed.Replicas {
+			switch node, isKnown := c.nodes[replica.Node]; {
+			case !isKnown || replica.Kind != api.ReplicaFull:
+			case replica.Region == status.Region:
+				local = append(local, node)
+			default:
+				remote = append(remote, node)
+			}
+		}
+		if len(local)+len(remote) == 0 {
+			return fmt.Errorf("shard %d has no full replica", listed.Shard)
+		}
+		c.replicas = append(c.replicas, append(local, remote...))
+	}
+	return nil
+}
+
+func (c *cluster) closeClients() {
+	c.router.Close()
+	for _, node := range c.nodes {
+		node.client.Close()
+	}
+}

@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/google/renameio/v2"
+)
+
+const (
+	manifestName  = "manifest.json"
+	formatVersion = 1
+)
+
+// Manifest describes a backup. It is written last, so a directory without one is incomplete.
+type Manifest struct {
+	FormatVersion int         `json:"format_version"`
+	StartedAt     time.Time   `json:"started_at"`
+	Shards        []ShardFile `json:"shards"` // Indexed by shard.
+}
+
+// ShardFile describes the snapshot of one shard.
+type ShardFile struct {
+	SizeBytes   int64  `json:"size_bytes"`
+	SHA256      string `json:"sha256"`
+	EntityCount int    `json:"entity_count"`
+}
+
+// SumShards returns the number of visible entities and the size of all files.
+func (m *Manifest) SumShards() (entityCount int, sizeBytes int64) {
+	for _, file := range m.Shards {
+		entityCount, sizeBytes = entityCount+file.EntityCount, sizeBytes+file.SizeBytes
+	}
+	return entityCount, sizeBytes
+}
+
+func getShardPath(directory string, id shard.ID) string {
+	return filepath.Join(directory, fmt.Sprintf("shard-%04d.snapshot", id))
+}
+
+func writeManifest(directory string, manifest *Manifest) error {
+	encoded, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	parent, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(renameio.WriteFile(filepath.Join(directory, manifestName), append(encoded, '\n'), 0o600), parent.Sync(), parent.Close())
+}
+
+func readManifest(directory string) (*Manifest, error) {
+	path, manifest := filepath.Join(directory, manifestName), &Manifest{}
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, manifest)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s has no %s, so it is not a complete backup", directory, manifestName)
+	case err != nil:
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	case manifest.FormatVersion != formatVersion:
+		return nil, fmt.Errorf("%s has format_version %d; this binary reads version %d", path, manifest.FormatVersion, formatVersion)
+	case len(manifest.Shards) < 1 || len(manifest.Shards) > shard.MaxCount:
+		return nil, fmt.Errorf("%s lists %d shards; expected 1 to %d", path, len(manifest.Shards), shard.MaxCount)
+	}
+	return manifest, nil
+}
+
+// inspectFile reads and checks the whole snapshot of one shard.
+func inspectFile(directory string, id shard.ID, asOf time.Time) (ShardFile, store.SnapshotSummary, error) {
+	file, err := os.Open(getShardPath(directory, id))
+	if err != nil {
+		return ShardFile{}, store.SnapshotSummary{}, err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	summary, err := store.InspectSnapshot(id, io.TeeReader(file, hash), asOf)
+	if err == nil {
+		_, err = io.Copy(hash, file)
+	}
+	if err != nil {
+		return ShardFile{}, summary, fmt.Errorf("%s is damaged: %w", file.Name(), err)
+	}
+	size, err := file.Seek(0, io.SeekCurrent)
+	return ShardFile{SizeBytes: size, SHA256: hex.EncodeToString(hash.Sum(nil)), EntityCount: summary.EntityCount}, summary, err
+}
+
+// verifiedBackup is a backup whose files match its manifest.
+type verifiedBackup struct {
+	*Manifest
+	asOf      time.Time               // The time of the digests in summaries.
+	summaries []store.SnapshotSummary // Indexed by shard.
+}
+
+func verifyDirectory(ctx context.Context, options *Options) (verified verifiedBackup, err error) {
+	if verified.Manifest, err = readManifest(options.Directory); err != nil {
+		return verified, err
+	}
+	verified.asOf, verified.summaries = time.Now(), make([]store.SnapshotSummary, len(verified.Shards))
+	return verified, options.runForEachShard(ctx, "Verifying", len(verified.Shards), func(_ context.Context, id shard.ID) error {
+		actual, summary, err := inspectFile(options.Directory, id, verified.asOf)
+		if expected := verified.Shards[id]; err == nil && actual.SHA256 != expected.SHA256 {
+			return fmt.Errorf("%s has SHA-256 %s, but %s lists %s", getShardPath(options.Directory, id), actual.SHA256, manifestName, expected.SHA256)
+		}
+		verified.summaries[id] = summary
+		return err
+	})
+}
+
+// Verify checks every record of the backup in options.Directory. It needs no cluster.
+func Verify(ctx context.Context, options Options) (*Manifest, error) {
+	verified, err := verifyDirectory(ctx, &options)
+	return verified.Manifest, err
+}

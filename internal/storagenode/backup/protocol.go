@@ -1,0 +1,39 @@
+// Package backup copies the shards of a running cluster to a directory, and restores them into an
+// empty cluster. Service is the storage node's side; Create and Restore are the operator's.
+// docs/backup.md describes the directory and the calls.
+package backup
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// The endpoints of a storage node. Each takes a POST with a request.
+const (
+	downloadPath = "/v1/backup/download"
+	uploadPath   = "/v1/backup/upload"
+	digestPath   = "/v1/backup/digest"
+)
+
+const chunkSize = 2 << 20
+
+// chunk is a part of a snapshot.
+type chunk struct {
+	Data   []byte `json:"data,omitzero"`
+	IsLast bool   `json:"is_last,omitzero"`
+}
+
+type request struct {
+	Shard shard.ID `json:"shard"`
+	// TransferID is chosen by the caller. Offset 0 starts a transfer; each later call continues it.
+	TransferID string    `json:"transfer_id,omitzero"`
+	Offset     int64     `json:"offset,omitzero"`
+	AllowStale bool      `json:"allow_stale,omitzero"` // Downloads only.
+	Chunk      chunk     `json:"chunk,omitzero"`       // Uploads only.
+	AsOf       time.Time `json:"as_of,omitzero"`       // Digests only.
+}
+
+type digestReply struct {
+	Digest string `json:"digest"`
+}

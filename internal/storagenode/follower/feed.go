@@ -1,0 +1,276 @@
+package follower
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/meta"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/pack"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+const (
+	// maxFeedBytes decides how long a reader can be away without needing snapshots.
+	maxFeedBytes       = 64 << 20
+	batchOverheadBytes = 64
+	packBatchBytes     = 64 << 10
+	maxReplyBytes      = 2 << 20
+	maxConcurrentPulls = 256
+	// pullInterval separates the replies to a reader that keeps up. A pull costs as much as applying dozens of entries.
+	pullInterval = 4 * time.Millisecond
+	// readerTimeout is how long the reply to a write waits for a reader. After it, no reply
+	// waits for that reader until it has caught up again.
+	readerTimeout = 250 * time.Millisecond
+)
+
+// Source is the storage node whose store a Feed follows.
+type Source interface {
+	// Lags yields each shard in service with the age of its freshness proof.
+	Lags() iter.Seq2[shard.ID, time.Duration]
+	Store() *store.Store
+	Now() time.Time
+}
+
+// readerProgress is what a Feed knows about one reader.
+type readerProgress struct {
+	processedCount uint64 // The batches that the reader has acknowledged.
+	isAwaited      bool
+	servedAt       time.Time // Of the last reply that reached the end of the feed.
+}
+
+// heldReply is the reply to a write whose entries are among the first batchCount batches.
+type heldReply struct {
+	batchCount uint64
+	deadline   time.Time
+	send       func()
+}
+
+// Feed runs on a storage node. Without readers it stores nothing and delays nothing.
+// It is safe for concurrent use.
+type Feed struct {
+	id         uint64
+	hasReaders atomic.Bool
+
+	mutex      sync.Mutex
+	readers    map[shardmap.NodeID]*readerProgress
+	batches    [][]byte // Encoded entries; batches[0] has the index firstIndex.
+	firstIndex uint64
+	sizeBytes  int
+	scratch    []byte
+	appended   chan struct{} // Closed and replaced by each Append.
+	held       []heldReply   // In order of batchCount and of deadline.
+	expiry     *time.Timer   // Fires no later than held[0].deadline.
+}
+
+// NewFeed returns the Feed for the readers that the shard map assigns to the node self.
+func NewFeed(self shardmap.NodeID, cache *meta.Cache) *Feed {
+	f := &Feed{id: rand.Uint64(), readers: map[shardmap.NodeID]*readerProgress{}, appended: make(chan struct{})}
+	f.expiry = time.AfterFunc(time.Hour, f.expireReplies)
+	f.expiry.Stop()
+	cache.Subscribe(func(state *meta.State) { f.setReaders(state.Map.ListReaders(self)) })
+	return f
+}
+
+func (f *Feed) setReaders(ids []shardmap.NodeID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.readers, func(id shardmap.NodeID, _ *readerProgress) bool { return !slices.Contains(ids, id) })
+	for _, id := range ids {
+		if f.readers[id] == nil {
+			f.readers[id] = &readerProgress{}
+		}
+	}
+	if f.hasReaders.Store(len(ids) > 0); len(ids) == 0 {
+		f.trimBatches(0)
+	}
+	f.releaseReplies()
+}
+
+// Append must be called before the store applies entries, so that the feed is never behind a
+// version vector of the store.
+func (f *Feed) Append(entries []stream.Entry) {
+	if !f.hasReaders.Load() {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.scratch = f.scratch[:0]
+	for index := range entries {
+		f.scratch = appendEntry(f.scratch, &entries[index])
+	}
+	f.appendBatch(f.scratch)
+}
+
+// AppendPack is Append for the entries of a pack.
+func (f *Feed) AppendPack(source pack.Pack) {
+	if !f.hasReaders.Load() {
+		return
+	}
+	var batch []byte
+	for entry, err := range source.Entries() {
+		if err != nil {
+			return // The store fails on the same entry.
+		}
+		if batch = appendEntry(batch, &entry); len(batch) >= packBatchBytes || entry.Sequence == source.Through {
+			f.mutex.Lock()
+			f.appendBatch(batch)
+			f.mutex.Unlock()
+			batch = batch[:0]
+		}
+	}
+}
+
+func (f *Feed) appendBatch(batch []byte) {
+	f.batches, f.sizeBytes = append(f.batches, slices.Clone(batch)), f.sizeBytes+len(batch)+batchOverheadBytes
+	f.trimBatches(maxFeedBytes)
+	close(f.appended)
+	f.appended = make(chan struct{})
+}
+
+func (f *Feed) trimBatches(limitBytes int) {
+	for ; f.sizeBytes > limitBytes; f.firstIndex++ {
+		f.sizeBytes -= len(f.batches[0]) + batchOverheadBytes
+		f.batches[0], f.batches = nil, f.batches[1:]
+	}
+}
+
+func (f *Feed) countBatches() uint64 { return f.firstIndex + uint64(len(f.batches)) }
+
+// HoldReply calls send, which must not block, once the readers have applied everything in the
+// feed. The next query in the region then sees the write, whichever node serves it.
+func (f *Feed) HoldReply(send func()) {
+	if !f.hasReaders.Load() {
+		send()
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.held = append(f.held, heldReply{f.countBatches(), time.Now().Add(readerTimeout), send})
+	if f.releaseReplies(); len(f.held) == 1 {
+		f.expiry.Reset(readerTimeout)
+	}
+}
+
+func (f *Feed) releaseReplies() {
+	processedCount := f.countBatches()
+	for _, reader := range f.readers {
+		if reader.isAwaited {
+			processedCount = min(processedCount, reader.processedCount)
+		}
+	}
+	releasedCount := 0
+	for ; releasedCount < len(f.held) && f.held[releasedCount].batchCount <= processedCount; releasedCount++ {
+		f.held[releasedCount].send()
+	}
+	f.held = slices.Delete(f.held, 0, releasedCount)
+}
+
+func (f *Feed) expireReplies() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for len(f.held) > 0 {
+		if timeLeft := time.Until(f.held[0].deadline); timeLeft > 0 {
+			f.expiry.Reset(timeLeft)
+			return
+		}
+		for _, reader := range f.readers {
+			reader.isAwaited = reader.isAwaited && reader.processedCount >= f.held[0].batchCount
+		}
+		f.releaseReplies()
+	}
+}
+
+// Serve answers the readers' pulls.
+func (f *Feed) Serve(network *transport.Transport, source Source) {
+	slots := make(chan struct{}, maxConcurrentPulls)
+	network.Handle(methodPull, func(call *transport.Request) {
+		select {
+		case slots <- struct{}{}:
+		default:
+			call.ReplyError(fmt.Errorf("%d pulls are already in progress", maxConcurrentPulls))
+			return
+		}
+		go func() {
+			defer func() { <-slots }()
+			if body, err := f.servePull(call.From, call.Body, source); err != nil {
+				call.ReplyError(err)
+			} else {
+				call.Reply(body)
+			}
+		}()
+	})
+}
+
+func (f *Feed) servePull(from shardmap.NodeID, body []byte, source Source) ([]byte, error) {
+	request, err := decodePullRequest(body)
+	if err != nil {
+		return nil, err
+	}
+	if request.feedID != f.id {
+		request.batchIndex = 0
+	}
+	reader, appended, dueAt := f.recordProgress(from, request.batchIndex)
+	time.Sleep(time.Until(dueAt))
+	var reply pullReply
+	switch {
+	case reader == nil:
+		return nil, fmt.Errorf("the shard map does not list %s as a reader of this node", from)
+	case request.waitTime == 0:
+		// Each vector is read last, so it covers the proof and the horizon.
+		for id, lag := range source.Lags() {
+			reply.proofs = append(reply.proofs, shardProof{id, lag, source.Store().Horizon(id), source.Store().Applied(id)})
+		}
+	case appended != nil:
+		select {
+		case <-appended:
+		case <-time.After(request.waitTime):
+		}
+	}
+	batches, nextIndex, isComplete := f.readBatches(reader, request.batchIndex)
+	if !isComplete {
+		reply.proofs = nil
+	}
+	reply.next, reply.catalogVersion, reply.wallTime = cursor{f.id, nextIndex}, source.Store().Catalog().Version, source.Now()
+	return slices.Concat(slices.Insert(batches, 0, reply.encodeHeader())...), nil
+}
+
+// recordProgress also returns the earliest time for the reply and, if the reader is at the end of the feed, the channel that signals a new batch.
+func (f *Feed) recordProgress(id shardmap.NodeID, processedCount uint64) (reader *readerProgress, appended <-chan struct{}, dueAt time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if reader = f.readers[id]; reader != nil {
+		reader.processedCount, dueAt = processedCount, reader.servedAt.Add(pullInterval)
+		f.releaseReplies()
+	}
+	if processedCount >= f.countBatches() {
+		appended = f.appended
+	}
+	return reader, appended, dueAt
+}
+
+// readBatches returns the retained batches from startIndex on. A reader that receives the last
+// batch is awaited from then on.
+func (f *Feed) readBatches(reader *readerProgress, startIndex uint64) (batches [][]byte, nextIndex uint64, isComplete bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	nextIndex = min(max(startIndex, f.firstIndex), f.countBatches())
+	for sizeBytes := 0; nextIndex < f.countBatches() && sizeBytes < maxReplyBytes; nextIndex++ {
+		batch := f.batches[nextIndex-f.firstIndex]
+		batches, sizeBytes = append(batches, batch), sizeBytes+len(batch)
+	}
+	isComplete = nextIndex == f.countBatches()
+	if isComplete {
+		reader.isAwaited, reader.servedAt = true, time.Now()
+	}
+	return batches, nextIndex, isComplete
+}

@@ -1,0 +1,133 @@
+package follower
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/cluster/meta"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/replication/pack/packtest"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+func newEntry(sequence uint64) stream.Entry {
+	return stream.Entry{Origin: 7, Sequence: sequence, Payload: []byte("op")}
+}
+
+func newProof(sequence uint64) shardProof {
+	return shardProof{lag: time.Second, vector: stream.Vector{{Origin: 7, Sequence: sequence}}}
+}
+
+func TestCopyInheritsOnlyProofsThatItCovers(t *testing.T) {
+	var state shardCopy
+	for _, step := range []struct {
+		sequence   uint64
+		isAdmitted bool
+	}{{1, true}, {1, false}, {2, true}, {4, false}} {
+		if isAdmitted := state.admitEntry(newEntry(step.sequence)); isAdmitted != step.isAdmitted {
+			t.Fatalf("admitEntry(%d) = %v, expected %v", step.sequence, isAdmitted, step.isAdmitted)
+		}
+	}
+	if !state.admitProof(newProof(2), 10*time.Second) || state.currentAsOf != 9*time.Second {
+		t.Fatalf("after a covered proof: %+v, expected to be current as of 9s", state)
+	}
+	if state.admitProof(newProof(4), 11*time.Second) || state.phase != phaseNeedsSnapshot {
+		t.Fatalf("after a gap: %+v, expected to need a snapshot", state)
+	}
+
+	state = shardCopy{phase: phaseInstalling}
+	if state.admitEntry(newEntry(5)) || state.admitEntry(newEntry(6)) || state.admitProof(newProof(0), 0) {
+		t.Fatal("an entry or a proof was admitted during an installation")
+	}
+	for _, entry := range state.finishSnapshot(newProof(5).vector) {
+		state.admitEntry(entry)
+	}
+	if !state.admitProof(newProof(6), time.Minute) {
+		t.Fatalf("after a snapshot: %+v, expected the buffered entry 6 to be applied", state)
+	}
+}
+
+func TestCopyDiscardsEntriesThatTheSourceLost(t *testing.T) {
+	state := shardCopy{applied: newProof(5).vector}
+	if !state.admitProof(newProof(4), 0) {
+		t.Error("a short lead was refused")
+	}
+	if state.admitProof(newProof(4), maxLeadTime+1) || state.phase != phaseNeedsSnapshot {
+		t.Errorf("after a lasting lead: %+v, expected to need a snapshot", state)
+	}
+}
+
+func TestFeedExpandsAPack(t *testing.T) {
+	cache, err := meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})
+	assertion.RequireNoError(t, err)
+	feed, entries := NewFeed("source", cache), packtest.SplitStreams(crdttest.NewGenerator(1, 1, 5).DrawEntries(10_000))[0]
+	feed.setReaders([]shardmap.NodeID{"reader"})
+	feed.AppendPack(packtest.BuildPack(t, entries))
+	var reply pullReply
+	err = reply.decode(slices.Concat(reply.encodeHeader(), slices.Concat(feed.batches...)))
+	if err != nil || !reflect.DeepEqual(reply.entries, entries) {
+		t.Errorf("the feed has %d entries (error %v), expected the pack's %d", len(reply.entries), err, len(entries))
+	}
+}
+
+func TestWriteReplyWaitsForReaderUntilTimeout(t *testing.T) {
+	cache, err := meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		feed, sent := NewFeed("source", cache), make(chan struct{}, 10)
+		feed.setReaders([]shardmap.NodeID{"reader"})
+		write := func() {
+			feed.Append([]stream.Entry{newEntry(1)})
+			feed.HoldReply(func() { sent <- struct{}{} })
+		}
+		newPull := func(batchIndex uint64) func() {
+			return func() {
+				reader, _, _ := feed.recordProgress("reader", batchIndex)
+				feed.readBatches(reader, batchIndex)
+			}
+		}
+		for index, step := range []struct {
+			action        func()
+			expectedCount int
+		}{
+			{write, 1}, // The reader has not pulled yet.
+			{newPull(0), 1}, {write, 1}, {newPull(1), 1}, {newPull(2), 2},
+			{write, 2}, {func() { time.Sleep(readerTimeout) }, 3},
+			{write, 4}, // The reader has timed out.
+			{newPull(2), 4}, {write, 4}, {func() { feed.setReaders(nil) }, 5},
+		} {
+			step.action()
+			if synctest.Wait(); len(sent) != step.expectedCount {
+				t.Fatalf("step %d: %d replies are sent, expected %d", index, len(sent), step.expectedCount)
+			}
+		}
+	})
+}
+
+func FuzzDecoders(f *testing.F) {
+	f.Add(pullRequest{cursor{1, 2}, time.Millisecond}.encode())
+	f.Add(appendEntry((&pullReply{proofs: []shardProof{newProof(3)}}).encodeHeader(), new(newEntry(4))))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if request, err := decodePullRequest(body); err == nil && request.waitTime > proofInterval {
+			t.Errorf("waitTime = %v, expected at most %v", request.waitTime, proofInterval)
+		}
+		var reply, again pullReply
+		if reply.decode(body) != nil {
+			return
+		}
+		encoded := reply.encodeHeader()
+		for index := range reply.entries {
+			encoded = appendEntry(encoded, &reply.entries[index])
+		}
+		if err := again.decode(encoded); err != nil || !reflect.DeepEqual(reply, again) {
+			t.Errorf("reply %+v decodes again to %+v (error: %v)", reply, again, err)
+		}
+	})
+}

@@ -1,0 +1,82 @@
+package storagenode
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/replication"
+)
+
+// checkpointInterval is the mean time between checkpoints. It bounds the size of the log.
+const checkpointInterval = 30 * time.Second
+
+// waitFor receives from a channel, or returns false once the node has stopped.
+func waitFor[T any](n *Node, channel <-chan T) bool {
+	select {
+	case <-channel:
+		return true
+	case <-n.ctx.Done():
+		return false
+	}
+}
+
+func (n *Node) runTicks() {
+	for concurrency.WaitForTick(n.ctx, replication.TickInterval) {
+		for skippedCount := n.tick(); skippedCount > 0 && n.waitWhileIdle(skippedCount); {
+			skippedCount = n.tick()
+		}
+	}
+}
+
+// tick returns the number of following ticks that the Machine does not need.
+func (n *Node) tick() (skippedCount int) {
+	if err := n.store.Err(); err != nil {
+		n.fail(err)
+	}
+	n.update(func(now time.Duration) {
+		n.machine.Tick(now)
+		n.pacer.endInterval(n.machine.TakeDeferredCount(), func() uint64 { return n.machine.Status().BacklogEntries })
+		n.machine.SetMergeWidth(n.pacer.getWorkerCount())
+		n.publishClock()
+		skippedCount = n.machine.SkipIdleTicks()
+		n.isSkippingTicks = skippedCount > 0
+	})
+	return skippedCount
+}
+
+// waitWhileIdle waits for the tick that follows skippedCount others. It returns false if the Machine becomes active before.
+func (n *Node) waitWhileIdle(skippedCount int) bool {
+	select {
+	case <-time.After(concurrency.UntilNextTick(time.Duration(1+skippedCount) * replication.TickInterval)):
+		return true
+	case <-n.activitySignal:
+	case <-n.ctx.Done():
+	}
+	return false
+}
+
+// runTruncations deletes log segments outside the live lane, since each deletion needs an fsync.
+func (n *Node) runTruncations() {
+	for waitFor(n, n.truncationSignal) {
+		if err := n.storage.Truncate(wal.Location(n.truncateBefore.Load())); err != nil {
+			n.fail(err)
+		}
+	}
+}
+
+// runCheckpoints jitters its interval, so that the replicas of a shard do not checkpoint together.
+func (n *Node) runCheckpoints() {
+	for waitFor(n, time.After(checkpointInterval/2+rand.N(checkpointInterval))) {
+		isNeeded := false
+		if n.update(func(time.Duration) { isNeeded = n.machine.BeginCheckpoint() }); !isNeeded {
+			continue
+		}
+		if _, err := n.store.CheckpointThrottled(n.ctx); err != nil {
+			n.options.Logger.Error("checkpoint failed; the log grows until one succeeds", "error", err)
+		} else {
+			n.update(func(time.Duration) { n.machine.FinishCheckpoint() })
+		}
+	}
+}

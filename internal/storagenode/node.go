@@ -1,0 +1,353 @@
+// Package storagenode drives a storage node's replication.Machine with goroutines, sockets and files,
+// and handles the node's writes.
+//
+// Every input runs on the goroutine that produced it, under one mutex, and never blocks there.
+// Each lane of the Machine has two goroutines that execute its batches.
+package storagenode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/cluster/meta"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+	"github.com/feeddb/feeddb/internal/storagenode/storage"
+)
+
+// The transport methods between storage nodes. docs/formats/replication.md gives their bodies.
+const (
+	methodMessage  = 32
+	methodFetch    = 33
+	methodSnapshot = 34
+	methodHandoff  = 35
+)
+
+// DefaultRetryWindow is the default of Options.RetryWindow.
+const DefaultRetryWindow = 24 * time.Hour
+
+var errClosed = errors.New("replica is closed")
+
+// Options configures a Node. Self, Directory, Transport and Meta are required.
+type Options struct {
+	Self      shardmap.Node
+	Directory string
+	Transport *transport.Transport
+	// Meta must already hold a state.
+	Meta *meta.Cache
+	// StoreOptions supplies the store's tuning. Open sets the fields that this struct and Meta determine.
+	StoreOptions store.Options
+	RetryWindow  time.Duration
+	// BeforeWriteReply, if set, may delay the reply to a finished write. It must not block.
+	BeforeWriteReply func(reply func())
+	FS               vfs.FS
+	Now              func() time.Time // The wall clock.
+	Logger           *slog.Logger
+	Registry         prometheus.Registerer
+}
+
+// Node is the set of replicas of one storage node. It is safe for concurrent use.
+type Node struct {
+	options   Options
+	startedAt time.Time
+	store     *store.Store
+	storage   *storage.Storage
+	metrics   *metrics
+	pacer     pacer
+	uploads   uploads
+	freshness atomic.Pointer[replication.Freshness]
+	// correctedStart is startedAt on the corrected wall clock, in Unix nanoseconds, or 0 before the first tick.
+	correctedStart atomic.Int64
+	truncateBefore atomic.Uint64 // A wal.Location.
+
+	lanes            [2]*lane // Indexed by replication.Lane.
+	truncationSignal chan struct{}
+	activitySignal   chan struct{} // Ends the wait of an idle node for its next tick.
+	readSlots        chan struct{} // Bounds the fetches being served.
+	waitingWrites    chan struct{} // Bounds the writes that wait for a catalog.
+	failed           chan error
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+
+	mutex           sync.Mutex // Guards the fields below, and orders goroutines.Go before goroutines.Wait.
+	machine         *replication.Machine
+	stopCause       error
+	isSkippingTicks bool
+	timer           *time.Timer // Fires at timerAt, the last result of Machine.NextDeadline.
+	timerAt         time.Duration
+}
+
+// Open recovers the node's log and store, and starts replicating. Its shards enter Coverage as they catch up.
+func Open(options Options) (*Node, error) {
+	state := options.Meta.Current()
+	if state == nil {
+		return nil, errors.New("open replica: the cluster's metadata is not known yet")
+	}
+	options.applyDefaults()
+	n := &Node{
+		options: options, startedAt: time.Now(), failed: make(chan error, 1), uploads: uploads{byID: map[uint64]*upload{}},
+		truncationSignal: make(chan struct{}, 1), activitySignal: make(chan struct{}, 1),
+		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
+	}
+	n.lanes = [...]*lane{newLane(n, replication.LaneLive, nil), newLane(n, replication.LaneBulk, &n.pacer)}
+	if err := n.openStorage(state); err != nil {
+		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.freshness.Store(&replication.Freshness{})
+	n.metrics = newMetrics(n)
+	options.Meta.Subscribe(n.followState)
+	options.Transport.Handle(methodMessage, n.handleMessage)
+	options.Transport.Handle(methodFetch, n.handleFetch)
+	options.Transport.Handle(methodSnapshot, n.handleSnapshot)
+	options.Transport.Handle(methodHandoff, n.handleHandoff)
+	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
+	for _, lane := range n.lanes {
+		n.goroutines.Go(lane.runLogStage)
+		n.goroutines.Go(lane.runApplyStage)
+	}
+	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking} {
+		n.goroutines.Go(loop)
+	}
+	return n, nil
+}
+
+func (o *Options) applyDefaults() {
+	o.RetryWindow = cmp.Or(o.RetryWindow, DefaultRetryWindow)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+}
+
+func (n *Node) openStorage(state *meta.State) (err error) {
+	options := n.options
+	n.storage, n.machine, err = storage.Open(storage.Options{
+		FS: options.FS, Directory: options.Directory, Logger: options.Logger,
+		Machine: replication.Options{Self: options.Self.ID, RetryWindow: options.RetryWindow, Random: rand.Uint64, WallClock: options.Now},
+		Map:     state.Map, CatalogVersion: state.Catalog.Version,
+		Apply: newApplier(nil).apply, Yield: concurrency.Yield, ErrStoreCorrupt: store.ErrCorrupt,
+		OpenStore: func(directory string) (opened storage.Store, err error) {
+			storeOptions := options.StoreOptions
+			storeOptions.Directory, storeOptions.FS, storeOptions.Now = directory, options.FS, n.Now
+			storeOptions.ShardCount, storeOptions.Catalog = len(state.Map.Shards), state.Catalog
+			storeOptions.Logger, storeOptions.Registry = options.Logger, options.Registry
+			n.store, err = store.Open(storeOptions)
+			return n.store, err
+		},
+	})
+	return err
+}
+
+func (n *Node) followState(state *meta.State) {
+	if n.ctx.Err() == nil {
+		n.store.SetCatalog(state.Catalog)
+		n.update(func(time.Duration) { n.machine.Configure(state.Map, state.Catalog.Version) })
+	}
+}
+
+// update gives the Machine one input and performs the resulting actions.
+// It returns false, without calling input, if the node has stopped.
+func (n *Node) update(input func(now time.Duration)) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.stopCause != nil {
+		return false
+	}
+	now := time.Since(n.startedAt)
+	input(now)
+	n.machine.Drain(now, n.performActions)
+	for _, lane := range n.lanes {
+		if n.machine.HasBatch(lane.id) {
+			concurrency.TrySend(lane.signal)
+		}
+	}
+	if n.isSkippingTicks && !n.machine.IsIdle() {
+		n.isSkippingTicks = false
+		concurrency.TrySend(n.activitySignal)
+	}
+	n.setTimer(now)
+	return true
+}
+
+func (n *Node) setTimer(now time.Duration) {
+	next := n.machine.NextDeadline()
+	switch {
+	case next == n.timerAt:
+	case next == 0:
+		n.timer.Stop()
+	case n.timer == nil:
+		n.timer = time.AfterFunc(next-now, func() { n.update(func(time.Duration) {}) })
+	default:
+		n.timer.Reset(next - now)
+	}
+	n.timerAt = next
+}
+
+func (n *Node) performActions(actions *replication.Actions) {
+	if actions.Freshness != nil {
+		n.publishClock() // A node that started with a wrong clock can enter service before its next tick.
+		n.freshness.Store(actions.Freshness)
+	}
+	for _, message := range actions.Messages {
+		// The protocol recovers from a lost message, and the transport logs and counts the failure.
+		_ = n.options.Transport.Send(message.To, transport.ClassReplication, methodMessage, message.Body)
+	}
+	for _, write := range actions.Writes {
+		n.finishWrite(write.Caller.(*pendingWrite))
+	}
+	for _, fetch := range actions.Fetches {
+		n.goroutines.Go(func() { n.runFetch(fetch) })
+	}
+	for _, handoff := range actions.Handoffs {
+		n.goroutines.Go(func() { n.runHandoff(handoff) })
+	}
+	for _, salvage := range actions.Salvages {
+		n.goroutines.Go(func() { n.runSalvage(salvage) })
+	}
+	for _, snapshot := range actions.Downloads {
+		n.goroutines.Go(func() { n.runDownload(snapshot) })
+	}
+	for _, snapshot := range actions.Discards {
+		n.goroutines.Go(func() { snapshot.Data.Close() })
+	}
+	if actions.Refresh != "" {
+		n.options.Meta.Refresh(actions.Refresh)
+	}
+}
+
+func (n *Node) handleMessage(request *transport.Request) {
+	var err error
+	n.update(func(now time.Duration) { err = n.machine.Receive(now, request.From, request.Body) })
+	transport.Release(request.Body)
+	if err != nil {
+		n.options.Logger.Warn("ignored a replication message", "error", err)
+	}
+}
+
+// serveInBackground runs serve on a new goroutine, for which Close waits. serve replies unless it fails.
+func (n *Node) serveInBackground(request *transport.Request, serve func(*transport.Request) error) {
+	if !concurrency.TrySend(n.readSlots) {
+		request.ReplyError(fmt.Errorf("%s is already serving %d reads of its log or store", n.options.Self.ID, maxConcurrentReads))
+		return
+	}
+	reply := func() {
+		defer func() { <-n.readSlots }()
+		if err := serve(request); err != nil {
+			request.ReplyError(err)
+		}
+	}
+	if !n.update(func(time.Duration) { n.goroutines.Go(reply) }) {
+		request.ReplyError(errClosed)
+	}
+}
+
+// stop makes the node silent and takes its shards out of service. It returns false if it had already stopped.
+func (n *Node) stop(cause error) bool {
+	defer n.cancel()
+	return n.update(func(time.Duration) {
+		n.stopCause = cause
+		n.machine.Stop()
+	})
+}
+
+// fail stops the node after a disk failure. Nothing is retried: only recovery can tell what the disk holds.
+func (n *Node) fail(err error) {
+	if n.stop(err) {
+		n.options.Logger.Error("replica stopped after a storage failure", "error", err)
+		n.storage.QuarantineIfCorrupt(err)
+		n.failed <- err
+	}
+}
+
+// Failed delivers the storage failure that stopped the node. The process should then exit.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Store returns the merged state. Read only the shards in Coverage.
+func (n *Node) Store() *store.Store { return n.store }
+
+// Now returns the wall clock, corrected if the peers' clocks show it to be wrong.
+// Between ticks it follows the monotonic clock, so a jump of the wall clock is outvoted before it shows.
+func (n *Node) Now() time.Time {
+	if start := n.correctedStart.Load(); start != 0 {
+		return time.Unix(0, start).Add(time.Since(n.startedAt))
+	}
+	return n.options.Now()
+}
+
+// publishClock updates Now. The caller holds the mutex of the machine.
+func (n *Node) publishClock() {
+	now := time.Since(n.startedAt)
+	n.correctedStart.Store(n.machine.CorrectedTime(now).Add(-now).UnixNano())
+}
+
+// Coverage returns the shards that the node can serve now. It takes no lock.
+func (n *Node) Coverage() stream.Coverage {
+	return n.freshness.Load().Evaluate(time.Since(n.startedAt))
+}
+
+// Ready returns nil if the node serves every shard of which it is an active full replica.
+func (n *Node) Ready() error {
+	if n.ctx.Err() != nil {
+		return errClosed
+	}
+	return n.freshness.Load().CheckServing()
+}
+
+// Lags yields each shard in Coverage with the age of its freshness proof.
+func (n *Node) Lags() iter.Seq2[shard.ID, time.Duration] {
+	return n.freshness.Load().Lags(time.Since(n.startedAt))
+}
+
+// Status describes the node's replication progress.
+func (n *Node) Status() (status storageapi.ReplicationStatus) {
+	n.update(func(time.Duration) { status = n.machine.Status() })
+	status.LogBytes = n.storage.LogSize()
+	return status
+}
+
+// Progress returns the node's report for the membership controller.
+func (n *Node) Progress() (progress shardmap.Progress) {
+	n.update(func(time.Duration) { progress = n.machine.Progress() })
+	return progress
+}
+
+// ReportQueryDelay records how long a query waited for a processor, which paces the merge of a backlog.
+func (n *Node) ReportQueryDelay(delay time.Duration) { n.pacer.recordDelay(delay) }
+
+// Close stops the node and, unless it has failed, checkpoints the store so that the next start replays nothing.
+func (n *Node) Close() (err error) {
+	n.closeOnce.Do(func() {
+		wasRunning := n.stop(errClosed)
+		n.goroutines.Wait()
+		if wasRunning {
+			_, err = n.store.Checkpoint()
+		}
+		n.metrics.unregister()
+		err = errors.Join(err, n.storage.Close())
+	})
+	return err
+}

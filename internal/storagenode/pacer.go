@@ -1,0 +1,126 @@
+package storagenode
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A query is delayed if it waits longer than targetQueryDelay for a processor. The merge may
+	// double the usual share of delayed queries and add toleratedDelayedShare, up to maxDelayedShare.
+	targetQueryDelay      = 3 * time.Millisecond
+	toleratedDelayedShare = 0.03
+	maxDelayedShare       = 0.5
+	// The delay that counts rises to maxQueryDelay, half of a feed's deadline, as the projected length of
+	// the merge goes from targetIntervals (10 s) to twice that. The promise is 30 s.
+	maxQueryDelay   = 25 * time.Millisecond
+	targetIntervals = 100
+	// A merge has one worker for each entriesPerWorker of its backlog, which are about 6 s of work on packs, because each
+	// further thread delays queries on a busy machine. Costlier entries get as many as end it within lateIntervals (20 s).
+	entriesPerWorker = 12_000_000
+	lateIntervals    = 200
+	// usualShareWeight is the weight of one interval without a merge in the usual share.
+	usualShareWeight = 0.05
+
+	// After an interval with too many delays the merge keeps decreaseFactor of its share of time,
+	// and otherwise gains increaseStep. It always keeps 1 - maxIdleShare.
+	decreaseFactor = 0.7
+	increaseStep   = 0.08
+	maxIdleShare   = 0.9
+	// maxChargedTime keeps a slice that was preempted or blocked from causing a long pause.
+	maxChargedTime = 5 * time.Millisecond
+	// creditPerLiveEntry entries are merged with no pause for each live entry that joins the backlog.
+	// The backlog therefore shrinks at least as fast as it grew, whatever the query load.
+	creditPerLiveEntry = 2
+	maxCredit          = 1 << 18
+)
+
+// pacer sets the share of time for which the merge's workers run, by additive increase and
+// multiplicative decrease on the measured query delay. Its zero value allows all of it.
+type pacer struct {
+	queryCount       atomic.Int64
+	delayedCount     atomic.Int64
+	extraDelay       atomic.Int64 // The time.Duration tolerated beyond targetQueryDelay.
+	extraWorkerCount atomic.Int32
+
+	mutex             sync.Mutex // Guards the fields below.
+	idleShare         float64
+	usualDelayedShare float64
+	credit            int
+	progress          mergeProgress
+	hasMerged         bool // In the current interval.
+}
+
+func (p *pacer) recordDelay(delay time.Duration) {
+	p.queryCount.Add(1)
+	if delay > targetQueryDelay+time.Duration(p.extraDelay.Load()) {
+		p.delayedCount.Add(1)
+	}
+}
+
+// mergeProgress tracks one merge. It starts again after a second without progress.
+type mergeProgress struct {
+	backlog, peakBacklog        uint64
+	intervalCount, stalledCount int
+	lateFactor                  uint64 // The highest number of times that lateIntervals has fitted into the projected length.
+}
+
+func (m *mergeProgress) advanceInterval(hasMerged bool, countBacklog func() uint64) {
+	if m.intervalCount++; hasMerged {
+		m.backlog, m.stalledCount = countBacklog(), 0
+		m.peakBacklog = max(m.peakBacklog, m.backlog)
+	} else if m.stalledCount++; m.stalledCount > targetIntervals/10 || m.backlog == 0 {
+		*m = mergeProgress{}
+	}
+}
+
+// projectLength returns the number of intervals that the whole merge takes at its mean rate so far.
+func (m *mergeProgress) projectLength() float64 {
+	return float64(m.intervalCount-1) * float64(m.peakBacklog) / float64(max(m.peakBacklog-m.backlog, 1))
+}
+
+func (m *mergeProgress) updateWorkerCount(hasQueries bool) int {
+	if isRateKnown := m.intervalCount > targetIntervals/3; isRateKnown {
+		m.lateFactor = max(m.lateFactor, uint64(min(m.projectLength()/lateIntervals, maxApplyWorkers)))
+	}
+	if !hasQueries {
+		return maxApplyWorkers
+	}
+	return int(min(max(m.peakBacklog/entriesPerWorker, 1)*(1+m.lateFactor), maxApplyWorkers))
+}
+
+// getWorkerCount returns the number of goroutines that should merge.
+func (p *pacer) getWorkerCount() int { return 1 + int(p.extraWorkerCount.Load()) }
+
+// endInterval adjusts the share. deferredCount is the number of live entries that joined the backlog.
+func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
+	queryCount := p.queryCount.Swap(0)
+	delayedShare := float64(p.delayedCount.Swap(0)) / float64(max(queryCount, 1))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.hasMerged {
+		p.usualDelayedShare += (delayedShare - p.usualDelayedShare) * usualShareWeight
+	}
+	p.progress.advanceInterval(p.hasMerged, countBacklog)
+	length := p.progress.projectLength()
+	p.extraWorkerCount.Store(int32(p.progress.updateWorkerCount(queryCount > 0) - 1))
+	p.extraDelay.Store(int64(min(max(length/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay)))
+	if delayedShare > min(2*p.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
+		p.idleShare = min(1-(1-p.idleShare)*decreaseFactor, maxIdleShare)
+	} else {
+		p.idleShare = max(p.idleShare-increaseStep, 0)
+	}
+	p.credit, p.hasMerged = min(p.credit+creditPerLiveEntry*deferredCount, maxCredit), false
+}
+
+// computePause returns how long a worker sleeps after it has merged entryCount entries in busyTime.
+func (p *pacer) computePause(entryCount int, busyTime time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hasMerged = true; p.credit > 0 && entryCount > 0 {
+		p.credit -= entryCount
+		return 0
+	}
+	return time.Duration(float64(min(busyTime, maxChargedTime)) * p.idleShare / (1 - p.idleShare))
+}

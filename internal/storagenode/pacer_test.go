@@ -1,0 +1,86 @@
+package storagenode
+
+import (
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/replication"
+)
+
+// pacingScenario models a machine on which every query is delayed while the merge takes more than
+// idleShare of the time, and usualDelayedPercent of them otherwise. An entry takes 1 us to merge.
+type pacingScenario struct {
+	idleShare           float64
+	usualDelayedPercent int
+	liveEntriesPerTick  int
+	backlog             uint64 // It never shrinks, so any backlog puts the merge behind schedule.
+	extraDelay          time.Duration
+}
+
+// measureMergeShare returns the merge's share of 20 s that follow 10 s without a merge.
+func (s pacingScenario) measureMergeShare() (meanShare float64) {
+	const idleTicks, mergeTicks, sliceTime = 100, 200, sliceLength * time.Microsecond
+	var pacer pacer
+	for tick := range idleTicks + mergeTicks {
+		var busyTime time.Duration
+		for elapsed := time.Duration(0); tick >= idleTicks && elapsed < replication.TickInterval; busyTime += sliceTime {
+			elapsed += sliceTime + pacer.computePause(sliceLength, sliceTime)
+		}
+		share := min(float64(busyTime)/float64(replication.TickInterval), 1)
+		for query := range 100 {
+			if share > s.idleShare || query < s.usualDelayedPercent {
+				pacer.recordDelay(2*targetQueryDelay + s.extraDelay)
+			} else {
+				pacer.recordDelay(0)
+			}
+		}
+		pacer.endInterval(s.liveEntriesPerTick, func() uint64 { return s.backlog })
+		meanShare += share / mergeTicks
+	}
+	return meanShare
+}
+
+func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
+	for _, testCase := range []struct {
+		pacingScenario
+		minShare, maxShare float64
+	}{
+		{pacingScenario{idleShare: 1}, 0.99, 1.01},
+		{pacingScenario{idleShare: 0.5}, 0.4, 0.5},
+		{pacingScenario{idleShare: 0.5, usualDelayedPercent: 20}, 0.4, 0.5},
+		{pacingScenario{idleShare: 0}, 0.09, 0.12},
+		{pacingScenario{idleShare: 1, usualDelayedPercent: 100}, 0.09, 0.12},
+		{pacingScenario{idleShare: 0, liveEntriesPerTick: 15_000}, 0.3, 0.4},
+		{pacingScenario{idleShare: 0, backlog: 1e6}, 0.985, 1.01}, // The first intervals have no projection.
+		{pacingScenario{idleShare: 0, backlog: 1e6, extraDelay: maxQueryDelay}, 0.09, 0.12},
+	} {
+		if share := testCase.measureMergeShare(); share < testCase.minShare || share > testCase.maxShare {
+			t.Errorf("%+v: merge share = %.3f", testCase, share)
+		}
+	}
+}
+
+func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
+	for _, testCase := range []struct {
+		tickCount          uint64
+		backlog            uint64
+		workerCount        int
+		minDelay, maxDelay time.Duration
+	}{
+		{50, 1e6, 1, 0, 0}, {90, 40e6, 3, 0, 0}, {150, 20e6, 1, 10 * time.Millisecond, 12 * time.Millisecond},
+		{1100, 5e6, 6, 22 * time.Millisecond, 22 * time.Millisecond}, {300, 20e6, 2, 22 * time.Millisecond, 22 * time.Millisecond},
+	} {
+		var pacer pacer
+		for tick := range uint64(40) {
+			pacer.recordDelay(0)
+			pacer.computePause(0, time.Millisecond)
+			pacer.endInterval(0, func() uint64 { return testCase.backlog - testCase.backlog*tick/testCase.tickCount })
+		}
+		if delay := time.Duration(pacer.extraDelay.Load()); pacer.getWorkerCount() != testCase.workerCount || delay < testCase.minDelay || delay > testCase.maxDelay {
+			t.Errorf("%+v: workers = %d and extra delay = %v", testCase, pacer.getWorkerCount(), delay)
+		}
+		if pacer.endInterval(0, nil); pacer.getWorkerCount() != maxApplyWorkers {
+			t.Errorf("%d workers without queries, expected %d", pacer.getWorkerCount(), maxApplyWorkers)
+		}
+	}
+}

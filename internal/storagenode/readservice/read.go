@@ -1,0 +1,216 @@
+package readservice
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+// maxListLoads bounds the goroutines that have left a connection to wait for the disk.
+const maxListLoads = 256
+
+var (
+	errOverloaded = errors.New("too many reads are in progress")
+	errInProgress = errors.New("the hedged query is still running")
+)
+
+// readState is the reusable memory of one query or entity read.
+type readState struct {
+	request storageapi.QueryRequest
+	plan    query.Plan
+	reply   storageapi.QueryReply
+	buffer  []byte
+	isLong  bool // The search has yielded.
+
+	requestedShards shard.Set // runQuery narrows those of request.
+}
+
+func (r *readState) decodeQuery(body []byte) error {
+	if err := r.request.Decode(body); err != nil {
+		return err
+	}
+	return r.plan.Decode(r.request.Plan)
+}
+
+func (r *readState) resetReply() {
+	r.reply.Hits.Reset()
+	r.reply = storageapi.QueryReply{Hits: r.reply.Hits, ViewerLists: r.reply.ViewerLists[:0]}
+}
+
+var readStates = sync.Pool{New: func() any { return new(readState) }}
+
+func (s *Service) handleQuery(c call, yield yieldFunc) {
+	request := c.request
+	state := readStates.Get().(*readState)
+	defer readStates.Put(state)
+	if err := state.decodeQuery(request.Body); err != nil {
+		request.ReplyError(err)
+		return
+	}
+	scope := &state.request.Scope
+	scope.Deadline = request.Received.Add(state.request.TimeLeft)
+	state.isLong, state.requestedShards = false, scope.Shards
+	scope.Yield = func() {
+		if !state.isLong {
+			state.isLong = true
+			s.longQueries.Store(state.request.QueryID, nil)
+		}
+		if !yield() {
+			scope.Deadline = request.Received
+		}
+	}
+	s.serveRead(request, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state, c) })
+	if state.isLong {
+		s.longQueries.Delete(state.request.QueryID)
+	}
+}
+
+// runQuery fills state.reply from the shards that its coverage allows.
+func (s *Service) runQuery(state *readState, c call) error {
+	if state.request.IsHedge && !state.isLong {
+		if _, isRunning := s.longQueries.Load(state.request.QueryID); isRunning {
+			return errInProgress
+		}
+	}
+	scope, viewer, reply := &state.request.Scope, &state.request.Viewer, &state.reply
+	if !state.plan.HasIDs && isSparse(reply.Coverage.Serving, state.requestedShards) {
+		defer s.sparseSearchCount.Add(-1)
+		if int(s.sparseSearchCount.Add(1)) > cap(s.reads.longTurns) {
+			reply.Coverage = stream.Coverage{}
+			return nil
+		}
+	}
+	scope.Shards = storageapi.SelectReadable(&reply.Coverage, state.request.ExcludeStale)
+	if len(viewer.ID) > 0 {
+		if !scope.Shards.Contains(shard.ForEntity(viewer.ID, s.ShardCount)) {
+			return nil
+		}
+		if err := s.readLists(state, c); err != nil {
+			return err
+		}
+		scope.ViewerLists = append(scope.ViewerLists[:0], reply.ViewerLists...)
+	}
+	if scope.Shards.IsEmpty() {
+		return nil
+	}
+	return s.GetStore().Search(&state.plan, scope, &reply.Hits)
+}
+
+// isSparse reports whether the node is catching up on at least half of the requested shards. A search of the others passes over
+// much of the index, so only half of the cores may run one. More would stop the catch-up, and so stay expensive.
+func isSparse(serving, requested shard.Set) bool {
+	return serving != requested && 2*serving.Len() <= requested.Len()
+}
+
+// readLists gives up the connection's reader before it reads the disk.
+func (s *Service) readLists(state *readState, c call) (err error) {
+	viewer, isLoading := &state.request.Viewer, false
+	state.reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, state.reply.ViewerLists, func() {
+		if isLoading = true; s.listLoadCount.Add(1) <= maxListLoads && c.isInline {
+			c.request.ReleaseReader()
+		}
+	})
+	if isLoading {
+		s.listLoadCount.Add(-1)
+	}
+	return err
+}
+
+func (s *Service) handleEntity(c call, _ yieldFunc) {
+	request := c.request
+	var entity storageapi.EntityRequest
+	if err := entity.Decode(request.Body); err != nil {
+		request.ReplyError(err)
+		return
+	}
+	state := readStates.Get().(*readState)
+	defer readStates.Put(state)
+	s.serveRead(request, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
+		fieldsJSON, found, err := s.GetStore().AppendEntity(state.buffer[:0], entity.Collection, entity.ID)
+		if found {
+			state.reply.Hits.Append(query.Hit{ID: entity.ID, JSON: fieldsJSON})
+		}
+		return err
+	})
+}
+
+// serveRead answers request with the node's coverage of the requested shards and with what read adds to state.reply.
+func (s *Service) serveRead(request *transport.Request, state *readState, timeLeft time.Duration, requested shard.Set, read func() error) {
+	reply, start := &state.reply, time.Now()
+	queueTime := start.Sub(request.Received)
+	err := s.admitRead(start, queueTime, timeLeft)
+	for err == nil {
+		state.resetReply()
+		if reply.Coverage = s.getCoverage(requested); reply.Coverage.Serving.IsEmpty() {
+			break
+		}
+		if err = read(); s.isStillServing(reply.Coverage.Serving) {
+			break
+		}
+	}
+	if err != nil {
+		state.resetReply()
+		reply.Refusal = s.recordRefusal(err)
+	}
+	reply.QueueTime, reply.ExecutionTime = queueTime, time.Since(start)
+	state.buffer = reply.AppendTo(state.buffer[:0])
+	request.Reply(state.buffer)
+}
+
+// admitRead records the time that a request was queued, and fails if it has expired or must be shed.
+func (s *Service) admitRead(now time.Time, queueTime, timeLeft time.Duration) error {
+	s.queueDelay.Observe(queueTime.Seconds())
+	s.Replica.ReportQueryDelay(queueTime)
+	switch isStanding := s.standingQueue.recordRead(now, queueTime); {
+	case queueTime >= timeLeft:
+		return query.ErrDeadlineExceeded
+	case isStanding && queueTime > timeLeft/3:
+		return errOverloaded
+	default:
+		return nil
+	}
+}
+
+// getCoverage restricts the node's coverage to the requested shards. It is called before the
+// store is read, so the state that is read is at least as current as the coverage says.
+func (s *Service) getCoverage(requested shard.Set) stream.Coverage {
+	if s.isClosed.Load() {
+		return stream.Coverage{}
+	}
+	coverage := s.Replica.Coverage()
+	coverage.Serving = coverage.Serving.Intersect(requested)
+	coverage.Stale = coverage.Stale.Intersect(coverage.Serving)
+	return coverage
+}
+
+// isStillServing reports whether no shard was dropped or replaced while it was being read.
+func (s *Service) isStillServing(shards shard.Set) bool {
+	return shards.Subtract(s.Replica.Coverage().Serving).IsEmpty()
+}
+
+// recordRefusal counts a failed read and returns its refusal.
+func (s *Service) recordRefusal(err error) storageapi.Refusal {
+	refusal, reason := storageapi.RefusalInternal, "internal"
+	switch {
+	case errors.Is(err, query.ErrDeadlineExceeded):
+		refusal, reason = storageapi.RefusalExpired, "expired"
+	case errors.Is(err, errInProgress):
+		refusal, reason = storageapi.RefusalInProgress, "in_progress"
+	case errors.Is(err, errOverloaded):
+		refusal, reason = storageapi.RefusalOverloaded, "overloaded"
+	case errors.Is(err, query.ErrProfileNotReady):
+		refusal, reason = storageapi.RefusalProfileNotReady, "profile_not_ready"
+	case errors.Is(err, query.ErrSchemaUnknown):
+		refusal, reason = storageapi.RefusalSchemaUnknown, "schema_unknown"
+	default:
+		s.Logger.Error("read failed", "error", err)
+	}
+	s.refusals.WithLabelValues(reason).Inc()
+	return refusal
+}

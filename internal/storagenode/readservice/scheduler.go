@@ -1,0 +1,111 @@
+package readservice
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+)
+
+const (
+	queueCapacity = 4096
+	// maxLongTasks bounds the goroutines and memory of long tasks that wait for their turn.
+	maxLongTasks = 1024
+)
+
+// yieldFunc lets shorter tasks run. It returns false if the task must stop because too many long tasks are running.
+type yieldFunc func() bool
+
+// scheduler runs tasks on a fixed number of workers. A task that yields is a long task: its worker
+// is replaced, and it takes turns with the other long tasks on half of the cores.
+type scheduler[T any] struct {
+	run       func(task T, yield yieldFunc)
+	queue     chan T
+	longTurns chan struct{} // Holds one element for each long task that is running.
+	longCount atomic.Int32
+	workers   sync.WaitGroup
+
+	closeMutex sync.RWMutex
+	closed     bool // Guarded by closeMutex.
+}
+
+func newScheduler[T any](workerCount int, run func(T, yieldFunc)) *scheduler[T] {
+	s := &scheduler[T]{run: run, queue: make(chan T, queueCapacity), longTurns: make(chan struct{}, max(1, workerCount/2))}
+	for range workerCount {
+		s.startWorker()
+	}
+	return s
+}
+
+// submit queues a task, and returns false if the queue is full or closed.
+func (s *scheduler[T]) submit(task T) bool {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.closed {
+		return false
+	}
+	select {
+	case s.queue <- task:
+		return true
+	default:
+		return false
+	}
+}
+
+// runInline runs a task on the caller's goroutine, and returns false if the scheduler is closed.
+// If the task becomes long, it first calls replaceCaller.
+func (s *scheduler[T]) runInline(task T, replaceCaller func()) bool {
+	s.closeMutex.RLock()
+	isOpen := !s.closed
+	if isOpen {
+		s.workers.Add(1)
+	}
+	s.closeMutex.RUnlock()
+	if isOpen {
+		s.runTask(task, replaceCaller)
+		s.workers.Done()
+	}
+	return isOpen
+}
+
+func (s *scheduler[T]) startWorker() {
+	s.workers.Go(func() {
+		for task := range s.queue {
+			if isLong := s.runTask(task, s.startWorker); isLong {
+				return
+			}
+		}
+	})
+}
+
+func (s *scheduler[T]) runTask(task T, replaceWorker func()) (isLong bool) {
+	s.run(task, func() bool {
+		switch {
+		case isLong:
+			<-s.longTurns
+		case s.longCount.Add(1) > maxLongTasks:
+			s.longCount.Add(-1)
+			return false
+		default:
+			isLong = true
+			replaceWorker()
+		}
+		concurrency.Yield()
+		s.longTurns <- struct{}{}
+		return true
+	})
+	if isLong {
+		<-s.longTurns
+		s.longCount.Add(-1)
+	}
+	return isLong
+}
+
+// close waits for the queued tasks.
+func (s *scheduler[T]) close() {
+	s.closeMutex.Lock()
+	s.closed = true
+	close(s.queue)
+	s.closeMutex.Unlock()
+	s.workers.Wait()
+}

@@ -1,0 +1,185 @@
+// Package readservice answers the read calls of storageapi on a storage node.
+package readservice
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+)
+
+// maxDigestWorkers bounds the shards whose sets one call scans at once. Nothing paces those scans.
+const maxDigestWorkers = 2
+
+// maxInlineDelay is how far a connection's reader may fall behind before workers share its queries.
+// Waking a worker costs as much as a usual query.
+const maxInlineDelay = 3 * time.Millisecond
+
+// Store is the merged state that calls read.
+type Store interface {
+	Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error
+	ReadLists(collection schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error)
+	AppendEntity(buffer []byte, collection schema.CollectionID, id []byte) ([]byte, bool, error)
+	Digest(id shard.ID, asOf time.Time) ([16]byte, error)
+}
+
+// Replica says which shards of the Store may be read.
+type Replica interface {
+	Coverage() stream.Coverage
+	Status() storageapi.ReplicationStatus
+	// ReportQueryDelay receives the time that a query was queued, which paces background merges.
+	ReportQueryDelay(time.Duration)
+}
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Transport *transport.Transport
+	Replica   Replica
+	// GetStore returns the current store, which a replica replaces when it rebuilds.
+	GetStore   func() Store
+	ShardCount int
+	Now        func() time.Time // The node's wall clock.
+	Logger     *slog.Logger
+	Registry   prometheus.Registerer
+}
+
+// Service serves read calls until it is closed.
+type Service struct {
+	Options
+	reads             *scheduler[call]
+	inspections       *scheduler[call] // Digests and status, which never take a worker from reads.
+	longQueries       sync.Map         // Has the QueryID of each running search that has yielded.
+	listLoadCount     atomic.Int32
+	sparseSearchCount atomic.Int32
+	isClosed          atomic.Bool
+	standingQueue     standingQueueDetector
+	queueDelay        prometheus.Histogram
+	refusals          *prometheus.CounterVec
+}
+
+type handlerFunc func(call, yieldFunc)
+
+type call struct {
+	request  *transport.Request
+	handle   handlerFunc
+	isInline bool // It runs within the transport's handler, and so may release the reader.
+}
+
+func runCall(c call, yield yieldFunc) { c.handle(c, yield) }
+
+// Start registers the read methods on the transport.
+func Start(options Options) *Service {
+	metrics := promauto.With(options.Registry)
+	s := &Service{
+		Options:     options,
+		reads:       newScheduler(runtime.GOMAXPROCS(0), runCall),
+		inspections: newScheduler(4, runCall),
+		queueDelay: metrics.NewHistogram(prometheus.HistogramOpts{
+			Name: "feeddb_storage_read_queue_seconds", Help: "Time that a read waited for a worker.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 7),
+		}),
+		refusals: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "feeddb_storage_read_refusals_total", Help: "Reads that this node did not serve.",
+		}, []string{"reason"}),
+	}
+	s.handleRead(storageapi.MethodQuery, s.handleQuery, maxInlineDelay)
+	s.handleRead(storageapi.MethodEntity, s.handleEntity, 0) // Reads the disk.
+	s.handleInspection(storageapi.MethodDigest, s.computeDigests)
+	s.handleInspection(storageapi.MethodStatus, s.getStatus)
+	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {
+		reply := storageapi.HealthReply{Coverage: s.getCoverage(shard.FullSet(s.ShardCount)), Now: s.Now()}
+		request.Reply(reply.AppendTo(make([]byte, 0, 128)))
+	})
+	return s
+}
+
+// Close waits for the calls in progress. Later reads are answered with no shard in service, so that
+// routers fail over at once. A refusal for overload would draw on their budget for hedges.
+func (s *Service) Close() {
+	s.isClosed.Store(true)
+	s.reads.close()
+	s.inspections.close()
+}
+
+// handleRead runs a call on its connection's reader if that is less than inlineDelay behind, otherwise on a worker.
+func (s *Service) handleRead(method transport.Method, handle handlerFunc, inlineDelay time.Duration) {
+	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
+	s.Transport.Handle(method, func(request *transport.Request) {
+		switch {
+		case request.ReaderDelay < inlineDelay && s.reads.runInline(call{request, handle, true}, request.ReleaseReader):
+		case s.reads.submit(call{request: request, handle: handle}):
+		case s.isClosed.Load():
+			request.Reply(new(storageapi.QueryReply).AppendTo(nil))
+		default:
+			s.recordRefusal(errOverloaded)
+			request.Reply(overloadedReply)
+		}
+	})
+}
+
+func (s *Service) handleInspection(method transport.Method, inspect func(body []byte) ([]byte, error)) {
+	handle := func(c call, _ yieldFunc) {
+		if reply, err := inspect(c.request.Body); err != nil {
+			c.request.ReplyError(err)
+		} else {
+			c.request.Reply(reply)
+		}
+	}
+	s.Transport.Handle(method, func(request *transport.Request) {
+		if !s.inspections.submit(call{request: request, handle: handle}) {
+			request.ReplyError(errOverloaded)
+		}
+	})
+}
+
+func (s *Service) computeDigests(body []byte) ([]byte, error) {
+	var request storageapi.DigestRequest
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, fmt.Errorf("decode digest request: %w", err)
+	}
+	reply := storageapi.DigestReply{Digests: map[shard.ID]string{}}
+	var replyMutex sync.Mutex
+	var scans errgroup.Group
+	scans.SetLimit(min(max(runtime.GOMAXPROCS(0)-1, 1), maxDigestWorkers))
+	for id := range s.Replica.Coverage().Serving.All() {
+		scans.Go(func() error {
+			digest, err := s.GetStore().Digest(id, request.AsOf)
+			if err != nil {
+				return fmt.Errorf("compute the digest of shard %d: %w", id, err)
+			}
+			replyMutex.Lock()
+			defer replyMutex.Unlock()
+			reply.Digests[id] = hex.EncodeToString(digest[:])
+			return nil
+		})
+	}
+	if err := scans.Wait(); err != nil {
+		return nil, err
+	}
+	return json.Marshal(reply)
+}
+
+func (s *Service) getStatus([]byte) ([]byte, error) {
+	coverage := s.Replica.Coverage()
+	return json.Marshal(storageapi.StatusReply{
+		Serving:     slices.Collect(coverage.Serving.All()),
+		Stale:       slices.Collect(coverage.Stale.All()),
+		MaxLag:      coverage.MaxLag,
+		Replication: s.Replica.Status(),
+	})
+}

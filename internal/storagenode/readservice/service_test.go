@@ -1,0 +1,124 @@
+package readservice
+
+import (
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+// uncachedNode serves one empty shard. Every load of a viewer's lists waits until finishLoads is closed.
+type uncachedNode struct {
+	Store
+	Replica
+	startedLoads, finishLoads chan struct{}
+	slowSearchCount           atomic.Int64 // That many further searches are slow.
+}
+
+func (n *uncachedNode) Search(*query.Plan, *query.Scope, *query.Hits) error {
+	if n.slowSearchCount.Add(-1) >= 0 {
+		time.Sleep(10 * maxInlineDelay)
+	}
+	return nil
+}
+
+func (*uncachedNode) ReportQueryDelay(time.Duration) {}
+func (*uncachedNode) Coverage() stream.Coverage      { return stream.Coverage{Serving: shard.SetOf(0)} }
+
+func (n *uncachedNode) ReadLists(_ schema.CollectionID, _ []byte, _ []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
+	beforeLoad()
+	concurrency.TrySend(n.startedLoads)
+	<-n.finishLoads
+	return lists, nil
+}
+
+// startService returns a transport that calls its own Service as the node "a".
+func startService(t *testing.T, node *uncachedNode) *transport.Transport {
+	self := shardmap.Node{ID: "a", Address: "127.0.0.1:0"}
+	endpoint, err := transport.New(transport.Options{Self: self, Resolve: func(shardmap.NodeID) (shardmap.Node, bool) { return self, true }})
+	assertion.RequireNoError(t, err)
+	t.Cleanup(func() { assertion.RequireNoError(t, endpoint.Close()) })
+	t.Cleanup(Start(Options{Transport: endpoint, ShardCount: 1, Replica: node, GetStore: func() Store { return node }}).Close)
+	self.Address = endpoint.Address()
+	endpoint.Start()
+	return endpoint
+}
+
+func encodeQuery(viewerID string, shards shard.Set) []byte {
+	request := storageapi.QueryRequest{Plan: new(query.Plan).AppendTo(nil), TimeLeft: time.Minute}
+	request.Scope.Shards, request.Viewer.ID = shards, []byte(viewerID)
+	return request.AppendTo(nil)
+}
+
+// sendQuery returns the channel of the call's outcome.
+func sendQuery(endpoint *transport.Transport, viewerID string, shardCount int) <-chan error {
+	outcome := make(chan error, 1)
+	endpoint.Go("a", transport.ClassQuery, storageapi.MethodQuery, encodeQuery(viewerID, shard.FullSet(shardCount)), 10*time.Second, func(_ []byte, err error) { outcome <- err })
+	return outcome
+}
+
+// sendBurst sends calls that span several reads of the socket, which a second reader would corrupt.
+func sendBurst(t *testing.T, endpoint *transport.Transport) {
+	outcomes := make([]<-chan error, 2000)
+	for index := range outcomes {
+		outcomes[index] = sendQuery(endpoint, "", 1)
+	}
+	for _, outcome := range outcomes {
+		assertion.RequireNoError(t, <-outcome)
+	}
+}
+
+func TestLoadOfListsDelaysNoOtherCall(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // The load may occupy one worker.
+	// A call that is read together with a slow one runs on a worker, which must leave the connection's reader alone.
+	for name, slowCount := range map[string]int64{"inline": 0, "on a worker": 2} {
+		t.Run(name, func(t *testing.T) {
+			node := &uncachedNode{finishLoads: make(chan struct{})}
+			endpoint := startService(t, node)
+			node.slowSearchCount.Store(slowCount)
+			for range slowCount {
+				sendQuery(endpoint, "", 1)
+			}
+			load := sendQuery(endpoint, "viewer", 1)
+			defer func() {
+				close(node.finishLoads)
+				assertion.RequireNoError(t, <-load)
+			}()
+			for range 5 {
+				sendBurst(t, endpoint)
+			}
+		})
+	}
+}
+
+func TestSparseSearchesUseHalfOfTheCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	node := &uncachedNode{finishLoads: make(chan struct{}), startedLoads: make(chan struct{}, 1)}
+	endpoint := startService(t, node)
+	checkServed := func(requestedCount, expected int) {
+		t.Helper()
+		var reply storageapi.QueryReply
+		body, err := endpoint.Call(t.Context(), "a", transport.ClassQuery, storageapi.MethodQuery, encodeQuery("", shard.FullSet(requestedCount)))
+		if err = errors.Join(err, reply.Decode(body)); err != nil || reply.Coverage.Serving.Len() != expected {
+			t.Errorf("%d of %d shards served with error %v, expected %d", reply.Coverage.Serving.Len(), requestedCount, err, expected)
+		}
+	}
+	load := sendQuery(endpoint, "viewer", 2)
+	<-node.startedLoads
+	checkServed(2, 0)
+	checkServed(1, 1)
+	close(node.finishLoads)
+	assertion.RequireNoError(t, <-load)
+	checkServed(2, 1)
+}

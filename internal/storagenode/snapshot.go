@@ -1,0 +1,158 @@
+package storagenode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+const (
+	snapshotChunkSize = 2 << 20
+	// snapshotChunkTimeout bounds one call, and the time for which the source waits for the next.
+	snapshotChunkTimeout = time.Minute
+	maxUploads           = 64
+)
+
+// chunkRequest asks for the next chunk of a snapshot.
+type chunkRequest struct {
+	transferID uint64 // Random.
+	shard      shard.ID
+	isFirst    bool
+}
+
+func (r chunkRequest) encode() []byte {
+	return codec.AppendBool(codec.AppendUvarint(codec.AppendUint64(nil, r.transferID), r.shard), r.isFirst)
+}
+
+func (n *Node) runDownload(snapshot *replication.Snapshot) {
+	// The file has no name, so neither a crash nor a discarded snapshot leaves it behind.
+	file, err := os.CreateTemp(n.options.Directory, "snapshot-")
+	if err == nil {
+		if err = errors.Join(os.Remove(file.Name()), n.downloadSnapshot(snapshot, file)); err != nil {
+			file.Close()
+		}
+	}
+	if err != nil {
+		n.options.Logger.Warn("snapshot download failed", "shard", snapshot.Shard, "peer", snapshot.From, "error", err)
+	} else {
+		snapshot.Data = file
+		n.metrics.snapshots.Inc()
+	}
+	if !n.update(func(now time.Duration) { n.machine.FinishDownload(now, snapshot) }) && err == nil {
+		file.Close()
+	}
+}
+
+func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (err error) {
+	if snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, file); err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
+	return err
+}
+
+// DownloadSnapshot copies the output of Store.WriteSnapshot on the storage node from to destination.
+func DownloadSnapshot(ctx context.Context, network *transport.Transport, from shardmap.NodeID, id shard.ID, destination io.Writer) (stream.Vector, error) {
+	for request := (chunkRequest{rand.Uint64(), id, true}); ; request.isFirst = false {
+		callContext, cancel := context.WithTimeout(ctx, snapshotChunkTimeout)
+		reply, err := network.Call(callContext, from, transport.ClassBulk, methodSnapshot, request.encode())
+		if cancel(); err != nil {
+			return nil, err
+		}
+		reader := codec.NewReader(reply)
+		isLast, vector, chunk := reader.Bool(), stream.ReadVector(reader), reader.Bytes()
+		if err := reader.Finish(); err != nil {
+			return nil, err
+		}
+		if _, err := destination.Write(chunk); err != nil || isLast {
+			return vector, err
+		}
+	}
+}
+
+// uploads holds the snapshots that peers are downloading, by transfer id.
+type uploads struct {
+	mutex sync.Mutex
+	byID  map[uint64]*upload
+}
+
+// upload is a snapshot that the store writes into a pipe as a peer reads it.
+type upload struct {
+	reader *io.PipeReader
+	vector stream.Vector // Set before reader returns io.EOF.
+	expiry *time.Timer
+	cancel context.CancelFunc
+}
+
+func (n *Node) handleSnapshot(request *transport.Request) { n.serveInBackground(request, n.serveChunk) }
+
+func (n *Node) serveChunk(call *transport.Request) error {
+	reader := codec.NewReader(call.Body)
+	request := chunkRequest{reader.Uint64(), shard.ReadID(reader), reader.Bool()}
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	upload, err := n.getUpload(request)
+	if err != nil {
+		return err
+	}
+	upload.expiry.Reset(snapshotChunkTimeout)
+	var chunk bytes.Buffer
+	var vector stream.Vector
+	_, err = io.CopyN(&chunk, upload.reader, snapshotChunkSize)
+	if err != nil {
+		upload.cancel()
+		if err != io.EOF {
+			return err
+		}
+		vector = upload.vector
+	}
+	call.Reply(codec.AppendBytes(vector.AppendTo(codec.AppendBool(nil, err == io.EOF)), chunk.Bytes()))
+	return nil
+}
+
+func (n *Node) getUpload(request chunkRequest) (*upload, error) {
+	n.uploads.mutex.Lock()
+	defer n.uploads.mutex.Unlock()
+	switch existing := n.uploads.byID[request.transferID]; {
+	case existing != nil:
+		return existing, nil
+	case !request.isFirst:
+		return nil, fmt.Errorf("snapshot transfer %016x has expired", request.transferID)
+	case len(n.uploads.byID) >= maxUploads:
+		return nil, fmt.Errorf("%s is already sending %d snapshots", n.options.Self.ID, maxUploads)
+	}
+	started := n.startUpload(request)
+	n.uploads.byID[request.transferID] = started
+	return started, nil
+}
+
+func (n *Node) startUpload(request chunkRequest) *upload {
+	ctx, cancel := context.WithCancel(n.ctx)
+	reader, writer := io.Pipe()
+	started := &upload{reader: reader, cancel: cancel, expiry: time.AfterFunc(snapshotChunkTimeout, cancel)}
+	context.AfterFunc(ctx, func() {
+		reader.Close()
+		n.uploads.mutex.Lock()
+		defer n.uploads.mutex.Unlock()
+		delete(n.uploads.byID, request.transferID)
+	})
+	n.goroutines.Go(func() {
+		var err error
+		started.vector, err = n.store.WriteSnapshot(request.shard, writer)
+		writer.CloseWithError(err)
+	})
+	return started
+}

@@ -1,0 +1,116 @@
+package storage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+// unmergedDirectory, in Options.Directory, holds the ops that a handoff could not merge. Only an operator deletes them.
+const unmergedDirectory = "unmerged"
+
+// unmergedEntry is one line of a file in unmergedDirectory. docs/formats/log.md describes it.
+type unmergedEntry struct {
+	LoggedAt time.Time `json:"logged_at"`
+	Identity string    `json:"identity,omitempty"`
+	Op       *api.Op   `json:"op,omitempty"`
+	Payload  []byte    `json:"payload,omitempty"` // Set instead of Op if the entry does not decode.
+}
+
+// Salvage performs the disk work of a salvage. After an error the node must stop.
+func (s *Storage) Salvage(salvage *replication.Salvage, catalog *schema.Catalog) error {
+	runs, err := s.Read(&salvage.Plan)
+	if err != nil {
+		return err
+	}
+	entries, err := salvage.Split(runs)
+	if len(entries) == 0 {
+		return err
+	}
+	var text []byte
+	for _, entry := range entries {
+		line, err := json.Marshal(describeEntry(entry, catalog))
+		if err != nil {
+			return fmt.Errorf("encode entry %d of stream %x of shard %d: %w", entry.Sequence, entry.Origin, entry.Shard, err)
+		}
+		text = append(append(text, line...), '\n')
+	}
+	first, last := entries[0], entries[len(entries)-1]
+	name := fmt.Sprintf("shard-%d-%016x-%d-%d.jsonl", first.Shard, first.Origin, first.Sequence, last.Sequence)
+	path := s.options.FS.PathJoin(s.getPath(unmergedDirectory), name)
+	if err := s.writeUnmerged(path, text); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	s.options.Logger.Error("ops of a removed replica are older than the retry window and were not merged; see docs/runbook.md#unmerged-ops", "file", path, "ops", len(entries))
+	return nil
+}
+
+func (s *Storage) writeUnmerged(path string, text []byte) error {
+	fileSystem, directory := s.options.FS, s.getPath(unmergedDirectory)
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(text, 0)
+	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDirectory(fileSystem, directory), wal.SyncDirectory(fileSystem, s.options.Directory))
+}
+
+// CountUnmergedFiles returns the number of files that wait for an operator's decision.
+func (s *Storage) CountUnmergedFiles() int {
+	names, _ := s.options.FS.List(s.getPath(unmergedDirectory)) // The directory normally does not exist.
+	return len(names)
+}
+
+func describeEntry(entry stream.Entry, catalog *schema.Catalog) unmergedEntry {
+	described := unmergedEntry{LoggedAt: entry.Timestamp.Time().UTC()}
+	var op operation.Op
+	if op.Decode(entry.Payload) != nil {
+		described.Payload = entry.Payload
+		return described
+	}
+	if described.Op = describeOp(&op, catalog.Collection(op.Collection)); !op.Identity.IsZero() {
+		described.Identity = fmt.Sprintf("%016x%016x", op.Identity.High, op.Identity.Low)
+	}
+	return described
+}
+
+func describeOp(op *operation.Op, collection *schema.Collection) *api.Op {
+	described := &api.Op{
+		Collection: collection.Name, ID: string(op.ID),
+		Initial: map[string]int64{}, Increment: map[string]int64{}, Add: map[string][]string{}, Remove: map[string][]string{},
+		Delete: op.Lifecycle == operation.LifecycleDelete, Restore: op.Lifecycle == operation.LifecycleRestore, Purge: op.Lifecycle == operation.LifecyclePurge,
+	}
+	for _, change := range op.Changes {
+		switch name := collection.Fields[change.Field].Name; change.Kind {
+		case operation.KindSet:
+			if described.Set == nil {
+				described.Set = map[string]any{}
+			}
+			if described.Set[name] = nil; len(change.Bytes) > 0 {
+				described.Set[name] = json.RawMessage(schema.Value(change.Bytes).AppendJSON(nil))
+			}
+		case operation.KindInitial:
+			described.Initial[name] = change.Integer
+		case operation.KindIncrement:
+			described.Increment[name] = change.Integer
+		case operation.KindAdd:
+			described.Add[name] = append(described.Add[name], string(change.Bytes))
+		case operation.KindRemove:
+			described.Remove[name] = append(described.Remove[name], string(change.Bytes))
+		}
+	}
+	return described
+}

@@ -1,0 +1,70 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+// writeScratch is the reusable memory of PrepareWrite.
+type writeScratch struct {
+	decoded operation.Op
+	lookups []identity.Lookup
+}
+
+var writeScratchPool = sync.Pool{New: func() any { return new(writeScratch) }}
+
+// PrepareWrite fills write from a request: it validates the ops and finds the duplicates.
+func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.WriteRequest, catalog *schema.Catalog) error {
+	write.After, write.TimeLeft, write.Ops = request.After, request.TimeLeft, slices.Grow(write.Ops[:0], len(request.Ops))[:len(request.Ops)]
+	scratch := writeScratchPool.Get().(*writeScratch)
+	defer writeScratchPool.Put(scratch)
+	decoded, lookups := &scratch.decoded, scratch.lookups[:0]
+	// Another origin's copies may be applied meanwhile, in order. Going backwards, no op is logged again before a duplicate.
+	for index, payload := range slices.Backward(request.Ops) {
+		if err := decodeOp(decoded, payload, catalog); err != nil {
+			return fmt.Errorf("prepare op %d: %w", index, err)
+		}
+		op := &write.Ops[index]
+		*op = replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload}
+		if !decoded.Identity.IsZero() {
+			op.IdentityTime = max(decoded.Identity.UnixMilli(), 1)
+			lookups = append(lookups, identity.Lookup{Identity: decoded.Identity, Shard: op.Shard})
+		}
+	}
+	scratch.lookups = lookups
+	if err := s.store.FindIdentities(lookups); err != nil {
+		return fmt.Errorf("find duplicate ops: %w", err)
+	}
+	for index := range write.Ops {
+		if op, last := &write.Ops[index], len(lookups)-1; op.IdentityTime != 0 {
+			op.IsDuplicate, lookups = lookups[last].IsFound, lookups[:last]
+		}
+	}
+	return nil
+}
+
+// decodeOp repeats the router's structural checks, because a logged op that the store
+// cannot apply would stop every replica of its shard.
+func decodeOp(op *operation.Op, payload []byte, catalog *schema.Catalog) error {
+	if err := op.Decode(payload); err != nil {
+		return err
+	}
+	collection := catalog.Collection(op.Collection)
+	if collection == nil {
+		return fmt.Errorf("collection %d is not in catalog version %d", op.Collection, catalog.Version)
+	}
+	for index := range op.Changes {
+		if field := op.Changes[index].Field; int(field) >= len(collection.Fields) {
+			return fmt.Errorf("field %d is not in collection %q", field, collection.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package storagenode
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+const (
+	maxWaitingWrites    = 1024
+	catalogPollInterval = 5 * time.Millisecond
+)
+
+// pendingWrite holds the buffers of one call of storageapi.MethodWrite.
+type pendingWrite struct {
+	call    *transport.Request
+	request storageapi.WriteRequest
+	write   replication.Write
+	encoded []byte
+}
+
+var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
+
+func (n *Node) handleWrite(call *transport.Request) {
+	pending := pendingWritePool.Get().(*pendingWrite)
+	pending.call, pending.write.Caller = call, pending
+	if err := pending.request.Decode(call.Body); err != nil {
+		call.ReplyError(err)
+		return
+	}
+	var catalogVersion uint64
+	for _, payload := range pending.request.Ops {
+		catalogVersion = max(catalogVersion, operation.CatalogVersion(payload))
+	}
+	switch {
+	case n.hasCatalog(catalogVersion):
+		n.submitWrite(pending)
+	case concurrency.TrySend(n.waitingWrites):
+		go n.submitAfterCatalog(pending, catalogVersion)
+	default:
+		n.refuseWrite(pending, api.CodeOverloaded)
+	}
+}
+
+func (n *Node) hasCatalog(version uint64) bool {
+	return n.options.Meta.Current().Catalog.Version >= version
+}
+
+func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) {
+	defer func() { <-n.waitingWrites }()
+	for !n.hasCatalog(catalogVersion) {
+		n.options.Meta.Refresh(pending.call.From)
+		if time.Since(pending.call.Received) > pending.request.TimeLeft/2 || !waitFor(n, time.After(catalogPollInterval)) {
+			n.refuseWrite(pending, api.CodeNotReady)
+			return
+		}
+	}
+	n.submitWrite(pending)
+}
+
+func (n *Node) submitWrite(pending *pendingWrite) {
+	pending.write.SentAt = pending.call.Received.Sub(n.startedAt)
+	err := n.storage.PrepareWrite(&pending.write, &pending.request, n.options.Meta.Current().Catalog)
+	if err != nil && n.store.Err() == nil {
+		pending.call.ReplyError(err)
+	} else if err != nil || !n.update(func(now time.Duration) { n.machine.Submit(now, &pending.write) }) {
+		n.refuseWrite(pending, api.CodeNotReady)
+	}
+}
+
+func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
+	reply := &pending.write.Reply
+	*reply = storageapi.WriteReply{Failures: reply.Failures[:0]}
+	for index := range pending.request.Ops {
+		reply.Failures = append(reply.Failures, storageapi.WriteFailure{Index: index, Code: code})
+	}
+	n.finishWrite(pending)
+}
+
+func (n *Node) finishWrite(pending *pendingWrite) {
+	n.metrics.writeSeconds.Observe(time.Since(pending.call.Received).Seconds())
+	n.metrics.countOps(len(pending.request.Ops), pending.write.Reply.Failures)
+	if slices.ContainsFunc(pending.write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Code == api.CodeNotReady }) {
+		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.
+		n.options.Meta.Refresh(pending.call.From)
+	}
+	if n.options.BeforeWriteReply != nil {
+		n.options.BeforeWriteReply(pending.reply)
+	} else {
+		pending.reply()
+	}
+}
+
+func (p *pendingWrite) reply() {
+	p.encoded = p.write.Reply.AppendTo(p.encoded[:0])
+	p.call.Reply(p.encoded)
+	p.call = nil
+	pendingWritePool.Put(p)
+}
