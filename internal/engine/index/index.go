@@ -14,6 +14,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/engine/index/search"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -44,10 +45,10 @@ type Options struct {
 // Index is the in-memory index of one collection. It is safe for concurrent use,
 // except that only Search and Close may overlap or follow Close.
 type Index struct {
-	store              *entity.Store
-	maxSegmentEntities int
-	profiles           atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
-	isClosed           atomic.Bool
+	store    *entity.Store
+	rankings *ranking.Group
+	profiles atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
+	isClosed atomic.Bool
 
 	// mutex guards the fields below, and stores to profiles and isClosed.
 	mutex       sync.Mutex
@@ -71,7 +72,7 @@ func New(collection *schema.Collection, options Options) (*Index, error) {
 		}
 	}
 	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory), collection: collection}
-	index.maxSegmentEntities = cmp.Or(options.MaxSegmentEntities, segment.MaxLength)
+	index.rankings = ranking.NewGroup(cmp.Or(options.MaxSegmentEntities, segment.MaxLength))
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()
 	defer index.mutex.Unlock()

@@ -119,7 +119,7 @@ func (x *Index) addProfiles(inBackground bool) {
 		if x.findProfile(&definition) != nil {
 			continue
 		}
-		added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.maxSegmentEntities)}
+		added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.rankings)}
 		added.BeforePublish = func(view *ranking.View) {
 			added.heads.PrepareHeads(func(definition *head.Definition, length int) *head.Head {
 				return search.BuildHead(head.Source{Store: x.store, Ranking: added.Ranking, View: view}, definition, length)

@@ -1,6 +1,22 @@
 package index
 
-import "github.com/feeddb/feeddb/internal/engine/index/entity"
+import (
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// Blob is a value that successive calls of Put for one entity share, at a cost that does not depend on its size.
+type Blob = entity.Blob
+
+// StoreBlob copies a keyword, keywords, text or json value of id. It lasts until ReleaseBlob, even after Remove.
+func (x *Index) StoreBlob(id []byte, value schema.Value) Blob {
+	w := writerPool.Get().(*writer)
+	defer writerPool.Put(w)
+	return x.store.StoreBlob(id, value, &w.change.Terms)
+}
+
+// ReleaseBlob frees a blob of id that is not among the entity's current values.
+func (x *Index) ReleaseBlob(id []byte, blob Blob) { x.store.ReleaseBlob(id, blob) }
 
 // Values is the result of ReadValues.
 type Values = entity.Values

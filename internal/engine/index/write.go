@@ -39,7 +39,7 @@ func (x *Index) beginWrite(id []byte) *writer {
 	if w.handle.Exists {
 		layout.ReadRow(w.handle.Slot, &w.previous)
 	}
-	w.change.Layout, w.change.Slot = layout, w.handle.Slot
+	w.change.Reset(layout, w.handle.Slot)
 	w.change.Row = entity.Row{IDKey: w.handle.IDKey, Record: w.previous.Record, Words: append(w.change.Words[:0], w.previous.Words...)}
 	return w
 }
@@ -77,14 +77,15 @@ func (w *writer) changesOnlyCounters(store *entity.Store) bool {
 
 // Put adds an entity or atomically replaces all of its values. values is indexed by FieldID;
 // an empty or missing element is absent, or 0 for a counter. Put keeps neither argument.
-func (x *Index) Put(id []byte, values []schema.Value) {
+// blobs is indexed like values, and each nonzero element takes the place of that value.
+func (x *Index) Put(id []byte, values []schema.Value, blobs ...Blob) {
 	w := x.beginWrite(id)
 	defer w.finish()
 	if !w.handle.Exists {
 		w.handle.PrefetchInsertion()
 	}
 	change := &w.change
-	w.encoded = change.Layout.Encode(w.encoded[:0], change.Words, id, values)
+	w.encoded = change.Layout.Encode(w.encoded[:0], change.Words, id, values, blobs...)
 	if !w.handle.Exists {
 		w.handle.AllocateSlot()
 	} else if w.changesOnlyCounters(x.store) {
@@ -92,6 +93,9 @@ func (x *Index) Put(id []byte, values []schema.Value) {
 		return
 	}
 	change.Slot, change.Record = w.handle.Slot, w.handle.StoreRecord(w.encoded)
+	if len(blobs) > 0 {
+		change.Record = change.Record.WithBlobs()
+	}
 	for _, profile := range w.profiles {
 		if profile.Insert(change) {
 			w.unflushed = append(w.unflushed, profile)

@@ -13,7 +13,8 @@ import (
 const (
 	unitBytes       = 8
 	addressBits     = 36 // In units, so an arena holds up to 512 GiB.
-	referenceBits   = addressBits + 8
+	referenceBits   = addressBits + 9
+	blobsFlag       = 1 << (referenceBits - 1)
 	chunkUnitBits   = 22
 	chunkBytes      = unitBytes << chunkUnitBits
 	maxSmallBytes   = 1024 // A larger record is kept in a file mapping.
@@ -21,7 +22,7 @@ const (
 	blockBytes      = 16 << 10 // The share of the arena that a stripe takes at a time.
 )
 
-// Reference locates a record: its size class, from 1, above its address. Zero means no record.
+// Reference locates a record: blobsFlag, then its size class, from 1, then its address. Zero means no record.
 type Reference uint64
 
 func newReference(class int, address uint64) Reference {
@@ -29,6 +30,15 @@ func newReference(class int, address uint64) Reference {
 }
 
 func (r Reference) class() int { return int(uint8(r >> addressBits)) }
+
+// HasBlobs reports whether the record may refer to blobs.
+func (r Reference) HasBlobs() bool { return r&blobsFlag != 0 }
+
+// IsLarge reports whether the values of the record may exceed 1 KiB.
+func (r Reference) IsLarge() bool { return r>>addressBits > smallClassCount }
+
+// WithBlobs returns the reference for a record that refers to blobs.
+func (r Reference) WithBlobs() Reference { return r | blobsFlag }
 
 // Size returns the number of bytes that are allocated to the record.
 func (r Reference) Size() int { return classBytes[r.class()] }
@@ -154,6 +164,7 @@ func (a *arena) free() {
 type allocator struct {
 	block     extent
 	freeLists [smallClassCount + 1]Reference // Linked through the first word of each free record.
+	freeBytes int                            // Of the records in freeLists.
 	retired   []retiredRecord                // In ascending epoch order.
 }
 
@@ -172,6 +183,7 @@ func (a *allocator) allocate(arena *arena, size int) Reference {
 	for larger := class; larger <= min(2*class, smallClassCount); larger++ {
 		if reference := a.freeLists[larger]; reference != 0 {
 			a.freeLists[larger] = Reference(binary.LittleEndian.Uint64(arena.resolve(reference)))
+			a.freeBytes -= reference.Size()
 			return reference
 		}
 	}
@@ -193,6 +205,7 @@ func (a *allocator) reclaim(arena *arena, epochs *offheap.Epochs) {
 		} else {
 			binary.LittleEndian.PutUint64(arena.resolve(reference), uint64(a.freeLists[class]))
 			a.freeLists[class] = reference
+			a.freeBytes += reference.Size()
 		}
 	}
 }

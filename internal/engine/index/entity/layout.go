@@ -102,6 +102,7 @@ type Layout struct {
 	WordCount int
 
 	hasher       *shard.Hasher
+	arena        *arena
 	counters     []*Field
 	recordFields []Field // Indexed by Position.
 	rows         *offheap.Table
@@ -247,7 +248,8 @@ func (l *Layout) WriteCounters(slot Slot, previous *Row, words []uint64) {
 
 // Encode stores the fixed-width values in words and appends the record of id and the other
 // values to buffer. values is indexed by FieldID; a missing element is absent.
-func (l *Layout) Encode(buffer []byte, words []uint64, id []byte, values []schema.Value) Record {
+// blobs is indexed likewise, and each nonzero element takes the place of that value.
+func (l *Layout) Encode(buffer []byte, words []uint64, id []byte, values []schema.Value, blobs ...Blob) Record {
 	clear(words)
 	for index := range min(len(values), len(l.Fields)) {
 		if field := &l.Fields[index]; field.IsFixedWidth() {
@@ -257,7 +259,9 @@ func (l *Layout) Encode(buffer []byte, words []uint64, id []byte, values []schem
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(id))), id...)
 	buffer = binary.AppendUvarint(buffer, uint64(len(l.recordFields)))
 	for index := range l.recordFields {
-		if id := int(l.recordFields[index].ID); id < len(values) && !values[id].IsAbsent() {
+		if id := int(l.recordFields[index].ID); id < len(blobs) && blobs[id] != 0 {
+			buffer = l.arena.appendBlobAddress(buffer, blobs[id])
+		} else if id < len(values) && !values[id].IsAbsent() {
 			buffer = append(binary.AppendUvarint(buffer, uint64(len(values[id].Bytes())+1)), values[id].Bytes()...)
 		} else {
 			buffer = append(buffer, 0)

@@ -9,7 +9,8 @@ import (
 )
 
 // Record is the immutable part of an entity: the length-prefixed id, the number of values, and
-// for each value its length plus one (0 if absent) and its body. The numbers are unsigned varints.
+// for each value its length plus one (0 if absent) and its body, or else blobLength and the address of a blob.
+// The numbers are unsigned varints.
 type Record []byte
 
 // readLength decodes a varint that this package wrote, so it needs no validation.
@@ -39,10 +40,15 @@ func (r Record) values() iter.Seq2[int, []byte] {
 			if length, offset = readLength(r, offset); length == 0 {
 				continue
 			}
-			if !yield(position, r[offset:offset+length-1]) {
+			var body []byte
+			if length == blobLength {
+				body, offset = resolveBlob(r[offset:]).getBody(), offset+blobAddressBytes
+			} else {
+				body, offset = r[offset:offset+length-1], offset+length-1
+			}
+			if !yield(position, body) {
 				return
 			}
-			offset += length - 1
 		}
 	}
 }

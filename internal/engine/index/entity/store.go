@@ -56,7 +56,7 @@ func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory strin
 	store := &Store{Hasher: hasher, seed: maphash.MakeSeed()}
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
 	store.arena.smallMemory = offheap.Region{ChunkBytes: chunkBytes, MaxChunks: len(store.arena.chunks)}
-	layout := Layout{hasher: &store.Hasher}.extend(fields)
+	layout := Layout{hasher: &store.Hasher, arena: &store.arena}.extend(fields)
 	layout.rows = store.addTable(headerWords+layout.WordCount, 1)
 	store.publishLayout(layout)
 	return store
@@ -130,6 +130,23 @@ func (s *Store) WaitForWriters() {
 		stripe.records.reclaim(&s.arena, &s.Epochs)
 		stripe.mutex.Unlock()
 	}
+}
+
+// MeasureSpace returns the resident memory that new entities will reuse, and the size of the scratch files.
+func (s *Store) MeasureSpace() (reusableBytes, fileBytes int) {
+	rowBytes := 8 * (headerWords + s.Layout().WordCount)
+	for index := range s.stripes {
+		stripe := &s.stripes[index]
+		stripe.mutex.Lock()
+		reusableBytes += stripe.records.freeBytes + rowBytes*len(stripe.freeSlots)
+		stripe.mutex.Unlock()
+	}
+	s.arena.mutex.Lock()
+	defer s.arena.mutex.Unlock()
+	for _, mapping := range s.arena.largeMappings {
+		fileBytes += len(mapping)
+	}
+	return reusableBytes, fileBytes
 }
 
 // Free releases all memory. There must be no reader or writer.
@@ -288,8 +305,13 @@ func (h *Handle) Remove() {
 func (h *Handle) replaceRow(layout *Layout, row *Row) {
 	previous := layout.LoadReference(h.Slot)
 	layout.writeRow(h.Slot, row)
-	if records := &h.stripe.records; previous != 0 {
-		records.retired = append(records.retired, retiredRecord{previous, h.store.Epochs.Current()})
-		records.reclaim(&h.store.arena, &h.store.Epochs)
+	if previous != 0 {
+		h.retireRecord(previous &^ blobsFlag)
 	}
+}
+
+func (h *Handle) retireRecord(reference Reference) {
+	records := &h.stripe.records
+	records.retired = append(records.retired, retiredRecord{reference, h.store.Epochs.Current()})
+	records.reclaim(&h.store.arena, &h.store.Epochs)
 }

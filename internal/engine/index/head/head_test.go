@@ -16,7 +16,7 @@ var creatorDefinition = &Definition{SourceFields: []schema.FieldID{0}}
 func newSource(t *testing.T) Source {
 	source := Source{Store: entity.NewStore([]schema.Field{{Name: "creator", Type: schema.TypeKeyword}}, shard.Hasher{ShardCount: 1}, t.TempDir())}
 	source.replaceEntity("first", func() {})
-	source.Ranking = ranking.New(source.Store, schema.RankProfile{}, segment.MaxLength)
+	source.Ranking = ranking.New(source.Store, schema.RankProfile{}, ranking.NewGroup(segment.MaxLength))
 	source.Ranking.Build()
 	source.View = source.Ranking.View()
 	t.Cleanup(source.Store.Free)

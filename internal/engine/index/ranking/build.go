@@ -43,19 +43,27 @@ func (r *Ranking) RunInBackground(work func()) {
 }
 
 func (r *Ranking) buildAll(parallelism int) {
-	build := build{Ranking: r, parallelism: parallelism}
+	build := r.beginBuild(r.group.initialBuilds)
+	if build == nil {
+		return
+	}
+	build.parallelism = parallelism
 	build.collect(int(r.store.SlotCount()), 0, func(index int) (uint32, Sequence) { return uint32(index), 0 })
 	if build.finish() {
 		r.isReady.Store(true)
 	}
 }
 
-func (r *Ranking) mergeSegments(inputs []*Segment) {
+func (r *Ranking) mergeSegments(inputs []*Segment, weight int) {
 	entryCount := 0
 	for _, input := range inputs {
 		entryCount += input.Len()
 	}
-	build := build{Ranking: r, parallelism: 1, inputs: inputs}
+	build := r.beginBuild(r.group.getMergeSemaphore(weight))
+	if build == nil {
+		return
+	}
+	build.inputs = inputs
 	build.entries.Reserve(entryCount)
 	for _, input := range inputs {
 		clearedFlags := uint32(0)
@@ -75,6 +83,7 @@ func (r *Ranking) mergeSegments(inputs []*Segment) {
 // so whatever the build has read of it ends up in an outdated entry.
 type build struct {
 	*Ranking
+	semaphore   chan struct{}
 	parallelism int
 	memtables   []*Memtable
 	inputs      []*Segment
@@ -131,7 +140,7 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 			if entry.taggedSlot&risingFlag != 0 {
 				sum = b.addHeadroom(sum)
 			}
-			entry.key, entry.weight = encodeScore(b.Score(sum, row.Words)), uint32(computeWeight(row.Record.Size()))
+			entry.key, entry.weight = encodeScore(b.Score(sum, row.Words)), uint32(computeWeight(layout, row.Record))
 			b.entries.Items, b.totalWeight = append(b.entries.Items, entry), b.totalWeight+int(entry.weight)
 		}
 	})
@@ -146,6 +155,7 @@ func (b *build) finish() bool {
 		b.indexPart(part)
 		part.needsFlush = b.largestIncrement > 0 && b.lowerSumLimits(part)
 	})
+	<-b.semaphore // Before Flush, which may start another build.
 	isPublished := b.publish(parts)
 	b.forEachPart(parts, func(part *buildPart) {
 		if !isPublished {
@@ -166,7 +176,7 @@ func (b *build) finish() bool {
 
 // splitEntries divides the sorted entries into parts of equal weight.
 func (b *build) splitEntries() (parts []*buildPart) {
-	entries, partWeight := b.entries.Items, b.totalWeight/(1+b.totalWeight/b.maxSegmentWeight)+1
+	entries, partWeight := b.entries.Items, b.totalWeight/(1+b.totalWeight/b.group.maxSegmentWeight)+1
 	var pacer concurrency.Pacer
 	for start, end := 0, 0; start < len(entries); start = end {
 		output := &Segment{Generation: b.generation, RankOffset: uint32(start), isBusy: true}
@@ -257,15 +267,18 @@ func (b *build) prefetchTerms(layout *entity.Layout, batch []buildEntry) {
 
 // readTerms replaces terms with those of the row of slot. It may return false for an outdated entry.
 func (b *build) readTerms(layout *entity.Layout, slot entity.Slot, row *entity.Row, terms *entity.Terms) bool {
-	if b.memtables == nil {
-		layout.ExtractTerms(terms, row.Words, b.store.Record(row.Record))
-		return true
+	if b.memtables != nil {
+		memtable, index := b.findMemtableEntry(slot)
+		if memtable == nil {
+			return false
+		}
+		if encoded := memtable.getTerms(index); len(encoded) > 0 {
+			layout.DecodeTerms(terms, encoded)
+			return true
+		}
 	}
-	memtable, index := b.findMemtableEntry(slot)
-	if memtable != nil {
-		layout.DecodeTerms(terms, memtable.getTerms(index))
-	}
-	return memtable != nil
+	layout.ExtractTerms(terms, row.Words, b.store.Record(row.Record))
+	return true
 }
 
 func (b *build) publish(parts []*buildPart) bool {

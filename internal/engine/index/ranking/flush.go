@@ -8,7 +8,7 @@ import (
 const (
 	// While writes arrive in a burst, up to maxBurstMemtables sealed memtables become one segment, and
 	// while no search arrives, as during an import, up to maxDeferredMemtables. Each entity is then
-	// indexed once or twice less.
+	// indexed once or twice less. The rankings of a Group divide these limits and maxSealedMemtables among them.
 	maxBurstMemtables    = 16
 	maxDeferredMemtables = 64
 	// While maxBackgroundFlushes run, sealed memtables wait. At maxSealedMemtables a flush runs on the
@@ -34,6 +34,10 @@ func (r *Ranking) sealMemtable() {
 	r.memtableCost.Store(0)
 }
 
+func (r *Ranking) getFullMemtableWeight() int {
+	return min(memtableCapacity, r.group.maxSegmentWeight/4)
+}
+
 // AddMemtableCost records time that searches have spent on candidates from memtables.
 func (r *Ranking) AddMemtableCost(nanoseconds int) { r.memtableCost.Add(int64(nanoseconds)) }
 
@@ -43,7 +47,10 @@ func (r *Ranking) maintainMemtables() (isIdle bool) {
 	view := r.View()
 	isIdle = view.EndSequence()-r.maintenanceStart < maxIdleEntries && r.flushCount == 0
 	wasSearched := Generation(r.searchedGeneration.Load()) >= r.maintenanceStart.Generation()
-	if weight := view.openMemtable().weight; weight > 0 && r.memtableCost.Load() >= int64(minSealNanoseconds+weight*buildNanoseconds) {
+	weight := view.openMemtable().weight
+	// Large entities fill a memtable only here, which limits how often one that changes all the time is indexed.
+	isFull := weight >= r.getFullMemtableWeight() && len(view.Memtables) == 1
+	if weight > 0 && (isFull || r.memtableCost.Load() >= int64(minSealNanoseconds+weight*buildNanoseconds)) {
 		r.sealMemtable()
 	}
 	r.maintenanceStart, r.burstLength = r.View().EndSequence(), r.burstLength/2
@@ -60,13 +67,13 @@ func (r *Ranking) Flush() { r.flushIfDue(false) }
 func (r *Ranking) flushIfDue(isForced bool) {
 	r.mutex.Lock()
 	unsearchedCount := int(r.View().Generation) - int(r.searchedGeneration.Load())
-	isDue := isForced || len(r.sealed) >= max(r.burstLength, min(unsearchedCount/2, maxDeferredMemtables))
+	isDue := isForced || r.countSealedEquivalents() >= max(r.burstLength, min(unsearchedCount/2, r.group.divideLimit(maxDeferredMemtables)))
 	memtables, isBehind := r.sealed, r.flushCount >= maxBackgroundFlushes
-	if !isDue || len(memtables) == 0 || (isBehind && len(memtables) < maxSealedMemtables) || r.isClosed.Load() {
+	if !isDue || len(memtables) == 0 || (isBehind && len(memtables) < r.group.divideLimit(maxSealedMemtables)) || r.isClosed.Load() {
 		r.mutex.Unlock()
 		return
 	}
-	r.sealed, r.flushCount, r.burstLength = nil, r.flushCount+1, min(2*len(memtables), maxBurstMemtables)
+	r.sealed, r.flushCount, r.burstLength = nil, r.flushCount+1, min(2*len(memtables), r.group.divideLimit(maxBurstMemtables))
 	r.builds.Add(1)
 	r.mutex.Unlock()
 	if isBehind {
@@ -76,11 +83,23 @@ func (r *Ranking) flushIfDue(isForced bool) {
 	}
 }
 
+// countSealedEquivalents returns the number of sealed memtables, in which one of large entities counts as several.
+func (r *Ranking) countSealedEquivalents() (count int) {
+	for _, memtable := range r.sealed {
+		count += max(memtable.weight/memtableCapacity, 1)
+	}
+	return count
+}
+
 // runFlush builds a segment from memtables with consecutive generations.
 func (r *Ranking) runFlush(memtables []*Memtable) {
 	defer r.builds.Done()
 	r.store.WaitForWriters() // Insert precedes the write of the row.
-	build := build{Ranking: r, parallelism: 1, memtables: memtables}
+	build := r.beginBuild(r.group.flushes)
+	if build == nil {
+		return
+	}
+	build.memtables = memtables
 	build.entries.Reserve(len(memtables) * memtableCapacity)
 	for _, memtable := range memtables {
 		build.collect(int(memtable.length.Load()), memtable.generation, func(index int) (uint32, Sequence) {

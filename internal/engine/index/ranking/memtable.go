@@ -2,6 +2,7 @@ package ranking
 
 import (
 	"iter"
+	"math"
 	"math/bits"
 	"sync/atomic"
 
@@ -14,6 +15,9 @@ const (
 	// A block is 64 consecutive entries.
 	blocksPerMemtable = memtableCapacity / 64
 	signatureWords    = 4
+	// The terms of an entity above maxAnalyzedWeight (about 1 KiB) are left to the flush, which skips outdated
+	// entries. So the cost of a write does not grow with the entity.
+	maxAnalyzedWeight = 5
 )
 
 // Generation numbers the memtables of a ranking from 1.
@@ -59,7 +63,9 @@ func listBits(words []uint64) iter.Seq[int] {
 }
 
 // computeWeight returns the cost of indexing an entity, in units of a typical one.
-func computeWeight(recordSize int) int { return 1 + recordSize/256 }
+func computeWeight(layout *entity.Layout, record entity.Reference) int {
+	return 1 + layout.MeasureIndexedBytes(record)/256
+}
 
 // risingFlag marks the slot of an entry whose entity has recently outgrown a bound.
 const risingFlag = 1 << 31
@@ -78,8 +84,10 @@ func (e *MemtableEntry) Slot() entity.Slot { return e.taggedSlot &^ risingFlag }
 
 // Memtable is an append-only list of the entries that are in no segment yet.
 type Memtable struct {
-	weight      int      // Guarded by Ranking.mutex.
-	terms       []uint64 // The Layout.AppendTerms of each entry, so that a flush analyzes no text. Only a flush reads it.
+	// Guarded by Ranking.mutex. In analyzedWeight an entry above maxAnalyzedWeight counts as 1.
+	weight, analyzedWeight int
+
+	terms       []uint64 // The Layout.AppendTerms of each entry up to maxAnalyzedWeight. Only a flush reads it.
 	termOffsets [memtableCapacity + 1]uint32
 	generation  Generation
 	length      atomic.Int32
@@ -93,9 +101,12 @@ type Memtable struct {
 func (m *Memtable) firstSequence() Sequence { return Sequence(m.generation) * memtableCapacity }
 
 // appendEntry publishes an entry. The caller holds Ranking.mutex.
-func (m *Memtable) appendEntry(entry MemtableEntry, signature Signature, change *Change) Sequence {
+func (m *Memtable) appendEntry(entry MemtableEntry, change *Change) Sequence {
 	index := int(m.length.Load())
-	m.terms = change.Layout.AppendTerms(m.terms, &change.terms)
+	signature := Signature{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
+	if change.hasTerms {
+		m.terms, signature = change.Layout.AppendTerms(m.terms, &change.Terms), change.signature
+	}
 	m.entries[index], m.signatures[index], m.termOffsets[index+1] = entry, signature, uint32(len(m.terms))
 	if index%64 == 63 {
 		m.transposeBlock(index / 64)

@@ -79,7 +79,7 @@ func (r *Ranking) startMerges(ratio float64) {
 
 func (r *Ranking) runMerge(inputs []*Segment, weight int) {
 	defer r.builds.Done()
-	r.mergeSegments(inputs)
+	r.mergeSegments(inputs, weight)
 	r.store.Epochs.Collect()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -107,7 +107,7 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 	slices.SortFunc(mergeable, func(a, b *Segment) int { return cmp.Compare(a.weight, b.weight) })
 
 	// Concurrent merges differ in size, so there are few of them, and none delays a much smaller one.
-	weightLimit := maxMergeOutputs * r.maxSegmentWeight
+	weightLimit := maxMergeOutputs * r.group.maxSegmentWeight
 	if len(r.mergeWeights) > 0 {
 		weightLimit = slices.Min(r.mergeWeights) / 4
 	}
@@ -141,7 +141,7 @@ func (r *Ranking) chooseMerge(segments []*Segment, ratio float64, weightLimit in
 			break
 		}
 		searchCost += largest.outdatedCost.Load()
-		isLargeEnough := float64(weight) >= min(ratio*float64(largest.weight), float64((maxMergeOutputs-1)*r.maxSegmentWeight))
+		isLargeEnough := float64(weight) >= min(ratio*float64(largest.weight), float64((maxMergeOutputs-1)*r.group.maxSegmentWeight))
 		if index > 0 && (isLargeEnough || searchCost >= int64(weight)*buildNanoseconds) {
 			inputs = segments[:index+1]
 		}

@@ -53,13 +53,14 @@ type Ranking struct {
 	store              *entity.Store
 	placements         entity.Column
 	largestIncrement   float64
-	maxSegmentWeight   int
+	group              *Group
 	view               atomic.Pointer[View]
 	searchedGeneration atomic.Uint64             // The open generation at the last search.
 	memtableCost       atomic.Int64              // Nanoseconds that searches have lost to memtables since the last seal.
 	postponedUntil     atomic.Pointer[time.Time] // No large merge starts before it.
 	isReady            atomic.Bool
 	isClosed           atomic.Bool
+	closed             chan struct{} // Closed once isClosed is set.
 	builds             sync.WaitGroup
 	publishMutex       sync.Mutex // Held while the segments change. It is acquired before mutex.
 
@@ -76,9 +77,10 @@ type Ranking struct {
 
 // New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds
 // the entities that already exist.
-func New(store *entity.Store, profile schema.RankProfile, maxSegmentWeight int) *Ranking {
+func New(store *entity.Store, profile schema.RankProfile, group *Group) *Ranking {
 	ranking := &Ranking{Scorer: NewScorer(&profile, store.Layout().Fields), store: store, placements: store.AddColumn()}
-	ranking.largestIncrement, ranking.maxSegmentWeight = ranking.findLargestIncrement(), maxSegmentWeight
+	ranking.largestIncrement, ranking.group, ranking.closed = ranking.findLargestIncrement(), group, make(chan struct{})
+	group.rankingCount.Add(1)
 	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}, Generation: 1})
 	return ranking
 }
@@ -115,6 +117,12 @@ func (r *Ranking) LoadSequence(slot entity.Slot) Sequence {
 	return r.loadPlacement(slot).sequence()
 }
 
+// IsReplacedBefore reports whether slot has a current entry that follows sequence and precedes end.
+func (r *Ranking) IsReplacedBefore(slot entity.Slot, sequence, end Sequence) bool {
+	current := r.LoadSequence(slot)
+	return sequence < current && current < end
+}
+
 // LoadGeneration returns the generation of the result of LoadSequence.
 func (r *Ranking) LoadGeneration(slot entity.Slot) Generation {
 	return r.LoadSequence(slot).Generation()
@@ -126,7 +134,21 @@ type Change struct {
 	Slot   entity.Slot
 	entity.Row
 
-	terms entity.Terms
+	Terms     entity.Terms
+	signature Signature
+	hasTerms  bool // Terms and signature are those of Row. All rankings share them.
+}
+
+// Reset starts the change of another entity.
+func (c *Change) Reset(layout *entity.Layout, slot entity.Slot) {
+	c.Layout, c.Slot, c.hasTerms = layout, slot, false
+}
+
+func (c *Change) extractTerms(store *entity.Store) {
+	if !c.hasTerms {
+		c.Layout.ExtractTerms(&c.Terms, c.Words, store.Record(c.Record))
+		c.signature, c.hasTerms = NewSignature(c.Terms.Keys), true
+	}
 }
 
 // Insert gives an entity a new entry before its row is replaced.
@@ -150,17 +172,21 @@ func (r *Ranking) Update(change *Change, previousWords []uint64) (needsFlush boo
 func (r *Ranking) addHeadroom(sum float64) float64 { return 1.5*sum + r.largestIncrement }
 
 func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (needsFlush bool) {
-	record := r.store.Record(change.Record)
 	entry := MemtableEntry{Bound: r.Score(sumLimit, change.Words), IDKey: change.IDKey, Record: change.Record, taggedSlot: change.Slot | flags}
-	change.Layout.ExtractTerms(&change.terms, change.Words, record)
-	signature := NewSignature(change.terms.Keys)
+	weight, analyzedWeight := computeWeight(change.Layout, change.Record), 1
+	if weight <= maxAnalyzedWeight {
+		analyzedWeight = weight
+		change.extractTerms(r.store)
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	memtable := r.View().openMemtable()
-	sequence := memtable.appendEntry(entry, signature, change) // Before the placement, so that a search that skips the old entry finds this one.
+	sequence := memtable.appendEntry(entry, change) // Before the placement, so that a search that skips the old entry finds this one.
 	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(sequence, sumLimit)))
-	if memtable.weight += computeWeight(len(record)); memtable.weight < min(memtableCapacity, r.maxSegmentWeight/4) {
+	memtable.weight += weight
+	memtable.analyzedWeight += analyzedWeight
+	if memtable.analyzedWeight < r.getFullMemtableWeight() {
 		return false
 	}
 	r.sealMemtable()
@@ -173,6 +199,8 @@ func (r *Ranking) Close() {
 	r.mutex.Lock()
 	r.isClosed.Store(true)
 	r.mutex.Unlock()
+	close(r.closed)
+	r.group.rankingCount.Add(-1)
 	r.builds.Wait()
 	for _, segment := range r.View().Segments {
 		r.store.Epochs.Defer(segment.free)

@@ -118,6 +118,9 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 	if row.pending&checkText == 0 || len(s.text.Terms) == 0 {
 		return true
 	}
+	if row.pending == allChecks && row.Record.HasBlobs() && !s.layout.MayContainTerms(record, s.text.Terms, &s.recordTerms) {
+		return false
+	}
 	s.buffer = s.layout.AppendText(s.buffer[:0], record)
 	if s.timer.chargeTime(8 * len(s.buffer)); row.pending == allChecks {
 		return s.analyzer.Matches(&s.text, s.buffer)

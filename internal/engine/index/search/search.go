@@ -43,6 +43,7 @@ type searcher struct {
 	candidateCount   int
 	rejectedCount    int // Of the candidates, by rowFilters.
 	analyzer         text.Analyzer
+	recordTerms      entity.Terms
 	buffer           []byte
 	keys             []uint64
 	hitJSON          []byte

@@ -61,9 +61,10 @@ func (s *searcher) searchAllSlots() {
 // searchMemtables runs after searchSegments, which relies on it for the entities whose entries
 // became outdated while it ran.
 func (s *searcher) searchMemtables() {
-	earlierCount := s.candidateCount
-	for _, entry := range s.view.FindEntries(s.memtableStart, s.view.EndSequence(), &s.signature, &s.entryIndexes) {
-		if entry.Bound+s.sources.maxBoost >= s.top.threshold {
+	earlierCount, end := s.candidateCount, s.view.EndSequence()
+	for sequence, entry := range s.view.FindEntries(s.memtableStart, end, &s.signature, &s.entryIndexes) {
+		// A large entity is costly to evaluate, and can have thousands of entries.
+		if entry.Bound+s.sources.maxBoost >= s.top.threshold && !(entry.Record.IsLarge() && s.ranking.IsReplacedBefore(entry.Slot(), sequence, end)) {
 			if s.addSlot(entry.Slot()); s.timer.hasExpired {
 				break
 			}

@@ -1,0 +1,50 @@
+package ranking
+
+import (
+	"math/bits"
+	"runtime"
+	"sync/atomic"
+)
+
+// mergeClassCount covers every weight of a merge, with one class for each factor of 4.
+const mergeClassCount = 16
+
+// Group bounds the temporary memory and the processors that the rankings of one collection use together,
+// so that neither grows with the number of rank profiles.
+type Group struct {
+	maxSegmentWeight int
+	rankingCount     atomic.Int32
+	// Each semaphore holds one element for each running build of its kind. A single ranking seldom waits for one.
+	initialBuilds, flushes chan struct{}
+	merges                 [mergeClassCount]chan struct{}
+}
+
+// NewGroup returns a group whose segments have at most maxSegmentWeight.
+func NewGroup(maxSegmentWeight int) *Group {
+	extraCount := runtime.GOMAXPROCS(0) / 4
+	group := &Group{maxSegmentWeight: maxSegmentWeight, initialBuilds: make(chan struct{}, 1), flushes: make(chan struct{}, maxBackgroundFlushes+extraCount)}
+	for class := range group.merges {
+		group.merges[class] = make(chan struct{}, 1+extraCount/2)
+	}
+	return group
+}
+
+func (g *Group) getMergeSemaphore(weight int) chan struct{} {
+	return g.merges[min(bits.Len(uint(weight))/2, mergeClassCount-1)]
+}
+
+// divideLimit returns one ranking's part of a number of memtables.
+func (g *Group) divideLimit(memtableCount int) int {
+	const minMemtableCount = 2
+	return max(memtableCount/max(int(g.rankingCount.Load()), 1), minMemtableCount)
+}
+
+// beginBuild waits for semaphore, which build.finish releases. It returns nil if the ranking is closed first.
+func (r *Ranking) beginBuild(semaphore chan struct{}) *build {
+	select {
+	case semaphore <- struct{}{}:
+		return &build{Ranking: r, semaphore: semaphore, parallelism: 1}
+	case <-r.closed:
+		return nil
+	}
+}
