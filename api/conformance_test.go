@@ -40,6 +40,7 @@ func TestConformance(t *testing.T) {
 	}{
 		{"schemas", checkSchemas}, {"invalid schemas", checkInvalidSchemas},
 		{"field types", checkFieldTypes}, {"counters", checkCounters}, {"lifecycle", checkLifecycle}, {"invalid writes", checkInvalidWrites},
+		{"hidden ops", checkHiddenOps},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"text", checkText}, {"invalid queries", checkInvalidQueries},
 		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
 		{"split", checkSplit}, {"missing shards", checkMissingShards},

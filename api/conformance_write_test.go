@@ -117,6 +117,22 @@ func checkLifecycle(t tester) {
 	}
 }
 
+func checkHiddenOps(t tester) {
+	t = t.createCollection("hidden_ops", videoSchema)
+	const edit = `, "set": {"caption": "edit"}`
+	t.sendOps(`"id": "kept"`+edit, `"id": "deleted"`+edit, `"id": "purged"`+edit, `"id": "unwritten", "initial": {"views": 1}`).expectJSON(200, `{"ignored": 0, "hidden": null}`)
+	t.sendOps(`"id": "deleted", "delete": true`, `"id": "purged"`+edit, `"id": "purged", "purge": true`, `"id": "purged"`+edit).
+		expectJSON(200, `{"acknowledged": 4, "ignored": 1, "hidden": [{"index": 3, "entity": "purged"}]}`)
+	for range 2 {
+		t.sendOps(`"id": "kept"`+edit, `"id": "purged", "restore": true`, formatIncrement("deleted", client.NewOpID(), 1),
+			formatIncrement("unwritten", client.NewOpID(), 1), formatIncrement("purged", client.NewOpID(), 1)).
+			expectJSON(200, `{"acknowledged": 5, "ignored": 2,
+				"hidden": [{"index": 1, "entity": "purged"}, {"index": 2, "entity": "deleted"}, {"index": 4, "entity": "purged"}]}`)
+	}
+	t.sendOps(`"id": "deleted", "restore": true`, `"id": "deleted"`+edit).expectJSON(200, `{"ignored": 0, "hidden": null}`)
+	t.sendOps(`"id": "deleted"`+edit).expectJSON(200, `{"ignored": 0, "hidden": null}`)
+}
+
 func checkInvalidWrites(t tester) {
 	t = t.createCollection("invalid_writes", videoSchema)
 	incrementAt := func(offset time.Duration) string {

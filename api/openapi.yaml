@@ -367,10 +367,20 @@ components:
     WriteResponse:
       type: object
       additionalProperties: false
-      required: [acknowledged, token]
+      required: [acknowledged, token, ignored]
       properties:
         acknowledged: {type: integer}
         token: {type: string, description: "Of two tokens, the greater by bytes is the later."}
+        ignored: {type: integer, description: The number of acknowledged ops that have no effect because their entity is purged.}
+        hidden: {type: array, items: {$ref: "#/components/schemas/HiddenOp"}}
+    HiddenOp:
+      type: object
+      description: An acknowledged op on a purged entity, or an acknowledged field change of a deleted one.
+      additionalProperties: false
+      required: [index, entity]
+      properties:
+        index: {type: integer}
+        entity: {type: string, enum: [purged, deleted]}
     WriteErrorResponse:
       type: object
       additionalProperties: false
@@ -379,6 +389,8 @@ components:
         error: {$ref: "#/components/schemas/Error"}
         acknowledged: {type: integer}
         token: {type: string}
+        ignored: {type: integer}
+        hidden: {type: array, items: {$ref: "#/components/schemas/HiddenOp"}}
         failures: {type: array, items: {$ref: "#/components/schemas/WriteFailure"}}
     WriteFailure:
       type: object

@@ -34,6 +34,35 @@ type WriteResponse struct {
 	// Token covers the acknowledged ops. Of two tokens, the greater by bytes is the later.
 	Token    string         `json:"token,omitzero"`
 	Failures []WriteFailure `json:"failures,omitempty"`
+	// Ignored counts the acknowledged ops that have no effect because their entity is purged.
+	Ignored int `json:"ignored"`
+	// Hidden lists those ops, and the acknowledged field changes of deleted entities, in ascending order of Index.
+	Hidden []HiddenOp `json:"hidden,omitempty"`
+}
+
+// EntityState says why reads do not show an acknowledged op.
+type EntityState string
+
+// The states.
+const (
+	EntityPurged  EntityState = "purged"  // The op has no effect.
+	EntityDeleted EntityState = "deleted" // The op is recorded, and shows after a Restore.
+)
+
+// HiddenOp describes an acknowledged op whose entity was purged or deleted at the replica that logged it.
+type HiddenOp struct {
+	Index  int         `json:"index"` // In WriteRequest.Ops.
+	Entity EntityState `json:"entity"`
+}
+
+// CountIgnored returns the number of ops in hidden whose entity is purged.
+func CountIgnored(hidden []HiddenOp) (count int) {
+	for _, op := range hidden {
+		if op.Entity == EntityPurged {
+			count++
+		}
+	}
+	return count
 }
 
 // Outcome says whether an op that was not acknowledged can still take effect.

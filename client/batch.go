@@ -30,6 +30,7 @@ type pendingOp struct {
 	needsOriginal bool
 	needsCopy     bool
 	mayBeLogged   bool
+	entityState   api.EntityState // Empty unless a response listed the op as hidden.
 	// failure is the result of the last attempt that failed. A permanent one ends the op's attempts.
 	failure     error
 	isPermanent bool

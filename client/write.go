@@ -75,11 +75,24 @@ func (e *WriteError) Unwrap() error {
 // slice again counts once. Ops are sent in batches of at most 5,000 ops and about 8 MiB. An invalid op
 // aborts its batch and the following ones. Unless an op cannot be encoded, the error is a *WriteError.
 func (c *Client) Write(ctx context.Context, ops ...api.Op) error {
+	_, err := c.WriteWithResult(ctx, ops...)
+	return err
+}
+
+// WriteResult describes the acknowledged ops of a write that reads do not show.
+type WriteResult struct {
+	Ignored int            // The number of ops that have no effect because their entity is purged.
+	Hidden  []api.HiddenOp // Those ops and the field changes of deleted entities, by their index in the arguments.
+}
+
+// WriteWithResult is Write, and also reports the ops on purged and deleted entities. The result is valid with a *WriteError too.
+func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResult, error) {
+	var result WriteResult
 	pending := make([]pendingOp, len(ops))
 	for index := range ops {
 		var err error
 		if pending[index], err = newPendingOp(&ops[index]); err != nil {
-			return fmt.Errorf("ops[%d]: %w", index, err)
+			return result, fmt.Errorf("ops[%d]: %w", index, err)
 		}
 	}
 	for remaining := pending; len(remaining) > 0; {
@@ -97,12 +110,15 @@ func (c *Client) Write(ctx context.Context, ops ...api.Op) error {
 	for index := range pending {
 		if !pending[index].isAcknowledged() {
 			failures = append(failures, WriteFailure{index, pending[index].getError()})
+		} else if state := pending[index].entityState; state != "" {
+			result.Hidden = append(result.Hidden, api.HiddenOp{Index: index, Entity: state})
 		}
 	}
+	result.Ignored = api.CountIgnored(result.Hidden)
 	if failures != nil {
-		return &WriteError{failures}
+		return result, &WriteError{failures}
 	}
-	return nil
+	return result, nil
 }
 
 type invalidOpPolicy bool
@@ -165,6 +181,11 @@ func (c *Client) attemptWrite(ctx context.Context, entries []attemptEntry) time.
 		return incoming.retryAfter
 	}
 	c.ObserveToken(answer.Token)
+	for _, hidden := range answer.Hidden {
+		if hidden.Index >= 0 && hidden.Index < len(entries) {
+			entries[hidden.Index].op.entityState = hidden.Entity
+		}
+	}
 	failures := make(map[int]api.WriteFailure, len(answer.Failures))
 	for _, failure := range answer.Failures {
 		failures[failure.Index] = failure

@@ -39,12 +39,14 @@ type Writer struct {
 	failureCount int
 }
 
+type resultCallback = func(api.EntityState, error)
+
 // partition holds the next batch of some entities. Invariant: completedCount <= addedCount.
 type partition struct {
 	mutex          sync.Mutex
 	changed        sync.Cond
 	ops            []pendingOp
-	callbacks      []func(error) // Parallel to ops.
+	callbacks      []resultCallback // Parallel to ops.
 	byteCount      int
 	addedCount     uint64
 	completedCount uint64
@@ -70,6 +72,15 @@ func (w *Writer) Add(op api.Op) error { return w.AddFunc(op, nil) }
 // acknowledged, or an *OpError. If AddFunc returns nil, done runs exactly once, on a goroutine of the
 // Writer, and must not call the Writer's methods.
 func (w *Writer) AddFunc(op api.Op, done func(error)) error {
+	if done == nil {
+		return w.AddResultFunc(op, nil)
+	}
+	return w.AddResultFunc(op, func(_ api.EntityState, err error) { done(err) })
+}
+
+// AddResultFunc is AddFunc with a callback that also receives api.EntityPurged or api.EntityDeleted
+// if reads do not show the acknowledged op for that reason, and otherwise an empty state.
+func (w *Writer) AddResultFunc(op api.Op, done func(api.EntityState, error)) error {
 	pending, err := newPendingOp(&op)
 	if err != nil {
 		return err
@@ -131,7 +142,7 @@ func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
 				err = batch[index].getError()
 			}
 			if done != nil {
-				done(err)
+				done(batch[index].entityState, err)
 			} else if err != nil {
 				w.recordFailure(err)
 			}
@@ -148,7 +159,7 @@ func (w *Writer) recordFailure(err error) {
 
 // takeBatch records that the previous batch is complete and waits for the next.
 // The result is empty once the partition is closed and drained.
-func (p *partition) takeBatch(previousOpCount int) ([]pendingOp, []func(error)) {
+func (p *partition) takeBatch(previousOpCount int) ([]pendingOp, []resultCallback) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.completedCount += uint64(previousOpCount)
@@ -157,7 +168,7 @@ func (p *partition) takeBatch(previousOpCount int) ([]pendingOp, []func(error)) 
 		p.changed.Wait()
 	}
 	ops, callbacks := p.ops, p.callbacks
-	p.ops, p.callbacks, p.byteCount = make([]pendingOp, 0, len(ops)), make([]func(error), 0, len(ops)), 0
+	p.ops, p.callbacks, p.byteCount = make([]pendingOp, 0, len(ops)), make([]resultCallback, 0, len(ops)), 0
 	p.changed.Broadcast()
 	return ops, callbacks
 }

@@ -58,12 +58,19 @@ of ops, or one op on each line. An increment without an op id gets a new one.`,
 			return err
 		}
 		cluster.ObserveToken(max(request.After, options.afterToken))
-		if err := cluster.Write(command.Context(), request.Ops...); err != nil {
+		result, err := cluster.WriteWithResult(command.Context(), request.Ops...)
+		if err != nil {
 			return reportWriteError(command, request.Ops, err)
 		}
-		answer := api.WriteResponse{Acknowledged: len(request.Ops), Token: cluster.AfterToken()}
+		answer := api.WriteResponse{Acknowledged: len(request.Ops), Token: cluster.AfterToken(), Ignored: result.Ignored, Hidden: result.Hidden}
 		return output.printResult(command, answer, func(printer *display.Printer) {
 			printer.Printf("Acknowledged %s.\n", display.FormatCount(answer.Acknowledged, "op"))
+			if result.Ignored > 0 {
+				printer.Printf("Ignored %s on a purged entity.\n", display.FormatCount(result.Ignored, "op"))
+			}
+			if deletedCount := len(result.Hidden) - result.Ignored; deletedCount > 0 {
+				printer.Printf("%s changed a deleted entity, which stays hidden until --restore.\n", display.FormatCount(deletedCount, "op"))
+			}
 		})
 	})
 	return command

@@ -121,7 +121,7 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 
 // sendWrite dates the call at checkedAt, which precedes CheckCaller, so the origin refuses it after a pause in between.
 func (r *Router) sendWrite(state *writeState, batch *request.Batch, call *routing.WriteCall, checkedAt time.Time) {
-	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, After: state.write.After(), Ops: state.request.Ops[:0]}
+	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, ReportsHidden: true, After: state.write.After(), Ops: state.request.Ops[:0]}
 	for _, index := range call.OpIndexes {
 		state.request.Ops = append(state.request.Ops, batch.Ops[index].Payload)
 	}

@@ -68,6 +68,11 @@ func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) 
 func (n *Node) submitWrite(pending *pendingWrite) {
 	pending.write.SentAt = pending.call.Received.Sub(n.startedAt)
 	err := n.storage.PrepareWrite(&pending.write, &pending.request, n.options.Meta.Current().Catalog)
+	reply := &pending.write.Reply
+	reply.Hidden = reply.Hidden[:0]
+	if err == nil && pending.request.ReportsHidden {
+		reply.Hidden = n.appendHiddenOps(reply.Hidden, pending.write.Ops)
+	}
 	if err != nil && n.store.Err() == nil {
 		pending.call.ReplyError(err)
 	} else if err != nil || !n.update(func(now time.Duration) { n.machine.Submit(now, &pending.write) }) {

@@ -57,8 +57,9 @@ func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityRe
 	isVisible := target.index.Contains(target.id)
 	exists := isVisible
 	if !isVisible {
-		var isPurged bool
-		if isPurged, exists = s.unindexed[crdt.ComputeSeededHash(target.key)]; isPurged {
+		var lifecycle operation.Lifecycle
+		lifecycle, exists = s.unindexed[crdt.ComputeSeededHash(target.key)]
+		if lifecycle == operation.LifecyclePurge {
 			return nil
 		}
 	}
@@ -89,10 +90,11 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) 
 	}
 	isVisible, isExact := target.index.AddToCounters(target.id, deltas)
 	if !isVisible {
-		if isPurged := s.unindexed[crdt.ComputeSeededHash(target.key)]; isPurged {
+		lifecycle := s.unindexed[crdt.ComputeSeededHash(target.key)]
+		if lifecycle == operation.LifecyclePurge {
 			return nil
 		}
-		s.hideEntity(target, false, false)
+		s.hideEntity(target, lifecycle, false)
 	}
 	for _, delta := range deltas {
 		s.active.queueIncrement(target.key, delta.Field, delta.Amount)
@@ -161,7 +163,7 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 		}
 		return nil
 	}
-	s.hideEntity(target, entity.Purged, wasVisible)
+	s.hideEntity(target, getEntityLifecycle(entity), wasVisible)
 	return nil
 }
 
@@ -175,13 +177,13 @@ func (s *shardState) bufferState(target *entityReference, record writebuffer.Rec
 }
 
 // hideEntity records an entity that has state and is not visible.
-func (s *shardState) hideEntity(target *entityReference, isPurged, wasVisible bool) {
-	s.unindexed[crdt.ComputeSeededHash(target.key)] = isPurged
+func (s *shardState) hideEntity(target *entityReference, lifecycle operation.Lifecycle, wasVisible bool) {
+	s.recordUnindexed(target.key, lifecycle)
 	if wasVisible {
 		target.index.Remove(target.id)
 		s.store.lists.Remove(crdt.ComputeSeededHash(target.key))
 	}
-	if isPurged {
+	if lifecycle == operation.LifecyclePurge {
 		s.purgeSets(target)
 	}
 }

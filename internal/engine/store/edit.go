@@ -54,7 +54,7 @@ func (s *shardState) tryApplyWinningEdit(op *operation.Op, target *entityReferen
 	s.entityDigest = s.entityDigest.Add(digestChange)
 	s.bufferState(target, s.active.entities.Insert(target.key), edit)
 	if edit.Deleted {
-		s.hideEntity(target, false, true)
+		s.hideEntity(target, operation.LifecycleDelete, true)
 	} else if digestChange != (crdt.Int128{}) {
 		target.index.Put(target.id, values.ByField)
 	}

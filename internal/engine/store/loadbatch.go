@@ -68,7 +68,7 @@ func (l *entityLoader) indexBatch(batch *loadBatch) error {
 			continue
 		}
 		l.mutex.Lock()
-		s.unindexed[crdt.ComputeSeededHash(target.key)] = decoder.entity.Purged
+		s.recordUnindexed(target.key, getEntityLifecycle(&decoder.entity))
 		l.mutex.Unlock()
 	}
 	l.mutex.Lock()

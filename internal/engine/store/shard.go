@@ -10,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -32,9 +33,9 @@ type shardState struct {
 	stored pebble.Reader
 	// frozen is what a checkpoint is saving, or nil. Changing it also needs Store.checkpointMutex.
 	frozen *frozenChanges
-	// unindexed holds the entities that have state and are not visible, and whether each is purged.
+	// unindexed holds the entities that have state and are not visible, and whether each is deleted or purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
-	unindexed map[crdt.SeededHash]bool
+	unindexed map[crdt.SeededHash]operation.Lifecycle
 	// latestFrozenWrite bounds the timestamps of the entities in stored and frozen. latestLoadedWrite is its value at the load.
 	latestFrozenWrite, latestLoadedWrite hlc.Timestamp
 	setDigest                            setDigest
@@ -61,7 +62,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.saved, s.metadata, s.isDirty = saved, saved, false
 	s.applied = slices.Clone(saved.applied)
 	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
-	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[crdt.SeededHash]bool{}, 0, 0
+	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[crdt.SeededHash]operation.Lifecycle{}, 0, 0
 	s.setVersion++
 	s.generation++
 }

@@ -95,6 +95,7 @@ type Store struct {
 	throttle       throttle
 	writeTimes     writeTimes
 	postponement   postponement
+	hiddenFilter   hiddenFilter
 
 	catalogMutex sync.Mutex // Serializes the writers of collections.
 	collections  atomic.Pointer[collections]

@@ -108,6 +108,9 @@ func (o *Op) Decode(payload []byte) error {
 	return reader.Err()
 }
 
+// DecodeHeader is Decode without the changes, for a payload that Decode has accepted.
+func (o *Op) DecodeHeader(payload []byte) { o.readHeader(codec.NewReader(payload)) }
+
 func (o *Op) readHeader(reader *codec.Reader) {
 	o.CatalogVersion = reader.Uvarint()
 	flags := reader.Bounded(lifecycleMask | hasIdentityFlag)

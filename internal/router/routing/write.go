@@ -37,6 +37,7 @@ type WriteResult struct {
 	// Timestamp is at least the batch's After and the timestamp of every acknowledged op.
 	Timestamp hlc.Timestamp
 	Failures  []storageapi.WriteFailure // In ascending order of their index in the batch.
+	Hidden    []api.HiddenOp            // Acknowledged ops only, in the same order.
 }
 
 // Write runs one batch: it sends each op to the nearest live full replica of its shard, and sends
@@ -156,8 +157,24 @@ func (w *Write) HandleReply(index int, reply *storageapi.WriteReply, now time.Ti
 	call.isPending = false
 	w.pendingCount--
 	w.result.Timestamp = max(w.result.Timestamp, reply.Timestamp)
+	if len(reply.Hidden) > 0 {
+		w.recordHiddenOps(call.OpIndexes, reply)
+	}
 	if len(reply.Failures) > 0 {
 		w.failOver(index, reply, now)
+	}
+}
+
+// recordHiddenOps adds the hidden ops that a reply acknowledges to the result.
+func (w *Write) recordHiddenOps(opIndexes []int, reply *storageapi.WriteReply) {
+	hasFailed := make([]bool, len(opIndexes))
+	for _, failure := range reply.Failures {
+		hasFailed[failure.Index] = true
+	}
+	for _, op := range reply.Hidden {
+		if op.Index < len(opIndexes) && !hasFailed[op.Index] {
+			w.result.Hidden = append(w.result.Hidden, api.HiddenOp{Index: opIndexes[op.Index], Entity: op.Entity})
+		}
 	}
 }
 
@@ -267,5 +284,6 @@ func (w *Write) recordFailure(opIndex int, code api.Code) {
 // Finish returns the result of a batch that is done.
 func (w *Write) Finish() WriteResult {
 	slices.SortFunc(w.result.Failures, func(a, b storageapi.WriteFailure) int { return cmp.Compare(a.Index, b.Index) })
+	slices.SortFunc(w.result.Hidden, func(a, b api.HiddenOp) int { return cmp.Compare(a.Index, b.Index) })
 	return w.result
 }

@@ -40,8 +40,8 @@ func newExampleMessages() []message {
 		&QueryReply{Coverage: coverage, ViewerLists: []query.KeyList{keys}, Hits: hits},
 		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
 		&EntityRequest{TimeLeft: 5, Collection: 1, ID: []byte("v1")},
-		&WriteRequest{TimeLeft: 5, After: 6, Ops: [][]byte{{1}, {2, 3}}},
-		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}},
+		&WriteRequest{TimeLeft: 4, ReportsHidden: true, After: 6, Ops: [][]byte{{1}, {2, 3}}},
+		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}, Hidden: []api.HiddenOp{{Index: 2, Entity: api.EntityPurged}}},
 	}
 }
 

@@ -18,6 +18,9 @@ const MaxWriteDelay = 400 * time.Millisecond
 type WriteRequest struct {
 	// TimeLeft is how long the node may wait for a second log before it replies.
 	TimeLeft time.Duration
+	// ReportsHidden asks for WriteReply.Hidden, which a 0.1.0 router cannot decode. It is encoded as the
+	// lowest bit of TimeLeft, which such a router never sets and a 0.1.0 node reads as one nanosecond.
+	ReportsHidden bool
 	// After is a lower bound (exclusive) on the ops' timestamps.
 	After hlc.Timestamp
 	Ops   [][]byte // Encoded operation.Op values.
@@ -25,7 +28,11 @@ type WriteRequest struct {
 
 // AppendTo encodes the request.
 func (r *WriteRequest) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUint64(codec.AppendVarint(buffer, r.TimeLeft), r.After), len(r.Ops))
+	timeLeft := r.TimeLeft &^ 1
+	if r.ReportsHidden {
+		timeLeft |= 1
+	}
+	buffer = codec.AppendUvarint(codec.AppendUint64(codec.AppendVarint(buffer, timeLeft), r.After), len(r.Ops))
 	for _, op := range r.Ops {
 		buffer = codec.AppendBytes(buffer, op)
 	}
@@ -36,6 +43,7 @@ func (r *WriteRequest) AppendTo(buffer []byte) []byte {
 func (r *WriteRequest) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	r.TimeLeft, r.After, r.Ops = time.Duration(reader.Varint()), hlc.Timestamp(reader.Uint64()), r.Ops[:0]
+	r.TimeLeft, r.ReportsHidden = r.TimeLeft&^1, r.TimeLeft&1 != 0
 	for range reader.Count(1) {
 		r.Ops = append(r.Ops, reader.Bytes())
 	}
@@ -55,13 +63,21 @@ type WriteReply struct {
 	// Timestamp is at least the timestamp of every op that was logged, now or as an earlier copy.
 	Timestamp hlc.Timestamp
 	Failures  []WriteFailure
+	// Hidden lists ops on purged and deleted entities, by their index in WriteRequest.Ops. It may include failed ops.
+	Hidden []api.HiddenOp
 }
+
+// hiddenOpKind marks an encoded element of Hidden, where one of Failures has 0 or 1 for Unknown.
+const hiddenOpKind = 2
 
 // AppendTo encodes the reply.
 func (r *WriteReply) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.Timestamp), len(r.Failures))
+	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.Timestamp), len(r.Failures)+len(r.Hidden))
 	for _, failure := range r.Failures {
 		buffer = codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, failure.Index), failure.Unknown), failure.Code)
+	}
+	for _, op := range r.Hidden {
+		buffer = codec.AppendBytes(append(codec.AppendUvarint(buffer, op.Index), hiddenOpKind), op.Entity)
 	}
 	return buffer
 }
@@ -69,9 +85,14 @@ func (r *WriteReply) AppendTo(buffer []byte) []byte {
 // Decode replaces the reply with the encoded one.
 func (r *WriteReply) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	r.Timestamp, r.Failures = hlc.Timestamp(reader.Uint64()), r.Failures[:0]
+	r.Timestamp, r.Failures, r.Hidden = hlc.Timestamp(reader.Uint64()), r.Failures[:0], r.Hidden[:0]
 	for range reader.Count(3) {
-		r.Failures = append(r.Failures, WriteFailure{Index: reader.Bounded(math.MaxInt32), Unknown: reader.Bool(), Code: api.Code(reader.Bytes())})
+		index, kind, text := reader.Bounded(math.MaxInt32), reader.Bounded(hiddenOpKind), reader.Text()
+		if kind == hiddenOpKind {
+			r.Hidden = append(r.Hidden, api.HiddenOp{Index: index, Entity: api.EntityState(text)})
+		} else {
+			r.Failures = append(r.Failures, WriteFailure{Index: index, Unknown: kind != 0, Code: api.Code(text)})
+		}
 	}
 	return reader.Finish()
 }

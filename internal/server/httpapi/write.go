@@ -41,9 +41,13 @@ func (s *Server) handleWrite(e exchange) *api.Error {
 		e.writeFailures(describeFailedOps(result, len(batch.Ops)))
 		return nil
 	}
+	if len(result.Hidden) > 0 {
+		writeBody(e.RequestCtx, nil, appendJSON(takeBuffer(e.RequestCtx), describeAcknowledgedOps(result, len(batch.Ops))))
+		return nil
+	}
 	body := strconv.AppendInt(append(takeBuffer(e.RequestCtx), `{"acknowledged":`...), int64(len(batch.Ops)), 10)
 	body = request.AppendToken(append(body, `,"token":"`...), result.Timestamp)
-	writeBody(e.RequestCtx, nil, append(body, `"}`...))
+	writeBody(e.RequestCtx, nil, append(body, `","ignored":0}`...))
 	return nil
 }
 
@@ -70,11 +74,17 @@ func describeRefusedBatch(err *api.Error, opCount int) api.WriteResponse {
 	return response
 }
 
-func describeFailedOps(result routing.WriteResult, opCount int) api.WriteResponse {
-	response := api.WriteResponse{Acknowledged: opCount - len(result.Failures)}
+func describeAcknowledgedOps(result routing.WriteResult, opCount int) api.WriteResponse {
+	response := api.WriteResponse{Acknowledged: opCount - len(result.Failures), Hidden: result.Hidden}
 	if result.Timestamp != 0 {
 		response.Token = string(request.AppendToken(nil, result.Timestamp))
 	}
+	response.Ignored = api.CountIgnored(result.Hidden)
+	return response
+}
+
+func describeFailedOps(result routing.WriteResult, opCount int) api.WriteResponse {
+	response := describeAcknowledgedOps(result, opCount)
 	unknownCount, permanentCount := 0, 0
 	for _, failure := range result.Failures {
 		outcome, isRetryable := api.OutcomeRefused, failure.Code.IsRetryable()

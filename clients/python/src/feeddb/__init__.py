@@ -1,6 +1,6 @@
 """Client for feeddb, a sharded multi-region database for ranked feeds and search."""
 
-from ._answers import Answer, Coverage, Entity, Hit
+from ._answers import Answer, Coverage, Entity, Hit, WriteResult
 from ._client import Client
 from ._errors import ApiError, DegradedError, FeedDBError, TransportError, WriteError, WriteFailure
 from ._op_id import derive_op_id, generate_op_id
@@ -28,6 +28,7 @@ __all__ = [
     "Viewer",
     "WriteError",
     "WriteFailure",
+    "WriteResult",
     "derive_op_id",
     "generate_op_id",
 ]

@@ -1,7 +1,7 @@
-"""The answers to queries and entity reads."""
+"""The answers to queries, entity reads and writes."""
 
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 
 @dataclass(frozen=True, slots=True)
@@ -13,6 +13,18 @@ class Coverage:
     stale_shards: list[int]
     max_lag_ms: int
     reasons: list[str]
+
+
+@dataclass(frozen=True, slots=True)
+class WriteResult:
+    """The acknowledged ops that reads do not show.
+
+    ignored counts the ops that have no effect because their entity is purged. hidden maps the index
+    of each such op, and of each field change of a deleted entity, to the entity's state.
+    """
+
+    ignored: int
+    hidden: dict[int, Literal["purged", "deleted"]]
 
 
 @dataclass(frozen=True, slots=True)

@@ -4,6 +4,7 @@ import ssl
 from collections.abc import Iterator
 from dataclasses import dataclass
 from http import HTTPStatus
+from typing import Literal
 
 from ._errors import ApiError, TransportError
 from ._op_id import generate_op_id
@@ -37,6 +38,7 @@ class PendingOp:
         self.needs_original = True
         self.needs_copy = False
         self.may_be_logged = False
+        self.entity_state: Literal["purged", "deleted"] | None = None
         self.failure: ApiError | TransportError | None = None
         self.is_permanent = False
 
@@ -110,6 +112,8 @@ def record_response(entries: list[AttemptEntry], response: Response) -> None:
     """Record the result of each entry of an attempt."""
     error, acknowledged_count = response.error, response.body.get("acknowledged", 0)
     failures = {failure["index"]: failure for failure in response.body.get("failures", [])}
+    for hidden in response.body.get("hidden", []):
+        entries[hidden["index"]].pending.entity_state = hidden["entity"]
     if error is None and acknowledged_count != len(entries):
         error = TransportError(f"a write of {len(entries)} ops was answered with {response.body!r:.200}", was_sent=True)
     for index, entry in enumerate(entries):

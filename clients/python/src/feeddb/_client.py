@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
-from ._answers import Answer, Coverage, Entity, parse_answer, parse_entity
+from ._answers import Answer, Coverage, Entity, WriteResult, parse_answer, parse_entity
 from ._batch import PendingOp, encode_attempt, plan_attempt, record_response, split_batches
 from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
 from ._requests import Op, Query, Schema, encode_json
@@ -93,7 +93,7 @@ class Client:
         _check_coverage(entity.coverage, allow_degraded)
         return entity
 
-    def write(self, ops: Iterable[Op]) -> None:
+    def write(self, ops: Iterable[Op]) -> WriteResult:
         """Apply ops after every write that this client has completed. Ops on one entity take effect in order.
 
         Unacknowledged ops are resent until retry_timeout_s has passed; then WriteError lists them.
@@ -111,6 +111,8 @@ class Client:
                         if not pending.is_acknowledged()
                     ]
                 )
+        hidden = {index: pending.entity_state for index, pending in enumerate(pending_ops) if pending.entity_state}
+        return WriteResult(sum(state == "purged" for state in hidden.values()), hidden)
 
     @property
     def after_token(self) -> str:

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// hiddenFilter is a Bloom filter, with one hash function, of the entities that have been deleted or purged since
+// the store was opened or were loaded so. It keeps most calls of GetLifecycle from waiting for a shard's mutex.
+type hiddenFilter [1 << 15]atomic.Uint64
+
+func (f *hiddenFilter) locateBit(hash crdt.SeededHash) (word *atomic.Uint64, mask uint64) {
+	return &f[hash[0]%uint64(len(f))], 1 << (hash[1] % 64)
+}
+
+// GetLifecycle returns LifecyclePurge or LifecycleDelete if the entity with a crdt.AppendKey is
+// purged or deleted, and otherwise LifecycleNone. It does not read the disk.
+func (s *Store) GetLifecycle(id shard.ID, key []byte) operation.Lifecycle {
+	hash := crdt.ComputeSeededHash(key)
+	if word, mask := s.hiddenFilter.locateBit(hash); word.Load()&mask == 0 {
+		return operation.LifecycleNone
+	}
+	state := s.shards[id]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return state.unindexed[hash]
+}
+
+func (s *shardState) recordUnindexed(key []byte, lifecycle operation.Lifecycle) {
+	hash := crdt.ComputeSeededHash(key)
+	s.unindexed[hash] = lifecycle
+	if lifecycle != operation.LifecycleNone {
+		word, mask := s.store.hiddenFilter.locateBit(hash)
+		word.Or(mask)
+	}
+}
+
+func getEntityLifecycle(entity *crdt.Entity) operation.Lifecycle {
+	switch {
+	case entity.Purged:
+		return operation.LifecyclePurge
+	case entity.Deleted:
+		return operation.LifecycleDelete
+	}
+	return operation.LifecycleNone
+}
