@@ -1,8 +1,3 @@
-// Package text turns text into the terms that the index stores and that queries look up.
-//
-// Matching ignores case, width and Latin accents. Everything but letters, digits and their marks
-// separates tokens. A token is either a word, which matches as a whole, or a run of characters of
-// a script that is written without spaces, of which every substring matches.
 package text
 
 import (
@@ -12,167 +7,172 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 )
 
-// separator ends every token of normalized text.
-const separator = ' '
+// Normalized text consists of segments: words, runs of an unspaced script or of Hangul, and symbols.
+// Between them are ASCII punctuation and these bytes, of which the upper-case letters occur nowhere else.
+const (
+	separator         = ' '
+	scriptBoundary    = 'S' // Between adjacent letters of different classes.
+	zeroWidthBoundary = 'Z' // An invisible break within a word.
 
-const thaiNikhahit = "\u0e4d"
-
-type runeClass uint8
+	// padding surrounds normalized text, so that the neighbours of every byte exist.
+	padding = "  "
+)
 
 const (
-	classSeparator runeClass = iota
-	classIgnored             // Variation selectors.
-	classMark                // Belongs to the preceding character.
-	classLatin               // Latin letters and ASCII digits, whose marks are removed.
-	classWord                // Other letters and digits of scripts with spaces.
-	classUnspaced            // Characters of scripts without spaces.
+	zeroWidthSpace     = '\u200b'
+	zeroWidthNonJoiner = '\u200c'
 )
 
-var (
-	caseFolder = cases.Fold() // Stateless, so safe for concurrent use.
-
-	unspacedScripts = []*unicode.RangeTable{
-		unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai,
-		unicode.Bopomofo, unicode.Lao, unicode.Khmer, unicode.Myanmar,
-		// Japanese letters that Unicode assigns to no script: 〆, the vertical repeat marks and ー.
-		{R16: []unicode.Range16{{Lo: 0x3006, Hi: 0x3006, Stride: 1}, {Lo: 0x3031, Hi: 0x3035, Stride: 1}, {Lo: 0x30fc, Hi: 0x30fc, Stride: 1}}},
+var isSegmentByte = func() (table [256]bool) {
+	for index := range table {
+		table[index] = index >= utf8.RuneSelf || isLowerCase(byte(index)) || isDigit(byte(index))
 	}
+	return table
+}()
 
-	// baseLetters holds the accented Latin letters that have no Unicode decomposition.
-	baseLetters = map[rune]rune{'ø': 'o', 'ł': 'l', 'đ': 'd', 'ħ': 'h', 'ŧ': 't', 'ı': 'i'}
-)
+func isDigit(character byte) bool     { return character-'0' <= 9 }
+func isLowerCase(character byte) bool { return character-'a' <= 'z'-'a' }
 
-func classifyRune(character rune) runeClass {
-	switch {
-	case character < utf8.RuneSelf:
-		if byte(foldASCII(uint64(character))) == separator {
-			return classSeparator
-		}
-		return classLatin
-	case 0x4e00 <= character && character <= 0x9fff, 'ぁ' <= character && character <= 'ゖ',
-		'ァ' <= character && character <= 'ヺ', 'ก' <= character && character <= 'ฺ':
-		return classUnspaced // The most frequent ranges skip the table searches below.
-	case unicode.Is(unicode.Variation_Selector, character):
-		return classIgnored
-	case !unicode.In(character, unicode.L, unicode.N, unicode.Mn, unicode.Mc):
-		return classSeparator
-	case unicode.Is(unicode.Latin, character):
-		return classLatin
-	case unicode.In(character, unspacedScripts...):
-		return classUnspaced
-	case unicode.IsMark(character):
-		return classMark
-	default:
-		return classWord
+func findSegmentEnd(normalized []byte, offset int) int {
+	for isSegmentByte[normalized[offset]] {
+		offset++
 	}
+	return offset
 }
 
-// Analyzer holds the buffers of text analysis. Its zero value is ready. It is not safe for concurrent use.
-type Analyzer struct {
-	normalized, scratch []byte
-	terms               []uint64
-}
-
-// normalize returns the tokens of text, each followed by one or more separators.
-// The result is valid until the next call.
+// normalize returns the normalized form of text, which is valid until the next call.
 func (a *Analyzer) normalize(text []byte) []byte {
-	if a.normalizeASCII(text) || a.normalizeByCharacter(text) {
-		return a.normalized
+	if !a.normalizeASCII(text) && !a.normalizeByCharacter(text) {
+		a.normalizeWithComposition(text)
 	}
-	return a.normalizeUnicode(text)
-}
-
-// normalizeASCII returns false if text has other characters.
-func (a *Analyzer) normalizeASCII(text []byte) bool {
-	normalized := slices.Grow(a.normalized[:0], len(text)+8)[:len(text)+8]
-	allBits := uint64(0)
-	if len(text) < 8 {
-		var padded [8]byte
-		copy(padded[:], text)
-		allBits = binary.LittleEndian.Uint64(padded[:])
-		binary.LittleEndian.PutUint64(normalized, foldASCII(allBits))
-	} else {
-		for next := 0; next < len(text); next += 8 {
-			offset := min(next, len(text)-8)
-			word := binary.LittleEndian.Uint64(text[offset:])
-			binary.LittleEndian.PutUint64(normalized[offset:], foldASCII(word))
-			allBits |= word
-		}
-	}
-	a.normalized = append(normalized[:len(text)], separator)
-	return allBits&(utf8.RuneSelf*eachByte) == 0
+	a.normalized = removeThousandsSeparators(a.normalized)
+	return a.normalized
 }
 
 const eachByte = 0x0101010101010101
 
-// foldASCII maps each of 8 ASCII characters to its lower case if it is a letter or digit, and otherwise to separator.
-func foldASCII(word uint64) uint64 {
-	// Adding 0x80-limit sets the top bit of a character that is at least limit.
-	lower := word | separator*eachByte
-	isLetter := (lower + (0x80-'a')*eachByte) &^ (lower + (0x7f-'z')*eachByte)
-	isDigit := (word + (0x80-'0')*eachByte) &^ (word + (0x7f-'9')*eachByte)
-	return word&((isLetter|isDigit)>>7&eachByte*0xff) | separator*eachByte
-}
-
-func (a *Analyzer) normalizeUnicode(text []byte) []byte {
-	// Symbols go first, because decomposition would turn some of them, such as ™, into letters.
-	a.scratch = appendWithoutSymbols(a.scratch[:0], text)
-	a.normalized = norm.NFKD.Append(a.normalized[:0], a.scratch...)
-	folded := a.normalized
-	if unchangedLength, _ := caseFolder.Span(folded, true); unchangedLength < len(folded) {
-		folded = caseFolder.Bytes(folded)
+// normalizeASCII returns false if text has other characters.
+func (a *Analyzer) normalizeASCII(text []byte) bool {
+	a.normalized = append(slices.Grow(a.normalized[:0], len(padding)+len(text)+8), padding...)
+	source, target := text, a.normalized[len(padding):cap(a.normalized)]
+	if len(text) < 8 {
+		source = make([]byte, 8)
+		copy(source, text)
 	}
-	a.scratch = appendTokens(a.scratch[:0], folded)
-	// Composition makes a voiced kana one character, so that か is not a substring of が.
-	a.normalized = norm.NFC.Append(a.normalized[:0], a.scratch...)
-	return a.normalized
-}
-
-func appendWithoutSymbols(buffer, text []byte) []byte {
-	for _, character := range string(text) {
-		switch class := classifyRune(character); {
-		case character < utf8.RuneSelf:
-			buffer = append(buffer, byte(foldASCII(uint64(character))))
-		case class == classSeparator:
-			buffer = append(buffer, separator)
-		case class != classIgnored:
-			buffer = utf8.AppendRune(buffer, character)
+	for next := 0; next < len(source); next += 8 {
+		offset := min(next, len(source)-8)
+		word := binary.LittleEndian.Uint64(source[offset:])
+		if word&(utf8.RuneSelf*eachByte) != 0 {
+			return false
 		}
+		// Adding 0x80-limit sets the top bit of a character that is at least limit.
+		isUpperCase := (word + (0x80-'A')*eachByte) &^ (word + (0x7f-'Z')*eachByte) & (0x80 * eachByte)
+		binary.LittleEndian.PutUint64(target[offset:], word|isUpperCase>>2)
 	}
-	return buffer
+	a.normalized = append(a.normalized[:len(padding)+len(text)], padding...)
+	return true
 }
 
-// appendTokens removes the Latin accents of decomposed text and separates words from unspaced runs.
-func appendTokens(buffer, decomposed []byte) []byte {
-	previous := classSeparator
-	for _, character := range string(decomposed) {
-		class := classifyRune(character)
-		switch class {
-		case classMark:
-			if previous == classWord || previous == classUnspaced {
-				buffer = utf8.AppendRune(buffer, character)
+// normalizeWithComposition composes before folding, which would drop the breve of a decomposed й,
+// and after it, because a half-width kana and its voicing mark fold separately.
+func (a *Analyzer) normalizeWithComposition(text []byte) {
+	a.composed = norm.NFC.Append(a.composed[:0], text...)
+	a.normalizeByCharacter(a.composed)
+	a.normalized, a.composed = norm.NFC.Append(a.composed[:0], a.normalized...), a.normalized
+}
+
+// normalizeByCharacter returns false if the result is not final, because characters may compose or be reordered.
+func (a *Analyzer) normalizeByCharacter(text []byte) bool {
+	n := normalizer{output: append(a.normalized[:0], padding...), start: len(padding)}
+	for len(text) > 0 {
+		character, size := utf8.DecodeRune(text)
+		switch current := findFolding(character); {
+		case current.class() == n.class && n.class.isLetter() && !n.hasPendingBreak && n.previousInput != thaiNikhahit:
+			n.checkCombiningClass(current.combiningClass())
+			n.start, n.output = len(n.output), utf8.AppendRune(n.output, current.character())
+		case current.class() == classExpansion:
+			for _, part := range findExpansion(character) {
+				n.appendFolding(part)
 			}
+		default:
+			n.appendFolding(current)
+		}
+		n.previousInput, text = character, text[size:]
+	}
+	a.normalized = append(n.output, padding...)
+	return !n.needsComposition
+}
+
+// normalizer is the state of normalizeByCharacter.
+type normalizer struct {
+	output []byte
+	// start and class are those of the last character or emoji sequence in output.
+	start            int
+	class            runeClass
+	previousInput    rune
+	combiningClass   uint8 // Of the last visible character.
+	hasPendingBreak  bool  // A zeroWidthBoundary is due if the word continues.
+	needsComposition bool
+}
+
+func (n *normalizer) checkCombiningClass(current uint8) {
+	if current != 0 && (current == composesBackward || current < n.combiningClass) {
+		n.needsComposition = true
+	}
+	n.combiningClass = current
+}
+
+func (n *normalizer) appendFolding(current folding) {
+	character, class := current.character(), current.class()
+	if class != classIgnored || current.combiningClass() != 0 {
+		n.checkCombiningClass(current.combiningClass())
+	}
+	switch {
+	case class == classIgnored:
+		// Persian separates the parts of a word with zeroWidthNonJoiner.
+		if character == zeroWidthSpace || character == zeroWidthNonJoiner && unicode.Is(unicode.Arabic, n.previousInput) {
+			n.hasPendingBreak = true
+		}
+		n.applyEmojiComponent(character)
+		return
+	case class == classSymbol:
+		n.appendSymbol(character)
+		return
+	case class == classMark:
+		if !n.class.isLetter() {
+			return
+		}
+		class = n.class
+	case class == classPunctuation && character >= utf8.RuneSelf:
+		character = separator
+	case n.class == classSymbol:
+		n.output = append(n.output, separator)
+	case class != n.class && class.isLetter() && n.class.isLetter():
+		n.output = append(n.output, scriptBoundary)
+	case n.hasPendingBreak && class == classWord && n.class == classWord:
+		n.output = append(n.output, zeroWidthBoundary)
+	case character == thaiSaraAa && n.previousInput == thaiNikhahit:
+		n.output, character = n.output[:n.start], thaiSaraAm
+	}
+	n.start, n.class, n.hasPendingBreak = len(n.output), class, false
+	n.output = utf8.AppendRune(n.output, character)
+}
+
+// removeThousandsSeparators deletes each comma between a digit and exactly three digits, in place.
+func removeThousandsSeparators(normalized []byte) []byte {
+	length := bytes.IndexByte(normalized, ',')
+	if length < 0 {
+		return normalized
+	}
+	for rest := normalized[length:]; len(rest) > 0; rest = rest[1:] {
+		if rest[0] == ',' && isDigit(normalized[length-1]) && isDigit(rest[1]) && isDigit(rest[2]) && isDigit(rest[3]) && !isDigit(rest[4]) {
 			continue
-		case classSeparator:
-			character = separator
-		case classUnspaced:
-			// NFKD splits the Thai vowel ำ in two, and NFC does not join the parts again.
-			if character == 'า' && bytes.HasSuffix(buffer, []byte(thaiNikhahit)) {
-				buffer, character = buffer[:len(buffer)-len(thaiNikhahit)], 'ำ'
-			}
-		case classLatin:
-			if character >= utf8.RuneSelf && baseLetters[character] != 0 {
-				character = baseLetters[character]
-			}
 		}
-		if (class == classUnspaced) != (previous == classUnspaced) {
-			buffer = append(buffer, separator)
-		}
-		buffer, previous = utf8.AppendRune(buffer, character), class
+		normalized[length] = rest[0]
+		length++
 	}
-	return append(buffer, separator)
+	return normalized[:length]
 }

@@ -1,9 +1,13 @@
+// Package text turns text into the terms that the index stores and that queries look up.
+//
+// Normalization folds the spellings of a word into one, and the tokenizer derives terms from the
+// result. A text matches a query if it has all of the query's terms and phrases.
+// docs/index.md lists the rules.
 package text
 
 import (
 	"bytes"
 	"hash/maphash"
-	"iter"
 	"slices"
 	"unicode/utf8"
 )
@@ -12,24 +16,6 @@ import (
 var termSeed = maphash.MakeSeed()
 
 func hashTerm(term []byte) uint64 { return maphash.Bytes(termSeed, term) }
-
-// splitTokens iterates over the tokens of normalized text, and tells whether each is an unspaced run.
-func splitTokens(normalized []byte) iter.Seq2[[]byte, bool] {
-	return func(yield func([]byte, bool) bool) {
-		for remaining := normalized; len(remaining) > 0; {
-			end := bytes.IndexByte(remaining, separator)
-			if token := remaining[:end]; end > 0 && !yield(token, token[0] >= utf8.RuneSelf && isUnspaced(token)) {
-				return
-			}
-			remaining = remaining[end+1:]
-		}
-	}
-}
-
-func isUnspaced(token []byte) bool {
-	first, _ := utf8.DecodeRune(token)
-	return classifyRune(first) == classUnspaced
-}
 
 // appendGrams appends the hash of every substring of run that has gramLength characters.
 func appendGrams(terms []uint64, run []byte, gramLength int) []uint64 {
@@ -45,44 +31,43 @@ func appendGrams(terms []uint64, run []byte, gramLength int) []uint64 {
 	return terms
 }
 
-// AppendTerms appends the 64-bit hashes of the terms of text, with repeats:
-// every word, and every character and pair of adjacent characters of an unspaced run.
+// Analyzer holds the buffers of text analysis. Its zero value is ready. It is not safe for concurrent use.
+type Analyzer struct {
+	normalized, composed []byte
+	terms                []uint64
+	tokenizer            tokenizer
+}
+
+// AppendTerms appends the 64-bit hashes of the terms of text, with repeats.
 func (a *Analyzer) AppendTerms(terms []uint64, text []byte) []uint64 {
-	return appendNormalizedTerms(terms, a.normalize(text))
+	return a.tokenizer.appendTerms(terms, a.normalize(text), nil)
 }
 
-func appendNormalizedTerms(terms []uint64, normalized []byte) []uint64 {
-	for token, unspaced := range splitTokens(normalized) {
-		if unspaced {
-			terms = appendGrams(appendGrams(terms, token, 1), token, 2)
-		} else {
-			terms = append(terms, hashTerm(token))
-		}
-	}
-	return terms
-}
-
-// Query is a parsed search text. One without tokens matches every text.
+// Query is a parsed search text.
 type Query struct {
 	// Terms are distinct and ascending. A matching text has all of them.
+	// Only a blank search text has none, and it matches every text.
 	Terms []uint64
-	// phrases holds the unspaced runs of three or more characters, in normalized form.
-	phrases []byte
+	// phrases holds the unspaced runs of three or more characters, and inflectedWords the Korean words
+	// with particles. Each is normalized and followed by separator.
+	phrases, inflectedWords []byte
 }
 
 // NeedsVerification reports whether a text can have all of Terms and still not match.
-func (q *Query) NeedsVerification() bool { return len(q.phrases) > 0 }
+func (q *Query) NeedsVerification() bool { return len(q.phrases)+len(q.inflectedWords) > 0 }
 
 // ParseQuery replaces query with the parsed form of text, and reuses its memory.
 func (a *Analyzer) ParseQuery(query *Query, text []byte) {
-	query.Terms, query.phrases = query.Terms[:0], query.phrases[:0]
-	for token, unspaced := range splitTokens(a.normalize(text)) {
-		if unspaced && utf8.RuneCount(token) > 2 {
-			query.Terms = appendGrams(query.Terms, token, 2)
-			query.phrases = append(append(query.phrases, token...), separator)
-		} else {
-			query.Terms = append(query.Terms, hashTerm(token))
-		}
+	query.Terms, query.phrases, query.inflectedWords = query.Terms[:0], query.phrases[:0], query.inflectedWords[:0]
+	if len(bytes.TrimSpace(text)) == 0 {
+		return
+	}
+	query.Terms = a.tokenizer.appendTerms(query.Terms, a.normalize(text), query)
+	if len(query.Terms) == 0 {
+		query.Terms = append(query.Terms, a.tokenizer.optionalTerms...)
+	}
+	if len(query.Terms) == 0 {
+		query.Terms = append(query.Terms, hashTerm(nil)) // No text has the empty term.
 	}
 	slices.Sort(query.Terms)
 	query.Terms = slices.Compact(query.Terms)
@@ -91,8 +76,13 @@ func (a *Analyzer) ParseQuery(query *Query, text []byte) {
 // ContainsPhrases is Matches for a text that is known to have all of the query's terms.
 func (a *Analyzer) ContainsPhrases(query *Query, text []byte) bool {
 	normalized := a.normalize(text)
-	for phrase := range splitTokens(query.phrases) {
+	for phrase := range bytes.FieldsSeq(query.phrases) {
 		if !bytes.Contains(normalized, phrase) {
+			return false
+		}
+	}
+	for word := range bytes.FieldsSeq(query.inflectedWords) {
+		if !containsInflection(normalized, word) {
 			return false
 		}
 	}
@@ -104,7 +94,7 @@ func (a *Analyzer) Matches(query *Query, text []byte) bool {
 	if !a.ContainsPhrases(query, text) {
 		return false
 	}
-	a.terms = appendNormalizedTerms(a.terms[:0], a.normalized)
+	a.terms = a.tokenizer.appendTerms(a.terms[:0], a.normalized, nil)
 	for _, term := range query.Terms {
 		if !slices.Contains(a.terms, term) {
 			return false

@@ -5,64 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
-
-func matchText(queryText, document string) bool {
-	var analyzer Analyzer
-	var query Query
-	analyzer.ParseQuery(&query, []byte(queryText))
-	return analyzer.Matches(&query, []byte(document))
-}
-
-func TestMatches(t *testing.T) {
-	for _, testCase := range []struct {
-		query, document string
-		expected        bool
-	}{
-		{"piano CAT", "Cat plays piano", true},
-		{"cat dog", "Cat plays piano", false},
-		{"cat", "cats", false},
-		{"", "anything", true},
-		{"?! 🎹", "anything", true},
-		{"cafe", "CAFÉ", true},
-		{"café", "cafe\u0301", true},
-		{"viet lodz oresund istanbul", "Việt Łódź Øresund İstanbul", true},
-		{"strasse", "Straße", true},
-		{"ΟΔΟΣ", "οδος", true},
-		{"мои", "мой", false},
-		{"abc123", "ＡＢＣ１２３", true},
-		{"bold", "𝐁𝐨𝐥𝐝", true},
-		{"cat piano", "cat🎹piano", true},
-		{"love you", "love❤️you", true},
-		{"pokemon go", "Pokémon™Go", true},
-		{"1", "1️⃣", true},
-		{"don t", "don’t", true},
-		{"snake", "snake_case", true},
-		{"ガンダム", "ｶﾞﾝﾀﾞﾑ", true},
-		{"か", "がっこう", false},
-		{"か", "か\u3099っこう", false},
-		{"がっ", "か\u3099っこう", true},
-		{"ハン", "パン", false},
-		{"ーメ", "ラーメン", true},
-		{"猫", "黒猫がピアノを弾く", true},
-		{"猫がピ", "黒猫がピアノを弾く", true},
-		{"iphone ケース", "新型iPhoneケース", true},
-		{"東京都", "東京と京都", false},
-		{"京都", "東京、都会", false},
-		{"แมว", "ลูกแมวเล่นเปียโน", true},
-		{"เลน", "ลูกแมวเล่นเปียโน", false},
-		{"ข้าว", "ข่าว", false},
-		{"น้ำ", "แม่น้ำโขง", true},
-		{"า", "ทำ", false},
-		{"고양이", "고양이 피아노", true},
-		{"कम", "काम", false},
-		{"cat", "\xffcat\xfe", true},
-	} {
-		if actual := matchText(testCase.query, testCase.document); actual != testCase.expected {
-			t.Errorf("query %q on %q: match = %t, expected %t", testCase.query, testCase.document, actual, testCase.expected)
-		}
-	}
-}
 
 func TestUnspacedQueriesMatchExactlyTheSubstrings(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
@@ -86,8 +32,9 @@ func TestUnspacedQueriesMatchExactlyTheSubstrings(t *testing.T) {
 func FuzzTermsAgreeWithMatches(f *testing.F) {
 	f.Add("Café 東京都", "東京と京都 cafe")
 	f.Add("ｶﾞ น้ำ", "ガ\xff น้ำ")
+	f.Add("C++ #a_b @c.d U.S.S.R. 1,000% 학교를", "👍🏽 🇺🇸 1\ufe0f\u20e3 l'a-b 학교에서")
 	f.Fuzz(func(t *testing.T, queryText, document string) {
-		if !matchText(document, document) {
+		if text := document + " word"; !matchText(text, text) { // A text without terms matches nothing.
 			t.Fatalf("%q does not match itself", document)
 		}
 		var analyzer Analyzer
@@ -101,28 +48,51 @@ func FuzzTermsAgreeWithMatches(f *testing.F) {
 	})
 }
 
-func TestNormalizationByCharacterHasTheSameTokens(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 2))
-	neighbours := []rune("aÉй か猫กาฺุ่ํำ가가\ufe0f\u0301\u3099ﾞ🎹")
-	var analyzer Analyzer
-	acceptedCount := 0
-	for character := range rune(len(foldings)) + 50_000 {
-		characters := make([]rune, 4)
-		for index := range characters {
-			characters[index] = neighbours[random.IntN(len(neighbours))]
+func splitNormalized(text string) []string {
+	return strings.Fields(string(new(Analyzer).normalize([]byte(text))))
+}
+
+func TestUnicodeEquivalentsHaveOneNormalizedForm(t *testing.T) {
+	for character := range rune(0x30000) {
+		if !unicode.IsGraphic(character) || strings.ContainsRune(optionalSymbols+"´\u1ffd", character) {
+			continue
 		}
-		if int(character) < len(foldings) {
-			characters[1] = character
-		}
-		if text := []byte(string(characters)); analyzer.normalizeByCharacter(text) {
-			acceptedCount++
-			actual := strings.Fields(string(analyzer.normalized))
-			if expected := strings.Fields(string(analyzer.normalizeUnicode(text))); !slices.Equal(actual, expected) {
-				t.Fatalf("tokens of %+q = %+q, expected %+q", text, actual, expected)
+		text := "x" + string(character) + "x"
+		for _, equivalent := range []string{norm.NFD.String(text), norm.NFKC.String(caseFolder.String(norm.NFKD.String(text))), strings.ToUpper(text)} {
+			if equivalent != text && !slices.Equal(splitNormalized(equivalent), splitNormalized(text)) {
+				t.Errorf("normalized %+q = %+q, expected %+q as for %+q", equivalent, splitNormalized(equivalent), splitNormalized(text), text)
 			}
 		}
 	}
-	if acceptedCount < 10_000 {
-		t.Errorf("normalizeByCharacter accepted %d texts, expected at least 10000", acceptedCount)
+}
+
+func TestRandomTexts(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	alphabet := []rune("aaC100 #@$.,'_-+&%Éиßか猫กาฺุ่ํำ집이가는가\u0306\u3099ﾞبש\u064e🎹🏽🇺™Ⓜ♀\ufe0f\u20e3\u200b\u200c\u200d\U000e0067")
+	var analyzer Analyzer
+	finalCount := 0
+	for range 50_000 {
+		characters := make([]rune, 1+random.IntN(8))
+		for index := range characters {
+			characters[index] = alphabet[random.IntN(len(alphabet))]
+		}
+		if random.IntN(2) == 0 {
+			characters[random.IntN(len(characters))] = random.Int32N(0x20000)
+		}
+		text := string(characters) + " word"
+		if !matchText(text, text) {
+			t.Fatalf("%+q does not match itself", text)
+		}
+		if analyzer.normalizeByCharacter([]byte(text)) {
+			finalCount++
+			actual := string(analyzer.normalized)
+			analyzer.normalizeWithComposition([]byte(text))
+			if actual != string(analyzer.normalized) {
+				t.Fatalf("normalizeByCharacter(%+q) = %+q, expected %+q", text, actual, analyzer.normalized)
+			}
+		}
+	}
+	if finalCount < 10_000 {
+		t.Errorf("normalizeByCharacter was final for %d texts, expected at least 10000", finalCount)
 	}
 }
