@@ -35,6 +35,8 @@ type Member struct {
 	JoiningShards int `json:"joining_shards"`
 	// AwaitedVoters is set for a fenced voter: the voters from which it must hear before it votes.
 	AwaitedVoters []string `json:"awaited_voters,omitempty"`
+	// BlockedBy holds the unreachable nodes that must return or be replaced before this node's replicas finish moving.
+	BlockedBy []string `json:"blocked_by,omitempty"`
 }
 
 // DrainRequest is the optional body of POST /v1/nodes/{id}/drain.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +18,11 @@ import (
 	"github.com/feeddb/feeddb/internal/cli/display"
 )
 
-const nodePollInterval = 500 * time.Millisecond
+const (
+	nodePollInterval = 500 * time.Millisecond
+	// blockedTimeout is how long a command waits for an unreachable node that blocks its change. It allows for a restart.
+	blockedTimeout = 10 * time.Second
+)
 
 func init() { register(newNodeCommand) }
 
@@ -40,7 +45,7 @@ func newNodeCommand() *cobra.Command {
 		Long:  "Make a running node a member, and move its share of shards to it.\nFor a member, cancel its drain and adopt its new address.",
 		Args:  cobra.ExactArgs(1),
 		RunE: n.connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
-			return n.changeMembership(command, cluster, getNodePath(arguments[0], "add"), nil)
+			return n.changeMembership(command, cluster, arguments[0], "add", nil)
 		}),
 	}
 	drain := &cobra.Command{Use: "drain NODE", Short: "Move a node's replicas and voter to the rest of its region, then remove it", Args: cobra.ExactArgs(1)}
@@ -94,6 +99,9 @@ func formatMemberNotes(node api.Member, leader string) string {
 	if node.JoiningShards > 0 {
 		notes = append(notes, "copying "+display.FormatCount(node.JoiningShards, "shard"))
 	}
+	if len(node.BlockedBy) > 0 {
+		notes = append(notes, "blocked by "+strings.Join(node.BlockedBy, ","))
+	}
 	return strings.Join(notes, "; ")
 }
 
@@ -101,31 +109,47 @@ func (n *nodeCommands) runDrain(command *cobra.Command, cluster *client.Client, 
 	if len(arguments) > 1 {
 		n.drain.Successor = arguments[1]
 	}
-	return n.changeMembership(command, cluster, getNodePath(arguments[0], "drain"), n.drain)
+	return n.changeMembership(command, cluster, arguments[0], "drain", n.drain)
 }
 
-func (n *nodeCommands) changeMembership(command *cobra.Command, cluster *client.Client, path string, body any) error {
+func (n *nodeCommands) changeMembership(command *cobra.Command, cluster *client.Client, id, action string, body any) error {
 	var change api.MembershipChange
-	if err := cluster.Call(command.Context(), http.MethodPost, path, body, &change); err != nil {
+	if err := cluster.Call(command.Context(), http.MethodPost, getNodePath(id, action), body, &change); err != nil {
 		return err
 	}
 	if !n.noWait {
-		if err := waitUntilSettled(command, cluster, change.MapEpoch); err != nil {
+		if err := waitUntilSettled(command, cluster, id, change.MapEpoch); err != nil {
 			return fmt.Errorf("the change is committed and continues (see 'feeddb node list'): %w", err)
 		}
 	}
 	return n.runList(command, cluster, nil)
 }
 
-func waitUntilSettled(command *cobra.Command, cluster *client.Client, epoch uint64) error {
-	reportedCount := 0
+// waitUntilSettled waits for the change of node id that was committed at epoch. It fails if unreachable nodes block
+// that change, and does not wait for other changes that they block.
+func waitUntilSettled(command *cobra.Command, cluster *client.Client, id string, epoch uint64) error {
+	reportedCount, unblockedAt := 0, time.Now()
+	isBlocked := func(member api.Member) bool { return len(member.BlockedBy) > 0 }
 	return pollUntilDone(command.Context(), func() (bool, error) {
 		list, err := fetchNodeList(command.Context(), cluster)
-		if err == nil && list.MovingShards > 0 && list.MovingShards != reportedCount {
+		if err != nil || list.MapEpoch < epoch {
+			return false, err
+		}
+		if list.MovingShards > 0 && list.MovingShards != reportedCount {
 			reportedCount = list.MovingShards
 			command.PrintErrf("%s moving\n", display.FormatCount(reportedCount, "shard"))
 		}
-		return list.Settled && list.MapEpoch >= epoch, err
+		index := slices.IndexFunc(list.Nodes, func(member api.Member) bool { return member.ID == id && member.State != api.NodeUnlisted })
+		switch {
+		case index < 0:
+			return list.Settled || slices.ContainsFunc(list.Nodes, isBlocked), nil
+		case !isBlocked(list.Nodes[index]):
+			unblockedAt = time.Now()
+		case time.Since(unblockedAt) > blockedTimeout:
+			return false, fmt.Errorf("it is blocked by the unreachable %s; start each, or drain or replace it with --force to give up the writes that only it holds",
+				strings.Join(list.Nodes[index].BlockedBy, ", "))
+		}
+		return list.Settled, nil
 	})
 }
 

@@ -129,7 +129,7 @@ func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byt
 // The reasons for which a receiver cannot extend a stream, however long it waits for other members.
 const (
 	refusalNone    = iota
-	refusalGap     // No member has the entries before the sender's. They were never acknowledged, and their disk is lost.
+	refusalGap     // No member has the entries before the sender's. Every disk that held them is lost.
 	refusalExpired // The next entry needs an identity or a tombstone that may be reclaimed.
 )
 
@@ -173,21 +173,24 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 	sender := shardmap.Join{Member: shardmap.Member{Node: from, Kind: senderSlot.kind()}, Epoch: joinEpoch}
 	isAwaited := m.shardMap.Shards[senderSlot.shard()].HasFormerMember(sender)
 	reply := handoffReply{committed: replica.getCommitted(), rejectBefore: m.rejectBefore}
+	if isAwaited {
+		reply.rejectBefore = 0 // A salvage can merge entries of any age.
+	}
 	// rejectBefore and the shard map may be those of an old disk until the replica has heard from a peer.
 	// Serving cannot be required: if the sender has rejoined the shard, the replica may be waiting for the sender's drop.
 	mayAdmit := slices.ContainsFunc(replica.links, func(l *link) bool { return l.isActiveFull && l.synchronizedAsOf > 0 })
 	for index := 0; index < len(runs) && mayAdmit && !m.isLiveLaneFull(); index++ {
 		runs[index].slot = replica.slot
-		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], isAwaited))
+		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], sender.Member, isAwaited))
 	}
 	return reply.encode(), nil
 }
 
 // admitRun appends a run's new entries. Unless reclamation has waited for the sender (isAwaited), it stops at the
 // first that needs an identity or tombstone below rejectBefore. It returns the reason if the stream has ended for good.
-func (m *Machine) admitRun(stream *streamState, run Run, isAwaited bool) (refusal uint64) {
+func (m *Machine) admitRun(stream *streamState, run Run, sender shardmap.Member, isAwaited bool) (refusal uint64) {
 	isAtEnd := max(stream.appended, stream.getHighestRemote()) == stream.committed
-	if hasGap := run.after > stream.appended; hasGap && isAtEnd && m.now-stream.replica.currentAsOf <= StaleAfter {
+	if hasGap := run.after > stream.appended; hasGap && isAtEnd && m.hasAllEntries(stream.replica, sender) {
 		return refusalGap
 	} else if hasGap {
 		return refusalNone
@@ -216,6 +219,14 @@ func (m *Machine) admitRun(stream *streamState, run Run, isAwaited bool) (refusa
 		m.lateHandoff = probeTarget{stream, stream.appended}
 	}
 	return refusalNone
+}
+
+// hasAllEntries reports whether no member is expected to fill a gap in the replica's streams. If sender is a log replica
+// that is being recreated, a proof may be waiting for its handoff, so catching up with the full replicas is enough.
+func (m *Machine) hasAllEntries(replica *replica, sender shardmap.Member) bool {
+	isRecreated := sender.Kind == shardmap.KindLog && slices.Contains(replica.layout.Members(), sender)
+	isBehind := func(link *link) bool { return link.isFull() && !m.isGivenUp(link) && !m.isSynchronized(link) }
+	return m.now-replica.currentAsOf <= StaleAfter || isRecreated && !slices.ContainsFunc(replica.links, isBehind)
 }
 
 // hasUncommittedLateHandoff reports whether the committed positions omit an entry below rejectBefore.

@@ -97,6 +97,11 @@ func (m *Machine) Progress() shardmap.Progress {
 		progress.Unsynchronized = progress.Unsynchronized || m.isAwaitingRecreation(replica)
 		for _, pair := range replica.pairs {
 			progress.Unsynchronized = progress.Unsynchronized || pair.partner != nil && !pair.isVouched
+			partner, _ := pair.pair.FindPartner(m.options.Self)
+			isUnvouched := !replica.isDropping && !pair.isVouched && pair.pair.Contains(m.getMember(replica))
+			if isUnvouched && !slices.Contains(progress.UnvouchedPartners, partner) {
+				progress.UnvouchedPartners = append(progress.UnvouchedPartners, partner)
+			}
 		}
 		for _, seal := range replica.seals {
 			if seal.isSealed {
@@ -109,22 +114,34 @@ func (m *Machine) Progress() shardmap.Progress {
 
 // isReady reports whether a joining replica has caught up, and will vouch for its pairs once they are announced.
 //
-// If a member's data is given up, the shard may have no proof until that member's pairs are sealed, which
-// follows the activation. It is then enough to have caught up with all other members.
+// If a member is dead, the shard may have no proof until that member's pairs are sealed, which follows the
+// activation. It is then enough to have caught up with all other members. Once an operator has accepted a loss,
+// the reachable full replicas are enough: other nodes may be lost too, and a log replica may be handing off.
 func (m *Machine) isReady(replica *replica) bool {
 	if replica.isActive || !replica.canAppend() || replica.layout.Next == nil {
 		return false
 	}
-	isLost := func(link *link) bool {
-		node, _ := m.shardMap.FindNode(link.member.Node)
+	isDead := func(member shardmap.Member) bool {
+		node, _ := m.shardMap.FindNode(member.Node)
 		return node.IsDead
 	}
-	hasLostMember := slices.ContainsFunc(replica.links, isLost)
+	hasDeadMember, hasLostMember := slices.ContainsFunc(replica.layout.Members(), isDead), m.shardMap.HasLostMember(replica.layout)
 	if !replica.isFull() {
-		return replica.isMapConfirmed || hasLostMember
+		return replica.isMapConfirmed || hasDeadMember
 	}
 	isBehind := func(link *link) bool {
-		return !isLost(link) && (link.synchronizedAsOf == 0 || m.now-link.synchronizedAsOf > StaleAfter)
+		isExempt := isDead(link.member) || m.isGivenUp(link) || hasLostMember && !link.isFull()
+		return !isExempt && !m.isSynchronized(link)
 	}
-	return replica.isServing && m.now-replica.currentAsOf <= maxReadyLag || hasLostMember && !slices.ContainsFunc(replica.links, isBehind)
+	return replica.isServing && m.now-replica.currentAsOf <= maxReadyLag || hasDeadMember && !slices.ContainsFunc(replica.links, isBehind)
+}
+
+// isGivenUp reports whether the member of link is unreachable in a shard for which an operator has accepted a loss.
+func (m *Machine) isGivenUp(link *link) bool {
+	return link.peer.unreachableTicks >= startupGraceTicks && m.shardMap.HasLostMember(link.replica.layout)
+}
+
+// isSynchronized reports whether the replica has applied all that the member of link had committed StaleAfter ago.
+func (m *Machine) isSynchronized(link *link) bool {
+	return link.synchronizedAsOf > 0 && m.now-link.synchronizedAsOf <= StaleAfter
 }

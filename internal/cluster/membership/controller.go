@@ -42,11 +42,9 @@ func (s *Service) runController() {
 
 func (s *Service) planStep(leaderPlanner *planner.Planner, now time.Duration) {
 	current := s.getMap()
-	observation := planner.Observation{Now: now, Live: s.options.Meta.ListLiveNodes(), Progress: map[shardmap.NodeID]shardmap.Progress{}}
+	observation := planner.Observation{Now: now, Live: s.options.Meta.ListLiveNodes()}
 	reporters := slices.DeleteFunc(planner.ListMovingNodes(current), func(node shardmap.Node) bool { return observation.Live[node.ID].ID == "" })
-	for id, received := range s.collectReports(s.ctx, reporters) {
-		observation.Progress[id] = received.Progress
-	}
+	observation.Progress = selectProgress(s.collectReports(s.ctx, reporters))
 	next := leaderPlanner.PlanNextMap(current, observation)
 	if next == current {
 		return
@@ -68,20 +66,25 @@ func (s *Service) handleChange(request *transport.Request) {
 		request.ReplyError(err)
 		return
 	}
-	live := s.options.Meta.ListLiveNodes()
+	observation := planner.Observation{Live: s.options.Meta.ListLiveNodes()}
 	if change.Drain != nil {
-		// Polls lag by seconds, and this decides whether the node's data is given up.
-		leaving := shardmap.Node{ID: change.Node}
-		delete(live, leaving.ID)
-		if len(s.collectReports(s.ctx, []shardmap.Node{leaving})) > 0 {
-			live[leaving.ID] = leaving
+		layout, leaving := s.getMap(), shardmap.Node{ID: change.Node}
+		reporters := planner.ListHolders(layout, planner.ListShards(layout, leaving.ID))
+		if len(reporters) == 0 {
+			reporters = []shardmap.Node{leaving}
+		}
+		observation.Progress = selectProgress(s.collectReports(s.ctx, reporters))
+		// Polls lag by seconds, and this decides whether the node is declared dead.
+		delete(observation.Live, leaving.ID)
+		if _, isReachable := observation.Progress[leaving.ID]; isReachable {
+			observation.Live[leaving.ID] = leaving
 		}
 	}
 	epoch, err := s.commitMap(func(current *shardmap.Map) (*shardmap.Map, error) {
 		if change.Drain != nil {
-			return planner.DrainNode(current, change.Node, *change.Drain, live)
+			return planner.DrainNode(current, change.Node, *change.Drain, observation)
 		}
-		return planner.AddNode(current, change.Node, live)
+		return planner.AddNode(current, change.Node, observation.Live)
 	})
 	meta.ReplyAsLeader(request, api.MembershipChange{MapEpoch: epoch}, err)
 }
@@ -105,6 +108,9 @@ func (s *Service) commitMap(change func(*shardmap.Map) (*shardmap.Map, error)) (
 	for _, node := range next.Nodes {
 		if before, _ := previous.FindNode(node.ID); node.IsDead && !before.IsDead {
 			s.options.Logger.Warn("node declared dead; its region rebuilds its replicas", "dead_node", node.ID)
+		}
+		if node.Loss != nil && !previous.IsLost(node.ID) {
+			s.options.Logger.Warn("an operator accepted the loss of a node's disk", "dead_node", node.ID, "unreachable_partners", node.Loss.Partners)
 		}
 	}
 	return next.Epoch, nil

@@ -68,13 +68,22 @@ func (s *Service) collectReports(ctx context.Context, nodes []shardmap.Node) map
 	return reports
 }
 
+func selectProgress(reports map[shardmap.NodeID]report) map[shardmap.NodeID]shardmap.Progress {
+	progress := map[shardmap.NodeID]shardmap.Progress{}
+	for id, received := range reports {
+		progress[id] = received.Progress
+	}
+	return progress
+}
+
 func buildNodeList(layout *shardmap.Map, reports map[shardmap.NodeID]report) api.NodeList {
 	list := api.NodeList{MapEpoch: layout.Epoch, MovingShards: planner.ListMovingShards(layout).Len(), Settled: planner.IsSettled(layout)}
-	unlisted := map[shardmap.NodeID]shardmap.Node{}
+	unlisted, progress := map[shardmap.NodeID]shardmap.Node{}, selectProgress(reports)
 	for _, node := range layout.Nodes {
 		received, isReachable := reports[node.ID]
 		member := describeMember(layout, node)
 		member.Reachable, member.AwaitedVoters = isReachable, toStrings(received.AwaitedVoters)
+		member.BlockedBy = toStrings(planner.ListBlockers(layout, node, progress))
 		list.Nodes = append(list.Nodes, member)
 		if received.Leader != node.ID {
 			continue

@@ -55,12 +55,13 @@ func (r Replicas) ReleaseFormerPairs(id shard.ID, reports map[NodeID]Progress, h
 	return r
 }
 
-// listRemovedPairs returns the pairs of r that its successor next lacks.
+// listRemovedPairs returns the pairs of r that its successor next lacks, or has with a recreated member.
 func (r Replicas) listRemovedPairs(next Replicas) (removed []FormerPair) {
 	remaining := next.AllPairs()
+	isRecreated := func(join Join) bool { return next.JoinEpoch(join.Member) != join.Epoch }
 	for _, pair := range r.AllPairs() {
-		if !slices.Contains(remaining, pair) {
-			members := [2]Join{{pair[0], r.JoinEpoch(pair[0])}, {pair[1], r.JoinEpoch(pair[1])}}
+		members := [2]Join{{pair[0], r.JoinEpoch(pair[0])}, {pair[1], r.JoinEpoch(pair[1])}}
+		if !slices.Contains(remaining, pair) || slices.ContainsFunc(members[:], isRecreated) {
 			removed = append(removed, FormerPair{Members: members, Epoch: next.Epoch})
 		}
 	}

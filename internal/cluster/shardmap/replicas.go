@@ -24,8 +24,16 @@ type Pair [2]Member
 // Contains reports whether member is in the pair.
 func (p Pair) Contains(member Member) bool { return p[0] == member || p[1] == member }
 
+// FindPartner returns the node of the other member, if node holds one of the two.
+func (p Pair) FindPartner(node NodeID) (NodeID, bool) {
+	if p[0].Node == node {
+		return p[1].Node, true
+	}
+	return p[0].Node, p[1].Node == node
+}
+
 // Replicas lists the replicas of one shard. Full and Log are indexed like Map.Regions.
-// After the first map, change a value only with Begin, Abort, Advance and ReleaseFormerPairs.
+// After the first map, change a value only with Begin, Abort, Advance, RecreateLogReplicas and ReleaseFormerPairs.
 type Replicas struct {
 	Full []NodeID `json:"full"`
 	// Log holds "" for a region that has no second machine.
@@ -112,6 +120,24 @@ func (r Replicas) Members() (members []Member) {
 		members = appendUnique(members, pair[:]...)
 	}
 	return members
+}
+
+// ListJoiningMembers returns the members of Next that are not active yet.
+func (r Replicas) ListJoiningMembers() (joining []Member) {
+	if r.Next == nil {
+		return nil
+	}
+	for _, node := range r.Next.Full {
+		if !slices.Contains(r.Full, node) {
+			joining = append(joining, Member{Node: node, Kind: KindFull})
+		}
+	}
+	for _, node := range r.Next.Log {
+		if node != "" && !slices.Contains(r.Log, node) {
+			joining = append(joining, Member{Node: node, Kind: KindLog})
+		}
+	}
+	return joining
 }
 
 // HasNode reports whether node holds one of Members.

@@ -38,8 +38,11 @@ type Node struct {
 	Source NodeID `json:"source,omitempty" yaml:"-"`
 	// IsDraining marks a node that hands over its replicas and then leaves the map.
 	IsDraining bool `json:"is_draining,omitempty"`
-	// IsDead marks a node whose data has been given up. It is cleared if the node returns.
+	// IsDead marks a node that is unreachable, and whose replicas are rebuilt elsewhere. Its disk may still
+	// hold the only copy of a write. IsDead and Loss are cleared if the node returns.
 	IsDead bool `json:"is_dead,omitempty"`
+	// Loss is set on a dead, draining node whose disk an operator has given up.
+	Loss *AcceptedLoss `json:"loss,omitempty" yaml:"-"`
 	// Successor, if set, receives the replicas and the meta role of this draining node.
 	Successor NodeID `json:"successor,omitempty"`
 }

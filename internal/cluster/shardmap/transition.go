@@ -24,6 +24,8 @@ type Progress struct {
 	// Unsynchronized is set while the node does not yet vouch for one of its active pairs.
 	// Stopping that pair's other member would then make the shard stale.
 	Unsynchronized bool `json:"unsynchronized,omitempty"`
+	// UnvouchedPartners holds the other nodes of the pairs, active or not, for which the node does not vouch.
+	UnvouchedPartners []NodeID `json:"unvouched_partners,omitempty"`
 }
 
 // Seal states that a member of a retired pair has stopped confirming for it,
@@ -56,18 +58,17 @@ func (r Replicas) Abort(epoch uint64) Replicas {
 	return r.recordChange(next, epoch)
 }
 
-// Advance performs the steps of shard id that reports make safe, for the map with the given
-// epoch: it removes sealed pairs, and announces or activates Next. isLost reports whether the data of a node
-// has been given up. Advance returns false if nothing changed.
-func (r Replicas) Advance(id shard.ID, reports map[NodeID]Progress, isLost func(NodeID) bool, epoch uint64) (Replicas, bool) {
-	next := r
+// Advance performs the steps of shard id that reports make safe, for the map draft:
+// it removes sealed pairs, and announces or activates Next. It returns false if nothing changed.
+func (r Replicas) Advance(id shard.ID, reports map[NodeID]Progress, draft *Map) (Replicas, bool) {
+	next, epoch := r, draft.Epoch
 	next.Retired = slices.DeleteFunc(slices.Clone(r.Retired), func(retired RetiredPair) bool {
-		return isSealed(id, retired, reports, isLost)
+		return isSealed(id, retired, reports, draft)
 	})
-	switch isReady := r.isNextReady(id, reports); {
+	switch isReady := r.isNextReady(id, reports, draft); {
 	case isReady && !r.Next.IsAnnounced:
 		next.Next = &Transition{Full: r.Next.Full, Log: r.Next.Log, Epoch: epoch, IsAnnounced: true}
-	case isReady && r.isNextKnown(reports):
+	case isReady && r.isNextKnown(reports, draft):
 		next.activate(epoch)
 	case len(next.Retired) == len(r.Retired):
 		return r, false
@@ -75,37 +76,45 @@ func (r Replicas) Advance(id shard.ID, reports map[NodeID]Progress, isLost func(
 	return r.recordChange(next, epoch), true
 }
 
-func isSealed(id shard.ID, retired RetiredPair, reports map[NodeID]Progress, isLost func(NodeID) bool) bool {
+// isSealed reports whether every write that a retired pair acknowledged is on two active full replicas, or given up.
+// A member that is merely dead is not given up: if its partner does not vouch, it may hold the only copy.
+func isSealed(id shard.ID, retired RetiredPair, reports map[NodeID]Progress, layout *Map) bool {
+	isLost := func(index int) bool { return layout.IsLostInPair(retired.Pair[index].Node, retired.Pair[1-index].Node) }
 	for index, member := range retired.Pair {
 		for _, seal := range reports[member.Node].Seals {
-			if seal.Shard == id && seal.Retired == retired && (seal.IsVouched || isLost(retired.Pair[1-index].Node)) {
+			if seal.Shard == id && seal.Retired == retired && (seal.IsVouched || isLost(1-index)) {
 				return true
 			}
 		}
 	}
-	return isLost(retired.Pair[0].Node) && isLost(retired.Pair[1].Node)
+	return isLost(0) && isLost(1)
 }
 
-// isNextReady reports whether there is a transition, and every replica that it adds is ready.
-func (r Replicas) isNextReady(id shard.ID, reports map[NodeID]Progress) bool {
-	if r.Next == nil {
-		return false
-	}
-	isReady := func(node NodeID, ready []shard.ID) bool {
-		return reports[node].Epoch >= r.Next.Epoch && slices.Contains(ready, id)
-	}
-	isFullAwaited := func(node NodeID) bool { return !slices.Contains(r.Full, node) && !isReady(node, reports[node].Ready) }
-	isLogAwaited := func(node NodeID) bool {
-		return node != "" && !slices.Contains(r.Log, node) && !isReady(node, reports[node].ReadyLogs)
-	}
-	return !slices.ContainsFunc(r.Next.Full, isFullAwaited) && !slices.ContainsFunc(r.Next.Log, isLogAwaited)
+// isNextReady reports whether there is a transition, and every replica that it adds is ready. A shard with
+// a lost member does not wait for an unreachable log replica, whose node may be the next to be replaced.
+func (r Replicas) isNextReady(id shard.ID, reports map[NodeID]Progress, layout *Map) bool {
+	return r.Next != nil && !slices.ContainsFunc(r.ListJoiningMembers(), func(member Member) bool {
+		report, isReachable := reports[member.Node]
+		ready := report.Ready
+		if member.Kind == KindLog {
+			if !isReachable && layout.HasLostMember(r) {
+				return false
+			}
+			ready = report.ReadyLogs
+		}
+		return report.Epoch < r.Next.Epoch || !slices.Contains(ready, id)
+	})
 }
 
 // isNextKnown reports whether both members of one active pair know of Next. Every freshness proof
 // consults one of those two, so no replica can prove itself current without learning of the new pairs.
-func (r Replicas) isNextKnown(reports map[NodeID]Progress) bool {
-	knowsNext := func(node NodeID) bool { return reports[node].Epoch >= r.Next.Epoch }
-	return slices.ContainsFunc(r.ActivePairs(), func(pair Pair) bool { return knowsNext(pair[0].Node) && knowsNext(pair[1].Node) })
+// If every active pair has a lost member, all remaining members must know instead.
+func (r Replicas) isNextKnown(reports map[NodeID]Progress, layout *Map) bool {
+	knowsNext := func(member Member) bool { return reports[member.Node].Epoch >= r.Next.Epoch }
+	isAwaited := func(member Member) bool { return !knowsNext(member) && !layout.IsLost(member.Node) }
+	pairs := r.ActivePairs()
+	return slices.ContainsFunc(pairs, func(pair Pair) bool { return knowsNext(pair[0]) && knowsNext(pair[1]) }) ||
+		!slices.ContainsFunc(pairs, func(pair Pair) bool { return slices.ContainsFunc(pair[:], isAwaited) })
 }
 
 func (r *Replicas) activate(epoch uint64) {
@@ -117,19 +126,19 @@ func (r *Replicas) activate(epoch uint64) {
 	r.Retired = slices.DeleteFunc(r.Retired, func(retired RetiredPair) bool { return slices.Contains(active, retired.Pair) })
 }
 
-// recordChange sets the Epoch, Former and Joins of next, the successor of r.
-func (r Replicas) recordChange(next Replicas, epoch uint64) Replicas {
+// recordChange sets the Epoch, Former and Joins of next, the successor of r. The members in recreated join again.
+func (r Replicas) recordChange(next Replicas, epoch uint64, recreated ...Member) Replicas {
 	next.Epoch, next.Joins = epoch, nil
-	next.Former = slices.Concat(r.Former, r.listRemovedPairs(next))
 	previousMembers := r.Members()
 	for _, member := range next.Members() {
 		joinEpoch := epoch
-		if slices.Contains(previousMembers, member) {
+		if slices.Contains(previousMembers, member) && !slices.Contains(recreated, member) {
 			joinEpoch = r.JoinEpoch(member)
 		}
 		if joinEpoch != 0 {
 			next.Joins = append(next.Joins, Join{Member: member, Epoch: joinEpoch})
 		}
 	}
+	next.Former = slices.Concat(r.Former, r.listRemovedPairs(next))
 	return next
 }

@@ -16,6 +16,8 @@ var (
 		"cmp.Compare(s.Origin, other.Origin)", "0")
 	ServeFromOldDisk = NewBug("serve from an old disk", "replication/proof.go",
 		"link.peer.unreachableTicks < startupGraceTicks", "false")
+	GiveUpDeadNode = NewBug("give up a dead node's disk without force", "cluster/shardmap/loss.go",
+		"return node.Loss != nil", "return node.IsDead")
 	VoteFromOldDisk = NewBug("vote from an old disk", "cluster/meta/voter/recovery.go",
 		"if len(v.listAwaitedVoters()) > 0 {", "if len(v.listAwaitedVoters()) > 0 && v.recovery.record.isEmpty() {")
 )

@@ -76,7 +76,7 @@ func (p *process) isInReactivatedPair(id shard.ID) bool {
 func (p *process) findUnapplied(id shard.ID, before time.Duration) *op {
 	stored, acknowledged := &p.store.shards[id], p.world.history.acknowledged[id]
 	for ; stored.verifiedCount < len(acknowledged) && acknowledged[stored.verifiedCount].acknowledgedAt < before; stored.verifiedCount++ {
-		if op := acknowledged[stored.verifiedCount]; !op.isIn(stored.Applied()) {
+		if op := acknowledged[stored.verifiedCount]; !op.isIn(stored.Applied()) && !p.world.forfeited[op] {
 			return op
 		}
 	}
@@ -208,6 +208,9 @@ func (w *world) findDisagreement() error {
 		return fmt.Errorf("the shard map of epoch %d is not settled: reports %+v", w.controller.shardMap.Epoch, w.controller.reports)
 	}
 	for _, node := range w.nodes {
+		if node.isDestroyed {
+			continue
+		}
 		if node.disk.metadata.shardMap != w.controller.shardMap || len(node.process.machine.Progress().Handoffs) > 0 {
 			return fmt.Errorf("%s may hold a replica that the shard map of epoch %d lacks", node.ID, w.controller.shardMap.Epoch)
 		}

@@ -64,16 +64,17 @@ func (w *world) isInContact(node *node) bool {
 	return node.isRunning() && w.network.isConnected(node.endpoint, w.controller.endpoint)
 }
 
-// listLiveNodes hides every outage while a node is regaining lost data: giving up
-// a second node then would be a second loss.
-func (w *world) listLiveNodes() map[shardmap.NodeID]shardmap.Node {
-	live := map[shardmap.NodeID]shardmap.Node{}
+// observeNodes returns what the leader knows of the nodes that it is in contact with.
+func (w *world) observeNodes() planner.Observation {
+	observation := planner.Observation{Now: w.now, Live: map[shardmap.NodeID]shardmap.Node{}, Progress: w.controller.reports}
 	for _, node := range w.nodes {
-		if w.isInContact(node) || w.recovering != nil {
-			live[node.ID] = node.Node
+		if w.isInContact(node) {
+			observation.Live[node.ID] = node.Node
+		} else if w.forfeited != nil || w.drawBool(0.2) { // Otherwise an outdated report remains.
+			delete(w.controller.reports, node.ID)
 		}
 	}
-	return live
+	return observation
 }
 
 func (w *world) runController() {
@@ -85,7 +86,7 @@ func (w *world) runController() {
 				c.reports[node.ID] = node.process.machine.Progress()
 			}
 		}
-		w.commitMap(c.planner.PlanNextMap(c.shardMap, planner.Observation{Now: w.now, Live: w.listLiveNodes(), Progress: c.reports}))
+		w.commitMap(c.planner.PlanNextMap(c.shardMap, w.observeNodes()))
 	}
 	for _, node := range w.nodes {
 		if committed := c.metadata; node.disk.metadata.version < committed.version && w.now >= node.callsStalledUntil && w.drawBool(0.5) {
@@ -99,11 +100,11 @@ func (w *world) runController() {
 func (w *world) changeMembership() {
 	current, id := w.controller.shardMap, drawFrom(w, w.nodes...).ID
 	kind := "add"
-	next, err := planner.AddNode(current, id, w.listLiveNodes())
+	next, err := planner.AddNode(current, id, w.observeNodes().Live)
 	if member, isMember := current.FindNode(id); isMember && !member.IsDraining {
 		kind = "drain"
 		// Force accepts a region without log replicas, but for a silent node it also accepts a loss of data.
-		next, err = planner.DrainNode(current, id, api.DrainRequest{Force: w.isInContact(w.findNode(id)) && !w.scenario.isSingleFault}, w.listLiveNodes())
+		next, err = planner.DrainNode(current, id, api.DrainRequest{Force: w.isInContact(w.findNode(id)) && !w.scenario.isSingleFault}, w.observeNodes())
 	}
 	if err == nil {
 		w.record(kind, id)
@@ -125,14 +126,4 @@ func (w *world) updateRecovering() {
 			w.recovering = nil
 		}
 	}
-}
-
-// canLoseData reports whether no other node's loss is still being repaired.
-func (w *world) canLoseData(node *node) bool {
-	for _, member := range w.controller.shardMap.Nodes {
-		if member.IsDead && !planner.ListShards(w.controller.shardMap, member.ID).IsEmpty() {
-			return false
-		}
-	}
-	return w.recovering == nil || w.recovering == node
 }

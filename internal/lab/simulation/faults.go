@@ -141,7 +141,7 @@ func (w *world) loseData() { w.damageDisk(drawFrom(w, w.nodes...), w.drawOutage(
 
 // damageDisk restarts a node on an old, corrupt or empty disk.
 func (w *world) damageDisk(node *node, outage time.Duration) {
-	if !w.canLoseData(node) {
+	if w.recovering != nil && w.recovering != node {
 		return
 	}
 	w.stopNode(node, true, outage)

@@ -26,6 +26,7 @@ var promiseBugs = []plantedBug{
 	{mutation.NeverReportStale, "stale list"},
 	{mutation.BreakTiesByArrival, "register|set"},
 	{mutation.ServeFromOldDisk, "catch-up"},
+	{mutation.GiveUpDeadNode, "freshness|catch-up"},
 }
 
 // ruleBugs each remove one rule of the protocol, to show that the rule is needed and that the simulation reaches it.
@@ -40,11 +41,14 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("serve from an empty disk", "replication/proof.go", "replica.isInitialized && !isBehind", "!isBehind"), "catch-up"},
 	{mutation.NewBug("ignore a newer catalog", "replication/receive.go", " || received.catalogVersion > m.catalogVersion", ""), "schema order"},
 	{mutation.NewBug("ignore a newer map", "replication/receive.go", "received.epoch > m.shardMap.Epoch || ", ""), "freshness|durability"},
-	{mutation.NewBug("forget a pair without a seal", "cluster/shardmap/transition.go", "return isSealed(id, retired, reports, isLost)", "return true"), "freshness|durability"},
+	{mutation.NewBug("forget a pair without a seal", "cluster/shardmap/transition.go", "return isSealed(id, retired, reports, draft)", "return true"), "freshness|durability"},
 	{mutation.NewBug("keep coverage across a seal", "replication/proof.go", "state.isVouched = previous[index].isVouched", "state = previous[index]"), "freshness"},
 	{mutation.NewBug("count pairs before their replicas are ready", "cluster/shardmap/replicas.go", " && r.Next.IsAnnounced", ""), "availability"},
 	{mutation.NewBug("skip the replay after a snapshot", "storagenode/storage/storage.go", "return s.replay(&snapshot.Replay, apply)", "return nil"), "storage|freshness|convergence"},
 	{mutation.NewBug("truncate before a checkpoint", "replication/retention.go", "disposable := s.checkpointed", "disposable := s.committed"), "freshness|durability|convergence|catch-up"},
+	{mutation.NewBug("keep the watermarks of lost entries", "cluster/membership/planner/loss.go", "*replicas = replicas.RecreateLogReplicas(draft.Epoch)", ""), "convergence"},
+	{mutation.NewBug("wait for unreachable members after a loss", "replication/seal.go", " || m.isGivenUp(link)", ""), "convergence"},
+	{mutation.NewBug("require a proof for every salvage", "replication/handoff.go", "|| isRecreated &&", "&& isRecreated &&"), "convergence"},
 	{mutation.NoDeduplicationInPacks, "counter"},
 	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
 }

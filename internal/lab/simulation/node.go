@@ -35,6 +35,8 @@ type node struct {
 	callsStalledUntil, storeStalledUntil time.Duration
 	// erasedAt is when the disk was last emptied. The node serves nothing that lacks an earlier acknowledged op.
 	erasedAt time.Duration
+	// isDestroyed marks a machine that never starts again.
+	isDestroyed bool
 }
 
 // process is one incarnation of a node. It does what package storagenode does, with events for goroutines.
@@ -57,7 +59,7 @@ type process struct {
 
 func (n *node) start() {
 	w := n.world
-	if n.process != nil {
+	if n.process != nil || n.isDestroyed {
 		return
 	}
 	if n.disk.metadata.shardMap == nil {

@@ -84,7 +84,7 @@ func TestDeadNodeIsReplacedAfterItsPartnerRestarts(t *testing.T) {
 		w.runUntil(w.now + 2*promisedLag)
 		next := *w.controller.shardMap
 		next.Epoch, next.Nodes = next.Epoch+1, slices.Clone(next.Nodes)
-		next.Nodes[dead.index].IsDead = true
+		next.Nodes[dead.index].IsDead, next.Nodes[dead.index].Loss = true, &shardmap.AcceptedLoss{}
 		w.commitMap(&next)
 		w.beginMove(nextFull, nextLog)
 		w.advanceMapUntil(isMoveFinished)
@@ -189,12 +189,8 @@ func (w *world) advanceMapUntil(isFinished func(*shardmap.Map) bool) {
 		}
 		next := *w.controller.shardMap
 		next.Epoch++
-		isLost := func(id shardmap.NodeID) bool {
-			node, _ := next.FindNode(id)
-			return node.IsDead
-		}
 		hasLeft := func(id shardmap.NodeID) bool { return w.controller.drainedNodes&(1<<w.findNode(id).index) != 0 }
-		layout, _ := next.Shards[0].Advance(0, w.controller.reports, isLost, next.Epoch)
+		layout, _ := next.Shards[0].Advance(0, w.controller.reports, &next)
 		if layout = layout.ReleaseFormerPairs(0, w.controller.reports, hasLeft, next.Epoch); !reflect.DeepEqual(layout, next.Shards[0]) {
 			next.Shards = []shardmap.Replicas{layout}
 			w.commitMap(&next)

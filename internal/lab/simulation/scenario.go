@@ -27,17 +27,19 @@ type scenario struct {
 	wrongClockNode *node
 }
 
-func (w *world) createCluster() {
-	w.scenario = scenario{
+func (w *world) drawScenario() scenario {
+	return scenario{
 		duration: drawFrom(w, 8*time.Second, 15*time.Second, 30*time.Second), shardCount: 1 + w.random.IntN(3),
 		retryWindow: drawFrom(w, time.Second, 3*time.Second, time.Hour),
 		segmentSize: drawFrom[int64](w, 300, 1500, 20000), fetchSize: drawFrom(w, 200, 2000, 1<<20),
 		writeInterval: drawFrom(w, 40*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond, 3*time.Second),
 		faultInterval: drawFrom(w, 300*time.Millisecond, time.Second, 3*time.Second),
-		isSingleFault: w.drawBool(0.15),
+		isSingleFault: w.drawBool(0.15), hasMembership: w.drawBool(0.4),
 	}
-	w.scenario.hasMembership = w.drawBool(0.4)
-	w.record("scenario", fmt.Sprintf("%+v", w.scenario))
+}
+
+func (w *world) createCluster() {
+	w.scenario = w.drawScenario()
 	var members []shardmap.Node
 	for region := range regionCount {
 		memberCount := drawFrom(w, 1, 2, 2, 2, 3)
@@ -51,12 +53,18 @@ func (w *world) createCluster() {
 			w.addNode(region, memberCount)
 		}
 	}
+	firstMap := w.createFirstMap(members)
+	w.scenario.wrongClockNode = drawFrom(w, w.nodes...)
+	w.startCluster(firstMap)
+}
+
+func (w *world) createFirstMap(members []shardmap.Node) *shardmap.Map {
+	w.record("scenario", fmt.Sprintf("%+v", w.scenario))
 	firstMap, err := placement.NewMap(members, w.scenario.shardCount)
 	if err != nil {
 		panic(err)
 	}
-	w.scenario.wrongClockNode = drawFrom(w, w.nodes...)
-	w.startCluster(firstMap)
+	return firstMap
 }
 
 func (w *world) startCluster(firstMap *shardmap.Map) {

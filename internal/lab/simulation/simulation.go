@@ -76,10 +76,15 @@ type world struct {
 	recovering *node
 	// hasReactivatedPair is set once an old disk has made both members of a retired pair consider it active.
 	hasReactivatedPair bool
+	// forfeited holds the acknowledged ops whose loss an operator has accepted.
+	forfeited map[*op]bool
 }
 
 // Run simulates the seed and returns the first violation. It describes the run on trace, unless that is nil.
 func Run(seed uint64, trace io.Writer) (Result, error) {
+	if seed%outageSeedInterval == 0 {
+		return runWorld(seed, trace, (*world).runOutage)
+	}
 	return runWorld(seed, trace, func(w *world) {
 		w.createCluster()
 		w.runUntil(startupDuration)

@@ -73,7 +73,7 @@ func TestSeeds(t *testing.T) {
 	for _, kind := range []string{
 		"acknowledged", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "log replica fetch", "backlog fetch",
 		"snapshot installed", "shard dropped", "truncation", "reclaim", "torn write", "storage failure", "power loss",
-		"old disk", "empty disk", "corrupt disk", "split", "add", "drain", "degraded read", "handoff", "idle tick", "pack applied", "packs applied together", "part of a pack applied",
+		"old disk", "empty disk", "corrupt disk", "split", "add", "drain", "replace", "replace refused", "forfeited", "degraded read", "handoff", "idle tick", "pack applied", "packs applied together", "part of a pack applied",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no seed had the event %q", kind)

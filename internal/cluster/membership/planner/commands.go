@@ -43,9 +43,9 @@ func addDraftNode(next *shardmap.Map, id shardmap.NodeID, live map[shardmap.Node
 	return nil
 }
 
-// DrainNode returns the map in which node id hands over its replicas and leaves. The data of a node
-// that is not live is given up. Errors are *api.Error.
-func DrainNode(current *shardmap.Map, id shardmap.NodeID, request api.DrainRequest, live map[shardmap.NodeID]shardmap.Node) (*shardmap.Map, error) {
+// DrainNode returns the map in which node id hands over its replicas and leaves. With request.Force, the disk of
+// a node that is not live is given up. observation.Progress must cover the holders of its shards. Errors are *api.Error.
+func DrainNode(current *shardmap.Map, id shardmap.NodeID, request api.DrainRequest, observation Observation) (*shardmap.Map, error) {
 	leaving, err := GetMember(current, id)
 	if err != nil {
 		return nil, err
@@ -53,19 +53,28 @@ func DrainNode(current *shardmap.Map, id shardmap.NodeID, request api.DrainReque
 	next := newDraft(current)
 	if request.Successor != "" && leaving.Successor != shardmap.NodeID(request.Successor) {
 		leaving.Successor = shardmap.NodeID(request.Successor)
-		if err := addSuccessor(next, leaving, live); err != nil {
+		if err := addSuccessor(next, leaving, observation.Live); err != nil {
 			return nil, err
 		}
 	}
-	leaving.IsDraining, leaving.IsDead = true, live[id].ID == ""
+	leaving.IsDraining, leaving.IsDead = true, !observation.isLive(id)
+	if !leaving.IsDead {
+		leaving.Loss = nil
+	}
 	*findDraftNode(next, id) = leaving
 	if err := checkRemainingNodes(current, next, leaving, request.Force); err != nil {
 		return nil, err
 	}
-	if leaving.IsDead && !request.Force {
-		if partner, found := findPairPartner(next, id, func(node shardmap.Node) bool { return node.IsDead }); found {
-			return nil, newConflict("node %s and the dead node %s may hold the only copies of acknowledged writes; bring one back, wait for the rebuild to finish, or use force to give up those writes", id, partner)
-		}
+	switch {
+	case !leaving.IsDead:
+		err = checkPairsAreReachable(next, id, observation)
+	case request.Force:
+		acceptLoss(next, id, observation)
+	case leaving.Loss == nil:
+		err = checkPartnersVouch(next, id, observation)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return finishDraft(current, next), nil
 }

@@ -17,7 +17,7 @@ const (
 
 // updateDeadNodes sets and clears Node.IsDead, and reports whether it changed a node.
 func (p *Planner) updateDeadNodes(next *shardmap.Map, observation Observation) (isChanged bool) {
-	isSilent := func(node shardmap.Node) bool { return observation.Live[node.ID].ID == "" }
+	isSilent := func(node shardmap.Node) bool { return !observation.isLive(node.ID) }
 	isMassFailure := isMassFailure(next, isSilent)
 	previous := p.contradictedSince
 	p.contradictedSince = map[shardmap.NodeID]time.Duration{}
@@ -37,7 +37,7 @@ func (p *Planner) updateDeadNodes(next *shardmap.Map, observation Observation) (
 		hasReturned := node.IsDead && elapsed >= min(maxReturnDelay, p.options.RebuildTimeout)
 		hasTimedOut := !node.IsDead && p.options.RebuildTimeout > 0 && elapsed >= p.options.RebuildTimeout
 		if hasReturned || hasTimedOut {
-			next.Nodes[index].IsDead, isChanged = !node.IsDead, true
+			next.Nodes[index].IsDead, next.Nodes[index].Loss, isChanged = !node.IsDead, nil, true
 		} else {
 			p.contradictedSince[node.ID] = since
 		}
@@ -64,17 +64,19 @@ func isMassFailure(layout *shardmap.Map, isSilent func(shardmap.Node) bool) bool
 }
 
 // canRebuild requires a survivor in each of the node's pairs, and room in its region.
-func (p *Planner) canRebuild(layout *shardmap.Map, lost shardmap.Node, isSilent func(shardmap.Node) bool) bool {
-	if _, found := findPairPartner(layout, lost.ID, func(partner shardmap.Node) bool { return partner.IsDead || isSilent(partner) }); found {
-		return false
+func (p *Planner) canRebuild(layout *shardmap.Map, silent shardmap.Node, isSilent func(shardmap.Node) bool) bool {
+	for _, id := range listPairPartners(layout, silent.ID) {
+		if partner, _ := layout.FindNode(id); partner.IsDead || isSilent(partner) {
+			return false
+		}
 	}
-	if lost.IsDraining || !lost.HasRole(shardmap.RoleStorage) {
+	if silent.IsDraining || !silent.HasRole(shardmap.RoleStorage) {
 		return true
 	}
 	// Dead nodes count toward the planned size, so that rebuilds cannot cascade.
 	plannedCount, survivorCount := 0, 0
 	for _, node := range layout.Nodes {
-		if node.Region == lost.Region && node.HasRole(shardmap.RoleStorage) && !node.IsDraining {
+		if node.Region == silent.Region && node.HasRole(shardmap.RoleStorage) && !node.IsDraining {
 			plannedCount++
 			if !node.IsDead && !isSilent(node) {
 				survivorCount++

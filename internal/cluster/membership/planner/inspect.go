@@ -24,8 +24,10 @@ func ListShards(layout *shardmap.Map, node shardmap.NodeID) shard.Set {
 }
 
 // ListMovingShards returns the shards that have a transition or an unsealed pair.
-func ListMovingShards(layout *shardmap.Map) shard.Set {
-	return SelectShards(layout, func(replicas shardmap.Replicas) bool { return replicas.Next != nil || len(replicas.Retired) > 0 })
+func ListMovingShards(layout *shardmap.Map) shard.Set { return SelectShards(layout, isMoving) }
+
+func isMoving(replicas shardmap.Replicas) bool {
+	return replicas.Next != nil || len(replicas.Retired) > 0
 }
 
 // ListUnreclaimedShards returns the shards whose reclamation waits for a former pair.
@@ -67,19 +69,4 @@ func IsSettled(layout *shardmap.Map) bool {
 	return slices.EqualFunc(placement.ComputeTargets(layout), layout.Shards, func(target placement.Target, replicas shardmap.Replicas) bool {
 		return target.Equal(replicas.Full, replicas.Log)
 	})
-}
-
-// findPairPartner returns a node that satisfies matches and forms an acknowledging pair with node.
-// The two may hold the only copies of acknowledged writes.
-func findPairPartner(layout *shardmap.Map, node shardmap.NodeID, matches func(shardmap.Node) bool) (shardmap.NodeID, bool) {
-	for id := range ListShards(layout, node).All() {
-		for _, pair := range layout.Shards[id].AllPairs() {
-			for index, member := range pair {
-				if partner, _ := layout.FindNode(pair[1-index].Node); member.Node == node && matches(partner) {
-					return partner.ID, true
-				}
-			}
-		}
-	}
-	return "", false
 }

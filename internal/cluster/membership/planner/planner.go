@@ -18,7 +18,7 @@ type Observation struct {
 	Now time.Duration // On a monotonic clock.
 	// Live holds the nodes in contact with the leader, as they describe themselves.
 	Live map[shardmap.NodeID]shardmap.Node
-	// Progress needs to hold only the reachable nodes of ListMovingNodes.
+	// Progress holds the reports of reachable nodes. PlanNextMap needs only those of ListMovingNodes.
 	Progress map[shardmap.NodeID]shardmap.Progress
 }
 
@@ -59,6 +59,7 @@ func (p *Planner) PlanNextMap(current *shardmap.Map, observation Observation) *s
 		return current
 	}
 	moveVoter(next, observation.Live)
+	removeReturnedPartners(next, observation)
 	moveReplicas(next, observation.Progress)
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(node shardmap.Node) bool {
 		return node.IsDraining && canLeave(current, next, node, observation.Progress[node.ID])
@@ -70,7 +71,7 @@ func (p *Planner) PlanNextMap(current *shardmap.Map, observation Observation) *s
 	return next
 }
 
-// canLeave reports whether a draining node holds no replica and, unless its data is given up, has handed off all its entries.
+// canLeave reports whether a draining node holds no replica and, unless it is dead, has handed off all its entries.
 func canLeave(current, next *shardmap.Map, node shardmap.Node, progress shardmap.Progress) bool {
 	// A former voter stays for one more map: Raft needs its address to remove it.
 	if previous, _ := current.FindNode(node.ID); previous.HasRole(shardmap.RoleMeta) || !ListShards(next, node.ID).IsEmpty() {
@@ -82,10 +83,6 @@ func canLeave(current, next *shardmap.Map, node shardmap.Node, progress shardmap
 }
 
 func moveReplicas(next *shardmap.Map, progress map[shardmap.NodeID]shardmap.Progress) {
-	isLost := func(id shardmap.NodeID) bool {
-		node, _ := next.FindNode(id)
-		return node.IsDead
-	}
 	hasLeft := func(id shardmap.NodeID) bool {
 		_, found := next.FindNode(id)
 		return !found
@@ -100,7 +97,7 @@ func moveReplicas(next *shardmap.Map, progress map[shardmap.NodeID]shardmap.Prog
 			// If Begin refuses because too many pairs are retired, a later step tries again.
 			*replicas, _ = replicas.Begin(target.Full, target.Log, next.Epoch)
 		}
-		*replicas, _ = replicas.Advance(shard.ID(id), progress, isLost, next.Epoch)
+		*replicas, _ = replicas.Advance(shard.ID(id), progress, next)
 		*replicas = replicas.ReleaseFormerPairs(shard.ID(id), progress, hasLeft, next.Epoch)
 	}
 }

@@ -3,7 +3,6 @@ package planner
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +23,8 @@ type model struct {
 	now     time.Duration
 	// copyCount counts the full replicas that have changed their node.
 	copyCount int
+	// restarted does not vouch for its pairs with nodes that are down.
+	restarted shardmap.NodeID
 }
 
 func newModel(t *testing.T, nodesPerRegion int) *model {
@@ -58,26 +59,29 @@ func (m *model) commitMap(layout *shardmap.Map, err error) {
 	m.layout = layout
 }
 
-func (m *model) collectProgress() map[shardmap.NodeID]shardmap.Progress {
-	finished := shardmap.Progress{Epoch: m.layout.Epoch}
-	for id := range ListMovingShards(m.layout).All() {
-		finished.Ready, finished.ReadyLogs = append(finished.Ready, id), append(finished.ReadyLogs, id)
-		for _, retired := range m.layout.Shards[id].Retired {
-			finished.Seals = append(finished.Seals, shardmap.Seal{Shard: id, Retired: retired, IsVouched: true})
+func (m *model) observe() Observation {
+	observation := Observation{Now: m.now, Live: m.live, Progress: map[shardmap.NodeID]shardmap.Progress{}}
+	moving := slices.Collect(ListMovingShards(m.layout).All())
+	for node := range m.live {
+		report := shardmap.Progress{Epoch: m.layout.Epoch, Ready: moving, ReadyLogs: moving}
+		if node == m.restarted {
+			report.UnvouchedPartners = slices.DeleteFunc(listPairPartners(m.layout, node), observation.isLive)
 		}
-	}
-	progress := map[shardmap.NodeID]shardmap.Progress{}
-	for _, node := range ListMovingNodes(m.layout) {
-		if _, isLive := m.live[node.ID]; isLive {
-			progress[node.ID] = finished
+		for _, id := range moving {
+			for _, retired := range m.layout.Shards[id].Retired {
+				if partner, found := retired.Pair.FindPartner(node); found {
+					report.Seals = append(report.Seals, shardmap.Seal{Shard: id, Retired: retired, IsVouched: !slices.Contains(report.UnvouchedPartners, partner)})
+				}
+			}
 		}
+		observation.Progress[node] = report
 	}
-	return progress
+	return observation
 }
 
 func (m *model) runFor(duration time.Duration) {
 	for end := m.now + duration; m.now < end; m.now += time.Second {
-		next := m.planner.PlanNextMap(m.layout, Observation{Now: m.now, Live: m.live, Progress: m.collectProgress()})
+		next := m.planner.PlanNextMap(m.layout, m.observe())
 		for id, replicas := range next.Shards {
 			for region, node := range replicas.Full {
 				if node != m.layout.Shards[id].Full[region] {
@@ -145,7 +149,7 @@ func TestRandomChangesMoveTheLeastData(t *testing.T) {
 		if random.IntN(2) == 0 {
 			m.stopNodes(leaving)
 		}
-		m.commitMap(DrainNode(m.layout, leaving, request, m.live))
+		m.commitMap(DrainNode(m.layout, leaving, request, m.observe()))
 		if m.expectSettled(m.countFull(leaving)); m.getNode(leaving).ID != "" {
 			t.Fatalf("step %d: %s is still a member", step, leaving)
 		}
@@ -214,21 +218,16 @@ func TestNoRebuildAfterSplitOrMassFailureOrWithoutRoom(t *testing.T) {
 func TestCommandsRefuseUnsafeChanges(t *testing.T) {
 	m := newModel(t, 2)
 	m.startNodes(placementtest.NewStorageNode("z", 0), placementtest.NewStorageNode("b", 2), placementtest.NewStorageNode("c", 2))
-	expectDrainError := func(id shardmap.NodeID, request api.DrainRequest, expected string) {
-		t.Helper()
-		if _, err := DrainNode(m.layout, id, request, m.live); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("DrainNode(%s, %+v) = %v, expected an error with %q", id, request, err, expected)
-		}
-	}
-	expectDrainError("a9", api.DrainRequest{}, "not a member")
-	expectDrainError("a1", api.DrainRequest{}, "no log replicas")
-	expectDrainError("a1", api.DrainRequest{Successor: "a9"}, "start it first")
-	expectDrainError("a1", api.DrainRequest{Successor: "a0"}, "already a member")
-	expectDrainError("a1", api.DrainRequest{Successor: "b2"}, `is in region "b"`)
-	expectDrainError("a1", api.DrainRequest{Successor: "z0"}, "expected one of")
-	m.commitMap(DrainNode(m.layout, "a1", api.DrainRequest{Force: true}, m.live))
-	expectDrainError("a0", api.DrainRequest{Force: true}, "last storage node")
-	m.stopNodes("b1", "c1")
-	m.commitMap(DrainNode(m.layout, "b1", api.DrainRequest{Successor: "b2"}, m.live))
-	expectDrainError("c1", api.DrainRequest{Successor: "c2"}, "only copies")
+	m.expectDrainError("a9", api.DrainRequest{}, "not a member")
+	m.expectDrainError("a1", api.DrainRequest{}, "no log replicas")
+	m.expectDrainError("a1", api.DrainRequest{Successor: "a9"}, "start it first")
+	m.expectDrainError("a1", api.DrainRequest{Successor: "a0"}, "already a member")
+	m.expectDrainError("a1", api.DrainRequest{Successor: "b2"}, `is in region "b"`)
+	m.expectDrainError("a1", api.DrainRequest{Successor: "z0"}, "expected one of")
+	m.commitMap(DrainNode(m.layout, "a1", api.DrainRequest{Force: true}, m.observe()))
+	m.expectDrainError("a0", api.DrainRequest{Force: true}, "last storage node")
+	m.stopNodes("b1")
+	m.commitMap(DrainNode(m.layout, "b1", api.DrainRequest{Successor: "b2"}, m.observe()))
+	m.stopNodes("c1")
+	m.expectDrainError("c1", api.DrainRequest{Successor: "c2"}, "only copies")
 }
