@@ -79,7 +79,7 @@ type Actions struct {
 }
 
 // Machine is the protocol state of one incarnation of one node. It is not safe for concurrent use.
-// Every now parameter is the positive, monotonic time since the incarnation started.
+// Every now parameter is the positive, monotonic time since the incarnation started, including any suspension of the machine.
 type Machine struct {
 	options        Options
 	incarnation    uint64

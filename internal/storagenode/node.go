@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/uptime"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
@@ -66,14 +67,14 @@ type Options struct {
 // Node is the set of replicas of one storage node. It is safe for concurrent use.
 type Node struct {
 	options   Options
-	startedAt time.Time
+	uptime    *uptime.Clock
 	store     *store.Store
 	storage   *storage.Storage
 	metrics   *metrics
 	pacer     pacer
 	uploads   uploads
 	freshness atomic.Pointer[replication.Freshness]
-	// correctedStart is startedAt on the corrected wall clock, in Unix nanoseconds, or 0 before the first tick.
+	// correctedStart is the start of uptime on the corrected wall clock, in Unix nanoseconds, or 0 before the first tick.
 	correctedStart atomic.Int64
 	truncateBefore atomic.Uint64 // A wal.Location.
 
@@ -105,7 +106,7 @@ func Open(options Options) (*Node, error) {
 	}
 	options.applyDefaults()
 	n := &Node{
-		options: options, startedAt: time.Now(), failed: make(chan error, 1), uploads: uploads{byID: map[uint64]*upload{}},
+		options: options, uptime: uptime.Start(), failed: make(chan error, 1), uploads: uploads{byID: map[uint64]*upload{}},
 		truncationSignal: make(chan struct{}, 1), activitySignal: make(chan struct{}, 1),
 		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
@@ -177,7 +178,7 @@ func (n *Node) update(input func(now time.Duration)) bool {
 	if n.stopCause != nil {
 		return false
 	}
-	now := time.Since(n.startedAt)
+	now := n.uptime.Elapsed()
 	input(now)
 	n.machine.Drain(now, n.performActions)
 	for _, lane := range n.lanes {
@@ -293,20 +294,20 @@ func (n *Node) Store() *store.Store { return n.store }
 // Between ticks it follows the monotonic clock, so a jump of the wall clock is outvoted before it shows.
 func (n *Node) Now() time.Time {
 	if start := n.correctedStart.Load(); start != 0 {
-		return time.Unix(0, start).Add(time.Since(n.startedAt))
+		return time.Unix(0, start).Add(n.uptime.Elapsed())
 	}
 	return n.options.Now()
 }
 
 // publishClock updates Now. The caller holds the mutex of the machine.
 func (n *Node) publishClock() {
-	now := time.Since(n.startedAt)
+	now := n.uptime.Elapsed()
 	n.correctedStart.Store(n.machine.CorrectedTime(now).Add(-now).UnixNano())
 }
 
 // Coverage returns the shards that the node can serve now. It takes no lock.
 func (n *Node) Coverage() stream.Coverage {
-	return n.freshness.Load().Evaluate(time.Since(n.startedAt))
+	return n.freshness.Load().Evaluate(n.uptime.Elapsed())
 }
 
 // Ready returns nil if the node serves every shard of which it is an active full replica.
@@ -319,7 +320,7 @@ func (n *Node) Ready() error {
 
 // Lags yields each shard in Coverage with the age of its freshness proof.
 func (n *Node) Lags() iter.Seq2[shard.ID, time.Duration] {
-	return n.freshness.Load().Lags(time.Since(n.startedAt))
+	return n.freshness.Load().Lags(n.uptime.Elapsed())
 }
 
 // Status describes the node's replication progress.

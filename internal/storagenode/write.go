@@ -66,7 +66,7 @@ func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) 
 }
 
 func (n *Node) submitWrite(pending *pendingWrite) {
-	pending.write.SentAt = pending.call.Received.Sub(n.startedAt)
+	pending.write.SentAt = n.uptime.ElapsedAt(pending.call.Received)
 	err := n.storage.PrepareWrite(&pending.write, &pending.request, n.options.Meta.Current().Catalog)
 	reply := &pending.write.Reply
 	reply.Hidden = reply.Hidden[:0]

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/uptime"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
@@ -41,14 +42,14 @@ type Options struct {
 // Follower runs on a reader node and keeps its store equal to its source's. It is safe for concurrent use.
 type Follower struct {
 	options   Options
-	startedAt time.Time
+	uptime    *uptime.Clock
 	store     *store.Store
 	freshness atomic.Pointer[replication.Freshness]
 	link      atomic.Pointer[storageapi.PeerStatus]
-	// wallOffset is the source's wall clock, in Unix nanoseconds, at startedAt.
+	// wallOffset is the source's wall clock, in Unix nanoseconds, at the start of uptime.
 	wallOffset   atomic.Int64
 	appliedCount atomic.Uint64
-	lastProofAt  atomic.Int64 // A time.Duration since startedAt.
+	lastProofAt  atomic.Int64 // A time.Duration of uptime.
 
 	// mutex guards shards, and orders the changes to the store other than the installation of a snapshot.
 	mutex  sync.Mutex
@@ -63,8 +64,8 @@ type Follower struct {
 
 // Open loads the reader's store and starts following. A shard enters Coverage with its first proof.
 func Open(options Options) (*Follower, error) {
-	f := &Follower{options: options, startedAt: time.Now(), snapshotSignal: make(chan struct{}, 1), failed: make(chan error, 1)}
-	f.wallOffset.Store(f.startedAt.UnixNano())
+	f := &Follower{options: options, uptime: uptime.Start(), snapshotSignal: make(chan struct{}, 1), failed: make(chan error, 1)}
+	f.wallOffset.Store(time.Now().UnixNano())
 	f.link.Store(&storageapi.PeerStatus{})
 	state, storeOptions := options.Meta.Current(), options.StoreOptions
 	storeOptions.ShardCount, storeOptions.Catalog, storeOptions.Now, storeOptions.Logger = len(state.Map.Shards), state.Catalog, f.Now, options.Logger
@@ -142,12 +143,12 @@ func (f *Follower) Store() *store.Store { return f.store }
 
 // Now returns the source's wall clock, so that set elements expire together on both.
 func (f *Follower) Now() time.Time {
-	return time.Unix(0, f.wallOffset.Load()).Add(time.Since(f.startedAt))
+	return time.Unix(0, f.wallOffset.Load()).Add(f.uptime.Elapsed())
 }
 
 // Coverage returns the shards that the node can serve now. It takes no lock.
 func (f *Follower) Coverage() stream.Coverage {
-	if now := time.Since(f.startedAt); f.hasSource(now) {
+	if now := f.uptime.Elapsed(); f.hasSource(now) {
 		return f.freshness.Load().Evaluate(now)
 	}
 	return stream.Coverage{}
@@ -160,7 +161,7 @@ func (f *Follower) hasSource(now time.Duration) bool {
 // Ready returns nil if the node serves every shard of its source.
 func (f *Follower) Ready() error {
 	freshness := f.freshness.Load()
-	if !freshness.Active.IsEmpty() && !f.hasSource(time.Since(f.startedAt)) {
+	if !freshness.Active.IsEmpty() && !f.hasSource(f.uptime.Elapsed()) {
 		return fmt.Errorf("the source %s has sent no freshness proof for %v", f.getSource(), sourceTimeout)
 	}
 	return freshness.CheckServing()

@@ -68,7 +68,7 @@ func (p *puller) pullOnce(source shardmap.NodeID) error {
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, pullTimeout)
 	defer cancel()
-	requestedAt := time.Since(p.startedAt)
+	requestedAt := p.uptime.Elapsed()
 	request := pullRequest{p.cursor, max(0, p.nextProofAt-requestedAt)}
 	body, err := p.options.Transport.Call(ctx, source, transport.ClassReplication, methodPull, request.encode())
 	if err != nil {
@@ -84,8 +84,8 @@ func (p *puller) pullOnce(source shardmap.NodeID) error {
 	}
 	if request.waitTime == 0 {
 		p.nextProofAt = requestedAt + proofInterval
-		p.wallOffset.Store(p.reply.wallTime.Add(-time.Since(p.startedAt)).UnixNano())
-		p.link.Store(&storageapi.PeerStatus{Node: string(source), Reachable: true, RoundTrip: time.Since(p.startedAt) - requestedAt})
+		p.wallOffset.Store(p.reply.wallTime.Add(-p.uptime.Elapsed()).UnixNano())
+		p.link.Store(&storageapi.PeerStatus{Node: string(source), Reachable: true, RoundTrip: p.uptime.Elapsed() - requestedAt})
 	}
 	p.cursor = p.reply.next
 	return p.applyReply(&p.reply, requestedAt)
