@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -102,7 +103,7 @@ func (m *model) computeScore(plan *query.Plan, scope *query.Scope, values []sche
 		}
 	}
 	if value := m.getValue(values, plan.Profile.TimeField); plan.Profile.HalfLife > 0 && !value.IsAbsent() {
-		unixMicros = value.Int64()
+		unixMicros = int64(binary.LittleEndian.Uint64(value[len(value)-8:])) // The score time, if the value has one.
 	}
 	return plan.Profile.Score(sum, unixMicros) + boost
 }

@@ -94,6 +94,9 @@ func (g *generator) drawValues() []schema.Value {
 		if g.IntN(12) > 0 {
 			values[id] = g.drawValue(field)
 		}
+		if value := values[id]; value.IsTimestamp() && value.Int64() > 0 && value.Int64()/time.Hour.Microseconds()%5 == 0 {
+			values[id] = value.WithScoreTime(value.Int64()/1000 - 30*time.Hour.Milliseconds())
+		}
 	}
 	return values
 }

@@ -17,6 +17,7 @@ func TestReadValuesReturnsTheBytesOfPut(t *testing.T) {
 		schema.CounterValue(-3), schema.NumberValue(math.Copysign(0, -1)), schema.NumberValue(0), schema.BooleanValue(false), schema.BooleanValue(true),
 		schema.TimestampValue(time.Unix(0, 0)), schema.TimestampValue(time.Unix(-5, 0)), schema.KeywordsValue(), schema.KeywordsValue("a", ""),
 		schema.StringValue(schema.TypeKeyword, ""), schema.StringValue(schema.TypeText, "two words"), schema.StringValue(schema.TypeJSON, "[1]"),
+		schema.TimestampValue(time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)).WithScoreTime(1000),
 	}
 	collection := &schema.Collection{Name: "items", Version: 1}
 	for position, value := range values {

@@ -37,7 +37,7 @@ func KeywordsValue(keywords ...string) Value {
 }
 
 func newFixedValue(valueType Type, bits uint64) Value {
-	return binary.LittleEndian.AppendUint64(append(make(Value, 0, 9), byte(valueType)), bits)
+	return binary.LittleEndian.AppendUint64(append(make(Value, 0, fixedValueBytes), byte(valueType)), bits)
 }
 
 // CounterValue returns a counter's total.
@@ -99,7 +99,7 @@ func (v Value) IsWellFormed() bool {
 	case TypeKeyword, TypeKeywords, TypeText, TypeJSON:
 		return true
 	case TypeCounter, TypeNumber, TypeBoolean, TypeTimestamp:
-		return len(v) == 9
+		return len(v) == fixedValueBytes
 	default:
 		return false
 	}

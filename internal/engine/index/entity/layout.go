@@ -38,6 +38,9 @@ type Field struct {
 	jsonKey  string
 	hasher   *shard.Hasher
 	zoneMap  // Counters only.
+	// Timestamps only: the position of the score time in the record, and the memory of the records.
+	scoreTime *Field
+	arena     *arena
 }
 
 // IsFixedWidth reports whether the field is a counter, number, boolean or timestamp.
@@ -58,7 +61,7 @@ func (f *Field) Key(words []uint64) (key uint64, present bool) {
 	case f.Type == schema.TypeNumber && word != 0:
 		return query.NumberKey(math.Float64frombits(^word)), true
 	default:
-		return word, word != 0
+		return word ^ extractScoreTimeFlag(word), word != 0
 	}
 }
 
@@ -74,7 +77,7 @@ func (f *Field) Float64(words []uint64) float64 {
 // Int64 returns the value of a timestamp or boolean field, or 0 if it is absent.
 func (f *Field) Int64(words []uint64) int64 {
 	if word := words[f.Position]; word != 0 {
-		return int64(word ^ 1<<63)
+		return int64(word ^ extractScoreTimeFlag(word) ^ 1<<63)
 	}
 	return 0
 }
@@ -87,9 +90,11 @@ func (f *Field) encodeWord(value schema.Value) uint64 {
 		return uint64(value.Int64())
 	case f.Type == schema.TypeNumber:
 		return ^uint64(value.Int64())
-	default:
-		return query.IntegerKey(value.Int64())
 	}
+	if _, scoreTime := value.CutScoreTime(); len(scoreTime) > 0 {
+		return query.IntegerKey(value.Int64()) | scoreTimeFlag
+	}
+	return query.IntegerKey(value.Int64())
 }
 
 // Layout maps the fields of one schema version to storage. It is immutable.
@@ -125,9 +130,13 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 		l.Fields = append(l.Fields, field)
 	}
 	// Short values go first, so that they share a cache line with the id.
-	for _, fieldType := range []schema.Type{schema.TypeKeyword, schema.TypeKeywords, schema.TypeText, schema.TypeJSON} {
+	for _, fieldType := range []schema.Type{schema.TypeKeyword, schema.TypeKeywords, schema.TypeTimestamp, schema.TypeText, schema.TypeJSON} {
 		for id := firstAdded; id < len(fields); id++ {
 			if field := &l.Fields[id]; field.Type == fieldType {
+				if fieldType == schema.TypeTimestamp {
+					field.scoreTime, field.arena = &Field{ID: field.ID, Type: fieldType}, l.arena
+					field = field.scoreTime
+				}
 				field.Position = len(l.recordFields)
 				l.recordFields = append(l.recordFields, *field)
 			}
@@ -261,8 +270,8 @@ func (l *Layout) Encode(buffer []byte, words []uint64, id []byte, values []schem
 	for index := range l.recordFields {
 		if id := int(l.recordFields[index].ID); id < len(blobs) && blobs[id] != 0 {
 			buffer = l.arena.appendBlobAddress(buffer, blobs[id])
-		} else if id < len(values) && !values[id].IsAbsent() {
-			buffer = append(binary.AppendUvarint(buffer, uint64(len(values[id].Bytes())+1)), values[id].Bytes()...)
+		} else if body, present := getRecordBody(values, id); present {
+			buffer = append(binary.AppendUvarint(buffer, uint64(len(body)+1)), body...)
 		} else {
 			buffer = append(buffer, 0)
 		}

@@ -2,7 +2,6 @@ package entity
 
 import (
 	"github.com/feeddb/feeddb/internal/base/codec"
-	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -35,8 +34,12 @@ func (f *Field) appendValue(buffer []byte, words []uint64, record Record) []byte
 	case words[f.Position] == 0:
 	case f.Type == schema.TypeNumber:
 		return codec.AppendUint64(append(buffer, byte(f.Type)), ^words[f.Position])
-	default: // IntegerKey is its own inverse.
-		return codec.AppendUint64(append(buffer, byte(f.Type)), query.IntegerKey(int64(words[f.Position])))
+	default:
+		buffer = codec.AppendUint64(append(buffer, byte(f.Type)), uint64(f.Int64(words)))
+		if extractScoreTimeFlag(words[f.Position]) != 0 {
+			scoreTime, _ := record.Body(f.scoreTime)
+			return append(buffer, scoreTime...)
+		}
 	}
 	return buffer
 }

@@ -56,7 +56,7 @@ func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequ
 		c.appendTerms()
 		c.appendTemplate(&values)
 		entry.Sum = c.Ranking.Sum(c.row.Words)
-		entry.BaseScore = c.Ranking.Score(entry.Sum, c.row.Words)
+		entry.BaseScore = c.Ranking.Score(entry.Sum, &c.row)
 	} else {
 		c.terms.appendList(UnknownTerm)
 	}

@@ -47,8 +47,8 @@ func (r *Ranking) assignBounds(output *Segment, entries []buildEntry, start, end
 }
 
 // computeSumLimit returns the sum limit bits of the placement of a row under bound.
-func (r *Ranking) computeSumLimit(bound float64, words []uint64) uint32 {
-	return uint32(newPlacement(0, math.Exp2(bound-2*computeMargin(bound)-r.Score(0, words))-1))
+func (r *Ranking) computeSumLimit(bound float64, row *entity.Row) uint32 {
+	return uint32(newPlacement(0, math.Exp2(bound-2*computeMargin(bound)-r.Score(0, row))-1))
 }
 
 // While a build replaces an entry, the slot's sum limit must hold for the old and the new bound.
@@ -73,7 +73,7 @@ func (r *Ranking) lowerSumLimits(part *buildPart) (needsFlush bool) {
 			if !r.exchangeSumLimit(part.output, entry.slot(), limitBits, false) || !layout.ReadRow(entry.slot(), &row) {
 				continue
 			}
-			if sum := r.Sum(row.Words); sum > placement(limitBits).sumLimit() && r.Score(sum, row.Words) > entry.score() {
+			if sum := r.Sum(row.Words); sum > placement(limitBits).sumLimit() && r.Score(sum, &row) > entry.score() {
 				needsFlush = r.reinsert(r.store.Record(row.Record).ID()) || needsFlush
 			}
 		}

@@ -140,7 +140,7 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 			if entry.taggedSlot&risingFlag != 0 {
 				sum = b.addHeadroom(sum)
 			}
-			entry.key, entry.weight = encodeScore(b.Score(sum, row.Words)), uint32(computeWeight(layout, row.Record))
+			entry.key, entry.weight = encodeScore(b.Score(sum, &row)), uint32(computeWeight(layout, row.Record))
 			b.entries.Items, b.totalWeight = append(b.entries.Items, entry), b.totalWeight+int(entry.weight)
 		}
 	})
@@ -229,7 +229,7 @@ func (b *build) indexPart(part *buildPart) {
 				if output.isFirst() {
 					output.Columns.setRank(rank, row.IDKey, &terms)
 				}
-				part.sumLimits.Items[rank] = b.computeSumLimit(output.Bound(uint32(rank)), row.Words)
+				part.sumLimits.Items[rank] = b.computeSumLimit(output.Bound(uint32(rank)), &row)
 			}
 			builder.Add(terms.Keys, columnKeys)
 		}

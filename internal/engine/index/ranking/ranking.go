@@ -172,7 +172,7 @@ func (r *Ranking) Update(change *Change, previousWords []uint64) (needsFlush boo
 func (r *Ranking) addHeadroom(sum float64) float64 { return 1.5*sum + r.largestIncrement }
 
 func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (needsFlush bool) {
-	entry := MemtableEntry{Bound: r.Score(sumLimit, change.Words), IDKey: change.IDKey, Record: change.Record, taggedSlot: change.Slot | flags}
+	entry := MemtableEntry{Bound: r.Score(sumLimit, &change.Row), IDKey: change.IDKey, Record: change.Record, taggedSlot: change.Slot | flags}
 	weight, analyzedWeight := computeWeight(change.Layout, change.Record), 1
 	if weight <= maxAnalyzedWeight {
 		analyzedWeight = weight

@@ -41,11 +41,11 @@ func (s *Scorer) Sum(words []uint64) (sum float64) {
 }
 
 // Score returns the base score that a row has with the weighted sum.
-func (s *Scorer) Score(sum float64, words []uint64) float64 {
+func (s *Scorer) Score(sum float64, row *entity.Row) float64 {
 	if s.Profile.HalfLife <= 0 {
 		return s.Profile.Score(sum, 0)
 	}
-	return s.Profile.Score(sum, s.fields[s.Profile.TimeField].Int64(words))
+	return s.Profile.Score(sum, s.fields[s.Profile.TimeField].ScoreTime(row))
 }
 
 // findLargestIncrement returns the largest effect on the weighted sum of changing one counter by 1.

@@ -36,7 +36,7 @@ func (s *searcher) reportCandidate(candidate candidate, row *scoredRow) {
 		return
 	}
 	if row != nil {
-		baseScore := s.scorer.Score(s.scorer.Sum(row.Words), row.Words)
+		baseScore := s.scorer.Score(s.scorer.Sum(row.Words), &row.Row)
 		isRejected := candidate.bound-source.Bound(rank)+baseScore < s.top.threshold
 		if !(isRejected && source.HasHeadroom(rank)) && !source.HasFallen(rank, baseScore) {
 			return

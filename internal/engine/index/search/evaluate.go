@@ -74,7 +74,7 @@ func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
 // keepRow adds the result of readMatchingRow to the batch if it can reach the result with boost.
 func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 	if sum := s.scorer.Sum(row.Words); row.template == nil || sum != row.knownSum {
-		row.baseScore = s.scorer.Score(sum, row.Words)
+		row.baseScore = s.scorer.Score(sum, &row.Row)
 	}
 	if row.pending = pending; row.baseScore+boost >= s.top.threshold {
 		s.rowCount++

@@ -259,7 +259,7 @@ func (s *searcher) skipEarlierPages(plan *segmentPlan) {
 	for end := plan.rankCount; plan.firstRank+maxBatchLength < end; {
 		middle := (plan.firstRank + end) / 2
 		if row := s.readCurrentRow(plan.segment, middle, middle+maxBatchLength/2); row != nil &&
-			!s.isAfterCursor(s.scorer.Score(s.scorer.Sum(row.Words), row.Words), row.Record) {
+			!s.isAfterCursor(s.scorer.Score(s.scorer.Sum(row.Words), &row.Row), row.Record) {
 			plan.firstRank = middle
 		} else {
 			end = middle
