@@ -46,6 +46,11 @@ func (s Set) MergeElements(buffer []byte, elements []Element) (Set, error) {
 		group, rest = radixsort.CutGroup(rest)
 		m.mergeWinners(elements, group)
 	}
+	return m.appendRemainder()
+}
+
+// appendRemainder returns the merged set, completed by the unread part of the base.
+func (m *setMerger) appendRemainder() (Set, error) {
 	if m.hasBase {
 		m.appendElement(&m.base.Element)
 	}

@@ -13,7 +13,7 @@ import (
 // The first byte of an operand of an entity. These layouts exist in memory only.
 const (
 	operandSum   = iota // The field (1 byte) and the sum of its increments (16) follow.
-	operandState        // An encoded crdt.Entity follows. A record has at most one, and a replaced record has one.
+	operandState        // An encoded crdt.Entity follows. A replaced record has one. Only that of a large entity has several.
 
 	sumOperandSize = 18
 	// An operand of a set is a timestamp (8 bytes) and an origin (8), and then for each element
@@ -56,7 +56,7 @@ func (c *changes) addState(record writebuffer.Record, encoded []byte) {
 	copy(operand[1:], encoded)
 }
 
-// findState returns the encoded crdt.Entity of record, or nil if it holds only sums.
+// findState returns the newest encoded crdt.Entity of record, or nil if it holds only sums.
 func (c *changes) findState(record writebuffer.Record) []byte {
 	for operand := range c.entities.Operands(record, 0) {
 		if operand[0] == operandState {
@@ -68,8 +68,10 @@ func (c *changes) findState(record writebuffer.Record) []byte {
 
 // appendEntity appends the encoding of what applyToEntity does to an empty entity. It overwrites scratch.
 func (c *changes) appendEntity(buffer []byte, record writebuffer.Record, scratch *crdt.Entity) ([]byte, error) {
+	operandCount := 0
 	for operand := range c.entities.Operands(record, 0) {
-		if operand[0] == operandSum {
+		operandCount++
+		if operand[0] == operandSum || operandCount > 1 {
 			scratch.Reset()
 			err := c.applyToEntity(record, scratch)
 			return scratch.AppendTo(buffer), err
@@ -80,16 +82,21 @@ func (c *changes) appendEntity(buffer []byte, record writebuffer.Record, scratch
 
 // applyToEntity turns the state of an entity before the changes into its state after them.
 func (c *changes) applyToEntity(record writebuffer.Record, entity *crdt.Entity) error {
-	if state := c.findState(record); c.entities.IsReplaced(record) {
-		if err := entity.Decode(state); err != nil {
+	var edit crdt.Entity
+	isObsolete := c.entities.IsReplaced(record)
+	for operand := range c.entities.Operands(record, 0) {
+		var err error
+		switch {
+		case operand[0] != operandState:
+		case isObsolete:
+			isObsolete, err = false, entity.Decode(operand[1:])
+		default:
+			err = edit.Decode(operand[1:])
+			entity.Merge(&edit)
+		}
+		if err != nil {
 			return err
 		}
-	} else if state != nil {
-		var edit crdt.Entity
-		if err := edit.Decode(state); err != nil {
-			return err
-		}
-		entity.Merge(&edit)
 	}
 	for operand := range c.entities.Operands(record, 0) {
 		if operand[0] == operandSum {
@@ -102,15 +109,20 @@ func (c *changes) applyToEntity(record writebuffer.Record, entity *crdt.Entity) 
 // appendElements appends the writes to a set that are newer than end. Their values are immutable.
 func (c *changes) appendElements(elements []crdt.Element, record writebuffer.Record, end writebuffer.Operand) []crdt.Element {
 	for operand := range c.sets.Operands(record, end) {
-		stamp := crdt.Stamp{
-			Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(operand)),
-			Origin:    stream.Origin(binary.LittleEndian.Uint64(operand[8:])),
-		}
-		for unread := operand[stampSize:]; len(unread) > 0; {
-			header, start := binary.Uvarint(unread)
-			end := start + int(header>>1)
-			elements, unread = append(elements, crdt.NewElement(unread[start:end], stamp, header&1 != 0)), unread[end:]
-		}
+		elements = appendOperandElements(elements, operand)
+	}
+	return elements
+}
+
+func appendOperandElements(elements []crdt.Element, operand []byte) []crdt.Element {
+	stamp := crdt.Stamp{
+		Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(operand)),
+		Origin:    stream.Origin(binary.LittleEndian.Uint64(operand[8:])),
+	}
+	for unread := operand[stampSize:]; len(unread) > 0; {
+		header, start := binary.Uvarint(unread)
+		end := start + int(header>>1)
+		elements, unread = append(elements, crdt.NewElement(unread[start:end], stamp, header&1 != 0)), unread[end:]
 	}
 	return elements
 }

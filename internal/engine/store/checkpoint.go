@@ -145,6 +145,7 @@ func (s *shardState) freezeChanges(snapshot *pebble.Snapshot) bool {
 			return false
 		}
 		s.drainQueue()
+		s.collectChangedSets()
 		s.frozen = &frozenChanges{changes: s.active, shard: s.id}
 		s.frozen.identities, s.identityEnd = s.identities.Freeze()
 		s.frozen.metadata, s.latestFrozenWrite = s.metadata, max(s.latestFrozenWrite, s.active.latestWrite)
@@ -217,11 +218,17 @@ func (f *frozenChanges) writeEntities(writer *tableWriter) (err error) {
 }
 
 func (f *frozenChanges) writeSets(writer *tableWriter) error {
-	var elements []crdt.Element
-	var key, value []byte
+	var builder setBuilder
+	var key, memory []byte
 	for record := range f.sets.SortedRecords() {
-		elements = f.appendElements(elements[:0], record, 0)
-		key, value = keyspaceSet.appendKey(key[:0], f.shard, f.sets.Key(record)), crdt.BuildSet(value, elements)
+		for operand := range f.sets.Operands(record, 0) {
+			builder.addOperand(operand)
+		}
+		value, err := builder.finishSet(&memory, nil)
+		if err != nil {
+			return err
+		}
+		key = keyspaceSet.appendKey(key[:0], f.shard, f.sets.Key(record))
 		writer.writeRecord(key, value, f.sets.IsReplaced(record))
 	}
 	return writer.err

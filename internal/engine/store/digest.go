@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -12,13 +13,13 @@ import (
 // ErrBeforeHorizon means that a shard can no longer compute its digest as of the requested time.
 var ErrBeforeHorizon = errors.New("the time is before the horizon")
 
-// setDigest is the sum of the digest terms of a shard's sets. Sets are written without being read,
-// so it cannot be maintained incrementally. It is computed by a scan and reused while it holds.
-type setDigest struct {
-	sum        crdt.Int128
-	setVersion uint64
-	validity   crdt.Interval
-}
+const (
+	// A digest yields after digestSliceBytes, which are about 100 µs of work. A yield that lasts
+	// minContendedYield shows that other work needs the processor, and the digest then sleeps for digestPause.
+	digestSliceBytes  = 48 << 10
+	minContendedYield = 100 * time.Microsecond
+	digestPause       = 2 * time.Millisecond
+)
 
 // Digest returns a hash of a shard's entities and of the set elements that are present at asOf.
 // Replicas that have applied the same entries have the same digest, whatever each has reclaimed.
@@ -28,36 +29,48 @@ func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error)
 		return digest, err
 	}
 	defer s.endCall()
-	entityDigest, sets, scan, err := state.beginDigest(asOf)
+	cache := &state.setDigest
+	cache.computing.Lock()
+	defer cache.computing.Unlock()
+	sum, scan, err := state.beginDigest(asOf)
 	if err != nil {
 		return digest, err
 	}
-	if scan != nil {
-		digester := crdt.NewSetDigester(asOf.UnixMilli())
-		if err := scan.visitSets(newDigestVisitor(s.collections.Load(), digester)); err != nil {
-			return digest, err
-		}
-		sets.sum, sets.validity = digester.Sum, digester.Validity
-		state.mutex.Lock()
-		state.setDigest = sets
-		state.mutex.Unlock()
+	ranges, err := scan.computeRanges()
+	if err != nil {
+		return digest, err
 	}
-	return entityDigest.Add(sets.sum).Bytes(), nil
+	state.mutex.Lock()
+	cache.ranges = ranges // They are ignored if the cache has been dropped meanwhile.
+	state.mutex.Unlock()
+	for index := range ranges {
+		sum = sum.Add(ranges[index].sum)
+	}
+	return sum.Bytes(), nil
 }
 
-// beginDigest returns the two parts of the digest. If scan is not nil, the caller must add its sets.
-func (s *shardState) beginDigest(asOf time.Time) (entityDigest crdt.Int128, sets setDigest, scan *setScan, err error) {
+// paceDigests records that a digest has read sizeBytes. Digests run at full speed only on an idle processor.
+func (s *Store) paceDigests(sizeBytes int) {
+	if s.metrics.digestedBytes.Add(uint64(sizeBytes))%digestSliceBytes >= uint64(sizeBytes) {
+		return
+	}
+	start := time.Now()
+	concurrency.Yield()
+	if time.Since(start) >= minContendedYield {
+		time.Sleep(digestPause)
+	}
+}
+
+// beginDigest returns the digest of the entities, and a scan of the sets as of the same instant.
+func (s *shardState) beginDigest(asOf time.Time) (entityDigest crdt.Int128, scan *digestScan, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if earliest := computeExpiredBy(s.horizon); asOf.UnixMilli() < earliest {
-		return entityDigest, sets, nil, fmt.Errorf("digest of shard %d as of %s: %w: elements that expired before %s may have been reclaimed",
+		return entityDigest, nil, fmt.Errorf("digest of shard %d as of %s: %w: elements that expired before %s may have been reclaimed",
 			s.id, asOf.UTC().Format(time.RFC3339), ErrBeforeHorizon, time.UnixMilli(earliest).UTC().Format(time.RFC3339))
 	}
-	if s.setDigest.setVersion == s.setVersion && s.setDigest.validity.Contains(asOf.UnixMilli()) {
-		return s.entityDigest, s.setDigest, nil, nil
-	}
-	scan, err = s.openShardSetScan()
-	return s.entityDigest, setDigest{setVersion: s.setVersion, validity: crdt.UnboundedInterval()}, scan, s.store.recordFailure(err)
+	scan, err = s.openDigestScan(asOf.UnixMilli())
+	return s.entityDigest, scan, err
 }
 
 // newDigestVisitor returns a function that adds one stored set to digester.

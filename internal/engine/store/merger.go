@@ -14,17 +14,19 @@ type valueMerger struct {
 	keyspace      keyspace
 	merged, spare []byte
 	left, right   crdt.Entity
-	// Of a set's operands, merged is the largest. Finish merges the elements of all others into it in one pass.
-	elements      []crdt.Element
+	// Of a set's operands, merged is the largest. Finish merges all others into it in one pass.
+	builder       setBuilder
 	elementMemory []byte
 }
+
+const maxPooledMergerBytes = 4 << 20
 
 var valueMergerPool = sync.Pool{New: func() any { return &valueMerger{} }}
 
 func newValueMerger(key, value []byte) (pebble.ValueMerger, error) {
 	merger := valueMergerPool.Get().(*valueMerger)
 	merger.keyspace, merger.merged = keyspace(key[0]), append(merger.merged[:0], value...)
-	merger.elements, merger.elementMemory = merger.elements[:0], merger.elementMemory[:0]
+	merger.elementMemory = merger.elementMemory[:0]
 	return merger, nil
 }
 
@@ -57,7 +59,10 @@ func (m *valueMerger) mergeEntities(value []byte) ([]byte, error) {
 	return m.left.AppendTo(m.spare[:0]), nil
 }
 
-func (m *valueMerger) addSet(value []byte) (err error) {
+func (m *valueMerger) addSet(value []byte) error {
+	if len(m.elementMemory) > maxPooledMergerBytes {
+		m.elementMemory = nil // Growing it would copy what the builder still aliases.
+	}
 	start := len(m.elementMemory)
 	if len(value) > len(m.merged) {
 		m.elementMemory = append(m.elementMemory, m.merged...)
@@ -65,20 +70,19 @@ func (m *valueMerger) addSet(value []byte) (err error) {
 	} else {
 		m.elementMemory = append(m.elementMemory, value...)
 	}
-	m.elements, err = crdt.Set(m.elementMemory[start:]).AppendElements(m.elements)
-	return err
+	m.builder.addSet(m.elementMemory[start:])
+	return m.builder.err
 }
 
-func (m *valueMerger) Finish(bool) (_ []byte, _ io.Closer, err error) {
-	if len(m.elements) == 0 {
-		return m.merged, m, nil
-	}
-	m.spare, err = crdt.Set(m.merged).MergeElements(m.spare, m.elements)
-	return m.spare, m, err
+func (m *valueMerger) Finish(bool) ([]byte, io.Closer, error) {
+	merged, err := m.builder.finishSet(&m.spare, m.merged) // Outside keyspaceSet the builder is empty.
+	return merged, m, err
 }
 
 // Close is called once Pebble no longer uses the result of Finish.
 func (m *valueMerger) Close() error {
-	valueMergerPool.Put(m)
+	if cap(m.merged)+cap(m.spare) <= maxPooledMergerBytes {
+		valueMergerPool.Put(m)
+	}
 	return nil
 }

@@ -11,8 +11,8 @@ import (
 
 // bufferedSet holds the writes to one set that no checkpoint has saved.
 type bufferedSet struct {
-	elements   []crdt.Element
-	isReplaced bool // The stored set is obsolete.
+	operands   [][]byte // They are immutable.
+	isReplaced bool     // The stored set is obsolete.
 }
 
 // setScan is a consistent view of some sets of one shard. It is opened under the shard's mutex,
@@ -23,7 +23,8 @@ type setScan struct {
 	buffered map[string]bufferedSet // By key suffix.
 	fields   []schema.FieldID       // The fields to visit, or nil for all.
 
-	mergedMemory crdt.Set
+	builder      setBuilder
+	mergedMemory []byte
 }
 
 // listLayers returns the shard's buffered changes, oldest first.
@@ -35,29 +36,14 @@ func (s *shardState) listLayers() []*changes {
 	return []*changes{s.active}
 }
 
-func (s *shardState) openSetScan(bounds *pebble.IterOptions, fields []schema.FieldID) (*setScan, error) {
-	iterator, err := s.stored.NewIter(bounds)
-	return &setScan{store: s.store, iterator: iterator, buffered: map[string]bufferedSet{}, fields: fields}, err
-}
-
-// openShardSetScan covers every set of the shard.
-func (s *shardState) openShardSetScan() (*setScan, error) {
-	scan, err := s.openSetScan(keyspaceSet.computeBounds(s.id), nil)
-	for _, layer := range s.listLayers() {
-		for record := range layer.sets.Records() {
-			scan.addBuffered(layer, record)
-		}
-	}
-	return scan, err
-}
-
 // openEntitySetScan covers one or more sets of one entity. Their keys are adjacent.
 func (s *shardState) openEntitySetScan(entityKey []byte, fields []schema.FieldID) (*setScan, error) {
 	prefix := slices.Clip(keyspaceSet.appendKey(nil, s.id, entityKey))
-	scan, err := s.openSetScan(&pebble.IterOptions{
+	iterator, err := s.stored.NewIter(&pebble.IterOptions{
 		LowerBound: append(prefix, byte(slices.Min(fields))),
 		UpperBound: append(prefix, byte(slices.Max(fields)), 0),
-	}, fields)
+	})
+	scan := &setScan{store: s.store, iterator: iterator, buffered: map[string]bufferedSet{}, fields: fields}
 	for _, layer := range s.listLayers() {
 		for _, field := range fields {
 			if record := layer.findSet(entityKey, field); record != 0 {
@@ -78,7 +64,7 @@ func (s *setScan) addBuffered(layer *changes, record writebuffer.Record) {
 	if layer.sets.IsReplaced(record) {
 		set = bufferedSet{isReplaced: true}
 	}
-	set.elements = layer.appendElements(set.elements, record, 0)
+	set.operands = slices.AppendSeq(set.operands, layer.sets.Operands(record, 0))
 	s.buffered[suffix] = set
 }
 
@@ -108,8 +94,12 @@ func (s *setScan) visitSet(suffix []byte, stored crdt.Set, visit func(suffix []b
 	if buffered.isReplaced {
 		stored = nil
 	}
-	if s.mergedMemory, err = stored.MergeElements(s.mergedMemory, buffered.elements); err != nil {
+	for _, operand := range buffered.operands {
+		s.builder.addOperand(operand)
+	}
+	merged, err := s.builder.finishSet(&s.mergedMemory, stored)
+	if err != nil {
 		return err
 	}
-	return visit(suffix, s.mergedMemory)
+	return visit(suffix, merged)
 }

@@ -23,8 +23,10 @@ const (
 	minimumChunkSize = 512
 	maximumChunks    = 1 << (32 - offsetBits)
 
-	// A record is: newest operand (4 bytes), replaced flag (1), key length (2), key.
+	// A record is: newest operand (4 bytes), flags (1), key length (2), key.
 	recordHeaderSize = 7
+	replacedFlag     = 1
+	changedFlag      = 2
 	// An operand is: next older operand (4 bytes), data length (4), data.
 	operandHeaderSize = 8
 	slotSize          = 8
@@ -171,12 +173,20 @@ func (b *Buffer) Key(record Record) []byte {
 func (b *Buffer) Replace(record Record) {
 	data := b.resolveAddress(uint32(record))
 	binary.LittleEndian.PutUint32(data, 0)
-	data[4] = 1
+	data[4] = replacedFlag | changedFlag
 }
 
 // IsReplaced reports whether Replace has been called for record, which may be 0.
 func (b *Buffer) IsReplaced(record Record) bool {
-	return record != 0 && b.resolveAddress(uint32(record))[4] != 0
+	return record != 0 && b.resolveAddress(uint32(record))[4]&replacedFlag != 0
+}
+
+// TakeChangeMark reports whether Replace or AddOperand has been called for record since the previous call.
+func (b *Buffer) TakeChangeMark(record Record) bool {
+	flags := &b.resolveAddress(uint32(record))[4]
+	isChanged := *flags&changedFlag != 0
+	*flags &^= changedFlag
+	return isChanged
 }
 
 // AddOperand makes a new operand the newest of record, and returns its size zeroed bytes.
@@ -185,7 +195,9 @@ func (b *Buffer) AddOperand(record Record, size int) []byte {
 	data := b.resolveAddress(address)
 	binary.LittleEndian.PutUint32(data, uint32(b.Newest(record)))
 	binary.LittleEndian.PutUint32(data[4:], uint32(size))
-	binary.LittleEndian.PutUint32(b.resolveAddress(uint32(record)), address)
+	header := b.resolveAddress(uint32(record))
+	binary.LittleEndian.PutUint32(header, address)
+	header[4] |= changedFlag
 	return data[operandHeaderSize:][:size:size]
 }
 
