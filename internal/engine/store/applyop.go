@@ -14,7 +14,7 @@ import (
 
 // applyScratch is memory that a shard reuses from one op to the next.
 type applyScratch struct {
-	entity                          crdt.Entity
+	entity, outlined                crdt.Entity
 	encoded, storedKey, storedValue []byte
 	writes                          []listcache.Write
 	values                          index.Values
@@ -37,6 +37,9 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 	}
 	if !op.Identity.IsZero() {
 		s.active.identityBytes += identity.RecordSize
+	}
+	if current := s.findOutline(target.key); current != nil {
+		return s.applyToOutline(op, target, stamp, current)
 	}
 	var kinds uint
 	for position := range op.Changes {
@@ -154,17 +157,24 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 	s.active.entities.Replace(record)
 	s.bufferState(target, record, entity)
 
-	if entity.IsVisible() {
-		if digestChange != (crdt.Int128{}) {
-			s.scratch.indexer.putEntity(target.collection, target.id, entity)
-		}
-		if exists && !wasVisible {
-			delete(s.unindexed, crdt.ComputeSeededHash(target.key))
-		}
-		return nil
+	if isLargeEntity(entity) {
+		s.addOutline(target.key, s.scratch.indexer.newOutline(target, entity))
+	} else if entity.IsVisible() && digestChange != (crdt.Int128{}) {
+		s.scratch.indexer.putEntity(target.collection, target.id, entity)
 	}
-	s.hideEntity(target, getEntityLifecycle(entity), wasVisible)
+	if exists || !entity.IsVisible() {
+		s.recordVisibility(target, entity, wasVisible)
+	}
 	return nil
+}
+
+// recordVisibility follows a change of entity. The caller has indexed it if it is visible.
+func (s *shardState) recordVisibility(target *entityReference, entity *crdt.Entity, wasVisible bool) {
+	if !entity.IsVisible() {
+		s.hideEntity(target, getEntityLifecycle(entity), wasVisible)
+	} else if !wasVisible {
+		delete(s.unindexed, crdt.ComputeSeededHash(target.key))
+	}
 }
 
 func (s *shardState) bufferState(target *entityReference, record writebuffer.Record, state *crdt.Entity) {

@@ -29,7 +29,7 @@ func (s *shardState) isCertainToWin(op *operation.Op, target *entityReference, s
 }
 
 // tryApplyWinningEdit buffers an op for which isCertainToWin holds as a merge operand.
-// It changes nothing and returns false if a counter is or would be at a limit of int64.
+// It changes nothing and returns false if a counter is or would be at a limit of int64, or if the entity would become large.
 func (s *shardState) tryApplyWinningEdit(op *operation.Op, target *entityReference, stamp crdt.Stamp) bool {
 	edit, values := &s.scratch.entity, &s.scratch.values
 	edit.Reset()
@@ -50,6 +50,15 @@ func (s *shardState) tryApplyWinningEdit(op *operation.Op, target *entityReferen
 		}
 		digestChange = digestChange.Subtract(target.hash.DigestRegister(field.ID, values.ByField[field.ID]))
 		values.ByField[field.ID] = field.Value
+	}
+	sizeBytes := 0
+	for id, value := range values.ByField[:len(target.Fields)] {
+		if target.Fields[id].Type != schema.TypeCounter {
+			sizeBytes += len(value)
+		}
+	}
+	if sizeBytes > maxSmallEntityBytes {
+		return false
 	}
 	s.entityDigest = s.entityDigest.Add(digestChange)
 	s.bufferState(target, s.active.entities.Insert(target.key), edit)

@@ -63,8 +63,16 @@ func (l *entityLoader) indexBatch(batch *loadBatch) error {
 		if err != nil {
 			return err
 		}
-		if latestWrite = max(latestWrite, decoder.entity.FindLatestWrite()); decoder.entity.IsVisible() {
+		latestWrite = max(latestWrite, decoder.entity.FindLatestWrite())
+		if isLargeEntity(&decoder.entity) {
+			created := batch.indexer.newOutline(&target, &decoder.entity)
+			l.mutex.Lock()
+			s.addOutline(target.key, created)
+			l.mutex.Unlock()
+		} else if decoder.entity.IsVisible() {
 			batch.indexer.putEntity(target.collection, target.id, &decoder.entity)
+		}
+		if decoder.entity.IsVisible() {
 			continue
 		}
 		l.mutex.Lock()

@@ -24,8 +24,9 @@ type shardState struct {
 	mutex      sync.Mutex // Guards the fields from here to scratch.
 	identities *identity.Table
 	active     *changes
-	isDirty    bool   // The next checkpoint has something to save.
-	setVersion uint64 // Rises with every change to a set.
+	outlines   map[crdt.SeededHash]*outline // Nil until the shard has a large entity.
+	isDirty    bool                         // The next checkpoint has something to save.
+	setVersion uint64                       // Rises with every change to a set.
 	// Identities before partialPackEnd, in Unix milliseconds, may belong to the pack being applied.
 	partialPackEnd int64
 	metadata

@@ -145,5 +145,8 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 			collectionIndex.RemoveShard(state.id)
 		}
 	}
+	if err := state.releaseOutlines(); err != nil {
+		return s.recordFailure(err)
+	}
 	return s.recordFailure(state.loadStoredState(1))
 }

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// An op on a small entity may read, hash and rewrite all of it. A large entity instead has an outline in memory, so
+// that the cost of an op does not depend on the values that it leaves alone. journal/large-entities.md has the measurements.
+
+// maxSmallEntityBytes is the size of the registers above which an entity gets an outline.
+const maxSmallEntityBytes = 4 << 10
+
+// outline is the current state of a large entity, visible or not, in which a stub replaces each long value.
+// It owns the blobs of its stubs.
+type outline struct {
+	collection schema.CollectionID
+	id         string
+	encoded    []byte // A crdt.Entity.
+}
+
+// stub stands for a value of stubSize bytes or more, so no other value of an outline is as long.
+// It holds the value's type (1 byte), its blob (8), its size (4), its digest term (16), and padding.
+type stub []byte
+
+const stubSize = 64
+
+func isStub(value schema.Value) bool { return len(value) == stubSize }
+
+func (s stub) getBlob() index.Blob    { return index.Blob(binary.LittleEndian.Uint64(s[1:])) }
+func (s stub) getValueSize() int      { return int(binary.LittleEndian.Uint32(s[9:])) }
+func (s stub) getDigest() crdt.Int128 { return crdt.DecodeInt128(s[13:]) }
+
+func isLargeEntity(entity *crdt.Entity) bool {
+	sizeBytes := 0
+	for position := range entity.Fields {
+		sizeBytes += len(entity.Fields[position].Value)
+	}
+	return sizeBytes > maxSmallEntityBytes
+}
+
+// replaceLongValues moves the long values of entity to blobs, and leaves stubs.
+func replaceLongValues(target *entityReference, entity *crdt.Entity) {
+	for position := range entity.Fields {
+		field := &entity.Fields[position]
+		if len(field.Value) < stubSize {
+			continue
+		}
+		created := make([]byte, stubSize)
+		created[0] = field.Value[0]
+		binary.LittleEndian.PutUint64(created[1:], uint64(target.index.StoreBlob(target.id, field.Value)))
+		binary.LittleEndian.PutUint32(created[9:], uint32(len(field.Value)))
+		*(*[16]byte)(created[13:]) = target.hash.DigestRegister(field.ID, field.Value).Bytes()
+		field.Value = created
+	}
+}
+
+func appendBlobs(blobs []index.Blob, outlined *crdt.Entity) []index.Blob {
+	for position := range outlined.Fields {
+		if value := outlined.Fields[position].Value; isStub(value) {
+			blobs = append(blobs, stub(value).getBlob())
+		}
+	}
+	return blobs
+}
+
+// digestOutline returns the digest of the entity that outlined stands for.
+func digestOutline(hash crdt.KeyHash, outlined *crdt.Entity) crdt.Int128 {
+	digest := hash.DigestEntity(outlined)
+	for position := range outlined.Fields {
+		if field := &outlined.Fields[position]; isStub(field.Value) {
+			digest = digest.Subtract(hash.DigestRegister(field.ID, field.Value)).Add(stub(field.Value).getDigest())
+		}
+	}
+	return digest
+}
+
+// putOutline is putEntity for an entity with stubs.
+func (i *entityIndexer) putOutline(target *entityReference, outlined *crdt.Entity) {
+	var blobs [schema.MaxFields]index.Blob
+	values := i.collectValues(target.collection, outlined)
+	for id, value := range values {
+		if isStub(value) {
+			blobs[id] = stub(value).getBlob()
+		}
+	}
+	target.index.Put(target.id, values, blobs[:len(values)]...)
+}
+
+// newOutline turns entity into its outline, and indexes it if it is visible.
+func (i *entityIndexer) newOutline(target *entityReference, entity *crdt.Entity) *outline {
+	replaceLongValues(target, entity)
+	if entity.IsVisible() {
+		i.putOutline(target, entity)
+	}
+	return &outline{collection: target.ID, id: string(target.id), encoded: entity.AppendTo(nil)}
+}
+
+func (s *shardState) addOutline(key []byte, added *outline) {
+	if s.outlines == nil {
+		s.outlines = map[crdt.SeededHash]*outline{}
+	}
+	s.outlines[crdt.ComputeSeededHash(key)] = added
+}
+
+// findOutline returns nil for a small entity.
+func (s *shardState) findOutline(key []byte) *outline {
+	if len(s.outlines) == 0 {
+		return nil
+	}
+	return s.outlines[crdt.ComputeSeededHash(key)]
+}
+
+// applyToOutline applies a deduplicated op to a large entity, and buffers it as a merge operand.
+func (s *shardState) applyToOutline(op *operation.Op, target *entityReference, stamp crdt.Stamp, current *outline) error {
+	edit, entity := &s.scratch.entity, &s.scratch.outlined
+	if err := entity.Decode(current.encoded); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(op.Changes, func(change operation.Change) bool { return crdt.IsSetChange(&change) }) {
+		s.applySetChanges(op, target, stamp)
+	}
+	edit.Reset()
+	edit.Apply(op, stamp)
+	record := s.active.entities.Insert(target.key)
+	if edit.Purged {
+		s.active.entities.Replace(record)
+	}
+	s.bufferState(target, record, edit)
+
+	replaceLongValues(target, edit)
+	blobs := appendBlobs(appendBlobs(make([]index.Blob, 0, 8), entity), edit)
+	wasVisible, previousDigest := entity.IsVisible(), digestOutline(target.hash, entity)
+	entity.Merge(edit)
+	digestChange := digestOutline(target.hash, entity).Subtract(previousDigest)
+	s.entityDigest = s.entityDigest.Add(digestChange)
+	if entity.IsVisible() && digestChange != (crdt.Int128{}) {
+		s.scratch.indexer.putOutline(target, entity)
+	}
+	s.recordVisibility(target, entity, wasVisible)
+	releaseUnusedBlobs(target, blobs, entity)
+
+	s.scratch.encoded = entity.AppendTo(s.scratch.encoded[:0]) // entity aliases current.encoded.
+	current.encoded = append(current.encoded[:0], s.scratch.encoded...)
+	if entity.Purged {
+		delete(s.outlines, crdt.ComputeSeededHash(target.key))
+	}
+	return nil
+}
+
+// releaseUnusedBlobs frees those of blobs that outlined does not have. It has no others.
+func releaseUnusedBlobs(target *entityReference, blobs []index.Blob, outlined *crdt.Entity) {
+	used := appendBlobs(make([]index.Blob, 0, 8), outlined)
+	for _, blob := range blobs {
+		if len(used) < len(blobs) && !slices.Contains(used, blob) {
+			target.index.ReleaseBlob(target.id, blob)
+		}
+	}
+}
+
+// releaseOutlines frees the blobs of a shard whose entities have left the indexes.
+func (s *shardState) releaseOutlines() error {
+	indexes, entity := s.store.collections.Load().indexes, &s.scratch.outlined
+	for _, released := range s.outlines {
+		if err := entity.Decode(released.encoded); err != nil {
+			return err
+		}
+		for _, blob := range appendBlobs(nil, entity) {
+			indexes[released.collection].ReleaseBlob([]byte(released.id), blob)
+		}
+	}
+	s.outlines = nil
+	return nil
+}
