@@ -1,4 +1,4 @@
-// Package resourceusage measures the calling process, for benchmarks.
+// Package resourceusage measures the calling process.
 package resourceusage
 
 import (
