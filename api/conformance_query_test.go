@@ -40,12 +40,14 @@ func checkMatching(t tester) {
 		`"filters": [{"field": "views", "lt": 10}]`:                               "a b d",
 		`"filters": [{"field": "created_at", "lt": "2024-03-27T09:00:00+09:00"}]`: "b",
 		`"ids": ["d", "b", "b", "absent"]`:                                        "b d",
+		`"sources": []`:                                                           "",
 		`"ids": []`:                                                               "",
 		`"ids": ["a", "b"], "exclude": {"ids": ["a"]}`:                            "b",
 
 		viewer + `"sources": [{"field": "creator", "in_viewer": "follows"}]`:       "b c",
 		viewer + `"filters": [{"field": "creator", "not_in_viewer": "follows"}]`:   "a d",
 		viewer + `"exclude": {"viewer_fields": ["hidden", "seen"], "ids": ["d"]}`:  "b",
+		viewer + `"sources": [], "exclude": {"viewer_fields": ["seen"]}`:           "",
 		absentViewer + `"sources": [{"field": "creator", "in_viewer": "follows"}]`: "",
 		absentViewer + `"exclude": {"viewer_fields": ["seen"]}, "explain": true`:   "a b c d",
 	} {

@@ -24,7 +24,7 @@ func checkSchemas(t tester) {
 	t.sendRequest("PUT", path, `{"fields": {`+field+`}}`).expectJSON(200, `{"version": 1}`)
 	for index, profiles := range []string{`{"top": {"weights": {"views": 1}}}`, `{"top": {"weights": {"views": 2}}}`, `null`} {
 		members := fmt.Sprintf(`"fields": {%s, %s}, "rank_profiles": %s}`, field, counter, profiles)
-		body, expected := "{"+strings.Replace(members, `, "rank_profiles": null`, "", 1), fmt.Sprintf(`{"version": %d, %s`, index+2, members)
+		body, expected := "{"+strings.Replace(members, "null", "{}", 1), fmt.Sprintf(`{"version": %d, %s`, index+2, members)
 		t.sendRequest("PUT", fmt.Sprintf("%s?if_version=%d", path, index), body).expectError(409, api.CodeVersionMismatch, "if_version")
 		t.sendRequest("PUT", fmt.Sprintf("%s?if_version=%d", path, index+1), body).expectJSON(200, expected)
 		for _, region := range localcluster.Regions {

@@ -321,9 +321,15 @@ components:
       additionalProperties: false
       required: [fields]
       properties:
-        version: {type: integer, format: int64, description: Ignored in a request.}
+        version: {type: integer, format: int64, description: A request with a version below the collection's cannot change the schema. 0 is the same as none.}
         fields: {type: object, minProperties: 1, additionalProperties: {$ref: "#/components/schemas/Field"}}
-        rank_profiles: {type: object, additionalProperties: {$ref: "#/components/schemas/RankProfile"}}
+        rank_profiles:
+          description: Required if the collection has some. An empty object removes them all.
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/RankProfile"}
+        default_rank_profile:
+          description: The profile of queries that name none. If it is absent, the previous default or only profile stays the default.
+          type: string
     Field:
       type: object
       additionalProperties: false
@@ -412,11 +418,11 @@ components:
       required: [collection]
       properties:
         collection: {type: string}
-        rank_profile: {type: string, description: Required if the collection has several.}
+        rank_profile: {type: string, description: Required if the collection has several and no default.}
         limit: {type: integer, minimum: 1, maximum: 1000, default: 20}
         deadline_ms: {$ref: "#/components/schemas/Deadline"}
         viewer: {$ref: "#/components/schemas/Viewer"}
-        sources: {type: array, items: {$ref: "#/components/schemas/Source"}, description: A hit matches at least one.}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}, description: A hit matches at least one. An empty list matches nothing.}
         filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: A hit passes all.}
         text: {type: string, description: Every word occurs in a hit's text fields.}
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}

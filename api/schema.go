@@ -3,10 +3,14 @@ package api
 
 // Schema is the body of PUT and GET /v1/collections/{name}.
 type Schema struct {
-	// Version is set in responses and ignored in requests.
-	Version      uint64                 `json:"version,omitzero"`
-	Fields       map[string]Field       `json:"fields"`
-	RankProfiles map[string]RankProfile `json:"rank_profiles,omitempty"`
+	// Version is set in responses. A request with a nonzero Version below the collection's cannot change the schema.
+	Version uint64           `json:"version,omitzero"`
+	Fields  map[string]Field `json:"fields"`
+	// RankProfiles may be nil only if the collection has none. An empty map removes them all.
+	RankProfiles map[string]RankProfile `json:"rank_profiles,omitzero"`
+	// DefaultRankProfile is used by queries that name no profile. If it is empty, the previous default
+	// stays as long as that profile exists. A collection's only profile is always its default.
+	DefaultRankProfile string `json:"default_rank_profile,omitzero"`
 }
 
 // Field declares one field of a collection.

@@ -58,6 +58,9 @@ func newSchemaSetCommand(connection *connectionFlags) *cobra.Command {
 		Use:     "set COLLECTION FILE",
 		Aliases: []string{"put"},
 		Short:   "Create a collection or change its schema, from a JSON file (- is standard input)",
+		Long: `Create a collection or change its schema, from a JSON file (- is standard input).
+The file lists every field and rank profile; "rank_profiles": {} removes all profiles.
+A file with an outdated "version" cannot change the schema: run 'schema get' again, or remove that key.`,
 		Example: `  echo '{"fields": {"caption": {"type": "text"}, "views": {"type": "counter"}}}' | feeddb schema set videos -`,
 		Args:    cobra.ExactArgs(2),
 	}

@@ -92,6 +92,8 @@ type Collection struct {
 	Version  uint64        `json:"version"`
 	Fields   []Field       `json:"fields"`             // Later versions only append.
 	Profiles []RankProfile `json:"profiles,omitempty"` // Sorted by Name.
+	// DefaultProfile is empty or the name of one of Profiles.
+	DefaultProfile string `json:"default_profile,omitempty"`
 }
 
 // FindField returns the id of the field with the given name.
@@ -112,6 +114,22 @@ func (c *Collection) FindProfile(name string) *RankProfile {
 		}
 	}
 	return nil
+}
+
+// FindDefaultProfile returns the rank profile of queries that name none, or nil.
+func (c *Collection) FindDefaultProfile() *RankProfile {
+	if len(c.Profiles) == 1 {
+		return &c.Profiles[0]
+	}
+	return c.FindProfile(c.DefaultProfile)
+}
+
+// ListProfileNames returns the names of the rank profiles, sorted.
+func (c *Collection) ListProfileNames() (names []string) {
+	for index := range c.Profiles {
+		names = append(names, c.Profiles[index].Name)
+	}
+	return names
 }
 
 // Catalog is one version of all schemas. The zero value is the empty catalog.

@@ -30,23 +30,43 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 	if ifVersion != nil && *ifVersion != current.Version {
 		return nil, api.Errorf(api.CodeVersionMismatch, "if_version is %d, but collection %q is at version %d", *ifVersion, name, current.Version)
 	}
-	next := &Collection{ID: current.ID, Name: name, Version: current.Version + 1, Fields: slices.Clone(current.Fields)}
-	if err := next.addFields(definition.Fields); err != nil {
-		return nil, err
-	}
-	if err := next.addProfiles(definition.RankProfiles, current); err != nil {
-		return nil, err
-	}
-	sameProfiles := slices.EqualFunc(next.Profiles, current.Profiles, func(a, b RankProfile) bool {
-		return a.Name == b.Name && a.Version == b.Version
-	})
-	if len(next.Fields) == len(current.Fields) && sameProfiles {
+	next, err := current.applyDefinition(definition)
+	if next == current {
 		return c, nil
+	}
+	// A version above the collection's is not outdated: the definition was copied from another collection or cluster.
+	if definition.Version != 0 && definition.Version < current.Version {
+		return nil, api.Errorf(api.CodeVersionMismatch, "version is %d, but collection %q is at version %d; read the schema again and repeat the change",
+			definition.Version, name, current.Version)
+	}
+	if err != nil {
+		return nil, err
 	}
 	collections := make([]*Collection, max(len(c.Collections), int(next.ID)+1))
 	copy(collections, c.Collections)
 	collections[next.ID] = next
 	return &Catalog{Version: c.Version + 1, Collections: collections, Secret: c.Secret}, nil
+}
+
+// applyDefinition returns the next version of the collection, or the receiver if definition changes nothing.
+func (c *Collection) applyDefinition(definition api.Schema) (*Collection, error) {
+	next := &Collection{ID: c.ID, Name: c.Name, Version: c.Version + 1, Fields: slices.Clone(c.Fields)}
+	if err := next.addFields(definition.Fields); err != nil {
+		return nil, err
+	}
+	if err := next.addProfiles(definition.RankProfiles, c); err != nil {
+		return nil, err
+	}
+	if err := next.setDefaultProfile(definition.DefaultRankProfile, c); err != nil {
+		return nil, err
+	}
+	sameProfiles := slices.EqualFunc(next.Profiles, c.Profiles, func(a, b RankProfile) bool {
+		return a.Name == b.Name && a.Version == b.Version
+	})
+	if len(next.Fields) == len(c.Fields) && sameProfiles && next.DefaultProfile == c.DefaultProfile {
+		return c, nil
+	}
+	return next, nil
 }
 
 func (c *Collection) addFields(definitions map[string]api.Field) error {
@@ -98,6 +118,10 @@ func parseField(name string, definition api.Field) (field Field, err error) {
 }
 
 func (c *Collection) addProfiles(definitions map[string]api.RankProfile, current *Collection) error {
+	if definitions == nil && len(current.Profiles) > 0 {
+		return api.Errorf(api.CodeSchemaConflict, `rank_profiles is absent, but collection %q has the rank profiles %q; include them, or send "rank_profiles": {} to remove them`,
+			c.Name, current.ListProfileNames())
+	}
 	if len(definitions) > MaxProfiles {
 		return newSchemaError("rank_profiles has %d profiles; the limit is %d", len(definitions), MaxProfiles)
 	}
@@ -110,6 +134,21 @@ func (c *Collection) addProfiles(definitions map[string]api.RankProfile, current
 			profile = replaceProfile(*existing, profile)
 		}
 		c.Profiles = append(c.Profiles, profile)
+	}
+	return nil
+}
+
+// setDefaultProfile keeps the default of current if name is empty.
+func (c *Collection) setDefaultProfile(name string, current *Collection) error {
+	if name != "" && c.FindProfile(name) == nil {
+		return newSchemaError("default_rank_profile is %.80q; expected one of the rank profiles %q", name, c.ListProfileNames())
+	}
+	name = cmp.Or(name, current.DefaultProfile)
+	if name == "" && len(current.Profiles) == 1 && len(c.Profiles) > 1 {
+		name = current.Profiles[0].Name
+	}
+	if c.FindProfile(name) != nil {
+		c.DefaultProfile = name
 	}
 	return nil
 }
@@ -152,7 +191,10 @@ func (c *Collection) parseProfile(name string, definition api.RankProfile) (prof
 
 // Definition returns the collection in the form of the HTTP interface.
 func (c *Collection) Definition() api.Schema {
-	definition := api.Schema{Version: c.Version, Fields: map[string]api.Field{}, RankProfiles: map[string]api.RankProfile{}}
+	definition := api.Schema{Version: c.Version, Fields: map[string]api.Field{}, DefaultRankProfile: c.DefaultProfile}
+	if len(c.Profiles) > 0 {
+		definition.RankProfiles = map[string]api.RankProfile{}
+	}
 	for _, field := range c.Fields {
 		definition.Fields[field.Name] = api.Field{Type: field.Type.String(), TTL: formatDuration(field.TTL)}
 	}

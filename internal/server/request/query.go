@@ -71,6 +71,9 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	}
 	p.readExclude(exclude)
 	p.readIDs(ids)
+	if plan := &p.query.Plan; sources.IsPresent() && len(plan.Sources) == 0 {
+		plan.HasIDs, plan.IDs = true, plan.IDs[:0] // Matches nothing, and needs no shard.
+	}
 	p.readFields(fields)
 	p.readPageAfter(pageAfter)
 	if p.err != nil {
@@ -94,25 +97,19 @@ func (p *QueryParser) resetQuery() {
 }
 
 func (p *QueryParser) readProfile(value jsontree.Value) {
-	switch profiles := p.collection.Profiles; {
+	profile := p.collection.FindDefaultProfile()
+	if value.IsPresent() {
+		profile = p.collection.FindProfile(string(p.readKeyword(value)))
+	}
+	switch {
+	case profile != nil:
+		p.query.Plan.Profile = *profile
 	case value.IsPresent():
-		if profile := p.collection.FindProfile(string(p.readKeyword(value))); profile != nil {
-			p.query.Plan.Profile = *profile
-		} else {
-			p.rejectf(api.CodeUnknownRankProfile, value, "collection %q has the rank profiles %q", p.collection.Name, listNames(profiles))
-		}
-	case len(profiles) == 1:
-		p.query.Plan.Profile = profiles[0]
-	case len(profiles) > 1:
-		p.failf(api.CodeMissingKey, p.root, `lacks "rank_profile"; collection %q has several: %q`, p.collection.Name, listNames(profiles))
+		p.rejectf(api.CodeUnknownRankProfile, value, "collection %q has the rank profiles %q", p.collection.Name, p.collection.ListProfileNames())
+	case len(p.collection.Profiles) > 0:
+		p.failf(api.CodeMissingKey, p.root, `lacks "rank_profile"; collection %q has no default_rank_profile among %q`,
+			p.collection.Name, p.collection.ListProfileNames())
 	}
-}
-
-func listNames(profiles []schema.RankProfile) (names []string) {
-	for _, profile := range profiles {
-		names = append(names, profile.Name)
-	}
-	return names
 }
 
 func (p *QueryParser) readStale(value jsontree.Value) {

@@ -10,20 +10,22 @@ import (
 // ParseSchema checks the structure of a collection's definition. schema.Catalog.Evolve checks its meaning.
 func ParseSchema(body []byte) (api.Schema, *api.Error) {
 	var r reader
-	var fields, profiles, version jsontree.Value
-	if !r.parseBody(body) || !r.bindObject(r.root, required("fields", &fields), optional("rank_profiles", &profiles), optional("version", &version)) {
+	var fields, profiles, defaultProfile, version jsontree.Value
+	if !r.parseBody(body) || !r.bindObject(r.root, required("fields", &fields), optional("rank_profiles", &profiles),
+		optional("default_rank_profile", &defaultProfile), optional("version", &version)) {
 		return api.Schema{}, r.err
 	}
+	definition := api.Schema{Fields: map[string]api.Field{}, DefaultRankProfile: r.readOptionalString(defaultProfile)}
 	if version.IsPresent() {
-		r.readInteger(version, 0, math.MaxInt64) // Ignored, so that the body of a GET is valid in a PUT.
+		definition.Version = uint64(r.readInteger(version, 0, math.MaxInt64))
 	}
-	definition := api.Schema{Fields: map[string]api.Field{}, RankProfiles: map[string]api.RankProfile{}}
 	if r.hasMembers(fields) {
 		for name, field := range fields.Members {
 			definition.Fields[string(name)] = r.readFieldDefinition(field)
 		}
 	}
 	if r.hasMembers(profiles) {
+		definition.RankProfiles = map[string]api.RankProfile{}
 		for name, profile := range profiles.Members {
 			definition.RankProfiles[string(name)] = r.readProfileDefinition(profile)
 		}

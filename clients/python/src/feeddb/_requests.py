@@ -24,11 +24,16 @@ class RankProfile(TypedDict, total=False):
 
 
 class Schema(TypedDict, total=False):
-    """The definition of a collection. The version is set in responses and ignored in requests."""
+    """The definition of a collection.
+
+    A request with an outdated version cannot change the schema. rank_profiles is required if the
+    collection has some, and {} removes them all. Queries that name no profile use default_rank_profile.
+    """
 
     version: int
     fields: Required[dict[str, Field]]
     rank_profiles: dict[str, RankProfile]
+    default_rank_profile: str
 
 
 class Op(TypedDict, total=False):

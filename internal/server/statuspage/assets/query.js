@@ -29,7 +29,7 @@ export function renderCollections(names) {
 
 function loadProfiles() {
   callRouter(`v1/collections/${encodeURIComponent(collection.value)}`).then((schema) => {
-    profile.replaceChildren(...Object.keys(schema.rank_profiles ?? {}).map((name) => new Option(name)));
+    profile.replaceChildren(...Object.keys(schema.rank_profiles ?? {}).map((name) => new Option(name, name, false, name === schema.default_rank_profile)));
     updateRequest();
   }, renderError);
 }
