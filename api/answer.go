@@ -23,8 +23,12 @@ type QueryResponse struct {
 	Hits []Hit `json:"hits"`
 	Coverage
 	// ViewerMissing is true if the query ran with empty lists because the viewer's shard is missing.
-	ViewerMissing bool    `json:"viewer_missing"`
-	TookMS        float64 `json:"took_ms"`
+	ViewerMissing bool `json:"viewer_missing"`
+	// ViewerFound is nil for a query without a viewer. It is false if the viewer is unknown or purged, or its shard is missing.
+	ViewerFound *bool `json:"viewer_found,omitzero"`
+	// NextCursor continues a query that had a Cursor.
+	NextCursor string  `json:"next_cursor,omitzero"`
+	TookMS     float64 `json:"took_ms"`
 	// Explain lists the calls to storage nodes, if the query asked for it.
 	Explain []CallTrace `json:"explain,omitzero"`
 }

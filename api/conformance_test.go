@@ -42,6 +42,7 @@ func TestConformance(t *testing.T) {
 		{"field types", checkFieldTypes}, {"counters", checkCounters}, {"lifecycle", checkLifecycle}, {"invalid writes", checkInvalidWrites},
 		{"hidden ops", checkHiddenOps},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"text", checkText}, {"invalid queries", checkInvalidQueries},
+		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize},
 		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
 		{"split", checkSplit}, {"missing shards", checkMissingShards},
 	} {

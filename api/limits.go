@@ -28,5 +28,7 @@ const (
 	MaxListValues     = 50_000 // Values in all lists of one query together.
 	MaxConditions     = 1000   // Sources, and also filters, of one query.
 	MaxQueryTextBytes = 4096
-	MaxBoost          = 1e15 // In magnitude.
+	MaxCursorHits     = 20_000   // A cursor that covers this many hits has no next page.
+	MaxAnswerBytes    = 32 << 20 // Of the hits of one query.
+	MaxBoost          = 1e15     // In magnitude.
 )

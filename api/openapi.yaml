@@ -427,6 +427,7 @@ components:
         text: {type: string, description: Every word occurs in a hit's text fields.}
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         exclude: {$ref: "#/components/schemas/Exclude"}
+        cursor: {type: string, description: "Empty for the first page of a scroll, then the next_cursor of the previous page."}
         page_after: {$ref: "#/components/schemas/PageAfter"}
         stale: {type: string, enum: [include, exclude], default: include}
         fields: {$ref: "#/components/schemas/Strings"}
@@ -494,6 +495,8 @@ components:
         reasons: {$ref: "#/components/schemas/Reasons"}
         took_ms: {type: number}
         viewer_missing: {type: boolean, description: The query ran with empty lists.}
+        viewer_found: {type: boolean, description: "Present if the query has a viewer. False if that is unknown or purged, or its shard is missing."}
+        next_cursor: {type: string, description: Present if the query has a cursor.}
         explain: {type: array, items: {$ref: "#/components/schemas/CallTrace"}}
     Hit:
       type: object

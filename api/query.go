@@ -16,6 +16,8 @@ type QueryRequest struct {
 	IDs       []string   `json:"ids,omitzero"`
 	Exclude   *Exclude   `json:"exclude,omitzero"`
 	PageAfter *PageAfter `json:"page_after,omitzero"`
+	// Cursor is "" for the first page of a scroll, and then the NextCursor of the previous page.
+	Cursor *string `json:"cursor,omitzero"`
 	// Stale is StaleInclude (the default) or StaleExclude.
 	Stale string `json:"stale,omitzero"`
 	// Fields names the fields of each hit. The default is every field that is not a set.

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"io"
 	"log"
@@ -28,6 +29,32 @@ func TestDegradedAnswerComesWithAnErrorUnlessAllowed(t *testing.T) {
 		if _, isReported := errors.AsType[*DegradedError](err); isReported == isAllowed || answer == nil || len(answer.Hits) != 1 {
 			t.Errorf("AllowDegraded %t: answer %+v, error %v", isAllowed, answer, err)
 		}
+	}
+}
+
+func TestScrollPagesFollowsCursorsPastAShortDegradedPage(t *testing.T) {
+	answers := map[string]string{
+		"":  `{"hits": [{"id": "a"}, {"id": "b"}], "next_cursor": "1"}`,
+		"1": `{"hits": [{"id": "c"}], "next_cursor": "2", "degraded": true, "missing_shards": [3]}`,
+		"2": `{"hits": [{"id": "d"}], "next_cursor": "3"}`,
+	}
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var query api.QueryRequest
+		if json.NewDecoder(request.Body).Decode(&query) == nil && query.Cursor != nil {
+			respondWith(http.StatusOK, answers[*query.Cursor]).ServeHTTP(writer, request)
+		}
+	})
+	ids := ""
+	for page, err := range newTestClient(t, Options{}, handler).ScrollPages(t.Context(), api.QueryRequest{Limit: 2, DeadlineMS: 10_000}) {
+		if page == nil {
+			t.Fatal(err)
+		}
+		for _, hit := range page.Hits {
+			ids += hit.ID
+		}
+	}
+	if ids != "abcd" {
+		t.Errorf("ids = %q, expected abcd", ids)
 	}
 }
 

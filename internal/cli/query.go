@@ -21,7 +21,7 @@ func init() { register(newQueryCommand) }
 
 // queryFlags override and extend the query in file.
 type queryFlags struct {
-	file, viewer                   string
+	file, viewer, cursor           string
 	overrides                      api.QueryRequest
 	deadline                       time.Duration
 	sources, filters, excludedSets []string
@@ -47,6 +47,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.StringVar(&options.overrides.Stale, "stale", "", "include or exclude stale shards (default include)")
 	flags.BoolVar(&options.overrides.Explain, "explain", false, "show the time and the candidates of each storage node")
 	flags.DurationVar(&options.deadline, "deadline", 0, "time after which the router answers with what it has (default 50ms)")
+	flags.StringVar(&options.cursor, "cursor", "", "scroll: '' for the first page, then the `cursor` that the previous page printed")
 	flags.StringVar(&options.viewer, "viewer", "", "`COLLECTION/ID` of the viewer")
 	flags.StringArrayVar(&options.sources, "source", nil, "`source` of candidates: FIELD=A,B or FIELD@VIEWER_SET or *, then optionally ^BOOST")
 	flags.StringArrayVar(&options.filters, "filter", nil, "`condition`: FIELD=A,B, FIELD!=A,B, FIELD!@VIEWER_SET, or FIELD with >, >=, < or <= and a value")
@@ -94,6 +95,9 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 	query.DeadlineMS = cmp.Or(int((f.deadline + time.Millisecond - 1).Milliseconds()), query.DeadlineMS)
 	if f.overrides.Fields != nil {
 		query.Fields = f.overrides.Fields
+	}
+	if command.Flags().Changed("cursor") {
+		query.Cursor = &f.cursor
 	}
 	if f.viewer != "" {
 		collection, id, hasID := strings.Cut(f.viewer, "/")

@@ -59,6 +59,8 @@ func (r *Router) runRelay(call *transport.Request) error {
 	switch answer.Result = answer.gather.Finish(time.Now()); {
 	case !hasProfile:
 		refuseRelay(call, storageapi.RefusalProfileNotReady)
+	case answer.IsTooLarge:
+		refuseRelay(call, storageapi.RefusalTooLarge)
 	case answer.IsViewerMissing:
 		refuseRelay(call, storageapi.RefusalExpired)
 	default:
@@ -70,7 +72,7 @@ func (r *Router) runRelay(call *transport.Request) error {
 func (a *Answer) encodeRelayReply(read *routing.Read) []byte {
 	reply := storageapi.QueryReply{
 		Coverage:    stream.Coverage{Serving: read.Shards.Subtract(a.Missing), Stale: a.Stale, MaxLag: a.MaxLag},
-		ViewerLists: a.gather.ViewerLists(), ExecutionTime: time.Since(read.Start),
+		ViewerLists: a.gather.ViewerLists(), IsViewerUnknown: !a.IsViewerFound, ExecutionTime: time.Since(read.Start),
 	}
 	for _, hit := range a.Hits {
 		reply.Hits.Append(hit)

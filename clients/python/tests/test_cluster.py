@@ -57,6 +57,8 @@ class ClusterTest(unittest.TestCase):
             [(hit.id, hit.score, hit.fields["views"]) for hit in answer.hits],
             [("黒猫", 63, 2**63 - 1), ("猫とピアノ", 2, 3)],
         )
+        pages = self.client.scroll_pages(self.collection, limit=2, deadline_ms=DEADLINE_MS)
+        self.assertEqual([[hit.id for hit in page.hits] for page in pages], [["黒猫", "犬"], ["猫とピアノ"]])
 
     def test_replays_from_several_threads_count_once(self) -> None:
         entity_id, event_time = "a/b c?%é", datetime.now(UTC)

@@ -41,6 +41,11 @@ func (p *Printer) PrintSummary(answer *api.QueryResponse) {
 	p.printCoverage(answer.Coverage)
 	if answer.ViewerMissing {
 		p.Printf("  The viewer's shard is missing, so the query ran with empty lists.\n")
+	} else if answer.ViewerFound != nil && !*answer.ViewerFound {
+		p.Printf("  The viewer is unknown or purged, so the query ran with empty lists.\n")
+	}
+	if answer.NextCursor != "" {
+		p.Printf("Next page: --cursor %s\n", answer.NextCursor)
 	}
 }
 

@@ -191,9 +191,9 @@ func (s *shardState) hideEntity(target *entityReference, lifecycle operation.Lif
 	s.recordUnindexed(target.key, lifecycle)
 	if wasVisible {
 		target.index.Remove(target.id)
-		s.store.lists.Remove(crdt.ComputeSeededHash(target.key))
 	}
 	if lifecycle == operation.LifecyclePurge {
+		s.store.lists.Remove(crdt.ComputeSeededHash(target.key))
 		s.purgeSets(target)
 	}
 }

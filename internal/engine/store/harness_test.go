@@ -156,12 +156,19 @@ func (h *harness) compareEntity(collection schema.CollectionID, id []byte) error
 		return err
 	}
 	lists, err := h.store.ReadLists(collection, id, setFields, nil, func() {})
+	viewer := h.model.EvaluateViewer(collection, id, h.Now)
+	if viewer == nil && !errors.Is(err, query.ErrViewerNotFound) {
+		return fmt.Errorf("lists = %x, error = %v, expected ErrViewerNotFound", lists, err)
+	}
+	if viewer == nil {
+		return h.compareHit(collection, id, expected)
+	}
 	if err != nil {
 		return err
 	}
 	for position, field := range setFields {
 		name := crdttest.Catalog.Collections[collection].Fields[field].Name
-		elements, _ := expected[name].([]string)
+		elements, _ := viewer[name].([]string)
 		var keys []uint64
 		for _, element := range elements {
 			keys = append(keys, (&shard.Hasher{Secret: crdttest.Catalog.Secret, ShardCount: h.options.ShardCount}).ComputeKey([]byte(element)))

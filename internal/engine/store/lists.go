@@ -1,20 +1,22 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/store/listcache"
 	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
+	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // ReadLists appends, for each of fields, the query keys of the elements of that set of an entity.
-// It reuses the memory of the lists beyond len(lists). An entity that is not visible has empty lists.
-// It calls beforeLoad if the lists are not cached.
+// It reuses the memory of the lists beyond len(lists). A deleted entity keeps its lists, and one that is unknown
+// or purged gives query.ErrViewerNotFound. Only the lists of found entities are cached. It calls beforeLoad if the lists are not cached.
 func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
 	if err := s.beginCall(); err != nil {
 		return lists, err
@@ -22,16 +24,25 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 	defer s.endCall()
 	now, entity := s.options.Now().UnixMilli(), crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id))
 	lists, isCached := s.lists.Lookup(entity, fields, now, lists)
-	if isCached || len(fields) == 0 {
+	if isCached {
 		return lists, nil
 	}
 	beforeLoad()
 	state, target, err := s.resolveEntity(collectionID, id)
-	if err == nil {
+	if err == nil && len(fields) > 0 {
 		err = target.checkField(slices.Max(fields))
 	}
 	if err != nil {
 		return lists, err
+	}
+	state.mutex.Lock()
+	isFound := state.hasViewer(&target)
+	state.mutex.Unlock()
+	if !isFound {
+		return lists, cmp.Or(s.Err(), query.ErrViewerNotFound)
+	}
+	if len(fields) == 0 {
+		return lists, nil
 	}
 	memory := listMemoryPool.Get().(*[]byte)
 	defer listMemoryPool.Put(memory)
@@ -59,6 +70,19 @@ func (s *Store) resolveEntity(collectionID schema.CollectionID, id []byte) (*sha
 	target, err := s.findCollection(collectionID)
 	key := crdt.AppendKey(make([]byte, 0, len(id)+3), collectionID, id)
 	return s.shards[shard.ForEntity(id, len(s.shards))], entityReference{target, id, key, crdt.HashKey(key)}, err
+}
+
+// hasViewer reports whether an entity is written and not purged. It reports false after a failed read,
+// which stops the store. The caller holds the shard's mutex.
+func (s *shardState) hasViewer(target *entityReference) bool {
+	if target.index.Contains(target.id) {
+		return true
+	}
+	if s.unindexed[crdt.ComputeSeededHash(target.key)] != operation.LifecycleDelete {
+		return false
+	}
+	entity, err := s.readEntity(target.key)
+	return s.store.recordFailure(err) == nil && entity.Written
 }
 
 // listLoad is one miss of the list cache. It reads the disk without the shard's mutex, and then
@@ -101,13 +125,13 @@ func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
 	return err
 }
 
-// openScan returns nil if the entity is not visible.
+// openScan returns nil if the entity is no longer a viewer.
 func (l *listLoad) openScan() (*setScan, error) {
 	l.summaries = make([]crdt.Summary, len(l.fields))
 	l.shard.mutex.Lock()
 	defer l.shard.mutex.Unlock()
-	if !l.target.index.Contains(l.target.id) {
-		return nil, nil
+	if !l.shard.hasViewer(&l.target) {
+		return nil, l.shard.store.Err()
 	}
 	l.shard.drainQueue()
 	l.active, l.newest = l.shard.active, make([]writebuffer.Operand, len(l.fields))
@@ -121,8 +145,8 @@ func (l *listLoad) openScan() (*setScan, error) {
 func (l *listLoad) fillCache() {
 	l.shard.mutex.Lock()
 	defer l.shard.mutex.Unlock()
-	if l.shard.active != l.active || !l.target.index.Contains(l.target.id) {
-		return // A checkpoint, a snapshot or a delete has intervened.
+	if l.shard.active != l.active || !l.shard.hasViewer(&l.target) {
+		return // A checkpoint, a snapshot or a purge has intervened.
 	}
 	l.shard.drainQueue()
 	sets := make([]listcache.Set, 0, 4)

@@ -96,6 +96,9 @@ func TestConcurrentCallsLoseNothing(t *testing.T) {
 	for _, read := range []func(step int) error{
 		func(step int) error {
 			_, err := h.store.ReadLists(0, crdttest.FormatID(step%h.EntityCount), setFields, nil, func() {})
+			if errors.Is(err, query.ErrViewerNotFound) {
+				return nil
+			}
 			return err
 		},
 		func(step int) error {

@@ -17,6 +17,10 @@ var (
 	ErrProfileNotReady = errors.New("rank profile is not indexed")
 	// ErrSchemaUnknown means that the plan names a collection or field that this node does not know yet.
 	ErrSchemaUnknown = errors.New("collection or field is unknown to this node")
+	// ErrAnswerTooLarge means that the hits exceed api.MaxAnswerBytes.
+	ErrAnswerTooLarge = errors.New("hits exceed the size limit of an answer")
+	// ErrViewerNotFound means that the viewer was never written, or is purged.
+	ErrViewerNotFound = errors.New("viewer is unknown or purged")
 )
 
 // Operator is the test that a Condition applies.

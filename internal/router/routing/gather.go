@@ -146,7 +146,7 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 
 func (g *Gather) planCalls(now time.Time) (wakeAt time.Time, isDone bool) {
 	deadline := g.Deadline()
-	if !now.Before(deadline) || (!g.merged.IsEmpty() && !now.Before(g.getFinishTime()) && g.hasPendingAttempt(g.Shards)) {
+	if g.result.IsTooLarge || !now.Before(deadline) || (!g.merged.IsEmpty() && !now.Before(g.getFinishTime()) && g.hasPendingAttempt(g.Shards)) {
 		return now, true
 	}
 	if wakeAt = deadline; g.isLookupPending {
@@ -248,6 +248,7 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 		return
 	}
 	if reply.Refusal != storageapi.RefusalNone {
+		g.result.IsTooLarge = g.result.IsTooLarge || reply.Refusal == storageapi.RefusalTooLarge
 		g.HandleFailure(index, reasonByRefusal[reply.Refusal], now)
 		return
 	}
@@ -259,6 +260,7 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 	attempt.isPending, attempt.finishedAt, attempt.unserved, attempt.reasons = false, now, shard.Set{}, 0
 	if attempt.IsLookup {
 		g.viewerLists = append(g.viewerLists, reply.ViewerLists...)
+		g.result.IsViewerFound = !reply.IsViewerUnknown
 		g.completeLookup()
 	}
 	g.mergeReply(attempt, served, reply)

@@ -19,6 +19,8 @@ type Result struct {
 	MaxLag          time.Duration
 	Reasons         Reasons
 	IsViewerMissing bool
+	IsViewerFound   bool
+	IsTooLarge      bool // The hits, or those of one reply, exceed api.MaxAnswerBytes. The read has failed.
 	// DiscardedCalls counts the calls of a replaced fallback, and those that a relay made for an unused hedge. They were hedges in effect.
 	DiscardedCalls int
 }
@@ -123,6 +125,11 @@ func (g *Gather) Finish(now time.Time) *Result {
 			result.MaxLag = max(result.MaxLag, attempt.maxLag)
 		}
 	}
+	sizeBytes := 0
+	for index := range result.Hits {
+		sizeBytes += len(result.Hits[index].JSON)
+	}
+	result.IsTooLarge = result.IsTooLarge || sizeBytes > api.MaxAnswerBytes
 	if result.IsDegraded() {
 		g.explainDegradation(now)
 	}

@@ -30,6 +30,7 @@ var reasonByRefusal = [...]Reasons{
 	storageapi.RefusalOverloaded:      ReasonOverloaded,
 	storageapi.RefusalProfileNotReady: ReasonSchemaNotReady,
 	storageapi.RefusalSchemaUnknown:   ReasonSchemaNotReady,
+	storageapi.RefusalTooLarge:        ReasonNodeError,
 	storageapi.RefusalInternal:        ReasonNodeError,
 }
 

@@ -61,16 +61,24 @@ func (r *QueryRequest) Decode(data []byte) error {
 type QueryReply struct {
 	Refusal Refusal
 	// Coverage is restricted to the requested shards. It is empty after a refusal.
-	Coverage    stream.Coverage
-	ViewerLists []query.KeyList // The result of the lookup.
-	Hits        query.Hits
+	Coverage        stream.Coverage
+	ViewerLists     []query.KeyList // The result of the lookup.
+	IsViewerUnknown bool            // The lookup found no viewer, and ViewerLists is empty.
+	Hits            query.Hits
 	// QueueTime is how long the request waited on the node before ExecutionTime began.
 	QueueTime, ExecutionTime time.Duration
 }
 
+// unknownViewerLists is the encoding of IsViewerUnknown. No list of a viewer repeats a key.
+var unknownViewerLists = []query.KeyList{make(query.KeyList, 16)}
+
 // AppendTo encodes the reply.
 func (r *QueryReply) AppendTo(buffer []byte) []byte {
-	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), r.ViewerLists)
+	lists := r.ViewerLists
+	if r.IsViewerUnknown {
+		lists = unknownViewerLists
+	}
+	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), lists)
 	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), r.Hits.Candidates)
 	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Hits.Count), r.Hits.Data)
 }
@@ -78,8 +86,12 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 // Decode replaces the reply with the encoded one.
 func (r *QueryReply) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalInProgress))), readCoverage(reader)
+	r.Refusal, r.Coverage = Refusal(reader.Bounded(int(RefusalTooLarge))), readCoverage(reader)
 	r.ViewerLists = readLists(reader, r.ViewerLists)
+	r.IsViewerUnknown = len(r.ViewerLists) == 1 && string(r.ViewerLists[0]) == string(unknownViewerLists[0])
+	if r.IsViewerUnknown {
+		r.ViewerLists = r.ViewerLists[:0]
+	}
 	r.QueueTime, r.ExecutionTime = time.Duration(reader.Varint()), time.Duration(reader.Varint())
 	r.Hits = query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}
 	return reader.Finish()

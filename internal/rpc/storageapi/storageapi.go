@@ -35,6 +35,7 @@ const (
 	RefusalSchemaUnknown
 	RefusalInternal
 	RefusalInProgress // A hedge reached a node that is still running the same query.
+	RefusalTooLarge   // The hits exceed api.MaxAnswerBytes.
 )
 
 // appendCoverage encodes coverage.

@@ -38,6 +38,9 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if answer.Missing.IsEmpty() { // Otherwise the deadline may be near.
 		caller.Task.YieldToFlushes()
 	}
+	if answer.IsTooLarge {
+		return api.Errorf(api.CodeLimitExceeded, `the hits exceed the limit of %d MiB for one answer; lower "limit" or name fewer "fields"`, api.MaxAnswerBytes>>20)
+	}
 	if answer.IsViewerMissing && query.ViewerRequired {
 		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
 			shard.ForEntity(query.Viewer.ID, len(e.state.Map.Shards)), query.Viewer.ID)
@@ -45,6 +48,12 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	body := beginObject(e.RequestCtx, err)
 	if err == nil {
 		body = append(closeList(e.appendHits(append(body, `"hits":[`...), answer.Result), ']'), ',')
+	}
+	if err == nil && query.HasCursor {
+		body = append(parser.AppendNextCursor(append(body, `"next_cursor":"`...), answer.Hits), `",`...)
+	}
+	if err == nil && len(query.Viewer.ID) > 0 {
+		body = append(strconv.AppendBool(append(body, `"viewer_found":`...), answer.IsViewerFound), ',')
 	}
 	if query.Explain {
 		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')

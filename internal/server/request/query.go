@@ -22,6 +22,7 @@ type Query struct {
 	Viewer         storageapi.ViewerLookup // ID is empty if the query has no viewer.
 	ViewerRequired bool
 	Explain        bool
+	HasCursor      bool
 }
 
 // QueryParser parses queries and reuses its memory. The zero value is ready to use.
@@ -32,19 +33,20 @@ type QueryParser struct {
 	viewerCollection *schema.Collection // Nil if the query has no viewer.
 	hasher           shard.Hasher
 	listValueCount   int
-	keys             []uint64 // The list that is being read.
-	keyLists         []byte   // Backs every query.KeyList of the plan.
+	keys             []uint64      // The list that is being read.
+	returnedKeys     query.KeyList // The content of the cursor, in the order of its pages.
+	keyLists         []byte        // Backs every query.KeyList of the plan.
 }
 
 // Parse validates body. The result aliases body and is valid until the next call.
 func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int) (*Query, *api.Error) {
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
-	var collection, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, explain jsontree.Value
+	var collection, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
 		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit),
 		optional("deadline_ms", &deadline), optional("viewer", &viewer), optional("sources", &sources),
 		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("ids", &ids),
-		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("explain", &explain)) {
+		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("cursor", &cursor), optional("explain", &explain)) {
 		return nil, p.err
 	}
 	if p.collection = p.readCollection(collection, catalog); p.err != nil {
@@ -76,6 +78,7 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	}
 	p.readFields(fields)
 	p.readPageAfter(pageAfter)
+	p.readCursor(cursor)
 	if p.err != nil {
 		return nil, p.err
 	}

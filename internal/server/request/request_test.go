@@ -272,6 +272,7 @@ func newIncrementBatch(now time.Time, opCount int) []byte {
 func FuzzParse(f *testing.F) {
 	rules := newRules(f)
 	for _, seed := range []string{
+		`{"collection":"videos","cursor":"AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"}`,
 		feedQuery, videosSchema, string(newIncrementBatch(rules.Now, 2)),
 		`{"collection":"videos","text":"a","ids":["a"],"page_after":{"score":1,"id":"a"},"filters":[{"field":"views","gt":1.5,"not_in":[2]}]}`,
 		`{"after":"00000000000000ff","ops":[{"collection":"videos","id":"a","set":{"extra":[{}],"topics":[],"quality":1},"remove":{"tags":["a"]}}]}`,

@@ -119,6 +119,10 @@ func (s *Service) readLists(state *readState, c call) (err error) {
 	if isLoading {
 		s.listLoadCount.Add(-1)
 	}
+	if errors.Is(err, query.ErrViewerNotFound) {
+		state.reply.IsViewerUnknown = true
+		return nil
+	}
 	return err
 }
 
@@ -202,6 +206,8 @@ func (s *Service) recordRefusal(err error) storageapi.Refusal {
 		refusal, reason = storageapi.RefusalExpired, "expired"
 	case errors.Is(err, errInProgress):
 		refusal, reason = storageapi.RefusalInProgress, "in_progress"
+	case errors.Is(err, query.ErrAnswerTooLarge):
+		refusal, reason = storageapi.RefusalTooLarge, "too_large"
 	case errors.Is(err, errOverloaded):
 		refusal, reason = storageapi.RefusalOverloaded, "overloaded"
 	case errors.Is(err, query.ErrProfileNotReady):

@@ -46,6 +46,8 @@ class Answer:
     viewer_missing: bool
     took_ms: float
     explain: list[dict[str, Any]]
+    viewer_found: bool | None = None
+    next_cursor: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,7 +67,15 @@ def _parse_coverage(body: dict[str, Any]) -> Coverage:
 def parse_answer(body: dict[str, Any]) -> Answer:
     """Convert the response to POST /v1/query."""
     hits = [Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"]) for hit in body["hits"]]
-    return Answer(_parse_coverage(body), hits, body["viewer_missing"], body["took_ms"], body.get("explain", []))
+    return Answer(
+        _parse_coverage(body),
+        hits,
+        body["viewer_missing"],
+        body["took_ms"],
+        body.get("explain", []),
+        body.get("viewer_found"),
+        body.get("next_cursor"),
+    )
 
 
 def parse_entity(body: dict[str, Any]) -> Entity:

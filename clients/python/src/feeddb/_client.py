@@ -4,7 +4,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
@@ -14,6 +14,7 @@ from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteF
 from ._requests import Op, Query, Schema, encode_json
 from ._transport import Response, Transport
 
+DEFAULT_LIMIT = 20
 DEFAULT_DEADLINE_MS = 50
 ATTEMPT_LIFETIME_S = 0.5  # Exceeds the 400 ms for which an attempt can take effect after its connection has closed.
 INITIAL_BACKOFF_S = 0.02
@@ -81,6 +82,22 @@ class Client:
         answer = parse_answer(response.get_body())
         _check_coverage(answer.coverage, allow_degraded)
         return answer
+
+    def scroll_pages(
+        self, collection: str, *, allow_degraded: bool = False, **query: Unpack[Query]
+    ) -> Iterator[Answer]:
+        """Yield the pages of a query. Each has the best hits that no earlier page had.
+
+        The iteration ends after a short page that lacks no shard, and after an empty page.
+        """
+        query.setdefault("cursor", "")
+        while True:
+            page = self.query(collection, allow_degraded=allow_degraded, **query)
+            yield page
+            is_short = len(page.hits) < query.get("limit", DEFAULT_LIMIT)
+            if not page.hits or page.next_cursor is None or (is_short and not page.coverage.missing_shards):
+                return
+            query["cursor"] = page.next_cursor
 
     def get_entity(
         self, collection: str, entity_id: str, *, deadline_ms: int = DEFAULT_DEADLINE_MS, allow_degraded: bool = False

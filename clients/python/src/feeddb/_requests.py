@@ -106,6 +106,7 @@ class Query(TypedDict, total=False):
     ids: list[str]
     exclude: Exclude
     page_after: PageAfter
+    cursor: str
     stale: Literal["include", "exclude"]
     fields: list[str]
     explain: bool

@@ -61,6 +61,15 @@ type executedField struct {
 
 // Evaluate returns the fields of an entity as of a time, or nil if the entity is not visible.
 func (m *Model) Evaluate(collection schema.CollectionID, id []byte, asOf time.Time) Fields {
+	return m.evaluateEntity(collection, id, asOf, false)
+}
+
+// EvaluateViewer is Evaluate, but also returns the fields of a deleted entity.
+func (m *Model) EvaluateViewer(collection schema.CollectionID, id []byte, asOf time.Time) Fields {
+	return m.evaluateEntity(collection, id, asOf, true)
+}
+
+func (m *Model) evaluateEntity(collection schema.CollectionID, id []byte, asOf time.Time, includesDeleted bool) Fields {
 	history, definitions := m.histories[entityID{collection, string(id)}], Catalog.Collections[collection].Fields
 	slices.SortFunc(history, func(a, b loggedOp) int {
 		return cmp.Or(cmp.Compare(a.entry.Timestamp, b.entry.Timestamp), cmp.Compare(a.entry.Origin, b.entry.Origin))
@@ -72,7 +81,7 @@ func (m *Model) Evaluate(collection schema.CollectionID, id []byte, asOf time.Ti
 		}
 		state.executeOp(&logged)
 	}
-	if !state.isWritten || state.isDeleted {
+	if !state.isWritten || (state.isDeleted && !includesDeleted) {
 		return nil
 	}
 	fields := Fields{}

@@ -1,18 +1,22 @@
 package search
 
 import (
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-func (s *searcher) renderHits(hits *query.Hits) {
+// measuredHitsBytes is the size of the rendered hits at which a search measures all of its hits, to refuse them early.
+const measuredHitsBytes = 256 << 10
+
+func (s *searcher) renderHits(hits *query.Hits) error {
 	s.counterPositions = s.counterPositions[:0]
 	for _, id := range s.plan.Fields {
 		if field := &s.layout.Fields[id]; field.Type == schema.TypeCounter {
 			s.counterPositions = append(s.counterPositions, field.Position)
 		}
 	}
-	rendered := query.Hit{JSON: s.hitJSON}
+	rendered, minSizeBytes := query.Hit{JSON: s.hitJSON}, 0
 	for _, hit := range s.top.hits {
 		row := hit.row
 		template := row.template
@@ -23,6 +27,28 @@ func (s *searcher) renderHits(hits *query.Hits) {
 		rendered.Score = hit.score
 		rendered.JSON, rendered.ID = template.AppendJSON(rendered.JSON[:0], hit.score, row.Words, s.counterPositions)
 		hits.Append(rendered)
+		if len(hits.Data) < measuredHitsBytes {
+			continue
+		}
+		if minSizeBytes == 0 {
+			minSizeBytes = s.measureHits()
+		}
+		if max(minSizeBytes, len(hits.Data)) > api.MaxAnswerBytes {
+			return query.ErrAnswerTooLarge
+		}
+		s.timer.chargeTime(2 * len(rendered.JSON))
+		if s.timer.hasExpired {
+			return query.ErrDeadlineExceeded
+		}
 	}
 	s.hitJSON = rendered.JSON
+	return nil
+}
+
+// measureHits returns a positive lower bound of the size of the rendered hits.
+func (s *searcher) measureHits() (sizeBytes int) {
+	for _, hit := range s.top.hits {
+		sizeBytes += 1 + s.layout.MeasureBodies(s.plan.Fields, s.store.Record(hit.row.Record))
+	}
+	return sizeBytes
 }

@@ -92,8 +92,7 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 	if s.timer.hasExpired {
 		return query.ErrDeadlineExceeded
 	}
-	s.renderHits(hits)
-	return nil
+	return s.renderHits(hits)
 }
 
 // openView chooses the view and the head, and prefetches what the search reads of them first.

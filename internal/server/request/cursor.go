@@ -1,0 +1,71 @@
+package request
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"slices"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/jsontree"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+// A cursor holds the keys of the ids that earlier pages returned. It is the base64 of a version byte, a nonce,
+// and those keys sealed with XChaCha20-Poly1305 under a key derived from the cluster's secret.
+const (
+	cursorVersion     = 1
+	cursorHeaderBytes = 1 + chacha20poly1305.NonceSizeX
+	maxCursorBytes    = 1 << 20 // Exceeds the length of any cursor that a router issues.
+)
+
+func (p *QueryParser) newCursorCipher() cipher.AEAD {
+	material := codec.AppendUint64(codec.AppendUint64([]byte("cursor"), p.hasher.Secret[0]), p.hasher.Secret[1])
+	key := sha256.Sum256(codec.AppendUvarint(material, p.collection.ID))
+	aead, _ := chacha20poly1305.NewX(key[:]) // It fails only for another key length.
+	return aead
+}
+
+// readCursor adds the hits of earlier pages to the plan's excluded ids.
+func (p *QueryParser) readCursor(value jsontree.Value) {
+	p.query.HasCursor, p.returnedKeys = value.IsPresent(), p.returnedKeys[:0]
+	if !value.IsPresent() {
+		return
+	}
+	text := p.readString(value, maxCursorBytes)
+	switch {
+	case p.query.Plan.PageAfter != nil:
+		p.failf(api.CodeInvalidValue, value, `cannot be combined with "page_after"`)
+	case len(text) == 0:
+	case !p.openCursor(text):
+		p.failf(api.CodeInvalidValue, value, `is not a next_cursor of collection %q in this cluster; "" starts at the first page`, p.collection.Name)
+	case p.returnedKeys.Len() >= api.MaxCursorHits:
+		p.failf(api.CodeLimitExceeded, value, `covers %d hits; the limit is %d, and "" starts at the first page`, p.returnedKeys.Len(), api.MaxCursorHits)
+	default:
+		p.query.Plan.ExcludedIDs = query.SortHashes(slices.Concat(p.query.Plan.ExcludedIDs, p.returnedKeys))
+	}
+}
+
+func (p *QueryParser) openCursor(text []byte) bool {
+	sealed, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	if err != nil || len(sealed) < cursorHeaderBytes || sealed[0] != cursorVersion {
+		return false
+	}
+	p.returnedKeys, err = p.newCursorCipher().Open(p.returnedKeys, sealed[1:cursorHeaderBytes], sealed[cursorHeaderBytes:], nil)
+	return err == nil
+}
+
+// AppendNextCursor appends the cursor that follows the last parsed query, whose answer has hits. It needs no escaping in JSON.
+func (p *QueryParser) AppendNextCursor(buffer []byte, hits []query.Hit) []byte {
+	keys := p.returnedKeys
+	for index := range hits {
+		keys = codec.AppendUint64(keys, p.hasher.ComputeKey(hits[index].ID))
+	}
+	header := make([]byte, cursorHeaderBytes, cursorHeaderBytes+len(keys)+chacha20poly1305.Overhead)
+	header[0] = cursorVersion
+	rand.Read(header[1:])
+	return base64.RawURLEncoding.AppendEncode(buffer, p.newCursorCipher().Seal(header, header[1:], keys, nil))
+}
