@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/router"
@@ -96,7 +98,7 @@ func (n *node) loadCredentials(context.Context) (err error) {
 
 func (n *node) lockDataDirectory(context.Context) error {
 	directory := n.config.DataDirectory
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(directory, "lock"))

@@ -14,6 +14,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/server/config"
 	"github.com/feeddb/feeddb/internal/server/security"
@@ -120,7 +121,7 @@ func (d Deployment) writeNodeFiles(node shardmap.Node, initial config.Topology) 
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(outputDirectory, ConfigFileName), encoded, 0o600)
+	return durable.WriteFile(filepath.Join(outputDirectory, ConfigFileName), encoded, 0o600)
 }
 
 // chooseListenAddress returns all interfaces unless the host is loopback. Behind NAT, the advertised host cannot be bound.

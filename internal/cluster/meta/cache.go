@@ -4,12 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
@@ -53,7 +54,7 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, options.Directory); err != nil {
 		return nil, fmt.Errorf("create metadata directory: %w", err)
 	}
 	cache := &Cache{options: options, known: make(chan struct{}), refreshRequests: make(chan shardmap.NodeID, maxQueuedRefreshes)}

@@ -7,12 +7,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/google/renameio/v2"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/durable"
 )
 
 // A metadata file is fileMagic, the format version, the payload and an xxHash64 of all three.
@@ -63,13 +62,5 @@ func readFile(path string, logger *slog.Logger) ([]byte, error) {
 
 // writeFile replaces a metadata file atomically and durably.
 func writeFile(path string, payload []byte) error {
-	if err := renameio.WriteFile(path, encodeFile(payload), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	// renameio syncs the file but not the rename.
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.WriteFile(path, encodeFile(payload), 0o600)
 }

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/durable"
 )
 
 func newMalformedError(format string, arguments ...any) error {
@@ -71,33 +71,33 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 }
 
 func (s *Store) openDatabase() (err error) {
-	disk, directory, staging := s.options.FS, s.joinPath("pebble"), s.joinPath(stagingDirectory)
-	if err := disk.MkdirAll(directory, 0o700); err != nil {
+	disk, directory := s.options.FS, s.joinPath("pebble")
+	if err := durable.CreateDirectory(disk, directory); err != nil {
 		return err
 	}
 	s.databaseConfig = s.newDatabaseConfig()
 	if s.databaseConfig.Lock, err = pebble.LockDirectory(directory, disk); err != nil {
 		return fmt.Errorf("lock the directory: %w", err)
 	}
-	_, err = pebble.Peek(directory, disk) // Refuses the format of a newer Pebble.
-	err = errors.Join(err, disk.RemoveAll(staging), disk.MkdirAll(staging, 0o700), s.checkFreeSpace(),
-		syncDirectory(disk, s.options.Directory), syncDirectory(disk, disk.PathDir(s.options.Directory)))
-	if err == nil {
-		if s.database, err = pebble.Open(directory, s.databaseConfig); isDamage(err) {
-			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
-	}
-	if err != nil {
+	if err := s.openLockedDatabase(directory); err != nil {
 		return errors.Join(err, s.databaseConfig.Lock.Close())
 	}
 	return nil
 }
 
-// isDamage classifies an error of pebble.Open. Pebble does not mark a missing or truncated file as
-// corruption, so everything is damage except a refusal by the operating system, such as a full disk.
-func isDamage(err error) bool {
-	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	return err != nil && (!isSystemError || errno == syscall.ENOENT)
+func (s *Store) openLockedDatabase(directory string) (err error) {
+	disk, staging := s.options.FS, s.joinPath(stagingDirectory)
+	if _, err := pebble.Peek(directory, disk); err != nil { // Refuses the format of a newer Pebble.
+		return err
+	}
+	if err := errors.Join(disk.RemoveAll(staging), disk.MkdirAll(staging, 0o700), s.checkFreeSpace(), s.removeOptionsFiles(directory)); err != nil {
+		return err
+	}
+	s.database, err = pebble.Open(directory, s.databaseConfig)
+	if err != nil && s.isDamaged(directory, err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 // appendStoredValue appends the value of key, or nothing if there is none.

@@ -117,11 +117,3 @@ func (s *Store) checkFreeSpace() error {
 	}
 	return nil
 }
-
-func syncDirectory(disk vfs.FS, path string) error {
-	directory, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}

@@ -22,3 +22,11 @@ func setDirect(file vfs.File, isDirect bool) bool {
 func extendFile(file vfs.File, offset, newSize int64) {
 	_ = unix.Fallocate(int(file.Fd()), 0, offset, newSize-offset) // After a failure, writes allocate their own blocks.
 }
+
+// evictCache drops the clean pages of a file. After a failed fsync, Linux keeps the unwritten pages as clean ones.
+func evictCache(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+}

@@ -7,3 +7,5 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 func setDirect(vfs.File, bool) bool { return false }
 
 func extendFile(vfs.File, int64, int64) {}
+
+func evictCache(vfs.File) error { return nil }

@@ -4,19 +4,23 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/feeddb/feeddb/internal/base/durable"
 )
 
 // Open visits every record in order, discards a torn last record and starts a new segment.
 // When it returns, every visited record is durable. Any other damage gives a *CorruptionError.
 func Open(options Options, visit func(Location, []byte) error) (*Log, error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, DefaultSegmentSize)
-	log := &Log{options: options, firstSegment: 1}
+	log := &Log{options: options, layout: layout{diskBlockSize}, firstSegment: 1}
+	if disk, isSimulated := options.FS.(SimulatedDisk); isSimulated {
+		log.layout.blockSize = disk.BlockSize()
+	}
 	segments, err := log.listSegments()
 	if err != nil {
 		return nil, err
@@ -37,11 +41,8 @@ func Open(options Options, visit func(Location, []byte) error) (*Log, error) {
 }
 
 func (l *Log) listSegments() (segments []uint32, err error) {
-	if err := l.options.FS.MkdirAll(l.options.Directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(l.options.FS, l.options.Directory); err != nil {
 		return nil, fmt.Errorf("create log directory: %w", err)
-	}
-	if err := SyncDirectory(l.options.FS, l.options.FS.PathDir(l.options.Directory)); err != nil {
-		return nil, err
 	}
 	names, err := l.options.FS.List(l.options.Directory)
 	if err != nil {
@@ -58,15 +59,19 @@ func (l *Log) listSegments() (segments []uint32, err error) {
 }
 
 func (l *Log) recoverSegment(segment uint32, isLast bool, visit func(Location, []byte) error) error {
+	if isLast {
+		if err := l.syncRecoveredSegment(segment); err != nil {
+			return err
+		}
+	}
 	reader := acquireReader()
 	defer reader.release()
-	lastFrame := newLocation(segment, 0)
 	err := reader.enterSegment(l, segment, l.getEnd())
 	for err == nil {
 		location := reader.location
 		var record []byte
 		if record, err = reader.readRecord(); err == nil {
-			lastFrame, err = location, visit(location, record)
+			err = visit(location, record)
 		}
 	}
 	if !errors.Is(err, errNoRecord) {
@@ -74,7 +79,7 @@ func (l *Log) recoverSegment(segment uint32, isLast bool, visit func(Location, [
 	}
 	end := reader.location
 	if isLast {
-		if err := l.recoverTail(reader, lastFrame); err != nil {
+		if err := reader.checkNoFrameFollows(); err != nil {
 			return err
 		}
 	}
@@ -89,25 +94,19 @@ func (l *Log) recoverSegment(segment uint32, isLast bool, visit func(Location, [
 	return l.removeSegment(segment)
 }
 
-// recoverTail checks that no valid frame follows the reader's location, then writes the last valid
-// frame again and fsyncs it. An fsync alone is not enough: after a failed fsync in the previous
-// process, the kernel may hold the frame in clean pages that never reached the disk.
-func (l *Log) recoverTail(reader *segmentReader, lastFrame Location) error {
-	tail := make([]byte, reader.fileSize-lastFrame.offset())
-	if _, err := io.ReadFull(io.NewSectionReader(reader.file, lastFrame.offset(), int64(len(tail))), tail); err != nil {
-		return fmt.Errorf("read the tail of log segment %d: %w", lastFrame.Segment(), err)
-	}
-	frameSize := reader.location - lastFrame
-	if containsFrame(tail[frameSize:], reader.location) {
-		return &CorruptionError{reader.location, "valid records follow an invalid one"}
-	}
-	file, err := l.options.FS.OpenReadWrite(l.getPath(lastFrame.Segment()), vfs.WriteCategoryUnspecified)
+// syncRecoveredSegment makes durable whatever reads of the segment return. An fsync alone is not enough:
+// after a failed fsync in the previous process, the page cache may hold frames that never reach the disk.
+func (l *Log) syncRecoveredSegment(segment uint32) error {
+	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = file.WriteAt(tail[:frameSize], lastFrame.offset())
-		err = errors.Join(err, file.Sync(), file.Close())
+		err = file.Sync()
+		if disk, isSimulated := l.options.FS.(SimulatedDisk); isSimulated {
+			disk.EvictCache(file)
+		}
+		err = errors.Join(err, evictCache(file), file.Close())
 	}
 	if err != nil {
-		return fmt.Errorf("rewrite the tail of log segment %d: %w", lastFrame.Segment(), err)
+		return fmt.Errorf("fsync log segment %d: %w", segment, err)
 	}
-	return SyncDirectory(l.options.FS, l.options.Directory)
+	return durable.SyncDirectory(l.options.FS, l.options.Directory)
 }

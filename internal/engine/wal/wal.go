@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/feeddb/feeddb/internal/base/durable"
 )
 
 // Limits and defaults, in bytes.
@@ -51,10 +53,18 @@ type Options struct {
 
 // Log is an open write-ahead log. It is safe for concurrent use.
 type Log struct {
-	options  Options
-	end      atomic.Uint64 // The Location after the last fsynced record.
-	size     atomic.Int64
-	isDirect atomic.Bool // The open segment bypasses the page cache.
+	options Options
+	layout  layout
+	end     atomic.Uint64 // The Location after the last fsynced record.
+	size    atomic.Int64
+
+	// tail describes the open segment, whose tail blocks change while it is read. It is updated before end.
+	tail struct {
+		mutex    sync.Mutex
+		segment  uint32
+		isDirect bool   // The segment bypasses the page cache.
+		frames   []byte // Those of the incomplete block.
+	}
 
 	appendMutex sync.Mutex // Guards the next two fields.
 	file        segmentWriter
@@ -71,7 +81,7 @@ func (l *Log) Append(record []byte) (Location, error) {
 	}
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
-	if l.failure == nil && l.getEnd().offset() >= l.options.SegmentSize {
+	if l.failure == nil && l.getRecordsSize() >= l.options.SegmentSize {
 		l.failure = l.startSegment()
 	}
 	location := l.getEnd()
@@ -81,19 +91,35 @@ func (l *Log) Append(record []byte) (Location, error) {
 	return location, l.failure
 }
 
+// Rotate starts a new segment unless the open one has no records, so that Truncate can delete all earlier records.
+func (l *Log) Rotate() error {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	if l.failure == nil && l.getRecordsSize() > 0 {
+		l.failure = l.startSegment()
+	}
+	return l.failure
+}
+
+// getRecordsSize returns the bytes that the records of the open segment occupy.
+func (l *Log) getRecordsSize() int64 { return l.getEnd().offset() - l.layout.getPrefixSize() }
+
 func (l *Log) getEnd() Location { return Location(l.end.Load()) }
 
 func (l *Log) writeRecord(location Location, record []byte) error {
-	previousSize, end := max(location.offset(), l.file.allocatedSize), location+Location(frameHeaderSize+len(record))
-	if err := l.file.writeFrame(location, record); err != nil {
+	previousSize := l.file.allocatedSize
+	end, err := l.file.writeFrame(location, record)
+	if err != nil {
 		return fmt.Errorf("write log segment %d at offset %d: %w", location.Segment(), location.offset(), err)
 	}
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("fsync log segment %d: %w", location.Segment(), err)
 	}
-	l.isDirect.Store(l.file.isDirect)
+	l.tail.mutex.Lock()
+	l.tail.segment, l.tail.isDirect, l.tail.frames = location.Segment(), l.file.isDirect, append(l.tail.frames[:0], l.file.buffer...)
+	l.tail.mutex.Unlock()
 	l.end.Store(uint64(end))
-	l.size.Add(max(end.offset(), l.file.allocatedSize) - previousSize)
+	l.size.Add(l.file.allocatedSize - previousSize)
 	return nil
 }
 
@@ -108,11 +134,11 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return fmt.Errorf("create log segment %d: %w", segment, err)
 	}
-	l.file = segmentWriter{File: file, isDirect: setDirect(file, true), buffer: l.file.buffer[:0], fullSize: l.options.SegmentSize}
+	l.file = segmentWriter{File: file, layout: l.layout, isDirect: setDirect(file, true), buffer: l.file.buffer[:0], fullSize: l.options.SegmentSize}
 	if err := l.writeRecord(newLocation(segment, 0), encodeSegmentHeader(previousEnd)); err != nil {
 		return err
 	}
-	return SyncDirectory(l.options.FS, l.options.Directory)
+	return durable.SyncDirectory(l.options.FS, l.options.Directory)
 }
 
 // Scan visits the records from a location to the end of the log, until visit returns false.
@@ -171,7 +197,7 @@ func (l *Log) removeSegment(segment uint32) error {
 	if err := l.options.FS.Remove(l.getPath(segment)); err != nil {
 		return err
 	}
-	return SyncDirectory(l.options.FS, l.options.Directory)
+	return durable.SyncDirectory(l.options.FS, l.options.Directory)
 }
 
 // Size returns the total size of the segments in bytes.
@@ -196,16 +222,4 @@ func (l *Log) closeFile() error {
 
 func (l *Log) getPath(segment uint32) string {
 	return l.options.FS.PathJoin(l.options.Directory, fmt.Sprintf("%010d%s", segment, segmentSuffix))
-}
-
-// SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("fsync directory %s: %w", path, err)
-	}
-	return nil
 }

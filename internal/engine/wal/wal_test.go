@@ -12,15 +12,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
 const (
 	testRecordCount = 9
 	lastTestSegment = 3
+	testBlockSize   = 64
 )
 
+// smallBlockFS has blocks that two of createTestLog's frames complete.
+type smallBlockFS struct{ vfs.FS }
+
+func (smallBlockFS) BlockSize() int      { return testBlockSize }
+func (smallBlockFS) EvictCache(vfs.File) {}
+
 func openTestLog(fileSystem vfs.FS) (log *Log, records []string, err error) {
-	log, err = Open(Options{FS: fileSystem, Directory: "log", SegmentSize: 100}, func(_ Location, record []byte) error {
+	log, err = Open(Options{FS: smallBlockFS{fileSystem}, Directory: "log", SegmentSize: testBlockSize + 1}, func(_ Location, record []byte) error {
 		records = append(records, string(record))
 		return nil
 	})
@@ -85,39 +93,68 @@ func TestAppendAndTruncateSurvivePowerLoss(t *testing.T) {
 }
 
 func TestTornTailIsDiscardedAtEveryLength(t *testing.T) {
-	reference, _, _ := createTestLog(t, vfs.NewMem())
-	for size := range reference.getEnd().offset() {
-		fileSystem := vfs.NewMem()
-		log, written, locations := createTestLog(t, fileSystem)
-		editSegment(t, log, lastTestSegment, func(data []byte) []byte { return data[:size] })
-		expected := written[:6]
-		for index := 7; index < testRecordCount && locations[index].offset() <= size; index++ {
-			expected = written[:index]
+	for _, version := range []byte{unpaddedVersion, formatVersion} {
+		header := encodeSegmentHeader(0)
+		header[len(segmentMagic)] = version
+		content, written, frameEnds := appendFrame(nil, newLocation(1, 0), header), []string{"a", strings.Repeat("b", 70), "c"}, []int{}
+		for _, record := range written {
+			if version == formatVersion && len(record) == 1 {
+				content = append(content, make([]byte, max(-len(content)&(testBlockSize-1), prefixBlockCount*testBlockSize-len(content)))...)
+			}
+			content = appendFrame(content, newLocation(1, int64(len(content))), []byte(record))
+			frameEnds = append(frameEnds, len(content))
 		}
-		for range 2 {
-			if _, records, err := openTestLog(fileSystem); err != nil || !slices.Equal(records, expected) {
-				t.Fatalf("size %d: Open = %q, %v, expected %q", size, records, err, expected)
+		for size := range len(content) + 1 {
+			log, _, err := openTestLog(vfs.NewMem())
+			assertion.RequireNoError(t, err)
+			editSegment(t, log, 1, func([]byte) []byte { return bytes.Clone(content[:size]) })
+			completeCount, _ := slices.BinarySearch(frameEnds, size+1)
+			for range 2 {
+				if _, records, err := openTestLog(log.options.FS); err != nil || !slices.Equal(records, written[:completeCount]) {
+					t.Fatalf("version %d, size %d: Open = %q, %v, expected %q", version, size, records, err, written[:completeCount])
+				}
 			}
 		}
 	}
 }
 
 func TestDamageBeforeTheLastRecordIsCorruption(t *testing.T) {
-	reference, _, locations := createTestLog(t, vfs.NewMem())
-	for segment := uint32(1); segment <= lastTestSegment; segment++ {
-		for offset := int64(0); offset < reference.getEnd().offset() && newLocation(segment, offset) < locations[testRecordCount-1]; offset++ {
+	reference, records, locations := createTestLog(t, vfs.NewMem())
+	frames, previousEnd := map[Location][]byte{}, Location(0)
+	for index, location := range locations[:testRecordCount-1] {
+		if start := newLocation(location.Segment(), 0); frames[start] == nil {
+			frames[start] = appendFrame(nil, start, encodeSegmentHeader(previousEnd))
+		}
+		frames[location] = appendFrame(nil, location, []byte(records[index]))
+		previousEnd = reference.layout.findNextFrame(location, len(frames[location]))
+	}
+	for location, frame := range frames {
+		for offset := range frame {
 			log, _, _ := createTestLog(t, vfs.NewMem())
-			editSegment(t, log, segment, func(data []byte) []byte {
-				data[offset] ^= 4
-				return data
-			})
-			if _, err := scanRecords(log, locations[0]); newLocation(segment, offset) >= locations[0] && !isCorruption(err) {
-				t.Errorf("segment %d offset %d: Scan error = %v, expected corruption", segment, offset, err)
+			damaged := bytes.Clone(frame)
+			damaged[offset] ^= 4
+			editSegment(t, log, location.Segment(), func(data []byte) []byte { return bytes.ReplaceAll(data, frame, damaged) })
+			if _, err := scanRecords(log, locations[0]); location >= locations[0] && !isCorruption(err) {
+				t.Errorf("frame %x offset %d: Scan error = %v, expected corruption", location, offset, err)
 			}
 			if _, _, err := openTestLog(log.options.FS); !isCorruption(err) {
-				t.Errorf("segment %d offset %d: Open error = %v, expected corruption", segment, offset, err)
+				t.Errorf("frame %x offset %d: Open error = %v, expected corruption", location, offset, err)
 			}
 		}
+	}
+}
+
+func TestDamageInTailBlocksIsCorruption(t *testing.T) {
+	options, ignoreRecord := Options{FS: vfs.NewMem(), Directory: "log"}, func(Location, []byte) error { return nil }
+	log, err := Open(options, ignoreRecord)
+	assertion.RequireNoError(t, err)
+	for _, record := range []string{"first", "second", "third"} {
+		_, err = log.Append([]byte(record))
+		assertion.RequireNoError(t, err)
+	}
+	editSegment(t, log, 1, func(data []byte) []byte { return bytes.ReplaceAll(data, []byte("second"), []byte("Second")) })
+	if _, err := Open(options, ignoreRecord); !isCorruption(err) {
+		t.Errorf("Open error = %v, expected corruption", err)
 	}
 }
 
@@ -147,7 +184,8 @@ func TestFailedFsyncIsNotRetried(t *testing.T) {
 }
 
 func FuzzOpen(f *testing.F) {
-	header := appendFrame(nil, newLocation(1, 0), encodeSegmentHeader(0))
+	header := appendFrame(make([]byte, 0, prefixBlockCount*testBlockSize), newLocation(1, 0), encodeSegmentHeader(0))
+	header = header[:cap(header)]
 	f.Add(appendFrame(header, newLocation(1, int64(len(header))), []byte("record")))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		log, _, err := openTestLog(vfs.NewMem())

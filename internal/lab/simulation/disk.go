@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"maps"
@@ -13,6 +14,9 @@ import (
 )
 
 var errDiskFault = errors.New("injected disk fault")
+
+// blockSize is the number of bytes that a torn write destroys together. It is small, like the simulation's records.
+const blockSize = 512
 
 // disk is the part of vfs.FS that the log uses. A process crash keeps unsynced data and a power
 // loss damages it. Creating and renaming directories is durable at once.
@@ -72,6 +76,7 @@ func (d *disk) losePower() {
 		if file.dirtyFrom < file.dirtyTo {
 			w.record("torn write", d.node.ID, name)
 			d.isDamaged = true
+			file.tearBlock()
 			start := file.dirtyFrom
 			file.dirtyTo -= drawFrom(w, 0, w.random.IntN(file.dirtyTo-file.dirtyFrom+1))
 			file.dirtyFrom += drawFrom(w, 0, w.random.IntN(file.dirtyTo-file.dirtyFrom+1))
@@ -83,6 +88,31 @@ func (d *disk) losePower() {
 		file.persist()
 		file.data, file.isLinked = bytes.Clone(file.durable), true
 	}
+}
+
+// tearBlock may destroy one whole block of the dirty range on the disk, with the fsynced bytes that share it.
+func (f *file) tearBlock() {
+	w := f.disk.node.world
+	if f.dirtyFrom == f.dirtyTo || w.drawBool(0.5) {
+		return
+	}
+	w.record("torn block", f.disk.node.ID)
+	start := (f.dirtyFrom + w.random.IntN(f.dirtyTo-f.dirtyFrom)) &^ (blockSize - 1)
+	before := bytes.Clone(f.durable)
+	f.durable, f.disk.isDamaged = overwrite(f.durable, start, bytes.Repeat([]byte{0xdb}, min(blockSize, len(f.data)-start))), true
+	for op, rest := w.history.findOp(before); op != nil; op, rest = w.history.findOp(rest) {
+		if !bytes.Contains(f.durable, binary.LittleEndian.AppendUint64(nil, encodeMarker(op.index))) {
+			w.failf("durability", "a torn write on %s destroys the fsynced op %d", f.disk.node.ID, op.index)
+		}
+	}
+}
+
+// BlockSize and EvictCache implement wal.SimulatedDisk.
+func (d *disk) BlockSize() int { return blockSize }
+
+func (d *disk) EvictCache(opened vfs.File) {
+	f := opened.(*file)
+	f.data = bytes.Clone(f.durable)
 }
 
 func (d *disk) checkFault() error {
@@ -203,6 +233,7 @@ func (f *file) SyncData() error { return f.Sync() }
 func (f *file) Sync() error {
 	err := f.disk.checkFault()
 	if err != nil {
+		f.tearBlock()
 		f.dirtyTo = f.dirtyFrom
 	}
 	f.persist()

@@ -49,6 +49,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("keep the watermarks of lost entries", "cluster/membership/planner/loss.go", "*replicas = replicas.RecreateLogReplicas(draft.Epoch)", ""), "convergence"},
 	{mutation.NewBug("wait for unreachable members after a loss", "replication/seal.go", " || m.isGivenUp(link)", ""), "convergence"},
 	{mutation.NewBug("require a proof for every salvage", "replication/handoff.go", "|| isRecreated &&", "&& isRecreated &&"), "convergence"},
+	{mutation.NewBug("rewrite one tail block", "engine/wal/block.go", "(w.tailIndex + 1) % tailBlockCount", "0"), "durability"},
 	{mutation.NoDeduplicationInPacks, "counter"},
 	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
 }

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -42,7 +42,7 @@ func WriteTopology(path string, t Topology) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, encoded, 0o600)
+	return durable.WriteFile(path, encoded, 0o600)
 }
 
 // ReadTopology reads and validates a topology file. useTLS selects the scheme of the default URLs.

@@ -20,6 +20,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
@@ -55,12 +57,12 @@ func (i Issuer) ReadToken(permission Permission) (string, error) {
 
 // CreateSecrets generates the authority and the tokens. It keeps those that exist.
 func (i Issuer) CreateSecrets(cluster string) error {
-	if err := os.MkdirAll(i.Directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, i.Directory); err != nil {
 		return err
 	}
 	for _, permission := range tokenPermissions {
 		if path := i.GetTokenPath(permission); isAbsent(path) {
-			if err := os.WriteFile(path, fmt.Appendf(nil, "feeddb_%s_%s\n", permission, rand.Text()), 0o600); err != nil {
+			if err := durable.WriteFile(path, fmt.Appendf(nil, "feeddb_%s_%s\n", permission, rand.Text()), 0o600); err != nil {
 				return err
 			}
 		}
@@ -78,10 +80,10 @@ func (i Issuer) CreateSecrets(cluster string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(i.getAuthorityKeyPath(), key, 0o600); err != nil {
+	if err := durable.WriteFile(i.getAuthorityKeyPath(), key, 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(i.GetAuthorityPath(), certificate, 0o644)
+	return durable.WriteFile(i.GetAuthorityPath(), certificate, 0o644)
 }
 
 // WriteNodeCredentials writes a new key and certificate for node, the authority's certificate and the token
@@ -97,7 +99,7 @@ func (i Issuer) WriteNodeCredentials(node shardmap.Node, outputDirectory string)
 	}
 	certificate, key, certificateError := createCertificate(template, nodeCertificateYears, &authority)
 	hashes, hashError := i.encodeTokenHashes()
-	if err := errors.Join(certificateError, hashError, os.MkdirAll(outputDirectory, 0o700)); err != nil {
+	if err := errors.Join(certificateError, hashError, durable.CreateDirectory(vfs.Default, outputDirectory)); err != nil {
 		return nil, err
 	}
 	fileNames := map[string]string{}
@@ -110,7 +112,7 @@ func (i Issuer) WriteNodeCredentials(node shardmap.Node, outputDirectory string)
 		{"tls-key", "node-key.pem", key},
 		{"token-hashes", "token-hashes.yaml", hashes},
 	} {
-		if err := os.WriteFile(filepath.Join(outputDirectory, file.name), file.content, 0o600); err != nil {
+		if err := durable.WriteFile(filepath.Join(outputDirectory, file.name), file.content, 0o600); err != nil {
 			return nil, err
 		}
 		fileNames[file.flag] = file.name

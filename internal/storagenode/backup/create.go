@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -23,7 +25,7 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 		return nil, err
 	}
 	defer source.closeClients()
-	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, options.Directory); err != nil {
 		return nil, err
 	}
 	manifest := &Manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC(), Shards: make([]ShardFile, len(source.replicas))}

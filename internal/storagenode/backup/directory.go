@@ -13,9 +13,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/shard"
-	"github.com/google/renameio/v2"
 )
 
 const (
@@ -54,11 +55,10 @@ func writeManifest(directory string, manifest *Manifest) error {
 	if err != nil {
 		return err
 	}
-	parent, err := os.Open(directory)
-	if err != nil {
+	if err := durable.SyncDirectory(vfs.Default, directory); err != nil { // The snapshots are durable before the manifest.
 		return err
 	}
-	return errors.Join(renameio.WriteFile(filepath.Join(directory, manifestName), append(encoded, '\n'), 0o600), parent.Sync(), parent.Close())
+	return durable.WriteFile(filepath.Join(directory, manifestName), append(encoded, '\n'), 0o600)
 }
 
 func readManifest(directory string) (*Manifest, error) {

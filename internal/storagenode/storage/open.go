@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -52,8 +53,12 @@ func Open(options Options) (*Storage, *replication.Machine, error) {
 		if err == nil {
 			return storage, machine, nil
 		}
-		if err = errors.Join(err, storage.Close()); isRetry || !storage.QuarantineIfCorrupt(err) {
+		err = errors.Join(err, storage.Close())
+		if isRetry || !storage.isCorruption(err) {
 			return nil, nil, err
+		}
+		if quarantineErr := storage.QuarantineIfCorrupt(err); quarantineErr != nil {
+			return nil, nil, errors.Join(err, quarantineErr)
 		}
 	}
 }
@@ -87,14 +92,18 @@ func (s *Storage) recover() (machine *replication.Machine, err error) {
 	return machine, s.replay(plan, options.Apply)
 }
 
-// QuarantineIfCorrupt makes the next Open start empty if err reports corruption, and returns whether it did.
-func (s *Storage) QuarantineIfCorrupt(err error) bool {
+func (s *Storage) isCorruption(err error) bool {
 	_, isLogCorrupt := errors.AsType[*wal.CorruptionError](err)
-	if !isLogCorrupt && !errors.Is(err, replication.ErrStoreBehindLog) && !errors.Is(err, s.options.ErrStoreCorrupt) {
-		return false
+	return isLogCorrupt || errors.Is(err, replication.ErrStoreBehindLog) || errors.Is(err, s.options.ErrStoreCorrupt)
+}
+
+// QuarantineIfCorrupt makes the next Open start empty if err reports corruption.
+func (s *Storage) QuarantineIfCorrupt(err error) error {
+	if !s.isCorruption(err) {
+		return nil
 	}
 	s.options.Logger.Error("data is corrupt; the node will move it aside and rebuild from its peers", "error", err, "directory", s.options.Directory)
-	return s.options.FS.MkdirAll(s.getPath(quarantineDirectory), 0o700) == nil
+	return durable.CreateDirectory(s.options.FS, s.getPath(quarantineDirectory))
 }
 
 func (s *Storage) finishQuarantine() error {
@@ -109,7 +118,11 @@ func (s *Storage) finishQuarantine() error {
 			return err
 		}
 	}
-	// Opening the log fsyncs this directory, and so these renames, before any new data is written.
+	// A power loss must not undo only one of these renames once quarantineDirectory is gone.
+	if err := errors.Join(durable.SyncDirectory(fileSystem, quarantine), durable.SyncDirectory(fileSystem, s.options.Directory)); err != nil {
+		return err
+	}
+	// Opening the log fsyncs this directory, and so the last rename, before any new data is written.
 	return fileSystem.Rename(quarantine, fmt.Sprintf("%s-%016x", quarantine, s.options.Machine.Random()))
 }
 

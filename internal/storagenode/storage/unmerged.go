@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication"
@@ -57,7 +57,7 @@ func (s *Storage) Salvage(salvage *replication.Salvage, catalog *schema.Catalog)
 
 func (s *Storage) writeUnmerged(path string, text []byte) error {
 	fileSystem, directory := s.options.FS, s.getPath(unmergedDirectory)
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return err
 	}
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
@@ -65,7 +65,7 @@ func (s *Storage) writeUnmerged(path string, text []byte) error {
 		return err
 	}
 	_, err = file.WriteAt(text, 0)
-	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDirectory(fileSystem, directory), wal.SyncDirectory(fileSystem, s.options.Directory))
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(fileSystem, directory))
 }
 
 // CountUnmergedFiles returns the number of files that wait for an operator's decision.
