@@ -93,10 +93,11 @@ func checkText(t tester) {
 	t.applyOps(
 		`"id": "en", "set": {"caption": "Cat🐱plays,PIANO at the Café", "summary": "ｗｉｄｅ", "creator": "keyword"}`,
 		`"id": "ja", "set": {"caption": "東京の黒猫がピアノを弾くcat動画"}`, `"id": "zh", "set": {"caption": "小猫弹钢琴 京东"}`,
-		`"id": "th", "set": {"caption": "แมวเล่นเปียโน"}`)
+		`"id": "th", "set": {"caption": "แมวเล่นเปียโน"}`, `"id": "tags", "set": {"caption": "Don't #chess C++ 고양이가"}`)
 	for text, expectedIDs := range map[string]string{
 		"cat": "en ja", "piano CAT": "en", "ＰＬＡＹＳ": "en", "cafe wide": "en", "cát!": "en ja", "cat dog": "", "pian": "", "keyword": "",
 		"猫": "ja zh", "黒猫が": "ja", "ﾋﾟｱﾉ": "ja", "猫黒": "", "東京 動画": "ja", "钢琴": "zh", "เล่น": "th", "ม": "th",
+		"🐱": "en", "🔥": "", "?!": "", " ": "en ja tags th zh", "#cat": "", "chess": "tags", "#chess": "tags", "c++": "tags", "c#": "", "dont": "tags", "고양이를": "tags",
 	} {
 		t.expectHits(fmt.Sprintf(`"text": %q`, text), expectedIDs)
 	}

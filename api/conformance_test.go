@@ -38,7 +38,7 @@ func TestConformance(t *testing.T) {
 		name string
 		run  func(tester)
 	}{
-		{"schemas", checkSchemas}, {"invalid schemas", checkInvalidSchemas},
+		{"schemas", checkSchemas}, {"schema defaults", checkSchemaDefaults}, {"invalid schemas", checkInvalidSchemas},
 		{"field types", checkFieldTypes}, {"counters", checkCounters}, {"lifecycle", checkLifecycle}, {"invalid writes", checkInvalidWrites},
 		{"hidden ops", checkHiddenOps},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"text", checkText}, {"invalid queries", checkInvalidQueries},
