@@ -37,7 +37,18 @@ func hasChange(op *operation.Op, kind operation.Kind) bool {
 func canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
 	return op.Decode(entry.Payload) == nil &&
 		(op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon) &&
+		(op.WindowMillis == 0 || entry.Timestamp.SubtractMillis(op.WindowMillis).UnixMilli() >= horizon) &&
 		(entry.Timestamp.UnixMilli() >= horizon || !hasChange(op, operation.KindAdd))
+}
+
+// adaptToHorizon raises the floor of op, which is stamped at the Unix millisecond stampedAt, to horizon. If op precedes
+// horizon, what other copies have overwritten may be reclaimed. Unless it increments, it then becomes a write of its own.
+func adaptToHorizon(op *operation.Op, stampedAt, horizon int64) {
+	if op.Identity.UnixMilli() >= horizon && stampedAt > horizon {
+		op.WindowMillis = uint32(min(int64(op.WindowMillis), stampedAt-horizon))
+	} else if !hasChange(op, operation.KindIncrement) {
+		op.Identity, op.WindowMillis = operation.Identity{}, 0
+	}
 }
 
 // Split returns the entries of runs that cannot be merged: an increment might count twice, or an add might undo a remove.
@@ -49,8 +60,8 @@ func (s *Salvage) Split(runs []Run) (unmerged []stream.Entry, _ error) {
 			if err != nil {
 				return nil, err
 			}
-			if op.Decode(entry.Payload) == nil && !hasChange(&op, operation.KindIncrement) && op.Identity.UnixMilli() < s.state.rejectBefore {
-				op.Identity = operation.Identity{} // Only increments are deduplicated.
+			if op.Decode(entry.Payload) == nil {
+				adaptToHorizon(&op, entry.Timestamp.UnixMilli(), s.state.rejectBefore)
 				entry.Payload = op.AppendTo(nil)
 			}
 			if canMerge(&op, &entry, s.state.rejectBefore) {

@@ -1,18 +1,23 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // maxPendingOps is the number of unacknowledged ops beyond which writes are refused.
 const maxPendingOps = 200_000
+
+// maxClockDifference exceeds the difference between the corrected clocks of two nodes.
+const maxClockDifference = 2*hlc.MaxSkew + 100*time.Millisecond
 
 // Op is one op of a Write.
 type Op struct {
@@ -22,6 +27,8 @@ type Op struct {
 	IdentityTime int64
 	// IsDuplicate is set if the store had applied a copy of the op before Submit was called.
 	IsDuplicate bool
+	// HasWindow is set if the payload has a WindowMillis, which Submit replaces in the logged copy.
+	HasWindow bool
 }
 
 // Write is a batch of ops for which this node is the origin. It may be reused once finished.
@@ -31,7 +38,9 @@ type Write struct {
 	// SentAt estimates when the router sent the write, on the clock of now. TimeLeft starts then.
 	SentAt   time.Duration
 	TimeLeft time.Duration
-	Reply    storageapi.WriteReply
+	// Freshness is one that the Machine had published before the search for duplicates began, or nil.
+	Freshness *Freshness
+	Reply     storageapi.WriteReply
 	// Caller is the driver's own reference to whoever waits for Reply.
 	Caller any
 
@@ -71,7 +80,8 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	m.prefetchReplicas(write.Ops)
 	wall := m.options.WallClock()
 	batchRefusal := m.checkBatch(write, wall)
-	timestamp := hlc.FromTime(m.clock.Physical(now, wall))
+	physical := m.clock.Physical(now, wall)
+	timestamp := hlc.FromTime(physical)
 	for index := range write.Ops {
 		op := &write.Ops[index]
 		replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull))
@@ -81,7 +91,8 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 		case op.IsDuplicate:
 			write.awaitOriginal(replica, index)
 		default:
-			write.addCondition(m.appendOp(replica, m.clock.Next(timestamp), op.Payload), index)
+			m.encodeEntry(op, m.clock.Next(timestamp), physical, write.Freshness)
+			write.addCondition(m.appendOwnEntry(replica), index)
 		}
 	}
 	m.scheduleWrite()
@@ -138,13 +149,31 @@ func (m *Machine) hasReachablePair(replica *replica) bool {
 	return false
 }
 
-// appendOp adds an entry to the replica's own stream and queues it for the members that follow that stream.
-func (m *Machine) appendOp(replica *replica, timestamp hlc.Timestamp, payload []byte) *streamState {
+// encodeEntry puts the entry of op into entryBuffer.
+func (m *Machine) encodeEntry(op *Op, timestamp hlc.Timestamp, physical time.Time, freshness *Freshness) {
+	m.entryBuffer = appendEntry(m.entryBuffer[:0], timestamp, op.Payload)
+	if op.HasWindow {
+		windowMillis := min(max(timestamp.UnixMilli()-m.computeFloor(op, physical, freshness), 1), math.MaxUint32)
+		operation.SetWindow(m.entryBuffer[len(m.entryBuffer)-len(op.Payload):], uint32(windowMillis))
+	}
+}
+
+// computeFloor returns a Unix millisecond that precedes the stamp of every write that began after another copy of op
+// was acknowledged. Replicas keep the writes that op overwrites back to that time, so it is as late as can be proven.
+func (m *Machine) computeFloor(op *Op, physical time.Time, freshness *Freshness) int64 {
+	unacknowledgedAt := op.IdentityTime - api.MaxOpIDAhead.Milliseconds()
+	if freshness != nil && freshness.serving.Contains(op.Shard) && freshness.oldest > 0 {
+		unacknowledgedAt = max(unacknowledgedAt, physical.Add(freshness.oldest-m.now).UnixMilli())
+	}
+	return max(unacknowledgedAt-maxClockDifference.Milliseconds(), m.rejectBefore)
+}
+
+// appendOwnEntry adds entryBuffer to the replica's own stream and queues it for the members that follow that stream.
+func (m *Machine) appendOwnEntry(replica *replica) *streamState {
 	if replica.ownStream == nil {
 		replica.ownStream = replica.getStream(replica.origin)
 	}
 	stream := replica.ownStream
-	m.entryBuffer = appendEntry(m.entryBuffer[:0], timestamp, payload)
 	run := Run{slot: replica.slot, origin: stream.origin, after: stream.appended, count: 1, data: m.entryBuffer}
 	m.appendRun(stream, &run, LaneLive)
 	for _, peer := range replica.fullPeers {

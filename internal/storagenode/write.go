@@ -66,7 +66,7 @@ func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) 
 }
 
 func (n *Node) submitWrite(pending *pendingWrite) {
-	pending.write.SentAt = n.uptime.ElapsedAt(pending.call.Received)
+	pending.write.SentAt, pending.write.Freshness = n.uptime.ElapsedAt(pending.call.Received), n.freshness.Load()
 	err := n.storage.PrepareWrite(&pending.write, &pending.request, n.options.Meta.Current().Catalog)
 	reply := &pending.write.Reply
 	reply.Hidden = reply.Hidden[:0]

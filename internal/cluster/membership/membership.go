@@ -72,6 +72,7 @@ func Start(options Options) *Service {
 		prometheus.GaugeOpts{Name: "feeddb_membership_unreclaimed_shards", Help: "Shards that keep identities and tombstones until a removed replica has handed off."},
 		func() float64 { return float64(planner.ListUnreclaimedShards(s.getMap()).Len()) })
 	s.controller.Go(s.runController)
+	s.controller.Go(s.runOpFormatUpgrade)
 	return s
 }
 

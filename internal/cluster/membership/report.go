@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/membership/planner"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -26,11 +27,13 @@ type report struct {
 	Avoided       []shardmap.NodeID `json:"avoided,omitempty"` // From Options.ListAvoidedNodes.
 	// Unlisted holds the nodes that poll this one without being in the map.
 	Unlisted []shardmap.Node `json:"unlisted,omitempty"`
+	// OpFormat is the newest format of ops that the node reads.
+	OpFormat int `json:"op_format"`
 }
 
 func (s *Service) buildReport() report {
 	status := s.options.Meta.VoterStatus()
-	result := report{Leader: status.Leader, AwaitedVoters: status.AwaitedVoters}
+	result := report{Leader: status.Leader, AwaitedVoters: status.AwaitedVoters, OpFormat: schema.LatestOpFormat}
 	if s.options.Storage != nil {
 		coverage := s.options.Storage.Coverage()
 		result.Progress, result.Current = s.options.Storage.Progress(), slices.Collect(coverage.Serving.Subtract(coverage.Stale).All())

@@ -38,17 +38,29 @@ type leaderState struct {
 // UpdateMap commits change(current map) if this node is the leader. change runs on the voter's
 // goroutine, and returns its argument to change nothing. Errors are *api.Error.
 func (s *Service) UpdateMap(ctx context.Context, change func(*shardmap.Map) (*shardmap.Map, error)) error {
-	failures := make(chan error, 1)
-	s.driver.submitProposal(proposal{
-		change: func(state *State) error {
-			changed, err := change(state.Map)
-			if err == nil {
-				state.Map = changed
-			}
-			return err
-		},
-		done: func(failure error) { failures <- failure },
+	return s.updateState(ctx, func(state *State) error {
+		changed, err := change(state.Map)
+		if err == nil {
+			state.Map = changed
+		}
+		return err
 	})
+}
+
+// RaiseOpFormat commits a catalog whose OpFormat is at least opFormat, if this node is the leader.
+func (s *Service) RaiseOpFormat(ctx context.Context, opFormat int) error {
+	return s.updateState(ctx, func(state *State) error {
+		if next := *state.Catalog; next.OpFormat < opFormat {
+			next.Version, next.OpFormat = next.Version+1, opFormat
+			state.Catalog = &next
+		}
+		return nil
+	})
+}
+
+func (s *Service) updateState(ctx context.Context, change func(*State) error) error {
+	failures := make(chan error, 1)
+	s.driver.submitProposal(proposal{change: change, done: func(failure error) { failures <- failure }})
 	select {
 	case failure := <-failures:
 		return failure

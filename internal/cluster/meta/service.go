@@ -57,7 +57,7 @@ func Start(options Options) (*Service, error) {
 	s := &Service{options: options, installations: make(chan installation, maxQueuedInstallations)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.client = &Client{cache: options.Cache, transport: options.Transport}
-	s.driver = newDriver(s, &State{Catalog: &schema.Catalog{}, Map: initialMap})
+	s.driver = newDriver(s, &State{Catalog: &schema.Catalog{OpFormat: schema.LatestOpFormat}, Map: initialMap})
 	if err := s.driver.openVoterIfListed(); err != nil {
 		s.cancel()
 		return nil, err

@@ -14,7 +14,7 @@ func BenchmarkDigestAfterSplit(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawElements := func(count int, origin stream.Origin) (elements []Element) {
 		for range count {
-			elements = append(elements, NewElement(fmt.Append(nil, "i", random.IntN(1e7)), Stamp{hlc.Timestamp(uint64(origin) * random.Uint64()), origin}, false))
+			elements = append(elements, NewElement(fmt.Append(nil, "i", random.IntN(1e7)), Stamp{Timestamp: hlc.Timestamp(uint64(origin) * random.Uint64() >> 1), Origin: origin}, false))
 		}
 		return elements
 	}

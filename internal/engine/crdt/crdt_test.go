@@ -3,6 +3,7 @@ package crdt
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -95,10 +96,11 @@ func drawOperands(t testing.TB, seed uint64, withIncrements bool) (entities, set
 			removeIncrements(&op)
 		}
 		group := generator.Random.IntN(3)
-		states[group].Apply(&op, StampOf(&entry))
+		stamp := StampOf(&op, entry.Timestamp, entry.Origin).LowerBound()
+		assertNoError(states[group].Apply(&op, stamp, nil))
 		for _, change := range op.Changes {
 			if IsSetChange(&change) {
-				elements[group] = append(elements[group], ElementOf(&change, StampOf(&entry)))
+				elements[group] = append(elements[group], ElementOf(&change, stamp))
 			}
 		}
 	}
@@ -150,6 +152,70 @@ func TestMergeLaws(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Pebble merges a set's operands in any grouping, so a duplicate may meet the copy that it replaces in any merge.
+func TestCopiesInSetOperandsMergeToTheEarliestInAnyGrouping(t *testing.T) {
+	for seed := range uint64(10 * seedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var operands []Set
+		var expected Element
+		for opIndex := range stream.Origin(1 + random.IntN(6)) {
+			isRemove, earliest, highestFloor := random.IntN(2) == 0, hlc.Timestamp(math.MaxUint64), hlc.Timestamp(0)
+			for copyIndex := range 1 + random.IntN(3) {
+				timestamp := hlc.FromTime(time.UnixMilli(100 + random.Int64N(20)))
+				written := version{Stamp{timestamp, opIndex, timestamp.SubtractMillis(1 + random.Uint32N(30))}, versionFlags(selectFlag(isRemove, uint64(versionRemoved))), []byte("e")}
+				earliest, highestFloor = min(earliest, timestamp), max(highestFloor, written.stamp.Floor)
+				if copyIndex > 0 {
+					written.flags |= versionDuplicate
+					operands = append(operands, BuildSet(nil, []Element{NewElement(written.encodeHidden(nil).Value, written.stamp, true)}))
+					written.stamp = written.stamp.LowerBound()
+				}
+				operands = append(operands, BuildSet(nil, []Element{NewElement(written.content, written.stamp, isRemove)}))
+			}
+			if stamp := (Stamp{Timestamp: max(earliest, highestFloor), Origin: opIndex}); stamp.After(expected.Stamp) {
+				expected = Element{Stamp: stamp, Removed: isRemove}
+			}
+		}
+		for len(operands) > 1 {
+			random.Shuffle(len(operands), reflect.Swapper(operands))
+			merged, err := mergeEncodedSets(operands[0], operands[1])
+			if seed%2 == 1 {
+				merged, err = operands[0].MergeSet(nil, operands[1], func() {})
+			}
+			assertNoError(errors.Join(err, merged.Validate()))
+			operands = append(operands[2-random.IntN(4)/3:], merged) // An operand that stays is merged twice.
+		}
+		winner := operands[0].NewCursor()
+		if !winner.Next() || winner.IsHidden() || winner.Stamp.Timestamp != expected.Stamp.Timestamp || winner.Stamp.Origin != expected.Stamp.Origin || winner.Removed != expected.Removed {
+			t.Fatalf("seed %d: winner = %+v, expected %+v", seed, winner.Element, expected)
+		}
+	}
+}
+
+func TestVersionsBelowEveryFloorOrTheHorizonAreDropped(t *testing.T) {
+	const windowMillis = 1000
+	generator, state := crdttest.NewGenerator(1, 1, 1), NewState()
+	for range 100 {
+		generator.Now = generator.Now.Add(windowMillis / 10 * time.Millisecond)
+		op := operation.Op{ID: []byte("a"), WindowMillis: windowMillis, Changes: []operation.Change{
+			{Kind: operation.KindAdd, Field: crdttest.FieldFollows, Bytes: []byte("e")}, {Kind: operation.KindSet, Field: crdttest.FieldCreator},
+		}}
+		generator.AssignIdentity(&op)
+		applyEntries(t, state, generator.LogOp(0, &op))
+	}
+	checkHiddenCount := func(minimum, maximum int) {
+		for _, field := range []schema.FieldID{crdttest.FieldFollows, crdttest.FieldCreator} {
+			elements, err := state.Set(0, []byte("a"), field).AppendElements(nil)
+			hiddenCount := len(slices.DeleteFunc(elements, func(element Element) bool { return !element.IsHidden() }))
+			if err != nil || hiddenCount < minimum || hiddenCount > maximum {
+				t.Errorf("field %d has %d hidden versions with error %v, expected %d to %d", field, hiddenCount, err, minimum, maximum)
+			}
+		}
+	}
+	checkHiddenCount(10, 11)
+	state.Reclaim(crdttest.Catalog, generator.Now)
+	checkHiddenCount(0, 0)
 }
 
 func TestMergeOfUnequalSetsEqualsSetOfAllElements(t *testing.T) {

@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
@@ -70,6 +71,17 @@ func (e *Entity) Total(id schema.FieldID) int64 {
 	return field.Total()
 }
 
+// CollectSums returns the sum of the increments of each counter that has any.
+func (e *Entity) CollectSums() map[schema.FieldID]Int128 {
+	sums := map[schema.FieldID]Int128{}
+	for index := range e.Fields {
+		if field := &e.Fields[index]; field.Sum != (Int128{}) {
+			sums[field.ID] = field.Sum
+		}
+	}
+	return sums
+}
+
 // addField returns the state of a field, which it adds if the field has never been written.
 func (e *Entity) addField(id schema.FieldID) *Field {
 	index, found := e.searchField(id)
@@ -82,25 +94,21 @@ func (e *Entity) addField(id schema.FieldID) *Field {
 	return &e.Fields[index]
 }
 
-// mergeWrite keeps the later of two writes.
-func (f *Field) mergeWrite(stamp Stamp, value schema.Value, initial int64) {
-	if stamp.After(f.Stamp) {
-		f.Stamp, f.Value, f.Initial = stamp, value, initial
-	}
-}
-
 // MergeField keeps the later of two writes to a field, and adds update.Sum.
 func (e *Entity) MergeField(update *Field) {
 	if e.Purged {
 		return
 	}
 	field := e.addField(update.ID)
-	field.mergeWrite(update.Stamp, update.Value, update.Initial)
+	if cmp.Or(update.Stamp.Compare(field.Stamp), cmp.Compare(update.Initial, field.Initial)) > 0 {
+		field.Stamp, field.Value, field.Initial = update.Stamp, update.Value, update.Initial
+	}
 	field.Sum = field.Sum.Add(update.Sum)
 }
 
 // Merge combines two states. It is commutative and associative. It adds sums, so each increment
-// must be in at most one of the two; in every other respect it is also idempotent.
+// must be in at most one of the two; in every other respect it is also idempotent. It keeps no
+// history, so each losing write must be below the LowerBound of the winner.
 func (e *Entity) Merge(other *Entity) {
 	if e.Purged || other.Purged {
 		e.Reset()
@@ -116,36 +124,44 @@ func (e *Entity) Merge(other *Entity) {
 	}
 }
 
-// Apply merges one logged copy of an op, except for its set elements. If another copy has been
-// applied before, the caller must first pass the op to Deduplicate.
-func (e *Entity) Apply(op *operation.Op, stamp Stamp) {
-	if op.Lifecycle != operation.LifecycleNone {
-		e.Merge(&Entity{
-			Deleted:        op.Lifecycle == operation.LifecycleDelete,
-			Purged:         op.Lifecycle == operation.LifecyclePurge,
-			LifecycleStamp: stamp,
-		})
-	}
-	if e.Purged {
-		return
-	}
-	for index := range op.Changes {
-		switch change := &op.Changes[index]; change.Kind {
-		case operation.KindSet:
-			e.Written = true
-			e.addField(change.Field).mergeWrite(stamp.ForChange(change), change.Bytes, 0)
-		case operation.KindInitial:
-			e.addField(change.Field).mergeWrite(stamp.ForChange(change), nil, change.Integer)
-		case operation.KindIncrement:
-			e.MergeField(&Field{ID: change.Field, Sum: Widen(change.Integer)})
-		case operation.KindAdd:
-			e.Written = true
-		}
-	}
+// ResetToOp makes the entity a merge operand with the writes and increments of op.
+func (e *Entity) ResetToOp(op *operation.Op, stamp Stamp) {
+	e.Reset()
+	_ = e.Apply(op, stamp, nil) // An empty entity has no copy to replace, so nothing reads the history.
 }
 
-// removeIncrements deduplicates a second copy of an op. Its other changes stay: each copy has its
-// own stamp, so replicas that dropped whichever copy they received second would diverge.
+// Apply merges one logged copy of an op, except for its set elements. The op has passed Deduplicate.
+func (e *Entity) Apply(op *operation.Op, stamp Stamp, history History) (err error) {
+	if op.Lifecycle == operation.LifecyclePurge {
+		e.Merge(&Entity{Purged: true})
+	}
+	if e.Purged {
+		return nil
+	}
+	writeStamp := stamp.ForWrites(op)
+	applyWrite := func(write registerWrite) {
+		e.mergeWrite(write, history)
+		if op.IsDuplicate && err == nil {
+			write.stamp = stamp.forReplacement(op)
+			err = e.mergeDuplicate(write, history)
+		}
+	}
+	if op.Lifecycle != operation.LifecycleNone {
+		applyWrite(registerWrite{lifecycleField, writeStamp, nil, int64(selectFlag(op.Lifecycle == operation.LifecycleDelete, 1))})
+	}
+	for index := range op.Changes {
+		change := &op.Changes[index]
+		e.Written = e.Written || change.Kind.MakesVisible()
+		switch change.Kind {
+		case operation.KindSet, operation.KindInitial, operation.KindSetCounter:
+			applyWrite(registerWrite{change.Field, writeStamp.ForChange(change), change.Bytes, change.Integer})
+		case operation.KindIncrement:
+			e.MergeField(&Field{ID: change.Field, Sum: Widen(change.Integer)})
+		}
+	}
+	return err
+}
+
 func removeIncrements(op *operation.Op) {
 	op.Changes = slices.DeleteFunc(op.Changes, func(change operation.Change) bool {
 		return change.Kind == operation.KindIncrement

@@ -15,7 +15,7 @@ import (
 
 // Element is an add or a remove of one string.
 type Element struct {
-	Fingerprint uint64 // Of Value.
+	Fingerprint uint64 // Of the key of Value.
 	Value       []byte
 	Stamp       Stamp
 	Removed     bool
@@ -23,7 +23,7 @@ type Element struct {
 
 // NewElement returns an add or a remove of value.
 func NewElement(value []byte, stamp Stamp, removed bool) Element {
-	return Element{Fingerprint: shard.Fingerprint(value), Value: value, Stamp: stamp, Removed: removed}
+	return Element{Fingerprint: fingerprintKey(value), Value: value, Stamp: stamp, Removed: removed}
 }
 
 // IsSetChange reports whether change adds or removes an element.
@@ -36,6 +36,17 @@ func ElementOf(change *operation.Change, stamp Stamp) Element {
 	return NewElement(change.Bytes, stamp.ForChange(change), change.Kind == operation.KindRemove)
 }
 
+// AddDuplicateElements lets the set changes of a duplicate with the given stamp replace those of a later copy.
+func AddDuplicateElements(op *operation.Op, stamp Stamp, history History) {
+	for index := range op.Changes {
+		if change := &op.Changes[index]; IsSetChange(change) {
+			duplicate := decodeVersion(&Element{Value: change.Bytes, Stamp: stamp.forReplacement(op), Removed: change.Kind == operation.KindRemove})
+			duplicate.flags |= versionDuplicate
+			history.AddVersion(change.Field, duplicate.encodeHidden(nil))
+		}
+	}
+}
+
 // Expiry returns the first Unix millisecond at which an add is absent. A ttl of 0 means never.
 func (e *Element) Expiry(ttl time.Duration) int64 {
 	if ttl == 0 {
@@ -44,15 +55,15 @@ func (e *Element) Expiry(ttl time.Duration) int64 {
 	return e.Stamp.Timestamp.UnixMilli() + ttl.Milliseconds()
 }
 
-func (e *Element) compareValue(other *Element) int {
+func (e *Element) compareKey(other *Element) int {
 	if e.Fingerprint != other.Fingerprint {
 		return cmp.Compare(e.Fingerprint, other.Fingerprint)
 	}
-	return bytes.Compare(e.Value, other.Value)
+	return bytes.Compare(extractKey(e.Value), extractKey(other.Value))
 }
 
 // Set is the encoded state of one set: the winning Element of each string, sorted by fingerprint
-// and then by bytes. The empty Set has no elements.
+// and then by bytes, each followed by its hidden versions. The empty Set has no elements.
 type Set []byte
 
 type setWriter struct {

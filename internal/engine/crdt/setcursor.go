@@ -7,12 +7,14 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/hlc"
-	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // skipStride is the number of elements that skipBelow passes for each fingerprint that it computes.
 const skipStride = 12
+
+// maxShortElementSize bounds an element with a header of 1 byte: a stamp, its window and a value of 15 bytes.
+const maxShortElementSize = 1 + 16 + binary.MaxVarintLen64 + 15
 
 // SetCursor iterates over a Set.
 type SetCursor struct {
@@ -34,12 +36,18 @@ func (c *SetCursor) Next() bool {
 		return c.stopWithError("is truncated")
 	}
 	value := c.unread[start:end:end]
-	fingerprint := shard.Fingerprint(value)
-	if fingerprint <= c.Fingerprint && c.Value != nil && (fingerprint < c.Fingerprint || bytes.Compare(value, c.Value) <= 0) {
+	fingerprint := fingerprintKey(value)
+	if fingerprint <= c.Fingerprint && c.Value != nil && (fingerprint < c.Fingerprint || !canFollow(value, c.Value)) {
 		return c.stopWithError("is out of order")
 	}
 	c.Fingerprint, c.Value, c.Removed, c.unread = fingerprint, value, header&1 != 0, c.unread[end:]
 	return true
+}
+
+// canFollow reports whether value may come after previous, which has the same fingerprint.
+func canFollow(value, previous []byte) bool {
+	order := bytes.Compare(extractKey(value), extractKey(previous))
+	return order > 0 || order == 0 && isHidden(value)
 }
 
 // Err returns the decoding error that ended the iteration, if any.
@@ -53,16 +61,24 @@ func (c *SetCursor) stopWithError(problem string) bool {
 // decodeElement replaces the previous stamp with that of the element at the start of data, whose
 // value is data[start:end]. end is 0 if data is malformed.
 func (s *Stamp) decodeElement(data []byte) (header uint64, start, end int) {
-	if len(data) >= 32 && data[0] < 0x80 { // The flags vary from element to element, so this path selects without branching.
+	if len(data) >= maxShortElementSize && data[0] < 0x80 { // The flags vary from element to element, so this path selects without branching.
 		flags := int(data[0])
 		originStart := 1 + flags&hasTimestampFlag*8
 		timestamp, origin := hlc.Timestamp(binary.LittleEndian.Uint64(data[1:])), stream.Origin(binary.LittleEndian.Uint64(data[originStart:]))
 		s.Timestamp ^= (s.Timestamp ^ timestamp) & -hlc.Timestamp(flags&hasTimestampFlag)
 		s.Origin ^= (s.Origin ^ origin) & -stream.Origin(flags&hasOriginFlag/hasOriginFlag)
 		start = originStart + flags&hasOriginFlag*(8/hasOriginFlag)
+		s.Floor &^= -hlc.Timestamp(flags & hasTimestampFlag)
+		if s.Timestamp&provisionalBit != 0 {
+			start = s.decodeWindow(data, start)
+			if start == 0 {
+				return 0, 0, 0
+			}
+		}
 		return uint64(flags >> stampFlagCount), start, start + flags>>(stampFlagCount+1)
 	}
-	if header, start = s.decodeWithHeader(data); header>>1 > uint64(len(data)-start) {
+	header, start = s.decodeWithHeader(data)
+	if start == 0 || header>>1 > uint64(len(data)-start) {
 		return 0, 0, 0
 	}
 	return header, start, start + int(header>>1)
@@ -99,7 +115,7 @@ func (c *SetCursor) seekFingerprint(limit uint64) (passed []byte, previous Stamp
 			c.unread = unread
 			return nil, previous, c.stopWithError("is truncated")
 		}
-		if fingerprint := shard.Fingerprint(unread[start:end]); fingerprint >= limit {
+		if fingerprint := fingerprintKey(unread[start:end]); fingerprint >= limit {
 			c.Element, c.unread = Element{fingerprint, unread[start:end:end], stamp, header&1 != 0}, unread[end:]
 			return passed[:len(passed)-len(unread)], previous, true
 		}
@@ -123,7 +139,8 @@ func (c *SetCursor) skipBelow(limit uint64) []byte {
 			}
 			ahead.Value, ahead.Removed, unread = unread[start:end:end], header&1 != 0, unread[end:]
 		}
-		if ahead.Fingerprint = shard.Fingerprint(ahead.Value); ahead.Fingerprint >= limit {
+		ahead.Fingerprint = fingerprintKey(ahead.Value)
+		if ahead.Fingerprint >= limit {
 			return initial[:len(initial)-len(c.unread)]
 		}
 		c.Element, c.unread = ahead, unread

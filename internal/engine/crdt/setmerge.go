@@ -1,7 +1,6 @@
 package crdt
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -18,8 +17,10 @@ type setMerger struct {
 	hasBase  bool // The cursor is at an element that has not been written.
 	isSparse bool
 
-	sorter radixsort.Sorter
-	order  []radixsort.Pair
+	sorter      radixsort.Sorter
+	order       []radixsort.Pair
+	versions    []version // Of the key that is being merged.
+	hiddenValue []byte
 }
 
 var setMergerPool = sync.Pool{New: func() any { return new(setMerger) }}
@@ -44,7 +45,7 @@ func (s Set) MergeElements(buffer []byte, elements []Element) (Set, error) {
 	var group []radixsort.Pair
 	for rest := m.order; len(rest) > 0; {
 		group, rest = radixsort.CutGroup(rest)
-		m.mergeWinners(elements, group)
+		m.mergeGroup(elements, group)
 	}
 	return m.appendRemainder()
 }
@@ -57,41 +58,60 @@ func (m *setMerger) appendRemainder() (Set, error) {
 	return append(m.set, m.base.unread...), m.base.Err()
 }
 
-// mergeWinners merges the latest write of each value among those elements that group selects.
-func (m *setMerger) mergeWinners(elements []Element, group []radixsort.Pair) {
+// mergeGroup merges the elements that group selects, which have one fingerprint.
+func (m *setMerger) mergeGroup(elements []Element, group []radixsort.Pair) {
 	if len(group) > 1 {
-		slices.SortFunc(group, func(x, y radixsort.Pair) int {
-			a, b := &elements[x.Index], &elements[y.Index]
-			return cmp.Or(a.compareValue(b), b.Stamp.Compare(a.Stamp))
-		})
+		slices.SortFunc(group, func(x, y radixsort.Pair) int { return elements[x.Index].compareKey(&elements[y.Index]) })
 	}
-	for position, pair := range group {
-		if position == 0 || elements[pair.Index].compareValue(&elements[group[position-1].Index]) != 0 {
-			m.mergeElement(&elements[pair.Index])
+	for len(group) > 0 {
+		first := &elements[group[0].Index]
+		for group = group[1:]; len(group) > 0 && elements[group[0].Index].compareKey(first) == 0; group = group[1:] {
+			m.versions = append(m.versions, decodeVersion(&elements[group[0].Index]))
 		}
+		m.mergeKey(first)
 	}
 }
 
-func (m *setMerger) mergeElement(element *Element) {
-	base := &m.base
-	for m.hasBase && base.compareValue(element) < 0 {
+// mergeKey merges first and versions, which holds the other writes to its key, and empties versions.
+func (m *setMerger) mergeKey(first *Element) {
+	m.copyBaseBelow(first)
+	for ; m.hasBase && m.base.compareKey(first) == 0; m.hasBase = m.base.Next() {
+		m.versions = append(m.versions, decodeVersion(&m.base.Element))
+	}
+	if len(m.versions) == 0 {
+		m.appendElement(first)
+		return
+	}
+	m.versions = append(m.versions, decodeVersion(first))
+	m.appendVersions(reduceVersions(m.versions))
+	clear(m.versions)
+	m.versions = m.versions[:0]
+}
+
+// copyBaseBelow copies the elements of the base whose keys precede that of element.
+func (m *setMerger) copyBaseBelow(element *Element) {
+	for base := &m.base; m.hasBase && base.compareKey(element) < 0; {
 		// The writer then has the same previous stamp as the cursor, so bytes can be copied.
-		if m.appendElement(&base.Element); m.isSparse {
+		m.appendElement(&base.Element)
+		if m.isSparse {
 			m.set = append(m.set, base.skipBelow(element.Fingerprint)...)
 		}
 		var passed []byte
 		passed, m.previous, m.hasBase = base.seekFingerprint(element.Fingerprint)
 		m.set = append(m.set, passed...)
 	}
-	if !m.hasBase || base.compareValue(element) > 0 {
-		m.appendElement(element)
-		return
+}
+
+// appendVersions writes the result of reduceVersions. Only the winner of a set's own key is not hidden.
+func (m *setMerger) appendVersions(versions []version) {
+	for index, next := range versions {
+		element := Element{Value: next.content, Stamp: next.stamp, Removed: next.flags&versionRemoved != 0}
+		if index > 0 || next.flags&^versionRemoved != 0 || element.IsHidden() {
+			element = next.encodeHidden(m.hiddenValue)
+			m.hiddenValue = element.Value
+		}
+		m.appendElement(&element)
 	}
-	if !element.Stamp.After(base.Stamp) {
-		element = &base.Element
-	}
-	m.appendElement(element)
-	m.hasBase = base.Next()
 }
 
 // AppendElements appends the elements of the set, whose values alias it.

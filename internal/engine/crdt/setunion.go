@@ -8,8 +8,12 @@ func (s Set) MergeSet(buffer []byte, other Set, afterElement func()) (Set, error
 	m := setMerger{setWriter: setWriter{set: slices.Grow(buffer[:0], len(s)+len(other))}, base: s.NewCursor()}
 	m.hasBase = m.base.Next()
 	cursor := other.NewCursor()
-	for cursor.Next() {
-		m.mergeElement(&cursor.Element)
+	for hasElement := cursor.Next(); hasElement; {
+		first := cursor.Element
+		for hasElement = cursor.Next(); hasElement && cursor.compareKey(&first) == 0; hasElement = cursor.Next() {
+			m.versions = append(m.versions, decodeVersion(&cursor.Element))
+		}
+		m.mergeKey(&first)
 		afterElement()
 	}
 	if err := cursor.Err(); err != nil {

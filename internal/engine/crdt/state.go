@@ -26,13 +26,14 @@ func CheckSequence(applied stream.Vector, entry *stream.Entry) (isNext bool, err
 	return entry.Sequence == next, nil
 }
 
-// Deduplicate records the identity of op, and removes its increments if the identity was known.
+// Deduplicate records the identity of op, and if that was known, marks op as a duplicate and removes its increments.
 func Deduplicate(identities *identity.Table, op *operation.Op) error {
 	if op.Identity.IsZero() {
 		return nil
 	}
 	isNew, err := identities.Insert(op.Identity)
 	if err == nil && !isNew {
+		op.IsDuplicate = true
 		removeIncrements(op)
 	}
 	return err
@@ -68,7 +69,7 @@ func (s *State) Apply(entry stream.Entry) error {
 			return err
 		}
 		assertNoError(Deduplicate(s.identities, &op))
-		s.fetchEntity(AppendKey(nil, op.Collection, op.ID)).applyOp(&op, StampOf(&entry))
+		s.fetchEntity(AppendKey(nil, op.Collection, op.ID)).applyOp(&op, StampOf(&op, entry.Timestamp, entry.Origin))
 	}
 	s.applied.Advance(entry.Origin, entry.Sequence)
 	return nil
@@ -91,22 +92,38 @@ func (s *State) fetchEntity(key []byte) *entityState {
 }
 
 func (e *entityState) applyOp(op *operation.Op, stamp Stamp) {
-	if e.Apply(op, stamp); e.Purged {
+	assertNoError(e.Apply(op, stamp, e))
+	if e.Purged {
 		clear(e.sets)
 		return
 	}
 	elements := map[schema.FieldID][]Element{}
 	for index := range op.Changes {
 		if change := &op.Changes[index]; IsSetChange(change) {
-			elements[change.Field] = append(elements[change.Field], ElementOf(change, stamp))
+			elements[change.Field] = append(elements[change.Field], ElementOf(change, stamp.ForWrites(op)))
 		}
 	}
 	for field, written := range elements {
-		merged, err := e.sets[field].MergeElements(nil, written)
-		assertNoError(err)
-		e.sets[field] = merged
+		e.mergeElements(field, written...)
+	}
+	if op.IsDuplicate {
+		AddDuplicateElements(op, stamp, e)
 	}
 }
+
+func (e *entityState) mergeElements(field schema.FieldID, elements ...Element) {
+	merged, err := e.sets[field].MergeElements(nil, elements)
+	assertNoError(err)
+	e.sets[field] = merged
+}
+
+func (e *entityState) AddVersion(field schema.FieldID, element Element) {
+	e.mergeElements(field, NewElement(element.Value, element.Stamp, element.Removed))
+}
+
+func (e *entityState) ExpandValue(value schema.Value) schema.Value { return value }
+
+func (e *entityState) LoadVersions(field schema.FieldID) (Set, error) { return e.sets[field], nil }
 
 // Applied returns a copy of the version vector.
 func (s *State) Applied() stream.Vector { return slices.Clone(s.applied) }

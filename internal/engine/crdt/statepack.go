@@ -48,6 +48,6 @@ func (s *State) ApplyPacks(sources ...pack.Pack) (err error) {
 		for index := range op.Changes {
 			op.Changes[index].Bytes = bytes.Clone(op.Changes[index].Bytes)
 		}
-		s.fetchEntity(AppendKey(nil, op.Collection, op.ID)).applyOp(&op, Stamp{timestamp, last.Origin})
+		s.fetchEntity(AppendKey(nil, op.Collection, op.ID)).applyOp(&op, StampOf(&op, timestamp, last.Origin))
 	}
 }

@@ -15,6 +15,11 @@ func (x *Index) StoreBlob(id []byte, value schema.Value) Blob {
 	return x.store.StoreBlob(id, value, &w.change.Terms)
 }
 
+// AppendBlobBody appends the value of a blob that has not been released, without its type.
+func (x *Index) AppendBlobBody(buffer []byte, blob Blob) []byte {
+	return x.store.AppendBlobBody(buffer, blob)
+}
+
 // ReleaseBlob frees a blob of id that is not among the entity's current values.
 func (x *Index) ReleaseBlob(id []byte, blob Blob) { x.store.ReleaseBlob(id, blob) }
 

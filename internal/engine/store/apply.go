@@ -127,7 +127,7 @@ func (s *shardState) applyEntry(entry *stream.Entry, decoded *decodedEntry) erro
 	}
 	err := decoded.err
 	if decoded.target.index != nil {
-		err = s.store.recordFailure(s.applyOp(&decoded.op, &decoded.target, crdt.StampOf(entry)))
+		err = s.store.recordFailure(s.applyOp(&decoded.op, &decoded.target, crdt.StampOf(&decoded.op, entry.Timestamp, entry.Origin)))
 	}
 	if err != nil {
 		return fmt.Errorf("apply entry %d of stream %x of shard %d: %w", entry.Sequence, entry.Origin, s.id, err)

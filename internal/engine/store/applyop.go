@@ -19,6 +19,7 @@ type applyScratch struct {
 	writes                          []listcache.Write
 	values                          index.Values
 	indexer                         entityIndexer
+	history                         entityHistory
 }
 
 // entityReference identifies the entity that an op changes.
@@ -29,15 +30,21 @@ type entityReference struct {
 }
 
 func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp crdt.Stamp) error {
-	if len(s.active.queue) >= maxQueueBytes {
-		s.drainQueue()
-	}
 	if err := crdt.Deduplicate(s.identities, op); err != nil {
 		return err
 	}
 	if !op.Identity.IsZero() {
 		s.active.identityBytes += identity.RecordSize
 	}
+	return s.applyDeduplicatedOp(op, target, stamp)
+}
+
+func (s *shardState) applyDeduplicatedOp(op *operation.Op, target *entityReference, stamp crdt.Stamp) error {
+	if len(s.active.queue) >= maxQueueBytes {
+		s.drainQueue()
+	}
+	// Without provisional stamps a duplicate replaces nothing, and a peer may be unable to read its hidden versions.
+	op.IsDuplicate = op.IsDuplicate && (op.WindowMillis != 0 || s.store.Catalog().HasProvisionalStamps())
 	if current := s.findOutline(target.key); current != nil {
 		return s.applyToOutline(op, target, stamp, current)
 	}
@@ -53,7 +60,7 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 
 // applyChanges applies a deduplicated op. kinds has a bit for each operation.Kind among its changes.
 func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityReference, stamp crdt.Stamp) error {
-	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial) != 0
+	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial|1<<operation.KindSetCounter) != 0
 	if writesRegister {
 		s.active.entities.PrefetchSlot(writebuffer.HashKey(target.key))
 	}
@@ -114,12 +121,19 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) 
 }
 
 func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
+	s.writeElements(op.Changes, target, stamp.ForWrites(op))
+	if op.IsDuplicate {
+		crdt.AddDuplicateElements(op, stamp, s.openHistory(target))
+	}
+}
+
+func (s *shardState) writeElements(changes []operation.Change, target *entityReference, stamp crdt.Stamp) {
 	writes := make([]listcache.Write, 0, 4)
-	if len(op.Changes) > cap(writes) {
-		s.scratch.writes = slices.Grow(s.scratch.writes, len(op.Changes))
+	if len(changes) > cap(writes) {
+		s.scratch.writes = slices.Grow(s.scratch.writes, len(changes))
 		writes = s.scratch.writes
 	}
-	for rest := op.Changes; len(rest) > 0; {
+	for rest := changes; len(rest) > 0; {
 		first, length := &rest[0], 1
 		if !crdt.IsSetChange(first) {
 			rest = rest[1:]
@@ -150,7 +164,9 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 		}
 	}
 	wasVisible, previousDigest := entity.IsVisible(), target.hash.DigestEntity(entity)
-	entity.Apply(op, stamp)
+	if err := entity.Apply(op, stamp, s.openHistory(target)); err != nil {
+		return err
+	}
 	digestChange := target.hash.DigestEntity(entity).Subtract(previousDigest)
 	s.entityDigest = s.entityDigest.Add(digestChange)
 	record := s.active.entities.Insert(target.key)
@@ -159,7 +175,7 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 
 	if isLargeEntity(entity) {
 		s.addOutline(target.key, s.scratch.indexer.newOutline(target, entity))
-	} else if entity.IsVisible() && digestChange != (crdt.Int128{}) {
+	} else if entity.IsVisible() && (digestChange != (crdt.Int128{}) || op.IsDuplicate) { // A duplicate may have ended an outline.
 		s.scratch.indexer.putEntity(target.collection, target.id, entity)
 	}
 	if exists || !entity.IsVisible() {
@@ -202,10 +218,8 @@ func (s *shardState) purgeSets(target *entityReference) {
 	s.drainQueue()
 	s.purgeCount++
 	s.setVersion++
-	for id, field := range target.Fields {
-		if field.Type == schema.TypeSet {
-			s.active.sets.Replace(s.active.sets.Insert(append(target.key, byte(id))))
-		}
+	for id := range target.Fields { // The set record of a register holds its hidden versions.
+		s.active.sets.Replace(s.active.sets.Insert(append(target.key, byte(id))))
 	}
 }
 

@@ -115,7 +115,7 @@ func (a *packApplier) applyOps(state *shardState, sources []pack.Pack, count int
 	defer a.unlockShard(state)
 	for position := range count {
 		decoded := &a.decoded[position]
-		if err := state.applyOp(&decoded.op, &decoded.target, crdt.Stamp{Timestamp: a.timestamps[position], Origin: sources[0].Origin}); err != nil {
+		if err := state.applyDeduplicatedOp(&decoded.op, &decoded.target, crdt.StampOf(&decoded.op, a.timestamps[position], sources[0].Origin)); err != nil {
 			return err
 		}
 	}

@@ -16,9 +16,9 @@ const (
 	operandState        // An encoded crdt.Entity follows. A replaced record has one. Only that of a large entity has several.
 
 	sumOperandSize = 18
-	// An operand of a set is a timestamp (8 bytes) and an origin (8), and then for each element
+	// An operand of a set is a timestamp (8 bytes), an origin (8) and a floor (8), and then for each element
 	// its length << 1 | removed as a varint, and its value.
-	stampSize = 16
+	stampSize = 24
 )
 
 // changes holds what has been applied to one shard between two checkpoints, by key suffix.
@@ -118,6 +118,7 @@ func appendOperandElements(elements []crdt.Element, operand []byte) []crdt.Eleme
 	stamp := crdt.Stamp{
 		Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(operand)),
 		Origin:    stream.Origin(binary.LittleEndian.Uint64(operand[8:])),
+		Floor:     hlc.Timestamp(binary.LittleEndian.Uint64(operand[16:])),
 	}
 	for unread := operand[stampSize:]; len(unread) > 0; {
 		header, start := binary.Uvarint(unread)

@@ -13,15 +13,16 @@ import (
 // than every stamp on disk wins whatever those are, so it needs no disk read, which costs as much as 50 increments.
 
 // isCertainToWin reports whether op, on a visible entity, neither purges it nor sets an initial
-// value, and is later than the entity's previous writes of registers and of the deleted mark.
+// value, and stays later than the entity's previous writes of registers and of the deleted mark.
 func (s *shardState) isCertainToWin(op *operation.Op, target *entityReference, stamp crdt.Stamp) bool {
 	latestWrite := min(s.latestFrozenWrite, max(s.latestLoadedWrite, s.store.writeTimes.getBound(target.hash)))
-	if op.Lifecycle == operation.LifecyclePurge || stamp.Timestamp <= latestWrite {
+	if op.Lifecycle == operation.LifecyclePurge || op.IsDuplicate || stamp.LowerBound().Timestamp <= latestWrite {
 		return false
 	}
 	for position := range op.Changes {
 		change := &op.Changes[position]
-		if change.Kind == operation.KindInitial || change.Kind == operation.KindSet && cmp.Or(change.Timestamp, stamp.Timestamp) <= latestWrite {
+		if change.Kind == operation.KindInitial || change.Kind == operation.KindSetCounter ||
+			change.Kind == operation.KindSet && cmp.Or(change.Timestamp, stamp.Timestamp) <= latestWrite {
 			return false
 		}
 	}
@@ -32,10 +33,9 @@ func (s *shardState) isCertainToWin(op *operation.Op, target *entityReference, s
 // It changes nothing and returns false if a counter is or would be at a limit of int64, or if the entity would become large.
 func (s *shardState) tryApplyWinningEdit(op *operation.Op, target *entityReference, stamp crdt.Stamp) bool {
 	edit, values := &s.scratch.entity, &s.scratch.values
-	edit.Reset()
+	digestChange := crdt.Int128{}.Subtract(target.hash.DigestEntity(&crdt.Entity{Written: true}))
+	edit.ResetToOp(op, stamp)
 	edit.Written = true
-	digestChange := crdt.Int128{}.Subtract(target.hash.DigestEntity(edit))
-	edit.Apply(op, stamp)
 	digestChange = digestChange.Add(target.hash.DigestEntity(edit))
 	target.index.ReadValues(target.id, values)
 	for _, field := range edit.Fields {

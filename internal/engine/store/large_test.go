@@ -54,6 +54,7 @@ func measureAllocatedBytes(run func()) uint64 {
 func TestLargeEntitiesMatchModel(t *testing.T) {
 	for seed := range uint64(3) {
 		h, snapshots := newHarness(t, seed, Options{}), map[shard.ID][]byte{}
+		h.CaptionSuffix = strings.Repeat(" again", stubSize*int(seed))
 		for step := range 30 {
 			entries := h.DrawEntries(100)
 			for range 5 {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -125,8 +126,15 @@ func (s *shardState) applyToOutline(op *operation.Op, target *entityReference, s
 	if slices.ContainsFunc(op.Changes, func(change operation.Change) bool { return crdt.IsSetChange(&change) }) {
 		s.applySetChanges(op, target, stamp)
 	}
-	edit.Reset()
-	edit.Apply(op, stamp)
+	if entity.MayBeLoweredBy(op, stamp) {
+		return s.replaceOutline(op, target, stamp, entity)
+	}
+	if !op.Commutes() { // Applying the op to a copy of the outline adds the losing writes to the history.
+		if err := cmp.Or(edit.Decode(current.encoded), edit.Apply(op, stamp, s.openHistory(target))); err != nil {
+			return err
+		}
+	}
+	edit.ResetToOp(op, stamp)
 	record := s.active.entities.Insert(target.key)
 	if edit.Purged {
 		s.active.entities.Replace(record)
@@ -150,6 +158,17 @@ func (s *shardState) applyToOutline(op *operation.Op, target *entityReference, s
 	if entity.Purged {
 		delete(s.outlines, crdt.ComputeSeededHash(target.key))
 	}
+	return nil
+}
+
+// replaceOutline is rewriteEntity for the entity that outlined stands for.
+func (s *shardState) replaceOutline(op *operation.Op, target *entityReference, stamp crdt.Stamp, outlined *crdt.Entity) error {
+	blobs := appendBlobs(nil, outlined)
+	delete(s.outlines, crdt.ComputeSeededHash(target.key))
+	if err := s.rewriteEntity(op, target, stamp, true); err != nil {
+		return err
+	}
+	releaseUnusedBlobs(target, blobs, &crdt.Entity{})
 	return nil
 }
 

@@ -41,7 +41,7 @@ func (c *changes) queueIncrement(entityKey []byte, field schema.FieldID, amount 
 func (c *changes) queueElements(entityKey []byte, elements []operation.Change, stamp crdt.Stamp) {
 	queue := append(append(c.beginUpdate(len(entityKey)+1, 0), entityKey...), byte(elements[0].Field))
 	operandStart := len(queue)
-	queue = codec.AppendUint64(codec.AppendUint64(queue, stamp.Timestamp), stamp.Origin)
+	queue = codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(queue, stamp.Timestamp), stamp.Origin), stamp.Floor)
 	for position := range elements {
 		element := &elements[position]
 		header := len(element.Bytes) << 1

@@ -13,7 +13,9 @@ var (
 	NeverReportStale = NewBug("never report stale", "replication/proof.go",
 		"coverage.MaxLag <= StaleAfter", "true")
 	BreakTiesByArrival = NewBug("break register ties by arrival", "engine/crdt/stamp.go",
-		"cmp.Compare(s.Origin, other.Origin)", "0")
+		"cmp.Compare(s.Origin, other.Origin), cmp.Compare(s.Floor, other.Floor)", "0")
+	StampEachCopy = NewBug("order each copy of an op by its own stamp", "engine/crdt/stamp.go",
+		"if op.WindowMillis == 0 {", "if true {")
 	ServeFromOldDisk = NewBug("serve from an old disk", "replication/proof.go",
 		"link.peer.unreachableTicks < startupGraceTicks", "false")
 	GiveUpDeadNode = NewBug("give up a dead node's disk without force", "cluster/shardmap/loss.go",

@@ -9,6 +9,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/storagenode/storage"
@@ -71,6 +72,10 @@ func (s *store) FindIdentities(lookups []identity.Lookup) error {
 		lookups[index].IsFound = s.shards[lookup.Shard].HasIdentity(lookup.Identity)
 	}
 	return nil
+}
+
+func (s *store) SumIncrements(collection schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Int128, error) {
+	return s.shards[shard.ForEntity(id, len(s.shards))].Entity(collection, id).CollectSums(), nil
 }
 
 func (s *store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {

@@ -31,9 +31,14 @@ const (
 	KindIncrement             // Integer is the amount.
 	KindAdd                   // Bytes is one set element.
 	KindRemove                // Bytes is one set element.
+	// KindSetCounter has the counter's total as its Integer, which the origin replaces with the initial value that gives it.
+	KindSetCounter
 )
 
-func (k Kind) hasInteger() bool { return k == KindInitial || k == KindIncrement }
+// MakesVisible reports whether a change of this kind shows an entity that is not deleted.
+func (k Kind) MakesVisible() bool { return k == KindSet || k == KindSetCounter || k == KindAdd }
+
+func (k Kind) hasInteger() bool { return k == KindInitial || k == KindIncrement || k == KindSetCounter }
 
 // Change is one modification of one field.
 type Change struct {
@@ -55,20 +60,41 @@ type Op struct {
 	Identity       Identity // Zero if the client sent no op_id.
 	Lifecycle      Lifecycle
 	Changes        []Change // In the order that Canonicalize gives.
+	// WindowMillis, if not 0, makes the stamp of this copy provisional: an earlier copy can lower it by up to that much.
+	// The router sets it to any positive value, and the origin replaces that with SetWindow. It requires an Identity.
+	WindowMillis uint32
+	// IsDuplicate is set while a replica applies the op, if it has applied another copy. It is not encoded.
+	IsDuplicate bool
 }
 
 const (
 	lifecycleMask   = 0b011
 	hasIdentityFlag = 0b100
+	hasWindowFlag   = 0b1000
+	windowSize      = 4
 )
+
+// Commutes reports whether the op only increments, so that its stamp does not matter.
+func (o *Op) Commutes() bool {
+	for index := range o.Changes {
+		if o.Changes[index].Kind != KindIncrement {
+			return false
+		}
+	}
+	return o.Lifecycle == LifecycleNone
+}
 
 // AppendTo encodes the op. docs/formats/operation.md gives the layout.
 func (o *Op) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, o.CatalogVersion)
-	if o.Identity.IsZero() {
-		buffer = append(buffer, byte(o.Lifecycle))
-	} else {
-		buffer = append(buffer, byte(o.Lifecycle)|hasIdentityFlag)
+	flagsIndex := len(buffer)
+	buffer = append(buffer, byte(o.Lifecycle))
+	if o.WindowMillis != 0 {
+		buffer[flagsIndex] |= hasWindowFlag
+		buffer = binary.LittleEndian.AppendUint32(buffer, o.WindowMillis)
+	}
+	if !o.Identity.IsZero() {
+		buffer[flagsIndex] |= hasIdentityFlag
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, o.Identity.High), o.Identity.Low)
 	}
 	return o.appendContent(buffer)
@@ -95,7 +121,7 @@ func (o *Op) Decode(payload []byte) error {
 	for reader.Len() > 0 {
 		o.Changes = append(o.Changes, Change{})
 		change := &o.Changes[len(o.Changes)-1]
-		change.Kind, change.Field = Kind(reader.Bounded(int(KindRemove))), schema.FieldID(reader.Byte())
+		change.Kind, change.Field = Kind(reader.Bounded(int(KindSetCounter))), schema.FieldID(reader.Byte())
 		if change.Kind.hasInteger() {
 			change.Integer = reader.Varint()
 		} else {
@@ -113,9 +139,14 @@ func (o *Op) DecodeHeader(payload []byte) { o.readHeader(codec.NewReader(payload
 
 func (o *Op) readHeader(reader *codec.Reader) {
 	o.CatalogVersion = reader.Uvarint()
-	flags := reader.Bounded(lifecycleMask | hasIdentityFlag)
+	flags := reader.Bounded(lifecycleMask | hasIdentityFlag | hasWindowFlag)
 	o.Lifecycle = Lifecycle(flags & lifecycleMask)
-	o.Identity = Identity{}
+	o.Identity, o.WindowMillis, o.IsDuplicate = Identity{}, 0, false
+	if flags&hasWindowFlag != 0 {
+		if window := reader.Raw(windowSize); len(window) == windowSize {
+			o.WindowMillis = binary.LittleEndian.Uint32(window)
+		}
+	}
 	if flags&hasIdentityFlag != 0 {
 		o.Identity = Identity{High: reader.Uint64(), Low: reader.Uint64()}
 	}
@@ -128,4 +159,10 @@ func (o *Op) readHeader(reader *codec.Reader) {
 func CatalogVersion(payload []byte) uint64 {
 	version, _ := binary.Uvarint(payload)
 	return version
+}
+
+// SetWindow replaces the WindowMillis of an encoded op that has one.
+func SetWindow(payload []byte, windowMillis uint32) {
+	_, versionSize := binary.Uvarint(payload)
+	binary.LittleEndian.PutUint32(payload[versionSize+1:], windowMillis)
 }

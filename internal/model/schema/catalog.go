@@ -134,12 +134,20 @@ func (c *Collection) ListProfileNames() (names []string) {
 
 // Catalog is one version of all schemas. The zero value is the empty catalog.
 type Catalog struct {
-	Version     uint64        `json:"version"`     // Rises by one with each change to any collection.
+	Version     uint64        `json:"version"`     // Rises by one with each change to any collection or to OpFormat.
 	Collections []*Collection `json:"collections"` // Later versions only append or replace.
 	// Secret keys the hashes by which queries compare strings. It is drawn with the first collection
 	// and never changes. No stored entity depends on it, and no client sees it.
 	Secret shard.Secret `json:"hash_key"`
+	// OpFormat is the newest format of ops that every node can read, or 0 for format 1. It never decreases.
+	OpFormat int `json:"op_format,omitempty"`
 }
+
+// LatestOpFormat is the newest format of ops that this binary reads. docs/formats/operation.md describes it.
+const LatestOpFormat = 2
+
+// HasProvisionalStamps reports whether ops may use format 2, which adds provisional stamps and the set of a counter.
+func (c *Catalog) HasProvisionalStamps() bool { return c.OpFormat >= 2 }
 
 // FindCollection returns the collection with the given name, or nil.
 func (c *Catalog) FindCollection(name string) *Collection {

@@ -45,7 +45,7 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 	collections := make([]*Collection, max(len(c.Collections), int(next.ID)+1))
 	copy(collections, c.Collections)
 	collections[next.ID] = next
-	return &Catalog{Version: c.Version + 1, Collections: collections, Secret: c.Secret}, nil
+	return &Catalog{Version: c.Version + 1, Collections: collections, Secret: c.Secret, OpFormat: c.OpFormat}, nil
 }
 
 // applyDefinition returns the next version of the collection, or the receiver if definition changes nothing.

@@ -73,7 +73,7 @@ func (b *Builder) AddEntry(entry stream.Entry) error {
 	}
 	b.countStep()
 	b.rows = append(b.rows, row{uint32(len(b.templates)), entry.Timestamp, b.op.Identity})
-	added, start := template{collection: b.op.Collection, id: b.op.ID}, len(b.bodies)
+	added, start := template{collection: b.op.Collection, id: b.op.ID, hasIdentity: !b.op.Identity.IsZero()}, len(b.bodies)
 	b.op.Collection, b.op.ID, b.op.Identity = 0, nil, operation.Identity{}
 	b.bodies = b.op.AppendTo(b.bodies)
 	added.body = b.bodies[start:]
@@ -101,7 +101,11 @@ func (b *Builder) AddPack(source Pack) error {
 		}
 	}
 	for index := firstRow; index < len(b.rows); index++ {
-		b.rows[index].template = b.numbers[b.rows[index].template]
+		added := &b.rows[index]
+		added.template = b.numbers[added.template]
+		if !added.identity.IsZero() {
+			b.templates[added.template].hasIdentity = true
+		}
 	}
 	return cmp.Or(rows.err, templates.reader.Err())
 }
@@ -168,9 +172,11 @@ func (b *Builder) isSameBody(x, y sortKey) bool {
 	return bytes.Equal(b.templates[x.index].body, b.templates[y.index].body)
 }
 
-// canShare reports whether several rows may use a template.
-func (b *Builder) canShare(key sortKey) bool {
-	return b.templates[key.index].decodeOp(&b.op) == nil && !slices.ContainsFunc(b.op.Changes, isLargeIncrement)
+// canShare reports whether the rows of equal templates may use one. A row that is ordered by its identity needs its own.
+func (b *Builder) canShare(keys []sortKey) bool {
+	hasIdentity := func(key sortKey) bool { return b.templates[key.index].hasIdentity }
+	return b.templates[keys[0].index].decodeOp(&b.op) == nil && !slices.ContainsFunc(b.op.Changes, isLargeIncrement) &&
+		(b.op.Commutes() || !slices.ContainsFunc(keys, hasIdentity))
 }
 
 func isLargeIncrement(change operation.Change) bool {
@@ -185,7 +191,7 @@ func (b *Builder) encodeEntity(keys []sortKey, firstNumber int) int {
 	entity := &b.templates[keys[0].index]
 	for b.distinct = b.distinct[:0]; len(keys) > 0; {
 		length := countLeading(keys, b.isSameBody)
-		if length == 1 || b.canShare(keys[0]) {
+		if length == 1 || b.canShare(keys[:length]) {
 			b.distinct = append(b.distinct, keys[:length])
 		} else {
 			b.distinct = slices.AppendSeq(b.distinct, slices.Chunk(keys[:length], 1))

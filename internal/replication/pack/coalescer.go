@@ -38,9 +38,9 @@ type Coalescer struct {
 }
 
 type templateUse struct {
-	timestamp     hlc.Timestamp
-	distinctCount uint32
-	isSelected    bool
+	timestamp               hlc.Timestamp // Of the last row.
+	identityLow             uint64        // Of the last row.
+	rowCount, distinctCount uint32
 }
 
 // entitySource is a pack's next template.
@@ -90,7 +90,7 @@ func (c *Coalescer) countUses(rows rowCursor, firstUse uint32, yield func()) err
 		}
 		oldest := &pending[rows.sequence%prefetchDistance]
 		oldest.recordUse()
-		oldest.use, oldest.timestamp = &c.uses[number], rows.timestamp
+		oldest.use, oldest.timestamp, oldest.identityLow = &c.uses[number], rows.timestamp, rows.identity.Low
 		prefetch.Line(oldest.use)
 		if rows.sequence%rowsPerYield == 0 {
 			yield()
@@ -103,13 +103,17 @@ func (c *Coalescer) countUses(rows rowCursor, firstUse uint32, yield func()) err
 }
 
 type pendingUse struct {
-	use       *templateUse
-	timestamp hlc.Timestamp
+	use         *templateUse
+	timestamp   hlc.Timestamp
+	identityLow uint64
 }
 
 func (p *pendingUse) recordUse() {
 	if use := p.use; use != nil {
-		use.timestamp, use.distinctCount, use.isSelected = max(use.timestamp, p.timestamp), use.distinctCount+1, true
+		use.rowCount, use.distinctCount = use.rowCount+1, use.distinctCount+1
+		if p.timestamp >= use.timestamp {
+			use.timestamp, use.identityLow = p.timestamp, p.identityLow
+		}
 	}
 }
 
@@ -121,11 +125,12 @@ func (c *Coalescer) InsertIdentities(identities *identity.Table) (isDone bool, e
 	return c.identities.IsEmpty(), err
 }
 
-// NextOp builds the next op, which has no identity and aliases the packs. found is false after the last.
-// Each change has its own timestamp, and the result is that of the lifecycle.
+// NextOp builds the next op, which is deduplicated and aliases the packs. found is false after the last.
+// Each change has its own timestamp, and the result is that of the lifecycle. An entry that is ordered by its
+// identity is combined with no other: its op has the low half of that identity, and the result is its timestamp.
 func (c *Coalescer) NextOp(op *operation.Op) (timestamp hlc.Timestamp, found bool, err error) {
 	*op = operation.Op{Changes: op.Changes[:0]}
-	for index, isSameEntity := 0, false; len(c.entities) > 0 && op.Lifecycle == operation.LifecycleNone && len(op.Changes) < maxCombinedChanges; {
+	for index, isSameEntity := 0, false; len(c.entities) > 0 && canExtend(op); {
 		if !isSameEntity {
 			index = c.findLowestEntity()
 			source := &c.entities[index]
@@ -134,11 +139,17 @@ func (c *Coalescer) NextOp(op *operation.Op) (timestamp hlc.Timestamp, found boo
 			}
 			op.Collection, op.ID = source.collection, source.id
 		}
-		if source := &c.entities[index]; c.uses[source.use].isSelected {
-			if err := c.addTemplate(op, source.body, &c.uses[source.use]); err != nil {
+		if use := &c.uses[c.entities[index].use]; use.rowCount > 0 {
+			if err := c.decodeTemplate(c.entities[index].body); err != nil {
 				return 0, false, err
 			}
-			timestamp, found = c.uses[source.use].timestamp, true
+			if found && c.isOrderedByIdentity(use) {
+				break
+			}
+			if err := c.addTemplate(op, use); err != nil {
+				return 0, false, err
+			}
+			timestamp, found = use.timestamp, true
 		}
 		if isSameEntity, err = c.advanceSource(index); err != nil {
 			return 0, false, err
@@ -175,14 +186,30 @@ func (c *Coalescer) advanceSource(index int) (isSameEntity bool, err error) {
 	return isSameEntity, nil
 }
 
-func (c *Coalescer) addTemplate(op *operation.Op, body []byte, use *templateUse) error {
-	if c.decodedBody == nil || !bytes.Equal(c.decodedBody, body) {
-		if err := c.decoded.Decode(body); err != nil {
-			return err
-		}
-		c.decodedBody = body
+func canExtend(op *operation.Op) bool {
+	return op.Lifecycle == operation.LifecycleNone && op.WindowMillis == 0 && !op.IsDuplicate && len(op.Changes) < maxCombinedChanges
+}
+
+func (c *Coalescer) decodeTemplate(body []byte) error {
+	if c.decodedBody != nil && bytes.Equal(c.decodedBody, body) {
+		return nil
 	}
+	c.decodedBody = body
+	return c.decoded.Decode(body)
+}
+
+// isOrderedByIdentity reports whether the decoded template has a provisional stamp, or may replace a copy that has one.
+func (c *Coalescer) isOrderedByIdentity(use *templateUse) bool {
+	return c.decoded.WindowMillis != 0 || use.distinctCount < use.rowCount && !c.decoded.Commutes()
+}
+
+// addTemplate adds the changes of the decoded template to op.
+func (c *Coalescer) addTemplate(op *operation.Op, use *templateUse) error {
 	op.Lifecycle = c.decoded.Lifecycle
+	timestamp := use.timestamp
+	if c.isOrderedByIdentity(use) {
+		op.Identity.Low, op.WindowMillis, op.IsDuplicate, timestamp = use.identityLow, c.decoded.WindowMillis, use.distinctCount < use.rowCount, 0
+	}
 	for index := range c.decoded.Changes {
 		change := &c.decoded.Changes[index]
 		integer := change.Integer
@@ -196,7 +223,7 @@ func (c *Coalescer) addTemplate(op *operation.Op, body []byte, use *templateUse)
 		}
 		op.Changes = slices.Grow(op.Changes, 1)[:len(op.Changes)+1]
 		added := &op.Changes[len(op.Changes)-1] // Copying the whole struct would stall on the recent stores to its fields.
-		added.Kind, added.Field, added.Integer, added.Bytes, added.Timestamp = change.Kind, change.Field, integer, change.Bytes, use.timestamp
+		added.Kind, added.Field, added.Integer, added.Bytes, added.Timestamp = change.Kind, change.Field, integer, change.Bytes, timestamp
 	}
 	return nil
 }

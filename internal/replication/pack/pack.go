@@ -105,9 +105,10 @@ func (p *Pack) Entries() iter.Seq2[stream.Entry, error] {
 
 // template is an op without its identity.
 type template struct {
-	collection schema.CollectionID
-	id         []byte
-	body       []byte // The encoding of the op with no identity, collection 0 and an empty id.
+	collection  schema.CollectionID
+	hasIdentity bool // In a Builder: one of its rows has an identity.
+	id          []byte
+	body        []byte // The encoding of the op with no identity, collection 0 and an empty id.
 }
 
 func (t *template) decodeOp(op *operation.Op) error {

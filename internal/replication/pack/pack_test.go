@@ -3,6 +3,7 @@ package pack_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication/pack"
 	"github.com/feeddb/feeddb/internal/replication/pack/packtest"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -52,6 +54,30 @@ func TestMergedPartsHoldTheOriginalEntries(t *testing.T) {
 	}
 }
 
+// describeState prints all that entries can change, except hidden versions: which of those
+// that can no longer win are dropped depends on the order of the merge.
+func describeState(t *testing.T, state *crdt.State, entries []stream.Entry) string {
+	text, isDescribed := state.Applied().AppendTo(nil), map[string]bool{}
+	for _, entry := range entries {
+		var op operation.Op
+		assertion.RequireNoError(t, op.Decode(entry.Payload))
+		text = codec.AppendBool(text, state.HasIdentity(op.Identity))
+		key := string(crdt.AppendKey(nil, op.Collection, op.ID))
+		if isDescribed[key] {
+			continue
+		}
+		text, isDescribed[key] = state.Entity(op.Collection, op.ID).AppendTo(text), true
+		for _, field := range []schema.FieldID{crdttest.FieldFollows, crdttest.FieldSeen} {
+			for cursor := state.Set(op.Collection, op.ID, field).NewCursor(); cursor.Next(); {
+				if !cursor.IsHidden() {
+					text = fmt.Append(text, cursor.Element)
+				}
+			}
+		}
+	}
+	return string(text)
+}
+
 func TestOverlappingPacksGiveTheStateOfTheirEntries(t *testing.T) {
 	for seed := range uint64(100) {
 		generator, actual, expected := crdttest.NewGenerator(seed, 1, 1+int(seed%8)), crdt.NewState(), crdt.NewState()
@@ -65,7 +91,7 @@ func TestOverlappingPacksGiveTheStateOfTheirEntries(t *testing.T) {
 				for _, entry := range entries[start:end] {
 					assertion.RequireNoError(t, expected.Apply(entry))
 				}
-				if !bytes.Equal(actual.AppendTo(nil), expected.AppendTo(nil)) {
+				if describeState(t, actual, entries) != describeState(t, expected, entries) {
 					t.Fatalf("seed %d: the states differ after entry %d of stream %x", seed, source.Through, source.Origin)
 				}
 			}

@@ -3,6 +3,7 @@ package request
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -25,11 +26,7 @@ func (p *WriteParser) readChanges(kind operation.Kind, object jsontree.Value, co
 		}
 		switch fieldType {
 		case schema.TypeCounter:
-			change := operation.Change{Kind: kind, Field: field}
-			if kind == operation.KindIncrement || value.IsPresent() { // A null initial value is the default, 0.
-				change.Integer = p.readInteger(value, math.MinInt64, math.MaxInt64)
-			}
-			p.op.Changes = append(p.op.Changes, change)
+			p.readCounterChange(kind, field, value)
 		case schema.TypeSet:
 			p.readSetElements(kind, field, value)
 		default:
@@ -40,11 +37,25 @@ func (p *WriteParser) readChanges(kind operation.Kind, object jsontree.Value, co
 	}
 }
 
+func (p *WriteParser) readCounterChange(kind operation.Kind, field schema.FieldID, value jsontree.Value) {
+	change := operation.Change{Kind: kind, Field: field}
+	if kind == operation.KindIncrement || value.IsPresent() { // A null is the default, 0.
+		change.Integer = p.readInteger(value, math.MinInt64, math.MaxInt64)
+	}
+	if kind == operation.KindSet {
+		change.Kind = operation.KindSetCounter
+		if !p.rules.Catalog.HasProvisionalStamps() {
+			p.failf(api.CodeInvalidValue, value, `names a counter, which takes "set" only once every node of the cluster is upgraded from 0.1.0`)
+		}
+	}
+	p.op.Changes = append(p.op.Changes, change)
+}
+
 // checkKind reports whether kind applies to fieldType, and names the keys that do.
 func checkKind(kind operation.Kind, fieldType schema.Type) (isAllowed bool, allowedKeys string) {
 	switch fieldType {
 	case schema.TypeCounter:
-		return kind == operation.KindInitial || kind == operation.KindIncrement, `"initial" or "increment"`
+		return kind == operation.KindSet || kind == operation.KindInitial || kind == operation.KindIncrement, `"set", "initial" or "increment"`
 	case schema.TypeSet:
 		return kind == operation.KindAdd || kind == operation.KindRemove, `"add" or "remove"`
 	default:
@@ -111,6 +122,13 @@ func (p *WriteParser) checkSetConflicts(collection *schema.Collection) {
 		previous, change := &p.op.Changes[index-1], &p.op.Changes[index]
 		if change.Kind == operation.KindRemove && previous.Field == change.Field && bytes.Equal(previous.Bytes, change.Bytes) {
 			p.failf(api.CodeInvalidValue, p.root, "has the element %.80q in both add.%[2]s and remove.%[2]s", change.Bytes, collection.Fields[change.Field].Name)
+			return
+		}
+		isInitialValue := func(other operation.Change) bool {
+			return other.Kind == operation.KindInitial && other.Field == change.Field
+		}
+		if change.Kind == operation.KindSetCounter && slices.ContainsFunc(p.op.Changes[max(index-2, 0):index], isInitialValue) {
+			p.failf(api.CodeInvalidValue, p.root, "has both set.%[1]s and initial.%[1]s", collection.Fields[change.Field].Name)
 			return
 		}
 	}

@@ -31,7 +31,7 @@ const (
 )
 
 func newRules(t testing.TB) WriteRules {
-	catalog := &schema.Catalog{}
+	catalog := &schema.Catalog{OpFormat: schema.LatestOpFormat}
 	for _, collection := range [][2]string{{"videos", videosSchema}, {"users", usersSchema}} {
 		definition, invalid := ParseSchema([]byte(collection[1]))
 		if invalid != nil {
@@ -183,7 +183,9 @@ func TestInvalidOps(t *testing.T) {
 		{`"delete":false`, api.CodeMissingKey, "an op requires"},
 		{`"sett":{}`, api.CodeUnknownField, "ops[0].sett"},
 		{`"set":{"titel":"a"}`, api.CodeUnknownField, "ops[0].set.titel"},
-		{`"set":{"views":1}`, api.CodeInvalidValue, `"initial" or "increment"`},
+		{`"add":{"views":["a"]}`, api.CodeInvalidValue, `"set", "initial" or "increment"`},
+		{`"set":{"views":1},"initial":{"views":2}`, api.CodeInvalidValue, `both set.views and initial.views`},
+		{`"set":{"views":1.5}`, api.CodeInvalidValue, `set.views`},
 		{`"set":{"topics":"cats"}`, api.CodeInvalidValue, `ops[0].set.topics is "cats"`},
 		{`"set":{"public":1}`, api.CodeInvalidValue, "true or false"},
 		{`"set":{"creator":"` + strings.Repeat("é", 513) + `"}`, api.CodeLimitExceeded, "1026 bytes"},

@@ -129,12 +129,15 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 	} else if incrementCount > 0 {
 		p.failf(api.CodeOpIDRequired, value, `has "increment", which requires a UUIDv7 to count once; add "op_id": %q`, generateOpID(p.rules.Now))
 	}
+	if !p.op.Identity.IsZero() && !p.op.Commutes() && p.rules.Catalog.HasProvisionalStamps() {
+		p.op.WindowMillis = 1
+	}
 	start := len(p.payloads)
 	p.payloads = p.op.AppendTo(p.payloads)
 	p.batch.Ops = append(p.batch.Ops, Op{
 		Payload:     p.payloads[start:],
 		Fingerprint: shard.Fingerprint(p.op.ID),
-		Commutes:    incrementCount > 0 && incrementCount == len(p.op.Changes),
+		Commutes:    p.op.Commutes(),
 		HasIdentity: !p.op.Identity.IsZero(),
 	})
 }

@@ -8,8 +8,10 @@ import (
 	"io"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/pack"
@@ -29,6 +31,7 @@ type Store interface {
 	ApplyPacks(sources []pack.Pack, yield func()) error
 	Applied(shard.ID) stream.Vector
 	FindIdentities([]identity.Lookup) error
+	SumIncrements(collection schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Int128, error)
 	InstallSnapshot(shard.ID, io.Reader) (stream.Vector, error)
 	DropShard(shard.ID) error
 	Reclaim(id shard.ID, horizon time.Time) error

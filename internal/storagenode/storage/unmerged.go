@@ -102,7 +102,7 @@ func describeOp(op *operation.Op, collection *schema.Collection) *api.Op {
 			if described.Set[name] = nil; len(change.Bytes) > 0 {
 				described.Set[name] = json.RawMessage(schema.Value(change.Bytes).AppendJSON(nil))
 			}
-		case operation.KindInitial:
+		case operation.KindInitial, operation.KindSetCounter:
 			described.Initial[name] = change.Integer
 		case operation.KindIncrement:
 			described.Increment[name] = change.Integer

@@ -27,13 +27,15 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 	scratch := writeScratchPool.Get().(*writeScratch)
 	defer writeScratchPool.Put(scratch)
 	decoded, lookups := &scratch.decoded, scratch.lookups[:0]
+	setsCounter := false
 	// Another origin's copies may be applied meanwhile, in order. Going backwards, no op is logged again before a duplicate.
 	for index, payload := range slices.Backward(request.Ops) {
 		if err := decodeOp(decoded, payload, catalog); err != nil {
 			return fmt.Errorf("prepare op %d: %w", index, err)
 		}
 		op := &write.Ops[index]
-		*op = replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload}
+		*op = replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload, HasWindow: decoded.WindowMillis != 0}
+		setsCounter = setsCounter || slices.ContainsFunc(decoded.Changes, isCounterSet)
 		if !decoded.Identity.IsZero() {
 			op.IdentityTime = max(decoded.Identity.UnixMilli(), 1)
 			lookups = append(lookups, identity.Lookup{Identity: decoded.Identity, Shard: op.Shard})
@@ -47,6 +49,9 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 		if op, last := &write.Ops[index], len(lookups)-1; op.IdentityTime != 0 {
 			op.IsDuplicate, lookups = lookups[last].IsFound, lookups[:last]
 		}
+	}
+	if setsCounter {
+		return s.resolveCounterSets(write.Ops, decoded)
 	}
 	return nil
 }

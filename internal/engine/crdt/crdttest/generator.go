@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
@@ -30,14 +31,14 @@ const (
 const (
 	// SeenTTL is the ttl of FieldSeen.
 	SeenTTL = 30 * time.Second
-	// MaxAge bounds how far a generated op_id or timestamp precedes Generator.Now.
+	// MaxAge bounds how far a generated op_id, timestamp or floor precedes Generator.Now.
 	MaxAge = 5 * time.Second
 
 	originCount = 3
 )
 
 // Catalog has two collections with the same fields.
-var Catalog = &schema.Catalog{Version: 2, Collections: []*schema.Collection{newCollection(0, "first"), newCollection(1, "second")}}
+var Catalog = &schema.Catalog{Version: 2, OpFormat: schema.LatestOpFormat, Collections: []*schema.Collection{newCollection(0, "first"), newCollection(1, "second")}}
 
 func newCollection(id schema.CollectionID, name string) *schema.Collection {
 	return &schema.Collection{ID: id, Name: name, Version: 1, Fields: []schema.Field{
@@ -54,10 +55,11 @@ func newCollection(id schema.CollectionID, name string) *schema.Collection {
 // Generator produces the entries of three origins whose clocks differ. It uses few entities and
 // elements, equal timestamps, resent ops and increments at the limits of int64.
 type Generator struct {
-	Random      *rand.Rand
-	Now         time.Time // Advances by about 50 ms an entry.
-	ShardCount  int
-	EntityCount int // In each collection.
+	Random        *rand.Rand
+	Now           time.Time // Advances by about 50 ms an entry.
+	ShardCount    int
+	EntityCount   int    // In each collection.
+	CaptionSuffix string // Lengthens a third of the captions.
 
 	vectors        []stream.Vector
 	lastTimestamps [originCount]hlc.Timestamp
@@ -89,9 +91,23 @@ func (g *Generator) DrawEntries(count int) []stream.Entry {
 		if !op.Identity.IsZero() && g.Random.IntN(3) == 0 {
 			g.resendable = op
 		}
-		entries[index] = g.LogOp(g.Random.IntN(originCount), op)
+		entries[index] = g.LogOp(g.Random.IntN(originCount), g.drawCopy(*op))
 	}
 	return entries
+}
+
+// drawCopy returns op as one origin logs it. A few copies have no window, as in op format 1.
+func (g *Generator) drawCopy(op operation.Op) *operation.Op {
+	if !op.Identity.IsZero() && !op.Commutes() {
+		op.WindowMillis = drawOne[uint32](g, 0, 1, 500, 1000, 4000, 4000, 4000, 4000)
+	}
+	op.Changes = slices.Clone(op.Changes)
+	for index := range op.Changes {
+		if op.Changes[index].Kind == operation.KindSetCounter {
+			op.Changes[index].Integer ^= g.Random.Int64N(4)
+		}
+	}
+	return &op
 }
 
 // AssignIdentity gives op a new op_id with the time Now.
@@ -144,6 +160,10 @@ func conflictsWithOp(change operation.Change, op *operation.Op) bool {
 		if other.Field == change.Field && (isElement && string(other.Bytes) == string(change.Bytes) || !isElement && other.Kind == change.Kind) {
 			return true
 		}
+		// The model executes a copy whole, so an op sets at most one counter.
+		if kinds := 1<<other.Kind | 1<<change.Kind; kinds&^(1<<operation.KindInitial) == 1<<operation.KindSetCounter {
+			return true
+		}
 	}
 	return false
 }
@@ -151,10 +171,10 @@ func conflictsWithOp(change operation.Change, op *operation.Op) bool {
 func drawOne[T any](g *Generator, choices ...T) T { return choices[g.Random.IntN(len(choices))] }
 
 func (g *Generator) drawChange() operation.Change {
-	kind := drawOne(g, operation.KindSet, operation.KindInitial, operation.KindIncrement, operation.KindIncrement,
+	kind := drawOne(g, operation.KindSet, operation.KindSetCounter, operation.KindInitial, operation.KindIncrement, operation.KindIncrement,
 		operation.KindIncrement, operation.KindAdd, operation.KindAdd, operation.KindAdd, operation.KindRemove, operation.KindRemove)
 	switch kind {
-	case operation.KindInitial, operation.KindIncrement:
+	case operation.KindInitial, operation.KindSetCounter, operation.KindIncrement:
 		change := operation.Change{Kind: kind, Field: drawOne(g, FieldViews, FieldLikes), Integer: g.Random.Int64N(20) - 5}
 		if change.Field == FieldLikes && g.Random.IntN(3) == 0 {
 			change.Integer = drawOne[int64](g, math.MaxInt64, math.MinInt64)
@@ -165,7 +185,7 @@ func (g *Generator) drawChange() operation.Change {
 	default:
 		change := drawOne(g,
 			operation.Change{Field: FieldCreator, Bytes: schema.StringValue(schema.TypeKeyword, drawOne(g, "c1", "c2", "c3"))},
-			operation.Change{Field: FieldCaption, Bytes: schema.StringValue(schema.TypeText, drawOne(g, "", "cat", "cat plays piano"))},
+			operation.Change{Field: FieldCaption, Bytes: schema.StringValue(schema.TypeText, drawOne(g, "", "cat", "cat plays piano"+g.CaptionSuffix))},
 			operation.Change{Field: FieldPrice, Bytes: schema.NumberValue(float64(g.Random.IntN(100)) / 4)})
 		if g.Random.IntN(5) == 0 {
 			change.Bytes = nil

@@ -3,11 +3,13 @@ package crdttest
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"math"
 	"math/big"
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -16,6 +18,7 @@ import (
 type loggedOp struct {
 	operation.Op
 	entry stream.Entry
+	floor hlc.Timestamp // 0 if the op has no window.
 }
 
 type entityID struct {
@@ -70,10 +73,7 @@ func (m *Model) EvaluateViewer(collection schema.CollectionID, id []byte, asOf t
 }
 
 func (m *Model) evaluateEntity(collection schema.CollectionID, id []byte, asOf time.Time, includesDeleted bool) Fields {
-	history, definitions := m.histories[entityID{collection, string(id)}], Catalog.Collections[collection].Fields
-	slices.SortFunc(history, func(a, b loggedOp) int {
-		return cmp.Or(cmp.Compare(a.entry.Timestamp, b.entry.Timestamp), cmp.Compare(a.entry.Origin, b.entry.Origin))
-	})
+	history, definitions := orderCopies(m.histories[entityID{collection, string(id)}]), Catalog.Collections[collection].Fields
 	state := execution{counted: map[operation.Identity]bool{}, fields: make([]executedField, len(definitions))}
 	for _, logged := range history {
 		if logged.Lifecycle == operation.LifecyclePurge {
@@ -93,6 +93,35 @@ func (m *Model) evaluateEntity(collection schema.CollectionID, id []byte, asOf t
 	return fields
 }
 
+// orderCopies returns the logged ops in the order of their execution. A copy with a window executes at its floor.
+// The earliest copy of an op also executes at its timestamp.
+func orderCopies(history []loggedOp) (ordered []loggedOp) {
+	earliest := map[operation.Identity]loggedOp{}
+	for _, logged := range history {
+		candidate := logged
+		candidate.entry.Origin = stream.Origin(logged.Identity.Low)
+		if logged.WindowMillis == 0 {
+			candidate.entry.Timestamp = logged.entry.Timestamp.SubtractMillis(1)
+		}
+		candidate.floor = candidate.entry.Timestamp.SubtractMillis(logged.WindowMillis)
+		if logged.WindowMillis != 0 {
+			logged.entry.Timestamp, logged.entry.Origin = candidate.floor, candidate.entry.Origin
+		}
+		ordered = append(ordered, logged)
+		if known, found := earliest[logged.Identity]; !logged.Identity.IsZero() && (!found || compareCopies(candidate, known) < 0) {
+			earliest[logged.Identity] = candidate
+		}
+	}
+	ordered = slices.AppendSeq(ordered, maps.Values(earliest))
+	slices.SortFunc(ordered, compareCopies)
+	return ordered
+}
+
+func compareCopies(a, b loggedOp) int {
+	return cmp.Or(cmp.Compare(a.entry.Timestamp, b.entry.Timestamp), cmp.Compare(a.entry.Origin, b.entry.Origin), cmp.Compare(a.floor, b.floor),
+		slices.CompareFunc(a.Changes, b.Changes, func(x, y operation.Change) int { return cmp.Compare(x.Integer, y.Integer) }))
+}
+
 func (e *execution) executeOp(logged *loggedOp) {
 	if logged.Lifecycle != operation.LifecycleNone {
 		e.isDeleted = logged.Lifecycle == operation.LifecycleDelete
@@ -101,6 +130,8 @@ func (e *execution) executeOp(logged *loggedOp) {
 		switch field := &e.fields[change.Field]; change.Kind {
 		case operation.KindSet:
 			field.value, e.isWritten = change.Bytes, true
+		case operation.KindSetCounter:
+			field.initial, e.isWritten = change.Integer, true
 		case operation.KindInitial:
 			field.initial = change.Integer
 		case operation.KindIncrement:

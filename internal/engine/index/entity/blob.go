@@ -87,6 +87,12 @@ func (s *Store) StoreBlob(id []byte, value schema.Value, scratch *Terms) Blob {
 	return Blob(reference)
 }
 
+// AppendBlobBody appends the value of a blob that the caller owns, without its type.
+func (s *Store) AppendBlobBody(buffer []byte, blob Blob) []byte {
+	header := unsafe.Pointer(&s.arena.resolve(Reference(blob))[0])
+	return append(buffer, unsafe.Slice((*byte)(unsafe.Add(header, blobHeaderBytes)), (*blobHeader)(header).bodyBytes)...)
+}
+
 // ReleaseBlob frees a blob that no current record refers to, once the current readers have exited.
 func (s *Store) ReleaseBlob(id []byte, blob Blob) {
 	handle := s.Lock(id)

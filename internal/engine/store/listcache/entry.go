@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // entry is the header of one entity's block of an arena. The block continues with listCount lists,
@@ -38,9 +39,19 @@ type list struct {
 
 type change struct {
 	key     uint64
-	stamp   crdt.Stamp
+	stamp   changeStamp
 	field   schema.FieldID
 	removed bool
+}
+
+// changeStamp is a crdt.Stamp without its Floor, which orders only copies of one op.
+type changeStamp struct {
+	Timestamp hlc.Timestamp
+	Origin    stream.Origin
+}
+
+func (s changeStamp) After(other changeStamp) bool {
+	return crdt.Stamp{Timestamp: s.Timestamp, Origin: s.Origin}.After(crdt.Stamp{Timestamp: other.Timestamp, Origin: other.Origin})
 }
 
 // Write is one add or remove.
@@ -51,7 +62,11 @@ type Write struct {
 
 // NewWrite returns the write of element to a set whose elements expire after ttl. It needs no Fingerprint.
 func NewWrite(hasher *shard.Hasher, field schema.FieldID, ttl time.Duration, element *crdt.Element) Write {
-	return Write{change{hasher.ComputeKey(element.Value), element.Stamp, field, element.Removed}, element.Expiry(ttl)}
+	if element.IsHidden() { // It may lower a stamp that only the stored set has, so it invalidates the list.
+		return Write{change{field: field}, math.MinInt64}
+	}
+	stamp := changeStamp{element.Stamp.Timestamp, element.Stamp.Origin}
+	return Write{change{hasher.ComputeKey(element.Value), stamp, field, element.Removed}, element.Expiry(ttl)}
 }
 
 // computeHeaderSize returns the offset in a block that follows its lists and changeCount changes.

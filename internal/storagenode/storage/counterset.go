@@ -1,0 +1,58 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/replication"
+)
+
+func isCounterSet(change operation.Change) bool { return change.Kind == operation.KindSetCounter }
+
+type counterKey struct {
+	entity string // crdt.AppendKey.
+	field  schema.FieldID
+}
+
+// resolveCounterSets replaces the total in each set of a counter with the initial value that gives that total
+// after the increments that the store has applied and those of the batch's earlier ops. It overwrites decoded.
+func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op) error {
+	appliedSums, batchSums := map[string]map[schema.FieldID]crdt.Int128{}, map[counterKey]crdt.Int128{}
+	isInBatch := map[operation.Identity]bool{}
+	for index := range ops {
+		op := &ops[index]
+		if op.IsDuplicate {
+			continue
+		}
+		if err := decoded.Decode(op.Payload); err != nil {
+			return fmt.Errorf("decode op %d: %w", index, err)
+		}
+		entity := string(crdt.AppendKey(nil, decoded.Collection, decoded.ID))
+		if slices.ContainsFunc(decoded.Changes, isCounterSet) {
+			if appliedSums[entity] == nil {
+				sums, err := s.store.SumIncrements(decoded.Collection, decoded.ID)
+				if err != nil {
+					return fmt.Errorf("read the counters of op %d: %w", index, err)
+				}
+				appliedSums[entity] = sums
+			}
+			for position, change := range decoded.Changes {
+				if isCounterSet(change) {
+					sum := appliedSums[entity][change.Field].Add(batchSums[counterKey{entity, change.Field}])
+					decoded.Changes[position].Integer = crdt.Widen(change.Integer).Subtract(sum).Clamp()
+				}
+			}
+			op.Payload = decoded.AppendTo(nil)
+		}
+		for _, change := range decoded.Changes {
+			if key := (counterKey{entity, change.Field}); change.Kind == operation.KindIncrement && !isInBatch[decoded.Identity] {
+				batchSums[key] = batchSums[key].Add(crdt.Widen(change.Integer))
+			}
+		}
+		isInBatch[decoded.Identity] = true
+	}
+	return nil
+}
