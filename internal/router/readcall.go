@@ -29,6 +29,9 @@ type readCall struct {
 // The transport has a connection for each lane.
 const _ = uint(transport.QueryLaneCount - routing.LaneCount)
 
+// A reply of over largeReplyBytes wakes its read, which may have to stop before the others arrive.
+const largeReplyBytes = 1 << 20
+
 var readCalls sync.Pool
 
 func (a *Answer) sendCalls(calls []routing.Call) {
@@ -95,7 +98,7 @@ func (c *readCall) handleOutcome(body []byte, err error) {
 		tracker.ObserveReply(&c.Call, &c.reply, c.finishedAt)
 	}
 	isComplete := c.failure == 0 && c.reply.Coverage.Serving == c.Shards && c.reply.Coverage.Stale.IsEmpty()
-	if !c.mailbox.deliver(c.generation, c, !isComplete) {
+	if !c.mailbox.deliver(c.generation, c, !isComplete || len(body) > largeReplyBytes) {
 		c.release()
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
+
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -14,7 +16,9 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// maxUnreachableWait bounds how long beyond the round trip a read waits for an unreachable peer.
 	maxUnreachableWait = 20 * time.Millisecond
-	minSchemaBackoff   = 2 * time.Millisecond
+	// maxReplyBytes bounds the hits of all replies to one read, which are several times those of its answer.
+	maxReplyBytes    = 8 * api.MaxAnswerBytes
+	minSchemaBackoff = 2 * time.Millisecond
 )
 
 // Read describes a query or an entity read.
@@ -101,6 +105,7 @@ type Gather struct {
 	batchWait        time.Duration
 	weight           int64 // Held in Admission from Begin until Finish.
 	maxRoundTrip     time.Duration
+	replyBytes       int
 	hasStalledCall   bool
 	firstIndex       int // Of the attempts since the restart, or 0 without one.
 
@@ -243,12 +248,15 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 		return
 	}
 	attempt.candidateCount, attempt.nodeTime = reply.Hits.Candidates, reply.QueueTime+reply.ExecutionTime
+	g.replyBytes += len(reply.Hits.Data)
+	if g.replyBytes > maxReplyBytes || reply.Refusal == storageapi.RefusalTooLarge {
+		g.result.IsTooLarge = true
+	}
 	if reply.Refusal == storageapi.RefusalInProgress {
 		attempt.isPending, attempt.finishedAt, g.isExpensive = false, now, true
 		return
 	}
 	if reply.Refusal != storageapi.RefusalNone {
-		g.result.IsTooLarge = g.result.IsTooLarge || reply.Refusal == storageapi.RefusalTooLarge
 		g.HandleFailure(index, reasonByRefusal[reply.Refusal], now)
 		return
 	}

@@ -86,7 +86,11 @@ func (c *outboundConnection) run() {
 	sender := c.transport.newSender(dialed)
 	c.flushBacklog(sender)
 	sender.metrics.connections.Inc()
-	(&receiver{session: dialed, sender: sender, ctx: c.ctx, cancel: c.cancel, receive: c.receiveFrame}).runSession()
+	replies := &receiver{session: dialed, sender: sender, ctx: c.ctx, cancel: c.cancel, receive: c.receiveFrame}
+	if dialed.hello.class == ClassQuery {
+		replies.largeReads = c.transport.largeReplyReads
+	}
+	replies.runSession()
 	sender.metrics.connections.Dec()
 	c.finish(0)
 }

@@ -9,6 +9,9 @@ import (
 // maxInlineBodySize is the largest body that is read on the event loop. Allocating a larger one can take milliseconds.
 const maxInlineBodySize = 1 << 20
 
+// maxLargeReplyReads keeps the memory for one query's large replies from growing with the number of nodes.
+const maxLargeReplyReads = 4
+
 // errReaderReplaced ends a goroutine's reading after another one has taken over the connection.
 var errReaderReplaced = errors.New("the connection has another reader")
 
@@ -21,6 +24,7 @@ type receiver struct {
 	receive func(frame) error
 	// defersWrites makes the reader write the replies to all frames of one read together.
 	defersWrites bool
+	largeReads   chan struct{} // If set, a semaphore for the reads of bodies over maxInlineBodySize.
 }
 
 // runSession writes queued frames and passes received ones to receive, until the first error cancels ctx.
@@ -75,6 +79,12 @@ func (r *receiver) receiveNext() error {
 }
 
 func (r *receiver) readLargeFrame() (received frame, err error) {
-	r.readerTask.RunBlocking(func() { received, err = readFrame(r.reader, MaxBodySize) })
+	r.readerTask.RunBlocking(func() {
+		if r.largeReads != nil {
+			r.largeReads <- struct{}{}
+			defer func() { <-r.largeReads }()
+		}
+		received, err = readFrame(r.reader, MaxBodySize)
+	})
 	return received, err
 }

@@ -93,12 +93,13 @@ type Options struct {
 
 // Transport is one node's endpoint. It is safe for concurrent use.
 type Transport struct {
-	options  Options
-	listener net.Listener
-	metrics  *metrics
-	handlers [256]atomic.Pointer[func(*Request)]
-	peers    sync.Map // From shardmap.NodeID to *peer.
-	inbound  sync.Map // A set of *inboundConnection.
+	options         Options
+	listener        net.Listener
+	metrics         *metrics
+	largeReplyReads chan struct{} // Holds an element for each large reply to a query that is being read.
+	handlers        [256]atomic.Pointer[func(*Request)]
+	peers           sync.Map // From shardmap.NodeID to *peer.
+	inbound         sync.Map // A set of *inboundConnection.
 
 	ctx        context.Context // The parent of every connection's context.
 	cancel     context.CancelCauseFunc
@@ -124,7 +125,7 @@ func New(options Options) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for other nodes: %w", err)
 	}
-	t := &Transport{options: options, listener: listener, metrics: newMetrics(options.Registry)}
+	t := &Transport{options: options, listener: listener, metrics: newMetrics(options.Registry), largeReplyReads: make(chan struct{}, maxLargeReplyReads)}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.startGoroutine(t.monitorConnections)
 	return t, nil
