@@ -23,6 +23,7 @@ type Field struct {
 
 // RankProfile defines the base score
 // log2(1 + max(0, sum of weight * value)) + unix_ms(TimeField) / half_life_ms.
+// TimeField counts as at most 10 minutes after the write that set it.
 type RankProfile struct {
 	Weights   map[string]float64 `json:"weights,omitempty"`
 	TimeField string             `json:"time_field,omitempty"`

@@ -175,7 +175,7 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 
 	if isLargeEntity(entity) {
 		s.addOutline(target.key, s.scratch.indexer.newOutline(target, entity))
-	} else if entity.IsVisible() && (digestChange != (crdt.Int128{}) || op.IsDuplicate) { // A duplicate may have ended an outline.
+	} else if entity.IsVisible() && (changesIndex(op, digestChange) || op.IsDuplicate) { // A duplicate may have ended an outline.
 		s.scratch.indexer.putEntity(target.collection, target.id, entity)
 	}
 	if exists || !entity.IsVisible() {
@@ -223,6 +223,17 @@ func (s *shardState) purgeSets(target *entityReference) {
 	}
 }
 
+// changesIndex reports whether op may change an indexed value. A score time depends on a stamp, which digests omit.
+func changesIndex(op *operation.Op, digestChange crdt.Int128) bool {
+	return digestChange != (crdt.Int128{}) || slices.ContainsFunc(op.Changes, func(change operation.Change) bool {
+		return change.Kind == operation.KindSet && schema.Value(change.Bytes).IsTimestamp()
+	})
+}
+
+func getIndexedValue(register *crdt.Field) schema.Value {
+	return register.Value.WithScoreTime(register.Stamp.Timestamp.UnixMilli())
+}
+
 // entityIndexer converts entities to the values that an index holds, in reused memory.
 type entityIndexer struct {
 	values   []schema.Value
@@ -243,7 +254,7 @@ func (i *entityIndexer) collectValues(target collection, entity *crdt.Entity) []
 		if len(written) > 0 && int(written[0].ID) == id {
 			field, written = &written[0], written[1:]
 		}
-		value := field.Value
+		value := getIndexedValue(field)
 		if target.Fields[id].Type == schema.TypeCounter {
 			start := len(i.counters)
 			i.counters = append(i.counters, schema.CounterValue(field.Total())...)

@@ -48,8 +48,9 @@ func (s *shardState) tryApplyWinningEdit(op *operation.Op, target *entityReferen
 			values.ByField[field.ID] = schema.CounterValue(total)
 			continue
 		}
-		digestChange = digestChange.Subtract(target.hash.DigestRegister(field.ID, values.ByField[field.ID]))
-		values.ByField[field.ID] = field.Value
+		previous, _ := values.ByField[field.ID].CutScoreTime()
+		digestChange = digestChange.Subtract(target.hash.DigestRegister(field.ID, previous))
+		values.ByField[field.ID] = getIndexedValue(&field)
 	}
 	sizeBytes := 0
 	for id, value := range values.ByField[:len(target.Fields)] {
@@ -64,7 +65,7 @@ func (s *shardState) tryApplyWinningEdit(op *operation.Op, target *entityReferen
 	s.bufferState(target, s.active.entities.Insert(target.key), edit)
 	if edit.Deleted {
 		s.hideEntity(target, operation.LifecycleDelete, true)
-	} else if digestChange != (crdt.Int128{}) {
+	} else if changesIndex(op, digestChange) {
 		target.index.Put(target.id, values.ByField)
 	}
 	return true

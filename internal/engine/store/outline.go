@@ -147,7 +147,7 @@ func (s *shardState) applyToOutline(op *operation.Op, target *entityReference, s
 	entity.Merge(edit)
 	digestChange := digestOutline(target.hash, entity).Subtract(previousDigest)
 	s.entityDigest = s.entityDigest.Add(digestChange)
-	if entity.IsVisible() && digestChange != (crdt.Int128{}) {
+	if entity.IsVisible() && changesIndex(op, digestChange) {
 		s.scratch.indexer.putOutline(target, entity)
 	}
 	s.recordVisibility(target, entity, wasVisible)
