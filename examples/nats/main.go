@@ -3,6 +3,9 @@
 // JetStream delivers a message again if the consumer dies before acknowledging it. The op id is derived
 // from the message's stored time and sequence number, so the counters stay exact through any replay
 // within feeddb's retry window. A message looks like {"video_id": "v1", "counter": "views"}.
+//
+// No message is discarded. One that feeddb may accept later, as after a schema change, is delivered again.
+// One that it can never accept is moved to the dead-letter stream STREAM_rejected.
 package main
 
 import (
@@ -12,10 +15,10 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"net/http"
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -31,6 +34,12 @@ var (
 	ackTimeout = flag.Duration("ack-timeout", time.Minute, "time after which JetStream delivers an unacknowledged message again")
 	routerURLs = flag.String("url", "http://127.0.0.1:7100", "comma-separated URLs of feeddb routers")
 	collection = flag.String("collection", "videos", "name of the feeddb collection")
+)
+
+const (
+	deadLetterTimeout = 10 * time.Second
+	// logInterval is the least time between two log lines with the same error code.
+	logInterval = 10 * time.Second
 )
 
 func main() {
@@ -53,12 +62,17 @@ func consumeSignals(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
-	messages, err := subscribeToStream(ctx, connection)
+	streams, err := jetstream.New(connection)
+	if err != nil {
+		return err
+	}
+	messages, err := subscribeToStream(ctx, streams)
 	if err != nil {
 		return err
 	}
 	defer messages.Stop()
 	writer := database.NewWriter(ctx, client.WriterOptions{})
+	results := &resultHandler{streams: streams, loggedAt: map[api.Code]time.Time{}}
 	for {
 		message, err := messages.Next(jetstream.NextContext(ctx))
 		if err != nil {
@@ -66,21 +80,18 @@ func consumeSignals(ctx context.Context) error {
 		}
 		op, err := convertMessage(message)
 		if err == nil {
-			err = writer.AddFunc(op, func(err error) { settleMessage(message, err) })
+			err = writer.AddFunc(op, func(err error) { results.settleMessage(message, err) })
 		}
 		if err != nil {
-			discardMessage(message, err)
+			results.settleMessage(message, err)
 		}
 	}
 }
 
-func subscribeToStream(ctx context.Context, connection *nats.Conn) (jetstream.MessagesContext, error) {
-	streams, err := jetstream.New(connection)
-	if err != nil {
-		return nil, err
-	}
+func subscribeToStream(ctx context.Context, streams jetstream.JetStream) (jetstream.MessagesContext, error) {
+	// The Writer bounds the messages in progress. With a MaxAckPending, those that wait for a schema change would block the others.
 	consumer, err := streams.CreateOrUpdateConsumer(ctx, *streamName, jetstream.ConsumerConfig{
-		Durable: "feeddb", AckPolicy: jetstream.AckExplicitPolicy, AckWait: *ackTimeout, MaxAckPending: 10_000,
+		Durable: "feeddb", AckPolicy: jetstream.AckExplicitPolicy, AckWait: *ackTimeout, MaxAckPending: -1,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create a consumer of stream %q: %w", *streamName, err)
@@ -94,8 +105,14 @@ func convertMessage(message jetstream.Msg) (api.Op, error) {
 		Counter string `json:"counter"`
 	}
 	metadata, err := message.Metadata()
-	if err = errors.Join(err, json.Unmarshal(message.Data(), &event)); err != nil {
+	if err != nil {
 		return api.Op{}, err
+	}
+	if err := json.Unmarshal(message.Data(), &event); err != nil {
+		return api.Op{}, api.Errorf(api.CodeInvalidJSON, "%v", err)
+	}
+	if event.VideoID == "" || event.Counter == "" {
+		return api.Op{}, api.Errorf(api.CodeMissingKey, "video_id is %q and counter is %q; both are required", event.VideoID, event.Counter)
 	}
 	return api.Op{
 		Collection: *collection,
@@ -105,20 +122,52 @@ func convertMessage(message jetstream.Msg) (api.Op, error) {
 	}, nil
 }
 
-// settleMessage acknowledges a message only once feeddb has acknowledged its op.
+// resultHandler reports the result of each message to JetStream. It is safe for concurrent use.
+type resultHandler struct {
+	streams jetstream.JetStream
+
+	mutex    sync.Mutex // Guards loggedAt.
+	loggedAt map[api.Code]time.Time
+}
+
+// settleMessage acknowledges a message only once feeddb or the dead-letter stream has it.
 // A lost acknowledgement is harmless: the message is delivered again and counts once.
-func settleMessage(message jetstream.Msg, writeError error) {
-	switch {
-	case writeError == nil:
+func (h *resultHandler) settleMessage(message jetstream.Msg, cause error) {
+	switch client.GetCode(cause) {
+	case api.CodeInvalidJSON, api.CodeMissingKey, api.CodeInvalidValue, api.CodeLimitExceeded, api.CodeOpIDExpired:
+		h.logFailure("goes to the dead-letter stream", message, cause)
+		cause = h.publishDeadLetter(message, cause)
+	}
+	if cause == nil {
 		_ = message.Ack()
-	case client.GetCode(writeError).HTTPStatus() == http.StatusBadRequest:
-		discardMessage(message, writeError)
-	default:
-		log.Printf("message %.200q will be delivered again: %v", message.Data(), writeError)
+		return
+	}
+	h.logFailure("will be delivered again", message, cause)
+	if metadata, err := message.Metadata(); err == nil {
+		_ = message.NakWithDelay(min(time.Duration(metadata.NumDelivered)*time.Second, *ackTimeout))
 	}
 }
 
-func discardMessage(message jetstream.Msg, cause error) {
-	log.Printf("discarding the invalid message %.200q: %v", message.Data(), cause)
-	_ = message.Term()
+// publishDeadLetter stores a copy of message, with cause in a header.
+func (h *resultHandler) publishDeadLetter(message jetstream.Msg, cause error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), deadLetterTimeout)
+	defer cancel()
+	name := *streamName + "_rejected"
+	_, err := h.streams.CreateStream(ctx, jetstream.StreamConfig{Name: name})
+	if err == nil || errors.Is(err, jetstream.ErrStreamNameAlreadyInUse) {
+		_, err = h.streams.PublishMsg(ctx, &nats.Msg{Subject: name, Data: message.Data(), Header: nats.Header{"Feeddb-Error": {cause.Error()}}})
+	}
+	if err != nil {
+		return fmt.Errorf("publish to stream %q: %w", name, err)
+	}
+	return nil
+}
+
+func (h *resultHandler) logFailure(action string, message jetstream.Msg, cause error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if code := client.GetCode(cause); time.Since(h.loggedAt[code]) >= logInterval {
+		h.loggedAt[code] = time.Now()
+		log.Printf("message %.200q %s (logged once in %v for this cause): %v", message.Data(), action, logInterval, cause)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
@@ -41,9 +42,6 @@ func TestCountersStayExactWhenTheConsumerIsKilled(t *testing.T) {
 	database, routerURL := clustertest.NewClient(t, cluster, "a"), cluster.GetRouterURLs("a")[0]
 	_, err := database.PutSchema(t.Context(), "videos", api.Schema{Fields: map[string]api.Field{"caption": {Type: "text"}, "views": {Type: "counter"}}})
 	assertion.RequireNoError(t, err)
-	for index := range videoCount {
-		assertion.RequireNoError(t, database.Write(t.Context(), api.Op{Collection: "videos", ID: fmt.Sprint("v", index), Set: map[string]any{"caption": "cat"}}))
-	}
 	serverURL, streams := startJetStream(t)
 	expectedViews := publishSignals(t, streams)
 
@@ -57,8 +55,44 @@ func TestCountersStayExactWhenTheConsumerIsKilled(t *testing.T) {
 		t.Fatal("the first consumer wrote nothing")
 	}
 	startConsumer(t, serverURL, routerURL)
-	waitUntilConsumed(t, streams)
+	checkFinalState(t, database, streams, expectedViews)
+}
 
+func TestMessagesWaitForTheSchema(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"})
+	database := clustertest.NewClient(t, cluster, "a")
+	serverURL, streams := startJetStream(t)
+	expectedViews := publishSignals(t, streams)
+	startConsumer(t, serverURL, cluster.GetRouterURLs("a")[0])
+
+	// The messages fail with unknown_collection before the first change, and with unknown_field before the second.
+	fields, deliveryCount := map[string]api.Field{}, uint64(0)
+	for _, field := range []struct{ name, fieldType string }{{"caption", "text"}, {"views", "counter"}} {
+		minDeliveryCount := deliveryCount + signalCount + 100
+		clustertest.WaitUntilNoError(t, func() error {
+			consumer, err := streams.Consumer(t.Context(), "signals", "feeddb")
+			if err != nil {
+				return err
+			}
+			deliveryCount = consumer.CachedInfo().Delivered.Consumer
+			if deliveryCount < minDeliveryCount {
+				return fmt.Errorf("%d deliveries, expected at least %d", deliveryCount, minDeliveryCount)
+			}
+			return nil
+		})
+		fields[field.name] = api.Field{Type: field.fieldType}
+		_, err := database.PutSchema(t.Context(), "videos", api.Schema{Fields: fields})
+		assertion.RequireNoError(t, err)
+	}
+	checkFinalState(t, database, streams, expectedViews)
+}
+
+// checkFinalState waits for the consumer, makes the videos visible, and checks their counters and the dead-letter stream.
+func checkFinalState(t *testing.T, database *client.Client, streams jetstream.JetStream, expectedViews map[string]int64) {
+	waitUntilConsumed(t, streams)
+	for index := range videoCount {
+		assertion.RequireNoError(t, database.Write(t.Context(), api.Op{Collection: "videos", ID: fmt.Sprint("v", index), Set: map[string]any{"caption": "cat"}}))
+	}
 	answer, err := database.Query(t.Context(), api.QueryRequest{Collection: "videos", DeadlineMS: 10_000})
 	assertion.RequireNoError(t, err)
 	views := map[string]int64{}
@@ -67,6 +101,11 @@ func TestCountersStayExactWhenTheConsumerIsKilled(t *testing.T) {
 	}
 	if !maps.Equal(views, expectedViews) {
 		t.Errorf("views = %v, expected %v", views, expectedViews)
+	}
+	deadLetters, err := streams.Stream(t.Context(), "signals_rejected")
+	assertion.RequireNoError(t, err)
+	if count := deadLetters.CachedInfo().State.Msgs; count < 2 || count > 10 { // A redelivery may store one twice.
+		t.Errorf("the dead-letter stream has %d messages, expected the 2 invalid ones", count)
 	}
 }
 
@@ -90,7 +129,7 @@ func startJetStream(t *testing.T) (string, jetstream.JetStream) {
 
 // publishSignals also publishes two invalid messages, which must not block the valid ones.
 func publishSignals(t *testing.T, streams jetstream.JetStream) map[string]int64 {
-	messages, expectedViews := []string{"not JSON", `{"video_id": "v0", "counter": "shares"}`}, map[string]int64{}
+	messages, expectedViews := []string{"not JSON", `{"video_id": "v0", "counter": "caption"}`}, map[string]int64{}
 	for index := range signalCount {
 		videoID := fmt.Sprint("v", index%videoCount)
 		messages = append(messages, fmt.Sprintf(`{"video_id": %q, "counter": "views"}`, videoID))
