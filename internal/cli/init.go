@@ -26,6 +26,7 @@ Keep %s private and off the nodes. To connect:
 
 func newInitCommand() *cobra.Command {
 	var target deployment.Deployment
+	var renewedIDs []string
 	command := &cobra.Command{
 		Use:   "init TOPOLOGY",
 		Short: "Generate a deployment's certificates, tokens and configuration files",
@@ -40,12 +41,16 @@ func newInitCommand() *cobra.Command {
     - {id: c-1, region: c, address: c-1.example.net}
     - {id: c-2, region: c, address: c-2.example.net}
 
-Run it again after adding nodes to the file. It keeps everything that it has generated before.`,
+Run it again after adding nodes to the file. It keeps everything that it has generated before.
+--renew replaces the certificates of existing nodes, and changes none of their settings.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			topology, err := config.ReadTopology(arguments[0], true)
 			if err != nil {
 				return err
+			}
+			if len(renewedIDs) > 0 {
+				return renewCertificates(command, target, topology, renewedIDs)
 			}
 			generated, err := target.Generate(topology)
 			if err != nil {
@@ -62,6 +67,23 @@ Run it again after adding nodes to the file. It keeps everything that it has gen
 		},
 	}
 	command.Flags().StringVar(&target.Directory, "output", "feeddb-deployment", "`directory` for the generated files")
-	command.Flags().StringVar(&target.DataRoot, "data-root", "/var/lib/feeddb", "`directory` on each machine under which its nodes keep their data")
+	command.Flags().StringVar(&target.DataRoot, "data-root", "",
+		"`directory` on each machine under which its nodes keep their data (default: that of the existing nodes, or "+deployment.DefaultDataRoot+")")
+	command.Flags().StringSliceVar(&renewedIDs, "renew", nil, "only replace the certificate and key of the node with this `id`; separate several with commas")
+	command.MarkFlagsMutuallyExclusive("renew", "data-root")
 	return command
+}
+
+func renewCertificates(command *cobra.Command, target deployment.Deployment, topology config.Topology, ids []string) error {
+	for _, id := range ids {
+		node, found := topology.FindNode(shardmap.NodeID(id))
+		if !found {
+			return fmt.Errorf("--renew is %q, which is not a node of the topology", id)
+		}
+		if err := target.RenewCertificate(node); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Renewed the certificate of %s. Copy node.pem and node-key.pem from %s to the node.\n", id, target.GetNodeDirectory(node.ID))
+	}
+	return nil
 }

@@ -2,19 +2,15 @@
 package deployment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"net"
 	"os"
 	"path"
 	"path/filepath"
 	"reflect"
 
-	"go.yaml.in/yaml/v4"
-
-	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/server/config"
 	"github.com/feeddb/feeddb/internal/server/security"
@@ -30,6 +26,7 @@ const (
 type Deployment struct {
 	Directory string
 	// DataRoot is the absolute path, on the nodes' machines, under which each node has its data directory.
+	// If it is empty, an existing deployment keeps its own, and a new one gets DefaultDataRoot.
 	DataRoot string
 }
 
@@ -45,24 +42,28 @@ func (d Deployment) GetNodeDirectory(id shardmap.NodeID) string {
 
 // Generate writes a directory for each node of topology that has none, and returns those nodes. It replaces
 // nothing. The first call fixes the initial topology; nodes that later calls add are configured to join.
+// A node whose directory was deleted gets the settings that it had at the previous call.
 func (d Deployment) Generate(topology config.Topology) (generated []shardmap.Node, err error) {
-	if !path.IsAbs(d.DataRoot) {
+	if d.DataRoot != "" && !path.IsAbs(d.DataRoot) {
 		return nil, fmt.Errorf("--data-root %q is not an absolute path", d.DataRoot)
+	}
+	if _, err := os.Stat(filepath.Join(d.Directory, topologyFileName)); errors.Is(err, fs.ErrNotExist) {
+		d.DataRoot = cmp.Or(d.DataRoot, DefaultDataRoot)
 	}
 	initial, err := d.loadInitialTopology(topology)
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range topology.Nodes {
-		_, err := os.Stat(filepath.Join(d.GetNodeDirectory(node.ID), ConfigFileName))
-		if errors.Is(err, fs.ErrNotExist) {
-			generated, err = append(generated, node), d.writeNodeFiles(node, initial)
-		}
-		if err != nil {
+	known, absent, err := d.collectSettings(topology.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range absent {
+		if err := d.writeNodeFiles(node, initial, known); err != nil {
 			return nil, fmt.Errorf("node %s: %w", node.ID, err)
 		}
 	}
-	return generated, nil
+	return absent, nil
 }
 
 // loadInitialTopology returns the stored topology, which requested may only extend or shorten.
@@ -95,39 +96,43 @@ func (d Deployment) loadInitialTopology(requested config.Topology) (config.Topol
 }
 
 // writeNodeFiles writes the configuration file last, so that its presence marks a complete directory.
-func (d Deployment) writeNodeFiles(node shardmap.Node, initial config.Topology) error {
+func (d Deployment) writeNodeFiles(node shardmap.Node, initial config.Topology, known map[shardmap.NodeID]nodeSettings) error {
+	dataDirectory, err := d.chooseDataDirectory(node.ID, known)
+	if err != nil {
+		return err
+	}
 	outputDirectory := d.GetNodeDirectory(node.ID)
-	credentialFiles, err := d.Issuer().WriteNodeCredentials(node, outputDirectory)
+	paths, err := d.Issuer().WriteNodeCredentials(node, outputDirectory)
 	if err != nil {
 		return err
 	}
 	if err := config.WriteTopology(filepath.Join(outputDirectory, topologyFileName), initial); err != nil {
 		return err
 	}
-	settings := map[string]any{
-		"id": node.ID, "topology": topologyFileName, "data-dir": path.Join(d.DataRoot, string(node.ID)),
-		"peer-listen": chooseListenAddress(node.Address), "http-listen": chooseListenAddress(config.GetHTTPAddress(node)),
+	paths["data-dir"] = dataDirectory
+	_, isInitial := initial.FindNode(node.ID)
+	settings := buildSettings(node, isInitial, paths, known[node.ID])
+	if err := writeSettings(d.getSavedSettingsPath(node.ID), settings); err != nil {
+		return err
 	}
-	for flag, name := range credentialFiles {
-		settings[flag] = name
+	return writeSettings(d.getConfigPath(node.ID), settings)
+}
+
+// RenewCertificate replaces the certificate and key in the directory of node, and no other file.
+func (d Deployment) RenewCertificate(node shardmap.Node) error {
+	if _, err := os.Stat(d.getConfigPath(node.ID)); err != nil {
+		return fmt.Errorf("node %s has not been generated in --output %q: %w", node.ID, d.Directory, err)
 	}
-	if _, isInitial := initial.FindNode(node.ID); !isInitial {
-		if len(node.Roles) > 1 {
-			node = node.WithoutRole(shardmap.RoleMeta)
-		}
-		maps.Copy(settings, map[string]any{"region": node.Region, "machine": node.Machine, "roles": node.Roles, "address": node.Address, "url": node.URL})
-	}
-	encoded, err := yaml.Marshal(settings)
+	stagingDirectory, err := os.MkdirTemp(d.Directory, "renewal")
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(outputDirectory, ConfigFileName), encoded, 0o600)
-}
-
-// chooseListenAddress returns all interfaces unless the host is loopback. Behind NAT, the advertised host cannot be bound.
-func chooseListenAddress(advertised string) string {
-	if host, port, _ := net.SplitHostPort(advertised); !config.IsLoopbackHost(host) {
-		return ":" + port
+	defer os.RemoveAll(stagingDirectory)
+	names, err := d.Issuer().WriteNodeCredentials(node, stagingDirectory)
+	for _, flag := range []string{"tls-key", "tls-cert"} {
+		if err == nil {
+			err = os.Rename(filepath.Join(stagingDirectory, names[flag]), filepath.Join(d.GetNodeDirectory(node.ID), names[flag]))
+		}
 	}
-	return advertised
+	return err
 }

@@ -109,3 +109,53 @@ func TestGenerateRefusesToContradictTheInitialTopology(t *testing.T) {
 		}
 	}
 }
+
+func readNodeFile(t *testing.T, d Deployment, id shardmap.NodeID, name string) string {
+	content, err := os.ReadFile(filepath.Join(d.GetNodeDirectory(id), name))
+	assertion.RequireNoError(t, err)
+	return string(content)
+}
+
+func TestLaterRunsKeepSettings(t *testing.T) {
+	d, topology := Deployment{Directory: t.TempDir(), DataRoot: "/srv/feeds"}, buildTopology(t, 7100, "a-1", "b-1")
+	generateWithout := func(paths ...string) error {
+		for _, path := range paths {
+			assertion.RequireNoError(t, os.RemoveAll(filepath.Join(d.Directory, path)))
+		}
+		_, err := d.Generate(topology)
+		return err
+	}
+	expectSetting := func(id shardmap.NodeID, expected string) {
+		t.Helper()
+		if text := readNodeFile(t, d, id, ConfigFileName); !strings.Contains(text, expected+"\n") {
+			t.Errorf("the settings of %s are %q, expected %q among them", id, text, expected)
+		}
+	}
+	assertion.RequireNoError(t, generateWithout())
+	edited := readNodeFile(t, d, "a-1", ConfigFileName) + "List_Cache_MiB: 16384\n"
+	assertion.RequireNoError(t, os.WriteFile(d.getConfigPath("a-1"), []byte(edited), 0o600))
+
+	certificate := readNodeFile(t, d, "a-1", "node.pem")
+	assertion.RequireNoError(t, d.RenewCertificate(topology.Nodes[0]))
+	_, err := tls.X509KeyPair([]byte(readNodeFile(t, d, "a-1", "node.pem")), []byte(readNodeFile(t, d, "a-1", "node-key.pem")))
+	if err != nil || readNodeFile(t, d, "a-1", "node.pem") == certificate || readNodeFile(t, d, "a-1", ConfigFileName) != edited {
+		t.Errorf("renewal: key pair error %v, expected a new certificate and unchanged settings", err)
+	}
+
+	d.DataRoot, topology = "", buildTopology(t, 7100, "a-1", "b-1", "c-1")
+	assertion.RequireNoError(t, generateWithout(savedSettingsDirectory, "nodes/b-1")) // As 0.1.0 leaves a deployment.
+	expectSetting("b-1", "data-dir: /srv/feeds/b-1")
+	expectSetting("c-1", "data-dir: /srv/feeds/c-1")
+	assertion.RequireNoError(t, generateWithout("nodes"))
+	expectSetting("a-1", "data-dir: /srv/feeds/a-1")
+	expectSetting("a-1", "list-cache-mib: 16384")
+
+	d.DataRoot = "/other"
+	if err := generateWithout("nodes"); err == nil || !strings.Contains(err.Error(), `"/srv/feeds/a-1"`) {
+		t.Errorf("another data root: error = %v, expected one that names the saved data-dir", err)
+	}
+	d.DataRoot = ""
+	if err := generateWithout("nodes", savedSettingsDirectory); err == nil || !strings.Contains(err.Error(), "--data-root is required") {
+		t.Errorf("no known data root: error = %v, expected one that requires --data-root", err)
+	}
+}

@@ -87,6 +87,11 @@ func resolveAlias(node *yaml.Node) *yaml.Node {
 // Decoders maps each key of a YAML mapping, in lower case with hyphens, to the function that reads its value.
 type Decoders map[string]func(value *yaml.Node) error
 
+// NormalizeKey returns a key of a mapping in lower case with hyphens.
+func NormalizeKey(key string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimSpace(key)), "_", "-")
+}
+
 // Decode reads a mapping. Keys ignore letter case, and '_' equals '-'. Unknown and repeated keys are errors.
 func (d Decoders) Decode(mapping *yaml.Node) error {
 	if mapping = resolveAlias(mapping); mapping.Kind != yaml.MappingNode {
@@ -94,7 +99,7 @@ func (d Decoders) Decode(mapping *yaml.Node) error {
 	}
 	firstLines := map[string]int{}
 	for pair := range slices.Chunk(mapping.Content, 2) {
-		key, name := pair[0], strings.ReplaceAll(strings.ToLower(strings.TrimSpace(pair[0].Value)), "_", "-")
+		key, name := pair[0], NormalizeKey(pair[0].Value)
 		decode, isKnown := d[name]
 		if !isKnown {
 			return fmt.Errorf("line %d: unknown key %q; the keys are %s", key.Line, key.Value, strings.Join(slices.Sorted(maps.Keys(d)), ", "))
