@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/cli/display"
 	"github.com/feeddb/feeddb/internal/cli/importer"
+	"github.com/feeddb/feeddb/internal/cli/resume"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
@@ -22,8 +25,9 @@ func init() { register(newWriteCommand) }
 
 // writeFlags describe either one op or a file of ops.
 type writeFlags struct {
-	file, afterToken                     string
+	file, afterToken, unfinished         string
 	op                                   api.Op
+	causes                               causeCounter
 	set, initial, increment, add, remove []string
 }
 
@@ -32,7 +36,8 @@ func newWriteCommand() *cobra.Command {
 		Use:   "write {COLLECTION ID | --file FILE}",
 		Short: "Change one entity, or send a file of ops",
 		Long: `Change one entity, or send a file of ops. The file holds the body of POST /v1/write, an array
-of ops, or one op on each line. An increment without an op id gets a new one.`,
+of ops, or one op on each line. An increment without an op id gets a new one. After a failure, run
+the command again with the same file: it reuses those op ids, so no increment counts twice.`,
 		Example: `  feeddb write videos v1 --set creator=c9 --set 'topics=cats|music' --initial views=1200
   feeddb write videos v1 --increment views=1
   feeddb write users u7 --add follows=c9`,
@@ -40,6 +45,8 @@ of ops, or one op on each line. An increment without an op id gets a new one.`,
 	connection, output, options, flags := addConnectionFlags(command), addOutputFlags(command), &writeFlags{}, command.Flags()
 	flags.StringVarP(&options.file, "file", "f", "", "JSON `file` of ops; - is standard input")
 	flags.StringVar(&options.afterToken, "after", "", "order the write after the one that returned this `token`")
+	flags.StringVar(&options.unfinished, "unfinished", "", "`action` on the op ids of a failed run of the file: resume or discard (needed only if the file has changed)")
+	flags.BoolVar(&options.causes.printsAll, "all-errors", false, "print every failed op, instead of 5 for each cause")
 	flags.StringArrayVar(&options.set, "set", nil, "assign a register: `FIELD=VALUE`; | separates keywords, and an empty value clears it")
 	flags.StringArrayVar(&options.initial, "initial", nil, "assign a counter's initial value: `FIELD=INTEGER`")
 	flags.StringArrayVar(&options.increment, "increment", nil, "add to a counter: `FIELD=INTEGER`")
@@ -58,9 +65,9 @@ of ops, or one op on each line. An increment without an op id gets a new one.`,
 			return err
 		}
 		cluster.ObserveToken(max(request.After, options.afterToken))
-		result, err := cluster.WriteWithResult(command.Context(), request.Ops...)
+		result, err := options.sendOps(command, cluster, request.Ops)
 		if err != nil {
-			return reportWriteError(command, request.Ops, err)
+			return err
 		}
 		answer := api.WriteResponse{Acknowledged: len(request.Ops), Token: cluster.AfterToken(), Ignored: result.Ignored, Hidden: result.Hidden}
 		return output.printResult(command, answer, func(printer *display.Printer) {
@@ -74,6 +81,49 @@ of ops, or one op on each line. An increment without an op id gets a new one.`,
 		})
 	})
 	return command
+}
+
+// sendOps writes ops. If they come from a file and need op ids, it keeps those until all are acknowledged.
+func (f *writeFlags) sendOps(command *cobra.Command, cluster *client.Client, ops []api.Op) (client.WriteResult, error) {
+	if f.file == "" || !slices.ContainsFunc(ops, resume.NeedsRecord) {
+		result, err := cluster.WriteWithResult(command.Context(), ops...)
+		return result, f.reportWriteError(command, ops, err)
+	}
+	run, err := f.beginRun(ops)
+	if err != nil {
+		return client.WriteResult{}, err
+	}
+	if run.IsResumed {
+		command.PrintErrf("Resuming the unfinished run of %s. The ops that it applied count once.\n", run.StartedAt.Format(time.RFC3339))
+	}
+	result, writeError := cluster.WriteWithResult(command.Context(), ops...)
+	isUnfinished, err := run.Finish(writeError)
+	if err != nil {
+		command.PrintErrln("warning: update the saved op ids:", err)
+	}
+	err = f.reportWriteError(command, ops, writeError)
+	switch {
+	case run.IsResumed && client.GetCode(writeError) == api.CodeOpIDExpired:
+		err = fmt.Errorf("%w; the unfinished run is older than the retry window, so remove the ops that it applied and pass --unfinished discard", err)
+	case isUnfinished:
+		err = fmt.Errorf("%w; run the command again with the same --file, and no increment counts twice", err)
+	}
+	return result, err
+}
+
+func (f *writeFlags) beginRun(ops []api.Op) (*resume.Run, error) {
+	policy, source := resume.Policy(f.unfinished), describeInput(f.file)
+	if policy != resume.PolicyDetect && policy != resume.PolicyResume && policy != resume.PolicyDiscard {
+		return nil, fmt.Errorf("--unfinished is %q; expected resume or discard", f.unfinished)
+	}
+	directory, err := resume.FindDirectory()
+	if err == nil && f.file != "-" {
+		source, err = filepath.Abs(f.file)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return resume.Begin(directory, source, ops, policy)
 }
 
 func (f *writeFlags) buildRequest(command *cobra.Command, cluster *client.Client, arguments []string) (request api.WriteRequest, err error) {
@@ -163,19 +213,20 @@ func readOps(command *cobra.Command, path string) (request api.WriteRequest, err
 	return request, err
 }
 
-// reportWriteError lists each failed op, with the op id that makes a resend of it safe.
-func reportWriteError(command *cobra.Command, ops []api.Op, err error) error {
+// reportWriteError lists the failed ops. For a single op, it names the op id that makes a resend safe.
+func (f *writeFlags) reportWriteError(command *cobra.Command, ops []api.Op, err error) error {
 	writeError, ok := errors.AsType[*client.WriteError](err)
 	if !ok {
 		return err
 	}
 	for _, failure := range writeError.Failures {
-		if !errors.Is(failure, client.ErrBatchAborted) {
+		if !errors.Is(failure, client.ErrBatchAborted) && f.causes.recordFailure(failure.Index, string(failure.Outcome), failure.Cause) {
 			command.PrintErrf("op %d: %v\n", failure.Index, failure.OpError)
 		}
-		if opID := ops[failure.Index].OpID; opID != "" && failure.Outcome == api.OutcomeUnknown {
+		if opID := ops[failure.Index].OpID; f.file == "" && opID != "" && failure.Outcome == api.OutcomeUnknown {
 			command.PrintErrf("op %d counts once if it is sent again with the op id %s\n", failure.Index, opID)
 		}
 	}
+	command.PrintErr(f.causes.formatSummary("op"))
 	return fmt.Errorf("acknowledged %d of %s", len(ops)-len(writeError.Failures), display.FormatCount(len(ops), "op"))
 }
