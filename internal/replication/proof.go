@@ -138,6 +138,9 @@ type Freshness struct {
 	// Active holds the shards for which the shard map directs queries to this node.
 	Active  shard.Set
 	serving shard.Set
+	// blocked holds the shards whose first proof waits for a dead node. That can last until an operator
+	// acts, so they must not make the remaining nodes of a region unready.
+	blocked shard.Set
 	// unvouchedCount counts the active pairs in which the node has yet to catch up with a reachable partner.
 	unvouchedCount int
 	oldest         time.Duration
@@ -155,9 +158,9 @@ func (f *Freshness) AddProof(id shard.ID, currentAsOf time.Duration) {
 	f.oldest, f.proofs = min(f.oldest, currentAsOf), append(f.proofs, currentAsOf)
 }
 
-// CheckServing returns nil if every active shard is in service, and stopping a peer would make none stale.
+// CheckServing returns nil if every active shard is in service or blocked, and stopping a peer would make none stale.
 func (f *Freshness) CheckServing() error {
-	if missing := f.Active.Subtract(f.serving); !missing.IsEmpty() {
+	if missing := f.Active.Subtract(f.serving).Subtract(f.blocked); !missing.IsEmpty() {
 		return fmt.Errorf("%d of %d shards are catching up", missing.Len(), f.Active.Len())
 	}
 	if f.unvouchedCount > 0 {
@@ -183,6 +186,8 @@ func (m *Machine) publishFreshness() {
 		}
 		if replica.isServing && replica.canAppend() {
 			freshness.AddProof(replica.slot.shard(), replica.currentAsOf)
+		} else if m.isAwaitingOnlyDeadMembers(replica) {
+			freshness.blocked.Add(replica.slot.shard())
 		}
 	}
 	m.actions.Freshness = freshness

@@ -113,27 +113,32 @@ func (m *Machine) Progress() shardmap.Progress {
 }
 
 // isReady reports whether a joining replica has caught up, and will vouch for its pairs once they are announced.
-//
-// If a member is dead, the shard may have no proof until that member's pairs are sealed, which follows the
-// activation. It is then enough to have caught up with all other members. Once an operator has accepted a loss,
-// the reachable full replicas are enough: other nodes may be lost too, and a log replica may be handing off.
+// If a member is dead, the shard may have no proof until that member's pairs are sealed, which follows the activation.
 func (m *Machine) isReady(replica *replica) bool {
 	if replica.isActive || !replica.canAppend() || replica.layout.Next == nil {
 		return false
 	}
-	isDead := func(member shardmap.Member) bool {
-		node, _ := m.shardMap.FindNode(member.Node)
-		return node.IsDead
-	}
-	hasDeadMember, hasLostMember := slices.ContainsFunc(replica.layout.Members(), isDead), m.shardMap.HasLostMember(replica.layout)
 	if !replica.isFull() {
-		return replica.isMapConfirmed || hasDeadMember
+		return replica.isMapConfirmed || slices.ContainsFunc(replica.layout.Members(), m.isDead)
 	}
+	return replica.isServing && m.now-replica.currentAsOf <= maxReadyLag || m.isAwaitingOnlyDeadMembers(replica)
+}
+
+func (m *Machine) isDead(member shardmap.Member) bool {
+	node, _ := m.shardMap.FindNode(member.Node)
+	return node.IsDead
+}
+
+// isAwaitingOnlyDeadMembers reports whether a full replica has a dead member, and has caught up with all others.
+// Once an operator has accepted a loss, the reachable full replicas are enough: other nodes may be lost too,
+// and a log replica may be handing off.
+func (m *Machine) isAwaitingOnlyDeadMembers(replica *replica) bool {
+	isDead := func(link *link) bool { return m.isDead(link.member) }
 	isBehind := func(link *link) bool {
-		isExempt := isDead(link.member) || m.isGivenUp(link) || hasLostMember && !link.isFull()
+		isExempt := isDead(link) || m.isGivenUp(link) || !link.isFull() && m.shardMap.HasLostMember(replica.layout)
 		return !isExempt && !m.isSynchronized(link)
 	}
-	return replica.isServing && m.now-replica.currentAsOf <= maxReadyLag || hasDeadMember && !slices.ContainsFunc(replica.links, isBehind)
+	return slices.ContainsFunc(replica.links, isDead) && !slices.ContainsFunc(replica.links, isBehind)
 }
 
 // isGivenUp reports whether the member of link is unreachable in a shard for which an operator has accepted a loss.
