@@ -33,7 +33,7 @@ type Member struct {
 	FullShards    int `json:"full_shards"`
 	LogShards     int `json:"log_shards"`
 	JoiningShards int `json:"joining_shards"`
-	// AwaitedVoters is set for a fenced voter: the voters from which it must hear before it votes.
+	// AwaitedVoters is set for a fenced voter: the voters from which it has not heard since it started.
 	AwaitedVoters []string `json:"awaited_voters,omitempty"`
 	// BlockedBy holds the unreachable nodes that must return or be replaced before this node's replicas finish moving.
 	BlockedBy []string `json:"blocked_by,omitempty"`

@@ -681,6 +681,7 @@ components:
         log_shards: {type: integer}
         joining_shards: {type: integer}
         awaited_voters: {$ref: "#/components/schemas/Strings"}
+        blocked_by: {$ref: "#/components/schemas/Strings"}
     DrainRequest:
       type: object
       additionalProperties: false

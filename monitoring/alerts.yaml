@@ -84,7 +84,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The voter {{ $labels.instance }} has not heard from every other voter since it started."
+          summary: "The voter {{ $labels.instance }} has not heard from enough other voters since it started."
           runbook: docs/runbook.md#schema-changes-are-refused
       - alert: FeeddbWrongClock
         expr: abs(feeddb_replica_clock_correction_seconds) > 1

@@ -187,8 +187,8 @@ func (n *nodeCommands) newStopCheckCommand() *cobra.Command {
 func (n *nodeCommands) newTrustDiskCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "trust-disk NODE",
-		Short: "Let a fenced voter vote without hearing from every other voter",
-		Long: "Let a fenced voter vote without hearing from every other voter.\n" +
+		Short: "Let a fenced voter vote without hearing from the other voters",
+		Long: "Let a fenced voter vote without hearing from the other voters.\n" +
 			"Use it only if the node's data directory was not restored from an older copy. Otherwise the schema can fork.",
 		Args: cobra.ExactArgs(1),
 		RunE: n.connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {

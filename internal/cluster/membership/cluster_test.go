@@ -43,7 +43,8 @@ func TestAddDrainAndReplaceUnderLoad(t *testing.T) {
 	c.runNodeCommand("add", "c-router-0")
 	c.expectNothingLost()
 
-	// The two new voters form a quorum without the last original one.
+	// The new voters are part of the quorum that remains without region c.
+	assertion.RequireNoError(c.t, c.Kill("c-storage-1"))
 	assertion.RequireNoError(c.t, c.Kill("c-storage-0"))
 	c.createCollection("later")
 }

@@ -17,6 +17,8 @@ import (
 const (
 	planInterval  = 500 * time.Millisecond
 	commitTimeout = 10 * time.Second
+	// contactTimeout plus reportTimeout leaves time for the commit before the caller of a change gives up.
+	contactTimeout = 3 * time.Second
 )
 
 // changeRequest adds Node, or drains it if Drain is set.
@@ -66,6 +68,11 @@ func (s *Service) handleChange(request *transport.Request) {
 		request.ReplyError(err)
 		return
 	}
+	if change.Drain == nil {
+		s.waitForContact(change.Node)
+	} else if change.Drain.Successor != "" {
+		s.waitForContact(shardmap.NodeID(change.Drain.Successor))
+	}
 	observation := planner.Observation{Live: s.options.Meta.ListLiveNodes()}
 	if change.Drain != nil {
 		layout, leaving := s.getMap(), shardmap.Node{ID: change.Node}
@@ -87,6 +94,15 @@ func (s *Service) handleChange(request *transport.Request) {
 		return planner.AddNode(current, change.Node, observation.Live)
 	})
 	meta.ReplyAsLeader(request, api.MembershipChange{MapEpoch: epoch}, err)
+}
+
+// waitForContact gives a joining node time to find this leader, which may have just been elected.
+func (s *Service) waitForContact(id shardmap.NodeID) {
+	ctx, cancel := context.WithTimeout(s.ctx, contactTimeout)
+	defer cancel()
+	for ctx.Err() == nil && s.options.Meta.ListLiveNodes()[id].ID == "" {
+		concurrency.Sleep(ctx, planInterval)
+	}
 }
 
 // commitMap commits and logs a change, and returns the resulting epoch.

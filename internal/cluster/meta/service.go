@@ -101,5 +101,5 @@ func (s *Service) registerMetrics() {
 	}
 	addGauge("feeddb_meta_version", "Version of the metadata that this node holds.", func() float64 { return float64(s.Cache().Current().getVersion()) })
 	addFlag("feeddb_meta_is_leader", "1 on the schema leader.", s.IsLeader)
-	addFlag("feeddb_meta_voter_fenced", "1 on a voter that has not heard from every other voter since it started.", func() bool { return s.VoterStatus().IsFenced })
+	addFlag("feeddb_meta_voter_fenced", "1 on a voter that has not heard from enough other voters since it started.", func() bool { return s.VoterStatus().IsFenced })
 }

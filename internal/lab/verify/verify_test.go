@@ -76,11 +76,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.BreakTiesByArrival, "split-three-way", audit.Agreement},
 		{mutation.ServeFromOldDisk, "slow-catch-up", audit.CatchUp},
 		{mutation.VoteFromOldDisk, "old-voter", audit.SchemaRefusal},
+		{mutation.GiveUpDeadNode, "rebuild-after-disk-loss", audit.Freshness},
 	} {
 		t.Run(testCase.bug.Name, func(t *testing.T) {
 			t.Parallel()
 			options := newTestOptions(t, testCase.bug.BuildServer(t), testCase.scenario)
 			options.RecoveryTimeout = 30 * time.Second
+			if testCase.scenario == "rebuild-after-disk-loss" {
+				options.Cluster.NodesPerRegion = 3 // A region of two has no room for a rebuild.
+			}
 			if report := runVerifier(t, options); report.Results[testCase.expected].ViolationCount == 0 {
 				t.Errorf("expected a violation of %s", testCase.expected)
 			}

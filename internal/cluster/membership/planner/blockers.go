@@ -18,11 +18,9 @@ func ListBlockers(layout *shardmap.Map, node shardmap.Node, progress map[shardma
 	}
 	if node.IsDraining && !node.IsDead {
 		required = append(required, node.ID)
-		for _, other := range layout.Nodes {
-			if node.HasRole(shardmap.RoleMeta) && other.HasRole(shardmap.RoleMeta) && !other.IsDead {
-				required = append(required, other.ID)
-			}
-		}
+	}
+	if !node.IsActive() && node.HasRole(shardmap.RoleMeta) {
+		required = append(required, listAwaitedVoters(layout, node, observation.hasReport)...)
 	}
 	slices.Sort(required)
 	return slices.DeleteFunc(slices.Compact(required), observation.hasReport)

@@ -25,7 +25,7 @@ func addDraftNode(next *shardmap.Map, id shardmap.NodeID, live map[shardmap.Node
 	if !isLive {
 		return api.Errorf(api.CodeNotFound, "node %.80q is not in contact with the schema leader; start it first", id)
 	}
-	// Only moveVoter hands out the meta role, so the number of voters never changes.
+	// Only addVoters and moveVoter hand out the meta role.
 	added := shardmap.Node{ID: id, Region: described.Region, Machine: described.Machine, Roles: described.WithoutRole(shardmap.RoleMeta).Roles, Address: described.Address, URL: described.URL}
 	existing := findDraftNode(next, id)
 	switch {
@@ -113,7 +113,7 @@ func checkRemainingNodes(current, next *shardmap.Map, leaving shardmap.Node, isF
 	switch {
 	case leaving.HasRole(shardmap.RoleStorage) && machineCount == 0:
 		return newConflict("node %s is the last storage node of region %q; replace it, or add another first", leaving.ID, leaving.Region)
-	case leaving.HasRole(shardmap.RoleMeta) && len(listVoterCandidates(next, leaving)) == 0:
+	case leaving.HasRole(shardmap.RoleMeta) && len(listVoterCandidates(next, leaving)) == 0 && !hasOtherVoterInRegion(next, leaving):
 		return newConflict("node %s is a voter, and region %q has no other node to take that role", leaving.ID, leaving.Region)
 	case leaving.HasRole(shardmap.RoleRouter) && !slices.ContainsFunc(next.Nodes, isActiveRouter):
 		return newConflict("node %s is the last router; replace it, or add another first", leaving.ID)

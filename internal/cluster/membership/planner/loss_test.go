@@ -55,7 +55,6 @@ func TestUnvouchedPairOfDeadNodeStaysUntilForced(t *testing.T) {
 func TestLostRegionIsReplacedInAnyOrder(t *testing.T) {
 	for _, order := range [][]shardmap.NodeID{{"c0", "c1", "c2"}, {"c1", "c0", "c2"}, {"c2", "c1", "c0"}, {"c1", "c3", "c0", "c2"}} {
 		m := newModel(t, len(order))
-		m.runFor(time.Second)
 		m.stopNodes(order...)
 		m.expectDrainError(order[0], api.DrainRequest{}, "is unreachable too")
 		m.expectDrainError("a1", api.DrainRequest{Force: true}, "start or replace them first")

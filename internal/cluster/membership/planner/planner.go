@@ -1,5 +1,5 @@
 // Package planner derives each shard map from the previous one: it applies operators' commands,
-// declares nodes dead, moves voters, and steps replicas toward their placement. It is deterministic
+// declares nodes dead, adds and moves voters, and steps replicas toward their placement. It is deterministic
 // and performs no I/O.
 package planner
 
@@ -55,10 +55,10 @@ func New(options Options) *Planner {
 // commits the result only if current is still the newest map.
 func (p *Planner) PlanNextMap(current *shardmap.Map, observation Observation) *shardmap.Map {
 	next := newDraft(current)
-	if !p.updateDeadNodes(next, observation) && current == p.settled {
+	if !p.updateDeadNodes(next, observation) && !addVoters(next, observation) && current == p.settled {
 		return current
 	}
-	moveVoter(next, observation.Live)
+	moveVoter(next, observation)
 	removeReturnedPartners(next, observation)
 	moveReplicas(next, observation.Progress)
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(node shardmap.Node) bool {
@@ -100,44 +100,6 @@ func moveReplicas(next *shardmap.Map, progress map[shardmap.NodeID]shardmap.Prog
 		*replicas, _ = replicas.Advance(shard.ID(id), progress, next)
 		*replicas = replicas.ReleaseFormerPairs(shard.ID(id), progress, hasLeft, next.Epoch)
 	}
-}
-
-// moveVoter hands the meta role of one inactive node to a live node of its region. It waits while
-// another voter is unreachable, because the change of voters needs all of them.
-func moveVoter(next *shardmap.Map, live map[shardmap.NodeID]shardmap.Node) {
-	isLive := func(node shardmap.Node) bool { return live[node.ID].ID != "" }
-	for index, leaving := range next.Nodes {
-		isOtherVoterDown := func(node shardmap.Node) bool {
-			return node.ID != leaving.ID && node.HasRole(shardmap.RoleMeta) && !isLive(node)
-		}
-		if leaving.IsActive() || !leaving.HasRole(shardmap.RoleMeta) || slices.ContainsFunc(next.Nodes, isOtherVoterDown) {
-			continue
-		}
-		candidates := slices.DeleteFunc(listVoterCandidates(next, leaving), func(node shardmap.Node) bool { return !isLive(node) })
-		if len(candidates) > 0 {
-			next.Nodes[index].Roles = leaving.WithoutRole(shardmap.RoleMeta).Roles
-			findDraftNode(next, candidates[0].ID).Roles = append(slices.Clone(candidates[0].Roles), shardmap.RoleMeta)
-			return
-		}
-	}
-}
-
-// listVoterCandidates returns the nodes that can take over from a voter: its successor first, then
-// the storage nodes, whose disks are meant to last.
-func listVoterCandidates(layout *shardmap.Map, leaving shardmap.Node) []shardmap.Node {
-	var successors, storage, others []shardmap.Node
-	for _, node := range layout.Nodes {
-		switch {
-		case node.Region != leaving.Region || !node.IsActive() || node.HasRole(shardmap.RoleMeta):
-		case node.ID == leaving.Successor:
-			successors = append(successors, node)
-		case node.HasRole(shardmap.RoleStorage):
-			storage = append(storage, node)
-		default:
-			others = append(others, node)
-		}
-	}
-	return slices.Concat(successors, storage, others)
 }
 
 // newDraft returns a copy of current for the next epoch, whose nodes and shards may be replaced.

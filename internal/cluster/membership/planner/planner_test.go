@@ -16,11 +16,12 @@ const rebuildTimeout = time.Minute
 
 // model runs a Planner against live nodes that finish every step at once.
 type model struct {
-	t       *testing.T
-	planner *Planner
-	layout  *shardmap.Map
-	live    map[shardmap.NodeID]shardmap.Node
-	now     time.Duration
+	t          *testing.T
+	planner    *Planner
+	layout     *shardmap.Map
+	live       map[shardmap.NodeID]shardmap.Node
+	now        time.Duration
+	firstEpoch uint64
 	// copyCount counts the full replicas that have changed their node.
 	copyCount int
 	// restarted does not vouch for its pairs with nodes that are down.
@@ -31,6 +32,8 @@ func newModel(t *testing.T, nodesPerRegion int) *model {
 	m := &model{t: t, planner: New(Options{RebuildTimeout: rebuildTimeout}), live: map[shardmap.NodeID]shardmap.Node{}}
 	m.layout = placementtest.NewMap(t, 60, nodesPerRegion, nodesPerRegion, nodesPerRegion)
 	m.startNodes(m.layout.Nodes...)
+	m.runFor(time.Second) // The planner adds voters.
+	m.firstEpoch = m.layout.Epoch
 	return m
 }
 
@@ -114,8 +117,8 @@ func (m *model) expectSettled(expectedCopyCount int) {
 				voterCount++
 			}
 		}
-		if voterCount != 1 {
-			m.t.Fatalf("region %s has %d active voters, expected 1", region, voterCount)
+		if voterCount != 2 {
+			m.t.Fatalf("region %s has %d active voters, expected 2", region, voterCount)
 		}
 	}
 }
@@ -170,8 +173,8 @@ func TestGrowingEachRegionRestoresEqualShardGroups(t *testing.T) {
 func TestDeadNodeIsRebuiltAndRegainsItsShardsOnReturn(t *testing.T) {
 	m := newModel(t, 3)
 	m.stopNodes("a0")
-	if m.runFor(rebuildTimeout); m.layout.Epoch != 1 {
-		t.Fatalf("epoch = %d before the rebuild timeout, expected 1", m.layout.Epoch)
+	if m.runFor(rebuildTimeout); m.layout.Epoch != m.firstEpoch {
+		t.Fatalf("epoch = %d before the rebuild timeout, expected %d", m.layout.Epoch, m.firstEpoch)
 	}
 	if m.expectSettled(20); !m.getNode("a0").IsDead || !ListShards(m.layout, "a0").IsEmpty() {
 		t.Fatalf("a0 = %+v with %d shards, expected a dead node with none", m.getNode("a0"), ListShards(m.layout, "a0").Len())
@@ -209,8 +212,8 @@ func TestNoRebuildAfterSplitOrMassFailureOrWithoutRoom(t *testing.T) {
 		m.runFor(3 * rebuildTimeout)
 		m.startNodes(m.layout.Nodes...)
 		m.stopNodes(testCase.silent[0]) // It returns later than the others.
-		if m.runFor(rebuildTimeout / 2); m.layout.Epoch != 1 {
-			t.Errorf("%s: epoch = %d, expected 1", name, m.layout.Epoch)
+		if m.runFor(rebuildTimeout / 2); m.layout.Epoch != m.firstEpoch {
+			t.Errorf("%s: epoch = %d, expected %d", name, m.layout.Epoch, m.firstEpoch)
 		}
 	}
 }

@@ -10,10 +10,12 @@ const envelopeFormatVersion = 1
 type messageKind uint8
 
 const (
-	kindHandshake     messageKind = iota // No payload; it delivers the sender's token.
-	kindRecordRequest                    // No payload.
-	kindRecord                           // The sender's record.
-	kindRaft                             // A raftpb.Message.
+	kindHandshake      messageKind = iota // No payload; it delivers the sender's token.
+	kindRecordRequest                     // No payload.
+	kindRecord                            // The sender's record.
+	kindRaft                              // A raftpb.Message.
+	kindTermRequest                       // The term to which an unfenced receiver must move.
+	kindUnfencedRecord                    // The sender's record, in answer to kindTermRequest.
 )
 
 // link discards the delayed messages of a peer's earlier incarnations, whose votes and

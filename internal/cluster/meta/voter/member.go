@@ -101,6 +101,9 @@ func (m *member) receiveMessage(from shardmap.NodeID, payload []byte) error {
 		return nil
 	}
 	m.names[toRaftID(from)] = from
+	if message.GetType() == raftpb.MsgPreVote && message.GetTerm() > 0 {
+		m.raiseTerm(message.GetTerm() - 1) // The sender's own term; see quorumRecovery.
+	}
 	previousTerm := m.node.BasicStatus().GetTerm()
 	// Step refuses only messages that are safe to drop, such as a response from a removed voter.
 	_ = m.node.Step(message)
@@ -110,6 +113,13 @@ func (m *member) receiveMessage(from shardmap.NodeID, payload []byte) error {
 		m.resetElectionTimer()
 	}
 	return nil
+}
+
+// raiseTerm makes the voter a follower without a leader in term, unless it has reached that term.
+func (m *member) raiseTerm(term uint64) {
+	if term > m.node.BasicStatus().GetTerm() {
+		mustSucceed(m.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term}))
+	}
 }
 
 var electionMessageTypes = []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp}
@@ -185,14 +195,19 @@ func (m *member) proposeVoterChange() bool {
 	return true
 }
 
-// areStayingVotersCurrent reports whether every target voter in the group has the whole log. One
-// that does not may not know that it is a voter, and could not elect a leader after a removal.
+// areStayingVotersCurrent reports whether the group's target voters have the whole log: all of them, or a quorum.
+// One that does not may not know that it is a voter, and could not elect a leader after a removal.
 func (m *member) areStayingVotersCurrent() bool {
 	progressByID := m.node.Status().Progress
-	return !slices.ContainsFunc(m.snapshot.applied.targetVoters, func(id shardmap.NodeID) bool {
-		progress, isMember := progressByID[toRaftID(id)]
-		return isMember && progress.Match < m.snapshot.appliedIndex
-	})
+	currentCount, behindCount := 0, 0
+	for _, id := range m.snapshot.applied.targetVoters {
+		if progress, isMember := progressByID[toRaftID(id)]; progress.Match >= m.snapshot.appliedIndex {
+			currentCount++
+		} else if isMember {
+			behindCount++
+		}
+	}
+	return behindCount == 0 || currentCount > len(progressByID)/2
 }
 
 // flush runs Raft until it has nothing to do. Raft is told that entries are stable before they

@@ -3,7 +3,6 @@ package voter
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -56,21 +55,22 @@ func (l log) compare(other log) int {
 	return cmp.Or(cmp.Compare(l.lastTerm(), other.lastTerm()), cmp.Compare(l.lastIndex(), other.lastIndex()), cmp.Compare(l.appliedIndex, other.appliedIndex))
 }
 
-func (l log) listAllVoters() []shardmap.NodeID {
-	voters := mergeIDs(l.applied.voters)
+// listConfigurations returns the voters at the commit index, and then those of each later entry that has any.
+func (l log) listConfigurations() [][]shardmap.NodeID {
+	configurations := [][]shardmap.NodeID{l.applied.voters}
 	for _, entry := range l.entries {
-		voters = mergeIDs(voters, must(decodeEntry(entry)).voters)
-	}
-	return voters
-}
-
-func (l log) listLatestVoters() []shardmap.NodeID {
-	for _, entry := range slices.Backward(l.entries) {
 		if voters := must(decodeEntry(entry)).voters; voters != nil {
-			return voters
+			configurations = append(configurations, voters)
 		}
 	}
-	return l.applied.voters
+	return configurations
+}
+
+func (l log) listAllVoters() []shardmap.NodeID { return mergeIDs(l.listConfigurations()...) }
+
+func (l log) listLatestVoters() []shardmap.NodeID {
+	configurations := l.listConfigurations()
+	return configurations[len(configurations)-1]
 }
 
 func (v value) toConfState() *raftpb.ConfState {

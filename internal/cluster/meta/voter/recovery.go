@@ -13,13 +13,14 @@ import (
 // then had at least that term and those entries. A fenced voter therefore fetches the record of
 // every other voter, and adopts the highest term and the most up-to-date log. It also gives up
 // its vote in that term, since it may have cast it. A majority would not do: the one voter that
-// shared a forgotten quorum could be the one left out.
+// shared a forgotten quorum could be the one left out. quorumRecovery runs meanwhile.
 //
 // Fenced voters answer each other, so the group restarts after all voters lose power. No committed
 // value is lost as long as at most one voter has lost data from which it has not yet recovered.
 type recovery struct {
 	record   record
 	answered map[shardmap.NodeID]bool
+	quorum   quorumRecovery
 }
 
 // TrustDisk ends the fence without the awaited voters, and reports whether the voter is unfenced.
@@ -40,6 +41,9 @@ func (v *Voter) tickRecovery() {
 		v.requestRecord(peer)
 	}
 	v.finishRecoveryIfComplete()
+	if v.recovery != nil {
+		v.tickQuorumRecovery()
+	}
 }
 
 // requestRecord asks again while every answer has been empty, because the peers may form a group later.
@@ -53,8 +57,8 @@ func (v *Voter) hasRecordOf(id shardmap.NodeID) bool {
 	return id == v.options.Self || v.recovery.answered[id]
 }
 
-func (v *Voter) receiveRecord(from shardmap.NodeID, payload []byte) error {
-	remote, err := decodeRecord(payload)
+func (v *Voter) receiveRecord(from shardmap.NodeID, message envelope) error {
+	remote, err := decodeRecord(message.payload)
 	if err != nil {
 		return err
 	}
@@ -65,6 +69,9 @@ func (v *Voter) receiveRecord(from shardmap.NodeID, payload []byte) error {
 	local.term = max(local.term, remote.term)
 	v.output.Record = local.encode()
 	v.recovery.answered[from] = true
+	if message.kind == kindUnfencedRecord {
+		v.recovery.quorum.terms[from] = max(v.recovery.quorum.terms[from], remote.term)
+	}
 	v.finishRecoveryIfComplete()
 	return nil
 }

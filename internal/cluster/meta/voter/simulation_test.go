@@ -42,9 +42,16 @@ type delivery struct {
 	dueTick  int
 }
 
-// simulation runs five nodes, of which three are voters at a time. Each value is its leader's last
+// groupShape gives a simulation's number of nodes, of first voters, and of voters once the leader has added some.
+type groupShape struct{ nodeCount, founderCount, voterCount int }
+
+var groupShapes = []groupShape{{5, 3, 3}, {6, 5, 5}, {7, 3, 6}}
+
+// simulation runs one group of voters and some spare nodes. Each value is its leader's last
 // committed value plus a unique suffix, so two committed values fork unless one is a prefix of the other.
 type simulation struct {
+	shape    groupShape
+	founders []shardmap.NodeID
 	random   *rand.Rand
 	nodes    []*simulatedNode
 	network  []delivery
@@ -61,17 +68,33 @@ type simulation struct {
 	counts          map[string]int
 }
 
+// runSimulation runs seed with the first of groupShapes. Each larger one, being slower, runs with one seed in eight.
 func runSimulation(seed uint64, counts map[string]int) (traceHash uint64, err error) {
+	for index, shape := range groupShapes {
+		if index > 0 && seed%8 != uint64(index) {
+			continue
+		}
+		shapeHash, err := runGroup(seed, shape, counts)
+		if err != nil {
+			return 0, err
+		}
+		traceHash ^= shapeHash
+	}
+	return traceHash, nil
+}
+
+func runGroup(seed uint64, shape groupShape, counts map[string]int) (traceHash uint64, err error) {
+	ids := []shardmap.NodeID{"a", "b", "c", "d", "e", "f", "g"}[:shape.nodeCount]
 	s := &simulation{
-		random: rand.New(rand.NewPCG(seed, 0)), isFaulty: true, targetVoters: []shardmap.NodeID{"a", "b", "c"},
+		random: rand.New(rand.NewPCG(seed, 0)), isFaulty: true, shape: shape, founders: ids[:shape.founderCount], targetVoters: ids[:shape.founderCount],
 		targetByValue: map[string][]shardmap.NodeID{}, leaderByTerm: map[uint64]shardmap.NodeID{}, trace: xxhash.New(), counts: counts,
 	}
 	defer func() {
 		if violation := recover(); violation != nil {
-			err = fmt.Errorf("seed %d, tick %d: %v", seed, s.tick, violation)
+			err = fmt.Errorf("seed %d, tick %d: %v (%+v)", seed, s.tick, violation, shape)
 		}
 	}()
-	for _, id := range []shardmap.NodeID{"a", "b", "c", "d", "e"} {
+	for _, id := range ids {
 		s.nodes = append(s.nodes, &simulatedNode{id: id, records: [][]byte{nil}, seeds: s.targetVoters})
 	}
 	s.repairAll()
@@ -113,7 +136,7 @@ func (s *simulation) repairAll() {
 
 func (s *simulation) restartNode(node *simulatedNode) {
 	node.committed = nil
-	node.voter = must(New(Options{Self: node.id, Record: node.records[len(node.records)-1], ListSeeds: func() []shardmap.NodeID { return node.seeds }, Founders: testVoters, Random: s.random}))
+	node.voter = must(New(Options{Self: node.id, Record: node.records[len(node.records)-1], ListSeeds: func() []shardmap.NodeID { return node.seeds }, Founders: s.founders, Random: s.random}))
 }
 
 func (s *simulation) injectFault() {
@@ -147,7 +170,7 @@ func (s *simulation) rollBackDisk(node *simulatedNode) {
 	s.counts["rollbacks"]++
 	keptCount := max(1, len(node.records)-1-s.random.IntN(20))
 	if s.random.IntN(4) == 0 {
-		keptCount, node.seeds = 1, []shardmap.NodeID{"a", "b", "c"}
+		keptCount, node.seeds = 1, s.founders
 	}
 	node.records, node.hasLostData, node.side = node.records[:keptCount], true, s.random.IntN(2)
 	s.restartNode(node)
@@ -187,6 +210,9 @@ func (s *simulation) stepNode(node *simulatedNode) {
 			s.counts["voter changes"]++
 			voters[s.random.IntN(len(voters))] = joining
 			slices.Sort(voters)
+		}
+		for index := 0; len(voters) < s.shape.voterCount && s.shape.voterCount > s.shape.founderCount; index++ {
+			voters = mergeIDs(voters, []shardmap.NodeID{s.nodes[index].id})
 		}
 		s.targetByValue[string(data)] = voters
 		node.voter.Propose(data, voters)

@@ -5,7 +5,7 @@
 // compacted after every commit and a voter's whole durable state is one small record.
 //
 // Raft assumes that a disk never forgets. A voter cannot tell that its disk was rolled back, so it
-// starts fenced, and joins Raft only after the recovery that recovery.go describes.
+// starts fenced, and joins Raft only after the recovery that recovery.go and quorumrecovery.go describe.
 package voter
 
 import (
@@ -81,7 +81,7 @@ func New(options Options) (*Voter, error) {
 		options:     options,
 		incarnation: options.Random.Uint64(),
 		links:       map[shardmap.NodeID]*link{},
-		recovery:    &recovery{record: saved, answered: map[shardmap.NodeID]bool{}},
+		recovery:    &recovery{record: saved, answered: map[shardmap.NodeID]bool{}, quorum: quorumRecovery{terms: map[shardmap.NodeID]uint64{}}},
 	}, nil
 }
 
@@ -103,8 +103,10 @@ func (v *Voter) Receive(from shardmap.NodeID, body []byte) error {
 	switch {
 	case message.kind == kindRecordRequest:
 		v.sendMessage(from, kindRecord, v.getRecord().encode())
-	case message.kind == kindRecord && v.recovery != nil:
-		return v.receiveRecord(from, message.payload)
+	case message.kind == kindTermRequest && v.member != nil:
+		return v.receiveTermRequest(from, message.payload)
+	case (message.kind == kindRecord || message.kind == kindUnfencedRecord) && v.recovery != nil:
+		return v.receiveRecord(from, message)
 	case message.kind == kindHandshake && v.recovery != nil:
 		v.requestRecord(from)
 	case message.kind == kindRaft && v.member != nil:

@@ -20,6 +20,7 @@ type damage struct {
 var (
 	emptyDisk   = damage{"empty the directory", func(directory string, _ uint64) error { return os.RemoveAll(directory) }}
 	oldDisk     = damage{"roll back the directory", restoreDirectory}
+	oldMetadata = damage{"roll back the metadata", restoreMetadata}
 	tornLog     = damage{"truncate the last log segment", truncateLog}
 	corruptDisk = damage{"corrupt files", corruptFiles}
 	allDamages  = []damage{emptyDisk, oldDisk, tornLog, corruptDisk}
@@ -33,10 +34,18 @@ func saveDirectory(directory string) error {
 }
 
 func restoreDirectory(directory string, _ uint64) error {
+	return replaceDirectory(directory, directory+savedDirectorySuffix)
+}
+
+func restoreMetadata(directory string, _ uint64) error {
+	return replaceDirectory(filepath.Join(directory, "meta"), filepath.Join(directory+savedDirectorySuffix, "meta"))
+}
+
+func replaceDirectory(directory, replacement string) error {
 	if err := os.RemoveAll(directory); err != nil {
 		return err
 	}
-	return os.Rename(directory+savedDirectorySuffix, directory)
+	return os.Rename(replacement, directory)
 }
 
 // truncateLog cuts the newest segment at a random offset in the second half of its records.

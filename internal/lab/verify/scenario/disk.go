@@ -109,18 +109,30 @@ func loseDiskInSplit(d *driver) {
 	d.sleepBetween(4, 6)
 }
 
-// rollBackVoter lets two regions commit schema changes and writes, rolls back the voter of one, and joins it with the
+// rollBackVoter lets two regions commit schema changes and writes, rolls back the voters of one, and joins it with the
 // third region, which has seen none of them. If the old disk votes, the schema forks. If it vouches, answers are
 // silently behind.
 func rollBackVoter(d *driver) {
 	d.waitUntilSettled()
 	regions := d.shuffleRegions()
-	voter := d.pickNode(regions[0], roleVoter)
-	d.saveDisk(voter)
+	damaged := d.pickNode(regions[0], roleVoter)
+	ids := d.listNodes(regions[0], roleVoter)
+	var voters []localcluster.Node
+	for _, id := range ids {
+		node, _ := d.Cluster.FindNode(id)
+		voters = append(voters, node)
+		d.saveDisk(node)
+	}
 	d.isolateRegion(regions[1])
 	d.sleepBetween(6, 8)
-	d.damageDisk(voter, oldDisk, expectAnswers())
+	for _, voter := range voters {
+		kind := oldMetadata // Only one node may lose entries.
+		if voter.ID == damaged.ID {
+			kind = oldDisk
+		}
+		d.damageDisk(voter, kind, expectAnswers())
+	}
 	d.setPartitions(expectAnswers(), fault.Partition{From: regions[2]})
-	d.restartNodes(history.Expectation{Answering: allRegions, NoLeader: allRegions}, voter.ID)
+	d.restartNodes(history.Expectation{Answering: allRegions, NoLeader: allRegions}, ids...)
 	d.sleepPastStalenessBound()
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/rpc/fault"
 )
 
-// RebuildTimeout is the --rebuild-timeout that the cluster must have. Only "rebuild" keeps a node down for longer.
+// RebuildTimeout is the --rebuild-timeout that the cluster must have. Only the "rebuild" scenarios keep a node down for longer.
 const RebuildTimeout = 20 * time.Second
 
 // minNodesForRebuild is the number of storage nodes with which a region has room for a dead node's shards.
@@ -28,10 +29,12 @@ func (d *driver) hasState(id, state string) bool {
 // requestMembershipChange adds or drains a node.
 func (d *driver) requestMembershipChange(action, id string) {
 	d.applyStep(action+" "+id, expectCurrent(), func() error {
-		return traffic.PollUntilSuccess(d.ctx, d.Clients.RecoveryTimeout, func() error {
-			return d.Connection.Call(d.ctx, http.MethodPost, "/v1/nodes/"+id+"/"+action, &api.MembershipChange{})
-		})
+		return traffic.PollUntilSuccess(d.ctx, d.Clients.RecoveryTimeout, func() error { return d.callMembershipChange(action, id) })
 	})
+}
+
+func (d *driver) callMembershipChange(action, id string) error {
+	return d.Connection.Call(d.ctx, http.MethodPost, "/v1/nodes/"+id+"/"+action, &api.MembershipChange{})
 }
 
 // changeMembership adds or drains a node, and may interrupt the move with a restart or a split.
@@ -86,13 +89,94 @@ func exchangeNode(d *driver, change func(action, id string)) {
 // rebuildDeadNode keeps a node down until its region has taken over its shards, and then returns it with its disk.
 // The shards move back during the scenarios that follow.
 func rebuildDeadNode(d *driver) {
+	d.waitUntilNoNodeIsDead()
+	node := d.pickNode(anyRegion, roleStorage)
+	d.killNodes(expectCurrent(), node.ID)
+	d.waitForRebuild(node, func() bool { return d.members.MovingShards == 0 })
+}
+
+func (d *driver) waitUntilNoNodeIsDead() {
 	d.waitForMembers("no dead node", func() bool {
 		return d.members.Settled && !slices.ContainsFunc(d.members.Nodes, func(member api.Member) bool { return member.State == api.NodeDead })
 	})
-	node := d.pickNode(anyRegion, roleStorage)
-	d.killNodes(expectCurrent(), node.ID)
+}
+
+// waitForRebuild waits until the killed node is declared dead and isFinished returns true, if its region has room.
+func (d *driver) waitForRebuild(node localcluster.Node, isFinished func() bool) {
 	d.sleep(RebuildTimeout)
 	if len(d.listNodes(node.Region, roleStorage)) >= minNodesForRebuild {
-		d.waitForMembers("the rebuild of "+node.ID, func() bool { return d.hasState(node.ID, api.NodeDead) && d.members.MovingShards == 0 })
+		d.waitForMembers("the rebuild of "+node.ID, func() bool { return d.hasState(node.ID, api.NodeDead) && isFinished() })
 	}
+}
+
+// findLogPartner returns the node that holds the log replicas of the full replicas on node.
+func (d *driver) findLogPartner(node localcluster.Node) (partner localcluster.Node) {
+	d.attempt(func() error {
+		var list api.ShardList
+		if err := d.Connection.Call(d.ctx, http.MethodGet, "/v1/shards", &list); err != nil {
+			return err
+		}
+		isFull := func(replica api.Replica) bool { return replica.Node == node.ID && replica.Kind == api.ReplicaFull }
+		for _, shard := range list.Shards {
+			for _, replica := range shard.Replicas {
+				if replica.Region == node.Region && replica.Kind != api.ReplicaFull && slices.ContainsFunc(shard.Replicas, isFull) {
+					partner, _ = d.Cluster.FindNode(replica.Node)
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("node %s has no full replica with a log replica", node.ID)
+	})
+	return partner
+}
+
+// killWithOnlyCopy leaves node down with the only copy of writes that its region acknowledged in a split.
+func (d *driver) killWithOnlyCopy(node localcluster.Node) {
+	partner := d.findLogPartner(node)
+	d.saveDisk(partner)
+	d.isolateRegion(node.Region)
+	d.sleepBetween(4, 6)
+	d.killNodes(expectAnswers(), node.ID)
+	d.damageDisk(partner, traffic.PickElement(d.random, []damage{emptyDisk, oldDisk}), expectAnswers())
+	d.setPartitions(expectAnswers())
+	d.restartNodes(expectAnswers(), partner.ID)
+}
+
+// rebuildAfterDiskLoss requires that the shards stay stale through a rebuild, until the node returns with its writes.
+func rebuildAfterDiskLoss(d *driver) {
+	d.waitUntilNoNodeIsDead()
+	node := d.pickNode(anyRegion, roleStorage)
+	d.killWithOnlyCopy(node)
+	d.waitForRebuild(node, func() bool {
+		return !slices.ContainsFunc(d.members.Nodes, func(member api.Member) bool { return member.JoiningShards > 0 })
+	})
+	d.sleepPastStalenessBound()
+}
+
+// drainAfterDiskLoss requires the same of a drain without force, whether or not it is refused.
+func (d *driver) drainAfterDiskLoss(id string) {
+	node, _ := d.Cluster.FindNode(id)
+	d.killWithOnlyCopy(node)
+	for range 12 {
+		d.applyStep("try to drain "+id, expectAnswers(), func() error {
+			_ = d.callMembershipChange("drain", id)
+			return nil
+		})
+		d.sleep(time.Second)
+	}
+	d.restartNodes(expectAnswers(), id)
+	d.waitUntilReady()
+	d.sleep(healthyDuration)
+	d.changeMembership("drain", id)
+}
+
+func replaceAfterDiskLoss(d *driver) {
+	d.waitUntilNoNodeIsDead()
+	exchangeNode(d, func(action, id string) {
+		if action == "drain" {
+			d.drainAfterDiskLoss(id)
+		} else {
+			d.changeMembership(action, id)
+		}
+	})
 }

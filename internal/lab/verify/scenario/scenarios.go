@@ -33,8 +33,10 @@ var scenarios = map[string]func(*driver){
 	"slow-catch-up":      catchUpSlowly,
 	"old-voter":          rollBackVoter,
 
-	"add-and-drain":    func(d *driver) { exchangeNode(d, d.changeMembership) },
-	"kill-during-move": func(d *driver) { exchangeNode(d, d.changeMembershipBesideDeadNode) },
-	"rebuild":          rebuildDeadNode,
-	"mixed":            mixFaults,
+	"add-and-drain":           func(d *driver) { exchangeNode(d, d.changeMembership) },
+	"kill-during-move":        func(d *driver) { exchangeNode(d, d.changeMembershipBesideDeadNode) },
+	"rebuild":                 rebuildDeadNode,
+	"rebuild-after-disk-loss": rebuildAfterDiskLoss,
+	"replace-after-disk-loss": replaceAfterDiskLoss,
+	"mixed":                   mixFaults,
 }
