@@ -40,6 +40,8 @@ const (
 	CodeShardMissing            Code = "shard_missing"
 	CodeSchemaLeaderUnreachable Code = "schema_leader_unreachable"
 	CodeReplicasUnavailable     Code = "replicas_unavailable"
+	CodeMemoryFull              Code = "memory_full"
+	CodeDiskFull                Code = "disk_full"
 	CodeOutcomeUnknown          Code = "outcome_unknown"
 	CodeTimeout                 Code = "timeout"
 )
@@ -75,6 +77,8 @@ var statusByCode = map[Code]int{
 	CodeShardMissing:            http.StatusServiceUnavailable,
 	CodeSchemaLeaderUnreachable: http.StatusServiceUnavailable,
 	CodeReplicasUnavailable:     http.StatusServiceUnavailable,
+	CodeMemoryFull:              http.StatusServiceUnavailable,
+	CodeDiskFull:                http.StatusServiceUnavailable,
 	CodeOutcomeUnknown:          http.StatusServiceUnavailable,
 	CodeTimeout:                 http.StatusServiceUnavailable,
 }

@@ -23,6 +23,9 @@ const (
 	MaxOpIDAhead      = 10 * time.Minute
 	MaxTimeFieldAhead = 24 * time.Hour
 
+	MaxEntityBytes    = 16 << 20 // The keyword, keywords, text and json values of one entity together.
+	MaxEntitySetBytes = 64 << 20 // The sets of one entity together, as they are stored.
+
 	MaxLimit          = 1000
 	MaxDeadline       = 60 * time.Second
 	MaxListValues     = 50_000 // Values in all lists of one query together.

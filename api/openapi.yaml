@@ -300,7 +300,7 @@ components:
              op_id_expired, op_id_in_future, unauthorized, forbidden, not_found, collection_not_found,
              entity_not_found, method_not_allowed, schema_conflict, version_mismatch, membership_conflict,
              body_too_large, overloaded, internal, not_ready, shard_missing, schema_leader_unreachable,
-             replicas_unavailable, outcome_unknown, timeout]
+             replicas_unavailable, memory_full, disk_full, outcome_unknown, timeout]
 
     Error:
       type: object

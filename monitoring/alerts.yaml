@@ -44,6 +44,34 @@ groups:
         annotations:
           summary: "Region {{ $labels.region }} has {{ $value }} stale shards."
           runbook: docs/runbook.md#a-region-is-cut-off
+      - alert: FeeddbMemoryFilling
+        expr: feeddb_memory_used_bytes > 0.8 * feeddb_memory_growth_limit_bytes
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 60% of its memory limit, and refuses new data from 75%."
+          runbook: docs/runbook.md#memory-or-disk-is-nearly-full
+      - alert: FeeddbMemoryFull
+        expr: feeddb_memory_used_bytes >= feeddb_memory_growth_limit_bytes
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is near its memory limit, so its shards refuse new data."
+          runbook: docs/runbook.md#memory-or-disk-is-nearly-full
+      - alert: FeeddbDiskFilling
+        expr: feeddb_disk_used_bytes > 0.8 * feeddb_disk_growth_limit_bytes
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 60% of its disk limit, and refuses new data from 75%."
+          runbook: docs/runbook.md#memory-or-disk-is-nearly-full
+      - alert: FeeddbDiskFull
+        expr: feeddb_disk_used_bytes >= feeddb_disk_growth_limit_bytes
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is near its disk limit, so its shards refuse new data."
+          runbook: docs/runbook.md#memory-or-disk-is-nearly-full
       - alert: FeeddbLogGrowing
         expr: feeddb_replica_log_bytes > 10e9
         for: 10m

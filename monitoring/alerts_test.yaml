@@ -43,3 +43,20 @@ tests:
           - {labels: '{alertname="FeeddbNodeDown"}', value: 1}
           - {labels: '{alertname="FeeddbNoSchemaLeader"}', value: 1}
           - {labels: '{alertname="FeeddbWritesFailing"}', value: 1}
+
+  - name: memory fills up, and the warning precedes the refusal
+    interval: 1m
+    input_series:
+      - series: feeddb_memory_used_bytes{job="feeddb", instance="a-storage-0"}
+        values: 500+10x30
+      - series: feeddb_memory_growth_limit_bytes{job="feeddb", instance="a-storage-0"}
+        values: 750x30
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="FeeddbMemoryFilling"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="FeeddbMemoryFull"}', value: 1}

@@ -2,8 +2,15 @@ package server
 
 import (
 	"context"
+	"os"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
 
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/resourceusage"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
@@ -13,10 +20,17 @@ const (
 	routerBallastBytes = 128 << 20
 	// ballastBlockBytes bounds what the runtime clears: all of a block that overlaps memory used before.
 	ballastBlockBytes = 1 << 20
+
+	// Garbage is collected early enough to keep the process below heapTargetPercent of its memory, so that it raises no
+	// alert. The heap may always grow by a quarter and minHeapSlackBytes, which bounds the cost of collections.
+	heapTargetPercent           = 55
+	minHeapSlackBytes           = 16 << 20
+	heapInterval                = time.Second
+	minForcedCollectionInterval = 10 * time.Second
 )
 
 // prepareHeap tunes the Go heap. journal/event-loop.md has the measurements.
-func (n *node) prepareHeap(context.Context) error {
+func (n *node) prepareHeap(ctx context.Context) error {
 	if n.config.Self.HasRole(shardmap.RoleRouter) {
 		ballast := make([][]byte, routerBallastBytes/ballastBlockBytes)
 		for index := range ballast {
@@ -24,5 +38,36 @@ func (n *node) prepareHeap(context.Context) error {
 		}
 		n.addCloser(func() error { runtime.KeepAlive(ballast); return nil })
 	}
+	go n.limitHeap(ctx)
 	return nil
+}
+
+// limitHeap adapts the garbage collector to the memory that the indexes and caches, which are off the heap, leave to it.
+func (n *node) limitHeap(ctx context.Context) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	configuredLimit := debug.SetMemoryLimit(-1) // From GOMEMLIMIT.
+	defer debug.SetMemoryLimit(configuredLimit)
+	var collectedAt time.Time
+	for isActive := true; isActive; isActive = concurrency.WaitForTick(ctx, heapInterval) {
+		usage := n.readMemory()
+		target := usage.Usable / 100 * heapTargetPercent
+		if usage.Used > target && time.Since(collectedAt) > minForcedCollectionInterval {
+			runtime.GC() // An idle node would otherwise count the garbage of a past burst for minutes.
+			collectedAt = time.Now()
+		}
+		metrics.Read(samples)
+		getSample := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+		retained, live := getSample(0)-getSample(1), getSample(4)
+		lowestLimit := retained - getSample(2) - getSample(3) + live + live/4 + minHeapSlackBytes
+		debug.SetMemoryLimit(min(max(retained+target-usage.Used, lowestLimit), configuredLimit))
+	}
+}
+
+var getMemoryReader = sync.OnceValue(func() *resourceusage.MemoryReader { return resourceusage.NewMemoryReader(os.DirFS("/")) })
+
+func (n *node) readMemory() resourceusage.Usage {
+	return getMemoryReader().ReadUsage().Restrict(n.config.MemoryLimitMiB << 20)
 }

@@ -77,7 +77,7 @@ func (n *node) startStorage(ctx context.Context) error {
 
 func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	self, cache := n.config.Self, n.meta.Cache()
-	storeOptions := store.Options{BlockCacheBytes: n.config.BlockCacheMiB << 20, ListCacheBytes: n.config.ListCacheMiB << 20}
+	storeOptions := store.Options{BlockCacheBytes: n.config.BlockCacheMiB << 20, ListCacheBytes: n.config.ListCacheMiB << 20, MemoryLimitBytes: n.readMemory().Limit}
 	if self.HasRole(shardmap.RoleReader) {
 		storeOptions.Directory, storeOptions.Registry = filepath.Join(n.config.DataDirectory, "reader"), n.registry
 		return follower.Open(follower.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
@@ -87,6 +87,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
 		Transport: n.transport, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: feed.HoldReply,
+		ReadMemory: n.readMemory, DiskLimitBytes: n.config.DiskLimitMiB << 20,
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
 	if err == nil {

@@ -56,10 +56,24 @@ func newMetrics(n *Node) *metrics {
 		gauge("max_lag_seconds", "Age of the oldest freshness proof.", func() float64 { return n.Coverage().MaxLag.Seconds() }),
 		gauge("clock_correction_seconds", "What the peers' clocks add to this node's wall clock.", func() float64 { return n.Now().Sub(n.options.Now()).Round(time.Second).Seconds() }),
 	}
+	m.collectors = append(m.collectors, newResourceGauges(&n.capacity)...)
 	if m.registry != nil {
 		m.registry.MustRegister(m.collectors...)
 	}
 	return m
+}
+
+func newResourceGauges(source *capacity) (gauges []prometheus.Collector) {
+	for index, measured := range *source.resources.Load() {
+		addGauge := func(name, help string, read func(*resource) int64) {
+			gauges = append(gauges, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "feeddb_" + measured.name + "_" + name, Help: help},
+				func() float64 { return float64(read(&(*source.resources.Load())[index])) }))
+		}
+		addGauge("used_bytes", "What the node uses, without what deletes have freed for reuse.", func(r *resource) int64 { return r.Used - r.reusableBytes })
+		addGauge("limit_bytes", "The configured limit, or else that of the cgroup, machine or file system.", func(r *resource) int64 { return r.Limit })
+		addGauge("growth_limit_bytes", "The use from which new data is refused. It allows for other processes.", (*resource).getDataLimit)
+	}
+	return gauges
 }
 
 func (m *metrics) unregister() {

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/resourceusage"
 	"github.com/feeddb/feeddb/internal/base/uptime"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
@@ -39,6 +40,7 @@ const (
 	methodFetch    = 33
 	methodSnapshot = 34
 	methodHandoff  = 35
+	methodShortage = 39
 )
 
 // DefaultRetryWindow is the default of Options.RetryWindow.
@@ -56,6 +58,10 @@ type Options struct {
 	// StoreOptions supplies the store's tuning. Open sets the fields that this struct and Meta determine.
 	StoreOptions store.Options
 	RetryWindow  time.Duration
+	// ReadMemory measures the process. If it is nil, memory has no limit.
+	ReadMemory func() resourceusage.Usage
+	// DiskLimitBytes, if not 0, limits the node's files to less than the file system has.
+	DiskLimitBytes int64
 	// BeforeWriteReply, if set, may delay the reply to a finished write. It must not block.
 	BeforeWriteReply func(reply func())
 	FS               vfs.FS
@@ -73,6 +79,7 @@ type Node struct {
 	metrics   *metrics
 	pacer     pacer
 	uploads   uploads
+	capacity  capacity
 	freshness atomic.Pointer[replication.Freshness]
 	// correctedStart is the start of uptime on the corrected wall clock, in Unix nanoseconds, or 0 before the first tick.
 	correctedStart atomic.Int64
@@ -116,12 +123,15 @@ func Open(options Options) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.freshness.Store(&replication.Freshness{})
+	n.startCapacityChecks()
 	n.metrics = newMetrics(n)
 	options.Meta.Subscribe(n.followState)
 	options.Transport.Handle(methodMessage, n.handleMessage)
 	options.Transport.Handle(methodFetch, n.handleFetch)
 	options.Transport.Handle(methodSnapshot, n.handleSnapshot)
 	options.Transport.Handle(methodHandoff, n.handleHandoff)
+	options.Transport.Handle(methodShortage, n.handleShortage)
+	options.Transport.Handle(storageapi.MethodCheckSchema, func(request *transport.Request) { n.serveInBackground(request, n.checkSchema) })
 	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
 	for _, lane := range n.lanes {
 		n.goroutines.Go(lane.runLogStage)

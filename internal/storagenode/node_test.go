@@ -39,7 +39,7 @@ func (c *testCluster) checkViews(expectedViews int) {
 	expected := fmt.Sprintf(`{"views":%d,"title":"x"}`, expectedViews)
 	for index, node := range c.nodes {
 		for entity := range entityCount {
-			if fields, _, err := node.Store().AppendEntity(nil, 0, fmt.Append(nil, "v", entity)); string(fields) != expected {
+			if fields, _, err := node.Store().AppendEntity(nil, 0, fmt.Append(nil, "v", entity), nil); string(fields) != expected {
 				c.Fatalf("node %d, entity %d: fields = %s, %v, expected %s", index, entity, fields, err, expected)
 			}
 		}

@@ -24,6 +24,8 @@ type pendingWrite struct {
 	request storageapi.WriteRequest
 	write   replication.Write
 	encoded []byte
+
+	admission admission
 }
 
 var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
@@ -41,7 +43,7 @@ func (n *Node) handleWrite(call *transport.Request) {
 	}
 	switch {
 	case n.hasCatalog(catalogVersion):
-		n.submitWrite(pending)
+		n.admitWrite(pending)
 	case concurrency.TrySend(n.waitingWrites):
 		go n.submitAfterCatalog(pending, catalogVersion)
 	default:
@@ -62,7 +64,7 @@ func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) 
 			return
 		}
 	}
-	n.submitWrite(pending)
+	n.admitWrite(pending)
 }
 
 func (n *Node) submitWrite(pending *pendingWrite) {
@@ -91,7 +93,8 @@ func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
 
 func (n *Node) finishWrite(pending *pendingWrite) {
 	n.metrics.writeSeconds.Observe(time.Since(pending.call.Received).Seconds())
-	n.metrics.countOps(len(pending.request.Ops), pending.write.Reply.Failures)
+	refusedCount := pending.admission.completeReply(n, &pending.write.Reply)
+	n.metrics.countOps(len(pending.request.Ops)+refusedCount, pending.write.Reply.Failures)
 	if slices.ContainsFunc(pending.write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Code == api.CodeNotReady }) {
 		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.
 		n.options.Meta.Refresh(pending.call.From)

@@ -128,7 +128,7 @@ func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) e
 	if profile := x.findRanking(&plan.Profile); profile != nil {
 		return search.Run(x.store, profile.Ranking, &profile.heads, plan, scope, hits)
 	}
-	if !plan.HasIDs && !x.shouldScan(plan.Profile.Name) {
+	if !plan.HasIDs && !x.shouldScan(&plan.Profile) {
 		return query.ErrProfileNotReady
 	}
 	return search.Run(x.store, nil, nil, plan, scope, hits)

@@ -58,8 +58,12 @@ func (x *Index) findRanking(definition *schema.RankProfile) *indexedProfile {
 	return profile
 }
 
-func (x *Index) shouldScan(profileName string) bool {
-	if slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == profileName && other.IsReady() }) {
+func (x *Index) shouldScan(definition *schema.RankProfile) bool {
+	// After quick changes the router falls back on a definition that is not indexed either, so it has no further choice.
+	isFallback := slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool {
+		return other.Profile.Name == definition.Name && other.Profile.Version > definition.Version
+	})
+	if !isFallback && slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == definition.Name && other.IsReady() }) {
 		return x.Len() <= maxReplacedEntities
 	}
 	return x.Len() <= maxScannedEntities
@@ -73,15 +77,26 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 	if collection.Version <= x.collection.Version {
 		return
 	}
-	// Only the definitions of the two latest versions stay, which bounds the number of rankings.
-	x.removeProfiles(func(profile *indexedProfile) bool {
-		current := x.findDefinition(profile.Profile.Name)
-		return !profile.hasDefinition(current) && (current == nil || !profile.hasDefinition(current.Previous))
-	})
+	x.removeProfiles(func(profile *indexedProfile) bool { return x.isObsoleteIn(collection, profile) })
 	x.collection = collection
 	x.store.SetFields(collection.Fields)
 	if !x.isLoading {
-		x.addProfiles(x.Len() > maxForegroundEntities)
+		_, fileBytes := x.store.MeasureSpace() // Only large entities have files.
+		x.addProfiles(x.Len() > maxForegroundEntities || fileBytes > 0)
+	}
+}
+
+// isObsoleteIn reports whether adopting next drops profile. Beside its definition in next, a profile keeps
+// at most one: the newest that is indexed, if a router that knows the current schema could ask for it.
+func (x *Index) isObsoleteIn(next *schema.Collection, profile *indexedProfile) bool {
+	current := findDefinition(x.collection, profile.Profile.Name)
+	switch replacement := x.findProfile(current); {
+	case profile.hasDefinition(findDefinition(next, profile.Profile.Name)):
+		return false
+	case replacement == nil || !profile.IsReady():
+		return true
+	default:
+		return profile != replacement && (replacement.IsReady() || !profile.hasDefinition(current.Previous))
 	}
 }
 
@@ -103,19 +118,19 @@ func (x *Index) FinishLoad() {
 }
 
 // listDefinitions returns the schema's profiles. Without any, queries use the zero profile.
-func (x *Index) listDefinitions() []schema.RankProfile {
-	if len(x.collection.Profiles) == 0 {
+func listDefinitions(collection *schema.Collection) []schema.RankProfile {
+	if len(collection.Profiles) == 0 {
 		return []schema.RankProfile{{}}
 	}
-	return x.collection.Profiles
+	return collection.Profiles
 }
 
-func (x *Index) findDefinition(name string) *schema.RankProfile {
-	return (&schema.Collection{Profiles: x.listDefinitions()}).FindProfile(name)
+func findDefinition(collection *schema.Collection, name string) *schema.RankProfile {
+	return (&schema.Collection{Profiles: listDefinitions(collection)}).FindProfile(name)
 }
 
 func (x *Index) addProfiles(inBackground bool) {
-	for _, definition := range x.listDefinitions() {
+	for _, definition := range listDefinitions(x.collection) {
 		if x.findProfile(&definition) != nil {
 			continue
 		}
@@ -156,7 +171,7 @@ func (x *Index) removeProfiles(shouldRemove func(*indexedProfile) bool) {
 
 func (x *Index) removeUnusedProfiles() {
 	x.removeProfiles(func(profile *indexedProfile) bool {
-		current := x.findProfile(x.findDefinition(profile.Profile.Name))
+		current := x.findProfile(findDefinition(x.collection, profile.Profile.Name))
 		profile.unusedTime += maintenanceInterval
 		if profile.wasUsed.Swap(false) || current == profile || (current != nil && !current.IsReady()) {
 			profile.unusedTime = 0

@@ -11,7 +11,8 @@ import (
 
 // AppendEntity appends the fields of a visible entity as a JSON object. Sets are sorted arrays.
 // Counters and sets are always present; a register is absent until it is set and after a null.
-func (s *Store) AppendEntity(buffer []byte, collectionID schema.CollectionID, id []byte) (fieldsJSON []byte, found bool, err error) {
+// While it reads long sets it calls yield, if that is not nil, and returns the first error of that.
+func (s *Store) AppendEntity(buffer []byte, collectionID schema.CollectionID, id []byte, yield func() error) (fieldsJSON []byte, found bool, err error) {
 	if err := s.beginCall(); err != nil {
 		return buffer, false, err
 	}
@@ -20,16 +21,18 @@ func (s *Store) AppendEntity(buffer []byte, collectionID schema.CollectionID, id
 	if err != nil {
 		return buffer, false, err
 	}
-	var setFields []schema.FieldID
-	for field := range target.Fields {
-		if target.Fields[field].Type == schema.TypeSet {
-			setFields = append(setFields, schema.FieldID(field))
-		}
+	endRead, err := s.setSizes.beginRead(crdt.ComputeSeededHash(target.key))
+	if err != nil {
+		return buffer, false, err
 	}
-	object := jsonObject{text: append(buffer, '{')}
-	scan, found, err := state.appendScalarFields(&object, &target, setFields)
+	defer endRead()
+	object := jsonObject{text: append(buffer, '{'), yield: yield}
+	scan, found, err := state.appendScalarFields(&object, &target, target.listSetFields())
 	if err == nil && scan != nil {
 		err = appendSetFields(&object, &target, scan, s.options.Now().UnixMilli())
+	}
+	if object.yieldErr != nil {
+		return buffer, false, object.yieldErr
 	}
 	if err != nil || !found {
 		return buffer, false, s.recordFailure(err)
@@ -40,6 +43,20 @@ func (s *Store) AppendEntity(buffer []byte, collectionID schema.CollectionID, id
 type jsonObject struct {
 	text       []byte
 	hasMembers bool
+
+	yield     func() error
+	yieldErr  error
+	stepCount int
+}
+
+// advanceStep counts the work on one set element, and reports whether the read goes on.
+func (o *jsonObject) advanceStep() bool {
+	const stepsPerYield = 8 << 10
+	o.stepCount++
+	if o.stepCount%stepsPerYield == 0 && o.yield != nil && o.yieldErr == nil {
+		o.yieldErr = o.yield()
+	}
+	return o.yieldErr == nil
 }
 
 func (o *jsonObject) appendName(name string) {
@@ -71,12 +88,11 @@ func (s *shardState) appendScalarFields(object *jsonObject, target *entityRefere
 
 func appendSetFields(object *jsonObject, target *entityReference, scan *setScan, now int64) error {
 	var isVisited [schema.MaxFields]bool
-	err := scan.visitSets(func(suffix []byte, set crdt.Set) (err error) {
+	err := scan.visitSets(func(suffix []byte, set crdt.Set) error {
 		id := suffix[len(suffix)-1]
 		isVisited[id] = true
 		object.appendName(target.Fields[id].Name)
-		object.text, err = appendSetJSON(object.text, set, target.Fields[id].TTL, now)
-		return err
+		return object.appendSet(set, target.Fields[id].TTL, now)
 	})
 	for _, id := range scan.fields {
 		if !isVisited[id] {
@@ -87,22 +103,32 @@ func appendSetFields(object *jsonObject, target *entityReference, scan *setScan,
 	return err
 }
 
-func appendSetJSON(buffer []byte, set crdt.Set, ttl time.Duration, now int64) ([]byte, error) {
-	var values [][]byte
+// appendSet leaves the text incomplete once yieldErr is set.
+func (o *jsonObject) appendSet(set crdt.Set, ttl time.Duration, now int64) error {
 	var validity crdt.Interval
-	cursor := set.NewCursor()
-	for cursor.Next() {
+	count, sizeBytes := 0, 0
+	for cursor := set.NewCursor(); cursor.Next() && o.advanceStep(); {
+		count, sizeBytes = count+1, sizeBytes+len(cursor.Value)+len(`"",`)
+	}
+	values, cursor := make([][]byte, 0, count), set.NewCursor()
+	for cursor.Next() && o.advanceStep() {
 		if cursor.IsPresent(ttl, now, &validity) {
 			values = append(values, cursor.Value)
 		}
 	}
-	slices.SortFunc(values, bytes.Compare)
-	buffer = append(buffer, '[')
-	for position, value := range values {
-		if position > 0 {
-			buffer = append(buffer, ',')
+	slices.SortFunc(values, func(a, b []byte) int {
+		if !o.advanceStep() {
+			return 0 // That ends the sort in linear time.
 		}
-		buffer = schema.AppendJSONString(buffer, value)
+		return bytes.Compare(a, b)
+	})
+	o.text = append(slices.Grow(o.text, sizeBytes+len("[]}")), '[')
+	for position := 0; position < len(values) && o.advanceStep(); position++ {
+		if position > 0 {
+			o.text = append(o.text, ',')
+		}
+		o.text = schema.AppendJSONString(o.text, values[position])
 	}
-	return append(buffer, ']'), cursor.Err()
+	o.text = append(o.text, ']')
+	return cursor.Err()
 }

@@ -148,7 +148,7 @@ func (h *harness) compareStore() error {
 
 func (h *harness) compareEntity(collection schema.CollectionID, id []byte) error {
 	expected := h.model.Evaluate(collection, id, h.Now)
-	fieldsJSON, _, err := h.store.AppendEntity(nil, collection, id)
+	fieldsJSON, _, err := h.store.AppendEntity(nil, collection, id, nil)
 	if err == nil {
 		err = errors.Join(compareFields("fields", fieldsJSON, expected), h.compareRecordWithIndex(collection, id))
 	}

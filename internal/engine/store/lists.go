@@ -44,6 +44,11 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 	if len(fields) == 0 {
 		return lists, nil
 	}
+	endRead, err := s.setSizes.beginRead(entity)
+	if err != nil {
+		return lists, err
+	}
+	defer endRead()
 	memory := listMemoryPool.Get().(*[]byte)
 	defer listMemoryPool.Put(memory)
 	// The lists must be of one instant, so those that are loaded alone are then read from the cache.

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/engine/store/listcache"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -57,6 +59,8 @@ type Options struct {
 	// BeforeApplyPack is the same for each pack of ApplyPacks.
 	BeforeApplyPack func(pack.Pack)
 
+	// MemoryLimitBytes, if not 0, lowers the defaults of the sizes below to a quarter of it together.
+	MemoryLimitBytes int64
 	// WriteBufferBytes is the size of the buffered changes at which the store starts a checkpoint
 	// by itself. Apply blocks at three times that. Default 128 MiB.
 	WriteBufferBytes int64
@@ -77,10 +81,11 @@ func (o *Options) applyDefaults() {
 	}
 	o.Catalog = cmp.Or(o.Catalog, &schema.Catalog{})
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, 128<<20)
-	o.ListCacheBytes = cmp.Or(o.ListCacheBytes, 512<<20)
-	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, 64<<20)
-	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 64<<20)
+	memoryBytes := cmp.Or(o.MemoryLimitBytes, math.MaxInt64)
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, min(128<<20, memoryBytes/32))
+	o.ListCacheBytes = cmp.Or(o.ListCacheBytes, min(512<<20, memoryBytes/8))
+	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, min(64<<20, memoryBytes/32))
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, min(64<<20, memoryBytes/32))
 }
 
 // Store is the state of one node. It is safe for concurrent use.
@@ -96,6 +101,8 @@ type Store struct {
 	writeTimes     writeTimes
 	postponement   postponement
 	hiddenFilter   hiddenFilter
+	reservations   reservations
+	setSizes       *setSizes
 
 	catalogMutex sync.Mutex // Serializes the writers of collections.
 	collections  atomic.Pointer[collections]
@@ -127,6 +134,8 @@ func Open(options Options) (*Store, error) {
 		lists:            listcache.New(int(options.ListCacheBytes)),
 		identityBudget:   identity.Budget{LimitBytes: options.IdentityCacheBytes},
 		writeTimes:       newWriteTimes(options.WriteBufferBytes),
+		reservations:     reservations{byEntity: map[crdt.SeededHash]*reservation{}},
+		setSizes:         newSetSizes(),
 		checkpointSignal: make(chan struct{}, 1),
 		sweepSignal:      make(chan struct{}, 1),
 	}
@@ -141,6 +150,7 @@ func Open(options Options) (*Store, error) {
 	s.registerMetrics()
 	s.background.Go(func() { s.runOnSignal(s.checkpointSignal, "checkpoint", s.checkpointIfFull) })
 	s.background.Go(func() { s.runOnSignal(s.sweepSignal, "sweep", s.sweepShards) })
+	s.background.Go(func() { s.runOnSignal(s.setSizes.signal, "measure sets", s.measurePendingSets) })
 	return s, nil
 }
 

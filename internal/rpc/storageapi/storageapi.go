@@ -21,6 +21,8 @@ const (
 	MethodTraffic = 7 // To another router. Empty request; api.Traffic as JSON
 	MethodPing    = 8 // To a node of any role. Empty request and reply
 	MethodRelay   = 9 // To a router of another region. QueryRequest with a viewer, QueryReply
+
+	MethodCheckSchema = 15 // schema.Collection, and the api.Error that refuses it or null, both as JSON
 )
 
 // Refusal says why a node served none of a read.

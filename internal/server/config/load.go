@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	maxCacheMiB      = 1 << 22
-	maxBatchInterval = 10 * time.Millisecond
+	maxCacheMiB       = 1 << 22
+	minMemoryLimitMiB = 64
+	maxLimitMiB       = 1 << 32
+	maxBatchInterval  = 10 * time.Millisecond
 )
 
 // Load reads the files that the parsed flags name, applies the defaults and validates the result.
@@ -108,9 +110,13 @@ func (t *Tuning) Validate() error {
 		return fmt.Errorf("--slow-query-threshold %v is negative", t.SlowQueryThreshold)
 	case t.BatchInterval < 0 || t.BatchInterval > maxBatchInterval:
 		return fmt.Errorf("--batch-interval %v is outside 0 to %v", t.BatchInterval, maxBatchInterval)
-	case t.BlockCacheMiB < 1 || t.BlockCacheMiB > maxCacheMiB:
+	case t.MemoryLimitMiB != 0 && (t.MemoryLimitMiB < minMemoryLimitMiB || t.MemoryLimitMiB > maxLimitMiB):
+		return fmt.Errorf("--memory-limit-mib %d is outside %d to %d", t.MemoryLimitMiB, minMemoryLimitMiB, maxLimitMiB)
+	case t.DiskLimitMiB < 0 || t.DiskLimitMiB > maxLimitMiB:
+		return fmt.Errorf("--disk-limit-mib %d is outside 1 to %d", t.DiskLimitMiB, maxLimitMiB)
+	case t.BlockCacheMiB < 0 || t.BlockCacheMiB > maxCacheMiB:
 		return fmt.Errorf("--block-cache-mib %d is outside 1 to %d", t.BlockCacheMiB, maxCacheMiB)
-	case t.ListCacheMiB < 1 || t.ListCacheMiB > maxCacheMiB:
+	case t.ListCacheMiB < 0 || t.ListCacheMiB > maxCacheMiB:
 		return fmt.Errorf("--list-cache-mib %d is outside 1 to %d", t.ListCacheMiB, maxCacheMiB)
 	case t.LogFormat != "text" && t.LogFormat != "json":
 		return fmt.Errorf("--log-format %q is not text or json", t.LogFormat)

@@ -51,6 +51,8 @@ type Tuning struct {
 	RebuildMaxGrowth   float64
 	SlowQueryThreshold time.Duration
 	BatchInterval      time.Duration
+	MemoryLimitMiB     int64
+	DiskLimitMiB       int64
 	BlockCacheMiB      int64
 	ListCacheMiB       int64
 	LogLevel           slog.Level
@@ -64,8 +66,10 @@ func (t *Tuning) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&t.RebuildMaxGrowth, "rebuild-max-growth", 1.5, "`factor` by which rebuilds may raise the shard count of a region's remaining nodes")
 	flags.DurationVar(&t.SlowQueryThreshold, "slow-query-threshold", 40*time.Millisecond, "duration from which a router logs a query; 0 disables the log")
 	flags.DurationVar(&t.BatchInterval, "batch-interval", 750*time.Microsecond, "time between two polls of the sockets of a busy router; 0 lowers latency and costs CPU")
-	flags.Int64Var(&t.BlockCacheMiB, "block-cache-mib", 64, "size of a storage node's disk block cache, in MiB")
-	flags.Int64Var(&t.ListCacheMiB, "list-cache-mib", 512, "size of a storage node's cache of viewers' lists, in MiB")
+	flags.Int64Var(&t.MemoryLimitMiB, "memory-limit-mib", 0, "memory of a node, in MiB; from 75% of it new data is refused (default: that of the cgroup or the machine)")
+	flags.Int64Var(&t.DiskLimitMiB, "disk-limit-mib", 0, "disk space of a storage node, in MiB; from 75% of it new data is refused (default: what the file system has)")
+	flags.Int64Var(&t.BlockCacheMiB, "block-cache-mib", 0, "size of a storage node's disk block cache, in MiB (default: 1/32 of the memory limit, up to 64)")
+	flags.Int64Var(&t.ListCacheMiB, "list-cache-mib", 0, "size of a storage node's cache of viewers' lists, in MiB (default: 1/8 of the memory limit, up to 512)")
 	flags.TextVar(&t.LogLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")
 	flags.StringVar(&t.LogFormat, "log-format", "text", "`format` of the log on standard error: text or json")
 }

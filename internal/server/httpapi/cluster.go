@@ -37,6 +37,9 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	if invalid != nil {
 		return invalid
 	}
+	if err := s.Router.CheckSchemaCapacity(e.variables[0], definition); err != nil {
+		return err
+	}
 	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
 		return err
 	}

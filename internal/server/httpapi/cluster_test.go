@@ -67,7 +67,7 @@ func (f *fakeStorage) ReadLists(_ schema.CollectionID, _ []byte, _ []schema.Fiel
 	return append(lists, query.NewKeyList(keys...)), nil
 }
 
-func (f *fakeStorage) AppendEntity(buffer []byte, _ schema.CollectionID, id []byte) ([]byte, bool, error) {
+func (f *fakeStorage) AppendEntity(buffer []byte, _ schema.CollectionID, id []byte, _ func() error) ([]byte, bool, error) {
 	return append(buffer, `{"views":1}`...), string(id) != "absent", nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -126,7 +127,7 @@ func (s *Service) readLists(state *readState, c call) (err error) {
 	return err
 }
 
-func (s *Service) handleEntity(c call, _ yieldFunc) {
+func (s *Service) handleEntity(c call, yield yieldFunc) {
 	request := c.request
 	var entity storageapi.EntityRequest
 	if err := entity.Decode(request.Body); err != nil {
@@ -136,7 +137,12 @@ func (s *Service) handleEntity(c call, _ yieldFunc) {
 	state := readStates.Get().(*readState)
 	defer readStates.Put(state)
 	s.serveRead(request, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
-		fieldsJSON, found, err := s.GetStore().AppendEntity(state.buffer[:0], entity.Collection, entity.ID)
+		fieldsJSON, found, err := s.GetStore().AppendEntity(state.buffer[:0], entity.Collection, entity.ID, func() error {
+			if !yield() || time.Since(request.Received) >= entity.TimeLeft {
+				return query.ErrDeadlineExceeded
+			}
+			return nil
+		})
 		if found {
 			state.reply.Hits.Append(query.Hit{ID: entity.ID, JSON: fieldsJSON})
 		}
@@ -208,7 +214,7 @@ func (s *Service) recordRefusal(err error) storageapi.Refusal {
 		refusal, reason = storageapi.RefusalInProgress, "in_progress"
 	case errors.Is(err, query.ErrAnswerTooLarge):
 		refusal, reason = storageapi.RefusalTooLarge, "too_large"
-	case errors.Is(err, errOverloaded):
+	case errors.Is(err, errOverloaded) || errors.Is(err, store.ErrTooManyLargeReads):
 		refusal, reason = storageapi.RefusalOverloaded, "overloaded"
 	case errors.Is(err, query.ErrProfileNotReady):
 		refusal, reason = storageapi.RefusalProfileNotReady, "profile_not_ready"

@@ -88,6 +88,24 @@ func New(store *entity.Store, profile schema.RankProfile, group *Group) *Ranking
 // IsReady reports whether the initial build has finished.
 func (r *Ranking) IsReady() bool { return r.isReady.Load() }
 
+// EstimateSize returns about the bytes of memory that the ranking has once its memtables are flushed.
+func (r *Ranking) EstimateSize() int {
+	const bytesPerEntry, bytesPerTerm = 32, 4
+	r.mutex.Lock() // No segment of the current view is freed meanwhile.
+	defer r.mutex.Unlock()
+	view, sizeBytes := r.View(), 8*int(r.store.SlotCount())
+	for _, memtable := range view.Memtables {
+		sizeBytes += bytesPerEntry*int(memtable.length.Load()) + bytesPerTerm*len(memtable.terms)
+	}
+	for _, segment := range view.Segments {
+		sizeBytes += segment.SizeBytes() + 4*segment.Len() + 8*len(segment.IDKeys.Items)
+		for id := range segment.Terms {
+			sizeBytes += 2 * len(segment.Terms[id].Hashes.Items)
+		}
+	}
+	return sizeBytes
+}
+
 // HasConstantScores reports whether a score changes only when its entity is replaced.
 func (r *Ranking) HasConstantScores() bool { return r.largestIncrement == 0 }
 

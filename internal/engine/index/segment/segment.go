@@ -121,6 +121,15 @@ func (s *Segment) Buckets(column int) []Bucket {
 	return s.ranges[column].buckets
 }
 
+// SizeBytes returns the size of the segment's memory.
+func (s *Segment) SizeBytes() int {
+	sizeBytes := 16*len(s.dictionary.Items) + 4*len(s.postings.Items) + 8*len(s.bitmaps.Items)
+	for index := range s.ranges {
+		sizeBytes += 4*len(s.ranges[index].postings.Items) + len(s.ranges[index].fractions.Items)
+	}
+	return sizeBytes
+}
+
 // Free releases the segment's memory.
 func (s *Segment) Free() {
 	s.dictionary.Free()

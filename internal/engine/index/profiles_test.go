@@ -1,0 +1,41 @@
+package index
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+func TestQuickChangesKeepAtMostTwoRankingsOfEachProfile(t *testing.T) {
+	const profileCount = 16
+	define := func(weight int) api.Schema {
+		definition := api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}}, RankProfiles: map[string]api.RankProfile{}}
+		for number := range profileCount {
+			definition.RankProfiles[fmt.Sprint("p", number)] = api.RankProfile{Weights: map[string]float64{"views": float64(weight + number)}}
+		}
+		return definition
+	}
+	f := newFixture(t, define(1), Options{ShardCount: 4})
+	for number := range 2 * maxForegroundEntities {
+		f.putEntity(fmt.Sprint(number), []schema.Value{schema.CounterValue(int64(number))})
+	}
+	for change := range 5 {
+		f.evolveCatalog(define(2 + change))
+		if growth := f.index.EstimateGrowth(f.collection); change == 0 && growth < profileCount*8*f.index.Len() {
+			t.Errorf("EstimateGrowth = %d, expected at least 8 bytes for each entity and profile", growth)
+		}
+		f.index.SetCollection(f.collection)
+		if count := len(*f.index.profiles.Load()); count > 2*profileCount {
+			t.Fatalf("change %d: the index has %d rankings, expected at most %d", change, count, 2*profileCount)
+		}
+		f.checkSearch(&query.Plan{Profile: *f.collection.Profiles[profileCount-1].Previous}, f.newScope(10))
+	}
+	f.waitUntil("every profile is indexed", func() bool {
+		return !slices.ContainsFunc(*f.index.profiles.Load(), func(profile *indexedProfile) bool { return !profile.IsReady() })
+	})
+	f.checkSearch(&query.Plan{Profile: f.collection.Profiles[profileCount-1]}, f.newScope(10))
+}

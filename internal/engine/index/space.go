@@ -1,0 +1,52 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// indexBytesPerTextByte is what one ranking takes for a text in which no word repeats.
+const indexBytesPerTextByte = 4
+
+// EstimateIndexBytes estimates from above the memory that the rankings of collection take for textBytes of text and keywords.
+func EstimateIndexBytes(collection *schema.Collection, textBytes int) int {
+	return indexBytesPerTextByte * textBytes * len(listDefinitions(collection))
+}
+
+// MeasureSpace returns the resident memory that new entities will reuse, and the size of the scratch files.
+func (x *Index) MeasureSpace() (reusableBytes, fileBytes int) { return x.store.MeasureSpace() }
+
+// EstimateGrowth returns about the memory that the index would add, if SetCollection received next, until every profile
+// is indexed. It is 0 if next adds no profile and no fixed-width field.
+func (x *Index) EstimateGrowth(next *schema.Collection) (sizeBytes int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if next.Version <= x.collection.Version {
+		return 0
+	}
+	addedCount := 0
+	for _, definition := range listDefinitions(next) {
+		if x.findProfile(&definition) == nil {
+			addedCount++
+		}
+	}
+	for _, field := range next.Fields[min(len(x.collection.Fields), len(next.Fields)):] {
+		if slices.Contains([]schema.Type{schema.TypeCounter, schema.TypeNumber, schema.TypeBoolean, schema.TypeTimestamp}, field.Type) {
+			sizeBytes += 8 * int(x.store.SlotCount())
+		}
+	}
+	if addedCount == 0 {
+		return sizeBytes
+	}
+	rankingBytes := 0
+	for _, profile := range *x.profiles.Load() {
+		rankingBytes = max(rankingBytes, profile.EstimateSize())
+		if isObsolete := x.isObsoleteIn(next, profile); isObsolete && profile.IsReady() {
+			addedCount--
+		} else if !isObsolete && !profile.IsReady() {
+			addedCount++
+		}
+	}
+	return sizeBytes + max(addedCount, 0)*rankingBytes
+}

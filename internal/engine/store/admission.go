@@ -1,0 +1,258 @@
+package store
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// maxSmallOpBytes is the size of the largest op that is admitted without a look at its entity while resources last.
+// Such ops can add at most 1 MiB to an entity's registers.
+const maxSmallOpBytes = 4 << 10
+
+// Growth classifies what an op adds to the stored data.
+type Growth uint8
+
+// The classes, in ascending order.
+const (
+	// GrowthNone deletes, or changes an existing entity without lengthening a value.
+	GrowthNone Growth = iota
+	// GrowthSignal records increments or a few set elements for an entity that has no state.
+	GrowthSignal
+	// GrowthData creates or restores an entity, lengthens a value, or changes set elements in bulk.
+	GrowthData
+)
+
+// Impact is what applying one op would do.
+type Impact struct {
+	Shard  shard.ID
+	Growth Growth
+	// IndexBytes estimates from above the memory that the indexes take later on. It is 0 for a small op.
+	IndexBytes int
+	// ExceedsLimit refers to api.MaxEntityBytes and api.MaxEntitySetBytes.
+	ExceedsLimit bool
+}
+
+// Assessment holds the impacts of the ops of one write. The zero value is ready for use.
+type Assessment struct {
+	// Impacts has one element for each op, or none if no op was examined.
+	Impacts []Impact
+
+	op       operation.Op
+	reserved []crdt.SeededHash // One element for each reference to a reservation.
+	sampled  []entityReference // Their sets are measured after the write.
+}
+
+// reservations holds the register sizes that entities will have once their admitted ops are applied,
+// so that the limit covers the ops of one batch and of concurrent ones together.
+type reservations struct {
+	mutex    sync.Mutex
+	byEntity map[crdt.SeededHash]*reservation
+}
+
+type reservation struct {
+	sizes          []int32 // By FieldID.
+	referenceCount int
+}
+
+// AssessOps fills assessment for the encoded ops of a write. Unless isExhaustive is set, it examines them only if
+// one might exceed a limit. ReleaseAssessment must follow once the ops are applied or refused.
+func (s *Store) AssessOps(assessment *Assessment, payloads [][]byte, isExhaustive bool) {
+	assessment.Impacts = assessment.Impacts[:0]
+	if s.beginCall() != nil {
+		return
+	}
+	defer s.endCall()
+	untilSample := rand.IntN(setSampleBytes)
+	for _, payload := range payloads {
+		isExhaustive = isExhaustive || len(payload) > maxSmallOpBytes
+		untilSample -= len(payload)
+		if untilSample < 0 {
+			untilSample = setSampleBytes
+			assessment.sampleOp(s, payload)
+		}
+	}
+	if isExhaustive || s.setSizes.hasLargeSets() {
+		for _, payload := range payloads {
+			assessment.Impacts = append(assessment.Impacts, assessment.assessOp(s, payload))
+		}
+	}
+}
+
+// decodeOp sets op, and returns a nil shard for an invalid one.
+func (a *Assessment) decodeOp(s *Store, payload []byte) (*shardState, entityReference) {
+	if a.op.Decode(payload) != nil {
+		return nil, entityReference{}
+	}
+	state, target, err := s.resolveEntity(a.op.Collection, a.op.ID)
+	if err != nil {
+		return nil, entityReference{}
+	}
+	target.id = target.key[len(target.key)-len(target.id):] // It outlasts payload.
+	return state, target
+}
+
+func (a *Assessment) hasChange(kind operation.Kind) bool {
+	return slices.ContainsFunc(a.op.Changes, func(change operation.Change) bool { return change.Kind == kind })
+}
+
+func (a *Assessment) sampleOp(s *Store, payload []byte) {
+	if state, target := a.decodeOp(s, payload); state != nil && (a.hasChange(operation.KindAdd) || a.hasChange(operation.KindRemove)) {
+		a.sampled = append(a.sampled, target)
+	}
+}
+
+func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
+	state, target := a.decodeOp(s, payload)
+	if state == nil || a.op.Lifecycle == operation.LifecycleDelete || a.op.Lifecycle == operation.LifecyclePurge {
+		return impact
+	}
+	impact.Shard = state.id
+	var sizes [schema.MaxFields]int32
+	isVisible, exists, isPurged := state.measureRegisters(&target, &sizes)
+	if isPurged {
+		return impact
+	}
+	isLarge, addedBytes, indexedBytes := len(payload) > maxSmallOpBytes, 0, 0
+	for _, change := range a.op.Changes {
+		if value := schema.Value(change.Bytes); change.Kind == operation.KindSet {
+			addedBytes += int(measureValue(value) - sizes[change.Field])
+			if isLarge && !value.IsAbsent() && value.Type() != schema.TypeJSON {
+				indexedBytes += len(value)
+			}
+		}
+	}
+	sets, adds, removes := a.hasChange(operation.KindSet), a.hasChange(operation.KindAdd), a.hasChange(operation.KindRemove)
+	switch {
+	case addedBytes > 0 || isLarge && adds || !isVisible && (sets || a.op.Lifecycle == operation.LifecycleRestore):
+		impact.Growth, impact.IndexBytes = GrowthData, index.EstimateIndexBytes(target.Collection, indexedBytes)
+	case !exists:
+		impact.Growth = GrowthSignal
+	}
+	entity := crdt.ComputeSeededHash(target.key)
+	// A remove is stored until it is reclaimed, so removes have a limit too.
+	if size := s.setSizes.getSize(entity); adds && size >= api.MaxEntitySetBytes || removes && size >= api.MaxEntitySetBytes*3/2 {
+		impact.ExceedsLimit, a.sampled = true, append(a.sampled, target)
+	} else if sets {
+		impact.ExceedsLimit = !a.reserveRegisters(&s.reservations, entity, sizes[:len(target.Fields)], isLarge || addedBytes < -maxSmallOpBytes)
+	}
+	return impact
+}
+
+// measureValue returns the size of a value's body, or 0 if that is fixed.
+func measureValue(value schema.Value) int32 {
+	if value.IsAbsent() || !slices.Contains([]schema.Type{schema.TypeKeyword, schema.TypeKeywords, schema.TypeText, schema.TypeJSON}, value.Type()) {
+		return 0
+	}
+	return int32(len(value.Bytes()))
+}
+
+// measureRegisters stores the measureValue of each register in sizes. It leaves out those of a small hidden entity.
+func (s *shardState) measureRegisters(target *entityReference, sizes *[schema.MaxFields]int32) (isVisible, exists, isPurged bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current, entity := s.findOutline(target.key), &s.scratch.outlined; current != nil && entity.Decode(current.encoded) == nil {
+		for _, field := range entity.Fields {
+			sizes[field.ID] = measureValue(field.Value)
+			if isStub(field.Value) {
+				sizes[field.ID] += int32(stub(field.Value).getValueSize() - stubSize)
+			}
+		}
+		return entity.IsVisible(), true, false
+	}
+	if !target.index.ReadValues(target.id, &s.scratch.values) {
+		lifecycle, exists := s.unindexed[crdt.ComputeSeededHash(target.key)]
+		return false, exists, lifecycle == operation.LifecyclePurge
+	}
+	for id, value := range s.scratch.values.ByField {
+		sizes[id] = measureValue(value)
+	}
+	return true, true, false
+}
+
+// reserveRegisters adds op to the entity's reservation, unless that would then exceed api.MaxEntityBytes.
+// If there is none and shouldCreate is set, it starts one from appliedSizes.
+func (a *Assessment) reserveRegisters(all *reservations, entity crdt.SeededHash, appliedSizes []int32, shouldCreate bool) (isWithinLimit bool) {
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	reserved := all.byEntity[entity]
+	if reserved == nil {
+		if !shouldCreate {
+			return true
+		}
+		reserved = &reservation{sizes: slices.Clone(appliedSizes)}
+	}
+	var sizes [schema.MaxFields]int32
+	fieldCount := copy(sizes[:], reserved.sizes)
+	var addedBytes, totalBytes int32
+	for _, change := range a.op.Changes {
+		if change.Kind == operation.KindSet {
+			size := measureValue(change.Bytes)
+			addedBytes += size - sizes[change.Field]
+			sizes[change.Field], fieldCount = size, max(fieldCount, int(change.Field)+1)
+		}
+	}
+	for _, size := range sizes[:fieldCount] {
+		totalBytes += size
+	}
+	if addedBytes > 0 && totalBytes > api.MaxEntityBytes {
+		return false
+	}
+	reserved.sizes = append(reserved.sizes[:0], sizes[:fieldCount]...)
+	reserved.referenceCount++
+	all.byEntity[entity], a.reserved = reserved, append(a.reserved, entity)
+	return true
+}
+
+// ReleaseAssessment ends the write that AssessOps began. It never blocks, and does nothing the second time.
+func (s *Store) ReleaseAssessment(assessment *Assessment) {
+	for _, target := range assessment.sampled {
+		s.setSizes.requestMeasurement(target)
+	}
+	for _, entity := range assessment.reserved {
+		s.reservations.releaseReference(entity)
+	}
+	*assessment = Assessment{Impacts: assessment.Impacts[:0], reserved: assessment.reserved[:0]}
+}
+
+func (r *reservations) releaseReference(entity crdt.SeededHash) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.byEntity[entity].referenceCount--
+	if r.byEntity[entity].referenceCount == 0 {
+		delete(r.byEntity, entity)
+	}
+}
+
+// MeasureSpace returns the resident memory that new entities will reuse, and the size of the store's files.
+func (s *Store) MeasureSpace() (reusableBytes, diskBytes int64) {
+	if s.beginCall() != nil {
+		return 0, 0
+	}
+	defer s.endCall()
+	for _, collectionIndex := range s.collections.Load().indexes {
+		reusable, scratch := collectionIndex.MeasureSpace()
+		reusableBytes, diskBytes = reusableBytes+int64(reusable), diskBytes+int64(scratch)
+	}
+	return reusableBytes, diskBytes + int64(s.database.Metrics().DiskSpaceUsage())
+}
+
+// EstimateSchemaGrowth returns about the memory that the indexes would add for the next version of a collection.
+func (s *Store) EstimateSchemaGrowth(next *schema.Collection) int64 {
+	if s.beginCall() != nil {
+		return 0
+	}
+	defer s.endCall()
+	current, err := s.findCollection(next.ID)
+	if err != nil {
+		return 0
+	}
+	return int64(current.index.EstimateGrowth(next))
+}

@@ -1,0 +1,72 @@
+package storagenode
+
+import (
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+// admission removes from one write the ops that exceed a limit of an entity or of a replica's resources.
+type admission struct {
+	assessment store.Assessment
+	refusals   []storageapi.WriteFailure
+	// requestIndexes holds the index that each admitted op had in the request, if refusals is not empty.
+	requestIndexes []int
+}
+
+// admitWrite submits those ops of a write that are within the limits.
+func (n *Node) admitWrite(pending *pendingWrite) {
+	pending.request.Ops = pending.admission.admitOps(n, pending.request.Ops)
+	n.submitWrite(pending)
+}
+
+// admitOps returns the admitted ops, in the memory of payloads. completeReply must follow.
+func (a *admission) admitOps(n *Node, payloads [][]byte) [][]byte {
+	shortages := n.capacity.listShortages()
+	n.store.AssessOps(&a.assessment, payloads, len(shortages) > 0)
+	if len(a.assessment.Impacts) == 0 {
+		return payloads
+	}
+	admitted := payloads[:0]
+	for index, impact := range a.assessment.Impacts {
+		if code := n.capacity.checkImpact(impact, shortages); code != "" {
+			a.refusals = append(a.refusals, storageapi.WriteFailure{Index: index, Code: code})
+		} else {
+			admitted, a.requestIndexes = append(admitted, payloads[index]), append(a.requestIndexes, index)
+		}
+	}
+	return admitted
+}
+
+// checkImpact returns the code that refuses an op, or "".
+func (c *capacity) checkImpact(impact store.Impact, shortages []shortage) api.Code {
+	if impact.ExceedsLimit {
+		return api.CodeLimitExceeded
+	}
+	for index := range shortages {
+		if current := &shortages[index]; impact.Growth >= current.RefusedGrowth && current.shards.Contains(impact.Shard) {
+			return current.Code
+		}
+	}
+	if impact.IndexBytes > 0 && !c.reserveMemory(int64(impact.IndexBytes)) {
+		return api.CodeMemoryFull
+	}
+	return ""
+}
+
+// completeReply turns the reply for the admitted ops into one for the whole request, and resets the admission.
+func (a *admission) completeReply(n *Node, reply *storageapi.WriteReply) (refusedCount int) {
+	n.store.ReleaseAssessment(&a.assessment)
+	refusedCount = len(a.refusals)
+	if refusedCount > 0 {
+		for position := range reply.Failures {
+			reply.Failures[position].Index = a.requestIndexes[reply.Failures[position].Index]
+		}
+		for position := range reply.Hidden {
+			reply.Hidden[position].Index = a.requestIndexes[reply.Hidden[position].Index]
+		}
+		reply.Failures = append(reply.Failures, a.refusals...)
+	}
+	a.refusals, a.requestIndexes = a.refusals[:0], a.requestIndexes[:0]
+	return refusedCount
+}

@@ -1,0 +1,200 @@
+package storagenode
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/resourceusage"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+const (
+	// A node refuses store.GrowthData from dataLimitPercent of a usable resource, and store.GrowthSignal too from
+	// signalLimitPercent. The rest is for index builds, compactions, caches and the writes of the other side of a split.
+	dataLimitPercent   = 75
+	signalLimitPercent = 90
+	// maxDiskReserveBytes of free space do not count as usable, or an eighth of a small disk.
+	maxDiskReserveBytes = 256 << 20
+
+	capacityInterval = 500 * time.Millisecond
+	// shortageLifetime is how long a node's shortage holds after its last notice.
+	shortageLifetime = 5 * capacityInterval
+	// In each interval, reservedBytes falls by one part in reservationDecayDivisor, while the indexes take that memory.
+	reservationDecayDivisor = 8
+)
+
+// resource is the memory or the disk of this node.
+type resource struct {
+	resourceusage.Usage
+	name string
+	code api.Code
+	// reusableBytes is the part of Used that deletes have freed for new entities.
+	reusableBytes int64
+}
+
+func (r *resource) getDataLimit() int64 { return r.Usable / 100 * dataLimitPercent }
+
+func (r *resource) getHeadroom() int64 { return r.getDataLimit() - (r.Used - r.reusableBytes) }
+
+// shortage says what a node cannot take. It is the body of methodShortage, as JSON.
+type shortage struct {
+	Code api.Code `json:"code"` // Empty if there is no shortage.
+	// RefusedGrowth is the lowest class that is refused.
+	RefusedGrowth store.Growth `json:"refused_growth"`
+
+	shards    shard.Set
+	expiresAt time.Time
+}
+
+func findShortage(resources []resource) (worst shortage) {
+	for _, r := range resources {
+		if r.Used >= r.Usable/100*signalLimitPercent {
+			return shortage{Code: r.code, RefusedGrowth: store.GrowthSignal}
+		}
+		if r.getHeadroom() <= 0 {
+			worst = shortage{Code: r.code, RefusedGrowth: store.GrowthData}
+		}
+	}
+	return worst
+}
+
+// capacity holds the node's resources, and its own and its peers' shortages. A replica applies whatever
+// its peers admit, so an origin refuses growth for every replica that it hears from.
+type capacity struct {
+	resources atomic.Pointer[[]resource] // Memory first.
+	// reservedBytes is the memory that the indexes may still take for admitted ops.
+	reservedBytes atomic.Int64
+
+	mutex     sync.Mutex
+	shortages map[shardmap.NodeID]shortage // Guarded by mutex.
+}
+
+func (c *capacity) recordShortage(node shardmap.NodeID, recorded shortage, shardMap *shardmap.Map) {
+	recorded.shards, recorded.expiresAt = shardMap.ListReadableShards(node), time.Now().Add(shortageLifetime)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.shortages == nil {
+		c.shortages = map[shardmap.NodeID]shortage{}
+	}
+	c.shortages[node] = recorded
+}
+
+func (c *capacity) listShortages() (current []shortage) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for node, recorded := range c.shortages {
+		if recorded.Code != "" && time.Now().Before(recorded.expiresAt) {
+			current = append(current, recorded)
+		} else {
+			delete(c.shortages, node)
+		}
+	}
+	return current
+}
+
+func (c *capacity) getMemory() *resource { return &(*c.resources.Load())[0] }
+
+// reserveMemory reports whether sizeBytes fit below the data limit.
+func (c *capacity) reserveMemory(sizeBytes int64) bool {
+	if c.reservedBytes.Add(sizeBytes) <= c.getMemory().getHeadroom() {
+		return true
+	}
+	c.reservedBytes.Add(-sizeBytes)
+	return false
+}
+
+func (n *Node) measureResources() []resource {
+	reusableBytes, storeBytes := n.store.MeasureSpace()
+	unlimited := resourceusage.Usage{Limit: math.MaxInt64, Usable: math.MaxInt64}
+	memory, disk := unlimited, unlimited
+	if n.options.ReadMemory != nil {
+		memory = n.options.ReadMemory()
+	}
+	disk.Used = storeBytes + n.storage.LogSize() + n.storage.Packs().Size()
+	if space, err := n.options.FS.GetDiskUsage(n.options.Directory); err == nil && space.TotalBytes > 0 { // A file system in memory has no size.
+		disk.Limit = int64(space.TotalBytes)
+		disk.Usable = disk.Used + max(int64(space.AvailBytes)-min(maxDiskReserveBytes, disk.Limit/8), 0)
+	}
+	resources := []resource{
+		{memory, "memory", api.CodeMemoryFull, min(reusableBytes, memory.Used)},
+		{disk.Restrict(n.options.DiskLimitBytes), "disk", api.CodeDiskFull, 0},
+	}
+	n.capacity.resources.Store(&resources)
+	return resources
+}
+
+// checkCapacity measures the resources, and announces a shortage or its end.
+func (n *Node) checkCapacity(previous shortage) shortage {
+	resources := n.measureResources()
+	n.capacity.reservedBytes.Add(-n.capacity.reservedBytes.Load() / reservationDecayDivisor)
+	current := findShortage(resources)
+	if current.Code == "" && previous.Code == "" {
+		return current
+	}
+	if current.Code == "" {
+		n.options.Logger.Info("accepting new data again")
+	} else if current != previous {
+		n.options.Logger.Error("refusing new data", "code", current.Code, "memory_bytes", resources[0].Usage, "disk_bytes", resources[1].Usage)
+	}
+	self, shardMap := n.options.Self.ID, n.options.Meta.Current().Map
+	n.capacity.recordShortage(self, current, shardMap)
+	body, _ := json.Marshal(current) // It holds only a string and a number.
+	isNotified := map[shardmap.NodeID]bool{self: true}
+	for id := range shardMap.ListReadableShards(self).All() {
+		for _, peer := range shardMap.Shards[id].Full {
+			if !isNotified[peer] {
+				isNotified[peer] = true
+				_ = n.options.Transport.Send(peer, transport.ClassControl, methodShortage, body) // The next interval repeats it.
+			}
+		}
+	}
+	return current
+}
+
+// startCapacityChecks makes the first check before it returns.
+func (n *Node) startCapacityChecks() {
+	current := n.checkCapacity(shortage{})
+	n.goroutines.Go(func() {
+		for concurrency.WaitForTick(n.ctx, capacityInterval) {
+			current = n.checkCapacity(current)
+		}
+	})
+}
+
+func (n *Node) handleShortage(request *transport.Request) {
+	var received shortage
+	if err := json.Unmarshal(request.Body, &received); err != nil {
+		n.options.Logger.Warn("ignored a shortage notice", "from", request.From, "error", err)
+		return
+	}
+	n.capacity.recordShortage(request.From, received, n.options.Meta.Current().Map)
+}
+
+// checkSchema replies with the api.Error that refuses the next version of a collection, or with null.
+func (n *Node) checkSchema(request *transport.Request) error {
+	var next schema.Collection
+	if err := json.Unmarshal(request.Body, &next); err != nil {
+		return fmt.Errorf("decode collection: %w", err)
+	}
+	var refusal *api.Error
+	memory, neededBytes := n.measureResources()[0], n.store.EstimateSchemaGrowth(&next)
+	if headroom := max(memory.getHeadroom(), 0); neededBytes > headroom {
+		refusal = api.Errorf(api.CodeMemoryFull, "the new rank profiles and fields of collection %q need about %d MiB on node %s, which has %d MiB left below %d%% of its memory limit of %d MiB",
+			next.Name, 1+neededBytes>>20, n.options.Self.ID, headroom>>20, dataLimitPercent, memory.Usable>>20)
+	}
+	reply, err := json.Marshal(refusal)
+	if err == nil {
+		request.Reply(reply)
+	}
+	return err
+}
