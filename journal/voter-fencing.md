@@ -20,7 +20,7 @@ duplicated messages, crashes around the disk write, power loss on all nodes, rol
 
 The first two remain as planted bugs in the tests.
 
-The chosen rule costs availability: with one voter down, a restart of a second one stops schema changes. No rule among three voters
+Among three voters the chosen rule costs availability: with one voter down, a restart of a second one stops schema changes. No rule among three voters
 can avoid that, because it is exactly the scenario above as B and C see it. Two things limit the cost. A dead voter's role moves to
 another node after the rebuild timeout, and an operator who knows that the disk is intact can run `feeddb node trust-disk`.
 
@@ -56,3 +56,26 @@ change ships the whole state. Changes that arrive during a commit share the next
 A partition is silent, so a router that sends a change and hears nothing cannot say whether it took effect. It first asks the
 voters to confirm leadership with a quorum, which changes nothing, and sends the change only to one that has. A router in the
 minority therefore gets a certain `schema_leader_unreachable`, even in the second before the old leader notices that it is cut off.
+
+## Recovery beside a dead voter
+
+With three voters, one dead and one restarted left no leader, and so no rebuild, which was the only thing that would have moved the dead one's role.
+
+| Option | Verdict |
+| --- | --- |
+| Remove a silent voter after a few seconds | Not built. The two that remain have no quorum if a split then moves |
+| Move its role after a few seconds | Not built. A restart within those seconds, or one already under way, still stops the group |
+| More voters, with the same rule | Not built. Waiting for all gets worse with each voter |
+| More voters, and the records of enough of them to meet every quorum | Unsafe. A silent leader holds the forgotten acknowledgement, and commits with one that comes after the records were read |
+| Send every voter's incarnation in every message | Not built. It changes each message, and random incarnations have no order |
+| The same records, after their senders have moved to a new term | Chosen. It costs one election, so it starts only after 2 s without all answers |
+
+The new term must be at least the last one in which the voter can have voted. Raft's pre-vote does not bound that: a candidate can
+collect pre-votes for term after term from voters that stay behind. A voter now moves to a candidate's term before it answers a pre-vote.
+Each of the two rules has a scripted test that fails without it.
+
+Only unfenced voters count. Otherwise the two voters of a region that was restored from snapshots would confirm each other, and fork the schema with
+a region that had been cut off, which three voters survived.
+
+The planner aims at six voters in three regions, not five. With five, losing a region of two leaves three, and none of them can restart.
+It adds the voters itself, so clusters created by 0.1.0 get them too.
