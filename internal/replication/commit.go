@@ -41,6 +41,8 @@ type Batch struct {
 	// Record, if not empty, is appended to the log and fsynced. The driver then sets Location.
 	Record   []byte
 	Location wal.Location
+	// StartsSegment makes Record the first of a log segment.
+	StartsSegment bool
 	// Runs holds the entries of Record that the store applies, in the order of their shards.
 	Runs     []Run
 	Reclaims []Reclaim
@@ -227,6 +229,9 @@ func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	lane := &m.lanes[batch.lane]
 	lane.isLogging, lane.committedAt, lane.commitTime = false, now, now-batch.takenAt
 	m.lastLocation = max(m.lastLocation, batch.Location)
+	if len(batch.appends) > 0 {
+		m.lastRunSegment = max(m.lastRunSegment, batch.Location.Segment())
+	}
 	m.durableRejectBefore = max(m.durableRejectBefore, batch.rejectBefore)
 	for _, replica := range batch.created {
 		replica.isLogged = true

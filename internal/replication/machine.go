@@ -109,10 +109,11 @@ type Machine struct {
 	// lateHandoff is the end of the last handoff that was admitted despite rejectBefore.
 	lateHandoff probeTarget
 
-	firstSegment uint32       // The oldest segment that is not scheduled for truncation.
-	lastLocation wal.Location // Of the newest committed record.
-	appliedCount uint64
-	messageCount uint64
+	firstSegment   uint32       // The oldest segment that is not scheduled for truncation.
+	lastRunSegment uint32       // No later segment holds an entry.
+	lastLocation   wal.Location // Of the newest committed record.
+	appliedCount   uint64
+	messageCount   uint64
 
 	received      message // Reused by Receive.
 	entryBuffer   []byte  // Reused by appendOp.

@@ -19,7 +19,7 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 	if m.lastLocation == 0 {
 		m.firstSegment = location.Segment()
 	}
-	m.lastLocation = location
+	m.lastLocation, m.lastRunSegment = location, location.Segment()
 	reader := codec.NewReader(record)
 	var next item
 	for next.read(reader) {

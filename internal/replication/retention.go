@@ -9,6 +9,7 @@ import (
 // BeginCheckpoint reports whether the store holds entries that are not durable in it.
 // If so, the driver makes the store durable and then calls FinishCheckpoint.
 func (m *Machine) BeginCheckpoint() (isNeeded bool) {
+	m.planRotation()
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
 			stream.checkpointing = stream.applied
@@ -16,6 +17,15 @@ func (m *Machine) BeginCheckpoint() (isNeeded bool) {
 		}
 	}
 	return isNeeded
+}
+
+// planRotation closes a segment that holds entries, so that purged content leaves the log however little is written.
+// That gains nothing while an absent peer needs older segments.
+func (m *Machine) planRotation() {
+	if segment := m.lastLocation.Segment(); segment == m.lastRunSegment && segment <= m.firstSegment+1 {
+		m.lanes[LaneLive].next.StartsSegment = true
+		m.logNode()
+	}
 }
 
 // FinishCheckpoint records that the entries applied before BeginCheckpoint are durable in the store.

@@ -36,11 +36,12 @@ import (
 
 // The transport methods between storage nodes. docs/formats/replication.md gives their bodies.
 const (
-	methodMessage  = 32
-	methodFetch    = 33
-	methodSnapshot = 34
-	methodHandoff  = 35
-	methodShortage = 39
+	methodMessage     = 32
+	methodFetch       = 33
+	methodSnapshot    = 34
+	methodHandoff     = 35
+	methodPurgeLookup = 36
+	methodShortage    = 39
 )
 
 // DefaultRetryWindow is the default of Options.RetryWindow.
@@ -130,6 +131,7 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(methodFetch, n.handleFetch)
 	options.Transport.Handle(methodSnapshot, n.handleSnapshot)
 	options.Transport.Handle(methodHandoff, n.handleHandoff)
+	options.Transport.Handle(methodPurgeLookup, n.handlePurgeLookup)
 	options.Transport.Handle(methodShortage, n.handleShortage)
 	options.Transport.Handle(storageapi.MethodCheckSchema, func(request *transport.Request) { n.serveInBackground(request, n.checkSchema) })
 	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
@@ -137,7 +139,7 @@ func Open(options Options) (*Node, error) {
 		n.goroutines.Go(lane.runLogStage)
 		n.goroutines.Go(lane.runApplyStage)
 	}
-	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking} {
+	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking, n.runErasures} {
 		n.goroutines.Go(loop)
 	}
 	return n, nil

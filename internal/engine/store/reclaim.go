@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"time"
 
@@ -67,10 +66,15 @@ type sweep struct {
 	generation uint64
 }
 
+// newSweep requires that the caller holds checkpointMutex.
+func (s *shardState) newSweep() sweep {
+	return sweep{store: s.store, shard: s, saved: s.saved, generation: s.generation}
+}
+
 func (s *Store) sweepShards() error {
 	for _, state := range s.shards {
 		s.checkpointMutex.Lock()
-		pass := sweep{store: s, shard: state, saved: state.saved, generation: state.generation}
+		pass := state.newSweep()
 		s.checkpointMutex.Unlock()
 		if !pass.isDue(s.options.Now()) {
 			continue
@@ -102,19 +106,23 @@ func (p *sweep) sweepShard() error {
 			return err
 		})
 	}
-	if err == nil && p.saved.erasedPurgeCount < p.saved.purgeCount {
-		err = errors.Join(p.compactKeyspace(keyspaceEntity), p.compactKeyspace(keyspaceSet))
+	if err == nil {
+		p.updateMetadata(func(updated *metadata) { updated.sweptHorizon = p.saved.horizon })
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// updateMetadata changes the shard's current and saved metadata, unless the shard has been replaced.
+func (p *sweep) updateMetadata(update func(*metadata)) {
+	p.store.checkpointMutex.Lock()
+	defer p.store.checkpointMutex.Unlock()
+	p.shard.mutex.Lock()
+	defer p.shard.mutex.Unlock()
+	if p.shard.generation == p.generation {
+		update(&p.shard.metadata)
+		update(&p.shard.saved)
+		p.shard.isDirty = true
 	}
-	return p.runStep(func(*tableWriter) error {
-		p.shard.mutex.Lock()
-		defer p.shard.mutex.Unlock()
-		p.shard.sweptHorizon, p.shard.erasedPurgeCount, p.shard.isDirty = p.saved.horizon, p.saved.purgeCount, true
-		p.shard.saved.sweptHorizon, p.shard.saved.erasedPurgeCount = p.saved.horizon, p.saved.purgeCount
-		return nil
-	})
 }
 
 // runStep ingests what step writes, with no other change to Pebble between its reads and that.
@@ -157,10 +165,4 @@ func (p *sweep) rewriteSets(tables *tableWriter, start []byte) (next []byte, err
 		return p.store.recordFailure(err)
 	})
 	return next, err
-}
-
-// compactKeyspace rewrites the shard's tables, so that the content that a purge has replaced leaves the disk.
-func (p *sweep) compactKeyspace(space keyspace) error {
-	bounds := space.computeBounds(p.shard.id)
-	return p.store.database.Compact(p.store.backgroundContext, bounds.LowerBound, bounds.UpperBound, false)
 }

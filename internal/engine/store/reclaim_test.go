@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/model/operation"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -59,34 +57,5 @@ func TestSweepKeepsRemoveThatHidesBufferedAdd(t *testing.T) {
 		t.Errorf("%d elements were reclaimed, expected 1", count)
 	}
 	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
-	assertion.RequireNoError(t, h.compareStore())
-}
-
-func TestPurgeErasesContentFromDisk(t *testing.T) {
-	h := newHarness(t, 1, Options{})
-	countSecrets := func() (count int) {
-		for _, content := range readFiles(t, h.options.FS) {
-			count += bytes.Count(content, []byte("secret"))
-		}
-		return count
-	}
-	h.applyRandomEntries(300)
-	h.applyChanges(100, newAdd(crdttest.FieldFollows, "secret element"),
-		operation.Change{Field: crdttest.FieldCaption, Bytes: schema.StringValue(schema.TypeText, "secret caption")})
-	h.reclaimGarbage()
-	if count := countSecrets(); count != 2 {
-		t.Fatalf("the files hold %d values before the purge, expected 2", count)
-	}
-	h.applyOp(operation.Op{ID: crdttest.FormatID(100), Lifecycle: operation.LifecyclePurge})
-	h.applyChanges(100, newAdd(crdttest.FieldFollows, "secret element after the purge"))
-	h.runCheckpoint()
-	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
-	h.Now = h.Now.Add(time.Minute)
-	h.reclaimGarbage()
-	for deadline := time.Now().Add(20 * time.Second); countSecrets() > 0; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("the files hold %d values after the sweep, expected none", countSecrets())
-		}
-	}
 	assertion.RequireNoError(t, h.compareStore())
 }

@@ -18,6 +18,7 @@ func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector
 		return nil, err
 	}
 	defer s.endCall()
+	defer s.erasure.snapshots.Exit(s.erasure.snapshots.Enter())
 	snapshot, vector, err := s.pinShard(state)
 	if err == nil {
 		defer snapshot.Close()

@@ -100,6 +100,7 @@ type Store struct {
 	throttle       throttle
 	writeTimes     writeTimes
 	postponement   postponement
+	erasure        erasureState
 	hiddenFilter   hiddenFilter
 	reservations   reservations
 	setSizes       *setSizes
@@ -150,6 +151,7 @@ func Open(options Options) (*Store, error) {
 	s.registerMetrics()
 	s.background.Go(func() { s.runOnSignal(s.checkpointSignal, "checkpoint", s.checkpointIfFull) })
 	s.background.Go(func() { s.runOnSignal(s.sweepSignal, "sweep", s.sweepShards) })
+	s.background.Go(s.runErasures)
 	s.background.Go(func() { s.runOnSignal(s.setSizes.signal, "measure sets", s.measurePendingSets) })
 	return s, nil
 }

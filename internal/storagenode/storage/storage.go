@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
@@ -47,11 +48,16 @@ type Storage struct {
 	log     *wal.Log
 	store   Store
 	packs   *packcache.Cache
+
+	unmergedMutex sync.Mutex // Held while a file of unmerged ops is read or written.
 }
 
 // Log makes a batch's record durable. After an error the node must stop.
 func (s *Storage) Log(batch *replication.Batch) (err error) {
-	if len(batch.Record) > 0 {
+	if batch.StartsSegment {
+		err = s.log.Rotate()
+	}
+	if err == nil && len(batch.Record) > 0 {
 		batch.Location, err = s.log.Append(batch.Record)
 	}
 	return err

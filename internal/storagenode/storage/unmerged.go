@@ -56,22 +56,30 @@ func (s *Storage) Salvage(salvage *replication.Salvage, catalog *schema.Catalog)
 }
 
 func (s *Storage) writeUnmerged(path string, text []byte) error {
+	s.unmergedMutex.Lock()
+	defer s.unmergedMutex.Unlock()
 	fileSystem, directory := s.options.FS, s.getPath(unmergedDirectory)
 	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	return errors.Join(s.writeSyncedFile(path, text), durable.SyncDirectory(fileSystem, directory))
+}
+
+func (s *Storage) writeSyncedFile(path string, text []byte) error {
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(text, 0)
-	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(fileSystem, directory))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // CountUnmergedFiles returns the number of files that wait for an operator's decision.
-func (s *Storage) CountUnmergedFiles() int {
+func (s *Storage) CountUnmergedFiles() int { return len(s.listUnmergedFiles()) }
+
+func (s *Storage) listUnmergedFiles() []string {
 	names, _ := s.options.FS.List(s.getPath(unmergedDirectory)) // The directory normally does not exist.
-	return len(names)
+	return names
 }
 
 func describeEntry(entry stream.Entry, catalog *schema.Catalog) unmergedEntry {

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+func (h *harness) countSecrets(t *testing.T) (count int) {
+	for _, content := range readFiles(t, h.options.FS) {
+		count += bytes.Count(content, []byte("secret"))
+	}
+	return count
+}
+
+// No case advances the reclamation horizon, which stops while a replica is unreachable.
+func TestShadowedContentIsErasedFromDisk(t *testing.T) {
+	const entityNumber = 100
+	secretShard := shard.ForEntity(crdttest.FormatID(entityNumber), testShardCount)
+	purgeEntity := func(h *harness) {
+		h.applyOp(operation.Op{ID: crdttest.FormatID(entityNumber), Lifecycle: operation.LifecyclePurge})
+		h.applyChanges(entityNumber, newAdd(crdttest.FieldFollows, "secret element after the purge"))
+		h.runCheckpoint()
+	}
+	for name, shadowSecrets := range map[string]func(t *testing.T, h *harness, earlierSnapshot []byte){
+		"purge and restart": func(t *testing.T, h *harness, _ []byte) {
+			purgeEntity(h)
+			assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+			assertion.RequireNoError(t, h.store.eraseShadowedRecords())
+			assertion.RequireNoError(t, h.compareStore())
+		},
+		"purge and compaction during a snapshot": func(t *testing.T, h *harness, _ []byte) {
+			var calls errgroup.Group
+			reader, writer := io.Pipe()
+			calls.Go(func() error {
+				_, err := h.store.WriteSnapshot(secretShard, writer)
+				return writer.CloseWithError(err)
+			})
+			_, err := reader.Read(make([]byte, 1))
+			assertion.RequireNoError(t, err)
+			purgeEntity(h)
+			assertion.RequireNoError(t, h.store.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			calls.Go(h.store.eraseShadowedRecords)
+			time.Sleep(snapshotPollInterval)
+			_, err = io.Copy(io.Discard, reader)
+			assertion.RequireNoError(t, err)
+			assertion.RequireNoError(t, calls.Wait())
+		},
+		"drop and restart": func(t *testing.T, h *harness, _ []byte) {
+			assertion.RequireNoError(t, h.store.DropShard(secretShard))
+			assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+		},
+		"installed snapshot": func(t *testing.T, h *harness, earlierSnapshot []byte) {
+			_, err := h.store.InstallSnapshot(secretShard, bytes.NewReader(earlierSnapshot))
+			assertion.RequireNoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, Options{})
+			h.applyRandomEntries(300)
+			earlierSnapshot := h.writeSnapshot(secretShard)
+			h.applyChanges(entityNumber, newAdd(crdttest.FieldFollows, "secret element"),
+				operation.Change{Field: crdttest.FieldCaption, Bytes: schema.StringValue(schema.TypeText, "secret caption")})
+			h.runCheckpoint()
+			assertion.RequireNoError(t, h.store.eraseShadowedRecords())
+			if count := h.countSecrets(t); count < 2 {
+				t.Fatalf("the files hold %d values at first, expected at least 2", count)
+			}
+			shadowSecrets(t, h, earlierSnapshot)
+			assertion.RequireNoError(t, h.store.eraseShadowedRecords())
+			assertion.WaitUntil(t, 20*time.Second, "no file holds a value", func() bool { return h.countSecrets(t) == 0 })
+		})
+	}
+}
