@@ -181,7 +181,7 @@ func TestCopiesInSetOperandsMergeToTheEarliestInAnyGrouping(t *testing.T) {
 			random.Shuffle(len(operands), reflect.Swapper(operands))
 			merged, err := mergeEncodedSets(operands[0], operands[1])
 			if seed%2 == 1 {
-				merged, err = operands[0].MergeSet(nil, operands[1], func() {})
+				merged, err = MergeSets(operands[:2], func() {})
 			}
 			assertNoError(errors.Join(err, merged.Validate()))
 			operands = append(operands[2-random.IntN(4)/3:], merged) // An operand that stays is merged twice.

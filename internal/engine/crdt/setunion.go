@@ -1,23 +1,51 @@
 package crdt
 
-import "slices"
+import (
+	"cmp"
+	"container/heap"
+)
 
-// MergeSet encodes the merge of two sets into the memory of buffer, which must not overlap them.
-// Unlike MergeElements it needs no memory for each element. It calls afterElement for each element of other.
-func (s Set) MergeSet(buffer []byte, other Set, afterElement func()) (Set, error) {
-	m := setMerger{setWriter: setWriter{set: slices.Grow(buffer[:0], len(s)+len(other))}, base: s.NewCursor()}
-	m.hasBase = m.base.Next()
-	cursor := other.NewCursor()
-	for hasElement := cursor.Next(); hasElement; {
-		first := cursor.Element
-		for hasElement = cursor.Next(); hasElement && cursor.compareKey(&first) == 0; hasElement = cursor.Next() {
-			m.versions = append(m.versions, decodeVersion(&cursor.Element))
+// cursorHeap orders cursors that are at an element by its key.
+type cursorHeap []*SetCursor
+
+func (h cursorHeap) Len() int           { return len(h) }
+func (h cursorHeap) Less(a, b int) bool { return h[a].compareKey(&h[b].Element) < 0 }
+func (h cursorHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
+func (h *cursorHeap) Push(cursor any)   { *h = append(*h, cursor.(*SetCursor)) }
+
+func (h *cursorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// MergeSets returns the merge of sets. Unlike MergeElements it needs no memory for each element.
+// It calls afterKey for each key.
+func MergeSets(sets []Set, afterKey func()) (_ Set, err error) {
+	var cursors cursorHeap
+	sizeBytes := 0
+	for _, set := range sets {
+		cursor := set.NewCursor()
+		if cursor.Next() {
+			heap.Push(&cursors, &cursor)
+		}
+		sizeBytes, err = sizeBytes+len(set), cmp.Or(err, cursor.Err())
+	}
+	m := setMerger{setWriter: setWriter{set: make(Set, 0, sizeBytes+sizeBytes/8)}}
+	for len(cursors) > 0 && err == nil {
+		first := cursors[0].Element
+		for isFirst := true; len(cursors) > 0 && cursors[0].compareKey(&first) == 0; isFirst = false {
+			if !isFirst {
+				m.versions = append(m.versions, decodeVersion(&cursors[0].Element))
+			}
+			if cursors[0].Next() {
+				heap.Fix(&cursors, 0)
+			} else {
+				err = cmp.Or(err, heap.Pop(&cursors).(*SetCursor).Err())
+			}
 		}
 		m.mergeKey(&first)
-		afterElement()
+		afterKey()
 	}
-	if err := cursor.Err(); err != nil {
-		return nil, err
-	}
-	return m.appendRemainder()
+	return m.set, err
 }

@@ -86,7 +86,7 @@ func (s *shardState) hasViewer(target *entityReference) bool {
 	if s.unindexed[crdt.ComputeSeededHash(target.key)] != operation.LifecycleDelete {
 		return false
 	}
-	entity, err := s.readEntity(target.key)
+	entity, err := s.readOutline(target.key)
 	return s.store.recordFailure(err) == nil && entity.Written
 }
 

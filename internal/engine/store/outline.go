@@ -117,6 +117,14 @@ func (s *shardState) findOutline(key []byte) *outline {
 	return s.outlines[crdt.ComputeSeededHash(key)]
 }
 
+// readOutline is readEntity for a caller that needs no register's value.
+func (s *shardState) readOutline(key []byte) (*crdt.Entity, error) {
+	if current := s.findOutline(key); current != nil {
+		return &s.scratch.entity, s.scratch.entity.Decode(current.encoded)
+	}
+	return s.readEntity(key)
+}
+
 // applyToOutline applies a deduplicated op to a large entity, and buffers it as a merge operand.
 func (s *shardState) applyToOutline(op *operation.Op, target *entityReference, stamp crdt.Stamp, current *outline) error {
 	edit, entity := &s.scratch.entity, &s.scratch.outlined

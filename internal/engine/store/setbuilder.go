@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 )
@@ -11,8 +13,7 @@ const maxDecodedElements = 16 << 10
 // setBuilder merges the writes to one set in memory of about twice their encoded size. The zero value is empty.
 type setBuilder struct {
 	elements []crdt.Element
-	runs     []crdt.Set // Invariant: each is over twice as long as the next.
-	pacer    concurrency.Pacer
+	runs     []crdt.Set
 	err      error
 }
 
@@ -25,7 +26,7 @@ func (b *setBuilder) addOperand(operand []byte) {
 // addSet adds an encoded set, which it aliases.
 func (b *setBuilder) addSet(set crdt.Set) {
 	if len(set) > 8*maxDecodedElements {
-		b.addRun(set)
+		b.runs = append(b.runs, set)
 	} else if b.err == nil {
 		b.elements, b.err = set.AppendElements(b.elements)
 		b.encodeExcessElements()
@@ -34,40 +35,18 @@ func (b *setBuilder) addSet(set crdt.Set) {
 
 func (b *setBuilder) encodeExcessElements() {
 	if len(b.elements) >= maxDecodedElements {
-		b.addRun(crdt.BuildSet(nil, b.elements))
+		b.runs = append(b.runs, crdt.BuildSet(nil, b.elements))
 		b.elements = b.elements[:0]
 	}
 }
 
-func (b *setBuilder) addRun(run crdt.Set) {
-	for len(b.runs) > 0 && len(b.runs[len(b.runs)-1]) <= 2*len(run) {
-		run = b.mergeLastRun(run)
-	}
-	b.runs = append(b.runs, run)
-}
-
-// mergeLastRun removes the last run, and returns its merge with set.
-func (b *setBuilder) mergeLastRun(set crdt.Set) crdt.Set {
-	last := len(b.runs) - 1
-	merged := b.runs[last]
-	b.runs[last], b.runs = nil, b.runs[:last]
-	if len(set) > 0 && b.err == nil {
-		merged, b.err = merged.MergeSet(nil, set, func() { b.pacer.Advance(8) })
-	}
-	return merged
-}
-
-// finishSet empties the builder, and returns its merge with base. The result may alias base, the
-// added sets and memory, which it may replace with a larger buffer.
+// finishSet empties the builder, and returns its merge with base. The result may alias base
+// or memory, which it may replace with a larger buffer.
 func (b *setBuilder) finishSet(memory *[]byte, base crdt.Set) (merged crdt.Set, err error) {
 	if len(b.runs) > 0 {
-		merged = crdt.BuildSet(nil, b.elements)
-		for len(b.runs) > 0 {
-			merged = b.mergeLastRun(merged)
-		}
-		b.runs = append(b.runs, merged)
-		merged = b.mergeLastRun(base)
-		*b, err = setBuilder{}, b.err
+		var pacer concurrency.Pacer
+		merged, err = crdt.MergeSets(append(b.runs, base, crdt.BuildSet(nil, b.elements)), func() { pacer.Advance(16) })
+		*b, err = setBuilder{}, cmp.Or(b.err, err)
 		return merged, err
 	}
 	merged, err = base, b.err

@@ -16,8 +16,9 @@ const (
 	// Sets are written without being read, so their sizes are found by reading those of one op in setSampleBytes.
 	setSampleBytes = 512 << 10
 	// The sets of an entity are large from minLargeSetBytes. Reading them takes several times that much memory.
-	minLargeSetBytes  = 4 << 20
-	maxLargeSetReads  = 2
+	minLargeSetBytes = 4 << 20
+	// maxReadingBytes bounds the large sets that are read at once, unless there is a single read.
+	maxReadingBytes   = 80 << 20
 	maxPendingTargets = 64
 	// measurementPauseFactor limits measuring to a quarter of a core.
 	measurementPauseFactor = 3
@@ -28,9 +29,9 @@ var ErrTooManyLargeReads = errors.New("too many reads of large sets are in progr
 
 // setSizes holds the stored size of the sets of each entity whose sets were large when they were last measured.
 type setSizes struct {
-	signal     chan struct{}
-	readSlots  chan struct{} // Holds one element for each read of large sets.
-	largeCount atomic.Int32  // The length of large.
+	signal       chan struct{}
+	readingBytes atomic.Int64
+	largeCount   atomic.Int32 // The length of large.
 
 	mutex   sync.Mutex // Guards the fields below.
 	large   map[crdt.SeededHash]int
@@ -39,8 +40,8 @@ type setSizes struct {
 
 func newSetSizes() *setSizes {
 	return &setSizes{
-		signal: make(chan struct{}, 1), readSlots: make(chan struct{}, maxLargeSetReads),
-		large: map[crdt.SeededHash]int{}, pending: map[crdt.SeededHash]entityReference{},
+		signal: make(chan struct{}, 1),
+		large:  map[crdt.SeededHash]int{}, pending: map[crdt.SeededHash]entityReference{},
 	}
 }
 
@@ -93,14 +94,16 @@ func (s *setSizes) takePending() (pending map[crdt.SeededHash]entityReference) {
 
 // beginRead admits a read of the sets of an entity. Unless it fails, the caller calls endRead.
 func (s *setSizes) beginRead(entity crdt.SeededHash) (endRead func(), err error) {
-	switch {
-	case s.getSize(entity) == 0:
+	sizeBytes := int64(s.getSize(entity))
+	if sizeBytes == 0 {
 		return func() {}, nil
-	case concurrency.TrySend(s.readSlots):
-		return func() { <-s.readSlots }, nil
-	default:
+	}
+	endRead = func() { s.readingBytes.Add(-sizeBytes) }
+	if s.readingBytes.Add(sizeBytes) > max(maxReadingBytes, sizeBytes) {
+		endRead()
 		return nil, ErrTooManyLargeReads
 	}
+	return endRead, nil
 }
 
 func (c collection) listSetFields() (fields []schema.FieldID) {

@@ -130,7 +130,7 @@ func (s *Store) SumIncrements(collectionID schema.CollectionID, id []byte) (map[
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	entity, err := state.readEntity(target.key)
+	entity, err := state.readOutline(target.key)
 	if err != nil {
 		return nil, s.recordFailure(err)
 	}
