@@ -40,7 +40,7 @@ func TestConformance(t *testing.T) {
 	}{
 		{"schemas", checkSchemas}, {"schema defaults", checkSchemaDefaults}, {"invalid schemas", checkInvalidSchemas},
 		{"field types", checkFieldTypes}, {"counters", checkCounters}, {"lifecycle", checkLifecycle}, {"invalid writes", checkInvalidWrites},
-		{"hidden ops", checkHiddenOps},
+		{"hidden ops", checkHiddenOps}, {"increments", checkIncrements},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"future timestamps", checkFutureTimestamps},
 		{"text", checkText}, {"invalid queries", checkInvalidQueries},
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize},

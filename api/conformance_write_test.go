@@ -117,6 +117,18 @@ func checkLifecycle(t tester) {
 	}
 }
 
+func checkIncrements(t tester) {
+	t = t.createCollection("increments", videoSchema)
+	t.applyOps(`"id": "v1", "set": {"caption": "a"}, "initial": {"views": 100, "hides": 3}`, formatIncrement("v1", client.NewOpID(), 50),
+		`"id": "v2", "set": {"caption": "b"}, "initial": {"views": 7}`, formatIncrement("invisible", client.NewOpID(), -2))
+	t.sendRequest("POST", "/v1/increments", `{"collection": "increments", "ids": ["v1", "v2", "absent", "invisible", "v1"]}`).expectJSON(200, `{"counters": [
+		{"id": "invisible", "field": "views", "initial": 0, "increments": -2}, {"id": "v1", "field": "views", "initial": 100, "increments": 50}]}`)
+	t.sendRequest("POST", "/v1/increments", `{"collection": "increments", "ids": []}`).expectJSON(200, `{"counters": []}`)
+	t.sendRequest("POST", "/v1/increments", `{"collection": "absent", "ids": ["v1"]}`).expectError(400, api.CodeUnknownCollection, "absent")
+	t.sendRequest("POST", "/v1/increments", `{"collection": "increments", "ids": [`+strings.Repeat(`"v1", `, api.MaxIncrementsIDs)+`"v1"]}`).
+		expectError(400, api.CodeLimitExceeded, "ids")
+}
+
 func checkHiddenOps(t tester) {
 	t = t.createCollection("hidden_ops", videoSchema)
 	const edit = `, "set": {"caption": "edit"}`

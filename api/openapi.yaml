@@ -98,6 +98,21 @@ paths:
         4XX: {$ref: "#/components/responses/Error"}
         5XX: {$ref: "#/components/responses/Error"}
 
+  /v1/increments:
+    post:
+      operationId: getIncrements
+      summary: Split counters into their initial values and their increments
+      description: Needs the write token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/IncrementsRequest"}}}
+      responses:
+        "200":
+          description: The counters whose increments do not sum to 0, by id and field.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IncrementsResponse"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
   /v1/shards:
     get:
       operationId: listShards
@@ -379,6 +394,29 @@ components:
         token: {type: string, description: "Of two tokens, the greater by bytes is the later."}
         ignored: {type: integer, description: The number of acknowledged ops that have no effect because their entity is purged.}
         hidden: {type: array, items: {$ref: "#/components/schemas/HiddenOp"}}
+    IncrementsRequest:
+      type: object
+      additionalProperties: false
+      required: [collection, ids]
+      properties:
+        collection: {type: string}
+        ids: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/ID"}}
+    IncrementsResponse:
+      type: object
+      additionalProperties: false
+      required: [counters]
+      properties:
+        counters:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, field, initial, increments]
+            properties:
+              id: {type: string}
+              field: {type: string}
+              initial: {type: integer, format: int64}
+              increments: {type: integer, format: int64, description: Their sum.}
     HiddenOp:
       type: object
       description: An acknowledged op on a purged entity, or an acknowledged field change of a deleted one.

@@ -26,6 +26,7 @@ func TestSpecificationHasEveryKeyOfTheGoTypes(t *testing.T) {
 	for name, value := range map[string]any{
 		"Schema": api.Schema{}, "WriteRequest": api.WriteRequest{}, "WriteErrorResponse": api.WriteResponse{},
 		"QueryRequest": api.QueryRequest{}, "QueryResponse": api.QueryResponse{}, "ShardList": api.ShardList{}, "Status": api.Status{},
+		"IncrementsRequest": api.IncrementsRequest{}, "IncrementsResponse": api.IncrementsResponse{},
 		"NodeList": api.NodeList{}, "DrainRequest": api.DrainRequest{}, "MembershipChange": api.MembershipChange{}, "StopCheck": api.StopCheck{},
 	} {
 		checkKeys(t, name, reflect.TypeOf(value), schemas[name])

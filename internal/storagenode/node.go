@@ -128,6 +128,7 @@ func Open(options Options) (*Node, error) {
 	n.metrics = newMetrics(n)
 	options.Meta.Subscribe(n.followState)
 	options.Transport.Handle(methodMessage, n.handleMessage)
+	options.Transport.Handle(storageapi.MethodIncrements, n.newIncrementsHandler())
 	options.Transport.Handle(methodFetch, n.handleFetch)
 	options.Transport.Handle(methodSnapshot, n.handleSnapshot)
 	options.Transport.Handle(methodHandoff, n.handleHandoff)

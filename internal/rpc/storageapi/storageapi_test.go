@@ -38,6 +38,8 @@ func newExampleMessages() []message {
 			Viewer: ViewerLookup{Collection: 1, ID: []byte("u7"), Fields: []schema.FieldID{1, 2}},
 		},
 		&QueryReply{Coverage: coverage, ViewerLists: []query.KeyList{keys}, Hits: hits},
+		&IncrementsRequest{Collection: 1, IDs: [][]byte{[]byte("v1")}},
+		&IncrementsReply{Serving: shard.SetOf(3), Counters: []IncrementedCounter{{Index: 1, Field: 2, Initial: 100, Increments: -50}}},
 		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
 		&EntityRequest{TimeLeft: 5, Collection: 1, ID: []byte("v1")},
 		&WriteRequest{TimeLeft: 4, ReportsHidden: true, After: 6, Ops: [][]byte{{1}, {2, 3}}},

@@ -1,0 +1,23 @@
+package api
+
+// MaxIncrementsIDs is the most ids in an IncrementsRequest.
+const MaxIncrementsIDs = 2000
+
+// IncrementsRequest is the body of POST /v1/increments.
+type IncrementsRequest struct {
+	Collection string   `json:"collection"`
+	IDs        []string `json:"ids"`
+}
+
+// IncrementsResponse lists the counters of the requested entities whose increments do not sum to 0, by id and field.
+type IncrementsResponse struct {
+	Counters []IncrementedCounter `json:"counters"`
+}
+
+// IncrementedCounter gives the two parts of a counter's value. Its entity need not be visible.
+type IncrementedCounter struct {
+	ID         string `json:"id"`
+	Field      string `json:"field"`
+	Initial    int64  `json:"initial"`
+	Increments int64  `json:"increments"` // Their sum, clamped to 64 bits.
+}

@@ -1,0 +1,87 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+const incrementsCallTimeout = 3 * time.Second
+
+// FindIncrements returns the counters of ids that have increments. It asks one full replica of each
+// shard, first that of this region, and fails unless every shard answers. It blocks the calling goroutine.
+func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) ([]api.IncrementedCounter, *api.Error) {
+	shardMap := r.Meta.Current().Map
+	pendingIDs := map[shard.ID][][]byte{}
+	for _, id := range ids {
+		shardID := shard.ForEntity(id, len(shardMap.Shards))
+		pendingIDs[shardID] = append(pendingIDs[shardID], id)
+	}
+	counters := []api.IncrementedCounter{}
+	for attempt := 0; len(pendingIDs) > 0; attempt++ {
+		idsByNode := map[shardmap.NodeID][][]byte{}
+		for shardID, shardIDs := range pendingIDs {
+			replicas := describeReplicas(shardMap, shardMap.Shards[shardID].Full, api.ReplicaFull)
+			if attempt >= len(replicas) {
+				return nil, api.Errorf(api.CodeReplicasUnavailable, "no replica of shard %d answered", shardID)
+			}
+			homeIndex := max(slices.IndexFunc(replicas, func(replica api.Replica) bool { return replica.Region == r.Self.Region }), 0)
+			node := shardmap.NodeID(replicas[(homeIndex+attempt)%len(replicas)].Node)
+			idsByNode[node] = append(idsByNode[node], shardIDs...)
+		}
+		var mutex sync.Mutex // Guards pendingIDs and counters.
+		var calls sync.WaitGroup
+		for node, nodeIDs := range idsByNode {
+			calls.Go(func() {
+				reply := r.callIncrements(node, &storageapi.IncrementsRequest{Collection: collection.ID, IDs: nodeIDs})
+				mutex.Lock()
+				defer mutex.Unlock()
+				isServed := make([]bool, len(nodeIDs))
+				for index, id := range nodeIDs {
+					if shardID := shard.ForEntity(id, len(shardMap.Shards)); reply.Serving.Contains(shardID) {
+						isServed[index] = true
+						delete(pendingIDs, shardID)
+					}
+				}
+				for _, counter := range reply.Counters {
+					// The node may have a newer schema.
+					if counter.Index < len(nodeIDs) && isServed[counter.Index] && int(counter.Field) < len(collection.Fields) {
+						counters = append(counters, api.IncrementedCounter{
+							ID: string(nodeIDs[counter.Index]), Field: collection.Fields[counter.Field].Name, Initial: counter.Initial, Increments: counter.Increments,
+						})
+					}
+				}
+			})
+		}
+		calls.Wait()
+	}
+	slices.SortFunc(counters, func(a, b api.IncrementedCounter) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Field, b.Field))
+	})
+	return slices.Compact(counters), nil
+}
+
+// callIncrements returns a reply that serves no shard if the call fails.
+func (r *Router) callIncrements(node shardmap.NodeID, request *storageapi.IncrementsRequest) storageapi.IncrementsReply {
+	if r.tracker.IsUnreachable(node) {
+		return storageapi.IncrementsReply{}
+	}
+	done := make(chan storageapi.IncrementsReply, 1)
+	r.Transport.Go(node, transport.ClassWrite, storageapi.MethodIncrements, request.AppendTo(nil), incrementsCallTimeout, func(body []byte, err error) {
+		defer transport.Release(body)
+		var reply storageapi.IncrementsReply
+		if err != nil || reply.Decode(body) != nil {
+			reply = storageapi.IncrementsReply{}
+		}
+		done <- reply
+	})
+	return <-done
+}

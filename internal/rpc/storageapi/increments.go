@@ -1,0 +1,70 @@
+package storageapi
+
+import (
+	"math"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// MethodIncrements takes an IncrementsRequest and returns an IncrementsReply.
+const MethodIncrements = 20
+
+// IncrementsRequest asks for the counters of some entities whose increments do not sum to 0.
+type IncrementsRequest struct {
+	Collection schema.CollectionID
+	IDs        [][]byte
+}
+
+// AppendTo encodes the request.
+func (r *IncrementsRequest) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Collection), len(r.IDs))
+	for _, id := range r.IDs {
+		buffer = codec.AppendBytes(buffer, id)
+	}
+	return buffer
+}
+
+// Decode replaces the request with the encoded one.
+func (r *IncrementsRequest) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	r.Collection, r.IDs = schema.CollectionID(reader.Bounded(schema.MaxCollections-1)), r.IDs[:0]
+	for range reader.Count(1) {
+		r.IDs = append(r.IDs, reader.Bytes())
+	}
+	return reader.Finish()
+}
+
+// IncrementedCounter is one counter of an IncrementsReply.
+type IncrementedCounter struct {
+	Index               int // In IncrementsRequest.IDs.
+	Field               schema.FieldID
+	Initial, Increments int64
+}
+
+// IncrementsReply answers for the requested entities of the shards in Serving.
+type IncrementsReply struct {
+	Serving  shard.Set
+	Counters []IncrementedCounter
+}
+
+// AppendTo encodes the reply.
+func (r *IncrementsReply) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(r.Serving.AppendTo(buffer), len(r.Counters))
+	for _, counter := range r.Counters {
+		buffer = append(codec.AppendUvarint(buffer, counter.Index), byte(counter.Field))
+		buffer = codec.AppendVarint(codec.AppendVarint(buffer, counter.Initial), counter.Increments)
+	}
+	return buffer
+}
+
+// Decode replaces the reply with the encoded one.
+func (r *IncrementsReply) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	r.Serving, r.Counters = shard.ReadSet(reader), r.Counters[:0]
+	for range reader.Count(4) {
+		r.Counters = append(r.Counters, IncrementedCounter{reader.Bounded(math.MaxInt32), schema.FieldID(reader.Byte()), reader.Varint(), reader.Varint()})
+	}
+	return reader.Finish()
+}

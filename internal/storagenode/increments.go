@@ -1,0 +1,49 @@
+package storagenode
+
+import (
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+const (
+	maxIncrementsCalls = 16 // In progress at once.
+	idsPerYield        = 256
+)
+
+// newIncrementsHandler returns the handler of storageapi.MethodIncrements, which reads the disk on its own goroutine.
+func (n *Node) newIncrementsHandler() func(*transport.Request) {
+	running := make(chan struct{}, maxIncrementsCalls)
+	return func(call *transport.Request) {
+		if !concurrency.TrySend(running) {
+			call.ReplyError(api.Errorf(api.CodeOverloaded, "%d reads of increments are in progress", maxIncrementsCalls))
+			return
+		}
+		go func() {
+			defer func() { <-running }()
+			if reply, err := n.findIncrements(call.Body); err != nil {
+				call.ReplyError(err)
+			} else {
+				call.Reply(reply.AppendTo(nil))
+			}
+		}()
+	}
+}
+
+func (n *Node) findIncrements(body []byte) (reply storageapi.IncrementsReply, err error) {
+	var request storageapi.IncrementsRequest
+	err = request.Decode(body)
+	servingBefore := n.Coverage().Serving
+	for index := 0; index < len(request.IDs) && err == nil; index++ {
+		if index%idsPerYield == idsPerYield-1 {
+			concurrency.Yield()
+		}
+		err = n.store.VisitIncrementedCounters(request.Collection, request.IDs[index], func(counter *crdt.Field) {
+			reply.Counters = append(reply.Counters, storageapi.IncrementedCounter{Index: index, Field: counter.ID, Initial: counter.Initial, Increments: counter.Sum.Clamp()})
+		})
+	}
+	reply.Serving = servingBefore.Intersect(n.Coverage().Serving)
+	return reply, err
+}
