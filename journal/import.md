@@ -85,3 +85,33 @@ The drift of the host weakens that comparison. On the same slow host, eea7ea6 th
 older commit beside it. The target is missed.
 
 Not built: skipping the memtable's signatures while no search arrives, for about 0.5 us. The first search would then analyze up to 262,144 texts and miss its deadline.
+
+## Initial values or totals
+
+An import of 100, an increment of 50 and an import of a newer export with 150 gave 200, with exit code 0.
+
+| Option | Why not |
+|---|---|
+| Always require `--counters` | Breaks every first import, where both readings agree |
+| Require it if the collection has entities, or the row's entity exists | Breaks the repeated import after a failure, and misses increments that precede their entity |
+| Compare the file with the counter's value | 100 + 50 and 150 + 0 read the same |
+| A conditional `initial` in the write path | Saves a round trip, but adds a kind of refusal and a wire change to every write |
+| Look up both parts of each counter (chosen) | One more request for 2,000 rows, up to four of them ahead of the writes. A new id costs no disk read |
+
+## Quotes at the start of a TSV cell
+
+The titles `"Night drive`, `plain` and `Screen 27"` form one valid RFC 4180 cell, so no parse error shows the problem. The reader
+therefore tests whether the lines of a multi-line record are rows by themselves. If so, it takes the first literally and parses the rest again.
+Switching the whole file to literal quotes at the first bare one was rejected: a file may have `5" disk` unescaped and still quote its cells with line breaks.
+
+This, and the notation of a list column, are exceptions to the rule that no value depends on other rows. A single tag may hold a comma,
+and refusing it in a column that plainly uses `|` would reject files that were read correctly. The two real lists of videos give the same ops as in 0.1.0.
+
+## Op ids for a file of ops
+
+| Option | Why not |
+|---|---|
+| Require an `op_id` on each increment | Breaks documented files |
+| Derive ids from the file's content and modification time | A correction changes every id, a file older than the retry window is refused, a pipe has no time, and a file sent twice on purpose counts once |
+| Write the remaining ops to a second file | Repeating the command still counts twice, and a killed process writes nothing |
+| Save the ids before sending, and delete them on success (chosen) | Works only on the same machine. Ops are matched by content and occurrence, so lines may be added or corrected |

@@ -26,6 +26,7 @@ type importFlags struct {
 	importer.Options
 	delimiter, timeZone string
 	proposeSchema       bool
+	causes              causeCounter
 }
 
 func newImportCommand() *cobra.Command {
@@ -33,8 +34,8 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE --collection NAME",
 		Short: "Load a CSV, TSV or JSON Lines file (- is standard input)",
 		Long: `Load a CSV, TSV or JSON Lines file (- is standard input). Columns match fields by name.
-Counter columns become initial values, so running an import again changes nothing.
-Skipped columns and refused rows are named; if a row is refused, the exit code is 1.`,
+Running an import again changes nothing. A row that would change a counter with increments needs --counters.
+Skipped columns and refused rows are named. The exit code is 0 only if every row is imported.`,
 		Example: `  feeddb import videos.csv --id-column video_id --propose-schema > schema.json
   feeddb schema set videos schema.json
   feeddb import videos.csv --id-column video_id --collection videos`,
@@ -43,7 +44,10 @@ Skipped columns and refused rows are named; if a row is refused, the exit code i
 	connection, output, options, flags := addConnectionFlags(command), addOutputFlags(command), &importFlags{}, command.Flags()
 	flags.StringVar(&options.Collection, "collection", "", "`name` of the collection")
 	flags.StringVar(&options.IDColumn, "id-column", "id", "`column` that holds the entity's id")
-	flags.StringVar(&options.ListSeparator, "list-separator", "|", "`separator` between the elements of keywords and sets")
+	flags.StringVar(&options.ListSeparator, "list-separator", "", "`separator` between the elements of keywords and sets (default |)")
+	flags.StringVar(&options.Counters, "counters", "", "`initial|total`: whether increments are added to the file's counters or included in them (needed only if there are increments)")
+	flags.StringVar(&options.Quotes, "quotes", "", "`escaped|literal`: whether quotes enclose cells or are text (needed only for ambiguous rows)")
+	flags.BoolVar(&options.causes.printsAll, "all-errors", false, "print every refused row, instead of 5 for each cause")
 	flags.StringToStringVar(&options.Renames, "rename", nil, "load a column into a field of another name: `COLUMN=FIELD`")
 	flags.StringVar(&options.delimiter, "delimiter", "", "`character` between cells (default comma, tab, semicolon or |, as in the header)")
 	flags.StringVar(&options.Encoding, "encoding", "", "`name` of the encoding, such as windows-1252 (default UTF-8, or as the byte order mark says)")
@@ -63,8 +67,9 @@ Skipped columns and refused rows are named; if a row is refused, the exit code i
 		}
 		defer input.Close()
 		if !options.proposeSchema {
-			return runImport(command, cluster, input, options.Options, output)
+			return runImport(command, cluster, input, options, output)
 		}
+		options.OnWarning = func(message string) { command.PrintErrln("warning:", message) }
 		proposal, err := importer.ProposeSchema(input, options.Options)
 		if err != nil {
 			return err
@@ -76,11 +81,10 @@ Skipped columns and refused rows are named; if a row is refused, the exit code i
 
 func (f *importFlags) resolveOptions() (err error) {
 	delimiter := strings.NewReplacer(`\t`, "\t", "tab", "\t").Replace(f.delimiter)
+	f.ListSeparator = strings.NewReplacer(`\t`, "\t", `\n`, "\n").Replace(f.ListSeparator)
 	switch {
 	case f.Collection == "" && !f.proposeSchema:
 		return errors.New("--collection is required")
-	case f.ListSeparator == "":
-		return errors.New("--list-separator is empty; expected at least one character")
 	case f.Writer.BatchSize < 1 || f.Writer.Concurrency < 1 || f.Writer.Concurrency > 256:
 		return fmt.Errorf("--batch-size is %d and --concurrency is %d; expected at least 1, and 1 to 256", f.Writer.BatchSize, f.Writer.Concurrency)
 	case utf8.RuneCountInString(delimiter) > 1 || strings.ContainsAny(delimiter, "\"\r\n\uFFFD"):
@@ -94,15 +98,23 @@ func (f *importFlags) resolveOptions() (err error) {
 	return nil
 }
 
-func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, options importer.Options, output *outputFlags) error {
+func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, options *importFlags, output *outputFlags) error {
 	progress := newImportProgress(command.ErrOrStderr(), input)
 	options.OnSkippedColumn = func(column string) {
 		progress.printLine("Skipped column %.80q: it matches no field of %s.", column, options.Collection)
 	}
 	options.OnRefusedRow = func(row importer.RefusedRow) {
-		if row.ID == "" {
+		column := ""
+		if invalid, isValueError := errors.AsType[*importer.ValueError](row.Cause); isValueError {
+			column = invalid.Column
+		}
+		switch {
+		case !options.causes.recordFailure(row.Line, column, row.Cause):
+		case row.ID == "":
 			progress.printLine("Refused line %d: %v", row.Line, row.Cause)
-		} else {
+		case errors.Is(row.Cause, importer.ErrDeletedEntity):
+			progress.printLine("Hidden line %d (id %.80q): %v", row.Line, row.ID, row.Cause)
+		default:
 			progress.printLine("Refused line %d (id %.80q): %v", row.Line, row.ID, row.Cause)
 		}
 	}
@@ -110,8 +122,9 @@ func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, 
 	// This allocation raises its target, and is never touched.
 	defer runtime.KeepAlive(make([]byte, 128<<20))
 	start := time.Now()
-	result, err := importer.Import(command.Context(), cluster, io.TeeReader(input, progress), options)
+	result, err := importer.Import(command.Context(), cluster, io.TeeReader(input, progress), options.Options)
 	progress.bar.Finish()
+	command.PrintErr(options.causes.formatSummary("line"))
 	switch {
 	case client.GetCode(err) == api.CodeCollectionNotFound:
 		return fmt.Errorf("%w; create it with 'feeddb schema set', for which --propose-schema prints a schema", err)
@@ -126,8 +139,17 @@ func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, 
 			printer.Printf("%s had only counters, which alone do not make an entity visible.\n", display.FormatCount(result.CounterOnlyRows, "row"))
 		}
 	})
-	if result.RefusedRows > 0 {
-		return fmt.Errorf("refused %s", display.FormatCount(result.RefusedRows, "row"))
+	var problems []string
+	for _, problem := range []struct {
+		format   string
+		rowCount int
+	}{{"refused %s", result.RefusedRows}, {"ignored %s with a purged id", result.IgnoredRows}, {"left %s with a deleted id hidden", result.DeletedRows}} {
+		if problem.rowCount > 0 {
+			problems = append(problems, fmt.Sprintf(problem.format, display.FormatCount(problem.rowCount, "row")))
+		}
+	}
+	if problems != nil {
+		return errors.New(strings.Join(problems, "; "))
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cli/importer"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
@@ -30,8 +31,14 @@ func describeInput(path string) string {
 	return path
 }
 
-// readJSONValues returns the top-level values of a file; there is at least one.
-func readJSONValues(command *cobra.Command, path string) ([]jsontext.Value, error) {
+// fileValue is a top-level JSON value and the line on which it starts.
+type fileValue struct {
+	jsontext.Value
+	line int
+}
+
+// readJSONValues returns the top-level values of a file; there is at least one. It skips comment lines.
+func readJSONValues(command *cobra.Command, path string) ([]fileValue, error) {
 	input, err := openInput(command, path)
 	if err != nil {
 		return nil, err
@@ -44,10 +51,17 @@ func readJSONValues(command *cobra.Command, path string) ([]jsontext.Value, erro
 		return nil, err
 	case len(text) > api.MaxBodyBytes:
 		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, api.MaxBodyBytes)
-	case len(bytes.TrimSpace(text)) == 0:
+	}
+	for line := range bytes.FieldsFuncSeq(text, func(character rune) bool { return character == '\n' || character == '\r' }) {
+		if importer.IsCommentLine(line) {
+			copy(line, bytes.Repeat([]byte(" "), len(line)))
+		}
+	}
+	if len(bytes.TrimSpace(text)) == 0 {
 		return nil, fmt.Errorf("%s is empty; expected JSON", path)
 	}
-	var values []jsontext.Value
+	var values []fileValue
+	line, previousStart := 1, 0
 	for decoder := jsontext.NewDecoder(bytes.NewReader(text)); ; {
 		value, err := decoder.ReadValue()
 		if err == io.EOF {
@@ -56,7 +70,9 @@ func readJSONValues(command *cobra.Command, path string) ([]jsontext.Value, erro
 		if err != nil {
 			return nil, describeSyntaxError(path, text, err)
 		}
-		values = append(values, value.Clone())
+		start := int(decoder.InputOffset()) - len(value)
+		line, previousStart = line+bytes.Count(text[previousStart:start], []byte("\n")), start
+		values = append(values, fileValue{value.Clone(), line})
 	}
 }
 
@@ -78,7 +94,7 @@ func readJSONFile(command *cobra.Command, path string) (jsontext.Value, error) {
 	if len(values) > 1 {
 		return nil, fmt.Errorf("%s has %d JSON values; expected one", describeInput(path), len(values))
 	}
-	return values[0], nil
+	return values[0].Value, nil
 }
 
 // rawValueUnmarshaler keeps each value of type any as JSON text, so that no integer is rounded.
@@ -87,9 +103,18 @@ var rawValueUnmarshaler = json.UnmarshalFunc(func(text []byte, value *any) error
 	return nil
 })
 
+// integerUnmarshaler accepts every JSON number that is exactly an int64, such as 1200.0.
+var integerUnmarshaler = json.UnmarshalFunc(func(text []byte, value *int64) error {
+	parsed, err := importer.Format{DecimalSeparator: "."}.ParseValue(api.Field{Type: "counter"}, string(text))
+	*value, _ = parsed.(int64)
+	return err
+})
+
+var requestUnmarshalers = json.WithUnmarshalers(json.JoinUnmarshalers(rawValueUnmarshaler, integerUnmarshaler))
+
 // decodeRequest decodes value into an api type, and refuses unknown keys as the server does.
 func decodeRequest(value jsontext.Value, request any) error {
-	err := json.Unmarshal(value, request, json.RejectUnknownMembers(true), json.WithUnmarshalers(rawValueUnmarshaler))
+	err := json.Unmarshal(value, request, json.RejectUnknownMembers(true), requestUnmarshalers)
 	mismatch, isMismatch := errors.AsType[*json.SemanticError](err)
 	switch {
 	case !isMismatch:

@@ -42,7 +42,7 @@ func TestTranscripts(t *testing.T) {
 			shell := transcriptShell{t: t, directory: t.TempDir()}
 			options.Directory = filepath.Join(shell.directory, "cluster")
 			routerURL := clustertest.Start(t, options).GetRouterURLs("a")[0]
-			shell.environment = []string{"FEEDDB_URL=" + routerURL, "PATH=" + filepath.Dir(clustertest.BuildBinary(t)) + ":" + os.Getenv("PATH")}
+			shell.environment = []string{"XDG_STATE_HOME=" + shell.directory, "FEEDDB_URL=" + routerURL, "PATH=" + filepath.Dir(clustertest.BuildBinary(t)) + ":" + os.Getenv("PATH")}
 			if actual := consoleBlockPattern.ReplaceAllStringFunc(string(text), shell.runBlock); *rewriteTranscripts {
 				if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {
 					t.Fatal(err)

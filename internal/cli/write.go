@@ -27,6 +27,7 @@ func init() { register(newWriteCommand) }
 type writeFlags struct {
 	file, afterToken, unfinished         string
 	op                                   api.Op
+	opLines                              []int // For each op of the file, the line on which its top-level value starts.
 	causes                               causeCounter
 	set, initial, increment, add, remove []string
 }
@@ -129,7 +130,8 @@ func (f *writeFlags) beginRun(ops []api.Op) (*resume.Run, error) {
 func (f *writeFlags) buildRequest(command *cobra.Command, cluster *client.Client, arguments []string) (request api.WriteRequest, err error) {
 	switch {
 	case f.file != "" && len(arguments) == 0:
-		if request, err = readOps(command, f.file); err != nil {
+		request, f.opLines, err = readOps(command, f.file)
+		if err != nil {
 			return request, err
 		}
 		// A wrong --url fails here at once, instead of after the retry timeout.
@@ -191,9 +193,10 @@ func parseAssignments[T any](flag string, assignments []string, fields map[strin
 }
 
 // readOps joins the request bodies, arrays of ops and single ops in a file.
-func readOps(command *cobra.Command, path string) (request api.WriteRequest, err error) {
+func readOps(command *cobra.Command, path string) (request api.WriteRequest, opLines []int, err error) {
 	values, err := readJSONValues(command, path)
-	for index, value := range values {
+	for _, located := range values {
+		value := located.Value
 		var part api.WriteRequest
 		var members map[string]jsontext.Value
 		switch {
@@ -206,11 +209,12 @@ func readOps(command *cobra.Command, path string) (request api.WriteRequest, err
 			err = decodeRequest(value, &part.Ops[0])
 		}
 		if err != nil {
-			return request, fmt.Errorf("%s: value %d: %w", describeInput(path), index+1, err)
+			return request, nil, fmt.Errorf("%s: line %d: %w", describeInput(path), located.line, err)
 		}
 		request.After, request.Ops = max(request.After, part.After), append(request.Ops, part.Ops...)
+		opLines = append(opLines, slices.Repeat([]int{located.line}, len(part.Ops))...)
 	}
-	return request, err
+	return request, opLines, err
 }
 
 // reportWriteError lists the failed ops. For a single op, it names the op id that makes a resend safe.
@@ -221,6 +225,9 @@ func (f *writeFlags) reportWriteError(command *cobra.Command, ops []api.Op, err 
 	}
 	for _, failure := range writeError.Failures {
 		if !errors.Is(failure, client.ErrBatchAborted) && f.causes.recordFailure(failure.Index, string(failure.Outcome), failure.Cause) {
+			if f.opLines != nil {
+				command.PrintErrf("line %d: ", f.opLines[failure.Index])
+			}
 			command.PrintErrf("op %d: %v\n", failure.Index, failure.OpError)
 		}
 		if opID := ops[failure.Index].OpID; f.file == "" && opID != "" && failure.Outcome == api.OutcomeUnknown {

@@ -17,7 +17,9 @@ import (
 // BenchmarkImport measures the time per row against a router that only acknowledges, after a round trip to a near region.
 func BenchmarkImport(b *testing.B) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if body, _ := io.ReadAll(request.Body); len(body) > 0 {
+		if body, _ := io.ReadAll(request.Body); request.URL.Path == "/v1/increments" {
+			fmt.Fprint(writer, `{"counters": []}`) // The router's own region answers.
+		} else if len(body) > 0 {
 			time.Sleep(12 * time.Millisecond)
 			fmt.Fprintf(writer, `{"acknowledged": %d}`, bytes.Count(body, []byte(`{"collection"`)))
 		} else {

@@ -83,8 +83,11 @@ type delimitedReader struct {
 	parser *csv.Reader
 	input  *recordingReader
 	header headerCandidate
-	cells  []cell
-	line   int // Of the latest record.
+	quotes string // Options.Quotes.
+	quoteEvidence
+	cells     []cell
+	line      int // Where the latest record starts.
+	lineCount int // Of the records so far.
 }
 
 func openDelimited(input io.Reader, sample []byte, options *Options) (*source, error) {
@@ -92,32 +95,60 @@ func openDelimited(input io.Reader, sample []byte, options *Options) (*source, e
 	if err != nil {
 		return nil, err
 	}
-	reader := &delimitedReader{input: &recordingReader{input: input}, header: header}
-	reader.parser = newCSVReader(reader.input, header.delimiter)
-	reader.parser.ReuseRecord = true
 	columns := slices.Clone(header.columns)
+	cells := make([]cell, len(columns))
 	for index := range columns {
 		if columns[index] == "" {
 			columns[index] = fmt.Sprintf("column %d", index+1)
 		}
-		reader.cells = append(reader.cells, cell{column: columns[index]})
+		cells[index].column = columns[index]
 	}
-	return &source{rowReader: reader, header: columns, delimiter: header.delimiter}, nil
+	newReader := func(input io.Reader, evidence quoteEvidence) *delimitedReader {
+		reader := &delimitedReader{input: &recordingReader{input: input}, header: header, quotes: options.Quotes, quoteEvidence: evidence, cells: cells}
+		reader.restartParser()
+		return reader
+	}
+	// The whole sample's evidence applies from the first row on.
+	sampleReader := newReader(bytes.NewReader(sample[:max(bytes.LastIndexByte(sample, '\n'), len(sample)%sampleBytes)]), quoteEvidence{})
+	for err == nil {
+		_, err = sampleReader.readRow()
+	}
+	return &source{rowReader: newReader(input, sampleReader.quoteEvidence), header: columns, delimiter: header.delimiter}, nil
+}
+
+// restartParser continues at the first byte that has not been taken from the input.
+func (r *delimitedReader) restartParser() {
+	r.input.rewind()
+	r.parser = newCSVReader(r.input, r.header.delimiter)
+	r.parser.ReuseRecord = true
 }
 
 func (r *delimitedReader) readRow() (row, error) {
 	for {
 		record, err := r.parser.Read()
-		rawRecord := r.input.takeUpTo(r.parser.InputOffset())
-		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-			r.line = parseError.StartLine
-			record, err = r.splitWithLiteralQuotes(rawRecord, parseError)
-		} else if errors.Is(err, errRowTooLong) {
-			return row{}, fmt.Errorf("after line %d: %w; a closing quote may be missing", r.line, err)
-		} else if err != nil {
+		rawRecord := r.input.peekUpTo(r.parser.InputOffset())
+		if _, isSyntaxError := errors.AsType[*csv.ParseError](err); err != nil && !isSyntaxError && !errors.Is(err, errRowTooLong) {
 			return row{}, err
-		} else {
-			r.line, _ = r.parser.FieldPos(0)
+		}
+		text, isOneLine := bytes.TrimLeft(rawRecord, "\r\n"), false
+		start := len(rawRecord) - len(text)
+		r.line = r.lineCount + 1 + bytes.Count(rawRecord[:start], newline)
+		firstLineEnd := bytes.IndexByte(text, '\n')
+		if bytes.IndexByte(text, '"') >= 0 && (firstLineEnd >= 0 || !errors.Is(err, errRowTooLong)) {
+			record, isOneLine, err = r.resolveQuotes(quotedRecord{splitLines(text), record, err})
+			isOneLine = isOneLine || r.line < r.header.line && err != nil // A title's quote does not absorb the header.
+		}
+		if errors.Is(err, errRowTooLong) && !isOneLine {
+			return row{}, fmt.Errorf("line %d: %w; a closing quote may be missing", r.line, err)
+		}
+		hasMoreLines := isOneLine && firstLineEnd >= 0 && firstLineEnd+1 < len(text)
+		if hasMoreLines {
+			rawRecord = rawRecord[:start+firstLineEnd+1]
+		}
+		r.lineCount += bytes.Count(rawRecord, newline)
+		r.input.discardBytes(len(rawRecord))
+		if hasMoreLines {
+			r.restartParser()
 		}
 		if r.line <= r.header.line {
 			continue
@@ -125,24 +156,42 @@ func (r *delimitedReader) readRow() (row, error) {
 		if err != nil {
 			return row{line: r.line, syntaxError: err}, nil
 		}
-		trimmed := trimCells(record)
-		if len(trimmed) == 0 || slices.Equal(trimmed, r.header.columns) {
-			continue // An empty row, or the header of a concatenated file.
+		if r.isSkipped(record) {
+			continue
 		}
-		if len(record) < len(r.cells) || len(trimmed) > len(r.cells) {
-			return row{line: r.line, syntaxError: fmt.Errorf("the row starting with %.40q has a cell count of %d; the header has %d", record[0], len(record), len(r.cells))}, nil
+		if !r.hasHeaderWidth(record) {
+			return row{line: r.line, syntaxError: fmt.Errorf("the row starting with %.40q has a cell count of %d; the header has %d; add the missing cells, or quote a cell that holds %q",
+				record[0], len(record), len(r.cells), r.header.delimiter)}, nil
 		}
 		r.fillCells(record, rawRecord)
 		return row{line: r.line, cells: r.cells}, nil
 	}
 }
 
+var newline = []byte("\n")
+
+func splitLines(text []byte) []string {
+	return strings.Split(strings.ReplaceAll(string(bytes.TrimRight(text, "\r\n")), "\r\n", "\n"), "\n")
+}
+
+// isSkipped recognizes an empty row, a code fence, and the header of a concatenated file, which may bring its byte order mark.
+func (r *delimitedReader) isSkipped(record []string) bool {
+	first := strings.TrimSpace(record[0])
+	return (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0 ||
+		strings.Trim(strings.TrimPrefix(first, "\ufeff"), `"`) == r.header.columns[0] && slices.Equal(trimCells(record[1:]), r.header.columns[1:])
+}
+
+// hasHeaderWidth reports whether record has a cell for each column, and only empty ones after those.
+func (r *delimitedReader) hasHeaderWidth(record []string) bool {
+	return len(record) >= len(r.cells) && len(trimCells(record[len(r.cells):])) == 0
+}
+
 // fillCells drops the spaces around a value, unless they are inside its quotes.
 func (r *delimitedReader) fillCells(record []string, rawRecord []byte) {
 	for index := range r.cells {
 		text, kind := strings.TrimSpace(record[index]), cellText
-		if text == "" {
-			kind = cellEmpty
+		if text == "" || text == `\N` { // NULL, as PostgreSQL and MySQL export it.
+			text, kind = "", cellEmpty
 		} else if text != record[index] && isQuotedIn(rawRecord, record[index]) {
 			text = record[index]
 		}
@@ -155,48 +204,37 @@ func isQuotedIn(rawRecord []byte, value string) bool {
 	return strings.Contains(strings.ReplaceAll(string(rawRecord), "\r\n", "\n"), quoted)
 }
 
-// splitWithLiteralQuotes reads a line from a writer that does not escape quotes, as is usual in TSV.
-// The result counts only if it has as many cells as the header.
-func (r *delimitedReader) splitWithLiteralQuotes(rawRecord []byte, parseError *csv.ParseError) ([]string, error) {
-	if parseError.Line != parseError.StartLine {
-		return nil, fmt.Errorf("a quote is not closed, so all rows up to line %d are refused", parseError.Line)
-	}
-	line := strings.Trim(string(rawRecord), "\r\n")
-	var record []string
-	if r.header.delimiter == '\t' {
-		record = strings.Split(line, "\t")
-	} else if errors.Is(parseError, csv.ErrBareQuote) {
-		parser := newCSVReader(strings.NewReader(line), r.header.delimiter)
-		parser.LazyQuotes = true
-		record, _ = parser.Read() // A failure leaves too few cells.
-	}
-	if len(record) != len(r.cells) {
-		return nil, fmt.Errorf("byte %d: %w", parseError.Column, parseError.Err)
-	}
-	return record, nil
-}
-
 var errRowTooLong = fmt.Errorf("a row exceeds the limit of %d bytes", maxRowBytes)
 
 // recordingReader keeps the bytes of the record that is being parsed, and bounds their number.
 type recordingReader struct {
-	input    io.Reader
-	recorded bytes.Buffer
-	offset   int64 // Of the first byte of recorded.
+	input     io.Reader
+	recorded  bytes.Buffer
+	offset    int64 // Of the first byte of recorded, counted from the last rewind.
+	readCount int   // The length of the prefix of recorded that Read has returned since then.
 }
 
-func (r *recordingReader) Read(buffer []byte) (int, error) {
-	if r.recorded.Len() > maxRowBytes {
+func (r *recordingReader) Read(buffer []byte) (count int, err error) {
+	switch {
+	case r.readCount < r.recorded.Len():
+		count = copy(buffer, r.recorded.Bytes()[r.readCount:])
+	case r.recorded.Len() > maxRowBytes:
 		return 0, errRowTooLong
+	default:
+		count, err = r.input.Read(buffer)
+		r.recorded.Write(buffer[:count])
 	}
-	count, err := r.input.Read(buffer)
-	r.recorded.Write(buffer[:count])
+	r.readCount += count
 	return count, err
 }
 
-// takeUpTo removes and returns the bytes before offset. They are valid until the next Read.
-func (r *recordingReader) takeUpTo(offset int64) []byte {
-	taken := r.recorded.Next(int(offset - r.offset))
-	r.offset = offset
-	return taken
+// peekUpTo returns the recorded bytes before offset. They are valid until the next Read.
+func (r *recordingReader) peekUpTo(offset int64) []byte { return r.recorded.Bytes()[:offset-r.offset] }
+
+func (r *recordingReader) discardBytes(count int) {
+	r.recorded.Next(count)
+	r.offset, r.readCount = r.offset+int64(count), r.readCount-count
 }
+
+// rewind makes Read return the recorded bytes again.
+func (r *recordingReader) rewind() { r.offset, r.readCount = 0, 0 }

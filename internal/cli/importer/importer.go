@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/feeddb/feeddb/api"
@@ -19,6 +20,9 @@ import (
 // so that the invalid values of a small file are reported in order.
 const sequentialLineCount = 10_000
 
+// maxPendingLookups is the number of batches that are read ahead while their lookups are in progress.
+const maxPendingLookups = 4
+
 // Options describes a file and its destination.
 type Options struct {
 	Collection string
@@ -26,15 +30,19 @@ type Options struct {
 	Renames    map[string]string // The field of each column that is named differently.
 	Delimiter  rune              // 0 detects a comma, tab, semicolon or vertical bar.
 	Encoding   string            // Of a file without a byte order mark. The default is UTF-8.
+	Quotes     string            // QuotesEscaped, QuotesLiteral, or "" to decide by the content.
+	Counters   string            // CountersInitial, CountersTotal, or "" to stop where they differ.
 	Format
 	Writer client.WriterOptions
 
 	// Import requires both callbacks. Each may run concurrently with the other, but not with itself.
 	OnSkippedColumn func(column string)
 	OnRefusedRow    func(RefusedRow)
+	// OnWarning, if set, receives the problems that ProposeSchema finds in the file.
+	OnWarning func(message string)
 }
 
-// RefusedRow describes a row of which nothing was written.
+// RefusedRow describes a row that is not imported. Nothing of it was written, unless its entity is deleted.
 type RefusedRow struct {
 	Line  int
 	ID    string // Empty if the row has none.
@@ -45,6 +53,9 @@ type RefusedRow struct {
 type Result struct {
 	ImportedRows int `json:"imported_rows"`
 	RefusedRows  int `json:"refused_rows"`
+	// IgnoredRows have the id of a purged entity, and DeletedRows that of a deleted one. They are neither imported nor refused.
+	IgnoredRows int `json:"ignored_rows"`
+	DeletedRows int `json:"deleted_rows"`
 	// CounterOnlyRows are imported rows with no register or set element. They make no entity visible.
 	CounterOnlyRows int `json:"counter_only_rows"`
 }
@@ -55,6 +66,12 @@ func (o *Options) open(input io.Reader) (*source, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
+	if !slices.Contains([]string{"", QuotesEscaped, QuotesLiteral}, o.Quotes) {
+		return nil, fmt.Errorf("--quotes is %q; expected escaped or literal", o.Quotes)
+	}
+	if !slices.Contains([]string{"", CountersInitial, CountersTotal}, o.Counters) {
+		return nil, fmt.Errorf("--counters is %q; expected initial or total", o.Counters)
+	}
 	file, err := openSource(input, o)
 	if err == nil {
 		o.mayUseDecimalComma = file.delimiter == ';'
@@ -62,8 +79,8 @@ func (o *Options) open(input io.Reader) (*source, error) {
 	return file, err
 }
 
-// Import writes each row of input as one op. Counters become initial values, so a repeated import
-// changes nothing. An invalid row is refused alone; any other failure ends the import with an error.
+// Import writes each row of input as one op. A repeated import changes nothing.
+// An invalid row is refused alone; any other failure ends the import with an error.
 func Import(ctx context.Context, cluster *client.Client, input io.Reader, options Options) (Result, error) {
 	file, err := options.open(input)
 	if err != nil {
@@ -79,35 +96,70 @@ func Import(ctx context.Context, cluster *client.Client, input io.Reader, option
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	job := &importJob{writer: cluster.NewWriter(ctx, options.Writer), cancel: cancel, onRefusedRow: options.OnRefusedRow}
-	err = errors.Join(job.writeRows(ctx, file, mapper), job.writer.Close())
-	return job.result, cmp.Or(err, context.Cause(ctx))
+	job := &importJob{options: &options, cluster: cluster, mapper: mapper, writer: cluster.NewWriter(ctx, options.Writer), cancel: cancel}
+	err = errors.Join(job.writeRows(ctx, file), job.writer.Close())
+	return job.result, cmp.Or(context.Cause(ctx), err)
 }
 
 type importJob struct {
-	writer *client.Writer
-	cancel context.CancelCauseFunc
+	options *Options
+	cluster *client.Client
+	mapper  *columnMapper
+	writer  *client.Writer
+	cancel  context.CancelCauseFunc
 
-	mutex        sync.Mutex // Guards result and serializes onRefusedRow.
-	result       Result
-	onRefusedRow func(RefusedRow)
+	mutex  sync.Mutex // Guards result and serializes options.OnRefusedRow.
+	result Result
 }
 
-var errNoValues = errors.New("the row has no value for any field")
+var (
+	errNoValues     = errors.New("the row has no value for any field")
+	errPurgedEntity = errors.New("the entity is purged, so the row has no effect; give it another id")
+	// ErrDeletedEntity is the Cause of a row that was written to a deleted entity.
+	ErrDeletedEntity = errors.New("the entity is deleted, so the row stays hidden until 'feeddb write COLLECTION ID --restore'")
+)
 
-func (j *importJob) writeRows(ctx context.Context, file *source, mapper *columnMapper) error {
-	workers := startRowWorkers(func(input row) { j.writeRow(input, mapper) })
+func (j *importJob) writeRows(ctx context.Context, file *source) error {
+	rows, readError := file.readBatch()
+	if err := checkSampleIDs(rows, j.options, file.header); err != nil {
+		return err
+	}
+	if err := j.mapper.bindRows(rows); err != nil {
+		return err
+	}
+	j.mapper.observeLists(rows)
+	workers := startRowWorkers(j.writeRow)
 	defer workers.waitForRows()
-	for ctx.Err() == nil {
-		input, err := file.readRow()
-		if err == io.EOF {
-			break
-		}
-		if err = cmp.Or(err, mapper.bindColumns(input.cells)); err != nil {
+	var pending []rowBatch
+	for ; ctx.Err() == nil; rows, readError = file.readBatch() {
+		if err := j.mapper.bindRows(rows); err != nil {
 			return err
 		}
+		batch := rowBatch{rows: rows}
+		if j.options.Counters == "" {
+			batch.increments = j.startLookup(ctx, rows)
+		}
+		pending = append(pending, batch)
+		for len(pending) > 0 && (readError != nil || len(pending) > maxPendingLookups || pending[0].isReady()) {
+			if err := j.writeBatch(pending[0], workers); err != nil {
+				return err
+			}
+			pending = slices.Delete(pending, 0, 1)
+		}
+		if readError != nil {
+			return ignoreEOF(readError)
+		}
+	}
+	return nil
+}
+
+func (j *importJob) writeBatch(batch rowBatch, workers *rowWorkers) error {
+	if err := j.checkCounters(batch); err != nil {
+		return err
+	}
+	for _, input := range batch.rows {
 		if input.line <= sequentialLineCount {
-			j.writeRow(input, mapper)
+			j.writeRow(input)
 		} else {
 			workers.addRow(input)
 		}
@@ -115,40 +167,50 @@ func (j *importJob) writeRows(ctx context.Context, file *source, mapper *columnM
 	return nil
 }
 
-func (j *importJob) writeRow(input row, mapper *columnMapper) {
-	op, err := mapper.convertRow(input)
+func (j *importJob) writeRow(input row) {
+	op, err := j.mapper.convertRow(input)
 	line, id, isCounterOnly := input.line, op.ID, len(op.Set)+len(op.Add) == 0
 	if err == nil && isCounterOnly && len(op.Initial) == 0 {
 		err = errNoValues
 	}
+	if j.options.Counters == CountersTotal {
+		for field, total := range op.Initial {
+			putEntry(&op.Set, field, any(total))
+		}
+		op.Initial = nil
+	}
 	if err == nil {
-		err = j.writer.AddFunc(op, func(err error) { j.recordWrite(line, id, isCounterOnly, err) })
+		err = j.writer.AddResultFunc(op, func(state api.EntityState, err error) { j.recordWrite(line, id, isCounterOnly, state, err) })
 	}
 	if err != nil {
-		j.recordRefusal(RefusedRow{line, id, err})
+		j.reportRow(&j.result.RefusedRows, RefusedRow{line, id, err})
 	}
 }
 
-func (j *importJob) recordWrite(line int, id string, isCounterOnly bool, err error) {
-	if cause, ok := errors.AsType[*api.Error](err); ok && cause.Code.HTTPStatus() == http.StatusBadRequest {
-		j.recordRefusal(RefusedRow{line, id, cause})
-		return
-	}
-	if err != nil {
+func (j *importJob) recordWrite(line int, id string, isCounterOnly bool, state api.EntityState, err error) {
+	switch cause, isAPIError := errors.AsType[*api.Error](err); {
+	case isAPIError && cause.Code.HTTPStatus() == http.StatusBadRequest:
+		j.reportRow(&j.result.RefusedRows, RefusedRow{line, id, cause})
+	case err != nil:
 		j.cancel(fmt.Errorf("line %d: %w", line, err))
-		return
-	}
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	j.result.ImportedRows++
-	if isCounterOnly {
-		j.result.CounterOnlyRows++
+	case state == api.EntityPurged:
+		j.reportRow(&j.result.IgnoredRows, RefusedRow{line, id, errPurgedEntity})
+	case state == api.EntityDeleted:
+		j.reportRow(&j.result.DeletedRows, RefusedRow{line, id, ErrDeletedEntity})
+	default:
+		j.mutex.Lock()
+		defer j.mutex.Unlock()
+		j.result.ImportedRows++
+		if isCounterOnly {
+			j.result.CounterOnlyRows++
+		}
 	}
 }
 
-func (j *importJob) recordRefusal(refused RefusedRow) {
+// reportRow adds a row that is not imported to rowCount, which is a member of j.result.
+func (j *importJob) reportRow(rowCount *int, refused RefusedRow) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.result.RefusedRows++
-	j.onRefusedRow(refused)
+	*rowCount++
+	j.options.OnRefusedRow(refused)
 }

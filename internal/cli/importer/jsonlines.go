@@ -27,8 +27,8 @@ func newJSONLinesReader(input io.Reader) *jsonLinesReader {
 func (r *jsonLinesReader) readRow() (row, error) {
 	for r.scanner.Scan() {
 		r.line++
-		text := bytes.TrimSpace(r.scanner.Bytes())
-		if len(text) == 0 {
+		text := bytes.TrimSpace(bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff"))) // A concatenated file may bring its byte order mark.
+		if len(text) == 0 || IsCommentLine(text) {
 			continue
 		}
 		if err := r.splitObject(text); err != nil {
@@ -67,7 +67,7 @@ func (r *jsonLinesReader) splitObject(text []byte) error {
 		}
 		r.cells = append(r.cells, newJSONCell(column, value))
 	}
-	if rest := text[r.decoder.InputOffset():]; len(rest) > 0 {
+	if rest := text[r.decoder.InputOffset():]; len(rest) > 0 && string(rest) != "," {
 		return fmt.Errorf("%.20q follows the object", rest)
 	}
 	return nil

@@ -15,9 +15,11 @@ const maxColumns = 10_000
 
 // binding is the use of one column. The zero value skips it.
 type binding struct {
-	field     string
-	fieldType string
-	isID      bool
+	field       string
+	fieldType   string
+	isID        bool
+	isReference bool // The column is a keyword that is named like an id.
+	listStyle
 }
 
 // columnMapper matches columns to fields, and converts rows to ops.
@@ -90,6 +92,7 @@ func (m *columnMapper) addBinding(column string) (binding, error) {
 		return binding{}, err
 	}
 	use := binding{field: field, fieldType: m.fields[field].Type, isID: isColumnFor(m.options.IDColumn, column, m.header)}
+	use.isReference = use.fieldType == "keyword" && idNamePattern.MatchString(splitWords(column))
 	m.bindings[column] = use
 	if use == (binding{}) {
 		m.options.OnSkippedColumn(column)
@@ -137,6 +140,38 @@ func (m *columnMapper) checkColumns(cells []cell) error {
 	return nil
 }
 
+// observeLists sets the listStyle of each list column from the bound rows of the sample, which must then be bound again.
+func (m *columnMapper) observeLists(sample []row) {
+	for _, input := range sample {
+		for _, value := range input.cells {
+			if value.kind != cellJSONValue && (value.fieldType == "keywords" || value.fieldType == "set") {
+				use := m.bindings[value.column]
+				use.observeValue(strings.TrimSpace(value.text))
+				m.bindings[value.column] = use
+			}
+		}
+	}
+}
+
+func (m *columnMapper) bindRows(rows []row) error {
+	for _, input := range rows {
+		if err := m.bindColumns(input.cells); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ValueError is the cause of a row that is refused for one of its cells.
+type ValueError struct {
+	Column, Text string
+	Cause        error
+}
+
+func (e *ValueError) Error() string {
+	return fmt.Sprintf("column %q is %.80q: %v", e.Column, e.Text, e.Cause)
+}
+
 // convertRow returns the op for a row whose columns are bound. It is safe for concurrent use.
 func (m *columnMapper) convertRow(input row) (api.Op, error) {
 	op := api.Op{Collection: m.options.Collection}
@@ -149,11 +184,11 @@ func (m *columnMapper) convertRow(input row) (api.Op, error) {
 	}
 	for _, value := range input.cells {
 		if err := m.addCell(&op, value); err != nil && firstError == nil {
-			firstError = fmt.Errorf("column %q is %.80q: %w", value.column, value.text, err)
+			firstError = &ValueError{value.column, value.text, err}
 		}
 	}
 	if op.ID == "" {
-		return op, cmp.Or(firstError, fmt.Errorf("the id column %q is empty or absent", m.options.IDColumn))
+		return op, cmp.Or(firstError, fmt.Errorf("the id column %q is empty or absent; fill it in, or name another with --id-column", m.options.IDColumn))
 	}
 	if m.header != nil && isTotalsRow(&op) {
 		return op, fmt.Errorf("id %q with only numbers beside it is a spreadsheet's totals row", op.ID)
@@ -169,13 +204,22 @@ func (m *columnMapper) addCell(op *api.Op, input cell) error {
 		}
 		op.ID = input.text
 	}
+	if use.isID || use.isReference {
+		if err := checkIdentifier(input); err != nil {
+			return err
+		}
+	}
 	if use.field == "" {
 		return nil
 	}
 	value, err := m.options.parseCell(use.fieldType, input)
 	switch {
+	case err != nil && isMissingMarker(input.text):
+		return fmt.Errorf("%w; leave a missing value empty", err)
 	case err != nil:
 		return err
+	case input.kind != cellJSONString && isRoundedNumber(input.text) && slices.Contains([]string{"keyword", "keywords", "set"}, use.fieldType):
+		return errRoundedNumber
 	case use.fieldType != "counter" && use.fieldType != "set":
 		putEntry(&op.Set, use.field, value)
 	case value == nil:

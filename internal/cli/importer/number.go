@@ -57,6 +57,10 @@ func (f *Format) parseNumber(text string) (float64, error) {
 // the usualSeparator of the field's type (1,234 for a counter, 1.234 for a number), in a file that
 // shows no sign of a decimal comma.
 func (f *Format) normalizeNumber(text string, usualSeparator rune) (string, error) {
+	integer, fraction, _ := strings.Cut(text, ".")
+	if f.DecimalSeparator != "," && integer != "" && len(fraction) != 3 && len(text) <= maxNumberBytes && isDigits(integer) && isDigits(fraction) {
+		return text, nil // The usual spelling needs no pattern.
+	}
 	text = strings.ReplaceAll(norm.NFKC.String(text), "−", "-")
 	decimalIndex := strings.LastIndexAny(text, ".,")
 	switch {
@@ -70,7 +74,7 @@ func (f *Format) normalizeNumber(text string, usualSeparator rune) (string, erro
 	case groupedIntegerPattern.MatchString(text):
 		decimalIndex = -1
 	}
-	integer, fraction := text, ""
+	integer, fraction = text, ""
 	if decimalIndex >= 0 {
 		integer, fraction = text[:decimalIndex], "."+text[decimalIndex+1:]
 	}
@@ -82,3 +86,5 @@ func (f *Format) normalizeNumber(text string, usualSeparator rune) (string, erro
 	}
 	return integer + fraction, nil
 }
+
+func isDigits(text string) bool { return strings.TrimLeft(text, "0123456789") == "" }

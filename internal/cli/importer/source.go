@@ -19,6 +19,7 @@ import (
 const (
 	sampleBytes = 256 << 10 // The format and the header are found in this prefix of the file.
 	maxRowBytes = 8 << 20
+	codeFence   = "```"
 )
 
 type cellKind uint8
@@ -97,6 +98,12 @@ func openSource(input io.Reader, options *Options) (*source, error) {
 	default:
 		return openDelimited(text, sample, options)
 	}
+}
+
+// IsCommentLine reports whether a line between JSON values is a comment or a Markdown code fence.
+func IsCommentLine(line []byte) bool {
+	line = bytes.TrimSpace(line)
+	return bytes.HasPrefix(line, []byte("#")) || bytes.HasPrefix(line, []byte("//")) || bytes.HasPrefix(line, []byte(codeFence)) && !bytes.ContainsAny(line, "{[")
 }
 
 // carriageReturnReader reads a file whose lines end in CR alone.

@@ -16,12 +16,12 @@ import (
 
 var (
 	errNotTimestamp     = errors.New("expected a date, such as 2024-03-25 or 2024-03-25T14:05:00Z")
-	errNumericTimestamp = errors.New("a number is read as a date only if it is Unix seconds or milliseconds; format spreadsheet dates as 2024-03-25")
+	errNumericTimestamp = errors.New("a number is read as a date only if it is a Unix time; format spreadsheet dates as 2024-03-25")
 	errAmbiguousDate    = errors.New("the order of day and month is ambiguous; pass --date-order dmy or --date-order mdy")
 	errAmbiguousYear    = errors.New("no number is a four-digit year; pass --date-order dmy, mdy, ymd or ydm")
 
 	numericDatePattern = regexp.MustCompile(`^(\d{1,4})[-/.](\d{1,2})[-/.](\d{1,4})(?:(?:T|,? +)(.+))?$`)
-	unixTimePattern    = regexp.MustCompile(`^(?:(\d{9,10})(\.\d{1,9})?|(\d{13}))$`)
+	unixTimePattern    = regexp.MustCompile(`^(?:(\d{9,10})(\.\d{1,9})?|(\d{13})(\d{3}|\d{6})?(?:\.0)?)$`)
 
 	// timestampLayouts are the accepted spellings once a numeric date has been rewritten as year-month-day.
 	timestampLayouts = func() (layouts []string) {
@@ -89,7 +89,8 @@ func parseUnixTime(text string) (time.Time, error) {
 	seconds, _ := strconv.ParseInt(match[1], 10, 64)
 	fraction, _ := time.ParseDuration("0" + match[2] + "s")
 	milliseconds, _ := strconv.ParseInt(match[3], 10, 64)
-	return time.UnixMilli(seconds*1000 + milliseconds).Add(fraction), nil
+	submilliseconds, _ := time.ParseDuration("0." + match[4] + "ms")
+	return time.UnixMilli(seconds*1000 + milliseconds).Add(fraction + submilliseconds), nil
 }
 
 // reorderDate returns the three numbers of a date as year-month-day.

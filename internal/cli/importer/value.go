@@ -10,13 +10,12 @@ import (
 	"unicode/utf8"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Format says how values are spelled. The zero value accepts every unambiguous spelling.
 type Format struct {
-	ListSeparator    string         // Between the elements of keywords and sets. The default is "|".
+	ListSeparator    string         // Between the elements of keywords and sets. Without it, only "|" is unambiguous.
 	DecimalSeparator string         // ".", "," or "".
 	DateOrder        string         // "dmy", "mdy", "ymd", "ydm" or "".
 	TimeZone         *time.Location // Of timestamps without an offset. The default is UTC.
@@ -41,6 +40,7 @@ func (f Format) ParseValue(field api.Field, text string) (any, error) {
 	if text == "" {
 		return nil, nil
 	}
+	f.ListSeparator = cmp.Or(f.ListSeparator, defaultListSeparator)
 	return f.parseCell(field.Type, cell{text: text, kind: cellText})
 }
 
@@ -76,6 +76,11 @@ func (f Format) parseCell(fieldType string, input cell) (any, error) {
 	}
 }
 
+// isMissingMarker reports whether text is a word that some program writes for a missing value.
+func isMissingMarker(text string) bool {
+	return slices.ContainsFunc([]string{"NULL", "None", "NaN", "NaT", "NA", "N/A", "#N/A", "-"}, func(marker string) bool { return strings.EqualFold(marker, text) })
+}
+
 func parseString(input cell) (string, error) {
 	if input.kind == cellJSONValue && (input.text[0] == '[' || input.text[0] == '{') {
 		return "", errors.New("expected a string")
@@ -102,28 +107,4 @@ func parseBoolean(text string) (bool, error) {
 	default:
 		return false, errors.New("expected true, false, yes, no, 1 or 0")
 	}
-}
-
-// parseList accepts a JSON array, or elements between list separators.
-func (f *Format) parseList(input cell) ([]string, error) {
-	elements := []string{}
-	var array []jsontext.Value
-	mayBeArray := input.kind == cellJSONValue || input.text == "[]" || strings.HasPrefix(input.text, `["`)
-	if mayBeArray && json.Unmarshal([]byte(input.text), &array) == nil {
-		for _, value := range array {
-			element, err := parseString(newJSONCell(input.column, value))
-			if err != nil || value.Kind() == 'n' {
-				return nil, errors.New("expected an array of strings")
-			}
-			elements = append(elements, element)
-		}
-		return elements, nil
-	}
-	text, err := parseString(input)
-	for element := range strings.SplitSeq(text, cmp.Or(f.ListSeparator, "|")) {
-		if element = strings.TrimSpace(element); element != "" {
-			elements = append(elements, element)
-		}
-	}
-	return elements, err
 }

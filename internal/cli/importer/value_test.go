@@ -36,6 +36,7 @@ func TestParseValue(t *testing.T) {
 		{"timestamp", Format{}, []string{
 			"2024-03-25T14:05:00.000Z", "2024-03-25 14:05", "2024-03-25t14:05:00z", "2024-03-25T19:35:00+0530", "2024-03-25 15:05:00+01", "2024/03/25 14:05:00 UTC",
 			"25.03.2024 14:05", "3/25/2024 2:05 pm", "25 Mar 2024 14:05:00", "Mon, 25 Mar 2024 14:05:00 GMT", "1711375500", "1711375500.0", "1711375500000",
+			"1711375500000000", "1711375500000000000",
 		}, "2024-03-25T14:05:00Z"},
 		{"timestamp", Format{TimeZone: time.FixedZone("", 9*3600)}, []string{"2024-03-25 09:00"}, "2024-03-25T00:00:00Z"},
 		{"timestamp", Format{}, []string{"01/02/2024", "18.01.11"}, "error: --date-order"},
@@ -44,6 +45,13 @@ func TestParseValue(t *testing.T) {
 		{"timestamp", Format{}, []string{"45376", "45376.58"}, "error: spreadsheet"},
 		{"timestamp", Format{}, []string{"2024-02-30", "yesterday", "2024-03-25 14:05 EST"}, "error: expected a date"},
 		{"keywords", Format{}, []string{"a|b c", " a | b c |", `["a", "b c"]`}, "[a b c]"},
+		{"keywords", Format{}, []string{
+			`['a', 'b c']`, `[ "a", 'b\x20c', ]`, `[u'a', u'b c']`, `['a' 'b c']`, `('a', 'b c')`, `{'a', 'b c'}`, `{a,"b c"}`, `[a, b c]`, `c("a", "b c")`,
+		}, "[a b c]"},
+		{"keywords", Format{}, []string{`["it's", 'a|b, \'c\'']`}, "[it's a|b, 'c']"},
+		{"keywords", Format{}, []string{"[]", "{}", "set()"}, "[]"},
+		{"keywords", Format{}, []string{"[HD]|[Live]"}, "[[HD] [Live]]"},
+		{"keywords", Format{}, []string{`['a', 'b`, `['a', ...]`, `['a', None]`, `[['a']]`, `{'a': 1}`, `[{'a': 1}]`}, "error: expected an array"},
 		{"set", Format{ListSeparator: ";"}, []string{"a|b;c"}, "[a|b c]"},
 		{"json", Format{}, []string{"{a}"}, "error: expected JSON"},
 		{"text", Format{}, []string{"Zo\xeb"}, "error: --encoding"},

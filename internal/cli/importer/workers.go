@@ -3,15 +3,13 @@ package importer
 import (
 	"hash/maphash"
 	"runtime"
-	"slices"
 	"sync"
 )
 
 const (
 	maxWorkers = 8 // More would wait for the one goroutine that reads the file.
 	// chunkBytes is the approximate memory of the rows that are handed to a worker together.
-	chunkBytes        = 128 << 10
-	cellOverheadBytes = 80
+	chunkBytes = 128 << 10
 )
 
 // rowWorkers processes rows in parallel. Rows with the same id go to the same worker, and keep their order.
@@ -43,18 +41,12 @@ func startRowWorkers(processRow func(row)) *rowWorkers {
 	return workers
 }
 
-// addRow queues a copy of a row whose columns are bound.
+// addRow queues a row whose columns are bound.
 func (w *rowWorkers) addRow(input row) {
-	id, byteCount := "", cellOverheadBytes
-	for _, value := range input.cells {
-		if byteCount += cellOverheadBytes + len(value.text); value.isID {
-			id = value.text
-		}
-	}
-	queue := &w.queues[maphash.String(w.seed, id)%uint64(len(w.queues))]
-	input.cells = slices.Clone(input.cells)
+	queue := &w.queues[maphash.String(w.seed, input.getID())%uint64(len(w.queues))]
 	queue.pending = append(queue.pending, input)
-	if queue.pendingBytes += byteCount; queue.pendingBytes >= chunkBytes {
+	queue.pendingBytes += input.estimateBytes()
+	if queue.pendingBytes >= chunkBytes {
 		queue.chunks <- queue.pending
 		queue.pending, queue.pendingBytes = make([]row, 0, len(queue.pending)), 0
 	}

@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The values of Options.Quotes.
+const (
+	QuotesEscaped = "escaped" // A quote at the start of a cell encloses it, as in RFC 4180.
+	QuotesLiteral = "literal" // Quotes are text, and each line is a row.
+)
+
+// quoteEvidence is what the records so far show about the program that wrote the file.
+type quoteEvidence struct {
+	hasEscaped bool // A record is valid only if quotes enclose cells.
+	hasLiteral bool // A TSV record is valid only if quotes are text.
+}
+
+// quotedRecord is the result of parsing a record with a quote as RFC 4180.
+type quotedRecord struct {
+	lines []string // The text that the parser consumed. Neither the first nor the last line is empty.
+	cells []string
+	err   error
+}
+
+// resolveQuotes returns the cells of a record. If isOneLine is set they are those of its first line, and the
+// other lines are further rows. Most TSV writers do not escape quotes, so a cell such as `"Night drive`
+// would otherwise absorb every row up to the next quote.
+func (r *delimitedReader) resolveQuotes(record quotedRecord) (cells []string, isOneLine bool, err error) {
+	literalCells := func() []string { return strings.Split(record.lines[0], string(r.header.delimiter)) }
+	isTSV, isMultiline := r.header.delimiter == '\t', len(record.lines) > 1
+	if r.quotes == QuotesLiteral {
+		return literalCells(), true, nil
+	}
+	if r.quotes == "" && (isTSV || isMultiline) && r.areLinesRows(record.lines) {
+		isValid := record.err == nil && r.hasHeaderWidth(record.cells)
+		r.hasEscaped = r.hasEscaped || isValid && slices.ContainsFunc(record.cells, hasQuote)
+		switch {
+		case isTSV && (!isValid || !r.hasEscaped && (isMultiline || r.hasLiteral)):
+			r.hasLiteral = r.hasLiteral || isMultiline || !isValid
+			return literalCells(), true, nil
+		case isValid && isMultiline && (isTSV || r.mayBeUnescapedCSV(record)):
+			return nil, false, fmt.Errorf("%.60q and the next %d lines can be one row with a quoted cell, or separate rows; pass --quotes escaped or --quotes literal",
+				record.lines[0], len(record.lines)-1)
+		}
+	}
+	switch {
+	case record.err == nil:
+		r.hasEscaped = r.hasEscaped || !isTSV || isMultiline || r.line == r.header.line || slices.ContainsFunc(record.cells, hasQuote)
+		return record.cells, false, nil
+	case errors.Is(record.err, errRowTooLong):
+		return nil, false, record.err
+	case isMultiline:
+		return nil, false, fmt.Errorf("a quote is not closed, so all rows up to line %d are refused; correct %.60q or pass --quotes literal", r.line+len(record.lines)-1, record.lines[0])
+	case errors.Is(record.err, csv.ErrBareQuote):
+		parser := newCSVReader(strings.NewReader(record.lines[0]), r.header.delimiter)
+		parser.LazyQuotes = true
+		if cells, _ := parser.Read(); r.hasHeaderWidth(cells) { // A failure leaves too few cells.
+			return cells, false, nil
+		}
+	}
+	return nil, false, fmt.Errorf("%.60q has a quote that is not escaped; enclose its cell in quotes and double it, or pass --quotes literal", record.lines[0])
+}
+
+func hasQuote(text string) bool { return strings.Contains(text, `"`) }
+
+// areLinesRows reports whether the first line and most others that are not empty have the header's width, if quotes are text.
+func (r *delimitedReader) areLinesRows(lines []string) bool {
+	balance := 0
+	for index, line := range lines {
+		switch isRow := r.hasHeaderWidth(strings.Split(line, string(r.header.delimiter))); {
+		case index == 0 && !isRow:
+			return false
+		case index == 0 || strings.TrimSpace(line) == "":
+		case isRow:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return len(lines) == 1 || balance > 0
+}
+
+// mayBeUnescapedCSV excludes the records whose lines have the header's width by chance:
+// prose, in which a space follows the delimiter, and two lines of two columns.
+func (r *delimitedReader) mayBeUnescapedCSV(record quotedRecord) bool {
+	return !r.hasEscaped && len(record.lines)+len(r.cells) > 4 && !slices.ContainsFunc(record.cells, func(text string) bool {
+		return hasQuote(text) || strings.Contains(text, string(r.header.delimiter)+" ")
+	})
+}
