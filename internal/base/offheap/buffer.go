@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// minMappedBytes is the size from which a Buffer is worth its system calls.
-	minMappedBytes      = 1 << 20
 	populationStepBytes = 64 << 10
 	smallPageDuration   = 10 * time.Second
 )

@@ -38,7 +38,7 @@ func MapFile(directory string, size int) ([]byte, error) {
 
 // Unmap releases the result of Map or MapFile.
 func Unmap(mapping []byte) {
-	if err := unix.Munmap(mapping); err != nil {
+	if err := releaseMapping(mapping); err != nil {
 		panic(fmt.Sprintf("unmap %d bytes of memory: %v", len(mapping), err))
 	}
 }
