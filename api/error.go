@@ -30,10 +30,12 @@ const (
 	CodeCollectionNotFound      Code = "collection_not_found"
 	CodeEntityNotFound          Code = "entity_not_found"
 	CodeMethodNotAllowed        Code = "method_not_allowed"
+	CodeRequestTimeout          Code = "request_timeout"
 	CodeSchemaConflict          Code = "schema_conflict"
 	CodeVersionMismatch         Code = "version_mismatch"
 	CodeMembershipConflict      Code = "membership_conflict"
 	CodeBodyTooLarge            Code = "body_too_large"
+	CodeUnsupportedEncoding     Code = "unsupported_encoding"
 	CodeOverloaded              Code = "overloaded"
 	CodeInternal                Code = "internal"
 	CodeNotReady                Code = "not_ready"
@@ -67,10 +69,12 @@ var statusByCode = map[Code]int{
 	CodeCollectionNotFound:      http.StatusNotFound,
 	CodeEntityNotFound:          http.StatusNotFound,
 	CodeMethodNotAllowed:        http.StatusMethodNotAllowed,
+	CodeRequestTimeout:          http.StatusRequestTimeout,
 	CodeSchemaConflict:          http.StatusConflict,
 	CodeVersionMismatch:         http.StatusConflict,
 	CodeMembershipConflict:      http.StatusConflict,
 	CodeBodyTooLarge:            http.StatusRequestEntityTooLarge,
+	CodeUnsupportedEncoding:     http.StatusUnsupportedMediaType,
 	CodeOverloaded:              http.StatusTooManyRequests,
 	CodeInternal:                http.StatusInternalServerError,
 	CodeNotReady:                http.StatusServiceUnavailable,
@@ -94,7 +98,7 @@ func (c Code) HTTPStatus() int {
 // IsRetryable reports whether the same request can succeed if it is sent again.
 func (c Code) IsRetryable() bool {
 	status := c.HTTPStatus()
-	return status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
+	return status == http.StatusRequestTimeout || status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
 }
 
 // Error is the value of the "error" key in every error response.

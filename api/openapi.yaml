@@ -314,6 +314,7 @@ components:
              unknown_field, unknown_rank_profile, invalid_schema, invalid_token, op_id_required, op_id_invalid,
              op_id_expired, op_id_in_future, unauthorized, forbidden, not_found, collection_not_found,
              entity_not_found, method_not_allowed, schema_conflict, version_mismatch, membership_conflict,
+             request_timeout, unsupported_encoding,
              body_too_large, overloaded, internal, not_ready, shard_missing, schema_leader_unreachable,
              replicas_unavailable, memory_full, disk_full, outcome_unknown, timeout]
 

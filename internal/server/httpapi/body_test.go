@@ -1,19 +1,23 @@
 package httpapi
 
 import (
-	"bufio"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 )
 
 func (c rawClient) sendWriteHeader(bodyBytes int, extraHeaders string) {
@@ -34,72 +38,165 @@ func TestOversizedBodyIsRefusedBeforeItIsSent(t *testing.T) {
 	client.checkError(t, api.CodeBodyTooLarge)
 }
 
-func TestLargeBodyWithoutTokenIsRefusedBeforeItIsRead(t *testing.T) {
-	server := New(Options{Logger: slog.New(slog.DiscardHandler), Authorize: func(*fasthttp.RequestHeader, Access) *api.Error {
-		return api.Errorf(api.CodeUnauthorized, "the request has no token")
-	}})
+const validToken = "Authorization: Bearer valid\r\n"
+
+// startEchoServer starts a server without a router, whose POST /echo answers with the size of the body.
+func startEchoServer(t *testing.T, configure func(*Server)) *testCluster {
+	loop := requireSuccess(eventloop.New(0))
+	server := New(Options{
+		Loop: loop, Logger: slog.New(slog.DiscardHandler), Ready: func() error { return nil },
+		Extra: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			fmt.Fprint(response, requireSuccess(io.Copy(io.Discard, request.Body)))
+		}),
+		Authorize: func(header *fasthttp.RequestHeader, access Access) *api.Error {
+			if access != AccessPublic && string(header.Peek("Authorization")) != "Bearer valid" {
+				return api.Errorf(api.CodeUnauthorized, "the request has no token")
+			}
+			return nil
+		},
+	})
+	configure(server)
 	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
 	go server.Serve(listener)
-	defer server.Shutdown(t.Context())
-	for _, rest := range []string{"Content-Length: 999000\r\n\r\n", "Content-Length: 999000\r\nExpect: 100-continue\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\nf0000\r\n"} {
-		socket := requireSuccess(net.Dial("tcp", listener.Addr().String()))
-		requireSuccess(io.WriteString(socket, "POST /v1/write HTTP/1.1\r\nHost: localhost\r\n"+rest))
-		rawClient{socket, bufio.NewReader(socket)}.checkError(t, api.CodeUnauthorized)
-		socket.Close()
+	t.Cleanup(func() { requireSuccess(0, errors.Join(server.Shutdown(context.Background()), loop.Close())) })
+	return &testCluster{T: t, server: server, url: "http://" + listener.Addr().String()}
+}
+
+func (c *testCluster) sendRaw(requestLine, rest string) rawClient {
+	client := c.dialRouter()
+	requireSuccess(0, client.SetDeadline(time.Now().Add(30*time.Second)))
+	requireSuccess(io.WriteString(client, requestLine+" HTTP/1.1\r\nHost: localhost\r\n"+rest))
+	return client
+}
+
+func formatFixedBody(declaredBytes, sentBytes int) string {
+	return fmt.Sprintf("Content-Length: %d\r\n\r\n%s", declaredBytes, strings.Repeat(" ", sentBytes))
+}
+
+func formatChunkedBody(size int) string {
+	return fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", size, strings.Repeat(" ", size))
+}
+
+func (c rawClient) checkSuccess(t *testing.T, expectedBody any) {
+	t.Helper()
+	response := requireSuccess(http.ReadResponse(c.reader, nil))
+	if body := string(requireSuccess(io.ReadAll(response.Body))); response.StatusCode != http.StatusOK || strings.TrimSpace(body) != fmt.Sprint(expectedBody) {
+		t.Errorf("status %d with body %q, expected 200 with %v", response.StatusCode, body, expectedBody)
 	}
 }
 
-func TestReusedHeaderLosesEarlierAuthorizationError(t *testing.T) {
-	refusal := api.Errorf(api.CodeUnauthorized, "the request has no token")
-	server := &Server{Options: Options{Authorize: func(*fasthttp.RequestHeader, Access) *api.Error { return refusal }}}
-	var ctx fasthttp.RequestCtx
-	ctx.Init2(&connection{server: server}, nil, false)
-	ctx.Request.Header.SetContentLength(api.MaxBodyBytes)
-	server.limitBody(&ctx.Request.Header)
-	refusal = nil
-	server.limitBody(&ctx.Request.Header)
-	if status := server.handleExpectation(&ctx); status != http.StatusContinue {
-		t.Errorf("status = %d, expected 100", status)
+func (c *testCluster) waitForReservedBytes(expected int) {
+	c.Helper()
+	assertion.WaitUntil(c, 30*time.Second, fmt.Sprint("reservedBytes is ", expected), func() bool {
+		c.server.bodyBudget.mutex.Lock()
+		defer c.server.bodyBudget.mutex.Unlock()
+		return c.server.bodyBudget.reservedBytes == expected
+	})
+}
+
+func TestBodiesOfEverySizeArriveWhole(t *testing.T) {
+	c := startEchoServer(t, func(*Server) {})
+	for _, size := range []int{1, prefetchedBytes, prefetchedBytes + 1, unreservedBytes, unreservedBytes + 1, 2 * unreservedBytes, api.MaxBodyBytes} {
+		c.sendRaw("POST /echo", validToken+formatFixedBody(size, size)).checkSuccess(t, size)
+		c.sendRaw("POST /echo", validToken+formatChunkedBody(size)).checkSuccess(t, size)
+	}
+	c.sendRaw("POST /echo", validToken+formatFixedBody(api.MaxBodyBytes+1, 0)).checkError(t, api.CodeBodyTooLarge)
+	c.sendRaw("POST /echo", validToken+formatChunkedBody(api.MaxBodyBytes+1)).checkError(t, api.CodeBodyTooLarge)
+	for _, incomplete := range []string{formatFixedBody(100, 50), formatFixedBody(100_000, 99_999), strings.TrimSuffix(formatChunkedBody(100), "0\r\n\r\n")} {
+		client := c.sendRaw("POST /echo", validToken+incomplete)
+		requireSuccess(0, client.Conn.(*net.TCPConn).CloseWrite())
+		client.checkError(t, api.CodeInvalidRequest)
+	}
+	c.waitForReservedBytes(0)
+}
+
+func TestRequestWithoutTokenIsRefusedBeforeItIsParkedOrRead(t *testing.T) {
+	var waitingCount atomic.Int64
+	waitingCount.Store(maxWaitingWrites)
+	defer waitingCount.Store(0)
+	c := startEchoServer(t, func(s *Server) {
+		s.parkedWrites = &parkedWrites{loop: s.Loop, countWaiting: func() int { return int(waitingCount.Load()) }}
+	})
+	c.sendRaw("POST /v1/write", validToken+"Cookie: "+strings.Repeat("a", prefixBytes)+"\r\n"+formatFixedBody(2, 2))
+	c.sendRaw("POST /v1/write", validToken+"Content-Length: 3\r\n\r\n{\n}")
+	assertion.WaitUntil(t, 30*time.Second, "both authorized writes are parked", func() bool {
+		c.server.parkedWrites.mutex.Lock()
+		defer c.server.parkedWrites.mutex.Unlock()
+		return len(c.server.parkedWrites.queue) == 2
+	})
+	for _, rest := range []string{formatFixedBody(2, 2), formatFixedBody(999_000, 0), "Expect: 100-continue\r\n" + formatFixedBody(999_000, 0), "Transfer-Encoding: chunked\r\n\r\nf0000\r\n"} {
+		c.sendRaw("POST /v1/write", rest).checkError(t, api.CodeUnauthorized)
+		c.sendRaw("POST /v1/write", "Authorization: Bearer other\r\n"+rest).checkError(t, api.CodeUnauthorized)
 	}
 }
 
-func TestIncompleteBodiesHaveMemoryLimit(t *testing.T) {
-	const senderCount, largeSize = maxReservedBytes / api.MaxBodyBytes, 999_000
-	c := startCluster(t)
-	waitForReservedBytes := func(expected int64) {
-		t.Helper()
-		for start := time.Now(); c.server.reservedBytes.Load() != expected; time.Sleep(time.Millisecond) {
-			if time.Since(start) > 30*time.Second {
-				t.Fatalf("reservedBytes = %d, expected %d", c.server.reservedBytes.Load(), expected)
+func TestDeclaredSizeReservesNoMemory(t *testing.T) {
+	const uploadCount, size = 100, 9_000_000
+	c := startEchoServer(t, func(*Server) {})
+	for range uploadCount {
+		c.sendRaw("POST /echo", validToken+formatFixedBody(size, 10))
+		c.sendRaw("POST /echo", validToken+formatFixedBody(size, unreservedBytes))
+	}
+	c.waitForReservedBytes(uploadCount * 2 * unreservedBytes)
+	c.sendRaw("POST /echo", validToken+formatFixedBody(size, size)).checkSuccess(t, size)
+}
+
+func TestStalledUploadYieldsItsMemory(t *testing.T) {
+	const size = 999_000
+	c := startEchoServer(t, func(s *Server) { s.bodyBudget.limitBytes = size })
+	stalled := c.sendRaw("POST /echo", validToken+formatFixedBody(size, size-1))
+	c.waitForReservedBytes(size)
+	time.Sleep(2 * stallTimeout)
+	c.sendRaw("POST /echo", validToken+formatFixedBody(size, size)).checkSuccess(t, size)
+	stalled.checkError(t, api.CodeRequestTimeout)
+	c.waitForReservedBytes(0)
+}
+
+func TestBodiesHaveMemoryLimit(t *testing.T) {
+	const size = 999_000
+	unblocked := make(chan struct{})
+	c := startEchoServer(t, func(s *Server) {
+		serveEcho := s.extra
+		s.bodyBudget.limitBytes, s.extra = size, func(ctx *fasthttp.RequestCtx) {
+			if len(ctx.PostBody()) == size {
+				<-unblocked
 			}
+			serveEcho(ctx)
 		}
-	}
-	var senders []rawClient
-	for index := range senderCount {
-		senders = append(senders, c.dialRouter())
-		senders[index].sendWriteHeader(api.MaxBodyBytes*3/4, "")
-	}
-	waitForReservedBytes(maxReservedBytes)
+	})
+	blocked := c.sendRaw("POST /echo", validToken+formatFixedBody(size, size))
+	c.waitForReservedBytes(size)
+	c.sendRaw("POST /echo", validToken+formatFixedBody(100_000, 100_000)).checkError(t, api.CodeOverloaded)
+	c.sendRaw("POST /echo", validToken+formatChunkedBody(100_000)).checkError(t, api.CodeOverloaded)
+	c.sendRaw("POST /echo", validToken+formatFixedBody(unreservedBytes, unreservedBytes)).checkSuccess(t, unreservedBytes)
+	close(unblocked)
+	blocked.checkSuccess(t, size)
+	c.waitForReservedBytes(0)
+}
 
-	fixed, chunked, client := c.dialRouter(), c.dialRouter(), c.dialRouter()
-	fixed.sendWriteHeader(largeSize, "")
-	fixed.checkError(t, api.CodeOverloaded)
-	chunks := strings.Repeat("400\r\n"+strings.Repeat(" ", 0x400)+"\r\n", 100)
-	requireSuccess(io.WriteString(chunked, "POST /v1/write HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"+chunks))
-	chunked.checkError(t, api.CodeOverloaded)
-	checkQuery := func(size int) {
-		t.Helper()
-		requireSuccess(io.WriteString(client, formatQuery(1, size)))
-		if hitCount := client.countHits(); hitCount != 1 {
-			t.Errorf("a query of %d bytes has %d hits, expected 1", size, hitCount)
-		}
+func TestStalledRequestGetsTimeout(t *testing.T) {
+	c := startEchoServer(t, func(s *Server) { s.server.ReadTimeout = time.Second })
+	var clients []rawClient
+	for _, rest := range []string{"", formatFixedBody(100, 50), formatFixedBody(100_000, 99_999), formatChunkedBody(100)[:80]} {
+		clients = append(clients, c.sendRaw("POST /echo", validToken+rest))
 	}
-	checkQuery(maxInlineRequestBytes)
+	for _, client := range clients {
+		client.checkError(t, api.CodeRequestTimeout)
+	}
+}
 
-	for _, sender := range senders {
-		sender.Close()
+func TestCompressedBodyIsRefused(t *testing.T) {
+	c := startEchoServer(t, func(*Server) {})
+	c.sendRaw("POST /echo", validToken+"Content-Encoding: gzip\r\n"+formatFixedBody(20, 20)).checkError(t, api.CodeUnsupportedEncoding)
+	c.sendRaw("POST /echo", validToken+"content-encoding: br\r\n"+formatChunkedBody(20)).checkError(t, api.CodeUnsupportedEncoding)
+	c.sendRaw("POST /echo", validToken+"Content-Encoding: identity\r\n"+formatFixedBody(20, 20)).checkSuccess(t, 20)
+}
+
+func TestHealthChecksAcceptOptions(t *testing.T) {
+	c := startEchoServer(t, func(*Server) {})
+	for _, path := range []string{"/healthz", "/readyz"} {
+		c.sendRaw("OPTIONS "+path, refusalHeader+": internal: sent by a client\r\n\r\n").checkSuccess(t, `{"status":"ok"}`)
 	}
-	waitForReservedBytes(0)
-	checkQuery(largeSize)
-	waitForReservedBytes(0)
+	c.server.BeginDrain()
+	c.sendRaw("OPTIONS /readyz", "\r\n").checkError(t, api.CodeNotReady)
 }

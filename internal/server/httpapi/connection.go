@@ -1,12 +1,15 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +47,10 @@ type connection struct {
 	// isBetweenRequests is set while fasthttp has written a response, keeps the connection, and has buffered no further input.
 	isBetweenRequests bool
 	hasUnreadInput    bool
-	requestBytes      int // Read after the prefix.
-	reservedBytes     int64
+
+	body       *[]byte   // From bodyBuffers, while a handler runs.
+	bodyReadAt time.Time // When the last body that fasthttp had not prefetched was complete.
+	upload     upload
 }
 
 func (s *Server) acceptConnection(listener eventloop.Listener) error {
@@ -54,7 +59,7 @@ func (s *Server) acceptConnection(listener eventloop.Listener) error {
 	if err != nil {
 		return err
 	}
-	c := &connection{Conn: socket, server: s, socket: socket, task: task, idleDeadline: time.Now().Add(s.server.ReadTimeout)}
+	c := &connection{Conn: socket, server: s, socket: socket, task: task, upload: upload{socket: socket}, idleDeadline: time.Now().Add(s.server.ReadTimeout)}
 	s.connections.Store(c, nil)
 	task.Start(c.serveInput)
 	return nil
@@ -68,12 +73,20 @@ func (c *connection) serveInput() (deadline time.Time, isDone bool) {
 		} else if err != nil {
 			break
 		}
-		if bytes.HasPrefix(c.prefix, writeRequestPrefix) && c.server.parkedWrites.parkRequest(&c.parking, c.task) {
+		if bytes.HasPrefix(c.prefix, writeRequestPrefix) && c.server.parkedWrites.parkRequest(&c.parking, c.task, c.isAuthorizedWrite) {
 			return time.Time{}, false
 		}
 	}
 	c.closeSocket()
 	return time.Time{}, true
+}
+
+// isAuthorizedWrite reports whether the headers within c.prefix permit a write.
+func (c *connection) isAuthorizedWrite() bool {
+	const headerEnd = "\r\n"
+	lines := slices.Concat(c.prefix[:bytes.LastIndexByte(c.prefix, '\n')+1], []byte(headerEnd))
+	var header fasthttp.RequestHeader
+	return header.Read(bufio.NewReaderSize(bytes.NewReader(lines), len(lines))) == nil && c.server.authorize(&header, AccessWrite) == nil
 }
 
 func (c *connection) completeHandshake() (isOpen bool) {
@@ -117,7 +130,6 @@ func (c *connection) setPrefix(prefix []byte) {
 func (c *connection) serveRequest() (isOpen bool) {
 	c.isBetweenRequests = false
 	err := c.server.server.ServeConn(c)
-	c.releaseMemory()
 	c.idleDeadline = time.Now().Add(idleTimeout)
 	c.hasRequest.Store(false)
 	return err == nil && c.isBetweenRequests
@@ -138,12 +150,13 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	case c.isBetweenRequests:
 		return 0, io.EOF
 	}
-	if err := cmp.Or(c.reserveMemory(len(buffer)), c.Conn.SetReadDeadline(c.requestDeadline)); err != nil {
+	if err := c.Conn.SetReadDeadline(c.requestDeadline); err != nil {
 		return 0, err
 	}
-	count, err := c.Conn.Read(buffer)
-	c.requestBytes += count
-	return count, err
+	if c.upload.isEvicted.Load() { // The call above may have replaced the eviction's deadline.
+		return 0, os.ErrDeadlineExceeded
+	}
+	return c.Conn.Read(buffer)
 }
 
 // SetReadDeadline takes effect in Read, since most requests need no more than their prefix.
@@ -187,6 +200,14 @@ func (c *connection) closeSocket() {
 }
 
 func (e exchange) getConnection() *connection { return e.Conn().(*connection) }
+
+// Time returns when the whole request had been read.
+func (e exchange) Time() time.Time {
+	if bodyReadAt := e.getConnection().bodyReadAt; bodyReadAt.After(e.RequestCtx.Time()) {
+		return bodyReadAt
+	}
+	return e.RequestCtx.Time()
+}
 
 func (e exchange) getCaller() router.Caller {
 	c := e.getConnection()

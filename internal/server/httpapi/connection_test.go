@@ -88,7 +88,7 @@ func TestParkedWritesAreReleasedInOrderAsThePacerDrains(t *testing.T) {
 		states := make([]parkingState, 4)
 		checkParked := func(index int, expected bool) {
 			t.Helper()
-			if isParked := parked.parkRequest(&states[index], loop.NewTask()); isParked != expected {
+			if isParked := parked.parkRequest(&states[index], loop.NewTask(), func() bool { return true }); isParked != expected {
 				t.Errorf("request %d: isParked = %t, expected %t", index, isParked, expected)
 			}
 		}
@@ -116,7 +116,7 @@ func TestReleasedWritesCountUntilTheyReachThePacer(t *testing.T) {
 		waitingCount.Store(maxWaitingWrites)
 		states := make([]parkingState, maxWaitingWrites+1)
 		for index := range states {
-			parked.parkRequest(&states[index], loop.NewTask())
+			parked.parkRequest(&states[index], loop.NewTask(), func() bool { return true })
 		}
 		waitingCount.Store(0)
 		for step, expected := range []bool{true, true, false} {
@@ -125,7 +125,7 @@ func TestReleasedWritesCountUntilTheyReachThePacer(t *testing.T) {
 			}
 			parked.wakeReleaser()
 			synctest.Wait()
-			if isParked := parked.parkRequest(&states[maxWaitingWrites], loop.NewTask()); isParked != expected {
+			if isParked := parked.parkRequest(&states[maxWaitingWrites], loop.NewTask(), func() bool { return true }); isParked != expected {
 				t.Errorf("step %d: isParked = %t for the last request, expected %t", step, isParked, expected)
 			}
 		}

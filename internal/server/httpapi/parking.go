@@ -45,7 +45,8 @@ type parkedWrite struct {
 }
 
 // parkRequest reports whether a batch must wait. If so, task is woken later and asks again. A nil p parks nothing.
-func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task) (isParked bool) {
+// An unauthorized request is not parked, because it would take the turn of a batch and never reach the pacer.
+func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task, isAuthorized func() bool) (isParked bool) {
 	if p == nil {
 		return false
 	}
@@ -54,7 +55,7 @@ func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task) (i
 	switch {
 	case *state == stateReleased:
 		*state = stateNotParked
-	case *state == stateNotParked && (len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites):
+	case *state == stateNotParked && (len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites) && isAuthorized():
 		*state = stateParked
 		if p.queue = append(p.queue, parkedWrite{state, task}); len(p.queue) == 1 {
 			p.releaser = p.loop.NewTask()

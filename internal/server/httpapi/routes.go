@@ -74,7 +74,15 @@ func (r *route) matchPath(path []byte) (variables [2]string, isMatch bool) {
 	}
 }
 
+// allowsMethod accepts HEAD for GET, and OPTIONS for a health check, which is what HAProxy sends by default.
+func (r *route) allowsMethod(ctx *fasthttp.RequestCtx) bool {
+	return r.method == string(ctx.Method()) || r.method == http.MethodGet && (ctx.IsHead() || ctx.IsOptions() && r.access == AccessPublic)
+}
+
 func (s *Server) dispatchRequest(ctx *fasthttp.RequestCtx) *api.Error {
+	if err := findRefusal(ctx); err != nil {
+		return err
+	}
 	path := ctx.URI().PathOriginal()
 	var allowedMethods []string
 	for index := range routes {
@@ -83,7 +91,7 @@ func (s *Server) dispatchRequest(ctx *fasthttp.RequestCtx) *api.Error {
 		if !isMatch {
 			continue
 		}
-		if route.method == string(ctx.Method()) || (route.method == http.MethodGet && ctx.IsHead()) {
+		if route.allowsMethod(ctx) {
 			return s.serveRoute(route, exchange{RequestCtx: ctx, variables: variables})
 		}
 		allowedMethods = append(allowedMethods, route.method)
@@ -106,8 +114,16 @@ func (s *Server) authorize(header *fasthttp.RequestHeader, access Access) *api.E
 	return s.Authorize(header, access)
 }
 
+// admitRequest authorizes a request, and only then reads its body. No public path uses one.
+func (s *Server) admitRequest(e exchange, access Access) *api.Error {
+	if err := s.authorize(&e.Request.Header, access); err != nil || access == AccessPublic {
+		return err
+	}
+	return s.readBody(e)
+}
+
 func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
-	if err := s.authorize(&e.Request.Header, route.access); err != nil {
+	if err := s.admitRequest(e, route.access); err != nil {
 		return err
 	}
 	if len(e.URI().QueryString()) > 0 {
@@ -139,7 +155,7 @@ func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
 // serveExtra passes a request to Options.Extra, and turns its plain-text 404 and 405 into JSON errors.
 func (s *Server) serveExtra(e exchange) *api.Error {
 	ctx := e.RequestCtx
-	if err := s.authorize(&ctx.Request.Header, classifyExtra(ctx)); err != nil {
+	if err := s.admitRequest(e, classifyExtra(ctx)); err != nil {
 		return err
 	}
 	if s.extra != nil {

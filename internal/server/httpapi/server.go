@@ -30,7 +30,7 @@ const (
 	shutdownPollInterval = 10 * time.Millisecond
 	ioTimeout            = time.Minute
 	idleTimeout          = 10 * time.Minute
-	// maxPooledBodyBytes is the largest body whose parser is reused, so that pools do not retain large buffers.
+	// maxPooledBodyBytes is the largest body whose buffer and parser are reused, so that pools do not retain large buffers.
 	maxPooledBodyBytes = 1 << 20
 )
 
@@ -66,9 +66,7 @@ type Server struct {
 	metrics, extra fasthttp.RequestHandler
 	parkedWrites   *parkedWrites
 	isDraining     atomic.Bool
-	reservedBytes  atomic.Int64 // The sum over all connections.
-	// authorizationErrors maps a *fasthttp.RequestHeader to the error of limitBody. fasthttp clears the header before it reports a failed read.
-	authorizationErrors sync.Map
+	bodyBudget     bodyBudget
 	// serving is done from the start of Shutdown.
 	serving     context.Context
 	stopServing context.CancelFunc
@@ -84,12 +82,13 @@ func New(options Options) *Server {
 	if options.Router != nil {
 		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
 	}
+	s.bodyBudget = bodyBudget{limitBytes: maxReservedBytes, incomplete: map[*upload]struct{}{}}
 	s.serving, s.stopServing = context.WithCancel(context.Background())
 	s.server = fasthttp.Server{
-		Handler: s.handleRequest, ErrorHandler: s.handleMalformedRequest, HeaderReceived: s.limitBody, ExpectHandler: s.handleExpectation, ConnState: recordState,
+		Handler: s.handleRequest, ErrorHandler: s.handleMalformedRequest, HeaderReceived: s.screenBody, ExpectHandler: handleExpectation, ConnState: recordState,
 		Concurrency: maxActiveRequests, MaxRequestBodySize: api.MaxBodyBytes, ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
 		ReadTimeout: ioTimeout, WriteTimeout: ioTimeout,
-		NoDefaultServerHeader: true, DisablePreParseMultipartForm: true,
+		StreamRequestBody: true, NoDefaultServerHeader: true, DisablePreParseMultipartForm: true,
 		SecureErrorLogMessage: true, // Keeps headers, and so tokens, out of errors.
 		Logger:                slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
@@ -158,17 +157,6 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 
 // handleMalformedRequest answers a request that could not be read. Its connection is then closed.
 func (s *Server) handleMalformedRequest(ctx *fasthttp.RequestCtx, err error) {
-	defer s.releaseBody(ctx)
-	ctx.Conn().(*connection).hasUnreadInput = true
-	if refusal, found := s.authorizationErrors.Load(&ctx.Request.Header); found {
-		writeError(ctx, refusal.(*api.Error))
-	} else if errors.Is(err, fasthttp.ErrBodyTooLarge) {
-		writeError(ctx, errBodyTooLarge)
-	} else if errors.Is(err, errBodyOverload) {
-		writeError(ctx, errBodyOverload)
-	} else if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		writeError(ctx, api.Errorf(api.CodeLimitExceeded, "the URL and headers exceed the limit of %d bytes", bufferBytes))
-	} else {
-		writeError(ctx, api.Errorf(api.CodeInvalidRequest, "the HTTP request is malformed or incomplete: %.200v", err))
-	}
+	closeWithUnreadInput(ctx)
+	writeError(ctx, ctx.Conn().(*connection).describeReadError(err))
 }
