@@ -39,6 +39,15 @@ class ClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(feeddb.ApiError, "version_mismatch"):
             self.client.put_schema(self.collection, SCHEMA, if_version=0)
 
+    def test_write_reports_ops_on_purged_and_deleted_entities(self) -> None:
+        edits: list[feeddb.Op] = [
+            {"collection": self.collection, "id": entity_id, "set": {"caption": "a"}} for entity_id in "abc"
+        ]
+        self.assertEqual(self.client.write(edits), feeddb.WriteResult(0, {}))
+        self.client.write([{"collection": self.collection, "id": "b", "purge": True}])
+        self.client.write([{"collection": self.collection, "id": "c", "delete": True}])
+        self.assertEqual(self.client.write(edits), feeddb.WriteResult(1, {1: "purged", 2: "deleted"}))
+
     def test_search_returns_ranked_hits_with_exact_counters(self) -> None:
         created_at = datetime(2024, 3, 25, tzinfo=UTC)
         self.client.write(

@@ -6,6 +6,12 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
+// SumIncrements returns the sum of the applied increments of each counter of an entity, visible or not.
+func (s *Store) SumIncrements(collectionID schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Int128, error) {
+	sums := map[schema.FieldID]crdt.Int128{}
+	return sums, s.VisitIncrementedCounters(collectionID, id, func(counter *crdt.Field) { sums[counter.ID] = counter.Sum })
+}
+
 // VisitIncrementedCounters calls visit for each counter of an entity, visible or not, whose increments do not
 // sum to 0. visit runs under the shard's mutex. An entity that has never been written costs no disk read.
 func (s *Store) VisitIncrementedCounters(collectionID schema.CollectionID, id []byte, visit func(*crdt.Field)) error {

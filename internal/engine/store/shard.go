@@ -11,7 +11,6 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -116,25 +115,6 @@ func (s *shardState) readEntity(key []byte) (*crdt.Entity, error) {
 		}
 	}
 	return entity, nil
-}
-
-// SumIncrements returns the sum of the applied increments of each counter of an entity, visible or not.
-func (s *Store) SumIncrements(collectionID schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Int128, error) {
-	if err := s.beginCall(); err != nil {
-		return nil, err
-	}
-	defer s.endCall()
-	state, target, err := s.resolveEntity(collectionID, id)
-	if err != nil {
-		return nil, err
-	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	entity, err := state.readOutline(target.key)
-	if err != nil {
-		return nil, s.recordFailure(err)
-	}
-	return entity.CollectSums(), nil
 }
 
 // Applied returns a copy of the version vector of a shard.
