@@ -98,6 +98,15 @@ An import of 100, an increment of 50 and an import of a newer export with 150 ga
 | A conditional `initial` in the write path | Saves a round trip, but adds a kind of refusal and a wire change to every write |
 | Look up both parts of each counter (chosen) | One more request for 2,000 rows, up to four of them ahead of the writes. A new id costs no disk read |
 
+Repeated imports of 60,000 existing rows, three alternating runs a format, on two cores that other work kept saturated:
+
+| File | 0.1.0: importer's CPU s; wall s | With the lookup |
+|---|---|---|
+| CSV | 0.87, 0.85, 0.82; 6.1 (new ids), 6.6, 7.8 | 0.68, 0.91, 0.98; 6.9, 10.5, 8.5 |
+| JSON Lines | 1.31, 1.47, 1.34; 9.3 (new ids), 11.5, 5.5 | 1.38, 1.43, 1.38; 14.1, 11.4, 6.8 |
+
+The wall times are too noisy to size the cost, but an existing entity is now read four times instead of three. `--counters` skips the lookup.
+
 ## Quotes at the start of a TSV cell
 
 The titles `"Night drive`, `plain` and `Screen 27"` form one valid RFC 4180 cell, so no parse error shows the problem. The reader

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cli/importer"
@@ -123,6 +124,6 @@ func decodeRequest(value jsontext.Value, request any) error {
 		return api.Errorf(api.CodeUnknownField, "%q is not a known key", mismatch.JSONPointer)
 	default:
 		actual, _ := jsontext.NewDecoder(bytes.NewReader(value[mismatch.ByteOffset:])).ReadValue()
-		return api.Errorf(api.CodeInvalidValue, "%q is %.80s; expected the type %s", mismatch.JSONPointer, actual, mismatch.GoType)
+		return api.Errorf(api.CodeInvalidValue, "%q is %.80s; expected the type %s", mismatch.JSONPointer, actual, strings.TrimPrefix(mismatch.GoType.String(), "*"))
 	}
 }

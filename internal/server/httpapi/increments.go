@@ -1,15 +1,9 @@
 package httpapi
 
 import (
-	"net/http"
-
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/server/request"
 )
-
-func init() {
-	routes = append(routes, route{http.MethodPost, "/v1/increments", nil, AccessWrite, wrapBlocking((*Server).handleIncrements)})
-}
 
 func (s *Server) handleIncrements(e exchange) *api.Error {
 	collection, ids, err := request.ParseIncrements(e.PostBody(), e.state.Catalog)

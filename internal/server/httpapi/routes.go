@@ -44,6 +44,7 @@ var routes = []route{
 	{http.MethodGet, "/v1/collections/{}/entities/{...}", []string{"deadline_ms"}, AccessRead, (*Server).handleEntity},
 	{http.MethodGet, "/v1/collections/{}", nil, AccessRead, wrapBlocking((*Server).handleGetCollection)},
 	{http.MethodPut, "/v1/collections/{}", []string{"if_version"}, AccessAdmin, wrapBlocking((*Server).handlePutCollection)},
+	{http.MethodPost, "/v1/increments", nil, AccessWrite, wrapBlocking((*Server).handleIncrements)},
 	{http.MethodGet, "/v1/shards", []string{"digest"}, AccessRead, wrapBlocking((*Server).handleShards)},
 	{http.MethodGet, "/v1/status", nil, AccessRead, wrapBlocking((*Server).handleStatus)},
 	{http.MethodGet, "/healthz", nil, AccessPublic, (*Server).handleHealth},
