@@ -33,6 +33,9 @@ type QueryResponse struct {
 	Explain []CallTrace `json:"explain,omitzero"`
 }
 
+// PurposeTopTier is the CallTrace.Purpose of a search of the router's top tier, which is no call.
+const PurposeTopTier = "top_tier"
+
 // Hit is one entity in the answer to a query.
 type Hit struct {
 	ID     string  `json:"id"`

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -13,13 +14,26 @@ import (
 
 var latencyBuckets = []float64{0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.06, 0.1, 0.25, 1, 10, 61}
 
+// readKind classifies reads by what decides their number of calls.
+type readKind uint8
+
+const (
+	readKindFeed readKind = iota
+	readKindSearch
+	readKindIDs // A query with ids, or an entity read.
+)
+
+var readKindNames = [...]string{"feed", "search", "ids"}
+
 // metrics holds the counters that both /metrics and /v1/status report.
 type metrics struct {
 	degradedQueries, refusedRequests, acknowledgedOps, failedOps, calls atomic.Uint64
 
-	callsByPurpose [routing.PurposeRefetch + 1]atomic.Uint64
-	reasons        *prometheus.CounterVec
-	queryLatency   prometheus.Histogram
+	callsByPurpose         [routing.PurposeRefetch + 1]atomic.Uint64
+	byKind                 [len(readKindNames)]struct{ reads, provenReads, calls atomic.Uint64 }
+	tierUpdates, tierBytes atomic.Uint64
+	reasons                *prometheus.CounterVec
+	queryLatency           prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer, tracker *routing.Tracker) *metrics {
@@ -36,8 +50,9 @@ func newMetrics(registry prometheus.Registerer, tracker *routing.Tracker) *metri
 	for name := range (^routing.Reasons(0)).Names {
 		m.reasons.WithLabelValues(name)
 	}
+	var labels prometheus.Labels
 	addCounter := func(name, help string, counter *atomic.Uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(counter.Load()) })
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(counter.Load()) })
 	}
 	addCounter("feeddb_router_degraded_queries_total", "Answers with a missing or stale shard.", &m.degradedQueries)
 	addCounter("feeddb_router_refused_requests_total", "Requests refused because of overload.", &m.refusedRequests)
@@ -47,20 +62,45 @@ func newMetrics(registry prometheus.Registerer, tracker *routing.Tracker) *metri
 	addCounter("feeddb_router_hedges_total", "Read calls that repeated a slow or overloaded call.", &m.callsByPurpose[routing.PurposeHedge])
 	addCounter("feeddb_router_failovers_total", "Read calls that replaced a failed call.", &m.callsByPurpose[routing.PurposeFailover])
 	addCounter("feeddb_router_refetches_total", "Read calls that asked a node for more hits.", &m.callsByPurpose[routing.PurposeRefetch])
+	addCounter("feeddb_router_top_tier_updates_total", "Updates that the top tier received from storage nodes.", &m.tierUpdates)
+	addCounter("feeddb_router_top_tier_received_bytes_total", "Size of the updates of the top tier.", &m.tierBytes)
+	for kind, name := range readKindNames {
+		labels = prometheus.Labels{"kind": name}
+		addCounter("feeddb_router_reads_total", "Answered reads of each kind.", &m.byKind[kind].reads)
+		addCounter("feeddb_router_top_tier_proofs_total", "Reads whose whole page the top tier proved.", &m.byKind[kind].provenReads)
+		addCounter("feeddb_router_read_calls_total", "Calls that the reads of each kind made.", &m.byKind[kind].calls)
+	}
 	if registry != nil {
 		registry.MustRegister(breakerCollector{tracker})
 	}
 	return m
 }
 
-func (m *metrics) recordCall(purpose routing.Purpose) {
+func registerTierGauges(registry prometheus.Registerer, top *topTier) {
+	addGauge := func(name, help string, selectValue func(tier.Statistics) int) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			return float64(selectValue(top.GetStatistics(top.readClock())))
+		})
+	}
+	addGauge("feeddb_router_top_tier_entities", "Entities in the top tier.", func(s tier.Statistics) int { return s.EntityCount })
+	addGauge("feeddb_router_top_tier_rules", "Rules that select the entities of the top tier.", func(s tier.Statistics) int { return s.RuleCount })
+	addGauge("feeddb_router_top_tier_rule_bytes", "Memory that the rules of the top tier ask for.", func(s tier.Statistics) int { return s.RuleBytes })
+	addGauge("feeddb_router_top_tier_shards", "Shards that the top tier can serve.", func(s tier.Statistics) int { return s.ShardCount })
+}
+
+func (m *metrics) recordCall(purpose routing.Purpose, kind readKind) {
+	m.byKind[kind].calls.Add(1)
 	m.calls.Add(1)
 	if purpose != routing.PurposePrimary {
 		m.callsByPurpose[purpose].Add(1)
 	}
 }
 
-func (m *metrics) recordAnswer(result *routing.Result, took time.Duration) {
+func (m *metrics) recordAnswer(result *routing.Result, kind readKind, took time.Duration) {
+	m.byKind[kind].reads.Add(1)
+	if result.IsFromTopTier {
+		m.byKind[kind].provenReads.Add(1)
+	}
 	m.queryLatency.Observe(took.Seconds())
 	if result.DiscardedCalls > 0 {
 		m.callsByPurpose[routing.PurposeHedge].Add(uint64(result.DiscardedCalls))

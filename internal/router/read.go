@@ -1,11 +1,13 @@
 package router
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/router/routing"
@@ -29,12 +31,14 @@ type Answer struct {
 	mailbox mailbox[*readCall]
 	calls   []*readCall // Those whose outcome gather has received.
 
-	query   *request.Query // Nil for an entity read.
-	queryID uint64
-	lists   listPartitioner
-	entity  storageapi.EntityRequest
-	plan    []byte // The encoded query.Plan.
-	encoded []byte // The call that is being sent.
+	query      *request.Query // Nil for an entity read.
+	queryID    uint64
+	lists      listPartitioner
+	entity     storageapi.EntityRequest
+	rankedPlan query.Plan // The query's plan, with the definition of the profile that is in use.
+	tierSearch tierSearch
+	plan       []byte // The encoded rankedPlan.
+	encoded    []byte // The call that is being sent.
 }
 
 var answers = sync.Pool{New: func() any { return new(Answer) }}
@@ -94,9 +98,10 @@ func (r *Router) describeRead(arrival time.Time, deadline time.Duration) routing
 }
 
 func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, hasAlternative bool) bool {
-	plan := a.query.Plan
-	plan.Profile = *profile
-	a.plan, a.queryID = plan.AppendTo(a.plan[:0]), rand.Uint64()
+	a.rankedPlan = a.query.Plan
+	a.rankedPlan.Profile = *profile
+	a.plan, a.queryID = a.rankedPlan.AppendTo(a.plan[:0]), rand.Uint64()
+	a.attachTopTier(read)
 	return a.run(read, hasAlternative)
 }
 
@@ -128,12 +133,29 @@ func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
 	a.Result, took = a.gather.Finish(now), now.Sub(arrival)
-	a.router.metrics.recordAnswer(a.Result, took)
+	a.router.metrics.recordAnswer(a.Result, a.getKind(), took)
 	return took
 }
 
+func (a *Answer) getKind() readKind {
+	switch {
+	case a.query == nil || a.query.Plan.HasIDs:
+		return readKindIDs
+	case len(a.query.Plan.Text) > 0:
+		return readKindSearch
+	default:
+		return readKindFeed
+	}
+}
+
 // TraceCalls describes the calls that produced the answer.
-func (a *Answer) TraceCalls() []api.CallTrace { return a.gather.TraceCalls() }
+func (a *Answer) TraceCalls() []api.CallTrace {
+	traces := a.gather.TraceCalls()
+	for index := range traces {
+		traces[index].Node = cmp.Or(traces[index].Node, string(a.router.Self.ID))
+	}
+	return traces
+}
 
 // Release recycles the answer and its hits.
 func (a *Answer) Release() {

@@ -53,7 +53,7 @@ func (a *Answer) sendCall(planned *routing.Call, roundIndex int) {
 	call.Call, call.router, call.mailbox, call.generation = *planned, a.router, &a.mailbox, a.mailbox.generation
 	timeLeft := a.gather.Deadline().Sub(planned.SentAt)
 	method := a.encodeCall(planned, roundIndex, timeLeft)
-	a.router.metrics.recordCall(planned.Purpose)
+	a.router.metrics.recordCall(planned.Purpose, a.getKind())
 	a.router.Transport.Go(planned.Peer.ID, transport.SelectQueryLane(planned.Lane), method, a.encoded, timeLeft+routing.MaxReplyDelay, call.done)
 }
 
@@ -66,7 +66,7 @@ func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Du
 	}
 	request := storageapi.QueryRequest{
 		TimeLeft: timeLeft, ExcludeStale: a.query.ExcludeStale, Plan: a.plan, QueryID: a.queryID, IsHedge: call.Purpose == routing.PurposeHedge,
-		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, ViewerLists: a.lists.getLists(roundIndex)},
+		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, HasMinScore: call.HasMinScore, MinScore: call.MinScore, ViewerLists: a.lists.getLists(roundIndex)},
 	}
 	if call.IsLookup {
 		request.Viewer = a.query.Viewer

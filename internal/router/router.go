@@ -35,6 +35,8 @@ type Options struct {
 	MetaClient         *meta.Client
 	RetryWindow        time.Duration
 	SlowQueryThreshold time.Duration    // 0 disables the slow-query log.
+	TopTierBytes       int              // tier.CopyOptions.SizeBytes. 0 disables the top tier.
+	ScratchDirectory   string           // tier.CopyOptions.ScratchDirectory.
 	NoBatching         bool             // Selects routing.Policy.NoBatching.
 	Now                func() time.Time // The node's wall clock.
 	// HasPolicy reports whether fault injection selects the named naive policy. It may be nil.
@@ -51,6 +53,8 @@ type Router struct {
 	bulk              *bulkLimiter
 	slowQueries       slowQueryLog
 	clock             atomic.Pointer[clockEstimate]
+	topTier           atomic.Pointer[topTier] // Nil until the shard map is known, and if TopTierBytes is 0.
+	skipsTopTier      atomic.Bool             // The naive policy no_top_tier is selected.
 	isReady           atomic.Bool
 	pauses            pauseDetector
 	pacerTurn         chan struct{} // Holds an element while a batch is first in line for the write pacer.
@@ -104,8 +108,17 @@ func (r *Router) estimateClock(now time.Time) {
 }
 
 func (r *Router) runTicker(ctx context.Context) {
-	if _, err := r.Meta.Wait(ctx); err != nil {
+	state, err := r.Meta.Wait(ctx)
+	if err != nil {
 		return
+	}
+	top := newTopTier(r, len(state.Map.Shards))
+	defer top.Close()
+	defer top.running.Wait()
+	if r.TopTierBytes > 0 {
+		r.Meta.Subscribe(func(state *meta.State) { top.SetCatalog(state.Catalog) })
+		registerTierGauges(r.Registry, top)
+		r.topTier.Store(top)
 	}
 	for start := time.Now(); ctx.Err() == nil; concurrency.WaitForTick(ctx, r.tracker.GetTickInterval()) {
 		now := time.Now()
@@ -113,6 +126,8 @@ func (r *Router) runTicker(ctx context.Context) {
 		for _, probe := range r.tracker.Tick(now, r.readPolicy()) {
 			r.sendProbe(probe, now)
 		}
+		r.skipsTopTier.Store(r.HasPolicy != nil && r.HasPolicy("no_top_tier"))
+		top.updateSubscriptions(ctx, now)
 		isStarting := now.Sub(start) < startupGracePeriod
 		if isStarting || now.Sub(r.clock.Load().estimatedAt) >= clockInterval {
 			r.estimateClock(now)

@@ -18,6 +18,8 @@ import (
 	"github.com/feeddb/feeddb/internal/storagenode/readservice"
 )
 
+var processStart = time.Now()
+
 func (n *node) startRouter(context.Context) error {
 	if !n.config.Self.HasRole(shardmap.RoleRouter) {
 		return nil
@@ -25,6 +27,7 @@ func (n *node) startRouter(context.Context) error {
 	n.router = router.New(router.Options{
 		Self: n.config.Self, Transport: n.transport, Meta: n.meta.Cache(), MetaClient: n.meta.Client(),
 		SlowQueryThreshold: n.config.SlowQueryThreshold, NoBatching: n.config.BatchInterval == 0,
+		TopTierBytes: n.config.TopTierMiB << 20, ScratchDirectory: filepath.Join(n.config.DataDirectory, "top-tier"),
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
 	})
 	n.addCloser(func() error { n.router.Close(); return nil })
@@ -84,14 +87,18 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	}
 	feed := follower.NewFeed(self.ID, cache)
 	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = feed.Append, feed.AppendPack
+	tiers := readservice.NewTierService(len(cache.Current().Map.Shards), processStart)
+	holdReply := func(appliedAt time.Time, send func()) { feed.HoldReply(func() { tiers.HoldReply(appliedAt, send) }) }
 	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
-		Transport: n.transport, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: feed.HoldReply,
+		Transport: n.transport, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply,
 		ReadMemory: n.readMemory, DiskLimitBytes: n.config.DiskLimitMiB << 20,
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
 	if err == nil {
 		feed.Serve(n.transport, storage)
+		tiers.Serve(n.transport, storage)
+		n.addCloser(tiers.Close)
 		backup.NewService(ctx, storage).RegisterHandlers(n.extraRoutes)
 	}
 	return storage, err

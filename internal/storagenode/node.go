@@ -64,7 +64,7 @@ type Options struct {
 	// DiskLimitBytes, if not 0, limits the node's files to less than the file system has.
 	DiskLimitBytes int64
 	// BeforeWriteReply, if set, may delay the reply to a finished write. It must not block.
-	BeforeWriteReply func(reply func())
+	BeforeWriteReply func(appliedAt time.Time, reply func())
 	FS               vfs.FS
 	Now              func() time.Time // The wall clock.
 	Logger           *slog.Logger

@@ -100,7 +100,7 @@ func (n *Node) finishWrite(pending *pendingWrite) {
 		n.options.Meta.Refresh(pending.call.From)
 	}
 	if n.options.BeforeWriteReply != nil {
-		n.options.BeforeWriteReply(pending.reply)
+		n.options.BeforeWriteReply(time.Now(), pending.reply)
 	} else {
 		pending.reply()
 	}

@@ -48,6 +48,7 @@ type Index struct {
 	store    *entity.Store
 	rankings *ranking.Group
 	profiles atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
+	watchers watchers
 	isClosed atomic.Bool
 
 	// mutex guards the fields below, and stores to profiles and isClosed.
@@ -83,6 +84,9 @@ func New(collection *schema.Collection, options Options) (*Index, error) {
 
 // Hasher returns the hasher of the ids and keywords in queries.
 func (x *Index) Hasher() *shard.Hasher { return &x.store.Hasher }
+
+// Fields returns the fields of the newest schema.
+func (x *Index) Fields() []entity.Field { return x.store.Layout().Fields }
 
 // Len returns the number of entities.
 func (x *Index) Len() int { return x.store.Len() }

@@ -236,7 +236,7 @@ func TestSearchEqualsBruteForce(t *testing.T) {
 				case 120:
 					g.changeSchema()
 				case 200:
-					g.index.RemoveShard(1)
+					g.index.RemoveShards(shard.SetOf(1))
 					maps.DeleteFunc(g.entities, func(id string, _ []schema.Value) bool { return shard.ForEntity([]byte(id), g.shardCount) == 1 })
 				}
 				for range g.IntN(100) {

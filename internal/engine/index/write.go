@@ -20,6 +20,7 @@ type Delta struct {
 // writer is exclusive access to one entity, with reusable buffers.
 type writer struct {
 	handle    entity.Handle
+	watchers  *watchers
 	profiles  []*indexedProfile
 	previous  entity.Row // The entity's state, if it exists.
 	change    ranking.Change
@@ -32,7 +33,7 @@ var writerPool = sync.Pool{New: func() any { return new(writer) }}
 // beginWrite locks id. If it exists, the writer's change starts as its current state.
 func (x *Index) beginWrite(id []byte) *writer {
 	w := writerPool.Get().(*writer)
-	w.handle = x.store.Lock(id)
+	w.handle, w.watchers = x.store.Lock(id), &x.watchers
 	w.profiles = *x.profiles.Load() // Before the layout, which then has all of their fields.
 	layout := x.store.Layout()
 	layout.ResizeRow(&w.previous)
@@ -62,6 +63,7 @@ func (w *writer) writeCounters() {
 			w.unflushed = append(w.unflushed, profile)
 		}
 	}
+	w.watchers.recordWrite(&w.handle, false)
 }
 
 // changesOnlyCounters compares the encoded values with the previous state of an entity that exists.
@@ -101,7 +103,9 @@ func (x *Index) Put(id []byte, values []schema.Value, blobs ...Blob) {
 			w.unflushed = append(w.unflushed, profile)
 		}
 	}
+	x.watchers.recordWrite(&w.handle, true)
 	w.handle.Replace(change.Layout, change.Words, change.Record)
+	x.watchers.recordWrite(&w.handle, true)
 }
 
 // AddToCounters atomically adds deltas to the counters of id, and does nothing for an unknown id.
@@ -133,16 +137,17 @@ func (x *Index) Remove(id []byte) {
 	defer handle.Unlock()
 	if handle.Exists {
 		handle.Remove()
+		x.watchers.recordRemoval(&handle, id)
 	}
 }
 
-// RemoveShard deletes all entities of a shard.
-func (x *Index) RemoveShard(removed shard.ID) {
+// RemoveShards deletes all entities of some shards.
+func (x *Index) RemoveShards(removed shard.Set) {
 	var row entity.Row
 	layout := x.store.Layout()
 	layout.ResizeRow(&row)
 	isInShard := func(slot entity.Slot) bool {
-		return layout.ReadRow(slot, &row) && shard.ForFingerprint(row.IDKey, x.store.ShardCount) == removed
+		return layout.ReadRow(slot, &row) && removed.Contains(shard.ForFingerprint(row.IDKey, x.store.ShardCount))
 	}
 	for slot := range x.store.SlotCount() {
 		if !isInShard(slot) {

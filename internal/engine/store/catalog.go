@@ -75,6 +75,12 @@ func (s *Store) adoptCatalog(catalog *schema.Catalog) error {
 	return nil
 }
 
+// FindIndex returns the index of a collection, or nil if the store does not know it. The caller must not write to it.
+func (s *Store) FindIndex(id schema.CollectionID) *index.Index {
+	target, _ := s.findCollection(id)
+	return target.index
+}
+
 // Search appends the top hits of plan within scope to hits.
 func (s *Store) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	if err := s.beginCall(); err != nil {

@@ -143,7 +143,7 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 	if len(state.applied) > 0 {
 		s.lists.RemoveShard(state.id)
 		for _, collectionIndex := range s.collections.Load().indexes {
-			collectionIndex.RemoveShard(state.id)
+			collectionIndex.RemoveShards(shard.SetOf(state.id))
 		}
 	}
 	if err := state.releaseOutlines(); err != nil {

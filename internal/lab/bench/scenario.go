@@ -50,7 +50,7 @@ func DescribeScenarios() string {
 }
 
 // naivePolicies are the policies that fault injection can select in place of the production ones.
-var naivePolicies = []string{"no_hedging", "unlimited_hedging", "excluding_breaker", "no_admission", "no_batching", "full_limit"}
+var naivePolicies = []string{"no_hedging", "unlimited_hedging", "excluding_breaker", "no_admission", "no_batching", "full_limit", "no_top_tier"}
 
 // findScenario parses NAME or NAME:POLICY.
 func findScenario(text string) (scenario, error) {

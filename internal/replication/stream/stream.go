@@ -25,6 +25,9 @@ type Entry struct {
 // UnknownLag is the least lag reported for a replica that has had no proof since it started: its disk may be of any age.
 const UnknownLag = 365 * 24 * time.Hour
 
+// StaleAfter is the age of a freshness proof beyond which a shard is stale.
+const StaleAfter = 5 * time.Second
+
 // Coverage states what a node can serve at one instant.
 type Coverage struct {
 	// Serving holds the shards whose full replica on this node has caught up since it started.

@@ -1,6 +1,9 @@
 package routing
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A socket write that wakes a node costs both ends more than the rest of a call. So in a large region
 // reads make their round of calls together, and share those writes. journal/fan-out.md has the measurements.
@@ -10,7 +13,7 @@ const (
 	batchIntervalPerNode = 200 * time.Microsecond
 	maxBatchInterval     = 6 * time.Millisecond
 	// targetBatchSize shortens that interval at high rates. A larger batch saves little, and is a queue on every node.
-	targetBatchSize = 12
+	targetBatchSize = 24
 	// maxReadSpacing bounds the effect of an idle period on batcher.readSpacing.
 	maxReadSpacing = 8 * maxBatchInterval
 )
@@ -21,15 +24,18 @@ type batcher struct {
 	sendAt      time.Time // Of the latest batch.
 	lastReadAt  time.Time
 	readSpacing time.Duration // A moving average of the time between reads.
+	callShare   float64       // A moving average of the share of the nodes that a read calls.
 }
 
 // joinBatch returns when a read that is ready now makes its calls. It does not wait if its batch
 // would be after latest, if the previous batch is an interval old, or if reads are too rare to combine.
-func (b *batcher) joinBatch(now, latest time.Time) time.Time {
+func (b *batcher) joinBatch(now, latest time.Time, callShare float64) time.Time {
 	b.readSpacing += (min(now.Sub(b.lastReadAt), maxReadSpacing) - b.readSpacing) / 32
 	b.lastReadAt = now
-	interval := min(time.Duration(b.fanOut)*batchIntervalPerNode, maxBatchInterval, targetBatchSize*b.readSpacing)
-	if b.fanOut < minBatchedFanOut || b.readSpacing > interval*3/2 {
+	b.callShare = cmp.Or(b.callShare, callShare)*127/128 + callShare/128
+	callSpacing := scaleDuration(b.readSpacing, 1/b.callShare) // The time between two calls to one node.
+	interval := min(time.Duration(b.fanOut)*batchIntervalPerNode, maxBatchInterval, targetBatchSize*callSpacing)
+	if b.fanOut < minBatchedFanOut || callSpacing > interval*3/2 {
 		return now
 	}
 	if !b.sendAt.After(now) {
@@ -42,16 +48,22 @@ func (b *batcher) joinBatch(now, latest time.Time) time.Time {
 }
 
 // getBatchTime returns the time before which the read makes no further call.
-// Only the first round over all shards waits, and only if no call has been repeated before it.
+// A read waits once: before a lookup that is probably its only call, or else before its first round over all shards.
 func (g *Gather) getBatchTime(now time.Time) time.Time {
-	if g.batchTime.IsZero() && g.IsUniform && !g.IsRelayed && !g.isLookupPending && len(g.attempts) <= 1 {
-		t := g.tracker
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		if g.batchTime = now; !t.policy.NoBatching {
-			g.batchTime = t.batcher.joinBatch(now, g.Start.Add(g.Timeout/5))
-			g.batchWait = g.batchTime.Sub(now)
-		}
+	if !g.batchTime.IsZero() || !g.IsUniform || g.IsRelayed || (g.isLookupPending && !g.isListsOnly) || len(g.attempts) > 1 || g.merged == g.Shards {
+		return g.batchTime
+	}
+	t := g.tracker
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	callShare := 1 - float64(g.tier.merged.Len())/float64(g.Shards.Len())
+	if g.isListsOnly {
+		callShare = 1 / float64(max(t.batcher.fanOut, 1))
+	}
+	g.batchTime = now
+	if !t.policy.NoBatching {
+		g.batchTime = t.batcher.joinBatch(now, g.Start.Add(g.Timeout/5), callShare)
+		g.batchWait = g.batchTime.Sub(now)
 	}
 	return g.batchTime
 }

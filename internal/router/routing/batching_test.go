@@ -25,7 +25,7 @@ func TestBatchesFollowFanOutAndRate(t *testing.T) {
 		sendTimes, longestWait := map[time.Time]bool{}, time.Duration(0)
 		for range readCount {
 			now = now.Add(1 + scaleDuration(time.Second, random.ExpFloat64()/testCase.rate))
-			sendAt := b.joinBatch(now, now.Add(testCase.allowedWait))
+			sendAt := b.joinBatch(now, now.Add(testCase.allowedWait), 1)
 			sendTimes[sendAt], longestWait = true, max(longestWait, sendAt.Sub(now))
 		}
 		if size := readCount / float64(len(sendTimes)); size < testCase.minSize || size > testCase.maxSize || longestWait > testCase.maxWait {

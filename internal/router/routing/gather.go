@@ -33,8 +33,11 @@ type Read struct {
 	HasViewer      bool
 	ViewerRequired bool
 	ViewerShard    shard.ID
-	Start          time.Time     // When the request reached the machine.
-	Timeout        time.Duration // From Start until the Gather must finish.
+	// TopTier may serve TopTierShards. It can be nil if those are empty.
+	TopTier       TopTier
+	TopTierShards shard.Set
+	Start         time.Time     // When the request reached the machine.
+	Timeout       time.Duration // From Start until the Gather must finish.
 }
 
 // Purpose says why a call was made.
@@ -52,10 +55,13 @@ func (p Purpose) String() string { return [...]string{"primary", "failover", "he
 
 // Call is one request that the driver sends to a storage node.
 type Call struct {
-	Index        int // Identifies the call within its Gather.
-	Peer         *Peer
-	Shards       shard.Set
-	Limit        int
+	Index  int // Identifies the call within its Gather.
+	Peer   *Peer
+	Shards shard.Set
+	Limit  int
+	// If HasMinScore is set, the node leaves out the hits below MinScore.
+	HasMinScore  bool
+	MinScore     float64
 	IsLookup     bool // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
 	Purpose      Purpose
 	SentAt       time.Time
@@ -91,6 +97,7 @@ type Gather struct {
 	Read
 	timing
 	lookupState
+	topTierState
 	tracker  *Tracker
 	attempts []attempt
 	outbox   []Call
@@ -121,8 +128,9 @@ func (g *Gather) Begin(tracker *Tracker, read *Read) {
 	deadline := read.Start.Add(read.Timeout)
 	*g = Gather{
 		Read: *read, timing: timing{initialTimeout: read.Timeout, initialDeadline: deadline, wakeAt: read.Start},
-		lookupState: lookupState{isLookupPending: read.HasViewer},
-		tracker:     tracker, weight: g.weight, attempts: g.attempts[:0], outbox: g.outbox[:0],
+		lookupState:  lookupState{isLookupPending: read.HasViewer},
+		topTierState: topTierState{isTierDue: !read.TopTierShards.IsEmpty(), isListsOnly: read.HasViewer && read.Shards.Subtract(read.TopTierShards).IsEmpty()},
+		tracker:      tracker, weight: g.weight, attempts: g.attempts[:0], outbox: g.outbox[:0],
 		viewerLists: g.viewerLists[:0], sources: g.sources[:0], result: Result{Hits: g.result.Hits[:0]},
 	}
 }
@@ -140,7 +148,11 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 	if delay > minRouterDelay && g.merged.IsEmpty() {
 		g.recoverLostTime(now)
 	}
-	if g.wakeAt = g.getBatchTime(now); now.Before(g.wakeAt) {
+	if g.isTierDue && !g.isLookupPending && !g.isViewerMissing {
+		g.mergeTier()
+	}
+	g.wakeAt = g.getBatchTime(now)
+	if now.Before(g.wakeAt) {
 		return nil, g.wakeAt, false
 	}
 	g.outbox = g.outbox[:0]
@@ -171,6 +183,9 @@ func (g *Gather) planCalls(now time.Time) (wakeAt time.Time, isDone bool) {
 
 // advanceSearch schedules the calls other than lookups.
 func (g *Gather) advanceSearch(now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
+	if g.isTierDue {
+		g.mergeTier()
+	}
 	wakeAt, isWaiting = g.schedule(g.getOutstandingShards(), false, now, deadline)
 	proofAt := g.getCutoff()
 	if g.hasStalledCall {
@@ -241,7 +256,7 @@ func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
 func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.Time) {
 	attempt := &g.attempts[index]
 	// A lookup, even one that was given up, replaces the fallback unless too little time is left for the other shards.
-	if mayReplace := attempt.IsLookup && g.isViewerMissing; !mayReplace && !attempt.isPending {
+	if mayReplace := attempt.IsLookup && g.isViewerMissing && (attempt.Limit == 0) == g.isListsOnly; !mayReplace && !attempt.isPending {
 		return
 	} else if mayReplace && !g.merged.IsEmpty() && !now.Before(g.getCutoff()) && !attempt.Peer.IsRelay {
 		g.HandleFailure(index, ReasonTimeout, now)
@@ -270,6 +285,10 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 		g.viewerLists = append(g.viewerLists, reply.ViewerLists...)
 		g.result.IsViewerFound = !reply.IsViewerUnknown
 		g.completeLookup()
+	}
+	if attempt.Limit == 0 {
+		g.mergeWithLists(&reply.Coverage)
+		return
 	}
 	g.mergeReply(attempt, served, reply)
 	if served != attempt.Shards && !attempt.Peer.IsRelay {

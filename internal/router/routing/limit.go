@@ -18,6 +18,9 @@ const (
 // slow or likely. The first call has the whole limit, so that one reply is always exact by itself.
 func (s *scheduler) chooseLimit(call *Call) int {
 	t := s.tracker
+	if call.IsLookup && s.isListsOnly {
+		return 0
+	}
 	if !s.IsUniform || s.isFirstSearch(call) || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome || t.policy.FullLimit {
 		return s.Limit
 	}
@@ -27,6 +30,11 @@ func (s *scheduler) chooseLimit(call *Call) int {
 	}
 	mean := share * float64(s.Limit)
 	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)
+}
+
+// mayUseMinScore exempts the same first call, and every call that replaces another.
+func (s *scheduler) mayUseMinScore(call *Call) bool {
+	return s.hasMinScore && !call.IsLookup && call.Purpose == PurposePrimary && !s.isFirstSearch(call)
 }
 
 // isFirstSearch reports whether call is the first one of the read, or of its fallback.

@@ -18,7 +18,7 @@ func (g *Gather) advanceLookup(now, finishAt time.Time) (wakeAt time.Time) {
 	if !g.ViewerRequired && !g.hasUsedRelay && !g.merged.IsEmpty() {
 		deadline = g.getCutoff() // The other shards need a round of calls after it.
 	}
-	wakeAt, isWaiting := g.schedule(g.Shards, true, now, deadline)
+	wakeAt, isWaiting := g.schedule(g.getLookupShards(), true, now, deadline)
 	switch {
 	case !isWaiting:
 		g.isLookupPending, g.isViewerMissing = false, true
@@ -64,6 +64,7 @@ func (g *Gather) completeLookup() {
 	g.abandonLookups()
 	if g.isViewerMissing {
 		g.dropShards(g.merged)
+		g.isTierDue, g.hasMinScore = !g.TopTierShards.IsEmpty(), false
 		discardedCount := 0
 		for index := g.firstIndex; index < len(g.attempts); index++ {
 			// The call has not failed, so its peer may be asked again.

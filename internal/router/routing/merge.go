@@ -21,6 +21,7 @@ type Result struct {
 	IsViewerMissing bool
 	IsViewerFound   bool
 	IsTooLarge      bool // The hits, or those of one reply, exceed api.MaxAnswerBytes. The read has failed.
+	IsFromTopTier   bool // The top tier proved every shard.
 	// DiscardedCalls counts the calls of a replaced fallback, and those that a relay made for an unused hedge. They were hedges in effect.
 	DiscardedCalls int
 }
@@ -44,7 +45,7 @@ type contribution struct {
 // mergeReply makes attempt the source of the served shards that have no source yet, or whose
 // source is unproven and has fewer hits.
 func (g *Gather) mergeReply(attempt *attempt, served shard.Set, reply *storageapi.QueryReply) {
-	if attempt.Limit == g.Limit {
+	if attempt.Limit == g.Limit && !attempt.HasMinScore {
 		g.dropShards(served.Intersect(g.unproven))
 	}
 	attempt.merged, attempt.stale, attempt.maxLag, attempt.hits = served, reply.Coverage.Stale, reply.Coverage.MaxLag, reply.Hits
@@ -60,6 +61,7 @@ func (g *Gather) dropShards(shards shard.Set) {
 	for index := range g.attempts {
 		g.attempts[index].removeShards(shards)
 	}
+	g.tier.removeShards(shards)
 	g.merged, g.unproven, g.isProofValid = g.merged.Subtract(shards), g.unproven.Subtract(shards), false
 }
 
@@ -85,24 +87,45 @@ func (c *contribution) advanceCursor(shardCount int) bool {
 func (g *Gather) mergeHits() {
 	g.sources = g.sources[:0]
 	for index := range g.attempts {
-		if source := &g.attempts[index].contribution; !source.merged.IsEmpty() {
-			if source.cursor, source.isExhausted = source.hits.NewCursor(), false; source.advanceCursor(g.ShardCount) {
-				g.sources = append(g.sources, source)
-			}
-		}
+		g.openSource(&g.attempts[index].contribution)
 	}
-	top := g.sources.appendTop(g.result.Hits[:0], g.Limit, g.ShardCount)
-	g.result.Hits, g.unproven, g.isProofValid = top, shard.Set{}, true
+	g.openSource(&g.tier)
+	g.result.Hits = g.sources.appendTop(g.result.Hits[:0], g.Limit, g.ShardCount)
+	g.unproven, g.isProofValid = g.findUnprovenTierShards(), true
+	last := g.getLastHit()
 	for index := range g.attempts {
 		switch attempt := &g.attempts[index]; {
 		case !attempt.isExhausted || attempt.merged.IsEmpty():
 		case attempt.cursor.IsMalformed():
 			attempt.unserved, attempt.reasons = attempt.Shards, ReasonNodeError
 			g.unproven = g.unproven.Union(attempt.merged)
-		case attempt.hits.Count >= attempt.Limit && (len(top) < g.Limit || attempt.cursor.Compare(&top[g.Limit-1]) < 0):
+		case attempt.isCutBefore(last, attempt.Limit), attempt.HasMinScore && (last == nil || last.Score < attempt.MinScore):
 			g.unproven = g.unproven.Union(attempt.merged)
 		}
 	}
+}
+
+func (g *Gather) openSource(source *contribution) {
+	if source.merged.IsEmpty() {
+		return
+	}
+	source.cursor, source.isExhausted = source.hits.NewCursor(), false
+	if source.advanceCursor(g.ShardCount) {
+		g.sources = append(g.sources, source)
+	}
+}
+
+// getLastHit returns the last hit of the merged page, or nil if that is short.
+func (g *Gather) getLastHit() *query.Hit {
+	if len(g.result.Hits) < g.Limit {
+		return nil
+	}
+	return &g.result.Hits[g.Limit-1]
+}
+
+// isCutBefore reports, after a merge, whether the hits ended at their limit before last.
+func (c *contribution) isCutBefore(last *query.Hit, limit int) bool {
+	return c.isExhausted && c.hits.Count >= limit && (last == nil || c.cursor.Precedes(last))
 }
 
 // Finish ends the read. Shards that are still unproven become missing, so the hits are always exact.
@@ -119,6 +142,9 @@ func (g *Gather) Finish(now time.Time) *Result {
 	result := &g.result
 	result.Missing = g.Shards.Subtract(g.merged)
 	result.IsViewerMissing = g.HasViewer && result.Missing.Contains(g.ViewerShard)
+	if !g.tier.merged.IsEmpty() {
+		result.Stale, result.MaxLag, result.IsFromTopTier = g.tier.stale.Intersect(g.tier.merged), g.tier.maxLag, g.tier.merged == g.Shards
+	}
 	for index := range g.attempts {
 		if attempt := &g.attempts[index]; !attempt.merged.IsEmpty() {
 			result.Stale = result.Stale.Union(attempt.stale.Intersect(attempt.merged))
@@ -183,7 +209,7 @@ func (t *Tracker) explainUnaskedShards(shards shard.Set) (reasons Reasons) {
 	return reasons
 }
 
-// TraceCalls describes the calls of a finished read.
+// TraceCalls describes the calls of a finished read, and last its search of the top tier, which has no node.
 func (g *Gather) TraceCalls() []api.CallTrace {
 	traces := make([]api.CallTrace, len(g.attempts))
 	for index := range g.attempts {
@@ -200,6 +226,12 @@ func (g *Gather) TraceCalls() []api.CallTrace {
 			}
 		}
 		traces[index] = trace
+	}
+	if g.tierLimit > 0 {
+		traces = append(traces, api.CallTrace{
+			Purpose: api.PurposeTopTier, Outcome: "ok", Shards: g.TopTierShards.Len(), MergedShards: g.tier.merged.Len(),
+			Hits: g.tier.hits.Count, Candidates: g.tier.candidateCount,
+		})
 	}
 	return traces
 }

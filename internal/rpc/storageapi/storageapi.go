@@ -12,15 +12,16 @@ import (
 
 // The transport methods.
 const (
-	MethodQuery   = 1 // QueryRequest, QueryReply
-	MethodEntity  = 2 // EntityRequest, QueryReply
-	MethodWrite   = 3 // WriteRequest, WriteReply
-	MethodHealth  = 4 // Empty request; HealthReply
-	MethodDigest  = 5 // DigestRequest, DigestReply, both as JSON
-	MethodStatus  = 6 // Empty request; StatusReply as JSON
-	MethodTraffic = 7 // To another router. Empty request; api.Traffic as JSON
-	MethodPing    = 8 // To a node of any role. Empty request and reply
-	MethodRelay   = 9 // To a router of another region. QueryRequest with a viewer, QueryReply
+	MethodQuery    = 1  // QueryRequest, QueryReply
+	MethodEntity   = 2  // EntityRequest, QueryReply
+	MethodWrite    = 3  // WriteRequest, WriteReply
+	MethodHealth   = 4  // Empty request; HealthReply
+	MethodDigest   = 5  // DigestRequest, DigestReply, both as JSON
+	MethodStatus   = 6  // Empty request; StatusReply as JSON
+	MethodTraffic  = 7  // To another router. Empty request; api.Traffic as JSON
+	MethodPing     = 8  // To a node of any role. Empty request and reply
+	MethodRelay    = 9  // To a router of another region. QueryRequest with a viewer, QueryReply
+	MethodPollTier = 16 // A poll and an update of package tier
 
 	MethodCheckSchema = 15 // schema.Collection, and the api.Error that refuses it or null, both as JSON
 )

@@ -54,6 +54,7 @@ type Tuning struct {
 	MemoryLimitMiB     int64
 	DiskLimitMiB       int64
 	BlockCacheMiB      int64
+	TopTierMiB         int
 	ListCacheMiB       int64
 	LogLevel           slog.Level
 	LogFormat          string
@@ -69,6 +70,7 @@ func (t *Tuning) AddFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&t.MemoryLimitMiB, "memory-limit-mib", 0, "memory of a node, in MiB; from 75% of it new data is refused (default: that of the cgroup or the machine)")
 	flags.Int64Var(&t.DiskLimitMiB, "disk-limit-mib", 0, "disk space of a storage node, in MiB; from 75% of it new data is refused (default: what the file system has)")
 	flags.Int64Var(&t.BlockCacheMiB, "block-cache-mib", 0, "size of a storage node's disk block cache, in MiB (default: 1/32 of the memory limit, up to 64)")
+	flags.IntVar(&t.TopTierMiB, "top-tier-mib", 80, "size of a router's top tier, in MiB; 0 makes every query call every storage node")
 	flags.Int64Var(&t.ListCacheMiB, "list-cache-mib", 0, "size of a storage node's cache of viewers' lists, in MiB (default: 1/8 of the memory limit, up to 512)")
 	flags.TextVar(&t.LogLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")
 	flags.StringVar(&t.LogFormat, "log-format", "text", "`format` of the log on standard error: text or json")

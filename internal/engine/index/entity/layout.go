@@ -145,6 +145,9 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 	return &l
 }
 
+// Counters returns the counter fields in FieldID order.
+func (l *Layout) Counters() []*Field { return l.counters }
+
 // Row is a consistent copy of an entity's mutable state.
 type Row struct {
 	IDKey  uint64

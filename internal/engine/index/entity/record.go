@@ -53,6 +53,15 @@ func (r Record) values() iter.Seq2[int, []byte] {
 	}
 }
 
+// MeasureValues returns the size of the id and the values.
+func (r Record) MeasureValues() int {
+	sizeBytes := len(r.ID())
+	for _, body := range r.values() {
+		sizeBytes += len(body)
+	}
+	return sizeBytes
+}
+
 // Body returns the body of the value of a keyword, keywords, text or json field.
 func (r Record) Body(field *Field) (body []byte, present bool) {
 	for position, body := range r.values() {

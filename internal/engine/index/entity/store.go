@@ -20,6 +20,12 @@ import (
 // Slot numbers a row. An entity keeps its slot until it is removed; the slot is then reused.
 type Slot = uint32
 
+// Location is the slot that an entity has, or had.
+type Location struct {
+	IDKey uint64
+	Slot  Slot
+}
+
 const (
 	stripeCount   = 128
 	slotsPerBlock = 64 // The number of slots that a stripe takes at a time.

@@ -16,6 +16,8 @@ type topHits struct {
 	// threshold is the lowest score that can still enter.
 	threshold float64
 	hits      []hit
+	// If sortsInBulk is set, only the first limit hits are in order, and only while there are that many.
+	sortsInBulk bool
 }
 
 type hit struct {
@@ -27,7 +29,7 @@ func (t *topHits) reset(store *entity.Store, limit int, threshold float64) {
 	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0]}
 }
 
-func (t *topHits) isFull() bool { return len(t.hits) == t.limit }
+func (t *topHits) isFull() bool { return len(t.hits) >= t.limit }
 
 // compareID compares the id of the hit at index with the id in a record.
 func (t *topHits) compareID(index int, record entity.Reference) int {
@@ -35,6 +37,9 @@ func (t *topHits) compareID(index int, record entity.Reference) int {
 }
 
 func (t *topHits) containsID(row *entity.Row) bool {
+	if t.sortsInBulk {
+		return false
+	}
 	for index, hit := range t.hits {
 		if hit.row.IDKey == row.IDKey && t.compareID(index, row.Record) == 0 {
 			return true
@@ -45,6 +50,10 @@ func (t *topHits) containsID(row *entity.Row) bool {
 
 // insert takes the ownership of row. In exchange it returns a row that it does not use, or nil.
 func (t *topHits) insert(score float64, row *scoredRow) (unused *scoredRow) {
+	if t.sortsInBulk {
+		t.appendUnsorted(score, row)
+		return nil
+	}
 	t.hits = append(t.hits, hit{})
 	hits, position := t.hits, len(t.hits)-1
 	for ; position > 0 && hits[position-1].score < score; position-- {

@@ -1,0 +1,115 @@
+package tier
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// CopyOptions are the settings of a Copy.
+type CopyOptions struct {
+	ShardCount int
+	// SizeBytes bounds the sum of the sizes of the rules. Between two loads a rule can exceed its size by a quarter.
+	SizeBytes        int
+	ScratchDirectory string // As in index.Options.
+}
+
+// Copy is one router's partial replica of all shards. It is safe for concurrent use.
+type Copy struct {
+	CopyOptions
+	collections atomic.Pointer[collections]
+	view        atomic.Pointer[view] // Nil after a change that it must reflect.
+	// generation rises before the entities of any shard stop being what an earlier view says.
+	generation atomic.Uint64
+	proofRates proofRates
+
+	mutex     sync.Mutex // Guards the fields below, the published state of each Follower, and the stores to the fields above.
+	followers []*Follower
+	isClosed  bool
+	demand
+}
+
+// collections is one immutable version of the catalog with the index of each collection that has had a rule.
+type collections struct {
+	catalog *schema.Catalog
+	indexes [schema.MaxCollections]*index.Index
+}
+
+// NewCopy returns an empty Copy.
+func NewCopy(options CopyOptions) *Copy {
+	c := &Copy{CopyOptions: options}
+	c.collections.Store(&collections{catalog: new(schema.Catalog)})
+	return c
+}
+
+// SetCatalog adopts a newer catalog.
+func (c *Copy) SetCatalog(catalog *schema.Catalog) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := *c.collections.Load()
+	if c.isClosed || catalog.Version <= next.catalog.Version {
+		return
+	}
+	next.catalog = catalog
+	for id, definition := range catalog.Collections {
+		if next.indexes[id] != nil {
+			next.indexes[id].SetCollection(definition)
+		}
+	}
+	c.collections.Store(&next)
+}
+
+func (c *Copy) ensureIndex(id schema.CollectionID) error {
+	next := *c.collections.Load()
+	if next.indexes[id] != nil {
+		return nil
+	}
+	definition := next.catalog.Collection(id)
+	if definition == nil {
+		return fmt.Errorf("collection %d is not in catalog version %d", id, next.catalog.Version)
+	}
+	created, err := index.New(definition, index.Options{ShardCount: c.ShardCount, Secret: next.catalog.Secret, ScratchDirectory: c.ScratchDirectory})
+	if err == nil {
+		next.indexes[id] = created
+		c.collections.Store(&next)
+	}
+	return err
+}
+
+// Statistics describes a Copy.
+type Statistics struct {
+	EntityCount, RuleCount int
+	RuleBytes              int // The sum of the rules' sizes.
+	ShardCount             int // The shards that it can serve.
+}
+
+// GetStatistics returns the state at now.
+func (c *Copy) GetStatistics(now time.Time) Statistics {
+	statistics := Statistics{ShardCount: c.getView(now).coverage.Serving.Len()}
+	for _, held := range c.collections.Load().listIndexes() {
+		statistics.EntityCount += held.Len()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	statistics.RuleCount, statistics.RuleBytes = len(c.rules), sumSizes(c.rules)
+	return statistics
+}
+
+func (c *collections) listIndexes() []*index.Index {
+	return slices.DeleteFunc(slices.Clone(c.indexes[:]), func(held *index.Index) bool { return held == nil })
+}
+
+// Close releases the memory. Every Follower must be closed.
+func (c *Copy) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	for _, held := range c.collections.Load().listIndexes() {
+		held.Close()
+	}
+}

@@ -1,0 +1,178 @@
+package tier
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// An idle node is polled once in holdTimePerNode for each node that a copy follows, within minHoldTime and maxHoldTime.
+const (
+	holdTimePerNode = 2 * time.Millisecond
+	minHoldTime     = 100 * time.Millisecond
+)
+
+// ErrCatalogBehind means that an update needs a newer catalog. It can be applied again after SetCatalog.
+var ErrCatalogBehind = errors.New("the update needs a newer catalog")
+
+// Follower keeps some shards of a Copy equal to one storage node's. It is not safe for concurrent use.
+//
+// The driver sends the result of AppendPoll, passes the reply to ApplyUpdate, and repeats that. After a failed call,
+// or any error but ErrCatalogBehind, it closes the Follower and starts another.
+type Follower struct {
+	copy         *Copy
+	poll         poll
+	polledAt     time.Time
+	rulesVersion uint64
+	values       []schema.Value
+	totals       []int64
+
+	published source // Guarded by Copy.mutex. Only the driver's calls change it.
+}
+
+// Follow starts to follow shards, which no open Follower may have. subscriptionID must be random.
+// holdsWrites is set for a node of the router's region.
+func (c *Copy) Follow(subscriptionID uint64, shards shard.Set, holdsWrites bool) *Follower {
+	holdTime := min(max(time.Duration(c.ShardCount/shards.Len())*holdTimePerNode, minHoldTime), maxHoldTime)
+	f := &Follower{copy: c, poll: poll{subscriptionID: subscriptionID, shards: shards, holdTime: holdTime, holdsWrites: holdsWrites}}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.followers = append(c.followers, f)
+	return f
+}
+
+// AppendPoll encodes the next poll, which the driver sends no earlier than now.
+func (f *Follower) AppendPoll(buffer []byte, now time.Time) []byte {
+	c := f.copy
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := f.poll
+	if f.rulesVersion != c.rulesVersion {
+		next.hasRules = true
+		for _, rule := range c.rules {
+			next.rules = append(next.rules, rule.ruleDefinition)
+		}
+	}
+	f.polledAt, f.rulesVersion = now, c.rulesVersion
+	return next.appendTo(buffer)
+}
+
+// ApplyUpdate applies the reply to the last poll.
+func (f *Follower) ApplyUpdate(body []byte) error {
+	received, err := decodeUpdate(body)
+	if err != nil {
+		return err
+	}
+	known := f.copy.collections.Load()
+	if known.catalog.Version < received.catalogVersion {
+		return ErrCatalogBehind
+	}
+	// The node held the poll on its own clock, so the update describes an instant no earlier than asOf.
+	next := source{freshness: received.freshness, asOf: f.polledAt.Add(received.heldTime), bounds: f.published.bounds}
+	next.current, next.stale = next.current.Intersect(f.poll.shards), next.stale.Intersect(f.poll.shards)
+	next.leaseExpiry = next.asOf.Add(f.poll.holdTime + leaseMargin)
+	if !f.published.current.Union(f.published.stale).Subtract(next.current.Union(next.stale)).IsEmpty() {
+		f.publish(source{}, true)
+	}
+	if err := f.applyChanges(known, received.changes); err != nil {
+		return err
+	}
+	if received.hasBounds {
+		next.bounds = make(map[uint64]ruleBound, len(received.bounds))
+		for _, loaded := range received.bounds {
+			next.bounds[loaded.ruleID] = loaded
+		}
+	}
+	f.publish(next, received.hasBounds)
+	f.poll.sequence++
+	return f.applyChanges(known, received.evictions)
+}
+
+// publish replaces the Follower's part of later views. If invalidatesViews is set, searches of earlier ones start again.
+func (f *Follower) publish(next source, invalidatesViews bool) {
+	c := f.copy
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if invalidatesViews {
+		c.generation.Add(1)
+	}
+	if invalidatesViews || next.current != f.published.current || next.stale != f.published.stale || !f.published.isUsable(next.asOf) {
+		c.view.Store(nil)
+	}
+	f.published = next
+}
+
+func (f *Follower) applyChanges(known *collections, changes []byte) error {
+	reader := codec.NewReader(changes)
+	for reader.Len() > 0 {
+		kind, collection, id := reader.Bounded(changePut), reader.Byte(), reader.Bytes()
+		target := known.indexes[collection]
+		if target == nil {
+			reader.Failf("collection %d has no rule", collection)
+			break
+		}
+		switch kind {
+		case changeRemove:
+			target.Remove(id)
+		case changeCounters:
+			if f.readTotals(reader) {
+				target.SetCounters(id, f.totals)
+			}
+		case changePut:
+			if f.readValues(reader, known.catalog.Collections[collection].Fields) {
+				target.Put(id, f.values)
+			}
+		}
+	}
+	return reader.Err()
+}
+
+func (f *Follower) readTotals(reader *codec.Reader) bool {
+	f.totals = f.totals[:0]
+	for range reader.Bounded(schema.MaxFields) {
+		f.totals = append(f.totals, reader.Varint())
+	}
+	return reader.Err() == nil
+}
+
+func (f *Follower) readValues(reader *codec.Reader, fields []schema.Field) bool {
+	f.values = f.values[:0]
+	for index := range reader.Bounded(schema.MaxFields) {
+		value := schema.Value(reader.Bytes())
+		if index >= len(fields) {
+			continue // The node's index has a newer schema than its catalog, so no op has written the field.
+		}
+		if !isIndexValue(value, fields[index].Type) {
+			reader.Failf("the value of field %q is not a %s", fields[index].Name, fields[index].Type)
+		}
+		f.values = append(f.values, value)
+	}
+	return reader.Err() == nil
+}
+
+// Close removes the shards from the Copy. It returns a last poll, which lets the node end the lease early.
+func (f *Follower) Close() []byte {
+	c := f.copy
+	f.publish(source{}, true)
+	for _, held := range c.collections.Load().listIndexes() {
+		held.RemoveShards(f.poll.shards)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.followers = slices.DeleteFunc(c.followers, func(other *Follower) bool { return other == f })
+	f.poll.hasRules = true
+	return f.poll.appendTo(nil)
+}
+
+// isIndexValue reports whether index.Put accepts value for a field of fieldType. A timestamp can have a score time.
+func isIndexValue(value schema.Value, fieldType schema.Type) bool {
+	const scoreTimeBytes = 8
+	if value.IsTimestamp() && len(value) > scoreTimeBytes && !value.IsWellFormed() {
+		value = value[:len(value)-scoreTimeBytes]
+	}
+	return value.IsAbsent() || (value.Type() == fieldType && value.IsWellFormed())
+}

@@ -1,0 +1,144 @@
+package tier
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/query"
+)
+
+const (
+	// A rule is loaded again once the entities that have passed its bound add a quarter to its size, which raises the bound.
+	// It is also loaded every refreshInterval under writes, which lowers the bound if members have left or fallen.
+	maxGrowthDivisor = 4
+	refreshInterval  = 30 * time.Second
+	minLoadInterval  = 250 * time.Millisecond
+	// minRuleEntities keeps chance from giving one of many nodes a bound far above the others.
+	minRuleEntities = 6
+)
+
+// ruleLoad finds a rule's best entities in the background, and then sends those that the copy lacks.
+type ruleLoad struct {
+	rule      *nodeRule
+	sizeBytes int
+	watcher   *index.Watcher // Has the writes that the search may have missed. Nil once they are among the candidates.
+
+	isSearched atomic.Bool // The search owns the fields below until it sets this.
+	err        error
+	bound      bound
+	candidates []entity.Location
+}
+
+// setRules keeps the state of the rules that remain.
+func (s *selection) setRules(rules []*nodeRule) {
+	previous := make(map[uint64]*nodeRule, len(s.rules))
+	for _, rule := range s.rules {
+		previous[rule.id] = rule
+	}
+	for index, rule := range rules {
+		if kept := previous[rule.id]; kept != nil {
+			kept.requestedBytes, rules[index] = rule.requestedBytes, kept
+			delete(previous, rule.id)
+		}
+	}
+	if s.load != nil && previous[s.load.rule.id] != nil {
+		s.cancelLoad()
+	}
+	s.rules, s.isCompiled, s.hasNewRules, s.needsSweep = rules, false, true, s.needsSweep || len(previous) > 0
+}
+
+func (s *selection) cancelLoad() {
+	if s.load != nil && s.load.watcher != nil {
+		s.load.watcher.Close()
+	}
+	s.load = nil
+}
+
+func (s *selection) advanceLoad(loadBytes int, now time.Time) {
+	if s.load != nil && s.load.isSearched.Load() && s.adoptSearch() {
+		s.sendCandidates(len(s.update.changes) + loadBytes)
+	}
+	if s.load != nil {
+		return
+	}
+	var oldest *nodeRule
+	for _, rule := range s.rules {
+		if (oldest == nil || rule.loadedAt.Before(oldest.loadedAt)) && s.needsLoad(rule, now) {
+			oldest = rule
+		}
+	}
+	if oldest != nil {
+		s.startLoad(oldest, now)
+	}
+}
+
+func (s *selection) needsLoad(rule *nodeRule, now time.Time) bool {
+	if rule.requestedBytes != rule.loadedBytes || rule.addedBytes > minLoadBytes+s.scaleToShards(rule.loadedBytes)/maxGrowthDivisor {
+		return now.Sub(rule.loadedAt) >= minLoadInterval
+	}
+	return rule.changeCount != s.changeCount && now.Sub(rule.loadedAt) >= refreshInterval
+}
+
+func (s *selection) startLoad(rule *nodeRule, now time.Time) {
+	load := &ruleLoad{rule: rule, sizeBytes: rule.requestedBytes, watcher: s.index.Watch(), bound: emptyTail}
+	s.load, rule.loadedAt, rule.changeCount = load, now, s.changeCount
+	source, remainingBytes := s.index, s.scaleToShards(load.sizeBytes)
+	// The limit exceeds what fits, so only a search that has found every match visits them all.
+	scope := &query.Scope{Shards: s.shards, Limit: remainingBytes/entityOverheadBytes + minRuleEntities + 2, Yield: concurrency.Yield}
+	s.publisher.RunInBackground(func() {
+		load.err = source.VisitBest(&rule.plan, scope, func(location entity.Location, score float64, record entity.Record) bool {
+			sizeBytes := estimateSize(record)
+			if len(load.candidates) >= minRuleEntities || sizeBytes > minLoadBytes {
+				remainingBytes -= sizeBytes
+			}
+			if remainingBytes < 0 {
+				load.bound = bound{score, string(record.ID())}
+				return false
+			}
+			load.candidates = append(load.candidates, location)
+			return true
+		})
+		load.isSearched.Store(true)
+		s.publisher.Wake()
+	})
+}
+
+// adoptSearch makes writes observe the bound that the search found. It returns false if the load has failed.
+func (s *selection) adoptSearch() bool {
+	load := s.load
+	if load.watcher == nil {
+		return true
+	}
+	var missed index.Changes
+	load.watcher.TakeChanges(&missed)
+	if load.err != nil || missed.HasOverflowed {
+		s.cancelLoad() // It starts again, since the node may only have lacked the schema or the profile's index.
+		return false
+	}
+	load.watcher.Close()
+	for _, change := range missed.Written {
+		load.candidates = append(load.candidates, change.Location)
+	}
+	load.watcher, load.rule.nextBound, s.isCompiled = nil, load.bound, false
+	return true
+}
+
+// sendCandidates publishes the rule's new bound after the last candidate.
+func (s *selection) sendCandidates(endBytes int) {
+	load, rule := s.load, s.load.rule
+	for stepCount := 0; len(load.candidates) > 0; stepCount++ {
+		if stepCount == maxBackgroundSteps || len(s.update.changes) >= endBytes {
+			return
+		}
+		if _, isMember := s.members[load.candidates[0].IDKey]; !isMember {
+			s.appendEntity(load.candidates[0])
+		}
+		load.candidates = load.candidates[1:]
+	}
+	s.needsSweep = s.needsSweep || load.sizeBytes <= rule.loadedBytes
+	rule.bound, rule.nextBound, rule.loadedBytes, rule.addedBytes = rule.nextBound, unknownTail, load.sizeBytes, 0
+	s.load, s.isCompiled, s.update.hasBounds = nil, false, true
+}

@@ -1,0 +1,53 @@
+package tier
+
+import (
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/query"
+)
+
+const (
+	proofRateCount = 1024
+	fullRate       = 1 << 16
+	// One in probeInterval of the queries that are not worth a search gets one, so that their rate can recover.
+	probeInterval = 8
+	// The cost of a search that proves nothing, in calls. With a viewer it includes a second lookup.
+	failedSearchCalls, failedViewerSearchCalls = 0.5, 1.5
+)
+
+// proofRate tracks how often the copy fails to prove the pages of one shape of query. Concurrent updates may be lost.
+type proofRate struct{ failureRate, skipCount atomic.Int32 }
+
+// proofRates is a hash table of shapes. Those that collide share a rate.
+type proofRates [proofRateCount]proofRate
+
+// findRate ignores the values that a query compares.
+func (r *proofRates) findRate(plan *query.Plan, hasViewer bool) *proofRate {
+	shape := append(append(make([]byte, 0, 128), byte(plan.Collection), byte(len(plan.Sources))), plan.Profile.Name...)
+	shape = codec.AppendBool(codec.AppendBool(codec.AppendBool(shape, hasViewer), len(plan.Text) > 0), plan.PageAfter != nil)
+	for index := range plan.Filters {
+		shape = append(shape, byte(plan.Filters[index].Field), byte(plan.Filters[index].Operator))
+	}
+	return &r[xxhash.Sum64(shape)%proofRateCount]
+}
+
+// isWorthSearching compares the calls that a proof saves with those that a failure adds.
+func (r *proofRate) isWorthSearching(nodeCount int, hasViewer bool) bool {
+	failureShare, failureCalls := float64(r.failureRate.Load())/fullRate, failedSearchCalls
+	if hasViewer {
+		failureCalls = failedViewerSearchCalls
+	}
+	return (1-failureShare)*float64(nodeCount) >= failureShare*failureCalls || r.skipCount.Add(1)%probeInterval == 0
+}
+
+func (r *proofRate) recordOutcome(isProven bool) {
+	rate, target := r.failureRate.Load(), int32(fullRate)
+	if isProven {
+		target = 0
+	}
+	if step := (target - rate) / 32; step != 0 {
+		r.failureRate.Store(rate + step)
+	}
+}

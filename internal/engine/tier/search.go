@@ -1,0 +1,188 @@
+package tier
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+const (
+	// maxYields ends a search after about 4 ms. The storage nodes have more cores for it.
+	maxYields   = 16
+	maxAttempts = 3
+)
+
+// Search runs one query on a Copy. It is not safe for concurrent use. The zero value is ready for Begin, and can be reused.
+type Search struct {
+	// Yield, if not nil, is called by a long search about every 250 µs.
+	Yield func()
+
+	copy         *Copy
+	plan         *query.Plan
+	excludeStale bool
+	index        *index.Index
+	fields       []entity.Field
+	view         *view
+	trie         *termTrie[indexedRule]
+	termParser
+	requiredTerms []uint64
+	proofRate     *proofRate
+
+	scope      query.Scope
+	hits       query.Hits
+	yieldCount int
+
+	terms        []uint64
+	matchedRules []indexedRule
+}
+
+// Begin prepares a query without ids. It returns the shards for which a search is worthwhile.
+func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, now time.Time) shard.Set {
+	s.copy, s.plan, s.excludeStale = c, plan, excludeStale
+	if !s.openView(now) {
+		c.recordFirstUse(plan, now)
+		return shard.Set{}
+	}
+	s.index = c.collections.Load().indexes[plan.Collection]
+	s.fields = s.index.Fields()
+	s.requiredTerms = s.appendRequiredTerms(s.requiredTerms[:0], plan, s.fields)
+	general := s.trie.values[0]
+	general.markUsed()
+	s.proofRate = c.proofRates.findRate(plan, hasViewer)
+	if !s.proofRate.isWorthSearching(len(s.view.tails), hasViewer) {
+		return shard.Set{}
+	}
+	shards := storageapi.SelectReadable(&s.view.coverage, excludeStale)
+	for index := 0; index < len(s.view.tails) && s.view.getHighestBound(general) == unknownTail; index++ {
+		if loading := &s.view.tails[index]; loading.getBound(general.id) == unknownTail {
+			shards = shards.Subtract(loading.shards)
+		}
+	}
+	return shards
+}
+
+// openView reports whether the plan's profile has rules.
+func (s *Search) openView(now time.Time) bool {
+	s.view = s.copy.getView(now)
+	s.trie = s.view.tries[newProfileKey(s.plan)]
+	return s.trie != nil
+}
+
+// SearchShards returns the best hits that the copy holds of those of shards that it can serve, which coverage names.
+// The hits are valid until the next call.
+func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int, now time.Time) (query.Hits, stream.Coverage) {
+	if s.scope.Yield == nil {
+		s.scope.Yield = s.yieldOrStop
+	}
+	for attempt := 0; attempt < maxAttempts && s.openView(now); attempt++ {
+		coverage := s.view.coverage
+		coverage.Serving = storageapi.SelectReadable(&coverage, s.excludeStale).Intersect(shards)
+		coverage.Stale, coverage.MaxLag = coverage.Stale.Intersect(coverage.Serving), coverage.MaxLag+max(now.Sub(s.view.createdAt), 0)
+		s.scope, s.yieldCount = query.Scope{Shards: coverage.Serving, Limit: limit, ViewerLists: lists, Yield: s.scope.Yield}, 0
+		s.hits.Reset()
+		if err := s.index.Search(s.plan, &s.scope, &s.hits); err != nil {
+			s.proofRate.recordOutcome(false)
+			break
+		}
+		if s.view.generation == s.copy.generation.Load() {
+			return s.hits, coverage
+		}
+	}
+	return query.Hits{}, stream.Coverage{}
+}
+
+func (s *Search) yieldOrStop() {
+	s.yieldCount++
+	if s.yieldCount == maxYields {
+		s.scope.Deadline = time.Unix(0, 1)
+	} else if s.Yield != nil {
+		s.Yield()
+	}
+}
+
+// FindUnproven returns those of shards whose tail may hold a hit that precedes last, which is nil for a short page.
+// shards must be among those of the last SearchShards.
+func (s *Search) FindUnproven(shards shard.Set, last *query.Hit) (unproven shard.Set) {
+	maxBoost := s.findMaxBoost()
+	shards = s.restrictByFilters(shards, last, maxBoost)
+	if len(s.plan.Sources) == 0 {
+		return shards
+	}
+	for index := 0; index < len(s.plan.Sources) && unproven != shards; index++ {
+		source := &s.plan.Sources[index]
+		remaining := s.restrictByFilters(shards.Subtract(unproven), last, source.Boost)
+		unproven = unproven.Union(s.restrictByCondition(remaining, &source.Condition, last, source.Boost))
+	}
+	return unproven
+}
+
+func (s *Search) findMaxBoost() float64 {
+	if len(s.plan.Sources) == 0 {
+		return 0
+	}
+	maxBoost := math.Inf(-1)
+	for index := range s.plan.Sources {
+		maxBoost = max(maxBoost, s.plan.Sources[index].Boost)
+	}
+	return maxBoost
+}
+
+// restrictByFilters returns those of shards whose tail may hold a match of the text and the filters that precedes last with boost.
+func (s *Search) restrictByFilters(shards shard.Set, last *query.Hit, boost float64) shard.Set {
+	shards = s.restrictByTerms(shards, s.requiredTerms, last, boost)
+	for index := range s.plan.Filters {
+		if filter := &s.plan.Filters[index]; !isSingleTerm(filter, s.fields) {
+			shards = s.restrictByCondition(shards, filter, last, boost)
+		}
+	}
+	return shards
+}
+
+// restrictByCondition is restrictByTerms for the entities that have the required terms and any one of a condition.
+func (s *Search) restrictByCondition(shards shard.Set, condition *query.Condition, last *query.Hit, boost float64) (unproven shard.Set) {
+	if !hasTerms(condition, s.fields) {
+		return shards
+	}
+	keys := s.scope.ResolveKeys(condition)
+	for index := 0; index < keys.Len() && unproven != shards; index++ {
+		unproven = unproven.Union(s.restrictByTerms(shards, s.addRequiredTerms(condition, keys.At(index)), last, boost))
+	}
+	return unproven
+}
+
+// addRequiredTerms returns the required terms and that of one key. They are valid until the next call.
+func (s *Search) addRequiredTerms(condition *query.Condition, key uint64) []uint64 {
+	s.terms = append(append(s.terms[:0], s.requiredTerms...), entity.TermKey(condition.Field, key))
+	slices.Sort(s.terms)
+	return slices.Compact(s.terms)
+}
+
+// restrictByTerms returns those of shards for which no rule excludes that an entity of the tail with terms precedes last with boost.
+func (s *Search) restrictByTerms(shards shard.Set, terms []uint64, last *query.Hit, boost float64) shard.Set {
+	if shards.IsEmpty() {
+		return shards
+	}
+	s.matchedRules = s.trie.appendSubsets(s.matchedRules[:0], terms)
+	for _, rule := range s.matchedRules {
+		if rule.phrases != "" && rule.phrases != string(s.plan.Text) {
+			continue
+		}
+		if !s.view.getHighestBound(rule).mayPrecede(last, boost) {
+			rule.markUsed()
+			return shard.Set{}
+		}
+		for index := range s.view.tails {
+			if proven := &s.view.tails[index]; !proven.getBound(rule.id).mayPrecede(last, boost) {
+				shards = shards.Subtract(proven.shards)
+			}
+		}
+	}
+	return shards
+}

@@ -1,0 +1,223 @@
+package tier
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+const (
+	// maxUpdateBytes bounds the time for which writes wait while a copy applies one update.
+	maxUpdateBytes = 1 << 20
+	// maxBackgroundSteps bounds the entities that one update examines for loads, and for evictions.
+	maxBackgroundSteps = 4096
+	minSweepInterval   = time.Second
+)
+
+var (
+	errIndexReplaced = errors.New("the index was replaced")
+	errOverflow      = errors.New("the copy is too far behind the writes")
+)
+
+// member is an entity that the copy holds.
+type member struct {
+	record entity.Reference // Of the values that were sent, or 0 if they may have been replaced.
+	slot   entity.Slot
+	round  uint32 // The last selection.round in which it was sent.
+}
+
+// selection decides which entities of one collection a copy holds.
+//
+// Invariant, after the changes that were taken from watcher and are not in pending: the copy has the values of each
+// member, and each entity that matches a rule and precedes its bound is a member.
+type selection struct {
+	*subscription
+	ruleMatcher
+	collection schema.CollectionID
+	index      *index.Index // Nil until the node knows the collection.
+	watcher    *index.Watcher
+	members    map[uint64]member // By the key of the id.
+	round      uint32
+
+	taken   index.Changes
+	pending []index.Change // Changes that did not fit an update.
+	load    *ruleLoad      // Nil unless a rule is being loaded.
+	// hasUnreportedRemoval is set if a changed member was removed before it could be read. The copy must not keep its old values.
+	hasUnreportedRemoval bool
+	// hasNewRules is set from a change of the rules until the next update.
+	hasNewRules bool
+
+	// A sweep evicts the members that no rule needs any more.
+	needsSweep bool
+	sweptAt    time.Time
+	unswept    []uint64
+
+	values entity.Values
+}
+
+func (s *selection) isBehind() bool { return len(s.pending) > 0 }
+
+func (s *selection) hasWork() bool {
+	return s.hasNewRules || s.isBehind() || len(s.unswept) > 0 || (s.load != nil && s.load.isSearched.Load())
+}
+
+// extendUpdate adds the changes since the last call to the subscription's update, and then up to loadBytes for a load.
+func (s *selection) extendUpdate(loadBytes int, now time.Time) error {
+	s.hasNewRules = false
+	current := s.publisher.Source.FindIndex(s.collection)
+	if s.index == nil && current != nil {
+		s.index, s.watcher = current, current.Watch()
+	}
+	if s.index != current {
+		return errIndexReplaced
+	}
+	if s.index == nil {
+		return nil
+	}
+	// The changes are taken within the epoch, so no reference that they do not report is reused before its row is read.
+	err := s.index.ReadEntities(func(store *entity.Store) {
+		s.prepareMatcher(store)
+		s.appendChanges()
+		for s.hasUnreportedRemoval && !s.taken.HasOverflowed {
+			store.WaitForWriters()
+			s.appendChanges()
+		}
+		s.advanceLoad(loadBytes, now)
+		s.advanceSweep(now)
+	})
+	if s.taken.HasOverflowed {
+		return errOverflow
+	}
+	return err
+}
+
+func (s *selection) appendChanges() {
+	s.round, s.hasUnreportedRemoval = s.round+1, false
+	s.watcher.TakeChanges(&s.taken)
+	for _, removal := range s.taken.Removed {
+		// An entity that was added again to the same slot is also among the written ones.
+		if held, isMember := s.members[removal.IDKey]; isMember && held.slot == removal.Slot && !s.readRow(removal.Location) {
+			delete(s.members, removal.IDKey)
+			s.update.changes = s.appendChangeHeader(s.update.changes, changeRemove, []byte(removal.ID))
+		}
+	}
+	for _, change := range s.taken.Written {
+		s.layout.PrefetchRow(change.Slot)
+		if !change.IsReplacement {
+			continue
+		}
+		if held, isMember := s.members[change.IDKey]; isMember {
+			held.record = 0
+			s.members[change.IDKey] = held
+		}
+	}
+	s.changeCount += len(s.taken.Written) + len(s.taken.Removed)
+	changes := s.taken.Written
+	if s.isBehind() {
+		changes = append(s.pending, changes...)
+	}
+	for ; len(changes) > 0 && len(s.update.changes) < maxUpdateBytes; changes = changes[1:] {
+		s.appendEntity(changes[0].Location)
+	}
+	s.pending = slices.Clone(changes)
+	s.taken.HasOverflowed = s.taken.HasOverflowed || len(s.pending) > index.MaxWatchedChanges
+}
+
+// appendEntity sends the present values of an entity if it is a member, or if a rule needs it.
+func (s *selection) appendEntity(location entity.Location) {
+	held, isMember := s.members[location.IDKey]
+	if (isMember && held.round == s.round) || !s.shards.Contains(shard.ForFingerprint(location.IDKey, s.store.ShardCount)) {
+		return
+	}
+	if !s.readRow(location) {
+		s.hasUnreportedRemoval = s.hasUnreportedRemoval || (isMember && held.slot == location.Slot)
+		return
+	}
+	if !isMember && len(s.findRules()) == 0 {
+		return
+	}
+	record := s.store.Record(s.row.Record)
+	switch {
+	case held.record == s.row.Record && held.slot == location.Slot:
+		s.appendCounters(record)
+	case estimateSize(record) > maxEntityBytes:
+		s.excludeEntity(record, isMember)
+		return
+	default:
+		s.appendValues(record)
+	}
+	if !isMember {
+		for _, rule := range s.matchedRules {
+			rule.addedBytes += estimateSize(record)
+		}
+	}
+	s.members[location.IDKey] = member{s.row.Record, location.Slot, s.round}
+}
+
+// excludeEntity moves the entity in row to the tail, by raising the bounds that it precedes.
+func (s *selection) excludeEntity(record entity.Record, isMember bool) {
+	for _, rule := range s.findRules() {
+		position := bound{rule.profile.score, string(record.ID())}
+		rule.bound, rule.nextBound = selectHigher(rule.bound, position), selectHigher(rule.nextBound, position)
+		s.update.hasBounds = true
+	}
+	if isMember {
+		s.evictEntity(record)
+	}
+}
+
+func (s *selection) evictEntity(record entity.Record) {
+	delete(s.members, s.row.IDKey)
+	s.update.evictions = s.appendChangeHeader(s.update.evictions, changeRemove, record.ID())
+}
+
+func (s *selection) appendChangeHeader(buffer []byte, kind byte, id []byte) []byte {
+	return codec.AppendBytes(append(buffer, kind, byte(s.collection)), id)
+}
+
+func (s *selection) appendCounters(record entity.Record) {
+	counters := s.layout.Counters()
+	buffer := codec.AppendUvarint(s.appendChangeHeader(s.update.changes, changeCounters, record.ID()), len(counters))
+	for _, counter := range counters {
+		buffer = codec.AppendVarint(buffer, int64(s.row.Words[counter.Position]))
+	}
+	s.update.changes = buffer
+}
+
+func (s *selection) appendValues(record entity.Record) {
+	s.layout.Decode(&s.values, s.row.Words, record)
+	buffer := codec.AppendUvarint(s.appendChangeHeader(s.update.changes, changePut, record.ID()), len(s.values.ByField))
+	for _, value := range s.values.ByField {
+		buffer = codec.AppendBytes(buffer, value)
+	}
+	s.update.changes = buffer
+}
+
+func (s *selection) advanceSweep(now time.Time) {
+	if s.needsSweep && len(s.unswept) == 0 && now.Sub(s.sweptAt) >= minSweepInterval {
+		s.needsSweep, s.sweptAt = false, now
+		s.unswept = slices.AppendSeq(make([]uint64, 0, len(s.members)), maps.Keys(s.members))
+	}
+	keys := s.unswept[:min(len(s.unswept), maxBackgroundSteps)]
+	s.unswept = s.unswept[len(keys):]
+	for _, idKey := range keys {
+		held, isMember := s.members[idKey]
+		if isMember && s.readRow(entity.Location{IDKey: idKey, Slot: held.slot}) && len(s.findRules()) == 0 {
+			s.evictEntity(s.store.Record(s.row.Record))
+		}
+	}
+}
+
+func (s *selection) close() {
+	if s.watcher != nil {
+		s.watcher.Close()
+	}
+	s.cancelLoad()
+}
