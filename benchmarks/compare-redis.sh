@@ -35,7 +35,7 @@ for copy_count in 3 1; do
   done
 done
 wait
-"$output_directory/feeddb" bench "${common_flags[@]}" --feeds-only --rate "$FEEDDB_RATES" --gates correctness \
+"$output_directory/feeddb" bench "${common_flags[@]}" --feeds-only --nodes-per-region 3 --tls=false --rate "$FEEDDB_RATES" --gates correctness \
   --json "$output_directory/feeddb.json" >"$output_directory/feeddb.txt" 2>&1 || echo "feeddb bench failed: see feeddb.txt" >&2
 
 echo "offered/s, good/s, good/s per core, p50 ms, p99 ms"

@@ -65,11 +65,16 @@ func newBenchCommand() *cobra.Command {
 	return command
 }
 
-func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
-	defaultItemCount := 200_000
-	if runtime.NumCPU() >= 16 {
-		defaultItemCount = 10_000_000
+// chooseBenchSize returns the defaults for a machine with coreCount cores.
+func chooseBenchSize(coreCount int) (itemCount, nodesPerRegion int) {
+	if coreCount >= 16 {
+		return 10_000_000, 32
 	}
+	return 200_000, localcluster.DefaultNodesPerRegion
+}
+
+func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
+	defaultItemCount, _ := chooseBenchSize(runtime.NumCPU())
 	flags.IntVar(&f.options.ItemCount, "items", defaultItemCount, "item count; the default is 10000000 with at least 16 cores, otherwise 200000")
 	flags.Float64SliceVar(&f.options.Rates, "rate", nil, "queries per second, each with five ops; separate several `rates` with commas")
 	flags.StringSliceVar(&f.options.Scenarios, "scenario", []string{bench.StandardScenario}, "`scenarios` to run at each rate, on one data set")
@@ -89,13 +94,15 @@ func (f *benchFlags) newLocalFlags() *pflag.FlagSet {
 	flags := pflag.NewFlagSet("local", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.StringVar(&f.local.Directory, "dir", "", "`directory` of the local cluster, which is kept (default: a temporary one)")
-	flags.IntVar(&f.local.NodesPerRegion, "nodes-per-region", localcluster.DefaultNodesPerRegion, "storage nodes in each region")
+	_, defaultNodesPerRegion := chooseBenchSize(runtime.NumCPU())
+	flags.IntVar(&f.local.NodesPerRegion, "nodes-per-region", defaultNodesPerRegion, "storage nodes in each region; the default is 32 with at least 16 cores, otherwise 3")
 	flags.IntVar(&f.local.ReadersPerNode, "readers-per-node", 0, "read-only copies of each storage node")
 	flags.IntVar(&f.local.RoutersPerRegion, "routers-per-region", localcluster.DefaultRoutersPerRegion, "routers in each region")
 	flags.IntVar(&f.local.ShardCount, "shards", config.DefaultShardCount, "shard count")
 	flags.StringVar(&f.local.Network, "network", localcluster.DefaultNetwork, "round trips between the regions: none, near or far")
 	flags.IntVar(&f.local.BasePort, "base-port", 0, "first port (default: a free range)")
-	flags.BoolVar(&f.local.TLS, "tls", false, "use TLS and tokens")
+	flags.BoolVar(&f.local.TLS, "tls", true, "use TLS and tokens; --tls=false measures plaintext")
+	flags.StringVar(&f.local.Binary, "server-binary", "", "feeddb executable `file` that the nodes run, such as an earlier version (default: this one)")
 	flags.StringArrayVar(&f.local.ServerArguments, "server-arg", nil, "`argument` for every 'feeddb server', such as --server-arg=--list-cache-mib=64; repeatable")
 	flags.StringArrayVar(&f.local.Environment, "server-env", nil, "`NAME=value` for every node's environment; repeatable")
 	return flags
@@ -125,7 +132,10 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	executable, err := os.Executable()
 	f.options.PauseMonitorCommand = []string{executable, command.Name(), pauseMonitorCommandName}
 	f.local.AnyPorts, f.local.Logger = !flags.Changed("base-port"), slog.New(slog.NewTextHandler(f.options.Progress, nil))
-	return errors.Join(err, clearDefaultSizes(flags, &f.local), f.options.Validate(isLocal))
+	nodesPerRegion := f.local.NodesPerRegion // Its default differs from the launcher's.
+	err = errors.Join(err, clearDefaultSizes(flags, &f.local), f.options.Validate(isLocal))
+	f.local.NodesPerRegion = nodesPerRegion
+	return err
 }
 
 func (f *benchFlags) runBenchmark(command *cobra.Command) error {

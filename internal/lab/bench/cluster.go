@@ -87,6 +87,7 @@ func (c *Cluster) Describe(ctx context.Context) (Topology, error) {
 	if len(c.routerURLs) == 0 {
 		return Topology{}, errors.New("discover the cluster: its status lists no router")
 	}
+	c.topology.StorageNodesPerRegion, c.topology.TLS = c.countStorageNodesPerRegion(), c.routerURLs[0].Scheme == "https"
 	c.routers = make([]routerState, len(c.routerURLs))
 	for endpoint, routerURL := range c.routerURLs {
 		address := net.JoinHostPort(routerURL.Hostname(), cmp.Or(routerURL.Port(), routerURL.Scheme))
@@ -127,6 +128,14 @@ func (c *Cluster) isRouterReady(endpoint int) bool {
 
 func (c *Cluster) listNodes(role string) []api.NodeStatus {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(node api.NodeStatus) bool { return !slices.Contains(node.Roles, role) })
+}
+
+func (c *Cluster) countStorageNodesPerRegion() float64 {
+	nodes, regions := c.listNodes(roleStorage), map[string]bool{}
+	for _, node := range nodes {
+		regions[node.Region] = true
+	}
+	return divide(float64(len(nodes)), float64(len(regions)))
 }
 
 func (c *Cluster) findNearestRoundTrip(ctx context.Context, router *api.NodeStatus) (nearest time.Duration, err error) {

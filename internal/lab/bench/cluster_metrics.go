@@ -129,11 +129,12 @@ func (u *NodeUsage) copyMetrics(metrics map[string]float64) {
 	if metrics["process_start_time_seconds"] > 0 {
 		u.Time, u.CPUSeconds = time.Now(), metrics["process_cpu_seconds_total"]
 		u.ResidentBytes, u.OpenFiles = metrics["process_resident_memory_bytes"], metrics["process_open_fds"]
-		u.Calls, u.Hedges = metrics["feeddb_router_calls_total"], metrics["feeddb_router_hedges_total"]
+		u.RouterCounts = parseRouterCounts(metrics)
 	}
 }
 
 // fetchMetrics returns a node's counters and gauges, summed over their labels, or nil if it cannot be read.
+// A series with the label "kind" is also summed under its formatKindKey.
 func (c *Cluster) fetchMetrics(ctx context.Context, node *api.NodeStatus) map[string]float64 {
 	body, err := c.fetchPath(ctx, node, "/metrics")
 	if err != nil {
@@ -147,7 +148,13 @@ func (c *Cluster) fetchMetrics(ctx context.Context, node *api.NodeStatus) map[st
 	sums := map[string]float64{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
-			sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			sums[name] += value
+			for _, label := range metric.GetLabel() {
+				if label.GetName() == "kind" {
+					sums[formatKindKey(name, label.GetValue())] += value
+				}
+			}
 		}
 	}
 	return sums

@@ -65,6 +65,9 @@ type Topology struct {
 	Endpoints []Endpoint `json:"endpoints"`
 	// ShardCount is 0 if answers name no shards.
 	ShardCount int `json:"shard_count"`
+	// StorageNodesPerRegion is the mean over the regions, or 0 for a system that is not a feeddb cluster.
+	StorageNodesPerRegion float64 `json:"storage_nodes_per_region,omitempty"`
+	TLS                   bool    `json:"tls"`
 }
 
 // Endpoint is a server that takes an equal share of the traffic.
@@ -104,5 +107,5 @@ type NodeUsage struct {
 	CPUSeconds    float64
 	ResidentBytes float64
 	OpenFiles     float64
-	Calls, Hedges float64 // Calls from a router to storage nodes, and the hedges among them.
+	RouterCounts
 }

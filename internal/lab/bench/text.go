@@ -76,8 +76,28 @@ func writeUsage(output io.Writer, r *PhaseResult) {
 	} else if r.OpRate > 0 {
 		writeRow(output, "per op", "%.1f us of server CPU", divide(cpuMicroseconds, float64(r.Writes.Acknowledged)))
 	}
+	writeRouterCounts(output, r)
 	writeRow(output, "load generator", "%.2f cores; send delay %v", r.GeneratorCores, r.SendDelay)
 	writeRow(output, "its machine", "%.2f cores idle, %.2f taken by the hypervisor", r.Machine.IdleCores, r.Machine.StolenCores)
+}
+
+// writeRouterCounts prints nothing for servers without the metrics.
+func writeRouterCounts(output io.Writer, r *PhaseResult) {
+	for _, kind := range readKinds {
+		if counts := r.Servers.ReadsByKind[kind]; counts.Reads > 0 {
+			writeRow(output, "per "+kind+" query", "%.2f calls, %.2f%% of %.0f proven by the top tier", counts.Calls/counts.Reads, 100*counts.Proven/counts.Reads, counts.Reads)
+		}
+	}
+	routerCount := 0.0
+	for _, node := range r.Nodes {
+		if len(node.ReadsByKind) > 0 {
+			routerCount++
+		}
+	}
+	if routerCount > 0 {
+		writeRow(output, "top tier per router", "%.0f entities, %.0f updates/s, %.0f bytes/s",
+			r.Servers.TierEntities/routerCount, divide(r.Servers.TierUpdates, routerCount*r.Seconds), divide(r.Servers.TierBytes, routerCount*r.Seconds))
+	}
 }
 
 func writeGates(output io.Writer, gates []Gate, errors []string) {
@@ -91,6 +111,18 @@ func writeGates(output io.Writer, gates []Gate, errors []string) {
 	for _, message := range errors {
 		writeRow(output, "error", "%s", message)
 	}
+}
+
+// describeConditions returns the start of the headline, which is empty unless the system is a feeddb cluster.
+func describeConditions(topology *Topology) string {
+	if topology.StorageNodesPerRegion == 0 {
+		return ""
+	}
+	encryption := "plaintext"
+	if topology.TLS {
+		encryption = "TLS"
+	}
+	return fmt.Sprintf("%.4g storage nodes a region, %s, ", topology.StorageNodesPerRegion, encryption)
 }
 
 // writeConclusion prints the final checks, and the headline as the last line.
@@ -107,7 +139,7 @@ func writeConclusion(output io.Writer, report *Report, failedGates []string) {
 		if !report.Correct || len(listFailedGates(r.Gates)) > 0 {
 			qualifier = " (gates failed)"
 		}
-		fmt.Fprintf(output, "%.0f queries/s%s, p99 %.1f ms, %.2f server cores, %.2f GiB: %.0f good answers/s per server core\n",
-			r.QueryRate, qualifier, r.QueryLatency.P99, r.Servers.Cores, r.Servers.ResidentBytes/gibibyte, r.GoodPerCore)
+		fmt.Fprintf(output, "%s%.0f queries/s%s, p99 %.1f ms, %.2f server cores, %.2f GiB: %.0f good answers/s per server core\n",
+			describeConditions(&report.Topology), r.QueryRate, qualifier, r.QueryLatency.P99, r.Servers.Cores, r.Servers.ResidentBytes/gibibyte, r.GoodPerCore)
 	}
 }

@@ -49,8 +49,7 @@ type NodeResult struct {
 	Cores         float64 `json:"cores"`
 	ResidentBytes float64 `json:"resident_bytes"`
 	OpenFiles     float64 `json:"open_files"`
-	Calls         float64 `json:"calls"`
-	Hedges        float64 `json:"hedges"`
+	RouterCounts
 	// Unmeasured is true if the node, or a node of a sum, could not be read.
 	Unmeasured bool `json:"unmeasured,omitempty"`
 }
@@ -72,7 +71,11 @@ func subtractUsage(before, after *usageReading) (nodes []NodeResult, generatorCo
 			start = NodeUsage{Time: before.time}
 		}
 		cores := (node.CPUSeconds - start.CPUSeconds) / node.Time.Sub(start.Time).Seconds()
-		nodes = append(nodes, NodeResult{node.Node, node.Role, cores, node.ResidentBytes, node.OpenFiles, node.Calls - start.Calls, node.Hedges - start.Hedges, false})
+		result := NodeResult{Node: node.Node, Role: node.Role, Cores: cores, ResidentBytes: node.ResidentBytes, OpenFiles: node.OpenFiles}
+		result.TierEntities = node.TierEntities
+		result.addCounters(&node.RouterCounts, 1)
+		result.addCounters(&start.RouterCounts, -1)
+		nodes = append(nodes, result)
 	}
 	return nodes, (after.generatorCPU - before.generatorCPU).Seconds() / after.time.Sub(before.time).Seconds()
 }
@@ -90,8 +93,8 @@ func sumNodes(nodes []NodeResult) (total NodeResult) {
 		total.Cores += node.Cores
 		total.ResidentBytes += node.ResidentBytes
 		total.OpenFiles += node.OpenFiles
-		total.Calls += node.Calls
-		total.Hedges += node.Hedges
+		total.TierEntities += node.TierEntities
+		total.addCounters(&node.RouterCounts, 1)
 		total.Unmeasured = total.Unmeasured || node.Unmeasured
 	}
 	return total
