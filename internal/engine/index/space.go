@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -12,6 +13,13 @@ const indexBytesPerTextByte = 4
 // EstimateIndexBytes estimates from above the memory that the rankings of collection take for textBytes of text and keywords.
 func EstimateIndexBytes(collection *schema.Collection, textBytes int) int {
 	return indexBytesPerTextByte * textBytes * len(listDefinitions(collection))
+}
+
+// ComputeMaxSegmentEntities returns the Options.MaxSegmentEntities at which the largest merge, of entities that
+// are mostly text, needs about an eighth of memoryLimitBytes beside its inputs. It returns 0 for 0.
+func ComputeMaxSegmentEntities(memoryLimitBytes int64) int {
+	const limitBytesPerEntity = 8 << 10
+	return int(min(memoryLimitBytes/limitBytesPerEntity, segment.MaxLength))
 }
 
 // MeasureSpace returns the resident memory that new entities will reuse, and the size of the scratch files.

@@ -65,7 +65,10 @@ func (s *Store) adoptCatalog(catalog *schema.Catalog) error {
 			}
 			continue
 		}
-		created, err := index.New(definition, index.Options{ShardCount: s.options.ShardCount, Secret: catalog.Secret, ScratchDirectory: s.selectScratchDirectory()})
+		created, err := index.New(definition, index.Options{
+			ShardCount: s.options.ShardCount, Secret: catalog.Secret, ScratchDirectory: s.selectScratchDirectory(),
+			MaxSegmentEntities: index.ComputeMaxSegmentEntities(s.options.MemoryLimitBytes),
+		})
 		if err != nil {
 			return fmt.Errorf("create the index of collection %q: %w", definition.Name, err)
 		}

@@ -59,7 +59,7 @@ type Options struct {
 	// BeforeApplyPack is the same for each pack of ApplyPacks.
 	BeforeApplyPack func(pack.Pack)
 
-	// MemoryLimitBytes, if not 0, lowers the defaults of the sizes below to a quarter of it together.
+	// MemoryLimitBytes, if not 0, lowers the defaults of the sizes below to a quarter of it together, and the size of index merges.
 	MemoryLimitBytes int64
 	// WriteBufferBytes is the size of the buffered changes at which the store starts a checkpoint
 	// by itself. Apply blocks at three times that. Default 128 MiB.

@@ -67,13 +67,14 @@ func (r *Ranking) Flush() { r.flushIfDue(false) }
 func (r *Ranking) flushIfDue(isForced bool) {
 	r.mutex.Lock()
 	unsearchedCount := int(r.View().Generation) - int(r.searchedGeneration.Load())
-	isDue := isForced || r.countSealedEquivalents() >= max(r.burstLength, min(unsearchedCount/2, r.group.divideLimit(maxDeferredMemtables)))
+	deferredLimit := r.group.divideLimit(min(maxDeferredMemtables, r.group.maxSegmentWeight/(2*memtableCapacity)))
+	isDue := isForced || r.countSealedEquivalents() >= max(r.burstLength, min(unsearchedCount/2, deferredLimit))
 	memtables, isBehind := r.sealed, r.flushCount >= maxBackgroundFlushes
 	if !isDue || len(memtables) == 0 || (isBehind && len(memtables) < r.group.divideLimit(maxSealedMemtables)) || r.isClosed.Load() {
 		r.mutex.Unlock()
 		return
 	}
-	r.sealed, r.flushCount, r.burstLength = nil, r.flushCount+1, min(2*len(memtables), r.group.divideLimit(maxBurstMemtables))
+	r.sealed, r.flushCount, r.burstLength = nil, r.flushCount+1, min(2*len(memtables), r.group.divideLimit(maxBurstMemtables), deferredLimit)
 	r.builds.Add(1)
 	r.mutex.Unlock()
 	if isBehind {
