@@ -1,0 +1,38 @@
+# Ops on large entities
+
+**Problem.** An entity with a 1 MB `text`, then a batch of 10,000 ops that `set` a number on it: 52 CPU seconds and 1.3 GiB on every replica of 0.1.0,
+and again at each replay. Each op paid for the whole entity four times: the store hashed it, the store buffered a copy, the index copied its record, and each
+rank profile analyzed its text. `initial`, an increment of a saturated counter, and `delete` with `restore` did the same.
+
+| Option | Why not, or result |
+|---|---|
+| Combine a batch's ops on one entity | Not built. It does nothing for one op a batch, or for one op each on many large entities |
+| Charge ops by entity size at admission | Not built. A merge and a replay still pay, and it refuses a valid batch |
+| Store each field under its own key | Not built. It changes the disk format, and every small entity pays for more keys |
+| An outline in memory, shared blobs, and terms extracted by the flush | Chosen. No format changes |
+
+An entity over 4 KiB keeps its stamps, sums and short values in memory, with a 64-byte stub for each long value. An op merges into that outline and goes
+to the write buffer as an operand. Index records point to the long values. A memtable entry of a large entity has no terms, and the flush analyzes only entries that are
+still current. Such a memtable is sealed at 4,096 entries or twice a second, so an entity that changes all the time is still indexed again in the background, at that rate.
+
+Until that flush a text search would have to analyze the entity, so each text blob has a Bloom filter of its terms.
+
+CPU seconds and peak resident memory of one storage node, 3 nodes and 3 routers on a busy 2-core machine, with a memory limit of 1,400 MiB:
+
+| Input | CPU | Peak |
+|---|---|---|
+| 10,000 `set` ops on the 1 MB entity | 0.16 s | 76 MiB |
+| 10,000 ops that delete and restore it | 0.12 s | 86 MiB |
+| The same two with 16 rank profiles | 0.66 s; 0.58 s | 163 MiB |
+| One op that adds 2.7 million elements to 27 sets | 1.8 s | 773 MiB |
+
+**Still proportional to the entity.** An op that both sides of a split have logged can lower a stamp, which no merge operand expresses. If that op
+wrote a current value, its second copy rewrites the entity once.
+
+## Sets
+
+Reading a set of 2 million elements took 1.2 GiB, because every buffered element was decoded into a structure three times its stored size, in a growing slice.
+Elements are now encoded in sorted runs. Merging those in pairs still allocated 528 MiB in all for the read, and one pass over a heap of cursors stays under 400 MiB.
+
+A set's size is unknown when it is written. Reading it at admission would cost an add as much as a query, so the origin measures, in the background,
+the sets of about one op in 512 KiB. The limit is therefore late: back-to-back ops of 10 MB reached 90 MB before the limit of 64 MiB refused one.
