@@ -67,7 +67,9 @@ func TestNodeCatchesUpAfterRestartCorruptionAndDiskLoss(t *testing.T) {
 	c.stopNode(1)
 	segment, err := os.ReadFile(c.getFirstSegment(1))
 	assertion.RequireNoError(c, err)
-	segment[50] ^= 1
+	for _, block := range []int{1, 2, 3} { // The first record is in the tail blocks, or in the block after them.
+		segment[block*4096+17] ^= 1
+	}
 	assertion.RequireNoError(c, os.WriteFile(c.getFirstSegment(1), segment, 0o600))
 	c.startNode(1, Options{})
 	c.checkViews(2)

@@ -63,7 +63,7 @@ func truncateLog(directory string, seed uint64) error {
 	return os.Truncate(path, int64(size-seed%(size/2+1)))
 }
 
-// corruptFiles inverts one byte in about half of the files, before any zeros that pad them.
+// corruptFiles inverts one byte in about half of the files. It skips zeros, which may be padding.
 func corruptFiles(directory string, seed uint64) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
@@ -74,7 +74,8 @@ func corruptFiles(directory string, seed uint64) error {
 		if err != nil || len(content) == 0 {
 			return err
 		}
-		content[random.IntN(max(len(bytes.TrimRight(content, "\x00")), 1))] ^= 0xff
+		rest := bytes.TrimLeft(content[random.IntN(max(len(bytes.TrimRight(content, "\x00")), 1)):], "\x00")
+		content[len(content)-max(len(rest), 1)] ^= 0xff
 		return os.WriteFile(path, content, 0o600)
 	})
 }
