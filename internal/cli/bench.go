@@ -44,6 +44,7 @@ func newBenchCommand() *cobra.Command {
 			"Scenarios:\n" + bench.DescribeScenarios(),
 		Example: "  feeddb bench --items 200000 --rate 500\n" +
 			"  feeddb bench --rate 500 --duration 20s --scenario kill-node,split\n" +
+			"  feeddb bench --rate 500 --sweep --scenario feed,following,hashtag-page\n" +
 			"  feeddb bench --url https://router.example:7100 --seed 7 --generators 2 --generator-index 0",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return settings.runBenchmark(command) },
@@ -78,6 +79,7 @@ func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.options.ItemCount, "items", defaultItemCount, "item count; the default is 10000000 with at least 16 cores, otherwise 200000")
 	flags.Float64SliceVar(&f.options.Rates, "rate", nil, "queries per second, each with five ops; separate several `rates` with commas")
 	flags.StringSliceVar(&f.options.Scenarios, "scenario", []string{bench.StandardScenario}, "`scenarios` to run at each rate, on one data set")
+	flags.BoolVar(&f.options.Sweep, "sweep", false, "run each scenario's queries alone at --rate, and end with one table; changes the defaults to all query scenarios, --warmup 4s and --duration 6s")
 	flags.BoolVar(&f.options.FeedsOnly, "feeds-only", false, "replace searches with feeds")
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "length of each measurement")
 	flags.DurationVar(&f.options.Warmup, "warmup", 5*time.Second, "load before each measurement, which is checked but not timed")
@@ -108,6 +110,18 @@ func (f *benchFlags) newLocalFlags() *pflag.FlagSet {
 	return flags
 }
 
+func (f *benchFlags) applySweepDefaults(flags *pflag.FlagSet) {
+	if !flags.Changed("scenario") {
+		f.options.Scenarios = bench.ListSweepScenarios()
+	}
+	if !flags.Changed("warmup") {
+		f.options.Warmup = 4 * time.Second
+	}
+	if !flags.Changed("duration") {
+		f.options.Duration = 6 * time.Second
+	}
+}
+
 // completeOptions validates the flags and derives the options that have none.
 func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	flags, isLocal := command.Flags(), len(f.connection.urls) == 0
@@ -119,6 +133,9 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	}
 	if !flags.Changed("seed") {
 		f.options.Seed = rand.Uint64N(1e12)
+	}
+	if f.options.Sweep {
+		f.applySweepDefaults(flags)
 	}
 	if isLocal {
 		f.local.ReservedCores, f.local.LowPriority = bench.ChooseReservedCores(), true

@@ -184,7 +184,7 @@ func (c *Cluster) listShards(ctx context.Context, nodeID string) (shards []int, 
 
 // CreateCollections is idempotent, so every load generator calls it.
 func (c *Cluster) CreateCollections(ctx context.Context, generator *workload.Workload) error {
-	if err := c.putSchema(ctx, generator.ItemCollection, workload.ItemSchema()); err != nil {
+	if err := c.putSchema(ctx, generator.ItemCollection, generator.BuildItemSchema()); err != nil {
 		return err
 	}
 	return c.putSchema(ctx, generator.ViewerCollection, workload.ViewerSchema())

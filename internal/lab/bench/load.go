@@ -127,15 +127,18 @@ func (s *session) loadDataSet(ctx context.Context) error {
 	return s.waitUntilQuiet(ctx)
 }
 
-// waitUntilQuiet waits until earlier writes must be visible and every region answers completely.
-// It then gives the servers up to 30 s to finish the background work that those writes caused.
-func (s *session) waitUntilQuiet(ctx context.Context) error {
+// waitUntilQuiet waits until earlier writes must be visible and every region answers completely, also under
+// profiles. It then gives the servers up to 30 s to finish their background work.
+func (s *session) waitUntilQuiet(ctx context.Context, profiles ...*workload.Profile) error {
 	s.waitUntilSettled(ctx)
 	for _, endpoint := range s.topology.listRegionEndpoints() {
 		connection := s.system.Connect(s.workload, endpoint)
 		defer connection.Close()
-		if _, err := s.fetchCompleteAnswer(ctx, connection, s.drawStandardQuery(new(workload.Random))); err != nil {
-			return err
+		query := s.drawStandardQuery(new(workload.Random))
+		for _, query.Profile = range append([]*workload.Profile{nil}, profiles...) {
+			if _, err := s.fetchCompleteAnswer(ctx, connection, query); err != nil {
+				return err
+			}
 		}
 	}
 	const quietCoresPerNode = 0.05

@@ -54,10 +54,22 @@ func (s *session) annotateError(err error, query *workload.Query) error {
 	return fmt.Errorf("%w; query: %.1000s", err, s.workload.AppendQueryJSON(nil, query))
 }
 
-func (t *trial) newQueryTraffic() traffic {
+// estimateQueryCost returns the load generator's CPU time in its busiest phase, per query of the
+// highest rate. That time is mostly spent on hits.
+func estimateQueryCost(phases []phase) time.Duration {
+	const feedCost = 55 * time.Microsecond
+	var peakRate, peakFeedRate float64
+	for _, next := range phases {
+		feedsPerQuery := max(1, next.drawQuery(new(workload.Random)).Limit/workload.FeedLimit)
+		peakRate, peakFeedRate = max(peakRate, next.queryRate), max(peakFeedRate, next.queryRate*float64(feedsPerQuery))
+	}
+	return time.Duration(float64(feedCost) * max(1, divide(peakFeedRate, peakRate)))
+}
+
+func (t *trial) newQueryTraffic(phases []phase) traffic {
 	return traffic{
 		getRate:     func(p *phase) float64 { return p.queryRate },
-		requestCost: 55 * time.Microsecond, maxConnections: 3072,
+		requestCost: estimateQueryCost(phases), maxConnections: 3072,
 		sendRequest: t.runQuery, recordUnsent: (*measurements).recordUnsentQuery,
 	}
 }

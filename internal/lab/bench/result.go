@@ -13,6 +13,7 @@ type Report struct {
 	Topology       Topology       `json:"topology"`
 	Loads          []LoadResult   `json:"loads"`
 	Trials         []*TrialResult `json:"trials"`
+	Sweep          *SweepResult   `json:"sweep,omitempty"`
 	Verification   *Verification  `json:"verification"`
 	// Correct is true if every correctness gate of the run passed.
 	Correct bool `json:"correct"`

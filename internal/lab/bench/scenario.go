@@ -20,6 +20,10 @@ type scenario struct {
 	name, summary string
 	injectsFaults bool
 	policies      []string
+	// supportsSweep is true if, in a sweep, the scenario is a warm-up and one measured phase.
+	supportsSweep bool
+	// extraFields are loaded with the items of a run that selects the scenario.
+	extraFields workload.ExtraFields
 	// buildPhases may prepare data. rate is in queries per second.
 	buildPhases func(ctx context.Context, s *session, rate float64) ([]phase, error)
 }
@@ -31,9 +35,19 @@ func newScenario(name, summary string, buildPhases func(s *session, rate float64
 	}}
 }
 
+func (s scenario) withSweepSupport() scenario {
+	s.supportsSweep = true
+	return s
+}
+
+func (s scenario) withExtraFields(fields workload.ExtraFields) scenario {
+	s.extraFields = fields
+	return s
+}
+
 func listScenarios() []scenario {
 	return slices.Concat([]scenario{
-		newScenario(StandardScenario, "feeds, searches and five ops per query", (*session).buildStandardPhases),
+		newScenario(StandardScenario, "feeds, searches and five ops per query", (*session).buildStandardPhases).withSweepSupport(),
 		newScenario("parts", "no load, then only the queries, then only the writes", (*session).buildPartPhases),
 		newScenario("overload", "twice --rate, which should be the capacity", (*session).buildOverloadPhases),
 	}, listQueryScenarios(), listWriteScenarios(), listFaultScenarios())
@@ -75,7 +89,9 @@ func (o *Options) validateScenarios(isLocal bool) error {
 		switch {
 		case err != nil:
 			return err
-		case name != StandardScenario && len(o.Rates) == 0:
+		case o.Sweep && !scenario.supportsSweep:
+			return fmt.Errorf("scenario %q is not one of those that a sweep can run: %s", name, strings.Join(ListSweepScenarios(), ", "))
+		case (o.Sweep || name != StandardScenario) && len(o.Rates) == 0:
 			return fmt.Errorf("scenario %q requires a rate", name)
 		case scenario.injectsFaults && (!isLocal || o.Partition.Count > 1):
 			return fmt.Errorf("scenario %q injects faults, which requires a local cluster and one load generator", name)
@@ -84,7 +100,21 @@ func (o *Options) validateScenarios(isLocal bool) error {
 	return nil
 }
 
+// collectExtraFields returns the fields that the selected scenarios need.
+func (o *Options) collectExtraFields() (fields workload.ExtraFields) {
+	for _, name := range o.Scenarios {
+		scenario, _ := findScenario(name) // Validate reports an unknown name.
+		fields |= scenario.extraFields
+	}
+	return fields
+}
+
 func (s *session) runScenarios(ctx context.Context) error {
+	if s.Sweep {
+		if err := s.beginSweep(ctx); err != nil {
+			return err
+		}
+	}
 	names := s.Scenarios
 	if len(names) == 0 {
 		names = []string{StandardScenario}
@@ -99,9 +129,14 @@ func (s *session) runScenarios(ctx context.Context) error {
 	return nil
 }
 
+// needsQuietPeriod reports whether work that remains from previous could distort the next trial.
+func (s *session) needsQuietPeriod(previous *TrialResult) bool {
+	return !previous.hasPassed() || s.Sweep && previous.Phases[0].OpRate > 0
+}
+
 func (s *session) runScenario(ctx context.Context, name string, rate float64) error {
 	scenario, err := findScenario(name)
-	if count := len(s.report.Trials); count > 0 && !s.report.Trials[count-1].hasPassed() {
+	if count := len(s.report.Trials); count > 0 && s.needsQuietPeriod(s.report.Trials[count-1]) {
 		err = errors.Join(err, s.waitUntilQuiet(ctx))
 	}
 	if err != nil {
@@ -118,7 +153,10 @@ func (s *session) runScenario(ctx context.Context, name string, rate float64) er
 	if err != nil {
 		return err
 	}
-	if s.decisiveGates = append(s.decisiveGates, result.listGates()...); name == StandardScenario {
+	s.decisiveGates = append(s.decisiveGates, result.listGates()...)
+	if s.Sweep {
+		s.report.Sweep.addTrial(result)
+	} else if name == StandardScenario {
 		s.offerHeadline(result)
 	}
 	return nil

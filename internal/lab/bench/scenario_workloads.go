@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ type prepareQueriesFunc func(ctx context.Context, s *session) (drawQueryFunc, er
 // impossibleViewCount exceeds every item's views.
 const impossibleViewCount = 1 << 40
 
+// listQueryScenarios puts the scenarios that add rank profiles last, because each profile raises the cost of later writes.
 func listQueryScenarios() []scenario {
 	return []scenario{
 		newQueryScenario("feed", "the standard feed, as the reference for the next scenarios", changeFeed(func(*session, *workload.Random, *workload.Query) {})),
@@ -28,6 +30,7 @@ func listQueryScenarios() []scenario {
 			query.Viewer += uint32(s.workload.ViewerCount + workload.HeavyViewerCount)
 		})),
 		newQueryScenario("limit-500", "a feed of 500 hits", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) { query.Limit = 500 })),
+		newQueryScenario("candidates", "a feed of 1,000 hits, as the input of a ranking model", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) { query.Limit = 1000 })),
 		newQueryScenario("page-after", "the tenth page, by page_after", prepareTenthPages(false)),
 		newQueryScenario("page-exclude", "the tenth page, by excluding 450 ids", prepareTenthPages(true)),
 		newQueryScenario("rare-language", "a feed in the language of 1 item in 10,000", withExtraItems(changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
@@ -39,7 +42,15 @@ func listQueryScenarios() []scenario {
 		newQueryScenario("no-match", "a feed with a counter filter that matches nothing", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
 			query.MinViews = impossibleViewCount
 		})),
-		newQueryScenario("ties", "a feed under a profile that gives every item one score", prepareTies),
+		newQueryScenario("rare-topics", "a feed of three rare topics, with the fallback far below them", changeFeed(func(s *session, _ *workload.Random, query *workload.Query) {
+			*query = s.workload.NewRareTopicsQuery(query.Viewer)
+		})),
+		newQueryScenario("many-filters", "a feed with one of 8,000 combinations of country, language and age rating", changeFeed(func(s *session, _ *workload.Random, query *workload.Query) {
+			query.HasAudience, query.Audience = true, s.workload.ViewerAudience(query.Viewer)
+		})).withExtraFields(workload.AudienceFields),
+		newQueryScenario("hashtag-page", "the top 30 items of one of 60,000 hashtags", func(context.Context, *session) (drawQueryFunc, error) {
+			return workload.DrawHashtagQuery, nil
+		}).withExtraFields(workload.HashtagField),
 		newQueryScenario("disjoint-words", "a search for common words that rarely occur together", func(_ context.Context, s *session) (drawQueryFunc, error) {
 			return s.workload.DrawDisjointSearchQuery, nil
 		}),
@@ -50,20 +61,40 @@ func listQueryScenarios() []scenario {
 			*query = workload.NewLookupQuery([]uint32{s.workload.DrawPopularItem(random, time.Now())})
 			query.Kind = workload.QueryEntity
 		})),
+		newScenario("viral-upload", "the standard workload, and every 5 s an upload that becomes a most viewed item", (*session).buildViralUploadPhases).withSweepSupport(),
+		newScenario("trends", "the standard queries, with writes that replace the top items every 3 s", (*session).buildTrendPhases).withSweepSupport(),
+		newQueryScenario("following", "a chronological feed of followed creators only", withProfiles(changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
+			*query = workload.NewFollowingQuery(query.Viewer)
+		}), workload.NewestProfile)),
+		newQueryScenario("creator-page", "the newest or the top 30 items of one creator", withProfiles(func(_ context.Context, s *session) (drawQueryFunc, error) {
+			return s.workload.DrawCreatorQuery, nil
+		}, workload.NewestProfile)),
+		newQueryScenario("ties", "a feed under a profile that gives every item one score", withProfiles(changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
+			query.Profile = workload.FlatProfile
+		}), workload.FlatProfile)),
+		newQueryScenario("eight-profiles", "feeds under eight rank profiles at once", withProfiles(changeFeed(func(_ *session, random *workload.Random, query *workload.Query) {
+			query.Profile = workload.DrawProfile(random)
+		}), workload.ExperimentProfiles...)),
 		newScenario("expensive-queries", "10 queries/s that scan for a match, among standard ones", (*session).buildExpensiveQueryPhases),
 	}
 }
 
 // newQueryScenario mixes 1% of a kind of query into the standard workload, whose queries must stay
 // good. It then runs that kind alone at several rates, whose differences give its marginal cost.
+// In a sweep it only runs that kind alone, at the full rate.
 func newQueryScenario(name, summary string, prepare prepareQueriesFunc) scenario {
 	const mixedShare, bruteForceCount = 0.01, 20
-	return scenario{name: name, summary: summary, buildPhases: func(ctx context.Context, s *session, rate float64) ([]phase, error) {
+	return scenario{name: name, summary: summary, supportsSweep: true, buildPhases: func(ctx context.Context, s *session, rate float64) ([]phase, error) {
 		drawQuery, err := prepare(ctx, s)
 		if err != nil {
 			return nil, err
 		}
 		s.addFinalQueries(bruteForceCount, drawQuery)
+		if s.Sweep {
+			warmup, alone := s.newWarmup(rate).withOpRate(0), newPhase("alone", rate, s.Duration, queryGates...).withOpRate(0)
+			warmup.drawQuery, alone.drawQuery = drawQuery, drawQuery
+			return []phase{warmup, alone}, nil
+		}
 		mixed := newPhase("mixed", rate, s.Duration, queryGates...)
 		mixed.drawSideQuery, mixed.sideShare = drawQuery, mixedShare
 		phases := []phase{s.newWarmup(rate), mixed}
@@ -152,28 +183,28 @@ func prepareTenthPages(excludeShown bool) prepareQueriesFunc {
 	}
 }
 
-// putFlatProfile adds or changes a profile whose weighted sum is never positive.
-func (s *session) putFlatProfile(ctx context.Context, counter string) error {
+// putProfiles adds or changes rank profiles. Those of earlier scenarios stay, because finalQueries use them.
+func (s *session) putProfiles(ctx context.Context, profiles ...*workload.Profile) error {
 	if s.cluster == nil {
 		return errors.New("the system has no rank profiles")
 	}
-	schema := workload.ItemSchema()
-	schema.RankProfiles[workload.FlatProfile] = api.RankProfile{Weights: map[string]float64{counter: -1}}
-	return s.cluster.putSchema(ctx, s.workload.ItemCollection, schema)
+	for _, profile := range profiles {
+		s.profiles[profile.Name] = profile
+	}
+	return s.cluster.putSchema(ctx, s.workload.ItemCollection, s.workload.BuildItemSchema(slices.Collect(maps.Values(s.profiles))...))
 }
 
-func useFlatProfile(_ *session, _ *workload.Random, query *workload.Query) {
-	query.UsesFlatProfile = true
-}
-
-func prepareTies(ctx context.Context, s *session) (drawQueryFunc, error) {
-	if err := s.putFlatProfile(ctx, "hides"); err != nil {
-		return nil, err
+// withProfiles first adds rank profiles, and waits until every region has indexed them.
+func withProfiles(prepare prepareQueriesFunc, profiles ...*workload.Profile) prepareQueriesFunc {
+	return func(ctx context.Context, s *session) (drawQueryFunc, error) {
+		if err := s.putProfiles(ctx, profiles...); err != nil {
+			return nil, err
+		}
+		if err := s.waitUntilQuiet(ctx, profiles...); err != nil {
+			return nil, err
+		}
+		return prepare(ctx, s)
 	}
-	if err := s.waitUntilQuiet(ctx); err != nil {
-		return nil, err
-	}
-	return changeFeed(useFlatProfile)(ctx, s)
 }
 
 func (s *session) buildExpensiveQueryPhases(rate float64) []phase {
@@ -209,7 +240,8 @@ func listWriteScenarios() []scenario {
 		newScenario("profile-change", "a rank profile is added or changed under load", func(s *session, rate float64) []phase {
 			return []phase{s.newWarmup(rate), newPhase("change", rate, s.Duration, standardGates...).withAction(func(ctx context.Context, run *phaseRun) error {
 				defer run.recordElapsed("put_seconds")
-				return s.putFlatProfile(ctx, "likes")
+				// Like FlatProfile, this definition gives every item base score 0.
+				return s.putProfiles(ctx, &workload.Profile{Name: workload.FlatProfile.Name, Weights: workload.Counters{workload.OpLike: -1}})
 			})}
 		}),
 	}

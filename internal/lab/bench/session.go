@@ -32,6 +32,8 @@ type Options struct {
 	Rates []float64
 	// Scenarios are run at each rate. The default is the standard workload.
 	Scenarios []string
+	// Sweep reduces each query scenario to its queries alone at the full rate, and adds Report.Sweep.
+	Sweep bool
 	// FeedsOnly replaces searches with feeds, for comparison with a system that has no text search.
 	FeedsOnly bool
 	// Duration is the length of a trial's measured phase, which follows Warmup.
@@ -78,6 +80,8 @@ type session struct {
 	pauses   pauseMonitor
 	report   Report
 	start    time.Time
+	// profiles holds the rank profiles that scenarios have added, by name.
+	profiles map[string]*workload.Profile
 	// finalQueries are compared with brute force after the last trial.
 	finalQueries []workload.Query
 	// decisiveGates are the gates of the trials that decide Report.Passed.
@@ -120,7 +124,7 @@ func Run(ctx context.Context, system System, options Options) (*Report, error) {
 
 func openSession(ctx context.Context, system System, options Options) (s *session, err error) {
 	options.Partition.Count = max(options.Partition.Count, 1)
-	s = &session{Options: options, system: system, start: time.Now()}
+	s = &session{Options: options, system: system, start: time.Now(), profiles: map[string]*workload.Profile{}}
 	if s.topology, err = system.Describe(ctx); err != nil {
 		return nil, err
 	}
@@ -147,8 +151,8 @@ func (s *session) agreeOnConfig(ctx context.Context) (workload.Config, error) {
 		Options string
 	}
 	own := proposal{
-		workload.Config{Seed: s.Seed, ItemCount: s.ItemCount, Epoch: time.Now(), CollectionSuffix: s.CollectionSuffix},
-		fmt.Sprintf("items %d, rates %v, scenarios %v, duration %v, warmup %v", s.ItemCount, s.Rates, s.Scenarios, s.Duration, s.Warmup),
+		workload.Config{Seed: s.Seed, ItemCount: s.ItemCount, Epoch: time.Now(), CollectionSuffix: s.CollectionSuffix, ExtraFields: s.collectExtraFields()},
+		fmt.Sprintf("items %d, rates %v, scenarios %v, sweep %t, duration %v, warmup %v", s.ItemCount, s.Rates, s.Scenarios, s.Sweep, s.Duration, s.Warmup),
 	}
 	all, err := exchangeValues(ctx, s, own)
 	if err != nil {

@@ -129,6 +129,9 @@ func describeConditions(topology *Topology) string {
 func writeConclusion(output io.Writer, report *Report, failedGates []string) {
 	fmt.Fprintln(output, "\nafter the load:")
 	writeGates(output, report.Verification.Gates, report.Verification.Errors)
+	if report.Sweep != nil {
+		writeSweep(output, report.Sweep)
+	}
 	verdict := "all gates passed"
 	if !report.Passed {
 		verdict = "FAILED gates: " + strings.Join(failedGates, ", ")

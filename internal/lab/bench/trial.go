@@ -127,7 +127,7 @@ func (t *trial) beginPhase(next phase) *phaseRun {
 func (t *trial) prepareLoad(ctx context.Context, phases []phase) (startLoad func(start time.Time), stopLoad func()) {
 	sendCtx, stopSending := context.WithCancel(ctx)
 	resendCtx, stopResending := context.WithCancel(ctx)
-	t.addThreads(t.newQueryTraffic(), t.newWriteTraffic(resendCtx), phases)
+	t.addThreads(t.newQueryTraffic(phases), t.newWriteTraffic(resendCtx), phases)
 	addProcessors(len(t.threads))
 	var running sync.WaitGroup
 	for _, thread := range t.threads {

@@ -91,7 +91,7 @@ func (t *trial) runBatch(ctx context.Context, w *worker) {
 }
 
 // writeBatch takes ownership of a batch that is recorded as sent, and reports whether it was acknowledged.
-func (t *trial) writeBatch(sleep sleepFunc, recorderIndex int, connection Connection, run *phaseRun, sent *batch) bool {
+func (s *session) writeBatch(sleep sleepFunc, recorderIndex int, connection Connection, run *phaseRun, sent *batch) bool {
 	err := writeUntilAcknowledged(sleep, connection, sent.ops, func(err error) {
 		run.updateMeasurements(recorderIndex, func(m *measurements) {
 			m.Writes.ResentBatches++
@@ -103,7 +103,7 @@ func (t *trial) writeBatch(sleep sleepFunc, recorderIndex int, connection Connec
 		m.Writes.Unacknowledged += countIf(err != nil) * int64(len(sent.ops))
 	})
 	if err == nil {
-		t.settler.addBatch(sent)
+		s.settler.addBatch(sent)
 	}
 	return err == nil
 }

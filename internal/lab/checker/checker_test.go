@@ -22,7 +22,11 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, partition workload.Partition) *fixture {
-	generator, err := workload.New(workload.Config{Seed: 3, ItemCount: 4000, Epoch: time.Unix(1_800_000_000, 0)})
+	return newSizedFixture(t, partition, 4000, 80)
+}
+
+func newSizedFixture(t testing.TB, partition workload.Partition, itemCount int, loadedViewerCount uint32) *fixture {
+	generator, err := workload.New(workload.Config{Seed: 3, ItemCount: itemCount, Epoch: time.Unix(1_800_000_000, 0)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +35,7 @@ func newFixture(t testing.TB, partition workload.Partition) *fixture {
 	for index := range uint32(f.ItemCount) {
 		f.applyAndSettle(workload.Op{Kind: workload.OpUpload, Entity: index})
 	}
-	for viewer := range uint32(f.ViewerCount) {
+	for viewer := range loadedViewerCount {
 		f.applyAndSettle(f.NewCreateViewerOp(viewer))
 	}
 	f.refreshAnswer()
@@ -99,7 +103,9 @@ func TestAcceptsAnySubsetOfUnsettledOps(t *testing.T) {
 			f.history.RecordSent(pending)
 			for range 5 {
 				f.query = f.DrawQuery(&f.random, partition)
-				f.query.UsesFlatProfile = round%10 == 0
+				if round%10 == 0 {
+					f.query.Profile = workload.FlatProfile
+				}
 				if f.refreshAnswer(); f.checkAnswer() != nil {
 					t.Fatalf("partition %v, round %d: %v", partition, round, f.checkAnswer())
 				}
@@ -120,7 +126,7 @@ func TestDetectsEachDefect(t *testing.T) {
 	}{
 		{"swapped hits", "out of order", func(f *fixture) { slices.Reverse(f.answer.Hits[:2]) }},
 		{"ties by arrival", "out of order", func(f *fixture) {
-			f.query.UsesFlatProfile = true
+			f.query.Profile = workload.FlatProfile
 			f.refreshAnswer()
 			slices.Reverse(f.answer.Hits[:2])
 		}},

@@ -177,7 +177,7 @@ func (h *History) RecordSettled(ops []workload.Op) {
 
 func (h *History) applyItemOp(bound *itemBound, op *workload.Op) {
 	if op.Kind.IsIncrement() {
-		bound.counters[op.Kind].Add(1)
+		bound.counters[op.Kind].Add(op.Amount)
 		return
 	}
 	if op.Kind == workload.OpUpload {

@@ -124,8 +124,13 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 	if hit.Creator != item.Creator {
 		return fmt.Errorf("creator is c%d, expected c%d", hit.Creator, item.Creator)
 	}
-	if !passesFilters(c.query, hit, item) || isOnEarlierPage(c.query.Page, hit) {
+	if !c.history.passesFilters(c.query, hit, item) || isOnEarlierPage(c.query.Page, hit) {
 		return fmt.Errorf("item %+v does not pass the filters", item)
+	}
+	if c.query.Kind == workload.QueryFollowing {
+		if mayFollow, _ := c.getFollowState(hit.Creator); !mayFollow {
+			return fmt.Errorf("creator c%d is not in the viewer's follows", hit.Creator)
+		}
 	}
 	first, last := workload.Original, workload.Edited
 	if state != nil {
@@ -144,12 +149,25 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 	return nil
 }
 
-func passesFilters(query *workload.Query, hit *Hit, item workload.Item) bool {
-	if query.Items != nil {
+func (h *History) passesFilters(query *workload.Query, hit *Hit, item workload.Item) bool {
+	switch query.Kind {
+	case workload.QueryLookup, workload.QueryEntity:
 		return containsSorted(query.Items, hit.Item)
+	case workload.QueryFollowing:
+		return true
+	case workload.QueryCreator:
+		return item.Creator == query.Creator
+	case workload.QueryHashtag:
+		hashtags := h.workload.Hashtags(hit.Item)
+		return hashtags.Contains(query.Hashtag)
 	}
 	return item.Language == query.Language && hit.Counters[workload.OpView] >= query.MinViews &&
-		(query.CreatedBeforeMs == 0 || item.CreatedAtMs >= query.CreatedFromMs && item.CreatedAtMs < query.CreatedBeforeMs)
+		(query.CreatedBeforeMs == 0 || item.CreatedAtMs >= query.CreatedFromMs && item.CreatedAtMs < query.CreatedBeforeMs) &&
+		(!query.HasAudience || matchesAudience(h.workload.ItemAudience(hit.Item), query.Audience))
+}
+
+func matchesAudience(item, viewer workload.Audience) bool {
+	return item.Country == viewer.Country && item.AgeRating <= viewer.AgeRating
 }
 
 func isOnEarlierPage(page *workload.Page, hit *Hit) bool {
@@ -191,14 +209,22 @@ func getRevisions(state *itemState, requireSettled bool) (first, last workload.R
 
 func isNear(a, b float64) bool { return math.Abs(a-b) <= scoreTolerance }
 
+// getFollowState reports whether the source of followed creators may match creator, and whether it must.
+func (c *hitCheck) getFollowState(creator uint32) (possible, certain bool) {
+	if c.query.IgnoresFollows {
+		return false, false
+	}
+	if !c.listsKnown {
+		return true, false
+	}
+	return c.lists.getFollowState(creator)
+}
+
 func (c *hitCheck) isBoostPossible(hit *Hit, facts *itemFacts, boost float64, first, last workload.Revision) bool {
 	if c.query.Kind != workload.QueryFeed {
 		return isNear(boost, 0)
 	}
-	mayFollow, mustFollow := true, false
-	if c.listsKnown {
-		mayFollow, mustFollow = c.lists.getFollowState(hit.Creator)
-	}
+	mayFollow, mustFollow := c.getFollowState(hit.Creator)
 	if isNear(boost, workload.FollowBoost) {
 		return mayFollow
 	}

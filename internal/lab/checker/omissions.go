@@ -73,9 +73,12 @@ func (s *Sample) Err() error {
 // CheckOmissions ranks every item in [from, to) for each sample, and records in the sample an
 // item that its answer should have contained. Calls may run concurrently on the same samples.
 func (h *History) CheckOmissions(samples []*Sample, from, to uint32) {
-	minBaseScore := math.Inf(1)
+	minBaseScore := math.Inf(1) // Under the profile "hot", which bounds no other profile's scores.
 	for _, sample := range samples {
 		minBaseScore = min(minBaseScore, sample.minBaseScore)
+		if sample.Query.Profile != nil {
+			minBaseScore = math.Inf(-1)
+		}
 	}
 	for index := from; index < to; index++ {
 		state := h.findItem(index)
@@ -90,11 +93,11 @@ func (h *History) CheckOmissions(samples []*Sample, from, to uint32) {
 		item, baseScore := h.workload.Item(index), workload.ComputeBaseScore(counters, createdAtMs)
 		candidate := Hit{Item: index, Creator: item.Creator, Counters: counters}
 		for _, sample := range samples {
-			// No profile scores an item above baseScore.
-			if baseScore >= sample.minBaseScore && passesFilters(&sample.Query, &candidate, item) {
-				if candidate.Score = baseScore; sample.Query.UsesFlatProfile {
-					candidate.Score = 0
-				}
+			candidate.Score = baseScore
+			if profile := sample.Query.Profile; profile != nil {
+				candidate.Score = profile.ComputeBaseScore(counters, createdAtMs)
+			}
+			if candidate.Score >= sample.minBaseScore && h.passesFilters(&sample.Query, &candidate, item) {
 				h.checkCandidate(sample, state, candidate)
 			}
 		}
@@ -122,10 +125,14 @@ func (h *History) findLowestBoost(sample *Sample, state *itemState, candidate *H
 	case workload.QueryFeed:
 		boost = workload.FollowBoost
 		_, mustFollow := sample.lists.getFollowState(candidate.Creator)
+		mustFollow = mustFollow && !sample.Query.IgnoresFollows
 		for revision := first; revision <= last && !mustFollow; revision++ {
 			topics := h.workload.Topics(candidate.Item, revision)
 			boost = min(boost, sample.Query.FindBoost(topics.Values()))
 		}
+	case workload.QueryFollowing:
+		_, mustFollow := sample.lists.getFollowState(candidate.Creator)
+		return 0, mustFollow
 	case workload.QuerySearch:
 		for revision := first; revision <= last; revision++ {
 			if caption := h.workload.Caption(candidate.Item, revision); !containsAll(&caption, &sample.Query.Words) {

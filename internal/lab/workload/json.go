@@ -59,7 +59,8 @@ func (w *Workload) AppendOpJSON(buffer []byte, op *Op) []byte {
 	switch op.Kind {
 	case OpView, OpLike, OpHideCount:
 		buffer = appendUUID(append(buffer, `"op_id":"`...), &op.ID)
-		buffer = appendStrings(buffer, `","increment":{"`, CounterNames[op.Kind], `":1`)
+		buffer = appendStrings(buffer, `","increment":{"`, CounterNames[op.Kind], `":`)
+		buffer = strconv.AppendUint(buffer, uint64(op.Amount), 10)
 	case OpUpload:
 		buffer = w.appendUpload(buffer, op.Entity)
 	case OpEdit:
@@ -104,11 +105,29 @@ func (w *Workload) appendRevision(buffer []byte, index uint32, revision Revision
 // appendUpload appends the "set" object and an unclosed "initial" object.
 func (w *Workload) appendUpload(buffer []byte, index uint32) []byte {
 	item := w.Item(index)
-	buffer = AppendID(append(w.appendRevision(buffer, index, Original), `,"creator":"`...), CreatorPrefix, item.Creator)
+	buffer = w.appendExtraFields(append(w.appendRevision(buffer, index, Original), ','), index)
+	buffer = AppendID(append(buffer, `"creator":"`...), CreatorPrefix, item.Creator)
 	buffer = appendStrings(buffer, `","language":"`, LanguageName(item.Language), `","created_at":"`)
 	buffer = append(appendTimestamp(buffer, item.CreatedAtMs), `"},"initial":{`...)
 	for counter, value := range w.InitialCounters(index) {
 		buffer = append(strconv.AppendInt(appendStrings(buffer, `"`, CounterNames[counter], `":`), value, 10), ',')
+	}
+	return buffer
+}
+
+// appendExtraFields appends members of an upload's "set" object, each followed by a comma.
+func (w *Workload) appendExtraFields(buffer []byte, index uint32) []byte {
+	if w.ExtraFields&HashtagField != 0 {
+		hashtags, numbers := w.Hashtags(index), make([]uint32, 0, maxItemHashtagCount)
+		for _, hashtag := range hashtags.Values() {
+			numbers = append(numbers, uint32(hashtag))
+		}
+		buffer = appendIDMember(buffer, "hashtags", hashtagPrefix, numbers...)
+	}
+	if w.ExtraFields&AudienceFields != 0 {
+		audience := w.ItemAudience(index)
+		buffer = AppendID(append(buffer, `"country":"`...), countryPrefix, uint32(audience.Country))
+		buffer = append(strconv.AppendUint(append(buffer, `","age_rating":`...), uint64(audience.AgeRating), 10), ',')
 	}
 	return buffer
 }
@@ -120,8 +139,8 @@ func appendTimestamp(buffer []byte, unixMs int64) []byte {
 // AppendQueryJSON appends the body of POST /v1/query.
 func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
 	profile := "hot"
-	if query.UsesFlatProfile {
-		profile = FlatProfile
+	if query.Profile != nil {
+		profile = query.Profile.Name
 	}
 	buffer = appendStrings(buffer, `{"collection":"`, w.ItemCollection, `","rank_profile":"`, profile, `","limit":`)
 	buffer = strconv.AppendInt(buffer, int64(query.Limit), 10)
@@ -133,27 +152,39 @@ func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
 	extraField := ""
 	switch query.Kind {
 	case QueryFeed:
-		buffer = appendFilters(appendSources(buffer, &query.Interests), query)
+		buffer = appendFilters(appendSources(buffer, query), query)
 	case QuerySearch:
 		buffer = append(appendText(append(buffer, `"text":"`...), query.Language, query.Words.Values(), true), `",`...)
 		buffer, extraField = appendFilters(buffer, query), `,"caption"`
 	case QueryLookup, QueryEntity:
 		buffer = appendIDMember(buffer, "ids", ItemPrefix, query.Items...)
+	case QueryFollowing:
+		buffer = append(buffer, `"sources":[{"field":"creator","in_viewer":"follows"}],`...)
+	case QueryCreator:
+		buffer = append(appendKeywordFilter(append(buffer, `"filters":[`...), "creator", CreatorPrefix, query.Creator), `],`...)
+	case QueryHashtag:
+		buffer = append(appendKeywordFilter(append(buffer, `"filters":[`...), "hashtags", hashtagPrefix, uint32(query.Hashtag)), `],`...)
 	}
 	return appendStrings(buffer, `"fields":["creator","views","likes","hides"`, extraField, `]}`)
 }
 
 var eighths = [8]string{"", ".125", ".25", ".375", ".5", ".625", ".75", ".875"}
 
-func appendSources(buffer []byte, interests *Interests) []byte {
+func appendSources(buffer []byte, query *Query) []byte {
 	buffer = append(buffer, `"sources":[`...)
-	for position, topic := range interests.Topics.Values() {
+	for position, topic := range query.Topics.Values() {
 		buffer = append(AppendTopic(append(buffer, `{"field":"topics","in":["`...), topic), `"],"boost":`...)
-		boostEighths := int64(interests.Boosts[position] * 8)
+		boostEighths := int64(query.Boosts[position] * 8)
 		buffer = appendStrings(strconv.AppendInt(buffer, boostEighths/8, 10), eighths[boostEighths%8], `},`)
 	}
-	buffer = strconv.AppendInt(append(buffer, `{"field":"creator","in_viewer":"follows","boost":`...), FollowBoost, 10)
-	return append(strconv.AppendInt(append(buffer, `},{"boost":`...), FallbackBoost, 10), `}],`...)
+	if !query.IgnoresFollows {
+		buffer = append(strconv.AppendInt(append(buffer, `{"field":"creator","in_viewer":"follows","boost":`...), FollowBoost, 10), `},`...)
+	}
+	return append(strconv.AppendInt(append(buffer, `{"boost":`...), FallbackBoost-query.FallbackPenalty, 10), `}],`...)
+}
+
+func appendKeywordFilter(buffer []byte, field string, prefix byte, number uint32) []byte {
+	return append(AppendID(appendStrings(buffer, `{"field":"`, field, `","in":["`), prefix, number), `"]}`...)
 }
 
 func appendFilters(buffer []byte, query *Query) []byte {
@@ -162,6 +193,10 @@ func appendFilters(buffer []byte, query *Query) []byte {
 		buffer = appendTimestamp(append(buffer, `,{"field":"created_at","gte":"`...), query.CreatedFromMs)
 		buffer = appendTimestamp(append(buffer, `"},{"field":"created_at","lt":"`...), query.CreatedBeforeMs)
 		buffer = append(buffer, `"}`...)
+	}
+	if query.HasAudience {
+		buffer = appendKeywordFilter(append(buffer, ','), "country", countryPrefix, uint32(query.Audience.Country))
+		buffer = append(strconv.AppendUint(append(buffer, `,{"field":"age_rating","lte":`...), uint64(query.Audience.AgeRating), 10), '}')
 	}
 	if query.MinViews != 0 {
 		buffer = append(strconv.AppendInt(append(buffer, `,{"field":"views","gte":`...), query.MinViews, 10), '}')

@@ -11,6 +11,9 @@ const (
 	ItemPrefix    = 'v'
 	CreatorPrefix = 'c'
 	ViewerPrefix  = 'u'
+
+	hashtagPrefix = 'h'
+	countryPrefix = 'n'
 )
 
 // AppendID appends the id of an item, creator or viewer.

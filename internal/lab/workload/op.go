@@ -20,7 +20,7 @@ const (
 // OpKind is the type of a write.
 type OpKind uint8
 
-// The kinds of write. The first three increment an item's counter by 1.
+// The kinds of write. The first three increment an item's counter.
 const (
 	OpView OpKind = iota
 	OpLike
@@ -49,6 +49,8 @@ type Op struct {
 	Entity uint32
 	// Element is the item or creator that a viewer op adds or removes.
 	Element uint32
+	// Amount is what an increment adds. It is 1 in the standard workload.
+	Amount uint32
 	// ID is the UUIDv7 of an increment.
 	ID [16]byte
 	// Lists is set for OpCreateViewer.
@@ -60,9 +62,9 @@ func (w *Workload) NewCreateViewerOp(viewer uint32) Op {
 	return Op{Kind: OpCreateViewer, Entity: viewer, Lists: w.GenerateViewerLists(viewer)}
 }
 
-// NewIncrementOp returns an increment with a new op id.
+// NewIncrementOp returns an increment by 1 with a new op id.
 func NewIncrementOp(random *Random, kind OpKind, item uint32, now time.Time) Op {
-	op := Op{Kind: kind, Entity: item}
+	op := Op{Kind: kind, Entity: item, Amount: 1}
 	binary.BigEndian.PutUint64(op.ID[:], uint64(now.UnixMilli())<<16|0x7000|random.Uint64()>>52)
 	binary.BigEndian.PutUint64(op.ID[8:], 1<<63|random.Uint64()>>2)
 	return op

@@ -25,6 +25,12 @@ const (
 	QueryLookup
 	// QueryEntity reads Items[0] as an entity.
 	QueryEntity
+	// QueryFollowing ranks the items of the creators that the viewer follows.
+	QueryFollowing
+	// QueryCreator ranks the items of Creator.
+	QueryCreator
+	// QueryHashtag ranks the items that have Hashtag.
+	QueryHashtag
 )
 
 // Query is one read. Every kind returns the creator and the three counters; a search also
@@ -37,11 +43,15 @@ type Query struct {
 	HasViewer bool
 	Viewer    uint32
 	Interests
-	Words Terms
-	Items []uint32 // Sorted.
+	// IgnoresFollows removes the source of followed creators from a QueryFeed.
+	IgnoresFollows bool
+	Words          Terms
+	Items          []uint32 // Sorted.
+	Creator        uint32
+	Hashtag        uint16
 	Restrictions
-	// UsesFlatProfile selects FlatProfile and not "hot".
-	UsesFlatProfile bool
+	// Profile is nil for the profile "hot".
+	Profile *Profile
 }
 
 // Restrictions are the conditions that only off-standard queries have.
@@ -49,6 +59,9 @@ type Restrictions struct {
 	// The creation time is in [CreatedFromMs, CreatedBeforeMs), unless CreatedBeforeMs is 0.
 	CreatedFromMs, CreatedBeforeMs int64
 	MinViews                       int64
+	// HasAudience keeps the items of Audience.Country whose age rating is at most Audience.AgeRating.
+	HasAudience bool
+	Audience    Audience
 	// Page, if set, skips the earlier pages.
 	Page *Page
 }
@@ -67,8 +80,8 @@ func (q *Query) ExpectsHits() bool {
 
 // ComputeBaseScore returns an item's score under the query's profile, without a boost.
 func (q *Query) ComputeBaseScore(counters Counters, createdAtMs int64) float64 {
-	if q.UsesFlatProfile {
-		return 0
+	if q.Profile != nil {
+		return q.Profile.ComputeBaseScore(counters, createdAtMs)
 	}
 	return ComputeBaseScore(counters, createdAtMs)
 }

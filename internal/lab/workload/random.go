@@ -21,6 +21,11 @@ const (
 	purposeTrending
 	purposeFollowDirection
 	purposeTraffic
+	purposeHashtags
+	purposeItemAudience
+	purposeViewerAudience
+	purposeRareTopics
+	purposeTrendMember
 )
 
 func (w *Workload) deriveRandom(purpose purpose, index uint64) Random {

@@ -19,9 +19,6 @@ const (
 // ViewerCount. Viewers with higher indexes do not exist.
 const HeavyViewerCount = 64
 
-// FlatProfile is a rank profile under which every item has base score 0.
-const FlatProfile = "flat"
-
 // FirstUpload returns the index of the first upload. The indexes from ItemCount up to it are the
 // extra items, which only the off-standard scenarios load.
 func (w *Workload) FirstUpload() uint32 { return uint32(w.ItemCount + w.ItemCount/extraItemDivisor) }
@@ -52,6 +49,41 @@ func (w *Workload) NewCreateHeavyViewerOp(viewer uint32) Op {
 func (w *Workload) DrawTimeWindow(random *Random, query *Query) {
 	query.CreatedFromMs = w.epochMs - int64(random.Uint32N(dayCount*dayMs))
 	query.CreatedBeforeMs = query.CreatedFromMs + (10 * time.Minute).Milliseconds()
+}
+
+// listingLimit is the page size of a creator's or a hashtag's items.
+const listingLimit = 30
+
+// NewFollowingQuery returns the query for the newest unseen items of the creators that a viewer follows.
+func NewFollowingQuery(viewer uint32) Query {
+	return Query{Kind: QueryFollowing, Limit: FeedLimit, Deadline: Deadline, HasViewer: true, Viewer: viewer, Profile: NewestProfile}
+}
+
+// DrawCreatorQuery returns the page of a creator drawn by Zipf's law. Three in four are ordered by creation time.
+func (w *Workload) DrawCreatorQuery(random *Random) Query {
+	query := Query{Kind: QueryCreator, Limit: listingLimit, Deadline: Deadline, Creator: w.creators.drawRank(random)}
+	if random.Uint32N(4) != 0 {
+		query.Profile = NewestProfile
+	}
+	return query
+}
+
+// DrawHashtagQuery returns the page of a hashtag drawn by Zipf's law. It requires HashtagField.
+func DrawHashtagQuery(random *Random) Query {
+	return Query{Kind: QueryHashtag, Limit: listingLimit, Deadline: Deadline, Hashtag: uint16(hashtagDistribution.drawRank(random))}
+}
+
+// NewRareTopicsQuery returns a viewer's feed with three topics of the rarer half. The boost of its
+// fallback is -100, so every item of those topics outranks every item that only the fallback matches.
+func (w *Workload) NewRareTopicsQuery(viewer uint32) Query {
+	query, random := w.NewFeedQuery(viewer), w.deriveRandom(purposeRareTopics, uint64(viewer))
+	query.Topics = drawDistinctTerms(&random, newZipf(TopicCount/2), 3)
+	for position := range query.Topics.Values() {
+		query.Topics.values[position] += TopicCount / 2
+	}
+	// Followed creators would otherwise fill the page.
+	query.FallbackPenalty, query.IgnoresFollows = 100+FallbackBoost, true
+	return query
 }
 
 // DrawDisjointSearchQuery returns a search for 3 words that each occur in 0.3% to 3% of the captions.

@@ -20,11 +20,13 @@ type Interests struct {
 	Topics   Terms
 	// Boosts[i] belongs to Topics.Values()[i]. It is a multiple of 0.125 in [0.5, 3].
 	Boosts [viewerTopicCount]float64
+	// FallbackPenalty is subtracted from FallbackBoost. It is 0 in the standard workload.
+	FallbackPenalty int64
 }
 
-// FindBoost returns the highest boost among topics, or FallbackBoost if none is boosted.
+// FindBoost returns the highest boost among topics, or the fallback's if none is boosted.
 func (i *Interests) FindBoost(topics []uint16) float64 {
-	boost := float64(FallbackBoost)
+	boost := float64(FallbackBoost - i.FallbackPenalty)
 	for _, topic := range topics {
 		if position := slices.Index(i.Topics.Values(), topic); position >= 0 && i.Boosts[position] > boost {
 			boost = i.Boosts[position]

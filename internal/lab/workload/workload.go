@@ -37,6 +37,8 @@ type Config struct {
 	Epoch time.Time
 	// CollectionSuffix is appended to the collection names "videos" and "users".
 	CollectionSuffix string
+	// ExtraFields is 0 for the standard data set.
+	ExtraFields ExtraFields
 }
 
 // Workload generates one data set and its traffic. It is safe for concurrent use.

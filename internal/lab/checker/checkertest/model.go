@@ -24,7 +24,8 @@ type item struct {
 	deleted    bool
 }
 
-// Model answers standard queries by sorting all items. It is safe for concurrent use.
+// Model answers queries by sorting all items. It ignores time windows, MinViews and Page.
+// It is safe for concurrent use.
 type Model struct {
 	workload *workload.Workload
 
@@ -47,7 +48,7 @@ func (m *Model) ApplyOps(ops []workload.Op) {
 		switch element := [2]uint32{op.Entity, op.Element}; {
 		case op.Kind.IsIncrement() && !m.applied[op.ID]:
 			m.applied[op.ID] = true
-			m.items[op.Entity].increments[op.Kind]++
+			m.items[op.Entity].increments[op.Kind] += int64(op.Amount)
 		case op.Kind == workload.OpUpload && m.items[op.Entity] == nil:
 			m.items[op.Entity] = &item{Item: m.workload.Item(op.Entity), id: workload.FormatID(workload.ItemPrefix, op.Entity)}
 		case op.Kind == workload.OpEdit:
@@ -90,8 +91,20 @@ func (m *Model) RunQuery(query *workload.Query) *checker.Answer {
 
 func (m *Model) matchesQuery(query *workload.Query, index uint32, stored *item) bool {
 	matches := stored.Language == query.Language
-	if query.Kind == workload.QueryLookup {
+	switch query.Kind {
+	case workload.QueryLookup:
 		_, matches = slices.BinarySearch(query.Items, index)
+	case workload.QueryFollowing:
+		matches = m.follows[[2]uint32{query.Viewer, stored.Creator}]
+	case workload.QueryCreator:
+		matches = stored.Creator == query.Creator
+	case workload.QueryHashtag:
+		hashtags := m.workload.Hashtags(index)
+		matches = hashtags.Contains(query.Hashtag)
+	}
+	if matches && query.HasAudience {
+		audience := m.workload.ItemAudience(index)
+		matches = audience.Country == query.Audience.Country && audience.AgeRating <= query.Audience.AgeRating
 	}
 	if !matches || stored.deleted || query.HasViewer && m.excluded[[2]uint32{query.Viewer, index}] {
 		return false
@@ -107,7 +120,9 @@ func (m *Model) buildHit(query *workload.Query, index uint32, stored *item) chec
 	for counter, initial := range m.workload.InitialCounters(index) {
 		hit.Counters[counter] = initial + stored.increments[counter]
 	}
-	if !query.UsesFlatProfile {
+	if query.Profile != nil {
+		hit.Score = query.Profile.ComputeBaseScore(hit.Counters, stored.CreatedAtMs)
+	} else {
 		hit.Score = math.Log2(1+float64(max(0, hit.Counters[0]+10*hit.Counters[1]-30*hit.Counters[2]))) + float64(stored.CreatedAtMs)/86_400_000
 	}
 	switch query.Kind {
@@ -115,13 +130,13 @@ func (m *Model) buildHit(query *workload.Query, index uint32, stored *item) chec
 		caption := m.workload.Caption(index, stored.revision)
 		hit.Caption = workload.AppendCaption(nil, stored.Language, caption.Values())
 	case workload.QueryFeed:
-		boost, topics := float64(workload.FallbackBoost), m.workload.Topics(index, stored.revision)
+		boost, topics := float64(workload.FallbackBoost-query.FallbackPenalty), m.workload.Topics(index, stored.revision)
 		for position, topic := range query.Topics.Values() {
 			if topics.Contains(topic) {
 				boost = max(boost, query.Boosts[position])
 			}
 		}
-		if m.follows[[2]uint32{query.Viewer, stored.Creator}] {
+		if !query.IgnoresFollows && m.follows[[2]uint32{query.Viewer, stored.Creator}] {
 			boost = max(boost, workload.FollowBoost)
 		}
 		hit.Score += boost

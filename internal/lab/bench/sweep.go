@@ -1,0 +1,82 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+)
+
+// SweepRow summarizes the measured phase of one trial of a sweep.
+type SweepRow struct {
+	Scenario    string  `json:"scenario"`
+	QueryRate   float64 `json:"offered_query_rate"`
+	OpRate      float64 `json:"offered_op_rate"`
+	GoodPercent float64 `json:"good_percent"`
+	// The CPU times and the calls are per answered query.
+	CPUAboveIdleUs float64 `json:"server_cpu_above_idle_us"`
+	CPUTotalUs     float64 `json:"server_cpu_total_us"`
+	Calls          float64 `json:"calls"`
+	// ProvenPercent is nil for servers without a top tier.
+	ProvenPercent *float64 `json:"top_tier_proven_percent,omitempty"`
+	P99Ms         float64  `json:"p99_ms"`
+}
+
+// SweepResult compares scenarios on one data set.
+type SweepResult struct {
+	// IdleCores is what the servers used without requests, before the first scenario.
+	IdleCores float64    `json:"idle_server_cores"`
+	Rows      []SweepRow `json:"rows"`
+}
+
+// ListSweepScenarios returns the names of the scenarios that a sweep can run.
+func ListSweepScenarios() (names []string) {
+	for _, scenario := range listScenarios() {
+		if scenario.supportsSweep {
+			names = append(names, scenario.name)
+		}
+	}
+	return names
+}
+
+// beginSweep measures the idle cluster.
+func (s *session) beginSweep(ctx context.Context) error {
+	idle, err := s.runTrial(ctx, "sweep", 0, []phase{newPhase("idle", 0, s.Duration)})
+	if err == nil {
+		s.report.Sweep = &SweepResult{IdleCores: idle.Phases[0].Servers.Cores}
+	}
+	return err
+}
+
+func (r *SweepResult) addTrial(trial *TrialResult) {
+	measured := trial.Phases[len(trial.Phases)-1]
+	queryCount := float64(measured.Queries.countAnswered())
+	microsecondsPerCore := divide(measured.Seconds*1e6, queryCount)
+	row := SweepRow{
+		Scenario: trial.Scenario, QueryRate: measured.QueryRate, OpRate: measured.OpRate,
+		GoodPercent:    computePercent(measured.Queries.Good, measured.Queries.Offered),
+		CPUAboveIdleUs: (measured.Servers.Cores - r.IdleCores) * microsecondsPerCore,
+		CPUTotalUs:     measured.Servers.Cores * microsecondsPerCore,
+		Calls:          divide(measured.Servers.Calls, queryCount),
+		P99Ms:          measured.QueryLatency.P99,
+	}
+	if reads := measured.Servers.sumReads(); reads.Reads > 0 {
+		row.ProvenPercent = new(100 * reads.Proven / reads.Reads)
+	}
+	r.Rows = append(r.Rows, row)
+}
+
+func writeSweep(output io.Writer, r *SweepResult) {
+	fmt.Fprintf(output, "\nserver CPU and calls per answered query; the idle cluster used %.2f cores:\n", r.IdleCores)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
+	defer table.Flush()
+	fmt.Fprintln(table, "scenario\tqueries/s\tops/s\tgood\tus above idle\tus in total\tcalls\ttop tier\tp99 ms\t")
+	for _, row := range r.Rows {
+		proven := "-"
+		if row.ProvenPercent != nil {
+			proven = fmt.Sprintf("%.1f%%", *row.ProvenPercent)
+		}
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.2f%%\t%.0f\t%.0f\t%.2f\t%s\t%.1f\t\n",
+			row.Scenario, row.QueryRate, row.OpRate, row.GoodPercent, row.CPUAboveIdleUs, row.CPUTotalUs, row.Calls, proven, row.P99Ms)
+	}
+}
