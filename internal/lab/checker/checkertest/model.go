@@ -136,7 +136,7 @@ func (m *Model) buildHit(query *workload.Query, index uint32, stored *item) chec
 				boost = max(boost, query.Boosts[position])
 			}
 		}
-		if !query.IgnoresFollows && m.follows[[2]uint32{query.Viewer, stored.Creator}] {
+		if query.HasViewer && !query.IgnoresFollows && m.follows[[2]uint32{query.Viewer, stored.Creator}] {
 			boost = max(boost, workload.FollowBoost)
 		}
 		hit.Score += boost
