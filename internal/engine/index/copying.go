@@ -19,6 +19,9 @@ func (x *Index) ReadEntities(read func(*entity.Store)) error {
 	return nil
 }
 
+// CountShardRemovals returns the number of calls of RemoveShards that have begun.
+func (x *Index) CountShardRemovals() uint64 { return x.shardRemovalCount.Load() }
+
 // VisitBest passes the best scope.Limit matches of plan to visit, in order, until that returns false. Unlike Search it
 // suits any limit, renders nothing, and may repeat an entity that is removed and added meanwhile.
 func (x *Index) VisitBest(plan *query.Plan, scope *query.Scope, visit search.Visitor) error {

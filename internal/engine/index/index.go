@@ -51,6 +51,8 @@ type Index struct {
 	watchers watchers
 	isClosed atomic.Bool
 
+	shardRemovalCount atomic.Uint64
+
 	// mutex guards the fields below, and stores to profiles and isClosed.
 	mutex       sync.Mutex
 	collection  *schema.Collection

@@ -143,6 +143,7 @@ func (x *Index) Remove(id []byte) {
 
 // RemoveShards deletes all entities of some shards.
 func (x *Index) RemoveShards(removed shard.Set) {
+	x.shardRemovalCount.Add(1)
 	var row entity.Row
 	layout := x.store.Layout()
 	layout.ResizeRow(&row)

@@ -231,6 +231,7 @@ func (c *Copy) resizeRule(resized *rule, sizeBytes int, now time.Time) bool {
 
 func (c *Copy) removeRules(shouldRemove func(*rule) bool) {
 	if slices.ContainsFunc(c.rules, shouldRemove) {
+		c.generation.Add(1) // The nodes will evict entities on which earlier views rely.
 		c.setRules(slices.DeleteFunc(c.rules, shouldRemove))
 	}
 }

@@ -75,7 +75,7 @@ type freshness struct {
 type update struct {
 	heldTime       time.Duration // From the poll's arrival to the instant that the update describes.
 	catalogVersion uint64
-	// freshness is empty while the node has changes that it has not sent.
+	// freshness is empty if the copy is no state of the node during or after the changes.
 	freshness
 	// If hasBounds is set, bounds replaces those of all rules.
 	hasBounds          bool

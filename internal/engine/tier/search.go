@@ -84,7 +84,11 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 	for attempt := 0; attempt < maxAttempts && s.openView(now); attempt++ {
 		coverage := s.view.coverage
 		coverage.Serving = storageapi.SelectReadable(&coverage, s.excludeStale).Intersect(shards)
-		coverage.Stale, coverage.MaxLag = coverage.Stale.Intersect(coverage.Serving), coverage.MaxLag+max(now.Sub(s.view.createdAt), 0)
+		coverage.Stale = coverage.Stale.Intersect(coverage.Serving)
+		if coverage.Stale.IsEmpty() {
+			coverage.MaxLag = s.view.currentLag
+		}
+		coverage.MaxLag += max(now.Sub(s.view.createdAt), 0)
 		s.scope, s.yieldCount = query.Scope{Shards: coverage.Serving, Limit: limit, ViewerLists: lists, Yield: s.scope.Yield}, 0
 		s.hits.Reset()
 		if err := s.index.Search(s.plan, &s.scope, &s.hits); err != nil {

@@ -53,6 +53,9 @@ type selection struct {
 	hasUnreportedRemoval bool
 	// hasNewRules is set from a change of the rules until the next update.
 	hasNewRules bool
+	// withdrawsShards is set if the copy must not serve from the start of the latest update until it has applied the next.
+	withdrawsShards   bool
+	shardRemovalCount uint64 // Of the index, after the latest update.
 
 	// A sweep evicts the members that no rule needs any more.
 	needsSweep bool
@@ -65,12 +68,12 @@ type selection struct {
 func (s *selection) isBehind() bool { return len(s.pending) > 0 }
 
 func (s *selection) hasWork() bool {
-	return s.hasNewRules || s.isBehind() || len(s.unswept) > 0 || (s.load != nil && s.load.isSearched.Load())
+	return s.hasNewRules || s.withdrawsShards || len(s.unswept) > 0 || (s.load != nil && s.load.isSearched.Load())
 }
 
 // extendUpdate adds the changes since the last call to the subscription's update, and then up to loadBytes for a load.
 func (s *selection) extendUpdate(loadBytes int, now time.Time) error {
-	s.hasNewRules = false
+	s.hasNewRules, s.withdrawsShards = false, false
 	current := s.publisher.Source.FindIndex(s.collection)
 	if s.index == nil && current != nil {
 		s.index, s.watcher = current, current.Watch()
@@ -95,6 +98,10 @@ func (s *selection) extendUpdate(loadBytes int, now time.Time) error {
 	if s.taken.HasOverflowed {
 		return errOverflow
 	}
+	// The changes of a replaced shard remove entities that still exist, and add them again.
+	removalCount := s.index.CountShardRemovals()
+	s.withdrawsShards = s.withdrawsShards || s.isBehind() || removalCount != s.shardRemovalCount
+	s.shardRemovalCount = removalCount
 	return err
 }
 
@@ -102,10 +109,12 @@ func (s *selection) appendChanges() {
 	s.round, s.hasUnreportedRemoval = s.round+1, false
 	s.watcher.TakeChanges(&s.taken)
 	for _, removal := range s.taken.Removed {
-		// An entity that was added again to the same slot is also among the written ones.
-		if held, isMember := s.members[removal.IDKey]; isMember && held.slot == removal.Slot && !s.readRow(removal.Location) {
-			delete(s.members, removal.IDKey)
-			s.update.changes = s.appendChangeHeader(s.update.changes, changeRemove, []byte(removal.ID))
+		switch held, isMember := s.members[removal.IDKey]; {
+		case !isMember || held.slot != removal.Slot:
+		case s.readRow(removal.Location): // It was added again to the same slot, possibly after the changes were taken.
+			s.taken.Written = append(s.taken.Written, index.Change{Location: removal.Location, IsReplacement: true})
+		default:
+			s.update.changes = s.appendRemoval(s.update.changes, removal.IDKey, []byte(removal.ID))
 		}
 	}
 	for _, change := range s.taken.Written {
@@ -168,14 +177,15 @@ func (s *selection) excludeEntity(record entity.Record, isMember bool) {
 		rule.bound, rule.nextBound = selectHigher(rule.bound, position), selectHigher(rule.nextBound, position)
 		s.update.hasBounds = true
 	}
-	if isMember {
-		s.evictEntity(record)
+	if isMember { // An eviction would undo a later change of this update, if the entity shrinks meanwhile.
+		s.update.changes, s.withdrawsShards = s.appendRemoval(s.update.changes, s.row.IDKey, record.ID()), true
 	}
 }
 
-func (s *selection) evictEntity(record entity.Record) {
-	delete(s.members, s.row.IDKey)
-	s.update.evictions = s.appendChangeHeader(s.update.evictions, changeRemove, record.ID())
+// appendRemoval ends a membership.
+func (s *selection) appendRemoval(buffer []byte, idKey uint64, id []byte) []byte {
+	delete(s.members, idKey)
+	return s.appendChangeHeader(buffer, changeRemove, id)
 }
 
 func (s *selection) appendChangeHeader(buffer []byte, kind byte, id []byte) []byte {
@@ -210,7 +220,7 @@ func (s *selection) advanceSweep(now time.Time) {
 	for _, idKey := range keys {
 		held, isMember := s.members[idKey]
 		if isMember && s.readRow(entity.Location{IDKey: idKey, Slot: held.slot}) && len(s.findRules()) == 0 {
-			s.evictEntity(s.store.Record(s.row.Record))
+			s.update.evictions = s.appendRemoval(s.update.evictions, idKey, s.store.Record(s.row.Record).ID())
 		}
 	}
 }

@@ -133,7 +133,7 @@ func (s *subscription) buildUpdate(now time.Time) error {
 		if err := selection.extendUpdate(loadBytes, now); err != nil {
 			return fmt.Errorf("collection %d: %w", selection.collection, err)
 		}
-		if selection.isBehind() {
+		if selection.withdrawsShards {
 			u.freshness = freshness{}
 		}
 	}
@@ -142,10 +142,6 @@ func (s *subscription) buildUpdate(now time.Time) error {
 			u.bounds = append(u.bounds, ruleBound{rule.id, rule.loadedBytes, rule.bound})
 		}
 	}
-	// A shard that was dropped or replaced meanwhile may have been read in part.
-	later := s.readFreshness()
-	serving := later.current.Union(later.stale)
-	u.current, u.stale = u.current.Intersect(serving), u.stale.Intersect(serving)
 	u.catalogVersion = s.publisher.Source.Catalog().Version
 	return nil
 }

@@ -44,6 +44,7 @@ type view struct {
 	generation        uint64
 	createdAt, expiry time.Time
 	coverage          stream.Coverage // At createdAt.
+	currentLag        time.Duration   // The MaxLag of the shards that are not stale.
 	tails             []tail
 	tries             map[profileKey]*termTrie[indexedRule]
 	highestBounds     []atomic.Pointer[bound] // Over all tails, by indexedRule.index. Each is computed on first use.
@@ -67,6 +68,7 @@ func (c *Copy) getView(now time.Time) *view {
 		}
 		v.tails, v.expiry = append(v.tails, tail{shards, s.bounds}), selectEarlier(v.expiry, s.getExpiry())
 		v.coverage.Serving, v.coverage.Stale = v.coverage.Serving.Union(shards), v.coverage.Stale.Union(s.stale)
+		v.currentLag = max(v.currentLag, s.currentLag+now.Sub(s.asOf))
 		v.coverage.MaxLag = max(v.coverage.MaxLag, max(s.currentLag, s.staleLag)+now.Sub(s.asOf))
 	}
 	c.view.Store(v)

@@ -17,7 +17,9 @@ type lease struct {
 
 type heldReply struct {
 	appliedAt time.Time
-	send      func()
+	// expiry ends the leases that were in force at first. A copy renews its lease only with an update that has the write.
+	expiry time.Time
+	send   func()
 }
 
 // writeGate holds the reply to a write while a copy could still answer a query without that write.
@@ -36,7 +38,8 @@ func (g *writeGate) holdReply(appliedAt time.Time, send func(), now time.Time) (
 		send()
 		return false
 	}
-	g.held = append(g.held, heldReply{appliedAt, send})
+	latest := slices.MaxFunc(g.leases, func(a, b *lease) int { return a.expiry.Compare(b.expiry) })
+	g.held = append(g.held, heldReply{appliedAt, latest.expiry, send})
 	return len(g.held) == 1 || slices.ContainsFunc(g.leases, func(l *lease) bool { return !l.sentAsOf.After(appliedAt) })
 }
 
@@ -83,7 +86,8 @@ func (g *writeGate) releaseReplies(now time.Time) (wakeAt time.Time) {
 	defer g.mutex.Unlock()
 	g.leases = slices.DeleteFunc(g.leases, func(l *lease) bool { return !now.Before(l.expiry) })
 	g.held = slices.DeleteFunc(g.held, func(reply heldReply) bool {
-		if g.isBlocked(reply.appliedAt, now) {
+		if now.Before(reply.expiry) && g.isBlocked(reply.appliedAt, now) {
+			wakeAt = selectEarlier(wakeAt, reply.expiry)
 			return false
 		}
 		reply.send()

@@ -7,6 +7,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
@@ -144,6 +145,9 @@ func (g *Gather) Finish(now time.Time) *Result {
 	result.IsViewerMissing = g.HasViewer && result.Missing.Contains(g.ViewerShard)
 	if !g.tier.merged.IsEmpty() {
 		result.Stale, result.MaxLag, result.IsFromTopTier = g.tier.stale.Intersect(g.tier.merged), g.tier.maxLag, g.tier.merged == g.Shards
+		if result.Stale.IsEmpty() { // The stale shards of the search may have been taken from elsewhere since.
+			result.MaxLag = min(result.MaxLag, stream.StaleAfter)
+		}
 	}
 	for index := range g.attempts {
 		if attempt := &g.attempts[index]; !attempt.merged.IsEmpty() {
