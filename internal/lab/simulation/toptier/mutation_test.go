@@ -1,0 +1,68 @@
+package toptier
+
+import (
+	"flag"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/lab/mutation"
+)
+
+var plantsAllBugs = flag.Bool("all-bugs", false, "also plant the bugs that break one rule of the protocol")
+
+type plantedBug struct {
+	mutation.Bug
+	test    string
+	failure string // A regular expression for the output of test.
+}
+
+// expectViolation takes a regular expression for the guarantees of which TestSeeds must report one.
+func expectViolation(bug mutation.Bug, guarantees string) plantedBug {
+	return plantedBug{bug, "TestSeeds", `seed \d+ at \S+ (` + guarantees + `) violated`}
+}
+
+// A page without a write equals an older state of its shard, until other writes change the page.
+const lostWrite = "exactness|lag bound|read-your-writes"
+
+var promiseBugs = []plantedBug{
+	expectViolation(mutation.NeverRaiseBound, "exactness"),
+	expectViolation(mutation.LoseRemoval, lostWrite),
+	expectViolation(mutation.NeverAgeProof, "lag bound"),
+	expectViolation(mutation.ReplyBeforeCopyHasWrite, "read-your-writes"),
+}
+
+// ruleBugs each remove one rule, to show that the rule is needed and that a test reaches it.
+var ruleBugs = []plantedBug{
+	expectViolation(mutation.NewBug("leave an oversized entity out of the bounds", "engine/tier/selection.go", "range s.findRules() {", "range s.findRules()[:0] {"), lostWrite),
+	expectViolation(mutation.NewBug("ignore ties that a boost creates", "engine/tier/tier.go", " || math.Nextafter(b.score, math.Inf(-1))+boost == score", ""), lostWrite),
+	expectViolation(mutation.NewBug("apply the rule of a phrase to its terms", "engine/tier/demand.go", "added.phrases = string(plan.Text)", ""), lostWrite),
+	expectViolation(mutation.NewBug("forget the leases of the previous process", "engine/tier/publisher.go", "startedAt.Add(maxHoldTime + leaseMargin)", "startedAt"), "read-your-writes"),
+	expectViolation(mutation.NewBug("serve with changes pending", "engine/tier/selection.go", " || s.isBehind() || ", " || "), lostWrite),
+	expectViolation(mutation.NewBug("hide a copy's stale shards", "engine/tier/view.go", "v.coverage.Stale.Union(s.stale)", "v.coverage.Stale"), "stale list"),
+	expectViolation(mutation.NewBug("never call for unproven shards", "router/routing/gather.go", ".Union(g.unproven)", ""), "availability"),
+	{mutation.NewBug("keep the views of a removed rule", "engine/tier/demand.go", "c.generation.Add(1)", ""), "TestRuleIsRemovedDuringSearch", "proves a page"},
+	{mutation.NewBug("overlook a replaced shard", "engine/tier/selection.go", " || removalCount != s.shardRemovalCount", ""), "TestShardIsReplacedDuringSearch", "proves a page"},
+	{mutation.ReplyBeforeCopyHasWrite, "TestConcurrentSearchesAreExact", "allowed states"},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the simulation once for each bug")
+	}
+	bugs := promiseBugs
+	if *plantsAllBugs {
+		bugs = append(bugs, ruleBugs...)
+	}
+	for _, bug := range bugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			binary := bug.BuildTest(t, "./internal/lab/simulation/toptier")
+			output, err := exec.Command(binary, "-test.run="+bug.test, "-seeds=300", "-max-failures=1", "-counted-failures="+bug.failure).CombinedOutput()
+			caught := regexp.MustCompile(bug.failure).Find(output)
+			if err == nil || caught == nil {
+				t.Fatalf("expected %s to fail with %q, got:\n%s", bug.test, bug.failure, output)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}

@@ -1,0 +1,86 @@
+package toptier
+
+import (
+	"flag"
+	"fmt"
+	"regexp"
+	"runtime"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	defaultSeedCount = 40
+	// minProvenShare is the share of all answers that the top tier must prove although the copy lacks matching entities.
+	minProvenShare = 0.15
+)
+
+var (
+	firstSeed       = flag.Uint64("seed", 1, "first seed of TestSeeds")
+	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
+	maxFailures     = flag.Int("max-failures", 5, "number of failed seeds after which TestSeeds stops")
+	countedFailures = flag.String("counted-failures", "", "regular expression for the failures that count toward -max-failures")
+)
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	counts, failureCount := map[string]int{}, 0
+	seeds, ctx := errgroup.WithContext(t.Context())
+	seeds.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+		seeds.Go(func() error {
+			result, err := Run(seed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				t.Error(err)
+				if regexp.MustCompile(*countedFailures).MatchString(err.Error()) {
+					failureCount++
+				}
+			}
+			for kind, count := range result.Counts {
+				counts[kind] += count
+			}
+			if failureCount < *maxFailures {
+				return nil
+			}
+			return fmt.Errorf("stopped after %d failed seeds", failureCount)
+		})
+	}
+	if err := seeds.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d seeds from %d: %v", *seedCount, *firstSeed, counts)
+	if *seedCount >= defaultSeedCount {
+		checkCoverage(t, counts)
+	}
+}
+
+func checkCoverage(t *testing.T, counts map[string]int) {
+	if share := float64(counts["proven answer with a tail"]) / float64(counts["answer"]); share < minProvenShare {
+		t.Errorf("the top tier proved %.3f of the answers with a tail, expected at least %v", share, minProvenShare)
+	}
+	for _, kind := range []string{
+		"proven answer with a viewer", "proven answer with text", "proven stale answer", "proven answer with a remote source", "answer without one node",
+		"call with a minimum score", "refetch call", "hedge call", "held reply", "rule load", "eviction", "update with specific rules", "catalog behind",
+		"burst", "large burst", "oversized entity", "lost message", "restart", "shard replacement", "paused router",
+	} {
+		if counts[kind] == 0 {
+			t.Errorf("no seed had the event %q", kind)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	var previous Result
+	for seed := range uint64(3) {
+		first, _ := Run(seed)
+		second, _ := Run(seed)
+		if first.Fingerprint != second.Fingerprint || first.Fingerprint == previous.Fingerprint {
+			t.Errorf("seed %d: fingerprints %x and %x, expected equal ones other than %x", seed, first.Fingerprint, second.Fingerprint, previous.Fingerprint)
+		}
+		previous = first
+	}
+}
