@@ -39,6 +39,11 @@ func (l layerTable) findRow(importPath string) (rowIndex int, found bool) {
 	return rowIndex, found
 }
 
+// isUnder reports whether importPath is the package internal/name or one of its subpackages.
+func isUnder(importPath, name string) bool {
+	return strings.HasPrefix(importPath+"/", modulePrefix+"internal/"+name+"/")
+}
+
 func TestImportsFollowDocumentedLayers(t *testing.T) {
 	layers := readLayerTable(t)
 	listing, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`,
@@ -51,6 +56,9 @@ func TestImportsFollowDocumentedLayers(t *testing.T) {
 			t.Errorf("package %s is absent from the table in docs/architecture.md", importer)
 		}
 		for imported := range strings.FieldsSeq(imports) {
+			if isUnder(imported, "lab") && !isUnder(importer, "lab") && !isUnder(importer, "cli") {
+				t.Errorf("package %s imports %s, but only cli and lab may import lab", importer, imported)
+			}
 			if row, found := layers.findRow(imported); strings.HasPrefix(imported, modulePrefix) && found && row < importerRow {
 				t.Errorf("package %s imports %s, which docs/architecture.md puts in a higher layer", importer, imported)
 			}

@@ -138,7 +138,7 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 		f.applySweepDefaults(flags)
 	}
 	if isLocal {
-		f.local.ReservedCores, f.local.LowPriority = bench.ChooseReservedCores(), true
+		f.local.ReservedCores, f.local.AppliesSchedulingPolicy = bench.ChooseReservedCores(), f.local.Binary != ""
 		f.options.ReservedCores = f.local.ReservedCores
 	} else {
 		f.options.CollectionSuffix = fmt.Sprintf("_%d", f.options.Seed)

@@ -3,11 +3,14 @@ package cli
 import (
 	"context"
 	"io"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/server"
 	"github.com/feeddb/feeddb/internal/server/config"
+	"github.com/feeddb/feeddb/internal/server/scheduling"
 )
 
 func init() { register(newServerCommand) }
@@ -26,6 +29,12 @@ func newServerCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := node.Load(command.Flags()); err != nil {
 				return err
+			}
+			if err := scheduling.ConfigureProcess(node.Self, node.Topology.Nodes); err != nil {
+				return err
+			}
+			if node.FaultDirectory != "" {
+				node.RegisterRoutes = func(mux *http.ServeMux) { localcluster.RegisterPageControls(mux, node.FaultDirectory) }
 			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/http/pprof"
-	"path/filepath"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -46,8 +45,10 @@ func (n *node) waitForStorageConnections() {
 }
 
 func (n *node) startHTTP(context.Context) error {
+	if n.config.RegisterRoutes != nil {
+		n.config.RegisterRoutes(n.extraRoutes)
+	}
 	if n.faults != nil {
-		statuspage.RegisterLocalControls(n.extraRoutes, filepath.Dir(n.config.FaultDirectory))
 		n.extraRoutes.HandleFunc("/debug/pprof/", pprof.Index)
 		n.extraRoutes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		n.extraRoutes.HandleFunc("/debug/pprof/trace", pprof.Trace)

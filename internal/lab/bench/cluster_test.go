@@ -32,7 +32,7 @@ func TestTwoGeneratorsShareOneCluster(t *testing.T) {
 				Seed: 1, ItemCount: itemCount, Rates: []float64{60}, Duration: 2 * time.Second,
 				Partition: workload.Partition{Index: index, Count: uint32(len(reports))}, Output: &output, Progress: io.Discard,
 			})
-			if err != nil || !reports[index].Correct {
+			if err != nil || !reports[index].Correct || !strings.Contains(output.String(), "\n2 storage nodes a region, TLS, 60 queries/s") {
 				t.Errorf("generator %d: error is %v, and the output is:\n%s", index, err, &output)
 				cancel()
 			}

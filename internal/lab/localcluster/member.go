@@ -6,16 +6,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
-
-// initialProcessorCount is read once, because a load generator in this process changes GOMAXPROCS.
-var initialProcessorCount = runtime.GOMAXPROCS(0)
 
 var errStopping = errors.New("the cluster is stopping")
 
@@ -82,13 +77,9 @@ func (l *launcher) startMemberLocked(m *member) error {
 		return errStopping
 	}
 	command, logPath := exec.Command(l.options.Binary, m.arguments...), l.getLogPath(m.node.ID)
-	isRouter := m.node.HasRole(shardmap.RoleRouter)
-	policy := chooseSchedulingPolicy(isRouter, l.layout.countInitialNodes(), initialProcessorCount, l.options.ReservedCores)
-	if l.options.LowPriority {
-		policy.niceIncrement = chooseNiceIncrement(isRouter)
-	}
-	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(policy.processorCount)}, os.Environ(), l.options.Environment)
-	started, err := startProcess(command, logPath, policy, func(state *os.ProcessState) {
+	assignment := l.assignCores(m.node.HasRole(shardmap.RoleRouter))
+	command.Env = slices.Concat(assignment.listVariables(), os.Environ(), l.options.Environment)
+	started, err := startProcess(command, logPath, assignment, func(state *os.ProcessState) {
 		l.options.Logger.Error("node exited", "node", m.node.ID, "status", state.String(), "log", logPath)
 		if err := l.publishNodes(); err != nil {
 			l.options.Logger.Warn("updating "+clusterFileName+" failed", "error", err)

@@ -47,9 +47,9 @@ type Options struct {
 	Environment []string
 	// ReservedCores are cores that the nodes do not use, from ListCores. Only Linux has this setting.
 	ReservedCores []int
-	// LowPriority runs the nodes below this process. A load generator that got only a fair share
-	// of saturated cores would send in bursts, and count its own wait as latency. Only Linux has this setting.
-	LowPriority bool
+	// AppliesSchedulingPolicy starts each node with the scheduling.Policy that this version's server
+	// would apply itself. Version 0.1.0 applies none, and needs it for a comparison under equal settings.
+	AppliesSchedulingPolicy bool
 	// Logger receives unexpected exits of nodes. It is optional.
 	Logger *slog.Logger
 }

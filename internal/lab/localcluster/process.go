@@ -31,7 +31,7 @@ type process struct {
 //
 // The node cannot outlive the launcher: it exits when the pipe on its standard input closes, and
 // getProcessAttributes covers a node that is paused at that moment.
-func startProcess(command *exec.Cmd, logPath string, policy schedulingPolicy, reportUnexpectedExit func(*os.ProcessState)) (*process, error) {
+func startProcess(command *exec.Cmd, logPath string, assignment coreAssignment, reportUnexpectedExit func(*os.ProcessState)) (*process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -44,10 +44,10 @@ func startProcess(command *exec.Cmd, logPath string, policy schedulingPolicy, re
 	started, startResult := &process{command: command, exited: make(chan struct{})}, make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the starting thread ends, so this goroutine holds on to it.
-		// The thread keeps the node's policy, and therefore ends with the goroutine.
+		// The thread keeps the node's assignment, and therefore ends with the goroutine.
 		runtime.LockOSThread()
 		defer close(started.exited)
-		policy.applyToThread()
+		assignment.applyToThread()
 		err := command.Start()
 		if startResult <- err; err != nil {
 			return

@@ -8,11 +8,8 @@ import "syscall"
 // of a paused node is orphaned, and the kernel ends it with SIGHUP.
 func getProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-// applyToThread does nothing: only Linux has these settings.
-func (schedulingPolicy) applyToThread() {}
+// setThreadAffinity does nothing: only Linux has this setting.
+func setThreadAffinity([]int) {}
 
 // ListCores returns the cores that this process may use, or none where that is unknown.
 func ListCores() []int { return nil }
-
-// RaisePriority does nothing on this system.
-func RaisePriority() (restore func()) { return func() {} }

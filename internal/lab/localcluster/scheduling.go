@@ -1,72 +1,84 @@
 package localcluster
 
 import (
+	"runtime"
 	"slices"
-	"time"
+	"strconv"
+	"sync"
+
+	"github.com/feeddb/feeddb/internal/server/scheduling"
 )
 
-// timeSlice is how long a thread runs while others wait for its core. Linux honors it from version 6.12.
-const timeSlice = 300 * time.Microsecond
+// initialProcessorCount is read once, because a load generator in this process changes GOMAXPROCS.
+var initialProcessorCount = runtime.GOMAXPROCS(0)
 
-// priorityTimeSlice is for routers that share cores with storage nodes, so that they preempt when they wake.
-// journal/late-answers.md has the measurements.
-const priorityTimeSlice = 100 * time.Microsecond
-
-// minPartitionedCores is the core count from which routers and storage nodes run on different cores.
-const minPartitionedCores = 16
-
-// schedulingPolicy reduces thread wakeups, which dominate the CPU of many nodes on one machine.
-// journal/transport.md and journal/event-loop.md have the measurements.
-type schedulingPolicy struct {
-	// processorCount is GOMAXPROCS. A router's is at least 2, so that one long goroutine delays no deadline timer.
-	// Above the node's share of the cores, it can use those that others leave idle; far above it, idle schedulers spin.
-	processorCount int
-	// timerSlack is how late timers may fire. It stretches the Go runtime's sleeps of a few microseconds.
-	timerSlack time.Duration
-	// usesBatchClass selects SCHED_BATCH, in which a woken thread does not preempt the one that woke it.
-	usesBatchClass bool
-	timeSlice      time.Duration
-	niceIncrement  int32
-	cores          []int // Empty where affinity is not supported.
+// coreAssignment is the part of the machine that one node gets. The node derives its scheduling.Policy from share.
+type coreAssignment struct {
+	share scheduling.CoreShare
+	cores []int // Empty where affinity is not supported.
+	// inheritedPolicy is nil unless Options.AppliesSchedulingPolicy is set.
+	inheritedPolicy *scheduling.Policy
 }
 
-func chooseSchedulingPolicy(isRouter bool, nodeCount, coreCount int, reservedCores []int) schedulingPolicy {
-	policy := schedulingPolicy{processorCount: 2 * coreCount / nodeCount, timerSlack: 500 * time.Microsecond, timeSlice: timeSlice}
-	if isRouter {
-		// A worker that has waited for the event loop's mutex resumes only after one of the runtime's sleeps.
-		policy.processorCount, policy.timerSlack = policy.processorCount/2, time.Microsecond
+func (l *launcher) assignCores(isRouter bool) coreAssignment {
+	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(l.options.ReservedCores, core) })
+	assignment := coreAssignment{
+		share: scheduling.CoreShare{CoreCount: initialProcessorCount, NodeCount: l.layout.countInitialNodes()},
+		cores: selectCores(isRouter, cores),
 	}
-	policy.processorCount = max(2, min(coreCount, policy.processorCount))
-	if nodeCount > coreCount {
-		policy.timerSlack, policy.usesBatchClass = time.Millisecond, !isRouter
+	if l.options.AppliesSchedulingPolicy {
+		assignment.inheritedPolicy = new(scheduling.ChoosePolicy(isRouter, assignment.share))
 	}
-	if !isRouter && nodeCount >= 4*coreCount {
-		policy.processorCount = 1
-	}
-	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(reservedCores, core) })
-	policy.cores = selectCores(isRouter, cores)
-	if isRouter && len(cores) < minPartitionedCores {
-		policy.timeSlice = priorityTimeSlice
-	}
-	return policy
-}
-
-// chooseNiceIncrement ranks a load generator above routers, and routers above storage nodes. journal/congestion.md has the measurements.
-func chooseNiceIncrement(isRouter bool) int32 {
-	if isRouter {
-		return 5
-	}
-	return 10
+	return assignment
 }
 
 // selectCores gives routers a third of the cores, so that the background work of storage nodes does not make them late.
 func selectCores(isRouter bool, cores []int) []int {
 	switch {
-	case len(cores) < minPartitionedCores:
+	case len(cores) < scheduling.LargeCoreCount:
 		return cores
 	case isRouter:
 		return cores[:len(cores)/3]
 	default:
 		return cores[len(cores)/3:]
+	}
+}
+
+// listVariables returns "NAME=value" pairs for the node's environment.
+func (a coreAssignment) listVariables() []string {
+	variables := []string{scheduling.CoreShareVariable + "=" + a.share.String()}
+	if a.inheritedPolicy != nil {
+		variables = append(variables, "GOMAXPROCS="+strconv.Itoa(a.inheritedPolicy.ProcessorCount))
+	}
+	return variables
+}
+
+// applyToThread changes the calling thread, whose settings the processes that it starts inherit.
+func (a coreAssignment) applyToThread() {
+	setThreadAffinity(a.cores)
+	if a.inheritedPolicy != nil {
+		a.inheritedPolicy.ApplyToThread()
+	}
+}
+
+var priorityRequests struct {
+	sync.Mutex
+	count int
+}
+
+// RaisePriority gives this process a router's priority until every caller has called restore.
+// A client that measures latency would otherwise count its own wait for a core.
+func RaisePriority() (restore func()) {
+	priorityRequests.Lock()
+	defer priorityRequests.Unlock()
+	priorityRequests.count++
+	scheduling.Policy{TimeSlice: scheduling.PriorityTimeSlice}.ApplyToProcess()
+	return func() {
+		priorityRequests.Lock()
+		defer priorityRequests.Unlock()
+		priorityRequests.count--
+		if priorityRequests.count == 0 {
+			scheduling.Policy{}.ApplyToProcess()
+		}
 	}
 }

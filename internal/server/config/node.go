@@ -5,6 +5,7 @@ package config
 
 import (
 	"log/slog"
+	"net/http"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -25,6 +26,8 @@ type Node struct {
 	Tuning
 	// FaultDirectory is set only in a local cluster. It enables fault injection and profiling.
 	FaultDirectory string
+	// RegisterRoutes, if set by the program that runs the node, adds HTTP endpoints to it. It has no flag.
+	RegisterRoutes func(*http.ServeMux)
 
 	configFile   string
 	topologyFile string

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package scheduling
+
+import "runtime"
+
+func countMachineCores() int { return runtime.NumCPU() }
+
+// ApplyToProcess does nothing: only Linux has these settings.
+func (Policy) ApplyToProcess() {}
+
+// ApplyToThread does nothing: only Linux has these settings.
+func (Policy) ApplyToThread() {}
