@@ -256,9 +256,11 @@ func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
 func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.Time) {
 	attempt := &g.attempts[index]
 	// A lookup, even one that was given up, replaces the fallback unless too little time is left for the other shards.
-	if mayReplace := attempt.IsLookup && g.isViewerMissing && (attempt.Limit == 0) == g.isListsOnly; !mayReplace && !attempt.isPending {
+	mayReplace, isSuperseded := attempt.IsLookup && g.isViewerMissing, attempt.Limit == 0 && !g.isListsOnly
+	if !attempt.isPending && (!mayReplace || isSuperseded) {
 		return
-	} else if mayReplace && !g.merged.IsEmpty() && !now.Before(g.getCutoff()) && !attempt.Peer.IsRelay {
+	}
+	if mayReplace && !g.merged.IsEmpty() && !now.Before(g.getCutoff()) && !attempt.Peer.IsRelay {
 		g.HandleFailure(index, ReasonTimeout, now)
 		return
 	}

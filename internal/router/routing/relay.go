@@ -44,7 +44,7 @@ func (t *Tracker) chooseRelays(shardMap *shardmap.Map) (relays []*Peer) {
 // relayLookup redirects an unsent lookup in another region to a relay there, if a second round trip may be needed and would not fit.
 func (s *scheduler) relayLookup(call *Call) {
 	timeLeft := s.Start.Add(s.Timeout).Sub(s.now)
-	if call.RoundTrip == 0 || call.RoundTrip*7/2 < timeLeft || s.hasUsedRelay || s.isListsOnly || s.tracker.relayCount == maxRelaysPerTick || s.tracker.policy.NoHedging {
+	if call.RoundTrip == 0 || call.RoundTrip*7/2 < timeLeft || s.hasUsedRelay || s.tracker.relayCount == maxRelaysPerTick || s.tracker.policy.NoHedging {
 		return
 	}
 	relay := s.findRelay(call.Peer.region)

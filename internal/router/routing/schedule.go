@@ -359,6 +359,9 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		} else if !s.allowHedge(how) {
 			continue
 		}
+		if s.isLookup && s.isListsOnly && !unsent[index].Peer.region.isHome {
+			s.widenLookup(&unsent[index].Call)
+		}
 		if s.isLookup && (how.purpose != PurposeHedge || !s.tracker.hedging.isOverdrawn()) {
 			s.relayLookup(&unsent[index].Call)
 		}

@@ -42,6 +42,14 @@ func (g *Gather) getLookupShards() shard.Set {
 	return g.Shards
 }
 
+// widenLookup makes an ordinary lookup of an unsent one that asks only for lists. In another region a second one would be too late.
+func (s *scheduler) widenLookup(call *Call) {
+	s.isListsOnly = false
+	if avoided := s.tracker.findHomeReplica(s.ViewerShard); avoided != nil {
+		call.Shards = call.Shards.Union(avoided.assigned.Intersect(call.Peer.current))
+	}
+}
+
 // mergeWithLists completes the page with the lists of a lookup that has no hits, or else starts an ordinary lookup.
 // The lists belong to the viewer's shard, so they may be used only if no later failure can make that shard missing.
 func (g *Gather) mergeWithLists(lookup *stream.Coverage) {
