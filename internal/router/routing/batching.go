@@ -10,8 +10,8 @@ import (
 const (
 	minBatchedFanOut = 8
 	// Batches start at least batchIntervalPerNode for each storage node apart, up to maxBatchInterval.
-	batchIntervalPerNode = 200 * time.Microsecond
-	maxBatchInterval     = 6 * time.Millisecond
+	batchIntervalPerNode = 280 * time.Microsecond
+	maxBatchInterval     = 9 * time.Millisecond
 	// targetBatchSize shortens that interval at high rates. A larger batch saves little, and is a queue on every node.
 	targetBatchSize = 24
 	// maxReadSpacing bounds the effect of an idle period on batcher.readSpacing.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"net/url"
@@ -116,6 +117,8 @@ func (t *Tuning) Validate() error {
 		return fmt.Errorf("--disk-limit-mib %d is outside 1 to %d", t.DiskLimitMiB, maxLimitMiB)
 	case t.BlockCacheMiB < 0 || t.BlockCacheMiB > maxCacheMiB:
 		return fmt.Errorf("--block-cache-mib %d is outside 1 to %d", t.BlockCacheMiB, maxCacheMiB)
+	case t.TopTierMiB < 0 || t.TopTierMiB > math.MaxInt32>>20:
+		return fmt.Errorf("--top-tier-mib %d is outside 0 to %d", t.TopTierMiB, math.MaxInt32>>20)
 	case t.ListCacheMiB < 0 || t.ListCacheMiB > maxCacheMiB:
 		return fmt.Errorf("--list-cache-mib %d is outside 1 to %d", t.ListCacheMiB, maxCacheMiB)
 	case t.LogFormat != "text" && t.LogFormat != "json":
