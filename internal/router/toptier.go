@@ -2,9 +2,7 @@ package router
 
 import (
 	"context"
-	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -16,18 +14,10 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/router/routing"
-	"github.com/feeddb/feeddb/internal/rpc/storageapi"
-	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
-const (
-	// sourceInterval is how often the router chooses the nodes that its top tier follows.
-	sourceInterval = 100 * time.Millisecond
-	pollTimeout    = 3 * time.Second
-	// resubscribeDelay follows a failed subscription. A node of version 0.1.0 refuses each one.
-	resubscribeDelay     = 500 * time.Millisecond
-	catalogRetryInterval = 5 * time.Millisecond
-)
+// sourceInterval is how often the router chooses the nodes that its top tier follows.
+const sourceInterval = 100 * time.Millisecond
 
 // topTier keeps the router's tier.Copy current.
 type topTier struct {
@@ -40,11 +30,6 @@ type topTier struct {
 	subscriptions map[routing.TierSource]*tierSubscription
 	selectedAt    time.Time
 	running       sync.WaitGroup
-}
-
-type tierSubscription struct {
-	stop     context.CancelFunc
-	finished chan struct{}
 }
 
 func newTopTier(r *Router, shardCount int) *topTier {
@@ -76,7 +61,7 @@ func (t *topTier) updateSubscriptions(ctx context.Context, now time.Time) {
 			followed = followed.Union(source.Shards)
 		}
 		if !slices.Contains(sources, source) {
-			subscription.stop()
+			subscription.stop(nil)
 		}
 	}
 	for _, source := range sources {
@@ -87,58 +72,15 @@ func (t *topTier) updateSubscriptions(ctx context.Context, now time.Time) {
 }
 
 func (t *topTier) startSubscription(ctx context.Context, source routing.TierSource) {
-	ctx, stop := context.WithCancel(ctx)
-	subscription := &tierSubscription{stop, make(chan struct{})}
+	subscription := newTierSubscription(ctx, t, source)
 	t.subscriptions[source] = subscription
 	t.running.Go(func() {
 		defer close(subscription.finished)
-		defer stop()
-		follower := t.Follow(rand.Uint64(), source.Shards, source.IsHome)
-		err := t.followSource(ctx, source, follower)
-		t.router.Logger.Debug("top tier subscription ended", "peer", source.Peer.ID, "error", err)
-		// If this is lost, the lease expires.
-		_ = t.router.Transport.Send(source.Peer.ID, transport.ClassReplication, storageapi.MethodPollTier, follower.Close())
-		concurrency.Sleep(ctx, resubscribeDelay)
+		subscription.run()
+		if context.Cause(subscription.ctx) != context.Canceled {
+			concurrency.Sleep(ctx, resubscribeDelay)
+		}
 	})
-}
-
-func (t *topTier) followSource(ctx context.Context, source routing.TierSource, follower *tier.Follower) error {
-	type outcome struct {
-		body []byte
-		err  error
-	}
-	var poll []byte
-	outcomes := make(chan outcome, 1)
-	deliverOutcome := func(body []byte, err error) { outcomes <- outcome{body, err} }
-	for {
-		poll = follower.AppendPoll(poll[:0], t.readClock())
-		t.router.Transport.Go(source.Peer.ID, transport.ClassReplication, storageapi.MethodPollTier, poll, pollTimeout, deliverOutcome)
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case received := <-outcomes:
-			if received.err != nil {
-				return received.err
-			}
-			if err := t.applyUpdate(ctx, source, follower, received.body); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func (t *topTier) applyUpdate(ctx context.Context, source routing.TierSource, follower *tier.Follower, body []byte) error {
-	defer transport.Release(body)
-	t.router.metrics.tierUpdates.Add(1)
-	t.router.metrics.tierBytes.Add(uint64(len(body)))
-	for ctx.Err() == nil {
-		if err := follower.ApplyUpdate(body); !errors.Is(err, tier.ErrCatalogBehind) {
-			return err
-		}
-		t.router.Meta.Refresh(source.Peer.ID)
-		concurrency.Sleep(ctx, catalogRetryInterval)
-	}
-	return ctx.Err()
 }
 
 // tierSearch is the routing.TopTier of one query.

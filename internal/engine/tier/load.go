@@ -14,7 +14,7 @@ const (
 	// A rule is loaded again once the entities that have passed its bound add a quarter to its size, which raises the bound.
 	// It is also loaded every refreshInterval under writes, which lowers the bound if members have left or fallen.
 	maxGrowthDivisor = 4
-	refreshInterval  = 30 * time.Second
+	refreshInterval  = 2 * time.Minute
 	minLoadInterval  = 250 * time.Millisecond
 	// minRuleEntities keeps chance from giving one of many nodes a bound far above the others.
 	minRuleEntities = 6
@@ -26,10 +26,11 @@ type ruleLoad struct {
 	sizeBytes int
 	watcher   *index.Watcher // Has the writes that the search may have missed. Nil once they are among the candidates.
 
-	isSearched atomic.Bool // The search owns the fields below until it sets this.
-	err        error
-	bound      bound
-	candidates []entity.Location
+	isSearched      atomic.Bool // The search owns the fields below until it sets this.
+	err             error
+	bound           bound
+	candidates      []entity.Location
+	meanEntityBytes int
 }
 
 // setRules keeps the state of the rules that remain.
@@ -76,31 +77,35 @@ func (s *selection) advanceLoad(loadBytes int, now time.Time) {
 }
 
 func (s *selection) needsLoad(rule *nodeRule, now time.Time) bool {
-	if rule.requestedBytes != rule.loadedBytes || rule.addedBytes > minLoadBytes+s.scaleToShards(rule.loadedBytes)/maxGrowthDivisor {
+	jitter := 1 - float64(s.id%128)/256 // All nodes would otherwise load at the same time.
+	maxAddedBytes := minLoadBytes + int(jitter*float64(s.scaleToShards(rule.loadedBytes)/maxGrowthDivisor))
+	if rule.requestedBytes != rule.loadedBytes || rule.addedBytes > maxAddedBytes {
 		return now.Sub(rule.loadedAt) >= minLoadInterval
 	}
-	return rule.changeCount != s.changeCount && now.Sub(rule.loadedAt) >= refreshInterval
+	return rule.changeCount != s.changeCount && now.Sub(rule.loadedAt) >= time.Duration(jitter*float64(refreshInterval))
 }
 
 func (s *selection) startLoad(rule *nodeRule, now time.Time) {
 	load := &ruleLoad{rule: rule, sizeBytes: rule.requestedBytes, watcher: s.index.Watch(), bound: emptyTail}
 	s.load, rule.loadedAt, rule.changeCount = load, now, s.changeCount
 	source, remainingBytes := s.index, s.scaleToShards(load.sizeBytes)
-	// The limit exceeds what fits, so only a search that has found every match visits them all.
-	scope := &query.Scope{Shards: s.shards, Limit: remainingBytes/entityOverheadBytes + minRuleEntities + 2, Yield: concurrency.Yield}
+	limit := remainingBytes/max(rule.meanEntityBytes, entityOverheadBytes) + minRuleEntities + 1
+	scope := &query.Scope{Shards: s.shards, Limit: limit, Yield: concurrency.Yield}
 	s.publisher.RunInBackground(func() {
+		totalBytes := 0
 		load.err = source.VisitBest(&rule.plan, scope, func(location entity.Location, score float64, record entity.Record) bool {
 			sizeBytes := estimateSize(record)
 			if len(load.candidates) >= minRuleEntities || sizeBytes > minLoadBytes {
 				remainingBytes -= sizeBytes
 			}
-			if remainingBytes < 0 {
+			if remainingBytes < 0 || len(load.candidates) == limit-1 {
 				load.bound = bound{score, string(record.ID())}
 				return false
 			}
-			load.candidates = append(load.candidates, location)
+			load.candidates, totalBytes = append(load.candidates, location), totalBytes+sizeBytes
 			return true
 		})
+		load.meanEntityBytes = totalBytes / max(len(load.candidates), 1)
 		load.isSearched.Store(true)
 		s.publisher.Wake()
 	})
@@ -122,6 +127,7 @@ func (s *selection) adoptSearch() bool {
 	for _, change := range missed.Written {
 		load.candidates = append(load.candidates, change.Location)
 	}
+	load.rule.meanEntityBytes = load.meanEntityBytes
 	load.watcher, load.rule.nextBound, s.isCompiled = nil, load.bound, false
 	return true
 }

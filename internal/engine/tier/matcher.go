@@ -19,6 +19,7 @@ type nodeRule struct {
 	// nextBound replaces bound when the rule's load ends. Without a load it is unknownTail.
 	bound, nextBound bound
 	profile          *profileScore
+	meanEntityBytes  int // Of the last load. It sets the limit of the next one's search.
 
 	// Since the last load began:
 	loadedAt    time.Time
