@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -54,9 +53,7 @@ type Client struct {
 	options   Options
 	routers   *routerPool
 	transport *http.Transport
-
-	mutex      sync.Mutex
-	afterToken string // The latest token of any write. Guarded by mutex.
+	order     writeOrder
 }
 
 // New returns a Client. It connects on first use.
@@ -78,8 +75,12 @@ func New(options Options) (*Client, error) {
 	return &Client{options: options, routers: routers, transport: transport}, nil
 }
 
-// Close releases the client's idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+// Close releases the client's idle connections. Just after a write with the outcome unknown it first
+// waits, usually under 1 s, until that write has expired, so that it cannot overwrite a later client's writes.
+func (c *Client) Close() {
+	c.order.waitForExpiry(context.Background(), 0)
+	c.transport.CloseIdleConnections()
+}
 
 // PutSchema creates or changes a collection, and returns its schema with the version.
 func (c *Client) PutSchema(ctx context.Context, collection string, schema api.Schema) (*api.Schema, error) {

@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	mathrand "math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -14,6 +16,27 @@ func NewOpID() string {
 	var random [10]byte
 	rand.Read(random[:])
 	return formatOpID(time.Now(), random[:])
+}
+
+// assignedSuffix ends every op id that this process has assigned itself, as opposed to one that a caller chose.
+// assignedStart plus assignedCount makes them distinct.
+var (
+	assignedSuffix = mathrand.Uint32()
+	assignedStart  = mathrand.Uint64()
+	assignedCount  atomic.Uint64
+)
+
+func newAssignedOpID(now time.Time) string {
+	number := assignedStart + assignedCount.Add(1)
+	suffix := [10]byte{byte(number >> 38), byte(number >> 30)} // formatOpID keeps the low 42 bits of number.
+	binary.BigEndian.PutUint32(suffix[2:], uint32(number))
+	binary.BigEndian.PutUint32(suffix[6:], assignedSuffix)
+	return formatOpID(now, suffix[:])
+}
+
+func isAssignedOpID(opID string) bool {
+	parsed, err := uuid.Parse(opID)
+	return err == nil && binary.BigEndian.Uint32(parsed[12:]) == assignedSuffix
 }
 
 // DeriveOpID returns the UUIDv7 of an event, so that a replay of the event counts once.

@@ -21,12 +21,15 @@ type request struct {
 	path    string
 	body    []byte
 	timeout time.Duration // Of one attempt.
+	expiry  time.Time     // Of a write, or zero.
 }
 
 type response struct {
-	body       []byte
-	retryAfter time.Duration
-	isUnready  bool // The router answered, but is starting or stopping.
+	status      int       // 0 if no response arrived.
+	clusterTime time.Time // From api.HeaderTime, or zero.
+	body        []byte
+	retryAfter  time.Duration
+	isUnready   bool // The router answered, but is starting or stopping.
 }
 
 // Call sends an idempotent request to any endpoint. It encodes body, unless that is nil, and decodes
@@ -78,7 +81,7 @@ func (c *Client) probeRouter(target *router) {
 	c.routers.recordResult(target, err == nil)
 }
 
-// exchange returns a response only if the error is nil or an *api.Error.
+// exchange returns a body only if the error is nil or an *api.Error.
 func (c *Client) exchange(ctx context.Context, url string, outgoing request) (response, error) {
 	ctx, cancel := context.WithTimeout(ctx, outgoing.timeout)
 	defer cancel()
@@ -87,6 +90,9 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 		return response{}, err
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
+	if !outgoing.expiry.IsZero() {
+		httpRequest.Header.Set(api.HeaderExpires, formatExpiry(outgoing.expiry))
+	}
 	if c.options.Token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
@@ -102,7 +108,10 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 	if err != nil {
 		return response{}, err
 	}
-	incoming := response{body: body, isUnready: httpResponse.Header.Get(api.HeaderReady) == "false"}
+	incoming := response{status: httpResponse.StatusCode, body: body, isUnready: httpResponse.Header.Get(api.HeaderReady) == "false"}
+	if unixMilli, err := strconv.ParseInt(httpResponse.Header.Get(api.HeaderTime), 10, 64); err == nil {
+		incoming.clusterTime = time.UnixMilli(unixMilli)
+	}
 	if httpResponse.StatusCode < http.StatusMultipleChoices {
 		return incoming, nil
 	}
@@ -110,7 +119,7 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 		Error *api.Error `json:"error"`
 	}
 	if json.Unmarshal(body, &envelope) != nil || envelope.Error == nil {
-		return response{}, fmt.Errorf("status %d with a body that is not a feeddb error: %.200q", httpResponse.StatusCode, body)
+		return response{status: incoming.status}, fmt.Errorf("status %d with a body that is not a feeddb error: %.200q", httpResponse.StatusCode, body)
 	}
 	retryAfterSeconds, _ := strconv.Atoi(httpResponse.Header.Get("Retry-After"))
 	incoming.retryAfter = time.Duration(retryAfterSeconds) * time.Second

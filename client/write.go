@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -17,8 +18,6 @@ import (
 const (
 	initialBackoff = 20 * time.Millisecond
 	maxBackoff     = time.Second
-	// attemptLifetime exceeds the 400 ms for which an attempt can take effect after its connection has closed.
-	attemptLifetime = 500 * time.Millisecond
 )
 
 // ErrBatchAborted is the cause for a valid op that was not applied because another op failed.
@@ -27,6 +26,8 @@ var ErrBatchAborted = errors.New("another op of the batch failed")
 // OpError describes an op that was not acknowledged.
 type OpError struct {
 	Collection, ID string
+	// OpID is that of the op's attempts, or empty if it had none. Sent again with it, the op takes effect once.
+	OpID string
 	// Outcome covers all attempts: it is refused only if none of them can take effect.
 	Outcome api.Outcome
 	// Cause is an *api.Error, a network or context error, or ErrBatchAborted.
@@ -40,7 +41,7 @@ func (e *OpError) Error() string {
 func (e *OpError) Unwrap() error { return e.Cause }
 
 func (p *pendingOp) getError() *OpError {
-	return &OpError{Collection: p.entity.collection, ID: p.entity.id, Outcome: p.getOutcome(), Cause: cmp.Or(p.failure, ErrBatchAborted)}
+	return &OpError{Collection: p.collection, ID: p.id, OpID: p.opID, Outcome: p.getOutcome(), Cause: cmp.Or(p.failure, ErrBatchAborted)}
 }
 
 // WriteError lists the ops of a Write that were not acknowledged. All others were.
@@ -71,9 +72,11 @@ func (e *WriteError) Unwrap() error {
 // Write applies ops after every write that this client has completed, and resends them until they
 // are acknowledged or Options.RetryTimeout has passed. Ops on one entity take effect in order.
 //
-// It stores a new OpID in each element of ops that has an Increment and no OpID, so passing the same
-// slice again counts once. Ops are sent in batches of at most 5,000 ops and about 8 MiB. An invalid op
-// aborts its batch and the following ones. Unless an op cannot be encoded, the error is a *WriteError.
+// Each call is a new event: an op without an OpID gets a new one. Only if a write with an Increment fails does Write
+// store those ids in ops, so that passing the same slice again counts once. It removes them when that succeeds.
+//
+// Ops are sent in batches of at most 5,000 ops and about 8 MiB. An invalid op aborts its batch
+// and the following ones. Unless an op cannot be encoded, the error is a *WriteError.
 func (c *Client) Write(ctx context.Context, ops ...api.Op) error {
 	_, err := c.WriteWithResult(ctx, ops...)
 	return err
@@ -108,7 +111,7 @@ func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResul
 	}
 	var failures []WriteFailure
 	for index := range pending {
-		if !pending[index].isAcknowledged() {
+		if !pending[index].isAcknowledged {
 			failures = append(failures, WriteFailure{index, pending[index].getError()})
 		} else if state := pending[index].entityState; state != "" {
 			result.Hidden = append(result.Hidden, api.HiddenOp{Index: index, Entity: state})
@@ -116,9 +119,28 @@ func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResul
 	}
 	result.Ignored = api.CountIgnored(result.Hidden)
 	if failures != nil {
+		storeOpIDs(ops, pending)
 		return result, &WriteError{failures}
 	}
+	for index := range ops {
+		if pending[index].hasCallerOpID && isAssignedOpID(ops[index].OpID) {
+			ops[index].OpID = ""
+		}
+	}
 	return result, nil
+}
+
+// storeOpIDs lets the caller of a failed write repeat it without counting an increment twice.
+// The other ops of such a write keep their ids too, and with them their order.
+func storeOpIDs(ops []api.Op, pending []pendingOp) {
+	if !slices.ContainsFunc(ops, func(op api.Op) bool { return len(op.Increment) > 0 }) {
+		return
+	}
+	for index := range ops {
+		if pending[index].mayBeLogged && !pending[index].hasCallerOpID {
+			ops[index].OpID = pending[index].opID
+		}
+	}
 }
 
 type invalidOpPolicy bool
@@ -130,60 +152,95 @@ const (
 
 // deliverBatch sends batch until no op needs another attempt, and reports whether it got that far.
 func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy invalidOpPolicy) bool {
+	defer c.recordAbandonedOps(batch)
 	deadline := time.Now().Add(c.options.RetryTimeout)
-	entries := planAttempt(batch)
-	for backoff := initialBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
-		retryAfter := c.attemptWrite(ctx, entries)
-		for _, entry := range entries {
-			if entry.op.isPermanent && policy == abortOnInvalidOp {
-				return false
-			}
+	ops := listUnfinishedOps(batch)
+	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		c.order.waitForExpiry(ctx, maxAbandonedLead)
+		if ctx.Err() != nil {
+			break
 		}
-		if entries = planAttempt(batch); len(entries) == 0 {
-			return true
-		}
-		timeLeft := time.Until(deadline)
-		if timeLeft <= 0 {
+		retryAfter := c.attemptWrite(ctx, ops)
+		if policy == abortOnInvalidOp && slices.ContainsFunc(ops, func(op *pendingOp) bool { return op.isPermanent }) {
 			return false
 		}
-		select {
-		case <-time.After(min(retryAfter+rand.N(backoff), timeLeft)):
-		case <-ctx.Done():
+		ops = listUnfinishedOps(batch)
+		timeLeft := time.Until(deadline)
+		if len(ops) == 0 || timeLeft <= 0 {
+			return len(ops) == 0
 		}
+		sleepUnlessDone(ctx, min(retryAfter+rand.N(backoff), timeLeft))
 	}
-	for _, entry := range entries {
-		entry.recordFailure(errors.Join(ctx.Err(), entry.op.failure), api.OutcomeRefused, true)
+	for _, op := range ops {
+		op.failure = errors.Join(ctx.Err(), op.failure)
 	}
 	return false
 }
 
-// attemptWrite sends one request, records the result of each entry, and returns the least delay before a resend.
-func (c *Client) attemptWrite(ctx context.Context, entries []attemptEntry) time.Duration {
-	target := c.routers.selectRouter(nil)
-	outgoing := request{method: http.MethodPost, path: "/v1/write", body: encodeAttempt(c.AfterToken(), entries), timeout: c.options.RequestTimeout}
+// recordAbandonedOps orders later writes after the ops of batch that may still take effect.
+func (c *Client) recordAbandonedOps(batch []pendingOp) {
+	for index := range batch {
+		if op := &batch[index]; op.isOrdered && !op.isAcknowledged {
+			c.order.recordAbandonedAttempt(op.expiry)
+		}
+	}
+}
+
+// sendAndSampleClock is send for a request whose response has the cluster's time.
+func (c *Client) sendAndSampleClock(ctx context.Context, target *router, outgoing request) (response, error) {
+	start := time.Now()
 	incoming, err := c.send(ctx, target, outgoing)
+	c.order.recordResponse(incoming, time.Since(start))
+	return incoming, err
+}
+
+// ensureClockSample asks target for the cluster's time if that is needed, and fails if no router has answered.
+func (c *Client) ensureClockSample(ctx context.Context, target *router) (err error) {
+	if c.order.needsClockSample() {
+		_, err = c.sendAndSampleClock(ctx, target, request{method: http.MethodGet, path: "/readyz", timeout: c.options.RequestTimeout})
+	}
+	if err != nil && c.order.needsClockSample() {
+		return err
+	}
+	return nil
+}
+
+// attemptWrite sends one request, records the result of each op, and returns the least delay before a resend.
+func (c *Client) attemptWrite(ctx context.Context, ops []*pendingOp) time.Duration {
+	target := c.routers.selectRouter(nil)
+	if err := c.ensureClockSample(ctx, target); err != nil {
+		_, isRetryable := classifyRequestFailure(err)
+		for _, op := range ops {
+			op.recordFailure(err, api.OutcomeRefused, isRetryable, time.Time{})
+		}
+		return 0
+	}
+	afterToken, expiry := c.order.planAttempt()
+	body := encodeAttempt(afterToken, ops, c.order.estimateClusterTime())
+	outgoing := request{method: http.MethodPost, path: "/v1/write", body: body, timeout: c.options.RequestTimeout}
+	if slices.ContainsFunc(ops, func(op *pendingOp) bool { return op.isOrdered }) {
+		outgoing.expiry = expiry
+	}
+	incoming, err := c.sendAndSampleClock(ctx, target, outgoing)
 	if GetCode(err) == api.CodeInvalidToken {
-		c.discardToken()
+		c.order.discardToken()
 	}
 	var answer api.WriteResponse
 	isDecoded := json.Unmarshal(incoming.body, &answer) == nil
-	if err == nil && (!isDecoded || answer.Acknowledged != len(entries)) {
-		err = fmt.Errorf("%s responded %.200q to a write of %d ops", target.baseURL, incoming.body, len(entries))
+	if err == nil && (!isDecoded || answer.Acknowledged != len(ops)) {
+		err = fmt.Errorf("%s responded %.200q to a write of %d ops", target.baseURL, incoming.body, len(ops))
 	}
 	if err != nil && (!isDecoded || len(answer.Failures) == 0) {
 		outcome, isRetryable := classifyRequestFailure(err)
-		for _, entry := range entries {
-			entry.recordFailure(err, outcome, isRetryable)
-			if entry.op.isOrdered && outcome == api.OutcomeUnknown {
-				incoming.retryAfter = max(incoming.retryAfter, attemptLifetime)
-			}
+		for _, op := range ops {
+			op.recordFailure(err, outcome, isRetryable, expiry)
 		}
 		return incoming.retryAfter
 	}
 	c.ObserveToken(answer.Token)
 	for _, hidden := range answer.Hidden {
-		if hidden.Index >= 0 && hidden.Index < len(entries) {
-			entries[hidden.Index].op.entityState = hidden.Entity
+		if hidden.Index >= 0 && hidden.Index < len(ops) {
+			ops[hidden.Index].entityState = hidden.Entity
 		}
 	}
 	failures := make(map[int]api.WriteFailure, len(answer.Failures))
@@ -191,13 +248,13 @@ func (c *Client) attemptWrite(ctx context.Context, entries []attemptEntry) time.
 		failures[failure.Index] = failure
 	}
 	// A batch with an invalid op names only that op, and applies none.
-	othersAreAcknowledged := answer.Acknowledged+len(failures) == len(entries)
-	for index, entry := range entries {
+	othersAreAcknowledged := answer.Acknowledged+len(failures) == len(ops)
+	for index, op := range ops {
 		if failure, hasFailed := failures[index]; hasFailed {
 			cause := &api.Error{Code: failure.Code, Message: cmp.Or(failure.Message, fmt.Sprint(err))}
-			entry.recordFailure(cause, failure.Outcome, failure.Retryable)
+			op.recordFailure(cause, failure.Outcome, failure.Retryable, expiry)
 		} else if othersAreAcknowledged {
-			entry.recordAcknowledgement()
+			op.isAcknowledged, op.mayBeLogged = true, true
 		}
 	}
 	return 0 // The router has already seen which replicas failed, so an early resend takes another path.
@@ -216,25 +273,4 @@ func classifyRequestFailure(err error) (outcome api.Outcome, isRetryable bool) {
 	default:
 		return api.OutcomeUnknown, true
 	}
-}
-
-// AfterToken returns the token that the client sends as "after": that of its latest write.
-func (c *Client) AfterToken() string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.afterToken
-}
-
-// ObserveToken orders this client's future writes after the write that another client's AfterToken covers.
-func (c *Client) ObserveToken(token string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.afterToken = max(c.afterToken, token)
-}
-
-// discardToken keeps an invalid argument of ObserveToken from failing every later write.
-func (c *Client) discardToken() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.afterToken = ""
 }

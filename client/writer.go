@@ -138,7 +138,7 @@ func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
 		w.client.deliverBatch(ctx, batch, skipInvalidOps)
 		for index, done := range callbacks {
 			var err error
-			if !batch[index].isAcknowledged() {
+			if !batch[index].isAcknowledged {
 				err = batch[index].getError()
 			}
 			if done != nil {

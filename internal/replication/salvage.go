@@ -29,16 +29,12 @@ type salvageState struct {
 	isRunning    bool
 }
 
-func hasChange(op *operation.Op, kind operation.Kind) bool {
-	return slices.ContainsFunc(op.Changes, func(change operation.Change) bool { return change.Kind == kind })
-}
-
 // canMerge decodes entry into op, and reports whether its merge needs no identity or tombstone that precedes horizon.
 func canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
 	return op.Decode(entry.Payload) == nil &&
 		(op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon) &&
 		(op.WindowMillis == 0 || entry.Timestamp.SubtractMillis(op.WindowMillis).UnixMilli() >= horizon) &&
-		(entry.Timestamp.UnixMilli() >= horizon || !hasChange(op, operation.KindAdd))
+		(entry.Timestamp.UnixMilli() >= horizon || !op.HasChange(operation.KindAdd))
 }
 
 // adaptToHorizon raises the floor of op, which is stamped at the Unix millisecond stampedAt, to horizon. If op precedes
@@ -46,7 +42,7 @@ func canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
 func adaptToHorizon(op *operation.Op, stampedAt, horizon int64) {
 	if op.Identity.UnixMilli() >= horizon && stampedAt > horizon {
 		op.WindowMillis = uint32(min(int64(op.WindowMillis), stampedAt-horizon))
-	} else if !hasChange(op, operation.KindIncrement) {
+	} else if !op.HasChange(operation.KindIncrement) {
 		op.Identity, op.WindowMillis = operation.Identity{}, 0
 	}
 }

@@ -33,8 +33,9 @@ type Op struct {
 
 // Write is a batch of ops for which this node is the origin. It may be reused once finished.
 type Write struct {
-	Ops   []Op
-	After hlc.Timestamp
+	Ops       []Op
+	After     hlc.Timestamp
+	ExpiresAt int64 // As in storageapi.WriteRequest.
 	// SentAt estimates when the router sent the write, on the clock of now. TimeLeft starts then.
 	SentAt   time.Duration
 	TimeLeft time.Duration
@@ -110,7 +111,7 @@ func (m *Machine) checkBatch(write *Write, wall time.Time) api.Code {
 	taken := m.lanes[LaneLive].taken
 	isStalled := len(taken) > 0 && m.now-taken[0].takenAt > write.TimeLeft/3
 	switch {
-	case m.now-write.SentAt > storageapi.MaxWriteDelay:
+	case write.ExpiresAt == 0 && m.now-write.SentAt > storageapi.MaxWriteDelay:
 		// The client may have moved on, and a timestamp issued now would overwrite its later writes.
 		return api.CodeTimeout
 	case m.isLiveLaneFull() || m.pendingOps >= maxPendingOps || isStalled:
@@ -119,8 +120,15 @@ func (m *Machine) checkBatch(write *Write, wall time.Time) api.Code {
 		return api.CodeNotReady
 	case !m.clock.ObserveToken(write.After, m.now, wall):
 		return api.CodeInvalidToken
+	case write.ExpiresAt != 0 && m.predictLastTimestamp(write, wall).UnixMilli() >= write.ExpiresAt:
+		return api.CodeTimeout
 	}
 	return ""
+}
+
+// predictLastTimestamp bounds the timestamps that Submit issues for write.
+func (m *Machine) predictLastTimestamp(write *Write, wall time.Time) hlc.Timestamp {
+	return max(m.clock.Last(), hlc.FromTime(m.clock.Physical(m.now, wall))) + hlc.Timestamp(len(write.Ops))
 }
 
 func (m *Machine) checkOp(replica *replica, op *Op, batchRefusal api.Code) api.Code {

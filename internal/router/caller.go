@@ -22,7 +22,7 @@ type Caller struct {
 }
 
 // CheckCaller returns an error if the client may have given up on its request by now.
-// It may then have made newer changes through another router, which the request would overwrite.
+// A schema change, or a write without api.HeaderExpires, could then overwrite its newer changes through another router.
 func (r *Router) CheckCaller(caller Caller, now time.Time) (err *api.Error) {
 	switch {
 	case r.pauses.hasPausedSince(caller.ReceivedAt, now):

@@ -84,10 +84,10 @@ func (r *Router) waitForPacer(bodyBytes int, receivedAt time.Time) bool {
 func (r *Router) EndWrite(bodyBytes int) { r.writeBytes.Add(-int64(bodyBytes + batchOverheadBytes)) }
 
 // Write sends a batch to the origins of its ops and waits for their outcomes. It sends no call
-// once CheckCaller fails. If that happens before the first call, it returns the error.
+// once checkWriteCaller fails. If that happens before the first call, it returns the error.
 func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult, *api.Error) {
 	now := time.Now()
-	if err := r.CheckCaller(caller, now); err != nil {
+	if err := r.checkWriteCaller(batch, caller, now); err != nil {
 		return routing.WriteResult{}, err
 	}
 	state := writeStates.Get().(*writeState)
@@ -99,7 +99,7 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 		if isDone {
 			break
 		}
-		if len(calls) > 0 && calls[0].Index > 0 && r.CheckCaller(caller, now) != nil {
+		if len(calls) > 0 && calls[0].Index > 0 && r.checkWriteCaller(batch, caller, now) != nil {
 			state.write.CancelCalls(calls)
 			continue
 		}
@@ -119,9 +119,17 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 	return result, nil
 }
 
+// checkWriteCaller is CheckCaller for a batch without an expiry. One with an expiry is ordered however late it arrives.
+func (r *Router) checkWriteCaller(batch *request.Batch, caller Caller, now time.Time) *api.Error {
+	if batch.ExpiresAt != 0 {
+		return nil
+	}
+	return r.CheckCaller(caller, now)
+}
+
 // sendWrite dates the call at checkedAt, which precedes CheckCaller, so the origin refuses it after a pause in between.
 func (r *Router) sendWrite(state *writeState, batch *request.Batch, call *routing.WriteCall, checkedAt time.Time) {
-	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, ReportsHidden: true, After: state.write.After(), Ops: state.request.Ops[:0]}
+	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, ReportsHidden: true, After: state.write.After(), ExpiresAt: batch.ExpiresAt, Ops: state.request.Ops[:0]}
 	for _, index := range call.OpIndexes {
 		state.request.Ops = append(state.request.Ops, batch.Ops[index].Payload)
 	}

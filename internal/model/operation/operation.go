@@ -74,6 +74,16 @@ const (
 	windowSize      = 4
 )
 
+// HasChange reports whether the op has a change of the given kind.
+func (o *Op) HasChange(kind Kind) bool {
+	for index := range o.Changes {
+		if o.Changes[index].Kind == kind {
+			return true
+		}
+	}
+	return false
+}
+
 // Commutes reports whether the op only increments, so that its stamp does not matter.
 func (o *Op) Commutes() bool {
 	for index := range o.Changes {

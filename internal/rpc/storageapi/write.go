@@ -11,7 +11,7 @@ import (
 
 // MaxWriteDelay is how long a WriteRequest may have been queued, beyond the network's latency, when its
 // ops are stamped. A node refuses an older one, and a router waits longer before it gives up on a
-// silent node. So a node that resumes after a pause cannot overwrite what was written meanwhile.
+// silent node. That limits the delay of an abandoned write that has no ExpiresAt, such as one of a 0.1.0 client.
 const MaxWriteDelay = 400 * time.Millisecond
 
 // WriteRequest asks a node to be the origin of some ops. It stamps them in order.
@@ -24,17 +24,28 @@ type WriteRequest struct {
 	// After is a lower bound (exclusive) on the ops' timestamps.
 	After hlc.Timestamp
 	Ops   [][]byte // Encoded operation.Op values.
+	// ExpiresAt, if not 0, is the Unix millisecond before which the ops must be stamped. It needs op format 2.
+	ExpiresAt int64
 }
+
+// hasExpiryFlag is set in the encoded TimeLeft if ExpiresAt follows the ops.
+const hasExpiryFlag = 2
 
 // AppendTo encodes the request.
 func (r *WriteRequest) AppendTo(buffer []byte) []byte {
-	timeLeft := r.TimeLeft &^ 1
+	timeLeft := r.TimeLeft &^ (1 | hasExpiryFlag)
+	if r.ExpiresAt != 0 {
+		timeLeft |= hasExpiryFlag
+	}
 	if r.ReportsHidden {
 		timeLeft |= 1
 	}
 	buffer = codec.AppendUvarint(codec.AppendUint64(codec.AppendVarint(buffer, timeLeft), r.After), len(r.Ops))
 	for _, op := range r.Ops {
 		buffer = codec.AppendBytes(buffer, op)
+	}
+	if r.ExpiresAt != 0 {
+		buffer = codec.AppendVarint(buffer, r.ExpiresAt)
 	}
 	return buffer
 }
@@ -46,6 +57,10 @@ func (r *WriteRequest) Decode(data []byte) error {
 	r.TimeLeft, r.ReportsHidden = r.TimeLeft&^1, r.TimeLeft&1 != 0
 	for range reader.Count(1) {
 		r.Ops = append(r.Ops, reader.Bytes())
+	}
+	r.ExpiresAt = 0
+	if r.TimeLeft&hasExpiryFlag != 0 {
+		r.TimeLeft, r.ExpiresAt = r.TimeLeft&^hasExpiryFlag, reader.Varint()
 	}
 	return reader.Finish()
 }

@@ -27,8 +27,9 @@ type Op struct {
 
 // Batch is a validated body of POST /v1/write.
 type Batch struct {
-	After hlc.Timestamp
-	Ops   []Op
+	After     hlc.Timestamp
+	Ops       []Op
+	ExpiresAt int64 // In Unix milliseconds, or 0.
 }
 
 // InvalidOp describes an op that failed validation.
@@ -42,6 +43,7 @@ type WriteRules struct {
 	Catalog     *schema.Catalog
 	Now         time.Time
 	RetryWindow time.Duration
+	Expires     []byte // The request's api.HeaderExpires.
 }
 
 // WriteParser parses batches and reuses its memory. The zero value is ready to use.
@@ -66,17 +68,39 @@ func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp,
 	if !p.hasElements(ops, api.MaxBatchOps) {
 		return nil, nil, p.err
 	}
+	if err := p.readExpiry(); err != nil {
+		return nil, nil, err
+	}
 	var invalidOps []InvalidOp
+	setsCounter := false
 	for index, op := range ops.Elements {
 		p.root, p.opIndex, p.err = op, index, nil
 		if p.readOp(op); p.err != nil {
 			invalidOps = append(invalidOps, InvalidOp{Index: index, Err: p.err})
 		}
+		setsCounter = setsCounter || p.op.HasChange(operation.KindSetCounter)
 	}
 	if len(invalidOps) > 0 {
 		return nil, invalidOps, invalidOps[0].Err
 	}
+	for index := 0; setsCounter && index < len(p.batch.Ops); index++ {
+		p.batch.Ops[index].Commutes = false // A set cancels the increments that overtake it.
+	}
 	return &p.batch, nil, nil
+}
+
+func (p *WriteParser) readExpiry() *api.Error {
+	if len(p.rules.Expires) == 0 {
+		return nil
+	}
+	expiresAt, err := strconv.ParseInt(string(p.rules.Expires), 10, 64)
+	if err != nil || expiresAt <= 0 {
+		return api.Errorf(api.CodeInvalidValue, "the header %s is %.80q; expected a positive number of Unix milliseconds", api.HeaderExpires, p.rules.Expires)
+	}
+	if p.rules.Catalog.HasProvisionalStamps() {
+		p.batch.ExpiresAt = expiresAt
+	}
+	return nil
 }
 
 // AppendToken appends the token of a timestamp: 16 hexadecimal digits, so tokens sort by time.

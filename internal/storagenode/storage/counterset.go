@@ -2,15 +2,12 @@ package storage
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication"
 )
-
-func isCounterSet(change operation.Change) bool { return change.Kind == operation.KindSetCounter }
 
 type counterKey struct {
 	entity string // crdt.AppendKey.
@@ -31,7 +28,7 @@ func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op
 			return fmt.Errorf("decode op %d: %w", index, err)
 		}
 		entity := string(crdt.AppendKey(nil, decoded.Collection, decoded.ID))
-		if slices.ContainsFunc(decoded.Changes, isCounterSet) {
+		if decoded.HasChange(operation.KindSetCounter) {
 			if appliedSums[entity] == nil {
 				sums, err := s.store.SumIncrements(decoded.Collection, decoded.ID)
 				if err != nil {
@@ -40,7 +37,7 @@ func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op
 				appliedSums[entity] = sums
 			}
 			for position, change := range decoded.Changes {
-				if isCounterSet(change) {
+				if change.Kind == operation.KindSetCounter {
 					sum := appliedSums[entity][change.Field].Add(batchSums[counterKey{entity, change.Field}])
 					decoded.Changes[position].Integer = crdt.Widen(change.Integer).Subtract(sum).Clamp()
 				}

@@ -24,6 +24,7 @@ var writeScratchPool = sync.Pool{New: func() any { return new(writeScratch) }}
 // PrepareWrite fills write from a request: it validates the ops and finds the duplicates.
 func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.WriteRequest, catalog *schema.Catalog) error {
 	write.After, write.TimeLeft, write.Ops = request.After, request.TimeLeft, slices.Grow(write.Ops[:0], len(request.Ops))[:len(request.Ops)]
+	write.ExpiresAt = request.ExpiresAt
 	scratch := writeScratchPool.Get().(*writeScratch)
 	defer writeScratchPool.Put(scratch)
 	decoded, lookups := &scratch.decoded, scratch.lookups[:0]
@@ -35,7 +36,7 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 		}
 		op := &write.Ops[index]
 		*op = replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload, HasWindow: decoded.WindowMillis != 0}
-		setsCounter = setsCounter || slices.ContainsFunc(decoded.Changes, isCounterSet)
+		setsCounter = setsCounter || decoded.HasChange(operation.KindSetCounter)
 		if !decoded.Identity.IsZero() {
 			op.IdentityTime = max(decoded.Identity.UnixMilli(), 1)
 			lookups = append(lookups, identity.Lookup{Identity: decoded.Identity, Shard: op.Shard})

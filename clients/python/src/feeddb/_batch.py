@@ -1,74 +1,102 @@
 """The state of ops across the attempts of a write. This module does no I/O."""
 
 import ssl
+from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Literal
 
 from ._errors import ApiError, TransportError
-from ._op_id import generate_op_id
+from ._op_id import generate_op_id_at
 from ._requests import Op, encode_json
 from ._transport import Response
 
-# A resend can hold each op twice (see PendingOp), so a batch uses half of the server's limits.
+# A batch uses half of the server's limits, which leaves room for the op ids.
 MAX_BATCH_OPS = 5000
 MAX_BATCH_BYTES = (8 << 20) - (64 << 10)
 
 _ORDERED_KEYS = ("set", "initial", "add", "remove", "delete", "restore")
 
 
-class PendingOp:
-    """One op of a write. Creating it stores an op_id in an op that needs one.
+class _StoredOpId(str):
+    """The op_id that a failed write has left in an op. op_ids has one for each time that the op was in the write."""
 
-    A resent op gets a new timestamp, and would overwrite a later op on the same entity that an earlier
-    attempt logged. So that later op is sent again too. If it has an op_id the cluster would discard it
-    as a duplicate, so it is followed by a copy without op_id and increment.
+    __slots__ = ("op_ids",)
+    op_ids: list[str]
+
+
+class PendingOp:
+    """One op of a write.
+
+    Every attempt has the same op_id, so the op counts once, and keeps the position of its
+    earliest attempt in the order of writes.
     """
 
-    def __init__(self, op: Op) -> None:
-        if op.get("increment") and not op.get("op_id"):
-            op["op_id"] = generate_op_id()
+    def __init__(self, op: Op, occurrence: int) -> None:
         self.op = op
-        self.entity = (op["collection"], op["id"])
-        self.encoded = encode_json(op)
+        self.op_id = op.get("op_id") or ""  # Assigned at the first attempt if it is empty.
+        self.has_caller_op_id = bool(self.op_id) and not isinstance(self.op_id, _StoredOpId)
+        if isinstance(self.op_id, _StoredOpId):
+            self.op_id = self.op_id.op_ids[occurrence] if occurrence < len(self.op_id.op_ids) else ""
+        self.encoded = encode_json(op if self.has_caller_op_id or "op_id" not in op else _omit_op_id(op))
         if len(self.encoded) > MAX_BATCH_BYTES:
             raise ValueError(f"the op on id {op['id']!r} has {len(self.encoded)} bytes; the limit is {MAX_BATCH_BYTES}")
         self.is_ordered = any(map(op.get, _ORDERED_KEYS))  # Increments commute.
-        self.needs_original = True
-        self.needs_copy = False
+        self.is_acknowledged = False
+        self.is_in_flight = False
         self.may_be_logged = False
+        self.expiry_ms = 0  # The latest among its attempts.
         self.entity_state: Literal["purged", "deleted"] | None = None
         self.failure: ApiError | TransportError | None = None
         self.is_permanent = False
 
-    def is_acknowledged(self) -> bool:
-        return not self.needs_original and not self.needs_copy
-
-
-@dataclass(slots=True)
-class AttemptEntry:
-    """One element of a request's ops."""
-
-    pending: PendingOp
-    is_copy: bool
-
-    def encode_op(self) -> bytes:
-        if not self.is_copy:
-            return self.pending.encoded
-        return encode_json({key: value for key, value in self.pending.op.items() if key not in ("op_id", "increment")})
-
-    def record_acknowledgement(self) -> None:
-        self.pending.may_be_logged = True
-        if self.is_copy:
-            self.pending.needs_copy = False
-        else:
-            self.pending.needs_original = False
+    def encode_op(self, now_ms: int) -> bytes:
+        """Return the op with its op_id. A new one has the time now_ms."""
+        if self.has_caller_op_id or not self.op:
+            return self.encoded
+        self.op_id = self.op_id or generate_op_id_at(now_ms)
+        return b'%b,"op_id":"%b"}' % (self.encoded[:-1], self.op_id.encode())
 
     def record_failure(self, error: ApiError | TransportError, is_refused: bool, is_retryable: bool) -> None:
-        self.pending.may_be_logged |= not is_refused
-        if not self.pending.is_permanent:
-            self.pending.failure, self.pending.is_permanent = error, not is_retryable
+        self.may_be_logged |= not is_refused
+        self.failure, self.is_permanent = error, not is_retryable
+
+
+def _omit_op_id(op: Op) -> dict[str, object]:
+    return {key: value for key, value in op.items() if key != "op_id"}
+
+
+def create_pending_ops(ops: Iterable[Op]) -> list[PendingOp]:
+    """Return one PendingOp for each element of ops. A dictionary that occurs twice is two events."""
+    occurrence_counts: Counter[int] = Counter()
+    pending_ops = []
+    for op in ops:
+        pending_ops.append(PendingOp(op, occurrence_counts[id(op)]))
+        occurrence_counts[id(op)] += 1
+    return pending_ops
+
+
+def store_op_ids(pending_ops: list[PendingOp]) -> None:
+    """Let the caller of a failed write repeat it without counting an increment twice.
+
+    The other ops of such a write keep their ids too, and with them their order.
+    """
+    if not any(pending.op.get("increment") for pending in pending_ops):
+        return
+    stored: dict[int, _StoredOpId] = {}
+    for pending in pending_ops:
+        if pending.op_id and not pending.has_caller_op_id:
+            if id(pending.op) not in stored:
+                pending.op["op_id"] = stored[id(pending.op)] = _StoredOpId(pending.op_id)
+                stored[id(pending.op)].op_ids = []
+            stored[id(pending.op)].op_ids.append(pending.op_id)
+
+
+def remove_stored_op_ids(pending_ops: list[PendingOp]) -> None:
+    """Undo store_op_ids, so that the next write of the same dictionaries is a new event."""
+    for pending in pending_ops:
+        if isinstance(pending.op.get("op_id"), _StoredOpId):
+            del pending.op["op_id"]
 
 
 def split_batches(ops: list[PendingOp]) -> Iterator[list[PendingOp]]:
@@ -85,47 +113,37 @@ def split_batches(ops: list[PendingOp]) -> Iterator[list[PendingOp]]:
         yield batch
 
 
-def plan_attempt(batch: list[PendingOp]) -> list[AttemptEntry]:
-    """Return the ops that the next request must hold, in order."""
-    entries = []
-    resent_entities: set[tuple[str, str]] = set()
-    for pending in batch:
-        if pending.is_ordered and pending.may_be_logged and pending.entity in resent_entities:
-            pending.needs_copy = "op_id" in pending.op
-            pending.needs_original |= "op_id" not in pending.op
-        if pending.needs_original:
-            entries.append(AttemptEntry(pending, is_copy=False))
-        if pending.needs_copy:
-            entries.append(AttemptEntry(pending, is_copy=True))
-        if pending.is_ordered and not pending.is_acknowledged():
-            resent_entities.add(pending.entity)
-    return entries
-
-
-def encode_attempt(after_token: str, entries: list[AttemptEntry]) -> bytes:
+def encode_attempt(after_token: str, ops: list[PendingOp], now_ms: int) -> bytes:
     """Return the body of POST /v1/write."""
     after = b'"after":%b,' % encode_json(after_token) if after_token else b""
-    return b'{%b"ops":[%b]}' % (after, b",".join(entry.encode_op() for entry in entries))
+    return b'{%b"ops":[%b]}' % (after, b",".join(pending.encode_op(now_ms) for pending in ops))
 
 
-def record_response(entries: list[AttemptEntry], response: Response) -> None:
-    """Record the result of each entry of an attempt."""
+def record_transport_error(ops: list[PendingOp], error: TransportError, were_sent: bool) -> None:
+    """Record an attempt that got no response from a router."""
+    is_untrusted = isinstance(error.__cause__, ssl.SSLCertVerificationError)
+    for pending in ops:
+        pending.record_failure(error, is_refused=not were_sent, is_retryable=not is_untrusted)
+
+
+def record_response(ops: list[PendingOp], response: Response) -> None:
+    """Record the result of each op of an attempt."""
     error, acknowledged_count = response.error, response.body.get("acknowledged", 0)
     failures = {failure["index"]: failure for failure in response.body.get("failures", [])}
     for hidden in response.body.get("hidden", []):
-        entries[hidden["index"]].pending.entity_state = hidden["entity"]
-    if error is None and acknowledged_count != len(entries):
-        error = TransportError(f"a write of {len(entries)} ops was answered with {response.body!r:.200}", was_sent=True)
-    for index, entry in enumerate(entries):
-        if isinstance(error, TransportError):
-            is_untrusted = isinstance(error.__cause__, ssl.SSLCertVerificationError)
-            entry.record_failure(error, is_refused=not error.was_sent, is_retryable=not is_untrusted)
-        elif error and not failures:
+        ops[hidden["index"]].entity_state = hidden["entity"]
+    if error is None and acknowledged_count != len(ops):
+        error = TransportError(f"a write of {len(ops)} ops was answered with {response.body!r:.200}", was_sent=True)
+    if isinstance(error, TransportError):
+        record_transport_error(ops, error, error.was_sent)
+        return
+    for index, pending in enumerate(ops):
+        if error and not failures:
             is_client_error = error.status < HTTPStatus.INTERNAL_SERVER_ERROR
             is_retryable = not is_client_error or error.status == HTTPStatus.TOO_MANY_REQUESTS
-            entry.record_failure(error, is_client_error or error.code == "not_ready", is_retryable)
+            pending.record_failure(error, is_client_error or error.code == "not_ready", is_retryable)
         elif error and (failure := failures.get(index)):
             cause = ApiError(error.status, failure["code"], failure.get("message") or error.message)
-            entry.record_failure(cause, failure["outcome"] == "refused", failure["retryable"])
-        elif acknowledged_count + len(failures) == len(entries):  # A batch with an invalid op applies none.
-            entry.record_acknowledgement()
+            pending.record_failure(cause, failure["outcome"] == "refused", failure["retryable"])
+        elif acknowledged_count + len(failures) == len(ops):  # A batch with an invalid op applies none.
+            pending.is_acknowledged = pending.may_be_logged = True

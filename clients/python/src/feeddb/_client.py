@@ -2,21 +2,20 @@
 
 import random
 import ssl
-import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
 from ._answers import Answer, Coverage, Entity, WriteResult, parse_answer, parse_entity
-from ._batch import PendingOp, encode_attempt, plan_attempt, record_response, split_batches
+from ._batch import (PendingOp, create_pending_ops, encode_attempt, record_response, record_transport_error, remove_stored_op_ids, split_batches, store_op_ids,)
 from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
+from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
 from ._requests import Op, Query, Schema, encode_json
-from ._transport import Response, Transport
+from ._transport import PROBE_PATH, Response, Sender, Transport
 
 DEFAULT_LIMIT = 20
 DEFAULT_DEADLINE_MS = 50
-ATTEMPT_LIFETIME_S = 0.5  # Exceeds the 400 ms for which an attempt can take effect after its connection has closed.
 INITIAL_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
 
@@ -49,8 +48,7 @@ class Client:
         self._request_timeout_s = request_timeout_s
         self._read_timeout_margin_s = read_timeout_margin_s
         self._retry_timeout_s = retry_timeout_s
-        self._token_lock = threading.Lock()
-        self._after_token = ""
+        self._order = WriteOrder()
 
     def __enter__(self) -> Self:
         return self
@@ -59,7 +57,12 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close the idle connections."""
+        """Close the idle connections.
+
+        Just after a write with the outcome unknown, first wait, usually under 1 s, until that
+        write has expired, so that it cannot overwrite a later client's writes.
+        """
+        self._order.wait_for_expiry(0)
         self._transport.close()
 
     def put_schema(self, collection: str, schema: Schema, *, if_version: int | None = None) -> Schema:
@@ -114,58 +117,91 @@ class Client:
         """Apply ops after every write that this client has completed. Ops on one entity take effect in order.
 
         Unacknowledged ops are resent until retry_timeout_s has passed; then WriteError lists them.
-        A new op_id is stored in each op that has an increment and no op_id, so passing the same
-        dictionary again counts once. Ops are sent in batches of at most 5,000 ops and about 8 MiB.
+        Each call is a new event: an op without an op_id gets a new one. Only if a write with an increment
+        fails are those ids stored in the ops, so that passing the same ops again counts once. They are
+        removed when that succeeds. Ops are sent in batches of at most 5,000 ops and about 8 MiB.
         An invalid op aborts its batch and the following ones.
         """
-        pending_ops = [PendingOp(op) for op in ops]
-        for batch in split_batches(pending_ops):
-            if not self._deliver_batch(batch):
-                raise WriteError(
-                    [
-                        WriteFailure(index, "unknown" if pending.may_be_logged else "refused", pending.failure)
-                        for index, pending in enumerate(pending_ops)
-                        if not pending.is_acknowledged()
-                    ]
-                )
+        pending_ops = create_pending_ops(ops)
+        try:
+            for batch in split_batches(pending_ops):
+                if not self._deliver_batch(batch):
+                    break
+        finally:  # A KeyboardInterrupt abandons the attempt in progress.
+            self._finish_write(pending_ops)
+        failures = [
+            WriteFailure(index, "unknown" if pending.may_be_logged else "refused", pending.failure)
+            for index, pending in enumerate(pending_ops)
+            if not pending.is_acknowledged
+        ]
+        if failures:
+            raise WriteError(failures)
         hidden = {index: pending.entity_state for index, pending in enumerate(pending_ops) if pending.entity_state}
         return WriteResult(sum(state == "purged" for state in hidden.values()), hidden)
 
     @property
     def after_token(self) -> str:
-        """The token of this client's latest write, which it sends as "after"."""
-        return self._after_token
+        """The token that this client sends as "after". It covers every write that has ended, even as unknown."""
+        return self._order.get_after_token()
 
     def observe_token(self, token: str) -> None:
-        """Order this client's future writes after the write that another client's after_token covers."""
-        with self._token_lock:
-            self._after_token = max(self._after_token, token)
+        """Order this client's future writes after the writes that another client's after_token covers."""
+        self._order.observe_token(token)
+
+    def _finish_write(self, pending_ops: list[PendingOp]) -> None:
+        unacknowledged_ops = [pending for pending in pending_ops if not pending.is_acknowledged]
+        if not unacknowledged_ops:
+            remove_stored_op_ids(pending_ops)
+            return
+        store_op_ids(pending_ops)
+        for pending in unacknowledged_ops:
+            if pending.is_ordered and (pending.may_be_logged or pending.is_in_flight):
+                self._order.record_abandoned_attempt(pending.expiry_ms)
 
     def _deliver_batch(self, batch: list[PendingOp]) -> bool:
         deadline = time.monotonic() + self._retry_timeout_s
         backoff_s = INITIAL_BACKOFF_S
-        entries = plan_attempt(batch)
         while True:
-            body = encode_attempt(self._after_token, entries)
-            response = self._transport.send_once("POST", "/v1/write", body, self._request_timeout_s)
-            self.observe_token(response.body.get("token", ""))
-            if isinstance(response.error, ApiError) and response.error.code == "invalid_token":
-                with self._token_lock:  # An invalid argument of observe_token must not fail every later write.
-                    self._after_token = ""
-            record_response(entries, response)
-            if any(entry.pending.is_permanent for entry in entries):
+            self._order.wait_for_expiry(MAX_ABANDONED_LEAD_MS)
+            retry_after_s = self._attempt_write(batch)
+            if any(pending.is_permanent for pending in batch):
                 return False
-            if not (entries := plan_attempt(batch)):
-                return True
-            if (time_left_s := deadline - time.monotonic()) <= 0:
-                return False
-            # After failures of single ops the router knows the failed replicas, so an early resend avoids them.
-            retry_after_s = 0.0 if response.body.get("failures") else response.retry_after_s
-            is_unanswered = isinstance(response.error, TransportError) and response.error.was_sent
-            if is_unanswered and any(entry.pending.is_ordered for entry in entries):
-                retry_after_s = ATTEMPT_LIFETIME_S
+            batch = [pending for pending in batch if not pending.is_acknowledged]
+            time_left_s = deadline - time.monotonic()
+            if not batch or time_left_s <= 0:
+                return not batch
             time.sleep(min(retry_after_s + random.uniform(0, backoff_s), time_left_s))
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    def _attempt_write(self, ops: list[PendingOp]) -> float:
+        """Send one request, record the result of each op, and return the least delay before a resend."""
+        send = self._transport.select_sender()
+        if self._order.needs_clock_sample():
+            error = self._send_and_sample_clock(send, "GET", PROBE_PATH, None, 0).error
+            if isinstance(error, TransportError) and self._order.needs_clock_sample():
+                record_transport_error(ops, error, were_sent=False)
+                return 0.0
+        after_token, expiry_ms = self._order.plan_attempt()
+        if not any(pending.is_ordered for pending in ops):
+            expiry_ms = 0
+        body = encode_attempt(after_token, ops, self._order.estimate_cluster_time_ms())
+        for pending in ops:
+            pending.is_in_flight, pending.expiry_ms = True, max(pending.expiry_ms, expiry_ms)
+        response = self._send_and_sample_clock(send, "POST", "/v1/write", body, expiry_ms)
+        self.observe_token(response.body.get("token", ""))
+        if isinstance(response.error, ApiError) and response.error.code == "invalid_token":
+            self._order.discard_token()
+        record_response(ops, response)
+        for pending in ops:
+            pending.is_in_flight = False
+        # After failures of single ops the router knows the failed replicas, so an early resend avoids them.
+        return 0.0 if response.body.get("failures") else response.retry_after_s
+
+    def _send_and_sample_clock(self, send: Sender, method: str, path: str, body: bytes | None, expiry_ms: int) -> Response:
+        start = time.monotonic()
+        response = send(method, path, body, self._request_timeout_s, expiry_ms)
+        self._order.record_response(response, time.monotonic() - start)
+        return response
 
     def _call_router(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
         return self._transport.send_with_failover(method, path, body, self._request_timeout_s).get_body()

@@ -12,7 +12,12 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 def generate_op_id() -> str:
     """Return a random UUIDv7 with the current time."""
-    return _format_op_id(time.time_ns() // 1_000_000, os.urandom(10))
+    return generate_op_id_at(time.time_ns() // 1_000_000)
+
+
+def generate_op_id_at(unix_ms: int) -> str:
+    """Return a random UUIDv7 with the time unix_ms."""
+    return _format_op_id(unix_ms, os.urandom(10))
 
 
 def derive_op_id(event_time: datetime, key: str) -> str:

@@ -6,8 +6,9 @@ import selectors
 import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
@@ -26,6 +27,8 @@ class Response:
     error: ApiError | TransportError | None = None
     retry_after_s: float = 0.0
     is_unready: bool = False  # The router answered, but is starting or stopping.
+    status: int = 0  # 0 if no response arrived.
+    cluster_time_ms: int = 0  # From the header Feeddb-Time, or 0.
 
     def is_router_failure(self) -> bool:
         """Report whether another router could do better. Repeating a request after overload would add to it."""
@@ -38,6 +41,10 @@ class Response:
         if self.error:
             raise self.error
         return self.body
+
+
+# Makes one attempt, given the method, the path, the body, timeout_s and expiry_ms, which is 0 for none.
+Sender = Callable[[str, str, bytes | None, float, int], Response]
 
 
 @dataclass(eq=False, slots=True)
@@ -71,16 +78,16 @@ def _is_closed(connection: http.client.HTTPConnection) -> bool:
         return bool(selector.select(0))
 
 
-def _read_response(connection: http.client.HTTPConnection) -> Response:
-    response = connection.getresponse()
+def _read_response(response: http.client.HTTPResponse) -> Response:
     text = response.read()
     is_unready = response.getheader("Feeddb-Ready") == "false"
     try:
-        body = json.loads(text)
+        body, cluster_time_ms = json.loads(text), int(response.getheader("Feeddb-Time", "0"))
         if response.status == http.HTTPStatus.OK:
-            return Response(dict(body), is_unready=is_unready)
+            return Response(dict(body), None, 0.0, is_unready, response.status, cluster_time_ms)
         error = ApiError(response.status, body["error"]["code"], body["error"]["message"])
-        return Response(body, error, float(response.getheader("Retry-After", "0")), is_unready)
+        retry_after_s = float(response.getheader("Retry-After", "0"))
+        return Response(body, error, retry_after_s, is_unready, response.status, cluster_time_ms)
     except (ValueError, KeyError, TypeError) as cause:
         message = f"status {response.status} with a body that is not from feeddb: {text[:200]!r}"
         raise http.client.HTTPException(message) from cause
@@ -113,9 +120,9 @@ class Transport:
                 while router.idle_connections:
                     router.idle_connections.pop().close()
 
-    def send_once(self, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
-        """Make one attempt."""
-        return self._send_to(self._select_router([]), method, path, body, timeout_s)
+    def select_sender(self) -> Sender:
+        """Return a function that sends to the next router."""
+        return partial(self._send_to, self._select_router([]))
 
     def send_with_failover(self, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
         """Send an idempotent request to one router after another until one responds."""
@@ -145,21 +152,24 @@ class Transport:
                 arguments = (router, "GET", PROBE_PATH, None, PROBE_INTERVAL_S)
                 threading.Thread(target=self._send_to, args=arguments, daemon=True).start()
 
-    def _send_to(self, router: _Router, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
+    def _send_to(self, router: _Router, method: str, path: str, body: bytes | None, timeout_s: float, expiry_ms: int = 0) -> Response:
         connection = self._acquire_connection(router, min(timeout_s, CONNECT_TIMEOUT_S))
-        was_sent = False
+        was_sent, status = False, 0
+        headers = {**self._headers, "Feeddb-Expires": str(expiry_ms)} if expiry_ms else self._headers
         try:
             if connection.sock is None:
                 connection.connect()
             connection.sock.settimeout(timeout_s)
             was_sent = True
-            connection.request(method, router.url.path + path, body, self._headers)
-            response = _read_response(connection)
+            connection.request(method, router.url.path + path, body, headers)
+            http_response = connection.getresponse()
+            status = http_response.status
+            response = _read_response(http_response)
         except (OSError, http.client.HTTPException) as cause:
             connection.close()
             error = TransportError(f"{method} {router.url.geturl()}{path}: {cause}", was_sent)
             error.__cause__ = cause
-            response = Response({}, error)
+            response = Response({}, error, status=status)
         is_available = not (response.is_router_failure() or response.is_unready)
         with self._lock:
             router.next_probe = None if is_available else time.monotonic() + PROBE_INTERVAL_S
