@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 )
@@ -20,12 +21,14 @@ type entityState struct {
 
 // fakeRouter applies writes in arrival order, and discards copies of an op_id as a storage node does.
 // With faults set, it fails requests and single ops at random, before or after applying them.
+// Like a router, once it has refused an op it refuses the batch's later sets of that entity.
 type fakeRouter struct {
-	mutex    sync.Mutex
-	faults   *rand.Rand
-	entities map[string]entityState
-	opIDs    map[string]bool
-	requests []api.WriteRequest
+	mutex       sync.Mutex
+	faults      *rand.Rand
+	clockOffset time.Duration
+	entities    map[string]entityState
+	opIDs       map[string]bool
+	requests    []api.WriteRequest
 }
 
 func newFakeRouter() *fakeRouter {
@@ -51,6 +54,10 @@ func (f *fakeRouter) drawFault() bool {
 }
 
 func (f *fakeRouter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set(api.HeaderTime, fmt.Sprint(time.Now().Add(f.clockOffset).UnixMilli()))
+	if request.Method == http.MethodGet {
+		return
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var batch api.WriteRequest
@@ -79,9 +86,12 @@ func (f *fakeRouter) ServeHTTP(writer http.ResponseWriter, request *http.Request
 
 func (f *fakeRouter) applyBatch(ops []api.Op) api.WriteResponse {
 	answer := api.WriteResponse{Token: fmt.Sprintf("%016x", len(f.requests))}
+	isRefused := map[string]bool{}
 	for index, op := range ops {
 		failure := api.WriteFailure{Index: index, Outcome: api.OutcomeRefused, Code: api.CodeTimeout, Retryable: true}
-		if !f.drawFault() {
+		if f.drawFault() || isRefused[op.ID] && op.Set != nil {
+			isRefused[op.ID] = true
+		} else {
 			f.applyOp(op)
 			if failure.Outcome = api.OutcomeUnknown; !f.drawFault() {
 				answer.Acknowledged++
@@ -102,6 +112,15 @@ func respondWith(status int, body string) http.HandlerFunc {
 
 func respondWithError(code api.Code) http.HandlerFunc {
 	return respondWith(code.HTTPStatus(), fmt.Sprintf(`{"error": {"code": %q, "message": "injected"}}`, code))
+}
+
+// handleWritesWith answers /readyz, and passes other requests to handler.
+func handleWritesWith(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/readyz" {
+			handler(writer, request)
+		}
+	}
 }
 
 func abortConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }

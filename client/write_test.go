@@ -59,18 +59,61 @@ func TestWriteSendsTheLatestToken(t *testing.T) {
 	}
 }
 
-func TestWriteSplitsLargeInputsAndCanBeRepeated(t *testing.T) {
+func TestFailedWriteOfSeveralBatchesCanBeRepeated(t *testing.T) {
 	router := newFakeRouter()
 	client := newTestClient(t, Options{}, router.ServeHTTP)
 	ops := slices.Repeat([]api.Op{newView("v1")}, api.MaxBatchOps+1)
 	for index := range 17 {
 		ops[index].Set = map[string]any{"caption": strings.Repeat("x", 1<<20)}
 	}
-	if err := errors.Join(client.Write(t.Context(), ops...), client.Write(t.Context(), ops[17:]...)); err != nil {
+	ops[len(ops)-1].Collection = "absent"
+	if err := client.Write(t.Context(), ops...); GetCode(err) != api.CodeUnknownCollection {
+		t.Fatalf("error = %v, expected unknown_collection", err)
+	}
+	ops[len(ops)-1].Collection = "videos"
+	if err := client.Write(t.Context(), ops[17:]...); err != nil {
 		t.Fatal(err)
 	}
 	if views := router.entities["v1"].views; views != int64(len(ops)) {
 		t.Errorf("views = %d, expected %d", views, len(ops))
+	}
+}
+
+func TestReusedOpsCountOnceForEachSuccessfulWrite(t *testing.T) {
+	router := newFakeRouter()
+	var isResponseLost atomic.Bool
+	client := newTestClient(t, Options{RetryTimeout: time.Nanosecond}, func(writer http.ResponseWriter, request *http.Request) {
+		router.ServeHTTP(writer, request)
+		if isResponseLost.Load() {
+			abortConnection(writer, request)
+		}
+	})
+	ops := []api.Op{newView("v1"), newView("v2")}
+	ops[1].OpID = NewOpID()
+	for _, isLost := range []bool{false, false, true, true, false, false, false} {
+		isResponseLost.Store(isLost)
+		if err := client.Write(t.Context(), ops...); (err != nil) != isLost {
+			t.Fatalf("error = %v, expected a failure: %t", err, isLost)
+		}
+	}
+	if router.entities["v1"].views != 5 || router.entities["v2"].views != 1 {
+		t.Errorf("entities = %v, expected 5 views of v1, and 1 of v2, which has the caller's op id", router.entities)
+	}
+}
+
+func TestOpIDsAndExpiriesFollowTheClusterClock(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		router := newFakeRouter()
+		router.clockOffset = clockOffset
+		client := newTestClient(t, Options{}, router.ServeHTTP)
+		if err := client.Write(t.Context(), api.Op{Collection: "videos", ID: "v1", Delete: true}); err != nil {
+			t.Fatal(err)
+		}
+		earliest, latest := time.Now().Add(clockOffset-time.Minute), time.Now().Add(clockOffset+time.Minute)
+		_, expiry := client.order.planAttempt()
+		if opID := router.requests[0].Ops[0].OpID; opID < DeriveOpID(earliest, "") || opID > DeriveOpID(latest, "") || expiry.Before(earliest) || expiry.After(latest) {
+			t.Errorf("op id %s and expiry %v, expected times from %v to %v", opID, expiry, earliest, latest)
+		}
 	}
 }
 
@@ -106,7 +149,7 @@ func TestWriteReportsTheOutcomeOfAllAttempts(t *testing.T) {
 		"200 from another host": {respondWith(http.StatusOK, "{}"), time.Millisecond, api.OutcomeUnknown},
 		"unknown, then refused": {abortThenRefuse, time.Hour, api.OutcomeUnknown},
 	} {
-		err := newTestClient(t, Options{RetryTimeout: testCase.retryTimeout}, testCase.handler).Write(t.Context(), newView("v1"))
+		err := newTestClient(t, Options{RetryTimeout: testCase.retryTimeout}, handleWritesWith(testCase.handler)).Write(t.Context(), newView("v1"))
 		if opError, ok := errors.AsType[*OpError](err); !ok || opError.Outcome != testCase.expected {
 			t.Errorf("%s: error = %v, expected the outcome %s", name, err, testCase.expected)
 		}

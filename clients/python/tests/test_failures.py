@@ -8,6 +8,7 @@ import time
 import unittest
 from collections import Counter
 from collections.abc import Callable
+from contextlib import nullcontext
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 from unittest import mock
@@ -17,6 +18,7 @@ import feeddb
 # A responder returns a status and a body, or None to drop the connection.
 Reply = tuple[int, object] | None
 
+CLUSTER_TIME_MS = 1_000_000_000_000
 COMPLETE_ANSWER: dict[str, object] = {
     "hits": [],
     "degraded": False,
@@ -51,10 +53,15 @@ class FaultyRouter:
         self.views[op["id"]] += op.get("increment", {}).get("views", 0)
 
     def respond_to_write(self, body: dict[str, Any]) -> Reply:
-        failures = []
+        if not body:
+            return 200, {}
+        failures, refused_ids = [], set()
         for index, op in enumerate(body["ops"]):
             outcome = self.generator.choice(["refused", "unknown", *["acknowledged"] * 10])
-            if outcome != "refused":
+            if outcome == "refused" or ("set" in op and op["id"] in refused_ids):  # A router keeps an entity's order.
+                outcome = "refused"
+                refused_ids.add(op["id"])
+            else:
                 self.apply_op(op)
             if outcome != "acknowledged":
                 failures.append({"index": index, "outcome": outcome, "code": "timeout", "retryable": True})
@@ -65,13 +72,19 @@ class FaultyRouter:
 
 
 class FailureTest(unittest.TestCase):
-    def start_router(self, respond: Callable[[dict[str, Any]], Reply], is_ready: bool = True) -> str:
+    def start_router(
+        self, respond: Callable[[dict[str, Any]], Reply], is_ready: bool = True, expiries: list[int] | None = None
+    ) -> str:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
+                if expiries is not None and self.headers["Feeddb-Expires"]:
+                    expiries.append(int(self.headers["Feeddb-Expires"]))
                 if reply := respond(json.loads(self.rfile.read(int(self.headers["Content-Length"] or 0)) or "{}")):
                     self.send_response_only(reply[0])
                     if not is_ready:
                         self.send_header("Feeddb-Ready", "false")
+                    if expiries is not None:
+                        self.send_header("Feeddb-Time", str(CLUSTER_TIME_MS))
                     self.end_headers()
                     self.wfile.write(json.dumps(reply[1]).encode())
 
@@ -106,10 +119,42 @@ class FailureTest(unittest.TestCase):
             feeddb.Client(self.start_router(router.respond_to_write)).write(ops)
             self.assertEqual((router.captions, router.views), (expected.captions, expected.views), f"seed {seed}")
 
+    def test_reused_op_counts_once_for_each_successful_write(self) -> None:
+        router, lost_responses = FaultyRouter(random.Random(0)), [False, False, True, True, False, False, False]
+        replies = iter([None if is_lost else (200, {"acknowledged": 2}) for is_lost in lost_responses])
+
+        def apply_ops(body: dict[str, Any]) -> Reply:
+            for op in body.get("ops", []):
+                router.apply_op(op)
+            return next(replies) if body else (200, {})
+
+        client = feeddb.Client(self.start_router(apply_ops), retry_timeout_s=0)
+        view: feeddb.Op = {"collection": "videos", "id": "v1", "increment": {"views": 1}}
+        for is_lost in lost_responses:
+            with self.assertRaises(feeddb.WriteError) if is_lost else nullcontext():
+                client.write([view, view])
+        self.assertEqual(router.views["v1"], 10)
+        self.assertNotIn("op_id", view)
+
+    def test_write_follows_the_expiry_of_an_abandoned_attempt(self) -> None:
+        expiries: list[int] = []
+        respond = mock.Mock(side_effect=[(200, {}), None, (200, {"acknowledged": 1})])
+        client = feeddb.Client(self.start_router(respond, expiries=expiries), retry_timeout_s=0)
+        with self.assertRaisesRegex(feeddb.WriteError, "outcome unknown"):
+            client.write([{"collection": "videos", "id": "v1", "delete": True}])
+        client.write([{"collection": "videos", "id": "v1", "restore": True}])
+        body = respond.call_args.args[0]
+        self.assertEqual(int(body["after"], 16), expiries[0] << 20)
+        op_id_ms = int(body["ops"][0]["op_id"].replace("-", "")[:12], 16)
+        self.assertTrue(CLUSTER_TIME_MS <= op_id_ms < expiries[1] < CLUSTER_TIME_MS + 60_000)
+        self.assertLess(expiries[0], expiries[1])
+
     def test_large_write_is_split_and_ordered_by_tokens(self) -> None:
         requests: list[tuple[object, int]] = []
 
         def record_request(body: dict[str, Any]) -> Reply:
+            if not body:
+                return 200, {}
             requests.append((body.get("after"), len(body["ops"])))
             return 200, {"acknowledged": len(body["ops"]), "token": f"{10 - len(requests):016x}"}
 
@@ -124,7 +169,7 @@ class FailureTest(unittest.TestCase):
             (None, "unknown"),
             ((502, "proxy"), "unknown"),
         ]:
-            client = feeddb.Client(self.start_router(mock.Mock(return_value=reply)), retry_timeout_s=0)
+            client = feeddb.Client(self.start_router(mock.Mock(side_effect=[(200, {}), reply])), retry_timeout_s=0)
             with self.assertRaisesRegex(feeddb.WriteError, f"outcome {expected}") as caught:
                 client.write([{"collection": "videos", "id": "v1", "delete": True}])
             self.assertEqual(str(pickle.loads(pickle.dumps(caught.exception))), str(caught.exception))

@@ -29,11 +29,15 @@ func (p *process) checkEntry(entry *stream.Entry) {
 	if version := operation.CatalogVersion(entry.Payload); version > p.disk.metadata.catalogVersion {
 		w.failf("schema order", "%s applies op %d of catalog %d with catalog %d", p.ID, op.index, version, p.disk.metadata.catalogVersion)
 	}
-	if slices.ContainsFunc(op.copies, func(known stream.Entry) bool { return known.Origin == entry.Origin && known.Sequence == entry.Sequence }) {
+	if slices.ContainsFunc(op.copies, func(known loggedCopy) bool { return known.Origin == entry.Origin && known.Sequence == entry.Sequence }) {
 		return
 	}
 	w.record("entry", p.ID, "op", op.index, "shard", entry.Shard, entry.Origin, entry.Sequence)
-	op.copies = append(op.copies, stream.Entry{Origin: entry.Origin, Sequence: entry.Sequence, Timestamp: entry.Timestamp})
+	var header operation.Op
+	header.DecodeHeader(entry.Payload)
+	op.copies = append(op.copies, loggedCopy{
+		stream.Entry{Origin: entry.Origin, Sequence: entry.Sequence, Timestamp: entry.Timestamp}, entry.Timestamp.SubtractMillis(header.WindowMillis),
+	})
 	if entry.Timestamp <= op.after {
 		w.failf("token order", "op %d has timestamp %x, not above its token %x", op.index, entry.Timestamp, op.after)
 	}
@@ -51,7 +55,7 @@ func (p *process) checkAcknowledgement(op *op, token hlc.Timestamp) {
 	if coverage := p.getCoverage(); coverage.Serving.Contains(id) && !op.isIn(p.store.Applied(id)) {
 		w.failf("visibility", "%s acknowledges op %d before applying it", p.ID, op.index)
 	}
-	if !slices.ContainsFunc(op.copies, func(entry stream.Entry) bool { return entry.Timestamp <= token }) {
+	if !slices.ContainsFunc(op.copies, func(entry loggedCopy) bool { return entry.Timestamp <= token }) {
 		w.failf("token order", "%s returns token %x, below every copy of op %d", p.ID, token, op.index)
 	}
 	if w.history.token = max(w.history.token, token); op.acknowledgedAt != 0 {
@@ -142,7 +146,8 @@ func (p *process) checkState(id shard.ID) {
 		if winner == nil {
 			continue
 		}
-		if value := actual.Field(registerField).Value; !bytes.Equal(value, winner.getRegisterValue()) {
+		p.checkWriteOrder(entity, actual.Field(registerField).Value, vector)
+		if value := actual.Field(registerField).Value; !bytes.Equal(value, winner.registerValue) {
 			w.failf("register", "%s has value %q for entity %s, expected that of op %d", p.ID, value, entity.id, winner.index)
 		}
 		cursor := state.Set(0, entity.id, setField).NewCursor()
@@ -153,16 +158,13 @@ func (p *process) checkState(id shard.ID) {
 }
 
 func (e *entity) computeExpected(vector stream.Vector) (total int64, winner *op) {
-	var latest stream.Entry
+	var latest hlc.Timestamp
 	for _, op := range e.ops {
 		if op.isIn(vector) {
 			total += op.amount
 		}
-		for _, entry := range op.copies {
-			isLater := entry.Timestamp > latest.Timestamp || entry.Timestamp == latest.Timestamp && entry.Origin > latest.Origin
-			if isLater && entry.Sequence <= vector.Get(entry.Origin) {
-				latest, winner = entry, op
-			}
+		if stamp := op.computeStamp(vector); stamp > latest || stamp != 0 && stamp == latest && encodeMarker(op.index) > encodeMarker(winner.index) {
+			latest, winner = stamp, op
 		}
 	}
 	return total, winner
@@ -191,7 +193,7 @@ func (w *world) awaitConvergence() {
 	for _, op := range w.history.unprovable {
 		id := op.entity.shard
 		// Nothing waits for a drained node, so after the retry window its ops can only go to a file.
-		isUndecidable := op.durableNodes&w.controller.drainedNodes != 0 && w.now-op.createdAt > w.scenario.retryWindow
+		isUndecidable := op.durableNodes&w.controller.drainedNodes != 0 && w.now-op.createdAt-min(op.clockOffset, 0) > w.scenario.retryWindow
 		if p := w.findNode(w.controller.shardMap.Shards[id].Full[0]).process; !op.isIn(p.store.Applied(id)) && !(isUndecidable && op.isUnmerged) {
 			w.failf("durability", "%s lacks op %d, which a removed pair acknowledged", p.ID, op.index)
 		}

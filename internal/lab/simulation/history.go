@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -42,20 +43,34 @@ type entity struct {
 }
 
 type op struct {
-	index     int
-	entity    *entity
-	after     hlc.Timestamp
-	amount    int64 // Random, so that a loss and a duplicate cannot cancel out.
-	isRemove  bool
-	createdAt time.Duration
+	index         int
+	entity        *entity
+	after         hlc.Timestamp
+	amount        int64 // Random, so that a loss and a duplicate cannot cancel out.
+	isRemove      bool
+	createdAt     time.Duration
+	registerValue schema.Value
+	clockOffset   time.Duration // Of the client that made its op_id.
+	expiresAt     int64         // If not 0, the client abandons its only attempt, which expires at this Unix millisecond.
+	// token orders a write after the op. The client has had it since endedAt: its first acknowledgement, or its abandonment.
+	token   hlc.Timestamp
+	endedAt time.Duration
 
 	attemptCount   int
-	admittedCount  int            // The attempts that were not refused.
-	copies         []stream.Entry // Without payloads.
-	durableNodes   uint64         // The nodes whose disk has ever held it durably.
+	admittedCount  int // The attempts that were not refused.
+	copies         []loggedCopy
+	durableNodes   uint64 // The nodes whose disk has ever held it durably.
 	acknowledgedAt time.Duration
 	isUnmerged     bool // A file of unmerged ops has held it durably.
 }
+
+// loggedCopy is an entry of an op, without its payload.
+type loggedCopy struct {
+	stream.Entry
+	floor hlc.Timestamp
+}
+
+func (c *loggedCopy) isIn(vector stream.Vector) bool { return c.Sequence <= vector.Get(c.Origin) }
 
 func (h *history) create(shardCount int) {
 	h.acknowledged = make([][]*op, shardCount)
@@ -116,5 +131,5 @@ func (h *history) observeSnapshot(node *node, id shard.ID, vector stream.Vector)
 
 // isIn reports whether a version vector of the op's shard includes a copy of it.
 func (o *op) isIn(vector stream.Vector) bool {
-	return slices.ContainsFunc(o.copies, func(entry stream.Entry) bool { return entry.Sequence <= vector.Get(entry.Origin) })
+	return slices.ContainsFunc(o.copies, func(copied loggedCopy) bool { return copied.isIn(vector) })
 }

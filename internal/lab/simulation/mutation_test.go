@@ -26,6 +26,8 @@ var promiseBugs = []plantedBug{
 	{mutation.NeverReportStale, "stale list"},
 	{mutation.BreakTiesByArrival, "register|set"},
 	{mutation.ServeFromOldDisk, "catch-up"},
+	{mutation.StampEachCopy, "write order"},
+	{mutation.IgnoreExpiry, "write order"},
 	{mutation.GiveUpDeadNode, "freshness|catch-up"},
 }
 
@@ -50,6 +52,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("wait for unreachable members after a loss", "replication/seal.go", " || m.isGivenUp(link)", ""), "convergence"},
 	{mutation.NewBug("require a proof for every salvage", "replication/handoff.go", "|| isRecreated &&", "&& isRecreated &&"), "convergence"},
 	{mutation.NewBug("rewrite one tail block", "engine/wal/block.go", "(w.tailIndex + 1) % tailBlockCount", "0"), "durability"},
+	{mutation.NewBug("raise a floor without a proof", "replication/write.go", "freshness.oldest-m.now", "0"), "write order"},
 	{mutation.NoDeduplicationInPacks, "counter"},
 	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
 }

@@ -51,7 +51,31 @@ func (w *world) sendNewOps() {
 	for w.drawBool(0.3) {
 		ops = append(ops, w.createOp(drawFrom(w, w.history.entities...), w.history.token))
 	}
+	if w.drawBool(0.2) {
+		ops[0].clockOffset = drawFrom(w, -w.drawDuration(w.scenario.retryWindow/2), w.drawDuration(api.MaxOpIDAhead))
+	}
 	w.sendOps(ops...)
+	if w.drawBool(0.1) {
+		w.sendAbandonedOp(target)
+	}
+}
+
+// sendAbandonedOp sends one attempt, which is delayed. Its client gives up at once, and orders its later ops after the expiry.
+func (w *world) sendAbandonedOp(target *entity) {
+	abandoned, expiry := w.createOp(target, w.history.token), wallClockStart.Add(w.now+writeTimeout)
+	abandoned.expiresAt, abandoned.token, abandoned.endedAt = expiry.UnixMilli(), hlc.FromTime(expiry), w.now
+	w.history.token = max(w.history.token, abandoned.token)
+	w.delayAttempt([]*op{abandoned}, abandoned.after)
+}
+
+// delayAttempt delivers an attempt seconds later, as a retransmission or a proxy does. No node can tell its age.
+func (w *world) delayAttempt(ops []*op, after hlc.Timestamp) {
+	w.schedule(w.drawDuration(drawFrom(w, writeTimeout, 10*time.Second)), func() {
+		if !w.isHealed {
+			w.record("delayed attempt", "op", ops[0].index)
+			w.deliverAttempt(ops, after)
+		}
+	})
 }
 
 // createOp returns an op that changes each field of an entity.
@@ -60,12 +84,9 @@ func (w *world) createOp(target *entity, after hlc.Timestamp) *op {
 		index: len(w.history.ops), entity: target, after: after, createdAt: w.now,
 		amount: w.random.Int64N(1 << 40), isRemove: w.drawBool(0.5),
 	}
+	created.registerValue = schema.StringValue(schema.TypeKeyword, fmt.Sprint(created.index))
 	w.history.ops, target.ops = append(w.history.ops, created), append(target.ops, created)
 	return created
-}
-
-func (o *op) getRegisterValue() schema.Value {
-	return schema.StringValue(schema.TypeKeyword, fmt.Sprint(o.index))
 }
 
 func (o *op) encode(catalogVersion uint64) []byte {
@@ -74,27 +95,39 @@ func (o *op) encode(catalogVersion uint64) []byte {
 		setChange.Kind = operation.KindRemove
 	}
 	encoded := operation.Op{
-		CatalogVersion: catalogVersion, ID: o.entity.id,
-		Identity: operation.Identity{High: uint64(wallClockStart.Add(o.createdAt).UnixMilli()) << 16, Low: encodeMarker(o.index)},
+		CatalogVersion: catalogVersion, ID: o.entity.id, WindowMillis: 1,
+		Identity: operation.Identity{High: uint64(wallClockStart.Add(o.createdAt+o.clockOffset).UnixMilli()) << 16, Low: encodeMarker(o.index)},
 		Changes: []operation.Change{
 			{Kind: operation.KindIncrement, Field: counterField, Integer: o.amount},
-			{Kind: operation.KindSet, Field: registerField, Bytes: o.getRegisterValue()},
+			{Kind: operation.KindSet, Field: registerField, Bytes: o.registerValue},
 			setChange,
 		},
 	}
 	return encoded.AppendTo(nil)
 }
 
-// sendOps submits ops to one node, chosen with a random node's map. It later sends again
-// those that are not acknowledged, and a few that are.
-func (w *world) sendOps(ops ...*op) {
+// deliverAttempt submits ops to one node, chosen with a random node's map.
+func (w *world) deliverAttempt(ops []*op, after hlc.Timestamp) {
 	layout := w.controller.shardMap
 	if outdated := drawFrom(w, w.nodes...).disk.metadata.shardMap; outdated != nil {
 		layout = outdated
 	}
 	sentAt := w.now
 	if origin := w.findNode(drawFrom(w, layout.Shards[ops[0].entity.shard].Full...)).process; origin != nil {
-		origin.run(func() { origin.submitOps(ops, sentAt) })
+		origin.run(func() { origin.submitAttempt(ops, after, sentAt) })
+	}
+}
+
+// sendOps makes one attempt, of which the network may deliver a second copy. It later sends again
+// those ops that are not acknowledged, and a few that are, half of the time with the newest token.
+func (w *world) sendOps(ops ...*op) {
+	after := ops[0].after
+	if ops[0].attemptCount > 0 && w.drawBool(0.5) {
+		after = max(after, w.history.token)
+	}
+	w.deliverAttempt(ops, after)
+	if w.drawBool(0.1) {
+		w.delayAttempt(ops, after)
 	}
 	for _, op := range ops {
 		if op.attemptCount++; op.attemptCount < maxAttempts {
@@ -114,12 +147,16 @@ type attempt struct {
 }
 
 func (p *process) submitOps(ops []*op, sentAt time.Duration) {
-	request := storageapi.WriteRequest{TimeLeft: writeTimeout, After: ops[0].after}
+	p.submitAttempt(ops, ops[0].after, sentAt)
+}
+
+func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Duration) {
+	request := storageapi.WriteRequest{TimeLeft: writeTimeout, After: after, ExpiresAt: ops[0].expiresAt}
 	for _, op := range ops {
 		request.Ops = append(request.Ops, op.encode(p.disk.metadata.catalogVersion))
 		op.admittedCount++
 	}
-	write := &replication.Write{SentAt: sentAt - p.startedAt, Caller: attempt{ops, p.freshness.Active}}
+	write := &replication.Write{SentAt: sentAt - p.startedAt, Freshness: p.freshness, Caller: attempt{ops, p.freshness.Active}}
 	if err := p.storage.PrepareWrite(write, &request, catalog); err != nil {
 		p.world.failf("protocol", "%s: %v", p.ID, err)
 	}
@@ -132,6 +169,9 @@ func (p *process) finishWrite(write *replication.Write) {
 		failureIndex := slices.IndexFunc(write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Index == index })
 		if failureIndex < 0 {
 			p.checkAcknowledgement(op, write.Reply.Timestamp)
+			if op.token == 0 {
+				op.token, op.endedAt = write.Reply.Timestamp, w.now
+			}
 			if write.Ops[index].IsDuplicate {
 				w.record("duplicate acknowledged", p.ID, op.index)
 			}
@@ -143,9 +183,10 @@ func (p *process) finishWrite(write *replication.Write) {
 			op.admittedCount--
 		}
 		isExpired := failure.Code == api.CodeOpIDExpired
-		if isExpired && w.now-op.createdAt < w.scenario.retryWindow || failure.Code == api.CodeInvalidToken {
+		if isExpired && w.now-op.createdAt-op.clockOffset < w.scenario.retryWindow || failure.Code == api.CodeInvalidToken {
 			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
+		isExpired = isExpired || op.expiresAt != 0 && failure.Code == api.CodeTimeout
 		if !isExpired && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
 		}

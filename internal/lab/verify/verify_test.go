@@ -74,6 +74,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.OmitMissingShard, "split-router", audit.Freshness},
 		{mutation.NeverReportStale, "split-region", audit.Freshness},
 		{mutation.BreakTiesByArrival, "split-three-way", audit.Agreement},
+		{mutation.StampEachCopy, "split-region", audit.WriteOrder},
+		{mutation.IgnoreExpiry, "split-region", audit.WriteOrder},
 		{mutation.ServeFromOldDisk, "slow-catch-up", audit.CatchUp},
 		{mutation.VoteFromOldDisk, "old-voter", audit.SchemaRefusal},
 		{mutation.GiveUpDeadNode, "rebuild-after-disk-loss", audit.Freshness},

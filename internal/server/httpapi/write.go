@@ -25,6 +25,7 @@ func (s *Server) handleWrite(e exchange) *api.Error {
 		defer writeParsers.Put(parser)
 	}
 	rules := request.WriteRules{Catalog: e.state.Catalog, Now: s.Router.GetClusterTime(), RetryWindow: s.Router.RetryWindow}
+	rules.Expires = e.Request.Header.Peek(api.HeaderExpires)
 	batch, invalidOps, err := parser.Parse(e.PostBody(), rules)
 	if len(invalidOps) > 0 {
 		e.writeFailures(describeInvalidOps(invalidOps))

@@ -8,7 +8,16 @@ from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
 from ._answers import Answer, Coverage, Entity, WriteResult, parse_answer, parse_entity
-from ._batch import (PendingOp, create_pending_ops, encode_attempt, record_response, record_transport_error, remove_stored_op_ids, split_batches, store_op_ids,)
+from ._batch import (
+    PendingOp,
+    create_pending_ops,
+    encode_attempt,
+    record_response,
+    record_transport_error,
+    remove_stored_op_ids,
+    split_batches,
+    store_op_ids,
+)
 from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
 from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
 from ._requests import Op, Query, Schema, encode_json
@@ -197,7 +206,9 @@ class Client:
         # After failures of single ops the router knows the failed replicas, so an early resend avoids them.
         return 0.0 if response.body.get("failures") else response.retry_after_s
 
-    def _send_and_sample_clock(self, send: Sender, method: str, path: str, body: bytes | None, expiry_ms: int) -> Response:
+    def _send_and_sample_clock(
+        self, send: Sender, method: str, path: str, body: bytes | None, expiry_ms: int
+    ) -> Response:
         start = time.monotonic()
         response = send(method, path, body, self._request_timeout_s, expiry_ms)
         self._order.record_response(response, time.monotonic() - start)

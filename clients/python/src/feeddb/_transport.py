@@ -152,7 +152,9 @@ class Transport:
                 arguments = (router, "GET", PROBE_PATH, None, PROBE_INTERVAL_S)
                 threading.Thread(target=self._send_to, args=arguments, daemon=True).start()
 
-    def _send_to(self, router: _Router, method: str, path: str, body: bytes | None, timeout_s: float, expiry_ms: int = 0) -> Response:
+    def _send_to(
+        self, router: _Router, method: str, path: str, body: bytes | None, timeout_s: float, expiry_ms: int = 0
+    ) -> Response:
         connection = self._acquire_connection(router, min(timeout_s, CONNECT_TIMEOUT_S))
         was_sent, status = False, 0
         headers = {**self._headers, "Feeddb-Expires": str(expiry_ms)} if expiry_ms else self._headers

@@ -102,6 +102,34 @@ var testCases = []struct {
 		f.addWrite("1000", newUpdate(1))
 		f.addQuery(newAnswer(0o11, "v0"))
 	}},
+	{"a resend undoes a later write", WriteOrder, func(f *fixture) {
+		f.addWrite(f.addWrite("1000", newUpdate(1)), newUpdate(0))
+		f.advanceSeconds(6)
+		f.addQuery(newAnswer(0o11, "v0"))
+	}},
+	{"a stale shard has only the resend", noViolation, func(f *fixture) {
+		f.addWrite(f.addWrite("1000", newUpdate(1)), newUpdate(0))
+		f.advanceSeconds(6)
+		f.addQuery(markStale(newAnswer(0o11, "v0")))
+	}},
+	{"a resend with an unknown outcome undoes a later write", WriteOrder, func(f *fixture) {
+		f.addWrite("1000", newUpdate(1))
+		f.addFailedWrite(api.OutcomeUnknown, newUpdate(0))
+		f.advanceSeconds(6)
+		f.addQuery(newAnswer(0o11, "v0"))
+	}},
+	{"a resent batch applies out of order", WriteOrder, func(f *fixture) {
+		f.addWrite("", newUpdate(1), newUpdate(2))
+		f.addWrite("", newUpdate(1), newUpdate(2))
+		f.advanceSeconds(6)
+		f.addQuery(newAnswer(0o111, "v1"))
+	}},
+	{"an attempt takes effect after its expiry", WriteOrder, func(f *fixture) {
+		f.addWrite(api.FormatTokenAt(time.UnixMilli(5)), newUpdate(1))
+		f.addFailedWrite(api.OutcomeUnknown, newUpdate(2))
+		f.events[len(f.events)-1].Exchange.ExpiresAt = 5
+		f.addQuery(newAnswer(0o111, "v2"))
+	}},
 	{"a batch applies out of order", WriteOrder, func(f *fixture) {
 		f.addWrite("", newUpdate(1), newUpdate(2))
 		f.addQuery(newAnswer(0o111, "v1"))

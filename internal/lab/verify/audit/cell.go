@@ -5,10 +5,29 @@ import (
 	"time"
 )
 
-// cellValue is the value that a read which ended at instant shows for a cell.
+// readView is what is known of one shard in a read that ended at instant.
+type readView struct {
+	instant      time.Duration
+	requirements []requirement
+}
+
+func (a *auditor) createView(r *read, target *entity) readView {
+	return readView{r.End, a.listRequirements(r, target.shard)}
+}
+
+// reflects reports whether sent was acknowledged, and a promise makes the read include it.
+func (v readView) reflects(sent attempt) bool {
+	// A promise that depends on timing must not decide a safety check.
+	covers := func(promise requirement) bool {
+		return !slices.Contains(TimingChecks, promise.check) && promise.covers(sent)
+	}
+	return sent.outcome == outcomeAcknowledged && slices.ContainsFunc(v.requirements, covers)
+}
+
+// cellValue is the value that a read shows for a cell.
 type cellValue struct {
 	cell, value string
-	instant     time.Duration
+	view        readView
 }
 
 // selectWriters returns those of ops that write the cell, with any value.
@@ -32,7 +51,7 @@ func (v cellValue) canResult(possible, certain []*op, isOrdered func(first, seco
 		return true
 	}
 	return slices.ContainsFunc(possible, func(winner *op) bool {
-		return v.isWrittenBy(winner) && !slices.ContainsFunc(certain, func(other *op) bool { return winner.precedes(other, v.instant, isOrdered) })
+		return v.isWrittenBy(winner) && !slices.ContainsFunc(certain, func(other *op) bool { return winner.precedes(other, v.view, isOrdered) })
 	})
 }
 

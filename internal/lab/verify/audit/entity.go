@@ -103,9 +103,9 @@ func (a *auditor) checkTotal(r *read, target *entity, total int64) (applied []*o
 // checkCells checks that the register and the set elements are the result of exactly the applied ops.
 func (a *auditor) checkCells(r *read, target *entity, fields api.Fields, applied []*op) {
 	a.assert(Atomicity, slices.ContainsFunc(applied, (*op).makesVisible), r.Event, "%s is visible after only %v", target.id, applied)
-	observed := map[string]string{}
+	observed, view := map[string]string{}, a.createView(r, target)
 	if r.Exchange.Kind == history.KindGetEntity { // Hits of queries have no sets.
-		a.checkExpiry(r, fields.Strings(history.FieldRecent), applied)
+		a.checkExpiry(r, view, fields.Strings(history.FieldRecent), applied)
 		for _, writer := range applied {
 			for cell := range writer.cells {
 				observed[cell] = ""
@@ -117,7 +117,7 @@ func (a *auditor) checkCells(r *read, target *entity, fields api.Fields, applied
 	}
 	observed[history.FieldRegister] = fields.String(history.FieldRegister)
 	for _, cell := range slices.Sorted(maps.Keys(observed)) {
-		value := cellValue{cell, observed[cell], r.End}
+		value := cellValue{cell, observed[cell], view}
 		writers := value.selectWriters(applied)
 		const format = "%s of %s is %q, and the counter shows that its writers are %v"
 		if a.assert(Atomicity, value.canResult(writers, writers, isNeverOrdered), r.Event, format, cell, target.id, value.value, writers) &&
@@ -147,12 +147,12 @@ func (a *auditor) checkPresence(r *read, target *entity, promise requirement, po
 	if len(removals) == 0 {
 		return true
 	}
-	mayBeVisible := !containsPurge(required) && cellValue{cellDeleted, "", r.End}.canResult(possible, required, hasLowerStamp)
+	mayBeVisible := !containsPurge(required) && cellValue{cellDeleted, "", a.createView(r, target)}.canResult(possible, required, hasLowerStamp)
 	return a.assert(promise.deletionCheck, mayBeVisible, r.Event, "shard %d with max_lag_ms %d: visible despite %v", target.shard, r.MaxLagMS, removals)
 }
 
 func (a *auditor) checkAbsence(r *read, target *entity, promise requirement, possible, required []*op) bool {
-	if containsPurge(possible) || (cellValue{cellDeleted, valueTrue, r.End}).canResult(possible, required, hasLowerStamp) {
+	if containsPurge(possible) || (cellValue{cellDeleted, valueTrue, a.createView(r, target)}).canResult(possible, required, hasLowerStamp) {
 		a.countCase(promise.deletionCheck)
 		return true
 	}

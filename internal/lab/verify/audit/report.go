@@ -129,7 +129,7 @@ func (s *Statistics) print(output io.Writer) {
 		s.LateAnswers, s.LateAtFaultyRouters, s.LateInPauses, formatTime(s.MaxOverrun))
 	fmt.Fprintf(output, "pauses of the verifier: %d, longest %s; processor time taken by the hypervisor: %s\n", s.Pauses, formatTime(s.MaxPause), formatTime(s.Steal))
 	fmt.Fprintf(output, "slowest convergence: %s\n", formatTime(s.MaxConvergence))
-	fmt.Fprintf(output, "ops with an unknown outcome that overrode a later write (allowed): %d\n", len(s.LateUnknownOps))
+	fmt.Fprintf(output, "ops with an unknown outcome and no expiry that overrode a later write (allowed): %d\n", len(s.LateUnknownOps))
 	for _, description := range s.LateUnknownOps[:min(len(s.LateUnknownOps), maxExamplesPerCondition)] {
 		fmt.Fprintln(output, " ", description)
 	}

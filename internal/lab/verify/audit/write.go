@@ -130,7 +130,8 @@ func (a *auditor) addWrite(event *history.Event) {
 
 	expectation := a.getExpectation(event.Start-detectionTime, min(event.End, event.Start+writeTimeLimit))
 	mayHaveExpired := isResend && slices.ContainsFunc(response.Failures, func(failure api.WriteFailure) bool { return failure.Code == api.CodeOpIDExpired })
-	if slices.Contains(expectation.Writable, exchange.Region) && !mayHaveExpired {
+	isPastExpiry := exchange.ExpiresAt != 0 && status == http.StatusServiceUnavailable
+	if slices.Contains(expectation.Writable, exchange.Region) && !mayHaveExpired && !isPastExpiry {
 		a.assert(WriteAvailability, status == http.StatusOK && event.End-event.Start <= writeTimeLimit, event,
 			"expected an acknowledgement within %s; status %d %.400s%s", writeTimeLimit, status, exchange.Response, exchange.Error)
 	}
@@ -170,21 +171,27 @@ func (o *op) mayBeApplied(instant time.Duration) bool {
 	return len(o.listEffectiveAttempts(instant)) > 0
 }
 
-// precedes reports whether isOrdered holds between all attempts of o and of later that may have taken effect by
-// instant. Each attempt can be logged under a stamp of its own, so one unordered pair leaves the ops unordered.
-func (o *op) precedes(later *op, instant time.Duration, isOrdered func(first, second attempt) bool) bool {
-	for _, first := range o.listEffectiveAttempts(instant) {
-		for _, second := range later.listEffectiveAttempts(instant) {
-			if !isOrdered(first, second) {
-				return false
-			}
-		}
+// precedes reports whether a read must show o before later. An op takes effect with its earliest attempt, so one
+// attempt that the read reflects decides. Otherwise the read may have any other, and isOrdered must hold for all.
+func (o *op) precedes(later *op, view readView, isOrdered func(first, second attempt) bool) bool {
+	firsts, seconds := o.listEffectiveAttempts(view.instant), later.listEffectiveAttempts(view.instant)
+	isUnordered := func(first attempt) bool {
+		return slices.ContainsFunc(seconds, func(second attempt) bool { return !isOrdered(first, second) })
 	}
-	return o != later
+	isDecisive := func(first attempt) bool {
+		return view.reflects(first) && !slices.ContainsFunc(seconds, func(second attempt) bool {
+			isInSameBatch := slices.ContainsFunc(firsts, func(other attempt) bool { return other.Event == second.Event && isOrdered(other, second) })
+			return !isInSameBatch && (second.Start < first.End || !isOrdered(first, second))
+		})
+	}
+	return o != later && (slices.ContainsFunc(firsts, isDecisive) || !slices.ContainsFunc(firsts, isUnordered))
 }
 
 // hasLowerStamp reports whether the promises give first a lower stamp than second.
 func hasLowerStamp(first, second attempt) bool {
+	if expiresAt := first.Exchange.ExpiresAt; expiresAt != 0 && second.after >= api.FormatTokenAt(time.UnixMilli(expiresAt)) {
+		return true
+	}
 	if first.outcome != outcomeAcknowledged {
 		return false
 	}

@@ -49,6 +49,8 @@ type Exchange struct {
 	Status   int             `json:"status"` // 0 if no complete response arrived; Error then has the cause.
 	Response json.RawMessage `json:"response,omitempty"`
 	Error    string          `json:"error,omitempty"`
+	// ExpiresAt is the api.HeaderExpires of a write, or 0.
+	ExpiresAt int64 `json:"expires_at,omitempty"`
 	// Final marks a read made after the last write, once the cluster has recovered.
 	Final bool `json:"final,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -78,6 +79,9 @@ func (c *Connection) send(ctx context.Context, target router, exchange *history.
 	request, err := http.NewRequestWithContext(ctx, exchange.Method, url, bytes.NewReader(exchange.Request))
 	if err != nil {
 		return err
+	}
+	if exchange.ExpiresAt != 0 {
+		request.Header.Set(api.HeaderExpires, strconv.FormatInt(exchange.ExpiresAt, 10))
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)

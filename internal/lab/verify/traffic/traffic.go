@@ -20,13 +20,14 @@ import (
 
 // The clients of each router, and the mean time that one waits between requests.
 const (
-	writersPerRouter = 3
-	writeInterval    = 120 * time.Millisecond
-	readersPerRouter = 3
-	readInterval     = 100 * time.Millisecond
-	resendInterval   = 100 * time.Millisecond
-	conflictInterval = 600 * time.Millisecond
-	schemaInterval   = 1500 * time.Millisecond
+	writersPerRouter   = 3
+	writeInterval      = 120 * time.Millisecond
+	readersPerRouter   = 3
+	readInterval       = 100 * time.Millisecond
+	resendInterval     = 100 * time.Millisecond
+	conflictInterval   = 600 * time.Millisecond
+	redeliveryInterval = 1200 * time.Millisecond
+	schemaInterval     = 1500 * time.Millisecond
 )
 
 // Options configures Clients.
@@ -88,6 +89,8 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(readersPerRouter, readInterval, c.readEntities)
 	startClients(1, resendInterval, c.resendOps)
 	startClients(1, conflictInterval, c.writeConflict)
+	startClients(1, redeliveryInterval, c.writeRedelivery)
+	startClients(1, time.Duration(4*len(c.connection.routers))*attemptLifetime, c.writeDelayedAttempt)
 	startClients(1, schemaInterval, c.changeSchema)
 	return func() {
 		cancel()

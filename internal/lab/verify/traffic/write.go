@@ -49,10 +49,14 @@ func (q *resendQueue) takeDue() (request api.WriteRequest, found bool) {
 	return request, index >= 0
 }
 
-func (c *Clients) sendBatch(ctx context.Context, target router, request api.WriteRequest) (response api.WriteResponse, err error) {
+func (c *Clients) sendBatch(ctx context.Context, target router, request api.WriteRequest) (api.WriteResponse, error) {
+	return c.sendExpiringBatch(ctx, target, request, 0)
+}
+
+func (c *Clients) sendExpiringBatch(ctx context.Context, target router, request api.WriteRequest, expiresAt int64) (response api.WriteResponse, err error) {
 	c.writeGate.RLock()
 	defer c.writeGate.RUnlock()
-	err = c.call(ctx, target, history.Exchange{Kind: history.KindWrite, Method: http.MethodPost, Path: "/v1/write"}, request, &response)
+	err = c.call(ctx, target, history.Exchange{Kind: history.KindWrite, Method: http.MethodPost, Path: "/v1/write", ExpiresAt: expiresAt}, request, &response)
 	return response, err
 }
 
