@@ -11,9 +11,9 @@ type WriteRequest struct {
 type Op struct {
 	Collection string `json:"collection"`
 	ID         string `json:"id"`
-	// OpID is a UUIDv7. Copies of an op with the same OpID and content count once. Increment requires it.
+	// OpID is a UUIDv7. Copies of an op with the same OpID and content take effect once. Increment requires it.
 	OpID string `json:"op_id,omitzero"`
-	// Set assigns registers. A nil value clears one.
+	// Set assigns registers and the totals of counters. A nil value clears one.
 	Set map[string]any `json:"set,omitzero"`
 	// Initial assigns the values that counters' increments are added to.
 	Initial   map[string]int64 `json:"initial,omitempty"`

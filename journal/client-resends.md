@@ -15,3 +15,5 @@ A resend can therefore be twice as large as its batch, so the clients fill only 
 The starting design says that clients resend until acknowledged. That is enough for counters, but not for order.
 
 A client cancels an attempt by closing its connection: see [write-failover.md](write-failover.md#a-paused-router).
+
+Both mechanisms are replaced: [write-order.md](write-order.md) has the histories that they missed.

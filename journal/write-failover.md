@@ -53,3 +53,5 @@ a large request opens the window, and the rest then arrives after the pause.
 
 The router can also stop between its check and its send. A call therefore carries a time taken before the check, and the origin's 400 ms
 count from it. The price is that a client that half-closes its connection after the request is refused.
+
+Neither rule sees a delay before the router. [write-order.md](write-order.md) replaces them for writes that have an expiry.

@@ -74,6 +74,7 @@ func (s *Server) handleHealth(e exchange) *api.Error {
 }
 
 func (s *Server) handleReadiness(e exchange) *api.Error {
+	s.setTimeHeader(e)
 	if s.isDraining.Load() {
 		return api.Errorf(api.CodeNotReady, "the node is shutting down")
 	}

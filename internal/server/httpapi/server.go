@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,9 +152,6 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	}
 	if s.Router != nil && (s.isDraining.Load() || !s.Router.IsReady()) {
 		ctx.Response.Header.Set(api.HeaderReady, "false")
-	}
-	if path := ctx.Request.Header.RequestURI(); s.Router != nil && (string(path) == "/v1/write" || string(path) == "/readyz") {
-		ctx.Response.Header.Set(api.HeaderTime, strconv.FormatInt(s.Router.GetClusterTime().UnixMilli(), 10))
 	}
 }
 

@@ -12,7 +12,14 @@ import (
 
 var writeParsers = sync.Pool{New: func() any { return new(request.WriteParser) }}
 
+func (s *Server) setTimeHeader(e exchange) {
+	if s.Router != nil {
+		e.Response.Header.Set(api.HeaderTime, strconv.FormatInt(s.Router.GetClusterTime().UnixMilli(), 10))
+	}
+}
+
 func (s *Server) handleWrite(e exchange) *api.Error {
+	defer s.setTimeHeader(e)
 	bodyBytes := len(e.PostBody())
 	s.parkedWrites.recordArrival()
 	err := s.Router.AdmitWrite(bodyBytes, e.getCaller())

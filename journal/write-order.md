@@ -1,0 +1,71 @@
+# Ordering an op that is logged twice or arrives late
+
+**Problem.** In 0.1.0 each origin stamped an attempt on arrival, and the highest stamp won. Two histories lost an acknowledged write:
+
+1. Op 1 is acknowledged, and then op 2 with op 1's token. A queue delivers op 1 again to the other side of a split, where it gets a new stamp.
+2. A client abandons an attempt and writes a newer value. TCP retransmits the attempt after `close()`, or a proxy forwards it, 17 s later.
+
+A replica that holds op 2, and receives an op with an old `op_id` and op 2's token, cannot tell a resend, which must lose, from a new op
+of a lagging consumer or a slow clock, which must win. Only the other side of the split knows. So no rule at admission is exact.
+
+## An op that is logged twice
+
+All but the last option were rejected by counterexample, and not built.
+
+| Option | Result |
+|---|---|
+| Order by the time of the `op_id` | A new op from a slow clock loses silently, even with `after` |
+| That time, raised above `after` and what the origin holds | A resend wins if its origin holds op 2, or if it carries a newer token |
+| Refuse old `op_id`s while a shard is stale | A lagging consumer cannot write in a split, and a resend within the tolerance still wins |
+| Drop whichever copy arrives second, or only lower the stamp | Replicas diverge: one has already overwritten op 2 |
+| Log a repair when a duplicate is found | Needs the overwritten values too, and repairs race with each other |
+| The lowest stamp wins, and overwritten values are kept to the horizon | Exact, but keeps 24 hours of a busy register |
+| The same, but only back to a *floor* that the origin proves | Chosen |
+
+An origin that is current as of T, and lacks the op, knows that no copy was acknowledged before T. So every write that must beat the op is
+stamped after T minus the clock skew. That floor is about 5 s back, and in a split at most 10 minutes before the `op_id`. It is logged with
+the copy, so the merge is a function of the entries alone. The proof is read before the search for duplicates: at a heal it jumps by minutes between the two.
+
+Overwritten values are kept in set records, encoded as removes. Digests, reads, snapshots and sweeps then needed no change, and
+a write appends without reading. In the entity record, 10,000 writes of one register would each have copied all earlier ones.
+
+### What failed
+
+- A duplicate's marker was dropped once it had lowered the other copy. The property test that merges operands in any grouping, some twice,
+  failed at seed 18: the lowered copy was pruned, and the other came back. Markers now stay until the horizon.
+- The floor alone does not bound memory. One field was overwritten 280 times with 1 MB, on three nodes of a shared 2-core machine, one run each:
+
+  | Version | Peak memory of a storage node | Store | Digest |
+  |---|---|---|---|
+  | 0.1.0 | 320 to 380 MB | 2 to 3 MB | 0.03 s |
+  | Floors alone | 910 to 1,280 MB | 126 to 194 MB | 3.8 s |
+  | With `overwriteLimiter` | 430 to 530 MB | 31 MB | 0.17 s |
+
+  The limiter raises the floor so that 4 to 12 MiB of one origin's ops on a field stay above it. The price is that a resend
+  after more than that is only ordered before those last 4 MiB. Refusing such writes would be exact, but would close a busy field for the length of a split.
+
+## An attempt that arrives late
+
+If another attempt was acknowledged, the rule above covers it. If none was, the late one looks like a new op, so the client has to say more.
+
+| Option | Result |
+|---|---|
+| `SO_LINGER`, or a longer wait | Does not reach a proxy |
+| The client chooses the stamp | Of two clients that write in turn to one origin, the later can lose by its clock's error |
+| A sequence number for each client | State for each client on every replica, which a split hides |
+| Stamp a late attempt with its deadline | A client whose clock stood still loses silently |
+| Refuse it after its deadline, and pass that deadline as the next `after` | Chosen. A wrong estimate of the time costs one resend |
+
+The deadline is a header, which a 0.1.0 router ignores. The checks for a closed socket and for 400 ms of delay remain only for requests without
+it: 0.1.0's clients send registers with no `op_id`, and have no other protection from a paused router.
+
+## Why the checks missed both
+
+- The simulation resent acknowledged ops, but took the highest logged stamp as the expected winner. That restates the merge, so 100,000 seeds could
+  not disagree with it. Its attempts also arrived at once, and with their first token.
+- The verifier ordered two ops only if *every* pair of their attempts was ordered. One resend, or one unknown outcome, exempted the op. A late
+  winner was counted as allowed, and no attempt was delayed between client and router.
+- Both exemptions followed a caveat in the guarantees, which described the implementation instead of what a client needs.
+
+Both now judge by what clients sent and received. They delay attempts, resend with newer tokens and skew the clocks of op ids.
+`StampEachCopy` and `IgnoreExpiry` plant the old behaviour.
