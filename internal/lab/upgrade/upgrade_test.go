@@ -82,6 +82,12 @@ func checkCluster(t *testing.T, cluster *localcluster.Cluster) {
 	waitForConvergence(t, router)
 	checkData(t, router)
 	checkLaterWrites(t, router)
+	// The set of a counter is refused until the leader has raised the op format.
+	clustertest.WaitUntilNoError(t, func() error {
+		return router.Write(t.Context(), api.Op{Collection: "videos", ID: "shared-0", Set: map[string]any{"views": 7}})
+	})
+	waitForConvergence(t, router)
+	checkEntity(t, router, "videos/entities/shared-0", `{"quality": 9, "views": 7, "large": 0}`)
 	// A node that discards its data gets it back from its peers, which the answers do not show.
 	if paths, err := filepath.Glob(filepath.Join(cluster.Directory(), "data", "*", "corrupt*")); err != nil || len(paths) > 0 {
 		t.Errorf("quarantine directories = %v, %v, expected none", paths, err)
