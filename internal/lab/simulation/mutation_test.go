@@ -52,7 +52,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("wait for unreachable members after a loss", "replication/seal.go", " || m.isGivenUp(link)", ""), "convergence"},
 	{mutation.NewBug("require a proof for every salvage", "replication/handoff.go", "|| isRecreated &&", "&& isRecreated &&"), "convergence"},
 	{mutation.NewBug("rewrite one tail block", "engine/wal/block.go", "(w.tailIndex + 1) % tailBlockCount", "0"), "durability"},
-	{mutation.NewBug("raise a floor without a proof", "replication/write.go", "freshness.oldest-m.now", "0"), "write order"},
+	{mutation.NewBug("raise a floor without a proof", "replication/write.go", "freshness.oldest-m.now", "maxClockDifference"), "write order"},
 	{mutation.NoDeduplicationInPacks, "counter"},
 	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
 }
