@@ -43,7 +43,12 @@ paths:
     post:
       operationId: write
       summary: Apply a batch of ops
-      description: Each op is atomic and the batch is not. Ops on one entity apply in order.
+      description: Each op is atomic and the batch is not. Ops on one entity apply in order. The response header Feeddb-Time, also on a router's /readyz, is the cluster's time in Unix milliseconds.
+      parameters:
+        - name: Feeddb-Expires
+          in: header
+          description: The cluster's time, in Unix milliseconds, from which the ops of this attempt are refused with timeout.
+          schema: {type: integer, format: int64, minimum: 1}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/WriteRequest"}}}
@@ -377,8 +382,8 @@ components:
       properties:
         collection: {type: string}
         id: {$ref: "#/components/schemas/ID"}
-        op_id: {type: string, format: uuid, description: A UUIDv7 under which the op counts once. Required with increment.}
-        set: {type: object, additionalProperties: true, description: Assigns registers. null clears one.}
+        op_id: {type: string, format: uuid, description: A UUIDv7 under which the op takes effect once and keeps its order. Required with increment.}
+        set: {type: object, additionalProperties: true, description: Assigns registers and the totals of counters. null clears one.}
         initial: {type: object, additionalProperties: {type: integer, format: int64, nullable: true}}
         increment: {type: object, additionalProperties: {type: integer, format: int64}}
         add: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}

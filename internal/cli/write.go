@@ -48,7 +48,7 @@ the command again with the same file: it reuses those op ids, so no increment co
 	flags.StringVar(&options.afterToken, "after", "", "order the write after the one that returned this `token`")
 	flags.StringVar(&options.unfinished, "unfinished", "", "`action` on the op ids of a failed run of the file: resume or discard (needed only if the file has changed)")
 	flags.BoolVar(&options.causes.printsAll, "all-errors", false, "print every failed op, instead of 5 for each cause")
-	flags.StringArrayVar(&options.set, "set", nil, "assign a register: `FIELD=VALUE`; | separates keywords, and an empty value clears it")
+	flags.StringArrayVar(&options.set, "set", nil, "assign a register or a counter: `FIELD=VALUE`; | separates keywords, and an empty value clears it")
 	flags.StringArrayVar(&options.initial, "initial", nil, "assign a counter's initial value: `FIELD=INTEGER`")
 	flags.StringArrayVar(&options.increment, "increment", nil, "add to a counter: `FIELD=INTEGER`")
 	flags.StringArrayVar(&options.add, "add", nil, "add to a set: `FIELD=ELEMENT`")
