@@ -29,6 +29,9 @@ the copy, so the merge is a function of the entries alone. The proof is read bef
 Overwritten values are kept in set records, encoded as removes. Digests, reads, snapshots and sweeps then needed no change, and
 a write appends without reading. In the entity record, 10,000 writes of one register would each have copied all earlier ones.
 
+`BenchmarkNode` with 30,000 items, twice each on a busy 2-core machine, applied a live op in 760 and 1,030 ns of CPU with op ids on increments only,
+and in 990 and 1,010 ns with one on every op. An imported row took 7.7 and 8.0 µs, and 8.7 and 9.3 µs.
+
 ### What failed
 
 - A duplicate's marker was dropped once it had lowered the other copy. The property test that merges operands in any grouping, some twice,
