@@ -28,8 +28,10 @@ func (a *admission) admitOps(n *Node, payloads [][]byte) [][]byte {
 		return payloads
 	}
 	admitted := payloads[:0]
+	var order refusalOrder
 	for index, impact := range a.assessment.Impacts {
-		if code := n.capacity.checkImpact(impact, shortages); code != "" {
+		code := order.recordOp(payloads[index], n.capacity.checkImpact(impact, shortages))
+		if code != "" {
 			a.refusals = append(a.refusals, storageapi.WriteFailure{Index: index, Code: code})
 		} else {
 			admitted, a.requestIndexes = append(admitted, payloads[index]), append(a.requestIndexes, index)

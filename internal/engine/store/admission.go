@@ -99,12 +99,8 @@ func (a *Assessment) decodeOp(s *Store, payload []byte) (*shardState, entityRefe
 	return state, target
 }
 
-func (a *Assessment) hasChange(kind operation.Kind) bool {
-	return slices.ContainsFunc(a.op.Changes, func(change operation.Change) bool { return change.Kind == kind })
-}
-
 func (a *Assessment) sampleOp(s *Store, payload []byte) {
-	if state, target := a.decodeOp(s, payload); state != nil && (a.hasChange(operation.KindAdd) || a.hasChange(operation.KindRemove)) {
+	if state, target := a.decodeOp(s, payload); state != nil && (a.op.HasChange(operation.KindAdd) || a.op.HasChange(operation.KindRemove)) {
 		a.sampled = append(a.sampled, target)
 	}
 }
@@ -129,7 +125,7 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 			}
 		}
 	}
-	sets, adds, removes := a.hasChange(operation.KindSet), a.hasChange(operation.KindAdd), a.hasChange(operation.KindRemove)
+	sets, adds, removes := a.op.HasChange(operation.KindSet) || a.op.HasChange(operation.KindSetCounter), a.op.HasChange(operation.KindAdd), a.op.HasChange(operation.KindRemove)
 	switch {
 	case addedBytes > 0 || isLarge && adds || !isVisible && (sets || a.op.Lifecycle == operation.LifecycleRestore):
 		impact.Growth, impact.IndexBytes = GrowthData, index.EstimateIndexBytes(target.Collection, indexedBytes)
