@@ -161,7 +161,7 @@ func checkInvalidWrites(t tester) {
 		{`"id": "v", "upsert": true`, api.CodeUnknownField, "upsert"},
 		{`"id": "v", "delete": true, "restore": true`, api.CodeInvalidValue, "restore"},
 		{`"id": "v", "set": {"title": "a"}`, api.CodeUnknownField, "title"},
-		{`"id": "v", "set": {"views": 1}`, api.CodeInvalidValue, "views increment"},
+		{`"id": "v", "add": {"views": ["a"]}`, api.CodeInvalidValue, "views increment"},
 		{`"id": "v", "set": {"creator": 17}`, api.CodeInvalidValue, "creator 17"},
 		{`"id": "v", "set": {"topics": "cats"}`, api.CodeInvalidValue, "topics cats"},
 		{`"id": "v", "set": {"quality": 1e999}`, api.CodeInvalidValue, "quality 1e999"},
