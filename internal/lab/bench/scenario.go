@@ -110,11 +110,6 @@ func (o *Options) collectExtraFields() (fields workload.ExtraFields) {
 }
 
 func (s *session) runScenarios(ctx context.Context) error {
-	if s.Sweep {
-		if err := s.beginSweep(ctx); err != nil {
-			return err
-		}
-	}
 	names := s.Scenarios
 	if len(names) == 0 {
 		names = []string{StandardScenario}
@@ -154,9 +149,7 @@ func (s *session) runScenario(ctx context.Context, name string, rate float64) er
 		return err
 	}
 	s.decisiveGates = append(s.decisiveGates, result.listGates()...)
-	if s.Sweep {
-		s.report.Sweep.addTrial(result)
-	} else if name == StandardScenario {
+	if name == StandardScenario && !s.Sweep {
 		s.offerHeadline(result)
 	}
 	return nil

@@ -107,9 +107,12 @@ func Run(ctx context.Context, system System, options Options) (*Report, error) {
 	if err := s.loadDataSet(ctx); err != nil {
 		return nil, err
 	}
-	if len(s.Rates) == 0 {
+	switch {
+	case len(s.Rates) == 0:
 		err = s.searchHighestRate(ctx)
-	} else {
+	case s.Sweep:
+		err = s.runSweep(ctx)
+	default:
 		err = s.runScenarios(ctx)
 	}
 	if err != nil {

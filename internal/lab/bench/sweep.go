@@ -24,7 +24,8 @@ type SweepRow struct {
 
 // SweepResult compares scenarios on one data set.
 type SweepResult struct {
-	// IdleCores is what the servers used without requests, before the first scenario.
+	// IdleCores is what the servers used without requests, before the first scenario or after the
+	// last. The lower value counts, because background work that remains from writes can raise either.
 	IdleCores float64    `json:"idle_server_cores"`
 	Rows      []SweepRow `json:"rows"`
 }
@@ -39,13 +40,33 @@ func ListSweepScenarios() (names []string) {
 	return names
 }
 
-// beginSweep measures the idle cluster.
-func (s *session) beginSweep(ctx context.Context) error {
-	idle, err := s.runTrial(ctx, "sweep", 0, []phase{newPhase("idle", 0, s.Duration)})
-	if err == nil {
-		s.report.Sweep = &SweepResult{IdleCores: idle.Phases[0].Servers.Cores}
+// runSweep runs the scenarios between two measurements of the idle cluster.
+func (s *session) runSweep(ctx context.Context) error {
+	coresBefore, err := s.measureIdleCores(ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := s.runScenarios(ctx); err != nil {
+		return err
+	}
+	scenarioTrials := s.report.Trials[1:]
+	coresAfter, err := s.measureIdleCores(ctx)
+	if err != nil {
+		return err
+	}
+	s.report.Sweep = &SweepResult{IdleCores: min(coresBefore, coresAfter)}
+	for _, trial := range scenarioTrials {
+		s.report.Sweep.addTrial(trial)
+	}
+	return nil
+}
+
+func (s *session) measureIdleCores(ctx context.Context) (float64, error) {
+	idle, err := s.runTrial(ctx, "sweep", 0, []phase{newPhase("idle", 0, s.Duration)})
+	if err != nil {
+		return 0, err
+	}
+	return idle.Phases[0].Servers.Cores, nil
 }
 
 func (r *SweepResult) addTrial(trial *TrialResult) {
