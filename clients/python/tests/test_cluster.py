@@ -48,6 +48,12 @@ class ClusterTest(unittest.TestCase):
         self.client.write([{"collection": self.collection, "id": "c", "delete": True}])
         self.assertEqual(self.client.write(edits), feeddb.WriteResult(1, {1: "purged", 2: "deleted"}))
 
+    def test_increments_are_separate_from_the_initial_value(self) -> None:
+        self.client.write([{"collection": self.collection, "id": "v", "initial": {"views": 100}}])
+        self.client.write([{"collection": self.collection, "id": "v", "increment": {"views": 50}}])
+        expected = [{"id": "v", "field": "views", "initial": 100, "increments": 50}]
+        self.assertEqual(self.client.get_increments(self.collection, ["v", "absent"]), expected)
+
     def test_search_returns_ranked_hits_with_exact_counters(self) -> None:
         created_at = datetime(2024, 3, 25, tzinfo=UTC)
         self.client.write(

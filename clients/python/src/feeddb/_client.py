@@ -122,6 +122,11 @@ class Client:
         _check_coverage(entity.coverage, allow_degraded)
         return entity
 
+    def get_increments(self, collection: str, entity_ids: Iterable[str]) -> list[dict[str, Any]]:
+        """Return id, field, initial and increments for each incremented counter of up to 2,000 entities."""
+        body = encode_json({"collection": collection, "ids": list(entity_ids)})
+        return cast(list[dict[str, Any]], self._call_router("POST", "/v1/increments", body)["counters"])
+
     def write(self, ops: Iterable[Op]) -> WriteResult:
         """Apply ops after every write that this client has completed. Ops on one entity take effect in order.
 
