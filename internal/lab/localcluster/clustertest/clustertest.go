@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -31,7 +33,8 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
 	}
 	moduleDirectory := filepath.Dir(strings.TrimSpace(string(moduleFile)))
-	binary := filepath.Join(moduleDirectory, "bin", "test", "feeddb")
+	flags := listInstrumentationFlags()
+	binary := filepath.Join(moduleDirectory, "bin", "test"+strings.Join(flags, ""), "feeddb")
 	if err := os.MkdirAll(filepath.Dir(binary), 0o755); err != nil {
 		return "", err
 	}
@@ -40,12 +43,25 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer lock.Close()
-	if output, err := exec.Command("go", "-C", moduleDirectory, "build", "-o", binary, "./cmd/feeddb").CombinedOutput(); err != nil {
+	arguments := slices.Concat([]string{"-C", moduleDirectory, "build", "-o", binary}, flags, []string{"./cmd/feeddb"})
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	// 'go test' keys its cache on the directories that a test reads, so this makes a change to any server source rerun it.
 	return binary, filepath.WalkDir(filepath.Join(moduleDirectory, "internal"), func(_ string, _ os.DirEntry, err error) error { return err })
 })
+
+// listInstrumentationFlags returns the -race and -tags flags of the running test, which also apply to its servers.
+func listInstrumentationFlags() (flags []string) {
+	if info, found := debug.ReadBuildInfo(); found {
+		for _, setting := range info.Settings {
+			if setting.Key == "-race" || setting.Key == "-tags" {
+				flags = append(flags, setting.Key+"="+setting.Value)
+			}
+		}
+	}
+	return flags
+}
 
 // BuildBinary returns the path of a feeddb executable built from the current source. With -short it skips the test.
 func BuildBinary(t testing.TB) string {
