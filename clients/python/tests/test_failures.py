@@ -174,6 +174,12 @@ class FailureTest(unittest.TestCase):
                 client.write([{"collection": "videos", "id": "v1", "delete": True}])
             self.assertEqual(str(pickle.loads(pickle.dumps(caught.exception))), str(caught.exception))
 
+    def test_write_is_sent_again_after_a_request_timeout(self) -> None:
+        replies = [(200, {"acknowledged": 1, "token": f"{9:016x}"}), (408, create_error("request_timeout"))]
+        url = self.start_router(lambda body: replies.pop() if body else (200, {"status": "ok"}))
+        feeddb.Client(url).write([{"collection": "videos", "id": "v1", "delete": True}])
+        self.assertEqual(replies, [])
+
     def test_query_fails_over_to_another_region(self) -> None:
         urls = [self.start_router(lambda _: None), self.start_router(lambda _: (503, create_error("not_ready")))]
         client = feeddb.Client(urls, fallback_urls=self.start_router(lambda _: (200, COMPLETE_ANSWER)))

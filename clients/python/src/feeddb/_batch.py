@@ -17,6 +17,8 @@ MAX_BATCH_BYTES = (8 << 20) - (64 << 10)
 
 _ORDERED_KEYS = ("set", "initial", "add", "remove", "delete", "restore")
 
+RETRYABLE_CLIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+
 
 class _StoredOpId(str):
     """The op_id that a failed write has left in an op. op_ids has one for each time that the op was in the write."""
@@ -140,7 +142,7 @@ def record_response(ops: list[PendingOp], response: Response) -> None:
     for index, pending in enumerate(ops):
         if error and not failures:
             is_client_error = error.status < HTTPStatus.INTERNAL_SERVER_ERROR
-            is_retryable = not is_client_error or error.status == HTTPStatus.TOO_MANY_REQUESTS
+            is_retryable = not is_client_error or error.status in RETRYABLE_CLIENT_STATUSES
             pending.record_failure(error, is_client_error or error.code == "not_ready", is_retryable)
         elif error and (failure := failures.get(index)):
             cause = ApiError(error.status, failure["code"], failure.get("message") or error.message)
