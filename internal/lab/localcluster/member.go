@@ -77,7 +77,7 @@ func (l *launcher) startMemberLocked(m *member) error {
 		return errStopping
 	}
 	command, logPath := exec.Command(l.options.Binary, m.arguments...), l.getLogPath(m.node.ID)
-	assignment := l.assignCores(m.node.HasRole(shardmap.RoleRouter))
+	assignment := l.assignCores(m)
 	command.Env = slices.Concat(assignment.listVariables(), os.Environ(), l.options.Environment)
 	started, err := startProcess(command, logPath, assignment, func(state *os.ProcessState) {
 		l.options.Logger.Error("node exited", "node", m.node.ID, "status", state.String(), "log", logPath)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/server/scheduling"
 )
 
@@ -20,11 +21,17 @@ type coreAssignment struct {
 	inheritedPolicy *scheduling.Policy
 }
 
-func (l *launcher) assignCores(isRouter bool) coreAssignment {
+func (l *launcher) assignCores(m *member) coreAssignment {
+	isRouter, nodeIndex := m.node.HasRole(shardmap.RoleRouter), 0
+	for index := 0; index < len(l.members) && l.members[index] != m; index++ {
+		if l.members[index].node.HasRole(shardmap.RoleRouter) == isRouter {
+			nodeIndex++
+		}
+	}
 	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(l.options.ReservedCores, core) })
 	assignment := coreAssignment{
 		share: scheduling.CoreShare{CoreCount: initialProcessorCount, NodeCount: l.layout.countInitialNodes()},
-		cores: selectCores(isRouter, cores),
+		cores: l.layout.selectCores(isRouter, nodeIndex, cores),
 	}
 	if l.options.AppliesSchedulingPolicy {
 		assignment.inheritedPolicy = new(scheduling.ChoosePolicy(isRouter, assignment.share))
@@ -32,16 +39,34 @@ func (l *launcher) assignCores(isRouter bool) coreAssignment {
 	return assignment
 }
 
-// selectCores gives routers a third of the cores, so that the background work of storage nodes does not make them late.
-func selectCores(isRouter bool, cores []int) []int {
-	switch {
-	case len(cores) < scheduling.LargeCoreCount:
+// A node that stays on a few cores keeps its processor caches, as on a machine of its own. journal/top-tier.md has the measurements.
+const coresPerRouter, coresPerStorageGroup = 2, 3
+
+// selectCores separates routers from storage nodes, whose background work would make them late.
+// nodeIndex counts the routers, or else the other nodes.
+func (l *layout) selectCores(isRouter bool, nodeIndex int, cores []int) []int {
+	if len(cores) < scheduling.LargeCoreCount {
 		return cores
-	case isRouter:
-		return cores[:len(cores)/3]
-	default:
-		return cores[len(cores)/3:]
 	}
+	routerCount := len(Regions) * l.RoutersPerRegion
+	routerCores, routerGroupCount := cores[:len(cores)/3], 1
+	if ownCoreCount := routerCount * coresPerRouter; ownCoreCount >= len(routerCores) && 2*ownCoreCount <= len(cores) {
+		routerCores, routerGroupCount = cores[:ownCoreCount], routerCount
+	}
+	if isRouter {
+		return selectGroup(routerCores, routerGroupCount, nodeIndex)
+	}
+	storageCores := cores[len(routerCores):]
+	if l.countInitialNodes()-routerCount < 2*len(storageCores) {
+		return storageCores
+	}
+	return selectGroup(storageCores, len(storageCores)/coresPerStorageGroup, nodeIndex)
+}
+
+// selectGroup divides cores into groupCount ranges, which nodes take in turn.
+func selectGroup(cores []int, groupCount, nodeIndex int) []int {
+	group := nodeIndex % groupCount
+	return cores[group*len(cores)/groupCount : (group+1)*len(cores)/groupCount]
 }
 
 // listVariables returns "NAME=value" pairs for the node's environment.
