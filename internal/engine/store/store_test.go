@@ -270,7 +270,10 @@ func TestEntitiesWithEqualKeyHashStayApart(t *testing.T) {
 	}
 	for expectedLength, id := range [][]byte{purged, other} {
 		lists, err := s.ReadLists(0, id, []schema.FieldID{crdttest.FieldFollows}, nil, func() {})
-		if assertion.RequireNoError(t, err); lists[0].Len() != expectedLength {
+		if expectedError := []error{query.ErrViewerNotFound, nil}[expectedLength]; err != expectedError {
+			t.Errorf("entity %x: error = %v, expected %v", id, err, expectedError)
+		}
+		if err == nil && lists[0].Len() != expectedLength {
 			t.Errorf("entity %x has %d follows, expected %d", id, lists[0].Len(), expectedLength)
 		}
 	}

@@ -89,7 +89,7 @@ func sumSizes(rules []*rule) (sizeBytes int) {
 
 // RecordOutcome reports whether the copy proved all shards that it searched. Failures decide what it loads.
 func (s *Search) RecordOutcome(isProven bool, now time.Time) {
-	s.proofRate.recordOutcome(isProven)
+	s.proofRate.recordOutcome(isProven, s.yieldCount)
 	if isProven {
 		return
 	}

@@ -15,10 +15,12 @@ const (
 	probeInterval = 8
 	// The cost of a search that proves nothing, in calls. With a viewer it includes a second lookup.
 	failedSearchCalls, failedViewerSearchCalls = 0.5, 1.5
+	// callsPerYield adds the time of a long search, which the storage nodes then spend again.
+	callsPerYield = 8
 )
 
 // proofRate tracks how often the copy fails to prove the pages of one shape of query. Concurrent updates may be lost.
-type proofRate struct{ failureRate, skipCount atomic.Int32 }
+type proofRate struct{ failureRate, yieldRate, skipCount atomic.Int32 }
 
 // proofRates is a hash table of shapes. Those that collide share a rate.
 type proofRates [proofRateCount]proofRate
@@ -39,15 +41,22 @@ func (r *proofRate) isWorthSearching(nodeCount int, hasViewer bool) bool {
 	if hasViewer {
 		failureCalls = failedViewerSearchCalls
 	}
+	failureCalls += callsPerYield * float64(r.yieldRate.Load()) / fullRate
 	return (1-failureShare)*float64(nodeCount) >= failureShare*failureCalls || r.skipCount.Add(1)%probeInterval == 0
 }
 
-func (r *proofRate) recordOutcome(isProven bool) {
-	rate, target := r.failureRate.Load(), int32(fullRate)
+func (r *proofRate) recordOutcome(isProven bool, yieldCount int) {
 	if isProven {
-		target = 0
+		updateAverage(&r.failureRate, 0)
+		return
 	}
-	if step := (target - rate) / 32; step != 0 {
-		r.failureRate.Store(rate + step)
+	updateAverage(&r.failureRate, fullRate)
+	updateAverage(&r.yieldRate, int32(yieldCount*fullRate))
+}
+
+func updateAverage(average *atomic.Int32, sample int32) {
+	previous := average.Load()
+	if step := (sample - previous) / 32; step != 0 {
+		average.Store(previous + step)
 	}
 }

@@ -15,8 +15,9 @@ import (
 
 const (
 	// maxYields ends a search after about 4 ms. The storage nodes have more cores for it.
-	maxYields   = 16
-	maxAttempts = 3
+	maxYields    = 16
+	maxHitsBytes = 4 << 20
+	maxAttempts  = 3
 )
 
 // Search runs one query on a Copy. It is not safe for concurrent use. The zero value is ready for Begin, and can be reused.
@@ -89,10 +90,10 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 			coverage.MaxLag = s.view.currentLag
 		}
 		coverage.MaxLag += max(now.Sub(s.view.createdAt), 0)
-		s.scope, s.yieldCount = query.Scope{Shards: coverage.Serving, Limit: limit, ViewerLists: lists, Yield: s.scope.Yield}, 0
+		s.scope, s.yieldCount = query.Scope{Shards: coverage.Serving, Limit: limit, ViewerLists: lists, MaxBytes: maxHitsBytes, Yield: s.scope.Yield}, 0
 		s.hits.Reset()
 		if err := s.index.Search(s.plan, &s.scope, &s.hits); err != nil {
-			s.proofRate.recordOutcome(false)
+			s.proofRate.recordOutcome(false, s.yieldCount)
 			break
 		}
 		if s.view.generation == s.copy.generation.Load() {
@@ -173,17 +174,18 @@ func (s *Search) restrictByTerms(shards shard.Set, terms []uint64, last *query.H
 	if shards.IsEmpty() {
 		return shards
 	}
+	minScore := s.plan.Profile.MinScore()
 	s.matchedRules = s.trie.appendSubsets(s.matchedRules[:0], terms)
 	for _, rule := range s.matchedRules {
 		if rule.phrases != "" && rule.phrases != string(s.plan.Text) {
 			continue
 		}
-		if !s.view.getHighestBound(rule).mayPrecede(last, boost) {
+		if !s.view.getHighestBound(rule).mayPrecede(last, boost, minScore) {
 			rule.markUsed()
 			return shard.Set{}
 		}
 		for index := range s.view.tails {
-			if proven := &s.view.tails[index]; !proven.getBound(rule.id).mayPrecede(last, boost) {
+			if proven := &s.view.tails[index]; !proven.getBound(rule.id).mayPrecede(last, boost, minScore) {
 				shards = shards.Subtract(proven.shards)
 			}
 		}

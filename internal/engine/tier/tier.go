@@ -51,7 +51,8 @@ func selectHigher(a, b bound) bound {
 }
 
 // mayPrecede reports whether an entity of the tail, with boost, could precede last. A nil last is the end of a short page.
-func (b bound) mayPrecede(last *query.Hit, boost float64) bool {
+// No base score is below minScore.
+func (b bound) mayPrecede(last *query.Hit, boost, minScore float64) bool {
 	switch score := b.score + boost; {
 	case b.score == emptyTail.score:
 		return false
@@ -60,7 +61,7 @@ func (b bound) mayPrecede(last *query.Hit, boost float64) bool {
 	case score < last.Score:
 		return false
 	default: // A lower base score with any id also ties, if the addition rounds it up.
-		return !b.follows(b.score, last.ID) || math.Nextafter(b.score, math.Inf(-1))+boost == score
+		return !b.follows(b.score, last.ID) || (b.score > minScore && math.Nextafter(b.score, minScore)+boost == score)
 	}
 }
 

@@ -17,7 +17,7 @@ var (
 	ErrProfileNotReady = errors.New("rank profile is not indexed")
 	// ErrSchemaUnknown means that the plan names a collection or field that this node does not know yet.
 	ErrSchemaUnknown = errors.New("collection or field is unknown to this node")
-	// ErrAnswerTooLarge means that the hits exceed api.MaxAnswerBytes.
+	// ErrAnswerTooLarge means that the hits exceed Scope.MaxBytes.
 	ErrAnswerTooLarge = errors.New("hits exceed the size limit of an answer")
 	// ErrViewerNotFound means that the viewer was never written, or is purged.
 	ErrViewerNotFound = errors.New("viewer is unknown or purged")
@@ -84,6 +84,7 @@ type Scope struct {
 	MinScore    float64
 	HasMinScore bool
 	ViewerLists []KeyList
+	MaxBytes    int       // Of the hits. 0 means no limit.
 	Deadline    time.Time // Zero means none.
 	// Yield, if not nil, is called by a long search about every 250 µs, with no lock held,
 	// so that the caller can run short searches first.

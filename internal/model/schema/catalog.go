@@ -85,6 +85,14 @@ func (p *RankProfile) Score(weightedSum float64, unixMicros int64) (score float6
 	return score
 }
 
+// MinScore returns a lower bound of Score.
+func (p *RankProfile) MinScore() float64 {
+	if p.HalfLife > 0 {
+		return math.Inf(-1)
+	}
+	return 0
+}
+
 // Collection is one version of a collection's schema.
 type Collection struct {
 	ID       CollectionID  `json:"id"`

@@ -60,6 +60,13 @@ func (g *Gather) mergeWithLists(lookup *stream.Coverage) {
 		g.isTierDue, g.tier.stale, g.tier.maxLag = false, g.tier.stale.Union(lookup.Stale), max(g.tier.maxLag, lookup.MaxLag)
 		return
 	}
+	switch {
+	case g.tier.merged.IsEmpty():
+		g.isTierDue = false
+	case g.isMostlyUnproven(unproven):
+		g.TopTier.RecordOutcome(false)
+		g.isTierDue = false
+	}
 	g.dropShards(g.merged)
 	g.viewerLists, g.isLookupPending, g.result.IsViewerFound = g.viewerLists[:0], true, false
 	for index := range g.attempts {
@@ -81,6 +88,8 @@ func (g *Gather) mergeTier() {
 	case last == nil:
 	case unproven.IsEmpty(): // Failures of the calls for other shards cannot lower this page.
 		g.hasMinScore, g.minScore = true, last.Score
+	case g.isMostlyUnproven(unproven):
+		unproven = g.tier.merged
 	default:
 		// A failed call takes its node's hits from the page. The shards that are not called must stay proven then.
 		g.searchTier(2*g.Limit + slackHits)
@@ -91,6 +100,11 @@ func (g *Gather) mergeTier() {
 		unproven = g.TopTier.FindUnproven(g.tier.merged, last)
 	}
 	g.dropShards(unproven)
+}
+
+// isMostlyUnproven reports whether a further search would save too few calls to be worth its cost.
+func (g *Gather) isMostlyUnproven(unproven shard.Set) bool {
+	return 4*unproven.Len() > 3*g.tier.merged.Len()
 }
 
 // searchTier merges the outstanding shards that the top tier serves, and returns those that it does not prove.

@@ -24,7 +24,7 @@ type QueryRequest struct {
 	ExcludeStale bool
 	QueryID      uint64 // Random, and the same in all calls of one query.
 	IsHedge      bool
-	// Scope travels without Deadline and Yield. For a lookup, its Shards include the viewer's.
+	// Scope travels without MaxBytes, Deadline and Yield. For a lookup, its Shards include the viewer's.
 	Scope query.Scope
 	// Viewer makes the node read the lists, search with them instead of Scope.ViewerLists, and
 	// return them. If it cannot read the viewer's shard, it returns only its coverage.

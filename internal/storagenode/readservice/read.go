@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -55,7 +56,7 @@ func (s *Service) handleQuery(c call, yield yieldFunc) {
 		return
 	}
 	scope := &state.request.Scope
-	scope.Deadline = request.Received.Add(state.request.TimeLeft)
+	scope.Deadline, scope.MaxBytes = request.Received.Add(state.request.TimeLeft), api.MaxAnswerBytes
 	state.isLong, state.requestedShards = false, scope.Shards
 	scope.Yield = func() {
 		if !state.isLong {

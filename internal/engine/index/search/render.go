@@ -1,7 +1,6 @@
 package search
 
 import (
-	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -33,7 +32,7 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 		if minSizeBytes == 0 {
 			minSizeBytes = s.measureHits()
 		}
-		if max(minSizeBytes, len(hits.Data)) > api.MaxAnswerBytes {
+		if s.scope.MaxBytes > 0 && max(minSizeBytes, len(hits.Data)) > s.scope.MaxBytes {
 			return query.ErrAnswerTooLarge
 		}
 		s.timer.chargeTime(2 * len(rendered.JSON))
