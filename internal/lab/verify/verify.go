@@ -80,7 +80,9 @@ func startCluster(ctx context.Context, options Options) (*localcluster.Cluster, 
 	defer cancel()
 	cluster := options.Cluster
 	cluster.Directory, cluster.AnyPorts = filepath.Join(options.Directory, "cluster"), true
-	cluster.ServerArguments = []string{"--retry-window=" + retryWindow.String(), "--rebuild-timeout=" + scenario.RebuildTimeout.String()}
+	cluster.ServerArguments = []string{
+		"--retry-window=" + retryWindow.String(), "--rebuild-timeout=" + scenario.RebuildTimeout.String(), fmt.Sprint("--top-tier-mib=", traffic.TopTierMiB),
+	}
 	return localcluster.Start(ctx, cluster)
 }
 

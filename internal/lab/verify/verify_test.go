@@ -49,7 +49,11 @@ func requireSafety(t *testing.T, report *audit.Report) {
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
 	options := newTestOptions(t, clustertest.BuildBinary(t), "split-three-way", "unreplicated-disk", "old-voter", "kill-all")
-	requireSafety(t, runVerifier(t, options))
+	report := runVerifier(t, options)
+	requireSafety(t, report)
+	if report.TopTierProofs == 0 || report.TopTierPartialProofs == 0 {
+		t.Errorf("the top tier proved %d whole answers and %d in part, expected some of each", report.TopTierProofs, report.TopTierPartialProofs)
+	}
 }
 
 func TestRemoteClusterIsRecordedOverTLS(t *testing.T) {
@@ -79,6 +83,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.ServeFromOldDisk, "slow-catch-up", audit.CatchUp},
 		{mutation.VoteFromOldDisk, "old-voter", audit.SchemaRefusal},
 		{mutation.GiveUpDeadNode, "rebuild-after-disk-loss", audit.Freshness},
+		{mutation.NeverRaiseBound, "kill-node", audit.Freshness},
+		{mutation.LoseRemoval, "kill-node", audit.Deletion},
+		{mutation.NeverAgeProof, "split-router", audit.LagBound},
+		{mutation.ReplyBeforeCopyHasWrite, "no-fault", audit.ReadYourWrites},
 	} {
 		t.Run(testCase.bug.Name, func(t *testing.T) {
 			t.Parallel()

@@ -22,6 +22,8 @@ type auditor struct {
 	entities    map[string]*entity
 	groups      map[string][]*entity
 	collections map[string]*collectionHistory
+	// groupedEntities holds the entities of all groups.
+	groupedEntities []*entity
 }
 
 // CheckHistory checks every event of recorded.

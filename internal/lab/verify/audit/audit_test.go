@@ -73,6 +73,10 @@ var testCases = []struct {
 		f.advanceSeconds(6)
 		f.addQuery(newAnswer(0o1, "v0"))
 	}},
+	{"a page by serial is complete", noViolation, func(f *fixture) { f.addSerialQuery(4, 3) }},
+	{"a page by serial skips an entity", Freshness, func(f *fixture) { f.addSerialQuery(4, 2) }},
+	{"a page by serial ends early", Freshness, func(f *fixture) { f.addSerialQuery(4) }},
+	{"a page by serial starts before page_after", Ranking, func(f *fixture) { f.addSerialQuery(5, 4) }},
 	{"a stale shard is further behind than max_lag_ms", LagBound, func(f *fixture) {
 		f.advanceSeconds(61)
 		f.addQuery(markStale(newAnswer(0, "")))

@@ -161,7 +161,8 @@ func (a *auditor) checkAbsence(r *read, target *entity, promise requirement, pos
 		minimumTotal += included.amount
 	}
 	hitCount := len(r.Hits)
-	mayRankLower := hitCount > 0 && hitCount == r.request.Limit && computeScore(r.weight, minimumTotal) <= r.Hits[hitCount-1].Score+scoreTolerance
+	mayRankLower := !r.isRankedBySerial() && hitCount > 0 && hitCount == r.request.Limit &&
+		computeScore(r.weight, minimumTotal) <= r.Hits[hitCount-1].Score+scoreTolerance
 	return a.assert(promise.check, mayRankLower || !slices.ContainsFunc(required, (*op).makesVisible), r.Event,
 		"shard %d with max_lag_ms %d is not listed as missing, yet %s is absent despite %d ops, the last being %v",
 		target.shard, r.MaxLagMS, target.id, len(required), required[len(required)-1])

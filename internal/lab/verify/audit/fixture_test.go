@@ -98,6 +98,22 @@ func (f *fixture) addQuery(answer api.QueryResponse) *history.Event {
 	return f.addExchange(history.KindQuery, request, http.StatusOK, answer)
 }
 
+// addSerialQuery writes the entities with serials 2 to 5, and 6 s later shows some as the page of two that follows the last.
+func (f *fixture) addSerialQuery(shownSerials ...int) {
+	for serial := 2; serial <= 5; serial++ {
+		update := newUpdate(0)
+		update.ID, update.Set[history.FieldSerial] = "e"+strconv.Itoa(serial), serial
+		f.addWrite("", update)
+	}
+	f.advanceSeconds(6)
+	answer := newAnswer(0, "")
+	for _, serial := range shownSerials {
+		answer.Hits = append(answer.Hits, api.Hit{ID: "e" + strconv.Itoa(serial), Score: computeScore(1, int64(serial)), Fields: newAnswer(0o1, "v0").Hits[0].Fields})
+	}
+	request := api.QueryRequest{RankProfile: history.ProfileNewest, Limit: 2, PageAfter: &api.PageAfter{Score: computeScore(0.5, 9)}}
+	f.addExchange(history.KindQuery, request, http.StatusOK, answer)
+}
+
 func (f *fixture) addEntityRead(answer api.QueryResponse) *history.Event {
 	return f.addExchange(history.KindGetEntity, nil, http.StatusOK, api.EntityResponse{ID: entityID, Fields: answer.Hits[0].Fields, Coverage: answer.Coverage})
 }

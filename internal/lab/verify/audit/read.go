@@ -51,7 +51,11 @@ func (a *auditor) checkRead(event *history.Event) {
 	a.report.Reads++
 	a.report.ReadsWithMissing += min(1, len(r.MissingShards))
 	a.report.ReadsWithStale += min(1, len(r.StaleShards))
+	a.countTopTierUse(r)
 	candidates := a.listCandidates(r)
+	if r.isRankedBySerial() {
+		candidates = a.selectPageRange(r, candidates)
+	}
 	a.checkDeadline(r)
 	a.checkCoverageFormat(r, candidates)
 	a.checkCoverageCause(r)
@@ -87,8 +91,11 @@ func (a *auditor) decodeEntityRead(r *read) bool {
 	return true
 }
 
-// listCandidates returns the entities that match the request if they are visible. A request has ids or group sources.
+// listCandidates returns the entities that match the request if they are visible. A request has ids, group sources or neither.
 func (a *auditor) listCandidates(r *read) (candidates []*entity) {
+	if r.request.IDs == nil && r.request.Sources == nil {
+		return a.groupedEntities
+	}
 	for _, id := range r.request.IDs {
 		candidates = append(candidates, a.getEntity(id))
 	}
@@ -166,7 +173,9 @@ func (a *auditor) checkHits(r *read, candidates []*entity) {
 		a.assert(AnswerFormat, hit.Shard == target.shard, r.Event, "hit %s has shard %d; expected %d", hit.ID, hit.Shard, target.shard)
 		a.assert(Ranking, slices.Contains(candidates, target) && !isReturned[hit.ID], r.Event, "hit %s is repeated or does not match", hit.ID)
 		isReturned[hit.ID] = true
-		if r.Exchange.Kind == history.KindQuery {
+		if r.isRankedBySerial() {
+			a.checkSerialScore(r, hit)
+		} else if r.Exchange.Kind == history.KindQuery {
 			total := hit.Fields.Int64(history.FieldTotal)
 			if index == 0 {
 				r.weight = min(max(1, math.Round((math.Exp2(hit.Score)-1)/float64(total))), history.MaxWeight)

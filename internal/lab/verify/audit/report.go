@@ -72,6 +72,8 @@ type Statistics struct {
 	AcknowledgedAttempts, RefusedAttempts, UnknownAttempts, RepeatedAttempts int
 	Reads, ReadsWithMissing, ReadsWithStale                                  int
 	SchemaChanges, SchemaRefusals                                            int
+	// Of the queries that searched a top tier, it proved all shards for TopTierProofs, and some for TopTierPartialProofs.
+	TopTierSearches, TopTierProofs, TopTierPartialProofs int
 	// LateAnswers counts all answers past the deadline plus 10 ms. LateInPauses counts those that were on time without
 	// the recorder's own pauses, and LateAtFaultyRouters those from a router that may have been paused or starting.
 	LateAnswers, LateInPauses, LateAtFaultyRouters int
@@ -124,6 +126,7 @@ func (s *Statistics) print(output io.Writer) {
 	fmt.Fprintf(output, "op attempts: %d acknowledged, %d refused, %d unknown; %d were resends\n",
 		s.AcknowledgedAttempts, s.RefusedAttempts, s.UnknownAttempts, s.RepeatedAttempts)
 	fmt.Fprintf(output, "reads: %d; %d named missing shards, %d named stale shards\n", s.Reads, s.ReadsWithMissing, s.ReadsWithStale)
+	fmt.Fprintf(output, "top tier: %d queries searched it; it proved %d whole answers, and some shards of %d\n", s.TopTierSearches, s.TopTierProofs, s.TopTierPartialProofs)
 	fmt.Fprintf(output, "schema changes: %d accepted, %d refused for lack of a leader\n", s.SchemaChanges, s.SchemaRefusals)
 	fmt.Fprintf(output, "late answers: %d; %d from routers under a fault, %d explained by pauses of the verifier; largest overrun %s\n",
 		s.LateAnswers, s.LateAtFaultyRouters, s.LateInPauses, formatTime(s.MaxOverrun))

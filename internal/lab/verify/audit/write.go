@@ -31,10 +31,11 @@ const (
 )
 
 type entity struct {
-	id    string
-	shard int
-	group string
-	ops   []*op
+	id     string
+	shard  int
+	group  string
+	serial int64
+	ops    []*op
 	// finalStates maps a region to the entity's fields in its final read.
 	finalStates map[string]string
 }
@@ -69,7 +70,9 @@ func (a *auditor) getOp(sent api.Op) *op {
 		return target.ops[index]
 	}
 	if group, ok := sent.Set[history.FieldGroup].(string); ok && target.group == "" {
-		target.group = group
+		serial, _ := sent.Set[history.FieldSerial].(float64)
+		target.group, target.serial = group, int64(serial)
+		a.groupedEntities = append(a.groupedEntities, target)
 		a.groups[group] = append(a.groups[group], target)
 	}
 	created := &op{Op: sent, amount: sent.Increment[history.FieldTotal], cells: listWrittenCells(sent)}

@@ -18,6 +18,16 @@ const (
 	FieldRecent = "recent"
 	// FieldGroup is a keyword that is constant for an entity. Every op that makes the entity visible assigns it.
 	FieldGroup = "group"
+	// FieldSerial is a number that is assigned with FieldGroup. It is unique, and higher for a newer entity.
+	FieldSerial = "serial"
+	// FieldPadding is a JSON value that only takes memory.
+	FieldPadding = "padding"
+)
+
+// The rank profiles.
+const (
+	ProfileTop    = "top"    // By FieldTotal. It is the default.
+	ProfileNewest = "newest" // By FieldSerial, with the weight 1.
 )
 
 // The layout of FieldTotal.
@@ -29,7 +39,7 @@ const (
 // RecentTTL is the ttl of FieldRecent.
 const RecentTTL = 8 * time.Second
 
-// MaxWeight is the highest weight of FieldTotal in the rank profile. Schema changes pick an integer from 1 to it.
+// MaxWeight is the highest weight of FieldTotal in ProfileTop. Schema changes pick an integer from 1 to it.
 const MaxWeight = 64
 
 // StalenessBound is how far behind a shard may be without being named stale.

@@ -3,6 +3,8 @@ package scenario
 // scenarios maps each name to a sequence of steps. A scenario starts on a healthy cluster, and may leave nodes killed
 // and network or disk faults in force.
 var scenarios = map[string]func(*driver){
+	"no-fault": (*driver).sleepPastStalenessBound,
+
 	"kill-node":    killNode,
 	"kill-leader":  killLeader,
 	"kill-region":  killRegion,

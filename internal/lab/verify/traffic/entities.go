@@ -119,11 +119,15 @@ func (p *entityPool) generateOp(random *rand.Rand, target *activeEntity) api.Op 
 
 // newAssignment returns an op that increments one digit of an entity's counter and assigns its register.
 func (p *entityPool) newAssignment(number, digit int) api.Op {
-	return api.Op{
+	op := api.Op{
 		Collection: p.collection, ID: formatEntityID(number), OpID: uuid.Must(uuid.NewV7()).String(),
 		Increment: map[string]int64{history.FieldTotal: 1 << (digit * history.DigitBits)},
-		Set:       map[string]any{history.FieldGroup: formatGroup(number), history.FieldRegister: "v" + strconv.Itoa(digit)},
+		Set:       map[string]any{history.FieldGroup: formatGroup(number), history.FieldSerial: number, history.FieldRegister: "v" + strconv.Itoa(digit)},
 	}
+	if digit == 0 {
+		op.Set[history.FieldPadding] = padding
+	}
+	return op
 }
 
 func (p *entityPool) recordToken(id, token string) {

@@ -26,13 +26,17 @@ func (c *Clients) readEntities(ctx context.Context, random *rand.Rand, target ro
 		c.getEntity(ctx, target, number, deadlineMS, false)
 		return
 	case 2:
-		request.Sources = nil
+		request.Sources, request.Fields, request.Explain = nil, nil, false
 		for range idsPerQuery {
 			request.IDs = append(request.IDs, formatEntityID(c.entities.pickNumber(random)))
 		}
 	case 3:
 		request.Limit = shortLimit
 	}
+	c.sendQuery(ctx, target, c.addQueryOptions(random, request), false)
+}
+
+func (c *Clients) addQueryOptions(random *rand.Rand, request api.QueryRequest) api.QueryRequest {
 	if random.IntN(6) == 0 {
 		request.Stale = api.StaleExclude
 	}
@@ -40,12 +44,15 @@ func (c *Clients) readEntities(ctx context.Context, random *rand.Rand, target ro
 		request.Viewer = &api.Viewer{Collection: c.collection, ID: formatEntityID(c.entities.pickNumber(random))}
 		request.Exclude = &api.Exclude{ViewerFields: []string{history.FieldMembers}}
 	}
-	c.sendQuery(ctx, target, request, false)
+	return request
 }
 
 func newGroupQuery(entityNumber, deadlineMS int) api.QueryRequest {
 	source := api.Source{Field: history.FieldGroup, In: api.Values(formatGroup(entityNumber))}
-	return api.QueryRequest{Sources: []api.Source{source}, Limit: groupSize + 1, DeadlineMS: deadlineMS}
+	return api.QueryRequest{
+		Sources: []api.Source{source}, Limit: groupSize + 1, DeadlineMS: deadlineMS,
+		Fields: []string{history.FieldTotal, history.FieldRegister}, Explain: true,
+	}
 }
 
 // sendQuery reports whether an answer arrived that is not degraded.

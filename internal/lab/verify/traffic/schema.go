@@ -47,7 +47,10 @@ func (c *Clients) changeSchema(ctx context.Context, random *rand.Rand, target ro
 }
 
 func newRankProfiles(weight int) map[string]api.RankProfile {
-	return map[string]api.RankProfile{"top": {Weights: map[string]float64{history.FieldTotal: float64(weight)}}}
+	return map[string]api.RankProfile{
+		history.ProfileTop:    {Weights: map[string]float64{history.FieldTotal: float64(weight)}},
+		history.ProfileNewest: {Weights: map[string]float64{history.FieldSerial: 1}},
+	}
 }
 
 // getSchema returns an empty definition for a collection that does not exist.

@@ -24,6 +24,7 @@ const (
 	writeInterval      = 120 * time.Millisecond
 	readersPerRouter   = 3
 	readInterval       = 100 * time.Millisecond
+	newestInterval     = 50 * time.Millisecond
 	resendInterval     = 100 * time.Millisecond
 	conflictInterval   = 600 * time.Millisecond
 	redeliveryInterval = 1200 * time.Millisecond
@@ -57,8 +58,9 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 	definition := api.Schema{
 		Fields: map[string]api.Field{history.FieldTotal: {Type: "counter"}, history.FieldRegister: {Type: "keyword"},
 			history.FieldMembers: {Type: "set"}, history.FieldGroup: {Type: "keyword"},
+			history.FieldSerial: {Type: "number"}, history.FieldPadding: {Type: "json"},
 			history.FieldRecent: {Type: "set", TTL: history.RecentTTL.String()}},
-		RankProfiles: newRankProfiles(1),
+		RankProfiles: newRankProfiles(1), DefaultRankProfile: history.ProfileTop,
 	}
 	for _, target := range connection.routers {
 		err := PollUntilSuccess(ctx, requestTimeout, func() error { return c.putSchema(ctx, target, collection, "", definition) })
@@ -87,6 +89,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	}
 	startClients(writersPerRouter, writeInterval, c.writeNewOps)
 	startClients(readersPerRouter, readInterval, c.readEntities)
+	startClients(1, newestInterval, c.readNewestEntities)
 	startClients(1, resendInterval, c.resendOps)
 	startClients(1, conflictInterval, c.writeConflict)
 	startClients(1, redeliveryInterval, c.writeRedelivery)

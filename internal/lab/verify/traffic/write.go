@@ -83,6 +83,8 @@ func (c *Clients) writeNewOps(ctx context.Context, random *rand.Rand, target rou
 		c.resends.add(request, time.Duration(random.Int64N(int64(MaxResendDelay))))
 	case 3, 4, 5:
 		c.sendQuery(ctx, target, api.QueryRequest{IDs: ids, DeadlineMS: longDeadlineMS}, false)
+	case 6, 7, 8:
+		c.readNewestEntities(ctx, random, target)
 	}
 }
 

@@ -1,0 +1,43 @@
+package audit
+
+import (
+	"math"
+	"slices"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/lab/verify/history"
+)
+
+// isRankedBySerial reports whether the scores of the read's entities are constant, so that the range of its page is known exactly.
+func (r *read) isRankedBySerial() bool { return r.request.RankProfile == history.ProfileNewest }
+
+// selectPageRange returns those of candidates that a page which is ranked by serial must have if they are visible.
+func (a *auditor) selectPageRange(r *read, candidates []*entity) []*entity {
+	var minSerial int64
+	if len(r.Hits) > 0 && len(r.Hits) == r.request.Limit {
+		minSerial = a.getEntity(r.Hits[len(r.Hits)-1].ID).serial
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate *entity) bool {
+		return candidate.serial < minSerial || candidate.ops[0].attempts[0].Start > r.End ||
+			(r.request.PageAfter != nil && computeScore(1, candidate.serial) > r.request.PageAfter.Score)
+	})
+}
+
+func (a *auditor) checkSerialScore(r *read, hit api.Hit) {
+	expected := computeScore(1, a.getEntity(hit.ID).serial)
+	a.assert(Ranking, math.Abs(hit.Score-expected) <= scoreTolerance, r.Event, "hit %s has score %v; its serial gives %v", hit.ID, hit.Score, expected)
+}
+
+func (a *auditor) countTopTierUse(r *read) {
+	for _, trace := range r.Explain {
+		if trace.Purpose != api.PurposeTopTier {
+			continue
+		}
+		a.report.TopTierSearches++
+		if trace.MergedShards == a.ShardCount {
+			a.report.TopTierProofs++
+		} else if trace.MergedShards > 0 {
+			a.report.TopTierPartialProofs++
+		}
+	}
+}
