@@ -152,6 +152,7 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	nodesPerRegion := f.local.NodesPerRegion // Its default differs from the launcher's.
 	err = errors.Join(err, clearDefaultSizes(flags, &f.local), f.options.Validate(isLocal))
 	f.local.NodesPerRegion = nodesPerRegion
+	f.local.ServerArguments = append(f.options.ListServerArguments(nodesPerRegion), f.local.ServerArguments...)
 	return err
 }
 

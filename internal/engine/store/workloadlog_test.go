@@ -78,8 +78,11 @@ func (l *workloadLog) queueOp(source *workload.Op) {
 	}
 	l.convertChanges(source)
 	l.op.Canonicalize()
-	if source.Kind.IsIncrement() {
+	if source.HasID() {
 		l.op.SetIdentity(source.ID)
+		if !source.Kind.IsIncrement() {
+			l.op.WindowMillis = 5000
+		}
 	}
 	l.timestamp++
 	id := shard.ForEntity(l.op.ID, l.shardCount)

@@ -79,7 +79,7 @@ func (s *session) loadEntities(ctx context.Context, name string, from, to, batch
 	err := s.forEachRange(ctx, s.listEndpoints(), uint32(from), uint32(to), uint32(batchSize)*s.Partition.Count, func(ctx context.Context, connection Connection, start, end uint32) error {
 		ops := make([]workload.Op, 0, batchSize)
 		for _, index := range s.Partition.ListIndexes(start, end) {
-			ops = append(ops, createOp(index))
+			ops = s.workload.AppendLoadOps(ops, createOp(index))
 		}
 		if len(ops) == 0 {
 			return nil

@@ -5,13 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
@@ -23,19 +19,6 @@ var (
 	restartOpRate    = flag.Float64("restart.ops", 100_000, "ops per second before the crash")
 	restartTraffic   = flag.Duration("restart.traffic", 30*time.Second, "duration of those ops")
 )
-
-func evictFromPageCache(directory string) error {
-	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return err
-		}
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
-	})
-}
 
 // BenchmarkNodeRestart kills a process that holds every item in 8 shards and has a log to replay.
 // It measures the time until every shard is current again, and the process's memory. Run it with -benchtime 1x.
@@ -62,7 +45,7 @@ func BenchmarkNodeRestart(b *testing.B) {
 		}
 	}
 	reportMemory("B/item-before")
-	assertion.RequireNoError(b, errors.Join(local.Kill(string(target.ID)), evictFromPageCache(target.DataDirectory)))
+	assertion.RequireNoError(b, errors.Join(local.Kill(string(target.ID)), evictFromPageCache(target.DataDirectory, "")))
 	start := time.Now()
 	assertion.RequireNoError(b, errors.Join(local.Restart(string(target.ID)), local.WaitUntilReady(ctx)))
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")

@@ -24,6 +24,8 @@ type scenario struct {
 	supportsSweep bool
 	// extraFields are loaded with the items of a run that selects the scenario.
 	extraFields workload.ExtraFields
+	// hasRealViewers selects workload.Config.HasRealViewers and small caches for the whole run.
+	hasRealViewers bool
 	// buildPhases may prepare data. rate is in queries per second.
 	buildPhases func(ctx context.Context, s *session, rate float64) ([]phase, error)
 }
@@ -50,6 +52,7 @@ func listScenarios() []scenario {
 		newScenario(StandardScenario, "feeds, searches and five ops per query", (*session).buildStandardPhases).withSweepSupport(),
 		newScenario("parts", "no load, then only the queries, then only the writes", (*session).buildPartPhases),
 		newScenario("overload", "twice --rate, which should be the capacity", (*session).buildOverloadPhases),
+		newRealViewerScenario(),
 	}, listQueryScenarios(), listWriteScenarios(), listFaultScenarios())
 }
 
@@ -93,6 +96,10 @@ func (o *Options) validateScenarios(isLocal bool) error {
 			return fmt.Errorf("scenario %q is not one of those that a sweep can run: %s", name, strings.Join(ListSweepScenarios(), ", "))
 		case (o.Sweep || name != StandardScenario) && len(o.Rates) == 0:
 			return fmt.Errorf("scenario %q requires a rate", name)
+		case scenario.hasRealViewers && !isLocal:
+			return fmt.Errorf("scenario %q evicts the nodes' files from the page cache, which requires a local cluster", name)
+		case !scenario.hasRealViewers && o.hasRealViewers():
+			return fmt.Errorf("scenario %q cannot share a run with real-viewers, which has its own data set and cache sizes", name)
 		case scenario.injectsFaults && (!isLocal || o.Partition.Count > 1):
 			return fmt.Errorf("scenario %q injects faults, which requires a local cluster and one load generator", name)
 		}

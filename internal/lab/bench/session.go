@@ -154,7 +154,7 @@ func (s *session) agreeOnConfig(ctx context.Context) (workload.Config, error) {
 		Options string
 	}
 	own := proposal{
-		workload.Config{Seed: s.Seed, ItemCount: s.ItemCount, Epoch: time.Now(), CollectionSuffix: s.CollectionSuffix, ExtraFields: s.collectExtraFields()},
+		workload.Config{Seed: s.Seed, ItemCount: s.ItemCount, Epoch: time.Now(), CollectionSuffix: s.CollectionSuffix, ExtraFields: s.collectExtraFields(), HasRealViewers: s.hasRealViewers()},
 		fmt.Sprintf("items %d, rates %v, scenarios %v, sweep %t, duration %v, warmup %v", s.ItemCount, s.Rates, s.Scenarios, s.Sweep, s.Duration, s.Warmup),
 	}
 	all, err := exchangeValues(ctx, s, own)

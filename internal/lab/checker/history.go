@@ -212,6 +212,8 @@ func (l *viewerLists) applyOp(op *workload.Op) {
 		l.excluded = append(append(l.excluded, op.Lists.Seen...), op.Lists.Hidden...)
 		l.follows = append(make([]uint32, 0, len(op.Lists.Follows)+listSlack), op.Lists.Follows...)
 		slices.Sort(l.follows)
+	case workload.OpImportSeen:
+		l.excluded = append(l.excluded, op.Lists.Seen...)
 	case workload.OpAddSeen, workload.OpAddHidden:
 		l.excluded = append(l.excluded, op.Element)
 	case workload.OpFollow:

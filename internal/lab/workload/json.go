@@ -56,10 +56,12 @@ func (w *Workload) AppendOpJSON(buffer []byte, op *Op) []byte {
 	}
 	buffer = appendStrings(buffer, `{"collection":"`, collection, `","id":"`)
 	buffer = append(AppendID(buffer, prefix, op.Entity), `",`...)
+	if op.HasID() {
+		buffer = append(appendUUID(append(buffer, `"op_id":"`...), &op.ID), `",`...)
+	}
 	switch op.Kind {
 	case OpView, OpLike, OpHideCount:
-		buffer = appendUUID(append(buffer, `"op_id":"`...), &op.ID)
-		buffer = appendStrings(buffer, `","increment":{"`, CounterNames[op.Kind], `":`)
+		buffer = appendStrings(buffer, `"increment":{"`, CounterNames[op.Kind], `":`)
 		buffer = strconv.AppendUint(buffer, uint64(op.Amount), 10)
 	case OpUpload:
 		buffer = w.appendUpload(buffer, op.Entity)
@@ -79,6 +81,8 @@ func (w *Workload) AppendOpJSON(buffer []byte, op *Op) []byte {
 		buffer = appendIDMember(append(buffer, `"add":{`...), "follows", CreatorPrefix, op.Lists.Follows...)
 		buffer = appendIDMember(buffer, "hidden", ItemPrefix, op.Lists.Hidden...)
 		buffer = appendIDMember(buffer, "seen", ItemPrefix, op.Lists.Seen...)
+	case OpImportSeen:
+		buffer = appendIDMember(append(buffer, `"add":{`...), "seen", ItemPrefix, op.Lists.Seen...)
 	}
 	return append(closeList(buffer, '}'), '}')
 }

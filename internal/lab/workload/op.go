@@ -33,6 +33,8 @@ const (
 	OpFollow
 	OpUnfollow
 	OpCreateViewer
+	// OpImportSeen adds Lists.Seen to a viewer that an OpCreateViewer has created.
+	OpImportSeen
 )
 
 // IsIncrement reports whether the kind increments a counter.
@@ -51,11 +53,14 @@ type Op struct {
 	Element uint32
 	// Amount is what an increment adds. It is 1 in the standard workload.
 	Amount uint32
-	// ID is the UUIDv7 of an increment.
+	// ID is the UUIDv7 of an increment, and is optional for other ops.
 	ID [16]byte
-	// Lists is set for OpCreateViewer.
+	// Lists is set for OpCreateViewer and OpImportSeen.
 	Lists *ViewerLists
 }
+
+// HasID reports whether the op has an op id.
+func (o *Op) HasID() bool { return o.ID != [16]byte{} }
 
 // NewCreateViewerOp returns the op that stores a viewer's initial sets.
 func (w *Workload) NewCreateViewerOp(viewer uint32) Op {
@@ -64,17 +69,20 @@ func (w *Workload) NewCreateViewerOp(viewer uint32) Op {
 
 // NewIncrementOp returns an increment by 1 with a new op id.
 func NewIncrementOp(random *Random, kind OpKind, item uint32, now time.Time) Op {
-	op := Op{Kind: kind, Entity: item, Amount: 1}
-	binary.BigEndian.PutUint64(op.ID[:], uint64(now.UnixMilli())<<16|0x7000|random.Uint64()>>52)
-	binary.BigEndian.PutUint64(op.ID[8:], 1<<63|random.Uint64()>>2)
-	return op
+	return Op{Kind: kind, Entity: item, Amount: 1, ID: drawOpID(random, now)}
+}
+
+func drawOpID(random *Random, now time.Time) (id [16]byte) {
+	binary.BigEndian.PutUint64(id[:], uint64(now.UnixMilli())<<16|0x7000|random.Uint64()>>52)
+	binary.BigEndian.PutUint64(id[8:], 1<<63|random.Uint64()>>2)
+	return id
 }
 
 // DrawOp returns the next op of the standard mix. The caller sets Entity of an OpUpload to an
 // unused item index.
 func (w *Workload) DrawOp(random *Random, now time.Time) Op {
 	switch permille := random.Uint32N(1000); {
-	case permille < 770:
+	case permille < viewPermille:
 		return NewIncrementOp(random, OpView, w.DrawPopularItem(random, now), now)
 	case permille < 850:
 		return NewIncrementOp(random, OpLike, w.DrawPopularItem(random, now), now)

@@ -26,6 +26,7 @@ const (
 	purposeViewerAudience
 	purposeRareTopics
 	purposeTrendMember
+	purposeSeenImport
 )
 
 func (w *Workload) deriveRandom(purpose purpose, index uint64) Random {

@@ -59,7 +59,11 @@ func (w *Workload) GenerateViewerLists(viewer uint32) *ViewerLists {
 	// The limits that depend on ItemCount keep feeds from being empty on data sets below 200,000 items.
 	followCount := random.drawListLength(100, min(2000, int(w.creators.count)/2))
 	hiddenCount := random.drawListLength(20, min(500, w.ItemCount/40))
-	seenCount := random.drawListLength(200, min(5000, w.ItemCount/40))
+	medianSeenCount, maxSeenCount := 200, 5000
+	if w.HasRealViewers {
+		medianSeenCount, maxSeenCount = medianRealSeenCount, maxRealSeenCount
+	}
+	seenCount := random.drawListLength(medianSeenCount, min(maxSeenCount, w.ItemCount/40))
 	return w.generateLists(&random, viewer, followCount, hiddenCount, seenCount, seenCount/2)
 }
 

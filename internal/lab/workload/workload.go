@@ -39,6 +39,8 @@ type Config struct {
 	CollectionSuffix string
 	// ExtraFields is 0 for the standard data set.
 	ExtraFields ExtraFields
+	// HasRealViewers replaces the standard viewers with fewer ones that have 2,500 seen items on average.
+	HasRealViewers bool
 }
 
 // Workload generates one data set and its traffic. It is safe for concurrent use.
@@ -74,6 +76,9 @@ func New(config Config) (*Workload, error) {
 		topics:           newZipf(TopicCount),
 		languages:        newZipf(LanguageCount),
 		words:            newZipf(WordCount),
+	}
+	if config.HasRealViewers {
+		w.ViewerCount = config.ItemCount / itemsPerRealViewer
 	}
 	// A stride near ItemCount/phi spreads consecutive ranks over all ages.
 	stride, inverse := int64(float64(itemCount)/math.Phi), new(big.Int)
