@@ -87,11 +87,11 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	}
 	feed := follower.NewFeed(self.ID, cache)
 	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = feed.Append, feed.AppendPack
-	tiers := readservice.NewTierService(len(cache.Current().Map.Shards), processStart)
+	tiers := readservice.NewTierService(n.storageLoop, len(cache.Current().Map.Shards), processStart)
 	holdReply := func(appliedAt time.Time, send func()) { feed.HoldReply(func() { tiers.HoldReply(appliedAt, send) }) }
 	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
-		Transport: n.transport, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply,
+		Transport: n.transport, Loop: n.storageLoop, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply,
 		ReadMemory: n.readMemory, DiskLimitBytes: n.config.DiskLimitMiB << 20,
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})

@@ -44,6 +44,7 @@ type node struct {
 	credentials *security.Credentials
 	faults      *fault.Injector
 	loop        *eventloop.Loop // Nil without the router role.
+	storageLoop *eventloop.Loop // Nil without the storage role.
 	transport   *transport.Transport
 	meta        *meta.Service
 	router      *router.Router              // Nil without the router role.
@@ -57,7 +58,7 @@ func Run(ctx context.Context, settings config.Node) error {
 	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: http.NewServeMux()}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
-	for _, start := range []func(context.Context) error{n.prepareHeap, n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
+	for _, start := range []func(context.Context) error{n.prepareHeap, n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
 		if err := start(nodeContext); err != nil {
 			fail(err)
 			break
@@ -121,6 +122,14 @@ func (n *node) startLoop(context.Context) (err error) {
 	return err
 }
 
+func (n *node) startStorageLoop(context.Context) (err error) {
+	if n.config.Self.HasRole(shardmap.RoleStorage) {
+		n.storageLoop, err = eventloop.NewWithWatchdog()
+		n.addCloser(n.storageLoop.Close)
+	}
+	return err
+}
+
 // startMeta connects the node to its peers and follows the cluster's metadata.
 func (n *node) startMeta(context.Context) (err error) {
 	if n.faults, err = fault.Open(n.config.FaultDirectory, n.config.Self); err != nil {
@@ -141,7 +150,7 @@ func (n *node) startMeta(context.Context) (err error) {
 	}
 	n.transport, err = transport.New(transport.Options{
 		Self: n.config.Self, Cluster: n.config.Topology.Cluster, ListenAddress: n.config.PeerListen,
-		TLS: n.credentials.PeerTLS, Loop: n.loop,
+		TLS: n.credentials.PeerTLS, Loop: n.loop, StorageLoop: n.storageLoop,
 		Resolve: resolveNode, Faults: n.faults, Logger: n.logger, Registry: n.registry,
 	})
 	if err != nil {

@@ -7,12 +7,16 @@ import (
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 )
 
 const (
 	// maxInlineSize is the size in bytes up to which applying a live batch costs less than waking a goroutine.
-	maxInlineSize     = 4 << 10
+	maxInlineSize     = 16 << 10
 	maxPrefetchedSize = 64 << 10
+	// Executing a batch on the loop saves waking two threads, but no thread reads the sockets meanwhile. So the lane
+	// does that only while batches take under maxBlockingTime on average, and under a third of all time.
+	maxBlockingTime = 2 * time.Millisecond
 )
 
 // lane executes the batches of one replication.Lane in two stages. One goroutine logs and
@@ -20,30 +24,69 @@ const (
 type lane struct {
 	node      *Node
 	id        replication.Lane
-	signal    chan struct{} // Holds a value while the Machine has a batch.
+	task      *eventloop.Task // Runs the log stage. It is woken while the Machine has a batch.
 	committed chan *replication.Batch
 	// queuedCount counts the unfinished batches sent to committed. While it is 0, applier is idle.
 	queuedCount atomic.Int32
 	applier     *applier
+
+	// Used only by task: moving averages of the time in executeBatch and of the time between its starts.
+	meanDuration, meanInterval time.Duration
+	lastStart                  time.Time
 }
 
-func newLane(node *Node, id replication.Lane, pacer *pacer) *lane {
+func newLane(node *Node, id replication.Lane, loop *eventloop.Loop, pacer *pacer) *lane {
 	return &lane{
 		node: node, id: id, applier: newApplier(pacer),
-		signal: make(chan struct{}, 1), committed: make(chan *replication.Batch, replication.MaxTakenBatches),
+		task: loop.NewTask(), committed: make(chan *replication.Batch, replication.MaxTakenBatches),
 	}
 }
 
 func (l *lane) runLogStage() {
-	for waitFor(l.node, l.signal) {
-		switch batch := l.commitBatch(); {
+	for l.node.ctx.Err() == nil {
+		switch batch := l.takeBatch(); {
 		case batch == nil:
-		case l.id == replication.LaneLive && len(batch.Record) <= maxInlineSize && l.queuedCount.Load() == 0:
-			l.finishBatch(batch)
+			l.task.Wait(time.Time{})
+		case l.mayBlockLoop(batch):
+			l.executeBatch(batch)
 		default:
-			l.queuedCount.Add(1)
-			l.committed <- batch
+			l.task.RunBlocking(func() { l.executeBatch(batch) })
 		}
+	}
+}
+
+func (l *lane) mayBlockLoop(batch *replication.Batch) bool {
+	return len(batch.Record) <= maxInlineSize && l.meanDuration <= min(maxBlockingTime, l.meanInterval/3)
+}
+
+func (l *lane) recordExecution(start time.Time) {
+	l.meanDuration += (time.Since(start) - l.meanDuration) / 8
+	l.meanInterval += (min(start.Sub(l.lastStart), replication.TickInterval) - l.meanInterval) / 8
+	l.lastStart = start
+}
+
+func (l *lane) takeBatch() *replication.Batch {
+	n := l.node
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.stopCause != nil || !n.machine.HasBatch(l.id) {
+		return nil
+	}
+	batch := n.machine.TakeBatch(l.id)
+	n.scheduleDrain(n.drainMachine(n.uptime.Elapsed()))
+	return batch
+}
+
+func (l *lane) executeBatch(batch *replication.Batch) {
+	defer l.recordExecution(time.Now())
+	switch {
+	case !l.commitBatch(batch):
+	case l.id == replication.LaneLive && len(batch.Record) <= maxInlineSize && l.queuedCount.Load() == 0:
+		l.task.YieldToFlushes() // The confirmations leave first.
+		l.finishBatch(batch)
+	default:
+		l.queuedCount.Add(1)
+		l.committed <- batch
 	}
 }
 
@@ -58,29 +101,15 @@ func (l *lane) runApplyStage() {
 	}
 }
 
-// commitBatch logs the next batch and returns it, or nil if it committed none.
-func (l *lane) commitBatch() (batch *replication.Batch) {
-	n := l.node
-	n.update(func(time.Duration) {
-		batch = n.machine.TakeBatch(l.id)
-		select {
-		case <-l.signal: // It announced this batch.
-		default:
-		}
-	})
-	if batch == nil {
-		return nil
-	}
-	startedAt := time.Now()
+// commitBatch logs a batch. It returns false if the node has stopped.
+func (l *lane) commitBatch(batch *replication.Batch) bool {
+	n, startedAt := l.node, time.Now()
 	if err := n.storage.Log(batch); err != nil {
 		n.fail(err)
-		return nil
+		return false
 	}
 	n.metrics.commitSeconds.Observe(time.Since(startedAt).Seconds())
-	if !n.update(func(now time.Duration) { n.machine.Commit(now, batch) }) {
-		return nil
-	}
-	return batch
+	return n.update(func(now time.Duration) { n.machine.Commit(now, batch) })
 }
 
 func (l *lane) finishBatch(batch *replication.Batch) {

@@ -2,7 +2,8 @@
 // and handles the node's writes.
 //
 // Every input runs on the goroutine that produced it, under one mutex, and never blocks there.
-// Each lane of the Machine has two goroutines that execute its batches.
+// Live writes and replication messages are tasks of one event loop, so that a wakeup of one thread handles all
+// that have arrived and then writes once to each peer. journal/write-rounds.md has the measurements.
 package storagenode
 
 import (
@@ -29,6 +30,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 	"github.com/feeddb/feeddb/internal/storagenode/storage"
@@ -54,6 +56,7 @@ type Options struct {
 	Self      shardmap.Node
 	Directory string
 	Transport *transport.Transport
+	Loop      *eventloop.Loop // The StorageLoop of Transport.
 	// Meta must already hold a state.
 	Meta *meta.Cache
 	// StoreOptions supplies the store's tuning. Open sets the fields that this struct and Meta determine.
@@ -86,7 +89,8 @@ type Node struct {
 	correctedStart atomic.Int64
 	truncateBefore atomic.Uint64 // A wal.Location.
 
-	lanes            [2]*lane // Indexed by replication.Lane.
+	lanes            [2]*lane        // Indexed by replication.Lane.
+	drainTask        *eventloop.Task // Drains the Machine after queueInput, and at its deadlines.
 	truncationSignal chan struct{}
 	activitySignal   chan struct{} // Ends the wait of an idle node for its next tick.
 	readSlots        chan struct{} // Bounds the fetches being served.
@@ -102,8 +106,7 @@ type Node struct {
 	machine         *replication.Machine
 	stopCause       error
 	isSkippingTicks bool
-	timer           *time.Timer // Fires at timerAt, the last result of Machine.NextDeadline.
-	timerAt         time.Duration
+	drainAt         time.Duration // drainTask runs by this time. 0 means that it waits without a deadline.
 }
 
 // Open recovers the node's log and store, and starts replicating. Its shards enter Coverage as they catch up.
@@ -118,7 +121,8 @@ func Open(options Options) (*Node, error) {
 		truncationSignal: make(chan struct{}, 1), activitySignal: make(chan struct{}, 1),
 		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
-	n.lanes = [...]*lane{newLane(n, replication.LaneLive, nil), newLane(n, replication.LaneBulk, &n.pacer)}
+	n.drainTask = options.Loop.NewTask()
+	n.lanes = [...]*lane{newLane(n, replication.LaneLive, options.Loop, nil), newLane(n, replication.LaneBulk, nil, &n.pacer)}
 	if err := n.openStorage(state); err != nil {
 		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
 	}
@@ -136,8 +140,9 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(methodShortage, n.handleShortage)
 	options.Transport.Handle(storageapi.MethodCheckSchema, func(request *transport.Request) { n.serveInBackground(request, n.checkSchema) })
 	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
+	n.startTask(n.drainTask, n.runDrains)
 	for _, lane := range n.lanes {
-		n.goroutines.Go(lane.runLogStage)
+		n.startTask(lane.task, lane.runLogStage)
 		n.goroutines.Go(lane.runApplyStage)
 	}
 	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking, n.runErasures} {
@@ -183,44 +188,6 @@ func (n *Node) followState(state *meta.State) {
 	}
 }
 
-// update gives the Machine one input and performs the resulting actions.
-// It returns false, without calling input, if the node has stopped.
-func (n *Node) update(input func(now time.Duration)) bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.stopCause != nil {
-		return false
-	}
-	now := n.uptime.Elapsed()
-	input(now)
-	n.machine.Drain(now, n.performActions)
-	for _, lane := range n.lanes {
-		if n.machine.HasBatch(lane.id) {
-			concurrency.TrySend(lane.signal)
-		}
-	}
-	if n.isSkippingTicks && !n.machine.IsIdle() {
-		n.isSkippingTicks = false
-		concurrency.TrySend(n.activitySignal)
-	}
-	n.setTimer(now)
-	return true
-}
-
-func (n *Node) setTimer(now time.Duration) {
-	next := n.machine.NextDeadline()
-	switch {
-	case next == n.timerAt:
-	case next == 0:
-		n.timer.Stop()
-	case n.timer == nil:
-		n.timer = time.AfterFunc(next-now, func() { n.update(func(time.Duration) {}) })
-	default:
-		n.timer.Reset(next - now)
-	}
-	n.timerAt = next
-}
-
 func (n *Node) performActions(actions *replication.Actions) {
 	if actions.Freshness != nil {
 		n.publishClock() // A node that started with a wrong clock can enter service before its next tick.
@@ -255,7 +222,7 @@ func (n *Node) performActions(actions *replication.Actions) {
 
 func (n *Node) handleMessage(request *transport.Request) {
 	var err error
-	n.update(func(now time.Duration) { err = n.machine.Receive(now, request.From, request.Body) })
+	n.queueInput(func(now time.Duration) { err = n.machine.Receive(now, request.From, request.Body) })
 	transport.Release(request.Body)
 	if err != nil {
 		n.options.Logger.Warn("ignored a replication message", "error", err)

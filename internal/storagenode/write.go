@@ -77,7 +77,7 @@ func (n *Node) submitWrite(pending *pendingWrite) {
 	}
 	if err != nil && n.store.Err() == nil {
 		pending.call.ReplyError(err)
-	} else if err != nil || !n.update(func(now time.Duration) { n.machine.Submit(now, &pending.write) }) {
+	} else if err != nil || !n.queueInput(func(now time.Duration) { n.machine.Submit(now, &pending.write) }) {
 		n.refuseWrite(pending, api.CodeNotReady)
 	}
 }

@@ -34,11 +34,13 @@ const (
 	// between rounds. Below it there is little to combine, and waiting would slow sequential clients.
 	minBatchedRequests = 8
 	maxIdleCoroutines  = 1024
+	watchdogTimeout    = 5 * time.Millisecond
 )
 
 // Loop schedules tasks. It is safe for concurrent use.
 type Loop struct {
 	poller        *poller
+	watchdog      *watchdog // Set only by NewWithWatchdog.
 	batchInterval time.Duration
 	workerWakeups chan struct{}
 	workers       sync.WaitGroup
@@ -55,6 +57,8 @@ type Loop struct {
 	lastPoll, lastWakeup     time.Duration // By readClock.
 	connections              []*connection // Indexed by descriptor.
 	idleCoroutines           []*coroutine
+	roundStart               time.Duration // Of the first worker, or 0 between its rounds.
+	generation               int           // The number of first workers that were replaced.
 	// isIdle is set while the first worker sleeps for longer than batchInterval, and so must be interrupted.
 	isIdle   bool
 	isClosed bool
@@ -62,15 +66,31 @@ type Loop struct {
 
 // New starts a loop, or returns nil on systems other than Linux. While the loop is busy, it starts a
 // round in each batchInterval, instead of being woken by its sockets. 0 disables that.
-func New(batchInterval time.Duration) (*Loop, error) {
-	poller, err := openPoller()
-	if poller == nil {
+func New(batchInterval time.Duration) (*Loop, error) { return startLoop(batchInterval, nil) }
+
+// NewWithWatchdog starts a loop whose tasks may block, if that is rare. Once a round
+// has lasted watchdogTimeout, a new worker runs the other tasks.
+func NewWithWatchdog() (*Loop, error) {
+	watchdog, err := openWatchdog()
+	if err != nil {
 		return nil, err
 	}
-	l := &Loop{poller: poller, batchInterval: batchInterval, workerWakeups: make(chan struct{})}
+	return startLoop(0, watchdog)
+}
+
+func startLoop(batchInterval time.Duration, watchdog *watchdog) (*Loop, error) {
+	poller, err := openPoller()
+	if poller == nil {
+		watchdog.close()
+		return nil, err
+	}
+	l := &Loop{poller: poller, watchdog: watchdog, batchInterval: batchInterval, workerWakeups: make(chan struct{})}
 	l.workers.Go(l.runFirstWorker)
 	for range runtime.GOMAXPROCS(0) - 1 {
 		l.workers.Go(l.runExtraWorker)
+	}
+	if watchdog != nil {
+		go l.replaceBlockedWorkers()
 	}
 	return l, nil
 }
@@ -85,6 +105,7 @@ func (l *Loop) Close() error {
 	l.interruptLocked()
 	l.mutex.Unlock()
 	l.workers.Wait()
+	l.watchdog.close()
 	for _, idle := range l.idleCoroutines {
 		idle.stop()
 	}
@@ -96,14 +117,21 @@ func (l *Loop) Close() error {
 
 // runFirstWorker starts the rounds, and is the only worker that sleeps in the poller.
 func (l *Loop) runFirstWorker() {
-	defer close(l.workerWakeups)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for events := new(eventBuffer); !l.isClosed; {
+	for events, generation := new(eventBuffer), l.generation; !l.isClosed; {
 		start := readClock()
 		l.collectTasksLocked(events, 0)
 		l.wakeWorkersLocked()
+		l.roundStart = l.lastPoll
+		l.watchdog.setTimeout(watchdogTimeout)
 		l.runRoundLocked()
+		if generation != l.generation {
+			l.interruptLocked() // The tasks may have set earlier deadlines.
+			return
+		}
+		l.roundStart = 0
+		l.watchdog.setTimeout(0)
 		switch now := readClock(); {
 		case l.isClosed:
 		case l.hasTasksLocked():
@@ -112,6 +140,19 @@ func (l *Loop) runFirstWorker() {
 		default:
 			l.sleepLocked(now, start+l.batchInterval, false)
 		}
+	}
+	close(l.workerWakeups)
+}
+
+func (l *Loop) replaceBlockedWorkers() {
+	for l.watchdog.waitForTimeout() {
+		l.mutex.Lock()
+		if l.roundStart != 0 && readClock()-l.roundStart >= watchdogTimeout {
+			l.roundStart = 0
+			l.generation++
+			l.workers.Go(l.runFirstWorker)
+		}
+		l.mutex.Unlock()
 	}
 }
 

@@ -88,14 +88,14 @@ func (p *poller) sleep(now, wakeTime time.Duration, watchesSockets bool) {
 		_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.sleeper), unix.EPOLL_CTL_MOD, uintptr(p.sockets), uintptr(unsafe.Pointer(&event)), 0, 0)
 		assertSuccess("epoll_ctl", errno)
 	}
-	if wakeTime != p.timerExpiry { // Setting the timer also clears an earlier expiry.
-		var setting unix.ItimerSpec
-		if p.timerExpiry = wakeTime; wakeTime != noDeadline {
-			setting.Value = unix.NsecToTimespec(int64(wakeTime - now))
-		}
-		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-		assertSuccess("timerfd_settime", errno)
+	switch wakeTime {
+	case p.timerExpiry:
+	case noDeadline:
+		setTimer(p.timer, 0)
+	default:
+		setTimer(p.timer, wakeTime-now)
 	}
+	p.timerExpiry = wakeTime
 	_ = p.sleeperControl.Read(p.tryWake) // Fails only if it is interrupted.
 }
 

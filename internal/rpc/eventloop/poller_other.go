@@ -38,3 +38,10 @@ func (*Loop) AdoptListener(socket *net.TCPListener, _ *Task) (Listener, error) {
 
 // Adopt returns socket as a Conn.
 func (*Loop) Adopt(socket *net.TCPConn, _, _ *Task) (Conn, error) { return wrapSocket(socket), nil }
+
+type watchdog struct{}
+
+func openWatchdog() (*watchdog, error)     { return nil, nil }
+func (*watchdog) setTimeout(time.Duration) {}
+func (*watchdog) waitForTimeout() bool     { return false }
+func (*watchdog) close()                   {}

@@ -61,26 +61,39 @@ func decodeHello(body []byte) (hello, error) {
 	return decoded, reader.Finish()
 }
 
+// movableSocket lets a connection move to a loop below its TLS state.
+type movableSocket struct{ eventloop.Conn }
+
 // session is a socket with what its handshake established.
 type session struct {
-	socket                 eventloop.Conn
+	socket                 *movableSocket
 	stream                 net.Conn // socket, or TLS over it.
 	reader                 *bufio.Reader
 	readerTask, writerTask *eventloop.Task
-	isOnLoop               bool
 	hello                  hello
 	link                   *fault.Link
 }
 
 // newSession takes ownership of socket, and closes it when ctx ends. loop may be nil.
-func newSession(ctx context.Context, socket net.Conn, loop *eventloop.Loop) (s *session, err error) {
-	s = &session{readerTask: loop.NewTask(), writerTask: loop.NewFlushTask(), isOnLoop: loop != nil}
-	if s.socket, err = loop.Adopt(socket.(*net.TCPConn), s.readerTask, s.writerTask); err != nil {
+func newSession(ctx context.Context, socket net.Conn, loop *eventloop.Loop) (*session, error) {
+	s := &session{socket: new(movableSocket)}
+	if err := s.setLoop(ctx, socket, loop); err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = s.socket.Close() })
 	s.stream, s.reader = s.socket, bufio.NewReaderSize(s.socket, readBufferSize)
 	return s, s.socket.SetDeadline(time.Now().Add(handshakeTimeout))
+}
+
+// setLoop moves a session that is not running, and not on a loop, to loop.
+func (s *session) setLoop(ctx context.Context, socket net.Conn, loop *eventloop.Loop) error {
+	s.readerTask, s.writerTask = loop.NewTask(), loop.NewFlushTask()
+	adopted, err := loop.Adopt(socket.(*net.TCPConn), s.readerTask, s.writerTask)
+	if err != nil {
+		return err
+	}
+	s.socket.Conn = adopted
+	context.AfterFunc(ctx, func() { _ = adopted.Close() })
+	return nil
 }
 
 func (s *session) useTLS(stream *tls.Conn) {
@@ -127,8 +140,11 @@ func (t *Transport) dialSession(ctx context.Context, to shardmap.NodeID, class C
 		return nil, err
 	}
 	var loop *eventloop.Loop
-	if class == ClassQuery || class == ClassWrite {
+	switch class {
+	case ClassQuery, ClassWrite:
 		loop = t.options.Loop
+	case ClassReplication:
+		loop = t.options.StorageLoop
 	}
 	dialed, err := newSession(ctx, socket, loop)
 	if err != nil {
@@ -177,6 +193,11 @@ func (t *Transport) acceptSession(ctx context.Context, socket net.Conn) (*sessio
 	accepted.link = t.options.Faults.NewLink(shardmap.Node{ID: accepted.hello.from, Region: accepted.hello.fromRegion})
 	if err := accepted.writeHandshakeFrame(ctx, kindReply, nil); err != nil {
 		return nil, err
+	}
+	if class := accepted.hello.class; t.options.StorageLoop != nil && (class == ClassWrite || class == ClassReplication) {
+		if err := accepted.setLoop(ctx, socket, t.options.StorageLoop); err != nil {
+			return nil, err
+		}
 	}
 	return accepted, accepted.socket.SetDeadline(time.Time{})
 }

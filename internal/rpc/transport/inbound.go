@@ -12,7 +12,11 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
-const acceptRetryInterval = 100 * time.Millisecond
+const (
+	acceptRetryInterval = 100 * time.Millisecond
+	// maxInlineRequestSize is the largest body whose handler runs on the connection's loop.
+	maxInlineRequestSize = 64 << 10
+)
 
 // Request is a received call or one-way message.
 type Request struct {
@@ -154,7 +158,12 @@ func (c *inboundConnection) receiveFrame(received frame) error {
 	}
 	c.isInHandler.Store(true)
 	request.reader = c
-	if (*handler)(request); request.reader == nil {
+	if len(request.Body) <= maxInlineRequestSize {
+		(*handler)(request)
+	} else {
+		c.readerTask.RunBlocking(func() { (*handler)(request) })
+	}
+	if request.reader == nil {
 		return errReaderReplaced
 	}
 	c.isInHandler.Store(false)

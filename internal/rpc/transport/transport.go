@@ -84,6 +84,8 @@ type Options struct {
 	Resolve func(shardmap.NodeID) (shardmap.Node, bool)
 	// Loop, if set, runs the dialed connections of queries and writes, and so the done functions of their calls.
 	Loop *eventloop.Loop
+	// StorageLoop, if set, runs the accepted connections of writes and all those of replication, and so their handlers.
+	StorageLoop *eventloop.Loop
 	// TLS, if set, is used for both ends. A peer's certificate must hold its node id as a DNS name.
 	TLS      *tls.Config
 	Faults   *fault.Injector       // Optional.

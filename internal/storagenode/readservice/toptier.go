@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
@@ -32,16 +32,16 @@ func (s *tierSource) Catalog() *schema.Catalog                      { return s.S
 type TierService struct {
 	publisher *tier.Publisher
 	source    tierSource
-	wakeups   chan struct{}
+	task      *eventloop.Task
 	stop      context.CancelFunc
 	running   sync.WaitGroup
 }
 
 // NewTierService returns a service that holds the replies to writes at once, and answers polls after Serve.
-func NewTierService(shardCount int, processStart time.Time) *TierService {
-	s := &TierService{wakeups: make(chan struct{}, 1)}
+func NewTierService(loop *eventloop.Loop, shardCount int, processStart time.Time) *TierService {
+	s := &TierService{task: loop.NewTask()}
 	s.publisher = tier.NewPublisher(tier.PublisherOptions{
-		Source: &s.source, ShardCount: shardCount, Wake: func() { concurrency.TrySend(s.wakeups) }, RunInBackground: s.running.Go,
+		Source: &s.source, ShardCount: shardCount, Wake: s.task.Wake, RunInBackground: s.running.Go,
 	}, processStart)
 	return s
 }
@@ -56,24 +56,15 @@ func (s *TierService) Serve(network *transport.Transport, source TierSource) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.source.TierSource, s.stop = source, stop
 	network.Handle(storageapi.MethodPollTier, func(request *transport.Request) { s.publisher.HandlePoll(request.Body, request, time.Now()) })
-	s.running.Go(func() { s.runPublisher(ctx) })
+	context.AfterFunc(ctx, s.task.Wake)
+	s.running.Go(func() { s.task.Run(func() { s.runPublisher(ctx) }) })
 }
 
 func (s *TierService) runPublisher(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			s.publisher.Close(time.Now())
-			return
-		case <-s.wakeups:
-		case <-timer.C:
-		}
-		if wakeAt := s.publisher.Advance(time.Now()); !wakeAt.IsZero() {
-			timer.Reset(time.Until(wakeAt))
-		}
+	for ctx.Err() == nil {
+		s.task.Wait(s.publisher.Advance(time.Now()))
 	}
+	s.publisher.Close(time.Now())
 }
 
 // Close ends the subscriptions.

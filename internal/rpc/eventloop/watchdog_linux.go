@@ -1,0 +1,51 @@
+package eventloop
+
+import (
+	"fmt"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// watchdog is a kernel timer. Setting one of the Go runtime would wake a thread. A nil *watchdog never expires.
+type watchdog struct {
+	descriptor int
+	file       *os.File
+}
+
+func openWatchdog() (*watchdog, error) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return nil, fmt.Errorf("create the event loop's watchdog: %w", err)
+	}
+	return &watchdog{descriptor, os.NewFile(uintptr(descriptor), "watchdog")}, nil
+}
+
+// setTimeout restarts the timer, or stops it if timeout is 0.
+func (w *watchdog) setTimeout(timeout time.Duration) {
+	if w != nil {
+		setTimer(w.descriptor, timeout)
+	}
+}
+
+// waitForTimeout returns false after close.
+func (w *watchdog) waitForTimeout() bool {
+	var expiryCount [8]byte
+	_, err := w.file.Read(expiryCount[:])
+	return err == nil
+}
+
+func (w *watchdog) close() {
+	if w != nil {
+		_ = w.file.Close() // A timer has no data to lose.
+	}
+}
+
+// setTimer makes a timerfd expire after timeout, or never if that is 0. It also clears an earlier expiry.
+func setTimer(descriptor int, timeout time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(timeout))}
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	assertSuccess("timerfd_settime", errno)
+}
