@@ -98,6 +98,7 @@ type Machine struct {
 	lanes         [laneCount]lane
 	pendingWrites []*Write
 	pendingOps    int // The sum of len(Ops) over pendingWrites.
+	hedgedAt      time.Duration
 	reorderBuffer reorderBuffer
 	downloadCount int
 	hasSlowLog    bool
@@ -177,12 +178,15 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 	if m.needsFetchPlan {
 		m.planFetches()
 	}
+	if m.getHedgeDeadline().hasPassed(now) {
+		m.hedgeOverdueWrites()
+	}
 	for _, peer := range m.peers {
-		if peer.isMessageDue || peer.messageDueAt.hasPassed(now) {
+		if m.shouldSendMessage(peer) {
 			m.sendMessage(peer)
 		}
 	}
-	m.scheduleCommit(maxCommitDelay)
+	m.scheduleLazyCommit()
 	perform(&m.actions)
 	clear(m.actions.Writes)
 	m.actions = Actions{Messages: m.actions.Messages[:0], Writes: m.actions.Writes[:0]}

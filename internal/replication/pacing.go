@@ -4,16 +4,23 @@ import "time"
 
 // An fsync or a message costs as much CPU as applying a hundred entries, so both are paced. A write
 // waits for that once: its origin pushes at intervals to the partner whose confirmation it expects,
-// and that partner commits at once. Every other commit and message has a whole round trip to spare.
+// and that partner commits at once. Every other commit and message is lazy, until a write is overdue.
 const (
 	// pushInterval separates the pushes to a partner for which writes wait. A push joins another
 	// message up to pushAdvance early.
 	pushInterval = 2500 * time.Microsecond
 	pushAdvance  = pushInterval / 4
-	// maxPushDelay bounds the wait of the other pushes and confirmations.
-	maxPushDelay = 16 * time.Millisecond
-	// maxCommitDelay bounds the wait of entries whose commit no write awaits yet.
-	maxCommitDelay = 10 * time.Millisecond
+	// lazyMessageInterval separates the messages for which no write waits. One shares a wakeup of the node
+	// up to lazyMessageAdvance early. From TickInterval on, the receiver would fetch the entries instead.
+	lazyMessageInterval = 80 * time.Millisecond
+	lazyMessageAdvance  = lazyMessageInterval / 4
+	// Entries whose commit no write awaits wait for lazyCommitDelay, and until lazyCommitInterval after the previous commit.
+	lazyCommitDelay    = 10 * time.Millisecond
+	lazyCommitInterval = 50 * time.Millisecond
+	// A write is overdue hedgeDelay after the round trip to its nearest partner. All full replicas
+	// are then asked to commit, once in each hedgeInterval.
+	hedgeDelay    = 20 * time.Millisecond
+	hedgeInterval = 20 * time.Millisecond
 	// minCommitInterval separates the starts of the live lane's commits, whatever the number of peers.
 	minCommitInterval = 500 * time.Microsecond
 	// unpacedSize is the size in bytes of a push or a record whose fixed costs are negligible.
@@ -38,6 +45,7 @@ func (m *Machine) NextDeadline() time.Duration {
 	if lane := &m.lanes[LaneLive]; !lane.dueAt.hasPassed(m.now) {
 		next = lane.dueAt
 	}
+	next.advanceTo(time.Duration(m.getHedgeDeadline()))
 	for _, peer := range m.peers {
 		next.advanceTo(time.Duration(peer.messageDueAt))
 	}
@@ -53,6 +61,10 @@ func (m *Machine) scheduleCommit(delay time.Duration) {
 	}
 }
 
+func (m *Machine) scheduleLazyCommit() {
+	m.scheduleCommit(max(lazyCommitDelay, m.lanes[LaneLive].takenAt+lazyCommitInterval-m.now))
+}
+
 // schedulePush is called after a write has added to a peer's pushes.
 func (m *Machine) schedulePush(peer *peer) {
 	switch {
@@ -61,8 +73,12 @@ func (m *Machine) schedulePush(peer *peer) {
 	case peer.isPushAwaited:
 		peer.messageDueAt.advanceTo(peer.awaitedPushAt + pushInterval)
 	default:
-		peer.messageDueAt.advanceTo(m.now + maxPushDelay)
+		peer.messageDueAt.advanceTo(peer.messageSentAt + lazyMessageInterval)
 	}
+}
+
+func (m *Machine) shouldSendMessage(peer *peer) bool {
+	return peer.isMessageDue || peer.messageDueAt.hasPassed(m.now) || !peer.isPushAwaited && peer.messageDueAt.hasPassed(m.now+lazyMessageAdvance)
 }
 
 // mayPush reports whether a message that is sent now carries the peer's pushes.
@@ -89,6 +105,57 @@ func (m *Machine) scheduleConfirmation(s *streamState, lane Lane) {
 	if s.isAwaitedByOrigin {
 		s.originPeer.messageDueAt.advanceTo(m.now)
 	} else {
-		s.originPeer.messageDueAt.advanceTo(m.now + maxPushDelay)
+		s.originPeer.messageDueAt.advanceTo(m.now + lazyMessageInterval)
+	}
+}
+
+// expediteConfirmations commits and confirms at once the entries that a peer has pushed, including lazy ones.
+func (m *Machine) expediteConfirmations(peer *peer) {
+	m.scheduleCommit(0)
+	if !peer.hasPushedLazily {
+		return
+	}
+	peer.hasPushedLazily = false
+	for _, link := range peer.links {
+		if link.pushedStream != nil {
+			link.pushedStream.isAwaitedByOrigin = true
+		}
+	}
+	if len(peer.confirmations) > 0 {
+		peer.messageDueAt.advanceTo(m.now)
+	}
+}
+
+func (m *Machine) getHedgeDeadline() deadline {
+	if len(m.pendingWrites) == 0 {
+		return 0
+	}
+	return deadline(max(m.pendingWrites[0].getOverdueTime(), m.hedgedAt+hedgeInterval))
+}
+
+// getAwaitedReplica returns the replica of the first unmet condition of a pending write.
+func (w *Write) getAwaitedReplica() *replica { return w.conditions[w.metCount].stream.replica }
+
+func (w *Write) getOverdueTime() time.Duration {
+	if partner := w.getAwaitedReplica().nearestPartner; partner != nil {
+		return w.SentAt + partner.roundTrip + hedgeDelay
+	}
+	return w.SentAt + hedgeDelay
+}
+
+// hedgeOverdueWrites makes the other full replicas confirm what the nearest one has not.
+func (m *Machine) hedgeOverdueWrites() {
+	m.hedgedAt = m.now
+	for _, write := range m.pendingWrites {
+		if write.getOverdueTime() > m.now {
+			break
+		}
+		replica := write.getAwaitedReplica()
+		for _, peer := range replica.fullPeers {
+			if peer != replica.nearestPartner && m.isReachable(peer) {
+				peer.isPushAwaited = true
+				m.schedulePush(peer)
+			}
+		}
 	}
 }

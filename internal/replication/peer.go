@@ -46,11 +46,13 @@ type peer struct {
 
 	// messageDueAt is when pushes and confirmations are sent.
 	messageDueAt  deadline
+	messageSentAt time.Duration
 	pushes        pushBuffer
 	isPushAwaited bool // A write in pushes expects its first confirmation from this peer.
 	awaitedPushAt time.Duration
 	// confirmations holds the members of dirtyPositions whose entries the peer has pushed.
-	confirmations []*streamState
+	confirmations   []*streamState
+	hasPushedLazily bool // A run has arrived without flagNeedsCommit since the last message with it.
 
 	fetches      [2]*Fetch // In flight, indexed by the kind of the local replicas.
 	fetchTimeout time.Duration
@@ -170,7 +172,7 @@ func (m *Machine) sendMessage(peer *peer) {
 		m.queueMessage(peer.id, header.appendTo(m.messageBuffer))
 		peer.isFullStateDue = true
 	}
-	peer.isMessageDue, peer.isStatusDue = false, false
+	peer.isMessageDue, peer.isStatusDue, peer.messageSentAt = false, false, m.now
 }
 
 // takePushes returns the runs of the message that header starts, and schedules the message for those that wait.

@@ -145,7 +145,9 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 		}
 	}
 	if received.flags&flagNeedsCommit != 0 {
-		m.scheduleCommit(0)
+		m.expediteConfirmations(peer)
+	} else if len(received.runs) > 0 {
+		peer.hasPushedLazily = true
 	}
 }
 

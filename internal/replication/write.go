@@ -92,6 +92,7 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 			write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Code: code})
 		case op.IsDuplicate:
 			write.awaitOriginal(replica, index)
+			m.scheduleCommit(0)
 		default:
 			m.encodeEntry(op, m.clock.Next(timestamp), physical, write.Freshness)
 			write.addCondition(m.appendOwnEntry(replica), index)
@@ -209,14 +210,14 @@ func (m *Machine) pushToLogReplica(replica *replica, run *Run) {
 	}
 }
 
-// scheduleWrite paces the pushes of a write, and its commit, which has half a round trip before it could delay the reply.
+// scheduleWrite paces the pushes of a write, and its commit, which has most of a round trip before it could delay the reply.
 func (m *Machine) scheduleWrite() {
 	for _, peer := range m.peers {
 		if len(peer.pushes.data) > 0 {
 			m.schedulePush(peer)
 		}
 		if peer.isPushAwaited {
-			m.scheduleCommit(max(peer.roundTrip/2, time.Duration(peer.messageDueAt)-m.now))
+			m.scheduleCommit(max(peer.roundTrip*2/3, time.Duration(peer.messageDueAt)-m.now))
 		}
 	}
 }
