@@ -66,12 +66,12 @@ func (m *Machine) scheduleLazyCommit() {
 }
 
 // schedulePush is called after a write has added to a peer's pushes.
-func (m *Machine) schedulePush(peer *peer) {
+func (m *Machine) schedulePush(peer *peer, delay time.Duration) {
 	switch {
 	case len(peer.pushes.data) >= unpacedSize:
 		peer.messageDueAt.advanceTo(m.now)
 	case peer.isPushAwaited:
-		peer.messageDueAt.advanceTo(peer.awaitedPushAt + pushInterval)
+		peer.messageDueAt.advanceTo(max(peer.awaitedPushAt+pushInterval, m.now+delay))
 	default:
 		peer.messageDueAt.advanceTo(peer.messageSentAt + lazyMessageInterval)
 	}
@@ -154,7 +154,7 @@ func (m *Machine) hedgeOverdueWrites() {
 		for _, peer := range replica.fullPeers {
 			if peer != replica.nearestPartner && m.isReachable(peer) {
 				peer.isPushAwaited = true
-				m.schedulePush(peer)
+				m.schedulePush(peer, 0)
 			}
 		}
 	}

@@ -178,7 +178,7 @@ func (m *Machine) sendMessage(peer *peer) {
 // takePushes returns the runs of the message that header starts, and schedules the message for those that wait.
 func (m *Machine) takePushes(peer *peer, header *header) (pushes []byte) {
 	if peer.messageDueAt = 0; !m.mayPush(peer) {
-		m.schedulePush(peer)
+		m.schedulePush(peer, 0)
 		return nil
 	}
 	if peer.isPushAwaited {

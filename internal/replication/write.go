@@ -40,6 +40,8 @@ type Write struct {
 	// SentAt estimates when the router sent the write, on the clock of now. TimeLeft starts then.
 	SentAt   time.Duration
 	TimeLeft time.Duration
+	// PushDelay is how long the write may wait to share a push with writes that the driver expects.
+	PushDelay time.Duration
 	// Freshness is one that the Machine had published before the search for duplicates began, or nil.
 	Freshness *Freshness
 	Reply     storageapi.WriteReply
@@ -98,7 +100,7 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 			write.addCondition(m.appendOwnEntry(replica), index)
 		}
 	}
-	m.scheduleWrite()
+	m.scheduleWrite(write.PushDelay)
 	write.Reply.Timestamp = m.clock.Last()
 	m.pendingOps += len(write.Ops)
 	if write.isConfirmed() {
@@ -211,10 +213,10 @@ func (m *Machine) pushToLogReplica(replica *replica, run *Run) {
 }
 
 // scheduleWrite paces the pushes of a write, and its commit, which has most of a round trip before it could delay the reply.
-func (m *Machine) scheduleWrite() {
+func (m *Machine) scheduleWrite(pushDelay time.Duration) {
 	for _, peer := range m.peers {
 		if len(peer.pushes.data) > 0 {
-			m.schedulePush(peer)
+			m.schedulePush(peer, pushDelay)
 		}
 		if peer.isPushAwaited {
 			m.scheduleCommit(max(peer.roundTrip*2/3, time.Duration(peer.messageDueAt)-m.now))

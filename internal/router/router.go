@@ -59,6 +59,7 @@ type Router struct {
 	pauses            pauseDetector
 	pacerTurn         chan struct{} // Holds an element while a batch is first in line for the write pacer.
 	waitingWriteCount atomic.Int64
+	activeWriteCount  atomic.Int64 // The calls of Write in progress.
 	writeBytes        atomic.Int64 // The admitted size of the batches in progress.
 
 	stop       context.CancelFunc

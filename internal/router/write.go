@@ -94,12 +94,15 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 	defer writeStates.Put(state)
 	defer state.mailbox.reset()
 	state.mailbox.task = caller.Task
-	for state.write.Begin(r.tracker, batch, now); ; {
+	state.write.Begin(r.tracker, batch, now)
+	state.write.JoinRounds(int(r.activeWriteCount.Add(1)))
+	defer r.activeWriteCount.Add(-1)
+	for isFirstPass := true; ; isFirstPass = false {
 		calls, wakeAt, isDone := state.write.Advance(now)
 		if isDone {
 			break
 		}
-		if len(calls) > 0 && calls[0].Index > 0 && r.checkWriteCaller(batch, caller, now) != nil {
+		if len(calls) > 0 && !isFirstPass && r.checkWriteCaller(batch, caller, now) != nil {
 			state.write.CancelCalls(calls)
 			continue
 		}
@@ -129,7 +132,7 @@ func (r *Router) checkWriteCaller(batch *request.Batch, caller Caller, now time.
 
 // sendWrite dates the call at checkedAt, which precedes CheckCaller, so the origin refuses it after a pause in between.
 func (r *Router) sendWrite(state *writeState, batch *request.Batch, call *routing.WriteCall, checkedAt time.Time) {
-	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, ReportsHidden: true, After: state.write.After(), ExpiresAt: batch.ExpiresAt, Ops: state.request.Ops[:0]}
+	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, ReportsHidden: true, IsInRound: call.IsInRound, After: state.write.After(), ExpiresAt: batch.ExpiresAt, Ops: state.request.Ops[:0]}
 	for _, index := range call.OpIndexes {
 		state.request.Ops = append(state.request.Ops, batch.Ops[index].Payload)
 	}

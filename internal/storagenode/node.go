@@ -106,6 +106,7 @@ type Node struct {
 	machine         *replication.Machine
 	stopCause       error
 	isSkippingTicks bool
+	writeRound      writeRound
 	drainAt         time.Duration // drainTask runs by this time. 0 means that it waits without a deadline.
 }
 

@@ -77,9 +77,18 @@ func (n *Node) submitWrite(pending *pendingWrite) {
 	}
 	if err != nil && n.store.Err() == nil {
 		pending.call.ReplyError(err)
-	} else if err != nil || !n.queueInput(func(now time.Duration) { n.machine.Submit(now, &pending.write) }) {
+	} else if err != nil || !n.queueInput(func(now time.Duration) { n.appendWrite(now, pending) }) {
 		n.refuseWrite(pending, api.CodeNotReady)
 	}
+}
+
+// appendWrite gives a prepared write to the Machine. The caller holds the mutex.
+func (n *Node) appendWrite(now time.Duration, pending *pendingWrite) {
+	pending.write.PushDelay = 0
+	if pending.request.IsInRound {
+		pending.write.PushDelay = n.writeRound.recordArrival(pending.call.From, now)
+	}
+	n.machine.Submit(now, &pending.write)
 }
 
 func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {

@@ -34,10 +34,11 @@ type Peer struct {
 	IsRelay bool
 	region  *region
 	// copies holds a storage node and its readers, which serve the same shards. copies[copyIndex] is this peer.
-	copies    []*Peer
-	isReader  bool
-	copyIndex int
-	meanDelay time.Duration // A moving average of how long replies waited in queues, in the home region.
+	copies     []*Peer
+	isReader   bool
+	copyIndex  int
+	writePhase int
+	meanDelay  time.Duration // A moving average of how long replies waited in queues, in the home region.
 
 	// Invariant: current ⊆ serving ⊆ assigned. The first two are the peer's last report, and only
 	// order replicas: the coverage of an answer comes from the replies that it merged.

@@ -129,6 +129,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		}
 	}
 	t.peers = peers
+	t.assignWritePhases()
 	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
 	t.countDelayedPeers(t.lastTick)
 	t.sortRegions()

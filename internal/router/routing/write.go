@@ -25,11 +25,13 @@ type WriteCall struct {
 	Index     int // Identifies the call within its Write.
 	Peer      *Peer
 	OpIndexes []int // Ascending indexes in the batch.
+	IsInRound bool  // As in storageapi.WriteRequest.
 
-	parent    int // The index of the failed call that this one repeats, or -1.
-	isPending bool
-	sentAt    time.Time
-	roundTrip time.Duration
+	roundDelay time.Duration // From the start of the batch to the earliest time of sending.
+	parent     int           // The index of the failed call that this one repeats, or -1.
+	isPending  bool
+	sentAt     time.Time
+	roundTrip  time.Duration
 }
 
 // WriteResult is the outcome of a batch. Every op that is not in Failures is acknowledged.
@@ -81,7 +83,8 @@ func (w *Write) After() hlc.Timestamp { return w.result.Timestamp }
 // Advance returns the calls to send now, and the time at which to call Advance again if no
 // outcome arrives earlier. The driver bounds each call with a timeout.
 func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isDone bool) {
-	for index := range w.sentCount {
+	age := now.Sub(w.start)
+	for index := 0; index < w.sentCount && age >= urgentProbeInterval; index++ {
 		if call := &w.calls[index]; call.isPending && w.checkOrigin(call, now) {
 			w.HandleFailure(index, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown}, now)
 		}
@@ -89,11 +92,15 @@ func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isD
 	if len(w.deferredOps) > 0 && !now.Before(w.retryAt) {
 		w.routeDeferredOps()
 	}
-	calls, w.sentCount = w.calls[w.sentCount:], len(w.calls)
-	for index := range calls {
-		calls[index].sentAt = now
+	firstIndex := w.sentCount
+	for ; w.sentCount < len(w.calls) && w.calls[w.sentCount].roundDelay <= age; w.sentCount++ {
+		w.calls[w.sentCount].sentAt = now
 	}
-	return calls, now.Add(pollInterval), w.pendingCount == 0 && len(w.deferredOps) == 0
+	wakeAt = now.Add(pollInterval)
+	if w.sentCount < len(w.calls) {
+		wakeAt = w.start.Add(w.calls[w.sentCount].roundDelay)
+	}
+	return w.calls[firstIndex:w.sentCount], wakeAt, w.pendingCount == 0 && len(w.deferredOps) == 0
 }
 
 func (w *Write) routeDeferredOps() {

@@ -14,6 +14,10 @@ import (
 // silent node. That limits the delay of an abandoned write that has no ExpiresAt, such as one of a 0.1.0 client.
 const MaxWriteDelay = 400 * time.Millisecond
 
+// WriteRoundInterval is the period of the wall clock at which the busy routers of a large region all send their
+// writes. A node then pushes and commits once for all of them. Clocks that differ cost only CPU.
+const WriteRoundInterval = 7 * time.Millisecond
+
 // WriteRequest asks a node to be the origin of some ops. It stamps them in order.
 type WriteRequest struct {
 	// TimeLeft is how long the node may wait for a second log before it replies.
@@ -21,6 +25,8 @@ type WriteRequest struct {
 	// ReportsHidden asks for WriteReply.Hidden, which a 0.1.0 router cannot decode. It is encoded as the
 	// lowest bit of TimeLeft, which such a router never sets and a 0.1.0 node reads as one nanosecond.
 	ReportsHidden bool
+	// IsInRound is set if the request was sent at a multiple of WriteRoundInterval.
+	IsInRound bool
 	// After is a lower bound (exclusive) on the ops' timestamps.
 	After hlc.Timestamp
 	Ops   [][]byte // Encoded operation.Op values.
@@ -28,12 +34,18 @@ type WriteRequest struct {
 	ExpiresAt int64
 }
 
-// hasExpiryFlag is set in the encoded TimeLeft if ExpiresAt follows the ops.
-const hasExpiryFlag = 2
+// Flags in the encoded TimeLeft.
+const (
+	hasExpiryFlag = 2 // ExpiresAt follows the ops.
+	isInRoundFlag = 4
+)
 
 // AppendTo encodes the request.
 func (r *WriteRequest) AppendTo(buffer []byte) []byte {
-	timeLeft := r.TimeLeft &^ (1 | hasExpiryFlag)
+	timeLeft := r.TimeLeft &^ (1 | hasExpiryFlag | isInRoundFlag)
+	if r.IsInRound {
+		timeLeft |= isInRoundFlag
+	}
 	if r.ExpiresAt != 0 {
 		timeLeft |= hasExpiryFlag
 	}
@@ -55,6 +67,7 @@ func (r *WriteRequest) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	r.TimeLeft, r.After, r.Ops = time.Duration(reader.Varint()), hlc.Timestamp(reader.Uint64()), r.Ops[:0]
 	r.TimeLeft, r.ReportsHidden = r.TimeLeft&^1, r.TimeLeft&1 != 0
+	r.TimeLeft, r.IsInRound = r.TimeLeft&^isInRoundFlag, r.TimeLeft&isInRoundFlag != 0
 	for range reader.Count(1) {
 		r.Ops = append(r.Ops, reader.Bytes())
 	}

@@ -1,0 +1,48 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+const (
+	// minRoundBatches is the number of batches in progress from which they wait, so a sequential client never does.
+	minRoundBatches = 3
+	// unbatchedOpsPerNode is the number of ops in a call from which its fixed costs are negligible.
+	unbatchedOpsPerNode = 64
+	// writePhaseCount is the number of groups of nodes whose rounds are spread over the interval,
+	// so that a router's socket writes, and the commits of nodes that share a disk, do not queue.
+	writePhaseCount = 8
+)
+
+// assignWritePhases gives each peer the same phase in every router that has the same shard map.
+func (t *Tracker) assignWritePhases() {
+	for _, region := range t.regions {
+		for index, peer := range region.peers {
+			peer.writePhase = index
+		}
+	}
+}
+
+// JoinRounds, directly after Begin, delays each call until the next round of writes of its origin, if other
+// calls are likely to share that round. batchCount is the number of the router's batches in progress.
+func (w *Write) JoinRounds(batchCount int) {
+	t := w.tracker
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if batchCount < minRoundBatches || t.policy.NoBatching || t.batcher.fanOut < minBatchedFanOut || len(w.ops) >= unbatchedOpsPerNode*len(w.calls) {
+		return
+	}
+	interval := storageapi.WriteRoundInterval
+	for index := range w.calls {
+		call := &w.calls[index]
+		offset := interval * time.Duration(call.Peer.writePhase) / writePhaseCount
+		call.IsInRound, call.roundDelay = true, interval-(time.Duration(w.start.UnixNano())+offset)%interval
+	}
+	slices.SortFunc(w.calls, func(a, b WriteCall) int { return int(a.roundDelay - b.roundDelay) })
+	for index := range w.calls {
+		w.calls[index].Index = index
+	}
+}
