@@ -16,6 +16,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
@@ -33,6 +34,7 @@ type testCluster struct {
 	client     *transport.Transport
 	nodes      [3]*Node
 	transports [3]*transport.Transport
+	loops      [3]*eventloop.Loop
 	random     *rand.Rand
 }
 
@@ -44,7 +46,7 @@ func startTestCluster(t testing.TB, shardCount int) *testCluster {
 	}
 	shardMap, err := placement.NewMap(members, shardCount)
 	assertion.RequireNoError(c, err)
-	c.state, c.client = &meta.State{Version: 1, Catalog: testCatalog, Map: shardMap}, c.newTransport(shardmap.Node{ID: "client"})
+	c.state, c.client = &meta.State{Version: 1, Catalog: testCatalog, Map: shardMap}, c.newTransport(shardmap.Node{ID: "client"}, nil)
 	t.Cleanup(func() {
 		c.client.Close()
 		for index := range c.nodes {
@@ -58,8 +60,8 @@ func startTestCluster(t testing.TB, shardCount int) *testCluster {
 	return c
 }
 
-func (c *testCluster) newTransport(self shardmap.Node) *transport.Transport {
-	created, err := transport.New(transport.Options{Self: self, ListenAddress: "127.0.0.1:0", Resolve: func(id shardmap.NodeID) (shardmap.Node, bool) {
+func (c *testCluster) newTransport(self shardmap.Node, loop *eventloop.Loop) *transport.Transport {
+	created, err := transport.New(transport.Options{Self: self, StorageLoop: loop, ListenAddress: "127.0.0.1:0", Resolve: func(id shardmap.NodeID) (shardmap.Node, bool) {
 		address, found := c.addresses.Load(id)
 		return shardmap.Node{ID: id, Address: fmt.Sprint(address)}, found
 	}})
@@ -77,7 +79,9 @@ func (c *testCluster) startNode(index int, options Options) {
 	cache, err := meta.OpenCache(meta.CacheOptions{Directory: filepath.Join(c.getDirectory(index), "meta")})
 	assertion.RequireNoError(c, err)
 	assertion.RequireNoError(c, cache.Install(c.state))
-	c.transports[index] = c.newTransport(c.state.Map.Nodes[index])
+	options.Loop, err = eventloop.NewWithWatchdog()
+	assertion.RequireNoError(c, err)
+	c.loops[index], c.transports[index] = options.Loop, c.newTransport(c.state.Map.Nodes[index], options.Loop)
 	options.Self, options.Directory, options.Transport, options.Meta = c.state.Map.Nodes[index], c.getDirectory(index), c.transports[index], cache
 	c.nodes[index], err = Open(options)
 	assertion.RequireNoError(c, err)
@@ -88,6 +92,7 @@ func (c *testCluster) stopNode(index int) {
 		c.addresses.Delete(c.state.Map.Nodes[index].ID)
 		assertion.RequireNoError(c, c.nodes[index].Close())
 		assertion.RequireNoError(c, c.transports[index].Close())
+		assertion.RequireNoError(c, c.loops[index].Close())
 		c.nodes[index] = nil
 	}
 }

@@ -22,10 +22,10 @@ type roundArrival struct {
 // recordArrival returns the PushDelay of a write, which is 0 once every router of the previous round has been heard again.
 func (r *writeRound) recordArrival(router shardmap.NodeID, now time.Duration) (pushDelay time.Duration) {
 	r.arrivals = slices.DeleteFunc(r.arrivals, func(a roundArrival) bool {
-		return a.router == router || now-a.arrivedAt > storageapi.WriteRoundInterval*3/2
+		return a.router == router || now-a.arrivedAt > storageapi.MaxWriteRoundInterval+maxRoundSkew
 	})
 	r.arrivals = append(r.arrivals, roundArrival{router, now})
-	if now-r.arrivals[0].arrivedAt > storageapi.WriteRoundInterval-maxRoundSkew {
+	if now-r.arrivals[0].arrivedAt > maxRoundSkew {
 		return maxRoundSkew
 	}
 	return 0

@@ -160,6 +160,7 @@ func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Dura
 	if err := p.storage.PrepareWrite(write, &request, catalog); err != nil {
 		p.world.failf("protocol", "%s: %v", p.ID, err)
 	}
+	write.PushDelay = time.Duration(len(ops)%2) * 2 * time.Millisecond
 	p.machine.Submit(p.getUptime(), write)
 }
 

@@ -37,7 +37,7 @@ type Peer struct {
 	copies     []*Peer
 	isReader   bool
 	copyIndex  int
-	writePhase int
+	writePhase int           // Its rounds of writes are offset by this many parts of writePhaseCount.
 	meanDelay  time.Duration // A moving average of how long replies waited in queues, in the home region.
 
 	// Invariant: current ⊆ serving ⊆ assigned. The first two are the peer's last report, and only

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/server/request"
 )
@@ -113,6 +114,49 @@ func TestWritesLeavePausedOriginWithinOneSecond(t *testing.T) {
 		}
 		if len(calls) != 1 || calls[0].Peer.ID != "b000" || len(calls[0].OpIndexes) != len(batch.Ops) {
 			t.Errorf("%d ops: calls = %+v, expected one with all ops to b000", len(batch.Ops), calls)
+		}
+	}
+}
+
+// listSendTimes returns when each node is called for a batch with one op in each shard.
+func listSendTimes(t *testing.T, m *model, now time.Time, batchCount int) map[shardmap.NodeID]time.Time {
+	var batch request.Batch
+	for id := range uint64(shardCount) {
+		batch.Ops = append(batch.Ops, request.Op{Fingerprint: id})
+	}
+	var write Write
+	write.Begin(m.tracker, &batch, now)
+	write.JoinRounds(batchCount)
+	sendTimes, opCount := map[shardmap.NodeID]time.Time{}, 0
+	for calls, wakeAt, isDone := write.Advance(now); !isDone; calls, wakeAt, isDone = write.Advance(now) {
+		for _, call := range calls {
+			sendTimes[call.Peer.ID], opCount = now, opCount+len(call.OpIndexes)
+			write.HandleReply(call.Index, &storageapi.WriteReply{Timestamp: 1}, now)
+		}
+		now = wakeAt
+	}
+	if result := write.Finish(); opCount != shardCount || len(result.Failures) > 0 {
+		t.Errorf("sent %d ops with failures %v, expected %d and none", opCount, result.Failures, shardCount)
+	}
+	return sendTimes
+}
+
+func TestRoutersShareRoundsOfWrites(t *testing.T) {
+	const interval = storageapi.MaxWriteRoundInterval
+	nodeCounts := []int{32, 3, 3}
+	routers := []*model{newModel(t, 1, nodeCounts, nearRoundTrips), newModel(t, 2, nodeCounts, nearRoundTrips)}
+	start := routers[0].now
+	for id, sentAt := range listSendTimes(t, routers[0], start, 1) {
+		if !sentAt.Equal(start) {
+			t.Errorf("a lone batch waits %v for %s, expected 0", sentAt.Sub(start), id)
+		}
+	}
+	firstTimes := listSendTimes(t, routers[0], start, minRoundBatches)
+	for now := start; now.Sub(start) < 3*interval; now = now.Add(700 * time.Microsecond) {
+		for id, sentAt := range listSendTimes(t, routers[1], now, minRoundBatches) {
+			if offset := sentAt.Sub(firstTimes[id]); offset%interval != 0 || sentAt.Sub(now) > interval {
+				t.Fatalf("%s is called after %v and %v after the other router, expected at most %v and a multiple of it", id, sentAt.Sub(now), offset, interval)
+			}
 		}
 	}
 }

@@ -7,7 +7,11 @@ import (
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
+// A round of writes costs a node as much as 30 ops do, so the calls of all routers to one node share it.
+// journal/write-rounds.md has the measurements.
 const (
+	writeRoundIntervalPerNode = 500 * time.Microsecond
+	minWriteRoundInterval     = 4 * time.Millisecond
 	// minRoundBatches is the number of batches in progress from which they wait, so a sequential client never does.
 	minRoundBatches = 3
 	// unbatchedOpsPerNode is the number of ops in a call from which its fixed costs are negligible.
@@ -32,10 +36,10 @@ func (w *Write) JoinRounds(batchCount int) {
 	t := w.tracker
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if batchCount < minRoundBatches || t.policy.NoBatching || t.batcher.fanOut < minBatchedFanOut || len(w.ops) >= unbatchedOpsPerNode*len(w.calls) {
+	if batchCount < minRoundBatches || t.policy.NoBatching || len(w.ops) >= unbatchedOpsPerNode*len(w.calls) {
 		return
 	}
-	interval := storageapi.WriteRoundInterval
+	interval := min(max(time.Duration(t.batcher.fanOut)*writeRoundIntervalPerNode, minWriteRoundInterval), storageapi.MaxWriteRoundInterval)
 	for index := range w.calls {
 		call := &w.calls[index]
 		offset := interval * time.Duration(call.Peer.writePhase) / writePhaseCount

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,9 +22,14 @@ func requireSuccess[T any](value T, err error) T {
 	return value
 }
 
-// runOnEachLoop runs test without a loop, and on loops with and without batching.
+// runOnEachLoop runs test without a loop, and on loops of each kind.
 func runOnEachLoop(t *testing.T, test func(*testing.T, *Loop)) {
 	t.Run("nil", func(t *testing.T) { test(t, nil) })
+	t.Run("watchdog", func(t *testing.T) {
+		loop := requireSuccess(NewWithWatchdog())
+		defer loop.Close()
+		test(t, loop)
+	})
 	for _, batchInterval := range []time.Duration{0, time.Millisecond} {
 		t.Run(fmt.Sprint(batchInterval), func(t *testing.T) {
 			loop := requireSuccess(New(batchInterval))
@@ -165,4 +171,23 @@ func TestBusyTasksDoNotStarveSocketsOrFlushes(t *testing.T) {
 		isDone.Store(true)
 		goroutines.Wait()
 	})
+}
+
+func TestWatchdogReplacesEachBlockedWorker(t *testing.T) {
+	loop := requireSuccess(NewWithWatchdog())
+	defer loop.Close()
+	taskCount := 2*runtime.GOMAXPROCS(0) + 1
+	started, release := make(chan struct{}, taskCount), make(chan struct{})
+	defer close(release)
+	for index := range taskCount {
+		loop.NewTask().Go(func() {
+			started <- struct{}{}
+			<-release
+		})
+		select {
+		case <-started:
+		case <-time.After(30 * time.Second):
+			t.Fatalf("a task did not start behind %d blocked ones", index)
+		}
+	}
 }

@@ -42,7 +42,7 @@ func newExampleMessages() []message {
 		&IncrementsReply{Serving: shard.SetOf(3), Counters: []IncrementedCounter{{Index: 1, Field: 2, Initial: 100, Increments: -50}}},
 		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
 		&EntityRequest{TimeLeft: 5, Collection: 1, ID: []byte("v1")},
-		&WriteRequest{TimeLeft: 4, ReportsHidden: true, After: 6, Ops: [][]byte{{1}, {2, 3}}},
+		&WriteRequest{TimeLeft: time.Second, ReportsHidden: true, IsInRound: true, After: 6, Ops: [][]byte{{1}, {2, 3}}},
 		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}, Hidden: []api.HiddenOp{{Index: 2, Entity: api.EntityPurged}}},
 	}
 }

@@ -14,9 +14,9 @@ import (
 // silent node. That limits the delay of an abandoned write that has no ExpiresAt, such as one of a 0.1.0 client.
 const MaxWriteDelay = 400 * time.Millisecond
 
-// WriteRoundInterval is the period of the wall clock at which the busy routers of a large region all send their
-// writes. A node then pushes and commits once for all of them. Clocks that differ cost only CPU.
-const WriteRoundInterval = 7 * time.Millisecond
+// MaxWriteRoundInterval bounds the period of the wall clock at which a region's busy routers all send their writes
+// to a node. It then pushes and commits once for all of them. Clocks that differ cost only CPU and latency.
+const MaxWriteRoundInterval = 9 * time.Millisecond
 
 // WriteRequest asks a node to be the origin of some ops. It stamps them in order.
 type WriteRequest struct {
@@ -25,7 +25,7 @@ type WriteRequest struct {
 	// ReportsHidden asks for WriteReply.Hidden, which a 0.1.0 router cannot decode. It is encoded as the
 	// lowest bit of TimeLeft, which such a router never sets and a 0.1.0 node reads as one nanosecond.
 	ReportsHidden bool
-	// IsInRound is set if the request was sent at a multiple of WriteRoundInterval.
+	// IsInRound is set if the request waited for a round, in which those of other routers are likely to arrive too.
 	IsInRound bool
 	// After is a lower bound (exclusive) on the ops' timestamps.
 	After hlc.Timestamp
