@@ -1,6 +1,7 @@
 package storagenode
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,10 @@ type lane struct {
 	queuedCount atomic.Int32
 	applier     *applier
 
+	// applications has an element for each unfinished batch and one for the next. That of a batch
+	// without writes of this node is nil. It is guarded by Node.mutex.
+	applications []*application
+
 	// Used only by task: moving averages of the time in executeBatch and of the time between its starts.
 	meanDuration, meanInterval time.Duration
 	lastStart                  time.Time
@@ -37,7 +42,7 @@ type lane struct {
 
 func newLane(node *Node, id replication.Lane, loop *eventloop.Loop, pacer *pacer) *lane {
 	return &lane{
-		node: node, id: id, applier: newApplier(pacer),
+		node: node, id: id, applier: newApplier(pacer), applications: []*application{nil},
 		task: loop.NewTask(), committed: make(chan *replication.Batch, replication.MaxTakenBatches),
 	}
 }
@@ -73,6 +78,7 @@ func (l *lane) takeBatch() *replication.Batch {
 		return nil
 	}
 	batch := n.machine.TakeBatch(l.id)
+	l.applications = append(l.applications, nil)
 	n.scheduleDrain(n.drainMachine(n.uptime.Elapsed()))
 	return batch
 }
@@ -126,5 +132,25 @@ func (l *lane) finishBatch(batch *replication.Batch) {
 		n.truncateBefore.Store(uint64(batch.TruncateBefore))
 		concurrency.TrySend(n.truncationSignal)
 	}
-	n.update(func(now time.Duration) { n.machine.FinishBatch(now, batch) })
+	n.update(func(now time.Duration) {
+		n.machine.FinishBatch(now, batch)
+		l.recordApplication()
+	})
+}
+
+func (l *lane) getNextApplication() *application {
+	last := len(l.applications) - 1
+	if l.applications[last] == nil {
+		l.applications[last] = new(application)
+	}
+	return l.applications[last]
+}
+
+// recordApplication is called when the oldest batch has finished.
+func (l *lane) recordApplication() {
+	if oldest, holdReply := l.applications[0], l.node.options.BeforeWriteReply; oldest != nil && holdReply != nil {
+		oldest.finishedAt = time.Now()
+		holdReply(oldest.finishedAt, func() {})
+	}
+	l.applications = slices.Delete(l.applications, 0, 1)
 }

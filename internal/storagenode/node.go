@@ -66,7 +66,8 @@ type Options struct {
 	ReadMemory func() resourceusage.Usage
 	// DiskLimitBytes, if not 0, limits the node's files to less than the file system has.
 	DiskLimitBytes int64
-	// BeforeWriteReply, if set, may delay the reply to a finished write. It must not block.
+	// BeforeWriteReply, if set, may delay the reply to a finished write. It must not block. It is also called
+	// with an empty reply as soon as writes are applied, so that its delay overlaps their wait for a second log.
 	BeforeWriteReply func(appliedAt time.Time, reply func())
 	FS               vfs.FS
 	Now              func() time.Time // The wall clock.

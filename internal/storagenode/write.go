@@ -25,8 +25,12 @@ type pendingWrite struct {
 	write   replication.Write
 	encoded []byte
 
-	admission admission
+	admission   admission
+	application *application // Nil unless the write depends only on the entries of one live batch.
 }
+
+// application records when the store had applied a live batch. It is guarded by Node.mutex.
+type application struct{ finishedAt time.Time }
 
 var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
 
@@ -88,6 +92,10 @@ func (n *Node) appendWrite(now time.Duration, pending *pendingWrite) {
 	if pending.request.IsInRound {
 		pending.write.PushDelay = n.writeRound.recordArrival(pending.call.From, now)
 	}
+	// The original of a duplicate may be in any batch.
+	if !slices.ContainsFunc(pending.write.Ops, func(op replication.Op) bool { return op.IsDuplicate }) {
+		pending.application = n.lanes[replication.LaneLive].getNextApplication()
+	}
 	n.machine.Submit(now, &pending.write)
 }
 
@@ -109,15 +117,23 @@ func (n *Node) finishWrite(pending *pendingWrite) {
 		n.options.Meta.Refresh(pending.call.From)
 	}
 	if n.options.BeforeWriteReply != nil {
-		n.options.BeforeWriteReply(time.Now(), pending.reply)
+		n.options.BeforeWriteReply(pending.getAppliedTime(), pending.reply)
 	} else {
 		pending.reply()
 	}
 }
 
+// getAppliedTime returns a time by which every acknowledged op of a finished write had been applied.
+func (p *pendingWrite) getAppliedTime() time.Time {
+	if p.application == nil || p.application.finishedAt.IsZero() {
+		return time.Now()
+	}
+	return p.application.finishedAt
+}
+
 func (p *pendingWrite) reply() {
 	p.encoded = p.write.Reply.AppendTo(p.encoded[:0])
 	p.call.Reply(p.encoded)
-	p.call = nil
+	p.call, p.application = nil, nil
 	pendingWritePool.Put(p)
 }
