@@ -174,5 +174,9 @@ func isIndexValue(value schema.Value, fieldType schema.Type) bool {
 	if value.IsTimestamp() && len(value) > scoreTimeBytes && !value.IsWellFormed() {
 		value = value[:len(value)-scoreTimeBytes]
 	}
-	return value.IsAbsent() || (value.Type() == fieldType && value.IsWellFormed())
+	if value.IsAbsent() {
+		return true
+	}
+	// The index uses bit 62 of a timestamp to mark that it has a score time.
+	return value.Type() == fieldType && value.IsWellFormed() && (!value.IsTimestamp() || value.Int64() < 1<<62)
 }

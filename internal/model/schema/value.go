@@ -96,8 +96,14 @@ func (v Value) IsWellFormed() bool {
 		return true
 	}
 	switch v.Type() {
-	case TypeKeyword, TypeKeywords, TypeText, TypeJSON:
+	case TypeKeyword, TypeText, TypeJSON:
 		return true
+	case TypeKeywords:
+		reader := codec.NewReader(v.Bytes())
+		for reader.Len() > 0 {
+			reader.Bytes()
+		}
+		return reader.Err() == nil
 	case TypeCounter, TypeNumber, TypeBoolean, TypeTimestamp:
 		return len(v) == fixedValueBytes
 	default:

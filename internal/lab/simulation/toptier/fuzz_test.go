@@ -1,8 +1,13 @@
 package toptier
 
 import (
+	"bytes"
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -44,46 +49,61 @@ func FuzzPoll(f *testing.F) {
 	for index := range len(polls) / 2 {
 		f.Add(polls[2*index], polls[2*index+1])
 	}
+	p := newSynchronousPair(fuzzEntityCount, fuzzCopyBytes)
+	defer p.close()
+	top := p.demandRule("top")
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		p := newSynchronousPair(fuzzEntityCount, fuzzCopyBytes)
-		defer p.close()
+		p.now = p.now.Add(time.Minute) // The earlier subscriptions expire.
+		p.publisher.Advance(p.now)
 		p.answerPoll(first)
-		p.writeAllEntities()
+		p.setState(newEntityKey(0), p.drawTopState(p.collection.Fields, 0))
 		p.answerPoll(second)
-		p.requireNewSubscriptionToWork(t)
+		p.requireNewSubscriptionToWork(t, top)
 	})
 }
 
-// FuzzUpdate checks that a copy can be searched after any updates, and that a new subscription repairs it.
+// FuzzUpdate checks that a copy can be searched after any update, and that a new subscription repairs it.
 func FuzzUpdate(f *testing.F) {
 	_, updates := recordMessages(f)
-	for index := 1; index < len(updates); index++ {
-		f.Add(updates[index-1], updates[index])
+	for _, update := range updates {
+		f.Add(update)
 	}
-	f.Fuzz(func(t *testing.T, first, second []byte) {
-		p := newSynchronousPair(fuzzEntityCount, fuzzCopyBytes)
-		defer p.close()
-		r := p.demandRule("hot")
-		for id, field := range r.fields {
-			if field.Type != schema.TypeSet {
-				r.plan.Fields = append(r.plan.Fields, schema.FieldID(id))
-			}
+	p := newSynchronousPair(fuzzEntityCount, fuzzCopyBytes)
+	defer p.close()
+	top, hot := p.demandRule("top"), p.demandRule("hot")
+	for id, field := range hot.fields {
+		if field.Type != schema.TypeSet {
+			hot.plan.Fields = append(hot.plan.Fields, schema.FieldID(id))
 		}
-		for _, update := range [][]byte{first, second} {
-			p.follower.AppendPoll(nil, p.now)
-			if p.follower.ApplyUpdate(update) != nil {
-				break
-			}
-			p.searchCopy(new(tier.Search), r, p.now)
+	}
+	f.Fuzz(func(t *testing.T, update []byte) {
+		p.follower.AppendPoll(nil, p.now)
+		if p.follower.ApplyUpdate(update) == nil {
+			p.searchCopy(new(tier.Search), hot, p.now)
 		}
-		p.requireNewSubscriptionToWork(t)
+		p.requireNewSubscriptionToWork(t, top)
 	})
 }
 
-func (p *synchronousPair) requireNewSubscriptionToWork(t *testing.T) {
+func TestUpdateWithMalformedValueIsRefused(t *testing.T) {
+	for name, value := range map[string]schema.Value{"topics": schema.KeywordsValue("keyword", ""), "created": schema.TimestampValue(newestTime)} {
+		p := newSynchronousPair(0, fuzzCopyBytes)
+		p.demandRule("hot")
+		p.exchangeMessages(t, 4)
+		field, _ := p.collection.FindField(name)
+		p.setState(newEntityKey(0), append(make(entityState, field), value))
+		malformed := append(slices.Clone(value[:len(value)-1]), 0x7f) // A length, or the highest byte of a timestamp.
+		update := bytes.Replace(p.answerPoll(p.follower.AppendPoll(nil, p.now)), value, malformed, 1)
+		if err := p.follower.ApplyUpdate(update); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("field %s: error %v, expected %v", name, err, codec.ErrMalformed)
+		}
+		p.close()
+	}
+}
+
+func (p *synchronousPair) requireNewSubscriptionToWork(t *testing.T, r request) {
 	p.follower.Close()
 	p.follower = p.copy.Follow(p.Uint64(), allShards, true)
-	r := p.demandRule("top")
 	r.limit = 1
 	p.exchangeMessages(t, 4)
 	var expected query.Hits

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/model/query"
 )
@@ -67,4 +68,18 @@ func TestShardIsReplacedDuringSearch(t *testing.T) {
 			t.Errorf("the copy serves %d shards after the replacement, expected %d", servedCount, shardCount)
 		}
 	})
+}
+
+func TestSubscriptionEndsWhenChangesOverflow(t *testing.T) {
+	p := newSynchronousPair(fuzzEntityCount, fuzzCopyBytes)
+	defer p.close()
+	top := p.demandRule("top")
+	p.exchangeMessages(t, 4)
+	for range index.MaxWatchedChanges + 1 {
+		p.indexes[0].AddToCounters([]byte("v0"), nil)
+	}
+	if update := p.answerPoll(p.follower.AppendPoll(nil, p.now)); update != nil {
+		t.Error("the node sent an update although it has lost changes, expected an error")
+	}
+	p.requireNewSubscriptionToWork(t, top)
 }
