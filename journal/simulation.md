@@ -70,3 +70,21 @@ In a split, a duplicate waits until the log replica holds every stream of the sh
 affected, since a replica's own stream is never packed in its log. Packed runs now carry the requester's slot.
 
 Both bugs have directed tests in `internal/replication`, which fail without the fixes.
+
+## A watermark above the second copy
+
+Seed 5866 of 25,000 at 3df4d08 acknowledged an op that was on one disk. In a split, b0 logged the op as entry 18, did not reach its log
+replica, and checkpointed its store. A flipped bit then hit that record, the last of the log, so recovery discarded it as torn: the log
+ended at 17 and the store at 18, which raised the stream's floor to 18. A watermark included the floor, on the assumption that only
+a truncation or a snapshot raises it. So the log replica reported position 18 without the entry, and confirmed the resent op. It would
+also have discarded acknowledged entries below 18. The assumption is older than log format 4; 0.1.0 has it too.
+
+| Option | Result |
+|---|---|
+| Treat a store that is ahead of its log as corrupt | Rejected. An installed snapshot leaves the same state, and the store may hold the only copy of other entries |
+| Leave the floor out of the watermark | Rejected. After a restart in a split no remote position is known, so a log replica could not pass a truncated range |
+| Count only a floor that a second full replica has held | Chosen. A truncation records that floor, so it survives a restart in the same format |
+
+The cost: until a second full replica reports such an entry, resent ops of its shard end as unknown on that node. New ops use a new
+stream and are acknowledged. A restored backup is treated alike. No check changed. `TestOpOnlyInTheStoreIsNotAcknowledged` fails in all
+four runs without the fix.

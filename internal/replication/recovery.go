@@ -31,6 +31,9 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 			stream := m.getReplica(next.run.slot).getStream(next.run.origin)
 			stream.commit(next.run.after, next.run.lastSequence(), location)
 			stream.applied = stream.committed
+			if next.run.count == 0 {
+				stream.replicatedFloor = max(stream.replicatedFloor, next.run.after)
+			}
 		case itemReplica:
 			replica := m.getReplica(next.slot)
 			if next.flags&replicaCreated != 0 {

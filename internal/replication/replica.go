@@ -158,6 +158,9 @@ type streamState struct {
 	// Invariant on a full replica: floor <= checkpointed <= applied.
 	checkpointed  uint64
 	checkpointing uint64 // What the checkpoint in progress covers.
+	// replicatedFloor is the highest floor whose entries another full replica has reported, or sent in a snapshot.
+	// floor can exceed it: after the log has lost its last record, the store may hold the only copy of an entry.
+	replicatedFloor uint64
 
 	reported   uint64 // The highest remote position at the last tick.
 	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
@@ -210,11 +213,10 @@ func (s *streamState) getReplicated() uint64 {
 }
 
 // getWatermark returns the position up to which a log replica need not store entries.
-// A full replica's floor qualifies: its peers had those entries, or sent them in a snapshot.
 func (s *streamState) getWatermark() uint64 {
 	watermark := min(s.getReplicated(), s.committed)
 	if s.replica.isActive {
-		watermark = max(watermark, s.floor)
+		watermark = max(watermark, s.replicatedFloor)
 	}
 	return watermark
 }

@@ -96,7 +96,7 @@ func (m *Machine) planTruncation() {
 		m.logReplica(replica, 0)
 		for _, stream := range replica.streams {
 			stream.truncate(keep.Segment())
-			floor := Run{slot: replica.slot, origin: stream.origin, after: stream.floor}
+			floor := Run{slot: replica.slot, origin: stream.origin, after: min(stream.floor, stream.replicatedFloor)}
 			batch.Record = floor.appendItem(batch.Record, &batch.lastOrigin)
 		}
 	}
@@ -107,6 +107,10 @@ func (s *streamState) truncate(firstSegment uint32) {
 	floor := s.committed
 	if len(s.index) > 0 {
 		floor = s.index[0].after
+	}
+	// A floor that rises is at most getDisposable, and that of a log replica is a watermark.
+	if floor != s.floor || !s.isFull() || floor <= s.getReplicated() {
+		s.replicatedFloor = max(s.replicatedFloor, floor)
 	}
 	if floor != s.floor {
 		s.floor = floor

@@ -109,6 +109,11 @@ func (m *Machine) finishInstall(snapshot *Snapshot) {
 	m.lanes[LaneBulk].hasTasks = true // The replica may have left the map meanwhile.
 	m.downloadCount--
 	replica.adoptCheckpoint(snapshot.Vector)
+	if isFromPeer := snapshot.source.peer != nil; isFromPeer {
+		for _, s := range replica.streams {
+			s.replicatedFloor = max(s.replicatedFloor, s.floor)
+		}
+	}
 	m.publishFreshness()
 }
 
