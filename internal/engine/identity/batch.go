@@ -78,6 +78,7 @@ func (b *Batch) InsertBucket(table *Table, reportDuplicate func(tag uint32)) (en
 				records = member.appendTo(records)
 			}
 		}
+		table.addToFilter(bucket, records[len(table.active[bucket]):])
 		table.active[bucket] = records
 	}
 	return int64(bucket+1) << bucketShift, nil

@@ -3,10 +3,12 @@
 // Identities are grouped into buckets by the time in their op_id. The owner of a Table stores
 // buckets on disk; the Table caches the recently used ones as hash sets. Live writes and a log
 // that is merged after a split both advance in time order, so either uses one bucket at a time.
+// Bloom filters spare most loads for ops that are not in time order.
 // The package performs no I/O and reads no clock.
 package identity
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"maps"
@@ -55,17 +57,17 @@ type Lookup struct {
 	IsFound  bool
 }
 
-// Loader returns the stored records of a bucket. The result need only be valid until the next call.
-type Loader func(Bucket) ([]byte, error)
+// Loader returns the stored records of the buckets in [start, end). The result need only be valid until the next call.
+type Loader func(start, end Bucket) ([]byte, error)
 
 // Budget bounds the total size of the caches of several tables. It is safe for concurrent use.
 type Budget struct {
-	LimitBytes int64
-	usedBytes  atomic.Int64
+	LimitBytes, FilterLimitBytes int64 // Of the cached buckets, and of the filters.
+	usedBytes, filterBytes       atomic.Int64
 }
 
-// UsedBytes returns the size of the cached buckets.
-func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
+// UsedBytes returns the size of the cached buckets and the filters.
+func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() + b.filterBytes.Load() }
 
 type cachedBucket struct {
 	bucket Bucket
@@ -89,19 +91,25 @@ type Table struct {
 	spare   recordSet // The memory of the last evicted bucket.
 	cache   map[Bucket]*cachedBucket
 	recency list.List // Of *cachedBucket, by when each last entered recent, newest first.
+
+	filters    map[segment]*filter
+	loadCounts map[segment]int // Since the last Freeze, of the segments without a filter.
 }
 
 // NewTable returns a table whose stored buckets are all below storedEnd.
 // load may be nil if storedEnd is 0 and Freeze is never called.
 func NewTable(budget *Budget, load Loader, storedEnd Bucket) *Table {
-	return &Table{budget: budget, load: load, storedEnd: storedEnd, active: map[Bucket][]byte{}, cache: map[Bucket]*cachedBucket{}}
+	return &Table{
+		budget: budget, load: load, storedEnd: storedEnd, active: map[Bucket][]byte{}, cache: map[Bucket]*cachedBucket{},
+		filters: map[segment]*filter{}, loadCounts: map[segment]int{},
+	}
 }
 
 // Contains reports whether identity is in the table.
 func (t *Table) Contains(identity operation.Identity) (bool, error) {
 	bucket, key := splitIdentity(identity)
-	cached, err := t.fetchBucket(bucket)
-	return err == nil && cached.set.contains(key), err
+	cached, _, err := t.fetchBucket(bucket, key)
+	return cached != nil && cached.set.contains(key), err
 }
 
 // PrefetchDepth is the number of dependent cache misses in a search.
@@ -145,9 +153,14 @@ func (t *Table) InsertRun(run Run) error {
 }
 
 func (t *Table) insertRecord(bucket Bucket, key record) (isNew bool, err error) {
-	cached, err := t.fetchBucket(bucket)
+	cached, excluding, err := t.fetchBucket(bucket, key)
 	if err != nil {
 		return false, err
+	}
+	if excluding != nil {
+		excluding.insert(key)
+		t.active[bucket] = key.appendTo(slices.Grow(t.active[bucket], RecordSize))
+		return true, nil
 	}
 	if cached.set.isFull() {
 		t.budget.usedBytes.Add(cached.set.grow())
@@ -172,31 +185,41 @@ func (t *Table) predictRunSize(bucket Bucket) int {
 	return 0
 }
 
-func (t *Table) fetchBucket(bucket Bucket) (cached *cachedBucket, err error) {
+// fetchBucket returns either the cached bucket or a filter that proves that it lacks key.
+func (t *Table) fetchBucket(bucket Bucket, key record) (cached *cachedBucket, excluding *filter, err error) {
 	recent := &t.recent[bucket%minimumCachedBuckets]
 	if *recent != nil && (*recent).bucket == bucket {
-		return *recent, nil
+		return *recent, nil, nil
 	}
-	if cached = t.cache[bucket]; cached != nil {
+	cached = t.cache[bucket]
+	if cached != nil {
 		t.recency.MoveToFront(cached.recency)
-	} else if cached, err = t.loadBucket(bucket); err != nil {
-		return nil, fmt.Errorf("load identity bucket %d: %w", bucket, err)
+	} else if excluding := t.findExcludingFilter(bucket, key); excluding != nil {
+		return nil, excluding, nil
+	} else {
+		cached, err = t.loadBucket(bucket)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("load identity bucket %d: %w", bucket, err)
 	}
 	*recent = cached
-	return cached, nil
+	return cached, nil, nil
+}
+
+func (t *Table) loadStored(start, end Bucket) ([]byte, error) {
+	if start >= t.storedEnd {
+		return nil, nil
+	}
+	records, err := t.load(start, end)
+	return records, cmp.Or(err, ValidateRecords(records))
 }
 
 // bucketParts holds the stored, frozen and active records of a bucket.
 type bucketParts [3][]byte
 
-func (t *Table) readRecords(bucket Bucket) (parts bucketParts, err error) {
-	parts = bucketParts{nil, t.frozen[bucket], t.active[bucket]}
-	if bucket < t.storedEnd {
-		if parts[0], err = t.load(bucket); err == nil {
-			err = ValidateRecords(parts[0])
-		}
-	}
-	return parts, err
+func (t *Table) readRecords(bucket Bucket) (bucketParts, error) {
+	stored, err := t.loadStored(bucket, bucket+1)
+	return bucketParts{stored, t.frozen[bucket], t.active[bucket]}, err
 }
 
 func (t *Table) loadBucket(bucket Bucket) (*cachedBucket, error) {
@@ -209,7 +232,7 @@ func (t *Table) loadBucket(bucket Bucket) (*cachedBucket, error) {
 		expectedCount = max(expectedCount, previous.set.count)
 	}
 
-	for len(t.cache) >= minimumCachedBuckets && t.budget.UsedBytes() > t.budget.LimitBytes {
+	for len(t.cache) >= minimumCachedBuckets && t.budget.usedBytes.Load() > t.budget.LimitBytes {
 		t.evictBucket(t.recency.Back().Value.(*cachedBucket))
 	}
 	cached := &cachedBucket{bucket: bucket}
@@ -223,11 +246,12 @@ func (t *Table) loadBucket(bucket Bucket) (*cachedBucket, error) {
 	t.budget.usedBytes.Add(cached.set.sizeBytes())
 	cached.recency = t.recency.PushFront(cached)
 	t.cache[bucket] = cached
-	return cached, nil
+	return cached, t.countLoad(cached)
 }
 
 func (t *Table) storeActiveRun(cached *cachedBucket) {
 	if cached.records != nil {
+		t.addToFilter(cached.bucket, cached.records[len(t.active[cached.bucket]):])
 		t.active[cached.bucket] = cached.records
 	}
 }
@@ -263,6 +287,7 @@ func (t *Table) Freeze() (runs []Run, storedEnd Bucket) {
 	for _, cached := range t.cache {
 		cached.records = nil
 	}
+	t.dropIdleFilters()
 	return runs, t.storedEnd
 }
 
@@ -275,6 +300,11 @@ func (t *Table) DropBefore(end Bucket) {
 	for bucket, cached := range t.cache {
 		if bucket < end {
 			t.evictBucket(cached)
+		}
+	}
+	for number := range t.filters {
+		if number < end.getSegment() {
+			t.dropFilter(number)
 		}
 	}
 	maps.DeleteFunc(t.active, func(bucket Bucket, _ []byte) bool { return bucket < end })

@@ -16,9 +16,12 @@ type fakeDisk struct {
 	loadCount int
 }
 
-func (d *fakeDisk) loadBucket(bucket Bucket) ([]byte, error) {
-	d.loadCount++
-	return d.buckets[bucket], nil
+func (d *fakeDisk) loadBuckets(start, end Bucket) (records []byte, _ error) {
+	for bucket := start; bucket < end; bucket++ {
+		d.loadCount++
+		records = append(records, d.buckets[bucket]...)
+	}
+	return records, nil
 }
 
 func (d *fakeDisk) storeRuns(runs []Run) {
@@ -33,10 +36,10 @@ func newIdentity(unixMilli int, hash uint64) operation.Identity {
 
 func TestTableMatchesMap(t *testing.T) {
 	for seed := range uint64(20) {
-		random, disk, budget := rand.New(rand.NewPCG(seed, 0)), &fakeDisk{buckets: map[Bucket][]byte{}}, &Budget{LimitBytes: 4096}
-		table, expected := NewTable(budget, disk.loadBucket, 0), map[operation.Identity]bool{}
+		random, disk, budget := rand.New(rand.NewPCG(seed, 0)), &fakeDisk{buckets: map[Bucket][]byte{}}, &Budget{LimitBytes: 4096, FilterLimitBytes: int64(seed%4) << 12}
+		table, expected := NewTable(budget, disk.loadBuckets, 0), map[operation.Identity]bool{}
 		drawIdentity := func() operation.Identity {
-			return newIdentity(511*random.IntN(40), random.Uint64N(100)<<random.IntN(2)*31)
+			return newIdentity(511*random.IntN(40)<<(seed%3*2), random.Uint64N(100)<<random.IntN(2)*31)
 		}
 		runLookups := func() {
 			for range random.IntN(500) {
@@ -74,7 +77,7 @@ func TestTableMatchesMap(t *testing.T) {
 			runs, storedEnd := table.Freeze()
 			if random.IntN(4) == 0 { // A restart.
 				table.DropBefore(math.MaxUint64)
-				table = NewTable(budget, disk.loadBucket, storedEnd)
+				table = NewTable(budget, disk.loadBuckets, storedEnd)
 			} else {
 				insertBatch()
 				runLookups()
@@ -89,8 +92,8 @@ func TestTableMatchesMap(t *testing.T) {
 }
 
 func TestFreshIdentitiesNeedNoDiskAndBoundedMemory(t *testing.T) {
-	random, disk, budget := rand.New(rand.NewPCG(1, 0)), &fakeDisk{buckets: map[Bucket][]byte{}}, &Budget{LimitBytes: 256 << 10}
-	table := NewTable(budget, disk.loadBucket, 0)
+	random, disk, budget := rand.New(rand.NewPCG(1, 0)), &fakeDisk{buckets: map[Bucket][]byte{}}, &Budget{LimitBytes: 256 << 10, FilterLimitBytes: 1 << 20}
+	table := NewTable(budget, disk.loadBuckets, 0)
 	const durationMillis, skewMillis = 300_000, 1000
 	for now := range durationMillis {
 		if isNew, err := table.Insert(newIdentity(now+random.IntN(skewMillis), random.Uint64())); !isNew {
@@ -115,8 +118,43 @@ func TestFreshIdentitiesNeedNoDiskAndBoundedMemory(t *testing.T) {
 	}
 }
 
+func TestScatteredIdentitiesRarelyLoadABucket(t *testing.T) {
+	const bucketCount, storedCount, laggingCount = 1000, 50_000, 20_000
+	random, disk, budget := rand.New(rand.NewPCG(1, 0)), &fakeDisk{buckets: map[Bucket][]byte{}}, &Budget{FilterLimitBytes: 1 << 20}
+	table := NewTable(budget, disk.loadBuckets, 0)
+	saveTable := func() {
+		runs, _ := table.Freeze()
+		disk.storeRuns(runs)
+		table.ReleaseFrozen()
+	}
+	var inserted []operation.Identity
+	for index := range storedCount + laggingCount {
+		if index == storedCount {
+			saveTable()
+		}
+		inserted = append(inserted, newIdentity(random.IntN(bucketCount<<bucketShift), random.Uint64()))
+		if isNew, err := table.Insert(inserted[index]); !isNew {
+			t.Fatalf("new identity %d was not inserted: error %v", index, err)
+		}
+	}
+	if disk.loadCount > laggingCount/10 {
+		t.Errorf("%d insertions loaded %d buckets, expected at most a tenth of that", laggingCount, disk.loadCount)
+	}
+	for index, identity := range inserted {
+		if isNew, err := table.Insert(identity); isNew || err != nil {
+			t.Fatalf("identity %d was inserted twice: error %v", index, err)
+		}
+	}
+	for range maxIdleFreezeCount + 1 {
+		saveTable()
+	}
+	if sizeBytes := budget.filterBytes.Load(); sizeBytes != 0 {
+		t.Errorf("idle filters use %d bytes, expected 0", sizeBytes)
+	}
+}
+
 func TestTruncatedBucketIsAnError(t *testing.T) {
-	table := NewTable(&Budget{}, func(Bucket) ([]byte, error) { return make([]byte, RecordSize+1), nil }, 1)
+	table := NewTable(&Budget{}, func(_, _ Bucket) ([]byte, error) { return make([]byte, RecordSize+1), nil }, 1)
 	if _, err := table.Insert(newIdentity(1, 1)); !errors.Is(err, codec.ErrMalformed) {
 		t.Errorf("error = %v, expected ErrMalformed", err)
 	}

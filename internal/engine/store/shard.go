@@ -68,13 +68,23 @@ func (s *shardState) resetState(saved metadata) {
 	s.generation++
 }
 
-func (s *shardState) loadIdentities(bucket identity.Bucket) ([]byte, error) {
-	if bucket < identity.BucketAt(time.UnixMilli(s.horizon)) {
+func (s *shardState) loadIdentities(start, end identity.Bucket) ([]byte, error) {
+	start = max(start, identity.BucketAt(time.UnixMilli(s.horizon)))
+	if start >= end {
 		return nil, nil
 	}
-	s.store.metrics.identityLoadCount.Add(1)
-	s.scratch.storedKey = appendIdentityKey(s.scratch.storedKey[:0], s.id, bucket)
-	return s.readStoredValue()
+	s.store.metrics.identityLoadCount.Add(uint64(end - start))
+	s.scratch.storedKey = appendIdentityKey(s.scratch.storedKey[:0], s.id, start)
+	if end == start+1 {
+		return s.readStoredValue()
+	}
+	s.scratch.storedValue = s.scratch.storedValue[:0]
+	bounds := &pebble.IterOptions{LowerBound: s.scratch.storedKey, UpperBound: appendIdentityKey(nil, s.id, end)}
+	err := s.store.scanRecords(s.stored, bounds, func(_, value []byte) error {
+		s.scratch.storedValue = append(s.scratch.storedValue, value...)
+		return nil
+	})
+	return s.scratch.storedValue, err
 }
 
 // readStoredValue returns the value of scratch.storedKey, which is valid until the next call.

@@ -68,6 +68,9 @@ type Options struct {
 	ListCacheBytes int64
 	// IdentityCacheBytes bounds the identities in memory, at about 26 bytes each. Default 64 MiB.
 	IdentityCacheBytes int64
+	// IdentityFilterBytes bounds the filters of older identities, at about 1.4 bytes each. They
+	// exist only while op_id times are scattered. Default 320 MiB.
+	IdentityFilterBytes int64
 	// BlockCacheBytes is the size of Pebble's block cache. Default 64 MiB.
 	BlockCacheBytes int64
 }
@@ -85,6 +88,7 @@ func (o *Options) applyDefaults() {
 	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, min(128<<20, memoryBytes/32))
 	o.ListCacheBytes = cmp.Or(o.ListCacheBytes, min(512<<20, memoryBytes/8))
 	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, min(64<<20, memoryBytes/32))
+	o.IdentityFilterBytes = cmp.Or(o.IdentityFilterBytes, min(320<<20, memoryBytes/32))
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, min(64<<20, memoryBytes/32))
 }
 
@@ -133,7 +137,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options:          options,
 		lists:            listcache.New(int(options.ListCacheBytes)),
-		identityBudget:   identity.Budget{LimitBytes: options.IdentityCacheBytes},
+		identityBudget:   identity.Budget{LimitBytes: options.IdentityCacheBytes, FilterLimitBytes: options.IdentityFilterBytes},
 		writeTimes:       newWriteTimes(options.WriteBufferBytes),
 		reservations:     reservations{byEntity: map[crdt.SeededHash]*reservation{}},
 		setSizes:         newSetSizes(),

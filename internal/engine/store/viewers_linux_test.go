@@ -104,7 +104,7 @@ func BenchmarkLaggingQueue(b *testing.B) {
 func measureLaggingQueue(b *testing.B, storedPerBucket int) {
 	const opsPerCheckpoint, checkpointCount = 35_000, 4
 	log := newWorkloadLog(b, 1, 0, 1)
-	s, err := Open(Options{Directory: b.TempDir(), ShardCount: 1, Catalog: log.catalog, WriteBufferBytes: 16 << 20, IdentityCacheBytes: 8 << 20, BlockCacheBytes: 8 << 20})
+	s, err := Open(Options{Directory: b.TempDir(), ShardCount: 1, Catalog: log.catalog, WriteBufferBytes: 16 << 20, IdentityCacheBytes: 8 << 20, IdentityFilterBytes: 40 << 20, BlockCacheBytes: 8 << 20})
 	assertion.RequireNoError(b, err)
 	defer s.Close()
 	tables, records, source := &tableWriter{store: s}, make([]byte, storedPerBucket*identity.RecordSize), rand.NewChaCha8([32]byte{})
