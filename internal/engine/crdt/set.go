@@ -6,11 +6,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
-	"github.com/feeddb/feeddb/internal/model/query"
-	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // Element is an add or a remove of one string.
@@ -48,11 +45,13 @@ func AddDuplicateElements(op *operation.Op, stamp Stamp, history History) {
 }
 
 // Expiry returns the first Unix millisecond at which an add is absent. A ttl of 0 means never.
-func (e *Element) Expiry(ttl time.Duration) int64 {
+func (e *Element) Expiry(ttl time.Duration) int64 { return computeExpiry(e.Stamp.Timestamp, ttl) }
+
+func computeExpiry(added hlc.Timestamp, ttl time.Duration) int64 {
 	if ttl == 0 {
 		return math.MaxInt64
 	}
-	return e.Stamp.Timestamp.UnixMilli() + ttl.Milliseconds()
+	return added.UnixMilli() + ttl.Milliseconds()
 }
 
 func (e *Element) compareKey(other *Element) int {
@@ -92,50 +91,17 @@ func (e *Element) IsPresent(ttl time.Duration, asOf int64, validity *Interval) b
 	if e.Removed {
 		return false
 	}
-	expiry := e.Expiry(ttl)
+	return validity.narrowAtExpiry(e.Expiry(ttl), asOf)
+}
+
+// narrowAtExpiry keeps the side of expiry that contains asOf, and reports whether that is the earlier one.
+func (i *Interval) narrowAtExpiry(expiry, asOf int64) bool {
 	if expiry <= asOf {
-		validity.Start = max(validity.Start, expiry)
+		i.Start = max(i.Start, expiry)
 		return false
 	}
-	validity.End = min(validity.End, expiry)
+	i.End = min(i.End, expiry)
 	return true
-}
-
-// Summary is what queries need of a set at one time.
-type Summary struct {
-	Keys     query.KeyList // The hashes of the present elements.
-	Validity Interval      // No element expires within it.
-	// LastAdd and LastRemove have the highest Timestamp of the set's adds and removes.
-	LastAdd, LastRemove hlc.Timestamp
-}
-
-// Clone returns a copy that shares no memory with s.
-func (s Summary) Clone() Summary {
-	s.Keys = append(query.KeyList(nil), s.Keys...)
-	return s
-}
-
-// SummarizeForQueries evaluates the set at the Unix millisecond asOf. Keys uses the memory of buffer.
-func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
-	summary := Summary{Keys: buffer[:0], Validity: UnboundedInterval()}
-	var element Element
-	for len(s) > 0 { // A SetCursor would compute each fingerprint only to check the order.
-		header, start, end := element.Stamp.decodeElement(s)
-		if end == 0 {
-			return summary, s.Validate()
-		}
-		if element.Removed = header&1 != 0; element.Removed {
-			summary.LastRemove = max(summary.LastRemove, element.Stamp.Timestamp)
-		} else {
-			summary.LastAdd = max(summary.LastAdd, element.Stamp.Timestamp)
-		}
-		if element.IsPresent(ttl, asOf, &summary.Validity) {
-			summary.Keys = codec.AppendUint64(summary.Keys, hasher.ComputeKey(s[start:end]))
-		}
-		s = s[end:]
-	}
-	summary.Keys = query.SortHashes(summary.Keys)
-	return summary, nil
 }
 
 // Reclaim encodes the set without its garbage into the memory of buffer. Garbage is a remove

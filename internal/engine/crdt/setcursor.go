@@ -10,9 +10,6 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
-// skipStride is the number of elements that skipBelow passes for each fingerprint that it computes.
-const skipStride = 12
-
 // maxShortElementSize bounds an element with a header of 1 byte: a stamp, its window and a value of 15 bytes.
 const maxShortElementSize = 1 + 16 + binary.MaxVarintLen64 + 15
 
@@ -102,47 +99,4 @@ func measureSameStamp(data []byte, maxCount int) (size, count int) {
 		size = end
 	}
 	return size, count
-}
-
-// seekFingerprint advances to the first of the following elements whose fingerprint is at least limit.
-// It returns the encoding of those in between, whose order it does not check, and the stamp that ends with them.
-func (c *SetCursor) seekFingerprint(limit uint64) (passed []byte, previous Stamp, found bool) {
-	unread, stamp := c.unread, c.Stamp
-	for passed = unread; len(unread) > 0; {
-		previous = stamp
-		header, start, end := stamp.decodeElement(unread)
-		if end == 0 {
-			c.unread = unread
-			return nil, previous, c.stopWithError("is truncated")
-		}
-		if fingerprint := fingerprintKey(unread[start:end]); fingerprint >= limit {
-			c.Element, c.unread = Element{fingerprint, unread[start:end:end], stamp, header&1 != 0}, unread[end:]
-			return passed[:len(passed)-len(unread)], previous, true
-		}
-		unread = unread[end:]
-	}
-	c.unread = nil
-	return passed, stamp, false
-}
-
-// skipBelow advances over most of the following elements whose fingerprint is below limit, and
-// returns their encoding.
-func (c *SetCursor) skipBelow(limit uint64) []byte {
-	for initial := c.unread; ; {
-		ahead, unread := c.Element, c.unread
-		for count := 0; count < skipStride; count++ {
-			size, skippedCount := measureSameStamp(unread, skipStride-1-count)
-			unread, count = unread[size:], count+skippedCount
-			header, start, end := ahead.Stamp.decodeElement(unread)
-			if end == 0 {
-				return initial[:len(initial)-len(c.unread)]
-			}
-			ahead.Value, ahead.Removed, unread = unread[start:end:end], header&1 != 0, unread[end:]
-		}
-		ahead.Fingerprint = fingerprintKey(ahead.Value)
-		if ahead.Fingerprint >= limit {
-			return initial[:len(initial)-len(c.unread)]
-		}
-		c.Element, c.unread = ahead, unread
-	}
 }

@@ -7,15 +7,15 @@ import (
 	"github.com/feeddb/feeddb/internal/base/radixsort"
 )
 
-// sparseBytesPerElement is the size of a set, for each element merged into it, from which skipping pays.
-const sparseBytesPerElement = 256
-
 // setMerger merges elements, in ascending order, into an encoded set.
 type setMerger struct {
 	setWriter
-	base     SetCursor
-	hasBase  bool // The cursor is at an element that has not been written.
-	isSparse bool
+	base    SetCursor
+	hasBase bool // The cursor is at an element that has not been written.
+	// locations describes consecutive elements of located, a suffix of the base. The cursor may have passed some.
+	located        []byte
+	locations      []elementLocation
+	locationMemory [locationBatchSize]elementLocation
 
 	sorter      radixsort.Sorter
 	order       []radixsort.Pair
@@ -37,7 +37,7 @@ func (s Set) MergeElements(buffer []byte, elements []Element) (Set, error) {
 	m := setMergerPool.Get().(*setMerger)
 	defer setMergerPool.Put(m)
 	m.setWriter, m.base, m.order = setWriter{set: slices.Grow(buffer[:0], len(s))}, s.NewCursor(), m.order[:0]
-	m.hasBase, m.isSparse = m.base.Next(), len(s) > sparseBytesPerElement*len(elements)
+	m.hasBase, m.locations = m.base.Next(), nil
 	for index := range elements {
 		m.order = append(m.order, radixsort.Pair{Key: elements[index].Fingerprint, Index: uint32(index)})
 	}
@@ -93,12 +93,32 @@ func (m *setMerger) copyBaseBelow(element *Element) {
 	for base := &m.base; m.hasBase && base.compareKey(element) < 0; {
 		// The writer then has the same previous stamp as the cursor, so bytes can be copied.
 		m.appendElement(&base.Element)
-		if m.isSparse {
-			m.set = append(m.set, base.skipBelow(element.Fingerprint)...)
+		unread := base.unread
+		m.skipBaseBelow(element.Fingerprint)
+		m.set, m.previous = append(m.set, unread[:len(unread)-len(base.unread)]...), base.Stamp
+		m.hasBase = base.Next()
+	}
+}
+
+// skipBaseBelow advances the cursor's stamp and unread bytes over the elements whose fingerprint is below limit.
+func (m *setMerger) skipBaseBelow(limit uint64) {
+	base := &m.base
+	for len(m.locations) > 0 && int(m.locations[0].end) <= len(m.located)-len(base.unread) {
+		m.locations = m.locations[1:]
+	}
+	for {
+		if len(m.locations) == 0 {
+			m.located, m.locations = base.unread, locateElements(base.unread, &m.locationMemory)
 		}
-		var passed []byte
-		passed, m.previous, m.hasBase = base.seekFingerprint(element.Fingerprint)
-		m.set = append(m.set, passed...)
+		count := countBelow(m.located, m.locations, limit)
+		if count == 0 {
+			return
+		}
+		base.Stamp.skipElements(m.located, m.locations[:count])
+		base.unread, m.locations = m.located[m.locations[count-1].end:], m.locations[count:]
+		if len(m.locations) > 0 {
+			return
+		}
 	}
 }
 

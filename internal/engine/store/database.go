@@ -55,6 +55,7 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 		},
 	}
 	config.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
+	config.BlockPropertyCollectors = append(config.BlockPropertyCollectors, newFirstKeyCollector)
 	config.TargetFileSizes[0] = s.options.WriteBufferBytes / 4
 	config.Levels[0] = pebble.LevelOptions{
 		BlockSize:      8 << 10,

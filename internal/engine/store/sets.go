@@ -22,9 +22,6 @@ type setScan struct {
 	iterator *pebble.Iterator
 	buffered map[string]bufferedSet // By key suffix.
 	fields   []schema.FieldID       // The fields to visit, or nil for all.
-
-	builder      setBuilder
-	mergedMemory []byte
 }
 
 // listLayers returns the shard's buffered changes, oldest first.
@@ -39,10 +36,7 @@ func (s *shardState) listLayers() []*changes {
 // openEntitySetScan covers one or more sets of one entity. Their keys are adjacent.
 func (s *shardState) openEntitySetScan(entityKey []byte, fields []schema.FieldID) (*setScan, error) {
 	prefix := slices.Clip(keyspaceSet.appendKey(nil, s.id, entityKey))
-	iterator, err := s.stored.NewIter(&pebble.IterOptions{
-		LowerBound: append(prefix, byte(slices.Min(fields))),
-		UpperBound: append(prefix, byte(slices.Max(fields)), 0),
-	})
+	iterator, err := s.stored.NewIter(newShortScanOptions(append(prefix, byte(slices.Min(fields))), append(prefix, byte(slices.Max(fields)), 0)))
 	scan := &setScan{store: s.store, iterator: iterator, buffered: map[string]bufferedSet{}, fields: fields}
 	for _, layer := range s.listLayers() {
 		for _, field := range fields {
@@ -95,10 +89,12 @@ func (s *setScan) visitSet(suffix []byte, stored crdt.Set, visit func(suffix []b
 	if buffered.isReplaced {
 		stored = nil
 	}
+	merger := valueMergerPool.Get().(*valueMerger)
+	defer merger.Close()
 	for _, operand := range buffered.operands {
-		s.builder.addOperand(operand)
+		merger.builder.addOperand(operand)
 	}
-	merged, err := s.builder.finishSet(&s.mergedMemory, stored)
+	merged, err := merger.builder.finishSet(&merger.spare, stored)
 	if err != nil {
 		return err
 	}

@@ -40,35 +40,6 @@ func AppendKeys(buffer []byte, keys []uint64) KeyList {
 	return buffer
 }
 
-// SortHashes turns uniformly distributed keys in any order into a list, in the memory of unsorted.
-// It is a bucket sort, which takes linear time for such keys.
-func SortHashes(unsorted []byte) KeyList {
-	keyCount := KeyList(unsorted).Len()
-	shift := 64 - bits.Len(uint(keyCount))
-	// Typical lists need no heap memory.
-	keys := slices.Grow(make([]uint64, 0, 512), keyCount)[:keyCount]
-	starts := append(make([]uint32, 0, 513), make([]uint32, 1<<(64-shift)+1)...)
-	for index := range keyCount {
-		starts[KeyList(unsorted).At(index)>>shift+1]++
-	}
-	for bucket := 1; bucket < len(starts); bucket++ {
-		starts[bucket] += starts[bucket-1]
-	}
-	for index := range keyCount {
-		key := KeyList(unsorted).At(index)
-		position := starts[key>>shift]
-		for starts[key>>shift]++; position > 0 && keys[position-1] > key; position-- {
-			keys[position] = keys[position-1]
-		}
-		keys[position] = key
-	}
-	sorted := unsorted[:0]
-	for _, key := range slices.Compact(keys) {
-		sorted = codec.AppendUint64(sorted, key)
-	}
-	return sorted
-}
-
 // Len returns the number of keys.
 func (l KeyList) Len() int { return len(l) / 8 }
 

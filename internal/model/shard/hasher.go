@@ -28,6 +28,10 @@ type Hasher struct {
 // ComputeKey returns the SipHash-2-4 of value, with its remainder modulo ShardCount replaced by the
 // shard of value. ForFingerprint therefore gives the same shard for an id's key as for its fingerprint.
 func (h *Hasher) ComputeKey(value []byte) uint64 {
-	hash := min(siphash.Hash(h.Secret[0], h.Secret[1], value), math.MaxUint64-MaxCount)
-	return hash - uint64(ForFingerprint(hash, h.ShardCount)) + uint64(ForEntity(value, h.ShardCount))
+	return h.combineHashes(siphash.Hash(h.Secret[0], h.Secret[1], value), Fingerprint(value))
+}
+
+func (h *Hasher) combineHashes(hash, fingerprint uint64) uint64 {
+	hash = min(hash, math.MaxUint64-MaxCount)
+	return hash - uint64(ForFingerprint(hash, h.ShardCount)) + uint64(ForFingerprint(fingerprint, h.ShardCount))
 }

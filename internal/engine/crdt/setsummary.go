@@ -1,0 +1,60 @@
+package crdt
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// Summary is what queries need of a set at one time.
+type Summary struct {
+	Keys     query.KeyList // The hashes of the present elements.
+	Validity Interval      // No element expires within it.
+	// LastAdd and LastRemove have the highest Timestamp of the set's adds and removes.
+	LastAdd, LastRemove hlc.Timestamp
+}
+
+// Clone returns a copy that shares no memory with s.
+func (s Summary) Clone() Summary {
+	s.Keys = append(query.KeyList(nil), s.Keys...)
+	return s
+}
+
+// SummarizeForQueries evaluates the set at the Unix millisecond asOf. Keys uses the memory of buffer.
+// It does not check the order of the elements.
+func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.Duration, asOf int64) (Summary, error) {
+	summary := Summary{Keys: buffer[:0], Validity: UnboundedInterval()}
+	sorter := query.AcquireHashSorter()
+	defer sorter.Release()
+	var locationMemory [locationBatchSize]elementLocation
+	var spans [locationBatchSize]shard.Span
+	var timestamp hlc.Timestamp
+	for len(s) > 0 {
+		locations, presentCount := locateElements(s, &locationMemory), 0
+		if len(locations) == 0 {
+			return summary, s.Validate()
+		}
+		for index := range locations {
+			location := &locations[index]
+			if location.flags&hasTimestampFlag != 0 {
+				timestamp = hlc.Timestamp(binary.LittleEndian.Uint64(s[location.stampStart:])) &^ provisionalBit
+			}
+			if location.flags&removedFlag != 0 {
+				summary.LastRemove = max(summary.LastRemove, timestamp)
+				continue
+			}
+			summary.LastAdd = max(summary.LastAdd, timestamp)
+			if summary.Validity.narrowAtExpiry(computeExpiry(timestamp, ttl), asOf) {
+				spans[presentCount] = shard.Span{Start: location.valueStart, Length: location.end - location.valueStart}
+				presentCount++
+			}
+		}
+		hasher.ComputeKeys(sorter.AddKeys(presentCount), s, spans[:presentCount])
+		s = s[locations[len(locations)-1].end:]
+	}
+	summary.Keys = sorter.AppendSorted(summary.Keys)
+	return summary, nil
+}

@@ -1,0 +1,221 @@
+#include "textflag.h"
+
+// Each 64-bit lane hashes one value. Masks leave a lane unchanged once its value has ended.
+
+// The state of SipHash.
+#define V0 Z0
+#define V1 Z1
+#define V2 Z2
+#define V3 Z3
+// The state of xxHash64.
+#define HASH Z4
+#define LENGTH Z5
+#define OFFSET Z6
+#define UNREAD Z7
+#define WORD8 Z8
+#define TEMP Z9
+#define PRIME1 Z16
+#define PRIME2 Z17
+#define PRIME3 Z18
+#define PRIME4 Z19
+#define PRIME5 Z20
+#define ONE Z21
+#define FOUR Z22
+#define EIGHT Z23
+#define STRIPE_SIZE Z24
+#define BYTE_MASK Z25
+#define HALF_MASK Z26
+#define ALL_LANES K7
+
+#define BROADCAST(value, target) MOVQ value, AX; VPBROADCASTQ AX, target
+#define BROADCAST_XOR(constant, key, target) MOVQ constant, AX; XORQ key, AX; VPBROADCASTQ AX, target
+
+#define LOAD_WORD(displacement, offsets, mask) \
+	KMOVB mask, K6; \
+	VPXORQ WORD8, WORD8, WORD8; \
+	VPGATHERQQ displacement(SI)(offsets*1), K6, WORD8
+
+#define SIP_STEP(sum, rotated, bits, mask) \
+	VPADDQ rotated, sum, mask, sum; \
+	VPROLQ bits, rotated, mask, rotated; \
+	VPXORQ sum, rotated, mask, rotated
+
+#define SIP_ROUND(mask) \
+	SIP_STEP(V0, V1, $13, mask); \
+	SIP_STEP(V2, V3, $16, mask); \
+	VPROLQ $32, V0, mask, V0; \
+	SIP_STEP(V2, V1, $17, mask); \
+	SIP_STEP(V0, V3, $21, mask); \
+	VPROLQ $32, V2, mask, V2
+
+#define SIP_COMPRESS(word, mask) \
+	VPXORQ word, V3, mask, V3; \
+	SIP_ROUND(mask); \
+	SIP_ROUND(mask); \
+	VPXORQ word, V0, mask, V0
+
+// XX_MIX sets TEMP to state XOR the round of word with an accumulator of 0.
+#define XX_MIX(word, state) \
+	VPMULLQ PRIME2, word, TEMP; \
+	VPROLQ $31, TEMP, TEMP; \
+	VPMULLQ PRIME1, TEMP, TEMP; \
+	VPXORQ state, TEMP, TEMP
+
+#define XX_ACCUMULATE(displacement, accumulator) \
+	LOAD_WORD(displacement, Z14, K2); \
+	VPMULLQ PRIME2, WORD8, TEMP; \
+	VPADDQ accumulator, TEMP, TEMP; \
+	VPROLQ $31, TEMP, TEMP; \
+	VPMULLQ PRIME1, TEMP, K2, accumulator
+
+#define XX_ADD_ROTATED(bits, accumulator) VPROLQ bits, accumulator, TEMP; VPADDQ TEMP, HASH, K1, HASH
+
+#define XX_MERGE(accumulator) \
+	XX_MIX(accumulator, HASH); \
+	VPMULLQ PRIME1, TEMP, TEMP; \
+	VPADDQ PRIME4, TEMP, K1, HASH
+
+#define XX_XOR_SHIFTED(bits) VPSRLQ bits, HASH, TEMP; VPXORQ TEMP, HASH, HASH
+
+// SELECT_AT_LEAST sets mask to the lanes in which count >= limit, and the zero flag if there is none.
+#define SELECT_AT_LEAST(limit, count, mask) VPCMPUQ $5, limit, count, mask; KORTESTB mask, mask
+
+TEXT ·hashGroups(SB), NOSPLIT, $0-48
+	MOVQ secret+0(FP), DX
+	MOVQ data+8(FP), SI
+	MOVQ spans+16(FP), BX
+	MOVQ groupCount+24(FP), CX
+	MOVQ hashes+32(FP), DI
+	MOVQ fingerprints+40(FP), R8
+	KXNORB ALL_LANES, ALL_LANES, ALL_LANES
+	BROADCAST($0x9e3779b185ebca87, PRIME1)
+	BROADCAST($0xc2b2ae3d27d4eb4f, PRIME2)
+	BROADCAST($0x165667b19e3779f9, PRIME3)
+	BROADCAST($0x85ebca77c2b2ae63, PRIME4)
+	BROADCAST($0x27d4eb2f165667c5, PRIME5)
+	BROADCAST($1, ONE)
+	BROADCAST($4, FOUR)
+	BROADCAST($8, EIGHT)
+	BROADCAST($32, STRIPE_SIZE)
+	BROADCAST($0xff, BYTE_MASK)
+	BROADCAST($0xffffffff, HALF_MASK)
+	BROADCAST_XOR($0x736f6d6570736575, 0(DX), Z28)
+	BROADCAST_XOR($0x646f72616e646f6d, 8(DX), Z29)
+	BROADCAST_XOR($0x6c7967656e657261, 0(DX), Z30)
+	BROADCAST_XOR($0x7465646279746573, 8(DX), Z31)
+
+group:
+	VPANDQ (BX), HALF_MASK, OFFSET
+	VPSRLQ $32, (BX), LENGTH
+	VMOVDQA64 Z28, V0
+	VMOVDQA64 Z29, V1
+	VMOVDQA64 Z30, V2
+	VMOVDQA64 Z31, V3
+	VMOVDQA64 PRIME5, HASH
+	SELECT_AT_LEAST(STRIPE_SIZE, LENGTH, K1)
+	JZ words
+
+	// xxHash64 reads whole stripes into the accumulators Z10 to Z13.
+	VPADDQ PRIME1, PRIME2, Z10
+	VMOVDQA64 PRIME2, Z11
+	VPXORQ Z12, Z12, Z12
+	VPSUBQ PRIME1, Z12, Z13
+	VMOVDQA64 OFFSET, Z14
+	VMOVDQA64 LENGTH, UNREAD
+	KMOVB K1, K2
+
+stripe:
+	XX_ACCUMULATE(0, Z10)
+	XX_ACCUMULATE(8, Z11)
+	XX_ACCUMULATE(16, Z12)
+	XX_ACCUMULATE(24, Z13)
+	VPADDQ STRIPE_SIZE, Z14, Z14
+	VPSUBQ STRIPE_SIZE, UNREAD, K2, UNREAD
+	SELECT_AT_LEAST(STRIPE_SIZE, UNREAD, K2)
+	JNZ stripe
+	VPROLQ $1, Z10, K1, HASH
+	XX_ADD_ROTATED($7, Z11)
+	XX_ADD_ROTATED($12, Z12)
+	XX_ADD_ROTATED($18, Z13)
+	XX_MERGE(Z10)
+	XX_MERGE(Z11)
+	XX_MERGE(Z12)
+	XX_MERGE(Z13)
+
+words:
+	VPADDQ LENGTH, HASH, HASH
+	VMOVDQA64 LENGTH, UNREAD
+	VPSUBQ ONE, STRIPE_SIZE, Z14
+	VPANDQ LENGTH, Z14, Z14 // The bytes after the last stripe.
+
+word:
+	SELECT_AT_LEAST(EIGHT, UNREAD, K1)
+	JZ tail
+	LOAD_WORD(0, OFFSET, K1)
+	SIP_COMPRESS(WORD8, K1)
+	VPCMPUQ $5, UNREAD, Z14, K1, K2
+	XX_MIX(WORD8, HASH)
+	VPROLQ $27, TEMP, TEMP
+	VPMULLQ PRIME1, TEMP, TEMP
+	VPADDQ PRIME4, TEMP, K2, HASH
+	VPADDQ EIGHT, OFFSET, K1, OFFSET
+	VPSUBQ EIGHT, UNREAD, K1, UNREAD
+	JMP word
+
+tail:
+	LOAD_WORD(0, OFFSET, ALL_LANES)
+	VPSLLQ $3, UNREAD, TEMP
+	VPSLLVQ TEMP, ONE, TEMP
+	VPSUBQ ONE, TEMP, TEMP
+	VPANDQ TEMP, WORD8, WORD8
+
+	VPSLLQ $56, LENGTH, Z10
+	VPORQ WORD8, Z10, Z10
+	SIP_COMPRESS(Z10, ALL_LANES)
+	VPXORQ BYTE_MASK, V2, V2
+	SIP_ROUND(ALL_LANES)
+	SIP_ROUND(ALL_LANES)
+	SIP_ROUND(ALL_LANES)
+	SIP_ROUND(ALL_LANES)
+	VPXORQ V1, V0, V0
+	VPXORQ V3, V2, V2
+	VPXORQ V2, V0, V0
+	VMOVDQU64 V0, (DI)
+
+	SELECT_AT_LEAST(FOUR, UNREAD, K1)
+	VPANDQ HALF_MASK, WORD8, TEMP
+	VPMULLQ PRIME1, TEMP, TEMP
+	VPXORQ HASH, TEMP, TEMP
+	VPROLQ $23, TEMP, TEMP
+	VPMULLQ PRIME2, TEMP, TEMP
+	VPADDQ PRIME3, TEMP, K1, HASH
+	VPSRLQ $32, WORD8, K1, WORD8
+	VPSUBQ FOUR, UNREAD, K1, UNREAD
+	MOVL $3, DX // A fixed count keeps the branch predictable.
+
+tailByte:
+	SELECT_AT_LEAST(ONE, UNREAD, K1)
+	VPANDQ BYTE_MASK, WORD8, TEMP
+	VPMULLQ PRIME5, TEMP, TEMP
+	VPXORQ HASH, TEMP, TEMP
+	VPROLQ $11, TEMP, TEMP
+	VPMULLQ PRIME1, TEMP, K1, HASH
+	VPSRLQ $8, WORD8, WORD8
+	VPSUBQ ONE, UNREAD, K1, UNREAD
+	DECL DX
+	JNZ tailByte
+
+	XX_XOR_SHIFTED($33)
+	VPMULLQ PRIME2, HASH, HASH
+	XX_XOR_SHIFTED($29)
+	VPMULLQ PRIME3, HASH, HASH
+	XX_XOR_SHIFTED($32)
+	VMOVDQU64 HASH, (R8)
+
+	ADDQ $64, BX
+	ADDQ $64, DI
+	ADDQ $64, R8
+	DECQ CX
+	JNZ group
+	VZEROUPPER
+	RET
