@@ -78,6 +78,7 @@ func BenchmarkRealViewers(b *testing.B) {
 		return passCount * viewerCount
 	}
 	ballast := make([]byte, 128<<20) // The collector then runs about as often as in a node.
+	readEveryViewer(4, func() {})    // Grows the heap.
 	measurePhase(b, "miss", func() int { return readEveryViewer(10, func() {}) })
 	measurePhase(b, "disk-miss", func() int { return readEveryViewer(6, func() { evictTables(b, s) }) })
 	runtime.KeepAlive(ballast)
