@@ -15,9 +15,9 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-func (h *harness) countSecrets(t *testing.T) (count int) {
+func (h *harness) countStoredCopies(t *testing.T, value string) (count int) {
 	for _, content := range readFiles(t, h.options.FS) {
-		count += bytes.Count(content, []byte("secret"))
+		count += bytes.Count(content, []byte(value))
 	}
 	return count
 }
@@ -72,12 +72,14 @@ func TestShadowedContentIsErasedFromDisk(t *testing.T) {
 				operation.Change{Field: crdttest.FieldCaption, Bytes: schema.StringValue(schema.TypeText, "secret caption")})
 			h.runCheckpoint()
 			assertion.RequireNoError(t, h.store.eraseShadowedRecords())
-			if count := h.countSecrets(t); count < 2 {
-				t.Fatalf("the files hold %d values at first, expected at least 2", count)
+			for _, value := range []string{"secret element", "secret caption"} {
+				if h.countStoredCopies(t, value) == 0 {
+					t.Fatalf("no file holds %q at first", value)
+				}
 			}
 			shadowSecrets(t, h, earlierSnapshot)
 			assertion.RequireNoError(t, h.store.eraseShadowedRecords())
-			assertion.WaitUntil(t, 20*time.Second, "no file holds a value", func() bool { return h.countSecrets(t) == 0 })
+			assertion.WaitUntil(t, 20*time.Second, "no file holds a value", func() bool { return h.countStoredCopies(t, "secret") == 0 })
 		})
 	}
 }

@@ -268,7 +268,8 @@ func TestEntitiesWithEqualKeyHashStayApart(t *testing.T) {
 	for position, op := range []operation.Op{{ID: purged, Lifecycle: operation.LifecyclePurge}, {ID: other, Changes: []operation.Change{newAdd(crdttest.FieldFollows, "a")}}} {
 		assertion.RequireNoError(t, s.Apply([]stream.Entry{{Origin: 1, Sequence: uint64(1 + position), Timestamp: 1, Payload: op.AppendTo(nil)}}))
 	}
-	for expectedLength, id := range [][]byte{purged, other} {
+	for step, id := range [][]byte{purged, other, purged} { // The last read follows the caching of the other's list.
+		expectedLength := step % 2
 		lists, err := s.ReadLists(0, id, []schema.FieldID{crdttest.FieldFollows}, nil, func() {})
 		if expectedError := []error{query.ErrViewerNotFound, nil}[expectedLength]; err != expectedError {
 			t.Errorf("entity %x: error = %v, expected %v", id, err, expectedError)

@@ -118,6 +118,62 @@ func TestTornTailIsDiscardedAtEveryLength(t *testing.T) {
 	}
 }
 
+func TestTornAppendKeepsEarlierSegmentsAtEveryLength(t *testing.T) {
+	_, written, locations := createTestLog(t, vfs.NewMem())
+	appendRecords := func(count int) (log *Log, lastSegment []byte) {
+		log, _, err := openTestLog(vfs.NewMem())
+		for index := 0; index < count && err == nil; index++ {
+			_, err = log.Append([]byte(written[index]))
+		}
+		assertion.RequireNoError(t, err)
+		if log.getEnd().Segment() == lastTestSegment {
+			editSegment(t, log, lastTestSegment, func(data []byte) []byte {
+				lastSegment = bytes.Clone(data)
+				return data
+			})
+		}
+		return log, lastSegment
+	}
+	for index := 6; index < testRecordCount; index++ {
+		_, before := appendRecords(index)
+		_, after := appendRecords(index + 1)
+		for size := range len(after) {
+			torn, expected := slices.Concat(after[:size], before[min(size, len(before)):]), written[:index]
+			if bytes.Contains(torn, appendFrame(nil, locations[index], []byte(written[index]))) {
+				expected = written[:index+1]
+			}
+			log, _ := appendRecords(index + 1)
+			editSegment(t, log, lastTestSegment, func([]byte) []byte { return torn })
+			for range 2 {
+				if _, records, err := openTestLog(log.options.FS); err != nil || !slices.Equal(records, expected) {
+					t.Fatalf("record %d, size %d: Open = %q, %v, expected %q", index, size, records, err, expected)
+				}
+			}
+		}
+	}
+}
+
+// A damaged byte may be padding, or one of the two copies of a frame.
+func TestDamagedByteLosesNoRecordSilently(t *testing.T) {
+	for segment := uint32(1); segment <= lastTestSegment; segment++ {
+		for offset, size := 0, 1; offset < size; offset++ {
+			log, written, locations := createTestLog(t, vfs.NewMem())
+			lastFrame := appendFrame(nil, locations[testRecordCount-1], []byte(written[testRecordCount-1]))
+			editSegment(t, log, segment, func(data []byte) []byte {
+				size = len(data)
+				data[offset] ^= 4
+				if segment == lastTestSegment && !bytes.Contains(data, lastFrame) {
+					written = written[:testRecordCount-1]
+				}
+				return data
+			})
+			if _, records, err := openTestLog(log.options.FS); !isCorruption(err) && (err != nil || !slices.Equal(records, written)) {
+				t.Errorf("segment %d offset %d: Open = %q, %v, expected corruption or %q", segment, offset, records, err, written)
+			}
+		}
+	}
+}
+
 func TestDamageBeforeTheLastRecordIsCorruption(t *testing.T) {
 	reference, records, locations := createTestLog(t, vfs.NewMem())
 	frames, previousEnd := map[Location][]byte{}, Location(0)

@@ -17,7 +17,6 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication/pack"
 	"github.com/feeddb/feeddb/internal/replication/pack/packtest"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -54,34 +53,52 @@ func TestMergedPartsHoldTheOriginalEntries(t *testing.T) {
 	}
 }
 
-// describeState prints all that entries can change, except hidden versions: which of those
+// describeState returns the whole encoding of state, except hidden versions: which of those
 // that can no longer win are dropped depends on the order of the merge.
-func describeState(t *testing.T, state *crdt.State, entries []stream.Entry) string {
-	text, isDescribed := state.Applied().AppendTo(nil), map[string]bool{}
-	for _, entry := range entries {
-		var op operation.Op
-		assertion.RequireNoError(t, op.Decode(entry.Payload))
-		text = codec.AppendBool(text, state.HasIdentity(op.Identity))
-		key := string(crdt.AppendKey(nil, op.Collection, op.ID))
-		if isDescribed[key] {
-			continue
-		}
-		text, isDescribed[key] = state.Entity(op.Collection, op.ID).AppendTo(text), true
-		for _, field := range []schema.FieldID{crdttest.FieldFollows, crdttest.FieldSeen} {
-			for cursor := state.Set(op.Collection, op.ID, field).NewCursor(); cursor.Next(); {
+func describeState(t *testing.T, state *crdt.State) string {
+	reader := codec.NewReader(state.AppendTo(nil))
+	text := stream.ReadVector(reader).AppendTo(nil)
+	for range reader.Uvarint() { // The runs of identities.
+		text = codec.AppendBytes(codec.AppendUvarint(text, reader.Uvarint()), reader.Bytes())
+	}
+	for reader.Len() > 0 {
+		key, entity := reader.Bytes(), reader.Bytes()
+		text = codec.AppendBytes(codec.AppendBytes(text, key), entity)
+		for range reader.Uvarint() {
+			field, cursor := reader.Byte(), crdt.Set(reader.Bytes()).NewCursor()
+			for cursor.Next() {
 				if !cursor.IsHidden() {
-					text = fmt.Append(text, cursor.Element)
+					text = fmt.Append(text, field, cursor.Element)
 				}
 			}
 		}
 	}
+	assertion.RequireNoError(t, reader.Finish())
 	return string(text)
+}
+
+// compareHiddenVersions lowers each op's stamp to its floor, newest first, which reveals the versions that can still win.
+func compareHiddenVersions(t *testing.T, seed uint64, actual, expected *crdt.State, entries []stream.Entry) {
+	earlier := stream.Entry{Origin: math.MaxUint64}
+	for _, entry := range slices.Backward(entries) {
+		var op operation.Op
+		assertion.RequireNoError(t, op.Decode(entry.Payload))
+		if op.WindowMillis == 0 {
+			continue
+		}
+		earlier.Sequence, earlier.Timestamp, earlier.Payload = earlier.Sequence+1, entry.Timestamp.SubtractMillis(op.WindowMillis), entry.Payload
+		assertion.RequireNoError(t, errors.Join(actual.Apply(earlier), expected.Apply(earlier)))
+		if describeState(t, actual) != describeState(t, expected) {
+			t.Fatalf("seed %d: the states differ after an earlier copy of entry %d of stream %x", seed, entry.Sequence, entry.Origin)
+		}
+	}
 }
 
 func TestOverlappingPacksGiveTheStateOfTheirEntries(t *testing.T) {
 	for seed := range uint64(100) {
 		generator, actual, expected := crdttest.NewGenerator(seed, 1, 1+int(seed%8)), crdt.NewState(), crdt.NewState()
-		for _, entries := range packtest.SplitStreams(generator.DrawEntries(400)) {
+		drawn := generator.DrawEntries(400)
+		for _, entries := range packtest.SplitStreams(drawn) {
 			for start, end := 0, 0; start < len(entries); start = end {
 				end = min(start+1+generator.Random.IntN(100), len(entries))
 				middle := start + generator.Random.IntN(end-start)
@@ -91,10 +108,13 @@ func TestOverlappingPacksGiveTheStateOfTheirEntries(t *testing.T) {
 				for _, entry := range entries[start:end] {
 					assertion.RequireNoError(t, expected.Apply(entry))
 				}
-				if describeState(t, actual, entries) != describeState(t, expected, entries) {
+				if describeState(t, actual) != describeState(t, expected) {
 					t.Fatalf("seed %d: the states differ after entry %d of stream %x", seed, source.Through, source.Origin)
 				}
 			}
+		}
+		if seed < 8 { // One seed for each number of entities.
+			compareHiddenVersions(t, seed, actual, expected, drawn)
 		}
 	}
 }

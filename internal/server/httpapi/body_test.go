@@ -174,6 +174,52 @@ func TestBodiesHaveMemoryLimit(t *testing.T) {
 	c.waitForReservedBytes(0)
 }
 
+func TestIncompleteBodiesCountTowardTheRouterMemoryLimit(t *testing.T) {
+	const size = 999_000
+	c := startCluster(t)
+	budget := &c.server.bodyBudget
+	incomplete := c.sendRaw("POST /v1/write", formatFixedBody(size, 8*unreservedBytes))
+	c.waitForReservedBytes(size)
+	budget.mutex.Lock()
+	budget.limitBytes -= maxReservedBytes - size // The limit is reached only if its default is maxReservedBytes.
+	for upload := range budget.incomplete {
+		upload.progressAt.Add(int64(time.Hour)) // The upload does not count as stalled.
+	}
+	budget.mutex.Unlock()
+	c.sendRaw("POST /v1/write", formatFixedBody(100_000, 100_000)).checkError(t, api.CodeOverloaded)
+	c.sendRaw("POST /v1/write", formatChunkedBody(100_000)).checkError(t, api.CodeOverloaded)
+	client := c.dialRouter()
+	checkQuery := func(querySize int) {
+		t.Helper()
+		requireSuccess(io.WriteString(client, formatQuery(1, querySize)))
+		if hitCount := client.countHits(); hitCount != 1 {
+			t.Errorf("a query of %d bytes has %d hits, expected 1", querySize, hitCount)
+		}
+	}
+	checkQuery(maxInlineRequestBytes)
+	incomplete.Close()
+	c.waitForReservedBytes(0)
+	checkQuery(size)
+	c.waitForReservedBytes(0)
+}
+
+func TestRefusalDoesNotAffectLaterRequests(t *testing.T) {
+	const size = 100_000
+	c := startEchoServer(t, func(*Server) {})
+	for range 10 { // fasthttp reuses the headers of closed connections.
+		headers := "Expect: 100-continue\r\n" + formatFixedBody(size, 0)
+		refused := c.sendRaw("POST /echo", headers)
+		refused.checkError(t, api.CodeUnauthorized)
+		refused.Close()
+		client := c.sendRaw("POST /echo", validToken+headers)
+		if status := requireSuccess(http.ReadResponse(client.reader, nil)).StatusCode; status != http.StatusContinue {
+			t.Fatalf("status = %d, expected 100", status)
+		}
+		requireSuccess(client.Write(make([]byte, size)))
+		client.checkSuccess(t, size)
+	}
+}
+
 func TestStalledRequestGetsTimeout(t *testing.T) {
 	c := startEchoServer(t, func(s *Server) { s.server.ReadTimeout = time.Second })
 	var clients []rawClient

@@ -9,7 +9,13 @@ import (
 	"path/filepath"
 )
 
-const savedDirectorySuffix = ".saved"
+const (
+	savedDirectorySuffix = ".saved"
+	// The tail blocks of a log segment are at these offsets; see docs/formats/log.md.
+	tailBlocksStart, tailBlocksEnd = 4096, 3 * 4096
+	// An aligned run of paddingSize zeros counts as padding.
+	paddingSize = 32
+)
 
 // damage changes the data directory of a node that is not running.
 type damage struct {
@@ -49,6 +55,7 @@ func replaceDirectory(directory, replacement string) error {
 }
 
 // truncateLog cuts the newest segment at a random offset in the second half of its records.
+// It also clears the later records in the tail blocks, by which the node would detect the loss and rebuild.
 func truncateLog(directory string, seed uint64) error {
 	segments, _ := fs.Glob(os.DirFS(directory), "log/*.log") // Fails only for an invalid pattern.
 	if len(segments) == 0 {
@@ -60,10 +67,14 @@ func truncateLog(directory string, seed uint64) error {
 		return err
 	}
 	size := uint64(len(bytes.TrimRight(content, "\x00")))
-	return os.Truncate(path, int64(size-seed%(size/2+1)))
+	content = content[:size-seed%(size/2+1)]
+	if len(content) >= tailBlocksEnd {
+		clear(content[tailBlocksStart:tailBlocksEnd])
+	}
+	return os.WriteFile(path, content, 0o600)
 }
 
-// corruptFiles inverts one byte in about half of the files. It skips zeros, which may be padding.
+// corruptFiles inverts one byte in about half of the files, outside their padding.
 func corruptFiles(directory string, seed uint64) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
@@ -74,8 +85,18 @@ func corruptFiles(directory string, seed uint64) error {
 		if err != nil || len(content) == 0 {
 			return err
 		}
-		rest := bytes.TrimLeft(content[random.IntN(max(len(bytes.TrimRight(content, "\x00")), 1)):], "\x00")
-		content[len(content)-max(len(rest), 1)] ^= 0xff
+		content[drawDataOffset(bytes.TrimRight(content, "\x00"), random)] ^= 0xff
 		return os.WriteFile(path, content, 0o600)
 	})
+}
+
+// drawDataOffset returns a uniformly random offset outside the padding of content, which is empty or ends in a nonzero byte.
+func drawDataOffset(content []byte, random *rand.Rand) int {
+	for len(content) > 0 {
+		offset := random.IntN(len(content))
+		if !bytes.HasPrefix(content[offset-offset%paddingSize:], make([]byte, paddingSize)) {
+			return offset
+		}
+	}
+	return 0
 }
