@@ -133,6 +133,10 @@ func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
 	a.Result, took = a.gather.Finish(now), now.Sub(arrival)
+	if a.IsRefused {
+		a.router.metrics.refusedRequests.Add(1)
+		return took
+	}
 	a.router.metrics.recordAnswer(a.Result, a.getKind(), took)
 	return took
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/engine/index"
+
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -29,7 +31,7 @@ type Follower struct {
 	polledAt     time.Time
 	rulesVersion uint64
 	values       []schema.Value
-	totals       []int64
+	counters     counterBatch
 
 	published source // Guarded by Copy.mutex. Only the driver's calls change it.
 }
@@ -115,28 +117,52 @@ func (f *Follower) applyChanges(known *collections, changes []byte) error {
 			reader.Failf("collection %d has no rule", collection)
 			break
 		}
+		if kind != changeCounters || target != f.counters.target {
+			f.counters.flush(target)
+		}
 		switch kind {
 		case changeRemove:
 			target.Remove(id)
 		case changeCounters:
-			if f.readTotals(reader) {
-				target.SetCounters(id, f.totals)
-			}
+			f.counters.readChange(reader, id)
 		case changePut:
 			if f.readValues(reader, known.catalog.Collections[collection].Fields) {
 				target.Put(id, f.values)
 			}
 		}
 	}
+	f.counters.flush(nil)
 	return reader.Err()
 }
 
-func (f *Follower) readTotals(reader *codec.Reader) bool {
-	f.totals = f.totals[:0]
+// counterBatch holds consecutive changes of counters in one index, so that their cache misses overlap.
+type counterBatch struct {
+	target *index.Index
+	ids    [][]byte
+	totals []int64
+	ends   []int // The end in totals of those of each id.
+}
+
+func (b *counterBatch) readChange(reader *codec.Reader, id []byte) {
 	for range reader.Bounded(schema.MaxFields) {
-		f.totals = append(f.totals, reader.Varint())
+		b.totals = append(b.totals, reader.Varint())
 	}
-	return reader.Err() == nil
+	if reader.Err() == nil {
+		b.ids, b.ends = append(b.ids, id), append(b.ends, len(b.totals))
+	}
+}
+
+// flush applies the changes, and starts a batch for next.
+func (b *counterBatch) flush(next *index.Index) {
+	if len(b.ids) > 1 {
+		b.target.Prefetch(b.ids)
+	}
+	start := 0
+	for position, id := range b.ids {
+		b.target.SetCounters(id, b.totals[start:b.ends[position]])
+		start = b.ends[position]
+	}
+	*b = counterBatch{next, b.ids[:0], b.totals[:0], b.ends[:0]}
 }
 
 func (f *Follower) readValues(reader *codec.Reader, fields []schema.Field) bool {

@@ -62,6 +62,7 @@ type Admission struct {
 	// All are weights. idleLimit is the part of the limit that does not depend on the latency.
 	weightPerSecond, idleLimit, minLimit, inProgress atomic.Int64
 	abandoned                                        atomic.Int64 // The part of inProgress that has timed out. Each tick releases half.
+	scattered                                        atomic.Int64 // The part of inProgress that calls most nodes although the top tier is on.
 	// timeoutCount counts the reads that timed out with no shard since the last tick. timeoutTicks is what remains of timeoutMemoryTicks.
 	timeoutCount, timeoutTicks atomic.Int64
 	congestedTicks             atomic.Int64 // What remains of congestionMemoryTicks.

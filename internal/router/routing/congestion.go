@@ -66,12 +66,15 @@ func (g *Gather) leaveAdmission(now time.Time) {
 	if !admission.isRecentlyCongested() && !admission.isHalfDelayed.Load() && len(g.attempts) > 0 {
 		idleTime = max(idleTime, now.Sub(g.attempts[0].SentAt)-sustainedLatency/2)
 	}
-	if g.merged.IsEmpty() && now.Sub(g.Start) > burstLatency && admission.hasQueue() {
+	admission.scattered.Add(-g.scatterWeight)
+	if g.result.IsRefused {
+		admission.inProgress.Add(-g.weight) // It adds nothing to the throughput.
+	} else if g.merged.IsEmpty() && now.Sub(g.Start) > burstLatency && admission.hasQueue() {
 		admission.abandonRead(g.weight)
 	} else {
 		admission.endRead(g.weight, idleTime)
 	}
-	g.weight = 0
+	g.weight, g.scatterWeight = 0, 0
 }
 
 // hasRegionTimedOut reports whether no node answered a finished read. It ignores reads that can time out

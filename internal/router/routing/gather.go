@@ -111,6 +111,7 @@ type Gather struct {
 	batchTime        time.Time // The result of getBatchTime, once it is decided.
 	batchWait        time.Duration
 	weight           int64 // Held in Admission from Begin until Finish.
+	scatterWeight    int64 // weight if the read counts as scattered, otherwise 0.
 	maxRoundTrip     time.Duration
 	replyBytes       int
 	hasStalledCall   bool
@@ -130,7 +131,7 @@ func (g *Gather) Begin(tracker *Tracker, read *Read) {
 		Read: *read, timing: timing{initialTimeout: read.Timeout, initialDeadline: deadline, wakeAt: read.Start},
 		lookupState:  lookupState{isLookupPending: read.HasViewer},
 		topTierState: topTierState{isTierDue: !read.TopTierShards.IsEmpty(), isListsOnly: read.HasViewer && read.Shards.Subtract(read.TopTierShards).IsEmpty()},
-		tracker:      tracker, weight: g.weight, attempts: g.attempts[:0], outbox: g.outbox[:0],
+		tracker:      tracker, weight: g.weight, scatterWeight: g.scatterWeight, attempts: g.attempts[:0], outbox: g.outbox[:0],
 		viewerLists: g.viewerLists[:0], sources: g.sources[:0], result: Result{Hits: g.result.Hits[:0]},
 	}
 }
@@ -150,6 +151,10 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 	}
 	if g.isTierDue && !g.isLookupPending && !g.isViewerMissing {
 		g.mergeTier()
+	}
+	g.admitScatter()
+	if g.result.IsRefused {
+		return nil, now, true
 	}
 	g.wakeAt = g.getBatchTime(now)
 	if now.Before(g.wakeAt) {

@@ -23,6 +23,7 @@ type Result struct {
 	IsViewerFound   bool
 	IsTooLarge      bool // The hits, or those of one reply, exceed api.MaxAnswerBytes. The read has failed.
 	IsFromTopTier   bool // The top tier proved every shard.
+	IsRefused       bool // The region has no capacity for the read's calls. No other field is valid.
 	// DiscardedCalls counts the calls of a replaced fallback, and those that a relay made for an unused hedge. They were hedges in effect.
 	DiscardedCalls int
 }
@@ -133,6 +134,9 @@ func (c *contribution) isCutBefore(last *query.Hit, limit int) bool {
 // The result is valid until the next Begin.
 func (g *Gather) Finish(now time.Time) *Result {
 	g.leaveAdmission(now)
+	if g.result.IsRefused {
+		return &g.result
+	}
 	g.abandonPending()
 	if g.hasUsedRelay {
 		g.chargeUnusedRelay()

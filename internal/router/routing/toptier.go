@@ -24,9 +24,10 @@ type TopTier interface {
 
 // topTierState is the part of an answer that comes from the top tier.
 type topTierState struct {
-	tier      contribution
-	tierLimit int // Of the last search. It is 0 before the first.
-	isTierDue bool
+	tier             contribution
+	tierLimit        int // Of the last search. It is 0 before the first.
+	isTierDue        bool
+	isScatterDecided bool
 	// isListsOnly is set while the lookup asks for no hits, because the top tier may prove the whole page.
 	isListsOnly bool
 	// If hasMinScore is set, no hit below minScore is in the page, even without the shards of any one node.

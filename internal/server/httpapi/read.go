@@ -13,6 +13,8 @@ import (
 	"github.com/feeddb/feeddb/internal/server/request"
 )
 
+var errScatterOverload = api.Errorf(api.CodeOverloaded, "the region has more queries in progress that need every storage node than it can answer in time")
+
 var queryParsers = sync.Pool{New: func() any { return new(request.QueryParser) }}
 
 func (s *Server) handleQuery(e exchange) *api.Error {
@@ -37,6 +39,9 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	defer answer.Release()
 	if answer.Missing.IsEmpty() { // Otherwise the deadline may be near.
 		caller.Task.YieldToFlushes()
+	}
+	if answer.IsRefused {
+		return errScatterOverload
 	}
 	if answer.IsTooLarge {
 		return api.Errorf(api.CodeLimitExceeded, `the hits exceed the limit of %d MiB for one answer; lower "limit" or name fewer "fields"`, api.MaxAnswerBytes>>20)
