@@ -38,9 +38,9 @@ func checkIdentifier(input cell) error {
 		return errFloatID
 	}
 	switch input.text {
-	case "#NAME?", "#VALUE!", "#REF!", "#N/A", "#NUM!", "#DIV/0!", "#ERROR!":
+	case "#NAME?", "#VALUE!", "#REF!", "#N/A", "#NUM!", "#DIV/0!", "#ERROR!", "#NULL!", "#SPILL!", "#CALC!":
 		return errMarkerID
-	case "NULL", "NaN":
+	case "NULL", "NaN", "<NA>", "None", "undefined":
 		if input.isID {
 			return errMarkerID
 		}

@@ -44,11 +44,12 @@ func (r *delimitedReader) resolveQuotes(record quotedRecord) (cells []string, is
 			r.hasLiteral = r.hasLiteral || isMultiline || !isValid
 			return literalCells(), true, nil
 		case isValid && isMultiline && (isTSV || r.mayBeUnescapedCSV(record)):
-			return nil, false, fmt.Errorf("%.60q and the next %d lines can be one row with a quoted cell, or separate rows; pass --quotes escaped or --quotes literal",
-				record.lines[0], len(record.lines)-1)
+			return nil, false, record.newAmbiguityError()
 		}
 	}
 	switch {
+	case record.err == nil && r.quotes == "" && isTSV && isMultiline && !r.hasEscaped && record.mayBeUnevenTSVRows():
+		return nil, false, record.newAmbiguityError()
 	case record.err == nil:
 		r.hasEscaped = r.hasEscaped || !isTSV || isMultiline || r.line == r.header.line || slices.ContainsFunc(record.cells, hasQuote)
 		return record.cells, false, nil
@@ -64,6 +65,19 @@ func (r *delimitedReader) resolveQuotes(record quotedRecord) (cells []string, is
 		}
 	}
 	return nil, false, fmt.Errorf("%.60q has a quote that is not escaped; enclose its cell in quotes and double it, or pass --quotes literal", record.lines[0])
+}
+
+func (q quotedRecord) newAmbiguityError() error {
+	return fmt.Errorf("%.60q and the next %d lines can be one row with a quoted cell, or separate rows; pass --quotes escaped or --quotes literal",
+		q.lines[0], len(q.lines)-1)
+}
+
+// mayBeUnevenTSVRows reports whether the lines can be rows of which some lack their last cells:
+// every line has a tab, a quoted cell has one too, and no quote is escaped.
+func (q quotedRecord) mayBeUnevenTSVRows() bool {
+	hasTab := func(text string) bool { return strings.Contains(text, "\t") }
+	return slices.ContainsFunc(q.cells, hasTab) && !slices.ContainsFunc(q.cells, hasQuote) &&
+		!slices.ContainsFunc(q.lines, func(line string) bool { return strings.TrimSpace(line) != "" && !hasTab(line) })
 }
 
 func hasQuote(text string) bool { return strings.Contains(text, `"`) }
