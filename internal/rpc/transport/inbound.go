@@ -121,7 +121,11 @@ func (t *Transport) serveConnection(socket net.Conn) {
 // sendFrame closes the connection if the queue is full, so that the peer's calls fail instead of waiting.
 func (c *inboundConnection) sendFrame(outgoing frame) {
 	c.needsHeartbeat.Store(false)
-	if err := c.sender.enqueueFrame(outgoing); err != nil {
+	err := c.sender.enqueueFrame(outgoing)
+	if err != nil && c.sender.isLargeReply(&outgoing) {
+		err = c.sender.enqueueFrame(frame{kind: kindError, callID: outgoing.callID, body: []byte(err.Error())})
+	}
+	if err != nil {
 		c.cancel(err)
 	}
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// maxQueuedBytes bounds a connection's unsent bytes. One frame may cross it.
 	maxQueuedBytes = 64 << 20
+	// maxLargeReplyBytes is the separate bound on query replies over maxBatchSize. A few of them would reach maxQueuedBytes.
+	maxLargeReplyBytes = 256 << 20
 	// maxBatchSize is the size up to which frames are copied into one buffer and share one write.
 	maxBatchSize = 256 << 10
 	// delayGranularity is the unit to which injected delays are rounded up.
@@ -21,7 +23,8 @@ const (
 type batch struct {
 	data []byte
 	// due is the readClock time before which an injected delay holds the batch.
-	due time.Duration
+	due          time.Duration
+	isLargeReply bool
 }
 
 // sender is the writing half of a connection.
@@ -32,11 +35,12 @@ type sender struct {
 	isDeferred atomic.Bool
 	writeMutex sync.Mutex // Held from taking a batch until it is written.
 
-	mutex        sync.Mutex
-	batches      []batch
-	queuedBytes  int
-	lastSendTime time.Duration
-	lastSize     int // Of the latest batch that was written.
+	mutex           sync.Mutex
+	batches         []batch
+	queuedBytes     int
+	largeReplyBytes int // Part of queuedBytes.
+	lastSendTime    time.Duration
+	lastSize        int // Of the latest batch that was written.
 }
 
 func (t *Transport) newSender(session *session) *sender {
@@ -45,8 +49,9 @@ func (t *Transport) newSender(session *session) *sender {
 
 // enqueueFrame copies a frame into the queue.
 func (s *sender) enqueueFrame(outgoing frame) error {
+	isLargeReply := s.isLargeReply(&outgoing)
 	s.mutex.Lock()
-	if s.queuedBytes >= maxQueuedBytes {
+	if s.queuedBytes-s.largeReplyBytes >= maxQueuedBytes || isLargeReply && s.largeReplyBytes >= maxLargeReplyBytes {
 		s.mutex.Unlock()
 		s.metrics.overflows.Inc()
 		return ErrQueueFull
@@ -55,12 +60,20 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 	last := s.reserveSpace(outgoing.size(), s.scheduleFrame())
 	last.data = outgoing.appendTo(last.data)
 	s.queuedBytes += outgoing.size()
+	if isLargeReply {
+		last.isLargeReply = true
+		s.largeReplyBytes += outgoing.size()
+	}
 	s.mutex.Unlock()
 	s.metrics.frames.Inc()
 	if wasEmpty && !s.isDeferred.Load() {
 		s.session.writerTask.Wake()
 	}
 	return nil
+}
+
+func (s *sender) isLargeReply(outgoing *frame) bool {
+	return len(outgoing.body) > maxBatchSize && outgoing.kind == kindReply && s.session.hello.class == ClassQuery
 }
 
 // scheduleFrame returns the earliest write time that injected delays allow.
@@ -102,6 +115,9 @@ func (s *sender) takeBatch() (data []byte, dueTime time.Time) {
 	}
 	s.batches = slices.Delete(s.batches, 0, 1)
 	s.queuedBytes, s.lastSize = s.queuedBytes-len(first.data), len(first.data)
+	if first.isLargeReply {
+		s.largeReplyBytes -= len(first.data)
+	}
 	return first.data, time.Time{}
 }
 
