@@ -8,33 +8,42 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // schemaCheckTimeout leaves the search for the schema leader its time within the 3 s in which a refusal is due.
 const schemaCheckTimeout = 200 * time.Millisecond
 
-// CheckSchemaCapacity refuses a schema for whose indexes a storage node lacks the memory. A node that does
+// CheckSchema refuses a schema for whose indexes a storage node lacks the memory. A node that does
 // not answer has no say, and a definition that is invalid is left for the schema leader to refuse.
-func (r *Router) CheckSchemaCapacity(name string, definition api.Schema) *api.Error {
+// pending lists the collection's definitions of rank profiles that are still being indexed.
+func (r *Router) CheckSchema(name string, definition api.Schema) (pending []schema.DefinitionID, refusal *api.Error) {
 	state := r.Meta.Current()
 	evolved, err := state.Catalog.Evolve(name, definition, nil)
 	if err != nil || evolved.Version == state.Catalog.Version || state.Catalog.FindCollection(name) == nil {
-		return nil
+		return nil, nil
 	}
 	body, err := json.Marshal(evolved.FindCollection(name))
 	if err != nil {
-		return api.Errorf(api.CodeInternal, "encode collection %q: %v", name, err)
+		return nil, api.Errorf(api.CodeInternal, "encode collection %q: %v", name, err)
 	}
-	refusals := make([]*api.Error, len(state.Map.Nodes))
+	replies := make([]storageapi.CheckSchemaReply, len(state.Map.Nodes))
 	var calls sync.WaitGroup
 	for index, node := range state.Map.Nodes {
 		if node.HasRole(shardmap.RoleStorage) && !r.tracker.IsUnreachable(node.ID) {
 			calls.Go(func() {
-				_ = r.callJSON(node.ID, storageapi.MethodCheckSchema, body, schemaCheckTimeout, &refusals[index])
+				_ = r.callJSON(node.ID, storageapi.MethodCheckSchema, body, schemaCheckTimeout, &replies[index])
 			})
 		}
 	}
 	calls.Wait()
-	return cmp.Or(refusals...)
+	indexedNodeCounts := map[schema.DefinitionID]int{}
+	for _, reply := range replies {
+		refusal = cmp.Or(refusal, reply.Refusal)
+		for _, id := range reply.Indexed {
+			indexedNodeCounts[id]++
+		}
+	}
+	return state.Catalog.FindCollection(name).ListPendingDefinitions(indexedNodeCounts), refusal
 }

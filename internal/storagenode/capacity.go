@@ -15,6 +15,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
@@ -180,19 +181,19 @@ func (n *Node) handleShortage(request *transport.Request) {
 	n.capacity.recordShortage(request.From, received, n.options.Meta.Current().Map)
 }
 
-// checkSchema replies with the api.Error that refuses the next version of a collection, or with null.
+// checkSchema assesses the next version of a collection.
 func (n *Node) checkSchema(request *transport.Request) error {
 	var next schema.Collection
 	if err := json.Unmarshal(request.Body, &next); err != nil {
 		return fmt.Errorf("decode collection: %w", err)
 	}
-	var refusal *api.Error
+	result := storageapi.CheckSchemaReply{Indexed: n.store.ListIndexedDefinitions(next.ID)}
 	memory, neededBytes := n.measureResources()[0], n.store.EstimateSchemaGrowth(&next)
 	if headroom := max(memory.getHeadroom(), 0); neededBytes > headroom {
-		refusal = api.Errorf(api.CodeMemoryFull, "the new rank profiles and fields of collection %q need about %d MiB on node %s, which has %d MiB left below %d%% of its memory limit of %d MiB",
+		result.Refusal = api.Errorf(api.CodeMemoryFull, "the new rank profiles and fields of collection %q need about %d MiB on node %s, which has %d MiB left below %d%% of its memory limit of %d MiB",
 			next.Name, 1+neededBytes>>20, n.options.Self.ID, headroom>>20, dataLimitPercent, memory.Usable>>20)
 	}
-	reply, err := json.Marshal(refusal)
+	reply, err := json.Marshal(result)
 	if err == nil {
 		request.Reply(reply)
 	}

@@ -26,11 +26,11 @@ type Client struct {
 	transport *transport.Transport
 }
 
-// PutCollection creates or changes a collection, as schema.Catalog.Evolve defines it. When it
-// succeeds, every reachable node has the new schema. Errors are *api.Error.
-func (c *Client) PutCollection(ctx context.Context, name string, definition api.Schema, ifVersion *uint64) (*schema.Collection, error) {
+// PutCollection creates or changes a collection, as schema.Catalog.Evolve and SkipPendingDefinitions define it.
+// When it succeeds, every reachable node has the new schema. Errors are *api.Error.
+func (c *Client) PutCollection(ctx context.Context, name string, definition api.Schema, ifVersion *uint64, pending []schema.DefinitionID) (*schema.Collection, error) {
 	var collection *schema.Collection
-	err := c.CallLeader(ctx, methodPropose, command{PutCollection: &putCollectionCommand{name, definition, ifVersion}}, &collection)
+	err := c.CallLeader(ctx, methodPropose, command{PutCollection: &putCollectionCommand{name, definition, ifVersion, pending}}, &collection)
 	return collection, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
@@ -30,6 +31,8 @@ type putCollectionCommand struct {
 	Name       string     `json:"name"`
 	Definition api.Schema `json:"definition"`
 	IfVersion  *uint64    `json:"if_version,omitempty"`
+	// Pending lists the definitions of rank profiles that were still being indexed.
+	Pending []schema.DefinitionID `json:"pending,omitempty"`
 }
 
 // apply runs only on the leader. The log holds its outcome, so voters of different releases cannot
@@ -44,8 +47,10 @@ func (c command) apply(state *State) (result any, err error) {
 		if len(state.Catalog.Collections) == 0 {
 			catalog.Secret = shard.NewSecret()
 		}
+		collection := catalog.FindCollection(c.PutCollection.Name)
+		collection.SkipPendingDefinitions(state.Catalog.FindCollection(collection.Name), c.PutCollection.Pending)
 		state.Catalog = catalog
-		return catalog.FindCollection(c.PutCollection.Name), nil
+		return collection, nil
 	default:
 		return nil, errors.New("the schema leader does not know this command")
 	}

@@ -58,8 +58,18 @@ func (x *Index) findRanking(definition *schema.RankProfile) *indexedProfile {
 	return profile
 }
 
+// ListIndexedDefinitions returns the definitions that are completely indexed.
+func (x *Index) ListIndexedDefinitions() (indexed []schema.DefinitionID) {
+	for _, profile := range *x.profiles.Load() {
+		if profile.IsReady() {
+			indexed = append(indexed, profile.Profile.ID())
+		}
+	}
+	return indexed
+}
+
 func (x *Index) shouldScan(definition *schema.RankProfile) bool {
-	// After quick changes the router falls back on a definition that is not indexed either, so it has no further choice.
+	// A router that asks for a replaced definition has no further choice.
 	isFallback := slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool {
 		return other.Profile.Name == definition.Name && other.Profile.Version > definition.Version
 	})
@@ -87,12 +97,19 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 }
 
 // isObsoleteIn reports whether adopting next drops profile. Beside its definition in next, a profile keeps
-// at most one: the newest that is indexed, if a router that knows the current schema could ask for it.
+// at most one that is indexed: that definition's Previous, or else the newest that a router with the current schema could ask for.
 func (x *Index) isObsoleteIn(next *schema.Collection, profile *indexedProfile) bool {
 	current := findDefinition(x.collection, profile.Profile.Name)
+	adopted := findDefinition(next, profile.Profile.Name)
+	var fallback *indexedProfile
+	if adopted != nil {
+		fallback = x.findProfile(adopted.Previous)
+	}
 	switch replacement := x.findProfile(current); {
-	case profile.hasDefinition(findDefinition(next, profile.Profile.Name)):
+	case profile.hasDefinition(adopted):
 		return false
+	case fallback != nil && fallback.IsReady():
+		return profile != fallback
 	case replacement == nil || !profile.IsReady():
 		return true
 	default:

@@ -107,3 +107,16 @@ func (s *Store) CountEntities() (count int) {
 	}
 	return count
 }
+
+// ListIndexedDefinitions returns the definitions of a collection's rank profiles that are completely indexed.
+func (s *Store) ListIndexedDefinitions(id schema.CollectionID) []schema.DefinitionID {
+	if s.beginCall() != nil {
+		return nil
+	}
+	defer s.endCall()
+	current, err := s.findCollection(id)
+	if err != nil {
+		return nil
+	}
+	return current.index.ListIndexedDefinitions()
+}

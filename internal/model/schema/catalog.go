@@ -65,7 +65,7 @@ type RankProfile struct {
 	Weights   []Weight      `json:"weights,omitempty"`      // Sorted by Field.
 	TimeField FieldID       `json:"time_field,omitempty"`   // Meaningful only if HalfLife > 0.
 	HalfLife  time.Duration `json:"half_life_ns,omitempty"` // 0 means no time component.
-	// Previous is the definition that this one replaced. It serves while this one is being indexed.
+	// Previous is the definition that served when this one was introduced. It does so until this one is indexed.
 	Previous *RankProfile `json:"previous,omitempty"`
 }
 

@@ -23,7 +23,7 @@ const (
 	MethodRelay    = 9  // To a router of another region. QueryRequest with a viewer, QueryReply
 	MethodPollTier = 16 // A poll and an update of package tier
 
-	MethodCheckSchema = 15 // schema.Collection, and the api.Error that refuses it or null, both as JSON
+	MethodCheckSchema = 15 // schema.Collection, CheckSchemaReply, both as JSON
 )
 
 // Refusal says why a node served none of a read.

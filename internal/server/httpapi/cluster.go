@@ -37,13 +37,14 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	if invalid != nil {
 		return invalid
 	}
-	if err := s.Router.CheckSchemaCapacity(e.variables[0], definition); err != nil {
-		return err
+	pending, refusal := s.Router.CheckSchema(e.variables[0], definition)
+	if refusal != nil {
+		return refusal
 	}
 	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
 		return err
 	}
-	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion)
+	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion, pending)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	} else if err != nil {
