@@ -15,11 +15,18 @@ const (
 	// maxReplyHoldTime exceeds every lease. It also bounds how long a copy repeats that a shard is stale.
 	maxReplyHoldTime = time.Second
 	deadlineSlack    = 10 * time.Millisecond
-	// detectionTime is how long a router may take to notice that a node has started.
+	// detectionTime is how long a router may take to notice that a node has started, or that a load has ended.
 	detectionTime = 2 * time.Second
 )
 
 func (q *runningQuery) checkAnswer(result *routing.Result) {
+	if result.IsRefused {
+		q.counts["refused query"]++
+		if q.startedAt.Sub(q.pausedUntil) > detectionTime { // Only the backlog of a pause is a load worth refusing.
+			q.reportViolation("availability", "the query is refused; calls %+v", q.gather.TraceCalls())
+		}
+		return
+	}
 	answered := q.request
 	if result.IsViewerMissing {
 		answered.lists = nil
