@@ -107,6 +107,7 @@ func (a *Answer) attachTopTier(read *routing.Read) {
 	if a.tierSearch.Yield == nil {
 		a.tierSearch.Yield = func() { a.mailbox.task.YieldToFlushes(); a.mailbox.task.Wake() }
 	}
+	a.tierSearch.TimeLimit = read.Timeout / 10
 	a.tierSearch.owner, read.TopTier = owner, &a.tierSearch
 	read.TopTierShards = a.tierSearch.Begin(owner.Copy, &a.rankedPlan, read.HasViewer, read.ExcludeStale, owner.readClock())
 }

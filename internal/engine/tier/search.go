@@ -15,15 +15,18 @@ import (
 
 const (
 	// maxYields ends a search after about 4 ms. The storage nodes have more cores for it.
-	maxYields    = 16
-	maxHitsBytes = 4 << 20
-	maxAttempts  = 3
+	maxYields     = 16
+	yieldInterval = 250 * time.Microsecond
+	maxHitsBytes  = 4 << 20
+	maxAttempts   = 3
 )
 
 // Search runs one query on a Copy. It is not safe for concurrent use. The zero value is ready for Begin, and can be reused.
 type Search struct {
-	// Yield, if not nil, is called by a long search about every 250 µs.
+	// Yield, if not nil, is called by a long search about every yieldInterval.
 	Yield func()
+	// TimeLimit, if positive, ends a search before maxYields does.
+	TimeLimit time.Duration
 
 	copy         *Copy
 	plan         *query.Plan
@@ -82,6 +85,7 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 	if s.scope.Yield == nil {
 		s.scope.Yield = s.yieldOrStop
 	}
+	s.yieldCount = 0
 	for attempt := 0; attempt < maxAttempts && s.openView(now); attempt++ {
 		coverage := s.view.coverage
 		coverage.Serving = storageapi.SelectReadable(&coverage, s.excludeStale).Intersect(shards)
@@ -90,7 +94,7 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 			coverage.MaxLag = s.view.currentLag
 		}
 		coverage.MaxLag += max(now.Sub(s.view.createdAt), 0)
-		s.scope, s.yieldCount = query.Scope{Shards: coverage.Serving, Limit: limit, ViewerLists: lists, MaxBytes: maxHitsBytes, Yield: s.scope.Yield}, 0
+		s.scope = query.Scope{Shards: coverage.Serving, Limit: limit, ViewerLists: lists, MaxBytes: maxHitsBytes, Yield: s.scope.Yield}
 		s.hits.Reset()
 		if err := s.index.Search(s.plan, &s.scope, &s.hits); err != nil {
 			s.proofRate.recordOutcome(false, s.yieldCount)
@@ -105,7 +109,7 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 
 func (s *Search) yieldOrStop() {
 	s.yieldCount++
-	if s.yieldCount == maxYields {
+	if s.yieldCount >= maxYields || (s.TimeLimit > 0 && time.Duration(s.yieldCount)*yieldInterval >= s.TimeLimit) {
 		s.scope.Deadline = time.Unix(0, 1)
 	} else if s.Yield != nil {
 		s.Yield()
