@@ -26,8 +26,6 @@ const (
 	// The content of these is a register's value instead of a key.
 	versionOfRegister
 	versionOfLifecycle
-
-	registerFlags = versionOfRegister | versionOfLifecycle
 )
 
 var registerKey, lifecycleKey = []byte{hiddenMarker, byte(versionOfRegister)}, []byte{hiddenMarker, byte(versionOfLifecycle)}
