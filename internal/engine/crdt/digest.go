@@ -2,7 +2,6 @@ package crdt
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
@@ -68,7 +67,7 @@ func (d *SetDigester) AddSet(entity KeyHash, field schema.FieldID, set Set, ttl 
 	for len(set) > 0 {
 		header, start, end := element.Stamp.decodeElement(set)
 		if end == 0 {
-			return fmt.Errorf("%w: the set element %d bytes before the end is truncated", codec.ErrMalformed, len(set))
+			return newTruncatedError(set)
 		}
 		sameStampSize, _ := measureSameStamp(set[end:], len(set))
 		if header&1 == 0 {

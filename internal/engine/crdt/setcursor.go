@@ -55,6 +55,10 @@ func (c *SetCursor) stopWithError(problem string) bool {
 	return false
 }
 
+func newTruncatedError(unread Set) error {
+	return fmt.Errorf("%w: the set element %d bytes before the end is truncated", codec.ErrMalformed, len(unread))
+}
+
 // decodeElement replaces the previous stamp with that of the element at the start of data, whose
 // value is data[start:end]. end is 0 if data is malformed.
 func (s *Stamp) decodeElement(data []byte) (header uint64, start, end int) {

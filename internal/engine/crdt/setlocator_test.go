@@ -10,7 +10,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/query"
-	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
@@ -40,8 +39,7 @@ func drawVariedElements(random *rand.Rand) []Element {
 // compareSummaryWithCursor accepts any result for a malformed set.
 func compareSummaryWithCursor(t *testing.T, set Set) {
 	const asOf = testStartMillis + 2500
-	hasher := &shard.Hasher{Secret: shard.Secret{1, 2}, ShardCount: 12}
-	actual, err := set.SummarizeForQueries(hasher, nil, testTTL, asOf)
+	actual, err := set.SummarizeForQueries(testHasher, nil, testTTL, asOf)
 	expected, cursor := Summary{Validity: UnboundedInterval()}, set.NewCursor()
 	var keys []uint64
 	for cursor.Next() {
@@ -51,7 +49,7 @@ func compareSummaryWithCursor(t *testing.T, set Set) {
 			expected.LastAdd = max(expected.LastAdd, cursor.Stamp.Timestamp)
 		}
 		if cursor.IsPresent(testTTL, asOf, &expected.Validity) {
-			keys = append(keys, hasher.ComputeKey(cursor.Value))
+			keys = append(keys, testHasher.ComputeKey(cursor.Value))
 		}
 	}
 	expected.Keys = query.AppendKeys(nil, keys)
@@ -69,7 +67,7 @@ func TestLocatedElementsEqualDecodedElements(t *testing.T) {
 		if merged, err := BuildSet(nil, elements[split:]).MergeElements(nil, elements[:split]); err != nil || !bytes.Equal(merged, expected) {
 			t.Fatalf("seed %d: the merge of %d elements differs from the set of all elements: error %v", seed, split, err)
 		}
-		if _, err := expected[:len(expected)-1].SummarizeForQueries(&shard.Hasher{ShardCount: 1}, nil, 0, 0); err == nil {
+		if _, err := expected[:len(expected)-1].SummarizeForQueries(testHasher, nil, 0, 0); err == nil {
 			t.Fatalf("seed %d: the summary of a truncated set has no error", seed)
 		}
 	}

@@ -35,7 +35,7 @@ func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.D
 	for len(s) > 0 {
 		locations, presentCount := locateElements(s, &locationMemory), 0
 		if len(locations) == 0 {
-			return summary, s.Validate()
+			return summary, newTruncatedError(s)
 		}
 		for index := range locations {
 			location := &locations[index]

@@ -25,6 +25,7 @@ var (
 	packLengthFlag    = flag.Int("store.pack-length", 80_000, "entries of each pack of the backlog, or 0 to apply them one by one")
 	heldShardsFlag    = flag.Int("store.shards", 85, "shards that the node holds: of 256, except in BenchmarkRestart, where it holds all")
 	trafficFlag       = flag.Duration("store.traffic", 2*time.Minute, "duration of the traffic at 300,000 ops/s in BenchmarkNode")
+	opFormatFlag      = flag.Int("store.op-format", schema.LatestOpFormat, "op format of the catalog; with 1 the store has no hashed sets")
 	profilePrefixFlag = flag.String("store.profiles", "", "path prefix of a CPU profile for each phase")
 )
 

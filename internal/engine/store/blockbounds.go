@@ -10,7 +10,7 @@ import (
 
 // A table's index bounds only the last key of each block, so an iterator reads one block beyond its upper bound
 // to find that it has ended. After a long set, that block holds another viewer's long set. A block property
-// therefore records the first key of each block of sets. Tables without the property are read as usual.
+// therefore records the first key of each block of sets or hashed sets. Tables without the property are read as usual.
 
 // firstKeyProperty is part of the disk format.
 const firstKeyProperty = "feeddb.first_set_key"
@@ -30,7 +30,7 @@ func (c *firstKeyCollector) AddPointKey(key pebble.InternalKey, _ []byte) error 
 }
 
 func (c *firstKeyCollector) FinishDataBlock(buffer []byte) ([]byte, error) {
-	if len(c.firstKey) > 0 && keyspace(c.firstKey[0]) == keyspaceSet {
+	if len(c.firstKey) > 0 && (keyspace(c.firstKey[0]) == keyspaceSet || keyspace(c.firstKey[0]) == keyspaceHashedSet) {
 		buffer = append(buffer, c.firstKey...)
 	}
 	c.firstKey = c.firstKey[:0]

@@ -22,12 +22,13 @@ const (
 	packStallFactor  = 1.5
 )
 
-// frozenChanges is what one checkpoint saves of one shard. It is immutable.
+// frozenChanges is what one checkpoint saves of one shard. Its changes are immutable.
 type frozenChanges struct {
 	*changes
 	shard      shard.ID
 	metadata   metadata
 	identities []identity.Run
+	isMarked   bool // The last attempt to save it wrote the shard's marker. Guarded by checkpointMutex.
 }
 
 // Checkpoint makes everything that has been applied durable, atomically with the identities and the
@@ -162,19 +163,23 @@ func (s *shardState) finishCheckpoint(isSaved bool) {
 	s.stored = s.store.database
 	if isSaved {
 		s.store.bufferedBytes.Add(-s.frozen.countedBytes)
+		s.hasHashedSets = s.hasHashedSets || s.frozen.isMarked
 		s.saved, s.frozen = s.frozen.metadata, nil
 		s.identities.ReleaseFrozen()
 	}
 }
 
 func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
-	sections := []func(*frozenChanges, *tableWriter) error{
-		(*frozenChanges).writeMetadata, (*frozenChanges).writeEntities, (*frozenChanges).writeSets, (*frozenChanges).writeIdentities,
+	metadataTables, entityTables, identityTables, sets := &tableWriter{store: s}, &tableWriter{store: s}, &tableWriter{store: s}, s.newSetWriter()
+	sections := []func(*frozenChanges) error{
+		func(f *frozenChanges) error { return f.writeMetadata(metadataTables) },
+		func(f *frozenChanges) error { return f.writeEntities(entityTables) },
+		func(f *frozenChanges) error { return f.writeSets(sets) },
+		func(f *frozenChanges) error { return f.writeIdentities(identityTables) },
 	}
-	writers := make([]*tableWriter, len(sections))
-	for position := range writers {
-		writers[position] = &tableWriter{store: s}
-		defer writers[position].removeTables()
+	writers := []*tableWriter{metadataTables, entityTables, sets.sets, identityTables, sets.hashedSets} // In the order of sections.
+	for _, writer := range writers {
+		defer writer.removeTables()
 	}
 	var group errgroup.Group
 	if s.bufferedBytes.Load() <= s.options.WriteBufferBytes {
@@ -183,7 +188,7 @@ func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
 	for position, writeSection := range sections {
 		group.Go(func() error {
 			for _, changes := range frozen {
-				if err := writeSection(changes, writers[position]); err != nil {
+				if err := writeSection(changes); err != nil {
 					return err
 				}
 			}
@@ -217,7 +222,11 @@ func (f *frozenChanges) writeEntities(writer *tableWriter) (err error) {
 	return writer.err
 }
 
-func (f *frozenChanges) writeSets(writer *tableWriter) error {
+func (f *frozenChanges) writeSets(writer *setWriter) (err error) {
+	f.isMarked, err = writer.markEmptyShard(f.shard)
+	if err != nil {
+		return err
+	}
 	var builder setBuilder
 	var key, memory []byte
 	for record := range f.sets.SortedRecords() {
@@ -229,9 +238,11 @@ func (f *frozenChanges) writeSets(writer *tableWriter) error {
 			return err
 		}
 		key = keyspaceSet.appendKey(key[:0], f.shard, f.sets.Key(record))
-		writer.writeRecord(key, value, f.sets.IsReplaced(record))
+		if err := writer.writeSet(key, value, f.sets.IsReplaced(record)); err != nil {
+			return err
+		}
 	}
-	return writer.err
+	return nil
 }
 
 func (f *frozenChanges) writeIdentities(writer *tableWriter) error {

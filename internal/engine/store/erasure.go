@@ -34,7 +34,7 @@ type erasureState struct {
 }
 
 func listContentKeyspaces() []keyspace {
-	return slices.DeleteFunc(slices.Clone(shardKeyspaces[:]), func(space keyspace) bool { return space == keyspaceMetadata || space == keyspaceIdentity })
+	return slices.DeleteFunc(listStoredKeyspaces(), func(space keyspace) bool { return space == keyspaceMetadata || space == keyspaceIdentity })
 }
 
 func (s *Store) runErasures() {

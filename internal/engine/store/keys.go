@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/feeddb/feeddb/internal/base/codec"
@@ -17,15 +18,19 @@ type keyspace byte
 
 // The keyspaces. The numbers are part of the disk format.
 const (
-	keyspaceHeader   keyspace = iota // One record, under shard 0.
-	keyspaceMetadata                 // No suffix.
-	keyspaceEntity                   // The suffix is crdt.AppendKey.
-	keyspaceSet                      // The suffix is crdt.AppendKey and the field.
-	keyspaceIdentity                 // The suffix is the bucket.
+	keyspaceHeader    keyspace = iota // One record, under shard 0.
+	keyspaceMetadata                  // No suffix.
+	keyspaceEntity                    // The suffix is crdt.AppendKey.
+	keyspaceSet                       // The suffix is crdt.AppendKey and the field.
+	keyspaceIdentity                  // The suffix is the bucket.
+	keyspaceHashedSet                 // The suffix is that of keyspaceSet, or that of buildMarkerKey.
 )
 
-// shardKeyspaces lists the keyspaces that hold the records of a shard, in order.
+// shardKeyspaces lists the keyspaces of the snapshot of a shard, in order.
 var shardKeyspaces = [...]keyspace{keyspaceMetadata, keyspaceEntity, keyspaceSet, keyspaceIdentity}
+
+// listStoredKeyspaces returns the keyspaces that hold the records of a shard, in order.
+func listStoredKeyspaces() []keyspace { return append(shardKeyspaces[:], keyspaceHashedSet) }
 
 const keyPrefixSize = 3
 
@@ -36,6 +41,12 @@ func (k keyspace) appendKey(buffer []byte, id shard.ID, suffix []byte) []byte {
 // computeBounds returns the range of the keys of one shard.
 func (k keyspace) computeBounds(id shard.ID) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: k.appendKey(nil, id, nil), UpperBound: k.appendKey(nil, id+1, nil)}
+}
+
+// computeFieldBounds returns a range of keyspaceSet or keyspaceHashedSet that covers fields of one entity.
+func (k keyspace) computeFieldBounds(id shard.ID, entityKey []byte, fields []schema.FieldID) *pebble.IterOptions {
+	prefix := slices.Clip(k.appendKey(make([]byte, 0, 64), id, entityKey))
+	return newShortScanOptions(append(prefix, byte(slices.Min(fields))), append(prefix, byte(slices.Max(fields)), 0))
 }
 
 func appendIdentityKey(buffer []byte, id shard.ID, bucket identity.Bucket) []byte {

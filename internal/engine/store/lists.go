@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
@@ -99,8 +100,9 @@ type listLoad struct {
 	summaries []crdt.Summary // By position in fields.
 
 	// active was the shard's write buffer when the scan began, and newest the last write to each set in it.
-	active *changes
-	newest []writebuffer.Operand
+	active        *changes
+	newest        []writebuffer.Operand
+	hasHashedSets bool // The shard's, when the scan began.
 }
 
 // listMemoryPool holds the memory of the keys of a listLoad.
@@ -113,21 +115,39 @@ func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
 		return err
 	}
 	*memory = (*memory)[:0]
-	err = scan.visitSets(func(suffix []byte, set crdt.Set) error {
-		field := schema.FieldID(suffix[len(suffix)-1])
-		summary, err := set.SummarizeForQueries(l.target.index.Hasher(), (*memory)[len(*memory):], l.target.Fields[field].TTL, now)
-		*memory = append(*memory, summary.Keys...) // This moves nothing once memory is large enough.
-		for position := range l.fields {
-			if l.fields[position] == field {
-				l.summaries[position] = summary
+	if l.hasHashedSets && l.shard.store.setSizes.getSize(crdt.ComputeSeededHash(l.target.key)) == 0 {
+		err = scan.visitHashedSets(l.shard.id, &l.target, func(field schema.FieldID, set crdt.HashedSet) bool {
+			summary, isDecided := set.SummarizeForQueries((*memory)[len(*memory):], l.target.Fields[field].TTL, now)
+			if isDecided {
+				l.recordSummary(memory, field, summary)
 			}
-		}
-		return err
-	})
+			return isDecided
+		})
+	}
+	if err != nil || len(scan.fields) == 0 {
+		err = errors.Join(err, scan.iterator.Close())
+	} else {
+		l.shard.store.metrics.listSetReadCount.Add(1)
+		err = scan.visitSets(func(suffix []byte, set crdt.Set) error {
+			field := schema.FieldID(suffix[len(suffix)-1])
+			summary, err := set.SummarizeForQueries(l.target.index.Hasher(), (*memory)[len(*memory):], l.target.Fields[field].TTL, now)
+			l.recordSummary(memory, field, summary)
+			return err
+		})
+	}
 	if err == nil {
 		l.fillCache()
 	}
 	return err
+}
+
+func (l *listLoad) recordSummary(memory *[]byte, field schema.FieldID, summary crdt.Summary) {
+	*memory = append(*memory, summary.Keys...) // This moves nothing once memory is large enough.
+	for position := range l.fields {
+		if l.fields[position] == field {
+			l.summaries[position] = summary
+		}
+	}
 }
 
 // openScan returns nil if the entity is no longer a viewer.
@@ -139,6 +159,7 @@ func (l *listLoad) openScan() (*setScan, error) {
 		return nil, l.shard.store.Err()
 	}
 	l.shard.drainQueue()
+	l.hasHashedSets = l.shard.hasHashedSets
 	l.active, l.newest = l.shard.active, make([]writebuffer.Operand, len(l.fields))
 	for position, field := range l.fields {
 		l.newest[position] = l.active.sets.Newest(l.active.findSet(l.target.key, field))

@@ -56,6 +56,9 @@ func (s *shardState) loadStoredState(workerCount int) error {
 		return fmt.Errorf("metadata of shard %d: %w", s.id, err)
 	}
 	s.resetState(saved)
+	if err := s.loadMarker(); err != nil {
+		return err
+	}
 	digest, err := s.loadEntities(workerCount)
 	if s.latestFrozenWrite = s.latestLoadedWrite; err == nil {
 		err = verifyEntityDigest(s.id, digest, saved.entityDigest)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"sync"
 
@@ -39,6 +40,11 @@ func (m *valueMerger) MergeOlder(value []byte) (err error) {
 		return nil
 	case keyspaceSet:
 		return m.addSet(value)
+	case keyspaceHashedSet:
+		err = errors.Join(crdt.HashedSet(m.merged).Validate(), crdt.HashedSet(value).Validate())
+		if err == nil {
+			m.spare = crdt.MergeHashedSets(m.spare, m.merged, value)
+		}
 	case keyspaceEntity:
 		m.spare, err = m.mergeEntities(value)
 	default:

@@ -12,8 +12,12 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
-// FormatVersion is the version of the store's records, on disk and in snapshots.
-const FormatVersion = 1
+const (
+	// FormatVersion is the version of snapshots, and of a store without hashed sets.
+	FormatVersion = 1
+	// hashedFormatVersion is that of a store that may have keyspaceHashedSet.
+	hashedFormatVersion = 2
+)
 
 // header describes a store or a snapshot. It has the catalog, since the records cannot be
 // indexed without one that is at least as new as they are.
@@ -23,8 +27,8 @@ type header struct {
 	Catalog       *schema.Catalog `json:"catalog"`
 }
 
-func (s *Store) encodeHeader(catalog *schema.Catalog) ([]byte, error) {
-	return json.Marshal(header{FormatVersion: FormatVersion, ShardCount: s.options.ShardCount, Catalog: catalog})
+func (s *Store) encodeHeader(formatVersion int, catalog *schema.Catalog) ([]byte, error) {
+	return json.Marshal(header{FormatVersion: formatVersion, ShardCount: s.options.ShardCount, Catalog: catalog})
 }
 
 // saveCatalog makes the current catalog durable. It precedes the ingestion of records that may need
@@ -34,7 +38,11 @@ func (s *Store) saveCatalog() error {
 	if catalog == s.savedCatalog {
 		return nil
 	}
-	encoded, err := s.encodeHeader(catalog)
+	formatVersion := FormatVersion
+	if writesHashedSets(catalog) {
+		formatVersion = hashedFormatVersion
+	}
+	encoded, err := s.encodeHeader(formatVersion, catalog)
 	if err != nil {
 		return err
 	}
@@ -51,8 +59,8 @@ func decodeHeader(encoded []byte) (decoded header, err error) {
 	switch err := json.Unmarshal(encoded, &decoded); {
 	case err != nil:
 		return header{}, newMalformedError("header: %v", err)
-	case decoded.FormatVersion != FormatVersion:
-		return header{}, fmt.Errorf("the data has format version %d, but this binary reads version %d", decoded.FormatVersion, FormatVersion)
+	case decoded.FormatVersion < FormatVersion || decoded.FormatVersion > hashedFormatVersion:
+		return header{}, fmt.Errorf("the data has format version %d, but this binary reads versions %d to %d", decoded.FormatVersion, FormatVersion, hashedFormatVersion)
 	case decoded.ShardCount < 1 || decoded.Catalog == nil || slices.Contains(decoded.Catalog.Collections, nil):
 		return header{}, newMalformedError("header %.80q lacks a shard count or a catalog", encoded)
 	}

@@ -8,6 +8,7 @@ import (
 )
 
 type metrics struct {
+	listSetReadCount                                          atomic.Uint64
 	checkpointCount, checkpointNanoseconds, stallCount        atomic.Uint64
 	entityReadCount, identityLoadCount, reclaimedElementCount atomic.Uint64
 	digestedBytes                                             atomic.Uint64
@@ -47,6 +48,7 @@ func (s *Store) registerMetrics() {
 		newCounter("digested_bytes_total", "Bytes of sets that digests have read.", m.digestedBytes.Load),
 		newCounter("list_cache_hits_total", "Viewer lookups answered from memory.", func() uint64 { return s.lists.Statistics().HitCount }),
 		newCounter("list_cache_misses_total", "Viewer lookups not answered from memory.", func() uint64 { return s.lists.Statistics().MissCount }),
+		newCounter("list_set_reads_total", "Viewer lookups that read whole sets from disk instead of their hashes.", m.listSetReadCount.Load),
 		newGauge("list_cache_bytes", "Memory of the cached viewers' lists.", func() int { return s.lists.Statistics().SizeBytes }),
 		newGauge("identity_cache_bytes", "Memory of the cached identities.", s.identityBudget.UsedBytes),
 		newGauge("write_buffer_bytes", "Memory of the changes that no checkpoint has saved.", s.bufferedBytes.Load),

@@ -64,11 +64,13 @@ type sweep struct {
 	saved metadata
 	// generation is the shard's when the sweep began. A sweep ends if the shard is replaced.
 	generation uint64
+	// buildsHashedSets makes the sweep write every set's hashed set, and then the marker.
+	buildsHashedSets bool
 }
 
 // newSweep requires that the caller holds checkpointMutex.
 func (s *shardState) newSweep() sweep {
-	return sweep{store: s.store, shard: s, saved: s.saved, generation: s.generation}
+	return sweep{store: s.store, shard: s, saved: s.saved, generation: s.generation, buildsHashedSets: s.needsHashedSets()}
 }
 
 func (s *Store) sweepShards() error {
@@ -76,7 +78,7 @@ func (s *Store) sweepShards() error {
 		s.checkpointMutex.Lock()
 		pass := state.newSweep()
 		s.checkpointMutex.Unlock()
-		if !pass.isDue(s.options.Now()) {
+		if !pass.buildsHashedSets && !pass.isDue(s.options.Now()) {
 			continue
 		}
 		if err := pass.sweepShard(); err != nil {
@@ -93,21 +95,30 @@ func (p *sweep) isDue(now time.Time) bool {
 
 func (p *sweep) sweepShard() error {
 	id := p.shard.id
-	err := p.runStep(func(tables *tableWriter) error {
-		tables.beginReplacement(keyspaceIdentity.appendKey(nil, id, nil))
-		tables.endReplacement(appendIdentityKey(nil, id, identity.BucketAt(time.UnixMilli(p.saved.horizon))))
+	err := p.runStep(func(writer *setWriter) error {
+		writer.sets.beginReplacement(keyspaceIdentity.appendKey(nil, id, nil))
+		writer.sets.endReplacement(appendIdentityKey(nil, id, identity.BucketAt(time.UnixMilli(p.saved.horizon))))
 		return nil
 	})
 	for next := keyspaceSet.appendKey(nil, id, nil); next != nil && err == nil; {
 		start := next
 		next = nil
-		err = p.runStep(func(tables *tableWriter) (err error) {
-			next, err = p.rewriteSets(tables, start)
+		err = p.runStep(func(writer *setWriter) (err error) {
+			next, err = p.rewriteSets(writer, start)
 			return err
 		})
 	}
+	if err == nil && p.buildsHashedSets {
+		err = p.runStep(func(writer *setWriter) error {
+			writer.writeMarker(id)
+			return nil
+		})
+	}
 	if err == nil {
-		p.updateMetadata(func(updated *metadata) { updated.sweptHorizon = p.saved.horizon })
+		p.updateMetadata(func(updated *metadata) {
+			updated.sweptHorizon = p.saved.horizon
+			p.shard.hasHashedSets = p.shard.hasHashedSets || p.buildsHashedSets
+		})
 	}
 	return err
 }
@@ -127,23 +138,27 @@ func (p *sweep) updateMetadata(update func(*metadata)) {
 
 // runStep ingests what step writes, with no other change to Pebble between its reads and that.
 // It does nothing if the shard has been replaced.
-func (p *sweep) runStep(step func(*tableWriter) error) error {
+func (p *sweep) runStep(step func(*setWriter) error) error {
 	p.store.checkpointMutex.Lock()
 	defer p.store.checkpointMutex.Unlock()
 	if p.shard.generation != p.generation {
 		return nil
 	}
-	tables := &tableWriter{store: p.store}
-	defer tables.removeTables()
-	if err := step(tables); err != nil {
+	writer := p.store.newSetWriter()
+	defer writer.sets.removeTables()
+	defer writer.hashedSets.removeTables()
+	if err := step(writer); err != nil {
 		return err
 	}
-	return p.store.ingestTables(tables)
+	if err := p.store.saveCatalog(); err != nil {
+		return err
+	}
+	return p.store.ingestTables(writer.sets, writer.hashedSets)
 }
 
 // rewriteSets replaces the sets from the key start that hold garbage.
 // It returns the key at which to continue, or nil at the end of the shard.
-func (p *sweep) rewriteSets(tables *tableWriter, start []byte) (next []byte, err error) {
+func (p *sweep) rewriteSets(writer *setWriter, start []byte) (next []byte, err error) {
 	bounds := keyspaceSet.computeBounds(p.shard.id)
 	bounds.LowerBound = start
 	var remaining crdt.Set
@@ -158,11 +173,16 @@ func (p *sweep) rewriteSets(tables *tableWriter, start []byte) (next []byte, err
 		if err == nil {
 			remaining, droppedCount, err = crdt.Set(value).Reclaim(remaining, field.TTL, p.saved.horizon, computeExpiredBy(p.saved.horizon))
 		}
-		if err == nil && droppedCount > 0 {
-			tables.writeRecord(key, remaining, true)
+		switch {
+		case err != nil:
+			return p.store.recordFailure(err)
+		case droppedCount > 0:
 			p.store.metrics.reclaimedElementCount.Add(uint64(droppedCount))
+			return writer.writeSet(key, remaining, true)
+		case p.buildsHashedSets:
+			return writer.writeHashedSet(key, value, true)
 		}
-		return p.store.recordFailure(err)
+		return nil
 	})
 	return next, err
 }

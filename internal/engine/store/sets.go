@@ -35,8 +35,7 @@ func (s *shardState) listLayers() []*changes {
 
 // openEntitySetScan covers one or more sets of one entity. Their keys are adjacent.
 func (s *shardState) openEntitySetScan(entityKey []byte, fields []schema.FieldID) (*setScan, error) {
-	prefix := slices.Clip(keyspaceSet.appendKey(nil, s.id, entityKey))
-	iterator, err := s.stored.NewIter(newShortScanOptions(append(prefix, byte(slices.Min(fields))), append(prefix, byte(slices.Max(fields)), 0)))
+	iterator, err := s.stored.NewIter(keyspaceSet.computeFieldBounds(s.id, entityKey, fields))
 	scan := &setScan{store: s.store, iterator: iterator, buffered: map[string]bufferedSet{}, fields: fields}
 	for _, layer := range s.listLayers() {
 		for _, field := range fields {
@@ -86,18 +85,23 @@ func (s *setScan) visitSet(suffix []byte, stored crdt.Set, visit func(suffix []b
 		return visit(suffix, stored)
 	}
 	delete(s.buffered, string(suffix))
-	if buffered.isReplaced {
-		stored = nil
-	}
 	merger := valueMergerPool.Get().(*valueMerger)
 	defer merger.Close()
-	for _, operand := range buffered.operands {
-		merger.builder.addOperand(operand)
-	}
-	merged, err := merger.builder.finishSet(&merger.spare, stored)
+	merged, err := merger.mergeBuffered(stored, buffered)
 	if err != nil {
 		return err
 	}
 	s.store.setSizes.observeSet(suffix, len(merged))
 	return visit(suffix, merged)
+}
+
+// mergeBuffered returns stored with buffered applied. The result may alias stored or m.spare.
+func (m *valueMerger) mergeBuffered(stored crdt.Set, buffered bufferedSet) (crdt.Set, error) {
+	if buffered.isReplaced {
+		stored = nil
+	}
+	for _, operand := range buffered.operands {
+		m.builder.addOperand(operand)
+	}
+	return m.builder.finishSet(&m.spare, stored)
 }

@@ -34,6 +34,8 @@ type shardState struct {
 	stored pebble.Reader
 	// frozen is what a checkpoint is saving, or nil. Changing it also needs Store.checkpointMutex.
 	frozen *frozenChanges
+	// hasHashedSets is true if every set in stored has its hashed set. Changing it also needs Store.checkpointMutex.
+	hasHashedSets bool
 	// unindexed holds the entities that have state and are not visible, and whether each is deleted or purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
 	unindexed map[crdt.SeededHash]operation.Lifecycle

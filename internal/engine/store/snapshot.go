@@ -45,7 +45,7 @@ func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, er
 
 // writeSnapshotRecords writes the store's header and the records that readKeyspace supplies.
 func (s *Store) writeSnapshotRecords(id shard.ID, destination io.Writer, readKeyspace func(keyspace, recordVisitor) error) error {
-	encoded, err := s.encodeHeader(s.Catalog())
+	encoded, err := s.encodeHeader(FormatVersion, s.Catalog())
 	if err != nil {
 		return err
 	}
@@ -101,6 +101,7 @@ func (s *Store) stageSnapshot(id shard.ID, source io.Reader, tables *tableWriter
 		}
 		tables.endReplacement(bounds.UpperBound)
 	}
+	tables.clearKeyspace(keyspaceHashedSet, id)
 	if err := decoder.finishSnapshot(); err != nil {
 		return nil, err
 	}
@@ -117,10 +118,8 @@ func (s *Store) DropShard(id shard.ID) error {
 	defer s.throttle.addWaiter()()
 	tables := &tableWriter{store: s}
 	defer tables.removeTables()
-	for _, space := range shardKeyspaces {
-		bounds := space.computeBounds(id)
-		tables.beginReplacement(bounds.LowerBound)
-		tables.endReplacement(bounds.UpperBound)
+	for _, space := range listStoredKeyspaces() {
+		tables.clearKeyspace(space, id)
 	}
 	if err := s.replaceShard(state, tables); err != nil {
 		return fmt.Errorf("drop shard %d: %w", id, err)

@@ -105,7 +105,7 @@ func FuzzInstallSnapshot(f *testing.F) {
 		records = codec.AppendBytes(codec.AppendBytes(records, reader.key), reader.value)
 	}
 	f.Add(records)
-	header, err := source.store.encodeHeader(crdttest.Catalog)
+	header, err := source.store.encodeHeader(FormatVersion, crdttest.Catalog)
 	assertion.RequireNoError(f, err)
 	f.Fuzz(func(t *testing.T, records []byte) {
 		var snapshot bytes.Buffer

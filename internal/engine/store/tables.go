@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 const (
@@ -85,6 +86,13 @@ func (w *tableWriter) endReplacement(end []byte) {
 	}
 	w.clearStart = nil
 	_ = w.finishTable() // A table that spans two ranges would overlap everything between them.
+}
+
+// clearKeyspace deletes the stored keys of one shard.
+func (w *tableWriter) clearKeyspace(space keyspace, id shard.ID) {
+	bounds := space.computeBounds(id)
+	w.beginReplacement(bounds.LowerBound)
+	w.endReplacement(bounds.UpperBound)
 }
 
 // finishTable closes and syncs the open table, if any, and returns the writer's first error.

@@ -40,6 +40,7 @@ func newWorkloadLog(b *testing.B, shardCount, origin, heldShardCount int) *workl
 	assertion.RequireNoError(b, err)
 	catalog, err = catalog.Evolve(generated.ViewerCollection, workload.ViewerSchema(), nil)
 	assertion.RequireNoError(b, err)
+	catalog.OpFormat = *opFormatFlag
 	return &workloadLog{
 		Workload: generated, catalog: catalog, shardCount: shardCount, origin: stream.Origin(origin + 1),
 		timestamp: hlc.FromTime(generated.Epoch.Add(-time.Minute)),

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+func (h *harness) countHashedSets() (count int) {
+	assertion.RequireNoError(h.t, h.store.scanRecords(h.store.database, nil, func(key, _ []byte) error {
+		if keyspace(key[0]) == keyspaceHashedSet && len(key) > len(buildMarkerKey(0)) {
+			count++
+		}
+		return nil
+	}))
+	return count
+}
+
+// requireFollows checks the list of entity 0, and whether its miss read the whole set.
+func (h *harness) requireFollows(readsSet bool, elements ...string) {
+	h.t.Helper()
+	hasher := shard.Hasher{Secret: h.store.Catalog().Secret, ShardCount: testShardCount}
+	var keys []uint64
+	for _, element := range elements {
+		keys = append(keys, hasher.ComputeKey([]byte(element)))
+	}
+	countBefore := h.store.metrics.listSetReadCount.Load()
+	lists, err := h.store.ReadLists(0, crdttest.FormatID(0), []schema.FieldID{crdttest.FieldFollows}, nil, func() {})
+	assertion.RequireNoError(h.t, err)
+	if hasReadSet := h.store.metrics.listSetReadCount.Load() > countBefore; hasReadSet != readsSet || !bytes.Equal(lists[0], query.NewKeyList(keys...)) {
+		h.t.Fatalf("list = %x and hasReadSet = %t, expected the keys of %q and %t", lists[0], hasReadSet, elements, readsSet)
+	}
+}
+
+func (h *harness) requireStoredVersion(expected int) {
+	h.t.Helper()
+	encoded, err := appendStoredValue(nil, h.store.database, keyspaceHeader.appendKey(nil, 0, nil))
+	assertion.RequireNoError(h.t, err)
+	if saved, err := decodeHeader(encoded); saved.FormatVersion != expected {
+		h.t.Fatalf("format version = %d with error %v, expected %d", saved.FormatVersion, err, expected)
+	}
+}
+
+func TestHashedSetsAreBuiltForExistingSets(t *testing.T) {
+	h := newHarness(t, 1, Options{ListCacheBytes: 1})
+	released, raised, rekeyed := *crdttest.Catalog, *crdttest.Catalog, *crdttest.Catalog
+	released.OpFormat, raised.Version, rekeyed.Version, rekeyed.Secret = 0, released.Version+1, released.Version+2, shard.Secret{3, 4}
+	h.options.Catalog = &released
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	h.applyChanges(0, newAdd(crdttest.FieldFollows, "a"))
+	h.runCheckpoint()
+	assertion.RequireNoError(t, h.store.sweepShards())
+	h.requireFollows(true, "a")
+	h.requireStoredVersion(FormatVersion)
+	if count := h.countHashedSets(); count != 0 {
+		t.Fatalf("a store of version %d has %d hashed sets", FormatVersion, count)
+	}
+
+	h.store.SetCatalog(&raised)
+	h.applyChanges(0, newAdd(crdttest.FieldFollows, "b"))
+	h.runCheckpoint()
+	assertion.RequireNoError(t, h.store.sweepShards())
+	h.applyChanges(0, newAdd(crdttest.FieldFollows, "c"))
+	h.requireFollows(false, "a", "b", "c")
+	h.requireStoredVersion(hashedFormatVersion)
+
+	id := shard.ForEntity(crdttest.FormatID(0), testShardCount)
+	snapshot := h.writeSnapshot(id)
+	if decoder, err := openSnapshot(id, bytes.NewReader(snapshot)); err != nil || decoder.header.FormatVersion != FormatVersion {
+		t.Fatalf("the snapshot does not have version %d: error %v", FormatVersion, err)
+	}
+	h.applyChanges(0, newAdd(crdttest.FieldFollows, "d"))
+	h.runCheckpoint()
+	_, err := h.store.InstallSnapshot(id, bytes.NewReader(snapshot))
+	assertion.RequireNoError(t, err)
+	assertion.RequireNoError(t, h.store.sweepShards())
+	h.requireFollows(false, "a", "b", "c")
+
+	h.store.SetCatalog(&rekeyed)                                          // The indexes keep their secret until a restart.
+	assertion.RequireNoError(t, h.store.DropShard((id+1)%testShardCount)) // Saves the catalog.
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	assertion.RequireNoError(t, h.store.sweepShards())
+	h.requireFollows(false, "a", "b", "c")
+}
+
+func TestUndecidedHashedSetIsReplacedByASweepAndDeletedByAPurge(t *testing.T) {
+	h := newHarness(t, 1, Options{ListCacheBytes: 1})
+	h.reclaimGarbage()
+	h.applyChanges(0, newAdd(crdttest.FieldFollows, "a"), newAdd(crdttest.FieldFollows, "b"))
+	h.runCheckpoint()
+	h.requireFollows(false, "a", "b")
+	h.applyChanges(0, operation.Change{Kind: operation.KindRemove, Field: crdttest.FieldFollows, Bytes: []byte("a")})
+	h.requireFollows(true, "b")
+	h.Now = h.Now.Add(time.Minute)
+	h.reclaimGarbage()
+	h.requireFollows(false, "b")
+
+	h.applyOp(operation.Op{ID: crdttest.FormatID(0), Lifecycle: operation.LifecyclePurge})
+	h.runCheckpoint()
+	if count := h.countHashedSets(); count != 0 {
+		t.Errorf("%d hashed sets remain after the purge, expected 0", count)
+	}
+}
