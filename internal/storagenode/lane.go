@@ -1,6 +1,7 @@
 package storagenode
 
 import (
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,9 +16,10 @@ const (
 	// maxInlineSize is the size in bytes up to which applying a live batch costs less than waking a goroutine.
 	maxInlineSize     = 16 << 10
 	maxPrefetchedSize = 64 << 10
-	// Executing a batch on the loop saves waking two threads, but no thread reads the sockets meanwhile. So the lane
-	// does that only while batches take under maxBlockingTime on average, and under a third of all time.
-	maxBlockingTime = 2 * time.Millisecond
+	// Executing a batch on the loop saves waking two threads, but no thread reads the sockets meanwhile, which
+	// delays queries. So only a node that is short of processors does that, and only while its disk is fast.
+	maxInlineProcessors = 2
+	maxInlineTime       = 4 * time.Millisecond
 )
 
 // lane executes the batches of one replication.Lane in two stages. One goroutine logs and
@@ -35,12 +37,13 @@ type lane struct {
 	// without writes of this node is nil. It is guarded by Node.mutex.
 	applications []*application
 
-	// Used only by task: moving averages of the time in executeBatch and of the time between its starts.
-	meanDuration, meanInterval time.Duration
-	lastStart                  time.Time
+	meanDuration time.Duration // A moving average of the time in executeBatch. Only task uses it.
 }
 
 func newLane(node *Node, id replication.Lane, loop *eventloop.Loop, pacer *pacer) *lane {
+	if runtime.GOMAXPROCS(0) > maxInlineProcessors {
+		loop = nil
+	}
 	return &lane{
 		node: node, id: id, applier: newApplier(pacer), applications: []*application{nil},
 		task: loop.NewTask(), committed: make(chan *replication.Batch, replication.MaxTakenBatches),
@@ -61,13 +64,11 @@ func (l *lane) runLogStage() {
 }
 
 func (l *lane) mayBlockLoop(batch *replication.Batch) bool {
-	return len(batch.Record) <= maxInlineSize && l.meanDuration <= min(maxBlockingTime, l.meanInterval/3)
+	return len(batch.Record) <= maxInlineSize && l.meanDuration <= maxInlineTime
 }
 
 func (l *lane) recordExecution(start time.Time) {
 	l.meanDuration += (time.Since(start) - l.meanDuration) / 8
-	l.meanInterval += (min(start.Sub(l.lastStart), replication.TickInterval) - l.meanInterval) / 8
-	l.lastStart = start
 }
 
 func (l *lane) takeBatch() *replication.Batch {

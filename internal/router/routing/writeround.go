@@ -14,11 +14,11 @@ const (
 	minWriteRoundInterval     = 4 * time.Millisecond
 	// minRoundBatches is the number of batches in progress from which they wait, so a sequential client never does.
 	minRoundBatches = 3
-	// unbatchedOpsPerNode is the number of ops in a call from which its fixed costs are negligible.
-	unbatchedOpsPerNode = 64
+	// A batch of over maxRoundOps is from a bulk load, whose rate any wait would lower.
+	maxRoundOps = 500
 	// writePhaseCount is the number of groups of nodes whose rounds are spread over the interval,
 	// so that a router's socket writes, and the commits of nodes that share a disk, do not queue.
-	writePhaseCount = 8
+	writePhaseCount = 4
 )
 
 // assignWritePhases gives each peer the same phase in every router that has the same shard map.
@@ -36,7 +36,7 @@ func (w *Write) JoinRounds(batchCount int) {
 	t := w.tracker
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if batchCount < minRoundBatches || t.policy.NoBatching || len(w.ops) >= unbatchedOpsPerNode*len(w.calls) {
+	if batchCount < minRoundBatches || t.policy.NoBatching || len(w.ops) > maxRoundOps {
 		return
 	}
 	interval := min(max(time.Duration(t.batcher.fanOut)*writeRoundIntervalPerNode, minWriteRoundInterval), storageapi.MaxWriteRoundInterval)

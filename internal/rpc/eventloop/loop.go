@@ -69,7 +69,7 @@ type Loop struct {
 func New(batchInterval time.Duration) (*Loop, error) { return startLoop(batchInterval, nil) }
 
 // NewWithWatchdog starts a loop whose tasks may block, if that is rare. Once a round
-// has lasted watchdogTimeout, a new worker runs the other tasks.
+// has lasted one to three times watchdogTimeout, a new worker runs the other tasks.
 func NewWithWatchdog() (*Loop, error) {
 	watchdog, err := openWatchdog()
 	if err != nil {
@@ -124,14 +124,14 @@ func (l *Loop) runFirstWorker() {
 		l.collectTasksLocked(events, 0)
 		l.wakeWorkersLocked()
 		l.roundStart = l.lastPoll
-		l.watchdog.setTimeout(watchdogTimeout)
+		l.watchdog.beginRound(l.roundStart)
 		l.runRoundLocked()
 		if generation != l.generation {
 			l.interruptLocked() // The tasks may have set earlier deadlines.
 			return
 		}
 		l.roundStart = 0
-		l.watchdog.setTimeout(0)
+		l.watchdog.endRound()
 		switch now := readClock(); {
 		case l.isClosed:
 		case l.hasTasksLocked():

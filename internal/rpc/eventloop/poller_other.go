@@ -42,6 +42,7 @@ func (*Loop) Adopt(socket *net.TCPConn, _, _ *Task) (Conn, error) { return wrapS
 type watchdog struct{}
 
 func openWatchdog() (*watchdog, error)     { return nil, nil }
-func (*watchdog) setTimeout(time.Duration) {}
+func (*watchdog) beginRound(time.Duration) {}
+func (*watchdog) endRound()                {}
 func (*watchdog) waitForTimeout() bool     { return false }
 func (*watchdog) close()                   {}

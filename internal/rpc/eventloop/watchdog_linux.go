@@ -13,6 +13,8 @@ import (
 type watchdog struct {
 	descriptor int
 	file       *os.File
+	expiry     time.Duration // By readClock. It remains when the timer is stopped.
+	hadExpired bool          // When the current round began.
 }
 
 func openWatchdog() (*watchdog, error) {
@@ -20,13 +22,26 @@ func openWatchdog() (*watchdog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the event loop's watchdog: %w", err)
 	}
-	return &watchdog{descriptor, os.NewFile(uintptr(descriptor), "watchdog")}, nil
+	return &watchdog{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "watchdog")}, nil
 }
 
-// setTimeout restarts the timer, or stops it if timeout is 0.
-func (w *watchdog) setTimeout(timeout time.Duration) {
-	if w != nil {
-		setTimer(w.descriptor, timeout)
+// beginRound makes the timer expire one to three times watchdogTimeout after now. Frequent rounds share a system call.
+func (w *watchdog) beginRound(now time.Duration) {
+	if w == nil {
+		return
+	}
+	wasStopped := w.hadExpired
+	w.hadExpired = now > w.expiry
+	if wasStopped || w.expiry-now < watchdogTimeout {
+		w.expiry = now + 3*watchdogTimeout
+		setTimer(w.descriptor, 3*watchdogTimeout)
+	}
+}
+
+// endRound stops the timer if rounds are so rare that it would probably wake an idle process.
+func (w *watchdog) endRound() {
+	if w != nil && w.hadExpired {
+		setTimer(w.descriptor, 0)
 	}
 }
 
