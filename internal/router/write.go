@@ -95,7 +95,7 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 	defer state.mailbox.reset()
 	state.mailbox.task = caller.Task
 	state.write.Begin(r.tracker, batch, now)
-	state.write.JoinRounds(int(r.activeWriteCount.Add(1)))
+	state.write.JoinRounds(r.activeWriteCount.Add(1) > 1)
 	defer r.activeWriteCount.Add(-1)
 	for isFirstPass := true; ; isFirstPass = false {
 		calls, wakeAt, isDone := state.write.Advance(now)

@@ -67,6 +67,7 @@ type Tracker struct {
 	replicas    [][]*Peer // The full replicas, indexed by shard.
 	hedging     hedging
 	batcher     batcher
+	writeLoad   writeLoad
 	copyDraw    copyDraw
 	// delayedCount counts the peers of the home region that have isDelayed set, and homeCount the reachable ones.
 	delayedCount, homeCount int
@@ -129,7 +130,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		}
 	}
 	t.peers = peers
-	t.assignWritePhases()
+	t.configureWriteRounds(shardMap)
 	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
 	t.countDelayedPeers(t.lastTick)
 	t.sortRegions()

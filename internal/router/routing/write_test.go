@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -119,14 +120,14 @@ func TestWritesLeavePausedOriginWithinOneSecond(t *testing.T) {
 }
 
 // listSendTimes returns when each node is called for a batch with one op in each shard.
-func listSendTimes(t *testing.T, m *model, now time.Time, batchCount int) map[shardmap.NodeID]time.Time {
+func listSendTimes(t *testing.T, m *model, now time.Time, overlaps bool) map[shardmap.NodeID]time.Time {
 	var batch request.Batch
 	for id := range uint64(shardCount) {
 		batch.Ops = append(batch.Ops, request.Op{Fingerprint: id})
 	}
 	var write Write
 	write.Begin(m.tracker, &batch, now)
-	write.JoinRounds(batchCount)
+	write.JoinRounds(overlaps)
 	sendTimes, opCount := map[shardmap.NodeID]time.Time{}, 0
 	for calls, wakeAt, isDone := write.Advance(now); !isDone; calls, wakeAt, isDone = write.Advance(now) {
 		for _, call := range calls {
@@ -144,18 +145,46 @@ func listSendTimes(t *testing.T, m *model, now time.Time, batchCount int) map[sh
 func TestRoutersShareRoundsOfWrites(t *testing.T) {
 	const interval = storageapi.MaxWriteRoundInterval
 	nodeCounts := []int{32, 3, 3}
-	routers := []*model{newModel(t, 1, nodeCounts, nearRoundTrips), newModel(t, 2, nodeCounts, nearRoundTrips)}
-	start := routers[0].now
-	for id, sentAt := range listSendTimes(t, routers[0], start, 1) {
-		if !sentAt.Equal(start) {
-			t.Errorf("a lone batch waits %v for %s, expected 0", sentAt.Sub(start), id)
+	firstTimes := map[shardmap.NodeID]time.Time{}
+	for _, spacing := range []time.Duration{700 * time.Microsecond, 1300 * time.Microsecond} {
+		m := newModel(t, 1, nodeCounts, nearRoundTrips)
+		now := runBatches(t, m, spacing, true)
+		for range 40 {
+			now = now.Add(spacing)
+			for id, sentAt := range listSendTimes(t, m, now, true) {
+				firstTimes[id] = cmp.Or(firstTimes[id], sentAt)
+				if offset := sentAt.Sub(firstTimes[id]); offset%interval != 0 || sentAt.Sub(now) > interval {
+					t.Fatalf("%s is called after %v, and %v after its first call; expected at most %v, and a multiple of it", id, sentAt.Sub(now), offset, interval)
+				}
+			}
 		}
 	}
-	firstTimes := listSendTimes(t, routers[0], start, minRoundBatches)
-	for now := start; now.Sub(start) < 3*interval; now = now.Add(700 * time.Microsecond) {
-		for id, sentAt := range listSendTimes(t, routers[1], now, minRoundBatches) {
-			if offset := sentAt.Sub(firstTimes[id]); offset%interval != 0 || sentAt.Sub(now) > interval {
-				t.Fatalf("%s is called after %v and %v after the other router, expected at most %v and a multiple of it", id, sentAt.Sub(now), offset, interval)
+}
+
+// runBatches returns the start of the last batch.
+func runBatches(t *testing.T, m *model, spacing time.Duration, overlaps bool) time.Time {
+	now := m.now
+	for range 200 {
+		now = now.Add(spacing)
+		listSendTimes(t, m, now, overlaps)
+	}
+	return now
+}
+
+func TestWritesThatWouldShareNoRoundDoNotWait(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		spacing, idleTime time.Duration
+		overlaps          bool
+	}{
+		"a sequential client":        {time.Millisecond, time.Millisecond, false},
+		"a low rate":                 {20 * time.Millisecond, 20 * time.Millisecond, true},
+		"a lone write after a burst": {time.Millisecond, time.Second, true},
+	} {
+		m := newModel(t, 1, []int{32, 3, 3}, nearRoundTrips)
+		now := runBatches(t, m, testCase.spacing, testCase.overlaps).Add(testCase.idleTime)
+		for id, sentAt := range listSendTimes(t, m, now, false) {
+			if !sentAt.Equal(now) {
+				t.Fatalf("%s: the call to %s waits %v, expected 0", name, id, sentAt.Sub(now))
 			}
 		}
 	}
