@@ -18,7 +18,23 @@ Buckets beat the plain map because the bucket in use is about 25 KB and stays in
 
 The starting design had older identities in sorted files, and a merge that subtracts sorted runs. Neither is needed. A log is in time order, so a merge reads each bucket once and then does about a thousand lookups in it; a test checks that. Old identities then cost little more than new ones, nothing is sorted, and the merge uses the live code path. The backlog measured here was two minutes long, and its older buckets came from disk. Packs now [use their own path](merge-latency.md).
 
+## Scattered times
+
+An op whose `op_id` time is outside the cached buckets loaded a whole bucket to find that it was new. After a few such loads, 64 consecutive buckets now get a Bloom filter
+of about 11 bits an identity. Ops in time order build none.
+
+`go test ./internal/engine/store -run xxx -bench LaggingQueue -benchtime 1x` spreads the times evenly over 6 hours. CPU µs for each increment, in single runs on a busy 2-core machine:
+
+| Stored identities in a bucket | Current times | Scattered, before | With filters, the first two minutes | With filters, afterwards |
+|---|---|---|---|---|
+| 0 | 1.6 to 2.3 | 12.0 | 4.5, 6.1 | 4.6, 7.4 |
+| 60, as at 15,000 ops/s | 1.4 to 2.7 | 23.0 | 4.2, 6.1, 7.2 | 3.2, 3.8, 5.5 |
+| 1,200, as at 300,000 ops/s | 1.7 to 2.2 | 55.3 | 13.3, 19.3 | 6.3, 6.9 |
+
+That is still about three times the usual cost. The rest is false positives, and a record for nearly every op in checkpoints and compactions, which only
+coarser keys would avoid; those are part of the snapshot format. Prefetching a filter's word (0b3f06b) gained nothing that these runs could resolve, and was removed.
+
 ## Limits
 
-- Ops whose `op_id` times are scattered over more than the cache holds each read a whole bucket. By calculation the cache holds 25 s at 100,000 ops/s per node, and 4 minutes at 10,000. This case was not timed.
+- The filters' 320 MiB cover about 7 hours at 10,000 ops/s for each node. Ops in other buckets load them as before.
 - A bucket is loaded whole. If event times are truncated to the hour, an hour of a shard's identities shares one bucket.

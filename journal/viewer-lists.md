@@ -52,7 +52,7 @@ bound now has two levels, with a 64-bit Bloom filter of the keys written last, a
 was not timed by itself.
 
 A miss still costs 43 to 86 µs on a 2-core machine, depending on its other load, and [about 200 µs](benchmark.md) in a busy cluster. It is spread evenly over seeking, merging, decoding,
-hashing and sorting, so only storing the keys themselves would cut it, at twice the disk space. That was not built.
+hashing and sorting, so only storing the keys themselves would cut it, at twice the disk space. [That came later](real-viewers.md).
 
 A miss hashed each element three times: to check the set's order, for its shard and for its key. Without the first, and with reused memory for the keys
 (0107862), it takes 43, 41 and 49 µs instead of 58, 56 and 57 (alternating runs of `-bench Node -store.items 2000000 -store.shards 24 -store.traffic 5s`

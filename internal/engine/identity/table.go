@@ -122,15 +122,10 @@ func (t *Table) Prefetch(identity operation.Identity, depth int, isInsertion boo
 	switch recent := &t.recent[bucket%minimumCachedBuckets]; {
 	case depth == 0:
 		prefetch.Line(recent)
-	case depth == 2 && (*recent == nil || (*recent).bucket != bucket):
-		if found := t.filters[bucket.getSegment()]; found != nil {
-			word, _ := found.findBits(key)
-			prefetch.Line(word)
-		}
 	case *recent == nil:
 	case depth == 1:
 		prefetch.Value(*recent)
-	default:
+	case (*recent).bucket == bucket:
 		cached := *recent
 		prefetch.Range(&cached.set.slots[key.computeHomeIndex(len(cached.set.slots))], 2*RecordSize)
 		if isInsertion && len(cached.records) > 0 {
