@@ -16,20 +16,14 @@ func (n *Node) startTask(task *eventloop.Task, body func()) {
 
 // update gives the Machine one input and performs the resulting actions.
 // It returns false, without calling input, if the node has stopped.
-func (n *Node) update(input func(now time.Duration)) bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.stopCause != nil {
-		return false
-	}
-	now := n.uptime.Elapsed()
-	input(now)
-	n.scheduleDrain(n.drainMachine(now))
-	return true
-}
+func (n *Node) update(input func(now time.Duration)) bool { return n.runInput(input, n.drainMachine) }
 
 // queueInput is update, but leaves the actions to drainTask, which runs after the other inputs that have arrived.
 func (n *Node) queueInput(input func(now time.Duration)) bool {
+	return n.runInput(input, func(now time.Duration) time.Duration { return now })
+}
+
+func (n *Node) runInput(input func(now time.Duration), finishInput func(now time.Duration) (drainAt time.Duration)) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.stopCause != nil {
@@ -37,7 +31,7 @@ func (n *Node) queueInput(input func(now time.Duration)) bool {
 	}
 	now := n.uptime.Elapsed()
 	input(now)
-	n.scheduleDrain(now)
+	n.scheduleDrain(finishInput(now))
 	return true
 }
 
