@@ -148,7 +148,7 @@ func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
 		}
 	}
 	if len(e.PostBody()) > maxInlineRequestBytes {
-		return wrapBlocking(route.handle)(s, e)
+		return wrapBlocking(limitValues(route.handle))(s, e)
 	}
 	return route.handle(s, e)
 }

@@ -67,6 +67,7 @@ type Server struct {
 	parkedWrites   *parkedWrites
 	isDraining     atomic.Bool
 	bodyBudget     bodyBudget
+	valueLimiter   valueLimiter
 	// serving is done from the start of Shutdown.
 	serving     context.Context
 	stopServing context.CancelFunc
@@ -75,7 +76,7 @@ type Server struct {
 
 // New returns a Server that is ready for Serve.
 func New(options Options) *Server {
-	s := &Server{Options: options, metrics: fasthttpadaptor.NewFastHTTPHandler(promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{}))}
+	s := &Server{Options: options, valueLimiter: newValueLimiter(valueWaitTimeout), metrics: fasthttpadaptor.NewFastHTTPHandler(promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{}))}
 	if options.Extra != nil {
 		s.extra = fasthttpadaptor.NewFastHTTPHandler(options.Extra)
 	}
