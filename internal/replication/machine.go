@@ -15,6 +15,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
@@ -22,7 +23,7 @@ const (
 	// TickInterval is how often the driver calls Tick.
 	TickInterval = 100 * time.Millisecond
 	// StaleAfter is the age of a freshness proof beyond which a shard is stale.
-	StaleAfter = 5 * time.Second
+	StaleAfter = stream.StaleAfter
 	// DefaultFetchSize is the default of Options.FetchSize.
 	DefaultFetchSize = 4 << 20
 
