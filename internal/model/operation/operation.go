@@ -4,6 +4,7 @@ package operation
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/hlc"
@@ -128,6 +129,9 @@ func (o *Op) appendContent(buffer []byte) []byte {
 func (o *Op) Decode(payload []byte) error {
 	reader := codec.NewReader(payload)
 	o.readHeader(reader)
+	if len(payload) > maxUncountedBytes {
+		o.Changes = slices.Grow(o.Changes, countChanges(*reader))
+	}
 	for reader.Len() > 0 {
 		o.Changes = append(o.Changes, Change{})
 		change := &o.Changes[len(o.Changes)-1]
@@ -142,6 +146,21 @@ func (o *Op) Decode(payload []byte) error {
 		}
 	}
 	return reader.Err()
+}
+
+// maxUncountedBytes is the size up to which Decode grows Changes by appending, which allocates five times their size.
+const maxUncountedBytes = 64 << 10
+
+func countChanges(reader codec.Reader) (changeCount int) {
+	for ; reader.Len() > 0; changeCount++ {
+		kind, _ := Kind(reader.Bounded(int(KindSetCounter))), reader.Byte()
+		if kind.hasInteger() {
+			reader.Varint()
+		} else {
+			reader.Bytes()
+		}
+	}
+	return changeCount
 }
 
 // DecodeHeader is Decode without the changes, for a payload that Decode has accepted.
