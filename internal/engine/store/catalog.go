@@ -57,6 +57,12 @@ func (s *Store) adoptCatalog(catalog *schema.Catalog) error {
 	if catalog == nil || catalog.Version <= current.catalog.Version {
 		return nil
 	}
+	// A leader of version 0.1.0 omits OpFormat. Lowering it would leave the stored hashed sets behind their sets.
+	if catalog.OpFormat < current.catalog.OpFormat {
+		raised := *catalog
+		raised.OpFormat = current.catalog.OpFormat
+		catalog = &raised
+	}
 	indexes := slices.Clone(current.indexes)
 	for id, definition := range catalog.Collections {
 		if id < len(indexes) {

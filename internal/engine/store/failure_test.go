@@ -91,6 +91,10 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 		if err == nil {
 			err = h.replayAndCompare()
 		}
+		if err == nil {
+			h.store.lists.Close() // Open has preloaded the lists, and only a miss reads hashed sets.
+			err = h.compareStore()
+		}
 		if err != nil {
 			t.Fatalf("power loss %d of %d: %v", number, len(crashes), err)
 		}

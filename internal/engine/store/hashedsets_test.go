@@ -90,6 +90,26 @@ func TestHashedSetsAreBuiltForExistingSets(t *testing.T) {
 	h.requireFollows(false, "a", "b", "c")
 }
 
+// A metadata leader of version 0.1.0 omits OpFormat from the catalogs that it commits.
+func TestHashedSetsStayCurrentAfterACatalogWithoutOpFormat(t *testing.T) {
+	h := newHarness(t, 1, Options{ListCacheBytes: 1})
+	h.applyChanges(0, newAdd(crdttest.FieldFollows, "a"))
+	h.runCheckpoint()
+	lowered := *crdttest.Catalog
+	lowered.Version, lowered.OpFormat = lowered.Version+1, 0
+	h.store.SetCatalog(&lowered)
+	h.applyChanges(0, newAdd(crdttest.FieldFollows, "b"))
+	h.runCheckpoint()
+	h.requireFollows(false, "a", "b")
+
+	h.options.Catalog = &lowered
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	h.applyChanges(0, newAdd(crdttest.FieldFollows, "c"))
+	h.runCheckpoint()
+	h.requireFollows(false, "a", "b", "c")
+	h.requireStoredVersion(hashedFormatVersion)
+}
+
 func TestUndecidedHashedSetIsReplacedByASweepAndDeletedByAPurge(t *testing.T) {
 	h := newHarness(t, 1, Options{ListCacheBytes: 1})
 	h.reclaimGarbage()
