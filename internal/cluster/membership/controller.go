@@ -68,10 +68,16 @@ func (s *Service) handleChange(request *transport.Request) {
 		request.ReplyError(err)
 		return
 	}
-	if change.Drain == nil {
-		s.waitForContact(change.Node)
-	} else if change.Drain.Successor != "" {
-		s.waitForContact(shardmap.NodeID(change.Drain.Successor))
+	joiningID := change.Node
+	if change.Drain != nil {
+		joiningID = shardmap.NodeID(change.Drain.Successor)
+	}
+	if joiningID != "" {
+		s.waitForContact(joiningID)
+		if err := s.options.Meta.CheckOpFormat(joiningID); err != nil {
+			meta.ReplyAsLeader(request, nil, err)
+			return
+		}
 	}
 	observation := planner.Observation{Live: s.options.Meta.ListLiveNodes()}
 	if change.Drain != nil {

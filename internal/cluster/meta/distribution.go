@@ -10,8 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
@@ -33,8 +35,9 @@ const (
 )
 
 type pollRequest struct {
-	Version uint64        `json:"version"`
-	Node    shardmap.Node `json:"node"`
+	Version  uint64        `json:"version"`
+	Node     shardmap.Node `json:"node"`
+	OpFormat int           `json:"op_format"` // The newest format of ops that Node reads.
 }
 
 type pollReply struct {
@@ -57,8 +60,20 @@ type contactTable struct {
 }
 
 type contact struct {
-	node shardmap.Node
-	time time.Time
+	node     shardmap.Node
+	opFormat int
+	time     time.Time
+}
+
+// CheckOpFormat returns an *api.Error if the last poll from node id shows that it cannot read the catalog's op format.
+func (s *Service) CheckOpFormat(id shardmap.NodeID) error {
+	state := s.Cache().Current()
+	s.contacts.mutex.Lock()
+	defer s.contacts.mutex.Unlock()
+	if last, found := s.contacts.contacts[id]; found && state != nil && last.opFormat < state.Catalog.OpFormat {
+		return api.Errorf(api.CodeMembershipConflict, "node %s runs a version that cannot read the cluster's op format %d; upgrade it first", id, state.Catalog.OpFormat)
+	}
+	return nil
 }
 
 // ListLiveNodes returns the nodes that have polled this node recently, as they describe themselves,
@@ -80,13 +95,13 @@ func (s *Service) LivenessTimeout() time.Duration {
 	return s.getStablePollInterval() + 2*s.getPollInterval() + pollTimeout
 }
 
-func (t *contactTable) recordContact(node shardmap.Node) {
+func (t *contactTable) recordContact(poll pollRequest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.contacts == nil {
 		t.contacts = map[shardmap.NodeID]contact{}
 	}
-	t.contacts[node.ID] = contact{node, time.Now()}
+	t.contacts[poll.Node.ID] = contact{poll.Node, poll.OpFormat, time.Now()}
 }
 
 func (s *Service) getPollInterval() time.Duration {
@@ -152,7 +167,7 @@ func (s *Service) pollNode(ctx context.Context, target shardmap.NodeID) pollRepl
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	request := pollRequest{Version: s.Cache().durable.Load().getVersion(), Node: s.options.Self}
+	request := pollRequest{Version: s.Cache().durable.Load().getVersion(), Node: s.options.Self, OpFormat: schema.LatestOpFormat}
 	reply := pollReply{isReceived: true}
 	if CallJSON(ctx, s.options.Transport, target, methodPoll, request, &reply) != nil {
 		return pollReply{}
@@ -170,7 +185,7 @@ func (s *Service) handlePoll(request *transport.Request) {
 		return
 	}
 	poll.Node.ID = request.From
-	s.contacts.recordContact(poll.Node)
+	s.contacts.recordContact(poll)
 	reply := pollReply{Leader: s.VoterStatus().Leader}
 	if local := s.Cache().durable.Load(); local.getVersion() > poll.Version {
 		reply.State = local.data

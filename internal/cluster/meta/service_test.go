@@ -227,3 +227,15 @@ func TestVotersRecoverFromPowerLossAndFromOtherNodesCaches(t *testing.T) {
 	}
 	c.expectConvergence("second")
 }
+
+func TestCheckOpFormatRefusesANodeThatPollsWithoutOne(t *testing.T) {
+	c := startTestCluster(t)
+	voter, router := c.services["a-voter"], c.services["b-router"] // A router receives no other polls while the voters answer.
+	c.waitUntil("the router has the catalog", func() bool { return c.hasCollection("b-router", "first") })
+	assertion.RequireNoError(t, CallJSON(t.Context(), voter.options.Transport, "b-router", methodPoll, pollRequest{Node: voter.options.Self}, &pollReply{}))
+	if refusal, isRefused := errors.AsType[*api.Error](router.CheckOpFormat("a-voter")); !isRefused || refusal.Code != api.CodeMembershipConflict {
+		t.Errorf("CheckOpFormat = %v, expected %s", refusal, api.CodeMembershipConflict)
+	}
+	voter.pollNode(t.Context(), "b-router")
+	assertion.RequireNoError(t, router.CheckOpFormat("a-voter"))
+}
