@@ -166,7 +166,11 @@ func (n *nodeCommands) newStopCheckCommand() *cobra.Command {
 		deadline := time.Now().Add(*timeout)
 		err := pollUntilDone(command.Context(), func() (bool, error) {
 			err := cluster.Call(command.Context(), http.MethodGet, getNodePath(arguments[0], "safe-to-stop"), nil, &check)
-			return check.Safe || !time.Now().Before(deadline), err
+			hasTimedOut := !time.Now().Before(deadline)
+			if err != nil && !hasTimedOut && client.GetCode(err).IsRetryable() {
+				return false, nil // A rolling restart also restarts the router that this command calls.
+			}
+			return check.Safe || hasTimedOut, err
 		})
 		if err != nil {
 			return err
