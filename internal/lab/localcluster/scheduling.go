@@ -40,7 +40,7 @@ func (l *launcher) assignCores(m *member) coreAssignment {
 }
 
 // A node that stays on a few cores keeps its processor caches, as on a machine of its own. journal/top-tier.md has the measurements.
-const coresPerRouter, coresPerStorageGroup = 2, 3
+const coresPerRouter = 2
 
 // selectCores separates routers from storage nodes, whose background work would make them late.
 // nodeIndex counts the routers, or else the other nodes.
@@ -60,7 +60,7 @@ func (l *layout) selectCores(isRouter bool, nodeIndex int, cores []int) []int {
 	if l.countInitialNodes()-routerCount < 2*len(storageCores) {
 		return storageCores
 	}
-	return selectGroup(storageCores, len(storageCores)/coresPerStorageGroup, nodeIndex)
+	return selectGroup(storageCores, len(storageCores), nodeIndex)
 }
 
 // selectGroup divides cores into groupCount ranges, which nodes take in turn.
