@@ -68,7 +68,7 @@ func (b *regionBalancer) replaceInactiveHolders() {
 	for id, target := range b.targets {
 		holder, _ := b.layout.FindNode(target.Full[b.regionIndex])
 		for _, candidate := range []shardmap.NodeID{holder.ID, holder.Successor, b.layout.Shards[id].Full[b.regionIndex]} {
-			if node, found := b.layout.FindNode(candidate); found && node.IsActive() {
+			if b.isActive(candidate) {
 				target.Full[b.regionIndex] = candidate
 				break
 			}
@@ -76,11 +76,22 @@ func (b *regionBalancer) replaceInactiveHolders() {
 	}
 }
 
-func (b *regionBalancer) balance() {
-	b.surplus = map[shardmap.NodeID]int{}
+func (b *regionBalancer) isActive(id shardmap.NodeID) bool {
+	node, found := b.layout.FindNode(id)
+	return found && node.IsActive()
+}
+
+// countShards returns the number of full replicas that targets gives each node of the region.
+func (b *regionBalancer) countShards() map[shardmap.NodeID]int {
+	counts := map[shardmap.NodeID]int{}
 	for _, target := range b.targets {
-		b.surplus[target.Full[b.regionIndex]]++
+		counts[target.Full[b.regionIndex]]++
 	}
+	return counts
+}
+
+func (b *regionBalancer) balance() {
+	b.surplus = b.countShards()
 	// The fullest nodes get the larger quotas, which minimizes the moves.
 	byLoad := slices.Clone(b.nodes)
 	slices.SortStableFunc(byLoad, func(x, y shardmap.Node) int { return cmp.Compare(b.surplus[y.ID], b.surplus[x.ID]) })

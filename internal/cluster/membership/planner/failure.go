@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"github.com/feeddb/feeddb/internal/cluster/placement"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
@@ -13,7 +14,29 @@ const (
 	// massFailureDivisor defines a mass failure: more than one machine, and more than one in this
 	// many, are unreachable. A cut-off region always is one, unless it has no node to rebuild on.
 	massFailureDivisor = 10
+	// joinTimeout is how long a shard with a lost member waits for a joining full replica whose node is unreachable.
+	joinTimeout = 5 * time.Second
 )
+
+// updateReachability advances the timers for joinTimeout, and returns the state of each node that is not live.
+func (p *Planner) updateReachability(layout *shardmap.Map, observation Observation) map[shardmap.NodeID]placement.Reachability {
+	previous, reachability := p.unreachableSince, map[shardmap.NodeID]placement.Reachability{}
+	p.unreachableSince = map[shardmap.NodeID]time.Duration{}
+	for _, node := range layout.Nodes {
+		if observation.isLive(node.ID) {
+			continue
+		}
+		since, found := previous[node.ID]
+		if !found {
+			since = observation.Now
+		}
+		p.unreachableSince[node.ID], reachability[node.ID] = since, placement.Unreachable
+		if observation.Now-since >= joinTimeout {
+			reachability[node.ID] = placement.TimedOut
+		}
+	}
+	return reachability
+}
 
 // updateDeadNodes sets and clears Node.IsDead, and reports whether it changed a node.
 func (p *Planner) updateDeadNodes(next *shardmap.Map, observation Observation) (isChanged bool) {

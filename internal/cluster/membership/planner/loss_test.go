@@ -80,3 +80,75 @@ func TestShardThatLostEveryFullReplicaIsReplaced(t *testing.T) {
 	m.replaceByForce("c2", 3)
 	m.expectSettled(60)
 }
+
+// startRebuild stops node id, and runs the planner up to the map that begins the moves of its replicas.
+func (m *model) startRebuild(id shardmap.NodeID) {
+	m.t.Helper()
+	m.stopNodes(id)
+	if m.runFor(rebuildTimeout + time.Second); !m.getNode(id).IsDead || m.countFull(id) == 0 {
+		m.t.Fatalf("%+v has %d full replicas, expected a dead node with some", m.getNode(id), m.countFull(id))
+	}
+}
+
+// expectRemoved runs the planner, then checks that node id has left and that the map no longer changes.
+func (m *model) expectRemoved(id shardmap.NodeID) {
+	m.t.Helper()
+	if m.runFor(joinTimeout + 10*time.Second); m.getNode(id).ID != "" {
+		m.t.Fatalf("%s is still a member, with %d shards", id, ListShards(m.layout, id).Len())
+	}
+	epoch := m.layout.Epoch
+	if m.runFor(10 * time.Second); m.layout.Epoch != epoch {
+		m.t.Errorf("epoch = %d, expected it to remain %d", m.layout.Epoch, epoch)
+	}
+}
+
+func TestLostNodeLeavesAfterItsRebuildDestinationFails(t *testing.T) {
+	for name, removeNode := range map[string]func(*model){
+		"replace": func(m *model) { m.replaceByForce("c0", 5) },
+		"drain":   func(m *model) { m.commitMap(DrainNode(m.layout, "c0", api.DrainRequest{Force: true}, m.observe())) },
+	} {
+		for _, destination := range []shardmap.NodeID{"c1", "c2", "c3"} { // c2 forms no pair with c0.
+			t.Run(name+"/"+string(destination), func(t *testing.T) {
+				m := newModel(t, 4)
+				m.startRebuild("c0")
+				m.stopNodes(destination)
+				removeNode(m)
+				m.expectRemoved("c0")
+				if !m.getNode(destination).IsActive() || m.countFull(destination) == 0 {
+					t.Errorf("%+v has %d full replicas, expected an active node with some", m.getNode(destination), m.countFull(destination))
+				}
+				m.startNodes(m.layout.Nodes...)
+				if m.runFor(10 * time.Second); !IsSettled(m.layout) {
+					t.Errorf("the map is not settled after %s has returned", destination)
+				}
+			})
+		}
+	}
+}
+
+func TestLostNodeLeavesWhileAnotherRegionsSuccessorIsUnreachable(t *testing.T) {
+	m := newModel(t, 3)
+	m.startNodes(placementtest.NewStorageNode("a", 3))
+	m.commitMap(DrainNode(m.layout, "a2", api.DrainRequest{Successor: "a3"}, m.observe()))
+	m.stopNodes("a3", "c2")
+	m.runFor(time.Second)
+	m.replaceByForce("c2", 3)
+	m.expectRemoved("c2")
+	m.expectBlockers("a2", "a3")
+	m.startNodes(m.layout.Nodes...)
+	m.expectSettled(40)
+}
+
+func TestJoiningReplicaSurvivesAnOutageShorterThanJoinTimeout(t *testing.T) {
+	m := newModel(t, 4)
+	m.startRebuild("c0")
+	m.stopNodes("c2")
+	m.commitMap(DrainNode(m.layout, "c0", api.DrainRequest{Force: true}, m.observe()))
+	m.runFor(joinTimeout - time.Second)
+	joining := SelectShards(m.layout, func(replicas shardmap.Replicas) bool {
+		return slices.Contains(replicas.ListJoiningMembers(), shardmap.Member{Node: "c2", Kind: shardmap.KindFull})
+	})
+	if joining.Len() != 5 {
+		t.Errorf("c2 has %d joining full replicas, expected 5", joining.Len())
+	}
+}

@@ -39,6 +39,8 @@ type Planner struct {
 	options Options
 	// contradictedSince holds, for each node whose liveness contradicts Node.IsDead, since when.
 	contradictedSince map[shardmap.NodeID]time.Duration
+	// unreachableSince holds, for each node that is not live, since when.
+	unreachableSince map[shardmap.NodeID]time.Duration
 	// settled is the last map found to need no step, which spares an idle cluster the placement.
 	settled *shardmap.Map
 }
@@ -54,13 +56,15 @@ func New(options Options) *Planner {
 // PlanNextMap returns the successor of current, or current itself if no step is due. The caller
 // commits the result only if current is still the newest map.
 func (p *Planner) PlanNextMap(current *shardmap.Map, observation Observation) *shardmap.Map {
-	next := newDraft(current)
+	next, reachability := newDraft(current), p.updateReachability(current, observation)
 	if !p.updateDeadNodes(next, observation) && !addVoters(next, observation) && current == p.settled {
 		return current
 	}
 	moveVoter(next, observation)
 	removeReturnedPartners(next, observation)
-	moveReplicas(next, observation.Progress)
+	targets := placement.ComputeTargets(next)
+	placement.RedirectTargets(next, targets, reachability)
+	moveReplicas(next, targets, observation.Progress)
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(node shardmap.Node) bool {
 		return node.IsDraining && canLeave(current, next, node, observation.Progress[node.ID])
 	})
@@ -82,12 +86,12 @@ func canLeave(current, next *shardmap.Map, node shardmap.Node, progress shardmap
 	})
 }
 
-func moveReplicas(next *shardmap.Map, progress map[shardmap.NodeID]shardmap.Progress) {
+func moveReplicas(next *shardmap.Map, targets []placement.Target, progress map[shardmap.NodeID]shardmap.Progress) {
 	hasLeft := func(id shardmap.NodeID) bool {
 		_, found := next.FindNode(id)
 		return !found
 	}
-	for id, target := range placement.ComputeTargets(next) {
+	for id, target := range targets {
 		replicas := &next.Shards[id]
 		isActive := target.Equal(replicas.Full, replicas.Log)
 		switch {
