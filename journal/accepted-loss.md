@@ -39,6 +39,28 @@ proofs was rejected because it would also hide the next loss. Joining again need
 the entries after a gap to a new stream. It did so only for a current receiver, whose proof was now waiting for that very handoff, and the first
 relaxation still waited for a second dead node (seed 224).
 
+### A destination that is unreachable too
+
+Seeds 12299, 15890, 38885 and 43323, the four of 100,000 whose replacement still did not end, had one cause. A node died, its rebuild began on a second
+node of the region, and that one crashed before the move was active. The second node is never declared dead, because its partner is.
+The placement counts a move in progress as done, so `--force` left the shard on that destination, and the successor got only the log replica.
+The move was announced in seed 12299 and still copying in the others. In 38885 and 43323 the successor got another shard instead.
+
+The planner's tests showed two more cases of the kind: a forced drain that gives a share to an unreachable node, and a move of the same shard to an
+unreachable node of another region, since a shard has one transition for all regions.
+
+| Option | Verdict |
+|---|---|
+| Have the scenario force the second node too | Rejected. The operator would have to give up a disk that may return, only to remove another node |
+| Let `--force` mark the unreachable destination as dead | Not built. That would rebuild all its shards, without the limits on growth and mass failures |
+| Cancel the lost node's moves in the command | Not built. The balancer can choose the same destination again, and a destination can fail later |
+| In each planner step, redirect the shards that have a lost member | Chosen. Only the placement changes, and the seals decide as before which pairs are forgotten |
+
+A move in progress is cancelled only after 5 s, so that a leader change or a quick restart discards no copy. An unreachable successor still blocks
+its replacement, and is named: the operator chose it, and the other nodes may have no room.
+
+In a variant of the outage that crashes the second node just after the rebuild begins, 23 of 299 seeds failed without the redirection, and 0 of 800 with it.
+
 ## Why 100,000 seeds and the verifier missed it
 
 The simulation had the same wrong assumption as the code: that a rebuild is itself a loss of data. To stay within one loss at a time, `listLiveNodes`
