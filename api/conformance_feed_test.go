@@ -77,3 +77,15 @@ func checkAnswerSize(t tester) {
 	t.expectHits(`"limit": 2`, "p0-0 p0-1")
 	t.sendQuery(`"limit": 1000, "fields": ["votes"]`).expectJSON(200, `{"degraded": false}`)
 }
+
+func checkLongValuesOfEachType(t tester) {
+	t = t.createCollection("long_values", `{"fields": {"k": {"type": "keyword"}, "tags": {"type": "keywords"}, "t": {"type": "text"}, "j": {"type": "json"}}}`)
+	for _, letter := range []string{"a", "b"} {
+		text := fmt.Sprintf("%q", strings.Repeat(letter, api.MaxKeywordBytes))
+		for _, member := range []string{`"tags": [` + strings.Join(formatEach(`"`+letter+`%0999d"`, api.MaxKeywords), ",") + `]`, `"k": ` + text, `"t": ` + text, `"j": ` + text} {
+			t.applyOps(`"id": "v", "set": {` + member + `}`)
+			t.readEntity("v").expectJSON(200, `{"fields": {`+member+`}}`)
+		}
+		t.expectHits(fmt.Sprintf(`"filters": [{"field": "tags", "in": ["%s%0999d"]}]`, letter, 7), "v")
+	}
+}

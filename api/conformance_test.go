@@ -43,7 +43,7 @@ func TestConformance(t *testing.T) {
 		{"hidden ops", checkHiddenOps}, {"increments", checkIncrements},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"future timestamps", checkFutureTimestamps},
 		{"text", checkText}, {"invalid queries", checkInvalidQueries},
-		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize},
+		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
 		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
 		{"split", checkSplit}, {"missing shards", checkMissingShards},
 	} {

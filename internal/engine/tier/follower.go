@@ -203,6 +203,13 @@ func isIndexValue(value schema.Value, fieldType schema.Type) bool {
 	if value.IsAbsent() {
 		return true
 	}
+	if value.Type() == schema.TypeKeywords {
+		reader := codec.NewReader(value.Bytes())
+		for reader.Len() > 0 {
+			reader.Bytes()
+		}
+		return fieldType == schema.TypeKeywords && reader.Err() == nil
+	}
 	// The index uses bit 62 of a timestamp to mark that it has a score time.
 	return value.Type() == fieldType && value.IsWellFormed() && (!value.IsTimestamp() || value.Int64() < 1<<62)
 }

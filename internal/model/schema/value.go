@@ -91,19 +91,14 @@ func (v Value) Keywords() iter.Seq[[]byte] {
 }
 
 // IsWellFormed reports whether the accessors of the value's type are safe to call.
+// It accepts any body of variable length, because the store replaces long ones with references.
 func (v Value) IsWellFormed() bool {
 	if v.IsAbsent() {
 		return true
 	}
 	switch v.Type() {
-	case TypeKeyword, TypeText, TypeJSON:
+	case TypeKeyword, TypeKeywords, TypeText, TypeJSON:
 		return true
-	case TypeKeywords:
-		reader := codec.NewReader(v.Bytes())
-		for reader.Len() > 0 {
-			reader.Bytes()
-		}
-		return reader.Err() == nil
 	case TypeCounter, TypeNumber, TypeBoolean, TypeTimestamp:
 		return len(v) == fixedValueBytes
 	default:
