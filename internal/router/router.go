@@ -114,10 +114,12 @@ func (r *Router) runTicker(ctx context.Context) {
 		return
 	}
 	top := newTopTier(r, len(state.Map.Shards))
-	defer top.Close()
-	defer top.running.Wait()
+	defer top.close()
 	if r.TopTierBytes > 0 {
-		r.Meta.Subscribe(func(state *meta.State) { top.SetCatalog(state.Catalog) })
+		r.Meta.Subscribe(func(state *meta.State) {
+			top.SetCatalog(state.Catalog)
+			top.updateSubscriptions(ctx, state.Map, time.Now())
+		})
 		registerTierGauges(r.Registry, top)
 		r.topTier.Store(top)
 	}
@@ -128,7 +130,7 @@ func (r *Router) runTicker(ctx context.Context) {
 			r.sendProbe(probe, now)
 		}
 		r.skipsTopTier.Store(r.HasPolicy != nil && r.HasPolicy("no_top_tier"))
-		top.updateSubscriptions(ctx, now)
+		top.updateSubscriptions(ctx, r.Meta.Current().Map, now)
 		isStarting := now.Sub(start) < startupGracePeriod
 		if isStarting || now.Sub(r.clock.Load().estimatedAt) >= clockInterval {
 			r.estimateClock(now)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/uptime"
 	"github.com/feeddb/feeddb/internal/engine/tier"
@@ -26,10 +28,10 @@ type topTier struct {
 	startedAt time.Time
 	uptime    *uptime.Clock
 
-	// Only the router's ticker uses these.
+	mutex         sync.Mutex    // Guards the fields below.
+	shardMap      *shardmap.Map // From which the sources were last selected.
 	subscriptions map[routing.TierSource]*tierSubscription
 	selectedAt    time.Time
-	running       sync.WaitGroup
 }
 
 func newTopTier(r *Router, shardCount int) *topTier {
@@ -43,11 +45,14 @@ func newTopTier(r *Router, shardCount int) *topTier {
 func (t *topTier) readClock() time.Time { return t.startedAt.Add(t.uptime.Elapsed()) }
 
 // updateSubscriptions starts a subscription only once those that had any of its shards have finished.
-func (t *topTier) updateSubscriptions(ctx context.Context, now time.Time) {
-	if now.Sub(t.selectedAt) < sourceInterval {
+// A new shardMap takes effect at once, because writes go to a moved shard's new replica from then on.
+func (t *topTier) updateSubscriptions(ctx context.Context, shardMap *shardmap.Map, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if ctx.Err() != nil || (shardMap == t.shardMap && now.Sub(t.selectedAt) < sourceInterval) {
 		return
 	}
-	t.selectedAt = now
+	t.shardMap, t.selectedAt = shardMap, now
 	var sources []routing.TierSource
 	if t.ExpireRules(t.readClock()) && !t.router.skipsTopTier.Load() {
 		sources = t.router.tracker.SelectTierSources(slices.Collect(maps.Keys(t.subscriptions)), now)
@@ -74,13 +79,24 @@ func (t *topTier) updateSubscriptions(ctx context.Context, now time.Time) {
 func (t *topTier) startSubscription(ctx context.Context, source routing.TierSource) {
 	subscription := newTierSubscription(ctx, t, source)
 	t.subscriptions[source] = subscription
-	t.running.Go(func() {
+	go func() {
 		defer close(subscription.finished)
 		subscription.run()
 		if context.Cause(subscription.ctx) != context.Canceled {
 			concurrency.Sleep(ctx, resubscribeDelay)
 		}
-	})
+	}()
+}
+
+// close waits for the subscriptions, whose context must have ended.
+func (t *topTier) close() {
+	t.mutex.Lock()
+	subscriptions := slices.Collect(maps.Values(t.subscriptions))
+	t.mutex.Unlock()
+	for _, subscription := range subscriptions {
+		<-subscription.finished
+	}
+	t.Close()
 }
 
 // tierSearch is the routing.TopTier of one query.
