@@ -204,8 +204,10 @@ func (b *Batch) prefetchStreams() {
 	}
 }
 
-// collectTasks adds the drops and installations whose replica has no unapplied entry.
+// collectTasks adds the drops and installations whose replica has no unapplied entry. At most one
+// installation is unfinished, because the fetched entries of serving shards wait for its fsyncs.
 func (m *Machine) collectTasks(batch *Batch) {
+	canInstall := !slices.ContainsFunc(m.lanes[batch.lane].taken, func(taken *Batch) bool { return len(taken.Installs) > 0 })
 	for _, replica := range m.replicas {
 		switch {
 		case replica.canAppend() || replica.isInBatch || replica.isHandingOff || replica.hasUnapplied():
@@ -215,8 +217,8 @@ func (m *Machine) collectTasks(batch *Batch) {
 			if replica.isFull() {
 				batch.Drops = append(batch.Drops, replica.slot.shard())
 			}
-		default:
-			batch.Installs = append(batch.Installs, m.startInstall(replica))
+		case canInstall:
+			batch.Installs, canInstall = append(batch.Installs, m.startInstall(replica)), false
 		}
 	}
 }

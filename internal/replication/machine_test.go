@@ -20,6 +20,7 @@ type twoNodes struct {
 	machines          [2]*Machine
 	now               time.Duration
 	messages, records [][]byte
+	downloads         []*Snapshot // Requested by either node. A test finishes them.
 }
 
 func newTestMachine(id shardmap.NodeID) *Machine {
@@ -55,6 +56,7 @@ func (n *twoNodes) runTicks(count int) {
 			var handoffs []*Handoff
 			machine.Drain(n.now, func(actions *Actions) {
 				handoffs = actions.Handoffs
+				n.downloads = append(n.downloads, actions.Downloads...)
 				for _, message := range actions.Messages {
 					if n.machines[1-index].Receive(n.now, machine.options.Self, message.Body) == nil && index == 0 {
 						n.messages = append(n.messages, bytes.Clone(message.Body))

@@ -122,13 +122,15 @@ func (m *Machine) advanceServing(replica *replica) {
 	if replica.isServing {
 		return
 	}
-	isCurrent := m.now-replica.currentAsOf <= StaleAfter
+	// A snapshot ages until it is installed, so a proof that rests on it alone may be about to expire.
+	minAsOf := max(m.now-StaleAfter, replica.installedAt, 1)
+	isCurrent := replica.currentAsOf >= minAsOf
 	if replica.currentAsOf > 0 && !replica.isInitialized {
 		replica.isInitialized = true
 		m.logReplica(replica, 0)
 	}
 	isBehindReachableMember := slices.ContainsFunc(replica.links, func(link *link) bool {
-		return link.synchronizedAsOf == 0 && link.peer.unreachableTicks < startupGraceTicks
+		return link.synchronizedAsOf < minAsOf && link.peer.unreachableTicks < startupGraceTicks
 	})
 	replica.isServing = isCurrent || replica.isInitialized && !isBehindReachableMember
 }

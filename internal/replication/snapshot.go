@@ -105,8 +105,8 @@ func (m *Machine) startInstall(replica *replica) *Snapshot {
 
 func (m *Machine) finishInstall(snapshot *Snapshot) {
 	replica := snapshot.source.replica
-	replica.snapshot, replica.isInBatch = nil, false
-	m.lanes[LaneBulk].hasTasks = true // The replica may have left the map meanwhile.
+	replica.snapshot, replica.isInBatch, replica.installedAt = nil, false, m.now
+	m.lanes[LaneBulk].hasTasks = true // Another snapshot may be waiting, or the replica may have left the map.
 	m.downloadCount--
 	replica.adoptCheckpoint(snapshot.Vector)
 	if isFromPeer := snapshot.source.peer != nil; isFromPeer {
