@@ -79,3 +79,16 @@ a region that had been cut off, which three voters survived.
 
 The planner aims at six voters in three regions, not five. With five, losing a region of two leaves three, and none of them can restart.
 It adds the voters itself, so clusters created by 0.1.0 get them too.
+
+## Losing a region while the group grows
+
+The first version went from three voters to six by single additions. A test that removes a region after each message of that growth shows three ways to lose the leader for good.
+
+| Cause | Fix |
+| --- | --- |
+| Among four voters in three regions, one region holds half. No order of additions avoids that | Raft's joint consensus. A direct step is unsafe: two of the three and four of the six can be disjoint |
+| A voter was added while still fenced, and the two unfenced survivors were no blocking set | The leader waits until the joining voters have recovered. Six voters tolerate one exception, so the group also grows beside a dead region |
+| A voter whose log lacked an addition ignored the added voter, which had the longest log | A vote request with a more up-to-date log is always considered. The candidate still discards the votes of removed voters |
+
+The rules of recovery are the same; a joint configuration needs a blocking set in both of its halves.
+Version 0.1.0 cannot read a joint configuration, so an upgraded cluster keeps its voters until the last node is upgraded.

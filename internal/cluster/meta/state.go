@@ -66,3 +66,6 @@ func decodeState(data []byte) (*State, error) {
 	}
 	return &state, nil
 }
+
+// HasLegacyNodes reports whether a node may still run version 0.1.0. The op format is raised once none does. s may be nil.
+func (s *State) HasLegacyNodes() bool { return s != nil && !s.Catalog.HasProvisionalStamps() }

@@ -20,6 +20,8 @@ type Observation struct {
 	Live map[shardmap.NodeID]shardmap.Node
 	// Progress holds the reports of reachable nodes. PlanNextMap needs only those of ListMovingNodes.
 	Progress map[shardmap.NodeID]shardmap.Progress
+	// HasLegacyNodes is set while a node may run version 0.1.0.
+	HasLegacyNodes bool
 }
 
 // Options configures a Planner.

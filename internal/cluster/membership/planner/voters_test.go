@@ -47,3 +47,14 @@ func TestNoMachineGetsASecondVoter(t *testing.T) {
 		t.Errorf("voters = %v, expected 3", voters)
 	}
 }
+
+func TestVotersAreAddedOnlyAfterTheUpgrade(t *testing.T) {
+	m := newModel(t, 2)
+	for hasLegacyNodes, expected := range map[bool]int{true: 3, false: 6} {
+		observation := m.observe()
+		observation.HasLegacyNodes = hasLegacyNodes
+		if voters := listVoters(m.planner.PlanNextMap(placementtest.NewMap(t, 60, 2, 2, 2), observation)); len(voters) != expected {
+			t.Errorf("HasLegacyNodes = %t: %d voters, expected %d", hasLegacyNodes, len(voters), expected)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -36,6 +37,8 @@ type member struct {
 	// snapshot holds no entries. After a flush its index is the commit index.
 	snapshot log
 	names    map[uint64]shardmap.NodeID // By Raft id.
+	// unfencedPeers holds the nodes that have reported since the last tick that they are unfenced.
+	unfencedPeers map[shardmap.NodeID]bool
 
 	// The library draws its election timeouts from crypto/rand, which a simulation cannot replay.
 	// So only a leader ticks the library, and this timer starts elections.
@@ -44,7 +47,7 @@ type member struct {
 }
 
 func newMember(self shardmap.NodeID, saved record, random *rand.Rand) *member {
-	m := &member{self: self, random: random, storage: raft.NewMemoryStorage(), names: map[uint64]shardmap.NodeID{}}
+	m := &member{self: self, random: random, storage: raft.NewMemoryStorage(), names: map[uint64]shardmap.NodeID{}, unfencedPeers: map[shardmap.NodeID]bool{}}
 	m.timeoutTicks = 1 + firstElectionStepTicks*slices.Index(saved.applied.voters, self)
 	m.setApplied(saved.appliedIndex, saved.appliedTerm, saved.applied)
 	mustSucceed(m.storage.ApplySnapshot(&raftpb.Snapshot{
@@ -97,7 +100,7 @@ func (m *member) receiveMessage(from shardmap.NodeID, payload []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode Raft message: %w", err)
 	}
-	if slices.Contains(electionMessageTypes, message.GetType()) && m.isEitherRemoved(from) {
+	if slices.Contains(electionMessageTypes, message.GetType()) && m.isEitherRemoved(from) && !m.isCandidateAhead(message) {
 		return nil
 	}
 	m.names[toRaftID(from)] = from
@@ -134,6 +137,14 @@ func (m *member) isEitherRemoved(peer shardmap.NodeID) bool {
 	return len(latest) > 1 && !(slices.Contains(latest, m.self) && slices.Contains(latest, peer))
 }
 
+// isCandidateAhead reports whether message requests a vote for a log that is more up to date than this voter's.
+// That log may add either of the two, so the candidate's own isEitherRemoved decides whether the vote counts.
+func (m *member) isCandidateAhead(message *raftpb.Message) bool {
+	local := m.getRecord()
+	isRequest := message.GetType() == raftpb.MsgPreVote || message.GetType() == raftpb.MsgVote
+	return isRequest && cmp.Or(cmp.Compare(message.GetLogTerm(), local.lastTerm()), cmp.Compare(message.GetIndex(), local.lastIndex())) > 0
+}
+
 func decodeRaftMessage(payload []byte) (*raftpb.Message, error) {
 	message := &raftpb.Message{}
 	if err := proto.Unmarshal(payload, message); err != nil {
@@ -161,7 +172,9 @@ func (m *member) confirmLeadership(id uint64) bool {
 }
 
 func (m *member) propose(data []byte, targetVoters []shardmap.NodeID) {
-	mustSucceed(m.node.Propose(value{m.snapshot.applied.voters, targetVoters, data}.appendTo(nil)))
+	next := m.snapshot.applied
+	next.targetVoters, next.data = targetVoters, data
+	mustSucceed(m.node.Propose(next.appendTo(nil)))
 }
 
 // canPropose reports whether this is a leader that has applied its whole log, which includes an
@@ -173,17 +186,22 @@ func (m *member) canPropose() bool {
 // proposeVoterChange takes one step toward the target voters, and reports whether it took one.
 // A group of three removes before it adds, because the voter that leaves may be dead and the one
 // that joins must hear from all others.
-func (m *member) proposeVoterChange() bool {
+func (m *member) proposeVoterChange(canUseJoint bool) bool {
 	next := m.snapshot.applied
 	leaving := slices.DeleteFunc(slices.Clone(next.voters), func(id shardmap.NodeID) bool { return slices.Contains(next.targetVoters, id) })
-	joining := slices.DeleteFunc(slices.Clone(next.targetVoters), func(id shardmap.NodeID) bool { return slices.Contains(next.voters, id) })
+	joining := next.listJoiningVoters()
 	change := &raftpb.ConfChange{}
 	switch {
+	case next.outgoingVoters != nil:
+		m.leaveJointConfiguration()
+		return true
 	case len(leaving) > 0 && !m.areStayingVotersCurrent():
 		return false
 	case len(leaving) > 0 && (len(next.voters) >= 3 || len(joining) == 0):
 		change.Type, change.NodeId = raftpb.ConfChangeRemoveNode.Enum(), new(toRaftID(leaving[0]))
 		next.voters = slices.DeleteFunc(slices.Clone(next.voters), func(id shardmap.NodeID) bool { return id == leaving[0] })
+	case len(joining) > 1 && canUseJoint:
+		return m.enterJointConfiguration(joining)
 	case len(joining) > 0:
 		change.Type, change.NodeId = raftpb.ConfChangeAddNode.Enum(), new(toRaftID(joining[0]))
 		next.voters = mergeIDs(next.voters, joining[:1])
@@ -212,9 +230,9 @@ func (m *member) areStayingVotersCurrent() bool {
 
 // flush runs Raft until it has nothing to do. Raft is told that entries are stable before they
 // are, which is safe because nothing in output takes effect before output.Record is durable.
-func (m *member) flush(output *Output, send func(to shardmap.NodeID, payload []byte)) {
+func (m *member) flush(output *Output, canUseJoint bool, send func(to shardmap.NodeID, payload []byte)) {
 	isChanged := false
-	for m.node.HasReady() || (m.canPropose() && m.proposeVoterChange()) {
+	for m.node.HasReady() || (m.canPropose() && m.proposeVoterChange(canUseJoint)) {
 		ready := m.node.Ready()
 		isChanged = m.storeReady(ready, output) || isChanged
 		m.applyEntries(ready.CommittedEntries, output)

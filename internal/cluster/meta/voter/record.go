@@ -3,6 +3,7 @@ package voter
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,13 +13,19 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
-const recordFormatVersion = 1
+const (
+	recordFormatVersion = 1
+	// jointRecordFormatVersion is written only while the log enters or leaves a joint configuration.
+	jointRecordFormatVersion = 2
+)
 
 // value is the whole state machine. Each entry, except a new leader's empty one, replaces it.
 type value struct {
 	voters       []shardmap.NodeID // Sorted; the Raft configuration.
-	targetVoters []shardmap.NodeID // Sorted; the leader changes voters to this, one voter at a time.
+	targetVoters []shardmap.NodeID // Sorted; the leader changes voters to this.
 	data         []byte            // Empty until the first proposal.
+	// outgoingVoters is not nil in a joint configuration, where a quorum is a majority of these and a majority of voters.
+	outgoingVoters []shardmap.NodeID
 }
 
 // log is a snapshot at the commit index, and the entries that follow it.
@@ -56,11 +63,12 @@ func (l log) compare(other log) int {
 }
 
 // listConfigurations returns the voters at the commit index, and then those of each later entry that has any.
+// A joint configuration counts as two.
 func (l log) listConfigurations() [][]shardmap.NodeID {
-	configurations := [][]shardmap.NodeID{l.applied.voters}
+	configurations := l.applied.listConfigurations()
 	for _, entry := range l.entries {
-		if voters := must(decodeEntry(entry)).voters; voters != nil {
-			configurations = append(configurations, voters)
+		if content := must(decodeEntry(entry)); content.voters != nil {
+			configurations = append(configurations, content.listConfigurations()...)
 		}
 	}
 	return configurations
@@ -73,37 +81,61 @@ func (l log) listLatestVoters() []shardmap.NodeID {
 	return configurations[len(configurations)-1]
 }
 
+func (v value) listConfigurations() [][]shardmap.NodeID {
+	if v.outgoingVoters != nil {
+		return [][]shardmap.NodeID{v.outgoingVoters, v.voters}
+	}
+	return [][]shardmap.NodeID{v.voters}
+}
+
 func (v value) toConfState() *raftpb.ConfState {
 	configuration := &raftpb.ConfState{}
 	for _, id := range v.voters {
 		configuration.Voters = append(configuration.Voters, toRaftID(id))
 	}
+	for _, id := range v.outgoingVoters {
+		configuration.VotersOutgoing = append(configuration.VotersOutgoing, toRaftID(id))
+	}
 	return configuration
 }
 
 func (v value) appendTo(buffer []byte) []byte {
-	for _, ids := range [][]shardmap.NodeID{v.voters, v.targetVoters} {
-		buffer = codec.AppendUvarint(buffer, len(ids))
-		for _, id := range ids {
-			buffer = codec.AppendBytes(buffer, id)
-		}
+	buffer = v.appendRequiredFields(buffer)
+	if v.outgoingVoters != nil {
+		buffer = appendIDs(buffer, v.outgoingVoters)
 	}
-	return codec.AppendBytes(buffer, v.data)
+	return buffer
 }
 
-func readValue(reader *codec.Reader) value {
-	readIDs := func() (ids []shardmap.NodeID) {
-		for range reader.Count(1) {
-			ids = append(ids, shardmap.NodeID(reader.Text()))
-		}
-		return ids
+func (v value) appendRequiredFields(buffer []byte) []byte {
+	return codec.AppendBytes(appendIDs(appendIDs(buffer, v.voters), v.targetVoters), v.data)
+}
+
+func readRequiredFields(reader *codec.Reader) value {
+	return value{voters: readIDs(reader), targetVoters: readIDs(reader), data: reader.Bytes()}
+}
+
+func appendIDs(buffer []byte, ids []shardmap.NodeID) []byte {
+	buffer = codec.AppendUvarint(buffer, len(ids))
+	for _, id := range ids {
+		buffer = codec.AppendBytes(buffer, id)
 	}
-	return value{voters: readIDs(), targetVoters: readIDs(), data: reader.Bytes()}
+	return buffer
+}
+
+func readIDs(reader *codec.Reader) (ids []shardmap.NodeID) {
+	for range reader.Count(1) {
+		ids = append(ids, shardmap.NodeID(reader.Text()))
+	}
+	return ids
 }
 
 func decodeValue(data []byte) (value, error) {
 	reader := codec.NewReader(data)
-	decoded := readValue(reader)
+	decoded := readRequiredFields(reader)
+	if reader.Len() > 0 {
+		decoded.outgoingVoters = readIDs(reader)
+	}
 	if len(decoded.voters) == 0 || len(decoded.targetVoters) == 0 {
 		reader.Failf("value has the voters %v and the target voters %v; neither may be empty", decoded.voters, decoded.targetVoters)
 	}
@@ -113,8 +145,17 @@ func decodeValue(data []byte) (value, error) {
 // entryContent is a decoded entry. Both fields are zero for a new leader's empty entry.
 type entryContent struct {
 	value
-	change *raftpb.ConfChange
+	change configurationChange
 }
+
+// configurationChange is a *raftpb.ConfChange or a *raftpb.ConfChangeV2.
+type configurationChange interface {
+	raftpb.ConfChangeI
+	proto.Message
+	GetContext() []byte
+}
+
+func isJointChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
 
 func decodeEntry(entry *raftpb.Entry) (content entryContent, err error) {
 	data := entry.GetData()
@@ -123,8 +164,11 @@ func decodeEntry(entry *raftpb.Entry) (content entryContent, err error) {
 		if len(data) == 0 {
 			return content, nil
 		}
-	case raftpb.EntryConfChange:
+	case raftpb.EntryConfChange, raftpb.EntryConfChangeV2:
 		content.change = &raftpb.ConfChange{}
+		if isJointChange(entry) {
+			content.change = &raftpb.ConfChangeV2{}
+		}
 		if err := proto.Unmarshal(data, content.change); err != nil {
 			return content, err
 		}
@@ -141,27 +185,35 @@ func (r record) encode() []byte {
 	for _, field := range []uint64{r.term, r.vote, r.appliedIndex, r.appliedTerm} {
 		buffer = codec.AppendUvarint(buffer, field)
 	}
-	buffer = codec.AppendUvarint(r.applied.appendTo(buffer), len(r.entries))
+	buffer = codec.AppendUvarint(r.applied.appendRequiredFields(buffer), len(r.entries))
 	for _, entry := range r.entries {
 		buffer = append(codec.AppendUvarint(buffer, entry.GetTerm()), byte(entry.GetType()))
 		buffer = codec.AppendBytes(buffer, entry.GetData())
+	}
+	if r.applied.outgoingVoters != nil || slices.ContainsFunc(r.entries, isJointChange) {
+		buffer[0] = jointRecordFormatVersion
+		buffer = appendIDs(buffer, r.applied.outgoingVoters)
 	}
 	return buffer
 }
 
 func decodeRecord(data []byte) (record, error) {
 	reader := codec.NewReader(data)
-	if version := reader.Byte(); version != recordFormatVersion {
-		reader.Failf("record has format version %d, expected %d", version, recordFormatVersion)
+	version := reader.Byte()
+	if version != recordFormatVersion && version != jointRecordFormatVersion {
+		reader.Failf("record has format version %d, expected %d or %d", version, recordFormatVersion, jointRecordFormatVersion)
 	}
 	decoded := record{term: reader.Uvarint(), vote: reader.Uvarint()}
-	decoded.log = log{appliedIndex: reader.Uvarint(), appliedTerm: reader.Uvarint(), applied: readValue(reader)}
+	decoded.log = log{appliedIndex: reader.Uvarint(), appliedTerm: reader.Uvarint(), applied: readRequiredFields(reader)}
 	for range reader.Count(3) {
 		entry := &raftpb.Entry{Index: new(decoded.lastIndex() + 1), Term: new(reader.Uvarint()), Type: new(raftpb.EntryType(reader.Byte())), Data: reader.Bytes()}
 		if _, err := decodeEntry(entry); err != nil {
 			reader.Failf("%v", err)
 		}
 		decoded.entries = append(decoded.entries, entry)
+	}
+	if version == jointRecordFormatVersion {
+		decoded.applied.outgoingVoters = readIDs(reader)
 	}
 	if decoded.lastTerm() > decoded.term {
 		reader.Failf("last log term %d exceeds the current term %d", decoded.lastTerm(), decoded.term)

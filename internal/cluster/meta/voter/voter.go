@@ -25,6 +25,8 @@ type Options struct {
 	ListSeeds func() []shardmap.NodeID
 	// Founders are the sorted voters of a new cluster. They form a group if all their disks are empty.
 	Founders []shardmap.NodeID
+	// HasLegacyNodes, if not nil, reports whether a node may run version 0.1.0, which cannot read a joint configuration.
+	HasLegacyNodes func() bool
 	// Random must give different values in each incarnation of the node.
 	Random *rand.Rand
 }
@@ -89,6 +91,7 @@ func New(options Options) (*Voter, error) {
 func (v *Voter) Tick() {
 	if v.member != nil {
 		v.member.tick()
+		v.probeJoiningVoters()
 	} else {
 		v.tickRecovery()
 	}
@@ -107,6 +110,8 @@ func (v *Voter) Receive(from shardmap.NodeID, body []byte) error {
 		return v.receiveTermRequest(from, message.payload)
 	case (message.kind == kindRecord || message.kind == kindUnfencedRecord) && v.recovery != nil:
 		return v.receiveRecord(from, message)
+	case message.kind == kindUnfencedRecord:
+		v.member.unfencedPeers[from] = true
 	case message.kind == kindHandshake && v.recovery != nil:
 		v.requestRecord(from)
 	case message.kind == kindRaft && v.member != nil:
@@ -134,7 +139,8 @@ func (v *Voter) Propose(data []byte, targetVoters []shardmap.NodeID) {
 // Flush returns the actions that have accumulated since its last call.
 func (v *Voter) Flush() Output {
 	if v.member != nil {
-		v.member.flush(&v.output, func(to shardmap.NodeID, payload []byte) { v.sendMessage(to, kindRaft, payload) })
+		canUseJoint := v.options.HasLegacyNodes == nil || !v.options.HasLegacyNodes()
+		v.member.flush(&v.output, canUseJoint, func(to shardmap.NodeID, payload []byte) { v.sendMessage(to, kindRaft, payload) })
 	}
 	output := v.output
 	v.output = Output{}

@@ -14,7 +14,7 @@ import (
 var testVoters = []shardmap.NodeID{"a", "b", "c"}
 
 func newTestRecord() record {
-	applied := value{testVoters, testVoters, []byte("value")}
+	applied := value{voters: testVoters, targetVoters: testVoters, data: []byte("value")}
 	return record{term: 3, log: log{appliedIndex: 5, appliedTerm: 2, applied: applied, entries: []*raftpb.Entry{{Term: new(uint64(3)), Data: applied.appendTo(nil)}}}}
 }
 
@@ -67,6 +67,9 @@ func TestTrustDiskUnfencesOnlyVoterWithData(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(newTestRecord().encode())
+	joint := newTestRecord()
+	joint.applied.outgoingVoters = testVoters[:1]
+	f.Add(joint.encode())
 	f.Add(envelope{kind: kindRecord, payload: []byte{1}}.encode())
 	f.Add(must(proto.Marshal(&raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: newTestRecord().entries})))
 	f.Fuzz(func(t *testing.T, data []byte) {
