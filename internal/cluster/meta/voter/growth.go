@@ -53,3 +53,12 @@ func (m *member) leaveJointConfiguration() {
 	next.outgoingVoters = nil
 	mustSucceed(m.node.ProposeConfChange(&raftpb.ConfChangeV2{Context: next.appendTo(nil)}))
 }
+
+// listAdmittingVoters returns the voters that have yet to finish adding this one, or nil if it is a member or no seed.
+func (v *Voter) listAdmittingVoters() []shardmap.NodeID {
+	voters := v.member.snapshot.applied.listConfigurations()[0]
+	if slices.Contains(voters, v.options.Self) || !slices.Contains(v.options.ListSeeds(), v.options.Self) {
+		return nil
+	}
+	return voters
+}

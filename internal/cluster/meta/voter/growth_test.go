@@ -127,3 +127,14 @@ func TestJointConfigurationIsSavedUnlessLegacyNodesExist(t *testing.T) {
 		}
 	}
 }
+
+func TestFoundersAreDispensableOnceNoVoterIsAwaited(t *testing.T) {
+	g := startGrowingGroup(t, "abcdef", 3, 1)
+	isWaiting := func(id shardmap.NodeID) bool { return len(g.voters[id].Status().AwaitedVoters) > 0 }
+	for stepCount := 0; stepCount < 1000 && slices.ContainsFunc(g.ids, isWaiting); stepCount++ {
+		g.runStep()
+	}
+	if !g.electLeaderWithout("ab") {
+		t.Error("c, d, e and f elected no leader")
+	}
+}

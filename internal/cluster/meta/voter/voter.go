@@ -49,7 +49,7 @@ type Output struct {
 // Status describes a Voter as of its last Flush.
 type Status struct {
 	IsFenced bool
-	// AwaitedVoters lists the voters from which a fenced voter has yet to hear.
+	// AwaitedVoters lists the voters from which a fenced voter has yet to hear, or that have yet to add a recovered one.
 	AwaitedVoters []shardmap.NodeID
 	Voters        []shardmap.NodeID
 	Leader        shardmap.NodeID // "" if unknown.
@@ -150,7 +150,9 @@ func (v *Voter) Flush() Output {
 // Status returns the voter's state.
 func (v *Voter) Status() Status {
 	if v.member != nil {
-		return v.member.getStatus()
+		status := v.member.getStatus()
+		status.AwaitedVoters = v.listAdmittingVoters()
+		return status
 	}
 	return Status{IsFenced: true, AwaitedVoters: v.listAwaitedVoters(), Voters: v.recovery.record.applied.voters, Term: v.recovery.record.term}
 }
