@@ -38,4 +38,4 @@ poor choice, since it overloaded both on that machine; 20,000 to 30,000 would co
 Memory is 1.6 times as high since viewers' lists are preloaded. Writes wait for seconds, most likely because routers pace them while reads
 are congested, yet the share of good answers is no higher and the servers use fewer cores. The congestion signal, 60% of calls
 waiting over 5 ms, probably fires well before the cores are busy.
-At cc4751c the ratio is [2.0 to 2.2](../docs/performance.md#against-the-baseline).
+At cc4751c the ratio is [2.0 to 2.2](performance-0.1.0.md#against-the-baseline).

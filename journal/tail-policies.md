@@ -261,7 +261,7 @@ No answer was blank or wrong. "Recovery" is the time from which 99% of answers a
 | `slow-calls` | 38% | 0 | 56 | | 52 | 4.6% extra calls |
 | `packet-loss` | 99.987% | 0 | 50 | 0 s | 640 | 2.1% extra calls |
 | `packet-loss`, 20,000 for 7 s | 99.988% | 0 | 50 | 0 s | 1,417 | 1.8% extra calls |
-| `flapping-node`, 20,000 for 7 s | 100% | 0 | 30 | 0 s | 562 | [Breaker states](../docs/figures/breaker-states.svg) |
+| `flapping-node`, 20,000 for 7 s | 100% | 0 | 30 | 0 s | 562 | [Breaker states](figures/breaker-states.svg) |
 | `flapping-link` | 100% | 0 | 14 | 0 s | 80 | |
 | `pause-router` | 97.6% | 3,713 | 515 | 0.6 s | 734 | The router stops for 500 ms |
 | `profile-change` | 100% | 0 | 12 | 0 s | 36 | |
