@@ -57,7 +57,7 @@ type replica struct {
 	// The replica has applied every write acknowledged before currentAsOf. It never decreases.
 	currentAsOf time.Duration
 	ownProbes   probeQueue
-	installedAt time.Duration // The end of the last installation of a snapshot, or 0.
+	installedAt time.Duration // The end of the last installation of a snapshot into an active replica, or 0.
 
 	reclaim reclaimState
 

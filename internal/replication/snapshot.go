@@ -105,7 +105,10 @@ func (m *Machine) startInstall(replica *replica) *Snapshot {
 
 func (m *Machine) finishInstall(snapshot *Snapshot) {
 	replica := snapshot.source.replica
-	replica.snapshot, replica.isInBatch, replica.installedAt = nil, false, m.now
+	replica.snapshot, replica.isInBatch = nil, false
+	if replica.isActive { // A joining replica gets no reads yet, and must be in service when isReady lets it become active.
+		replica.installedAt = m.now
+	}
 	m.lanes[LaneBulk].hasTasks = true // Another snapshot may be waiting, or the replica may have left the map.
 	m.downloadCount--
 	replica.adoptCheckpoint(snapshot.Vector)
