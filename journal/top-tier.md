@@ -86,6 +86,13 @@ Their socket calls add about as much again by estimate. **The target of 5 us an 
 
 The copy's size is fixed, and its traffic follows the writes to the entities that it holds. So both are extrapolated to be the same at 2 billion items. More than 10 million were not run.
 
+## What remains
+
+- Queries that the tier cannot prove cost what they did, plus its search. [The sweep](../docs/performance.md#other-queries) has them up to a third slower in total.
+- An idle cluster of 96 nodes took 1.6 cores instead of 0.9. The polls and the new checks of memory use are suspected; neither was isolated.
+- Nothing paces the growth of a rule, so a restarted router spends about a core on loading just while its clients reconnect.
+- A replaced definition of a profile keeps its share of the copy for two minutes.
+
 ## What the checks found
 
 A simulation, a review and fuzzing that were written apart from the tier found nine faults in it. Two could prove a wrong page: a search during the removal

@@ -1,0 +1,81 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. Entries describe the code of their time.
+
+## Queries
+
+- [The top tier](top-tier.md)
+- [The cost of a query in the router](scatter-gather.md)
+- [The cost of a call in a large region](fan-out.md)
+- [The index under moving scores](index-layout.md)
+- [The cost of a search](index-search-cost.md)
+- [Text analysis](text-analysis.md)
+- [Timestamps in the future](future-timestamps.md)
+- [Hashes that users cannot make collide](keyed-hashes.md)
+- [Viewers' lists and digests](viewer-lists.md)
+- [Long lists that come from disk](real-viewers.md)
+- [Growing query capacity: readers or more storage nodes](read-replicas.md)
+
+## Writes and storage
+
+- [Ordering an op that is logged twice or arrives late](write-order.md)
+- [Writes in a large region](write-rounds.md)
+- [Which ops a router may send to a second origin](write-failover.md)
+- [Resending part of a batch](client-resends.md)
+- [Group commit](group-commit.md)
+- [Torn writes in the log](torn-writes.md)
+- [The store's write path](store-write-path.md)
+- [The cost of a live write](live-write-cost.md)
+- [Write latency at the peak](peak-write-latency.md)
+- [The identity table](identity-table.md)
+- [Ops on large entities](large-entities.md)
+- [Memory and disk limits](memory-limit.md)
+- [Digests of sets](digest.md)
+- [A time limit for erasure](erasure.md)
+- [Restoring a backup](backup.md)
+- [Reading files for import](import.md)
+
+## Replication and membership
+
+- [Replication protocol](replication-protocol.md)
+- [Which limits of the guarantees are unavoidable](limits-of-the-guarantees.md)
+- [Membership changes and automatic rebuilds](membership.md)
+- [Dead nodes and accepted losses](accepted-loss.md)
+- [Handoff from removed replicas](handoff.md)
+- [Snapshots on a slow disk](snapshot-installation.md)
+- [Fencing Raft voters whose disks may have been rolled back](voter-fencing.md)
+- [Merging a backlog from packs](packs.md)
+- [Transferring and pacing a backlog](merge-transfer.md)
+- [Queries during a merge, and its length](merge-latency.md)
+
+## Latency and overload
+
+- [Hedging, breakers and admission](tail-policies.md)
+- [Overload, write bursts and router restarts](overload.md)
+- [Congestion that sustains itself](congestion.md)
+- [Tracing late and degraded answers](late-answers.md)
+- [Threads, wakeups and the router's event loop](event-loop.md)
+- [The cost of a call between nodes](transport.md)
+- [Page faults and other stalls of index maintenance](page-faults.md)
+- [CPU of an idle node](idle-cpu.md)
+- [Who applies the scheduling settings](scheduling-settings.md)
+
+## Measurements
+
+- [Roofline of the standard workload](roofline.md)
+- [Checking every answer at 60,000 queries/s](benchmark.md)
+- [Baseline](baseline.md)
+- [Following the bottleneck on 32 cores](peak-rounds.md)
+- [Redis as the peer](redis-peer.md)
+- [The test on separate machines](multi-machine.md)
+- [Soak test of reclamation](soak.md)
+- [Performance of 0.1.0](performance-0.1.0.md)
+
+## Checks
+
+- [Deterministic simulation](simulation.md)
+- [Checking the guarantees from outside](verify.md)
+- [Fault injection and the local launcher](fault-injection.md)
+- [The race detector and the invariants build](race-and-invariants.md)
+- [Design review](design-review.md)
+- [First use](first-use.md)
