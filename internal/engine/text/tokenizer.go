@@ -183,7 +183,7 @@ func classifyJoiner(text []byte, start, end int) joinerKind {
 	case joiner == '_', joiner == '@', joiner == '&' && (end-start == 1 || !isSegmentByte[text[end+2]]):
 		return joinerKept
 	case followsDigit && precedesDigit:
-		if joiner == '.' || joiner == ',' || joiner == ':' {
+		if joiner == '.' || joiner == ',' || joiner == ':' || joiner == '/' {
 			return joinerKept
 		}
 	case joiner == '\'', joiner == '`', joiner == '.' && !followsDigit && !precedesDigit, joiner == '"' && unicode.Is(unicode.Hebrew, next):
