@@ -40,7 +40,7 @@ func checkIdentifier(input cell) error {
 	switch input.text {
 	case "#NAME?", "#VALUE!", "#REF!", "#N/A", "#NUM!", "#DIV/0!", "#ERROR!", "#NULL!", "#SPILL!", "#CALC!":
 		return errMarkerID
-	case "NULL", "NaN", "<NA>", "None", "undefined":
+	case "NULL", "null", "NaN", "nan", "<NA>", "None", "undefined":
 		if input.isID {
 			return errMarkerID
 		}

@@ -141,6 +141,8 @@ func TestEachRefusedRowAndSkippedColumnIsNamed(t *testing.T) {
 		"id\tcaption\tview_count\nv0\ta\t1\nv1\t\"Night\t1\nv2\tb\nv3\t7\"\t4": "--quotes escaped or --quotes literal",
 		"id\tcaption\tview_count\nv0\ta\t1\nv1\t\"Night\nv2\t27\"\t4":          "--quotes escaped or --quotes literal",
 		csvStart + "None,b,1":                                        "marker of a missing value",
+		csvStart + "nan,b,1":                                         "marker of a missing value",
+		csvStart + "null,b,1":                                        "marker of a missing value",
 		csvStart + "#SPILL!,b,1":                                     "spreadsheet's error",
 		csvStart + "#NAME?,b,1":                                      "spreadsheet's error",
 		"id,viewers\n12e45,a\nv2,1.23457E+17":                        `line 3: column "viewers" is "1.23457E+17": it was rounded`,
