@@ -2,8 +2,6 @@ package simulation
 
 import (
 	"flag"
-	"os/exec"
-	"regexp"
 	"testing"
 
 	"github.com/feeddb/feeddb/internal/lab/mutation"
@@ -67,14 +65,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range bugs {
 		t.Run(bug.Name, func(t *testing.T) {
-			binary := bug.BuildTest(t, "./internal/lab/simulation")
-			pattern := `seed \d+ at \S+ (` + bug.guarantees + `) violated`
-			output, err := exec.Command(binary, "-test.run=TestSeeds", "-seeds=5000", "-max-failures=1", "-counted-failures="+pattern).CombinedOutput()
-			caught := regexp.MustCompile(pattern).Find(output)
-			if err == nil || caught == nil {
-				t.Fatalf("expected a violation of %s, got:\n%s", bug.guarantees, output)
-			}
-			t.Logf("%s", caught)
+			bug.ExpectSimulationFailure(t, "./internal/lab/simulation", "TestSeeds", 5000, `seed \d+ at \S+ (`+bug.guarantees+`) violated`)
 		})
 	}
 }

@@ -2,8 +2,6 @@ package toptier
 
 import (
 	"flag"
-	"os/exec"
-	"regexp"
 	"testing"
 
 	"github.com/feeddb/feeddb/internal/lab/mutation"
@@ -56,13 +54,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range bugs {
 		t.Run(bug.Name, func(t *testing.T) {
-			binary := bug.BuildTest(t, "./internal/lab/simulation/toptier")
-			output, err := exec.Command(binary, "-test.run="+bug.test, "-seeds=300", "-max-failures=1", "-counted-failures="+bug.failure).CombinedOutput()
-			caught := regexp.MustCompile(bug.failure).Find(output)
-			if err == nil || caught == nil {
-				t.Fatalf("expected %s to fail with %q, got:\n%s", bug.test, bug.failure, output)
-			}
-			t.Logf("%s", caught)
+			bug.ExpectSimulationFailure(t, "./internal/lab/simulation/toptier", bug.test, 300, bug.failure)
 		})
 	}
 }
