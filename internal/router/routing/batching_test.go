@@ -15,7 +15,7 @@ func TestBatchesFollowFanOutAndRate(t *testing.T) {
 		allowedWait, maxWait   time.Duration
 	}{
 		{"small region", minBatchedFanOut - 1, 1000, 1, 1, 10 * ms, 0},
-		{"medium region", 10, 1000, 2.8, 3, 10 * ms, 10 * batchIntervalPerNode},
+		{"medium region", 10, 1000, 2.8, 3, 10 * ms, 2800 * time.Microsecond},
 		{"large region", 256, 1000, 8.6, 9.4, 10 * ms, maxBatchInterval},
 		{"low rate", 256, 50, 1, 1.001, 10 * ms, maxBatchInterval},
 		{"high rate", 256, 20_000, 0.9 * targetBatchSize, 1.1 * targetBatchSize, 10 * ms, maxBatchInterval},

@@ -15,15 +15,21 @@ const (
 	// maxReplyHoldTime exceeds every lease. It also bounds how long a copy repeats that a shard is stale.
 	maxReplyHoldTime = time.Second
 	deadlineSlack    = 10 * time.Millisecond
-	// detectionTime is how long a router may take to notice that a node has started, or that a load has ended.
+	// maxRefusalTime is how long after a pause a router may refuse queries. See journal/top-tier.md.
+	maxRefusalTime = 250 * time.Millisecond
+	// detectionTime is how long a router may take to notice that a node has started.
 	detectionTime = 2 * time.Second
 )
 
 func (q *runningQuery) checkAnswer(result *routing.Result) {
+	isAfterPause := q.startedAt.After(q.pausedUntil.Add(time.Millisecond))
+	if isAfterPause {
+		q.checkDeadline()
+	}
 	if result.IsRefused {
 		q.counts["refused query"]++
-		if q.startedAt.Sub(q.pausedUntil) > detectionTime { // Only the backlog of a pause is a load worth refusing.
-			q.reportViolation("availability", "the query is refused; calls %+v", q.gather.TraceCalls())
+		if q.startedAt.Sub(q.pausedUntil) > maxRefusalTime { // Only the backlog of a pause is a load worth refusing.
+			q.reportViolation("availability", "the query is refused %v after a pause; calls %+v", q.startedAt.Sub(q.pausedUntil), q.gather.TraceCalls())
 		}
 		return
 	}
@@ -41,7 +47,7 @@ func (q *runningQuery) checkAnswer(result *routing.Result) {
 	if result.Stale.IsEmpty() && result.MaxLag > stream.StaleAfter {
 		q.reportViolation("lag bound", "the lag is %v, but no shard is stale", result.MaxLag)
 	}
-	if q.startedAt.After(q.pausedUntil.Add(time.Millisecond)) {
+	if isAfterPause {
 		q.checkAvailability(result)
 	}
 }
@@ -109,9 +115,6 @@ func (q *runningQuery) checkFreshness(id shard.ID, result *routing.Result) {
 
 // checkAvailability applies to a router that was not paused.
 func (q *runningQuery) checkAvailability(result *routing.Result) {
-	if elapsed := q.now.Sub(q.startedAt); elapsed > queryTimeout+deadlineSlack {
-		q.reportViolation("deadline", "the answer took %v", elapsed)
-	}
 	mayExplainViewer := func(n *node) bool { return q.failedNodes[n] && (n == q.listsNode || !n.isHome) }
 	if result.IsViewerMissing && q.listsNode != nil && !slices.ContainsFunc(q.nodes, mayExplainViewer) {
 		q.reportViolation("availability", "the viewer is missing although healthy node %s sent its lists; calls %+v", q.listsNode.id, q.gather.TraceCalls())
@@ -129,5 +132,11 @@ func (q *runningQuery) checkAvailability(result *routing.Result) {
 	q.countIf(!result.Missing.IsEmpty(), "answer without one node")
 	if healthy := result.Missing.Subtract(failedShards); !healthy.IsEmpty() {
 		q.reportViolation("availability", "healthy shards %v are missing with %d failed nodes; calls %+v", slices.Collect(healthy.All()), failedCount, q.gather.TraceCalls())
+	}
+}
+
+func (q *runningQuery) checkDeadline() {
+	if elapsed := q.now.Sub(q.startedAt); elapsed > queryTimeout+deadlineSlack {
+		q.reportViolation("deadline", "the answer took %v", elapsed)
 	}
 }

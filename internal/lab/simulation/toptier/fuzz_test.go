@@ -62,11 +62,11 @@ func FuzzPoll(f *testing.F) {
 	})
 }
 
-// FuzzUpdate checks that a copy can be searched after any update, and that a new subscription repairs it.
+// FuzzUpdate checks that a copy can be searched after any two updates, and that a new subscription repairs it.
 func FuzzUpdate(f *testing.F) {
 	_, updates := recordMessages(f)
-	for _, update := range updates {
-		f.Add(update)
+	for index := 1; index < len(updates); index++ {
+		f.Add(updates[index-1], updates[index])
 	}
 	p := newSynchronousPair(fuzzEntityCount, fuzzCopyBytes)
 	defer p.close()
@@ -76,10 +76,12 @@ func FuzzUpdate(f *testing.F) {
 			hot.plan.Fields = append(hot.plan.Fields, schema.FieldID(id))
 		}
 	}
-	f.Fuzz(func(t *testing.T, update []byte) {
-		p.follower.AppendPoll(nil, p.now)
-		if p.follower.ApplyUpdate(update) == nil {
-			p.searchCopy(new(tier.Search), hot, p.now)
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		for _, update := range [][]byte{first, second} {
+			p.follower.AppendPoll(nil, p.now)
+			if p.follower.ApplyUpdate(update) == nil {
+				p.searchCopy(new(tier.Search), hot, p.now)
+			}
 		}
 		p.requireNewSubscriptionToWork(t, top)
 	})

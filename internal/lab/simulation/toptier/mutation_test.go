@@ -37,7 +37,7 @@ var ruleBugs = []plantedBug{
 	expectViolation(mutation.NewBug("apply the rule of a phrase to its terms", "engine/tier/demand.go", "added.phrases = string(plan.Text)", ""), lostWrite),
 	expectViolation(mutation.NewBug("forget the leases of the previous process", "engine/tier/publisher.go", "startedAt.Add(maxHoldTime + leaseMargin)", "startedAt"), "read-your-writes"),
 	expectViolation(mutation.NewBug("serve with changes pending", "engine/tier/selection.go", " || s.isBehind() || ", " || "), lostWrite),
-	expectViolation(mutation.NewBug("hide a copy's stale shards", "engine/tier/view.go", "v.coverage.Stale.Union(s.stale)", "v.coverage.Stale"), "stale list|lag bound"),
+	expectViolation(mutation.NewBug("hide a copy's stale shards", "engine/tier/view.go", "v.coverage.Stale.Union(s.stale)", "v.coverage.Stale"), "stale list"),
 	expectViolation(mutation.NewBug("never call for unproven shards", "router/routing/gather.go", ".Union(g.unproven)", ""), "availability"),
 	{mutation.NewBug("keep the views of a removed rule", "engine/tier/demand.go", "c.generation.Add(1)", ""), "TestRuleIsRemovedDuringSearch", "proves a page"},
 	{mutation.NewBug("overlook a replaced shard", "engine/tier/selection.go", " || removalCount != s.shardRemovalCount", ""), "TestShardIsReplacedDuringSearch", "proves a page"},
