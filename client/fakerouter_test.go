@@ -93,7 +93,8 @@ func (f *fakeRouter) applyBatch(ops []api.Op) api.WriteResponse {
 			isRefused[op.ID] = true
 		} else {
 			f.applyOp(op)
-			if failure.Outcome = api.OutcomeUnknown; !f.drawFault() {
+			failure.Outcome = api.OutcomeUnknown
+			if !f.drawFault() {
 				answer.Acknowledged++
 				continue
 			}

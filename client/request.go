@@ -41,7 +41,8 @@ func (c *Client) Call(ctx context.Context, method, path string, body, result any
 // call also decodes the body of an *api.Error into result.
 func (c *Client) call(ctx context.Context, outgoing request, body, result any) (err error) {
 	if body != nil {
-		if outgoing.body, err = json.Marshal(body); err != nil {
+		outgoing.body, err = json.Marshal(body)
+		if err != nil {
 			return fmt.Errorf("encode the body of %s %s: %w", outgoing.method, outgoing.path, err)
 		}
 	}
@@ -49,7 +50,8 @@ func (c *Client) call(ctx context.Context, outgoing request, body, result any) (
 	var attempted []*router
 	for target := c.routers.selectRouter(nil); target != nil; target = c.routers.selectRouter(attempted) {
 		attempted = append(attempted, target)
-		if incoming, err = c.send(ctx, target, outgoing); !isRouterFailure(err) || ctx.Err() != nil {
+		incoming, err = c.send(ctx, target, outgoing)
+		if !isRouterFailure(err) || ctx.Err() != nil {
 			break
 		}
 	}

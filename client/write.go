@@ -94,7 +94,8 @@ func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResul
 	pending := make([]pendingOp, len(ops))
 	for index := range ops {
 		var err error
-		if pending[index], err = newPendingOp(&ops[index]); err != nil {
+		pending[index], err = newPendingOp(&ops[index])
+		if err != nil {
 			return result, fmt.Errorf("ops[%d]: %w", index, err)
 		}
 	}

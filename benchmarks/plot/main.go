@@ -70,7 +70,8 @@ func parseLines(rows [][]string) (lines []any, err error) {
 }
 
 func labelAxis(axis *plot.Axis, label string) {
-	if axis.Label.Text = label; strings.HasSuffix(label, "(log scale)") {
+	axis.Label.Text = label
+	if strings.HasSuffix(label, "(log scale)") {
 		axis.Scale, axis.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
 	}
 }

@@ -119,7 +119,8 @@ func (c *connection) decodeExcluded(reply any, err error) error {
 
 // readHits replaces c.hits with the visible ones among the items.
 func (c *connection) readHits(link redis.Conn, indexes []uint32, findBoost func(item packedItem, creator uint32) float64) error {
-	if c.hits = c.hits[:0]; len(indexes) == 0 {
+	c.hits = c.hits[:0]
+	if len(indexes) == 0 {
 		return nil
 	}
 	keys := make([]any, len(indexes))

@@ -117,7 +117,8 @@ func (m *feedMerge) receiveSource(source *source) error {
 		if err := cmp.Or(itemErr, scoreErr); err != nil {
 			return err
 		}
-		if source.bound = score + source.boost; !m.excluded[uint32(item)] {
+		source.bound = score + source.boost
+		if !m.excluded[uint32(item)] {
 			m.scores[uint32(item)] = max(m.scores[uint32(item)], source.bound)
 		}
 	}

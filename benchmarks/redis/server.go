@@ -34,7 +34,8 @@ func startServer(ctx context.Context, executable string, primary *server) (*serv
 	}
 	listener.Close()
 	s := &server{address: listener.Addr().String()}
-	if s.directory, err = os.MkdirTemp("", "feeddb-redis-"); err != nil {
+	s.directory, err = os.MkdirTemp("", "feeddb-redis-")
+	if err != nil {
 		return nil, err
 	}
 	host, port, _ := strings.Cut(s.address, ":")

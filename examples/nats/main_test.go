@@ -150,7 +150,8 @@ func startResponseDroppingProxy(t *testing.T, routerURL string) (string, <-chan 
 	applied := make(chan struct{})
 	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		recorder := httptest.NewRecorder()
-		if httputil.NewSingleHostReverseProxy(target).ServeHTTP(recorder, request); recorder.Code == http.StatusOK {
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(recorder, request)
+		if recorder.Code == http.StatusOK {
 			select {
 			case applied <- struct{}{}:
 			case <-request.Context().Done():

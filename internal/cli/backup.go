@@ -32,7 +32,8 @@ func addBackupFlags(command *cobra.Command, defaultTimeout time.Duration) *backu
 }
 
 func (f *backupFlags) runAction(command *cobra.Command, directory, outcome string, action func(context.Context, backup.Options) (*backup.Manifest, error)) (err error) {
-	if f.options.Client, err = f.connection.loadOptions(); err != nil {
+	f.options.Client, err = f.connection.loadOptions()
+	if err != nil {
 		return err
 	}
 	f.options.Directory = directory

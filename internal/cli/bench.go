@@ -143,7 +143,8 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	} else {
 		f.options.CollectionSuffix = fmt.Sprintf("_%d", f.options.Seed)
 	}
-	if f.options.Output, f.options.Progress = command.OutOrStdout(), command.ErrOrStderr(); f.jsonPath == "-" {
+	f.options.Output, f.options.Progress = command.OutOrStdout(), command.ErrOrStderr()
+	if f.jsonPath == "-" {
 		f.options.Output = f.options.Progress
 	}
 	executable, err := os.Executable()
@@ -218,7 +219,8 @@ func (f *benchFlags) runOnRemoteCluster(ctx context.Context) (*bench.Report, err
 
 func (f *benchFlags) runOnLocalCluster(ctx context.Context) (report *bench.Report, err error) {
 	if f.local.Directory == "" {
-		if f.local.Directory, err = os.MkdirTemp("", "feeddb-bench-"); err != nil {
+		f.local.Directory, err = os.MkdirTemp("", "feeddb-bench-")
+		if err != nil {
 			return nil, err
 		}
 		defer os.RemoveAll(f.local.Directory)

@@ -92,7 +92,8 @@ func (f *importFlags) resolveOptions() (err error) {
 	case delimiter != "":
 		f.Delimiter, _ = utf8.DecodeRuneInString(delimiter)
 	}
-	if f.TimeZone, err = time.LoadLocation(f.timeZone); err != nil {
+	f.TimeZone, err = time.LoadLocation(f.timeZone)
+	if err != nil {
 		return fmt.Errorf("--time-zone is %q; expected a name such as UTC or Asia/Tokyo", f.timeZone)
 	}
 	return nil

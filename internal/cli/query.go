@@ -81,7 +81,8 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 			return query, fmt.Errorf("%s: %w", describeInput(f.file), err)
 		}
 	}
-	if query.Collection = cmp.Or(append(arguments, query.Collection)...); query.Collection == "" {
+	query.Collection = cmp.Or(append(arguments, query.Collection)...)
+	if query.Collection == "" {
 		return query, fmt.Errorf("no collection is named; expected COLLECTION or --file (see '%s --help')", command.CommandPath())
 	}
 	if command.Flags().Changed("limit") && f.overrides.Limit == 0 {
@@ -145,7 +146,8 @@ func parseSource(text string, getSchema schemaGetter) (source api.Source, err er
 		return source, errors.New("expected FIELD=A,B or FIELD@VIEWER_SET or *, then optionally ^BOOST")
 	}
 	source.Field = match[1]
-	if source.Boost, err = strconv.ParseFloat(cmp.Or(match[4], "0"), 64); err != nil {
+	source.Boost, err = strconv.ParseFloat(cmp.Or(match[4], "0"), 64)
+	if err != nil {
 		return source, err
 	}
 	switch match[2] {
@@ -191,7 +193,8 @@ func parseOperands(fieldName string, operands []string, getSchema schemaGetter) 
 	switch field := definition.Fields[fieldName]; field.Type {
 	case "counter", "number", "boolean", "timestamp":
 		for index, operand := range operands {
-			if values[index], err = (importer.Format{}).ParseValue(field, operand); err != nil {
+			values[index], err = (importer.Format{}).ParseValue(field, operand)
+			if err != nil {
 				return nil, err
 			}
 		}

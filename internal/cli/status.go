@@ -28,7 +28,8 @@ func newStatusCommand() *cobra.Command {
 	compareDigests := command.Flags().Bool("digests", false, "also compare the replicas' data, which reads all of it; they agree only while writes pause")
 	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) (err error) {
 		var report statusReport
-		if report.Status, err = cluster.GetStatus(command.Context()); err != nil {
+		report.Status, err = cluster.GetStatus(command.Context())
+		if err != nil {
 			return err
 		}
 		if *compareDigests {

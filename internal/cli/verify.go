@@ -70,7 +70,8 @@ Scenarios: ` + strings.Join(scenario.ListNames(), ", "),
 			v.options.Seed = uint64(rand.Uint32())
 		}
 		if flags.Changed("url") { // $FEEDDB_URL alone must not direct test traffic at a deployment.
-			if v.options.Remote, err = connection.loadOptions(); err != nil {
+			v.options.Remote, err = connection.loadOptions()
+			if err != nil {
 				return err
 			}
 		}
@@ -153,7 +154,8 @@ func (v *verifyFlags) runSeeds(ctx context.Context, output io.Writer) error {
 func (v *verifyFlags) runSeed(ctx context.Context, output io.Writer, seed uint64) (err error) {
 	options := v.options
 	options.Seed, options.Progress = seed, output
-	if options.Directory, err = os.MkdirTemp(options.Directory, fmt.Sprintf("feeddb-verify-%d-", seed)); err != nil {
+	options.Directory, err = os.MkdirTemp(options.Directory, fmt.Sprintf("feeddb-verify-%d-", seed))
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "seed %d, files in %s\n", seed, options.Directory)

@@ -185,7 +185,8 @@ func parseAssignments[T any](flag string, assignments []string, fields map[strin
 		if !hasValue || !exists {
 			return nil, fmt.Errorf("%s is %q; expected FIELD=VALUE with one of the fields %q", flag, assignment, slices.Sorted(maps.Keys(fields)))
 		}
-		if values[name], err = fold(field, values[name], text); err != nil {
+		values[name], err = fold(field, values[name], text)
+		if err != nil {
 			return nil, fmt.Errorf("%s is %q: %w", flag, assignment, err)
 		}
 	}

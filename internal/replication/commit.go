@@ -257,7 +257,8 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 	batch.prefetchStreams()
 	for _, appended := range batch.appends {
 		stream := appended.stream
-		if stream.applied = appended.through; stream.isFull() {
+		stream.applied = appended.through
+		if stream.isFull() {
 			m.appliedCount += appended.through - appended.after
 		}
 		if !stream.replica.canAppend() {

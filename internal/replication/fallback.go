@@ -27,7 +27,8 @@ func (l *link) isFallbackTarget() bool {
 func (m *Machine) advanceFallback(replica *replica) {
 	state := &replica.fallback
 	roundTrip := maxFallbackRoundTrip
-	if replica.nearestPartner = m.findNearestPartner(replica); replica.nearestPartner != nil {
+	replica.nearestPartner = m.findNearestPartner(replica)
+	if replica.nearestPartner != nil {
 		roundTrip = min(roundTrip, replica.nearestPartner.roundTrip)
 	}
 	usesLog, isLate := state.usesLog, m.now-state.startedAt > fallbackDelay+roundTrip
@@ -39,7 +40,8 @@ func (m *Machine) advanceFallback(replica *replica) {
 			stream.measured = stream.awaited
 		}
 	}
-	if usesLog = usesLog || replica.nearestPartner == nil; usesLog != state.usesLog {
+	usesLog = usesLog || replica.nearestPartner == nil
+	if usesLog != state.usesLog {
 		state.usesLog = usesLog
 		for _, link := range replica.links {
 			if link.canAcknowledge && !link.isFull() {

@@ -109,7 +109,8 @@ func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byt
 	m.now = now
 	target := handoff.target
 	received, err := decodeHandoffReply(reply)
-	if target.isCalling, target.hasReply, target.positions = false, err == nil, received.committed; err != nil {
+	target.isCalling, target.hasReply, target.positions = false, err == nil, received.committed
+	if err != nil {
 		target.retryAt = now + handoffRetryDelay
 	}
 	for _, stream := range target.replica.streams {
@@ -119,7 +120,8 @@ func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byt
 			m.beginSalvage(stream, position, received.rejectBefore)
 		}
 	}
-	if target.heldAsOf = handoff.sentAt; !target.hasReply || !target.replica.isLogCovered(target.positions) {
+	target.heldAsOf = handoff.sentAt
+	if !target.hasReply || !target.replica.isLogCovered(target.positions) {
 		target.heldSince = 0
 	} else if target.heldSince == 0 {
 		target.heldSince = now
@@ -159,7 +161,8 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 	readVersion(reader)
 	epoch, catalogVersion, senderSlot, joinEpoch := reader.Uvarint(), reader.Uvarint(), slot(reader.Bounded(maxSlot)), reader.Uvarint()
 	runs, err := DecodeRuns(nil, reader.Raw(reader.Len()))
-	if err = cmp.Or(reader.Err(), err); err != nil {
+	err = cmp.Or(reader.Err(), err)
+	if err != nil {
 		return nil, fmt.Errorf("decode handoff from %s: %w", from, err)
 	}
 	isAhead := epoch > m.shardMap.Epoch || catalogVersion > m.catalogVersion

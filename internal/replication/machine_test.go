@@ -35,7 +35,8 @@ func startTwoNodes(t testing.TB) *twoNodes {
 	nodes.runTicks(8)
 	write := &Write{Ops: []Op{{Payload: []byte("first")}, {Payload: []byte("second")}}, SentAt: nodes.now, TimeLeft: time.Second}
 	nodes.machines[0].Submit(nodes.now, write)
-	if nodes.runTicks(3); nodes.machines[1].Status().AppliedEntries != 2 {
+	nodes.runTicks(3)
+	if nodes.machines[1].Status().AppliedEntries != 2 {
 		t.Fatalf("the write was not replicated: %+v", write.Reply)
 	}
 	return nodes
@@ -89,7 +90,8 @@ func TestNodeRejoinsWhileItsPeerMissesTheMapInBetween(t *testing.T) {
 		t.Error("node a vouches for the data of its earlier membership")
 	}
 	// Nothing serves fetches here, so only node b, which lacks no entry, can synchronize.
-	if nodes.runTicks(15); nodes.machines[1].replicas[0].links[0].synchronizedAsOf == 0 {
+	nodes.runTicks(15)
+	if nodes.machines[1].replicas[0].links[0].synchronizedAsOf == 0 {
 		t.Error("node b ignores the messages of node a")
 	}
 }
@@ -103,7 +105,8 @@ func FuzzReceive(f *testing.F) {
 		receiver := nodes.machines[1]
 		receiver.peers[0].receivedSequence = 0
 		err := receiver.Receive(nodes.now, "a", body)
-		if nodes.runTicks(3); err != nil && receiver.Status().AppliedEntries != 2 {
+		nodes.runTicks(3)
+		if err != nil && receiver.Status().AppliedEntries != 2 {
 			t.Errorf("a message that failed with %v was applied", err)
 		}
 	})
@@ -114,7 +117,8 @@ func FuzzReceiveHandoff(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		nodes := startTwoNodes(t)
 		_, err := nodes.machines[1].ReceiveHandoff("c", body)
-		if nodes.runTicks(3); err != nil && nodes.machines[1].Status().AppliedEntries != 2 {
+		nodes.runTicks(3)
+		if err != nil && nodes.machines[1].Status().AppliedEntries != 2 {
 			t.Errorf("a handoff that failed with %v was applied", err)
 		}
 	})

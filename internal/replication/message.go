@@ -100,15 +100,15 @@ func readIntervals(intervals []interval, reader *codec.Reader) []interval {
 
 // statusReport is the part of a heartbeat that describes one link.
 type statusReport struct {
-	key          linkKey
-	layoutEpoch  uint64 // Identifies the list of pairs that vouchedPairs indexes.
-	vouchedPairs uint64
-	proofAge     time.Duration // The sender is current as of this long before sentAt. 0 means no proof.
-	usesLog      bool
+	key               linkKey
+	layoutEpoch       uint64 // Identifies the list of pairs that synchronizedPairs indexes.
+	synchronizedPairs uint64
+	proofAge          time.Duration // The sender is current as of this long before sentAt. 0 means no proof.
+	usesLog           bool
 }
 
 func (s *statusReport) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, s.key), s.layoutEpoch), s.vouchedPairs)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, s.key), s.layoutEpoch), s.synchronizedPairs)
 	return codec.AppendBool(codec.AppendUvarint(buffer, s.proofAge), s.usesLog)
 }
 

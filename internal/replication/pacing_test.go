@@ -95,7 +95,8 @@ func TestSlowLogDivertsWritesOnlyToAFastOne(t *testing.T) {
 	if !slices.Contains(p.failures[0], api.CodeOverloaded) || p.failures[1] != nil {
 		t.Errorf("failures = %v, expected refusals by the slow node only", p.failures)
 	}
-	if p = runWrites(t, 10*time.Millisecond, slow, slow); p.failures[0] != nil || p.longestWrite < slow {
+	p = runWrites(t, 10*time.Millisecond, slow, slow)
+	if p.failures[0] != nil || p.longestWrite < slow {
 		t.Errorf("two slow nodes: failures = %v and longestWrite = %v, expected late acknowledgements", p.failures[0], p.longestWrite)
 	}
 }

@@ -102,7 +102,8 @@ func (s *streamState) findLowestRemotes() (ofAll, ofUnreachable uint64) {
 			continue
 		}
 		position := max(s.remotes[index].committed, s.floor)
-		if ofAll = min(ofAll, position); link.peer.unreachableTicks >= packingDelayTicks {
+		ofAll = min(ofAll, position)
+		if link.peer.unreachableTicks >= packingDelayTicks {
 			ofUnreachable = min(ofUnreachable, position)
 		}
 	}

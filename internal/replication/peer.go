@@ -177,7 +177,8 @@ func (m *Machine) sendMessage(peer *peer) {
 
 // takePushes returns the runs of the message that header starts, and schedules the message for those that wait.
 func (m *Machine) takePushes(peer *peer, header *header) (pushes []byte) {
-	if peer.messageDueAt = 0; !m.mayPush(peer) {
+	peer.messageDueAt = 0
+	if !m.mayPush(peer) {
 		m.schedulePush(peer, 0)
 		return nil
 	}
@@ -236,7 +237,7 @@ func (m *Machine) appendStatuses(buffer []byte, peer *peer) []byte {
 		replica := link.replica
 		status := statusReport{
 			key: link.getKey(), layoutEpoch: replica.layout.Epoch,
-			vouchedPairs: replica.getVouchedPairs(), usesLog: link.isFallbackTarget(),
+			synchronizedPairs: replica.getSynchronizedPairs(), usesLog: link.isFallbackTarget(),
 		}
 		if replica.currentAsOf > 0 {
 			status.proofAge = max(m.now-replica.currentAsOf, 1)

@@ -42,7 +42,8 @@ func (p *peer) prefetchLinks(received *message) {
 		addLink(received.positions[index].key)
 	}
 	for index, link := range links {
-		if link.replica.prefetchWritePath(); index < runCount {
+		link.replica.prefetchWritePath()
+		if index < runCount {
 			link.pushedStream.prefetchPositions()
 		}
 	}

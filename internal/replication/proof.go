@@ -18,10 +18,10 @@ const startupGraceTicks = 20
 
 // memberStatus is a member's statusReport, in local time.
 type memberStatus struct {
-	asOf         time.Duration // The member sent the status at or after this time. 0 means none.
-	currentAsOf  time.Duration
-	vouchedPairs uint64 // Indexed like replica.pairs.
-	usesLog      bool
+	asOf              time.Duration // The member sent the status at or after this time. 0 means none.
+	currentAsOf       time.Duration
+	synchronizedPairs uint64 // Indexed like replica.pairs.
+	usesLog           bool
 }
 
 // pairState is a replica's knowledge of one acknowledging pair.
@@ -30,14 +30,14 @@ type pairState struct {
 	partner *peer // Of an active pair to which the replica belongs; otherwise nil.
 	// The replica has applied every write that the pair acknowledged before coveredAsOf.
 	coveredAsOf time.Duration
-	// isVouched is set once this replica, a member of the pair, is certain to hold all that
+	// isSynchronized is set once this replica, a member of the pair, is certain to hold all that
 	// the pair has acknowledged. Its disk alone cannot show that, since it may be an old copy.
-	isVouched bool
+	isSynchronized bool
 }
 
-func (r *replica) getVouchedPairs() (mask uint64) {
+func (r *replica) getSynchronizedPairs() (mask uint64) {
 	for index := range r.pairs {
-		if r.pairs[index].isVouched {
+		if r.pairs[index].isSynchronized {
 			mask |= 1 << index
 		}
 	}
@@ -51,9 +51,9 @@ func (m *Machine) configurePairs(replica *replica) {
 	previous := replica.pairs
 	replica.pairs, replica.ownProbes = nil, probeQueue{}
 	for _, pair := range replica.layout.AllPairs() {
-		state := pairState{pair: pair, isVouched: replica.isMapConfirmed && pair.Contains(m.getMember(replica))}
+		state := pairState{pair: pair, isSynchronized: replica.isMapConfirmed && pair.Contains(m.getMember(replica))}
 		if index := slices.IndexFunc(previous, func(p pairState) bool { return p.pair == pair }); index >= 0 {
-			state.isVouched = previous[index].isVouched
+			state.isSynchronized = previous[index].isSynchronized
 		}
 		replica.pairs = append(replica.pairs, state)
 	}
@@ -74,7 +74,7 @@ func (m *Machine) advanceProofs(replica *replica) {
 	}
 	// The replica also probes itself, because a partner acknowledges entries that it has only committed.
 	if len(replica.ownProbes.probes) == 0 || m.tickCount%ticksPerHeartbeat == 0 {
-		status := memberStatus{asOf: m.now, vouchedPairs: replica.getVouchedPairs()}
+		status := memberStatus{asOf: m.now, synchronizedPairs: replica.getSynchronizedPairs()}
 		replica.ownProbes.add(status, replica.streams, func(s *streamState) uint64 { return s.committed })
 	}
 	if status, found := replica.ownProbes.takeFinished(); found {
@@ -89,7 +89,7 @@ func (m *Machine) advanceProofs(replica *replica) {
 
 func (r *replica) coverPairs(status memberStatus) {
 	for index := range r.pairs {
-		if pair := &r.pairs[index]; status.vouchedPairs&(1<<index) != 0 {
+		if pair := &r.pairs[index]; status.synchronizedPairs&(1<<index) != 0 {
 			pair.coveredAsOf = max(pair.coveredAsOf, status.asOf)
 		}
 	}
@@ -107,8 +107,8 @@ func (l *link) recordSynchronization(status memberStatus) {
 	replica.coverPairs(status)
 	replica.raiseCurrentAsOf(status.currentAsOf)
 	l.synchronizedAsOf = status.asOf
-	if l.pairIndex >= 0 && !replica.pairs[l.pairIndex].isVouched {
-		replica.pairs[l.pairIndex].isVouched = true
+	if l.pairIndex >= 0 && !replica.pairs[l.pairIndex].isSynchronized {
+		replica.pairs[l.pairIndex].isSynchronized = true
 		for _, link := range replica.links {
 			link.peer.scheduleStatus()
 		}
@@ -143,10 +143,10 @@ type Freshness struct {
 	// blocked holds the shards whose first proof waits for a dead node. That can last until an operator
 	// acts, so they must not make the remaining nodes of a region unready.
 	blocked shard.Set
-	// unvouchedCount counts the active pairs in which the node has yet to catch up with a reachable partner.
-	unvouchedCount int
-	oldest         time.Duration
-	proofs         []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
+	// unsynchronizedCount counts the active pairs in which the node has yet to catch up with a reachable partner.
+	unsynchronizedCount int
+	oldest              time.Duration
+	proofs              []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
 }
 
 // NewFreshness returns a Freshness with room for shardCount proofs.
@@ -165,8 +165,8 @@ func (f *Freshness) CheckServing() error {
 	if missing := f.Active.Subtract(f.serving).Subtract(f.blocked); !missing.IsEmpty() {
 		return fmt.Errorf("%d of %d shards are catching up", missing.Len(), f.Active.Len())
 	}
-	if f.unvouchedCount > 0 {
-		return fmt.Errorf("%d acknowledging pairs are synchronizing", f.unvouchedCount)
+	if f.unsynchronizedCount > 0 {
+		return fmt.Errorf("%d acknowledging pairs are synchronizing", f.unsynchronizedCount)
 	}
 	return nil
 }
@@ -178,13 +178,13 @@ func (m *Machine) publishFreshness() {
 			freshness.Active.Add(replica.slot.shard())
 		}
 		for index := range replica.pairs {
-			if pair := &replica.pairs[index]; !pair.isVouched && pair.partner != nil && pair.partner.unreachableTicks < startupGraceTicks {
-				freshness.unvouchedCount++
+			if pair := &replica.pairs[index]; !pair.isSynchronized && pair.partner != nil && pair.partner.unreachableTicks < startupGraceTicks {
+				freshness.unsynchronizedCount++
 			}
 		}
 		// The handoff of a log replica can last as long as a split, during which the node must stay ready.
 		if m.isAwaitingRecreation(replica) && (replica.isFull() || !replica.isHandingOff) {
-			freshness.unvouchedCount++
+			freshness.unsynchronizedCount++
 		}
 		if replica.isServing && replica.canAppend() {
 			freshness.AddProof(replica.slot.shard(), replica.currentAsOf)

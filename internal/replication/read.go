@@ -40,7 +40,8 @@ type readRange struct {
 // add selects a stream's entries in (after, through] for the replica in target.
 // It does nothing unless the log holds the first of them.
 func (p *ReadPlan) add(stream *streamState, target slot, after, through uint64) {
-	if through = min(through, stream.committed); after < stream.floor || after >= through {
+	through = min(through, stream.committed)
+	if after < stream.floor || after >= through {
 		return
 	}
 	if location := stream.locate(after); p.openCount == 0 || location < p.From {

@@ -193,7 +193,7 @@ func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Dura
 		return
 	}
 	m.needsFetchPlan = m.needsFetchPlan || report.usesLog && !link.status.usesLog
-	link.status = memberStatus{asOf: echo, vouchedPairs: report.vouchedPairs, usesLog: report.usesLog}
+	link.status = memberStatus{asOf: echo, synchronizedPairs: report.synchronizedPairs, usesLog: report.usesLog}
 	if currentAsOf := echo - report.proofAge - report.proofAge/clockDriftDivisor; report.proofAge > 0 && report.proofAge < echo && currentAsOf > 0 {
 		link.status.currentAsOf, replica.isMapConfirmed = currentAsOf, true
 	}

@@ -67,7 +67,8 @@ func (m *Machine) advanceHorizon(replica *replica) {
 		return
 	}
 	state.roundStartedAt = m.now
-	if state.roundCount++; state.roundCount == reclaimRounds {
+	state.roundCount++
+	if state.roundCount == reclaimRounds {
 		state.horizon, state.candidate = state.candidate, 0
 		batch := &m.lanes[LaneBulk].next
 		batch.Reclaims = append(batch.Reclaims, Reclaim{replica.slot.shard(), time.UnixMilli(state.horizon)})

@@ -168,7 +168,8 @@ func DecodeRuns(runs []Run, data []byte) ([]Run, error) {
 	reader := codec.NewReader(data)
 	for reader.Len() > 0 {
 		var run Run
-		if run.read(reader); run.count == 0 || !run.isWellFormed() {
+		run.read(reader)
+		if run.count == 0 || !run.isWellFormed() {
 			reader.Failf("run of shard %d does not hold its %d entries", run.Shard(), run.count)
 		}
 		runs = append(runs, run)
@@ -191,7 +192,8 @@ func (r *Run) appendItem(buffer []byte, lastOrigin *stream.Origin) []byte {
 func (r *Run) readEntry(reader *codec.Reader) {
 	unread := *reader
 	reader.Raw(entryHeaderSize + timestampSize)
-	if reader.Bytes(); reader.Err() != nil {
+	reader.Bytes()
+	if reader.Err() != nil {
 		return
 	}
 	encoded := unread.Raw(unread.Len() - reader.Len())

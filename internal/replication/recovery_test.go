@@ -9,7 +9,8 @@ import (
 func TestNodeIsUnsynchronizedWhileItDropsAStoreWithoutALog(t *testing.T) {
 	machine := newTestMachine("a")
 	machine.RecoverApplied(0, stream.Vector{{Origin: 7, Sequence: 3}})
-	if machine.Configure(twoNodeMap, 0); !machine.replicas[0].isDropping {
+	machine.Configure(twoNodeMap, 0)
+	if !machine.replicas[0].isDropping {
 		t.Fatal("the replica keeps data that no log record describes")
 	}
 	if !machine.Progress().Unsynchronized {

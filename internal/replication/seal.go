@@ -13,9 +13,9 @@ const maxReadyLag = StaleAfter - 1500*time.Millisecond
 
 // sealState tracks one retired pair of which the replica is a member.
 type sealState struct {
-	retired   shardmap.RetiredPair
-	isVouched bool          // Whether the replica vouched for the pair when target was taken.
-	target    stream.Vector // What the replica had committed after it stopped confirming for the pair.
+	retired        shardmap.RetiredPair
+	isSynchronized bool          // Whether the replica vouched for the pair when target was taken.
+	target         stream.Vector // What the replica had committed after it stopped confirming for the pair.
 	// replicatedAt is when two active full replicas were first seen to hold target, or 0.
 	replicatedAt time.Duration
 	isSealed     bool
@@ -44,9 +44,9 @@ func (r *replica) restartSealChecks() {
 func (m *Machine) advanceSeals(replica *replica) {
 	for index := range replica.seals {
 		seal := &replica.seals[index]
-		isVouched := slices.ContainsFunc(replica.pairs, func(p pairState) bool { return p.pair == seal.retired.Pair && p.isVouched })
-		if isVouched != seal.isVouched {
-			*seal = sealState{retired: seal.retired, isVouched: isVouched, target: replica.getCommitted()}
+		isSynchronized := slices.ContainsFunc(replica.pairs, func(p pairState) bool { return p.pair == seal.retired.Pair && p.isSynchronized })
+		if isSynchronized != seal.isSynchronized {
+			*seal = sealState{retired: seal.retired, isSynchronized: isSynchronized, target: replica.getCommitted()}
 		}
 		switch {
 		case seal.isSealed:
@@ -96,16 +96,16 @@ func (m *Machine) Progress() shardmap.Progress {
 		}
 		progress.Unsynchronized = progress.Unsynchronized || m.isAwaitingRecreation(replica)
 		for _, pair := range replica.pairs {
-			progress.Unsynchronized = progress.Unsynchronized || pair.partner != nil && !pair.isVouched
+			progress.Unsynchronized = progress.Unsynchronized || pair.partner != nil && !pair.isSynchronized
 			partner, _ := pair.pair.FindPartner(m.options.Self)
-			isUnvouched := !replica.isDropping && !pair.isVouched && pair.pair.Contains(m.getMember(replica))
-			if isUnvouched && !slices.Contains(progress.UnvouchedPartners, partner) {
-				progress.UnvouchedPartners = append(progress.UnvouchedPartners, partner)
+			isUnsynchronized := !replica.isDropping && !pair.isSynchronized && pair.pair.Contains(m.getMember(replica))
+			if isUnsynchronized && !slices.Contains(progress.UnsynchronizedPartners, partner) {
+				progress.UnsynchronizedPartners = append(progress.UnsynchronizedPartners, partner)
 			}
 		}
 		for _, seal := range replica.seals {
 			if seal.isSealed {
-				progress.Seals = append(progress.Seals, shardmap.Seal{Shard: id, Retired: seal.retired, IsVouched: seal.isVouched})
+				progress.Seals = append(progress.Seals, shardmap.Seal{Shard: id, Retired: seal.retired, IsSynchronized: seal.isSynchronized})
 			}
 		}
 	}

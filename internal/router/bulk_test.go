@@ -37,7 +37,8 @@ func TestBulkQueriesWaitForEachOtherOnlyAfterShortReads(t *testing.T) {
 				queries.Go(func() {
 					caller := Caller{Task: (*eventloop.Loop)(nil).NewTask(), ReceivedAt: time.Now()}
 					release, err := limiter.admitQuery(testCase.hitCount, testCase.deadline, caller)
-					if waits[index] = refused; err == nil {
+					waits[index] = refused
+					if err == nil {
 						waits[index] = time.Since(caller.ReceivedAt)
 						time.Sleep(testCase.runTime)
 						release()

@@ -88,7 +88,8 @@ func (r *Router) addDigests(list api.ShardList) {
 			var reply storageapi.DigestReply
 			err := errors.Join(encodeErr, r.callJSON(shardmap.NodeID(node), storageapi.MethodDigest, body, digestTimeout, &reply))
 			for id, replica := range replicas {
-				if replica.Digest = reply.Digests[id]; err != nil {
+				replica.Digest = reply.Digests[id]
+				if err != nil {
 					replica.Digest, replica.Error = "", err.Error()
 				} else if replica.Digest == "" {
 					replica.Error = fmt.Sprintf("node %s is catching up on shard %d", node, id)

@@ -55,7 +55,8 @@ func (r *Router) AdmitWrite(bodyBytes int, caller Caller) *api.Error {
 }
 
 func (r *Router) passPacer(bodyBytes int, caller Caller) (isAdmitted bool) {
-	if isAdmitted = r.CountWaitingWrites() == 0 && r.tracker.WritePacer.Admit(bodyBytes, time.Now()) == 0; !isAdmitted {
+	isAdmitted = r.CountWaitingWrites() == 0 && r.tracker.WritePacer.Admit(bodyBytes, time.Now()) == 0
+	if !isAdmitted {
 		r.waitingWriteCount.Add(1)
 		defer r.waitingWriteCount.Add(-1)
 		caller.Task.RunBlocking(func() { isAdmitted = r.waitForPacer(bodyBytes, caller.ReceivedAt) })

@@ -75,7 +75,8 @@ func (n *node) startHTTP(context.Context) error {
 		}
 	}()
 	n.addCloser(func() error {
-		if server.BeginDrain(); n.router != nil {
+		server.BeginDrain()
+		if n.router != nil {
 			time.Sleep(drainTime)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)

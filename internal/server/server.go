@@ -88,7 +88,8 @@ func newLogger(settings config.Node) *slog.Logger {
 func (n *node) addCloser(closePart func() error) { n.closers = append(n.closers, closePart) }
 
 func (n *node) loadCredentials(context.Context) (err error) {
-	if n.credentials, err = security.LoadCredentials(n.config.Security, n.config.Self.ID); err != nil || n.credentials.PeerTLS == nil {
+	n.credentials, err = security.LoadCredentials(n.config.Security, n.config.Self.ID)
+	if err != nil || n.credentials.PeerTLS == nil {
 		return err
 	}
 	promauto.With(n.registry).NewGauge(prometheus.GaugeOpts{
@@ -132,7 +133,8 @@ func (n *node) startStorageLoop(context.Context) (err error) {
 
 // startMeta connects the node to its peers and follows the cluster's metadata.
 func (n *node) startMeta(context.Context) (err error) {
-	if n.faults, err = fault.Open(n.config.FaultDirectory, n.config.Self); err != nil {
+	n.faults, err = fault.Open(n.config.FaultDirectory, n.config.Self)
+	if err != nil {
 		return err
 	}
 	cache, err := meta.OpenCache(meta.CacheOptions{

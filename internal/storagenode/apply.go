@@ -100,7 +100,8 @@ func distributeRuns(runs []replication.Run, workers []applyWorker) {
 func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pacer *pacer) (err error) {
 	w.pacer, w.sliceStart = pacer, time.Now()
 	for len(runs) > 0 && err == nil {
-		if runs = w.fillSlice(runs); len(w.entries) > 0 {
+		runs = w.fillSlice(runs)
+		if len(w.entries) > 0 {
 			err = store.Apply(w.entries)
 			w.endSlice()
 		} else {
@@ -115,7 +116,8 @@ func (w *applyWorker) endSlice() {
 	if w.pacer == nil || len(w.entries) == 0 && time.Since(w.sliceStart) < minPackSlice {
 		return
 	}
-	if w.pause += w.pacer.computePause(len(w.entries), time.Since(w.sliceStart)); w.pause >= minPause {
+	w.pause += w.pacer.computePause(len(w.entries), time.Since(w.sliceStart))
+	if w.pause >= minPause {
 		time.Sleep(w.pause)
 		w.pause = 0
 	} else if start := time.Now(); !start.Before(w.nextYield) {
@@ -131,7 +133,8 @@ func (w *applyWorker) endSlice() {
 func (w *applyWorker) fillSlice(runs []replication.Run) []replication.Run {
 	w.entries = w.entries[:0]
 	for len(runs) > 0 && !runs[0].IsPacked() && len(w.entries) < sliceLength {
-		if w.entries = append(w.entries, runs[0].Pop()); runs[0].Len() == 0 {
+		w.entries = append(w.entries, runs[0].Pop())
+		if runs[0].Len() == 0 {
 			runs = runs[1:]
 		}
 	}

@@ -142,7 +142,8 @@ func (n *Node) handleFetch(request *transport.Request) { n.serveInBackground(req
 func (n *Node) serveFetch(request *transport.Request) error {
 	var plan *replication.ReadPlan
 	err := errClosed
-	if n.update(func(time.Duration) { plan, err = n.machine.PlanRead(request.From, request.Body) }); err != nil {
+	n.update(func(time.Duration) { plan, err = n.machine.PlanRead(request.From, request.Body) })
+	if err != nil {
 		return err
 	}
 	buffers := fetchBufferPool.Get()

@@ -37,7 +37,8 @@ func (n *Node) runSalvage(salvage *replication.Salvage) {
 func (n *Node) handleHandoff(request *transport.Request) {
 	var reply []byte
 	err := errClosed
-	if n.update(func(time.Duration) { reply, err = n.machine.ReceiveHandoff(request.From, request.Body) }); err != nil {
+	n.update(func(time.Duration) { reply, err = n.machine.ReceiveHandoff(request.From, request.Body) })
+	if err != nil {
 		request.ReplyError(err)
 		return
 	}

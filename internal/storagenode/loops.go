@@ -70,7 +70,8 @@ func (n *Node) runTruncations() {
 func (n *Node) runCheckpoints() {
 	for waitFor(n, time.After(checkpointInterval/2+rand.N(checkpointInterval))) {
 		isNeeded := false
-		if n.update(func(time.Duration) { isNeeded = n.machine.BeginCheckpoint() }); !isNeeded {
+		n.update(func(time.Duration) { isNeeded = n.machine.BeginCheckpoint() })
+		if !isNeeded {
 			continue
 		}
 		if _, err := n.store.CheckpointThrottled(n.ctx); err != nil {

@@ -67,7 +67,8 @@ type mergeProgress struct {
 }
 
 func (m *mergeProgress) advanceInterval(hasMerged bool, countBacklog func() uint64) {
-	if m.intervalCount++; hasMerged {
+	m.intervalCount++
+	if hasMerged {
 		m.backlog, m.stalledCount = countBacklog(), 0
 		m.peakBacklog = max(m.peakBacklog, m.backlog)
 	} else if m.stalledCount++; m.stalledCount > targetIntervals/10 || m.backlog == 0 {
@@ -118,7 +119,8 @@ func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
 func (p *pacer) computePause(entryCount int, busyTime time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.hasMerged = true; p.credit > 0 && entryCount > 0 {
+	p.hasMerged = true
+	if p.credit > 0 && entryCount > 0 {
 		p.credit -= entryCount
 		return 0
 	}

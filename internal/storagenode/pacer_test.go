@@ -79,7 +79,8 @@ func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
 		if delay := time.Duration(pacer.extraDelay.Load()); pacer.getWorkerCount() != testCase.workerCount || delay < testCase.minDelay || delay > testCase.maxDelay {
 			t.Errorf("%+v: workers = %d and extra delay = %v", testCase, pacer.getWorkerCount(), delay)
 		}
-		if pacer.endInterval(0, nil); pacer.getWorkerCount() != maxApplyWorkers {
+		pacer.endInterval(0, nil)
+		if pacer.getWorkerCount() != maxApplyWorkers {
 			t.Errorf("%d workers without queries, expected %d", pacer.getWorkerCount(), maxApplyWorkers)
 		}
 	}

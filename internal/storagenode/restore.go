@@ -18,7 +18,8 @@ func (n *Node) RestoreShard(id shard.ID, source io.Reader) error {
 		return err
 	}
 	snapshot := &replication.Snapshot{Shard: id, Data: file}
-	if err = os.Remove(file.Name()); err == nil {
+	err = os.Remove(file.Name())
+	if err == nil {
 		snapshot.Vector, err = n.store.AdaptSnapshot(id, source, file)
 	}
 	if err == nil {
@@ -28,7 +29,8 @@ func (n *Node) RestoreShard(id shard.ID, source io.Reader) error {
 		err = replication.ErrShardNotEmpty
 	} else if err == nil && !applied.Covers(snapshot.Vector) {
 		err = errClosed
-		if n.update(func(now time.Duration) { err = n.machine.Restore(now, snapshot) }); err == nil {
+		n.update(func(now time.Duration) { err = n.machine.Restore(now, snapshot) })
+		if err == nil {
 			return nil // The machine owns the file.
 		}
 	}

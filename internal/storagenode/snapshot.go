@@ -41,7 +41,8 @@ func (n *Node) runDownload(snapshot *replication.Snapshot) {
 	// The file has no name, so neither a crash nor a discarded snapshot leaves it behind.
 	file, err := os.CreateTemp(n.options.Directory, "snapshot-")
 	if err == nil {
-		if err = errors.Join(os.Remove(file.Name()), n.downloadSnapshot(snapshot, file)); err != nil {
+		err = errors.Join(os.Remove(file.Name()), n.downloadSnapshot(snapshot, file))
+		if err != nil {
 			file.Close()
 		}
 	}
@@ -57,7 +58,8 @@ func (n *Node) runDownload(snapshot *replication.Snapshot) {
 }
 
 func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (err error) {
-	if snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, file); err == nil {
+	snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, file)
+	if err == nil {
 		_, err = file.Seek(0, io.SeekStart)
 	}
 	return err
@@ -68,7 +70,8 @@ func DownloadSnapshot(ctx context.Context, network *transport.Transport, from sh
 	for request := (chunkRequest{rand.Uint64(), id, true}); ; request.isFirst = false {
 		callContext, cancel := context.WithTimeout(ctx, snapshotChunkTimeout)
 		reply, err := network.Call(callContext, from, transport.ClassBulk, methodSnapshot, request.encode())
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return nil, err
 		}
 		reader := codec.NewReader(reply)

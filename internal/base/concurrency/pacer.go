@@ -17,14 +17,16 @@ type Pacer struct {
 
 // Advance records steps of a few nanoseconds each.
 func (p *Pacer) Advance(steps int) {
-	if p.steps += steps; p.steps >= stepsPerReading {
+	p.steps += steps
+	if p.steps >= stepsPerReading {
 		p.yieldIfDue()
 	}
 }
 
 //go:noinline
 func (p *Pacer) yieldIfDue() {
-	if p.steps = 0; !p.sliceStart.IsZero() {
+	p.steps = 0
+	if !p.sliceStart.IsZero() {
 		if time.Since(p.sliceStart) < yieldInterval {
 			return
 		}

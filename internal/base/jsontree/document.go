@@ -36,7 +36,8 @@ type Document struct {
 // Values alias text and are valid until the next call.
 func (d *Document) Parse(text []byte, maxDepth int) (Value, error) {
 	d.text, d.nodes = bytes.TrimPrefix(text, []byte("\ufeff")), d.nodes[:0]
-	if d.mayHaveEscapes = !d.scanText(maxDepth); d.mayHaveEscapes {
+	d.mayHaveEscapes = !d.scanText(maxDepth)
+	if d.mayHaveEscapes {
 		if err := d.tokenizeText(maxDepth); err != nil {
 			return Value{}, err
 		}
@@ -61,7 +62,8 @@ func (d *Document) tokenizeText(maxDepth int) error {
 		if len(d.open) > maxDepth {
 			return fmt.Errorf("%w of %d at byte %d", ErrTooDeep, maxDepth, offset)
 		}
-		if offset = end; len(d.open) > 0 {
+		offset = end
+		if len(d.open) > 0 {
 			continue
 		}
 		if rest := bytes.TrimLeft(text[end:], " \t\r\n"); len(rest) > 0 {

@@ -53,11 +53,13 @@ func (d *Document) scanContainer(start, remainingDepth int) int {
 			offset = skipSpace(text, offset+1)
 		}
 		if closer == '}' {
-			if offset = d.scanKey(offset, index); offset == 0 || count == maxScannedMembers {
+			offset = d.scanKey(offset, index)
+			if offset == 0 || count == maxScannedMembers {
 				return 0
 			}
 		}
-		if offset = d.scanValue(offset, remainingDepth-1); offset == 0 {
+		offset = d.scanValue(offset, remainingDepth-1)
+		if offset == 0 {
 			return 0
 		}
 		offset = skipSpace(text, offset)
@@ -123,7 +125,8 @@ func scanNumber(text []byte, offset int) int {
 		return 0
 	}
 	if getByte(text, offset) == '.' {
-		if offset = scanDigits(text, offset+1); offset == 0 {
+		offset = scanDigits(text, offset+1)
+		if offset == 0 {
 			return 0
 		}
 	}

@@ -33,7 +33,8 @@ func (r *Region) Grow(sizeBytes int) {
 	}
 	for start := len(r.Chunks) * r.ChunkBytes; start < end; start += r.ChunkBytes {
 		chunk := Map(r.ChunkBytes)
-		if r.Chunks = append(r.Chunks, chunk); start+len(chunk) > r.smallEnd {
+		r.Chunks = append(r.Chunks, chunk)
+		if start+len(chunk) > r.smallEnd {
 			AdviseHugePages(chunk[max(r.smallEnd-start, 0):])
 		}
 	}

@@ -16,7 +16,8 @@ func TestSortEqualsStableComparisonSort(t *testing.T) {
 			pairs[index] = Pair{random.Uint64() >> random.IntN(8) & mask, uint32(index)}
 		}
 		expected := slices.SortedStableFunc(slices.Values(pairs), func(a, b Pair) int { return cmp.Compare(a.Key, b.Key) })
-		if sorter.Sort(pairs); !slices.Equal(pairs, expected) {
+		sorter.Sort(pairs)
+		if !slices.Equal(pairs, expected) {
 			t.Fatalf("%d pairs with key mask %x are not in stable order", len(pairs), mask)
 		}
 	}

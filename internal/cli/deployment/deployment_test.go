@@ -82,7 +82,8 @@ func TestGeneratedDeploymentRunsAndEnforcesTokens(t *testing.T) {
 	}
 
 	extended := buildTopology(t, basePort, "a-1", "b-1", "c-1", "a-0")
-	if logPaths = append(logPaths, startNewNodes(t, d, extended)...); len(logPaths) != 4 {
+	logPaths = append(logPaths, startNewNodes(t, d, extended)...)
+	if len(logPaths) != 4 {
 		t.Fatalf("%d nodes were generated, expected 4", len(logPaths))
 	}
 	joiner := newClient(t, d, extended.Nodes[0], security.PermissionRead)

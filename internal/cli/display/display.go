@@ -98,7 +98,8 @@ func truncateCell(text string) string {
 	text = escapeControls(text)
 	width, end := 0, 0
 	for graphemes := uniseg.NewGraphemes(text); graphemes.Next(); {
-		if width += graphemes.Width(); width > maxCellWidth {
+		width += graphemes.Width()
+		if width > maxCellWidth {
 			return text[:end] + "…"
 		}
 		if width < maxCellWidth {

@@ -51,7 +51,8 @@ func listHeaderCandidates(sample []byte, delimiters string) (candidates []header
 func trimCells(record []string) []string {
 	trimmed, length := make([]string, len(record)), 0
 	for index, text := range record {
-		if trimmed[index] = strings.TrimSpace(text); trimmed[index] != "" {
+		trimmed[index] = strings.TrimSpace(text)
+		if trimmed[index] != "" {
 			length = index + 1
 		}
 	}

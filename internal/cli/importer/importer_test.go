@@ -339,7 +339,8 @@ func FuzzReadRows(f *testing.F) {
 			if err == io.EOF {
 				return
 			}
-			if err = errors.Join(err, mapper.bindColumns(input.cells)); err != nil || input.line <= previousLine {
+			err = errors.Join(err, mapper.bindColumns(input.cells))
+			if err != nil || input.line <= previousLine {
 				t.Fatalf("line %d after line %d: %v", input.line, previousLine, err)
 			}
 			previousLine = input.line

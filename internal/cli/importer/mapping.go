@@ -74,7 +74,8 @@ func (m *columnMapper) bindColumns(cells []cell) (err error) {
 	for index := range cells {
 		use, isBound := m.bindings[cells[index].column]
 		if !isBound {
-			if use, err = m.addBinding(cells[index].column); err != nil {
+			use, err = m.addBinding(cells[index].column)
+			if err != nil {
 				return err
 			}
 		}

@@ -58,7 +58,8 @@ func (f Format) parseCell(fieldType string, input cell) (any, error) {
 	case input.kind == cellJSONValue:
 		f.DecimalSeparator = "."
 	}
-	if input.text = strings.TrimSpace(input.text); input.text == "" {
+	input.text = strings.TrimSpace(input.text)
+	if input.text == "" {
 		return nil, nil
 	}
 	switch fieldType {

@@ -32,7 +32,8 @@ func TestCheckStop(t *testing.T) {
 		for _, node := range layout.Nodes {
 			reports[node.ID] = healthy
 		}
-		if delete(reports, testCase.faulty); testCase.report != nil {
+		delete(reports, testCase.faulty)
+		if testCase.report != nil {
 			reports[testCase.faulty] = *testCase.report
 		}
 		node, _ := layout.FindNode(testCase.stopping)

@@ -123,7 +123,8 @@ func (s *Service) runPolls() {
 			leader = s.pollNode(s.ctx, polled).Leader
 		}
 		interval := s.getPollInterval()
-		if successCount++; leader == "" || leader != polled {
+		successCount++
+		if leader == "" || leader != polled {
 			successCount = 0
 		} else if successCount >= stablePollCount {
 			interval = s.getStablePollInterval()

@@ -86,7 +86,8 @@ func (d *driver) run() {
 		case event := <-d.events:
 			event()
 		case <-d.timer.C:
-			if err = d.openVoterIfListed(); d.voter != nil {
+			err = d.openVoterIfListed()
+			if d.voter != nil {
 				d.voter.Tick()
 			}
 			d.scheduleTick()
@@ -94,7 +95,8 @@ func (d *driver) run() {
 			return
 		}
 		for d.voter != nil && err == nil {
-			if err = d.flushVoter(); err == nil && !d.proposeBatch() {
+			err = d.flushVoter()
+			if err == nil && !d.proposeBatch() {
 				break
 			}
 		}
@@ -156,7 +158,8 @@ func (d *driver) discardVoterOnError(err error) {
 // or know of a change of voters that this node does not.
 func (d *driver) handleVoterMessage(request *transport.Request) {
 	d.post(func() {
-		if d.discardVoterOnError(d.openVoter()); d.voter == nil {
+		d.discardVoterOnError(d.openVoter())
+		if d.voter == nil {
 			return
 		}
 		if err := d.voter.Receive(request.From, request.Body); err != nil {

@@ -85,7 +85,8 @@ func CallJSON(ctx context.Context, t *transport.Transport, to shardmap.NodeID, m
 	if err != nil {
 		return fmt.Errorf("encode the request of method %d: %w", method, err)
 	}
-	if body, err = t.Call(ctx, to, transport.ClassControl, method, body); err != nil {
+	body, err = t.Call(ctx, to, transport.ClassControl, method, body)
+	if err != nil {
 		return err
 	}
 	defer transport.Release(body)

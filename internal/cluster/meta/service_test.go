@@ -146,7 +146,8 @@ func TestConcurrentPutsAreSerializedAndReachEveryNode(t *testing.T) {
 		for side, router := range []shardmap.NodeID{"a-router", "b-router"} {
 			puts.Go(func() {
 				name := fmt.Sprint("collection", index)
-				if codes[index][side] = c.putCollection(router, name, new(uint64(0))); c.countHolders(name) != len(c.nodes) {
+				codes[index][side] = c.putCollection(router, name, new(uint64(0)))
+				if c.countHolders(name) != len(c.nodes) {
 					t.Errorf("only %d nodes have %s after its PUT", c.countHolders(name), name)
 				}
 			})
@@ -173,7 +174,8 @@ func TestSplitRefusesMinorityAndElectsLeaderInMajority(t *testing.T) {
 
 	for _, id := range []shardmap.NodeID{leader.ID, minorityRouter} {
 		c.stopNode(id)
-		if c.startNode(id); !c.hasCollection(id, "first") {
+		c.startNode(id)
+		if !c.hasCollection(id, "first") {
 			t.Errorf("%s lost the schema in a restart inside the cut-off region", id)
 		}
 	}
@@ -208,7 +210,8 @@ func TestVotersRecoverFromPowerLossAndFromOtherNodesCaches(t *testing.T) {
 	c := startTestCluster(t)
 	c.stopAll()
 	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("a-voter")))
-	if c.startNode("a-voter"); c.services["a-voter"].Cache().Current() != nil {
+	c.startNode("a-voter")
+	if c.services["a-voter"].Cache().Current() != nil {
 		t.Error("a node with an empty disk assumed a State")
 	}
 	for _, node := range c.nodes[1:] {

@@ -24,8 +24,8 @@ type Progress struct {
 	// Unsynchronized is set while the node does not yet vouch for one of its active pairs.
 	// Stopping that pair's other member would then make the shard stale.
 	Unsynchronized bool `json:"unsynchronized,omitempty"`
-	// UnvouchedPartners holds the other nodes of the pairs, active or not, for which the node does not vouch.
-	UnvouchedPartners []NodeID `json:"unvouched_partners,omitempty"`
+	// UnsynchronizedPartners holds the other nodes of the pairs, active or not, for which the node does not vouch.
+	UnsynchronizedPartners []NodeID `json:"unvouched_partners,omitempty"`
 }
 
 // Seal states that a member of a retired pair has stopped confirming for it,
@@ -33,9 +33,9 @@ type Progress struct {
 type Seal struct {
 	Shard   shard.ID    `json:"shard"`
 	Retired RetiredPair `json:"retired"`
-	// IsVouched is false if the member has restarted and not synchronized with its partner since,
+	// IsSynchronized is false if the member has restarted and not synchronized with its partner since,
 	// so that the partner may hold acknowledged entries that the member's disk has lost.
-	IsVouched bool `json:"is_vouched"`
+	IsSynchronized bool `json:"is_vouched"`
 }
 
 // Begin starts a transition to the placement (full, log), for the map with the given epoch.
@@ -82,7 +82,7 @@ func isSealed(id shard.ID, retired RetiredPair, reports map[NodeID]Progress, lay
 	isLost := func(index int) bool { return layout.IsLostInPair(retired.Pair[index].Node, retired.Pair[1-index].Node) }
 	for index, member := range retired.Pair {
 		for _, seal := range reports[member.Node].Seals {
-			if seal.Shard == id && seal.Retired == retired && (seal.IsVouched || isLost(1-index)) {
+			if seal.Shard == id && seal.Retired == retired && (seal.IsSynchronized || isLost(1-index)) {
 				return true
 			}
 		}

@@ -40,7 +40,7 @@ func TestActivationNeedsTheJoinerAndOneWholePair(t *testing.T) {
 	}
 }
 
-func TestUnvouchedSealCountsOnlyIfThePartnerIsLost(t *testing.T) {
+func TestUnsynchronizedSealCountsOnlyIfThePartnerIsLost(t *testing.T) {
 	replicas, _ := beginReplacement(t).Advance(7, activatingReports, &Map{Epoch: 3})
 	retired := RetiredPair{Pair: Pair{{Node: "a0"}, {Node: "b0"}}, Epoch: 3}
 	dead, lost := Node{ID: "a0", IsDead: true, IsDraining: true}, Node{ID: "a0", IsDead: true, Loss: &AcceptedLoss{}}

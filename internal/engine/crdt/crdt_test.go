@@ -285,7 +285,8 @@ func TestReclaimAndCopiesPreserveDigest(t *testing.T) {
 		applyEntries(t, reclaimed.Clone(), entries...) // Must not affect the original.
 		applyEntries(t, reclaimed, generator.Interleave(entries)...).Reclaim(crdttest.Catalog, generator.Now.Add(-crdttest.MaxAge))
 		var err error
-		if reclaimed, err = DecodeState(reclaimed.Clone().AppendTo(nil)); err != nil {
+		reclaimed, err = DecodeState(reclaimed.Clone().AppendTo(nil))
+		if err != nil {
 			t.Fatal(err)
 		}
 		if actual, expected := reclaimed.Digest(crdttest.Catalog, generator.Now), complete.Digest(crdttest.Catalog, generator.Now); actual != expected {

@@ -73,12 +73,14 @@ func (d *SetDigester) AddSet(entity KeyHash, field schema.FieldID, set Set, ttl 
 		if header&1 == 0 {
 			end += sameStampSize // Those adds are present if this one is, and are encoded as they are hashed.
 		}
-		if element.Removed = header&1 != 0; element.IsPresent(ttl, d.asOf, &d.Validity) {
+		element.Removed = header&1 != 0
+		if element.IsPresent(ttl, d.asOf, &d.Validity) {
 			content = append(binary.AppendUvarint(content, header<<stampFlagCount), set[start:end]...)
 		}
 		set = set[end:]
 	}
-	if d.content = content; len(content) > 0 {
+	d.content = content
+	if len(content) > 0 {
 		d.Sum = d.Sum.Add(entity.hashContent(field, content))
 	}
 	return nil

@@ -95,7 +95,8 @@ func (f *Field) readFrom(reader *codec.Reader, data []byte, previous *Stamp) {
 		f.Stamp = *previous
 	}
 	if header&hasValueFlag != 0 {
-		if f.Value = reader.Bytes(); !f.Value.IsWellFormed() {
+		f.Value = reader.Bytes()
+		if !f.Value.IsWellFormed() {
 			reader.Failf("invalid value for field %d", f.ID)
 		}
 	}

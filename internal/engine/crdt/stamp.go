@@ -163,7 +163,8 @@ func (s *Stamp) decodeWithHeader(data []byte) (header uint64, size int) {
 // readWithHeader is decodeWithHeader for the unread part of data, which reader is reading.
 func (s *Stamp) readWithHeader(reader *codec.Reader, data []byte) uint64 {
 	header, size := s.decodeWithHeader(data[len(data)-reader.Len():])
-	if reader.Raw(size); size == 0 {
+	reader.Raw(size)
+	if size == 0 {
 		reader.Failf("truncated stamp")
 	}
 	return header

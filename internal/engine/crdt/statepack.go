@@ -17,7 +17,8 @@ func SkipApplied(applied stream.Vector, sources []pack.Pack) (remaining []pack.P
 		if _, err := CheckSequence(applied, &stream.Entry{Shard: source.Shard, Origin: source.Origin, Sequence: source.After + 1}); err != nil {
 			return nil, err
 		}
-		if source.After = applied.Get(source.Origin); source.After < source.Through {
+		source.After = applied.Get(source.Origin)
+		if source.After < source.Through {
 			remaining = append(remaining, source)
 			applied.Advance(source.Origin, source.Through)
 		}
@@ -27,7 +28,8 @@ func SkipApplied(applied stream.Vector, sources []pack.Pack) (remaining []pack.P
 
 // ApplyPacks has the effect of Apply on each entry of packs of one stream.
 func (s *State) ApplyPacks(sources ...pack.Pack) (err error) {
-	if sources, err = SkipApplied(s.applied, sources); len(sources) == 0 {
+	sources, err = SkipApplied(s.applied, sources)
+	if len(sources) == 0 {
 		return err
 	}
 	var coalescer pack.Coalescer

@@ -129,7 +129,8 @@ func (b *Batch) findSlot(key record) *uint32 {
 		if slot := &b.slots[index]; *slot == 0 || b.members[*slot-1].record == key {
 			return slot
 		}
-		if index++; index == len(b.slots) {
+		index++
+		if index == len(b.slots) {
 			index = 0
 		}
 	}

@@ -79,7 +79,8 @@ func (s *recordSet) findSlot(key record) *record {
 		if slot := &s.slots[index]; slot.high == 0 || *slot == key {
 			return slot
 		}
-		if index++; index == len(s.slots) {
+		index++
+		if index == len(s.slots) {
 			index = 0
 		}
 	}

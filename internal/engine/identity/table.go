@@ -169,7 +169,8 @@ func (t *Table) insertRecord(bucket Bucket, key record) (isNew bool, err error) 
 		return false, nil
 	}
 	if cached.records == nil {
-		if cached.records = t.active[bucket]; cached.records == nil {
+		cached.records = t.active[bucket]
+		if cached.records == nil {
 			cached.records = make([]byte, 0, t.predictRunSize(bucket))
 		}
 	}
@@ -280,7 +281,8 @@ func (t *Table) ActiveRuns() []Run {
 // Freeze returns ActiveRuns for the caller to store, and the storedEnd that holds once it has.
 // The table keeps the runs until ReleaseFrozen, which must precede the next Freeze.
 func (t *Table) Freeze() (runs []Run, storedEnd Bucket) {
-	if runs = t.ActiveRuns(); len(runs) > 0 {
+	runs = t.ActiveRuns()
+	if len(runs) > 0 {
 		t.storedEnd = max(t.storedEnd, runs[len(runs)-1].Bucket+1)
 	}
 	t.frozen, t.active = t.active, map[Bucket][]byte{}

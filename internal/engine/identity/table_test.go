@@ -57,7 +57,8 @@ func TestTableMatchesMap(t *testing.T) {
 			var duplicates, expectedDuplicates []uint32
 			for tag := range random.Uint32N(100) {
 				identity := drawIdentity()
-				if batch.Add(identity, tag); expected[identity] {
+				batch.Add(identity, tag)
+				if expected[identity] {
 					expectedDuplicates = append(expectedDuplicates, tag)
 				}
 				expected[identity] = true
@@ -67,7 +68,8 @@ func TestTableMatchesMap(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if slices.Sort(duplicates); !slices.Equal(duplicates, expectedDuplicates) {
+			slices.Sort(duplicates)
+			if !slices.Equal(duplicates, expectedDuplicates) {
 				t.Fatalf("seed %d: duplicates of a batch = %v, expected %v", seed, duplicates, expectedDuplicates)
 			}
 		}
@@ -85,7 +87,8 @@ func TestTableMatchesMap(t *testing.T) {
 			disk.storeRuns(runs)
 			table.ReleaseFrozen()
 		}
-		if table.DropBefore(math.MaxUint64); budget.UsedBytes() != 0 {
+		table.DropBefore(math.MaxUint64)
+		if budget.UsedBytes() != 0 {
 			t.Fatalf("seed %d: an empty table uses %d bytes of its budget", seed, budget.UsedBytes())
 		}
 	}

@@ -234,7 +234,8 @@ func (m *queryMeter) runQuery(node *benchmarkNode, next *nodeQuery) {
 		m.lists = append(m.lists, m.received[len(m.received)-len(list):])
 	}
 	m.scope.ViewerLists = m.lists
-	if m.hits.Reset(); err == nil {
+	m.hits.Reset()
+	if err == nil {
 		m.cpuTime += measureCPU(func() { err = node.index.Search(&m.plan, &m.scope, &m.hits) })
 	}
 	if err != nil {

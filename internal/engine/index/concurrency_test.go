@@ -47,14 +47,16 @@ func (c *movingCollection) runWriter(writer, writeCount int) {
 			c.replaceEntity(id, number, views+amount, fmt.Sprint(step))
 		case 1: // A transient entity at the top, which changes its slot.
 			transient := movingEntityCount + number%20
-			if c.index.Remove(fmt.Append(nil, transient)); random.IntN(2) == 0 {
+			c.index.Remove(fmt.Append(nil, transient))
+			if random.IntN(2) == 0 {
 				c.replaceEntity(fmt.Sprint(transient), transient, 1<<50+int64(step), "")
 			}
 			continue
 		default:
 			c.index.AddToCounters([]byte(id), []Delta{{c.views, amount}, {c.hides, amount}})
 		}
-		if c.acknowledgedViews[number].Add(amount); step%256 == 0 {
+		c.acknowledgedViews[number].Add(amount)
+		if step%256 == 0 {
 			runtime.Gosched()
 		}
 	}

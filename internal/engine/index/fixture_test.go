@@ -29,7 +29,8 @@ func newFixture(t testing.TB, definition api.Schema, options Options) *fixture {
 	f.evolveCatalog(definition)
 	options.ScratchDirectory, options.Secret = t.TempDir(), testSecret
 	var err error
-	if f.index, err = New(f.collection, options); err != nil {
+	f.index, err = New(f.collection, options)
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { f.index.Close() })
@@ -38,7 +39,8 @@ func newFixture(t testing.TB, definition api.Schema, options Options) *fixture {
 
 func (f *fixture) evolveCatalog(definition api.Schema) {
 	var err error
-	if f.catalog, err = f.catalog.Evolve("items", definition, nil); err != nil {
+	f.catalog, err = f.catalog.Evolve("items", definition, nil)
+	if err != nil {
 		f.Fatal(err)
 	}
 	f.collection = f.catalog.Collections[0]

@@ -86,7 +86,8 @@ func TestChangedProfileIsIndexedWhileThePreviousOneServes(t *testing.T) {
 	defer f.index.mutex.Unlock()
 	for _, isUsed := range []bool{true, false} {
 		for range 2 * profileRetention / maintenanceInterval {
-			if f.index.removeUnusedProfiles(); isUsed {
+			f.index.removeUnusedProfiles()
+			if isUsed {
 				f.index.findRanking(current.Previous)
 			}
 		}

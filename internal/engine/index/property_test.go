@@ -56,7 +56,8 @@ func (g *generator) drawID() string {
 func (g *generator) drawText(wordCount, runLength int) string {
 	words := make([]string, wordCount)
 	for index := range words {
-		if words[index] = fmt.Sprint("w", g.drawSkewed(400)); g.IntN(6) == 0 {
+		words[index] = fmt.Sprint("w", g.drawSkewed(400))
+		if g.IntN(6) == 0 {
 			words[index] = ""
 			for range 1 + g.IntN(runLength) {
 				words[index] += string(rune('一' + g.drawSkewed(8)))
@@ -149,7 +150,8 @@ func (g *generator) drawCondition(operator query.Operator, scope *query.Scope) q
 func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 	plan, scope := &query.Plan{}, g.newScope(pick(g.Rand, 1, 3, 10, 50, 300))
 	if len(g.collection.Profiles) > 0 {
-		if plan.Profile = pick(g.Rand, g.collection.Profiles...); plan.Profile.Previous != nil && g.IntN(2) == 0 {
+		plan.Profile = pick(g.Rand, g.collection.Profiles...)
+		if plan.Profile.Previous != nil && g.IntN(2) == 0 {
 			plan.Profile = *plan.Profile.Previous
 		}
 	}
@@ -162,7 +164,8 @@ func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 		plan.Filters = append(plan.Filters, g.drawCondition(pick(g.Rand, query.OperatorIn, query.OperatorNotIn, query.OperatorRange), scope))
 	}
 	plan.Text = []byte(g.drawText(pick(g.Rand, 0, 0, 0, 0, 1, 2, 2, 3), 4))
-	if plan.HasIDs = g.IntN(20) == 0; plan.HasIDs {
+	plan.HasIDs = g.IntN(20) == 0
+	if plan.HasIDs {
 		for number := range g.IntN(150) {
 			plan.IDs = append(plan.IDs, fmt.Append(nil, "v", number))
 		}

@@ -88,13 +88,15 @@ func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
 }
 
 func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
-	if d.target, d.err = (entityReference{}), nil; len(payload) == 0 {
+	d.target, d.err = (entityReference{}), nil
+	if len(payload) == 0 {
 		return
 	}
 	if d.key == nil || cap(d.op.Changes) > max(len(payload), windowSize) { // That releases the memory of a much larger op.
 		d.op.Changes, d.key = d.changeMemory[:], d.keyMemory[:]
 	}
-	if d.err = d.op.Decode(payload); d.err == nil {
+	d.err = d.op.Decode(payload)
+	if d.err == nil {
 		d.resolveTarget(s)
 	}
 }

@@ -159,7 +159,8 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 	entity := &s.scratch.entity
 	entity.Reset()
 	if exists {
-		if entity, err = s.readEntity(target.key); err != nil {
+		entity, err = s.readEntity(target.key)
+		if err != nil {
 			return err
 		}
 	}

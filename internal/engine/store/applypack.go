@@ -49,7 +49,8 @@ func (s *Store) ApplyPacks(sources []pack.Pack, yield func()) error {
 	defer s.packGate.RUnlock()
 	state.packMutex.Lock()
 	defer state.packMutex.Unlock()
-	if sources, err = crdt.SkipApplied(s.Applied(state.id), sources); len(sources) == 0 {
+	sources, err = crdt.SkipApplied(s.Applied(state.id), sources)
+	if len(sources) == 0 {
 		return err
 	}
 	applier := packApplierPool.Get()
@@ -68,7 +69,8 @@ func (a *packApplier) applyPacks(state *shardState, sources []pack.Pack, yield f
 		yield()
 	}
 	for count, hasMore := 0, true; hasMore && err == nil; {
-		if count, hasMore, err = a.decodeOps(state.store); err == nil {
+		count, hasMore, err = a.decodeOps(state.store)
+		if err == nil {
 			err = a.applyOps(state, sources, count, hasMore)
 		}
 		yield()
@@ -98,10 +100,12 @@ func (a *packApplier) insertIdentities(state *shardState) (isDone bool, err erro
 func (a *packApplier) decodeOps(s *Store) (count int, hasMore bool, err error) {
 	for changeCount := 0; count < windowSize && changeCount < maxSliceChanges; count++ {
 		decoded := &a.decoded[count]
-		if a.timestamps[count], hasMore, err = a.coalescer.NextOp(&decoded.op); !hasMore {
+		a.timestamps[count], hasMore, err = a.coalescer.NextOp(&decoded.op)
+		if !hasMore {
 			break
 		}
-		if decoded.resolveTarget(s); decoded.err != nil {
+		decoded.resolveTarget(s)
+		if decoded.err != nil {
 			return 0, false, decoded.err
 		}
 		changeCount += len(decoded.op.Changes)

@@ -32,7 +32,8 @@ func TestConcurrentPacksAndEntriesMatchModel(t *testing.T) {
 			}
 			err := errors.Join(writers.Wait(), h.compareStore())
 			h.runRandomEvent(snapshots)
-			if err = errors.Join(err, h.replayAndCompare()); err != nil {
+			err = errors.Join(err, h.replayAndCompare())
+			if err != nil {
 				t.Fatalf("seed %d, step %d: %v", seed, step, err)
 			}
 		}

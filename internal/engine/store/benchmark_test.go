@@ -33,7 +33,8 @@ func waitForCompactions(b *testing.B, s *Store) {
 	_, err := s.Checkpoint()
 	assertion.RequireNoError(b, err)
 	for idleCount := 0; idleCount < 3; idleCount++ {
-		if time.Sleep(100 * time.Millisecond); s.database.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(100 * time.Millisecond)
+		if s.database.Metrics().Compact.NumInProgress > 0 {
 			idleCount = 0
 		}
 	}
@@ -97,7 +98,8 @@ func BenchmarkNode(b *testing.B) {
 		random, fields := log.NewRandom(0), []schema.FieldID{0, 1, 2}
 		var lists []query.KeyList
 		for range count {
-			if lists, err = s.ReadLists(viewerCollection, viewers[random.Uint32N(uint32(len(viewers)))], fields, lists[:0], func() {}); err != nil {
+			lists, err = s.ReadLists(viewerCollection, viewers[random.Uint32N(uint32(len(viewers)))], fields, lists[:0], func() {})
+			if err != nil {
 				b.Fatal(err)
 			}
 		}

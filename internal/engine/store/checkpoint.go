@@ -213,7 +213,8 @@ func (f *frozenChanges) writeEntities(writer *tableWriter) (err error) {
 	var entity crdt.Entity
 	var key, value []byte
 	for record := range f.entities.SortedRecords() {
-		if value, err = f.appendEntity(value[:0], record, &entity); err != nil {
+		value, err = f.appendEntity(value[:0], record, &entity)
+		if err != nil {
 			return err
 		}
 		key = keyspaceEntity.appendKey(key[:0], f.shard, f.entities.Key(record))

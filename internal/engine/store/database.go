@@ -77,7 +77,8 @@ func (s *Store) openDatabase() (err error) {
 		return err
 	}
 	s.databaseConfig = s.newDatabaseConfig()
-	if s.databaseConfig.Lock, err = pebble.LockDirectory(directory, disk); err != nil {
+	s.databaseConfig.Lock, err = pebble.LockDirectory(directory, disk)
+	if err != nil {
 		return fmt.Errorf("lock the directory: %w", err)
 	}
 	if err := s.openLockedDatabase(directory); err != nil {
@@ -133,7 +134,8 @@ func (s *Store) drainIterator(iterator *pebble.Iterator, visit recordVisitor) (e
 	var pacer yieldPacer
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 		value, valueErr := iterator.ValueAndErr()
-		if err = errors.Join(s.recordFailure(valueErr), s.Err()); err == nil {
+		err = errors.Join(s.recordFailure(valueErr), s.Err())
+		if err == nil {
 			err = visit(iterator.Key(), value)
 		}
 		pacer.countRecord(len(value))
@@ -150,7 +152,8 @@ type yieldPacer struct{ cost int }
 
 func (p *yieldPacer) countRecord(sizeBytes int) {
 	const recordCost, costPerYield = 128, 96 << 10
-	if p.cost += recordCost + sizeBytes; p.cost >= costPerYield {
+	p.cost += recordCost + sizeBytes
+	if p.cost >= costPerYield {
 		p.cost = 0
 		concurrency.Yield()
 	}

@@ -59,7 +59,8 @@ type manifestFile struct {
 func (f manifestFile) Write(data []byte) (written int, err error) {
 	for attempt := 0; ; attempt++ {
 		count, err := f.File.Write(data[written:])
-		if written += count; !errors.Is(delayIfDiskFull(err), syscall.ENOSPC) || f.store.backgroundContext.Err() != nil {
+		written += count
+		if !errors.Is(delayIfDiskFull(err), syscall.ENOSPC) || f.store.backgroundContext.Err() != nil {
 			return written, err
 		}
 		if attempt == 0 {
@@ -107,7 +108,8 @@ func (s *Store) checkFreeSpace() error {
 	path := s.joinPath(stagingDirectory, "reserve")
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = file.Preallocate(0, openReserveBytes); !errors.Is(err, syscall.ENOSPC) {
+		err = file.Preallocate(0, openReserveBytes)
+		if !errors.Is(err, syscall.ENOSPC) {
 			_, err = file.Write(make([]byte, 4096)) // Not every file system can preallocate.
 		}
 		err = errors.Join(err, file.Close(), s.options.FS.Remove(path))

@@ -195,7 +195,8 @@ func (h *harness) compareRecordWithIndex(collection schema.CollectionID, id []by
 	}
 	var indexed index.Values
 	var stored []schema.Value
-	if target.index.ReadValues(id, &indexed); entity.IsVisible() {
+	target.index.ReadValues(id, &indexed)
+	if entity.IsVisible() {
 		stored = new(entityIndexer).collectValues(target.collection, entity)
 	}
 	if !slices.EqualFunc(stored, indexed.ByField, func(a, b schema.Value) bool { return bytes.Equal(a, b) }) {

@@ -57,7 +57,8 @@ func appendIdentityKey(buffer []byte, id shard.ID, bucket identity.Bucket) []byt
 func (c *collections) parseEntitySuffix(suffix []byte) (target collection, id []byte, err error) {
 	reader := codec.NewReader(suffix)
 	collectionID, id := crdt.ReadKey(reader)
-	if target, err = c.findCollection(collectionID); err != nil {
+	target, err = c.findCollection(collectionID)
+	if err != nil {
 		reader.Failf("key %x: %v", suffix, err)
 	}
 	return target, id, reader.Finish()

@@ -58,7 +58,8 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 		if err := load.readSummaries(memory, now); err != nil {
 			return lists, s.recordFailure(err)
 		}
-		if lists, isCached = s.lists.Lookup(entity, fields, now, lists); isCached {
+		lists, isCached = s.lists.Lookup(entity, fields, now, lists)
+		if isCached {
 			return lists, nil
 		}
 	}

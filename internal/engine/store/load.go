@@ -60,7 +60,8 @@ func (s *shardState) loadStoredState(workerCount int) error {
 		return err
 	}
 	digest, err := s.loadEntities(workerCount)
-	if s.latestFrozenWrite = s.latestLoadedWrite; err == nil {
+	s.latestFrozenWrite = s.latestLoadedWrite
+	if err == nil {
 		err = verifyEntityDigest(s.id, digest, saved.entityDigest)
 	}
 	if err != nil {
@@ -80,7 +81,8 @@ type entityDecoder struct {
 
 func (d *entityDecoder) decodeRecord(suffix, value []byte) (target entityReference, err error) {
 	target.key, target.hash = suffix, crdt.HashKey(suffix)
-	if target.collection, target.id, err = d.collections.parseEntitySuffix(suffix); err != nil {
+	target.collection, target.id, err = d.collections.parseEntitySuffix(suffix)
+	if err != nil {
 		return target, err
 	}
 	if err := d.entity.Decode(value); err != nil {

@@ -37,7 +37,8 @@ func (s *shardState) loadEntities(workerCount int) (crdt.Int128, error) {
 	loader, batch := &entityLoader{shard: s}, loadBatchPool.Get().(*loadBatch)
 	startBatch := func(full *loadBatch) { workers.Go(func() error { return loader.indexBatch(full) }) }
 	err := s.store.scanRecords(s.stored, keyspaceEntity.computeBounds(s.id), func(key, value []byte) error {
-		if batch.records = codec.AppendBytes(codec.AppendBytes(batch.records, key[keyPrefixSize:]), value); len(batch.records) >= loadBatchBytes {
+		batch.records = codec.AppendBytes(codec.AppendBytes(batch.records, key[keyPrefixSize:]), value)
+		if len(batch.records) >= loadBatchBytes {
 			startBatch(batch)
 			batch = loadBatchPool.Get().(*loadBatch)
 		}

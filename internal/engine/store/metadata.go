@@ -49,7 +49,8 @@ func (s *Store) saveCatalog() error {
 	tables := &tableWriter{store: s}
 	defer tables.removeTables()
 	tables.writeRecord(keyspaceHeader.appendKey(nil, 0, nil), encoded, true)
-	if err = s.ingestTables(tables); err == nil {
+	err = s.ingestTables(tables)
+	if err == nil {
 		s.savedCatalog = catalog
 	}
 	return err

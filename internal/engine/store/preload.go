@@ -19,7 +19,7 @@ func (c collection) mayHoldViewers() bool { return len(c.Profiles) == 0 }
 // false if it has declined to. The caller holds the shard's mutex.
 func (s *shardState) preloadLists(target collection, entityKey []byte, summaries map[schema.FieldID]crdt.Summary) bool {
 	entity := crdt.ComputeSeededHash(entityKey)
-	if !target.mayHoldViewers() || !s.store.lists.HasRoom(entity) {
+	if !target.mayHoldViewers() || !s.store.lists.HasCapacity(entity) {
 		return false
 	}
 	var sets []listcache.Set
@@ -54,7 +54,7 @@ func (s *shardState) preloadCollection(known *collections, target collection) er
 	var entityKey []byte
 	var summary crdt.Summary
 	summaries, now := map[schema.FieldID]crdt.Summary{}, s.store.options.Now().UnixMilli()
-	finishEntity := func() (hasRoom bool) {
+	finishEntity := func() (hasCapacity bool) {
 		defer clear(summaries)
 		_, id, _ := known.parseEntitySuffix(entityKey) // parseSetSuffix has checked it.
 		return len(summaries) == 0 || !target.index.Contains(id) || s.preloadLists(target, entityKey, summaries)

@@ -64,7 +64,8 @@ func (c *changes) drainQueue() {
 		}
 		c.applyUpdates(updates)
 	}
-	if c.queue = c.queue[:0]; cap(c.queue) > 8*max(size, maxQueueBytes) {
+	c.queue = c.queue[:0]
+	if cap(c.queue) > 8*max(size, maxQueueBytes) {
 		c.queue = nil
 	}
 }

@@ -25,7 +25,8 @@ type cursorView struct {
 func (c *recordCursor) appendValue(buffer []byte, state *shardState, key []byte) (_ []byte, err error) {
 	if view := (cursorView{keyspace(key[0]), state.frozen, state.active}); view != c.view {
 		c.closeIterator()
-		if c.iterator, err = state.stored.NewIter(view.space.computeBounds(state.id)); err != nil {
+		c.iterator, err = state.stored.NewIter(view.space.computeBounds(state.id))
+		if err != nil {
 			return buffer, err
 		}
 		c.view = view

@@ -64,7 +64,8 @@ func newRecordReader(source io.Reader) *recordReader {
 
 func (r *recordReader) readRecord() (err error) {
 	r.key, r.previousKey = r.previousKey, r.key
-	if r.key, err = r.readBytes(r.key[:0]); err == nil {
+	r.key, err = r.readBytes(r.key[:0])
+	if err == nil {
 		r.value, err = r.readBytes(r.value[:0])
 	}
 	switch {

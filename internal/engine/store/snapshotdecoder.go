@@ -46,7 +46,8 @@ func openSnapshot(id shard.ID, source io.Reader) (*snapshotDecoder, error) {
 
 func (d *snapshotDecoder) readKeyspace(space keyspace, visit recordVisitor) (err error) {
 	for prefix := space.appendKey(nil, d.entities.shard, nil); err == nil && bytes.HasPrefix(d.reader.key, prefix); {
-		if err = d.checkRecord(space, d.reader.key[keyPrefixSize:], d.reader.value); err == nil {
+		err = d.checkRecord(space, d.reader.key[keyPrefixSize:], d.reader.value)
+		if err == nil {
 			err = visit(d.reader.key, d.reader.value)
 		}
 		if err == nil {
@@ -64,11 +65,13 @@ func (d *snapshotDecoder) checkRecord(space keyspace, suffix, value []byte) (err
 		}
 		d.metadata, err = decodeMetadata(value)
 	case keyspaceEntity:
-		if _, err = d.entities.decodeRecord(suffix, value); d.entities.entity.IsVisible() {
+		_, err = d.entities.decodeRecord(suffix, value)
+		if d.entities.entity.IsVisible() {
 			d.entityCount++
 		}
 	case keyspaceSet:
-		if _, _, _, err = d.entities.collections.parseSetSuffix(suffix); err == nil {
+		_, _, _, err = d.entities.collections.parseSetSuffix(suffix)
+		if err == nil {
 			err = crdt.Set(value).Validate()
 		}
 	case keyspaceIdentity:

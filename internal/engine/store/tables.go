@@ -51,7 +51,8 @@ func (w *tableWriter) createTable() {
 	s := w.store
 	path := s.joinPath(stagingDirectory, fmt.Sprintf("%d.sst", s.stagingCount.Add(1)))
 	var file vfs.File
-	if file, w.err = s.databaseConfig.FS.Create(path, vfs.WriteCategoryUnspecified); w.err != nil {
+	file, w.err = s.databaseConfig.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if w.err != nil {
 		return
 	}
 	w.paths = append(w.paths, path)

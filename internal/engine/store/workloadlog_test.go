@@ -88,7 +88,8 @@ func (l *workloadLog) queueOp(source *workload.Op) {
 	l.timestamp++
 	id := shard.ForEntity(l.op.ID, l.shardCount)
 	l.openBatch[id] = codec.AppendBytes(codec.AppendUint64(codec.AppendUvarint(l.openBatch[id], id), l.timestamp), l.op.AppendTo(make([]byte, 0, 256)))
-	if l.openCount += len(l.op.Changes); l.openCount >= 100_000 {
+	l.openCount += len(l.op.Changes)
+	if l.openCount >= 100_000 {
 		l.closeBatch()
 	}
 }

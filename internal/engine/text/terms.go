@@ -22,7 +22,8 @@ func appendGrams(terms []uint64, run []byte, gramLength int) []uint64 {
 	for start, end, length := 0, 0, 0; end < len(run); {
 		_, size := utf8.DecodeRune(run[end:])
 		end += size
-		if length++; length >= gramLength {
+		length++
+		if length >= gramLength {
 			terms = append(terms, hashTerm(run[start:end]))
 			_, size = utf8.DecodeRune(run[start:])
 			start += size

@@ -61,7 +61,8 @@ func (r *directReader) ReadAt(data []byte, offset int64) (int, error) {
 	padding := int(offset % diskBlockSize)
 	r.buffer = reserveAligned(r.buffer[:0], padding+len(data))[:alignUp(padding+len(data))]
 	size, err := r.file.ReadAt(r.buffer, offset-int64(padding))
-	if size = copy(data, r.buffer[min(padding, size):size]); size == len(data) {
+	size = copy(data, r.buffer[min(padding, size):size])
+	if size == len(data) {
 		err = nil
 	}
 	return size, err

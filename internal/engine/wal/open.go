@@ -70,7 +70,8 @@ func (l *Log) recoverSegment(segment uint32, isLast bool, visit func(Location, [
 	for err == nil {
 		location := reader.location
 		var record []byte
-		if record, err = reader.readRecord(); err == nil {
+		record, err = reader.readRecord()
+		if err == nil {
 			err = visit(location, record)
 		}
 	}

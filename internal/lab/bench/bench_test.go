@@ -54,7 +54,8 @@ type modelConnection struct {
 func (c *modelConnection) SendQuery(query *workload.Query) error {
 	c.system.isLoaded.Store(true)
 	time.Sleep(time.Millisecond)
-	if c.answer = c.system.RunQuery(query); c.system.changeAnswer != nil {
+	c.answer = c.system.RunQuery(query)
+	if c.system.changeAnswer != nil {
 		c.system.changeAnswer(query, c.answer)
 	}
 	return nil

@@ -91,7 +91,8 @@ func (c *Cluster) Describe(ctx context.Context) (Topology, error) {
 	c.routers = make([]routerState, len(c.routerURLs))
 	for endpoint, routerURL := range c.routerURLs {
 		address := net.JoinHostPort(routerURL.Hostname(), cmp.Or(routerURL.Port(), routerURL.Scheme))
-		if c.routers[endpoint].address, err = net.ResolveTCPAddr("tcp", address); err != nil {
+		c.routers[endpoint].address, err = net.ResolveTCPAddr("tcp", address)
+		if err != nil {
 			return Topology{}, fmt.Errorf("router %s: %w", routerURL, err)
 		}
 	}

@@ -103,7 +103,8 @@ func (c *httpConnection) openSocket() (err error) {
 	order := rand.Perm(len(endpoints))
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
 	for _, index := range order {
-		if err = c.dialRouter(index); err == nil {
+		err = c.dialRouter(index)
+		if err == nil {
 			break
 		}
 	}
@@ -154,11 +155,13 @@ func (c *httpConnection) Close() {
 // without a timeout is repeated once on a new socket.
 func (c *httpConnection) sendRequest(methodAndPath string, appendBody func([]byte) []byte) (err error) {
 	for range 2 {
-		if err = c.attemptRequest(methodAndPath, appendBody); err == nil {
+		err = c.attemptRequest(methodAndPath, appendBody)
+		if err == nil {
 			return nil
 		}
 		wasConnected := c.socket != nil
-		if c.Close(); !wasConnected || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout) {
+		c.Close()
+		if !wasConnected || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout) {
 			break
 		}
 		c.lostAt = time.Now()

@@ -172,7 +172,8 @@ func (c *Cluster) sampleBreakerStates(ctx context.Context, start time.Time, dura
 			for index := range samples {
 				intervalCtx, cancel := context.WithDeadline(ctx, start.Add(time.Duration(index+1)*TimelineInterval))
 				var found bool
-				if samples[index], found = c.fetchMetrics(intervalCtx, &router)["feeddb_router_breaker_state"]; !found {
+				samples[index], found = c.fetchMetrics(intervalCtx, &router)["feeddb_router_breaker_state"]
+				if !found {
 					samples[index] = -1
 				}
 				<-intervalCtx.Done()

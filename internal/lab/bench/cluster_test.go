@@ -38,7 +38,8 @@ func TestTwoGeneratorsShareOneCluster(t *testing.T) {
 			}
 		})
 	}
-	if generators.Wait(); t.Failed() {
+	generators.Wait()
+	if t.Failed() {
 		return
 	}
 	if first, second := reports[0].Headline.Queries, reports[1].Headline.Queries; first != second || first.Offered == 0 {

@@ -19,7 +19,8 @@ type corePin struct {
 
 func (p *corePin) moveToCores() {
 	var current uint32
-	if unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0); slices.Contains(p.cores, int(current)) {
+	unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0)
+	if slices.Contains(p.cores, int(current)) {
 		return
 	}
 	p.releaseThread()

@@ -62,7 +62,8 @@ func (p *workerPool) startWorker(first *request) {
 
 // waitForRequest sets w.request, or returns false once the pool is closed.
 func (w *worker) waitForRequest() bool {
-	if w.dropExpiredRequests(); len(w.backlog) > 0 {
+	w.dropExpiredRequests()
+	if len(w.backlog) > 0 {
 		w.request, w.backlog = w.backlog[0], w.backlog[1:]
 		return true
 	}

@@ -32,7 +32,8 @@ func (s *session) sendAndCheck(connection Connection, attempt *queryAttempt) boo
 	attempt.answer.Reset()
 	attempt.sent, attempt.answerErr = time.Now(), nil
 	attempt.sendErr = connection.SendQuery(&attempt.query)
-	if attempt.received = time.Now(); attempt.sendErr != nil {
+	attempt.received = time.Now()
+	if attempt.sendErr != nil {
 		return false
 	}
 	err := connection.DecodeAnswer(&attempt.query, &attempt.answer)

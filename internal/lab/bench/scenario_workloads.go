@@ -172,7 +172,8 @@ func prepareTenthPages(excludeShown bool) prepareQueriesFunc {
 			}
 			query.Limit, query.Page = workload.FeedLimit, &workload.Page{}
 			for _, hit := range attempt.answer.Hits {
-				if query.Page.LastScore, query.Page.LastItem = hit.Score, hit.Item; excludeShown {
+				query.Page.LastScore, query.Page.LastItem = hit.Score, hit.Item
+				if excludeShown {
 					query.Page.ShownItems = append(query.Page.ShownItems, hit.Item)
 				}
 			}

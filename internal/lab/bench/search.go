@@ -100,7 +100,8 @@ func (s *session) tryRate(ctx context.Context, rate float64, length trialLength)
 	if err != nil {
 		return 0, err
 	}
-	if s.decisiveGates = result.listGates(); length != shortTrial {
+	s.decisiveGates = result.listGates()
+	if length != shortTrial {
 		s.offerHeadline(result)
 	}
 	switch counts := result.Phases[1].Queries; {

@@ -47,7 +47,8 @@ func TestSpareThreadKeepsTheSchedule(t *testing.T) {
 				thread.runSchedules(ctx)
 			})
 		}
-		if running.Wait(); math.Abs(float64(len(isSent)-rate)) > 4*math.Sqrt(rate) {
+		running.Wait()
+		if math.Abs(float64(len(isSent)-rate)) > 4*math.Sqrt(rate) {
 			t.Errorf("%d requests were sent in 1 s, expected about %d", len(isSent), rate)
 		}
 	})

@@ -118,7 +118,8 @@ func Run(ctx context.Context, system System, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.report.Verification, err = s.verifyFinalState(ctx); err != nil {
+	s.report.Verification, err = s.verifyFinalState(ctx)
+	if err != nil {
 		return nil, err
 	}
 	s.concludeReport()
@@ -128,7 +129,8 @@ func Run(ctx context.Context, system System, options Options) (*Report, error) {
 func openSession(ctx context.Context, system System, options Options) (s *session, err error) {
 	options.Partition.Count = max(options.Partition.Count, 1)
 	s = &session{Options: options, system: system, start: time.Now(), profiles: map[string]*workload.Profile{}}
-	if s.topology, err = system.Describe(ctx); err != nil {
+	s.topology, err = system.Describe(ctx)
+	if err != nil {
 		return nil, err
 	}
 	fmt.Fprintf(s.Output, "seed %d, %d items, %d shards, %d endpoints\n", s.Seed, s.ItemCount, s.topology.ShardCount, len(s.topology.Endpoints))
@@ -136,7 +138,8 @@ func openSession(ctx context.Context, system System, options Options) (s *sessio
 	if err != nil {
 		return nil, err
 	}
-	if s.workload, err = workload.New(config); err != nil {
+	s.workload, err = workload.New(config)
+	if err != nil {
 		return nil, err
 	}
 	s.history = checker.NewHistory(s.workload, checker.Options{ShardCount: s.topology.ShardCount, Partition: s.Partition, UploadCapacity: uploadCapacity})

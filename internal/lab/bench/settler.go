@@ -70,7 +70,8 @@ func (s *settler) settleBatches(acknowledgedBy time.Time, isProven bool) {
 			s.mutex.Unlock()
 			return
 		}
-		if s.head = first.next; !isProven {
+		s.head = first.next
+		if !isProven {
 			s.horizon = first.acknowledged
 		}
 		s.mutex.Unlock()

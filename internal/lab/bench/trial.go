@@ -217,7 +217,8 @@ func (t *trial) runPhases(ctx context.Context, trialName string, phases []phase)
 	}
 	for index, next := range phases {
 		run := t.beginPhase(next)
-		if runs[index] = run; index == 0 {
+		runs[index] = run
+		if index == 0 {
 			startLoad(run.start)
 		}
 		observers.Go(func() error {

@@ -109,7 +109,8 @@ func (s *session) verifyItems(ctx context.Context, endpoint int, result *Verific
 		if err != nil {
 			return err
 		}
-		if err = attempt.answerErr; err == nil {
+		err = attempt.answerErr
+		if err == nil {
 			sample := s.history.NewSample(&attempt.query, &attempt.answer)
 			s.history.CheckOmissions([]*checker.Sample{sample}, from, to)
 			err = sample.Err()
@@ -133,7 +134,8 @@ func (s *session) verifyQueries(ctx context.Context, result *Verification) error
 		if err != nil {
 			return err
 		}
-		if result.recordError(&result.WrongQueries, attempt.answerErr); attempt.answerErr == nil {
+		result.recordError(&result.WrongQueries, attempt.answerErr)
+		if attempt.answerErr == nil {
 			result.mutex.Lock()
 			defer result.mutex.Unlock()
 			samples = append(samples, s.history.NewSample(&attempt.query, &attempt.answer))

@@ -44,7 +44,8 @@ func (t *trial) drawBatch(next *request) *batch {
 		op := next.phase.drawOp(&next.random, next.scheduled)
 		usable := t.Partition.Contains(op.Entity)
 		if op.Kind == workload.OpUpload {
-			if usable = t.Partition.Contains(uint32(next.random.Uint64())); usable {
+			usable = t.Partition.Contains(uint32(next.random.Uint64()))
+			if usable {
 				op.Entity, usable = t.history.AllocateUpload()
 			}
 		}

@@ -51,7 +51,8 @@ func (f *fixture) settleOnly(ops ...workload.Op) {
 }
 
 func (f *fixture) applyAndSettle(op workload.Op) {
-	if f.model.ApplyOps([]workload.Op{op}); f.history.Partition.Contains(op.Entity) {
+	f.model.ApplyOps([]workload.Op{op})
+	if f.history.Partition.Contains(op.Entity) {
 		f.settleOnly(op)
 	}
 }
@@ -106,7 +107,8 @@ func TestAcceptsAnySubsetOfUnsettledOps(t *testing.T) {
 				if round%10 == 0 {
 					f.query.Profile = workload.FlatProfile
 				}
-				if f.refreshAnswer(); f.checkAnswer() != nil {
+				f.refreshAnswer()
+				if f.checkAnswer() != nil {
 					t.Fatalf("partition %v, round %d: %v", partition, round, f.checkAnswer())
 				}
 			}
@@ -196,10 +198,12 @@ func TestNamedShardsExcuseOnlyTheirOwnItems(t *testing.T) {
 	f.settleOnly(f.newView())
 	f.answer.Degraded = true
 	for _, list := range []*[]int{&f.answer.StaleShards, &f.answer.MissingShards} {
-		if *list = []int{shard}; f.checkAnswer() != nil {
+		*list = []int{shard}
+		if f.checkAnswer() != nil {
 			t.Errorf("shard %d is named: %v", shard, f.checkAnswer())
 		}
-		if *list = []int{shard ^ 1}; f.checkAnswer() == nil {
+		*list = []int{shard ^ 1}
+		if f.checkAnswer() == nil {
 			t.Errorf("shard %d is named in place of %d, and the answer is accepted", shard^1, shard)
 		}
 		*list = nil

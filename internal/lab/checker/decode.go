@@ -50,7 +50,8 @@ func (a *Answer) DecodeJSON(body []byte) error {
 			s.skipValue()
 		}
 	}
-	if s.peekByte(); requiredCount != 4 || s.offset < len(body) {
+	s.peekByte()
+	if requiredCount != 4 || s.offset < len(body) {
 		s.fail("the end of an object with hits, degraded, missing_shards and stale_shards")
 	}
 	return s.err
@@ -227,7 +228,8 @@ func (s *scanner) readInteger() (value int64) {
 		value = value*10 + int64(digit-'0')
 		length++
 	}
-	if s.offset += length; length == 0 || length > 18 {
+	s.offset += length
+	if length == 0 || length > 18 {
 		s.fail("a non-negative integer")
 	}
 	return value

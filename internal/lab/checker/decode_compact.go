@@ -38,7 +38,8 @@ func (w *hitWindow) parseDigits(offset uint8) (value uint64, end uint8) {
 	if count == 0 {
 		return 0, 0
 	}
-	if value = parseWordDigits(word, count); count < 8 {
+	value = parseWordDigits(word, count)
+	if count < 8 {
 		return value, offset + count
 	}
 	word = binary.LittleEndian.Uint64(w[offset+8:])
@@ -95,22 +96,28 @@ func decodeCompactHit(input []byte, hit *Hit) int {
 	}
 	var offset uint8
 	var shardNumber, viewCount, likeCount, hideCount uint64
-	if hit.Item, offset = w.parseIndex(uint8(len(id))); !w.hasText(0, id) || !w.hasText(offset, shard) {
+	hit.Item, offset = w.parseIndex(uint8(len(id)))
+	if !w.hasText(0, id) || !w.hasText(offset, shard) {
 		return 0
 	}
-	if shardNumber, offset = w.parseDigits(offset + uint8(len(shard))); !w.hasText(offset, score) {
+	shardNumber, offset = w.parseDigits(offset + uint8(len(shard)))
+	if !w.hasText(offset, score) {
 		return 0
 	}
-	if hit.Score, offset = w.parseScore(offset + uint8(len(score))); !w.hasText(offset, creator) {
+	hit.Score, offset = w.parseScore(offset + uint8(len(score)))
+	if !w.hasText(offset, creator) {
 		return 0
 	}
-	if hit.Creator, offset = w.parseIndex(offset + uint8(len(creator))); !w.hasText(offset, views) {
+	hit.Creator, offset = w.parseIndex(offset + uint8(len(creator)))
+	if !w.hasText(offset, views) {
 		return 0
 	}
-	if viewCount, offset = w.parseDigits(offset + uint8(len(views))); !w.hasText(offset, likes) {
+	viewCount, offset = w.parseDigits(offset + uint8(len(views)))
+	if !w.hasText(offset, likes) {
 		return 0
 	}
-	if likeCount, offset = w.parseDigits(offset + uint8(len(likes))); !w.hasText(offset, hides) {
+	likeCount, offset = w.parseDigits(offset + uint8(len(likes)))
+	if !w.hasText(offset, hides) {
 		return 0
 	}
 	hideCount, offset = w.parseDigits(offset + uint8(len(hides)))

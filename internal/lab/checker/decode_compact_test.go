@@ -13,7 +13,8 @@ import (
 func compareDecoders(t *testing.T, input []byte) (isCompact bool) {
 	var actual, expected Hit
 	length, general := decodeCompactHit(input, &actual), scanner{input: input}
-	if general.readHit(&expected); length > 0 && (general.err != nil || length != general.offset || !reflect.DeepEqual(actual, expected)) {
+	general.readHit(&expected)
+	if length > 0 && (general.err != nil || length != general.offset || !reflect.DeepEqual(actual, expected)) {
 		t.Fatalf("%q: hit is %+v of %d bytes, expected %+v of %d bytes with error %v", input, actual, length, expected, general.offset, general.err)
 	}
 	return length > 0

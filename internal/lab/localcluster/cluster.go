@@ -66,7 +66,8 @@ func Attach(path string) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{directory: directory(path)}
-	if err = c.directory.readJSON(controlFileName, &c.endpoint); err == nil {
+	err = c.directory.readJSON(controlFileName, &c.endpoint)
+	if err == nil {
 		err = c.sendAction(actionList, "")
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNotRunning) {

@@ -79,7 +79,8 @@ func (l *launcher) launchCluster(ctx context.Context) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	if l.control, err = startControlServer(l); err != nil {
+	l.control, err = startControlServer(l)
+	if err != nil {
 		return nil, err
 	}
 	cluster, err := Attach(l.options.Directory)
@@ -101,7 +102,8 @@ func (l *launcher) removeRuntimeFiles() error {
 }
 
 func (l *launcher) planTopology() (topology config.Topology, err error) {
-	if l.layout, err = loadLayout(&l.options); err != nil {
+	l.layout, err = loadLayout(&l.options)
+	if err != nil {
 		return topology, err
 	}
 	portCount := portsPerNode * l.layout.countInitialNodes()

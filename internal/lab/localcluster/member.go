@@ -135,7 +135,8 @@ func (l *launcher) addNode(region string, role shardmap.Role) (shardmap.NodeID, 
 	}
 	firstPort := l.options.BasePort + portsPerNode*len(l.members)
 	if err := checkPorts(firstPort, portsPerNode); err != nil {
-		if firstPort, err = PickFreePorts(portsPerNode); err != nil {
+		firstPort, err = PickFreePorts(portsPerNode)
+		if err != nil {
 			return "", err
 		}
 	}

@@ -58,7 +58,8 @@ func (o *Options) setDefaults() (err error) {
 	if o.Directory == "" {
 		return errors.New("the cluster's directory is required")
 	}
-	if o.Directory, err = filepath.Abs(o.Directory); err != nil {
+	o.Directory, err = filepath.Abs(o.Directory)
+	if err != nil {
 		return err
 	}
 	o.BasePort = cmp.Or(o.BasePort, DefaultBasePort)

@@ -51,7 +51,8 @@ func PickFreePorts(count int) (first int, err error) {
 		reservedCount := count + sparePortCount
 		offset := firstPortOffset + int(pickedPortCount.Add(int64(reservedCount))) - reservedCount
 		first = minPickedPort + offset%max(1, maxPickedPort-minPickedPort-reservedCount)
-		if err = checkPorts(first, count); err == nil {
+		err = checkPorts(first, count)
+		if err == nil {
 			break
 		}
 	}

@@ -49,7 +49,8 @@ func startProcess(command *exec.Cmd, logPath string, assignment coreAssignment, 
 		defer close(started.exited)
 		assignment.applyToThread()
 		err := command.Start()
-		if startResult <- err; err != nil {
+		startResult <- err
+		if err != nil {
 			return
 		}
 		_ = command.Wait() // The outcome is in command.ProcessState.

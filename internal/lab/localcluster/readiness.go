@@ -32,7 +32,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			return fmt.Errorf("node %s has exited; the end of %s:\n%s", members[index].ID, members[index].LogFile, members[index].ReadLogTail())
 		}
 		if err == nil {
-			if err = c.checkNodes(ctx, members); err == nil {
+			err = c.checkNodes(ctx, members)
+			if err == nil {
 				return nil
 			}
 		}

@@ -58,10 +58,12 @@ func (p *process) checkAcknowledgement(op *op, token hlc.Timestamp) {
 	if !slices.ContainsFunc(op.copies, func(entry loggedCopy) bool { return entry.Timestamp <= token }) {
 		w.failf("token order", "%s returns token %x, below every copy of op %d", p.ID, token, op.index)
 	}
-	if w.history.token = max(w.history.token, token); op.acknowledgedAt != 0 {
+	w.history.token = max(w.history.token, token)
+	if op.acknowledgedAt != 0 {
 		return
 	}
-	if op.acknowledgedAt = w.now; p.isInReactivatedPair(id) {
+	op.acknowledgedAt = w.now
+	if p.isInReactivatedPair(id) {
 		w.record("acknowledged by a removed pair", p.ID, "op", op.index)
 		w.history.unprovable = append(w.history.unprovable, op)
 	} else {
@@ -185,7 +187,8 @@ func (w *world) awaitConvergence() {
 			if op := p.findUnapplied(id, w.now+1); op != nil {
 				w.failf("durability", "%s has lost op %d", p.ID, op.index)
 			}
-			if p.checkState(id); p.store.shards[id].Digest(catalog, wallClockStart) != first.store.shards[id].Digest(catalog, wallClockStart) {
+			p.checkState(id)
+			if p.store.shards[id].Digest(catalog, wallClockStart) != first.store.shards[id].Digest(catalog, wallClockStart) {
 				w.failf("convergence", "%s and %s have different digests for shard %d", p.ID, first.ID, id)
 			}
 		}

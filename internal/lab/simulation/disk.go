@@ -116,7 +116,8 @@ func (d *disk) EvictCache(opened vfs.File) {
 }
 
 func (d *disk) checkFault() error {
-	if d.faultCountdown--; d.faultCountdown == 0 {
+	d.faultCountdown--
+	if d.faultCountdown == 0 {
 		return errDiskFault
 	}
 	return nil

@@ -241,7 +241,8 @@ func (w *world) degradeNetwork() {
 
 func (w *world) changeClock() {
 	node := drawFrom(w, w.scenario.wrongClockNode, drawFrom(w, w.nodes...))
-	if node.clockOffset = w.drawSkew(); node == w.scenario.wrongClockNode {
+	node.clockOffset = w.drawSkew()
+	if node == w.scenario.wrongClockNode {
 		node.clockOffset += drawFrom(w, -5*time.Hour, 0, 5*time.Hour)
 	}
 	w.record("clock change", node.ID, node.clockOffset)

@@ -42,7 +42,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("ignore a newer catalog", "replication/receive.go", " || received.catalogVersion > m.catalogVersion", ""), "schema order"},
 	{mutation.NewBug("ignore a newer map", "replication/receive.go", "received.epoch > m.shardMap.Epoch || ", ""), "freshness|durability"},
 	{mutation.NewBug("forget a pair without a seal", "cluster/shardmap/transition.go", "return isSealed(id, retired, reports, draft)", "return true"), "freshness|durability"},
-	{mutation.NewBug("keep coverage across a seal", "replication/proof.go", "state.isVouched = previous[index].isVouched", "state = previous[index]"), "freshness"},
+	{mutation.NewBug("keep coverage across a seal", "replication/proof.go", "state.isSynchronized = previous[index].isSynchronized", "state = previous[index]"), "freshness"},
 	{mutation.NewBug("count pairs before their replicas are ready", "cluster/shardmap/replicas.go", " && r.Next.IsAnnounced", ""), "availability"},
 	{mutation.NewBug("skip the replay after a snapshot", "storagenode/storage/storage.go", "return s.replay(&snapshot.Replay, apply)", "return nil"), "storage|freshness|convergence"},
 	{mutation.NewBug("truncate before a checkpoint", "replication/retention.go", "disposable := s.checkpointed", "disposable := s.committed"), "freshness|durability|convergence|catch-up"},

@@ -128,7 +128,8 @@ func (p *process) run(step func()) {
 		p.scheduleStep(p.pausedUntil-p.world.now, step)
 		return
 	}
-	if step(); p.process != p {
+	step()
+	if p.process != p {
 		return
 	}
 	p.machine.Drain(p.getUptime(), p.performActions)
@@ -152,7 +153,8 @@ func (p *process) drawDiskDelay() time.Duration {
 }
 
 func (p *process) tick() {
-	if p.skippedTicks--; p.skippedTicks < 0 || !p.machine.IsIdle() {
+	p.skippedTicks--
+	if p.skippedTicks < 0 || !p.machine.IsIdle() {
 		p.machine.Tick(p.getUptime())
 		p.skippedTicks = p.machine.SkipIdleTicks()
 	} else {
@@ -164,7 +166,8 @@ func (p *process) tick() {
 // commitBatch takes, logs and commits a batch in three steps, between which anything may happen.
 func (p *process) commitBatch(lane replication.Lane) {
 	batch := p.machine.TakeBatch(lane)
-	if p.isLaneBusy[lane] = batch != nil; batch == nil {
+	p.isLaneBusy[lane] = batch != nil
+	if batch == nil {
 		return
 	}
 	p.scheduleStep(p.drawDiskDelay(), func() {
@@ -174,7 +177,8 @@ func (p *process) commitBatch(lane replication.Lane) {
 		p.scheduleStep(p.drawDiskDelay(), func() {
 			p.machine.Commit(p.getUptime(), batch)
 			p.isLaneBusy[lane] = false
-			if p.committed[lane] = append(p.committed[lane], batch); len(p.committed[lane]) == 1 {
+			p.committed[lane] = append(p.committed[lane], batch)
+			if len(p.committed[lane]) == 1 {
 				p.finishBatch(lane)
 			}
 		})
@@ -193,7 +197,8 @@ func (p *process) finishBatch(lane replication.Lane) {
 		}
 		p.scheduleStep(p.drawDiskDelay(), func() {
 			p.machine.FinishBatch(p.getUptime(), batch)
-			if p.committed[lane] = p.committed[lane][1:]; len(p.committed[lane]) > 0 {
+			p.committed[lane] = p.committed[lane][1:]
+			if len(p.committed[lane]) > 0 {
 				p.finishBatch(lane)
 			}
 		})

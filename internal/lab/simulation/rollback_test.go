@@ -147,7 +147,8 @@ func (w *world) reactivatePair(restoresFullReplica bool, retryWindow time.Durati
 	w.block(time.Hour, func(from, to endpoint) bool { return isInPair(from) != isInPair(to) })
 	w.runUntil(reconnectAt)
 	restored.start()
-	if w.writeOps(full); len(w.history.unprovable) == 0 {
+	w.writeOps(full)
+	if len(w.history.unprovable) == 0 {
 		w.failf("scenario", "the removed pair acknowledged no op")
 	}
 	// The last op also reaches the members, and must count once.
@@ -191,7 +192,8 @@ func (w *world) advanceMapUntil(isFinished func(*shardmap.Map) bool) {
 		next.Epoch++
 		hasLeft := func(id shardmap.NodeID) bool { return w.controller.drainedNodes&(1<<w.findNode(id).index) != 0 }
 		layout, _ := next.Shards[0].Advance(0, w.controller.reports, &next)
-		if layout = layout.ReleaseFormerPairs(0, w.controller.reports, hasLeft, next.Epoch); !reflect.DeepEqual(layout, next.Shards[0]) {
+		layout = layout.ReleaseFormerPairs(0, w.controller.reports, hasLeft, next.Epoch)
+		if !reflect.DeepEqual(layout, next.Shards[0]) {
 			next.Shards = []shardmap.Replicas{layout}
 			w.commitMap(&next)
 		}

@@ -130,7 +130,8 @@ func (w *world) sendOps(ops ...*op) {
 		w.delayAttempt(ops, after)
 	}
 	for _, op := range ops {
-		if op.attemptCount++; op.attemptCount < maxAttempts {
+		op.attemptCount++
+		if op.attemptCount < maxAttempts {
 			w.schedule(w.drawDuration(drawFrom(w, writeTimeout, 10*time.Second)), func() {
 				if !w.isHealed && (op.acknowledgedAt == 0 || w.drawBool(0.3)) {
 					w.sendOps(op)

@@ -92,22 +92,26 @@ func recordHistory(ctx context.Context, options Options) (err error) {
 	}}
 	routers := options.Remote
 	if len(routers.URLs) == 0 {
-		if run.Cluster, err = startCluster(ctx, options); err != nil {
+		run.Cluster, err = startCluster(ctx, options)
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, run.Cluster.Stop()) }()
 		routers = run.Cluster.GetClientOptions("")
 	}
-	if run.Connection, err = traffic.Connect(ctx, routers.URLs, routers.Token, routers.TLS); err != nil {
+	run.Connection, err = traffic.Connect(ctx, routers.URLs, routers.Token, routers.TLS)
+	if err != nil {
 		return err
 	}
 	defer run.Connection.Close()
 	header := history.Header{Seed: options.Seed, ShardCount: run.Connection.ShardCount, Regions: run.Connection.Regions}
-	if run.Recorder, err = history.Create(filepath.Join(options.Directory, HistoryFileName), header); err != nil {
+	run.Recorder, err = history.Create(filepath.Join(options.Directory, HistoryFileName), header)
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, run.Recorder.Close()) }()
-	if run.Clients, err = traffic.NewClients(ctx, run.Connection, run.Recorder, options.Options); err != nil {
+	run.Clients, err = traffic.NewClients(ctx, run.Connection, run.Recorder, options.Options)
+	if err != nil {
 		return err
 	}
 	if failure := driveCluster(ctx, run); failure != nil {

@@ -109,7 +109,8 @@ type topSelector struct {
 }
 
 func (s *topSelector) addItem(item rankedItem) {
-	if s.items = append(s.items, item); len(s.items) > 2*s.limit {
+	s.items = append(s.items, item)
+	if len(s.items) > 2*s.limit {
 		s.sortAndTruncate()
 	}
 }

@@ -69,7 +69,8 @@ func TestMostPopularItemChangesEveryPeriod(t *testing.T) {
 		counts := map[uint32]int{}
 		for range 10_000 {
 			item := w.DrawPopularItem(random, w.Epoch.Add(offset))
-			if counts[item]++; counts[item] > counts[best] {
+			counts[item]++
+			if counts[item] > counts[best] {
 				best = item
 			}
 		}

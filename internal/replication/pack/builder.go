@@ -51,7 +51,8 @@ func (b *Builder) Reset(id shard.ID, origin stream.Origin, after uint64) {
 
 func (b *Builder) countStep() {
 	const stepsPerYield = 4096
-	if b.stepCount++; b.stepCount%stepsPerYield == 0 && b.Yield != nil {
+	b.stepCount++
+	if b.stepCount%stepsPerYield == 0 && b.Yield != nil {
 		b.Yield()
 	}
 }

@@ -151,7 +151,8 @@ func (c *Coalescer) NextOp(op *operation.Op) (timestamp hlc.Timestamp, found boo
 			}
 			timestamp, found = use.timestamp, true
 		}
-		if isSameEntity, err = c.advanceSource(index); err != nil {
+		isSameEntity, err = c.advanceSource(index)
+		if err != nil {
 			return 0, false, err
 		}
 	}
@@ -175,7 +176,8 @@ func (c *Coalescer) findLowestEntity() (lowestIndex int) {
 func (c *Coalescer) advanceSource(index int) (isSameEntity bool, err error) {
 	source := &c.entities[index]
 	isSameEntity = source.unreadInEntity > 0
-	if source.use++; !source.next() {
+	source.use++
+	if !source.next() {
 		err = source.reader.Err()
 		c.entities = append(c.entities[:index], c.entities[index+1:]...)
 		return false, err
@@ -217,7 +219,8 @@ func (c *Coalescer) addTemplate(op *operation.Op, use *templateUse) error {
 			if use.distinctCount > 1 && isLargeAmount(integer) {
 				return fmt.Errorf("%w: %d entries of a pack share the increment %d", codec.ErrMalformed, use.distinctCount, integer)
 			}
-			if integer *= int64(use.distinctCount); use.distinctCount == 0 || tryAddIncrement(op.Changes, change.Field, integer) {
+			integer *= int64(use.distinctCount)
+			if use.distinctCount == 0 || tryAddIncrement(op.Changes, change.Field, integer) {
 				continue
 			}
 		}

@@ -85,7 +85,8 @@ func (p *Pack) Entries() iter.Seq2[stream.Entry, error] {
 		var payload []byte
 		rows, err := p.newRowCursor(), cursor.reader.Err()
 		for err == nil && rows.next() {
-			if err = templates[rows.template].decodeOp(&op); err != nil {
+			err = templates[rows.template].decodeOp(&op)
+			if err != nil {
 				break
 			}
 			op.Identity = rows.identity

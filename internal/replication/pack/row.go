@@ -34,7 +34,8 @@ func (e *rowEncoder) appendRow(buffer []byte, next row) []byte {
 		header |= 1
 	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, header), uint64(next.timestamp-e.timestamp))
-	if e.timestamp = next.timestamp; next.identity.IsZero() {
+	e.timestamp = next.timestamp
+	if next.identity.IsZero() {
 		return buffer
 	}
 	buffer = binary.AppendVarint(buffer, next.identity.UnixMilli()-e.identityTime)

@@ -93,7 +93,8 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 		if inProgress < a.getLimit(backlogLatency-socketDelay) || (!a.hasQueue() && socketDelay < latency/3) {
 			return true
 		}
-		if a.backlogCount.Add(1); inProgress < a.getLimit(latency-socketDelay) {
+		a.backlogCount.Add(1)
+		if inProgress < a.getLimit(latency-socketDelay) {
 			return true
 		}
 	}

@@ -62,7 +62,8 @@ func (b *breaker) recordCall(isSlow bool) {
 
 // recordTick reports whether the peer has been slow for long enough to open the breaker.
 func (b *breaker) recordTick() bool {
-	if b.slowTicks++; b.slowShare <= slowShareThreshold {
+	b.slowTicks++
+	if b.slowShare <= slowShareThreshold {
 		b.slowTicks = 0
 	}
 	return b.slowTicks >= slowTickCount

@@ -18,7 +18,8 @@ func (t *Tracker) recordQueueDelay(call *Call, delay time.Duration, isOverloaded
 	peer, allowedLatency := call.Peer, t.Admission.getAllowedLatency()
 	peer.meanDelay, peer.lastReadReply = peer.meanDelay+(delay-peer.meanDelay)/16, now
 	if !(peer.isLossy(now) && call.isOvertaken()) {
-		if t.hedging.recordDelay(delay); isOverloaded || delay > allowedLatency/3 {
+		t.hedging.recordDelay(delay)
+		if isOverloaded || delay > allowedLatency/3 {
 			peer.lastDelayedReply = now
 		}
 	}
@@ -26,7 +27,8 @@ func (t *Tracker) recordQueueDelay(call *Call, delay time.Duration, isOverloaded
 	if peer.isDelayed == isDelayed || t.findPeer(peer.ID) != peer {
 		return
 	}
-	if peer.isDelayed = isDelayed; isDelayed {
+	peer.isDelayed = isDelayed
+	if isDelayed {
 		t.delayedCount++
 	} else {
 		t.delayedCount--

@@ -171,7 +171,8 @@ func (g *Gather) planCalls(now time.Time) (wakeAt time.Time, isDone bool) {
 	if g.result.IsTooLarge || !now.Before(deadline) || (!g.merged.IsEmpty() && !now.Before(g.getFinishTime()) && g.hasPendingAttempt(g.Shards)) {
 		return now, true
 	}
-	if wakeAt = deadline; g.isLookupPending {
+	wakeAt = deadline
+	if g.isLookupPending {
 		wakeAt = g.advanceLookup(now, deadline)
 	}
 	isWaiting := g.isLookupPending
@@ -201,7 +202,8 @@ func (g *Gather) advanceSearch(now, deadline time.Time) (wakeAt time.Time, isWai
 	}
 	// The merged shards may be all that the answer gets, so they must prove it exact by themselves.
 	if !g.isProofValid {
-		if g.mergeHits(); !g.unproven.IsEmpty() {
+		g.mergeHits()
+		if !g.unproven.IsEmpty() {
 			return g.schedule(g.getOutstandingShards(), false, now, deadline)
 		}
 	}

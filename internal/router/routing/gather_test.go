@@ -105,7 +105,8 @@ func TestExpensiveQueryIsHedgedOnce(t *testing.T) {
 	m := newModel(t, 1, []int{1, 1, 1}, farRoundTrips)
 	m.read.HasViewer, m.stallProbability = false, 1
 	m.scheduleAt(m.now.Add(ms), func() { m.stallProbability, m.nodes["a000"].refusal = 0, storageapi.RefusalInProgress })
-	if m.runOneQuery(); m.calls[PurposeHedge] != 1 {
+	m.runOneQuery()
+	if m.calls[PurposeHedge] != 1 {
 		t.Errorf("%v; expected one hedge", m.outcomes)
 	}
 }

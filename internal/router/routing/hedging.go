@@ -30,23 +30,23 @@ const (
 type hedging struct {
 	tokens               float64
 	earnedTokens, credit float64       // earnedTokens counts from the last tick.
-	debt                 float64       // For calls that proved to be extra after they were sent. Half of the earnings repay it.
-	usualDelay           time.Duration // A running estimate of the delayQuantile of calls in the home region.
+	deficit              float64       // For calls that proved to be extra after they were sent. Half of the earnings repay it.
+	delayP97             time.Duration // A running estimate of the delayQuantile of calls in the home region.
 }
 
 func newHedging() hedging {
-	return hedging{tokens: hedgeBurst, credit: hedgeCredit, usualDelay: time.Millisecond}
+	return hedging{tokens: hedgeBurst, credit: hedgeCredit, delayP97: time.Millisecond}
 }
 
 func (h *hedging) recordCall() {
 	h.tokens += hedgeTokensPerCall
 	h.earnedTokens += hedgeTokensPerCall
-	h.repayDebt(hedgeTokensPerCall / 2)
+	h.reduceDeficit(hedgeTokensPerCall / 2)
 }
 
-func (h *hedging) repayDebt(maxAmount float64) {
-	amount := min(h.debt, maxAmount)
-	h.tokens, h.debt = h.tokens-amount, h.debt-amount
+func (h *hedging) reduceDeficit(maxAmount float64) {
+	amount := min(h.deficit, maxAmount)
+	h.tokens, h.deficit = h.tokens-amount, h.deficit-amount
 }
 
 func (h *hedging) takeToken(isEssential bool) bool {
@@ -60,11 +60,11 @@ func (h *hedging) takeToken(isEssential bool) bool {
 // chargeCalls pays for calls that have earned tokens and then proved to be extra.
 // It leaves hedgeBurst tokens, because one fallback at a high fan-out would otherwise stop all hedges for a while.
 func (h *hedging) chargeCalls(count int) {
-	h.debt += (1 + hedgeTokensPerCall) * float64(count)
-	h.repayDebt(max(h.tokens-hedgeBurst, 0))
+	h.deficit += (1 + hedgeTokensPerCall) * float64(count)
+	h.reduceDeficit(max(h.tokens-hedgeBurst, 0))
 }
 
-func (h *hedging) isOverdrawn() bool { return h.debt > h.credit }
+func (h *hedging) isOverdrawn() bool { return h.deficit > h.credit }
 
 // isDepleted reports whether more calls are slow than the budget can hedge.
 func (h *hedging) isDepleted() bool { return h.tokens < hedgeBurst/2 }
@@ -76,18 +76,18 @@ func (h *hedging) expireTokens() {
 
 func (h *hedging) recordDelay(delay time.Duration) {
 	step := delayQuantileGain * (delayQuantile - 1)
-	if delay > h.usualDelay {
+	if delay > h.delayP97 {
 		step = delayQuantileGain * delayQuantile
 	}
-	h.usualDelay = min(max(scaleDuration(h.usualDelay, 1+step), time.Millisecond), slowCallDelay)
+	h.delayP97 = min(max(scaleDuration(h.delayP97, 1+step), time.Millisecond), slowCallDelay)
 }
 
 // getDelay returns how long beyond its round trip a call may take before it is hedged.
 func (h *hedging) getDelay(timeLeft time.Duration) time.Duration {
-	return max(min(h.usualDelay*3/2, timeLeft/4), timeLeft/10, 2*time.Millisecond)
+	return max(min(h.delayP97*3/2, timeLeft/4), timeLeft/10, 2*time.Millisecond)
 }
 
-func (h *hedging) getLaneTimeout() time.Duration { return max(h.usualDelay*5/4, minLaneTimeout) }
+func (h *hedging) getLaneTimeout() time.Duration { return max(h.delayP97*5/4, minLaneTimeout) }
 
 // isOvertaken reports whether the peer has answered a later call, so that this one is not merely queued.
 func (c *Call) isOvertaken() bool { return c.Peer.newestAnswered.Sub(c.SentAt) > overtakingMargin }
@@ -97,7 +97,7 @@ func (c *Call) isStalled(now time.Time, minLead, silenceTimeout time.Duration) b
 	return c.Peer.newestAnswered.Sub(c.SentAt) >= minLead+c.RelayTimeout || c.Peer.isSilent(now, silenceTimeout)
 }
 
-// isAlone reports whether too few calls have followed this unanswered one to tell a stall from a pause of the peer.
-func (c *Call) isAlone() bool {
+// hasFewSuccessors reports whether too few calls have followed this unanswered one to tell a stall from a pause of the peer.
+func (c *Call) hasFewSuccessors() bool {
 	return c.Peer.unansweredCount < silenceCount && !c.Peer.firstUnanswered.After(c.SentAt)
 }

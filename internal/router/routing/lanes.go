@@ -71,7 +71,8 @@ func (p *Peer) findLane(now time.Time, avoidedLane int, timeout time.Duration) i
 				leastBusyIndex, leastCount = index, unansweredCount
 			}
 		case !p.newestAnswered.After(lane.waitingSince):
-			if silentCount++; silentCount == maxSilentLanes && !p.isLossy(now) {
+			silentCount++
+			if silentCount == maxSilentLanes && !p.isLossy(now) {
 				return index
 			}
 		case p.newestAnswered.Sub(selectLater(lane.waitingSince, p.stallEnd)) > minStallTime:

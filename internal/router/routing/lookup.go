@@ -28,7 +28,8 @@ func (g *Gather) advanceLookup(now, finishAt time.Time) (wakeAt time.Time) {
 		return wakeAt
 	}
 	fallbackAt := g.getFallbackTime(now)
-	if g.isViewerMissing = !now.Before(fallbackAt); g.isViewerMissing {
+	g.isViewerMissing = !now.Before(fallbackAt)
+	if g.isViewerMissing {
 		return wakeAt
 	}
 	return selectEarlier(wakeAt, fallbackAt)
@@ -69,7 +70,8 @@ func (g *Gather) completeLookup() {
 		for index := g.firstIndex; index < len(g.attempts); index++ {
 			// The call has not failed, so its peer may be asked again.
 			attempt := &g.attempts[index]
-			if attempt.isPending = false; !attempt.IsLookup && attempt.Purpose != PurposeHedge {
+			attempt.isPending = false
+			if !attempt.IsLookup && attempt.Purpose != PurposeHedge {
 				discardedCount++
 			}
 		}

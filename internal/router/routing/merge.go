@@ -257,7 +257,8 @@ func (h sourceHeap) appendTop(top []query.Hit, limit, shardCount int) []query.Hi
 		h.siftDown(index)
 	}
 	for len(h) > 0 && len(top) < limit {
-		if top = append(top, h[0].cursor.Hit); !h[0].advanceCursor(shardCount) {
+		top = append(top, h[0].cursor.Hit)
+		if !h[0].advanceCursor(shardCount) {
 			h[0], h = h[len(h)-1], h[:len(h)-1]
 		}
 		h.siftDown(0)

@@ -231,7 +231,8 @@ type modelQuery struct {
 }
 
 func (m *model) startQuery() {
-	if m.queries++; !m.tracker.Admission.Admit(m.socketDelay) {
+	m.queries++
+	if !m.tracker.Admission.Admit(m.socketDelay) {
 		m.refused++
 		return
 	}
@@ -247,7 +248,8 @@ func (m *model) advanceQuery(q *modelQuery) {
 		return
 	}
 	calls, wakeAt, isDone := q.Advance(m.now)
-	if q.isDone = isDone; isDone {
+	q.isDone = isDone
+	if isDone {
 		m.finishQuery(q)
 		return
 	}
@@ -256,7 +258,8 @@ func (m *model) advanceQuery(q *modelQuery) {
 	}
 	var asked shard.Set
 	for _, call := range calls {
-		if m.sendCall(q, call); call.IsLookup {
+		m.sendCall(q, call)
+		if call.IsLookup {
 			continue
 		}
 		if !asked.Intersect(call.Shards).IsEmpty() {
@@ -278,7 +281,8 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 	m.calls[call.Purpose]++
 	deliver := func(at time.Time, observe, handle func()) {
 		m.scheduleAt(at, func() {
-			if observe(); !q.isDone {
+			observe()
+			if !q.isDone {
 				handle()
 				m.wakeQuery(q, m.now.Add(10*time.Microsecond))
 			}

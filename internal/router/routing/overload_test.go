@@ -102,7 +102,8 @@ func (r *saturatedRouter) offerQueries(rate int) (goodCount, lateCount int) {
 		}
 		r.beginRead(queryTimeout)
 		r.now += answerCost
-		if r.finishTimes = append(r.finishTimes, r.now+storageLatency); r.now+storageLatency-r.arrival <= queryTimeout {
+		r.finishTimes = append(r.finishTimes, r.now+storageLatency)
+		if r.now+storageLatency-r.arrival <= queryTimeout {
 			goodCount++
 		} else {
 			lateCount++

@@ -58,7 +58,8 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 	if p.rate > 0 {
 		burstBytes := p.rate*writeBurstTime.Seconds() + min(p.rate, maxLowRate)*lowRateBurstTime.Seconds()
 		p.balance = min(p.balance+p.rate*now.Sub(p.lastRefill).Seconds(), burstBytes)
-		if p.lastRefill = now; p.balance < 0 {
+		p.lastRefill = now
+		if p.balance < 0 {
 			p.hasDelayed = true
 			return min(scaleDuration(time.Second, -p.balance/p.rate)+time.Millisecond, TickInterval)
 		}

@@ -182,7 +182,7 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 		remoteHedge := hedge
 		remoteHedge.isRemoteOnly = true
 		shards = s.assignShards(shards, remoteHedge)
-	case isFirst && overdue.isAlone() && overdue.RoundTrip == 0:
+	case isFirst && overdue.hasFewSuccessors() && overdue.RoundTrip == 0:
 	case isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
 		return
 	default:
@@ -237,7 +237,8 @@ search:
 				}
 				if part := s.removeAsked(shards.Intersect(*offered), peer, how.mayRepeat); !part.IsEmpty() {
 					s.addShards(firstIndex, peer, part, tier > tierPreferred)
-					if shards = shards.Subtract(part); shards.IsEmpty() {
+					shards = shards.Subtract(part)
+					if shards.IsEmpty() {
 						break search
 					}
 				}
@@ -262,7 +263,8 @@ func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region
 	}
 	draw := scaleDuration(totalSlack, s.random)
 	for index := firstRemote; s.tracker.isRerouting && index < len(regions); index++ {
-		if draw -= s.getSlack(regions[index]); draw < 0 {
+		draw -= s.getSlack(regions[index])
+		if draw < 0 {
 			regions[firstRemote], regions[index] = regions[index], regions[firstRemote]
 			break
 		}

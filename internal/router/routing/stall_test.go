@@ -13,7 +13,8 @@ func (m *model) killRelays() { m.nodes["b-router"].isKilled, m.nodes["c-router"]
 func TestRelayCompletesAnswersWithTwoNodesDown(t *testing.T) {
 	for _, hasRelays := range []bool{true, false} {
 		m := newModel(t, 1, threeNodes, distantRoundTrips)
-		if m.nodes["a000"].isKilled, m.nodes["a001"].isKilled = true, true; !hasRelays {
+		m.nodes["a000"].isKilled, m.nodes["a001"].isKilled = true, true
+		if !hasRelays {
 			m.killRelays()
 		}
 		m.runFor(2 * time.Second)
@@ -32,7 +33,8 @@ func TestRandomNodePausesInDistantRegion(t *testing.T) {
 		}
 	})
 	result := m.runQueries(83, 100*time.Second)
-	if t.Log(result); result.getCompleteShare() < 0.999 || result.getExtraCallShare() > 0.05 || result.blank > 0 {
+	t.Log(result)
+	if result.getCompleteShare() < 0.999 || result.getExtraCallShare() > 0.05 || result.blank > 0 {
 		t.Error("expected 99.9% complete, none blank, and at most 5% extra calls")
 	}
 }
@@ -45,7 +47,8 @@ func TestFallbackPrecedesDelayOfRouter(t *testing.T) {
 		resumeAt := m.now.Add(55 * ms)
 		m.scheduleAt(m.now.Add(pauseAt), func() { m.now = resumeAt })
 		m.startQuery()
-		if m.runFor(100 * ms); m.lastResult.Missing != m.nodes["a000"].shards || m.maxLatency > 55*ms {
+		m.runFor(100 * ms)
+		if m.lastResult.Missing != m.nodes["a000"].shards || m.maxLatency > 55*ms {
 			t.Errorf("pause at %v: %d shards missing after %v, expected those of one node within 55 ms", pauseAt, m.lastResult.Missing.Len(), m.maxLatency)
 		}
 	}

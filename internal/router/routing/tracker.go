@@ -113,7 +113,8 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		peer.region.peers = append(peer.region.peers, peer)
 		peers = append(peers, peer)
 		source := cmp.Or(node.Source, node.ID)
-		if copiesBySource[source] = append(copiesBySource[source], peer); source != node.ID {
+		copiesBySource[source] = append(copiesBySource[source], peer)
+		if source != node.ID {
 			continue
 		}
 		for id := range peer.assigned.All() {
@@ -171,7 +172,8 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 	defer t.mutex.Unlock()
 	elapsed := max(now.Sub(t.lastTick), TickInterval/2)
 	wasPaused := elapsed > t.slowdown*TickInterval+pauseThreshold
-	if t.lastTick, t.policy = now, policy; wasPaused {
+	t.lastTick, t.policy = now, policy
+	if wasPaused {
 		t.resumedAt = now
 	}
 	t.updateSlowdown(now)
@@ -226,7 +228,8 @@ func (t *Tracker) updateSlowdown(now time.Time) {
 	if hasWrites || hasFailure || t.Admission.inProgress.Load() > 0 || t.Admission.completed.Load() > 0 || t.activeAt.IsZero() {
 		t.activeAt = now
 	}
-	if t.slowdown = 1; now.Sub(t.activeAt) > idleDelay {
+	t.slowdown = 1
+	if now.Sub(t.activeAt) > idleDelay {
 		t.slowdown = idleSlowdown
 	}
 }
@@ -244,7 +247,7 @@ func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
 		load = loadLight
 		t.Admission.allowedLatency.Store(math.MaxInt64)
 	}
-	t.WritePacer.adjustRate(now, load, t.Admission.readRate, t.hedging.usualDelay)
+	t.WritePacer.adjustRate(now, load, t.Admission.readRate, t.hedging.delayP97)
 }
 
 func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {

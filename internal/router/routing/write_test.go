@@ -48,10 +48,12 @@ func TestWriteFailover(t *testing.T) {
 		sent := ""
 		for calls, _, isDone := write.Advance(m.now); !isDone; calls, _, isDone = write.Advance(m.now) {
 			call, reply := calls[0], storageapi.WriteReply{Timestamp: write.After() + 1}
-			if sent += fmt.Sprint(call.Peer.ID, call.OpIndexes); call.Index < len(testCase.replies) {
+			sent += fmt.Sprint(call.Peer.ID, call.OpIndexes)
+			if call.Index < len(testCase.replies) {
 				reply.Failures = testCase.replies[call.Index]
 			}
-			if write.HandleReply(call.Index, &reply, m.now); write.After() != reply.Timestamp {
+			write.HandleReply(call.Index, &reply, m.now)
+			if write.After() != reply.Timestamp {
 				t.Errorf("%s: After = %d, expected %d", name, write.After(), reply.Timestamp)
 			}
 		}

@@ -54,7 +54,8 @@ func (l *Loop) Adopt(socket *net.TCPConn, reader, writer *Task) (Conn, error) {
 
 func (l *Loop) newConnection(reader, writer *Task, localAddress, remoteAddress net.Addr) *connection {
 	c := &connection{loop: l, reader: reader, writer: writer, localAddress: localAddress, remoteAddress: remoteAddress}
-	if c.inputQueue = &l.ready; reader == writer {
+	c.inputQueue = &l.ready
+	if reader == writer {
 		c.inputQueue = &l.arrivals
 	}
 	c.readDeadline.Store(int64(noDeadline))
@@ -75,7 +76,8 @@ func (c *connection) takeSocket(socket netSocket) error {
 	err := controlSocket(socket, func(descriptor uintptr) {
 		c.descriptor, duplicateError = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	})
-	if err = cmp.Or(err, os.NewSyscallError("fcntl", duplicateError)); err != nil {
+	err = cmp.Or(err, os.NewSyscallError("fcntl", duplicateError))
+	if err != nil {
 		return err
 	}
 	return c.loop.addConnection(c)
@@ -117,7 +119,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 				return count, err
 			}
 		}
-		if c.unyieldedBytes = 0; c.isNonblocking {
+		c.unyieldedBytes = 0
+		if c.isNonblocking {
 			return 0, ErrNoInput
 		}
 		c.reader.waitUntil(deadline)
@@ -151,7 +154,8 @@ func (c *connection) receive(buffer []byte) (int, error) {
 	case int(count) == len(buffer):
 		c.isReadable.Store(true)
 	}
-	if c.lastRead = time.Now(); c.hasWritten {
+	c.lastRead = time.Now()
+	if c.hasWritten {
 		c.maxDelay, c.hasWritten = 0, false
 	}
 	if control.header.Type == unix.SCM_TIMESTAMPNS {
@@ -167,7 +171,8 @@ func (c *connection) Write(data []byte) (int, error) {
 	rest := data
 	if len(c.unsent) == 0 {
 		var err error
-		if rest, _, err = c.sendLocked(data); err != nil {
+		rest, _, err = c.sendLocked(data)
+		if err != nil {
 			return 0, err
 		}
 	}

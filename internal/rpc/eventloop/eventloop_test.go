@@ -80,7 +80,8 @@ func TestWaitsEndAtDeadlinesAndOnClose(t *testing.T) {
 		readByte := func(c Conn) error { _, err := c.Read(make([]byte, 1)); return err }
 		writeUntilError := func(c Conn) (err error) {
 			for data := make([]byte, 1<<20); err == nil; {
-				if _, err = c.Write(data); err == nil {
+				_, err = c.Write(data)
+				if err == nil {
 					err = c.Flush()
 				}
 			}
@@ -139,7 +140,8 @@ func TestNoWakeupOrDeadlineIsLost(t *testing.T) {
 				})
 			})
 		}
-		if goroutines.Wait(); turn.Load() != taskCount*lapCount {
+		goroutines.Wait()
+		if turn.Load() != taskCount*lapCount {
 			t.Errorf("turn count = %d, expected %d", turn.Load(), taskCount*lapCount)
 		}
 	})

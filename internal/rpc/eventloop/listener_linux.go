@@ -53,7 +53,8 @@ func setOptions(descriptor int) {
 }
 
 func (l *listener) Accept(task *Task) (Conn, error) {
-	if l.acceptCount++; l.acceptCount%maxAcceptsPerTurn == 0 {
+	l.acceptCount++
+	if l.acceptCount%maxAcceptsPerTurn == 0 {
 		l.reader.yieldInto(l.inputQueue)
 	}
 	for {

@@ -198,7 +198,8 @@ func (l *Loop) wakeWorkersLocked() {
 	for range l.workTime / workPerWorker {
 		hasWoken = concurrency.TrySend(l.workerWakeups) || hasWoken
 	}
-	if l.workTime = 0; hasWoken {
+	l.workTime = 0
+	if hasWoken {
 		// Other processors take the goroutine that this one readied last only after a sleep.
 		l.mutex.Unlock()
 		runtime.Gosched()
@@ -225,7 +226,8 @@ func (l *Loop) getRoundTimeLocked() time.Duration {
 }
 
 func (l *Loop) popTaskLocked() *Task {
-	if l.popCount++; l.ready.length == 0 || (l.arrivals.length > 0 && l.popCount%arrivalPeriod == 0) {
+	l.popCount++
+	if l.ready.length == 0 || (l.arrivals.length > 0 && l.popCount%arrivalPeriod == 0) {
 		return l.arrivals.pop()
 	}
 	return l.ready.pop()
@@ -259,7 +261,8 @@ func (l *Loop) resumeLocked(t *Task, now time.Duration) {
 		t.state = stateDetached
 		go t.runBlockingBody()
 	case t.step == nil:
-		if t.state = stateDetached; t.finished != nil {
+		t.state = stateDetached
+		if t.finished != nil {
 			close(t.finished)
 		}
 	case t.state == stateWoken:
@@ -307,7 +310,8 @@ func (l *Loop) interruptLocked() {
 	if !l.isIdle {
 		return
 	}
-	if l.isIdle = false; l.manualWakeups != nil {
+	l.isIdle = false
+	if l.manualWakeups != nil {
 		concurrency.TrySend(l.manualWakeups)
 	} else {
 		l.poller.setInterrupted(true)
@@ -316,7 +320,8 @@ func (l *Loop) interruptLocked() {
 
 // sleepLocked returns at wakeTime or, if isIdle is set, once a socket or a task is ready.
 func (l *Loop) sleepLocked(now, wakeTime time.Duration, isIdle bool) {
-	if l.lastWakeup = now; wakeTime <= now {
+	l.lastWakeup = now
+	if wakeTime <= now {
 		return
 	}
 	l.isIdle = isIdle

@@ -48,7 +48,8 @@ func (l *ManualLoop) Poll(timeout time.Duration) {
 	if l.hasTasksLocked() {
 		timeout = 0
 	}
-	if l.isIdle = l.poller == nil && timeout > 0; l.isIdle {
+	l.isIdle = l.poller == nil && timeout > 0
+	if l.isIdle {
 		l.mutex.Unlock()
 		select {
 		case <-l.manualWakeups:

@@ -16,7 +16,8 @@ const SupportsDial = true
 // Dial suspends task, which must be its caller, until it has connected. The connection keeps deadline as its read deadline.
 func (l *ManualLoop) Dial(task *Task, address *net.TCPAddr, deadline time.Time) (_ DialedConn, err error) {
 	if l.poller == nil {
-		if l.poller, err = openPoller(); err != nil {
+		l.poller, err = openPoller()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -26,7 +27,8 @@ func (l *ManualLoop) Dial(task *Task, address *net.TCPAddr, deadline time.Time) 
 	}
 	c := l.newConnection(task, task, nil, address)
 	c.readDeadline.Store(int64(toClockTime(deadline)))
-	if c.descriptor, err = unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
+	c.descriptor, err = unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
 		return nil, c.wrapError("dial", err)
 	}
 	_ = unix.SetsockoptInt(c.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // As in setOptions.

@@ -40,7 +40,8 @@ func openPoller() (*poller, error) {
 		unix.EpollCtl(sleeper, unix.EPOLL_CTL_ADD, timer, &unix.EpollEvent{Events: unix.EPOLLIN}),
 		unix.EpollCtl(sleeper, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{}))
 	p := &poller{sockets: sockets, timer: timer, sleeper: sleeper, sleeperFile: os.NewFile(uintptr(sleeper), "epoll"), timerExpiry: noDeadline}
-	if p.tryWake = p.hasWakeEvent; err == nil {
+	p.tryWake = p.hasWakeEvent
+	if err == nil {
 		p.sleeperControl, err = p.sleeperFile.SyscallConn()
 	}
 	if err != nil {
@@ -82,7 +83,8 @@ func readEvents(instance int, buffer []unix.EpollEvent, timeout time.Duration) [
 func (p *poller) sleep(now, wakeTime time.Duration, watchesSockets bool) {
 	if watchesSockets != p.isWatchingSockets {
 		var event unix.EpollEvent
-		if p.isWatchingSockets = watchesSockets; watchesSockets {
+		p.isWatchingSockets = watchesSockets
+		if watchesSockets {
 			event.Events = unix.EPOLLIN
 		}
 		_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.sleeper), unix.EPOLL_CTL_MOD, uintptr(p.sockets), uintptr(unsafe.Pointer(&event)), 0, 0)

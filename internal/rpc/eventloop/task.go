@@ -59,7 +59,8 @@ func newCoroutine() *coroutine {
 			t := c.task
 			t.yield = yield
 			deadline, isDone := t.step()
-			if t.deadline, t.yield, c.task = toClockTime(deadline), nil, nil; isDone {
+			t.deadline, t.yield, c.task = toClockTime(deadline), nil, nil
+			if isDone {
 				t.step = nil
 			}
 		}
@@ -209,7 +210,8 @@ type taskQueue struct {
 }
 
 func (q *taskQueue) push(t *Task) {
-	if q.length++; q.length == 1 {
+	q.length++
+	if q.length == 1 {
 		q.first = t
 	} else {
 		q.last.next = t

@@ -36,7 +36,8 @@ func Open(directory string, self shardmap.Node) (*Injector, error) {
 		return nil, fmt.Errorf("open fault directory: %w", err)
 	}
 	initial := &versionedState{version: version.load()}
-	if initial.state, err = ReadState(directory); err != nil {
+	initial.state, err = ReadState(directory)
+	if err != nil {
 		return nil, fmt.Errorf("open fault directory: %w", err)
 	}
 	injector := &Injector{directory: directory, self: self, version: version}

@@ -14,7 +14,8 @@ func TestWrappedConnectionConformsToNetConn(t *testing.T) {
 			return nil, nil, nil, err
 		}
 		defer listener.Close()
-		if dialed, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+		dialed, err = net.Dial("tcp", listener.Addr().String())
+		if err != nil {
 			return nil, nil, nil, err
 		}
 		accepted, err = listener.Accept()

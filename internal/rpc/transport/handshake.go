@@ -187,7 +187,8 @@ func (t *Transport) acceptSession(ctx context.Context, socket net.Conn) (*sessio
 	if err != nil {
 		return nil, err
 	}
-	if accepted.hello, err = t.verifyHello(first, accepted.stream); err != nil {
+	accepted.hello, err = t.verifyHello(first, accepted.stream)
+	if err != nil {
 		return nil, errors.Join(err, accepted.writeHandshakeFrame(ctx, kindRefusal, []byte(err.Error())))
 	}
 	accepted.link = t.options.Faults.NewLink(shardmap.Node{ID: accepted.hello.from, Region: accepted.hello.fromRegion})

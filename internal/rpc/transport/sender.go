@@ -80,7 +80,8 @@ func (s *sender) isLargeReply(outgoing *frame) bool {
 func (s *sender) scheduleFrame() (due time.Duration) {
 	now := readClock()
 	delay := s.session.link.SampleDelay(now - s.lastSendTime)
-	if s.lastSendTime = now; delay == 0 {
+	s.lastSendTime = now
+	if delay == 0 {
 		return 0
 	}
 	return (now + delay).Truncate(delayGranularity) + delayGranularity
@@ -128,7 +129,8 @@ func (s *sender) writeBatches(ctx context.Context) (err error) {
 	task.Run(func() {
 		for err = ctx.Err(); err == nil; err = ctx.Err() {
 			var dueTime time.Time
-			if dueTime, err = s.writeDueBatches(ctx); err != nil {
+			dueTime, err = s.writeDueBatches(ctx)
+			if err != nil {
 				return
 			}
 			if ctx.Err() == nil { // A write may have consumed the wakeup.
@@ -145,7 +147,8 @@ func (s *sender) writeDueBatches(ctx context.Context) (dueTime time.Time, err er
 	defer s.writeMutex.Unlock()
 	for err == nil {
 		var data []byte
-		if data, dueTime = s.takeBatch(); data == nil {
+		data, dueTime = s.takeBatch()
+		if data == nil {
 			break
 		}
 		err = s.writeBatch(ctx, data)

@@ -94,7 +94,8 @@ func NormalizeKey(key string) string {
 
 // Decode reads a mapping. Keys ignore letter case, and '_' equals '-'. Unknown and repeated keys are errors.
 func (d Decoders) Decode(mapping *yaml.Node) error {
-	if mapping = resolveAlias(mapping); mapping.Kind != yaml.MappingNode {
+	mapping = resolveAlias(mapping)
+	if mapping.Kind != yaml.MappingNode {
 		return fmt.Errorf("line %d: expected \"key: value\" pairs", mapping.Line)
 	}
 	firstLines := map[string]int{}
@@ -121,7 +122,8 @@ func (d Decoders) Decode(mapping *yaml.Node) error {
 
 func decodeText(target *string) func(*yaml.Node) error {
 	return func(value *yaml.Node) error {
-		if value = resolveAlias(value); value.Kind != yaml.ScalarNode {
+		value = resolveAlias(value)
+		if value.Kind != yaml.ScalarNode {
 			return errors.New("expected a single value, not a list or a mapping")
 		}
 		*target = strings.TrimSpace(value.Value)

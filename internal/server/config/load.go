@@ -35,7 +35,8 @@ func (n *Node) Load(flags *pflag.FlagSet) (err error) {
 			"'feeddb local start --dir DIR' runs a cluster on this machine, and "+
 			"'feeddb init TOPOLOGY' writes a file for --config for each node of a deployment", missing)
 	}
-	if n.Topology, err = ReadTopology(n.topologyFile, n.Security.IsEnabled()); err != nil {
+	n.Topology, err = ReadTopology(n.topologyFile, n.Security.IsEnabled())
+	if err != nil {
 		return err
 	}
 	if err := n.resolveIdentity(); err != nil {
@@ -64,7 +65,8 @@ func (n *Node) resolveIdentity() error {
 		given.setDefaults(listed)
 	}
 	var err error
-	if n.Self, err = given.resolve(n.Security.IsEnabled()); err != nil && !isListed {
+	n.Self, err = given.resolve(n.Security.IsEnabled())
+	if err != nil && !isListed {
 		return fmt.Errorf("node %q is not in %s, so its own settings must describe it: %w", given.ID, n.topologyFile, err)
 	}
 	if actual, expected := fmt.Sprintf("%+v", n.Self), fmt.Sprintf("%+v", listed); err == nil && isListed && actual != expected {

@@ -67,7 +67,8 @@ func (t *Topology) decode(root *yaml.Node, useTLS bool) error {
 }
 
 func (t *Topology) decodeShardCount(value *yaml.Node) (err error) {
-	if t.ShardCount, err = strconv.Atoi(value.Value); err != nil || t.ShardCount < 1 || t.ShardCount > shard.MaxCount {
+	t.ShardCount, err = strconv.Atoi(value.Value)
+	if err != nil || t.ShardCount < 1 || t.ShardCount > shard.MaxCount {
 		return fmt.Errorf("%q is not an integer from 1 to %d", value.Value, shard.MaxCount)
 	}
 	return nil

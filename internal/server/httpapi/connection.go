@@ -94,7 +94,8 @@ func (c *connection) completeHandshake() (isOpen bool) {
 		return true
 	}
 	encrypted, err := tls.Server(c.socket, c.server.TLS), c.SetDeadline(c.idleDeadline)
-	if c.task.RunBlocking(func() { err = cmp.Or(err, encrypted.Handshake()) }); err == nil {
+	c.task.RunBlocking(func() { err = cmp.Or(err, encrypted.Handshake()) })
+	if err == nil {
 		c.Conn = encrypted
 	}
 	return err == nil
@@ -112,7 +113,8 @@ func (c *connection) readPrefix() error {
 	c.socket.SetNonblocking(true)
 	count, err := c.Conn.Read(c.prefixBuffer[:])
 	c.socket.SetNonblocking(false)
-	if c.setPrefix(c.prefixBuffer[:count]); count == 0 {
+	c.setPrefix(c.prefixBuffer[:count])
+	if count == 0 {
 		return cmp.Or(err, io.ErrNoProgress)
 	}
 	c.hasRequest.Store(true)
@@ -120,7 +122,8 @@ func (c *connection) readPrefix() error {
 }
 
 func (c *connection) setPrefix(prefix []byte) {
-	if c.prefix = prefix; len(prefix) == 0 {
+	c.prefix = prefix
+	if len(prefix) == 0 {
 		prefixBuffers.Put(c.prefixBuffer)
 		c.prefix, c.prefixBuffer = nil, nil
 	}
@@ -169,7 +172,8 @@ func (c *connection) Write(data []byte) (count int, err error) {
 	if len(data) > maxInlineResponseBytes {
 		return c.writeLarge(data)
 	}
-	if count, err = c.Conn.Write(data); err == nil {
+	count, err = c.Conn.Write(data)
+	if err == nil {
 		err = c.socket.Flush()
 	}
 	return count, err

@@ -135,7 +135,8 @@ func TestLossOfOneReplicaAndOfAll(t *testing.T) {
 	if result := c.runQuery(viewer + `,"required":true}`); result.Error.Code != api.CodeShardMissing || result.Hits != nil {
 		t.Errorf("with a required viewer: result = %+v, expected shard_missing", result)
 	}
-	if c.send("GET", "/v1/collections/videos/entities/u", "", &result); result.Error.Code != api.CodeShardMissing {
+	c.send("GET", "/v1/collections/videos/entities/u", "", &result)
+	if result.Error.Code != api.CodeShardMissing {
 		t.Errorf("entity read: error = %v, expected shard_missing", &result.Error)
 	}
 }

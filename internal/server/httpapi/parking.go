@@ -57,7 +57,8 @@ func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task, is
 		*state = stateNotParked
 	case *state == stateNotParked && (len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites) && isAuthorized():
 		*state = stateParked
-		if p.queue = append(p.queue, parkedWrite{state, task}); len(p.queue) == 1 {
+		p.queue = append(p.queue, parkedWrite{state, task})
+		if len(p.queue) == 1 {
 			p.releaser = p.loop.NewTask()
 			p.releaser.Start(p.releaseRequests)
 		}

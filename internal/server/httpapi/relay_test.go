@@ -55,7 +55,8 @@ func TestRouterRelaysLookupWithinItsRegion(t *testing.T) {
 	if err := callRelay(); err != nil || reply.Refusal != storageapi.RefusalExpired {
 		t.Errorf("with no node: error %v and refusal %d", err, reply.Refusal)
 	}
-	if lookup.Scope.Limit = 0; callRelay() == nil {
+	lookup.Scope.Limit = 0
+	if callRelay() == nil {
 		t.Error("limit 0 gave no error")
 	}
 }

@@ -60,7 +60,8 @@ func (r *route) matchPath(path []byte) (variables [2]string, isMatch bool) {
 		if len(path) < len(literal) || string(path[:len(literal)]) != literal {
 			return variables, false
 		}
-		if path = path[len(literal):]; !hasVariable {
+		path = path[len(literal):]
+		if !hasVariable {
 			return variables, len(path) == 0
 		}
 		length := bytes.IndexByte(path, '/')
@@ -143,7 +144,8 @@ func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
 		if s.Router == nil {
 			return api.Errorf(api.CodeNotFound, "path %.200q is served by routers, and this node is not one", e.Path())
 		}
-		if e.state, err = s.Router.GetState(); err != nil {
+		e.state, err = s.Router.GetState()
+		if err != nil {
 			return err
 		}
 	}

@@ -23,7 +23,8 @@ func (s *Server) handleWrite(e exchange) *api.Error {
 	bodyBytes := len(e.PostBody())
 	s.parkedWrites.recordArrival()
 	err := s.Router.AdmitWrite(bodyBytes, e.getCaller())
-	if s.parkedWrites.wakeReleaser(); err != nil {
+	s.parkedWrites.wakeReleaser()
+	if err != nil {
 		return err
 	}
 	defer s.Router.EndWrite(bodyBytes)

@@ -24,7 +24,8 @@ func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 		return source
 	}
 	if boost.IsPresent() {
-		if source.Boost = p.readNumber(boost); math.Abs(source.Boost) > api.MaxBoost {
+		source.Boost = p.readNumber(boost)
+		if math.Abs(source.Boost) > api.MaxBoost {
 			p.rejectf(api.CodeInvalidValue, boost, "expected a number from %g to %g", -api.MaxBoost, api.MaxBoost)
 		}
 	}

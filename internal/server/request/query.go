@@ -49,7 +49,8 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("cursor", &cursor), optional("explain", &explain)) {
 		return nil, p.err
 	}
-	if p.collection = p.readCollection(collection, catalog); p.err != nil {
+	p.collection = p.readCollection(collection, catalog)
+	if p.err != nil {
 		return nil, p.err
 	}
 	p.resetQuery()
@@ -132,7 +133,8 @@ func (p *QueryParser) readStale(value jsontree.Value) {
 func (p *QueryParser) readViewer(value jsontree.Value, catalog *schema.Catalog) (isRequired jsontree.Value) {
 	var collection, id jsontree.Value
 	if value.IsPresent() && p.bindObject(value, required("collection", &collection), required("id", &id), optional("required", &isRequired)) {
-		if p.viewerCollection = p.readCollection(collection, catalog); p.err == nil {
+		p.viewerCollection = p.readCollection(collection, catalog)
+		if p.err == nil {
 			p.query.Viewer.Collection, p.query.Viewer.ID = p.viewerCollection.ID, p.readID(id)
 		}
 	}
@@ -178,7 +180,8 @@ func (p *QueryParser) hasListValues(list jsontree.Value) bool {
 	if !p.hasElements(list, api.MaxListValues) {
 		return false
 	}
-	if p.listValueCount += list.Len(); p.listValueCount > api.MaxListValues {
+	p.listValueCount += list.Len()
+	if p.listValueCount > api.MaxListValues {
 		p.failf(api.CodeLimitExceeded, list, "brings the query's lists to %d values; the limit is %d", p.listValueCount, api.MaxListValues)
 	}
 	return p.err == nil
@@ -186,7 +189,8 @@ func (p *QueryParser) hasListValues(list jsontree.Value) bool {
 
 func (p *QueryParser) readIDs(list jsontree.Value) {
 	plan := &p.query.Plan
-	if plan.HasIDs = p.hasListValues(list); !plan.HasIDs {
+	plan.HasIDs = p.hasListValues(list)
+	if !plan.HasIDs {
 		return
 	}
 	for _, id := range list.Elements {

@@ -38,7 +38,8 @@ func newRules(t testing.TB) WriteRules {
 			t.Fatal(invalid)
 		}
 		var err error
-		if catalog, err = catalog.Evolve(collection[0], definition, nil); err != nil {
+		catalog, err = catalog.Evolve(collection[0], definition, nil)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

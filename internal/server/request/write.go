@@ -75,7 +75,8 @@ func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp,
 	setsCounter := false
 	for index, op := range ops.Elements {
 		p.root, p.opIndex, p.err = op, index, nil
-		if p.readOp(op); p.err != nil {
+		p.readOp(op)
+		if p.err != nil {
 			invalidOps = append(invalidOps, InvalidOp{Index: index, Err: p.err})
 		}
 		setsCounter = setsCounter || p.op.HasChange(operation.KindSetCounter)

@@ -38,7 +38,8 @@ func LoadCredentials(files config.Security, id shardmap.NodeID) (*Credentials, e
 	}
 	httpCertificate := certificate
 	if files.HTTPCertificateFile != "" {
-		if httpCertificate, err = loadKeyPair(files.HTTPCertificateFile, files.HTTPKeyFile); err != nil {
+		httpCertificate, err = loadKeyPair(files.HTTPCertificateFile, files.HTTPKeyFile)
+		if err != nil {
 			return nil, err
 		}
 	}

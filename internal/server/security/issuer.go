@@ -164,7 +164,8 @@ func createCertificate(template *x509.Certificate, years int, authority *tls.Cer
 		authority = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
 	}
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().AddDate(years, 0, 0)
-	if certificate, err = x509.CreateCertificate(rand.Reader, template, authority.Leaf, privateKey.Public(), authority.PrivateKey); err != nil {
+	certificate, err = x509.CreateCertificate(rand.Reader, template, authority.Leaf, privateKey.Public(), authority.PrivateKey)
+	if err != nil {
 		return nil, nil, fmt.Errorf("create the certificate of %q: %w", template.Subject.CommonName, err)
 	}
 	key, err = x509.MarshalPKCS8PrivateKey(privateKey)

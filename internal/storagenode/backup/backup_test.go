@@ -128,7 +128,8 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	assertion.RequireNoError(t, router.Write(t.Context(), api.Op{Collection: "videos", ID: "v1", Increment: map[string]int64{"views": 1}}))
 	waitForDigests(t, router)
 	entity, err := router.GetEntity(t.Context(), "videos", "v1", 10*time.Second)
-	if assertion.RequireNoError(t, err); string(entity.Fields["views"]) != "8" {
+	assertion.RequireNoError(t, err)
+	if string(entity.Fields["views"]) != "8" {
 		t.Errorf("views = %s, expected 8", entity.Fields["views"])
 	}
 	_, err = Restore(t.Context(), options) // The cluster has all of the backup, and a later write.

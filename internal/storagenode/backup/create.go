@@ -32,7 +32,8 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 	err = options.runForEachShard(ctx, "Copying", len(manifest.Shards), func(ctx context.Context, id shard.ID) error {
 		err := options.retryStep(ctx, func() (err error) {
 			for _, node := range source.replicas[id] {
-				if err = downloadShard(ctx, &options, node, id); !isRetryable(err) {
+				err = downloadShard(ctx, &options, node, id)
+				if !isRetryable(err) {
 					break
 				}
 			}
@@ -63,7 +64,8 @@ func downloadShard(ctx context.Context, options *Options, node storageNode, id s
 		if _, err := file.Write(next.Data); err != nil {
 			return err
 		}
-		if call.Offset += int64(len(next.Data)); next.IsLast {
+		call.Offset += int64(len(next.Data))
+		if next.IsLast {
 			return file.Sync()
 		}
 	}

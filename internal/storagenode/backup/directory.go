@@ -107,7 +107,8 @@ type verifiedBackup struct {
 }
 
 func verifyDirectory(ctx context.Context, options *Options) (verified verifiedBackup, err error) {
-	if verified.Manifest, err = readManifest(options.Directory); err != nil {
+	verified.Manifest, err = readManifest(options.Directory)
+	if err != nil {
 		return verified, err
 	}
 	verified.asOf, verified.summaries = time.Now(), make([]store.SnapshotSummary, len(verified.Shards))

@@ -90,7 +90,8 @@ func uploadShard(ctx context.Context, directory string, node storageNode, id sha
 	}
 	defer file.Close()
 	for call := (request{Shard: id, TransferID: rand.Text()}); err == nil && !call.Chunk.IsLast; call.Offset += int64(len(call.Chunk.Data)) {
-		if call.Chunk, err = readChunk(file); err == nil {
+		call.Chunk, err = readChunk(file)
+		if err == nil {
 			err = node.callEndpoint(ctx, uploadPath, &call, nil)
 		}
 	}

@@ -96,7 +96,8 @@ func (s *Service) serveDownload(call *request) (any, error) {
 	}
 	defer current.mutex.Unlock()
 	next, err := readChunk(current.reader)
-	if current.offset += int64(len(next.Data)); next.IsLast || err != nil {
+	current.offset += int64(len(next.Data))
+	if next.IsLast || err != nil {
 		current.cancel()
 	}
 	return next, err

@@ -90,7 +90,8 @@ func (f *Feed) setReaders(ids []shardmap.NodeID) {
 			f.readers[id] = &readerProgress{}
 		}
 	}
-	if f.hasReaders.Store(len(ids) > 0); len(ids) == 0 {
+	f.hasReaders.Store(len(ids) > 0)
+	if len(ids) == 0 {
 		f.trimBatches(0)
 	}
 	f.releaseReplies()
@@ -121,7 +122,8 @@ func (f *Feed) AppendPack(source pack.Pack) {
 		if err != nil {
 			return // The store fails on the same entry.
 		}
-		if batch = appendEntry(batch, &entry); len(batch) >= packBatchBytes || entry.Sequence == source.Through {
+		batch = appendEntry(batch, &entry)
+		if len(batch) >= packBatchBytes || entry.Sequence == source.Through {
 			f.mutex.Lock()
 			f.appendBatch(batch)
 			f.mutex.Unlock()
@@ -156,7 +158,8 @@ func (f *Feed) HoldReply(send func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.held = append(f.held, heldReply{f.countBatches(), time.Now().Add(readerTimeout), send})
-	if f.releaseReplies(); len(f.held) == 1 {
+	f.releaseReplies()
+	if len(f.held) == 1 {
 		f.expiry.Reset(readerTimeout)
 	}
 }
@@ -248,7 +251,8 @@ func (f *Feed) servePull(from shardmap.NodeID, body []byte, source Source) ([]by
 func (f *Feed) recordProgress(id shardmap.NodeID, processedCount uint64) (reader *readerProgress, appended <-chan struct{}, dueAt time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if reader = f.readers[id]; reader != nil {
+	reader = f.readers[id]
+	if reader != nil {
 		reader.processedCount, dueAt = processedCount, reader.servedAt.Add(pullInterval)
 		f.releaseReplies()
 	}

@@ -70,9 +70,11 @@ func Open(options Options) (*Follower, error) {
 	state, storeOptions := options.Meta.Current(), options.StoreOptions
 	storeOptions.ShardCount, storeOptions.Catalog, storeOptions.Now, storeOptions.Logger = len(state.Map.Shards), state.Catalog, f.Now, options.Logger
 	var err error
-	if f.store, err = store.Open(storeOptions); errors.Is(err, store.ErrCorrupt) {
+	f.store, err = store.Open(storeOptions)
+	if errors.Is(err, store.ErrCorrupt) {
 		options.Logger.Error("the reader's store is corrupt; copying it again from its source", "error", err)
-		if err = os.RemoveAll(storeOptions.Directory); err == nil {
+		err = os.RemoveAll(storeOptions.Directory)
+		if err == nil {
 			f.store, err = store.Open(storeOptions)
 		}
 	}
@@ -123,7 +125,8 @@ func (f *Follower) publishFreshness() {
 		if state == nil {
 			continue
 		}
-		if freshness.Active.Add(shard.ID(id)); state.phase == phaseServing {
+		freshness.Active.Add(shard.ID(id))
+		if state.phase == phaseServing {
 			freshness.AddProof(shard.ID(id), state.currentAsOf)
 		}
 	}
@@ -186,7 +189,8 @@ func (f *Follower) Close() error {
 	f.cancel()
 	f.goroutines.Wait()
 	_, err := f.store.Checkpoint()
-	if err = errors.Join(err, f.store.Close()); errors.Is(err, store.ErrCorrupt) {
+	err = errors.Join(err, f.store.Close())
+	if errors.Is(err, store.ErrCorrupt) {
 		return os.RemoveAll(f.options.StoreOptions.Directory)
 	}
 	return err

@@ -104,7 +104,8 @@ func TestWriteReplyWaitsForReaderUntilTimeout(t *testing.T) {
 			{newPull(2), 4}, {write, 4}, {func() { feed.setReaders(nil) }, 5},
 		} {
 			step.action()
-			if synctest.Wait(); len(sent) != step.expectedCount {
+			synctest.Wait()
+			if len(sent) != step.expectedCount {
 				t.Fatalf("step %d: %d replies are sent, expected %d", index, len(sent), step.expectedCount)
 			}
 		}

@@ -64,7 +64,8 @@ func (c *Cache) readFile(file packFile, buffer *[]byte) (pack.Pack, error) {
 		return pack.Pack{}, errors.Join(err, closeErr)
 	}
 	stored, parseErr := file.parseContent(content)
-	if err = cmp.Or(err, parseErr); err != nil {
+	err = cmp.Or(err, parseErr)
+	if err != nil {
 		return pack.Pack{}, fmt.Errorf("%w: %s: %v", ErrDamagedFile, c.getPath(file), err)
 	}
 	return stored, nil

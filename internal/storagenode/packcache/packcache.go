@@ -153,7 +153,8 @@ func (c *Cache) writeFile(file packFile, memory *buildMemory) error {
 		return err
 	}
 	_, err = created.WriteAt(memory.encoded, 0)
-	if err = errors.Join(err, created.Close()); err != nil {
+	err = errors.Join(err, created.Close())
+	if err != nil {
 		c.removeFiles(file)
 		return err
 	}
@@ -205,7 +206,8 @@ func (c *Cache) findFiles(id replication.StreamID, matches func(packFile) bool) 
 func (c *Cache) removeFiles(files ...packFile) {
 	for _, file := range files {
 		c.mutex.Lock()
-		if c.files[file.StreamID] = slices.DeleteFunc(c.files[file.StreamID], func(other packFile) bool { return other == file }); len(c.files[file.StreamID]) == 0 {
+		c.files[file.StreamID] = slices.DeleteFunc(c.files[file.StreamID], func(other packFile) bool { return other == file })
+		if len(c.files[file.StreamID]) == 0 {
 			delete(c.files, file.StreamID)
 		}
 		c.mutex.Unlock()

@@ -61,7 +61,8 @@ func TestPacksAreMergedAcrossRestartsAndThenDeleted(t *testing.T) {
 	if names, _ := fs.List("packs"); len(names) != 1 {
 		t.Errorf("files = %v, expected only the one with the last entry", names)
 	}
-	if cache.Retain(nil); cache.Size() != 0 {
+	cache.Retain(nil)
+	if cache.Size() != 0 {
 		t.Errorf("size = %d, expected 0", cache.Size())
 	}
 }

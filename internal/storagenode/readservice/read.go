@@ -114,7 +114,8 @@ func isSparse(serving, requested shard.Set) bool {
 func (s *Service) readLists(state *readState, c call) (err error) {
 	viewer, isLoading := &state.request.Viewer, false
 	state.reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, state.reply.ViewerLists, func() {
-		if isLoading = true; s.listLoadCount.Add(1) <= maxListLoads && c.isInline {
+		isLoading = true
+		if s.listLoadCount.Add(1) <= maxListLoads && c.isInline {
 			c.request.ReleaseReader()
 		}
 	})
@@ -158,10 +159,12 @@ func (s *Service) serveRead(request *transport.Request, state *readState, timeLe
 	err := s.admitRead(start, queueTime, timeLeft)
 	for err == nil {
 		state.resetReply()
-		if reply.Coverage = s.getCoverage(requested); reply.Coverage.Serving.IsEmpty() {
+		reply.Coverage = s.getCoverage(requested)
+		if reply.Coverage.Serving.IsEmpty() {
 			break
 		}
-		if err = read(); s.isStillServing(reply.Coverage.Serving) {
+		err = read()
+		if s.isStillServing(reply.Coverage.Serving) {
 			break
 		}
 	}

@@ -110,7 +110,8 @@ func TestSparseSearchesUseHalfOfTheCores(t *testing.T) {
 		t.Helper()
 		var reply storageapi.QueryReply
 		body, err := endpoint.Call(t.Context(), "a", transport.ClassQuery, storageapi.MethodQuery, encodeQuery("", shard.FullSet(requestedCount)))
-		if err = errors.Join(err, reply.Decode(body)); err != nil || reply.Coverage.Serving.Len() != expected {
+		err = errors.Join(err, reply.Decode(body))
+		if err != nil || reply.Coverage.Serving.Len() != expected {
 			t.Errorf("%d of %d shards served with error %v, expected %d", reply.Coverage.Serving.Len(), requestedCount, err, expected)
 		}
 	}

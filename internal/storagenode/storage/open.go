@@ -78,7 +78,8 @@ func (s *Storage) recover() (machine *replication.Machine, err error) {
 		return nil, err
 	}
 	s.store = store
-	if s.packs, err = packcache.Open(options.FS, s.getPath(packDirectory)); err != nil {
+	s.packs, err = packcache.Open(options.FS, s.getPath(packDirectory))
+	if err != nil {
 		return nil, err
 	}
 	for id := range shard.ID(len(options.Map.Shards)) {

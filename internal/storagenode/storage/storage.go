@@ -122,13 +122,15 @@ func (s *Storage) Read(plan *replication.ReadPlan) ([]replication.Run, error) {
 	var decodeErr error
 	collectedSize, scannedSize, sliceSize, limit := 0, 0, 0, plan.Size
 	err := s.log.Scan(plan.From, func(location wal.Location, record []byte) bool {
-		if sliceSize += len(record); sliceSize >= scannedBytesPerYield {
+		sliceSize += len(record)
+		if sliceSize >= scannedBytesPerYield {
 			sliceSize = 0
 			s.options.Yield()
 		}
 		var size int
 		size, decodeErr = plan.Collect(record)
-		if plan.From, collectedSize = location, collectedSize+size; collectedSize > 0 {
+		plan.From, collectedSize = location, collectedSize+size
+		if collectedSize > 0 {
 			scannedSize += len(record)
 		}
 		return decodeErr == nil && !plan.IsComplete() && collectedSize < limit && scannedSize < scanFactor*limit

@@ -89,7 +89,8 @@ func describeEntry(entry stream.Entry, catalog *schema.Catalog) unmergedEntry {
 		described.Payload = entry.Payload
 		return described
 	}
-	if described.Op = describeOp(&op, catalog.Collection(op.Collection)); !op.Identity.IsZero() {
+	described.Op = describeOp(&op, catalog.Collection(op.Collection))
+	if !op.Identity.IsZero() {
 		described.Identity = fmt.Sprintf("%016x%016x", op.Identity.High, op.Identity.Low)
 	}
 	return described
@@ -107,7 +108,8 @@ func describeOp(op *operation.Op, collection *schema.Collection) *api.Op {
 			if described.Set == nil {
 				described.Set = map[string]any{}
 			}
-			if described.Set[name] = nil; len(change.Bytes) > 0 {
+			described.Set[name] = nil
+			if len(change.Bytes) > 0 {
 				described.Set[name] = json.RawMessage(schema.Value(change.Bytes).AppendJSON(nil))
 			}
 		case operation.KindInitial, operation.KindSetCounter:

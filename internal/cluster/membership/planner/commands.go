@@ -71,7 +71,7 @@ func DrainNode(current *shardmap.Map, id shardmap.NodeID, request api.DrainReque
 	case request.Force:
 		acceptLoss(next, id, observation)
 	case leaving.Loss == nil:
-		err = checkPartnersVouch(next, id, observation)
+		err = checkPartnersSynchronized(next, id, observation)
 	}
 	if err != nil {
 		return nil, err

@@ -15,19 +15,19 @@ func (o Observation) hasReport(id shardmap.NodeID) bool {
 	return found
 }
 
-// isVouched reports whether partner has stated that it holds every write that it acknowledged together with node id.
-func (o Observation) isVouched(id, partner shardmap.NodeID) bool {
-	return o.hasReport(partner) && !slices.Contains(o.Progress[partner].UnvouchedPartners, id)
+// isSynchronized reports whether partner has stated that it holds every write that it acknowledged together with node id.
+func (o Observation) isSynchronized(id, partner shardmap.NodeID) bool {
+	return o.hasReport(partner) && !slices.Contains(o.Progress[partner].UnsynchronizedPartners, id)
 }
 
-// checkPartnersVouch returns an *api.Error if the unreachable node id may hold the only copy of an acknowledged write.
+// checkPartnersSynchronized returns an *api.Error if the unreachable node id may hold the only copy of an acknowledged write.
 // It only spares the operator a drain that cannot finish: the seals keep such a write from being forgotten.
-func checkPartnersVouch(layout *shardmap.Map, id shardmap.NodeID, observation Observation) error {
+func checkPartnersSynchronized(layout *shardmap.Map, id shardmap.NodeID, observation Observation) error {
 	var reasons []string
 	for _, partner := range listPairPartners(layout, id) {
 		if !observation.hasReport(partner) {
 			reasons = append(reasons, fmt.Sprintf("%s is unreachable too", partner))
-		} else if !observation.isVouched(id, partner) {
+		} else if !observation.isSynchronized(id, partner) {
 			reasons = append(reasons, fmt.Sprintf("%s has not caught up with it since starting", partner))
 		}
 	}

@@ -32,7 +32,7 @@ func (m *model) replaceByForce(id shardmap.NodeID, successorIndex int) {
 	m.commitMap(DrainNode(m.layout, id, api.DrainRequest{Successor: string(successor.ID), Force: true}, m.observe()))
 }
 
-func TestUnvouchedPairOfDeadNodeStaysUntilForced(t *testing.T) {
+func TestUnsynchronizedPairOfDeadNodeStaysUntilForced(t *testing.T) {
 	for name, removeNode := range map[string]func(*model){
 		"rebuild": func(*model) {},
 		"drain":   func(m *model) { m.commitMap(DrainNode(m.layout, "c1", api.DrainRequest{}, m.observe())) },
@@ -85,7 +85,8 @@ func TestShardThatLostEveryFullReplicaIsReplaced(t *testing.T) {
 func (m *model) startRebuild(id shardmap.NodeID) {
 	m.t.Helper()
 	m.stopNodes(id)
-	if m.runFor(rebuildTimeout + time.Second); !m.getNode(id).IsDead || m.countFull(id) == 0 {
+	m.runFor(rebuildTimeout + time.Second)
+	if !m.getNode(id).IsDead || m.countFull(id) == 0 {
 		m.t.Fatalf("%+v has %d full replicas, expected a dead node with some", m.getNode(id), m.countFull(id))
 	}
 }
@@ -93,11 +94,13 @@ func (m *model) startRebuild(id shardmap.NodeID) {
 // expectRemoved runs the planner, then checks that node id has left and that the map no longer changes.
 func (m *model) expectRemoved(id shardmap.NodeID) {
 	m.t.Helper()
-	if m.runFor(joinTimeout + 10*time.Second); m.getNode(id).ID != "" {
+	m.runFor(joinTimeout + 10*time.Second)
+	if m.getNode(id).ID != "" {
 		m.t.Fatalf("%s is still a member, with %d shards", id, ListShards(m.layout, id).Len())
 	}
 	epoch := m.layout.Epoch
-	if m.runFor(10 * time.Second); m.layout.Epoch != epoch {
+	m.runFor(10 * time.Second)
+	if m.layout.Epoch != epoch {
 		m.t.Errorf("epoch = %d, expected it to remain %d", m.layout.Epoch, epoch)
 	}
 }
@@ -118,7 +121,8 @@ func TestLostNodeLeavesAfterItsRebuildDestinationFails(t *testing.T) {
 					t.Errorf("%+v has %d full replicas, expected an active node with some", m.getNode(destination), m.countFull(destination))
 				}
 				m.startNodes(m.layout.Nodes...)
-				if m.runFor(10 * time.Second); !IsSettled(m.layout) {
+				m.runFor(10 * time.Second)
+				if !IsSettled(m.layout) {
 					t.Errorf("the map is not settled after %s has returned", destination)
 				}
 			})

@@ -71,7 +71,8 @@ func (p *Planner) PlanNextMap(current *shardmap.Map, observation Observation) *s
 		return node.IsDraining && canLeave(current, next, node, observation.Progress[node.ID])
 	})
 	placement.AssignSources(next)
-	if next = finishDraft(current, next); next == current && ListUnreclaimedShards(current).IsEmpty() && IsSettled(current) {
+	next = finishDraft(current, next)
+	if next == current && ListUnreclaimedShards(current).IsEmpty() && IsSettled(current) {
 		p.settled = current
 	}
 	return next

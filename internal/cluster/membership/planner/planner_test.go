@@ -68,12 +68,12 @@ func (m *model) observe() Observation {
 	for node := range m.live {
 		report := shardmap.Progress{Epoch: m.layout.Epoch, Ready: moving, ReadyLogs: moving}
 		if node == m.restarted {
-			report.UnvouchedPartners = slices.DeleteFunc(listPairPartners(m.layout, node), observation.isLive)
+			report.UnsynchronizedPartners = slices.DeleteFunc(listPairPartners(m.layout, node), observation.isLive)
 		}
 		for _, id := range moving {
 			for _, retired := range m.layout.Shards[id].Retired {
 				if partner, found := retired.Pair.FindPartner(node); found {
-					report.Seals = append(report.Seals, shardmap.Seal{Shard: id, Retired: retired, IsVouched: !slices.Contains(report.UnvouchedPartners, partner)})
+					report.Seals = append(report.Seals, shardmap.Seal{Shard: id, Retired: retired, IsSynchronized: !slices.Contains(report.UnsynchronizedPartners, partner)})
 				}
 			}
 		}
@@ -103,7 +103,8 @@ func (m *model) countFull(id shardmap.NodeID) int {
 // expectSettled runs the planner, then checks the balance, the voters and the number of replicas copied.
 func (m *model) expectSettled(expectedCopyCount int) {
 	m.t.Helper()
-	if m.runFor(10 * time.Second); !IsSettled(m.layout) || m.copyCount != expectedCopyCount {
+	m.runFor(10 * time.Second)
+	if !IsSettled(m.layout) || m.copyCount != expectedCopyCount {
 		m.t.Fatalf("settled = %v after %d copies, expected true after %d", IsSettled(m.layout), m.copyCount, expectedCopyCount)
 	}
 	m.copyCount = 0
@@ -153,7 +154,8 @@ func TestRandomChangesMoveTheLeastData(t *testing.T) {
 			m.stopNodes(leaving)
 		}
 		m.commitMap(DrainNode(m.layout, leaving, request, m.observe()))
-		if m.expectSettled(m.countFull(leaving)); m.getNode(leaving).ID != "" {
+		m.expectSettled(m.countFull(leaving))
+		if m.getNode(leaving).ID != "" {
 			t.Fatalf("step %d: %s is still a member", step, leaving)
 		}
 	}
@@ -173,10 +175,12 @@ func TestGrowingEachRegionRestoresEqualShardGroups(t *testing.T) {
 func TestDeadNodeIsRebuiltAndRegainsItsShardsOnReturn(t *testing.T) {
 	m := newModel(t, 3)
 	m.stopNodes("a0")
-	if m.runFor(rebuildTimeout); m.layout.Epoch != m.firstEpoch {
+	m.runFor(rebuildTimeout)
+	if m.layout.Epoch != m.firstEpoch {
 		t.Fatalf("epoch = %d before the rebuild timeout, expected %d", m.layout.Epoch, m.firstEpoch)
 	}
-	if m.expectSettled(20); !m.getNode("a0").IsDead || !ListShards(m.layout, "a0").IsEmpty() {
+	m.expectSettled(20)
+	if !m.getNode("a0").IsDead || !ListShards(m.layout, "a0").IsEmpty() {
 		t.Fatalf("a0 = %+v with %d shards, expected a dead node with none", m.getNode("a0"), ListShards(m.layout, "a0").Len())
 	}
 	m.stopNodes("a1") // The region has no room for a second rebuild.
@@ -212,7 +216,8 @@ func TestNoRebuildAfterSplitOrMassFailureOrWithoutRoom(t *testing.T) {
 		m.runFor(3 * rebuildTimeout)
 		m.startNodes(m.layout.Nodes...)
 		m.stopNodes(testCase.silent[0]) // It returns later than the others.
-		if m.runFor(rebuildTimeout / 2); m.layout.Epoch != m.firstEpoch {
+		m.runFor(rebuildTimeout / 2)
+		if m.layout.Epoch != m.firstEpoch {
 			t.Errorf("%s: epoch = %d, expected %d", name, m.layout.Epoch, m.firstEpoch)
 		}
 	}

@@ -24,7 +24,8 @@ func TestSimulationCatchesPlantedBugs(t *testing.T) {
 			binary := bug.BuildTest(t, "./internal/cluster/meta/voter")
 			output, _ := exec.Command(binary, "-test.run=^TestSimulation$", "-seeds=100").CombinedOutput()
 			count := len(violation.FindAll(output, -1))
-			if t.Logf("caught by %d of 100 seeds", count); count == 0 {
+			t.Logf("caught by %d of 100 seeds", count)
+			if count == 0 {
 				t.Errorf("the simulation found no safety violation:\n%s", output)
 			}
 		})

@@ -128,7 +128,8 @@ func (s *simulation) getNode(id shardmap.NodeID) *simulatedNode { return s.nodes
 
 func (s *simulation) repairAll() {
 	for _, node := range s.nodes {
-		if node.side = 0; node.voter == nil {
+		node.side = 0
+		if node.voter == nil {
 			s.restartNode(node)
 		}
 	}
@@ -267,13 +268,15 @@ func (s *simulation) checkOutput(node *simulatedNode, output Output) {
 		if !bytes.HasPrefix(data, s.longest) && !bytes.HasPrefix(s.longest, data) {
 			panic(fmt.Sprintf("fork: the value that %s committed is not on the committed history", node.id))
 		}
-		if node.committed = data; len(data) > len(s.longest) {
+		node.committed = data
+		if len(data) > len(s.longest) {
 			s.counts["commits"]++
 			s.longest, s.targetVoters = data, s.targetByValue[string(data)]
 		}
 	}
 	for _, id := range output.Confirmed {
-		if s.counts["confirmations"]++; len(node.committed) < s.requiredLengths[id] {
+		s.counts["confirmations"]++
+		if len(node.committed) < s.requiredLengths[id] {
 			panic(fmt.Sprintf("lost value: %s confirmed its leadership without a value committed before", node.id))
 		}
 	}

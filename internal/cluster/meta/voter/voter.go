@@ -75,7 +75,8 @@ func New(options Options) (*Voter, error) {
 	var saved record
 	if options.Record != nil {
 		var err error
-		if saved, err = decodeRecord(options.Record); err != nil {
+		saved, err = decodeRecord(options.Record)
+		if err != nil {
 			return nil, fmt.Errorf("decode the voter's record: %w", err)
 		}
 	}

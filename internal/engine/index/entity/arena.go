@@ -112,7 +112,8 @@ func (a *arena) addMapping(mapping []byte) extent {
 func (a *arena) allocateBlock() extent {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.smallMemory.Grow(a.smallBytes + blockBytes); a.small.next == a.small.end {
+	a.smallMemory.Grow(a.smallBytes + blockBytes)
+	if a.small.next == a.small.end {
 		a.small = a.addMapping(a.smallMemory.Chunks[a.smallBytes/chunkBytes])
 	}
 	a.smallBytes += blockBytes

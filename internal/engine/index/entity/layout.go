@@ -188,7 +188,8 @@ func (l *Layout) ReadRow(slot Slot, row *Row) bool {
 	for attempt := 1; ; attempt++ {
 		state := atomic.LoadUint64(&header[stateColumn])
 		row.IDKey = atomic.LoadUint64(&header[idKeyColumn])
-		if loadWords(row.Words, words); len(l.addedColumns) > 0 {
+		loadWords(row.Words, words)
+		if len(l.addedColumns) > 0 {
 			l.loadAddedWords(row.Words[len(words):], slot)
 		}
 		if state&versionUnit == 0 && atomic.LoadUint64(&header[stateColumn]) == state {

@@ -37,7 +37,8 @@ func (r Record) values() iter.Seq2[int, []byte] {
 		length, offset := readLength(r, 0)
 		valueCount, offset := readLength(r, offset+length)
 		for position := range valueCount {
-			if length, offset = readLength(r, offset); length == 0 {
+			length, offset = readLength(r, offset)
+			if length == 0 {
 				continue
 			}
 			var body []byte

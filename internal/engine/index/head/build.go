@@ -165,7 +165,8 @@ func (h *Head) extendDelta(source Source, end ranking.Sequence) *Head {
 		slots[index] = added[index].Slot()
 	}
 	extended := *h
-	if extended.EndSequence = end; len(added) == 0 {
+	extended.EndSequence = end
+	if len(added) == 0 {
 		return &extended
 	}
 	// Readers of h do not read beyond the length of its copies, and only one goroutine extends h.

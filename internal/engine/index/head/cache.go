@@ -140,7 +140,8 @@ func (h *Head) belongsTo(view *ranking.View) bool {
 func (e *CacheEntry) LoadHead(source Source) *Head {
 	head := e.head.Load()
 	if !head.belongsTo(source.View) {
-		if head = e.prepared.Load(); !head.belongsTo(source.View) {
+		head = e.prepared.Load()
+		if !head.belongsTo(source.View) {
 			return nil
 		}
 		if e.isClaimed.CompareAndSwap(false, true) {

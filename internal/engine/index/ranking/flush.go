@@ -25,7 +25,8 @@ const (
 func (r *Ranking) sealMemtable() {
 	next := *r.View()
 	r.sealed = append(r.sealed, next.openMemtable())
-	if next.Generation++; next.Generation > maxSequence.Generation() {
+	next.Generation++
+	if next.Generation > maxSequence.Generation() {
 		panic(fmt.Sprintf("generation %d exceeds the range of a placement; a restart numbers memtables from 1", next.Generation))
 	}
 	opened := &Memtable{generation: next.Generation, terms: make([]uint64, 0, min(len(next.openMemtable().terms)*9/8, maxReservedTerms))}

@@ -137,7 +137,8 @@ func (r *Ranking) claimMerge(ratio float64) (inputs []*Segment, weight int, isBe
 func (r *Ranking) chooseMerge(segments []*Segment, ratio float64, weightLimit int) (inputs []*Segment) {
 	weight, searchCost := 0, int64(0)
 	for index, largest := range segments {
-		if weight += largest.weight; weight > weightLimit {
+		weight += largest.weight
+		if weight > weightLimit {
 			break
 		}
 		searchCost += largest.outdatedCost.Load()

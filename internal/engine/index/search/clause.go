@@ -57,7 +57,8 @@ func (c *clause) finish(rankCount int) (head uint32) {
 		c.count += int(c.lists[index].Count)
 		head = min(head, c.lists[index].Head)
 	}
-	if c.count = min(c.count, rankCount); c.isNegated {
+	c.count = min(c.count, rankCount)
+	if c.isNegated {
 		c.count = max(rankCount-c.count, 1)
 		return 0
 	}

@@ -56,7 +56,8 @@ func (s *searcher) openCursor(task *task) *cursor {
 		// A small segment holds few of the best entities.
 		opened.chunkLength = 1 + int(min(0.5/plan.matchRate, float64(plan.rankCount/1024), maxBatchLength))
 	}
-	if opened.isSparse = opened.postings != nil; opened.isSparse {
+	opened.isSparse = opened.postings != nil
+	if opened.isSparse {
 		opened.postings = opened.postings[findRank(opened.postings, 0, plan.firstRank):]
 	}
 	return opened
@@ -81,7 +82,8 @@ func (c *cursor) readChunk(scratch *chunkScratch) (ranks []uint32, nanoseconds i
 	// more selective and has fewer cache lines. So bitmaps go first only if probes share their lines.
 	areBitmapsFirst := len(ranks) > 0 && int(ranks[len(ranks)-1]-ranks[0]) < 128*len(ranks)
 	ranks = c.filterRanks(c.filterRanks(ranks, areBitmapsFirst, scratch), !areBitmapsFirst, scratch)
-	if c.matchCount += len(ranks); len(ranks) < targetMatchCount {
+	c.matchCount += len(ranks)
+	if len(ranks) < targetMatchCount {
 		c.chunkLength = min((2+2*toInt(len(ranks) == 0))*c.chunkLength, maxChunkLength)
 	}
 	return ranks, nanoseconds
@@ -103,7 +105,8 @@ func (c *cursor) filterRanks(ranks []uint32, byBitmaps bool, scratch *chunkScrat
 
 func (c *cursor) readPostings(scratch *chunkScratch) []uint32 {
 	chunk := c.postings[:min(c.chunkLength, len(c.postings))]
-	if c.postings, c.nextRank = c.postings[len(chunk):], c.plan.rankCount; len(c.postings) > 0 {
+	c.postings, c.nextRank = c.postings[len(chunk):], c.plan.rankCount
+	if len(c.postings) > 0 {
 		c.nextRank = c.postings[0] & segment.RankMask
 	}
 	prefetch.Slice(chunk)

@@ -41,7 +41,8 @@ func (s *searcher) readRow(slot entity.Slot) *scoredRow {
 	if row == nil {
 		row = s.allocateRow()
 	}
-	if row.slot, row.template = slot, nil; !s.layout.ReadRow(slot, &row.Row) {
+	row.slot, row.template = slot, nil
+	if !s.layout.ReadRow(slot, &row.Row) {
 		return nil
 	}
 	return row
@@ -76,7 +77,8 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 	if sum := s.scorer.Sum(row.Words); row.template == nil || sum != row.knownSum {
 		row.baseScore = s.scorer.Score(sum, &row.Row)
 	}
-	if row.pending = pending; row.baseScore+boost >= s.top.threshold {
+	row.pending = pending
+	if row.baseScore+boost >= s.top.threshold {
 		s.rowCount++
 	}
 }
@@ -110,7 +112,8 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 	if row.pending&checkFilters != 0 {
 		for index := range s.recordFilters {
 			filter := &s.recordFilters[index]
-			if s.keys = filter.field.AppendKeys(s.keys[:0], row.Words, record); !filter.matchesKeys(s.keys) {
+			s.keys = filter.field.AppendKeys(s.keys[:0], row.Words, record)
+			if !filter.matchesKeys(s.keys) {
 				return false
 			}
 		}
@@ -122,7 +125,8 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 		return false
 	}
 	s.buffer = s.layout.AppendText(s.buffer[:0], record)
-	if s.timer.chargeTime(8 * len(s.buffer)); row.pending == allChecks {
+	s.timer.chargeTime(8 * len(s.buffer))
+	if row.pending == allChecks {
 		return s.analyzer.Matches(&s.text, s.buffer)
 	}
 	return s.analyzer.ContainsPhrases(&s.text, s.buffer)

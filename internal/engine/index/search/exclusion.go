@@ -47,7 +47,8 @@ func (e *exclusionSet) isExcluded(idKey uint64) bool {
 
 // expectLookups builds the table if it is worth that with count further lookups.
 func (e *exclusionSet) expectLookups(count int) {
-	if e.lookupCount += count; len(e.table) == 0 && e.keyCount > 0 && 32*e.lookupCount >= e.keyCount {
+	e.lookupCount += count
+	if len(e.table) == 0 && e.keyCount > 0 && 32*e.lookupCount >= e.keyCount {
 		e.buildTable()
 	}
 }

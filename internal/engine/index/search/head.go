@@ -44,7 +44,8 @@ func (s *searcher) findHead(cache *head.Cache) {
 	if len(s.text.Terms) > 0 || len(s.view.Segments) == 0 || len(s.sources.conditions) > maxHeadLevel || !s.defineHead() {
 		return
 	}
-	if s.headEntry = cache.FindEntry(&s.headDefinition); s.headEntry == nil {
+	s.headEntry = cache.FindEntry(&s.headDefinition)
+	if s.headEntry == nil {
 		return
 	}
 	if found := s.headEntry.LoadHead(s.getHeadSource()); found == nil {

@@ -116,7 +116,8 @@ func (s *searcher) scanRun(cursor *cursor) {
 		scan.proposedCount += s.proposeMatches(cursor, matches)
 		s.timer.chargeTime(len(matches) * columnNanoseconds)
 	}
-	if scan.matchCount += len(s.matches); math.IsInf(cutoff, -1) {
+	scan.matchCount += len(s.matches)
+	if math.IsInf(cutoff, -1) {
 		s.queue.pop()
 	} else {
 		s.queue.replaceFirst(queuedTask{bound: cutoff, index: s.queue[0].index})
@@ -126,7 +127,8 @@ func (s *searcher) scanRun(cursor *cursor) {
 // lowerCutoff moves scan to depth, and returns the new cutoff. That is -Inf in the last step.
 func (s *searcher) lowerCutoff(scan *runScan, depth int) float64 {
 	run, boost := scan.run, s.sources.getBoost(scan.level)
-	if scan.depth, scan.topDepth = depth, max(scan.topDepth, depth); depth < len(run.Entries) {
+	scan.depth, scan.topDepth = depth, max(scan.topDepth, depth)
+	if depth < len(run.Entries) {
 		return run.Bound(depth) + boost
 	}
 	nextLevel := min(scan.level-1, 1)

@@ -53,7 +53,8 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 		return
 	}
 	s.skipEarlierPages(plan)
-	if plan.usesColumns = s.sources.hasColumns(&plan.segment.Columns); plan.usesColumns {
+	plan.usesColumns = s.sources.hasColumns(&plan.segment.Columns)
+	if plan.usesColumns {
 		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, plan.firstRank)
 	} else {
 		s.queueSources(plan)

@@ -30,7 +30,8 @@ func (q *taskQueue) push(added queuedTask) {
 
 func (q *taskQueue) pop() {
 	heap, last := *q, len(*q)-1
-	if *q = heap[:last]; last > 0 {
+	*q = heap[:last]
+	if last > 0 {
 		q.replaceFirst(heap[last])
 	}
 }

@@ -98,7 +98,8 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 // openView chooses the view and the head, and prefetches what the search reads of them first.
 func (s *searcher) openView(heads *head.Cache) {
 	s.view, s.signature, s.memtableStart = s.ranking.BeginSearch(), ranking.NewSignature(s.requiredTerms), 0
-	if s.findHead(heads); s.head == nil {
+	s.findHead(heads)
+	if s.head == nil {
 		s.view.PrefetchSegments()
 	}
 	s.view.PrefetchEntries(s.memtableStart, &s.signature)

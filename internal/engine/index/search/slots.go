@@ -12,7 +12,8 @@ import (
 
 // addSlot queues a candidate. evaluateSlots follows the last call.
 func (s *searcher) addSlot(slot entity.Slot) {
-	if s.slots = append(s.slots, slot); len(s.slots) == maxBatchLength {
+	s.slots = append(s.slots, slot)
+	if len(s.slots) == maxBatchLength {
 		s.evaluateSlots()
 	}
 }
@@ -45,7 +46,8 @@ func (s *searcher) searchIDs() {
 				s.slots = append(s.slots, handle.Slot)
 			}
 		}
-		if s.evaluateSlots(); s.timer.chargeTime(len(ids) * candidateNanoseconds) {
+		s.evaluateSlots()
+		if s.timer.chargeTime(len(ids) * candidateNanoseconds) {
 			return
 		}
 	}
@@ -65,7 +67,8 @@ func (s *searcher) searchMemtables() {
 	for sequence, entry := range s.view.FindEntries(s.memtableStart, end, &s.signature, &s.entryIndexes) {
 		// A large entity is costly to evaluate, and can have thousands of entries.
 		if entry.Bound+s.sources.maxBoost >= s.top.threshold && !(entry.Record.IsLarge() && s.ranking.IsReplacedBefore(entry.Slot(), sequence, end)) {
-			if s.addSlot(entry.Slot()); s.timer.hasExpired {
+			s.addSlot(entry.Slot())
+			if s.timer.hasExpired {
 				break
 			}
 		}
@@ -107,7 +110,8 @@ func (s *searcher) listZones(filter *condition) (zones []entity.Slot, ok bool) {
 	for zone := range filter.field.FindZones(magnitudes, slotCount) {
 		// Most filters match evenly, so a count far above the limit's share so far predicts that it is exceeded.
 		share := filter.zoneLimit/8 + 2*filter.zoneLimit*int(zone)/int(slotCount)
-		if zones = append(zones, zone); len(zones) > min(share, filter.zoneLimit) {
+		zones = append(zones, zone)
+		if len(zones) > min(share, filter.zoneLimit) {
 			return nil, false
 		}
 	}

@@ -60,7 +60,8 @@ func (s *searcher) prepareSources() bool {
 			set.conditions = append(set.conditions, s.resolveCondition(&source.Condition, source.Boost))
 		}
 	}
-	if set.maxBoost = set.fallbackBoost; len(set.conditions) > 0 {
+	set.maxBoost = set.fallbackBoost
+	if len(set.conditions) > 0 {
 		set.maxBoost = set.conditions[len(set.conditions)-1].boost
 	}
 	set.prepareFields()

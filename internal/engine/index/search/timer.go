@@ -31,7 +31,8 @@ type timer struct {
 
 // chargeTime records estimated work, and reports whether the deadline has passed.
 func (t *timer) chargeTime(nanoseconds int) bool {
-	if t.total += nanoseconds; t.total-t.lastReading >= clockNanoseconds {
+	t.total += nanoseconds
+	if t.total-t.lastReading >= clockNanoseconds {
 		t.readClock()
 	}
 	return t.hasExpired

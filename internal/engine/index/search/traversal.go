@@ -72,7 +72,8 @@ func (s *searcher) queueTask(added task, rank uint32) {
 // It returns true if it also covered the entities of the memtables.
 func (s *searcher) searchSegments() (isComplete bool) {
 	s.resetTraversal()
-	if s.reportsCosts = rand.IntN(costSampleInterval) == 0; s.reportsCosts {
+	s.reportsCosts = rand.IntN(costSampleInterval) == 0
+	if s.reportsCosts {
 		defer s.reportVisits()
 	}
 	if s.head != nil {
@@ -87,10 +88,12 @@ func (s *searcher) searchSegments() (isComplete bool) {
 			s.runTask()
 		}
 		lowestBound := s.top.threshold
-		if hasTask = s.hasTask(); hasTask {
+		hasTask = s.hasTask()
+		if hasTask {
 			lowestBound = s.queue[0].bound
 		}
-		if s.selectCandidates(lowestBound); len(s.eligible) >= missingCount || !hasTask {
+		s.selectCandidates(lowestBound)
+		if len(s.eligible) >= missingCount || !hasTask {
 			if s.evaluateEligible() {
 				return true
 			}
@@ -178,7 +181,8 @@ func (s *searcher) runTask() {
 		cursor := current.cursor
 		ranks, nanoseconds := cursor.readChunk(&s.scratch)
 		s.proposeRanks(cursor, ranks)
-		if s.timer.chargeTime(nanoseconds + len(ranks)*columnNanoseconds); cursor.nextRank >= plan.rankCount {
+		s.timer.chargeTime(nanoseconds + len(ranks)*columnNanoseconds)
+		if cursor.nextRank >= plan.rankCount {
 			s.queue.pop()
 		} else {
 			s.queue.replaceFirst(current.prioritize(cursor.nextRank, first.index))
@@ -313,7 +317,8 @@ func (s *searcher) evaluateEligible() (isComplete bool) {
 				batch = append(batch, candidate)
 			}
 		}
-		if s.evaluateCandidates(batch); s.searchZones() {
+		s.evaluateCandidates(batch)
+		if s.searchZones() {
 			return true
 		}
 	}
@@ -327,7 +332,8 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 	for index, candidate := range batch {
 		if cursor := s.getCursor(candidate); cursor.run != nil {
 			entry := &cursor.run.Entries[headMatch(candidate.rank).index()]
-			if s.slots[index] = entry.Slot; 4*s.rejectedCount <= 3*s.candidateCount {
+			s.slots[index] = entry.Slot
+			if 4*s.rejectedCount <= 3*s.candidateCount {
 				cursor.run.PrefetchCopy(entry)
 			}
 		} else {

@@ -93,7 +93,8 @@ func (b *Builder) Add(termKeys, columnKeys []uint64) {
 	for column, key := range columnKeys {
 		b.columns[column].Items[b.rankCount] = key
 	}
-	if b.rankCount++; len(b.pendingKeys) >= keysPerBatch {
+	b.rankCount++
+	if len(b.pendingKeys) >= keysPerBatch {
 		b.storePendingKeys()
 	}
 }

@@ -37,7 +37,8 @@ func (b *Bucket) findFraction(key uint64) uint8 {
 
 // AppendPostings appends the postings whose keys are from minimum to maximum, and a few whose keys are close.
 func (b *Bucket) AppendPostings(postings []uint32, minimum, maximum uint64) []uint32 {
-	if minimum, maximum = max(minimum, b.Minimum), min(maximum, b.Maximum); minimum > maximum {
+	minimum, maximum = max(minimum, b.Minimum), min(maximum, b.Maximum)
+	if minimum > maximum {
 		return postings
 	}
 	lowest := b.findFraction(minimum)

@@ -34,7 +34,8 @@ func (a *arena) getEntry(offset int) *entry { return (*entry)(unsafe.Pointer(&a.
 func (a *arena) findEntry(entity crdt.SeededHash) *entry {
 	for offset := range a.directory.findOffsets(uint32(entity[1])) {
 		candidate := a.getEntry(offset)
-		if prefetch.Range(candidate, typicalHeaderBytes); candidate.entity == entity {
+		prefetch.Range(candidate, typicalHeaderBytes)
+		if candidate.entity == entity {
 			return candidate
 		}
 	}
@@ -51,12 +52,15 @@ func (a *arena) computeSlot(e *entry) directorySlot {
 	return newDirectorySlot(uint32(e.entity[1]), int(uintptr(unsafe.Pointer(e))-uintptr(unsafe.Pointer(&a.memory[0]))))
 }
 
-// hasRoom leaves an eighth to dead blocks, which bounds the bytes moved for each byte allocated.
-func (a *arena) hasRoom(sizeBytes int) bool { return a.liveBytes+sizeBytes <= a.capacity-a.capacity/8 }
+// hasCapacity leaves an eighth to dead blocks, which bounds the bytes moved for each byte allocated.
+func (a *arena) hasCapacity(sizeBytes int) bool {
+	return a.liveBytes+sizeBytes <= a.capacity-a.capacity/8
+}
 
 // allocateEntry adds an empty entry for an entity that has none. It returns nil if sizeBytes exceeds the capacity.
 func (a *arena) allocateEntry(entity crdt.SeededHash, sizeBytes int) *entry {
-	if sizeBytes = (sizeBytes + blockAlignment - 1) &^ (blockAlignment - 1); sizeBytes > a.capacity {
+	sizeBytes = (sizeBytes + blockAlignment - 1) &^ (blockAlignment - 1)
+	if sizeBytes > a.capacity {
 		return nil
 	}
 	if a.memory == nil {
@@ -83,7 +87,7 @@ func (a *arena) reserveBlock(sizeBytes int) (offset int) {
 			a.gapStart, a.gapEnd, a.end = 0, 0, a.gapStart
 		default:
 			next := a.getEntry(a.gapEnd)
-			if next.isLive && !canGrow && (movableBytes <= 0 || !next.isUsed && !a.hasRoom(sizeBytes)) {
+			if next.isLive && !canGrow && (movableBytes <= 0 || !next.isUsed && !a.hasCapacity(sizeBytes)) {
 				a.freeEntry(next)
 			}
 			movableBytes -= a.advanceGap(next)
@@ -96,7 +100,8 @@ func (a *arena) reserveBlock(sizeBytes int) (offset int) {
 // advanceGap passes the block at gapEnd.
 func (a *arena) advanceGap(next *entry) (movedBytes int) {
 	block := a.memory[a.gapEnd:][:next.sizeBytes]
-	if a.gapEnd += len(block); next.isLive {
+	a.gapEnd += len(block)
+	if next.isLive {
 		next.isUsed = false
 		a.directory.removeSlot(a.computeSlot(next))
 		movedBytes = copy(a.memory[a.gapStart:], block)

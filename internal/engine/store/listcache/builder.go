@@ -33,7 +33,8 @@ type builder struct {
 // mergeEntry starts from the valid lists of source, which may be nil, with changes applied.
 func (b *builder) mergeEntry(source *entry, changes []change) {
 	b.lists, b.keys, b.retained = b.lists[:0], b.keys[:0], b.retained[:0]
-	if b.order = b.order[:0]; source == nil {
+	b.order = b.order[:0]
+	if source == nil {
 		return
 	}
 	for index := range changes {
@@ -62,7 +63,8 @@ func (b *builder) addList(added list, keys query.KeyList, changes []change) {
 		}
 		if len(keys) > 0 {
 			position, found := keys.Search(winner.key)
-			if b.keys, keys = append(b.keys, keys[:8*position]...), keys[8*position:]; found {
+			b.keys, keys = append(b.keys, keys[:8*position]...), keys[8*position:]
+			if found {
 				keys = keys[8:]
 			}
 		}

@@ -138,11 +138,11 @@ func (c *Cache) Insert(id shard.ID, entity crdt.SeededHash, sets []Set, missedWr
 	s.applyWrites(s.storeEntry(id, entity, previous), missedWrites)
 }
 
-// HasRoom reports whether lists of entity are unlikely to evict others.
-func (c *Cache) HasRoom(entity crdt.SeededHash) bool {
+// HasCapacity reports whether lists of entity are unlikely to evict others.
+func (c *Cache) HasCapacity(entity crdt.SeededHash) bool {
 	s := c.lockStripe(entity[0])
 	defer s.mutex.Unlock()
-	return s.hasRoom(0)
+	return s.hasCapacity(0)
 }
 
 // Update applies writes atomically to those lists of entity that are cached.

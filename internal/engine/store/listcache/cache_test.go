@@ -47,7 +47,8 @@ func (c traffic) countMisses(t *testing.T) uint64 {
 			element := crdt.NewElement(fmt.Append(nil, value), stamp, random.IntN(4) == 0)
 			*set, writes = append(*set, element), append(writes, NewWrite(hasher, field, c.ttl, &element))
 		}
-		if cache.Update(entity, writes); random.Uint64N(1+c.seed*c.seed) > 0 {
+		cache.Update(entity, writes)
+		if random.Uint64N(1+c.seed*c.seed) > 0 {
 			continue
 		}
 		expected, _ := crdt.BuildSet(nil, *set).SummarizeForQueries(hasher, nil, c.ttl, now)

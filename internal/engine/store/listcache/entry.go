@@ -156,7 +156,8 @@ func (b *timestampBound) addWrite(key uint64, timestamp hlc.Timestamp) {
 	if timestamp <= b.older {
 		return
 	}
-	if b.recent, b.recentKeys = max(b.recent, timestamp), b.recentKeys|computeFilterBits(key); bits.OnesCount64(b.recentKeys) > 32 {
+	b.recent, b.recentKeys = max(b.recent, timestamp), b.recentKeys|computeFilterBits(key)
+	if bits.OnesCount64(b.recentKeys) > 32 {
 		b.older, b.recentKeys = b.recent, 0
 	}
 }

@@ -270,7 +270,8 @@ func (b *Buffer) sortRecords(sorter *radixsort.Sorter, pairs []radixsort.Pair, o
 	sorter.Sort(pairs)
 	for len(pairs) > 0 {
 		var group []radixsort.Pair
-		if group, pairs = radixsort.CutGroup(pairs); len(group) > 1 {
+		group, pairs = radixsort.CutGroup(pairs)
+		if len(group) > 1 {
 			b.sortRecords(sorter, group, offset+stepSize)
 		}
 	}

@@ -149,7 +149,8 @@ func (d *driver) waitForMembers(description string, isReached func() bool) {
 			if err := d.Connection.Call(d.ctx, http.MethodGet, "/v1/nodes", &members); err != nil {
 				return err
 			}
-			if d.members = members; !isReached() {
+			d.members = members
+			if !isReached() {
 				return fmt.Errorf("expected %s within %s; the members are %+v", description, d.Clients.RecoveryTimeout, members)
 			}
 			return nil

@@ -106,19 +106,22 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 func (c *Clients) call(ctx context.Context, target router, exchange history.Exchange, request, response any) (err error) {
 	exchange.Router, exchange.Region = target.id, target.region
 	if request != nil {
-		if exchange.Request, err = json.Marshal(request); err != nil {
+		exchange.Request, err = json.Marshal(request)
+		if err != nil {
 			return err
 		}
 	}
 	start := c.recorder.Now()
-	if err = c.connection.send(ctx, target, &exchange); err != nil {
+	err = c.connection.send(ctx, target, &exchange)
+	if err != nil {
 		exchange.Error = err.Error()
 	}
 	c.recorder.Record(history.Event{Start: start, End: c.recorder.Now(), Exchange: &exchange})
 	if err != nil {
 		return err
 	}
-	if err = json.Unmarshal(exchange.Response, response); err == nil && exchange.Status != http.StatusOK {
+	err = json.Unmarshal(exchange.Response, response)
+	if err == nil && exchange.Status != http.StatusOK {
 		err = fmt.Errorf("%s answered with status %d: %s", target.id, exchange.Status, exchange.Response)
 	}
 	return err
