@@ -10,15 +10,15 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
-// Lane is one of two sequences of batches. The lanes share the log but are applied
+// Pipeline is one of two sequences of batches. The pipelines share the log but are applied
 // independently, so that a backlog does not delay live writes.
-type Lane uint8
+type Pipeline uint8
 
-// The lanes.
+// The pipelines.
 const (
-	LaneLive Lane = iota // New writes, entries pushed by their origin, and all entries of log replicas.
-	LaneBulk             // Fetched entries, snapshots, reclamation and the removal of shards.
-	laneCount
+	PipelineLive Pipeline = iota // New writes, entries pushed by their origin, and all entries of log replicas.
+	PipelineBulk                 // Fetched entries, snapshots, reclamation and the removal of shards.
+	pipelineCount
 )
 
 // maxLiveBatchSize is the size in bytes of the next live batch beyond which writes are refused
@@ -29,10 +29,10 @@ const maxLiveBatchSize = 16 << 20
 // Beyond it the replica stops confirming, which slows the writers to the speed of its store.
 const maxQueuedSize = 512 << 10
 
-// MaxTakenBatches is the most batches of one lane that are taken and not finished.
+// MaxTakenBatches is the most batches of one pipeline that are taken and not finished.
 const MaxTakenBatches = 16
 
-// maxSpareBatches bounds the finished batches whose buffers a lane keeps. It keeps none that is mostly unused.
+// maxSpareBatches bounds the finished batches whose buffers a pipeline keeps. It keeps none that is mostly unused.
 const maxSpareBatches = 3
 
 // Batch is the work of one group commit. The driver logs Record and calls Commit.
@@ -51,7 +51,7 @@ type Batch struct {
 	// TruncateBefore, if not 0, is the oldest location that the log must keep once Record is durable.
 	TruncateBefore wal.Location
 
-	lane           Lane
+	pipeline       Pipeline
 	fullReplyCount int           // Of the fetches that added FetchSize or more to Record.
 	lastOrigin     stream.Origin // Of the last run in Record.
 	takenAt        time.Duration
@@ -71,9 +71,9 @@ type appendedRun struct {
 	isPacked           bool
 }
 
-type lane struct {
+type pipeline struct {
 	next                    Batch
-	dueAt                   deadline      // When next is taken. The bulk lane does not wait.
+	dueAt                   deadline      // When next is taken. The bulk pipeline does not wait.
 	takenAt                 time.Duration // Of the newest batch.
 	committedAt, commitTime time.Duration // The end and the duration of the last commit.
 	taken                   []*Batch      // Not finished, oldest first.
@@ -85,7 +85,7 @@ type lane struct {
 }
 
 // rotate moves the next batch to taken.
-func (l *lane) rotate() *Batch {
+func (l *pipeline) rotate() *Batch {
 	if len(l.spares) == 0 {
 		l.spares = append(l.spares, new(Batch))
 	}
@@ -95,44 +95,44 @@ func (l *lane) rotate() *Batch {
 	return batch
 }
 
-// appendRun adds a run that follows the stream's appended position, or raises it, to a lane.
-func (m *Machine) appendRun(stream *streamState, run *Run, laneID Lane) {
-	batch := &m.lanes[laneID].next
+// appendRun adds a run that follows the stream's appended position, or raises it, to a pipeline.
+func (m *Machine) appendRun(stream *streamState, run *Run, pipelineID Pipeline) {
+	batch := &m.pipelines[pipelineID].next
 	batch.Record = run.appendItem(batch.Record, &batch.lastOrigin)
 	end := int32(len(batch.Record))
 	batch.appends = append(batch.appends, appendedRun{stream, run.origin, run.after, run.lastSequence(), end - int32(len(run.data)), end, run.slot, run.isPacked})
-	stream.appended, stream.lane = run.lastSequence(), laneID
+	stream.appended, stream.pipeline = run.lastSequence(), pipelineID
 }
 
 // tryAppendRun appends the new entries of a run. It returns false if they cannot be appended yet:
-// they follow a gap, or the stream has unapplied entries in the other lane.
-func (m *Machine) tryAppendRun(stream *streamState, run *Run, laneID Lane) bool {
+// they follow a gap, or the stream has unapplied entries in the other pipeline.
+func (m *Machine) tryAppendRun(stream *streamState, run *Run, pipelineID Pipeline) bool {
 	if run.lastSequence() <= stream.appended {
 		return true
 	}
-	if run.after > stream.appended || stream.appended > stream.applied && stream.lane != laneID {
+	if run.after > stream.appended || stream.appended > stream.applied && stream.pipeline != pipelineID {
 		return false
 	}
 	run.trim(stream.appended, run.lastSequence())
-	m.appendRun(stream, run, laneID)
+	m.appendRun(stream, run, pipelineID)
 	return true
 }
 
-func (m *Machine) isLiveLaneFull() bool {
-	return len(m.lanes[LaneLive].next.Record) >= maxLiveBatchSize
+func (m *Machine) isLivePipelineFull() bool {
+	return len(m.pipelines[PipelineLive].next.Record) >= maxLiveBatchSize
 }
 
 func (m *Machine) logReplica(replica *replica, flags byte) {
-	batch := &m.lanes[LaneLive].next
+	batch := &m.pipelines[PipelineLive].next
 	batch.Record = appendReplicaItem(batch.Record, replica, flags)
 }
 
 func (m *Machine) logNode() {
-	batch := &m.lanes[LaneLive].next
+	batch := &m.pipelines[PipelineLive].next
 	batch.Record, batch.rejectBefore = appendNodeItem(batch.Record, m.clock.Last(), m.rejectBefore), m.rejectBefore
 }
 
-func (l *lane) canTakeBatch() bool {
+func (l *pipeline) canTakeBatch() bool {
 	takenSize := 0
 	for _, batch := range l.taken[min(1, len(l.taken)):] {
 		takenSize += len(batch.Record)
@@ -141,33 +141,33 @@ func (l *lane) canTakeBatch() bool {
 }
 
 // HasBatch reports whether TakeBatch would return a batch.
-func (m *Machine) HasBatch(laneID Lane) bool {
-	lane := &m.lanes[laneID]
-	if laneID == LaneLive {
-		return lane.dueAt.hasPassed(m.now) && lane.canTakeBatch()
+func (m *Machine) HasBatch(pipelineID Pipeline) bool {
+	pipeline := &m.pipelines[pipelineID]
+	if pipelineID == PipelineLive {
+		return pipeline.dueAt.hasPassed(m.now) && pipeline.canTakeBatch()
 	}
-	return (len(lane.next.Record) > 0 || len(lane.next.Reclaims) > 0 || lane.hasTasks) && lane.canTakeBatch()
+	return (len(pipeline.next.Record) > 0 || len(pipeline.next.Reclaims) > 0 || pipeline.hasTasks) && pipeline.canTakeBatch()
 }
 
-// TakeBatch returns the lane's next batch, or nil if there is none or the lane is busy.
+// TakeBatch returns the pipeline's next batch, or nil if there is none or the pipeline is busy.
 // The batch is valid until FinishBatch.
-func (m *Machine) TakeBatch(laneID Lane) *Batch {
-	if !m.HasBatch(laneID) {
+func (m *Machine) TakeBatch(pipelineID Pipeline) *Batch {
+	if !m.HasBatch(pipelineID) {
 		return nil
 	}
-	lane := &m.lanes[laneID]
-	if laneID == LaneLive {
+	pipeline := &m.pipelines[pipelineID]
+	if pipelineID == PipelineLive {
 		m.logNode()
-	} else if len(lane.next.Record) > 0 {
-		lane.next.Record = appendNodeItem(lane.next.Record, m.clock.Last(), m.durableRejectBefore)
+	} else if len(pipeline.next.Record) > 0 {
+		pipeline.next.Record = appendNodeItem(pipeline.next.Record, m.clock.Last(), m.durableRejectBefore)
 		m.needsFetchPlan = true
 	}
-	batch := lane.rotate()
-	batch.lane, batch.takenAt, lane.takenAfter = laneID, m.now, m.lastLocation
-	lane.takenAt, lane.dueAt = m.now, 0
+	batch := pipeline.rotate()
+	batch.pipeline, batch.takenAt, pipeline.takenAfter = pipelineID, m.now, m.lastLocation
+	pipeline.takenAt, pipeline.dueAt = m.now, 0
 	m.collectRuns(batch)
-	if lane.hasTasks {
-		lane.hasTasks = false
+	if pipeline.hasTasks {
+		pipeline.hasTasks = false
 		m.collectTasks(batch)
 	}
 	return batch
@@ -207,7 +207,7 @@ func (b *Batch) prefetchStreams() {
 // collectTasks adds the drops and installations whose replica has no unapplied entry. At most one
 // installation is unfinished, because the fetched entries of serving shards wait for its fsyncs.
 func (m *Machine) collectTasks(batch *Batch) {
-	canInstall := !slices.ContainsFunc(m.lanes[batch.lane].taken, func(taken *Batch) bool { return len(taken.Installs) > 0 })
+	canInstall := !slices.ContainsFunc(m.pipelines[batch.pipeline].taken, func(taken *Batch) bool { return len(taken.Installs) > 0 })
 	for _, replica := range m.replicas {
 		switch {
 		case replica.canAppend() || replica.isInBatch || replica.isHandingOff || replica.hasUnapplied():
@@ -228,8 +228,8 @@ func (m *Machine) collectTasks(batch *Batch) {
 func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	m.now = now
 	m.recordActivity()
-	lane := &m.lanes[batch.lane]
-	lane.isLogging, lane.committedAt, lane.commitTime = false, now, now-batch.takenAt
+	pipeline := &m.pipelines[batch.pipeline]
+	pipeline.isLogging, pipeline.committedAt, pipeline.commitTime = false, now, now-batch.takenAt
 	m.lastLocation = max(m.lastLocation, batch.Location)
 	if len(batch.appends) > 0 {
 		m.lastRunSegment = max(m.lastRunSegment, batch.Location.Segment())
@@ -242,17 +242,17 @@ func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	for _, appended := range batch.appends {
 		appended.stream.commit(appended.after, appended.through, batch.Location)
 		appended.stream.markAllDirty()
-		m.scheduleConfirmation(appended.stream, batch.lane)
+		m.scheduleConfirmation(appended.stream, batch.pipeline)
 	}
 }
 
-// FinishBatch records that the oldest committed batch of its lane has been performed in full.
+// FinishBatch records that the oldest committed batch of its pipeline has been performed in full.
 func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 	m.now = now
-	lane := &m.lanes[batch.lane]
-	lane.taken = slices.Delete(lane.taken, 0, 1)
-	if len(lane.spares) < maxSpareBatches && cap(batch.Record) <= 8*max(len(batch.Record), unpacedSize) {
-		lane.spares = append(lane.spares, batch)
+	pipeline := &m.pipelines[batch.pipeline]
+	pipeline.taken = slices.Delete(pipeline.taken, 0, 1)
+	if len(pipeline.spares) < maxSpareBatches && cap(batch.Record) <= 8*max(len(batch.Record), unpacedSize) {
+		pipeline.spares = append(pipeline.spares, batch)
 	}
 	batch.prefetchStreams()
 	for _, appended := range batch.appends {
@@ -262,7 +262,7 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 			m.appliedCount += appended.through - appended.after
 		}
 		if !stream.replica.canAppend() {
-			m.lanes[LaneBulk].hasTasks = true
+			m.pipelines[PipelineBulk].hasTasks = true
 		} else if len(stream.outOfOrderRuns) > 0 {
 			m.drainReorderBuffer(stream)
 		}

@@ -96,7 +96,7 @@ func (m *Machine) configureReplica(slot slot, layout shardmap.Replicas, origin s
 		replica = m.getReplica(slot)
 		replica.joinEpoch = layout.JoinEpoch(m.getMember(replica))
 		m.logReplica(replica, replicaCreated)
-		m.lanes[LaneLive].next.created = append(m.lanes[LaneLive].next.created, replica)
+		m.pipelines[PipelineLive].next.created = append(m.pipelines[PipelineLive].next.created, replica)
 	}
 	if replica.isDropping || replica.pairs != nil && replica.layout.Epoch == layout.Epoch {
 		return
@@ -179,7 +179,7 @@ func (m *Machine) indexLinks() {
 	})
 }
 
-// dropReplica stops a replica. The bulk lane removes its state once its entries are applied and handed off.
+// dropReplica stops a replica. The bulk pipeline removes its state once its entries are applied and handed off.
 // The drop needs no log record: after a crash, the shard map causes it again.
 func (m *Machine) dropReplica(replica *replica) {
 	replica.isDropping, replica.isServing, replica.seals = true, false, nil
@@ -188,7 +188,7 @@ func (m *Machine) dropReplica(replica *replica) {
 	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !replica.isInBatch {
 		m.discardSnapshot(snapshot)
 	}
-	m.lanes[LaneBulk].hasTasks = true
+	m.pipelines[PipelineBulk].hasTasks = true
 }
 
 func (m *Machine) removeReplicas(dropped []*replica) {

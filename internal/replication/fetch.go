@@ -24,8 +24,8 @@ type Fetch struct {
 	From    shardmap.NodeID
 	Body    []byte
 	Timeout time.Duration
-	// Lane is where the entries go. Writes may be waiting for a fetch into LaneLive.
-	Lane Lane
+	// Pipeline is where the entries go. Writes may be waiting for a fetch into PipelineLive.
+	Pipeline Pipeline
 
 	peer      *peer
 	kind      shardmap.Kind
@@ -59,20 +59,20 @@ func (r *replica) markOverdue() {
 
 // SetMergeWidth sets the number of shards of a backlog that the driver applies in parallel.
 // A full reply holds about one, so a batch collects that many.
-func (m *Machine) SetMergeWidth(width int) { m.lanes[LaneBulk].width = width }
+func (m *Machine) SetMergeWidth(width int) { m.pipelines[PipelineBulk].width = width }
 
 func (m *Machine) hasBulkCapacity() bool {
-	lane := &m.lanes[LaneBulk]
-	if len(lane.next.Record) < m.options.FetchSize {
+	pipeline := &m.pipelines[PipelineBulk]
+	if len(pipeline.next.Record) < m.options.FetchSize {
 		return true
 	}
-	replyCount := max(lane.next.fullReplyCount, len(lane.next.Record)/(2*m.options.FetchSize))
+	replyCount := max(pipeline.next.fullReplyCount, len(pipeline.next.Record)/(2*m.options.FetchSize))
 	for _, peer := range m.peers {
 		if peer.fetches[shardmap.KindFull] != nil {
 			replyCount++
 		}
 	}
-	return replyCount < lane.width && len(lane.next.Record) < maxFetchedBatchSize/2
+	return replyCount < pipeline.width && len(pipeline.next.Record) < maxFetchedBatchSize/2
 }
 
 // planFetches requests every missing range for which a source is idle.
@@ -80,8 +80,8 @@ func (m *Machine) planFetches() {
 	firstNew := len(m.actions.Fetches)
 	hasBulkCapacity := m.hasBulkCapacity()
 	var batched shard.Set
-	for index := range m.lanes[LaneBulk].next.appends {
-		batched.Add(m.lanes[LaneBulk].next.appends[index].slot.shard())
+	for index := range m.pipelines[PipelineBulk].next.appends {
+		batched.Add(m.pipelines[PipelineBulk].next.appends[index].slot.shard())
 	}
 	// Packs answer the first ranges of a fetch, and a batch of different shards is applied in parallel.
 	m.planReplicaFetches(hasBulkCapacity, func(id shard.ID) bool { return !batched.Contains(id) })
@@ -112,7 +112,7 @@ func (m *Machine) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard
 // planLogFetches copies every entry above the watermark from a partner that needs this log replica.
 func (m *Machine) planLogFetches(replica *replica) {
 	for _, link := range replica.links {
-		if link.pairIndex < 0 || m.isLiveLaneFull() {
+		if link.pairIndex < 0 || m.isLivePipelineFull() {
 			continue
 		}
 		for _, stream := range replica.streams {
@@ -121,7 +121,7 @@ func (m *Machine) planLogFetches(replica *replica) {
 				m.appendWatermark(stream, remote.base)
 			}
 			if link.status.usesLog && remote.committed > stream.appended && !stream.isFetching && m.isReachable(link.peer) {
-				m.addToFetch(link, stream, LaneLive)
+				m.addToFetch(link, stream, PipelineLive)
 			}
 		}
 	}
@@ -135,7 +135,7 @@ func (m *Machine) planFullFetches(replica *replica, rotation int) {
 		}
 		if source := m.chooseSource(stream, previous); source != nil {
 			previous = source
-			m.addToFetch(source, stream, LaneBulk)
+			m.addToFetch(source, stream, PipelineBulk)
 		} else if m.requestSnapshot(stream, rotation) {
 			return
 		}
@@ -189,10 +189,10 @@ func pickLink(candidates []*link, rotation int) *link {
 }
 
 // addToFetch adds a stream to the source's next fetch, unless one is in flight.
-func (m *Machine) addToFetch(source *link, stream *streamState, lane Lane) {
+func (m *Machine) addToFetch(source *link, stream *streamState, pipeline Pipeline) {
 	peer, kind := source.peer, source.replica.slot.kind()
 	if peer.fetches[kind] == nil {
-		peer.fetches[kind] = &Fetch{From: peer.id, Timeout: peer.fetchTimeout, Lane: lane, peer: peer, kind: kind, epoch: m.shardMap.Epoch, sentAt: m.now}
+		peer.fetches[kind] = &Fetch{From: peer.id, Timeout: peer.fetchTimeout, Pipeline: pipeline, peer: peer, kind: kind, epoch: m.shardMap.Epoch, sentAt: m.now}
 		m.actions.Fetches = append(m.actions.Fetches, peer.fetches[kind])
 	}
 	if fetch := peer.fetches[kind]; fetch.Body == nil {
@@ -210,13 +210,13 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 		peer.mayHavePacks = len(runs) > 0 && runs[0].isPacked && peer.mayHavePacks
 		peer.fetchTimeout = min(max(2*(now-fetch.sentAt), minFetchTimeout), maxFetchTimeout)
 	}
-	batch := &m.lanes[fetch.Lane].next
+	batch := &m.pipelines[fetch.Pipeline].next
 	if len(batch.Record) > maxFetchedBatchSize {
 		return
 	}
 	if measureRuns(runs) >= m.options.FetchSize {
 		// A large backlog fills every batch. Growing in steps would fault in the pages of each.
-		batch.Record = codec.Grow(batch.Record, (m.lanes[fetch.Lane].width+1)*m.options.FetchSize-len(batch.Record))
+		batch.Record = codec.Grow(batch.Record, (m.pipelines[fetch.Pipeline].width+1)*m.options.FetchSize-len(batch.Record))
 		batch.fullReplyCount++
 	}
 	batch.Record = reserveRuns(batch.Record, runs)
@@ -228,7 +228,7 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 			continue
 		}
 		stream := replica.getStream(run.origin)
-		if m.tryAppendRun(stream, run, fetch.Lane) {
+		if m.tryAppendRun(stream, run, fetch.Pipeline) {
 			m.drainReorderBuffer(stream)
 			m.needsFetchPlan = true
 		}

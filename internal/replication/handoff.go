@@ -71,7 +71,7 @@ func (m *Machine) advanceHandoff(replica *replica) {
 	for _, node := range m.shardMap.Shards[replica.slot.shard()].Full {
 		target := replica.getHandoffTarget(node)
 		if slices.ContainsFunc(targets, target.hasHeldWith) {
-			replica.isHandingOff, m.lanes[LaneBulk].hasTasks = false, true
+			replica.isHandingOff, m.pipelines[PipelineBulk].hasTasks = false, true
 			return
 		}
 		targets = append(targets, target)
@@ -182,7 +182,7 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 	// rejectBefore and the shard map may be those of an old disk until the replica has heard from a peer.
 	// Serving cannot be required: if the sender has rejoined the shard, the replica may be waiting for the sender's drop.
 	mayAdmit := slices.ContainsFunc(replica.links, func(l *link) bool { return l.isActiveFull && l.synchronizedAsOf > 0 })
-	for index := 0; index < len(runs) && mayAdmit && !m.isLiveLaneFull(); index++ {
+	for index := 0; index < len(runs) && mayAdmit && !m.isLivePipelineFull(); index++ {
 		runs[index].slot = replica.slot
 		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], sender.Member, isAwaited))
 	}
@@ -218,7 +218,7 @@ func (m *Machine) admitRun(stream *streamState, run Run, sender shardmap.Member,
 		}
 		m.clock.Observe(entry.Timestamp)
 	}
-	if m.tryAppendRun(stream, &run, LaneLive) && isLate {
+	if m.tryAppendRun(stream, &run, PipelineLive) && isLate {
 		m.lateHandoff = probeTarget{stream, stream.appended}
 	}
 	return refusalNone

@@ -47,7 +47,7 @@ func runThreeReplicas(isNearestSilent bool) (longestWrite time.Duration, acknowl
 					longestWrite, acknowledgedCount = max(longestWrite, now-write.SentAt), acknowledgedCount+1-len(write.Reply.Failures)
 				}
 			})
-			if batch := machine.TakeBatch(LaneLive); batch != nil {
+			if batch := machine.TakeBatch(PipelineLive); batch != nil {
 				machine.Commit(now, batch)
 				machine.FinishBatch(now, batch)
 			}

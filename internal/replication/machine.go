@@ -96,7 +96,7 @@ type Machine struct {
 	peers        []*peer    // In the order of creation.
 	peersByID    map[shardmap.NodeID]*peer
 
-	lanes         [laneCount]lane
+	pipelines     [pipelineCount]pipeline
 	pendingWrites []*Write
 	pendingOps    int // The sum of len(Ops) over pendingWrites.
 	hedgedAt      time.Duration

@@ -47,8 +47,8 @@ func (n *twoNodes) runTicks(count int) {
 		n.now += TickInterval
 		for index, machine := range n.machines {
 			machine.Tick(n.now)
-			for lane := range laneCount {
-				if batch := machine.TakeBatch(lane); batch != nil {
+			for pipeline := range pipelineCount {
+				if batch := machine.TakeBatch(pipeline); batch != nil {
 					n.records = append(n.records, bytes.Clone(batch.Record))
 					machine.Commit(n.now, batch)
 					machine.FinishBatch(n.now, batch)

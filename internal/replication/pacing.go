@@ -21,7 +21,7 @@ const (
 	// are then asked to commit, once in each hedgeInterval.
 	hedgeDelay    = 20 * time.Millisecond
 	hedgeInterval = 20 * time.Millisecond
-	// minCommitInterval separates the starts of the live lane's commits, whatever the number of peers.
+	// minCommitInterval separates the starts of the live pipeline's commits, whatever the number of peers.
 	minCommitInterval = 500 * time.Microsecond
 	// unpacedSize is the size in bytes of a push or a record whose fixed costs are negligible.
 	unpacedSize = 128 << 10
@@ -42,8 +42,8 @@ func (d deadline) hasPassed(now time.Duration) bool { return d != 0 && time.Dura
 // NextDeadline returns, after Drain, the future time by which the driver must call Drain and HasBatch again, or 0.
 func (m *Machine) NextDeadline() time.Duration {
 	var next deadline
-	if lane := &m.lanes[LaneLive]; !lane.dueAt.hasPassed(m.now) {
-		next = lane.dueAt
+	if pipeline := &m.pipelines[PipelineLive]; !pipeline.dueAt.hasPassed(m.now) {
+		next = pipeline.dueAt
 	}
 	next.advanceTo(time.Duration(m.getHedgeDeadline()))
 	for _, peer := range m.peers {
@@ -52,17 +52,17 @@ func (m *Machine) NextDeadline() time.Duration {
 	return time.Duration(next)
 }
 
-// scheduleCommit starts the next live commit within delay, or as soon after that as the lane allows.
+// scheduleCommit starts the next live commit within delay, or as soon after that as the pipeline allows.
 func (m *Machine) scheduleCommit(delay time.Duration) {
-	if lane := &m.lanes[LaneLive]; len(lane.next.Record) >= unpacedSize {
-		lane.dueAt.advanceTo(m.now)
-	} else if len(lane.next.Record) > 0 {
-		lane.dueAt.advanceTo(max(m.now+delay, lane.takenAt+minCommitInterval))
+	if pipeline := &m.pipelines[PipelineLive]; len(pipeline.next.Record) >= unpacedSize {
+		pipeline.dueAt.advanceTo(m.now)
+	} else if len(pipeline.next.Record) > 0 {
+		pipeline.dueAt.advanceTo(max(m.now+delay, pipeline.takenAt+minCommitInterval))
 	}
 }
 
 func (m *Machine) scheduleLazyCommit() {
-	m.scheduleCommit(max(lazyCommitDelay, m.lanes[LaneLive].takenAt+lazyCommitInterval-m.now))
+	m.scheduleCommit(max(lazyCommitDelay, m.pipelines[PipelineLive].takenAt+lazyCommitInterval-m.now))
 }
 
 // schedulePush is called after a write has added to a peer's pushes.
@@ -87,8 +87,8 @@ func (m *Machine) mayPush(peer *peer) bool {
 }
 
 // scheduleConfirmation tells the replicas that may be waiting for a stream's commit. The others hear with the next positions.
-func (m *Machine) scheduleConfirmation(s *streamState, lane Lane) {
-	if lane == LaneBulk || !s.isFull() {
+func (m *Machine) scheduleConfirmation(s *streamState, pipeline Pipeline) {
+	if pipeline == PipelineBulk || !s.isFull() {
 		for _, link := range s.replica.links {
 			if link.canAcknowledge && link.isFull() && (s.isFull() || link.status.usesLog) {
 				link.peer.isMessageDue = true

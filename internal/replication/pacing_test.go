@@ -64,7 +64,7 @@ func (p *timedPair) drainMachine(index int) {
 			}
 		}
 	})
-	if batch := machine.TakeBatch(LaneLive); batch != nil {
+	if batch := machine.TakeBatch(PipelineLive); batch != nil {
 		p.commitCounts[index]++
 		p.schedule(p.commitTimes[index], func() {
 			machine.Commit(p.now, batch)

@@ -176,13 +176,13 @@ func (m *Machine) receivePosition(link *link, position interval) {
 	if replica.isFull() {
 		m.hasConfirmation = true
 		stream.markDirty(replica.logPartners) // The watermark may have risen.
-	} else if link.pairIndex >= 0 && remote.base > stream.appended && !m.isLiveLaneFull() {
+	} else if link.pairIndex >= 0 && remote.base > stream.appended && !m.isLivePipelineFull() {
 		m.appendWatermark(stream, remote.base)
 	}
 }
 
 func (m *Machine) appendWatermark(stream *streamState, watermark uint64) {
-	m.appendRun(stream, &Run{slot: stream.replica.slot, origin: stream.origin, after: watermark}, LaneLive)
+	m.appendRun(stream, &Run{slot: stream.replica.slot, origin: stream.origin, after: watermark}, PipelineLive)
 	m.drainReorderBuffer(stream)
 }
 
@@ -205,7 +205,7 @@ func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Dura
 
 func (m *Machine) receivePushedRun(link *link, run *Run, isAwaited bool) {
 	replica := link.replica
-	if !replica.canAppend() || m.isLiveLaneFull() {
+	if !replica.canAppend() || m.isLivePipelineFull() {
 		return
 	}
 	if link.pushedStream == nil || link.pushedStream.origin != run.origin {
@@ -213,7 +213,7 @@ func (m *Machine) receivePushedRun(link *link, run *Run, isAwaited bool) {
 	}
 	stream := link.pushedStream
 	stream.originPeer, stream.isAwaitedByOrigin = link.peer, isAwaited
-	if !m.tryAppendRun(stream, run, LaneLive) {
+	if !m.tryAppendRun(stream, run, PipelineLive) {
 		m.reorderBuffer.add(m.now, stream, *run)
 	} else if len(stream.outOfOrderRuns) > 0 {
 		m.drainReorderBuffer(stream)

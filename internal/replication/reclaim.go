@@ -70,7 +70,7 @@ func (m *Machine) advanceHorizon(replica *replica) {
 	state.roundCount++
 	if state.roundCount == reclaimRounds {
 		state.horizon, state.candidate = state.candidate, 0
-		batch := &m.lanes[LaneBulk].next
+		batch := &m.pipelines[PipelineBulk].next
 		batch.Reclaims = append(batch.Reclaims, Reclaim{replica.slot.shard(), time.UnixMilli(state.horizon)})
 	}
 }

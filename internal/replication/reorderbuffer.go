@@ -8,7 +8,7 @@ const (
 )
 
 // reorderBuffer holds pushed runs that follow a gap. A fetch always ends a round trip behind its stream's
-// origin, so without this buffer a busy stream would never return to the live lane.
+// origin, so without this buffer a busy stream would never return to the live pipeline.
 // Dropping it is safe: the entries are fetched instead.
 type reorderBuffer struct {
 	data          []byte
@@ -48,7 +48,7 @@ func (b *reorderBuffer) clear() {
 
 // drainReorderBuffer appends the buffered runs that no longer follow a gap.
 func (m *Machine) drainReorderBuffer(stream *streamState) {
-	for len(stream.outOfOrderRuns) > 0 && m.tryAppendRun(stream, &stream.outOfOrderRuns[0], LaneLive) {
+	for len(stream.outOfOrderRuns) > 0 && m.tryAppendRun(stream, &stream.outOfOrderRuns[0], PipelineLive) {
 		stream.outOfOrderRuns = stream.outOfOrderRuns[1:]
 	}
 }

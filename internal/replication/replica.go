@@ -134,7 +134,7 @@ type indexPoint struct {
 // streamState is one stream of one replica.
 //
 // Invariant: floor, applied <= committed <= appended. The log holds the entries in (floor, committed].
-// The entries in (applied, appended] are all in the batches of one lane, which keeps them in order.
+// The entries in (applied, appended] are all in the batches of one pipeline, which keeps them in order.
 type streamState struct {
 	replica    *replica
 	origin     stream.Origin
@@ -142,7 +142,7 @@ type streamState struct {
 	committed  uint64
 	appended   uint64
 	applied    uint64
-	lane       Lane
+	pipeline   Pipeline
 	slot       slot
 	lastWindow wal.Location // Of the last point of index.
 	index      []indexPoint // Empty if floor == committed; otherwise index[0].after == floor.

@@ -27,7 +27,7 @@ func (m *Machine) Restore(now time.Duration, snapshot *Snapshot) error {
 		return ErrShardNotEmpty
 	}
 	snapshot.source, snapshot.downloadedAt, snapshot.isAccepted = &link{replica: replica}, now, true
-	replica.snapshot, m.lanes[LaneBulk].hasTasks = snapshot, true
+	replica.snapshot, m.pipelines[PipelineBulk].hasTasks = snapshot, true
 	m.downloadCount++
 	m.publishFreshness()
 	return nil

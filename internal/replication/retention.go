@@ -23,7 +23,7 @@ func (m *Machine) BeginCheckpoint() (isNeeded bool) {
 // That gains nothing while an absent peer needs older segments.
 func (m *Machine) planRotation() {
 	if segment := m.lastLocation.Segment(); segment == m.lastRunSegment && segment <= m.firstSegment+1 {
-		m.lanes[LaneLive].next.StartsSegment = true
+		m.pipelines[PipelineLive].next.StartsSegment = true
 		m.logNode()
 	}
 }
@@ -63,9 +63,9 @@ func (s *streamState) getDisposable() uint64 {
 
 func (m *Machine) findOldestNeeded() wal.Location {
 	oldest := m.lastLocation
-	for index := range m.lanes {
-		if lane := &m.lanes[index]; lane.isLogging {
-			oldest = min(oldest, lane.takenAfter)
+	for index := range m.pipelines {
+		if pipeline := &m.pipelines[index]; pipeline.isLogging {
+			oldest = min(oldest, pipeline.takenAfter)
 		}
 	}
 	for _, replica := range m.replicas {
@@ -89,7 +89,7 @@ func (m *Machine) planTruncation() {
 		return
 	}
 	m.firstSegment = keep.Segment()
-	batch := &m.lanes[LaneLive].next
+	batch := &m.pipelines[PipelineLive].next
 	batch.TruncateBefore = keep
 	m.logNode()
 	for _, replica := range m.replicas {

@@ -116,6 +116,6 @@ func (m *Machine) FinishSalvage(now time.Duration, salvage *Salvage) {
 	if replica := state.source.replica; run.count > 0 && replica.isHandingOff {
 		destination := replica.getStream(state.destination)
 		run.slot, run.origin, run.after = replica.slot, destination.origin, destination.appended
-		m.appendRun(destination, run, LaneLive)
+		m.appendRun(destination, run, PipelineLive)
 	}
 }

@@ -14,12 +14,12 @@ const (
 )
 
 func (m *Machine) estimateCommitTime() (estimate time.Duration) {
-	lane := &m.lanes[LaneLive]
-	if m.now-lane.committedAt < commitTimeValidity {
-		estimate = lane.commitTime
+	pipeline := &m.pipelines[PipelineLive]
+	if m.now-pipeline.committedAt < commitTimeValidity {
+		estimate = pipeline.commitTime
 	}
-	if lane.isLogging {
-		estimate = max(estimate, m.now-lane.takenAt)
+	if pipeline.isLogging {
+		estimate = max(estimate, m.now-pipeline.takenAt)
 	}
 	return estimate
 }

@@ -46,7 +46,7 @@ func TestFetchedEntriesWaitForAtMostOneInstallation(t *testing.T) {
 	nodes := startDownloads(t, maxSnapshots)
 	nodes.finishDownloads()
 	machine := nodes.machines[1]
-	installation := machine.TakeBatch(LaneBulk)
+	installation := machine.TakeBatch(PipelineBulk)
 	for index := range maxSnapshots {
 		if installation == nil || len(installation.Installs) != 1 {
 			t.Fatalf("batch %d = %+v, expected one installation", index, installation)
@@ -56,16 +56,16 @@ func TestFetchedEntriesWaitForAtMostOneInstallation(t *testing.T) {
 		if index > 0 { // Shard 0 is installed.
 			runs = []Run{{origin: snapshotVector[0].Origin, after: uint64(index), count: 1, data: appendEntry(nil, 1, []byte("payload"))}}
 		}
-		machine.FinishFetch(nodes.now, &Fetch{Lane: LaneBulk, peer: machine.peers[0], epoch: 1}, runs)
-		machine.lanes[LaneBulk].hasTasks = true // As after another download.
-		fetched := machine.TakeBatch(LaneBulk)
+		machine.FinishFetch(nodes.now, &Fetch{Pipeline: PipelineBulk, peer: machine.peers[0], epoch: 1}, runs)
+		machine.pipelines[PipelineBulk].hasTasks = true // As after another download.
+		fetched := machine.TakeBatch(PipelineBulk)
 		if len(fetched.Runs) != len(runs) || len(fetched.Installs) != 0 {
 			t.Fatalf("batch during installation %d = %+v, expected %d runs and no installation", index, fetched, len(runs))
 		}
 		machine.Commit(nodes.now, fetched)
 		machine.FinishBatch(nodes.now, installation)
 		machine.FinishBatch(nodes.now, fetched)
-		installation = machine.TakeBatch(LaneBulk)
+		installation = machine.TakeBatch(PipelineBulk)
 	}
 }
 
@@ -79,10 +79,10 @@ func TestStartingReplicaServesOnlyWithProofAfterInstallation(t *testing.T) {
 		if testCase.hasMissingWrite { // Node b discards the pushed entry, and nothing serves its fetch.
 			nodes.machines[0].Submit(nodes.now, &Write{Ops: []Op{{Payload: []byte("payload")}}, SentAt: nodes.now, TimeLeft: StaleAfter})
 		}
-		lane, replica := &nodes.machines[1].lanes[LaneBulk], nodes.machines[1].replicas[0]
-		lane.isLogging, replica.currentAsOf = true, nodes.now // The snapshot holds every write up to now.
+		pipeline, replica := &nodes.machines[1].pipelines[PipelineBulk], nodes.machines[1].replicas[0]
+		pipeline.isLogging, replica.currentAsOf = true, nodes.now // The snapshot holds every write up to now.
 		nodes.runTicks(testCase.queuedTicks)
-		lane.isLogging = false
+		pipeline.isLogging = false
 		nodes.runTicks(1)
 		replica.isServing = false // As after a restart.
 		nodes.runTicks(3 * ticksPerHeartbeat)

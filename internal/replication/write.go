@@ -112,13 +112,13 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 
 func (m *Machine) checkBatch(write *Write, wall time.Time) api.Code {
 	// Behind a stalled commit the write would time out as unknown. Refused, it can go to another replica.
-	taken := m.lanes[LaneLive].taken
+	taken := m.pipelines[PipelineLive].taken
 	isStalled := len(taken) > 0 && m.now-taken[0].takenAt > write.TimeLeft/3
 	switch {
 	case write.ExpiresAt == 0 && m.now-write.SentAt > storageapi.MaxWriteDelay:
 		// The client may have moved on, and a timestamp issued now would overwrite its later writes.
 		return api.CodeTimeout
-	case m.isLiveLaneFull() || m.pendingOps >= maxPendingOps || isStalled:
+	case m.isLivePipelineFull() || m.pendingOps >= maxPendingOps || isStalled:
 		return api.CodeOverloaded
 	case m.clock.PeerCount() == 0: // Nothing could yet outvote a wrong wall clock.
 		return api.CodeNotReady
@@ -188,7 +188,7 @@ func (m *Machine) appendOwnEntry(replica *replica) *streamState {
 	}
 	stream := replica.ownStream
 	run := Run{slot: replica.slot, origin: stream.origin, after: stream.appended, count: 1, data: m.entryBuffer}
-	m.appendRun(stream, &run, LaneLive)
+	m.appendRun(stream, &run, PipelineLive)
 	for _, peer := range replica.fullPeers {
 		if m.isReachable(peer) {
 			peer.pushes.addRun(&run)

@@ -116,7 +116,7 @@ func (n *Node) runFetch(fetch *replication.Fetch) {
 
 func (n *Node) sendFetch(fetch *replication.Fetch) ([]byte, error) {
 	class := transport.ClassBulk
-	if fetch.Lane == replication.LaneLive {
+	if fetch.Pipeline == replication.PipelineLive {
 		class = transport.ClassReplication
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, fetch.Timeout)

@@ -46,9 +46,9 @@ func (n *Node) scheduleDrain(deadline time.Duration) {
 // drainMachine performs the Machine's actions and returns its next deadline. The caller holds the mutex.
 func (n *Node) drainMachine(now time.Duration) time.Duration {
 	n.machine.Drain(now, n.performActions)
-	for _, lane := range n.lanes {
-		if n.machine.HasBatch(lane.id) {
-			lane.task.Wake()
+	for _, pipeline := range n.pipelines {
+		if n.machine.HasBatch(pipeline.id) {
+			pipeline.task.Wake()
 		}
 	}
 	if n.isSkippingTicks && !n.machine.IsIdle() {

@@ -57,7 +57,7 @@ func (n *Node) waitWhileIdle(skippedCount int) bool {
 	return false
 }
 
-// runTruncations deletes log segments outside the live lane, since each deletion needs an fsync.
+// runTruncations deletes log segments outside the live pipeline, since each deletion needs an fsync.
 func (n *Node) runTruncations() {
 	for waitFor(n, n.truncationSignal) {
 		if err := n.storage.Truncate(wal.Location(n.truncateBefore.Load())); err != nil {

@@ -90,7 +90,7 @@ type Node struct {
 	correctedStart atomic.Int64
 	truncateBefore atomic.Uint64 // A wal.Location.
 
-	lanes            [2]*lane        // Indexed by replication.Lane.
+	pipelines        [2]*pipeline    // Indexed by replication.Pipeline.
 	drainTask        *eventloop.Task // Drains the Machine after queueInput, and at its deadlines.
 	truncationSignal chan struct{}
 	activitySignal   chan struct{} // Ends the wait of an idle node for its next tick.
@@ -124,7 +124,7 @@ func Open(options Options) (*Node, error) {
 		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
 	n.drainTask = options.Loop.NewTask()
-	n.lanes = [...]*lane{newLane(n, replication.LaneLive, options.Loop, nil), newLane(n, replication.LaneBulk, nil, &n.pacer)}
+	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, options.Loop, nil), newPipeline(n, replication.PipelineBulk, nil, &n.pacer)}
 	if err := n.openStorage(state); err != nil {
 		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
 	}
@@ -143,9 +143,9 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(storageapi.MethodCheckSchema, func(request *transport.Request) { n.serveInBackground(request, n.checkSchema) })
 	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
 	n.startTask(n.drainTask, n.runDrains)
-	for _, lane := range n.lanes {
-		n.startTask(lane.task, lane.runLogStage)
-		n.goroutines.Go(lane.runApplyStage)
+	for _, pipeline := range n.pipelines {
+		n.startTask(pipeline.task, pipeline.runLogStage)
+		n.goroutines.Go(pipeline.runApplyStage)
 	}
 	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking, n.runErasures} {
 		n.goroutines.Go(loop)

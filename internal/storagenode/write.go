@@ -94,7 +94,7 @@ func (n *Node) appendWrite(now time.Duration, pending *pendingWrite) {
 	}
 	// The original of a duplicate may be in any batch.
 	if !slices.ContainsFunc(pending.write.Ops, func(op replication.Op) bool { return op.IsDuplicate }) {
-		pending.application = n.lanes[replication.LaneLive].getNextApplication()
+		pending.application = n.pipelines[replication.PipelineLive].getNextApplication()
 	}
 	n.machine.Submit(now, &pending.write)
 }

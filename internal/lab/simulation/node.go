@@ -42,17 +42,17 @@ type node struct {
 // process is one incarnation of a node. It does what package storagenode does, with events for goroutines.
 type process struct {
 	*node
-	startedAt    time.Duration
-	requiredAsOf time.Duration
-	pausedUntil  time.Duration
-	skippedTicks int           // The ticks that remain to be omitted while the machine is idle.
-	timerAt      time.Duration // The uptime of the newest event for Machine.NextDeadline.
-	machine      *replication.Machine
-	storage      *storage.Storage
-	store        *store
-	freshness    *replication.Freshness
-	isLaneBusy   [2]bool
-	committed    [2][]*replication.Batch
+	startedAt      time.Duration
+	requiredAsOf   time.Duration
+	pausedUntil    time.Duration
+	skippedTicks   int           // The ticks that remain to be omitted while the machine is idle.
+	timerAt        time.Duration // The uptime of the newest event for Machine.NextDeadline.
+	machine        *replication.Machine
+	storage        *storage.Storage
+	store          *store
+	freshness      *replication.Freshness
+	isPipelineBusy [2]bool
+	committed      [2][]*replication.Batch
 	// isFinishingHandoff marks the streams that the Machine creates as those of a salvage.
 	isFinishingHandoff bool
 }
@@ -133,10 +133,10 @@ func (p *process) run(step func()) {
 		return
 	}
 	p.machine.Drain(p.getUptime(), p.performActions)
-	for lane := range replication.Lane(len(p.isLaneBusy)) {
-		if !p.isLaneBusy[lane] && p.machine.HasBatch(lane) {
-			p.isLaneBusy[lane] = true
-			p.scheduleStep(p.drawDiskDelay(), func() { p.commitBatch(lane) })
+	for pipeline := range replication.Pipeline(len(p.isPipelineBusy)) {
+		if !p.isPipelineBusy[pipeline] && p.machine.HasBatch(pipeline) {
+			p.isPipelineBusy[pipeline] = true
+			p.scheduleStep(p.drawDiskDelay(), func() { p.commitBatch(pipeline) })
 		}
 	}
 	if next := p.machine.NextDeadline(); next != 0 && (p.timerAt <= p.getUptime() || next < p.timerAt) {
@@ -164,9 +164,9 @@ func (p *process) tick() {
 }
 
 // commitBatch takes, logs and commits a batch in three steps, between which anything may happen.
-func (p *process) commitBatch(lane replication.Lane) {
-	batch := p.machine.TakeBatch(lane)
-	p.isLaneBusy[lane] = batch != nil
+func (p *process) commitBatch(pipeline replication.Pipeline) {
+	batch := p.machine.TakeBatch(pipeline)
+	p.isPipelineBusy[pipeline] = batch != nil
 	if batch == nil {
 		return
 	}
@@ -176,18 +176,18 @@ func (p *process) commitBatch(lane replication.Lane) {
 		}
 		p.scheduleStep(p.drawDiskDelay(), func() {
 			p.machine.Commit(p.getUptime(), batch)
-			p.isLaneBusy[lane] = false
-			p.committed[lane] = append(p.committed[lane], batch)
-			if len(p.committed[lane]) == 1 {
-				p.finishBatch(lane)
+			p.isPipelineBusy[pipeline] = false
+			p.committed[pipeline] = append(p.committed[pipeline], batch)
+			if len(p.committed[pipeline]) == 1 {
+				p.finishBatch(pipeline)
 			}
 		})
 	})
 }
 
-// finishBatch executes and finishes the lane's oldest committed batch, in two more steps.
-func (p *process) finishBatch(lane replication.Lane) {
-	batch := p.committed[lane][0]
+// finishBatch executes and finishes the pipeline's oldest committed batch, in two more steps.
+func (p *process) finishBatch(pipeline replication.Pipeline) {
+	batch := p.committed[pipeline][0]
 	p.scheduleStep(max(p.storeStalledUntil-p.world.now, p.drawDiskDelay()), func() {
 		if err := p.storage.Execute(batch, applyRuns); err != nil {
 			p.fail(err)
@@ -197,9 +197,9 @@ func (p *process) finishBatch(lane replication.Lane) {
 		}
 		p.scheduleStep(p.drawDiskDelay(), func() {
 			p.machine.FinishBatch(p.getUptime(), batch)
-			p.committed[lane] = p.committed[lane][1:]
-			if len(p.committed[lane]) > 0 {
-				p.finishBatch(lane)
+			p.committed[pipeline] = p.committed[pipeline][1:]
+			if len(p.committed[pipeline]) > 0 {
+				p.finishBatch(pipeline)
 			}
 		})
 	})
@@ -282,7 +282,7 @@ func (p *process) startFetch(fetch *replication.Fetch) {
 		if err != nil {
 			p.world.failf("protocol", "%s: %v", p.ID, err)
 		}
-		p.world.record([...]string{"log replica fetch", "backlog fetch"}[fetch.Lane], p.ID, "from", fetch.From, len(runs), "runs")
+		p.world.record([...]string{"log replica fetch", "backlog fetch"}[fetch.Pipeline], p.ID, "from", fetch.From, len(runs), "runs")
 		p.machine.FinishFetch(p.getUptime(), fetch, runs)
 	})
 }

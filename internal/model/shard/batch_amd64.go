@@ -3,12 +3,12 @@ package shard
 import "golang.org/x/sys/cpu"
 
 const (
-	laneCount = 8
+	groupLength = 8
 	// overreadBytes is how far hashGroups may read beyond a value.
 	overreadBytes = 8
 )
 
-// hashGroups writes the SipHash-2-4 and the xxHash64 of groupCount*laneCount values. groupCount must be positive.
+// hashGroups writes the SipHash-2-4 and the xxHash64 of groupCount*groupLength values. groupCount must be positive.
 //
 //go:noescape
 func hashGroups(secret *Secret, data *byte, spans *Span, groupCount int, hashes, fingerprints *uint64)
@@ -21,11 +21,11 @@ func (h *Hasher) computeVectorKeys(keys []uint64, data []byte, spans []Span) (co
 	for count < len(spans) && int(spans[count].Start)+int(spans[count].Length)+overreadBytes <= len(data) {
 		count++
 	}
-	count -= count % laneCount
-	var fingerprints [16 * laneCount]uint64
+	count -= count % groupLength
+	var fingerprints [16 * groupLength]uint64
 	for start := 0; start < count; start += len(fingerprints) {
 		hashes := keys[start:min(start+len(fingerprints), count)]
-		hashGroups(&h.Secret, &data[0], &spans[start], len(hashes)/laneCount, &hashes[0], &fingerprints[0])
+		hashGroups(&h.Secret, &data[0], &spans[start], len(hashes)/groupLength, &hashes[0], &fingerprints[0])
 		for index, hash := range hashes {
 			hashes[index] = h.combineHashes(hash, fingerprints[index])
 		}

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// Each 64-bit lane hashes one value. Masks leave a lane unchanged once its value has ended.
+// Each 64-bit element of a vector hashes one value. Masks leave an element unchanged once its value has ended.
 
 // The state of SipHash.
 #define V0 Z0
@@ -77,7 +77,7 @@
 
 #define XX_XOR_SHIFTED(bits) VPSRLQ bits, HASH, TEMP; VPXORQ TEMP, HASH, HASH
 
-// SELECT_AT_LEAST sets mask to the lanes in which count >= limit, and the zero flag if there is none.
+// SELECT_AT_LEAST sets mask to the elements in which count >= limit, and the zero flag if there is none.
 #define SELECT_AT_LEAST(limit, count, mask) VPCMPUQ $5, limit, count, mask; KORTESTB mask, mask
 
 TEXT ·hashGroups(SB), NOSPLIT, $0-48

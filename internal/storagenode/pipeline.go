@@ -22,11 +22,11 @@ const (
 	maxInlineTime       = 4 * time.Millisecond
 )
 
-// lane executes the batches of one replication.Lane in two stages. One goroutine logs and
+// pipeline executes the batches of one replication.Pipeline in two stages. One goroutine logs and
 // confirms a batch while another applies the previous one, so a slow store delays no confirmation.
-type lane struct {
+type pipeline struct {
 	node      *Node
-	id        replication.Lane
+	id        replication.Pipeline
 	task      *eventloop.Task // Runs the log stage. It is woken while the Machine has a batch.
 	committed chan *replication.Batch
 	// queuedCount counts the unfinished batches sent to committed. While it is 0, applier is idle.
@@ -40,17 +40,17 @@ type lane struct {
 	meanDuration time.Duration // A moving average of the time in executeBatch. Only task uses it.
 }
 
-func newLane(node *Node, id replication.Lane, loop *eventloop.Loop, pacer *pacer) *lane {
+func newPipeline(node *Node, id replication.Pipeline, loop *eventloop.Loop, pacer *pacer) *pipeline {
 	if runtime.GOMAXPROCS(0) > maxInlineProcessors {
 		loop = nil
 	}
-	return &lane{
+	return &pipeline{
 		node: node, id: id, applier: newApplier(pacer), applications: []*application{nil},
 		task: loop.NewTask(), committed: make(chan *replication.Batch, replication.MaxTakenBatches),
 	}
 }
 
-func (l *lane) runLogStage() {
+func (l *pipeline) runLogStage() {
 	for l.node.ctx.Err() == nil {
 		switch batch := l.takeBatch(); {
 		case batch == nil:
@@ -63,15 +63,15 @@ func (l *lane) runLogStage() {
 	}
 }
 
-func (l *lane) mayBlockLoop(batch *replication.Batch) bool {
+func (l *pipeline) mayBlockLoop(batch *replication.Batch) bool {
 	return len(batch.Record) <= maxInlineSize && l.meanDuration <= maxInlineTime
 }
 
-func (l *lane) recordExecution(start time.Time) {
+func (l *pipeline) recordExecution(start time.Time) {
 	l.meanDuration += (time.Since(start) - l.meanDuration) / 8
 }
 
-func (l *lane) takeBatch() *replication.Batch {
+func (l *pipeline) takeBatch() *replication.Batch {
 	n := l.node
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -84,11 +84,11 @@ func (l *lane) takeBatch() *replication.Batch {
 	return batch
 }
 
-func (l *lane) executeBatch(batch *replication.Batch) {
+func (l *pipeline) executeBatch(batch *replication.Batch) {
 	defer l.recordExecution(time.Now())
 	switch {
 	case !l.commitBatch(batch):
-	case l.id == replication.LaneLive && len(batch.Record) <= maxInlineSize && l.queuedCount.Load() == 0:
+	case l.id == replication.PipelineLive && len(batch.Record) <= maxInlineSize && l.queuedCount.Load() == 0:
 		l.task.YieldToFlushes() // The confirmations leave first.
 		l.finishBatch(batch)
 	default:
@@ -97,7 +97,7 @@ func (l *lane) executeBatch(batch *replication.Batch) {
 	}
 }
 
-func (l *lane) runApplyStage() {
+func (l *pipeline) runApplyStage() {
 	for l.node.ctx.Err() == nil {
 		select {
 		case batch := <-l.committed:
@@ -109,7 +109,7 @@ func (l *lane) runApplyStage() {
 }
 
 // commitBatch logs a batch. It returns false if the node has stopped.
-func (l *lane) commitBatch(batch *replication.Batch) bool {
+func (l *pipeline) commitBatch(batch *replication.Batch) bool {
 	n, startedAt := l.node, time.Now()
 	if err := n.storage.Log(batch); err != nil {
 		n.fail(err)
@@ -119,14 +119,14 @@ func (l *lane) commitBatch(batch *replication.Batch) bool {
 	return n.update(func(now time.Duration) { n.machine.Commit(now, batch) })
 }
 
-func (l *lane) finishBatch(batch *replication.Batch) {
+func (l *pipeline) finishBatch(batch *replication.Batch) {
 	n, startedAt := l.node, time.Now()
 	prefetch.Slice(batch.Record[:min(len(batch.Record), maxPrefetchedSize)]) // The runs read it out of order.
 	if err := n.storage.Execute(batch, l.applier.apply); err != nil {
 		n.fail(err)
 		return
 	}
-	if l.id == replication.LaneLive {
+	if l.id == replication.PipelineLive {
 		n.metrics.applySeconds.Observe(time.Since(startedAt).Seconds())
 	}
 	if batch.TruncateBefore != 0 {
@@ -139,7 +139,7 @@ func (l *lane) finishBatch(batch *replication.Batch) {
 	})
 }
 
-func (l *lane) getNextApplication() *application {
+func (l *pipeline) getNextApplication() *application {
 	last := len(l.applications) - 1
 	if l.applications[last] == nil {
 		l.applications[last] = new(application)
@@ -148,7 +148,7 @@ func (l *lane) getNextApplication() *application {
 }
 
 // recordApplication is called when the oldest batch has finished.
-func (l *lane) recordApplication() {
+func (l *pipeline) recordApplication() {
 	if oldest, holdReply := l.applications[0], l.node.options.BeforeWriteReply; oldest != nil && holdReply != nil {
 		oldest.finishedAt = time.Now()
 		holdReply(oldest.finishedAt, func() {})
