@@ -251,7 +251,7 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 	m.now = now
 	pipeline := &m.pipelines[batch.pipeline]
 	pipeline.taken = slices.Delete(pipeline.taken, 0, 1)
-	if len(pipeline.spares) < maxSpareBatches && cap(batch.Record) <= 8*max(len(batch.Record), unpacedSize) {
+	if len(pipeline.spares) < maxSpareBatches && cap(batch.Record) <= 8*max(len(batch.Record), undelayedSize) {
 		pipeline.spares = append(pipeline.spares, batch)
 	}
 	batch.prefetchStreams()

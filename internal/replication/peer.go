@@ -146,7 +146,7 @@ func (m *Machine) queueMessage(to shardmap.NodeID, buffer []byte) {
 	m.messageCount++
 }
 
-// sendMessage sends a peer all that is queued for it and not paced. An unreachable peer gets only a hello.
+// sendMessage sends a peer all that is queued for it and due. An unreachable peer gets only a hello.
 func (m *Machine) sendMessage(peer *peer) {
 	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt)
 	if !peer.isInOrder {

@@ -212,7 +212,7 @@ func (m *Machine) pushToLogReplica(replica *replica, run *Run) {
 	}
 }
 
-// scheduleWrite paces the pushes of a write, and its commit, which has most of a round trip before it could delay the reply.
+// scheduleWrite schedules the pushes of a write, and its commit, which has most of a round trip before it could delay the reply.
 func (m *Machine) scheduleWrite(pushDelay time.Duration) {
 	for _, peer := range m.peers {
 		if len(peer.pushes.data) > 0 {

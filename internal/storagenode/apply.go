@@ -17,7 +17,7 @@ const (
 	maxApplyWorkers = 8
 	// bytesPerWorker is the size of the entries that justifies waking one more goroutine.
 	bytesPerWorker = 96 << 10
-	// sliceLength is the number of entries in one call of Apply. Paced work yields between slices.
+	// sliceLength is the number of entries in one call of Apply. Throttled work yields between slices.
 	sliceLength = 256
 	// minPackSlice is the work on packs that is worth a yield.
 	minPackSlice = 250 * time.Microsecond
@@ -31,28 +31,28 @@ const (
 
 // applier spreads runs over goroutines by shard. It is not safe for concurrent use.
 type applier struct {
-	pacer   *pacer // nil means no pacing.
-	workers []applyWorker
+	throttle *mergeThrottle // nil means no pauses.
+	workers  []applyWorker
 }
 
 type applyWorker struct {
 	runs       []replication.Run
 	entries    []stream.Entry
-	pacer      *pacer
+	throttle   *mergeThrottle
 	sliceStart time.Time
 	nextYield  time.Time
-	pause      time.Duration // Owed to the pacer.
+	pause      time.Duration // Owed to the throttle.
 	err        error
 }
 
-func newApplier(pacer *pacer) *applier {
+func newApplier(throttle *mergeThrottle) *applier {
 	// More workers for live writes contend for the index's memtable. journal/import.md has the measurements.
 	workerCount := max(runtime.GOMAXPROCS(0)/2, 1)
-	if pacer != nil {
+	if throttle != nil {
 		// Only an idle processor polls the network promptly, and a yielding worker is never idle.
 		workerCount = max(runtime.GOMAXPROCS(0)-1, 1)
 	}
-	return &applier{pacer: pacer, workers: make([]applyWorker, min(workerCount, maxApplyWorkers))}
+	return &applier{throttle: throttle, workers: make([]applyWorker, min(workerCount, maxApplyWorkers))}
 }
 
 func (a *applier) apply(store storage.Store, runs []replication.Run) (err error) {
@@ -61,17 +61,17 @@ func (a *applier) apply(store storage.Store, runs []replication.Run) (err error)
 		size += runs[index].Size()
 	}
 	workers := a.workers[:min(len(a.workers), 1+size/bytesPerWorker)]
-	if a.pacer != nil {
-		workers = workers[:min(len(workers), a.pacer.getWorkerCount())]
+	if a.throttle != nil {
+		workers = workers[:min(len(workers), a.throttle.getWorkerCount())]
 	}
 	if len(workers) == 1 {
-		return workers[0].applyRuns(store, runs, a.pacer)
+		return workers[0].applyRuns(store, runs, a.throttle)
 	}
 	distributeRuns(runs, workers)
 	var running sync.WaitGroup
 	for index := range workers {
 		worker := &workers[index]
-		running.Go(func() { worker.err = worker.applyRuns(store, worker.runs, a.pacer) })
+		running.Go(func() { worker.err = worker.applyRuns(store, worker.runs, a.throttle) })
 	}
 	running.Wait()
 	for index := range workers {
@@ -97,8 +97,8 @@ func distributeRuns(runs []replication.Run, workers []applyWorker) {
 	}
 }
 
-func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pacer *pacer) (err error) {
-	w.pacer, w.sliceStart = pacer, time.Now()
+func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, throttle *mergeThrottle) (err error) {
+	w.throttle, w.sliceStart = throttle, time.Now()
 	for len(runs) > 0 && err == nil {
 		runs = w.fillSlice(runs)
 		if len(w.entries) > 0 {
@@ -113,10 +113,10 @@ func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, pac
 }
 
 func (w *applyWorker) endSlice() {
-	if w.pacer == nil || len(w.entries) == 0 && time.Since(w.sliceStart) < minPackSlice {
+	if w.throttle == nil || len(w.entries) == 0 && time.Since(w.sliceStart) < minPackSlice {
 		return
 	}
-	w.pause += w.pacer.computePause(len(w.entries), time.Since(w.sliceStart))
+	w.pause += w.throttle.computePause(len(w.entries), time.Since(w.sliceStart))
 	if w.pause >= minPause {
 		time.Sleep(w.pause)
 		w.pause = 0

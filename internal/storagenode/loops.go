@@ -37,8 +37,8 @@ func (n *Node) tick() (skippedCount int) {
 	}
 	n.update(func(now time.Duration) {
 		n.machine.Tick(now)
-		n.pacer.endInterval(n.machine.TakeDeferredCount(), func() uint64 { return n.machine.Status().BacklogEntries })
-		n.machine.SetMergeWidth(n.pacer.getWorkerCount())
+		n.throttle.endInterval(n.machine.TakeDeferredCount(), func() uint64 { return n.machine.Status().BacklogEntries })
+		n.machine.SetMergeWidth(n.throttle.getWorkerCount())
 		n.publishClock()
 		skippedCount = n.machine.SkipIdleTicks()
 		n.isSkippingTicks = skippedCount > 0

@@ -82,7 +82,7 @@ type Node struct {
 	store     *store.Store
 	storage   *storage.Storage
 	metrics   *metrics
-	pacer     pacer
+	throttle  mergeThrottle
 	uploads   uploads
 	capacity  capacity
 	freshness atomic.Pointer[replication.Freshness]
@@ -124,7 +124,7 @@ func Open(options Options) (*Node, error) {
 		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
 	n.drainTask = options.Loop.NewTask()
-	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, options.Loop, nil), newPipeline(n, replication.PipelineBulk, nil, &n.pacer)}
+	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, options.Loop, nil), newPipeline(n, replication.PipelineBulk, nil, &n.throttle)}
 	if err := n.openStorage(state); err != nil {
 		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
 	}
@@ -318,8 +318,8 @@ func (n *Node) Progress() (progress shardmap.Progress) {
 	return progress
 }
 
-// ReportQueryDelay records how long a query waited for a processor, which paces the merge of a backlog.
-func (n *Node) ReportQueryDelay(delay time.Duration) { n.pacer.recordDelay(delay) }
+// ReportQueryDelay records how long a query waited for a processor, which throttles the merge of a backlog.
+func (n *Node) ReportQueryDelay(delay time.Duration) { n.throttle.recordDelay(delay) }
 
 // Close stops the node and, unless it has failed, checkpoints the store so that the next start replays nothing.
 func (n *Node) Close() (err error) {

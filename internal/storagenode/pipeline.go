@@ -40,12 +40,12 @@ type pipeline struct {
 	meanDuration time.Duration // A moving average of the time in executeBatch. Only task uses it.
 }
 
-func newPipeline(node *Node, id replication.Pipeline, loop *eventloop.Loop, pacer *pacer) *pipeline {
+func newPipeline(node *Node, id replication.Pipeline, loop *eventloop.Loop, throttle *mergeThrottle) *pipeline {
 	if runtime.GOMAXPROCS(0) > maxInlineProcessors {
 		loop = nil
 	}
 	return &pipeline{
-		node: node, id: id, applier: newApplier(pacer), applications: []*application{nil},
+		node: node, id: id, applier: newApplier(throttle), applications: []*application{nil},
 		task: loop.NewTask(), committed: make(chan *replication.Batch, replication.MaxTakenBatches),
 	}
 }

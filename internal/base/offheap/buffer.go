@@ -28,10 +28,10 @@ func mapPopulated(size int) []byte {
 		AdviseHugePages(mapping)
 		stepBytes = hugePageBytes
 	}
-	var pacer concurrency.Pacer
+	var yielder concurrency.Yielder
 	for pages := range slices.Chunk(mapping, stepBytes) {
 		populatePages(pages)
-		pacer.Advance(len(pages))
+		yielder.Advance(len(pages))
 	}
 	return mapping
 }

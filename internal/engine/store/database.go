@@ -131,14 +131,14 @@ func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, vi
 
 // drainIterator is scanRecords for an open iterator, which it closes.
 func (s *Store) drainIterator(iterator *pebble.Iterator, visit recordVisitor) (err error) {
-	var pacer yieldPacer
+	var yielder recordYielder
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 		value, valueErr := iterator.ValueAndErr()
 		err = errors.Join(s.recordFailure(valueErr), s.Err())
 		if err == nil {
 			err = visit(iterator.Key(), value)
 		}
-		pacer.countRecord(len(value))
+		yielder.countRecord(len(value))
 	}
 	if errors.Is(err, errStopScan) {
 		err = nil
@@ -146,11 +146,11 @@ func (s *Store) drainIterator(iterator *pebble.Iterator, visit recordVisitor) (e
 	return errors.Join(err, s.recordFailure(iterator.Close()))
 }
 
-// yieldPacer makes a long loop yield the processor about every 200 µs. The Go scheduler would
+// recordYielder makes a long loop yield the processor about every 200 µs. The Go scheduler would
 // preempt it only after 10 ms, and a query might wait for that long.
-type yieldPacer struct{ cost int }
+type recordYielder struct{ cost int }
 
-func (p *yieldPacer) countRecord(sizeBytes int) {
+func (p *recordYielder) countRecord(sizeBytes int) {
 	const recordCost, costPerYield = 128, 96 << 10
 	p.cost += recordCost + sizeBytes
 	if p.cost >= costPerYield {

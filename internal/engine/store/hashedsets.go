@@ -52,7 +52,7 @@ type setWriter struct {
 	isHashing        bool
 	key              []byte
 	hashed           crdt.HashedSet
-	pacer            concurrency.Pacer
+	yielder          concurrency.Yielder
 }
 
 func (s *Store) newSetWriter() *setWriter {
@@ -71,7 +71,7 @@ func (w *setWriter) writeSet(key []byte, set crdt.Set, isReplacement bool) error
 func (w *setWriter) writeHashedSet(key []byte, set crdt.Set, isReplacement bool) error {
 	target, err := w.sets.store.findCollection(schema.CollectionID(key[keyPrefixSize]))
 	if err == nil {
-		w.hashed, err = set.ComputeHashedSet(target.index.Hasher(), w.hashed, func(entryCount int) { w.pacer.Advance(16 * entryCount) })
+		w.hashed, err = set.ComputeHashedSet(target.index.Hasher(), w.hashed, func(entryCount int) { w.yielder.Advance(16 * entryCount) })
 	}
 	if err != nil {
 		return err

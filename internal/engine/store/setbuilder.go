@@ -44,8 +44,8 @@ func (b *setBuilder) encodeExcessElements() {
 // or memory, which it may replace with a larger buffer.
 func (b *setBuilder) finishSet(memory *[]byte, base crdt.Set) (merged crdt.Set, err error) {
 	if len(b.runs) > 0 {
-		var pacer concurrency.Pacer
-		merged, err = crdt.MergeSets(append(b.runs, base, crdt.BuildSet(nil, b.elements)), func() { pacer.Advance(16) })
+		var yielder concurrency.Yielder
+		merged, err = crdt.MergeSets(append(b.runs, base, crdt.BuildSet(nil, b.elements)), func() { yielder.Advance(16) })
 		*b, err = setBuilder{}, cmp.Or(b.err, err)
 		return merged, err
 	}

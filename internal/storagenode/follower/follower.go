@@ -178,7 +178,7 @@ func (f *Follower) Status() storageapi.ReplicationStatus {
 // Progress is empty: a reader takes no part in changes of replicas.
 func (f *Follower) Progress() shardmap.Progress { return shardmap.Progress{} }
 
-// ReportQueryDelay does nothing: the source paces the merge, and a reader applies at that pace.
+// ReportQueryDelay does nothing: the source throttles the merge, and a reader applies at that rate.
 func (f *Follower) ReportQueryDelay(time.Duration) {}
 
 // Failed delivers the storage failure that stopped the node. The process should then exit.

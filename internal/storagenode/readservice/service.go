@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxDigestWorkers bounds the shards whose sets one call scans at once. Nothing paces those scans.
+// maxDigestWorkers bounds the shards whose sets one call scans at once. Nothing throttles those scans.
 const maxDigestWorkers = 2
 
 // maxInlineDelay is how far a connection's reader may fall behind before workers share its queries.
@@ -42,7 +42,7 @@ type Store interface {
 type Replica interface {
 	Coverage() stream.Coverage
 	Status() storageapi.ReplicationStatus
-	// ReportQueryDelay receives the time that a query was queued, which paces background merges.
+	// ReportQueryDelay receives the time that a query was queued, which throttles the merge of a backlog.
 	ReportQueryDelay(time.Duration)
 }
 

@@ -106,10 +106,10 @@ func Build(source Source, definition *Definition, origins []Origin, resumeRanks 
 		}
 	}
 	c := newCopier(source, head, len(origins), make([]byte, 0, len(origins)*typicalCopyBytes))
-	var pacer concurrency.Pacer
+	var yielder concurrency.Yielder
 	for batch := range slices.Chunk(origins, batchLength) {
 		c.copyOrigins(batch, end)
-		pacer.Advance(48 * batchLength)
+		yielder.Advance(48 * batchLength)
 	}
 	c.run.indexTerms(&c.terms)
 	head.Base = c.run

@@ -105,7 +105,7 @@ type buildPart struct {
 func (r *Ranking) forEachBatch(entries []buildEntry, row *entity.Row, visit func(layout *entity.Layout, start int, batch []buildEntry)) {
 	layout := r.store.Layout()
 	layout.ResizeRow(row)
-	var pacer concurrency.Pacer
+	var yielder concurrency.Yielder
 	for start := 0; start < len(entries) && !r.isClosed.Load(); start += batchLength {
 		batch := entries[start:min(start+batchLength, len(entries))]
 		for index := range batch {
@@ -115,7 +115,7 @@ func (r *Ranking) forEachBatch(entries []buildEntry, row *entity.Row, visit func
 		epoch := r.store.Epochs.Enter()
 		visit(layout, start, batch)
 		r.store.Epochs.Exit(epoch)
-		pacer.Advance(8 * batchLength)
+		yielder.Advance(8 * batchLength)
 	}
 }
 
@@ -125,10 +125,10 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 	b.generation = max(b.generation, generation)
 	b.entries.Reserve(count)
 	unfiltered := b.entries.Items[len(b.entries.Items):][:count]
-	var pacer concurrency.Pacer
+	var yielder concurrency.Yielder
 	for index := range unfiltered {
 		unfiltered[index].taggedSlot, _ = getEntry(index)
-		pacer.Advance(1)
+		yielder.Advance(1)
 	}
 	var row entity.Row
 	b.forEachBatch(unfiltered, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
@@ -177,12 +177,12 @@ func (b *build) finish() bool {
 // splitEntries divides the sorted entries into parts of equal weight.
 func (b *build) splitEntries() (parts []*buildPart) {
 	entries, partWeight := b.entries.Items, b.totalWeight/(1+b.totalWeight/b.group.maxSegmentWeight)+1
-	var pacer concurrency.Pacer
+	var yielder concurrency.Yielder
 	for start, end := 0, 0; start < len(entries); start = end {
 		output := &Segment{Generation: b.generation, RankOffset: uint32(start), isBusy: true}
 		for ; end < len(entries) && output.weight < partWeight; end++ {
 			output.weight += int(entries[end].weight)
-			pacer.Advance(1)
+			yielder.Advance(1)
 		}
 		b.assignBounds(output, entries, start, end)
 		parts = append(parts, &buildPart{entries: entries[start:end], output: output})

@@ -34,7 +34,7 @@ func (e *buildEntry) score() float64 {
 type sorter struct {
 	store   *entity.Store
 	scratch []buildEntry
-	pacer   concurrency.Pacer
+	yielder concurrency.Yielder
 }
 
 // sortEntries orders entries by descending score, then by ascending id.
@@ -94,7 +94,7 @@ func (s *sorter) partitionByKey(entries []buildEntry) (ends [256]uint32, areEqua
 	lowest, highest := uint64(math.MaxUint64), uint64(0)
 	for index := range entries {
 		lowest, highest = min(lowest, entries[index].key), max(highest, entries[index].key)
-		s.pacer.Advance(1)
+		s.yielder.Advance(1)
 	}
 	if lowest >= highest {
 		ends[len(ends)-1] = uint32(len(entries))
@@ -103,7 +103,7 @@ func (s *sorter) partitionByKey(entries []buildEntry) (ends [256]uint32, areEqua
 	shift := uint(max(0, bits.Len64(highest-lowest)-8)) % 64
 	for index := range entries {
 		ends[uint8((entries[index].key-lowest)>>shift)]++
-		s.pacer.Advance(1)
+		s.yielder.Advance(1)
 	}
 	start := uint32(0)
 	for digit, count := range &ends {
@@ -113,11 +113,11 @@ func (s *sorter) partitionByKey(entries []buildEntry) (ends [256]uint32, areEqua
 		digit := uint8((entry.key - lowest) >> shift)
 		s.scratch[ends[digit]] = entry
 		ends[digit]++
-		s.pacer.Advance(1)
+		s.yielder.Advance(1)
 	}
 	const stepLength = 4096
 	for start := 0; start < len(entries); start += stepLength {
-		s.pacer.Advance(copy(entries[start:min(start+stepLength, len(entries))], s.scratch[start:]))
+		s.yielder.Advance(copy(entries[start:min(start+stepLength, len(entries))], s.scratch[start:]))
 	}
 	return ends, false
 }
@@ -132,7 +132,7 @@ func (s *sorter) sortTies(entries []buildEntry, idOffset int) {
 		key := entries[start].key
 		for end < len(entries) && entries[end].key == key {
 			end++
-			s.pacer.Advance(1)
+			s.yielder.Advance(1)
 		}
 		if end-start == 1 || (idOffset > 0 && uint8(key) <= idKeyBytes) {
 			continue
@@ -140,13 +140,13 @@ func (s *sorter) sortTies(entries []buildEntry, idOffset int) {
 		tied := entries[start:end]
 		for batch := range slices.Chunk(tied, batchLength) {
 			s.loadIDKeys(batch, idOffset)
-			s.pacer.Advance(8 * len(batch))
+			s.yielder.Advance(8 * len(batch))
 		}
 		s.sortByKey(tied)
 		s.sortTies(tied, idOffset+idKeyBytes)
 		for index := range tied {
 			tied[index].key = key
-			s.pacer.Advance(1)
+			s.yielder.Advance(1)
 		}
 	}
 }

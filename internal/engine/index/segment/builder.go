@@ -20,7 +20,7 @@ const (
 
 // Builder builds a Segment from entities that are added in rank order.
 type Builder struct {
-	pacer    concurrency.Pacer
+	yielder  concurrency.Yielder
 	isSparse bool
 	// terms is a linear-probing table that is indexed by the top bits of a key.
 	terms     offheap.Buffer[builderTerm]
@@ -82,7 +82,7 @@ func (b *Builder) resizeTerms(sizeBits int) {
 		if term.key != 0 {
 			*findTerm(b.terms.Items, b.shift, term.key) = term
 		}
-		b.pacer.Advance(1)
+		b.yielder.Advance(1)
 	}
 	previous.Free()
 }
@@ -115,7 +115,7 @@ func (b *Builder) storePendingKeys() {
 			b.resizeTerms(65 - int(b.shift))
 		}
 		chunk.Items = b.appendOrdinals(chunk.Items, keys)
-		b.pacer.Advance(4 * len(keys))
+		b.yielder.Advance(4 * len(keys))
 	}
 	b.pendingKeys = b.pendingKeys[:0]
 }
@@ -148,10 +148,10 @@ func (b *Builder) appendOrdinals(ordinals []uint32, keys []uint64) []uint32 {
 func (b *Builder) Finish() Segment {
 	b.storePendingKeys()
 	segment := Segment{length: int(b.rankCount), isSparse: b.isSparse}
-	segment.invertOccurrences(b.sortTerms(), b.chunks, &b.pacer)
+	segment.invertOccurrences(b.sortTerms(), b.chunks, &b.yielder)
 	b.terms.Free()
 	for index := range b.columns {
-		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.pacer))
+		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.yielder))
 		b.columns[index].Free()
 	}
 	return segment
@@ -175,7 +175,7 @@ func (b *Builder) sortTerms() []builderTerm {
 		} else if term.key != 0 {
 			insert(term)
 		}
-		b.pacer.Advance(1)
+		b.yielder.Advance(1)
 	}
 	for _, term := range wrapped {
 		insert(term)

@@ -15,7 +15,7 @@ const denseFlag = 1 << 31
 // inverter writes the occurrences of terms into the lists of a segment.
 type inverter struct {
 	*Segment
-	pacer   *concurrency.Pacer
+	yielder *concurrency.Yielder
 	cursors []uint32 // By ordinal.
 	// By the number of a bitmap: its signature, and its word for the current 64 ranks.
 	signatures []uint32
@@ -25,7 +25,7 @@ type inverter struct {
 }
 
 // invertOccurrences fills the dictionary and the lists, and frees chunks. terms is in descending key order.
-func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer[uint32], pacer *concurrency.Pacer) {
+func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer[uint32], yielder *concurrency.Yielder) {
 	cursors := offheap.NewBuffer[uint32](1 + len(terms))
 	defer cursors.Free()
 	for _, chunk := range chunks {
@@ -33,10 +33,10 @@ func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer
 			for _, ordinal := range ordinals {
 				cursors.Items[ordinal]++
 			}
-			pacer.Advance(len(ordinals))
+			yielder.Advance(len(ordinals))
 		}
 	}
-	v := inverter{Segment: s, pacer: pacer, cursors: cursors.Items}
+	v := inverter{Segment: s, yielder: yielder, cursors: cursors.Items}
 	v.allocateLists(terms)
 	v.assignCursors(terms)
 	rank := uint32(0)
@@ -68,7 +68,7 @@ func (v *inverter) allocateLists(terms []builderTerm) {
 		default:
 			postingCount += 1 + int(count)
 		}
-		v.pacer.Advance(1)
+		v.yielder.Advance(1)
 	}
 	dictionaryLength := int(max(end, v.homeCount)) + 1
 	if v.isSparse {
@@ -95,7 +95,7 @@ func (v *inverter) assignCursors(terms []builderTerm) {
 			postings[offset] = *cursor
 			term.position, *cursor, offset = offset, offset+1, offset+1+*cursor
 		}
-		v.pacer.Advance(2)
+		v.yielder.Advance(2)
 	}
 }
 
@@ -129,7 +129,7 @@ func (v *inverter) addRank(rank uint32, ordinals []uint32) {
 		}
 		clear(v.openWords)
 	}
-	v.pacer.Advance(1 + len(ordinals))
+	v.yielder.Advance(1 + len(ordinals))
 }
 
 func (v *inverter) fillDictionary(terms []builderTerm) {
@@ -149,6 +149,6 @@ func (v *inverter) fillDictionary(terms []builderTerm) {
 		position = max(position, v.findHome(term.key))
 		v.dictionary.Items[position] = Term{key: term.key, head: [1]uint32{head}, offset: term.position}
 		position++
-		v.pacer.Advance(2)
+		v.yielder.Advance(2)
 	}
 }

@@ -86,7 +86,7 @@ func (l *bucketLimits) findBucket(key uint64) (bucket uint8) {
 	return bucket
 }
 
-func buildRangeIndex(keys []uint64, pacer *concurrency.Pacer) RangeIndex {
+func buildRangeIndex(keys []uint64, yielder *concurrency.Yielder) RangeIndex {
 	limits := chooseBucketLimits(keys)
 	assigned := offheap.NewBuffer[uint8](len(keys))
 	defer assigned.Free()
@@ -96,7 +96,7 @@ func buildRangeIndex(keys []uint64, pacer *concurrency.Pacer) RangeIndex {
 		number := limits.findBucket(key)
 		assigned.Items[rank], counts[number] = number, counts[number]+1
 		invertedMinimums[number], maximums[number] = max(invertedMinimums[number], ^key), max(maximums[number], key)
-		pacer.Advance(1)
+		yielder.Advance(1)
 	}
 	index := RangeIndex{postings: offheap.NewBuffer[uint32](len(keys)), fractions: offheap.NewBuffer[uint8](len(keys))}
 	var positions [maxBuckets]int
@@ -116,7 +116,7 @@ func buildRangeIndex(keys []uint64, pacer *concurrency.Pacer) RangeIndex {
 		bucket.fractions = append(bucket.fractions, bucket.findFraction(key))
 		bucket.Head = min(bucket.Head, uint32(rank))
 		bucket.Postings = append(bucket.Postings, uint32(rank)|^uint32(RankMask))
-		pacer.Advance(1)
+		yielder.Advance(1)
 	}
 	return index
 }

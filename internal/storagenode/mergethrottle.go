@@ -36,9 +36,9 @@ const (
 	maxCredit          = 1 << 18
 )
 
-// pacer sets the share of time for which the merge's workers run, by additive increase and
+// mergeThrottle sets the share of time for which the merge's workers run, by additive increase and
 // multiplicative decrease on the measured query delay. Its zero value allows all of it.
-type pacer struct {
+type mergeThrottle struct {
 	queryCount       atomic.Int64
 	delayedCount     atomic.Int64
 	extraDelay       atomic.Int64 // The time.Duration tolerated beyond targetQueryDelay.
@@ -52,10 +52,10 @@ type pacer struct {
 	hasMerged         bool // In the current interval.
 }
 
-func (p *pacer) recordDelay(delay time.Duration) {
-	p.queryCount.Add(1)
-	if delay > targetQueryDelay+time.Duration(p.extraDelay.Load()) {
-		p.delayedCount.Add(1)
+func (t *mergeThrottle) recordDelay(delay time.Duration) {
+	t.queryCount.Add(1)
+	if delay > targetQueryDelay+time.Duration(t.extraDelay.Load()) {
+		t.delayedCount.Add(1)
 	}
 }
 
@@ -92,37 +92,37 @@ func (m *mergeProgress) updateWorkerCount(hasQueries bool) int {
 }
 
 // getWorkerCount returns the number of goroutines that should merge.
-func (p *pacer) getWorkerCount() int { return 1 + int(p.extraWorkerCount.Load()) }
+func (t *mergeThrottle) getWorkerCount() int { return 1 + int(t.extraWorkerCount.Load()) }
 
 // endInterval adjusts the share. deferredCount is the number of live entries that joined the backlog.
-func (p *pacer) endInterval(deferredCount int, countBacklog func() uint64) {
-	queryCount := p.queryCount.Swap(0)
-	delayedShare := float64(p.delayedCount.Swap(0)) / float64(max(queryCount, 1))
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.hasMerged {
-		p.usualDelayedShare += (delayedShare - p.usualDelayedShare) * usualShareWeight
+func (t *mergeThrottle) endInterval(deferredCount int, countBacklog func() uint64) {
+	queryCount := t.queryCount.Swap(0)
+	delayedShare := float64(t.delayedCount.Swap(0)) / float64(max(queryCount, 1))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.hasMerged {
+		t.usualDelayedShare += (delayedShare - t.usualDelayedShare) * usualShareWeight
 	}
-	p.progress.advanceInterval(p.hasMerged, countBacklog)
-	length := p.progress.projectLength()
-	p.extraWorkerCount.Store(int32(p.progress.updateWorkerCount(queryCount > 0) - 1))
-	p.extraDelay.Store(int64(min(max(length/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay)))
-	if delayedShare > min(2*p.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
-		p.idleShare = min(1-(1-p.idleShare)*decreaseFactor, maxIdleShare)
+	t.progress.advanceInterval(t.hasMerged, countBacklog)
+	length := t.progress.projectLength()
+	t.extraWorkerCount.Store(int32(t.progress.updateWorkerCount(queryCount > 0) - 1))
+	t.extraDelay.Store(int64(min(max(length/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay)))
+	if delayedShare > min(2*t.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
+		t.idleShare = min(1-(1-t.idleShare)*decreaseFactor, maxIdleShare)
 	} else {
-		p.idleShare = max(p.idleShare-increaseStep, 0)
+		t.idleShare = max(t.idleShare-increaseStep, 0)
 	}
-	p.credit, p.hasMerged = min(p.credit+creditPerLiveEntry*deferredCount, maxCredit), false
+	t.credit, t.hasMerged = min(t.credit+creditPerLiveEntry*deferredCount, maxCredit), false
 }
 
 // computePause returns how long a worker sleeps after it has merged entryCount entries in busyTime.
-func (p *pacer) computePause(entryCount int, busyTime time.Duration) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.hasMerged = true
-	if p.credit > 0 && entryCount > 0 {
-		p.credit -= entryCount
+func (t *mergeThrottle) computePause(entryCount int, busyTime time.Duration) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hasMerged = true
+	if t.credit > 0 && entryCount > 0 {
+		t.credit -= entryCount
 		return 0
 	}
-	return time.Duration(float64(min(busyTime, maxChargedTime)) * p.idleShare / (1 - p.idleShare))
+	return time.Duration(float64(min(busyTime, maxChargedTime)) * t.idleShare / (1 - t.idleShare))
 }

@@ -20,27 +20,27 @@ type pacingScenario struct {
 // measureMergeShare returns the merge's share of 20 s that follow 10 s without a merge.
 func (s pacingScenario) measureMergeShare() (meanShare float64) {
 	const idleTicks, mergeTicks, sliceTime = 100, 200, sliceLength * time.Microsecond
-	var pacer pacer
+	var throttle mergeThrottle
 	for tick := range idleTicks + mergeTicks {
 		var busyTime time.Duration
 		for elapsed := time.Duration(0); tick >= idleTicks && elapsed < replication.TickInterval; busyTime += sliceTime {
-			elapsed += sliceTime + pacer.computePause(sliceLength, sliceTime)
+			elapsed += sliceTime + throttle.computePause(sliceLength, sliceTime)
 		}
 		share := min(float64(busyTime)/float64(replication.TickInterval), 1)
 		for query := range 100 {
 			if share > s.idleShare || query < s.usualDelayedPercent {
-				pacer.recordDelay(2*targetQueryDelay + s.extraDelay)
+				throttle.recordDelay(2*targetQueryDelay + s.extraDelay)
 			} else {
-				pacer.recordDelay(0)
+				throttle.recordDelay(0)
 			}
 		}
-		pacer.endInterval(s.liveEntriesPerTick, func() uint64 { return s.backlog })
+		throttle.endInterval(s.liveEntriesPerTick, func() uint64 { return s.backlog })
 		meanShare += share / mergeTicks
 	}
 	return meanShare
 }
 
-func TestPacerUsesIdleTimeAndYieldsToQueries(t *testing.T) {
+func TestMergeThrottleUsesIdleTimeAndYieldsToQueries(t *testing.T) {
 	for _, testCase := range []struct {
 		pacingScenario
 		minShare, maxShare float64
@@ -70,18 +70,18 @@ func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
 		{50, 1e6, 1, 0, 0}, {90, 40e6, 3, 0, 0}, {150, 20e6, 1, 10 * time.Millisecond, 12 * time.Millisecond},
 		{1100, 5e6, 6, 22 * time.Millisecond, 22 * time.Millisecond}, {300, 20e6, 2, 22 * time.Millisecond, 22 * time.Millisecond},
 	} {
-		var pacer pacer
+		var throttle mergeThrottle
 		for tick := range uint64(40) {
-			pacer.recordDelay(0)
-			pacer.computePause(0, time.Millisecond)
-			pacer.endInterval(0, func() uint64 { return testCase.backlog - testCase.backlog*tick/testCase.tickCount })
+			throttle.recordDelay(0)
+			throttle.computePause(0, time.Millisecond)
+			throttle.endInterval(0, func() uint64 { return testCase.backlog - testCase.backlog*tick/testCase.tickCount })
 		}
-		if delay := time.Duration(pacer.extraDelay.Load()); pacer.getWorkerCount() != testCase.workerCount || delay < testCase.minDelay || delay > testCase.maxDelay {
-			t.Errorf("%+v: workers = %d and extra delay = %v", testCase, pacer.getWorkerCount(), delay)
+		if delay := time.Duration(throttle.extraDelay.Load()); throttle.getWorkerCount() != testCase.workerCount || delay < testCase.minDelay || delay > testCase.maxDelay {
+			t.Errorf("%+v: workers = %d and extra delay = %v", testCase, throttle.getWorkerCount(), delay)
 		}
-		pacer.endInterval(0, nil)
-		if pacer.getWorkerCount() != maxApplyWorkers {
-			t.Errorf("%d workers without queries, expected %d", pacer.getWorkerCount(), maxApplyWorkers)
+		throttle.endInterval(0, nil)
+		if throttle.getWorkerCount() != maxApplyWorkers {
+			t.Errorf("%d workers without queries, expected %d", throttle.getWorkerCount(), maxApplyWorkers)
 		}
 	}
 }

@@ -8,15 +8,15 @@ const (
 	yieldInterval   = 200 * time.Microsecond
 )
 
-// Pacer makes a long computation yield its processor far more often than the scheduler's 10 ms,
+// Yielder makes a long computation yield its processor far more often than the scheduler's 10 ms,
 // so that queries do not queue behind it. The zero value is ready.
-type Pacer struct {
+type Yielder struct {
 	steps      int
 	sliceStart time.Time
 }
 
 // Advance records steps of a few nanoseconds each.
-func (p *Pacer) Advance(steps int) {
+func (p *Yielder) Advance(steps int) {
 	p.steps += steps
 	if p.steps >= stepsPerReading {
 		p.yieldIfDue()
@@ -24,7 +24,7 @@ func (p *Pacer) Advance(steps int) {
 }
 
 //go:noinline
-func (p *Pacer) yieldIfDue() {
+func (p *Yielder) yieldIfDue() {
 	p.steps = 0
 	if !p.sliceStart.IsZero() {
 		if time.Since(p.sliceStart) < yieldInterval {

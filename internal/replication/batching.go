@@ -2,7 +2,7 @@ package replication
 
 import "time"
 
-// An fsync or a message costs as much CPU as applying a hundred entries, so both are paced. A write
+// An fsync or a message costs as much CPU as applying a hundred entries, so both are batched. A write
 // waits for that once: its origin pushes at intervals to the partner whose confirmation it expects,
 // and that partner commits at once. Every other commit and message is lazy, until a write is overdue.
 const (
@@ -23,8 +23,8 @@ const (
 	hedgeInterval = 20 * time.Millisecond
 	// minCommitInterval separates the starts of the live pipeline's commits, whatever the number of peers.
 	minCommitInterval = 500 * time.Microsecond
-	// unpacedSize is the size in bytes of a push or a record whose fixed costs are negligible.
-	unpacedSize = 128 << 10
+	// undelayedSize is the size in bytes of a push or a record whose fixed costs are negligible.
+	undelayedSize = 128 << 10
 )
 
 // deadline is a time by which something is due, or 0 for never.
@@ -54,7 +54,7 @@ func (m *Machine) NextDeadline() time.Duration {
 
 // scheduleCommit starts the next live commit within delay, or as soon after that as the pipeline allows.
 func (m *Machine) scheduleCommit(delay time.Duration) {
-	if pipeline := &m.pipelines[PipelineLive]; len(pipeline.next.Record) >= unpacedSize {
+	if pipeline := &m.pipelines[PipelineLive]; len(pipeline.next.Record) >= undelayedSize {
 		pipeline.dueAt.advanceTo(m.now)
 	} else if len(pipeline.next.Record) > 0 {
 		pipeline.dueAt.advanceTo(max(m.now+delay, pipeline.takenAt+minCommitInterval))
@@ -68,7 +68,7 @@ func (m *Machine) scheduleLazyCommit() {
 // schedulePush is called after a write has added to a peer's pushes.
 func (m *Machine) schedulePush(peer *peer, delay time.Duration) {
 	switch {
-	case len(peer.pushes.data) >= unpacedSize:
+	case len(peer.pushes.data) >= undelayedSize:
 		peer.messageDueAt.advanceTo(m.now)
 	case peer.isPushAwaited:
 		peer.messageDueAt.advanceTo(max(peer.awaitedPushAt+pushInterval, m.now+delay))
@@ -83,7 +83,7 @@ func (m *Machine) shouldSendMessage(peer *peer) bool {
 
 // mayPush reports whether a message that is sent now carries the peer's pushes.
 func (m *Machine) mayPush(peer *peer) bool {
-	return !peer.isPushAwaited || m.now-peer.awaitedPushAt >= pushInterval-pushAdvance || len(peer.pushes.data) >= unpacedSize
+	return !peer.isPushAwaited || m.now-peer.awaitedPushAt >= pushInterval-pushAdvance || len(peer.pushes.data) >= undelayedSize
 }
 
 // scheduleConfirmation tells the replicas that may be waiting for a stream's commit. The others hear with the next positions.
