@@ -65,9 +65,9 @@ func (p packedItem) convertToHit(index uint32) checker.Hit {
 	return hit
 }
 
-// findTopicBoost returns the highest boost among the item's topics, or the fallback boost.
+// findTopicBoost returns the highest boost among the item's topics, or the catch-all boost.
 func (p packedItem) findTopicBoost(interests *workload.Interests) float64 {
-	boost := float64(workload.FallbackBoost)
+	boost := float64(workload.CatchAllBoost)
 	for offset := topicsOffset; offset < len(p); offset += 2 {
 		if position := slices.Index(interests.Topics.Values(), binary.LittleEndian.Uint16(p[offset:])); position >= 0 {
 			boost = max(boost, interests.Boosts[position])

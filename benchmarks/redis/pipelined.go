@@ -35,7 +35,7 @@ type source struct {
 
 // listFixedSources returns the sources that do not depend on the viewer's sets.
 func listFixedSources(query *workload.Query) []source {
-	sources := []source{{formatKey("a", query.Language), workload.FallbackBoost, 1, math.Inf(1)}}
+	sources := []source{{formatKey("a", query.Language), workload.CatchAllBoost, 1, math.Inf(1)}}
 	prefix := formatKey("t", query.Language) + ":"
 	for position, topic := range query.Topics.Values() {
 		sources = append(sources, source{formatKey(prefix, topic), query.Boosts[position], topicDepth, math.Inf(1)})

@@ -154,7 +154,7 @@ func (m *Machine) Tick(now time.Duration) {
 		if replica.isFull() {
 			replica.markOverdue()
 			m.advanceServing(replica)
-			m.advanceFallback(replica)
+			m.advanceFailover(replica)
 			m.advanceSnapshot(replica)
 		}
 	}

@@ -237,7 +237,7 @@ func (m *Machine) appendStatuses(buffer []byte, peer *peer) []byte {
 		replica := link.replica
 		status := statusReport{
 			key: link.getKey(), layoutEpoch: replica.layout.Epoch,
-			synchronizedPairs: replica.getSynchronizedPairs(), usesLog: link.isFallbackTarget(),
+			synchronizedPairs: replica.getSynchronizedPairs(), usesLog: link.isFailoverTarget(),
 		}
 		if replica.currentAsOf > 0 {
 			status.proofAge = max(m.now-replica.currentAsOf, 1)

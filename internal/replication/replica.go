@@ -31,7 +31,7 @@ type replica struct {
 	ownStream  *streamState // That of origin, or nil before the first write.
 	// nearestPartner holds the reachable full replica that was expected, at the last tick, to confirm first.
 	nearestPartner *peer
-	fallback       fallbackState
+	failover       failoverState
 	links          []*link // One for each other member, except between two log replicas.
 	fullPeers      []*peer // Those of the links to full replicas.
 	logPartners    uint64  // The links to log replicas that form a pair with this replica.
@@ -167,7 +167,7 @@ type streamState struct {
 	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
 	isFetching bool
 
-	measured uint64 // The value of awaited when the fallback timer last started.
+	measured uint64 // The value of awaited when the failover timer last started.
 }
 
 func (s *streamState) isFull() bool { return s.slot.kind() == shardmap.KindFull }

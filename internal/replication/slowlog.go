@@ -35,7 +35,7 @@ func (m *Machine) reportLogSpeed() {
 
 // shouldDivertWrites reports whether another full replica would acknowledge the replica's writes much sooner.
 func (m *Machine) shouldDivertWrites(replica *replica) bool {
-	return m.hasSlowLog && m.estimateCommitTime() > divertingCommitTime && replica.nearestPartner != nil && !replica.nearestPartner.hasSlowLog && !replica.fallback.usesLog
+	return m.hasSlowLog && m.estimateCommitTime() > divertingCommitTime && replica.nearestPartner != nil && !replica.nearestPartner.hasSlowLog && !replica.failover.usesLog
 }
 
 func (p *peer) estimateConfirmationTime() time.Duration {

@@ -195,7 +195,7 @@ func (m *Machine) appendOwnEntry(replica *replica) *streamState {
 			peer.isPushAwaited = peer.isPushAwaited || peer == replica.nearestPartner
 		}
 	}
-	if replica.fallback.usesLog {
+	if replica.failover.usesLog {
 		run.slot = newSlot(run.Shard(), shardmap.KindLog)
 		m.pushToLogReplica(replica, &run)
 	}
@@ -204,7 +204,7 @@ func (m *Machine) appendOwnEntry(replica *replica) *streamState {
 
 func (m *Machine) pushToLogReplica(replica *replica, run *Run) {
 	for _, link := range replica.links {
-		if link.isFallbackTarget() && m.isReachable(link.peer) {
+		if link.isFailoverTarget() && m.isReachable(link.peer) {
 			link.peer.pushes.addRun(run)
 			// The log replica fills a gap from the watermark and the committed position.
 			link.peer.isPushAwaited, link.peer.positionsSentAt = true, -TickInterval
@@ -244,7 +244,7 @@ func (w *Write) awaitOriginal(replica *replica, opIndex int) {
 // requestConfirmations covers the streams of other origins, and a confirmation that was lost.
 func (r *replica) requestConfirmations() {
 	for _, link := range r.links {
-		if link.canAcknowledge && link.isFull() || link.isFallbackTarget() {
+		if link.canAcknowledge && link.isFull() || link.isFailoverTarget() {
 			link.peer.requestPositions()
 		}
 	}

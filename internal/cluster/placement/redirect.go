@@ -27,7 +27,7 @@ func RedirectTargets(layout *shardmap.Map, targets []Target, reachability map[sh
 			}
 			nodes := ListActiveStorage(layout.Nodes, layout.Regions[regionIndex])
 			balancer := regionBalancer{layout: layout, regionIndex: regionIndex, nodes: nodes, targets: targets}
-			destination = cmp.Or(balancer.selectFallback(replicas, reachability), destination)
+			destination = cmp.Or(balancer.selectAlternative(replicas, reachability), destination)
 			logPartner, found := assignLogPartners(nodes)[destination]
 			if !found && destination == replicas.Full[regionIndex] && !layout.IsLost(replicas.Log[regionIndex]) {
 				logPartner = replicas.Log[regionIndex]
@@ -37,9 +37,9 @@ func RedirectTargets(layout *shardmap.Map, targets []Target, reachability map[sh
 	}
 }
 
-// selectFallback returns the first that exists of: the destination of the move in progress, the current holder
+// selectAlternative returns the first that exists of: the destination of the move in progress, the current holder
 // unless it is lost, its successor, and the reachable node with the fewest shards. Otherwise it returns "".
-func (b *regionBalancer) selectFallback(replicas shardmap.Replicas, reachability map[shardmap.NodeID]Reachability) (best shardmap.NodeID) {
+func (b *regionBalancer) selectAlternative(replicas shardmap.Replicas, reachability map[shardmap.NodeID]Reachability) (best shardmap.NodeID) {
 	if next := replicas.Next; next != nil && b.isActive(next.Full[b.regionIndex]) && reachability[next.Full[b.regionIndex]] != TimedOut {
 		return next.Full[b.regionIndex]
 	}

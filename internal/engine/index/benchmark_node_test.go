@@ -171,7 +171,7 @@ func (n *benchmarkNode) planQuery(drawn workload.Query, lists *workload.ViewerLi
 		plan.Sources = append(plan.Sources, query.Source{Condition: n.newInCondition("topics", string(workload.AppendTopic(nil, topic))), Boost: drawn.Boosts[position]})
 	}
 	follows := query.Condition{Operator: query.OperatorIn, Field: n.findField("creator"), FromViewer: true}
-	plan.Sources = append(plan.Sources, query.Source{Condition: follows, Boost: workload.FollowBoost}, query.Source{Boost: workload.FallbackBoost})
+	plan.Sources = append(plan.Sources, query.Source{Condition: follows, Boost: workload.FollowBoost}, query.Source{Boost: workload.CatchAllBoost})
 	plan.ExcludedLists = []int{1, 2}
 	scope.ViewerLists = []query.KeyList{
 		n.newIDList(workload.CreatorPrefix, lists.Follows), n.newIDList(workload.ItemPrefix, lists.Hidden), n.newIDList(workload.ItemPrefix, lists.Seen),

@@ -70,10 +70,10 @@ func (x *Index) ListIndexedDefinitions() (indexed []schema.DefinitionID) {
 
 func (x *Index) shouldScan(definition *schema.RankProfile) bool {
 	// A router that asks for a replaced definition has no further choice.
-	isFallback := slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool {
+	isPrevious := slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool {
 		return other.Profile.Name == definition.Name && other.Profile.Version > definition.Version
 	})
-	if !isFallback && slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == definition.Name && other.IsReady() }) {
+	if !isPrevious && slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == definition.Name && other.IsReady() }) {
 		return x.Len() <= maxReplacedEntities
 	}
 	return x.Len() <= maxScannedEntities
@@ -101,15 +101,15 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 func (x *Index) isObsoleteIn(next *schema.Collection, profile *indexedProfile) bool {
 	current := findDefinition(x.collection, profile.Profile.Name)
 	adopted := findDefinition(next, profile.Profile.Name)
-	var fallback *indexedProfile
+	var previous *indexedProfile
 	if adopted != nil {
-		fallback = x.findProfile(adopted.Previous)
+		previous = x.findProfile(adopted.Previous)
 	}
 	switch replacement := x.findProfile(current); {
 	case profile.hasDefinition(adopted):
 		return false
-	case fallback != nil && fallback.IsReady():
-		return profile != fallback
+	case previous != nil && previous.IsReady():
+		return profile != previous
 	case replacement == nil || !profile.IsReady():
 		return true
 	default:

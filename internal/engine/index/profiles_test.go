@@ -40,7 +40,7 @@ func TestQuickChangesKeepAtMostTwoRankingsOfEachProfile(t *testing.T) {
 	f.checkSearch(&query.Plan{Profile: f.collection.Profiles[profileCount-1]}, f.newScope(10))
 }
 
-func TestFallbackOutlastsAChangeWhileOtherNodesAreIndexing(t *testing.T) {
+func TestPreviousProfileOutlastsAChangeWhileOtherNodesAreIndexing(t *testing.T) {
 	for name, change := range map[string]func(*api.Schema){
 		"added field":     func(definition *api.Schema) { definition.Fields["added"] = api.Field{Type: "keyword"} },
 		"changed profile": func(definition *api.Schema) { definition.RankProfiles["top"].Weights["views"]++ },
@@ -48,7 +48,7 @@ func TestFallbackOutlastsAChangeWhileOtherNodesAreIndexing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			definition := newTestSchema()
 			f := newLoadedFixture(t, definition, 10)
-			fallback := f.collection.FindProfile("top").ID()
+			previous := f.collection.FindProfile("top").ID()
 			definition.RankProfiles["top"].Weights["views"]++
 			f.setSchema(definition)
 			replaced := f.collection
@@ -57,7 +57,7 @@ func TestFallbackOutlastsAChangeWhileOtherNodesAreIndexing(t *testing.T) {
 			f.collection.SkipPendingDefinitions(replaced, []schema.DefinitionID{replaced.FindProfile("top").ID()})
 			f.index.SetCollection(f.collection)
 			actual := slices.DeleteFunc(f.index.ListIndexedDefinitions(), func(id schema.DefinitionID) bool { return id.Name != "top" })
-			if expected := []schema.DefinitionID{fallback, f.collection.FindProfile("top").ID()}; !slices.Equal(actual, expected) {
+			if expected := []schema.DefinitionID{previous, f.collection.FindProfile("top").ID()}; !slices.Equal(actual, expected) {
 				t.Errorf("indexed definitions = %v, expected %v", actual, expected)
 			}
 		})

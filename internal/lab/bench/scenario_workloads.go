@@ -42,7 +42,7 @@ func listQueryScenarios() []scenario {
 		newQueryScenario("no-match", "a feed with a counter filter that matches nothing", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
 			query.MinViews = impossibleViewCount
 		})),
-		newQueryScenario("rare-topics", "a feed of three rare topics, with the fallback far below them", changeFeed(func(s *session, _ *workload.Random, query *workload.Query) {
+		newQueryScenario("rare-topics", "a feed of three rare topics, with the catch-all source far below them", changeFeed(func(s *session, _ *workload.Random, query *workload.Query) {
 			*query = s.workload.NewRareTopicsQuery(query.Viewer)
 		})),
 		newQueryScenario("many-filters", "a feed with one of 8,000 combinations of country, language and age rating", changeFeed(func(s *session, _ *workload.Random, query *workload.Query) {

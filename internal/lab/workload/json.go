@@ -184,7 +184,7 @@ func appendSources(buffer []byte, query *Query) []byte {
 	if !query.IgnoresFollows {
 		buffer = append(strconv.AppendInt(append(buffer, `{"field":"creator","in_viewer":"follows","boost":`...), FollowBoost, 10), `},`...)
 	}
-	return append(strconv.AppendInt(append(buffer, `{"boost":`...), FallbackBoost-query.FallbackPenalty, 10), `}],`...)
+	return append(strconv.AppendInt(append(buffer, `{"boost":`...), CatchAllBoost-query.CatchAllPenalty, 10), `}],`...)
 }
 
 func appendKeywordFilter(buffer []byte, field string, prefix byte, number uint32) []byte {

@@ -74,7 +74,7 @@ func DrawHashtagQuery(random *Random) Query {
 }
 
 // NewRareTopicsQuery returns a viewer's feed with three topics of the rarer half. The boost of its
-// fallback is -100, so every item of those topics outranks every item that only the fallback matches.
+// catch-all boost is -100, so every item of those topics outranks every item that only the catch-all source matches.
 func (w *Workload) NewRareTopicsQuery(viewer uint32) Query {
 	query, random := w.NewFeedQuery(viewer), w.deriveRandom(purposeRareTopics, uint64(viewer))
 	query.Topics = drawDistinctTerms(&random, newZipf(TopicCount/2), 3)
@@ -82,7 +82,7 @@ func (w *Workload) NewRareTopicsQuery(viewer uint32) Query {
 		query.Topics.values[position] += TopicCount / 2
 	}
 	// Followed creators would otherwise fill the page.
-	query.FallbackPenalty, query.IgnoresFollows = 100+FallbackBoost, true
+	query.CatchAllPenalty, query.IgnoresFollows = 100+CatchAllBoost, true
 	return query
 }
 

@@ -9,7 +9,7 @@ import (
 // The boosts of a feed's sources. Topic boosts lie between the two.
 const (
 	FollowBoost   = 4
-	FallbackBoost = -8
+	CatchAllBoost = -8
 
 	viewerTopicCount = 10
 )
@@ -20,13 +20,13 @@ type Interests struct {
 	Topics   Terms
 	// Boosts[i] belongs to Topics.Values()[i]. It is a multiple of 0.125 in [0.5, 3].
 	Boosts [viewerTopicCount]float64
-	// FallbackPenalty is subtracted from FallbackBoost. It is 0 in the standard workload.
-	FallbackPenalty int64
+	// CatchAllPenalty is subtracted from CatchAllBoost. It is 0 in the standard workload.
+	CatchAllPenalty int64
 }
 
-// FindBoost returns the highest boost among topics, or the fallback's if none is boosted.
+// FindBoost returns the highest boost among topics, or the catch-all source's if none is boosted.
 func (i *Interests) FindBoost(topics []uint16) float64 {
-	boost := float64(FallbackBoost - i.FallbackPenalty)
+	boost := float64(CatchAllBoost - i.CatchAllPenalty)
 	for _, topic := range topics {
 		if position := slices.Index(i.Topics.Values(), topic); position >= 0 && i.Boosts[position] > boost {
 			boost = i.Boosts[position]

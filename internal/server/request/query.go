@@ -15,7 +15,7 @@ import (
 
 // Query is a validated body of POST /v1/query.
 type Query struct {
-	Plan           query.Plan // Plan.Profile.Previous is kept, as the router's fallback.
+	Plan           query.Plan // Plan.Profile.Previous is kept, for nodes that have not indexed the new profile.
 	Limit          int
 	Deadline       time.Duration
 	ExcludeStale   bool

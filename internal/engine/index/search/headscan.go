@@ -27,8 +27,8 @@ type runScan struct {
 	// The cutoff is the bound at depth with the boost of level. That is the highest level until the end of
 	// the run, then the lowest with a condition, and then 0.
 	depth, level int
-	// topDepth entries have been read with the highest boost, and fallbackDepth with the fallback boost.
-	topDepth, fallbackDepth int
+	// topDepth entries have been read with the highest boost, and catchAllDepth with the catch-all boost.
+	topDepth, catchAllDepth int
 	isMatched               []uint64 // A bitmap of entries.
 	// The numbers of matches so far, and of those that were not excluded.
 	matchCount, proposedCount int
@@ -148,7 +148,7 @@ func (s *searcher) findMatches(scan *runScan, cutoff float64) {
 	for _, read := range reads {
 		scan.run.Terms.PrefetchList(scan.lists[read.listIndex].term)
 	}
-	depth := scan.run.LimitDepth(scan.topDepth, s.sources.fallbackBoost, cutoff)
+	depth := scan.run.LimitDepth(scan.topDepth, s.sources.catchAllBoost, cutoff)
 	if len(s.sources.conditions) == 0 {
 		depth = scan.topDepth
 	}
@@ -156,9 +156,9 @@ func (s *searcher) findMatches(scan *runScan, cutoff float64) {
 		list := &scan.lists[read.listIndex]
 		count += list.readMatches(matches[count:], scan.run.Terms.Postings(list.term), scan.isMatched, read.depth)
 	}
-	for ; scan.fallbackDepth < depth; scan.fallbackDepth++ {
-		matches[count] = headMatch(scan.fallbackDepth << 16)
-		count += int(^scan.isMatched[scan.fallbackDepth/64] >> (scan.fallbackDepth & 63) & 1)
+	for ; scan.catchAllDepth < depth; scan.catchAllDepth++ {
+		matches[count] = headMatch(scan.catchAllDepth << 16)
+		count += int(^scan.isMatched[scan.catchAllDepth/64] >> (scan.catchAllDepth & 63) & 1)
 	}
 	s.matches = matches[:count]
 }

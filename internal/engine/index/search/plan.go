@@ -207,7 +207,7 @@ func (s *searcher) queueSources(plan *segmentPlan) {
 	for index := range sources {
 		plan.segment.PrefetchTerm(entity.TermKey(sources[index].field.ID, sources[index].keys.At(0)))
 	}
-	scanBoost, firstTask := s.sources.fallbackBoost, len(s.tasks)
+	scanBoost, firstTask := s.sources.catchAllBoost, len(s.tasks)
 	for index := len(sources) - 1; index >= 0; index-- {
 		if !s.queueSource(plan, &sources[index]) {
 			scanBoost = sources[index].boost // The remaining sources have no higher boost.
@@ -254,7 +254,7 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 // skipEarlierPages raises firstRank past the hits of earlier pages if the order of ranks is the
 // order of hits, so that paging through a whole collection takes linear time.
 func (s *searcher) skipEarlierPages(plan *segmentPlan) {
-	if s.plan.PageAfter == nil || !s.ranking.HasConstantScores() || len(s.sources.conditions) > 0 || s.sources.fallbackBoost != 0 {
+	if s.plan.PageAfter == nil || !s.ranking.HasConstantScores() || len(s.sources.conditions) > 0 || s.sources.catchAllBoost != 0 {
 		return
 	}
 	for end := plan.rankCount; plan.firstRank+maxBatchLength < end; {

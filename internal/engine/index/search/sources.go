@@ -18,8 +18,8 @@ type sourceSet struct {
 	fields     []sourceField // The distinct fields of conditions, by descending boost.
 	sorted     []*query.Source
 	keyCount   int
-	// fallbackBoost is the boost of an entity that matches no condition; -Inf if it is no candidate.
-	fallbackBoost, maxBoost float64
+	// catchAllBoost is the boost of an entity that matches no condition; -Inf if it is no candidate.
+	catchAllBoost, maxBoost float64
 	// levels maps the hash of a term to the highest level that may list the term, or to 0.
 	levels    *[1 << 16]uint8
 	boosts    [maxLevel + 1]float64 // The highest boost of each level.
@@ -42,25 +42,25 @@ func (f *sourceField) findIndex(key uint64) uint16 {
 // prepareSources reports whether any source can match.
 func (s *searcher) prepareSources() bool {
 	set, planned := &s.sources, s.plan.Sources
-	set.conditions, set.sorted, set.keyCount, set.fallbackBoost = set.conditions[:0], set.sorted[:0], 0, math.Inf(-1)
+	set.conditions, set.sorted, set.keyCount, set.catchAllBoost = set.conditions[:0], set.sorted[:0], 0, math.Inf(-1)
 	if len(planned) == 0 {
-		set.fallbackBoost = 0
+		set.catchAllBoost = 0
 	}
 	for index := range planned {
 		switch source := &planned[index]; {
 		case source.Operator == query.OperatorAll:
-			set.fallbackBoost = max(set.fallbackBoost, source.Boost)
+			set.catchAllBoost = max(set.catchAllBoost, source.Boost)
 		case source.Operator == query.OperatorIn && len(s.scope.ResolveKeys(&source.Condition)) > 0:
 			set.sorted = append(set.sorted, source)
 		}
 	}
 	slices.SortFunc(set.sorted, func(a, b *query.Source) int { return toInt(a.Boost > b.Boost) - toInt(a.Boost < b.Boost) })
 	for _, source := range set.sorted {
-		if source.Boost > set.fallbackBoost {
+		if source.Boost > set.catchAllBoost {
 			set.conditions = append(set.conditions, s.resolveCondition(&source.Condition, source.Boost))
 		}
 	}
-	set.maxBoost = set.fallbackBoost
+	set.maxBoost = set.catchAllBoost
 	if len(set.conditions) > 0 {
 		set.maxBoost = set.conditions[len(set.conditions)-1].boost
 	}
@@ -98,7 +98,7 @@ func (s *sourceSet) prepareFields() {
 // getBoost returns the boost of the condition whose index plus one is level, which may exceed maxLevel.
 func (s *sourceSet) getBoost(level int) float64 {
 	if level == 0 {
-		return s.fallbackBoost
+		return s.catchAllBoost
 	}
 	return s.conditions[level-1].boost
 }
@@ -115,7 +115,7 @@ func (s *sourceSet) assignLevels() {
 	for _, field := range s.fields {
 		clear(s.levels[field.offset:][:int(field.mask)+1])
 	}
-	s.boosts[0] = s.fallbackBoost
+	s.boosts[0] = s.catchAllBoost
 	for index := range s.conditions {
 		source, level := &s.conditions[index], uint8(min(index+1, maxLevel))
 		s.findField(source.field).setLevel(s.levels, source.keys.Elements(), level)
@@ -183,7 +183,7 @@ func (s *searcher) findBoost(words []uint64, record entity.Record) float64 {
 		}
 	}
 	if bestIndex < 0 {
-		return set.fallbackBoost
+		return set.catchAllBoost
 	}
 	return set.conditions[bestIndex].boost
 }

@@ -130,7 +130,7 @@ func (m *Model) buildHit(query *workload.Query, index uint32, stored *item) chec
 		caption := m.workload.Caption(index, stored.revision)
 		hit.Caption = workload.AppendCaption(nil, stored.Language, caption.Values())
 	case workload.QueryFeed:
-		boost, topics := float64(workload.FallbackBoost-query.FallbackPenalty), m.workload.Topics(index, stored.revision)
+		boost, topics := float64(workload.CatchAllBoost-query.CatchAllPenalty), m.workload.Topics(index, stored.revision)
 		for position, topic := range query.Topics.Values() {
 			if topics.Contains(topic) {
 				boost = max(boost, query.Boosts[position])

@@ -6,32 +6,32 @@ import (
 )
 
 const (
-	// fallbackDelay is how long, beyond the round trip, a write waits for a remote full replica.
-	fallbackDelay = 150 * time.Millisecond
-	// maxFallbackRoundTrip keeps a congested link from delaying the fallback further.
-	maxFallbackRoundTrip = 300 * time.Millisecond
+	// failoverDelay is how long, beyond the round trip, a write waits for a remote full replica.
+	failoverDelay = 150 * time.Millisecond
+	// maxFailoverRoundTrip keeps a congested link from delaying the failover further.
+	maxFailoverRoundTrip = 300 * time.Millisecond
 )
 
-// fallbackState decides whether a full replica sends entries to its region's log replica.
+// failoverState decides whether a full replica sends entries to its region's log replica.
 // It times one sample at a time: the positions for which writes were waiting at startedAt.
-type fallbackState struct {
+type failoverState struct {
 	usesLog   bool
 	startedAt time.Duration
 }
 
-func (l *link) isFallbackTarget() bool {
-	return l.replica.fallback.usesLog && l.canAcknowledge && !l.isFull()
+func (l *link) isFailoverTarget() bool {
+	return l.replica.failover.usesLog && l.canAcknowledge && !l.isFull()
 }
 
-// advanceFallback uses the log replica from when a sample is late until one is confirmed in time.
-func (m *Machine) advanceFallback(replica *replica) {
-	state := &replica.fallback
-	roundTrip := maxFallbackRoundTrip
+// advanceFailover uses the log replica from when a sample is late until one is confirmed in time.
+func (m *Machine) advanceFailover(replica *replica) {
+	state := &replica.failover
+	roundTrip := maxFailoverRoundTrip
 	replica.nearestPartner = m.findNearestPartner(replica)
 	if replica.nearestPartner != nil {
 		roundTrip = min(roundTrip, replica.nearestPartner.roundTrip)
 	}
-	usesLog, isLate := state.usesLog, m.now-state.startedAt > fallbackDelay+roundTrip
+	usesLog, isLate := state.usesLog, m.now-state.startedAt > failoverDelay+roundTrip
 	if slices.ContainsFunc(replica.streams, (*streamState).isSampleUnconfirmed) {
 		usesLog = usesLog || isLate
 	} else {
