@@ -171,7 +171,7 @@ func BenchmarkMixed(b *testing.B) {
 	runBatch := func() {
 		ids, writes := node.drawWrites(&random, workload.MaxBatchSize, node.Epoch.Add(time.Duration(batchCount)*time.Second/batchesPerSecond))
 		writeTime += measureCPU(func() { node.applyWrites(ids, writes) })
-		for range queriesPerSecond / batchesPerSecond { // The load of searches decides when segments merge.
+		for range queriesPerSecond / batchesPerSecond { // The load of searches decides when segments are compacted.
 			feed := feeds[random.Uint32N(uint32(len(feeds)))]
 			hits.Reset()
 			if err := node.index.Search(&feed.plan, feed.scope, &hits); err != nil {

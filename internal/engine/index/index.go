@@ -118,10 +118,10 @@ func (x *Index) Prefetch(ids [][]byte) {
 	}
 }
 
-// PostponeMerges holds back the rebuilding of large segments until the given time. A flood of writes would soon outdate them again.
-func (x *Index) PostponeMerges(until time.Time) {
+// PostponeCompactions holds back the rebuilding of large segments until the given time. A flood of writes would soon outdate them again.
+func (x *Index) PostponeCompactions(until time.Time) {
 	for _, profile := range *x.profiles.Load() {
-		profile.PostponeMerges(until)
+		profile.PostponeCompactions(until)
 	}
 }
 

@@ -15,7 +15,7 @@ func EstimateIndexBytes(collection *schema.Collection, textBytes int) int {
 	return indexBytesPerTextByte * textBytes * len(listDefinitions(collection))
 }
 
-// ComputeMaxSegmentEntities returns the Options.MaxSegmentEntities at which the largest merge, of entities that
+// ComputeMaxSegmentEntities returns the Options.MaxSegmentEntities at which the largest compaction, of entities that
 // are mostly text, needs about an eighth of memoryLimitBytes beside its inputs. It returns 0 for 0.
 func ComputeMaxSegmentEntities(memoryLimitBytes int64) int {
 	const limitBytesPerEntity = 8 << 10

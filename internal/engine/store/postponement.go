@@ -16,7 +16,7 @@ const (
 	postponedBlockDelay = 10 * time.Millisecond
 )
 
-// postponement holds back compactions and large index merges while a backlog is merged from packs. Each kind
+// postponement holds back compactions of tables and of large index segments while a backlog is merged from packs. Each kind
 // would take a quarter of its CPU time. Reads need no compaction: packs arrive a few shards at a time,
 // so their checkpoints hardly overlap.
 type postponement struct {
@@ -56,7 +56,7 @@ func (p *postponement) getMergedBytes(now time.Time) int64 {
 func (s *Store) postponeMaintenance(sources []pack.Pack) {
 	until := s.postponement.recordPacks(time.Now(), sources)
 	for _, collectionIndex := range s.collections.Load().indexes {
-		collectionIndex.PostponeMerges(until)
+		collectionIndex.PostponeCompactions(until)
 	}
 }
 

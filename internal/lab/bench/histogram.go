@@ -24,7 +24,7 @@ func (h *histogram) recordDuration(duration time.Duration) {
 	_ = h.getCounts().RecordValue(min(max(duration, 0), maxRecordedDuration).Microseconds())
 }
 
-func (h *histogram) mergeFrom(other *histogram) {
+func (h *histogram) addFrom(other *histogram) {
 	if other.microseconds != nil {
 		h.getCounts().Merge(other.microseconds)
 	}

@@ -35,7 +35,7 @@ type QueryCounts struct {
 
 func (c *QueryCounts) countAnswered() int64 { return c.Offered - c.Failed - c.Unsent }
 
-func (c *QueryCounts) mergeFrom(other *QueryCounts) {
+func (c *QueryCounts) addFrom(other *QueryCounts) {
 	c.Offered += other.Offered
 	c.Good += other.Good
 	c.Degraded += other.Degraded
@@ -75,7 +75,7 @@ type LateAnswer struct {
 	ServerMs    float64 `json:"server_ms"`
 }
 
-// measurements holds the raw results of a phase. Those of all endpoints and load generators are merged.
+// measurements holds the raw results of a phase. Those of all endpoints and load generators are added up.
 type measurements struct {
 	Queries, SideQueries QueryCounts
 	Writes               WriteCounts
@@ -127,19 +127,19 @@ func appendExamples(examples []string, messages ...string) []string {
 	return examples
 }
 
-func (m *measurements) mergeFrom(other *measurements) {
-	m.Queries.mergeFrom(&other.Queries)
-	m.SideQueries.mergeFrom(&other.SideQueries)
+func (m *measurements) addFrom(other *measurements) {
+	m.Queries.addFrom(&other.Queries)
+	m.SideQueries.addFrom(&other.SideQueries)
 	m.Writes.Acknowledged += other.Writes.Acknowledged
 	m.Writes.Unacknowledged += other.Writes.Unacknowledged
 	m.Writes.Unsent += other.Writes.Unsent
 	m.Writes.ResentBatches += other.Writes.ResentBatches
-	m.QueryLatency.mergeFrom(&other.QueryLatency)
-	m.SendDelay.mergeFrom(&other.SendDelay)
-	m.VisibilityLag.mergeFrom(&other.VisibilityLag)
-	m.IdlePauses.mergeFrom(&other.IdlePauses)
+	m.QueryLatency.addFrom(&other.QueryLatency)
+	m.SendDelay.addFrom(&other.SendDelay)
+	m.VisibilityLag.addFrom(&other.VisibilityLag)
+	m.IdlePauses.addFrom(&other.IdlePauses)
 	for endpoint := range min(len(m.WriteLatency), len(other.WriteLatency)) {
-		m.WriteLatency[endpoint].mergeFrom(&other.WriteLatency[endpoint])
+		m.WriteLatency[endpoint].addFrom(&other.WriteLatency[endpoint])
 	}
 	m.OmissionSamples += other.OmissionSamples
 	for cause, count := range other.Causes {

@@ -103,7 +103,7 @@ func (t *trial) runQuery(w *worker) {
 			m.Causes[unexpectedShardsCause]++
 		}
 		if isSide {
-			m.SideQueries.mergeFrom(&counts)
+			m.SideQueries.addFrom(&counts)
 		} else {
 			m.recordQuery(t.topology.Endpoints[endpoint].Name, next, attempt, &counts)
 		}
@@ -135,7 +135,7 @@ func (a *queryAttempt) classifyOutcome(scheduled time.Time) QueryCounts {
 
 func (m *measurements) recordQuery(endpointName string, next *request, attempt *queryAttempt, counts *QueryCounts) {
 	offset, latency, sendDelay := next.scheduled.Sub(next.phase.start), attempt.received.Sub(next.scheduled), attempt.sent.Sub(next.scheduled)
-	m.Queries.mergeFrom(counts)
+	m.Queries.addFrom(counts)
 	m.SendDelay.recordDuration(sendDelay)
 	if attempt.sendErr == nil || counts.Slow > 0 {
 		// A quick refusal would lower the percentiles.
@@ -171,7 +171,7 @@ func (a *queryAttempt) findLateCause(scheduled time.Time) string {
 }
 
 func (m *measurements) recordUnsentQuery(dropped request) {
-	m.Queries.mergeFrom(&QueryCounts{Offered: 1, Unsent: 1})
+	m.Queries.addFrom(&QueryCounts{Offered: 1, Unsent: 1})
 	m.getTimelinePoint(dropped.scheduled.Sub(dropped.phase.start)).Offered++
 }
 

@@ -102,7 +102,7 @@ func (s *session) buildPhaseResult(run *phaseRun, m *measurements) *PhaseResult 
 		var latency histogram
 		for index, endpoint := range s.topology.Endpoints {
 			if endpoint.Region == first.Region {
-				latency.mergeFrom(&m.WriteLatency[index])
+				latency.addFrom(&m.WriteLatency[index])
 			}
 		}
 		result.WriteLatency = append(result.WriteLatency, RegionWrites{first.Region, convertToMs(first.NearestRoundTrip), latency.computePercentiles()})

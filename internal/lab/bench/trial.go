@@ -253,7 +253,7 @@ func (t *trial) runPhases(ctx context.Context, trialName string, phases []phase)
 func (s *session) collectMeasurements(ctx context.Context, run *phaseRun, before, after *usageReading) (*measurements, error) {
 	local := newMeasurements(len(s.topology.Endpoints))
 	for index := range run.recorders {
-		local.mergeFrom(&run.recorders[index].measurements)
+		local.addFrom(&run.recorders[index].measurements)
 	}
 	local.Seconds = run.end.Sub(run.start).Seconds()
 	local.Nodes, local.GeneratorCores = subtractUsage(before, after)
@@ -264,7 +264,7 @@ func (s *session) collectMeasurements(ctx context.Context, run *phaseRun, before
 		return nil, err
 	}
 	for _, other := range all[1:] {
-		all[0].mergeFrom(other)
+		all[0].addFrom(other)
 	}
 	return all[0], nil
 }

@@ -77,25 +77,25 @@ func (s *session) verifyFinalState(ctx context.Context) (*Verification, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mergeVerifications(all), nil
+	return combineVerifications(all), nil
 }
 
-func mergeVerifications(all []*Verification) *Verification {
-	merged := &Verification{}
+func combineVerifications(all []*Verification) *Verification {
+	total := &Verification{}
 	for _, other := range all {
-		merged.DivergentShards = max(merged.DivergentShards, other.DivergentShards)
-		merged.CheckedItems += other.CheckedItems
-		merged.WrongItemRanges += other.WrongItemRanges
-		merged.CheckedQueries += other.CheckedQueries
-		merged.WrongQueries += other.WrongQueries
-		merged.Errors = appendExamples(merged.Errors, other.Errors...)
+		total.DivergentShards = max(total.DivergentShards, other.DivergentShards)
+		total.CheckedItems += other.CheckedItems
+		total.WrongItemRanges += other.WrongItemRanges
+		total.CheckedQueries += other.CheckedQueries
+		total.WrongQueries += other.WrongQueries
+		total.Errors = appendExamples(total.Errors, other.Errors...)
 	}
-	merged.Gates = []Gate{
-		newCorrectnessGate("digests", merged.DivergentShards == 0, "%d shards differ", merged.DivergentShards),
-		newCorrectnessGate("counters", merged.WrongItemRanges == 0, "%d items read, %d wrong ranges", merged.CheckedItems, merged.WrongItemRanges),
-		newCorrectnessGate("brute_force", merged.WrongQueries == 0, "%d of %d answers differ", merged.WrongQueries, merged.CheckedQueries),
+	total.Gates = []Gate{
+		newCorrectnessGate("digests", total.DivergentShards == 0, "%d shards differ", total.DivergentShards),
+		newCorrectnessGate("counters", total.WrongItemRanges == 0, "%d items read, %d wrong ranges", total.CheckedItems, total.WrongItemRanges),
+		newCorrectnessGate("brute_force", total.WrongQueries == 0, "%d of %d answers differ", total.WrongQueries, total.CheckedQueries),
 	}
-	return merged
+	return total
 }
 
 func (s *session) verifyItems(ctx context.Context, endpoint int, result *Verification) error {

@@ -33,7 +33,7 @@ func collectEntries(source pack.Pack) (entries []stream.Entry, _ error) {
 	return entries, nil
 }
 
-func TestMergedPartsHoldTheOriginalEntries(t *testing.T) {
+func TestCompactedPartsHoldTheOriginalEntries(t *testing.T) {
 	for seed := range uint64(20) {
 		generator := crdttest.NewGenerator(seed, 2, 5)
 		for _, entries := range packtest.SplitStreams(generator.DrawEntries(500)) {
@@ -44,9 +44,9 @@ func TestMergedPartsHoldTheOriginalEntries(t *testing.T) {
 				part.Through = min(part.After+1+generator.Random.Uint64N(30), whole.Through)
 				assertion.RequireNoError(t, builder.AddPack(part))
 			}
-			merged, err := pack.Parse(builder.AppendTo(nil))
-			assertion.RequireNoError(t, errors.Join(err, merged.Validate()))
-			if actual, err := collectEntries(merged); err != nil || !reflect.DeepEqual(actual, entries) {
+			compacted, err := pack.Parse(builder.AppendTo(nil))
+			assertion.RequireNoError(t, errors.Join(err, compacted.Validate()))
+			if actual, err := collectEntries(compacted); err != nil || !reflect.DeepEqual(actual, entries) {
 				t.Fatalf("seed %d: entries = %v, %v, expected %v", seed, actual, err, entries)
 			}
 		}

@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	// maxMergedSize bounds, in bytes, the packs that are merged into one. A larger pack repeats fewer
+	// maxCompactedSize bounds, in bytes, the packs that are compacted into one. A larger pack repeats fewer
 	// entities, but delays the receiver's live writes while it is logged.
-	maxMergedSize = 2 << 20
-	// Packs are merged once they total mergeFactor times the largest, so an entry is rewritten about four times.
-	mergeFactor = 4
+	maxCompactedSize = 2 << 20
+	// Packs are compacted once they total compactionFactor times the largest, so an entry is rewritten about four times.
+	compactionFactor = 4
 )
 
 // Cache is the set of packs of one node. Read may run concurrently with any method, and the others one at a time.
@@ -56,7 +56,7 @@ func Open(fs vfs.FS, directory string) (*Cache, error) {
 		return nil, fmt.Errorf("list the packs in %s: %w", directory, err)
 	}
 	for _, file := range files {
-		if file.through <= c.packedThrough[file.StreamID] { // A crash left a source of a merged pack.
+		if file.through <= c.packedThrough[file.StreamID] { // A crash left a source of a compacted pack.
 			c.removeFiles(file)
 		} else {
 			c.files[file.StreamID], c.packedThrough[file.StreamID] = append(c.files[file.StreamID], file), file.through
@@ -94,8 +94,8 @@ func (c *Cache) Add(run replication.Run, yield func()) error {
 	if err := c.writeFile(added, memory); err != nil {
 		return err
 	}
-	if sources := c.selectMerge(added.StreamID); len(sources) > 0 {
-		return c.mergeFiles(sources, memory)
+	if sources := c.selectCompaction(added.StreamID); len(sources) > 0 {
+		return c.compactFiles(sources, memory)
 	}
 	return nil
 }
@@ -110,26 +110,26 @@ func addRun(builder *pack.Builder, run replication.Run) (err error) {
 	return err
 }
 
-// selectMerge returns the longest series of a stream's newest packs that is worth merging, if any.
-func (c *Cache) selectMerge(id replication.StreamID) (sources []packFile) {
+// selectCompaction returns the longest series of a stream's newest packs that is worth compacting, if any.
+func (c *Cache) selectCompaction(id replication.StreamID) (sources []packFile) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	files, totalSize, largestSize := c.files[id], 0, 0
 	for index, file := range slices.Backward(files) {
 		totalSize, largestSize = totalSize+file.size, max(largestSize, file.size)
-		if totalSize > maxMergedSize || index+1 < len(files) && file.through != files[index+1].after {
+		if totalSize > maxCompactedSize || index+1 < len(files) && file.through != files[index+1].after {
 			break
 		}
-		if isLastMerge := 4*totalSize >= 3*maxMergedSize; totalSize >= mergeFactor*largestSize || isLastMerge && 2*totalSize >= 3*largestSize {
+		if isLastCompaction := 4*totalSize >= 3*maxCompactedSize; totalSize >= compactionFactor*largestSize || isLastCompaction && 2*totalSize >= 3*largestSize {
 			sources = files[index:]
 		}
 	}
 	return slices.Clone(sources)
 }
 
-func (c *Cache) mergeFiles(sources []packFile, memory *buildMemory) error {
-	merged := packFile{StreamID: sources[0].StreamID, after: sources[0].after, through: sources[len(sources)-1].through}
-	memory.builder.Reset(merged.Shard, merged.Origin, merged.after)
+func (c *Cache) compactFiles(sources []packFile, memory *buildMemory) error {
+	compacted := packFile{StreamID: sources[0].StreamID, after: sources[0].after, through: sources[len(sources)-1].through}
+	memory.builder.Reset(compacted.Shard, compacted.Origin, compacted.after)
 	memory.sources = memory.sources[:0]
 	for _, source := range sources {
 		stored, err := c.readFile(source, &memory.sources)
@@ -141,7 +141,7 @@ func (c *Cache) mergeFiles(sources []packFile, memory *buildMemory) error {
 			return err
 		}
 	}
-	return c.writeFile(merged, memory)
+	return c.writeFile(compacted, memory)
 }
 
 // writeFile saves the builder's pack as the newest of its stream, in place of the packs that it covers.

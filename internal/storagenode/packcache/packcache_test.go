@@ -49,7 +49,7 @@ func readChain(cache *Cache, after uint64) (through uint64, packCount int) {
 	}
 }
 
-func TestPacksAreMergedAcrossRestartsAndThenDeleted(t *testing.T) {
+func TestPacksAreCompactedAcrossRestartsAndThenDeleted(t *testing.T) {
 	fs := vfs.NewMem()
 	openCache(t, fs, 100)
 	cache := openCache(t, fs, 100)

@@ -31,7 +31,7 @@ func (v *Voter) probeJoiningVoters() {
 // blocking set for them. A group of even size tolerates one exception: its blocking set is one less than its quorum.
 func (m *member) enterJointConfiguration(joining []shardmap.NodeID) bool {
 	next := m.snapshot.applied
-	next.outgoingVoters, next.voters = next.voters, mergeIDs(next.voters, joining)
+	next.outgoingVoters, next.voters = next.voters, computeUnion(next.voters, joining)
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
 	fencedCount, maxFencedCount := 0, 1-len(next.voters)%2
 	for _, id := range joining {

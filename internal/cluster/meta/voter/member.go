@@ -204,7 +204,7 @@ func (m *member) proposeVoterChange(canUseJoint bool) bool {
 		return m.enterJointConfiguration(joining)
 	case len(joining) > 0:
 		change.Type, change.NodeId = raftpb.ConfChangeAddNode.Enum(), new(toRaftID(joining[0]))
-		next.voters = mergeIDs(next.voters, joining[:1])
+		next.voters = computeUnion(next.voters, joining[:1])
 	default:
 		return false
 	}

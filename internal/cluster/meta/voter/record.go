@@ -74,7 +74,7 @@ func (l log) listConfigurations() [][]shardmap.NodeID {
 	return configurations
 }
 
-func (l log) listAllVoters() []shardmap.NodeID { return mergeIDs(l.listConfigurations()...) }
+func (l log) listAllVoters() []shardmap.NodeID { return computeUnion(l.listConfigurations()...) }
 
 func (l log) listLatestVoters() []shardmap.NodeID {
 	configurations := l.listConfigurations()

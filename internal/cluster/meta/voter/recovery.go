@@ -37,7 +37,7 @@ func (v *Voter) TrustDisk() bool {
 
 func (v *Voter) tickRecovery() {
 	// The voters in an old record may all be gone, so the seeds and any caller are asked too.
-	for _, peer := range mergeIDs(v.listAwaitedVoters(), v.options.ListSeeds(), slices.Collect(maps.Keys(v.links))) {
+	for _, peer := range computeUnion(v.listAwaitedVoters(), v.options.ListSeeds(), slices.Collect(maps.Keys(v.links))) {
 		v.requestRecord(peer)
 	}
 	v.finishRecoveryIfComplete()
@@ -113,9 +113,9 @@ func (v *Voter) joinGroup() {
 	v.recovery, v.member = nil, newMember(v.options.Self, recovered, v.options.Random)
 }
 
-// mergeIDs returns the sorted union of lists.
-func mergeIDs(lists ...[]shardmap.NodeID) []shardmap.NodeID {
-	merged := slices.Concat(lists...)
-	slices.Sort(merged)
-	return slices.Compact(merged)
+// computeUnion returns the sorted union of lists.
+func computeUnion(lists ...[]shardmap.NodeID) []shardmap.NodeID {
+	ids := slices.Concat(lists...)
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }

@@ -213,7 +213,7 @@ func (s *simulation) stepNode(node *simulatedNode) {
 			slices.Sort(voters)
 		}
 		for index := 0; len(voters) < s.shape.voterCount && s.shape.voterCount > s.shape.founderCount; index++ {
-			voters = mergeIDs(voters, []shardmap.NodeID{s.nodes[index].id})
+			voters = computeUnion(voters, []shardmap.NodeID{s.nodes[index].id})
 		}
 		s.targetByValue[string(data)] = voters
 		node.voter.Propose(data, voters)

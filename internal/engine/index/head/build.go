@@ -182,7 +182,7 @@ func (h *Head) extendDelta(source Source, end ranking.Sequence) *Head {
 		}
 	}
 	slices.Sort(slots)
-	extended.Delta, extended.deltaTerms = c.mergeDelta(h, slots)
+	extended.Delta, extended.deltaTerms = c.combineDelta(h, slots)
 	return &extended
 }
 
@@ -217,26 +217,26 @@ func (c *copier) passesFilters() bool {
 	return true
 }
 
-// mergeDelta returns the copier's entries, and those of the Delta of previous whose slots are not in the
+// combineDelta returns the copier's entries, and those of the Delta of previous whose slots are not in the
 // ascending replacedSlots.
-func (c *copier) mergeDelta(previous *Head, replacedSlots []entity.Slot) (merged Run, terms termLists) {
+func (c *copier) combineDelta(previous *Head, replacedSlots []entity.Slot) (combined Run, terms termLists) {
 	older, newer, next := previous.Delta.Entries, c.run.Entries, 0
-	merged = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
-	terms = termLists{make([]uint64, 0, len(previous.deltaTerms.keys)+len(c.terms.keys)), make([]uint32, 0, cap(merged.Entries))}
+	combined = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
+	terms = termLists{make([]uint64, 0, len(previous.deltaTerms.keys)+len(c.terms.keys)), make([]uint32, 0, cap(combined.Entries))}
 	appendNewer := func(lowestBound float64) {
 		for ; next < len(newer) && newer[next].Bound >= lowestBound; next++ {
-			merged.appendEntry(newer[next], c.run.IDKeys[next])
+			combined.appendEntry(newer[next], c.run.IDKeys[next])
 			terms.appendList(c.terms.getList(next)...)
 		}
 	}
 	for index, entry := range older {
 		appendNewer(entry.Bound)
 		if _, isReplaced := slices.BinarySearch(replacedSlots, entry.Slot); !isReplaced {
-			merged.appendEntry(entry, previous.Delta.IDKeys[index])
+			combined.appendEntry(entry, previous.Delta.IDKeys[index])
 			terms.appendList(previous.deltaTerms.getList(index)...)
 		}
 	}
 	appendNewer(math.Inf(-1))
-	merged.indexTerms(&terms)
-	return merged, terms
+	combined.indexTerms(&terms)
+	return combined, terms
 }

@@ -54,12 +54,12 @@ func (r *Ranking) buildAll(parallelism int) {
 	}
 }
 
-func (r *Ranking) mergeSegments(inputs []*Segment, weight int) {
+func (r *Ranking) compactSegments(inputs []*Segment, weight int) {
 	entryCount := 0
 	for _, input := range inputs {
 		entryCount += input.Len()
 	}
-	build := r.beginBuild(r.group.getMergeSemaphore(weight))
+	build := r.beginBuild(r.group.getCompactionSemaphore(weight))
 	if build == nil {
 		return
 	}

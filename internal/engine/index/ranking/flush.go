@@ -109,7 +109,7 @@ func (r *Ranking) runFlush(memtables []*Memtable) {
 		})
 	}
 	build.finish()
-	r.startMerges(busyMergeRatio)
+	r.startCompactions(busyCompactionRatio)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.flushCount--

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 )
 
-// mergeClassCount covers every weight of a merge, with one class for each factor of 4.
-const mergeClassCount = 16
+// compactionClassCount covers every weight of a compaction, with one class for each factor of 4.
+const compactionClassCount = 16
 
 // Group bounds the temporary memory and the processors that the rankings of one collection use together,
 // so that neither grows with the number of rank profiles.
@@ -16,21 +16,21 @@ type Group struct {
 	rankingCount     atomic.Int32
 	// Each semaphore holds one element for each running build of its kind. A single ranking seldom waits for one.
 	initialBuilds, flushes chan struct{}
-	merges                 [mergeClassCount]chan struct{}
+	compactions            [compactionClassCount]chan struct{}
 }
 
 // NewGroup returns a group whose segments have at most maxSegmentWeight.
 func NewGroup(maxSegmentWeight int) *Group {
 	extraCount := runtime.GOMAXPROCS(0) / 4
 	group := &Group{maxSegmentWeight: maxSegmentWeight, initialBuilds: make(chan struct{}, 1), flushes: make(chan struct{}, maxBackgroundFlushes+extraCount)}
-	for class := range group.merges {
-		group.merges[class] = make(chan struct{}, 1+extraCount/2)
+	for class := range group.compactions {
+		group.compactions[class] = make(chan struct{}, 1+extraCount/2)
 	}
 	return group
 }
 
-func (g *Group) getMergeSemaphore(weight int) chan struct{} {
-	return g.merges[min(bits.Len(uint(weight))/2, mergeClassCount-1)]
+func (g *Group) getCompactionSemaphore(weight int) chan struct{} {
+	return g.compactions[min(bits.Len(uint(weight))/2, compactionClassCount-1)]
 }
 
 // divideLimit returns one ranking's part of a number of memtables.

@@ -3,7 +3,7 @@
 // It is a log-structured index. Every entity has one current entry, in a memtable or in an immutable
 // segment, with an upper bound of its score. A counter update that stays within the bound changes
 // nothing here. One that exceeds it, and any replacement, appends a new entry to the open memtable,
-// which makes the old entry outdated. Full memtables become segments, and merges rebuild segments
+// which makes the old entry outdated. Full memtables become segments, and compactions rebuild segments
 // from the entities' present values.
 package ranking
 
@@ -57,7 +57,7 @@ type Ranking struct {
 	view               atomic.Pointer[View]
 	searchedGeneration atomic.Uint64             // The open generation at the last search.
 	memtableCost       atomic.Int64              // Nanoseconds that searches have lost to memtables since the last seal.
-	postponedUntil     atomic.Pointer[time.Time] // No large merge starts before it.
+	postponedUntil     atomic.Pointer[time.Time] // No large compaction starts before it.
 	isReady            atomic.Bool
 	isClosed           atomic.Bool
 	closed             chan struct{} // Closed once isClosed is set.
@@ -67,12 +67,12 @@ type Ranking struct {
 	_ cpu.CacheLinePad // Searches read the fields above, and every new entry writes those below.
 	// mutex guards the fields below, appends to the open memtable, and stores to view and isClosed.
 	// It is acquired after an entity's lock. Searches never acquire it.
-	mutex            sync.Mutex
-	sealed           []*Memtable // Full memtables that no flush has claimed yet.
-	burstLength      int         // The number of sealed memtables at which the next flush is due.
-	flushCount       int         // The number of running flushes.
-	mergeWeights     []int       // The input weights of the running merges.
-	maintenanceStart Sequence    // The end of the entries at the previous call of Maintain.
+	mutex             sync.Mutex
+	sealed            []*Memtable // Full memtables that no flush has claimed yet.
+	burstLength       int         // The number of sealed memtables at which the next flush is due.
+	flushCount        int         // The number of running flushes.
+	compactionWeights []int       // The input weights of the running compactions.
+	maintenanceStart  Sequence    // The end of the entries at the previous call of Maintain.
 }
 
 // New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds

@@ -19,11 +19,11 @@ type clause struct {
 	// bitmap is a prefix of the set. It is either the one dense list, or storage, which
 	// extendBitmap fills by consuming lists.
 	bitmap, storage []uint64
-	merged, scratch []uint32 // Buffers of setTrimmedBuckets.
+	union, scratch  []uint32 // Buffers of setTrimmedBuckets.
 }
 
 func (c *clause) reset(isNegated bool) {
-	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], merged: c.merged[:0], scratch: c.scratch}
+	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
 	if c.lists == nil {
 		c.lists = c.listMemory[:0]
 	}
@@ -33,20 +33,20 @@ func (c *clause) reset(isNegated bool) {
 func (c *clause) setTrimmedBuckets(buckets []segment.Bucket, minimum, maximum uint64) {
 	for index := range buckets {
 		c.scratch = buckets[index].AppendPostings(c.scratch[:0], max(minimum, 1), maximum)
-		// Merging from the back needs no third buffer.
-		left, right := len(c.merged), len(c.scratch)
-		for c.merged = append(c.merged, c.scratch...); right > 0; {
-			if left > 0 && c.merged[left-1] > c.scratch[right-1] {
+		// Filling union from the back needs no third buffer.
+		left, right := len(c.union), len(c.scratch)
+		for c.union = append(c.union, c.scratch...); right > 0; {
+			if left > 0 && c.union[left-1] > c.scratch[right-1] {
 				left--
-				c.merged[left+right] = c.merged[left]
+				c.union[left+right] = c.union[left]
 			} else {
 				right--
-				c.merged[left+right] = c.scratch[right]
+				c.union[left+right] = c.scratch[right]
 			}
 		}
 	}
-	if len(c.merged) > 0 {
-		c.lists = append(c.lists, segment.List{Postings: c.merged, Head: c.merged[0] & segment.RankMask, Count: uint32(len(c.merged))})
+	if len(c.union) > 0 {
+		c.lists = append(c.lists, segment.List{Postings: c.union, Head: c.union[0] & segment.RankMask, Count: uint32(len(c.union))})
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 )
 
-// One search in costSampleInterval tells the segments what they cost it, which drives their merges.
+// One search in costSampleInterval tells the segments what they cost it, which drives their compactions.
 const costSampleInterval = 32
 
 func (s *searcher) reportVisits() {
