@@ -87,7 +87,7 @@ func TestNodeRejoinsWhileItsPeerMissesTheMapInBetween(t *testing.T) {
 		}
 	}
 	if !nodes.machines[0].Progress().Unsynchronized {
-		t.Error("node a vouches for the data of its earlier membership")
+		t.Error("node a reports Unsynchronized = false with only the data of its earlier membership")
 	}
 	// Nothing serves fetches here, so only node b, which lacks no entry, can synchronize.
 	nodes.runTicks(15)

@@ -45,7 +45,7 @@ func (r *replica) getSynchronizedPairs() (mask uint64) {
 }
 
 // configurePairs follows the layout. A pair that appears after the map was confirmed has
-// acknowledged nothing through an earlier incarnation, so the replica vouches for it at once.
+// acknowledged nothing through an earlier incarnation, so the replica is synchronized for it at once.
 // Coverage starts again: a sealed pair's entries may have reached the other pairs after it was measured.
 func (m *Machine) configurePairs(replica *replica) {
 	previous := replica.pairs

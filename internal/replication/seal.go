@@ -14,7 +14,7 @@ const maxReadyLag = StaleAfter - 1500*time.Millisecond
 // sealState tracks one retired pair of which the replica is a member.
 type sealState struct {
 	retired        shardmap.RetiredPair
-	isSynchronized bool          // Whether the replica vouched for the pair when target was taken.
+	isSynchronized bool          // Whether the replica was synchronized for the pair when target was taken.
 	target         stream.Vector // What the replica had committed after it stopped confirming for the pair.
 	// replicatedAt is when two active full replicas were first seen to hold target, or 0.
 	replicatedAt time.Duration
@@ -112,7 +112,7 @@ func (m *Machine) Progress() shardmap.Progress {
 	return progress
 }
 
-// isReady reports whether a joining replica has caught up, and will vouch for its pairs once they are announced.
+// isReady reports whether a joining replica has caught up, and will be synchronized for its pairs once they are announced.
 // If a member is dead, the shard may have no proof until that member's pairs are sealed, which follows the activation.
 func (m *Machine) isReady(replica *replica) bool {
 	if replica.isActive || !replica.canAppend() || replica.layout.Next == nil {

@@ -3,7 +3,7 @@ package shardmap
 import "slices"
 
 // AcceptedLoss records that an operator has given up the disk of an unreachable node. Nothing else
-// lets the map forget a pair for which no member vouches.
+// lets the map forget a pair that has no synchronized member.
 type AcceptedLoss struct {
 	// Partners holds the nodes that formed a pair with the node and were unreachable too.
 	// The writes that only such a pair held are given up as well.

@@ -57,7 +57,7 @@ type Transition struct {
 	Log   []NodeID `json:"log"`
 	Epoch uint64   `json:"epoch"` // The map epoch of the last change to this value.
 	// IsAnnounced is set once the new replicas have caught up. From then on the pairs count for freshness
-	// proofs. Before, a new replica could not vouch for its pair with a dead node, and the shard would be stale.
+	// proofs. Before, a new replica could not synchronize with a dead partner, and the shard would be stale.
 	IsAnnounced bool `json:"is_announced,omitempty"`
 }
 

@@ -21,10 +21,10 @@ type Progress struct {
 	Seals     []Seal     `json:"seals,omitempty"`
 	// Handoffs holds the shards of which a removed replica on this node has entries to hand off.
 	Handoffs []shard.ID `json:"handoffs,omitempty"`
-	// Unsynchronized is set while the node does not yet vouch for one of its active pairs.
+	// Unsynchronized is set while the node is not yet synchronized for one of its active pairs.
 	// Stopping that pair's other member would then make the shard stale.
 	Unsynchronized bool `json:"unsynchronized,omitempty"`
-	// UnsynchronizedPartners holds the other nodes of the pairs, active or not, for which the node does not vouch.
+	// UnsynchronizedPartners holds the other nodes of the pairs, active or not, for which the node is not synchronized.
 	UnsynchronizedPartners []NodeID `json:"unvouched_partners,omitempty"`
 }
 
@@ -77,7 +77,7 @@ func (r Replicas) Advance(id shard.ID, reports map[NodeID]Progress, draft *Map) 
 }
 
 // isSealed reports whether every write that a retired pair acknowledged is on two active full replicas, or given up.
-// A member that is merely dead is not given up: if its partner does not vouch, it may hold the only copy.
+// A member that is merely dead is not given up: if its partner is not synchronized, it may hold the only copy.
 func isSealed(id shard.ID, retired RetiredPair, reports map[NodeID]Progress, layout *Map) bool {
 	isLost := func(index int) bool { return layout.IsLostInPair(retired.Pair[index].Node, retired.Pair[1-index].Node) }
 	for index, member := range retired.Pair {

@@ -118,7 +118,7 @@ func (w *world) changeCatalog() {
 	w.record("catalog change", w.controller.catalogVersion)
 }
 
-// updateRecovering ends a recovery once the node vouches for all of its pairs.
+// updateRecovering ends a recovery once the node is synchronized for all of its pairs.
 func (w *world) updateRecovering() {
 	if node := w.recovering; node != nil && node.isRunning() && planner.ListMovingShards(w.controller.shardMap).IsEmpty() {
 		if progress := node.process.machine.Progress(); progress.Epoch == w.controller.shardMap.Epoch && !progress.Unsynchronized {

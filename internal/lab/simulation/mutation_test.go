@@ -32,7 +32,7 @@ var promiseBugs = []plantedBug{
 // ruleBugs each remove one rule of the protocol, to show that the rule is needed and that the simulation reaches it.
 var ruleBugs = []plantedBug{
 	{mutation.NewBug("date a status by its receipt", "replication/receive.go", "asOf: echo", "asOf: m.now"), "freshness"},
-	{mutation.NewBug("vouch without synchronizing", "replication/proof.go", "replica.isMapConfirmed && pair", "pair"), "freshness|catch-up"},
+	{mutation.NewBug("mark a pair synchronized without catching up", "replication/proof.go", "replica.isMapConfirmed && pair", "pair"), "freshness|catch-up"},
 	{mutation.NewBug("trust a status after a lost message", "replication/receive.go", "link != nil && peer.isInOrder", "link != nil"), "freshness"},
 	{mutation.NewBug("acknowledge a duplicate at once", "replication/write.go", "range replica.streams {", "range replica.streams[:0] {"), "durability|freshness"},
 	{mutation.NewBug("acknowledge before the local commit", "replication/write.go", "c.stream.applied < c.sequence", "false"), "durability|visibility|freshness"},

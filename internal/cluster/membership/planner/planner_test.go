@@ -24,7 +24,7 @@ type model struct {
 	firstEpoch uint64
 	// copyCount counts the full replicas that have changed their node.
 	copyCount int
-	// restarted does not vouch for its pairs with nodes that are down.
+	// restarted is not synchronized with its partners that are down.
 	restarted shardmap.NodeID
 }
 

@@ -110,8 +110,8 @@ func loseDiskInSplit(d *driver) {
 }
 
 // rollBackVoter lets two regions commit schema changes and writes, rolls back the voters of one, and joins it with the
-// third region, which has seen none of them. If the old disk votes, the schema forks. If it vouches, answers are
-// silently behind.
+// third region, which has seen none of them. If the old disk votes, the schema forks. If it counts as synchronized,
+// answers are silently behind.
 func rollBackVoter(d *driver) {
 	d.waitUntilSettled()
 	regions := d.shuffleRegions()
