@@ -59,9 +59,13 @@ func (m *Machine) requestSnapshot(behind *streamState, rotation int) bool {
 // FinishDownload ends a download. A snapshot with Data later appears in Batch.Installs or in Actions.Discards.
 func (m *Machine) FinishDownload(now time.Duration, snapshot *Snapshot) {
 	m.now, snapshot.downloadedAt = now, now
-	if replica := snapshot.source.replica; snapshot.Data == nil || replica.isDropping {
+	replica := snapshot.source.replica
+	if snapshot.Data == nil || replica.isDropping {
 		m.discardSnapshot(snapshot)
-	} else if m.advanceSnapshot(replica); !snapshot.isAccepted {
+		return
+	}
+	m.advanceSnapshot(replica)
+	if !snapshot.isAccepted {
 		snapshot.source.peer.requestPositions()
 	}
 }

@@ -71,7 +71,10 @@ func (m *mergeProgress) advanceInterval(hasMerged bool, countBacklog func() uint
 	if hasMerged {
 		m.backlog, m.stalledCount = countBacklog(), 0
 		m.peakBacklog = max(m.peakBacklog, m.backlog)
-	} else if m.stalledCount++; m.stalledCount > targetIntervals/10 || m.backlog == 0 {
+		return
+	}
+	m.stalledCount++
+	if m.stalledCount > targetIntervals/10 || m.backlog == 0 {
 		*m = mergeProgress{}
 	}
 }

@@ -121,8 +121,11 @@ func scanNumber(text []byte, offset int) int {
 	}
 	if getByte(text, offset) == '0' {
 		offset++
-	} else if offset = scanDigits(text, offset); offset == 0 {
-		return 0
+	} else {
+		offset = scanDigits(text, offset)
+		if offset == 0 {
+			return 0
+		}
 	}
 	if getByte(text, offset) == '.' {
 		offset = scanDigits(text, offset+1)

@@ -34,7 +34,10 @@ func TestIDsSurvivePageSplitsAndRemovals(t *testing.T) {
 			handle.Remove()
 			handle.Unlock()
 			exists[number], expectedLength = false, expectedLength-1
-		} else if handle.Unlock(); !exists[number] {
+			continue
+		}
+		handle.Unlock()
+		if !exists[number] {
 			putID(store, id)
 			exists[number], expectedLength = true, expectedLength+1
 		}

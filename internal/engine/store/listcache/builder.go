@@ -95,7 +95,10 @@ func (b *builder) retainChange(merged *change) {
 	}
 	if position == retainedChangeCount {
 		b.lists[len(b.lists)-1].absorbStamp(merged)
-	} else if b.retained = slices.Insert(b.retained, position, *merged); len(b.retained) > retainedChangeCount {
+		return
+	}
+	b.retained = slices.Insert(b.retained, position, *merged)
+	if len(b.retained) > retainedChangeCount {
 		oldest := &b.retained[retainedChangeCount]
 		b.lists[slices.IndexFunc(b.lists, func(cached list) bool { return cached.field == oldest.field })].absorbStamp(oldest)
 		b.retained = b.retained[:retainedChangeCount]
