@@ -3,6 +3,7 @@ package query
 import (
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -28,7 +29,59 @@ func (p *Plan) AppendTo(buffer []byte) []byte {
 	if p.PageAfter != nil {
 		buffer = codec.AppendBytes(codec.AppendFloat64(buffer, p.PageAfter.Score), p.PageAfter.ID)
 	}
-	return AppendIndexes(buffer, p.Fields)
+	return p.appendExtensions(AppendIndexes(buffer, p.Fields))
+}
+
+// A plan ends with the extensions that it needs, each after its tag. A node refuses a plan with a tag that it does not know.
+const (
+	extensionComposition = 1 + iota
+)
+
+func (p *Plan) appendExtensions(buffer []byte) []byte {
+	if p.IsComposed() {
+		buffer = p.appendComposition(append(buffer, extensionComposition))
+	}
+	return buffer
+}
+
+func (p *Plan) readExtensions(reader *codec.Reader) {
+	p.SumsBoosts, p.Caps = false, Caps{GroupHits: p.Caps.GroupHits[:0]}
+	for reader.Len() > 0 {
+		switch tag := reader.Byte(); tag {
+		case extensionComposition:
+			p.readComposition(reader)
+		default:
+			reader.Failf("plan extension %d is unknown", tag)
+		}
+	}
+}
+
+func (p *Plan) appendComposition(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(append(codec.AppendBool(buffer, p.SumsBoosts), byte(p.Caps.ValueField)), p.Caps.ValueHits)
+	buffer = codec.AppendUvarint(buffer, len(p.Caps.GroupHits))
+	for _, maxHits := range p.Caps.GroupHits {
+		buffer = codec.AppendUvarint(buffer, maxHits)
+	}
+	for index := range p.Sources {
+		source := &p.Sources[index]
+		buffer = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(buffer, source.Text), source.Name), source.Group)
+	}
+	return buffer
+}
+
+func (p *Plan) readComposition(reader *codec.Reader) {
+	p.SumsBoosts = reader.Bool()
+	p.Caps = Caps{ValueField: schema.FieldID(reader.Byte()), ValueHits: reader.Bounded(api.MaxLimit), GroupHits: p.Caps.GroupHits[:0]}
+	for range reader.Bounded(1 + api.MaxConditions) {
+		p.Caps.GroupHits = append(p.Caps.GroupHits, reader.Bounded(api.MaxLimit))
+	}
+	if p.Caps.IsSet() && p.Caps.PageLimit() == 0 {
+		reader.Failf("the page limit of a plan with caps is 0")
+	}
+	for index := range p.Sources {
+		source := &p.Sources[index]
+		source.Text, source.Name, source.Group = reader.Bytes(), reader.Bytes(), reader.Bounded(p.Caps.CountGroups()-1)
+	}
 }
 
 // Decode replaces the plan with the encoded one. It reuses the plan's slices, and the result aliases data.
@@ -38,10 +91,10 @@ func (p *Plan) Decode(data []byte) error {
 	readProfile(reader, &p.Profile)
 	p.Sources, p.Filters, p.IDs, p.PageAfter = p.Sources[:0], p.Filters[:0], p.IDs[:0], nil
 	for range reader.Count(10) {
-		p.Sources = append(p.Sources, Source{Condition: readCondition(reader), Boost: reader.Float64()})
+		p.Sources = append(p.Sources, Source{Condition: readCondition(reader, OperatorText), Boost: reader.Float64()})
 	}
 	for range reader.Count(2) {
-		p.Filters = append(p.Filters, readCondition(reader))
+		p.Filters = append(p.Filters, readCondition(reader, OperatorRange))
 	}
 	p.Text = reader.Bytes()
 	p.HasIDs = reader.Bool()
@@ -54,6 +107,7 @@ func (p *Plan) Decode(data []byte) error {
 		p.PageAfter = &Cursor{Score: reader.Float64(), ID: reader.Bytes()}
 	}
 	p.Fields = ReadIndexes(reader, p.Fields)
+	p.readExtensions(reader)
 	return reader.Finish()
 }
 
@@ -101,7 +155,7 @@ func readProfile(reader *codec.Reader, profile *schema.RankProfile) {
 func (c *Condition) appendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(c.Operator), byte(c.Field))
 	switch {
-	case c.Operator == OperatorAll:
+	case c.Operator == OperatorAll, c.Operator == OperatorText:
 		return buffer
 	case c.Operator == OperatorRange:
 		return codec.AppendUint64(codec.AppendUint64(buffer, c.Minimum), c.Maximum)
@@ -112,10 +166,10 @@ func (c *Condition) appendTo(buffer []byte) []byte {
 	}
 }
 
-func readCondition(reader *codec.Reader) Condition {
-	condition := Condition{Operator: Operator(reader.Bounded(int(OperatorRange))), Field: schema.FieldID(reader.Byte())}
+func readCondition(reader *codec.Reader, maxOperator Operator) Condition {
+	condition := Condition{Operator: Operator(reader.Bounded(int(maxOperator))), Field: schema.FieldID(reader.Byte())}
 	switch {
-	case condition.Operator == OperatorAll:
+	case condition.Operator == OperatorAll, condition.Operator == OperatorText:
 	case condition.Operator == OperatorRange:
 		condition.Minimum, condition.Maximum = reader.Uint64(), reader.Uint64()
 	case reader.Bool():

@@ -33,6 +33,7 @@ const (
 	OperatorIn                    // The value's key is in the condition's list.
 	OperatorNotIn                 // The value's key is not in the condition's list. Filters only.
 	OperatorRange                 // Minimum <= key <= Maximum. Filters on counters, numbers and timestamps only.
+	OperatorText                  // The text field has every word of Source.Text. Sources only.
 )
 
 // Condition tests one keyword, keywords, counter, number, boolean or timestamp field.
@@ -50,6 +51,9 @@ type Condition struct {
 type Source struct {
 	Condition
 	Boost float64
+	Text  []byte
+	Name  []byte // Rendered in each hit that belongs to the source, unless it is empty.
+	Group int    // An index in Caps.GroupHits. Group 0 holds the sources without a cap.
 }
 
 // Cursor is the last hit of the previous page.
@@ -74,12 +78,15 @@ type Plan struct {
 	ExcludedLists []int
 	PageAfter     *Cursor
 	Fields        []schema.FieldID // The fields of each hit; no sets and no repeats.
+	// SumsBoosts adds the boosts of all matching sources, in descending order, instead of taking the highest.
+	SumsBoosts bool
+	Caps       Caps
 }
 
 // Scope is the part of a query that is particular to one call.
 type Scope struct {
 	Shards shard.Set
-	Limit  int
+	Limit  int // With Plan.Caps, see Caps.GetGroupLimit.
 	// MinScore excludes hits with a lower score if HasMinScore is set.
 	MinScore    float64
 	HasMinScore bool
@@ -105,4 +112,14 @@ func (s *Scope) ResolveKeys(condition *Condition) KeyList {
 		return s.ViewerList(condition.ViewerList)
 	}
 	return condition.Keys
+}
+
+// IsComposed reports whether the plan has caps, summed boosts, or a source with a name or text.
+func (p *Plan) IsComposed() bool {
+	for index := range p.Sources {
+		if source := &p.Sources[index]; len(source.Name) > 0 || source.Operator == OperatorText {
+			return true
+		}
+	}
+	return p.SumsBoosts || p.Caps.IsSet()
 }

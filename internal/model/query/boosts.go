@@ -1,0 +1,119 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// ValueCounts holds for each field an upper bound of the number of its values in one entity.
+// 0 stands for 1, and math.MaxUint8 for any number.
+type ValueCounts [schema.MaxFields]uint8
+
+// BoostBounds bounds the boost of an entity by the source that it belongs to. It reuses its memory.
+type BoostBounds struct {
+	// Order holds the indexes of the plan's sources by descending boost. An entity belongs to the first that it matches.
+	Order []int
+	// BySource holds the highest boost of an entity that belongs to each source, or -Inf if none can.
+	BySource []float64
+
+	fields  []summedField
+	addends []*Source // In the reverse of Order.
+	keys    []uint64
+}
+
+// summedField counts the sources of one field among BoostBounds.addends.
+type summedField struct {
+	id              schema.FieldID
+	count, maxCount int
+}
+
+// Compute sets the bounds for entities that satisfy valueCounts.
+func (b *BoostBounds) Compute(plan *Plan, scope *Scope, valueCounts *ValueCounts) {
+	sources := plan.Sources
+	b.Order, b.BySource, b.fields, b.addends = b.Order[:0], b.BySource[:0], b.fields[:0], b.addends[:0]
+	for index := range sources {
+		b.Order, b.BySource = append(b.Order, index), append(b.BySource, math.Inf(-1))
+	}
+	slices.SortStableFunc(b.Order, func(left, right int) int { return cmp.Compare(sources[right].Boost, sources[left].Boost) })
+	catchAll := slices.IndexFunc(b.Order, func(index int) bool { return sources[index].Operator == OperatorAll })
+	for position, index := range slices.Backward(b.Order) {
+		source := &sources[index]
+		if source.Operator == OperatorIn && len(scope.ResolveKeys(&source.Condition)) == 0 {
+			continue
+		}
+		if catchAll < 0 || position <= catchAll {
+			// Rounding is monotonic and an entity's boosts are added in the same order, so the bound needs no margin.
+			b.BySource[index] = source.Boost
+			for _, addend := range slices.Backward(b.addends) {
+				b.BySource[index] += addend.Boost
+			}
+		}
+		if !plan.SumsBoosts || (source.Boost <= 0 && source.Operator != OperatorAll) {
+			continue
+		}
+		b.addends = append(b.addends, source)
+		if source.Operator == OperatorIn {
+			b.limitAddends(b.findField(plan, scope, source.Field, valueCounts[source.Field]))
+		}
+	}
+}
+
+// limitAddends counts a new addend of field, and removes the lowest if no entity can match them all.
+func (b *BoostBounds) limitAddends(field *summedField) {
+	if field.count < field.maxCount {
+		field.count++
+		return
+	}
+	lowest := slices.IndexFunc(b.addends, func(source *Source) bool { return source.Operator == OperatorIn && source.Field == field.id })
+	b.addends = slices.Delete(b.addends, lowest, lowest+1)
+}
+
+func (b *BoostBounds) findField(plan *Plan, scope *Scope, id schema.FieldID, valueCount uint8) *summedField {
+	for index := range b.fields {
+		if b.fields[index].id == id {
+			return &b.fields[index]
+		}
+	}
+	field := summedField{id: id, maxCount: len(plan.Sources)}
+	if valueCount < math.MaxUint8 {
+		field.maxCount = int(max(valueCount, 1)) * b.CountSourcesPerKey(plan, scope, id)
+	}
+	b.fields = append(b.fields, field)
+	return &b.fields[len(b.fields)-1]
+}
+
+// CountSourcesPerKey returns the highest number of sources that list one key of field, and at least 1.
+func (b *BoostBounds) CountSourcesPerKey(plan *Plan, scope *Scope, field schema.FieldID) int {
+	var longest KeyList // Such as a viewer's follows, which would take long to sort.
+	b.keys = b.keys[:0]
+	for index := range plan.Sources {
+		source := &plan.Sources[index]
+		if source.Operator != OperatorIn || source.Field != field {
+			continue
+		}
+		keys := scope.ResolveKeys(&source.Condition)
+		if len(keys) > len(longest) {
+			keys, longest = longest, keys
+		}
+		for position := range keys.Len() {
+			b.keys = append(b.keys, keys.At(position))
+		}
+	}
+	slices.Sort(b.keys)
+	maxCount, count := 1, 0
+	for position, key := range b.keys {
+		switch {
+		case position > 0 && key == b.keys[position-1]:
+			count++
+		case longest.Contains(key):
+			count = 2
+		default:
+			count = 1
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
+}
