@@ -125,8 +125,6 @@ type Machine struct {
 	messageBuffer   []byte // Holds the bodies of actions.Messages.
 	hasConfirmation bool   // Some position advanced since pendingWrites was last checked.
 	needsFetchPlan  bool
-
-	overwrites overwriteLimiter
 }
 
 // New returns a Machine with no replicas. Call Recover for each record of the log, then

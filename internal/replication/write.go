@@ -29,7 +29,6 @@ type Op struct {
 	IsDuplicate bool
 	// HasWindow is set if the payload has a WindowMillis, which Submit replaces in the logged copy.
 	HasWindow bool
-	Target    uint64 // With HasWindow, the result of operation.Op.HashLargestTarget.
 }
 
 // Write is a batch of ops for which this node is the origin. It may be reused once finished.
@@ -165,7 +164,7 @@ func (m *Machine) hasReachablePair(replica *replica) bool {
 func (m *Machine) encodeEntry(op *Op, timestamp hlc.Timestamp, physical time.Time, freshness *Freshness) {
 	m.entryBuffer = appendEntry(m.entryBuffer[:0], timestamp, op.Payload)
 	if op.HasWindow {
-		floor := max(m.computeFloor(op, physical, freshness), m.overwrites.recordOp(op.Target, len(op.Payload), timestamp.UnixMilli()))
+		floor := m.computeFloor(op, physical, freshness)
 		windowMillis := min(max(timestamp.UnixMilli()-floor, 1), math.MaxUint32)
 		operation.SetWindow(m.entryBuffer[len(m.entryBuffer)-len(op.Payload):], uint32(windowMillis))
 	}

@@ -1,7 +1,6 @@
 package crdt
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -19,6 +18,9 @@ type History interface {
 	AddVersion(field schema.FieldID, element Element)
 	// LoadVersions returns the Set of field, which the caller may keep.
 	LoadVersions(field schema.FieldID) (Set, error)
+	// ScanArchive passes the records of field's archive whose keys have prefix to visit, in descending order.
+	// A record is valid during the call.
+	ScanArchive(field schema.FieldID, prefix []byte, visit func(record Set) (shouldContinue bool)) error
 	// ExpandValue returns the value that one of the entity's Fields stands for.
 	ExpandValue(value schema.Value) schema.Value
 }
@@ -42,37 +44,32 @@ func (w *registerWrite) isAfter(other *registerWrite) bool {
 	return cmp.Or(w.stamp.Compare(other.stamp), cmp.Compare(w.integer, other.integer)) > 0
 }
 
-// locateVersions returns the Set and the key under which a History holds the versions of a register.
-func locateVersions(register schema.FieldID) (field schema.FieldID, key []byte) {
+// locateVersions returns the Set in which a History holds the versions of a register, and the flags of its writes.
+func locateVersions(register schema.FieldID) (field schema.FieldID, flags versionFlags) {
 	if register == lifecycleField {
-		return 0, lifecycleKey
+		return 0, versionOfLifecycle
 	}
-	return register, registerKey
+	return register, versionOfRegister
 }
 
-func (w *registerWrite) addToHistory(history History, flags versionFlags) {
-	field, key := locateVersions(w.field)
+func (w *registerWrite) addToHistory(history History, addedFlags versionFlags) {
+	field, flags := locateVersions(w.field)
 	content := append(binary.BigEndian.AppendUint64(nil, uint64(w.integer)^signBit), w.value...)
-	hidden := version{w.stamp, flags | versionFlags(key[1]), content}
+	hidden := version{w.stamp, flags | addedFlags, content}
 	history.AddVersion(field, hidden.encodeHidden(nil))
 }
 
 // loadLatestWrite returns the latest write to a register in history, or one with the zero Stamp.
 func loadLatestWrite(history History, register schema.FieldID) (registerWrite, error) {
-	field, key := locateVersions(register)
-	set, err := history.LoadVersions(field)
-	cursor := set.NewCursor()
-	for cursor.Next() {
-		latest := decodeVersion(&cursor.Element)
-		if latest.isDuplicate() || !bytes.Equal(extractKey(cursor.Value), key) {
-			continue
-		}
-		if len(latest.content) < integerSize || !schema.Value(latest.content[integerSize:]).IsWellFormed() {
-			return registerWrite{}, fmt.Errorf("%w: a version of field %d has the content %.32x", codec.ErrMalformed, register, latest.content)
-		}
-		return registerWrite{register, latest.stamp, latest.content[integerSize:], int64(binary.BigEndian.Uint64(latest.content) ^ signBit)}, nil
+	field, flags := locateVersions(register)
+	latest, err := findLatestVersion(history, field, flags)
+	if err != nil || latest.flags == 0 {
+		return registerWrite{field: register}, err
 	}
-	return registerWrite{field: register}, cmp.Or(err, cursor.Err())
+	if len(latest.content) < integerSize || !schema.Value(latest.content[integerSize:]).IsWellFormed() {
+		return registerWrite{}, fmt.Errorf("%w: a version of field %d has the content %.32x", codec.ErrMalformed, register, latest.content)
+	}
+	return registerWrite{register, latest.stamp, latest.content[integerSize:], int64(binary.BigEndian.Uint64(latest.content) ^ signBit)}, nil
 }
 
 func (e *Entity) getWinner(register schema.FieldID) registerWrite {

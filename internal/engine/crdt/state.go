@@ -125,6 +125,8 @@ func (e *entityState) ExpandValue(value schema.Value) schema.Value { return valu
 
 func (e *entityState) LoadVersions(field schema.FieldID) (Set, error) { return e.sets[field], nil }
 
+func (e *entityState) ScanArchive(schema.FieldID, []byte, func(Set) bool) error { return nil }
+
 // Applied returns a copy of the version vector.
 func (s *State) Applied() stream.Vector { return slices.Clone(s.applied) }
 

@@ -177,7 +177,7 @@ func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
 		func(f *frozenChanges) error { return f.writeSets(sets) },
 		func(f *frozenChanges) error { return f.writeIdentities(identityTables) },
 	}
-	writers := []*tableWriter{metadataTables, entityTables, sets.sets, identityTables, sets.hashedSets} // In the order of sections.
+	writers := []*tableWriter{metadataTables, entityTables, sets.sets, identityTables, sets.hashedSets, sets.archive} // In the order of sections.
 	for _, writer := range writers {
 		defer writer.removeTables()
 	}
@@ -228,6 +228,10 @@ func (f *frozenChanges) writeSets(writer *setWriter) (err error) {
 	if err != nil {
 		return err
 	}
+	hasArchive, err := writer.archive.store.hasRecords(keyspaceArchive.computeBounds(f.shard))
+	if err != nil {
+		return err
+	}
 	var builder setBuilder
 	var key, memory []byte
 	for record := range f.sets.SortedRecords() {
@@ -239,6 +243,14 @@ func (f *frozenChanges) writeSets(writer *setWriter) (err error) {
 			return err
 		}
 		key = keyspaceSet.appendKey(key[:0], f.shard, f.sets.Key(record))
+		if !f.sets.IsReplaced(record) {
+			value, err = writer.archiveVersions(key, value)
+		} else if hasArchive {
+			err = writer.purgeArchive(key)
+		}
+		if err != nil {
+			return err
+		}
 		if err := writer.writeSet(key, value, f.sets.IsReplaced(record)); err != nil {
 			return err
 		}

@@ -46,9 +46,10 @@ func (s *shardState) needsHashedSets() bool {
 	return !s.hasHashedSets && len(s.saved.applied) > 0 && writesHashedSets(s.store.Catalog())
 }
 
-// setWriter writes set records and, if isHashing, their hashed sets. Its user holds checkpointMutex until it has ingested both.
+// setWriter writes set records, their archives and, if isHashing, their hashed sets. Its user holds checkpointMutex until it has ingested all.
 type setWriter struct {
 	sets, hashedSets *tableWriter
+	archive          *tableWriter
 	isHashing        bool
 	key              []byte
 	hashed           crdt.HashedSet
@@ -56,11 +57,14 @@ type setWriter struct {
 }
 
 func (s *Store) newSetWriter() *setWriter {
-	return &setWriter{sets: &tableWriter{store: s}, hashedSets: &tableWriter{store: s}, isHashing: writesHashedSets(s.Catalog())}
+	return &setWriter{sets: &tableWriter{store: s}, hashedSets: &tableWriter{store: s}, archive: &tableWriter{store: s}, isHashing: writesHashedSets(s.Catalog())}
 }
 
 // writeSet is tableWriter.writeRecord for a key of keyspaceSet.
 func (w *setWriter) writeSet(key []byte, set crdt.Set, isReplacement bool) error {
+	if len(set) == 0 && !isReplacement {
+		return nil
+	}
 	w.sets.writeRecord(key, set, isReplacement)
 	if !w.isHashing {
 		return w.sets.err
@@ -93,11 +97,8 @@ func (w *setWriter) markEmptyShard(id shard.ID) (isMarked bool, err error) {
 	if !w.isHashing || store.shards[id].hasHashedSets {
 		return false, nil
 	}
-	isMarked = true
-	err = store.scanRecords(store.database, keyspaceSet.computeBounds(id), func(_, _ []byte) error {
-		isMarked = false
-		return errStopScan
-	})
+	hasSets, err := store.hasRecords(keyspaceSet.computeBounds(id))
+	isMarked = !hasSets
 	if isMarked {
 		w.writeMarker(id)
 	}

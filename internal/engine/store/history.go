@@ -2,13 +2,14 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-// entityHistory is the crdt.History of one entity, in its set records. Its user holds the shard's mutex.
+// entityHistory is the crdt.History of one entity, in its set records and their archives. Its user holds the shard's mutex.
 type entityHistory struct {
 	shard  *shardState
 	target entityReference
@@ -41,4 +42,17 @@ func (h *entityHistory) LoadVersions(field schema.FieldID) (versions crdt.Set, e
 		return nil
 	})
 	return versions, err
+}
+
+func (h *entityHistory) ScanArchive(field schema.FieldID, prefix []byte, visit func(crdt.Set) bool) error {
+	start := keyspaceArchive.appendKey(nil, h.shard.id, slices.Concat(h.target.key, []byte{byte(field)}, prefix))
+	iterator, err := h.shard.stored.NewIter(computePrefixBounds(start))
+	if err != nil {
+		return err
+	}
+	isValid := iterator.Last()
+	for isValid && visit(iterator.Value()) {
+		isValid = iterator.Prev()
+	}
+	return iterator.Close()
 }

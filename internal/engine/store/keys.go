@@ -24,12 +24,13 @@ const (
 	keyspaceSet                       // The suffix is crdt.AppendKey and the field.
 	keyspaceIdentity                  // The suffix is the bucket.
 	keyspaceHashedSet                 // The suffix is that of keyspaceSet, or that of buildMarkerKey.
+	keyspaceArchive                   // The suffix is that of keyspaceSet, and the key of a crdt.ArchiveChange.
 )
 
 // shardKeyspaces lists the keyspaces of the snapshot of a shard, in order.
-var shardKeyspaces = [...]keyspace{keyspaceMetadata, keyspaceEntity, keyspaceSet, keyspaceIdentity}
+var shardKeyspaces = [...]keyspace{keyspaceMetadata, keyspaceEntity, keyspaceSet, keyspaceIdentity, keyspaceArchive}
 
-// listStoredKeyspaces returns the keyspaces that hold the records of a shard, in order.
+// listStoredKeyspaces returns the keyspaces that hold the records of a shard.
 func listStoredKeyspaces() []keyspace { return append(shardKeyspaces[:], keyspaceHashedSet) }
 
 const keyPrefixSize = 3

@@ -66,6 +66,7 @@ type sweep struct {
 	generation uint64
 	// buildsHashedSets makes the sweep write every set's hashed set, and then the marker.
 	buildsHashedSets bool
+	setMemory        []byte
 }
 
 // newSweep requires that the caller holds checkpointMutex.
@@ -100,13 +101,11 @@ func (p *sweep) sweepShard() error {
 		writer.sets.endReplacement(appendIdentityKey(nil, id, identity.BucketAt(time.UnixMilli(p.saved.horizon))))
 		return nil
 	})
-	for next := keyspaceSet.appendKey(nil, id, nil); next != nil && err == nil; {
-		start := next
-		next = nil
-		err = p.runStep(func(writer *setWriter) (err error) {
-			next, err = p.rewriteSets(writer, start)
-			return err
-		})
+	if err == nil {
+		err = p.sweepKeyspace(keyspaceArchive, p.reclaimVersion)
+	}
+	if err == nil {
+		err = p.sweepKeyspace(keyspaceSet, p.reclaimSet)
 	}
 	if err == nil && p.buildsHashedSets {
 		err = p.runStep(func(writer *setWriter) error {
@@ -147,42 +146,51 @@ func (p *sweep) runStep(step func(*setWriter) error) error {
 	writer := p.store.newSetWriter()
 	defer writer.sets.removeTables()
 	defer writer.hashedSets.removeTables()
+	defer writer.archive.removeTables()
 	if err := step(writer); err != nil {
 		return err
 	}
 	if err := p.store.saveCatalog(); err != nil {
 		return err
 	}
-	return p.store.ingestTables(writer.sets, writer.hashedSets)
+	return p.store.ingestTables(writer.sets, writer.hashedSets, writer.archive)
 }
 
-// rewriteSets replaces the sets from the key start that hold garbage.
-// It returns the key at which to continue, or nil at the end of the shard.
-func (p *sweep) rewriteSets(writer *setWriter, start []byte) (next []byte, err error) {
-	bounds := keyspaceSet.computeBounds(p.shard.id)
-	bounds.LowerBound = start
-	var remaining crdt.Set
-	var readBytes, droppedCount int
-	err = p.store.scanRecords(p.store.database, bounds, func(key, value []byte) error {
-		if readBytes >= sweepBatchBytes {
-			next = bytes.Clone(key)
-			return errStopScan
-		}
-		readBytes += len(key) + len(value)
-		_, _, field, err := p.store.collections.Load().parseSetSuffix(key[keyPrefixSize:])
-		if err == nil {
-			remaining, droppedCount, err = crdt.Set(value).Reclaim(remaining, field.TTL, p.saved.horizon, computeExpiredBy(p.saved.horizon))
-		}
-		switch {
-		case err != nil:
-			return p.store.recordFailure(err)
-		case droppedCount > 0:
-			p.store.metrics.reclaimedElementCount.Add(uint64(droppedCount))
-			return writer.writeSet(key, remaining, true)
-		case p.buildsHashedSets:
-			return writer.writeHashedSet(key, value, true)
-		}
-		return nil
-	})
-	return next, err
+// sweepKeyspace calls reclaimRecord for each of the shard's records in space, in steps of sweepBatchBytes.
+func (p *sweep) sweepKeyspace(space keyspace, reclaimRecord func(writer *setWriter, key, value []byte) error) (err error) {
+	for next := space.appendKey(nil, p.shard.id, nil); next != nil && err == nil; {
+		bounds, readBytes := space.computeBounds(p.shard.id), 0
+		bounds.LowerBound, next = next, nil
+		err = p.runStep(func(writer *setWriter) error {
+			return p.store.scanRecords(p.store.database, bounds, func(key, value []byte) error {
+				if readBytes >= sweepBatchBytes {
+					next = bytes.Clone(key)
+					return errStopScan
+				}
+				readBytes += len(key) + len(value)
+				return reclaimRecord(writer, key, value)
+			})
+		})
+	}
+	return err
+}
+
+// reclaimSet replaces a record of keyspaceSet if it holds garbage.
+func (p *sweep) reclaimSet(writer *setWriter, key, value []byte) error {
+	_, _, field, err := p.store.collections.Load().parseSetSuffix(key[keyPrefixSize:])
+	if err != nil {
+		return p.store.recordFailure(err)
+	}
+	remaining, droppedCount, err := crdt.Set(value).Reclaim(p.setMemory, field.TTL, p.saved.horizon, computeExpiredBy(p.saved.horizon))
+	p.setMemory = remaining
+	switch {
+	case err != nil:
+		return p.store.recordFailure(err)
+	case droppedCount > 0:
+		p.store.metrics.reclaimedElementCount.Add(uint64(droppedCount))
+		return writer.writeSet(key, remaining, true)
+	case p.buildsHashedSets:
+		return writer.writeHashedSet(key, value, true)
+	}
+	return nil
 }

@@ -74,6 +74,8 @@ func (d *snapshotDecoder) checkRecord(space keyspace, suffix, value []byte) (err
 		if err == nil {
 			err = crdt.Set(value).Validate()
 		}
+	case keyspaceArchive:
+		err = crdt.Set(value).Validate()
 	case keyspaceIdentity:
 		err = identity.ValidateRecords(value)
 	}

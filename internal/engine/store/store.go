@@ -73,6 +73,8 @@ type Options struct {
 	IdentityFilterBytes int64
 	// BlockCacheBytes is the size of Pebble's block cache. Default 64 MiB.
 	BlockCacheBytes int64
+
+	minArchivedBytes int // Replaces defaultMinArchivedBytes.
 }
 
 func (o *Options) applyDefaults() {
@@ -89,6 +91,7 @@ func (o *Options) applyDefaults() {
 	o.ListCacheBytes = cmp.Or(o.ListCacheBytes, min(512<<20, memoryBytes/8))
 	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, min(64<<20, memoryBytes/32))
 	o.IdentityFilterBytes = cmp.Or(o.IdentityFilterBytes, min(320<<20, memoryBytes/32))
+	o.minArchivedBytes = cmp.Or(o.minArchivedBytes, defaultMinArchivedBytes)
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, min(64<<20, memoryBytes/32))
 }
 

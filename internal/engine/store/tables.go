@@ -74,6 +74,13 @@ func (w *tableWriter) writeRecord(key, value []byte, isReplacement bool) {
 	}
 }
 
+// deleteRange deletes the stored keys in [start, end). The next record must not precede end.
+func (w *tableWriter) deleteRange(start, end []byte) {
+	if w.prepareTable(start, len(end)) {
+		w.err = w.table.DeleteRange(start, end)
+	}
+}
+
 // beginReplacement and endReplacement delete the stored keys in [start, end).
 // The records that are written between the two calls take their place.
 func (w *tableWriter) beginReplacement(start []byte) { w.clearStart = bytes.Clone(start) }

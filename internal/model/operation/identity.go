@@ -42,18 +42,3 @@ func (o *Op) SetIdentity(opID [16]byte) {
 	hash := xxh3.Hash128(o.appendContent(buffer))
 	o.Identity = Identity{High: binary.BigEndian.Uint64(opID[:])&^0xffff | hash.Hi&0xffff, Low: hash.Lo}
 }
-
-// HashLargestTarget identifies the register, element or deleted mark to which the op writes the most bytes.
-func (o *Op) HashLargestTarget() uint64 {
-	seed, largestSize := uint64(o.Collection), -1
-	var element []byte
-	for index := range o.Changes {
-		if change := &o.Changes[index]; change.Kind != KindIncrement && len(change.Bytes) > largestSize {
-			seed, largestSize, element = uint64(change.Field+1)<<16|uint64(o.Collection), len(change.Bytes), change.Bytes
-			if change.Kind == KindSet {
-				element = nil
-			}
-		}
-	}
-	return xxh3.HashSeed(element, xxh3.HashSeed(o.ID, seed))
-}

@@ -36,9 +36,6 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 		}
 		op := &write.Ops[index]
 		*op = replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload, HasWindow: decoded.WindowMillis != 0}
-		if op.HasWindow {
-			op.Target = decoded.HashLargestTarget()
-		}
 		setsCounter = setsCounter || decoded.HasChange(operation.KindSetCounter)
 		if !decoded.Identity.IsZero() {
 			op.IdentityTime = max(decoded.Identity.UnixMilli(), 1)
