@@ -19,13 +19,24 @@ type Field struct {
 	Type string `json:"type"`
 	// TTL is the lifetime of a set's elements, such as "168h". It cannot be changed later.
 	TTL string `json:"ttl,omitempty"`
+	// HalfLife, such as "1h", makes a counter decay. It cannot be changed later.
+	HalfLife string `json:"half_life,omitempty"`
 }
 
 // RankProfile defines the base score
 // log2(1 + max(0, sum of weight * value)) + unix_ms(TimeField) / half_life_ms.
 // TimeField counts as at most 10 minutes after the write that set it.
+// If Weights names decayed counters, the base score is log2(sum of weight * value at T) + unix_ms(T) / half_life_ms
+// for any time T, or 0 if the sum is not positive.
 type RankProfile struct {
 	Weights   map[string]float64 `json:"weights,omitempty"`
 	TimeField string             `json:"time_field,omitempty"`
 	HalfLife  string             `json:"half_life,omitempty"`
+	DivideBy  *Divisor           `json:"divide_by,omitempty"`
+}
+
+// Divisor subtracts log2(Prior + max(0, sum of weight * value)) from a base score. Prior is positive.
+type Divisor struct {
+	Weights map[string]float64 `json:"weights"`
+	Prior   float64            `json:"prior"`
 }

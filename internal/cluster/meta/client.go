@@ -29,6 +29,13 @@ type Client struct {
 // PutCollection creates or changes a collection, as schema.Catalog.Evolve and SkipPendingDefinitions define it.
 // When it succeeds, every reachable node has the new schema. Errors are *api.Error.
 func (c *Client) PutCollection(ctx context.Context, name string, definition api.Schema, ifVersion *uint64, pending []schema.DefinitionID) (*schema.Collection, error) {
+	state := c.cache.Current()
+	if state == nil {
+		state = &State{Catalog: new(schema.Catalog)}
+	}
+	if err := state.Catalog.CheckFeatures(definition); err != nil {
+		return nil, err
+	}
 	var collection *schema.Collection
 	err := c.CallLeader(ctx, methodPropose, command{PutCollection: &putCollectionCommand{name, definition, ifVersion, pending}}, &collection)
 	return collection, err

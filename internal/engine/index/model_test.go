@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -92,20 +91,7 @@ func (m *model) computeScore(plan *query.Plan, scope *query.Scope, values []sche
 			boost = max(boost, source.Boost)
 		}
 	}
-	sum, unixMicros := 0.0, int64(0)
-	for _, weight := range plan.Profile.Weights {
-		switch value := m.getValue(values, weight.Field); {
-		case value.IsAbsent():
-		case value.Type() == schema.TypeNumber:
-			sum += float64(weight.Factor * value.Float64())
-		default:
-			sum += float64(weight.Factor * float64(value.Int64()))
-		}
-	}
-	if value := m.getValue(values, plan.Profile.TimeField); plan.Profile.HalfLife > 0 && !value.IsAbsent() {
-		unixMicros = int64(binary.LittleEndian.Uint64(value[len(value)-8:])) // The score time, if the value has one.
-	}
-	return plan.Profile.Score(sum, unixMicros) + boost
+	return m.computeBaseScore(&plan.Profile, values) + boost
 }
 
 // search returns the JSON of each hit.
@@ -126,7 +112,7 @@ func (m *model) search(plan *query.Plan, scope *query.Scope) (rendered []string)
 		var members [][]byte
 		for _, field := range plan.Fields {
 			if value := m.getValue(m.entities[string(hit.ID)], field); !value.IsAbsent() {
-				members = append(members, value.AppendJSON(fmt.Appendf(nil, "%q:", m.fields[field].Name)))
+				members = append(members, m.fields[field].AppendValueJSON(fmt.Appendf(nil, "%q:", m.fields[field].Name), value, plan.DecayTime))
 			}
 		}
 		rendered = append(rendered, fmt.Sprintf(`{"id":%s,"shard":%d,"score":%s,"fields":{%s}}`, schema.AppendJSONString(nil, hit.ID),

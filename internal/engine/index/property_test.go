@@ -33,6 +33,16 @@ func newTestSchema() api.Schema {
 	}
 }
 
+// newPropertySchema adds the other kinds of rank profile.
+func newPropertySchema() api.Schema {
+	definition := newTestSchema()
+	maps.Copy(definition.RankProfiles, map[string]api.RankProfile{
+		"rate":   {Weights: map[string]float64{"views": 1}, DivideBy: &api.Divisor{Weights: map[string]float64{"hides": 1, "quality": 2}, Prior: 10}},
+		"unseen": {TimeField: "created_at", HalfLife: "24h", DivideBy: &api.Divisor{Weights: map[string]float64{"views": 1e60}, Prior: 1e-30}},
+	})
+	return definition
+}
+
 // generator draws entities and queries from small domains, so that matches and ties are frequent.
 type generator struct {
 	*fixture
@@ -208,7 +218,7 @@ func (g *generator) checkRandomQuery() (hitCount int) {
 }
 
 func (g *generator) changeSchema() {
-	definition := newTestSchema()
+	definition := newPropertySchema()
 	maps.Copy(definition.Fields, map[string]api.Field{"likes": {Type: "counter"}, "album": {Type: "keyword"}, "title": {Type: "text"}, "price": {Type: "number"}})
 	definition.RankProfiles["top"] = api.RankProfile{Weights: map[string]float64{"views": 0.01, "likes": 10}}
 	g.setSchema(definition)
@@ -218,7 +228,7 @@ func TestSearchEqualsBruteForce(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			definition := newTestSchema()
+			definition := newPropertySchema()
 			if seed%4 == 3 {
 				definition.RankProfiles = nil
 			}

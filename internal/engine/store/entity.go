@@ -74,10 +74,11 @@ func (s *shardState) appendScalarFields(object *jsonObject, target *entityRefere
 	if !target.index.ReadValues(target.id, &s.scratch.values) {
 		return nil, false, nil
 	}
+	now := s.store.options.Now().UnixMilli()
 	for field, value := range s.scratch.values.ByField[:len(target.Fields)] { // The index may have a newer schema.
 		if !value.IsAbsent() {
 			object.appendName(target.Fields[field].Name)
-			object.text = value.AppendJSON(object.text)
+			object.text = target.Fields[field].AppendValueJSON(object.text, value, now)
 		}
 	}
 	if len(setFields) > 0 {

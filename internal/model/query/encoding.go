@@ -1,8 +1,6 @@
 package query
 
 import (
-	"time"
-
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -10,7 +8,7 @@ import (
 
 // AppendTo encodes the plan.
 func (p *Plan) AppendTo(buffer []byte) []byte {
-	buffer = appendProfile(codec.AppendUvarint(buffer, p.Collection), &p.Profile)
+	buffer = p.appendRanking(codec.AppendUvarint(buffer, p.Collection))
 	buffer = codec.AppendUvarint(buffer, len(p.Sources))
 	for index := range p.Sources {
 		buffer = codec.AppendFloat64(p.Sources[index].appendTo(buffer), p.Sources[index].Boost)
@@ -88,7 +86,7 @@ func (p *Plan) readComposition(reader *codec.Reader) {
 func (p *Plan) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	p.Collection = schema.CollectionID(reader.Bounded(schema.MaxCollections - 1))
-	readProfile(reader, &p.Profile)
+	p.readRanking(reader)
 	p.Sources, p.Filters, p.IDs, p.PageAfter = p.Sources[:0], p.Filters[:0], p.IDs[:0], nil
 	for range reader.Count(10) {
 		p.Sources = append(p.Sources, Source{Condition: readCondition(reader, OperatorText), Boost: reader.Float64()})
@@ -127,29 +125,6 @@ func ReadIndexes[T int | schema.FieldID](reader *codec.Reader, indexes []T) []T 
 		indexes = append(indexes, T(index))
 	}
 	return indexes
-}
-
-func appendProfile(buffer []byte, profile *schema.RankProfile) []byte {
-	buffer = codec.AppendUvarint(codec.AppendBytes(buffer, profile.Name), profile.Version)
-	buffer = codec.AppendVarint(append(buffer, byte(profile.TimeField)), profile.HalfLife)
-	buffer = codec.AppendUvarint(buffer, len(profile.Weights))
-	for _, weight := range profile.Weights {
-		buffer = codec.AppendFloat64(append(buffer, byte(weight.Field)), weight.Factor)
-	}
-	return buffer
-}
-
-func readProfile(reader *codec.Reader, profile *schema.RankProfile) {
-	if name := reader.Bytes(); string(name) != profile.Name {
-		profile.Name = string(name)
-	}
-	profile.Version = reader.Uvarint()
-	profile.TimeField = schema.FieldID(reader.Byte())
-	profile.HalfLife = time.Duration(reader.Varint())
-	profile.Weights = profile.Weights[:0]
-	for range reader.Count(9) {
-		profile.Weights = append(profile.Weights, schema.Weight{Field: schema.FieldID(reader.Byte()), Factor: reader.Float64()})
-	}
 }
 
 func (c *Condition) appendTo(buffer []byte) []byte {

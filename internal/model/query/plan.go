@@ -81,6 +81,8 @@ type Plan struct {
 	// SumsBoosts adds the boosts of all matching sources, in descending order, instead of taking the highest.
 	SumsBoosts bool
 	Caps       Caps
+	// DecayTime is the Unix millisecond as of which hits show decayed counters. It is 0 if the collection has none.
+	DecayTime int64
 }
 
 // Scope is the part of a query that is particular to one call.

@@ -48,6 +48,8 @@ type Field struct {
 	Name string        `json:"name"`
 	Type Type          `json:"type"`
 	TTL  time.Duration `json:"ttl_ns,omitempty"` // Sets only; 0 means no expiry.
+	// HalfLife is positive for a decayed counter, whose totals and initial values are each a decay.Amount.
+	HalfLife time.Duration `json:"half_life_ns,omitempty"`
 }
 
 // Weight is the factor of one counter or number in a rank profile.
@@ -65,12 +67,18 @@ type RankProfile struct {
 	Weights   []Weight      `json:"weights,omitempty"`      // Sorted by Field.
 	TimeField FieldID       `json:"time_field,omitempty"`   // Meaningful only if HalfLife > 0.
 	HalfLife  time.Duration `json:"half_life_ns,omitempty"` // 0 means no time component.
+	// IsDecayed is set if Weights names decayed counters. They have one half-life, and HalfLife is 0.
+	IsDecayed bool `json:"is_decayed,omitempty"`
+	// Prior is positive if the profile has a divisor. DivisorWeights is sorted by Field, and names no decayed counter.
+	Prior          float64  `json:"prior,omitempty"`
+	DivisorWeights []Weight `json:"divisor_weights,omitempty"`
 	// Previous is the definition that served when this one was introduced. It does so until this one is indexed.
 	Previous *RankProfile `json:"previous,omitempty"`
 }
 
 // Score returns the base score for the sum of Factor * value over Weights, in that order,
 // and for the time field's value in Unix microseconds (0 if absent). The result is always finite.
+// It leaves out the divisor, and does not apply to decayed counters.
 func (p *RankProfile) Score(weightedSum float64, unixMicros int64) (score float64) {
 	if weightedSum > 0 {
 		score = math.Log2(1 + min(weightedSum, math.MaxFloat64))
@@ -85,9 +93,12 @@ func (p *RankProfile) Score(weightedSum float64, unixMicros int64) (score float6
 	return score
 }
 
-// MinScore returns a lower bound of Score.
+// HasDivisor reports whether the profile is a rate.
+func (p *RankProfile) HasDivisor() bool { return p.Prior > 0 }
+
+// MinScore returns a lower bound of the base scores.
 func (p *RankProfile) MinScore() float64 {
-	if p.HalfLife > 0 {
+	if p.HalfLife > 0 || p.IsDecayed || p.HasDivisor() {
 		return math.Inf(-1)
 	}
 	return 0

@@ -85,6 +85,9 @@ func (c *Collection) addFields(definitions map[string]api.Field) error {
 			return api.Errorf(api.CodeSchemaConflict, "fields.%s.type cannot change from %q to %q", name, c.Fields[id].Type, field.Type)
 		case c.Fields[id].TTL != field.TTL:
 			return api.Errorf(api.CodeSchemaConflict, "fields.%s.ttl cannot change from %q to %q", name, formatDuration(c.Fields[id].TTL), formatDuration(field.TTL))
+		case c.Fields[id].HalfLife != field.HalfLife:
+			return api.Errorf(api.CodeSchemaConflict, "fields.%s.half_life cannot change from %q to %q; add another counter instead",
+				name, formatDuration(c.Fields[id].HalfLife), formatDuration(field.HalfLife))
 		}
 	}
 	for _, field := range c.Fields {
@@ -107,6 +110,15 @@ func parseField(name string, definition api.Field) (field Field, err error) {
 		return Field{}, newSchemaError("fields.%s.type is %.80q; expected one of %s", name, definition.Type, strings.Join(typeNames, ", "))
 	}
 	field = Field{Name: name, Type: Type(typeIndex)}
+	if definition.HalfLife != "" {
+		if field.Type != TypeCounter {
+			return Field{}, newSchemaError("fields.%s.half_life is %.80q, but only a counter has a half_life", name, definition.HalfLife)
+		}
+		field.HalfLife, err = parseDuration("fields."+name+".half_life", definition.HalfLife)
+		if err != nil {
+			return Field{}, err
+		}
+	}
 	if definition.TTL == "" {
 		return field, nil
 	}
@@ -155,7 +167,8 @@ func (c *Collection) setDefaultProfile(name string, current *Collection) error {
 
 // replaceProfile keeps existing, with its version, if replacement defines the same score.
 func replaceProfile(existing, replacement RankProfile) RankProfile {
-	if slices.Equal(existing.Weights, replacement.Weights) && existing.TimeField == replacement.TimeField && existing.HalfLife == replacement.HalfLife {
+	if slices.Equal(existing.Weights, replacement.Weights) && existing.TimeField == replacement.TimeField && existing.HalfLife == replacement.HalfLife &&
+		slices.Equal(existing.DivisorWeights, replacement.DivisorWeights) && existing.Prior == replacement.Prior {
 		return existing
 	}
 	existing.Previous = nil
@@ -169,16 +182,14 @@ func (c *Collection) parseProfile(name string, definition api.RankProfile) (prof
 	}
 	path := "rank_profiles." + name
 	profile = RankProfile{Name: name, Version: c.Version}
-	for _, fieldName := range slices.Sorted(maps.Keys(definition.Weights)) {
-		id, found := c.FindField(fieldName)
-		if !found || (c.Fields[id].Type != TypeCounter && c.Fields[id].Type != TypeNumber) {
-			return profile, newSchemaError("%s.weights names %.80q, which is not a counter or number field", path, fieldName)
-		}
-		profile.Weights = append(profile.Weights, Weight{Field: id, Factor: definition.Weights[fieldName]})
+	if err := c.parseTerms(&profile, path, definition); err != nil {
+		return profile, err
 	}
-	slices.SortFunc(profile.Weights, func(a, b Weight) int { return cmp.Compare(a.Field, b.Field) })
 	if definition.TimeField == "" && definition.HalfLife == "" {
 		return profile, nil
+	}
+	if profile.IsDecayed {
+		return profile, newSchemaError("%s weights decayed counters, so it cannot have a time_field or a half_life of its own", path)
 	}
 	id, found := c.FindField(definition.TimeField)
 	if !found || c.Fields[id].Type != TypeTimestamp {
@@ -196,12 +207,12 @@ func (c *Collection) Definition() api.Schema {
 		definition.RankProfiles = map[string]api.RankProfile{}
 	}
 	for _, field := range c.Fields {
-		definition.Fields[field.Name] = api.Field{Type: field.Type.String(), TTL: formatDuration(field.TTL)}
+		definition.Fields[field.Name] = api.Field{Type: field.Type.String(), TTL: formatDuration(field.TTL), HalfLife: formatDuration(field.HalfLife)}
 	}
 	for _, profile := range c.Profiles {
-		exported := api.RankProfile{Weights: map[string]float64{}, HalfLife: formatDuration(profile.HalfLife)}
-		for _, weight := range profile.Weights {
-			exported.Weights[c.Fields[weight.Field].Name] = weight.Factor
+		exported := api.RankProfile{Weights: c.describeWeights(profile.Weights), HalfLife: formatDuration(profile.HalfLife)}
+		if profile.HasDivisor() {
+			exported.DivideBy = &api.Divisor{Weights: c.describeWeights(profile.DivisorWeights), Prior: profile.Prior}
 		}
 		if profile.HalfLife > 0 {
 			exported.TimeField = c.Fields[profile.TimeField].Name

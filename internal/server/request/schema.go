@@ -40,16 +40,32 @@ func (r *reader) readFieldDefinition(value jsontree.Value) api.Field {
 }
 
 func (r *reader) readProfileDefinition(value jsontree.Value) api.RankProfile {
-	var weights, timeField, halfLife jsontree.Value
-	r.bindObject(value, optional("weights", &weights), optional("time_field", &timeField), optional("half_life", &halfLife))
-	profile := api.RankProfile{TimeField: r.readOptionalString(timeField), HalfLife: r.readOptionalString(halfLife)}
-	if r.hasMembers(weights) {
-		profile.Weights = map[string]float64{}
-		for name, weight := range weights.Members {
-			profile.Weights[string(name)] = r.readNumber(weight)
-		}
+	var weights, timeField, halfLife, divisor jsontree.Value
+	r.bindObject(value, optional("weights", &weights), optional("time_field", &timeField), optional("half_life", &halfLife), optional("divide_by", &divisor))
+	return api.RankProfile{TimeField: r.readOptionalString(timeField), HalfLife: r.readOptionalString(halfLife), Weights: r.readWeights(weights), DivideBy: r.readDivisor(divisor)}
+}
+
+func (r *reader) readDivisor(value jsontree.Value) *api.Divisor {
+	var weights, prior jsontree.Value
+	if !value.IsPresent() || !r.bindObject(value, optional("weights", &weights), optional("prior", &prior)) {
+		return nil
 	}
-	return profile
+	divisor := &api.Divisor{Weights: r.readWeights(weights)}
+	if prior.IsPresent() {
+		divisor.Prior = r.readNumber(prior)
+	}
+	return divisor
+}
+
+func (r *reader) readWeights(value jsontree.Value) map[string]float64 {
+	if !r.hasMembers(value) {
+		return nil
+	}
+	weights := map[string]float64{}
+	for name, weight := range value.Members {
+		weights[string(name)] = r.readNumber(weight)
+	}
+	return weights
 }
 
 func (r *reader) readOptionalString(value jsontree.Value) string {

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/engine/index/jsonformat"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -96,16 +97,38 @@ func (t Template) appendFragment(buffer []byte, offset int) (appended []byte, ne
 	return buffer[:len(buffer)+length], offset + fragmentHeaderBytes + length
 }
 
-// AppendJSON appends the hit, and also returns its id. counterPositions holds the positions in words of
-// the counters among the template's fields.
-func (t Template) AppendJSON(buffer []byte, score float64, words []uint64, counterPositions []int) (appended, id []byte) {
-	buffer = slices.Grow(buffer, len(t)+len(idPrefix+scorePrefix+fieldsPrefix)+maxNumberBytes*(1+len(counterPositions)))
+// CounterFormat locates a counter in a row, and says how a hit shows it.
+type CounterFormat struct {
+	position  int
+	isDecayed bool
+	factor    decay.Factor
+}
+
+// AppendCounterFormats appends the format of each counter among fields. Decayed counters are shown as of unixMillis.
+func (l *Layout) AppendCounterFormats(formats []CounterFormat, fields []schema.FieldID, unixMillis int64) []CounterFormat {
+	for _, id := range fields {
+		if field := &l.Fields[id]; field.HalfLife > 0 {
+			formats = append(formats, CounterFormat{field.Position, true, decay.NewFactor(unixMillis, field.HalfLife)})
+		} else if field.Type == schema.TypeCounter {
+			formats = append(formats, CounterFormat{position: field.Position})
+		}
+	}
+	return formats
+}
+
+// AppendJSON appends the hit, and also returns its id. counters describes the counters among the template's fields.
+func (t Template) AppendJSON(buffer []byte, score float64, words []uint64, counters []CounterFormat) (appended, id []byte) {
+	buffer = slices.Grow(buffer, len(t)+len(idPrefix+scorePrefix+fieldsPrefix)+maxNumberBytes*(1+len(counters)))
 	idEnd := fragmentHeaderBytes + int(binary.LittleEndian.Uint32(t))
 	buffer, offset := t.appendFragment(append(buffer, idPrefix...), idEnd)
 	buffer = append(jsonformat.AppendNumber(append(buffer, scorePrefix...), score), fieldsPrefix...)
-	for _, position := range counterPositions {
+	for index := range counters {
 		buffer, offset = t.appendFragment(buffer, offset)
-		buffer = jsonformat.AppendInt(buffer, int64(words[position]))
+		if counter := &counters[index]; counter.isDecayed {
+			buffer = jsonformat.AppendNumber(buffer, counter.factor.ToValue(decay.Amount(words[counter.position])))
+		} else {
+			buffer = jsonformat.AppendInt(buffer, int64(words[counter.position]))
+		}
 	}
 	buffer, _ = t.appendFragment(buffer, offset)
 	return append(buffer, "}}"...), t[fragmentHeaderBytes:idEnd]

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
@@ -38,6 +39,9 @@ type Field struct {
 	jsonKey  string
 	hasher   *shard.Hasher
 	zoneMap  // Counters only.
+	// Decayed counters only: the half-life, and each slot's decay.Counter. The row holds its total.
+	HalfLife    time.Duration
+	exactStates *offheap.Table
 	// Timestamps only: the position of the score time in the record, and the memory of the records.
 	scoreTime *Field
 	arena     *arena
@@ -119,7 +123,7 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 	firstAdded := len(l.Fields)
 	l.Fields, l.RangeFields, l.recordFields = slices.Clone(l.Fields), slices.Clone(l.RangeFields), slices.Clone(l.recordFields)
 	for id := firstAdded; id < len(fields); id++ {
-		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, hasher: l.hasher, jsonKey: `"` + fields[id].Name + `":`}
+		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, HalfLife: fields[id].HalfLife, hasher: l.hasher, jsonKey: `"` + fields[id].Name + `":`}
 		if field.IsFixedWidth() {
 			field.Position = l.WordCount
 			l.WordCount++

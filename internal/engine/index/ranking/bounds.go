@@ -46,20 +46,24 @@ func (r *Ranking) assignBounds(output *Segment, entries []buildEntry, start, end
 	}
 }
 
-// computeSumLimit returns the sum limit bits of the placement of a row under bound.
-func (r *Ranking) computeSumLimit(bound float64, row *entity.Row) uint32 {
-	return uint32(newPlacement(0, math.Exp2(bound-2*computeMargin(bound)-r.Score(0, row))-1))
+// computeMaxSum returns a sum up to which a row stays below bound.
+func (r *Ranking) computeMaxSum(bound float64, row *entity.Row) float64 {
+	logarithm := bound - 2*computeMargin(bound) - r.Score(0, row)
+	if r.isLogarithmic {
+		return logarithm
+	}
+	return math.Exp2(logarithm) - 1
 }
 
 // While a build replaces an entry, the slot's sum limit must hold for the old and the new bound.
 // So limits that fall are stored before the new segment is published, and limits that rise after.
 
-// exchangeSumLimit stores limitBits if the entry of slot in output is current, and the limit
+// exchangeSumLimit stores limit if the entry of slot in output is current, and the limit
 // thereby moves in the given direction.
-func (r *Ranking) exchangeSumLimit(output *Segment, slot entity.Slot, limitBits uint32, isRaise bool) bool {
+func (r *Ranking) exchangeSumLimit(output *Segment, slot entity.Slot, limit sumLimit, isRaise bool) bool {
 	current := r.loadPlacement(slot)
-	next := current&^(1<<sumLimitBits-1) | placement(limitBits)
-	return current.sequence().Generation() <= output.Generation && next != current && (next > current) == isRaise &&
+	next := newPlacement(current.sequence(), limit)
+	return current.sequence().Generation() <= output.Generation && next != current && r.isHigherSumLimit(limit, current.sumLimit()) == isRaise &&
 		atomic.CompareAndSwapUint64(r.placements.Word(slot), uint64(current), uint64(next))
 }
 
@@ -69,11 +73,12 @@ func (r *Ranking) lowerSumLimits(part *buildPart) (needsFlush bool) {
 	var row entity.Row
 	r.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		for index, entry := range batch {
-			limitBits := part.sumLimits.Items[start+index]
-			if !r.exchangeSumLimit(part.output, entry.slot(), limitBits, false) || !layout.ReadRow(entry.slot(), &row) {
+			limit := part.sumLimits.Items[start+index]
+			if !r.exchangeSumLimit(part.output, entry.slot(), limit, false) || !layout.ReadRow(entry.slot(), &row) {
 				continue
 			}
-			if sum := r.Sum(row.Words); sum > placement(limitBits).sumLimit() && r.Score(sum, &row) > entry.score() {
+			reference := part.output.Bound(uint32(start+index)) - r.Score(0, &row) // Only a logarithmic limit depends on it.
+			if sum := r.Sum(row.Words); !r.isWithinSumLimit(limit, sum, reference) && r.Score(sum, &row) > entry.score() {
 				needsFlush = r.reinsert(r.store.Record(row.Record).ID()) || needsFlush
 			}
 		}
@@ -100,5 +105,5 @@ func (r *Ranking) reinsert(id []byte) (needsFlush bool) {
 		return false
 	}
 	change := Change{Layout: layout, Slot: handle.Slot, Row: row}
-	return r.appendEntry(&change, r.addHeadroom(r.Sum(row.Words)), risingFlag)
+	return r.appendEntry(&change, r.addHeadroom(r.Sum(row.Words), row.Words), risingFlag)
 }

@@ -96,7 +96,7 @@ type build struct {
 type buildPart struct {
 	entries    []buildEntry
 	output     *Segment
-	sumLimits  offheap.Buffer[uint32] // By rank.
+	sumLimits  offheap.Buffer[sumLimit] // By rank.
 	needsFlush bool
 }
 
@@ -138,7 +138,7 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 			}
 			sum := b.Sum(row.Words)
 			if entry.taggedSlot&risingFlag != 0 {
-				sum = b.addHeadroom(sum)
+				sum = b.addHeadroom(sum, row.Words)
 			}
 			entry.key, entry.weight = encodeScore(b.Score(sum, &row)), uint32(computeWeight(layout, row.Record))
 			b.entries.Items, b.totalWeight = append(b.entries.Items, entry), b.totalWeight+int(entry.weight)
@@ -153,14 +153,14 @@ func (b *build) finish() bool {
 	parts := b.splitEntries()
 	b.forEachPart(parts, func(part *buildPart) {
 		b.indexPart(part)
-		part.needsFlush = b.largestIncrement > 0 && b.lowerSumLimits(part)
+		part.needsFlush = b.hasCounters && b.lowerSumLimits(part)
 	})
 	<-b.semaphore // Before Flush, which may start another build.
 	isPublished := b.publish(parts)
 	b.forEachPart(parts, func(part *buildPart) {
 		if !isPublished {
 			part.output.free()
-		} else if b.largestIncrement > 0 {
+		} else if b.hasCounters {
 			b.raiseSumLimits(part)
 		}
 		part.sumLimits.Free()
@@ -229,7 +229,7 @@ func (b *build) indexPart(part *buildPart) {
 				if output.isFirst() {
 					output.Columns.setRank(rank, row.IDKey, &terms)
 				}
-				part.sumLimits.Items[rank] = b.computeSumLimit(output.Bound(uint32(rank)), &row)
+				part.sumLimits.Items[rank] = b.encodeSumLimit(b.computeMaxSum(output.Bound(uint32(rank)), &row))
 			}
 			builder.Add(terms.Keys, columnKeys)
 		}

@@ -18,30 +18,19 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// placement describes the current entry of a slot: its Sequence, above a weighted sum up to which its
-// bound certainly holds. At a million entries a second, sequences last for 200 days.
+// placement describes the current entry of a slot: its Sequence, above its sumLimit.
+// At a million entries a second, sequences last for 200 days.
 type placement uint64
 
-const (
-	sumLimitBits        = 20
-	maxSequence         = Sequence(math.MaxUint64 >> sumLimitBits)
-	droppedMantissaBits = 31 - sumLimitBits
-)
+const maxSequence = Sequence(math.MaxUint64 >> sumLimitBits)
 
-// newPlacement rounds sumLimit down to an unsigned 20-bit floating-point number.
-func newPlacement(sequence Sequence, sumLimit float64) placement {
-	limitBits := uint32(0)
-	if sumLimit >= math.SmallestNonzeroFloat32 {
-		limitBits = math.Float32bits(float32(min(sumLimit, math.MaxFloat32))) - 1
-	}
-	return placement(sequence)<<sumLimitBits | placement(limitBits>>droppedMantissaBits)
+func newPlacement(sequence Sequence, limit sumLimit) placement {
+	return placement(sequence)<<sumLimitBits | placement(limit)
 }
 
 func (p placement) sequence() Sequence { return Sequence(p >> sumLimitBits) }
 
-func (p placement) sumLimit() float64 {
-	return float64(math.Float32frombits(uint32(p) % (1 << sumLimitBits) << droppedMantissaBits))
-}
+func (p placement) sumLimit() sumLimit { return sumLimit(p % sumLimitCount) }
 
 // Ranking is the index of one rank profile. It is safe for concurrent use.
 type Ranking struct {
@@ -52,7 +41,8 @@ type Ranking struct {
 
 	store              *entity.Store
 	placements         entity.Column
-	largestIncrement   float64
+	largestIncrement   float64 // Of the weights, without those of a divisor.
+	hasCounters        bool    // The score depends on a counter.
 	group              *Group
 	view               atomic.Pointer[View]
 	searchedGeneration atomic.Uint64             // The open generation at the last search.
@@ -79,7 +69,8 @@ type Ranking struct {
 // the entities that already exist.
 func New(store *entity.Store, profile schema.RankProfile, group *Group) *Ranking {
 	ranking := &Ranking{Scorer: NewScorer(&profile, store.Layout().Fields), store: store, placements: store.AddColumn()}
-	ranking.largestIncrement, ranking.group, ranking.closed = ranking.findLargestIncrement(), group, make(chan struct{})
+	ranking.largestIncrement, ranking.group, ranking.closed = ranking.weights.findLargestIncrement(), group, make(chan struct{})
+	ranking.hasCounters = ranking.largestIncrement > 0 || ranking.divisorWeights.findLargestIncrement() > 0
 	group.rankingCount.Add(1)
 	ranking.view.Store(&View{Memtables: []*Memtable{{generation: 1}}, Generation: 1})
 	return ranking
@@ -107,7 +98,7 @@ func (r *Ranking) EstimateSize() int {
 }
 
 // HasConstantScores reports whether a score changes only when its entity is replaced.
-func (r *Ranking) HasConstantScores() bool { return r.largestIncrement == 0 }
+func (r *Ranking) HasConstantScores() bool { return !r.hasCounters }
 
 // BeginSearch returns the current view, and records that the ranking is in use.
 func (r *Ranking) BeginSearch() *View {
@@ -179,18 +170,30 @@ func (r *Ranking) Insert(change *Change) (needsFlush bool) {
 // previousWords. The result is that of Insert.
 func (r *Ranking) Update(change *Change, previousWords []uint64) (needsFlush bool) {
 	sum := r.Sum(change.Words)
-	if sum <= r.loadPlacement(change.Slot).sumLimit() || sum <= r.Sum(previousWords) {
+	if !r.exceedsSumLimit(r.loadPlacement(change.Slot).sumLimit(), sum, previousWords) {
 		return false
 	}
-	return r.appendEntry(change, r.addHeadroom(sum), risingFlag)
+	return r.appendEntry(change, r.addHeadroom(sum, change.Words), risingFlag)
 }
 
-// addHeadroom returns the weighted sum at which an entity that is rising is indexed.
+// addHeadroom returns the sum at which an entity that is rising is indexed, if words give sum.
 // The number of its entries then grows with the logarithm of its counters.
-func (r *Ranking) addHeadroom(sum float64) float64 { return 1.5*sum + r.largestIncrement }
+func (r *Ranking) addHeadroom(sum float64, words []uint64) float64 {
+	const growthFactor = 1.5
+	switch {
+	case !r.isLogarithmic:
+		return growthFactor*sum + r.largestIncrement
+	case r.Profile.IsDecayed:
+		return sum + math.Log2(growthFactor)
+	default:
+		// A rate does not grow with its counters. It fluctuates by about the square root of the number of increments.
+		step := min(r.largestIncrement/(1+r.weights.computeSum(words)), 1)
+		return sum + math.Log2(1+math.Sqrt(step))
+	}
+}
 
-func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (needsFlush bool) {
-	entry := MemtableEntry{Bound: r.Score(sumLimit, &change.Row), IDKey: change.IDKey, Record: change.Record, taggedSlot: change.Slot | flags}
+func (r *Ranking) appendEntry(change *Change, maxSum float64, flags uint32) (needsFlush bool) {
+	entry := MemtableEntry{Bound: r.Score(maxSum, &change.Row), IDKey: change.IDKey, Record: change.Record, taggedSlot: change.Slot | flags}
 	weight, analyzedWeight := computeWeight(change.Layout, change.Record), 1
 	if weight <= maxAnalyzedWeight {
 		analyzedWeight = weight
@@ -201,7 +204,7 @@ func (r *Ranking) appendEntry(change *Change, sumLimit float64, flags uint32) (n
 	defer r.mutex.Unlock()
 	memtable := r.View().openMemtable()
 	sequence := memtable.appendEntry(entry, change) // Before the placement, so that a search that skips the old entry finds this one.
-	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(sequence, sumLimit)))
+	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(sequence, r.encodeSumLimit(maxSum))))
 	memtable.weight += weight
 	memtable.analyzedWeight += analyzedWeight
 	if memtable.analyzedWeight < r.getFullMemtableWeight() {

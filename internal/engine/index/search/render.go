@@ -2,19 +2,13 @@ package search
 
 import (
 	"github.com/feeddb/feeddb/internal/model/query"
-	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // measuredHitsBytes is the size of the rendered hits at which a search measures all of its hits, to refuse them early.
 const measuredHitsBytes = 256 << 10
 
 func (s *searcher) renderHits(hits *query.Hits) error {
-	s.counterPositions = s.counterPositions[:0]
-	for _, id := range s.plan.Fields {
-		if field := &s.layout.Fields[id]; field.Type == schema.TypeCounter {
-			s.counterPositions = append(s.counterPositions, field.Position)
-		}
-	}
+	s.counterFormats = s.layout.AppendCounterFormats(s.counterFormats[:0], s.plan.Fields, s.plan.DecayTime)
 	rendered, minSizeBytes := query.Hit{JSON: s.hitJSON}, 0
 	for _, hit := range s.top.hits {
 		row := hit.row
@@ -24,7 +18,7 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 			template = s.buffer
 		}
 		rendered.Score = hit.score
-		rendered.JSON, rendered.ID = template.AppendJSON(rendered.JSON[:0], hit.score, row.Words, s.counterPositions)
+		rendered.JSON, rendered.ID = template.AppendJSON(rendered.JSON[:0], hit.score, row.Words, s.counterFormats)
 		hits.Append(rendered)
 		if len(hits.Data) < measuredHitsBytes {
 			continue

@@ -38,16 +38,16 @@ type searcher struct {
 	entryIndexes              []uint16
 	usedRecordBytes           int // An estimate of the prefix of a record that the search reads.
 
-	top              topHits
-	accepted         slotSet
-	candidateCount   int
-	rejectedCount    int // Of the candidates, by rowFilters.
-	analyzer         text.Analyzer
-	recordTerms      entity.Terms
-	buffer           []byte
-	keys             []uint64
-	hitJSON          []byte
-	counterPositions []int // Of the counters among the plan's fields.
+	top            topHits
+	accepted       slotSet
+	candidateCount int
+	rejectedCount  int // Of the candidates, by rowFilters.
+	analyzer       text.Analyzer
+	recordTerms    entity.Terms
+	buffer         []byte
+	keys           []uint64
+	hitJSON        []byte
+	counterFormats []entity.CounterFormat // Of the counters among the plan's fields.
 
 	// The batch that is being evaluated.
 	slots    []entity.Slot
@@ -115,6 +115,9 @@ func (s *searcher) hasPlanFields() bool {
 	}
 	hasFields := profile.HalfLife <= 0 || isFixedWidth(profile.TimeField)
 	for _, weight := range profile.Weights {
+		hasFields = hasFields && isFixedWidth(weight.Field)
+	}
+	for _, weight := range profile.DivisorWeights {
 		hasFields = hasFields && isFixedWidth(weight.Field)
 	}
 	for index := range s.plan.Sources {

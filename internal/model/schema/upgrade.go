@@ -1,0 +1,32 @@
+package schema
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+// RequireUpgradedNodes returns an *api.Error that names feature while some node may run version 0.1.0.
+// Such a node ignores the keys of a schema that it does not know, also as the leader. None can join once this returns nil.
+func (c *Catalog) RequireUpgradedNodes(feature string) error {
+	if c.HasProvisionalStamps() {
+		return nil
+	}
+	return api.Errorf(api.CodeSchemaConflict, "%s is available only once every node of the cluster is upgraded from 0.1.0; nothing was changed", feature)
+}
+
+// CheckFeatures is RequireUpgradedNodes for the keys of definition that would make version 0.1.0 give wrong answers.
+func (c *Catalog) CheckFeatures(definition api.Schema) error {
+	for _, name := range slices.Sorted(maps.Keys(definition.Fields)) {
+		if definition.Fields[name].HalfLife != "" {
+			return c.RequireUpgradedNodes("fields." + name + ".half_life")
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(definition.RankProfiles)) {
+		if definition.RankProfiles[name].DivideBy != nil {
+			return c.RequireUpgradedNodes("rank_profiles." + name + ".divide_by")
+		}
+	}
+	return nil
+}
