@@ -62,6 +62,15 @@ func newBenchCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return bench.PrintPauses(command.Context(), command.OutOrStdout())
 		},
+	}, &cobra.Command{
+		Use: bench.ConsumeCPUCommandName + " DURATION", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			duration, err := time.ParseDuration(arguments[0])
+			if err == nil {
+				bench.ConsumeCPU(command.Context(), duration)
+			}
+			return err
+		},
 	})
 	return command
 }
@@ -148,7 +157,7 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 		f.options.Output = f.options.Progress
 	}
 	executable, err := os.Executable()
-	f.options.PauseMonitorCommand = []string{executable, command.Name(), pauseMonitorCommandName}
+	f.options.Executable, f.options.PauseMonitorCommand = executable, []string{executable, command.Name(), pauseMonitorCommandName}
 	f.local.AnyPorts, f.local.Logger = !flags.Changed("base-port"), slog.New(slog.NewTextHandler(f.options.Progress, nil))
 	nodesPerRegion := f.local.NodesPerRegion // Its default differs from the launcher's.
 	err = errors.Join(err, clearDefaultSizes(flags, &f.local), f.options.Validate(isLocal))

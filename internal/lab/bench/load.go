@@ -131,15 +131,8 @@ func (s *session) loadDataSet(ctx context.Context) error {
 // profiles. It then gives the servers up to 30 s to finish their background work.
 func (s *session) waitUntilQuiet(ctx context.Context, profiles ...*workload.Profile) error {
 	s.waitUntilSettled(ctx)
-	for _, endpoint := range s.topology.listRegionEndpoints() {
-		connection := s.system.Connect(s.workload, endpoint)
-		defer connection.Close()
-		query := s.drawStandardQuery(new(workload.Random))
-		for _, query.Profile = range append([]*workload.Profile{nil}, profiles...) {
-			if _, err := s.fetchCompleteAnswer(ctx, connection, query); err != nil {
-				return err
-			}
-		}
+	if err := s.waitForProfiles(ctx, append([]*workload.Profile{nil}, profiles...)...); err != nil {
+		return err
 	}
 	const quietCoresPerNode = 0.05
 	before := s.readUsage(ctx)
@@ -151,6 +144,21 @@ func (s *session) waitUntilQuiet(ctx context.Context, profiles ...*workload.Prof
 		before = after
 	}
 	return ctx.Err()
+}
+
+// waitForProfiles waits until every region answers completely under each of profiles.
+func (s *session) waitForProfiles(ctx context.Context, profiles ...*workload.Profile) error {
+	for _, endpoint := range s.topology.listRegionEndpoints() {
+		connection := s.system.Connect(s.workload, endpoint)
+		defer connection.Close()
+		query := s.drawStandardQuery(new(workload.Random))
+		for _, query.Profile = range profiles {
+			if _, err := s.fetchCompleteAnswer(ctx, connection, query); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // fetchCompleteAnswer repeats a query until its answer is wrong or not degraded.

@@ -52,6 +52,11 @@ func listScenarios() []scenario {
 		newScenario(StandardScenario, "feeds, searches and five ops per query", (*session).buildStandardPhases).withSweepSupport(),
 		newScenario("parts", "no load, then only the queries, then only the writes", (*session).buildPartPhases),
 		newScenario("overload", "twice --rate, which should be the capacity", (*session).buildOverloadPhases),
+		newScenario("query-overload", "overload, with the writes at their usual rate", func(s *session, rate float64) []phase {
+			phases := s.buildOverloadPhases(rate)
+			phases[2].opRate, phases[2].gates = phases[1].opRate, append(phases[2].gates, checkOverloadWrites)
+			return phases
+		}),
 		newRealViewerScenario(),
 	}, listQueryScenarios(), listWriteScenarios(), listFaultScenarios())
 }

@@ -41,7 +41,7 @@ func listFaultScenarios() []scenario {
 		newScenario("lose-region", "a region is killed, and its traffic moves to the others", (*session).buildRegionLossPhases),
 		newBreakerScenario("packet-loss", "5% packet loss on every link between nodes", func(_ context.Context, s *session) error {
 			return s.cluster.local.SetPacketLoss(fault.AllNodes, 0.05)
-		}, checkLateAnswers, checkExtraCalls),
+		}, checkGoodShare, checkLateAnswers, checkBlankFeeds, checkExtraCalls),
 		newBreakerScenario("flapping-link", "the link between two regions flaps every 2 s", func(_ context.Context, s *session) error {
 			return s.cluster.local.AddPartition(fault.Partition{From: "a", To: "b", FlapInterval: 2 * time.Second})
 		}, availabilityGates...),
@@ -58,6 +58,7 @@ func listFaultScenarios() []scenario {
 		newSplitScenario("split-crash", "split, with a crash and a second split during the merge", splitOptions{disturbsMerge: true}),
 		newSplitScenario("split-live", "split, with writes running during the merge", splitOptions{writesDuringMerge: true}),
 	}
+	scenarios = slices.Concat(scenarios, listTierScenarios(), listProgramScenarios())
 	for index := range scenarios {
 		scenarios[index].injectsFaults = true
 	}

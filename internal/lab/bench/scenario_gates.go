@@ -41,6 +41,14 @@ func checkWriteRecovery(r *PhaseResult) Gate {
 	return newGate("write_recovery", slowestMs <= 1000 && r.Writes.Unsent == 0, "slowest batch %.0f ms (limit 1000), %d ops unsent", slowestMs, r.Writes.Unsent)
 }
 
+func checkOverloadWrites(r *PhaseResult) Gate {
+	p99Ms := 0.0
+	for _, region := range r.WriteLatency {
+		p99Ms = max(p99Ms, region.P99)
+	}
+	return newGate("overload_writes", p99Ms < 1000 && r.Writes.Unsent == 0, "p99 %.0f ms (limit 1000), %d ops unsent", p99Ms, r.Writes.Unsent)
+}
+
 // routerOutageCause counts the late answers that waited for a killed or paused router, and were
 // either late before that wait ended, or given within the promised time after it.
 const routerOutageCause = "late_by_router_outage"

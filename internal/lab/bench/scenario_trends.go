@@ -13,11 +13,16 @@ import (
 func (s *session) buildTrendPhases(rate float64) []phase {
 	phases := s.buildStandardPhases(rate)
 	for index := range phases {
-		phases[index].drawOp = func(random *workload.Random, now time.Time) workload.Op {
-			return s.workload.DrawTrendOp(random, now, rate*workload.OpsPerQuery)
-		}
+		phases[index] = s.withTrendOps(phases[index])
 	}
 	return phases
+}
+
+func (s *session) withTrendOps(changed phase) phase {
+	changed.drawOp = func(random *workload.Random, now time.Time) workload.Op {
+		return s.workload.DrawTrendOp(random, now, changed.opRate)
+	}
+	return changed
 }
 
 type viralUpload struct {

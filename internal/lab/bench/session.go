@@ -46,6 +46,8 @@ type Options struct {
 	ProfileDirectory string
 	// PauseMonitorCommand, if set, is a program and its arguments that calls PrintPauses.
 	PauseMonitorCommand []string
+	// Executable is the feeddb command, which some scenarios run beside the load.
+	Executable string
 	// Output receives the results as text, and Progress the current activity.
 	Output, Progress io.Writer
 }

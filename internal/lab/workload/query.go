@@ -9,7 +9,7 @@ const (
 	// Deadline is the deadline of a standard query.
 	Deadline = 50 * time.Millisecond
 
-	feedPercent = 80
+	FeedPercent = 80
 )
 
 // QueryKind is the type of a query.
@@ -107,7 +107,7 @@ func (w *Workload) DrawSearchQuery(random *Random) Query {
 
 // DrawQuery returns the next query of the standard mix, for a viewer of the partition.
 func (w *Workload) DrawQuery(random *Random, partition Partition) Query {
-	if random.Uint32N(100) < feedPercent {
+	if random.Uint32N(100) < FeedPercent {
 		return w.NewFeedQuery(w.DrawViewer(random, partition))
 	}
 	return w.DrawSearchQuery(random)
