@@ -3,13 +3,13 @@ package cli
 import (
 	"context"
 	"io"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/server"
 	"github.com/feeddb/feeddb/internal/server/config"
+	"github.com/feeddb/feeddb/internal/server/endpoint"
 	"github.com/feeddb/feeddb/internal/server/scheduling"
 )
 
@@ -33,8 +33,9 @@ func newServerCommand() *cobra.Command {
 			if err := scheduling.ConfigureProcess(node.Self, node.Topology.Nodes); err != nil {
 				return err
 			}
+			var extraRoutes []endpoint.Route
 			if node.FaultDirectory != "" {
-				node.RegisterRoutes = func(mux *http.ServeMux) { localcluster.RegisterPageControls(mux, node.FaultDirectory) }
+				extraRoutes = localcluster.ListPageControls(node.FaultDirectory)
 			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
@@ -44,7 +45,7 @@ func newServerCommand() *cobra.Command {
 					cancel()
 				}()
 			}
-			return server.Run(ctx, node)
+			return server.Run(ctx, node, extraRoutes...)
 		},
 	}
 	node.AddFlags(command.Flags())

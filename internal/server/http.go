@@ -4,15 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/http/pprof"
 	"time"
 
-	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/rpc/rawsocket"
 	"github.com/feeddb/feeddb/internal/server/httpapi"
-	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/feeddb/feeddb/internal/server/statuspage"
-	"github.com/valyala/fasthttp"
 )
 
 const (
@@ -27,17 +23,6 @@ const (
 	storageDescriptorCount = 1 << 12
 )
 
-var requiredPermissions = [...]security.Permission{
-	httpapi.AccessPublic: security.PermissionNone,
-	httpapi.AccessRead:   security.PermissionRead,
-	httpapi.AccessWrite:  security.PermissionWrite,
-	httpapi.AccessAdmin:  security.PermissionAdmin,
-}
-
-func (n *node) authorizeRequest(header *fasthttp.RequestHeader, access httpapi.Access) *api.Error {
-	return n.credentials.Authorize(header, requiredPermissions[access])
-}
-
 func (n *node) waitForStorageConnections() {
 	for start := time.Now(); len(n.router.ListAvoidedNodes()) > 0 && time.Since(start) < maxListenDelay; {
 		time.Sleep(time.Millisecond)
@@ -45,16 +30,7 @@ func (n *node) waitForStorageConnections() {
 }
 
 func (n *node) startHTTP(context.Context) error {
-	if n.config.RegisterRoutes != nil {
-		n.config.RegisterRoutes(n.extraRoutes)
-	}
-	if n.faults != nil {
-		n.extraRoutes.HandleFunc("/debug/pprof/", pprof.Index)
-		n.extraRoutes.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		n.extraRoutes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	}
 	if n.router != nil {
-		statuspage.RegisterHandlers(n.extraRoutes)
 		rawsocket.ReserveDescriptors(routerDescriptorCount)
 		n.waitForStorageConnections()
 	} else {
@@ -67,8 +43,16 @@ func (n *node) startHTTP(context.Context) error {
 	}
 	server := httpapi.New(httpapi.Options{
 		Loop: n.loop, TLS: n.credentials.HTTPTLS,
-		Router: n.router, Ready: n.checkReady, Registry: n.registry, Extra: n.extraRoutes, Authorize: n.authorizeRequest, Logger: n.logger,
+		Router: n.router, Ready: n.checkReady, Registry: n.registry, Authorize: n.credentials.Authorize, Logger: n.logger,
 	})
+	n.httpServer = server
+	server.AddRoutes(n.extraRoutes...)
+	if n.faults != nil {
+		server.AddRoutes(httpapi.ListProfilingRoutes()...)
+	}
+	if n.router != nil {
+		server.AddRoutes(statuspage.ListRoutes()...)
+	}
 	go func() {
 		if err := server.Serve(listener); err != nil {
 			n.fail(fmt.Errorf("serve HTTP on %s: %w", n.config.HTTPListen, err))

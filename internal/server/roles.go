@@ -99,7 +99,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		feed.Serve(n.transport, storage)
 		tiers.Serve(n.transport, storage)
 		n.addCloser(tiers.Close)
-		backup.NewService(ctx, storage).RegisterHandlers(n.extraRoutes)
+		n.httpServer.AddRoutes(backup.NewService(ctx, storage).ListRoutes()...)
 	}
 	return storage, err
 }
@@ -119,7 +119,7 @@ func (n *node) startMembership(ctx context.Context) error {
 		options.ListAvoidedNodes = n.router.ListAvoidedNodes
 	}
 	service := membership.Start(options)
-	service.RegisterHandlers(n.extraRoutes)
+	n.httpServer.AddRoutes(service.ListRoutes()...)
 	n.addCloser(func() error { service.Close(); return nil })
 	return nil
 }

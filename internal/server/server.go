@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +21,8 @@ import (
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 	"github.com/feeddb/feeddb/internal/server/config"
+	"github.com/feeddb/feeddb/internal/server/endpoint"
+	"github.com/feeddb/feeddb/internal/server/httpapi"
 	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,10 +39,11 @@ type node struct {
 	fail context.CancelCauseFunc
 	// closers run in reverse order when the node stops.
 	closers []func() error
-	// extraRoutes holds the HTTP endpoints that are not part of package httpapi.
-	extraRoutes *http.ServeMux
+	// extraRoutes come from the program that runs the node.
+	extraRoutes []endpoint.Route
 
 	credentials *security.Credentials
+	httpServer  *httpapi.Server
 	faults      *fault.Injector
 	loop        *eventloop.Loop // Nil without the router role.
 	storageLoop *eventloop.Loop // Nil without the storage role.
@@ -51,11 +53,11 @@ type node struct {
 	replica     atomic.Pointer[shardHolder] // Nil until a storage or reader node has opened its data.
 }
 
-// Run runs a node until ctx is done or the node fails.
-func Run(ctx context.Context, settings config.Node) error {
+// Run runs a node until ctx is done or the node fails. It serves extraRoutes besides its own.
+func Run(ctx context.Context, settings config.Node, extraRoutes ...endpoint.Route) error {
 	nodeContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: http.NewServeMux()}
+	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: extraRoutes}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	for _, start := range []func(context.Context) error{n.prepareHeap, n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {

@@ -12,21 +12,24 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 	"github.com/feeddb/feeddb/internal/server/endpoint"
+	"github.com/feeddb/feeddb/internal/server/security"
 )
 
 const maxBodyBytes = 4096
 
-// RegisterHandlers adds the endpoints under /v1/nodes to mux.
-func (s *Service) RegisterHandlers(mux *http.ServeMux) {
-	mux.Handle("/v1/nodes", newEndpoint(http.MethodGet, s.serveList))
-	mux.Handle("/v1/nodes/{id}/safe-to-stop", newEndpoint(http.MethodGet, s.serveStopCheck))
-	mux.Handle("/v1/nodes/{id}/add", newEndpoint(http.MethodPost, s.serveAdd))
-	mux.Handle("/v1/nodes/{id}/drain", newEndpoint(http.MethodPost, s.serveDrain))
-	mux.Handle("/v1/nodes/{id}/trust-disk", newEndpoint(http.MethodPost, s.serveTrustDisk))
+// ListRoutes returns the routes under /v1/nodes.
+func (s *Service) ListRoutes() []endpoint.Route {
+	return []endpoint.Route{
+		newRoute(http.MethodGet, "/v1/nodes", security.PermissionRead, s.serveList),
+		newRoute(http.MethodGet, "/v1/nodes/{id}/safe-to-stop", security.PermissionRead, s.serveStopCheck),
+		newRoute(http.MethodPost, "/v1/nodes/{id}/add", security.PermissionAdmin, s.serveAdd),
+		newRoute(http.MethodPost, "/v1/nodes/{id}/drain", security.PermissionAdmin, s.serveDrain),
+		newRoute(http.MethodPost, "/v1/nodes/{id}/trust-disk", security.PermissionAdmin, s.serveTrustDisk),
+	}
 }
 
-func newEndpoint(method string, serve func(*http.Request, shardmap.NodeID) (any, error)) http.HandlerFunc {
-	return endpoint.New(method, func(request *http.Request) (any, error) {
+func newRoute(method, pattern string, permission security.Permission, serve func(*http.Request, shardmap.NodeID) (any, error)) endpoint.Route {
+	return endpoint.NewJSONRoute(method, pattern, permission, func(request *http.Request) (any, error) {
 		return serve(request, shardmap.NodeID(request.PathValue("id")))
 	})
 }

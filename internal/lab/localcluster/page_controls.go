@@ -6,6 +6,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/server/endpoint"
+	"github.com/feeddb/feeddb/internal/server/security"
 )
 
 var pageActions = map[string]func(cluster *Cluster, target string) error{
@@ -15,11 +16,11 @@ var pageActions = map[string]func(cluster *Cluster, target string) error{
 	"heal":      func(cluster *Cluster, _ string) error { return cluster.Heal() },
 }
 
-// RegisterPageControls adds the endpoints behind the status page's fault buttons, for the cluster that
+// ListPageControls returns the routes behind the status page's fault buttons, for the cluster that
 // owns faultDirectory. Each answers with the faults that a heal would remove.
-func RegisterPageControls(mux *http.ServeMux, faultDirectory string) {
-	register := func(method, path string, action func(*Cluster, string) error) {
-		mux.Handle(path, endpoint.New(method, func(request *http.Request) (any, error) {
+func ListPageControls(faultDirectory string) []endpoint.Route {
+	newRoute := func(method, path string, permission security.Permission, action func(*Cluster, string) error) endpoint.Route {
+		return endpoint.NewJSONRoute(method, path, permission, func(request *http.Request) (any, error) {
 			cluster, err := Attach(filepath.Dir(faultDirectory))
 			if err != nil {
 				return nil, err
@@ -33,10 +34,11 @@ func RegisterPageControls(mux *http.ServeMux, faultDirectory string) {
 			}
 			faults.RoundTrips, faults.ClockOffsets, faults.Policies = nil, nil, nil
 			return map[string][]string{"faults": append([]string{}, faults.DescribeFaults()...)}, nil
-		}))
+		})
 	}
-	register(http.MethodGet, "/local/faults", func(*Cluster, string) error { return nil })
+	routes := []endpoint.Route{newRoute(http.MethodGet, "/local/faults", security.PermissionRead, func(*Cluster, string) error { return nil })}
 	for name, action := range pageActions {
-		register(http.MethodPost, "/local/"+name, action)
+		routes = append(routes, newRoute(http.MethodPost, "/local/"+name, security.PermissionAdmin, action))
 	}
+	return routes
 }

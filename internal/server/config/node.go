@@ -5,7 +5,6 @@ package config
 
 import (
 	"log/slog"
-	"net/http"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -24,10 +23,8 @@ type Node struct {
 	PeerListen    string
 	Security      Security
 	Tuning
-	// FaultDirectory is set only in a local cluster. It enables fault injection and profiling.
+	// FaultDirectory is set only in a local cluster. It enables fault injection.
 	FaultDirectory string
-	// RegisterRoutes, if set by the program that runs the node, adds HTTP endpoints to it. It has no flag.
-	RegisterRoutes func(*http.ServeMux)
 
 	configFile   string
 	topologyFile string

@@ -1,4 +1,4 @@
-// Package endpoint turns functions into the JSON endpoints of a node's administrative API.
+// Package endpoint lets any part of a node add routes to the node's route table.
 package endpoint
 
 import (
@@ -7,19 +7,22 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
+	"github.com/feeddb/feeddb/internal/server/security"
 )
 
-// New returns a handler that answers one method with the result of serve, or with the API's error object.
-func New(method string, serve func(*http.Request) (any, error)) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		var body any
-		var err error
-		if request.Method == method {
-			body, err = serve(request)
-		} else {
-			writer.Header().Set("Allow", method)
-			err = api.Errorf(api.CodeMethodNotAllowed, "method is %.20q; expected %s", request.Method, method)
-		}
+// Route is an endpoint with a net/http handler. The handler runs after the request's token has been checked.
+type Route struct {
+	Method string
+	// Pattern is the whole path. "{name}" matches one segment, which the handler reads with Request.PathValue.
+	Pattern    string
+	Permission security.Permission
+	Handler    http.HandlerFunc
+}
+
+// NewJSONRoute returns a route that answers with the result of serve, or with the API's error object.
+func NewJSONRoute(method, pattern string, permission security.Permission, serve func(*http.Request) (any, error)) Route {
+	return Route{method, pattern, permission, func(writer http.ResponseWriter, request *http.Request) {
+		body, err := serve(request)
 		writer.Header().Set("Content-Type", "application/json")
 		if err != nil {
 			failure := meta.ToAPIError(err)
@@ -27,5 +30,5 @@ func New(method string, serve func(*http.Request) (any, error)) http.HandlerFunc
 			body = map[string]*api.Error{"error": failure}
 		}
 		_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has gone.
-	}
+	}}
 }

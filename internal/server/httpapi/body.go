@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/server/security"
 )
 
 const (
@@ -51,7 +52,7 @@ func (s *Server) screenBody(header *fasthttp.RequestHeader) fasthttp.RequestConf
 
 func (s *Server) checkBodyHeaders(header *fasthttp.RequestHeader) *api.Error {
 	if header.ContentLength() > bufferBytes {
-		if err := s.authorize(header, AccessRead); err != nil {
+		if err := s.authorize(header, security.PermissionRead); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,8 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/feeddb/feeddb/internal/server/endpoint"
+	"github.com/feeddb/feeddb/internal/server/security"
 )
 
 func (c rawClient) sendWriteHeader(bodyBytes int, extraHeaders string) {
@@ -40,22 +42,29 @@ func TestOversizedBodyIsRefusedBeforeItIsSent(t *testing.T) {
 
 const validToken = "Authorization: Bearer valid\r\n"
 
-// startEchoServer starts a server without a router, whose POST /echo answers with the size of the body.
+// newEchoRoute returns POST /echo, which answers with the size of the body.
+func newEchoRoute(beforeResponse func(bodyBytes int64)) endpoint.Route {
+	return endpoint.NewJSONRoute(http.MethodPost, "/echo", security.PermissionWrite, func(request *http.Request) (any, error) {
+		bodyBytes, err := io.Copy(io.Discard, request.Body)
+		beforeResponse(bodyBytes)
+		return bodyBytes, err
+	})
+}
+
+// startEchoServer starts a server with POST /echo and without a router.
 func startEchoServer(t *testing.T, configure func(*Server)) *testCluster {
 	loop := requireSuccess(eventloop.New(0))
 	server := New(Options{
 		Loop: loop, Logger: slog.New(slog.DiscardHandler), Ready: func() error { return nil },
-		Extra: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			fmt.Fprint(response, requireSuccess(io.Copy(io.Discard, request.Body)))
-		}),
-		Authorize: func(header *fasthttp.RequestHeader, access Access) *api.Error {
-			if access != AccessPublic && string(header.Peek("Authorization")) != "Bearer valid" {
+		Authorize: func(header *fasthttp.RequestHeader, required security.Permission) *api.Error {
+			if required != security.PermissionNone && string(header.Peek("Authorization")) != "Bearer valid" {
 				return api.Errorf(api.CodeUnauthorized, "the request has no token")
 			}
 			return nil
 		},
 	})
 	configure(server)
+	server.AddRoutes(newEchoRoute(func(int64) {}))
 	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
 	go server.Serve(listener)
 	t.Cleanup(func() { requireSuccess(0, errors.Join(server.Shutdown(context.Background()), loop.Close())) })
@@ -156,13 +165,12 @@ func TestBodiesHaveMemoryLimit(t *testing.T) {
 	const size = 999_000
 	unblocked := make(chan struct{})
 	c := startEchoServer(t, func(s *Server) {
-		serveEcho := s.extra
-		s.bodyBudget.limitBytes, s.extra = size, func(ctx *fasthttp.RequestCtx) {
-			if len(ctx.PostBody()) == size {
+		s.bodyBudget.limitBytes = size
+		s.AddRoutes(newEchoRoute(func(bodyBytes int64) {
+			if bodyBytes == size {
 				<-unblocked
 			}
-			serveEcho(ctx)
-		}
+		}))
 	})
 	blocked := c.sendRaw("POST /echo", validToken+formatFixedBody(size, size))
 	c.waitForReservedBytes(size)

@@ -84,8 +84,3 @@ func (s *Server) handleReadiness(e exchange) *api.Error {
 	}
 	return s.handleHealth(e)
 }
-
-func (s *Server) handleMetrics(e exchange) *api.Error {
-	s.metrics(e.RequestCtx)
-	return nil
-}

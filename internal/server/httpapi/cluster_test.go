@@ -141,7 +141,7 @@ func startCluster(t *testing.T) *testCluster {
 		Now: func() time.Time { return time.Now().Add(-5 * time.Hour) },
 	})
 	t.Cleanup(nodeRouter.Close)
-	c.server = New(Options{Router: nodeRouter, Loop: loop, Ready: nodeRouter.Ready, Registry: registry, Extra: http.NewServeMux(), Logger: logger})
+	c.server = New(Options{Router: nodeRouter, Loop: loop, Ready: nodeRouter.Ready, Registry: registry, Logger: logger})
 	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
 	c.url = "http://" + listener.Addr().String()
 	go func() { _ = c.server.Serve(listener) }()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/valyala/fasthttp"
 )
 
@@ -86,7 +87,7 @@ func (c *connection) isAuthorizedWrite() bool {
 	const headerEnd = "\r\n"
 	lines := slices.Concat(c.prefix[:bytes.LastIndexByte(c.prefix, '\n')+1], []byte(headerEnd))
 	var header fasthttp.RequestHeader
-	return header.Read(bufio.NewReaderSize(bytes.NewReader(lines), len(lines))) == nil && c.server.authorize(&header, AccessWrite) == nil
+	return header.Read(bufio.NewReaderSize(bytes.NewReader(lines), len(lines))) == nil && c.server.authorize(&header, security.PermissionWrite) == nil
 }
 
 func (c *connection) completeHandshake() (isOpen bool) {

@@ -10,21 +10,24 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
+	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/valyala/fasthttp"
 )
+
+const apiPrefix = "/v1/"
 
 // exchange is one request and its response.
 type exchange struct {
 	*fasthttp.RequestCtx
-	state     *meta.State // Set for paths under /v1/.
+	state     *meta.State // Set for the routes that need the router role.
 	variables [2]string   // The decoded variables of the path.
 }
 
-// route is one endpoint. In pattern, "{}" matches one path segment and "{...}" the rest of the path.
+// route is one endpoint. In pattern, "{}" or "{name}" matches one path segment, and "{...}" the rest of the path.
 type route struct {
 	method, pattern string
-	parameters      []string // The allowed keys of the query string.
-	access          Access
+	parameters      []string // The allowed keys of the query string, for a path under apiPrefix.
+	permission      security.Permission
 	handle          handlerFunc // Runs on the event loop, unless the request is large.
 }
 
@@ -38,18 +41,18 @@ func wrapBlocking(handle handlerFunc) handlerFunc {
 	}
 }
 
-var routes = []route{
-	{http.MethodPost, "/v1/query", nil, AccessRead, (*Server).handleQuery},
-	{http.MethodPost, "/v1/write", nil, AccessWrite, (*Server).handleWrite},
-	{http.MethodGet, "/v1/collections/{}/entities/{...}", []string{"deadline_ms"}, AccessRead, (*Server).handleEntity},
-	{http.MethodGet, "/v1/collections/{}", nil, AccessRead, wrapBlocking((*Server).handleGetCollection)},
-	{http.MethodPut, "/v1/collections/{}", []string{"if_version"}, AccessAdmin, wrapBlocking((*Server).handlePutCollection)},
-	{http.MethodPost, "/v1/increments", nil, AccessWrite, wrapBlocking((*Server).handleIncrements)},
-	{http.MethodGet, "/v1/shards", []string{"digest"}, AccessRead, wrapBlocking((*Server).handleShards)},
-	{http.MethodGet, "/v1/status", nil, AccessRead, wrapBlocking((*Server).handleStatus)},
-	{http.MethodGet, "/healthz", nil, AccessPublic, (*Server).handleHealth},
-	{http.MethodGet, "/readyz", nil, AccessPublic, wrapBlocking((*Server).handleReadiness)},
-	{http.MethodGet, "/metrics", nil, AccessRead, wrapBlocking((*Server).handleMetrics)},
+// builtInRoutes is the start of the route table, which AddRoutes extends. Those under apiPrefix need the router role.
+var builtInRoutes = []route{
+	{http.MethodPost, "/v1/query", nil, security.PermissionRead, (*Server).handleQuery},
+	{http.MethodPost, "/v1/write", nil, security.PermissionWrite, (*Server).handleWrite},
+	{http.MethodGet, "/v1/collections/{}/entities/{...}", []string{"deadline_ms"}, security.PermissionRead, (*Server).handleEntity},
+	{http.MethodGet, "/v1/collections/{}", nil, security.PermissionRead, wrapBlocking((*Server).handleGetCollection)},
+	{http.MethodPut, "/v1/collections/{}", []string{"if_version"}, security.PermissionAdmin, wrapBlocking((*Server).handlePutCollection)},
+	{http.MethodPost, "/v1/increments", nil, security.PermissionWrite, wrapBlocking((*Server).handleIncrements)},
+	{http.MethodGet, "/v1/shards", []string{"digest"}, security.PermissionRead, wrapBlocking((*Server).handleShards)},
+	{http.MethodGet, "/v1/status", nil, security.PermissionRead, wrapBlocking((*Server).handleStatus)},
+	{http.MethodGet, "/healthz", nil, security.PermissionNone, (*Server).handleHealth},
+	{http.MethodGet, "/readyz", nil, security.PermissionNone, wrapBlocking((*Server).handleReadiness)},
 }
 
 // matchPath compares the path before it is decoded or normalized, so an id may hold "%2F" or "..".
@@ -78,7 +81,7 @@ func (r *route) matchPath(path []byte) (variables [2]string, isMatch bool) {
 
 // allowsMethod accepts HEAD for GET, and OPTIONS for a health check, which is what HAProxy sends by default.
 func (r *route) allowsMethod(ctx *fasthttp.RequestCtx) bool {
-	return r.method == string(ctx.Method()) || r.method == http.MethodGet && (ctx.IsHead() || ctx.IsOptions() && r.access == AccessPublic)
+	return r.method == string(ctx.Method()) || r.method == http.MethodGet && (ctx.IsHead() || ctx.IsOptions() && r.permission == security.PermissionNone)
 }
 
 func (s *Server) dispatchRequest(ctx *fasthttp.RequestCtx) *api.Error {
@@ -87,6 +90,7 @@ func (s *Server) dispatchRequest(ctx *fasthttp.RequestCtx) *api.Error {
 	}
 	path := ctx.URI().PathOriginal()
 	var allowedMethods []string
+	routes := *s.routes.Load()
 	for index := range routes {
 		route := &routes[index]
 		variables, isMatch := route.matchPath(path)
@@ -94,41 +98,39 @@ func (s *Server) dispatchRequest(ctx *fasthttp.RequestCtx) *api.Error {
 			continue
 		}
 		if route.allowsMethod(ctx) {
-			return s.serveRoute(route, exchange{RequestCtx: ctx, variables: variables})
+			needsRouter := index < len(builtInRoutes) && strings.HasPrefix(route.pattern, apiPrefix)
+			return s.serveRoute(route, needsRouter, exchange{RequestCtx: ctx, variables: variables})
 		}
 		allowedMethods = append(allowedMethods, route.method)
 	}
-	if len(allowedMethods) > 0 {
-		ctx.Response.Header.Set("Allow", strings.Join(allowedMethods, ", "))
-		return newMethodError(ctx)
+	if len(allowedMethods) == 0 {
+		return api.Errorf(api.CodeNotFound, "path %.200q does not exist", ctx.Path())
 	}
-	return wrapBlocking((*Server).serveExtra)(s, exchange{RequestCtx: ctx})
+	allowed := strings.Join(slices.Compact(allowedMethods), ", ")
+	ctx.Response.Header.Set("Allow", allowed)
+	return api.Errorf(api.CodeMethodNotAllowed, "the method is %.20s, but path %.200q allows %s", ctx.Method(), ctx.Path(), allowed)
 }
 
-func newMethodError(ctx *fasthttp.RequestCtx) *api.Error {
-	return api.Errorf(api.CodeMethodNotAllowed, "the method is %.20s, but path %.200q allows %s", ctx.Method(), ctx.Path(), ctx.Response.Header.Peek("Allow"))
-}
-
-func (s *Server) authorize(header *fasthttp.RequestHeader, access Access) *api.Error {
+func (s *Server) authorize(header *fasthttp.RequestHeader, required security.Permission) *api.Error {
 	if s.Authorize == nil {
 		return nil
 	}
-	return s.Authorize(header, access)
+	return s.Authorize(header, required)
 }
 
 // admitRequest authorizes a request, and only then reads its body. No public path uses one.
-func (s *Server) admitRequest(e exchange, access Access) *api.Error {
-	if err := s.authorize(&e.Request.Header, access); err != nil || access == AccessPublic {
+func (s *Server) admitRequest(e exchange, required security.Permission) *api.Error {
+	if err := s.authorize(&e.Request.Header, required); err != nil || required == security.PermissionNone {
 		return err
 	}
 	return s.readBody(e)
 }
 
-func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
-	if err := s.admitRequest(e, route.access); err != nil {
+func (s *Server) serveRoute(route *route, needsRouter bool, e exchange) (err *api.Error) {
+	if err := s.admitRequest(e, route.permission); err != nil {
 		return err
 	}
-	if len(e.URI().QueryString()) > 0 {
+	if len(e.URI().QueryString()) > 0 && strings.HasPrefix(route.pattern, apiPrefix) {
 		if err := checkParameters(e.QueryArgs(), route.parameters); err != nil {
 			return err
 		}
@@ -140,7 +142,7 @@ func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
 		}
 		e.variables[index] = decoded
 	}
-	if strings.HasPrefix(route.pattern, "/v1/") {
+	if needsRouter {
 		if s.Router == nil {
 			return api.Errorf(api.CodeNotFound, "path %.200q is served by routers, and this node is not one", e.Path())
 		}
@@ -153,37 +155,6 @@ func (s *Server) serveRoute(route *route, e exchange) (err *api.Error) {
 		return wrapBlocking(limitValues(route.handle))(s, e)
 	}
 	return route.handle(s, e)
-}
-
-// serveExtra passes a request to Options.Extra, and turns its plain-text 404 and 405 into JSON errors.
-func (s *Server) serveExtra(e exchange) *api.Error {
-	ctx := e.RequestCtx
-	if err := s.admitRequest(e, classifyExtra(ctx)); err != nil {
-		return err
-	}
-	if s.extra != nil {
-		s.extra(ctx)
-		isJSON := bytes.HasPrefix(ctx.Response.Header.ContentType(), []byte(jsonContentType))
-		if status := ctx.Response.StatusCode(); !isJSON && status == http.StatusMethodNotAllowed {
-			return newMethodError(ctx)
-		} else if isJSON || status != http.StatusNotFound {
-			return nil
-		}
-	}
-	return api.Errorf(api.CodeNotFound, "path %.200q does not exist", ctx.Path())
-}
-
-// classifyExtra makes only pages and their assets public. A path that decoding or normalizing
-// changes is never public, because Options.Extra might resolve it differently.
-func classifyExtra(ctx *fasthttp.RequestCtx) Access {
-	switch path := ctx.Path(); {
-	case !ctx.IsGet() && !ctx.IsHead():
-		return AccessAdmin
-	case bytes.HasPrefix(path, []byte("/v1/")), bytes.HasPrefix(path, []byte("/debug/")), !bytes.Equal(path, ctx.URI().PathOriginal()):
-		return AccessRead
-	default:
-		return AccessPublic
-	}
 }
 
 func checkParameters(arguments *fasthttp.Args, allowed []string) *api.Error {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,10 +15,9 @@ import (
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/valyala/fasthttp"
-	"github.com/valyala/fasthttp/fasthttpadaptor"
 )
 
 const (
@@ -34,17 +32,6 @@ const (
 	maxPooledBodyBytes = 1 << 20
 )
 
-// Access is the permission that a request needs.
-type Access uint8
-
-// The permissions.
-const (
-	AccessPublic Access = iota
-	AccessRead
-	AccessWrite
-	AccessAdmin
-)
-
 // Options are the dependencies of a Server.
 type Options struct {
 	Router   *router.Router  // Nil on a node without the router role.
@@ -52,22 +39,20 @@ type Options struct {
 	TLS      *tls.Config     // Optional.
 	Ready    func() error    // Answers /readyz.
 	Registry prometheus.Gatherer
-	// Extra, if set, serves the paths that this package does not know.
-	Extra http.Handler
 	// Authorize, if set, runs before every handler, and refuses the request by returning an error.
-	Authorize func(header *fasthttp.RequestHeader, access Access) *api.Error
+	Authorize func(header *fasthttp.RequestHeader, required security.Permission) *api.Error
 	Logger    *slog.Logger
 }
 
 // Server is the HTTP server of one node.
 type Server struct {
 	Options
-	server         fasthttp.Server
-	metrics, extra fasthttp.RequestHandler
-	parkedWrites   *parkedWrites
-	isDraining     atomic.Bool
-	bodyBudget     bodyBudget
-	valueLimiter   valueLimiter
+	server       fasthttp.Server
+	routes       atomic.Pointer[[]route]
+	parkedWrites *parkedWrites
+	isDraining   atomic.Bool
+	bodyBudget   bodyBudget
+	valueLimiter valueLimiter
 	// serving is done from the start of Shutdown.
 	serving     context.Context
 	stopServing context.CancelFunc
@@ -76,10 +61,9 @@ type Server struct {
 
 // New returns a Server that is ready for Serve.
 func New(options Options) *Server {
-	s := &Server{Options: options, valueLimiter: newValueLimiter(valueWaitTimeout), metrics: fasthttpadaptor.NewFastHTTPHandler(promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{}))}
-	if options.Extra != nil {
-		s.extra = fasthttpadaptor.NewFastHTTPHandler(options.Extra)
-	}
+	s := &Server{Options: options, valueLimiter: newValueLimiter(valueWaitTimeout)}
+	s.routes.Store(&builtInRoutes)
+	s.AddRoutes(listDiagnosticRoutes(options.Registry)...)
 	if options.Router != nil {
 		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
 	}

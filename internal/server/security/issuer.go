@@ -124,6 +124,9 @@ func (i Issuer) encodeTokenHashes() ([]byte, error) {
 	text := []byte("# SHA-256 hashes of the accepted client tokens.\n")
 	for _, permission := range tokenPermissions {
 		token, err := i.ReadToken(permission)
+		if errors.Is(err, fs.ErrNotExist) && permission == PermissionMetrics {
+			continue // Version 0.1.0 generated no metrics token.
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -17,14 +17,17 @@ type Permission int
 // The permissions.
 const (
 	PermissionNone Permission = iota
+	PermissionMetrics
 	PermissionRead
 	PermissionWrite
 	PermissionAdmin
 )
 
-var tokenPermissions = []Permission{PermissionRead, PermissionWrite, PermissionAdmin}
+var tokenPermissions = []Permission{PermissionMetrics, PermissionRead, PermissionWrite, PermissionAdmin}
 
-func (p Permission) String() string { return [...]string{"none", "read", "write", "admin"}[p] }
+func (p Permission) String() string {
+	return [...]string{"none", "metrics", "read", "write", "admin"}[p]
+}
 
 // tokenTable is keyed by SHA-256, so a node holds no token, and the time of a lookup reveals nothing about one.
 type tokenTable map[[sha256.Size]byte]Permission

@@ -17,6 +17,7 @@ import (
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 	"github.com/feeddb/feeddb/internal/server/endpoint"
+	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/feeddb/feeddb/internal/server/statuspage"
 )
 
@@ -129,13 +130,18 @@ func TestPageOfDeploymentAsksForTokenAndHasNoFaultButtons(t *testing.T) {
 	p := openBrowser(t)
 	var sampleCount atomic.Uint64
 	mux := http.NewServeMux()
-	statuspage.RegisterHandlers(mux)
-	mux.Handle("/v1/status", endpoint.New(http.MethodGet, func(request *http.Request) (any, error) {
+	statusRoute := endpoint.NewJSONRoute(http.MethodGet, "/v1/status", security.PermissionRead, func(request *http.Request) (any, error) {
 		if request.Header.Get("Authorization") != "Bearer secret" {
 			return nil, api.Errorf(api.CodeUnauthorized, "a token is required")
 		}
 		return newMergingStatus(sampleCount.Add(1)), nil
-	}))
+	})
+	for _, route := range append(statuspage.ListRoutes(), statusRoute) {
+		if route.Pattern == "/" {
+			route.Pattern = "/{$}"
+		}
+		mux.Handle(route.Pattern, route.Handler)
+	}
 	server := httptest.NewServer(mux)
 	defer server.Close()
 

@@ -16,6 +16,7 @@ import (
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/server/endpoint"
+	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/go-json-experiment/json"
 )
 
@@ -59,10 +60,10 @@ func NewService(ctx context.Context, replica Replica) *Service {
 	return &Service{ctx: ctx, replica: replica, transfers: map[string]*transfer{}}
 }
 
-// RegisterHandlers adds the endpoints under /v1/backup to mux.
-func (s *Service) RegisterHandlers(mux *http.ServeMux) {
+// ListRoutes returns the routes under /v1/backup.
+func (s *Service) ListRoutes() (routes []endpoint.Route) {
 	for path, serve := range map[string]func(*request) (any, error){downloadPath: s.serveDownload, uploadPath: s.serveUpload, digestPath: s.serveDigest} {
-		mux.Handle(path, endpoint.New(http.MethodPost, func(call *http.Request) (any, error) {
+		routes = append(routes, endpoint.NewJSONRoute(http.MethodPost, path, security.PermissionAdmin, func(call *http.Request) (any, error) {
 			var decoded request
 			if err := json.UnmarshalRead(call.Body, &decoded, json.RejectUnknownMembers(true)); err != nil {
 				return nil, api.Errorf(api.CodeInvalidJSON, "request body: %.200v", err)
@@ -73,6 +74,7 @@ func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 			return serve(&decoded)
 		}))
 	}
+	return routes
 }
 
 func (s *Service) serveDigest(call *request) (any, error) {
