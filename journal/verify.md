@@ -181,3 +181,13 @@ one was wasteful: a request with `Expect: 100-continue` and a length above the l
 At c3775ef, whose code is that of 3b520c5, the verifier again caught its eight planted bugs and the simulation its seven.
 
 After the last change to admission (aa3ff6a), the same driver and scenarios ran with a new seed: 1.8 million acknowledged ops, no violation and no late timed answer.
+
+## Runs at d39da8b
+
+At commit `d39da8b`, **8 of 14** runs of `feeddb verify --duration 110s` pass, and none found a wrong answer or a lost write. They ran seven at a time
+on a 32-core virtual machine, each pinned to four cores with `taskset`.
+
+- Four violated only `deadline`: a read with a deadline of 10 ms took 20 to 58 ms. In three of them the hypervisor took 20 to 60 ms from the
+  machine's cores meanwhile, and in one nothing. At least three came within 0.6 s of the start.
+- Two ended because the process of a router had exited (seeds 522188383 and 3239134555). The cause is not known. Seven of the 14 runs repeat
+  these two seeds, and no process exited in them.
