@@ -1,6 +1,8 @@
 // Package api defines the JSON bodies, error codes and limits of feeddb's HTTP interface.
 package api
 
+import "time"
+
 // Schema is the body of PUT and GET /v1/collections/{name}.
 type Schema struct {
 	// Version is set in responses. A request with a nonzero Version below the collection's cannot change the schema.
@@ -11,6 +13,19 @@ type Schema struct {
 	// DefaultRankProfile is used by queries that name no profile. If it is empty, the previous default
 	// stays as long as that profile exists. A collection's only profile is always its default.
 	DefaultRankProfile string `json:"default_rank_profile,omitzero"`
+	// Retention may be nil only if the collection has none.
+	Retention *Retention `json:"retention,omitzero"`
+}
+
+// Retention hides, and later frees, the entities whose Field is absent or older than MaxAge.
+// The cutoff never moves back, so raising MaxAge shows no expired entity again.
+type Retention struct {
+	// Field names a timestamp field. It cannot be changed later.
+	Field string `json:"field"`
+	// MaxAge is a duration such as "720h".
+	MaxAge string `json:"max_age"`
+	// MinCutoff raises the cutoff to a time in the past, whatever MaxAge is. Responses omit it.
+	MinCutoff time.Time `json:"min_cutoff,omitzero"`
 }
 
 // Field declares one field of a collection.

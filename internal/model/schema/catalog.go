@@ -112,7 +112,10 @@ type Collection struct {
 	Fields   []Field       `json:"fields"`             // Later versions only append.
 	Profiles []RankProfile `json:"profiles,omitempty"` // Sorted by Name.
 	// DefaultProfile is empty or the name of one of Profiles.
-	DefaultProfile string `json:"default_profile,omitempty"`
+	DefaultProfile string     `json:"default_profile,omitempty"`
+	Retention      *Retention `json:"retention,omitempty"` // Once set, it stays, with the same Field.
+	// ClearedVersion is the version of the catalog that last deleted a collection with this ID, or 0.
+	ClearedVersion uint64 `json:"cleared_version,omitempty"`
 }
 
 // FindField returns the id of the field with the given name.
@@ -171,16 +174,16 @@ func (c *Catalog) HasProvisionalStamps() bool { return c.OpFormat >= 2 }
 // FindCollection returns the collection with the given name, or nil.
 func (c *Catalog) FindCollection(name string) *Collection {
 	for _, collection := range c.Collections {
-		if collection.Name == name {
+		if collection.Name == name && !collection.IsDeleted() {
 			return collection
 		}
 	}
 	return nil
 }
 
-// Collection returns the collection with the given id, or nil.
+// Collection returns the collection with the given id, or nil if that is unknown or deleted.
 func (c *Catalog) Collection(id CollectionID) *Collection {
-	if int(id) >= len(c.Collections) {
+	if int(id) >= len(c.Collections) || c.Collections[id].IsDeleted() {
 		return nil
 	}
 	return c.Collections[id]

@@ -22,13 +22,13 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 	}
 	current := c.FindCollection(name)
 	if current == nil {
-		if len(c.Collections) == MaxCollections {
-			return nil, newSchemaError("collection %q exceeds the limit of %d collections", name, MaxCollections)
-		}
-		current = &Collection{ID: CollectionID(len(c.Collections)), Name: name}
+		current = c.allocateCollection(name)
 	}
-	if ifVersion != nil && *ifVersion != current.Version {
-		return nil, api.Errorf(api.CodeVersionMismatch, "if_version is %d, but collection %q is at version %d", *ifVersion, name, current.Version)
+	if current == nil {
+		return nil, newSchemaError("collection %q exceeds the limit of %d collections", name, MaxCollections)
+	}
+	if err := current.checkVersion(ifVersion); err != nil {
+		return nil, err
 	}
 	next, err := current.applyDefinition(definition)
 	if next == current {
@@ -42,15 +42,27 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 	if err != nil {
 		return nil, err
 	}
+	return c.replaceCollection(next), nil
+}
+
+func (c *Collection) checkVersion(ifVersion *uint64) error {
+	if ifVersion != nil && *ifVersion != c.Version {
+		return api.Errorf(api.CodeVersionMismatch, "if_version is %d, but collection %q is at version %d", *ifVersion, c.Name, c.Version)
+	}
+	return nil
+}
+
+// replaceCollection returns the next version of the catalog, which has next at its id.
+func (c *Catalog) replaceCollection(next *Collection) *Catalog {
 	collections := make([]*Collection, max(len(c.Collections), int(next.ID)+1))
 	copy(collections, c.Collections)
 	collections[next.ID] = next
-	return &Catalog{Version: c.Version + 1, Collections: collections, Secret: c.Secret, OpFormat: c.OpFormat}, nil
+	return &Catalog{Version: c.Version + 1, Collections: collections, Secret: c.Secret, OpFormat: c.OpFormat}
 }
 
 // applyDefinition returns the next version of the collection, or the receiver if definition changes nothing.
 func (c *Collection) applyDefinition(definition api.Schema) (*Collection, error) {
-	next := &Collection{ID: c.ID, Name: c.Name, Version: c.Version + 1, Fields: slices.Clone(c.Fields)}
+	next := &Collection{ID: c.ID, Name: c.Name, Version: c.Version + 1, Fields: slices.Clone(c.Fields), ClearedVersion: c.ClearedVersion}
 	if err := next.addFields(definition.Fields); err != nil {
 		return nil, err
 	}
@@ -60,10 +72,13 @@ func (c *Collection) applyDefinition(definition api.Schema) (*Collection, error)
 	if err := next.setDefaultProfile(definition.DefaultRankProfile, c); err != nil {
 		return nil, err
 	}
+	if err := next.setRetention(definition.Retention, c); err != nil {
+		return nil, err
+	}
 	sameProfiles := slices.EqualFunc(next.Profiles, c.Profiles, func(a, b RankProfile) bool {
 		return a.Name == b.Name && a.Version == b.Version
 	})
-	if len(next.Fields) == len(c.Fields) && sameProfiles && next.DefaultProfile == c.DefaultProfile {
+	if len(next.Fields) == len(c.Fields) && sameProfiles && next.DefaultProfile == c.DefaultProfile && next.Retention == c.Retention {
 		return c, nil
 	}
 	return next, nil
@@ -202,7 +217,7 @@ func (c *Collection) parseProfile(name string, definition api.RankProfile) (prof
 
 // Definition returns the collection in the form of the HTTP interface.
 func (c *Collection) Definition() api.Schema {
-	definition := api.Schema{Version: c.Version, Fields: map[string]api.Field{}, DefaultRankProfile: c.DefaultProfile}
+	definition := api.Schema{Version: c.Version, Fields: map[string]api.Field{}, DefaultRankProfile: c.DefaultProfile, Retention: c.describeRetention()}
 	if len(c.Profiles) > 0 {
 		definition.RankProfiles = map[string]api.RankProfile{}
 	}
