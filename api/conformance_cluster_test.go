@@ -12,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 func (t tester) getDigests() *api.ShardList {
@@ -84,9 +85,12 @@ func checkSplit(t tester) {
 	isolated, view := t.inRegion("c"), formatIncrement("v1", client.NewOpID(), 1)
 	assertion.RequireNoError(t.T, t.cluster.SetClockOffset("c", -500*time.Millisecond))
 	assertion.RequireNoError(t.T, t.cluster.Partition("c"))
+	splitAt := time.Now()
 	t.resendWrite("", view)
 	isolated.resendWrite("", view)
 
+	// Until the split is 5 s old, a stale shard can become current again: region b may hold a newer proof than a, and pass it on.
+	time.Sleep(time.Until(splitAt.Add(stream.StaleAfter + 100*time.Millisecond)))
 	allShards := "[" + strings.Join(formatEach("%d", shardCount), ",") + "]"
 	for _, side := range []tester{t, isolated} {
 		side.waitUntil("every shard is stale", func() bool { return side.sendQuery("").hasJSON(`{"stale_shards": ` + allShards + `}`) })
