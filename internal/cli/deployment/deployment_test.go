@@ -55,7 +55,8 @@ func startNewNodes(t *testing.T, d Deployment, topology config.Topology) (logPat
 }
 
 func TestGeneratedDeploymentRunsAndEnforcesTokens(t *testing.T) {
-	basePort, err := localcluster.PickFreePorts(8)
+	basePort, releasePorts, err := localcluster.PickFreePorts(8)
+	t.Cleanup(releasePorts)
 	assertion.RequireNoError(t, err)
 	d, topology := Deployment{Directory: t.TempDir(), DataRoot: t.TempDir()}, buildTopology(t, basePort, "a-1", "b-1", "c-1")
 	logPaths := startNewNodes(t, d, topology)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 )
@@ -27,7 +28,8 @@ type commandLine struct {
 }
 
 func (c commandLine) startCluster(arguments ...string) *exec.Cmd {
-	basePort, err := localcluster.PickFreePorts(20)
+	basePort, releasePorts, err := localcluster.PickFreePorts(20)
+	c.Cleanup(releasePorts)
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -133,7 +135,8 @@ func (c commandLine) restartConcurrently() {
 }
 
 func TestPortInUseIsNamed(t *testing.T) {
-	basePort, err := localcluster.PickFreePorts(30)
+	basePort, releasePorts, err := localcluster.PickFreePorts(30)
+	t.Cleanup(releasePorts)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -152,5 +155,21 @@ func TestNodeThatCannotStartFailsTheLaunchWithItsLog(t *testing.T) {
 	})
 	if err == nil || !strings.Contains(err.Error(), "--retry-window 0s") {
 		t.Errorf("error = %v, expected the node's own message", err)
+	}
+}
+
+func TestPickedPortsAreNotPickedAgainWhileUnbound(t *testing.T) {
+	const portCount = 100
+	var firstPorts []int
+	for range 20 {
+		first, release, err := localcluster.PickFreePorts(portCount)
+		t.Cleanup(release)
+		assertion.RequireNoError(t, err)
+		for _, earlier := range firstPorts {
+			if first < earlier+portCount && earlier < first+portCount {
+				t.Fatalf("the ranges of %d ports from %d and from %d overlap", portCount, earlier, first)
+			}
+		}
+		firstPorts = append(firstPorts, first)
 	}
 }

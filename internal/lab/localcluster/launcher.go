@@ -108,11 +108,21 @@ func (l *launcher) planTopology() (topology config.Topology, err error) {
 	}
 	portCount := portsPerNode * l.layout.countInitialNodes()
 	if l.options.AnyPorts {
-		l.options.BasePort, err = PickFreePorts(portCount)
+		l.options.BasePort, err = l.pickPorts(portCount)
 	} else {
 		err = checkPorts(l.options.BasePort, portCount)
 	}
 	return l.layout.buildTopology(l.options.BasePort, l.options.TLS), err
+}
+
+// pickPorts reserves count ports until the launcher has stopped.
+func (l *launcher) pickPorts(count int) (first int, err error) {
+	first, release, err := PickFreePorts(count)
+	go func() {
+		<-l.stopped
+		release()
+	}()
+	return first, err
 }
 
 // prepareDirectory writes the files that nodes read. The faults of an earlier run are dropped.

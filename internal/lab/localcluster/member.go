@@ -135,7 +135,7 @@ func (l *launcher) addNode(region string, role shardmap.Role) (shardmap.NodeID, 
 	}
 	firstPort := l.options.BasePort + portsPerNode*len(l.members)
 	if err := checkPorts(firstPort, portsPerNode); err != nil {
-		firstPort, err = PickFreePorts(portsPerNode)
+		firstPort, err = l.pickPorts(portsPerNode)
 		if err != nil {
 			return "", err
 		}

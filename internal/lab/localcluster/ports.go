@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
-	"sync/atomic"
 )
 
 const (
@@ -14,15 +13,9 @@ const (
 	// Free ranges are picked below the ports of outgoing connections, which start at 16384 on some systems.
 	minPickedPort   = 10000
 	maxPickedPort   = 16384
-	maxPickAttempts = 50
+	maxPickAttempts = 200
+	portBlockSize   = 16
 	sparePortCount  = 32 // After each range, for added nodes.
-)
-
-// Picked ranges follow each other from a random start, so the clusters of one process do not share ports that
-// are free only because their node is starting or down.
-var (
-	firstPortOffset = rand.IntN(maxPickedPort - minPickedPort)
-	pickedPortCount atomic.Int64
 )
 
 func formatLoopbackAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
@@ -45,16 +38,38 @@ func checkPorts(first, count int) error {
 	return nil
 }
 
-// PickFreePorts returns the first of count consecutive ports that can be bound.
-func PickFreePorts(count int) (first int, err error) {
+// PickFreePorts returns the first of count consecutive ports that can be bound. Until release is called, no
+// process picks them again, although they are free while their node is starting or down.
+func PickFreePorts(count int) (first int, release func(), err error) {
+	blockCount := (count + sparePortCount + portBlockSize - 1) / portBlockSize
 	for range maxPickAttempts {
-		reservedCount := count + sparePortCount
-		offset := firstPortOffset + int(pickedPortCount.Add(int64(reservedCount))) - reservedCount
-		first = minPickedPort + offset%max(1, maxPickedPort-minPickedPort-reservedCount)
-		err = checkPorts(first, count)
+		first = minPickedPort + portBlockSize*rand.IntN(max(1, (maxPickedPort-minPickedPort)/portBlockSize-blockCount))
+		release, err = reservePortBlocks(first, blockCount)
+		if err == nil {
+			err = checkPorts(first, count)
+		}
 		if err == nil {
 			break
 		}
+		release()
 	}
-	return first, err
+	return first, release, err
+}
+
+// reservePortBlocks binds the first UDP port of each block, as a lock that ends with the process. Nodes use only TCP.
+func reservePortBlocks(first, blockCount int) (release func(), err error) {
+	var sockets []net.PacketConn
+	release = func() {
+		for _, socket := range sockets {
+			_ = socket.Close() // It has sent nothing.
+		}
+	}
+	for block := range blockCount {
+		socket, err := net.ListenPacket("udp", formatLoopbackAddress(first+block*portBlockSize))
+		if err != nil {
+			return release, fmt.Errorf("reserve ports for the cluster: %w", err)
+		}
+		sockets = append(sockets, socket)
+	}
+	return release, nil
 }

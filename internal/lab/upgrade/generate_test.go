@@ -64,7 +64,8 @@ func (c *releaseCluster) waitForFiles(pattern string, areExpected bool) {
 // startReleaseCluster returns an empty cluster whose clock is at writtenAt.
 func startReleaseCluster(t *testing.T) *releaseCluster {
 	c := &releaseCluster{t: t, directory: t.TempDir()}
-	basePort, err := localcluster.PickFreePorts(18)
+	basePort, releasePorts, err := localcluster.PickFreePorts(18)
+	t.Cleanup(releasePorts)
 	assertion.RequireNoError(t, err)
 	launcher := exec.Command(*releaseBinary, "local", "start", "--dir", c.directory, "--base-port", fmt.Sprint(basePort),
 		"--nodes-per-region=2", "--routers-per-region=1", "--network=none", "--shards", fmt.Sprint(shardCount))
