@@ -104,6 +104,7 @@ func checkSplit(t tester) {
 		side.sendQuery(`"stale": "exclude"`).expectJSON(200, `{"hits": [], "degraded": true, "stale_shards": [], "missing_shards": `+allShards+`}`)
 		side.readEntity("v1").expectJSON(200, fmt.Sprintf(`{"degraded": true, "stale_shards": [%d]}`, side.getShard("v1")))
 	}
+	isolated.expectStaleExport()
 	isolated.sendRequest("PUT", "/v1/collections/forked", videoSchema).expectError(503, api.CodeSchemaLeaderUnreachable)
 
 	t.healCluster()

@@ -103,6 +103,34 @@ paths:
         4XX: {$ref: "#/components/responses/Error"}
         5XX: {$ref: "#/components/responses/Error"}
 
+  /v1/collections/{name}/export:
+    get:
+      operationId: exportCollection
+      summary: Stream the visible entities, with their sets, as JSON Lines
+      description: >-
+        Each entity that exists throughout appears once. After a failure in the middle, the last line has
+        only the key "@error", and the connection closes without the final chunk.
+      parameters:
+        - $ref: "#/components/parameters/Collection"
+        - name: stale
+          in: query
+          description: With exclude, a shard that has only stale replicas is an error.
+          schema: {type: string, enum: [include, exclude], default: exclude}
+        - name: cursor
+          in: query
+          allowEmptyValue: true
+          description: Asks for one page. It is empty for the first, and then the previous page's Feeddb-Next-Cursor.
+          schema: {type: string}
+      responses:
+        "200":
+          description: One object for each entity, with its id and fields. A page may be empty, or end within a line.
+          headers:
+            Feeddb-Next-Cursor: {description: 'Only on a page. It is "end" on the last.', schema: {type: string}}
+            Feeddb-Stale-Shard: {description: Only on a page whose shard was stale., schema: {type: integer}}
+          content: {application/x-ndjson: {}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
   /v1/increments:
     post:
       operationId: getIncrements

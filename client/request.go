@@ -27,6 +27,7 @@ type request struct {
 type response struct {
 	status      int       // 0 if no response arrived.
 	clusterTime time.Time // From api.HeaderTime, or zero.
+	header      http.Header
 	body        []byte
 	retryAfter  time.Duration
 	isUnready   bool // The router answered, but is starting or stopping.
@@ -46,7 +47,17 @@ func (c *Client) call(ctx context.Context, outgoing request, body, result any) (
 			return fmt.Errorf("encode the body of %s %s: %w", outgoing.method, outgoing.path, err)
 		}
 	}
-	var incoming response
+	incoming, err := c.sendWithFailover(ctx, outgoing)
+	if result != nil && len(incoming.body) > 0 {
+		if decodeError := json.Unmarshal(incoming.body, result); decodeError != nil && err == nil {
+			return fmt.Errorf("decode the response to %s %s: %w", outgoing.method, outgoing.path, decodeError)
+		}
+	}
+	return err
+}
+
+// sendWithFailover sends an idempotent request to one router after another until one responds.
+func (c *Client) sendWithFailover(ctx context.Context, outgoing request) (incoming response, err error) {
 	var attempted []*router
 	for target := c.routers.selectRouter(nil); target != nil; target = c.routers.selectRouter(attempted) {
 		attempted = append(attempted, target)
@@ -55,12 +66,7 @@ func (c *Client) call(ctx context.Context, outgoing request, body, result any) (
 			break
 		}
 	}
-	if result != nil && len(incoming.body) > 0 {
-		if decodeError := json.Unmarshal(incoming.body, result); decodeError != nil && err == nil {
-			return fmt.Errorf("decode the response to %s %s: %w", outgoing.method, outgoing.path, decodeError)
-		}
-	}
-	return err
+	return incoming, err
 }
 
 // send makes one attempt and records whether the router was available.
@@ -110,7 +116,7 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 	if err != nil {
 		return response{}, err
 	}
-	incoming := response{status: httpResponse.StatusCode, body: body, isUnready: httpResponse.Header.Get(api.HeaderReady) == "false"}
+	incoming := response{status: httpResponse.StatusCode, header: httpResponse.Header, body: body, isUnready: httpResponse.Header.Get(api.HeaderReady) == "false"}
 	if unixMilli, err := strconv.ParseInt(httpResponse.Header.Get(api.HeaderTime), 10, 64); err == nil {
 		incoming.clusterTime = time.UnixMilli(unixMilli)
 	}

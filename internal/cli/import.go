@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"runtime"
 	"strings"
-	"sync"
 	"time"
 	_ "time/tzdata" // --time-zone must work on hosts without a time zone database.
 	"unicode/utf8"
@@ -16,7 +14,6 @@ import (
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/cli/display"
 	"github.com/feeddb/feeddb/internal/cli/importer"
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 )
 
@@ -100,7 +97,7 @@ func (f *importFlags) resolveOptions() (err error) {
 }
 
 func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, options *importFlags, output *outputFlags) error {
-	progress := newImportProgress(command.ErrOrStderr(), input)
+	progress := newByteProgress(command.ErrOrStderr(), "Importing", getFileSize(input))
 	options.OnSkippedColumn = func(column string) {
 		progress.printLine("Skipped column %.80q: it matches no field of %s.", column, options.Collection)
 	}
@@ -153,42 +150,4 @@ func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, 
 		return errors.New(strings.Join(problems, "; "))
 	}
 	return err
-}
-
-// importProgress shows the bytes read on a terminal, and prints messages above the bar.
-type importProgress struct {
-	mutex  sync.Mutex // Keeps the bar from being redrawn between clearing it and printing a line.
-	output io.Writer
-	bar    *progressbar.ProgressBar
-}
-
-func newImportProgress(output io.Writer, input io.Reader) *importProgress {
-	size := int64(-1) // Unknown.
-	if file, isFile := input.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-			size = info.Size()
-		}
-	}
-	barOutput := io.Discard
-	if display.IsTerminal(output) {
-		barOutput = output
-	}
-	return &importProgress{output: output, bar: progressbar.NewOptions64(size,
-		progressbar.OptionSetWriter(barOutput), progressbar.OptionSetDescription("Importing"), progressbar.OptionShowBytes(true),
-		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())}
-}
-
-// Write counts bytes. An error of the bar, as for a file that grows, does not concern the import.
-func (p *importProgress) Write(data []byte) (int, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.bar.Add(len(data))
-	return len(data), nil
-}
-
-func (p *importProgress) printLine(format string, arguments ...any) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.bar.Clear()
-	fmt.Fprintf(p.output, format+"\n", arguments...)
 }

@@ -28,8 +28,12 @@ func addOutputFlags(command *cobra.Command) *outputFlags {
 
 func addAnswerFlags(command *cobra.Command) *outputFlags {
 	output := addOutputFlags(command)
-	command.Flags().BoolVar(&output.allowDegraded, "allow-degraded", false, fmt.Sprintf("exit with 0 instead of %d after a degraded answer", exitCodeDegraded))
+	output.addDegradedFlag(command)
 	return output
+}
+
+func (o *outputFlags) addDegradedFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&o.allowDegraded, "allow-degraded", false, fmt.Sprintf("exit with 0 instead of %d after a degraded answer", exitCodeDegraded))
 }
 
 // printResult writes value as JSON, or calls printText.

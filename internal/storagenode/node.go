@@ -135,6 +135,7 @@ func Open(options Options) (*Node, error) {
 	options.Meta.Subscribe(n.followState)
 	options.Transport.Handle(methodMessage, n.handleMessage)
 	options.Transport.Handle(storageapi.MethodIncrements, n.newIncrementsHandler())
+	options.Transport.Handle(storageapi.MethodExport, n.newExportHandler())
 	options.Transport.Handle(methodFetch, n.handleFetch)
 	options.Transport.Handle(methodSnapshot, n.handleSnapshot)
 	options.Transport.Handle(methodHandoff, n.handleHandoff)

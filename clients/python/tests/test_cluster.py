@@ -1,5 +1,6 @@
 """Tests against the real cluster that python_test.go starts."""
 
+import json
 import os
 import ssl
 import unittest
@@ -53,6 +54,20 @@ class ClusterTest(unittest.TestCase):
         self.client.write([{"collection": self.collection, "id": "v", "increment": {"views": 50}}])
         expected = [{"id": "v", "field": "views", "initial": 100, "increments": 50}]
         self.assertEqual(self.client.get_increments(self.collection, ["v", "absent"]), expected)
+
+    def test_export_yields_whole_lines(self) -> None:
+        viewers = [f"{index:04d}" + "\x01" * 1000 for index in range(1500)]  # Their JSON exceeds a page.
+        self.client.write(
+            {"collection": self.collection, "id": "a", "add": {"viewers": part}}
+            for part in (viewers[:750], viewers[750:])
+        )
+        self.client.write([{"collection": self.collection, "id": "b", "set": {"caption": "\r", "views": 2**63 - 1}}])
+        lines = self.client.export_lines(self.collection, allow_degraded=True)
+        first, second = sorted(map(json.loads, lines), key=lambda entity: entity["id"])
+        self.assertEqual(sorted(first["viewers"]), viewers)
+        self.assertEqual(second, {"id": "b", "caption": "\r", "views": 2**63 - 1, "viewers": []})
+        with self.assertRaisesRegex(feeddb.ApiError, "collection_not_found"):
+            next(self.client.export_lines("absent"))
 
     def test_search_returns_ranked_hits_with_exact_counters(self) -> None:
         created_at = datetime(2024, 3, 25, tzinfo=UTC)

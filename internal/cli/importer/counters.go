@@ -82,3 +82,14 @@ func (j *importJob) checkCounters(batch rowBatch) error {
 	}
 	return nil
 }
+
+func hasCounters(op *api.Op) bool { return len(op.Initial) > 0 }
+
+// convertToTotals returns op with its initial values moved to Set, whose map it reuses.
+func convertToTotals(op api.Op) api.Op {
+	for field, total := range op.Initial {
+		putEntry(&op.Set, field, any(total))
+	}
+	op.Initial = nil
+	return op
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -56,6 +57,15 @@ func (r *row) getID() string {
 		}
 	}
 	return ""
+}
+
+// isIDColumn is binding.isID for a row whose columns are not bound.
+func (r *row) isIDColumn(column, idColumn string, header []string) bool {
+	hasExportID := slices.ContainsFunc(r.cells, func(value cell) bool { return value.column == api.ExportIDKey })
+	if hasExportID && isColumnFor(idColumn, api.ExportIDKey, header) {
+		return column == api.ExportIDKey
+	}
+	return isColumnFor(idColumn, column, header)
 }
 
 // checkSampleIDs refuses a file of which no first row has the id column, or whose long numeric ids all

@@ -79,7 +79,7 @@ func (o *Options) open(input io.Reader) (*source, error) {
 	return file, err
 }
 
-// Import writes each row of input as one op. A repeated import changes nothing.
+// Import writes each row of input as one op, unless it is too large for that. A repeated import changes nothing.
 // An invalid row is refused alone; any other failure ends the import with an error.
 func Import(ctx context.Context, cluster *client.Client, input io.Reader, options Options) (Result, error) {
 	file, err := options.open(input)
@@ -169,22 +169,47 @@ func (j *importJob) writeBatch(batch rowBatch, workers *rowWorkers) error {
 
 func (j *importJob) writeRow(input row) {
 	op, err := j.mapper.convertRow(input)
-	line, id, isCounterOnly := input.line, op.ID, len(op.Set)+len(op.Add) == 0
-	if err == nil && isCounterOnly && len(op.Initial) == 0 {
-		err = errNoValues
-	}
+	makesVisible, isMarkedVisible := len(op.Set)+len(op.Add) > 0, input.isMarkedVisible()
 	if j.options.Counters == CountersTotal {
-		for field, total := range op.Initial {
-			putEntry(&op.Set, field, any(total))
-		}
-		op.Initial = nil
+		op = convertToTotals(op)
+		makesVisible = makesVisible || len(op.Set) > 0
 	}
-	if err == nil {
-		err = j.writer.AddResultFunc(op, func(state api.EntityState, err error) { j.recordWrite(line, id, isCounterOnly, state, err) })
+	line, id, isCounterOnly := input.line, op.ID, !makesVisible && !isMarkedVisible
+	done := func(state api.EntityState, err error) { j.recordWrite(line, id, isCounterOnly, state, err) }
+	switch {
+	case err != nil:
+	case !makesVisible && isMarkedVisible:
+		err = j.writeOps(j.mapper.listVisibilityOps(op), done)
+	case !makesVisible && !hasCounters(&op):
+		err = errNoValues
+	case hasTooManyElements(&op):
+		err = j.writeOps(splitOp(op), done)
+	default:
+		err = j.writer.AddResultFunc(op, done)
+		if err != nil && client.GetCode(err) == api.CodeLimitExceeded {
+			err = j.writeOps(splitOp(op), done)
+		}
 	}
 	if err != nil {
 		j.reportRow(&j.result.RefusedRows, RefusedRow{line, id, err})
 	}
+}
+
+// writeOps queues the ops of one row. Unless it fails, done receives their first error.
+func (j *importJob) writeOps(ops []api.Op, done func(api.EntityState, error)) error {
+	var firstError error // The callbacks of one entity run in order, on one goroutine.
+	for index, op := range ops {
+		err := j.writer.AddResultFunc(op, func(state api.EntityState, err error) {
+			firstError = cmp.Or(firstError, err)
+			if index == len(ops)-1 {
+				done(state, firstError)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (j *importJob) recordWrite(line int, id string, isCounterOnly bool, state api.EntityState, err error) {

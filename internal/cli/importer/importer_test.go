@@ -155,7 +155,7 @@ func TestEachRefusedRowAndSkippedColumnIsNamed(t *testing.T) {
 		"id,caption,notes\nv1,a,b":                                   "skipped notes",
 		"id,Caption,caption\nv1,a,b":                                 "skipped Caption",
 		jsonStart + `{"id": "v2", "caption": "b"`:                    "is not one JSON object",
-		jsonStart + `{"id": "v2", "caption": "b"} {}`:                "follows the object",
+		jsonStart + `{"id": "v2", "caption": "b"} {}`:                "after the top-level value",
 		jsonStart + `{"id": ["v2"], "caption": "b"}`:                 `line 2: column "id"`,
 		jsonStart + `{"id": "v2", "topics": [["a"]]}`:                "expected an array of strings",
 		jsonStart + `{"id": "v2", "rating": 1, "Rating": 2}`:         `both match the field "rating"`,
@@ -181,7 +181,7 @@ func TestUnusableFileGivesAnErrorThatNamesTheCause(t *testing.T) {
 		"PK\x03\x04":                                             "spreadsheet",
 		"id,caption\nforbidden,a":                                "line 2: write videos",
 		"id,caption\nv1,\"" + strings.Repeat("x\n", maxRowBytes): "closing quote",
-		"{" + strings.Repeat(" ", maxRowBytes):                   "line 1: a row exceeds",
+		`{"@error":{"code":"shard_missing"}}`:                    "line 1 ends an incomplete export",
 	} {
 		if record := importText(t, text, Options{}); record.ops != nil || !strings.Contains(fmt.Sprint(record.err), expected) {
 			t.Errorf("%.60q: %+v, expected the error %q", text, *record, expected)
@@ -315,7 +315,7 @@ v2,犬,18,12345,c,5,4.5,false,2999-01-01,01/02/2024,,de`
 		types = append(types, name+":"+proposal.Fields[name].Type)
 	}
 	const expected = "[Title:text View_Count:counter creatorId:keyword expires:timestamp language:keyword live:boolean notes:text " +
-		"published:timestamp rating:number tags:keywords zip:keyword] map[default:{map[View_Count:1] published 24h}] <nil>"
+		"published:timestamp rating:number tags:keywords zip:keyword] map[default:{map[View_Count:1] published 24h <nil>}] <nil>"
 	if actual := fmt.Sprint(types, proposal.RankProfiles, err); actual != expected {
 		t.Errorf("proposal = %s, expected %s", actual, expected)
 	}

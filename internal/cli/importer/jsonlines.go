@@ -6,22 +6,41 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"unsafe"
 
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	// maxJSONLineBytes holds an exported entity of the largest size, with every byte escaped.
+	maxJSONLineBytes = 512 << 20
+	maxJSONDepth     = 10_000
 )
 
 // jsonLinesReader reads one JSON object from each line. Its keys are the columns.
 type jsonLinesReader struct {
-	scanner *bufio.Scanner
-	decoder jsontext.Decoder
-	cells   []cell
-	line    int
+	scanner      *bufio.Scanner
+	maxLineBytes int
+	document     jsontree.Document
+	cells        []cell
+	line         int
 }
 
-func newJSONLinesReader(input io.Reader) *jsonLinesReader {
+func newJSONLinesReader(input io.Reader, maxLineBytes int) *jsonLinesReader {
 	scanner := bufio.NewScanner(input)
-	scanner.Buffer(nil, maxRowBytes)
-	return &jsonLinesReader{scanner: scanner}
+	scanner.Buffer(nil, maxLineBytes)
+	searchedBytes := 0 // Without it, each read of a pipe would search the whole line again.
+	scanner.Split(func(data []byte, isAtEOF bool) (int, []byte, error) {
+		if !isAtEOF && bytes.IndexByte(data[searchedBytes:], '\n') < 0 {
+			searchedBytes = len(data)
+			return 0, nil, nil
+		}
+		searchedBytes = 0
+		return bufio.ScanLines(data, isAtEOF)
+	})
+	return &jsonLinesReader{scanner: scanner, maxLineBytes: maxLineBytes}
 }
 
 func (r *jsonLinesReader) readRow() (row, error) {
@@ -34,11 +53,14 @@ func (r *jsonLinesReader) readRow() (row, error) {
 		if err := r.splitObject(text); err != nil {
 			return row{line: r.line, syntaxError: fmt.Errorf("%.40q is not one JSON object: %w", text, err)}, nil
 		}
+		if len(r.cells) == 1 && r.cells[0].column == api.ExportErrorKey {
+			return row{}, fmt.Errorf("line %d ends an incomplete export, which failed with %.300s", r.line, r.cells[0].text)
+		}
 		return row{line: r.line, cells: r.cells}, nil
 	}
 	switch err := r.scanner.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return row{}, fmt.Errorf("line %d: %w", r.line+1, errRowTooLong)
+		return row{}, fmt.Errorf("line %d: a row exceeds the limit of %d bytes", r.line+1, r.maxLineBytes)
 	case err != nil:
 		return row{}, err
 	default:
@@ -46,41 +68,33 @@ func (r *jsonLinesReader) readRow() (row, error) {
 	}
 }
 
+// splitObject sets r.cells, whose strings share one copy of text.
 func (r *jsonLinesReader) splitObject(text []byte) error {
-	r.cells = r.cells[:0]
-	r.decoder.Reset(bytes.NewBuffer(text))
-	if token, err := r.decoder.ReadToken(); err != nil || token.Kind() != '{' {
+	if text[0] != '{' {
 		return errors.New("it does not start with '{'")
 	}
-	for {
-		name, err := r.decoder.ReadToken()
-		if err != nil {
-			return err
-		}
-		if name.Kind() == '}' {
-			break
-		}
-		column := name.String()
-		value, err := r.decoder.ReadValue()
-		if err != nil {
-			return err
-		}
-		r.cells = append(r.cells, newJSONCell(column, value))
+	object, err := r.document.Parse(bytes.Clone(bytes.TrimSuffix(text, []byte(","))), maxJSONDepth)
+	if err != nil {
+		return err
 	}
-	if rest := text[r.decoder.InputOffset():]; len(rest) > 0 && string(rest) != "," {
-		return fmt.Errorf("%.20q follows the object", rest)
+	r.cells = r.cells[:0]
+	for name, value := range object.Members {
+		r.cells = append(r.cells, newJSONCell(aliasString(name), value))
 	}
 	return nil
 }
 
-func newJSONCell(column string, value jsontext.Value) cell {
+// aliasString requires that text never changes.
+func aliasString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
+
+// newJSONCell aliases the text of value's document.
+func newJSONCell(column string, value jsontree.Value) cell {
 	switch value.Kind() {
-	case 'n':
+	case jsontext.KindNull:
 		return cell{column: column, kind: cellEmpty}
-	case '"':
-		text, _ := jsontext.AppendUnquote(nil, value) // The decoder has validated it.
-		return cell{column: column, text: string(text), kind: cellJSONString}
+	case jsontext.KindString:
+		return cell{column: column, text: aliasString(value.Text()), kind: cellJSONString}
 	default:
-		return cell{column: column, text: string(value), kind: cellJSONValue}
+		return cell{column: column, text: aliasString(value.Raw()), kind: cellJSONValue}
 	}
 }

@@ -8,9 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
-	"github.com/go-json-experiment/json"
+	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -33,8 +34,9 @@ var (
 // parseList accepts an array in the notation of a programming language, or elements between list separators.
 func (f *Format) parseList(input cell) ([]string, error) {
 	if input.kind == cellJSONValue || strings.HasPrefix(input.text, `["`) {
-		var array []jsontext.Value
-		if json.Unmarshal([]byte(input.text), &array) == nil {
+		document := documentPool.Get().(*jsontree.Document)
+		defer documentPool.Put(document)
+		if array, err := document.Parse([]byte(input.text), maxJSONDepth); err == nil && array.Kind() == jsontext.KindBeginArray {
 			return convertJSONArray(array)
 		}
 	}
@@ -81,9 +83,11 @@ func newAmbiguousListError(separator string) error {
 	return fmt.Errorf("%w; pass --list-separator '%s' for a list, or --list-separator '%s' to keep it whole", errAmbiguousList, separator, defaultListSeparator)
 }
 
-func convertJSONArray(array []jsontext.Value) ([]string, error) {
-	elements := make([]string, 0, len(array))
-	for _, value := range array {
+var documentPool = sync.Pool{New: func() any { return new(jsontree.Document) }}
+
+func convertJSONArray(array jsontree.Value) ([]string, error) {
+	elements := make([]string, 0, array.Len())
+	for _, value := range array.Elements {
 		element, err := parseString(newJSONCell("", value))
 		if err != nil || value.Kind() == 'n' {
 			return nil, errInvalidList

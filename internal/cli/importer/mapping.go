@@ -69,8 +69,9 @@ func isColumnFor(name, column string, header []string) bool {
 	return column == name || (normalizeName(column) == normalizeName(name) && !slices.Contains(header, name))
 }
 
-// bindColumns sets the binding of each cell.
+// bindColumns sets the binding of each cell. Beside api.ExportIDKey, a column named like "id" is only a field.
 func (m *columnMapper) bindColumns(cells []cell) (err error) {
+	hasExportID := false
 	for index := range cells {
 		use, isBound := m.bindings[cells[index].column]
 		if !isBound {
@@ -79,7 +80,10 @@ func (m *columnMapper) bindColumns(cells []cell) (err error) {
 				return err
 			}
 		}
-		cells[index].binding = use
+		cells[index].binding, hasExportID = use, hasExportID || cells[index].column == api.ExportIDKey && use.isID
+	}
+	for index := 0; hasExportID && index < len(cells); index++ {
+		cells[index].isID = cells[index].column == api.ExportIDKey
 	}
 	return nil
 }
@@ -88,6 +92,7 @@ func (m *columnMapper) addBinding(column string) (binding, error) {
 	if len(m.bindings) == maxColumns {
 		return binding{}, fmt.Errorf("column %.80q exceeds the limit of %d distinct columns", column, maxColumns)
 	}
+	column = strings.Clone(column) // It is kept, and may be part of a long line.
 	field, err := m.findField(column)
 	if err != nil {
 		return binding{}, err
@@ -95,7 +100,7 @@ func (m *columnMapper) addBinding(column string) (binding, error) {
 	use := binding{field: field, fieldType: m.fields[field].Type, isID: isColumnFor(m.options.IDColumn, column, m.header)}
 	use.isReference = use.fieldType == "keyword" && idNamePattern.MatchString(splitWords(column))
 	m.bindings[column] = use
-	if use == (binding{}) {
+	if use == (binding{}) && column != api.ExportVisibleKey {
 		m.options.OnSkippedColumn(column)
 	}
 	return use, nil
@@ -106,6 +111,9 @@ func (m *columnMapper) findField(column string) (string, error) {
 		if isColumnFor(renamedColumn, column, m.header) {
 			return field, nil
 		}
+	}
+	if column == api.ExportIDKey || column == api.ExportVisibleKey {
+		return "", nil
 	}
 	matches := matchNames(column, m.listFields())
 	if len(matches) > 1 {
@@ -119,23 +127,23 @@ func (m *columnMapper) findField(column string) (string, error) {
 
 // checkColumns verifies that some field has a column, and that no field and no id has two.
 func (m *columnMapper) checkColumns(cells []cell) error {
-	columnByField, idColumn := map[string]string{}, ""
-	for _, input := range cells {
-		use := input.binding
-		if use.isID && idColumn != "" {
+	idColumn, hasField := "", false
+	for index := range cells {
+		input := &cells[index]
+		if input.isID && idColumn != "" {
 			return fmt.Errorf("the columns %q and %q both match the id column", idColumn, input.column)
 		}
-		if other, exists := columnByField[use.field]; exists {
-			return fmt.Errorf("the columns %q and %q both match the field %q", other, input.column, use.field)
-		}
-		if use.isID {
+		if input.isID {
 			idColumn = input.column
 		}
-		if use.field != "" {
-			columnByField[use.field] = input.column
+		for otherIndex := 0; input.field != "" && otherIndex < index; otherIndex++ {
+			if other := &cells[otherIndex]; other.field == input.field {
+				return fmt.Errorf("the columns %q and %q both match the field %q", other.column, input.column, input.field)
+			}
 		}
+		hasField = hasField || input.field != "" || input.column == api.ExportVisibleKey
 	}
-	if len(columnByField) == 0 {
+	if !hasField {
 		return fmt.Errorf("no column matches a field of %q; its fields are %q", m.options.Collection, m.listFields())
 	}
 	return nil

@@ -128,8 +128,11 @@ func profileColumns(input io.Reader, options *Options) (profiles []*columnProfil
 		for _, current := range rows {
 			idError := errEmptyID
 			for _, value := range current.cells {
+				if value.column == api.ExportVisibleKey {
+					continue
+				}
 				profile, isKnown := profileByColumn[value.column]
-				if !isKnown && !isColumnFor(options.IDColumn, value.column, file.header) {
+				if !isKnown && !current.isIDColumn(value.column, options.IDColumn, file.header) {
 					profile = &columnProfile{column: value.column, matchCounts: map[string]int{}}
 					profiles = append(profiles, profile)
 				}

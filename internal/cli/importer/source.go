@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/feeddb/feeddb/api"
 	"golang.org/x/text/encoding/htmlindex"
 	unicodeencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -18,7 +19,7 @@ import (
 
 const (
 	sampleBytes = 256 << 10 // The format and the header are found in this prefix of the file.
-	maxRowBytes = 8 << 20
+	maxRowBytes = 8 << 20   // Of a delimited file.
 	codeFence   = "```"
 )
 
@@ -43,6 +44,16 @@ type row struct {
 	cells []cell
 	// syntaxError is set if the row could not be split into cells. The following rows are unaffected.
 	syntaxError error
+}
+
+// isMarkedVisible reports whether the row is from an export, and its values alone would not make its entity visible.
+func (r *row) isMarkedVisible() bool {
+	for index := range r.cells {
+		if r.cells[index].column == api.ExportVisibleKey {
+			return r.cells[index].text == "true"
+		}
+	}
+	return false
 }
 
 // rowReader streams the rows of a file. A row is valid until the next call. The last error is io.EOF.
@@ -94,7 +105,7 @@ func openSource(input io.Reader, options *Options) (*source, error) {
 	case jsonArrayPattern.Match(content):
 		return nil, errors.New("the file is one JSON array; expected JSON Lines, which jq -c '.[]' converts it to")
 	case jsonLinesPattern.Match(content):
-		return &source{rowReader: newJSONLinesReader(text)}, nil
+		return &source{rowReader: newJSONLinesReader(text, maxJSONLineBytes)}, nil
 	default:
 		return openDelimited(text, sample, options)
 	}

@@ -51,9 +51,13 @@ func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error)
 
 // paceDigests records that a digest has read sizeBytes. Digests run at full speed only on an idle processor.
 func (s *Store) paceDigests(sizeBytes int) {
-	if s.metrics.digestedBytes.Add(uint64(sizeBytes))%digestSliceBytes >= uint64(sizeBytes) {
-		return
+	if s.metrics.digestedBytes.Add(uint64(sizeBytes))%digestSliceBytes < uint64(sizeBytes) {
+		yieldToForeground()
 	}
+}
+
+// yieldToForeground yields the processor, and sleeps if other work needs it.
+func yieldToForeground() {
 	start := time.Now()
 	concurrency.Yield()
 	if time.Since(start) >= minContendedYield {

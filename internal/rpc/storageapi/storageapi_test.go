@@ -40,6 +40,8 @@ func newExampleMessages() []message {
 		&QueryReply{Coverage: coverage, ViewerLists: []query.KeyList{keys}, Hits: hits},
 		&IncrementsRequest{Collection: 1, IDs: [][]byte{[]byte("v1")}},
 		&IncrementsReply{Serving: shard.SetOf(3), Counters: []IncrementedCounter{{Index: 1, Field: 2, Initial: 100, Increments: -50}}},
+		&ExportRequest{Collection: 1, ExcludeStale: true, Position: query.ExportPosition{Shard: 3, ID: []byte("u7"), IsInSet: true, Field: 2, Element: []byte("v1")}},
+		&ExportReply{IsStale: true, Next: query.ExportPosition{Shard: 3, ID: []byte("u7"), Element: []byte("v1")}, Lines: []byte("{}\n")},
 		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
 		&EntityRequest{TimeLeft: 5, Collection: 1, ID: []byte("v1")},
 		&WriteRequest{TimeLeft: time.Second, ReportsHidden: true, IsInRound: true, After: 6, Ops: [][]byte{{1}, {2, 3}}},

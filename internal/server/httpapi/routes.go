@@ -49,6 +49,7 @@ var builtInRoutes = []route{
 	{http.MethodGet, "/v1/collections/{}", nil, security.PermissionRead, wrapBlocking((*Server).handleGetCollection)},
 	{http.MethodPut, "/v1/collections/{}", []string{"if_version"}, security.PermissionAdmin, wrapBlocking((*Server).handlePutCollection)},
 	{http.MethodPost, "/v1/increments", nil, security.PermissionWrite, wrapBlocking((*Server).handleIncrements)},
+	{http.MethodGet, "/v1/collections/{}/export", []string{"cursor", "stale"}, security.PermissionRead, wrapBlocking((*Server).handleExport)},
 	{http.MethodGet, "/v1/shards", []string{"digest"}, security.PermissionRead, wrapBlocking((*Server).handleShards)},
 	{http.MethodGet, "/v1/status", nil, security.PermissionRead, wrapBlocking((*Server).handleStatus)},
 	{http.MethodGet, "/healthz", nil, security.PermissionNone, (*Server).handleHealth},

@@ -53,6 +53,7 @@ type Server struct {
 	isDraining   atomic.Bool
 	bodyBudget   bodyBudget
 	valueLimiter valueLimiter
+	exportCount  atomic.Int32 // Of the responses in progress.
 	// serving is done from the start of Shutdown.
 	serving     context.Context
 	stopServing context.CancelFunc

@@ -19,6 +19,7 @@ from ._batch import (
     store_op_ids,
 )
 from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
+from ._export import ExportPage, iterate_lines
 from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
 from ._requests import Op, Query, Schema, encode_json
 from ._transport import PROBE_PATH, Response, Sender, Transport
@@ -27,6 +28,7 @@ DEFAULT_LIMIT = 20
 DEFAULT_DEADLINE_MS = 50
 INITIAL_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
+EXPORT_RETRY_INTERVAL_S = 0.25
 
 
 class Client:
@@ -127,6 +129,15 @@ class Client:
         body = encode_json({"collection": collection, "ids": list(entity_ids)})
         return cast(list[dict[str, Any]], self._call_router("POST", "/v1/increments", body)["counters"])
 
+    def export_lines(self, collection: str, *, allow_degraded: bool = False) -> Iterator[bytes]:
+        """Yield a line of JSON, with its newline, for each visible entity. feeddb import reads such lines.
+
+        Each entity that exists throughout appears once. Once it has begun, the export outlasts failures that are
+        shorter than retry_timeout_s. A missing shard raises ApiError, and a stale one raises DegradedError
+        unless allow_degraded is true.
+        """
+        return iterate_lines(lambda cursor: self._read_export_page(collection, cursor), allow_degraded)
+
     def write(self, ops: Iterable[Op]) -> WriteResult:
         """Apply ops after every write that this client has completed. Ops on one entity take effect in order.
 
@@ -161,6 +172,19 @@ class Client:
     def observe_token(self, token: str) -> None:
         """Order this client's future writes after the writes that another client's after_token covers."""
         self._order.observe_token(token)
+
+    def _read_export_page(self, collection: str, cursor: str) -> ExportPage:
+        path = f"{_get_collection_path(collection)}/export?stale=include&cursor={quote(cursor, safe='')}"
+        deadline = time.monotonic() + self._retry_timeout_s
+        while True:
+            response = self._transport.send_with_failover("GET", path, None, self._request_timeout_s)
+            if response.export_page:
+                return response.export_page
+            error = response.error or TransportError(f"GET {path}: the response is not a page of an export", True)
+            is_retryable = isinstance(error, TransportError) or response.retry_after_s > 0
+            if not cursor or not is_retryable or time.monotonic() > deadline:
+                raise error
+            time.sleep(EXPORT_RETRY_INTERVAL_S)
 
     def _finish_write(self, pending_ops: list[PendingOp]) -> None:
         unacknowledged_ops = [pending for pending in pending_ops if not pending.is_acknowledged]

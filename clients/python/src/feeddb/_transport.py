@@ -13,6 +13,7 @@ from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import ApiError, TransportError
+from ._export import ExportPage, parse_export_page
 
 PROBE_INTERVAL_S = 1.0  # Between two requests for an unavailable router's /readyz, and their timeout.
 PROBE_PATH = "/readyz"
@@ -29,6 +30,7 @@ class Response:
     is_unready: bool = False  # The router answered, but is starting or stopping.
     status: int = 0  # 0 if no response arrived.
     cluster_time_ms: int = 0  # From the header Feeddb-Time, or 0.
+    export_page: ExportPage | None = None
 
     def is_router_failure(self) -> bool:
         """Report whether another router could do better. Repeating a request after overload would add to it."""
@@ -81,6 +83,8 @@ def _is_closed(connection: http.client.HTTPConnection) -> bool:
 def _read_response(response: http.client.HTTPResponse) -> Response:
     text = response.read()
     is_unready = response.getheader("Feeddb-Ready") == "false"
+    if export_page := parse_export_page(response, text):
+        return Response({}, is_unready=is_unready, status=response.status, export_page=export_page)
     try:
         body, cluster_time_ms = json.loads(text), int(response.getheader("Feeddb-Time", "0"))
         if response.status == http.HTTPStatus.OK:
