@@ -379,6 +379,16 @@ components:
         default_rank_profile:
           description: The profile of queries that name none. If it is absent, the previous default or only profile stays the default.
           type: string
+        retention: {$ref: "#/components/schemas/Retention"}
+    Retention:
+      description: Hides, and later frees, the entities whose field is absent or older than max_age. Required if the collection has one. The cutoff never moves back.
+      type: object
+      additionalProperties: false
+      required: [field, max_age]
+      properties:
+        field: {type: string, description: A timestamp field. It cannot be changed later.}
+        max_age: {type: string, example: 720h}
+        min_cutoff: {type: string, format: date-time, writeOnly: true, description: Raises the cutoff to a time in the past.}
     Field:
       type: object
       additionalProperties: false
