@@ -12,7 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 )
 
-func TestPythonClient(t *testing.T) {
+func requirePython(t *testing.T) {
 	if err := exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 11))").Run(); err != nil {
 		if os.Getenv("CI") == "" {
 			t.Skipf("python3 is absent or older than 3.11: %v", err)
@@ -23,6 +23,28 @@ func TestPythonClient(t *testing.T) {
 	if err := filepath.WalkDir(".", func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestClientInstallsInANewVirtualEnvironmentWithoutAnIndex(t *testing.T) {
+	requirePython(t)
+	environment := t.TempDir()
+	python := filepath.Join(environment, "bin", "python")
+	for _, arguments := range [][]string{
+		{"python3", "-m", "venv", environment},
+		{python, "-m", "pip", "install", "--no-index", "--disable-pip-version-check", "."},
+		{python, "-I", "-c", "import feeddb, importlib.resources as r; assert feeddb.Client and (r.files(feeddb) / 'py.typed').is_file()"},
+	} {
+		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
+		if err != nil && arguments[0] != python && os.Getenv("CI") == "" {
+			t.Skipf("python3 cannot create a virtual environment: %s", output)
+		} else if err != nil {
+			t.Fatalf("%q: %v\n%s", arguments, err, output)
+		}
+	}
+}
+
+func TestPythonClient(t *testing.T) {
+	requirePython(t)
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none", TLS: true})
 	options := cluster.GetClientOptions("a")
 	command := exec.CommandContext(t.Context(), "python3", "-B", "-W", "error", "-m", "unittest", "discover", "--start-directory", "tests")
