@@ -95,7 +95,6 @@ or leak. Twelve concurrent packages passed under the race detector at 23c1fc3.
 
 Left as it is:
 
-- The store uses a compaction scheduler that Pebble exports for tests, to avoid a wakeup every 100 ms. Check it when upgrading Pebble.
 - A dead node that has not been drained suspends reclamation without a bound. An alert reports it.
 - `eventloop` and `bench/taskloop` were both coroutine loops, until 5880004 merged them.
 

@@ -54,6 +54,9 @@ at 1.06%. While 768 nodes started, 32 dials of control connections timed out and
   of any router without traffic. Three routing tests then failed, because new routers and those with an open breaker reacted late.
   A router is now idle only after 10 s with no request and no failure.
 
+Pebble's ten wakeups a second have since returned. Avoiding them needed a scheduler that Pebble exports only for its tests, and that starts
+a second compaction later than the default does. At 70 to 85 us a wakeup they cost an estimated 0.08% of a core, which does not justify that.
+
 Skipping idle replicas within a tick was not built: it would save 0.13% of a core.
 
 ## The leader

@@ -64,9 +64,6 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 	}
 	// Row blocks are quicker to write than columnar ones, and the store mostly writes.
 	config.Experimental.EnableColumnarBlocks = func() bool { return false }
-	// The default scheduler also wakes every 100 ms, to see whether more compactions may run at once.
-	// This one finds that out when a compaction or a memtable flush finishes.
-	config.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	config.EnsureDefaults()
 	return config
 }
