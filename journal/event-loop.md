@@ -66,7 +66,7 @@ shorter period and time slice, and pushes every 2.5 ms instead of 4, which toget
 
 | Change | Result | Kept |
 |---|---|---|
-| A scanner for usual JSON, with `jsontext` for the rest | Parsing a feed 3.0 to 2.2 us, 100 increments 53 to 39 us (medians of three, warm) | Yes |
+| A scanner for usual JSON, with `jsontext` for the rest | Parsing a feed 3.0 to 2.2 us, 100 increments 53 to 39 us (medians of three, warm) | Until 93a9ce1. It saved 1.5 us of the 800 us of server CPU for a query and its five ops, for 160 lines and a second definition of valid JSON |
 | Go heap on huge pages | Routers 7% less CPU, paired; 9 MB more memory a node | Until 8ba1bb8: [their faults made answers late](late-answers.md#causes) |
 | Routers on their own third of the cores | On a host that withheld 3 to 4 cores, at 45,000 queries/s: 100% good instead of 96% | Yes |
 | GOMAXPROCS 2 for routers instead of 3; 4 for storage nodes instead of 6 | About 6% and 3% less CPU, paired | Yes |
@@ -74,12 +74,27 @@ shorter period and time slice, and pushes every 2.5 ms instead of 4, which toget
 | GOMAXPROCS 1 on two cores | The highest passing rate rose from 469 to 938 queries/s (one search each, all nodes) | For storage nodes |
 | Pinning each process | 16% less CPU, but a worse tail: a burst cannot borrow a core | No |
 | A 0.3 ms time slice | Slowest answer 75 ms instead of 127 to 156 in one overloaded phase; no difference in longer ones | Yes, on weak evidence |
-| 128 MiB of ballast in routers | Not timed by itself. `GOGC=400` had lowered p99 from 13.2 to 11.6 ms | Yes |
+| 128 MiB of ballast in routers | [Timed below](#the-ballast). `GOGC=400` had lowered p99 from 13.2 to 11.6 ms | Yes |
 | Running each stage for a whole batch before the next, for the instruction cache | 2 to 7% less router CPU at 1 ms, 15% more at 2 ms: noise | No |
 | Profile-guided optimization, from a two-core profile | No difference for routers, paired | No |
 | A long timer slack for the runtime's monitor thread only | No difference | No |
 
 Pacing each connection ([transport.md](transport.md)) became redundant, and 2bdccf8 removed it.
+
+## The ballast
+
+A router's live heap is a few MiB, and it allocates about 9 KB for a query and its five ops. In each of three regions, one router with the ballast
+and one without took turns at 2,000 feeds and 10,000 increments, one request at a time, on a busy 2-core machine:
+
+| Three pairs | With the ballast | Without |
+|---|---|---|
+| Router CPU for a query and its ops | 335, 389, 527 us | 342, 386, 509 us |
+| Garbage collections | 0, 0, 0 | 3, 5, 3 |
+| Their stop-the-world pauses, in all | 0 | 3, 13, 8 ms |
+| Resident memory at the end | 57, 57, 56 MiB | 48, 47, 48 MiB |
+
+The ballast saves no measurable CPU. It stays for the tail: without it a router at 4,000 queries/s would collect about seven times a second,
+and with it, by the allocation rate, every four seconds. Garbage then takes up to 128 MiB more. The effect on p99 could not be measured on that machine.
 
 ## A bug
 

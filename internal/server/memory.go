@@ -16,7 +16,7 @@ import (
 
 const (
 	// routerBallastBytes is allocated and never touched, so it is not resident. It makes garbage collections
-	// rare: a router's heap is small, but each collection scans a stack for every connection.
+	// rare: a router's heap is so small that one would run every few hundred queries.
 	routerBallastBytes = 128 << 20
 	// ballastBlockBytes bounds what the runtime clears: all of a block that overlaps memory used before.
 	ballastBlockBytes = 1 << 20

@@ -28,19 +28,17 @@ type Document struct {
 	input   bytes.Buffer
 	decoder jsontext.Decoder
 
-	mayHaveEscapes bool
+	hasEscapes bool
 }
 
 // Parse validates text, which must be shorter than 4 GiB, and returns its top-level value.
 // It skips a byte order mark, and refuses duplicate keys and invalid UTF-8.
 // Values alias text and are valid until the next call.
 func (d *Document) Parse(text []byte, maxDepth int) (Value, error) {
-	d.text, d.nodes = bytes.TrimPrefix(text, []byte("\ufeff")), d.nodes[:0]
-	d.mayHaveEscapes = !d.scanText(maxDepth)
-	if d.mayHaveEscapes {
-		if err := d.tokenizeText(maxDepth); err != nil {
-			return Value{}, err
-		}
+	d.text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	d.hasEscapes = bytes.IndexByte(d.text, '\\') >= 0
+	if err := d.tokenizeText(maxDepth); err != nil {
+		return Value{}, err
 	}
 	return Value{document: d}, nil
 }

@@ -37,7 +37,7 @@ func (v Value) IsPresent() bool { return v.Kind() != jsontext.KindNull }
 // Text returns the content of a string. It allocates only if the string has an escape sequence.
 func (v Value) Text() []byte {
 	raw := v.Raw()
-	if !v.document.mayHaveEscapes || bytes.IndexByte(raw, '\\') < 0 {
+	if !v.document.hasEscapes || bytes.IndexByte(raw, '\\') < 0 {
 		return raw[1 : len(raw)-1 : len(raw)-1]
 	}
 	text, _ := jsontext.AppendUnquote(nil, raw) // Parse validated the string.
