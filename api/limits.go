@@ -26,12 +26,14 @@ const (
 	MaxEntityBytes    = 16 << 20 // The keyword, keywords, text and json values of one entity together.
 	MaxEntitySetBytes = 64 << 20 // The sets of one entity together, as they are stored.
 
-	MaxLimit          = 1000
-	MaxDeadline       = 60 * time.Second
-	MaxListValues     = 50_000 // Values in all lists of one query together.
-	MaxConditions     = 1000   // Sources, and also filters, of one query.
-	MaxQueryTextBytes = 4096
-	MaxCursorHits     = 20_000   // A cursor that covers this many hits has no next page.
-	MaxAnswerBytes    = 32 << 20 // Of the hits of one query.
-	MaxBoost          = 1e15     // In magnitude.
+	MaxLimit           = 1000
+	MaxDeadline        = 60 * time.Second
+	MaxListValues      = 50_000 // Values in all lists of one query together.
+	MaxConditions      = 1000   // Sources, and also filters, of one query.
+	MaxQueryTextBytes  = 4096
+	MaxSourceTextBytes = 64 << 10 // The texts of all sources of one query together.
+	MaxSourceNameBytes = 256
+	MaxCursorHits      = 20_000   // A cursor that covers this many hits has no next page.
+	MaxAnswerBytes     = 32 << 20 // Of the hits of one query.
+	MaxBoost           = 1e15     // In magnitude.
 )

@@ -32,6 +32,18 @@ const (
 	StaleExclude = "exclude" // Stale shards contribute nothing and are listed as missing.
 )
 
+// The values of QueryRequest.BoostMode.
+const (
+	BoostModeMax = "max" // A hit's score includes the highest Boost among the sources that it matches.
+	BoostModeSum = "sum" // It includes the sum of those boosts.
+)
+
+// Diversity lets at most MaxHits hits of a page share a value of the keyword field Field. An absent value is not limited.
+type Diversity struct {
+	Field   string `json:"field"`
+	MaxHits int    `json:"max_hits"`
+}
+
 // Viewer names the entity whose sets InViewer, NotInViewer and ViewerFields refer to.
 type Viewer struct {
 	Collection string `json:"collection"`
@@ -42,7 +54,7 @@ type Viewer struct {
 }
 
 // Source selects candidates. One without Field matches everything.
-// A hit's score includes the highest Boost among the sources that it matches.
+// A hit belongs to its matching source with the highest Boost, or to the first of equals.
 type Source struct {
 	Field    string  `json:"field,omitzero"`
 	In       []any   `json:"in,omitzero"`

@@ -101,6 +101,9 @@ func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, has
 	a.rankedPlan = a.query.Plan
 	a.rankedPlan.Profile = *profile
 	a.plan, a.queryID = a.rankedPlan.AppendTo(a.plan[:0]), rand.Uint64()
+	if a.rankedPlan.Caps.IsSet() {
+		read.Caps = &a.rankedPlan.Caps
+	}
 	a.attachTopTier(read)
 	return a.run(read, hasAlternative)
 }

@@ -45,6 +45,9 @@ func (r *Router) runRelay(call *transport.Request) error {
 		IsUniform: !query.Plan.HasIDs, IsRelayed: true, Start: call.Received, Timeout: lookup.TimeLeft,
 		HasViewer: true, ViewerRequired: true, ViewerShard: shard.ForEntity(lookup.Viewer.ID, shardCount),
 	}
+	if caps := &query.Plan.Caps; caps.IsSet() {
+		read.Limit = caps.PageLimit()
+	}
 	if read.Limit == 0 || len(lookup.Viewer.ID) == 0 || !read.Shards.Contains(read.ViewerShard) {
 		return errInvalidRelay
 	}
@@ -74,9 +77,7 @@ func (a *Answer) encodeRelayReply(read *routing.Read) []byte {
 		Coverage:    stream.Coverage{Serving: read.Shards.Subtract(a.Missing), Stale: a.Stale, MaxLag: a.MaxLag},
 		ViewerLists: a.gather.ViewerLists(), IsViewerUnknown: !a.IsViewerFound, ExecutionTime: time.Since(read.Start),
 	}
-	for _, hit := range a.Hits {
-		reply.Hits.Append(hit)
-	}
+	a.gather.EncodeHits(&reply.Hits)
 	a.encoded = reply.AppendTo(a.encoded[:0])
 	return a.encoded
 }

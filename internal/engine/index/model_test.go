@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -80,43 +81,81 @@ func (m *model) isCandidate(plan *query.Plan, scope *query.Scope, id string, val
 		!slices.ContainsFunc(strings.Fields(string(plan.Text)), func(word string) bool { return !containsWord(values, word) })
 }
 
-// computeScore returns -Inf if no source matches.
-func (m *model) computeScore(plan *query.Plan, scope *query.Scope, values []schema.Value) float64 {
-	boost := math.Inf(-1)
+// findSource returns the source that an entity belongs to, and its boost. That is -Inf if no source matches.
+func (m *model) findSource(plan *query.Plan, scope *query.Scope, values []schema.Value) (source *query.Source, boost float64) {
 	if len(plan.Sources) == 0 {
-		boost = 0
+		return new(query.Source), 0
 	}
-	for _, source := range plan.Sources {
-		if m.matchesCondition(&source.Condition, scope, values) {
-			boost = max(boost, source.Boost)
+	var matched []*query.Source
+	for index := range plan.Sources {
+		source := &plan.Sources[index]
+		lacksWord := func(word string) bool { return !containsWord([]schema.Value{m.getValue(values, source.Field)}, word) }
+		if source.Operator == query.OperatorText && !slices.ContainsFunc(strings.Fields(string(source.Text)), lacksWord) ||
+			source.Operator != query.OperatorText && m.matchesCondition(&source.Condition, scope, values) {
+			matched = append(matched, source)
 		}
 	}
-	return m.computeBaseScore(&plan.Profile, values) + boost
+	if len(matched) == 0 {
+		return nil, math.Inf(-1)
+	}
+	slices.SortStableFunc(matched, func(a, b *query.Source) int { return cmp.Compare(b.Boost, a.Boost) })
+	for index, added := range matched {
+		if index == 0 || plan.SumsBoosts {
+			boost += added.Boost
+		}
+	}
+	return matched[0], boost
 }
 
-// search returns the JSON of each hit.
-func (m *model) search(plan *query.Plan, scope *query.Scope) (rendered []string) {
-	var hits []query.Hit
+// match is a hit without its JSON, which render returns.
+type match struct {
+	query.Hit
+	tag    query.HitTag
+	render func() string
+}
+
+// listMatches returns all matches in order.
+func (m *model) listMatches(plan *query.Plan, scope *query.Scope) (matches []match) {
 	for id, values := range m.entities {
 		if !m.isCandidate(plan, scope, id, values) {
 			continue
 		}
-		hit := query.Hit{ID: []byte(id), Score: m.computeScore(plan, scope, values)}
-		if !math.IsInf(hit.Score, -1) && (!scope.HasMinScore || hit.Score >= scope.MinScore) &&
-			(plan.PageAfter == nil || hit.Compare(&query.Hit{Score: plan.PageAfter.Score, ID: plan.PageAfter.ID}) > 0) {
-			hits = append(hits, hit)
+		source, boost := m.findSource(plan, scope, values)
+		hit := query.Hit{ID: []byte(id), Score: m.computeBaseScore(&plan.Profile, values) + boost}
+		if source == nil || (scope.HasMinScore && hit.Score < scope.MinScore) ||
+			(plan.PageAfter != nil && hit.Compare(&query.Hit{Score: plan.PageAfter.Score, ID: plan.PageAfter.ID}) <= 0) {
+			continue
+		}
+		tag := query.HitTag{Group: uint16(source.Group)}
+		if value := m.getValue(values, plan.Caps.ValueField); plan.Caps.ValueHits > 0 && !value.IsAbsent() {
+			tag.ValueKey = m.computeKey(value.Bytes())
+		}
+		matches = append(matches, match{hit, tag, func() string { return m.renderHit(plan, hit, source) }})
+	}
+	slices.SortFunc(matches, func(a, b match) int { return a.Compare(&b.Hit) })
+	return matches
+}
+
+func (m *model) renderHit(plan *query.Plan, hit query.Hit, source *query.Source) string {
+	var members [][]byte
+	for _, field := range plan.Fields {
+		if value := m.getValue(m.entities[string(hit.ID)], field); !value.IsAbsent() {
+			members = append(members, m.fields[field].AppendValueJSON(fmt.Appendf(nil, "%q:", m.fields[field].Name), value, plan.DecayTime))
 		}
 	}
-	slices.SortFunc(hits, func(a, b query.Hit) int { return a.Compare(&b) })
-	for _, hit := range hits[:min(len(hits), scope.Limit)] {
-		var members [][]byte
-		for _, field := range plan.Fields {
-			if value := m.getValue(m.entities[string(hit.ID)], field); !value.IsAbsent() {
-				members = append(members, m.fields[field].AppendValueJSON(fmt.Appendf(nil, "%q:", m.fields[field].Name), value, plan.DecayTime))
-			}
-		}
-		rendered = append(rendered, fmt.Sprintf(`{"id":%s,"shard":%d,"score":%s,"fields":{%s}}`, schema.AppendJSONString(nil, hit.ID),
-			shard.ForEntity(hit.ID, m.shardCount), schema.AppendJSONNumber(nil, hit.Score), bytes.Join(members, []byte(","))))
+	var name []byte
+	if len(source.Name) > 0 {
+		name = schema.AppendJSONString([]byte(`,"source":`), source.Name)
+	}
+	return fmt.Sprintf(`{"id":%s,"shard":%d,"score":%s,"fields":{%s}%s}`, schema.AppendJSONString(nil, hit.ID),
+		shard.ForEntity(hit.ID, m.shardCount), schema.AppendJSONNumber(nil, hit.Score), bytes.Join(members, []byte(",")), name)
+}
+
+// search returns the JSON of each hit of a plan without caps.
+func (m *model) search(plan *query.Plan, scope *query.Scope) (rendered []string) {
+	matches := m.listMatches(plan, scope)
+	for _, hit := range matches[:min(len(matches), scope.Limit)] {
+		rendered = append(rendered, hit.render())
 	}
 	return rendered
 }

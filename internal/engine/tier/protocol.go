@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -87,6 +88,9 @@ type ruleBound struct {
 	ruleID    uint64
 	sizeBytes int // Of the definition that the bound results from.
 	bound
+	// valueCounts is a prefix of the query.ValueCounts of the node's entities, and zeros follow it.
+	// It is empty if they are unknown, and for a rule that is not general.
+	valueCounts string
 }
 
 // A change is its kind, a collection and an id, followed by the values of its kind.
@@ -103,7 +107,7 @@ func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendBool(buffer, u.hasBounds), len(u.bounds))
 	for _, rule := range u.bounds {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, rule.ruleID), rule.sizeBytes)
-		buffer = codec.AppendBytes(codec.AppendFloat64(buffer, rule.score), rule.id)
+		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendFloat64(buffer, rule.score), rule.id), rule.valueCounts)
 	}
 	return codec.AppendBytes(codec.AppendBytes(buffer, u.changes), u.evictions)
 }
@@ -116,7 +120,9 @@ func decodeUpdate(data []byte) (update, error) {
 	u.stale, u.staleLag = shard.ReadSet(reader), time.Duration(reader.Varint())
 	u.hasBounds = reader.Bool()
 	for range reader.Bounded(maxRules) {
-		u.bounds = append(u.bounds, ruleBound{reader.Uvarint(), reader.Bounded(maxRuleSize), bound{reader.Float64(), reader.Text()}})
+		u.bounds = append(u.bounds, ruleBound{
+			reader.Uvarint(), reader.Bounded(maxRuleSize), bound{reader.Float64(), reader.Text()}, string(reader.Raw(reader.Bounded(schema.MaxFields))),
+		})
 	}
 	u.changes, u.evictions = reader.Bytes(), reader.Bytes()
 	return u, reader.Finish()

@@ -45,6 +45,7 @@ type Search struct {
 
 	terms        []uint64
 	matchedRules []indexedRule
+	boostBounds  query.BoostBounds // Of the tails, if hasBoostBounds is true.
 }
 
 // Begin prepares a query without ids. It returns the shards for which a search is worthwhile.
@@ -101,6 +102,9 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 			break
 		}
 		if s.view.generation == s.copy.generation.Load() {
+			if s.hasBoostBounds() {
+				s.boostBounds.Compute(s.plan, &s.scope, s.view.getValueCounts(s.trie.values[0]))
+			}
 			return s.hits, coverage
 		}
 	}
@@ -116,29 +120,44 @@ func (s *Search) yieldOrStop() {
 	}
 }
 
-// FindUnproven returns those of shards whose tail may hold a hit that precedes last, which is nil for a short page.
+// FindUnproven returns those of shards whose tail may hold a hit of group that precedes last, which is nil for a short page.
 // shards must be among those of the last SearchShards.
-func (s *Search) FindUnproven(shards shard.Set, last *query.Hit) (unproven shard.Set) {
-	maxBoost := s.findMaxBoost()
+func (s *Search) FindUnproven(shards shard.Set, group int, last *query.Hit) (unproven shard.Set) {
+	maxBoost := s.findMaxBoost(group)
 	shards = s.restrictByFilters(shards, last, maxBoost)
 	if len(s.plan.Sources) == 0 {
 		return shards
 	}
 	for index := 0; index < len(s.plan.Sources) && unproven != shards; index++ {
-		source := &s.plan.Sources[index]
-		remaining := s.restrictByFilters(shards.Subtract(unproven), last, source.Boost)
-		unproven = unproven.Union(s.restrictByCondition(remaining, &source.Condition, last, source.Boost))
+		if boost := s.getMaxBoost(index, group); !math.IsInf(boost, -1) {
+			remaining := s.restrictByFilters(shards.Subtract(unproven), last, boost)
+			unproven = unproven.Union(s.restrictByCondition(remaining, &s.plan.Sources[index].Condition, last, boost))
+		}
 	}
 	return unproven
 }
 
-func (s *Search) findMaxBoost() float64 {
+// getMaxBoost returns the highest boost of a tail entity of group that belongs to the source at index, or -Inf if there is none.
+func (s *Search) getMaxBoost(index, group int) float64 {
+	switch source := &s.plan.Sources[index]; {
+	case source.Group != group:
+		return math.Inf(-1)
+	case s.hasBoostBounds():
+		return s.boostBounds.BySource[index]
+	default:
+		return source.Boost
+	}
+}
+
+func (s *Search) hasBoostBounds() bool { return s.plan.SumsBoosts || s.plan.Caps.IsSet() }
+
+func (s *Search) findMaxBoost(group int) float64 {
 	if len(s.plan.Sources) == 0 {
 		return 0
 	}
 	maxBoost := math.Inf(-1)
 	for index := range s.plan.Sources {
-		maxBoost = max(maxBoost, s.plan.Sources[index].Boost)
+		maxBoost = max(maxBoost, s.getMaxBoost(index, group))
 	}
 	return maxBoost
 }

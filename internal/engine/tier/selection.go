@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -55,7 +57,8 @@ type selection struct {
 	hasNewRules bool
 	// withdrawsShards is set if the copy must not serve from the start of the latest update until it has applied the next.
 	withdrawsShards   bool
-	shardRemovalCount uint64 // Of the index, after the latest update.
+	shardRemovalCount uint64             // Of the index, after the latest update.
+	valueCounts       *query.ValueCounts // Likewise. Nil until the node knows the collection.
 
 	// A sweep evicts the members that no rule needs any more.
 	needsSweep bool
@@ -94,6 +97,9 @@ func (s *selection) extendUpdate(loadBytes int, now time.Time) error {
 		}
 		s.advanceLoad(loadBytes, now)
 		s.advanceSweep(now)
+		if counts := store.LoadValueCounts(); counts != s.valueCounts {
+			s.valueCounts, s.update.hasBounds = counts, true
+		}
 	})
 	if s.taken.HasOverflowed {
 		return errOverflow
@@ -103,6 +109,14 @@ func (s *selection) extendUpdate(loadBytes int, now time.Time) error {
 	s.withdrawsShards = s.withdrawsShards || s.isBehind() || removalCount != s.shardRemovalCount
 	s.shardRemovalCount = removalCount
 	return err
+}
+
+// encodeValueCounts returns the ruleBound.valueCounts of rule.
+func (s *selection) encodeValueCounts(rule *nodeRule) string {
+	if s.valueCounts == nil || len(rule.plan.Filters) > 0 || len(rule.plan.Text) > 0 {
+		return ""
+	}
+	return string(s.valueCounts[:max(len(bytes.TrimRight(s.valueCounts[:], "\x00")), 1)])
 }
 
 func (s *selection) appendChanges() {

@@ -139,7 +139,7 @@ func (s *subscription) buildUpdate(now time.Time) error {
 	}
 	for index := 0; index < len(s.selections) && u.hasBounds; index++ {
 		for _, rule := range s.selections[index].rules {
-			u.bounds = append(u.bounds, ruleBound{rule.id, rule.loadedBytes, rule.bound})
+			u.bounds = append(u.bounds, ruleBound{rule.id, rule.loadedBytes, rule.bound, s.selections[index].encodeValueCounts(rule)})
 		}
 	}
 	u.catalogVersion = s.publisher.Source.Catalog().Version

@@ -1,9 +1,11 @@
 package tier
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -47,7 +49,8 @@ type view struct {
 	currentLag        time.Duration   // The MaxLag of the shards that are not stale.
 	tails             []tail
 	tries             map[profileKey]*termTrie[indexedRule]
-	highestBounds     []atomic.Pointer[bound] // Over all tails, by indexedRule.index. Each is computed on first use.
+	highestBounds     []atomic.Pointer[bound]             // Over all tails, by indexedRule.index. Each is computed on first use.
+	valueCounts       []atomic.Pointer[query.ValueCounts] // Likewise.
 }
 
 func (c *Copy) getView(now time.Time) *view {
@@ -59,6 +62,7 @@ func (c *Copy) getView(now time.Time) *view {
 	v := &view{
 		generation: c.generation.Load(), createdAt: now, expiry: now.Add(maxViewAge), tails: make([]tail, 0, len(c.followers)),
 		tries: c.tries, highestBounds: make([]atomic.Pointer[bound], len(c.rules)),
+		valueCounts: make([]atomic.Pointer[query.ValueCounts], len(c.rules)),
 	}
 	for _, follower := range c.followers {
 		s := &follower.published
@@ -84,5 +88,24 @@ func (v *view) getHighestBound(rule indexedRule) bound {
 		highest = selectHigher(highest, v.tails[index].getBound(rule.id))
 	}
 	v.highestBounds[rule.index].Store(&highest)
+	return highest
+}
+
+// getValueCounts returns the counts that hold for all tails of a general rule.
+func (v *view) getValueCounts(general indexedRule) *query.ValueCounts {
+	if known := v.valueCounts[general.index].Load(); known != nil {
+		return known
+	}
+	highest := new(query.ValueCounts)
+	for index := range v.tails {
+		loaded := v.tails[index].bounds[general.id].valueCounts
+		for field := range len(loaded) {
+			highest[field] = max(highest[field], loaded[field])
+		}
+		for field := 0; loaded == "" && field < len(highest); field++ {
+			highest[field] = math.MaxUint8
+		}
+	}
+	v.valueCounts[general.index].Store(highest)
 	return highest
 }

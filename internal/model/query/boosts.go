@@ -44,7 +44,7 @@ func (b *BoostBounds) Compute(plan *Plan, scope *Scope, valueCounts *ValueCounts
 		if source.Operator == OperatorIn && len(scope.ResolveKeys(&source.Condition)) == 0 {
 			continue
 		}
-		if catchAll < 0 || position <= catchAll {
+		if (catchAll < 0 || position <= catchAll) && !b.isShadowed(plan, scope, position) {
 			// Rounding is monotonic and an entity's boosts are added in the same order, so the bound needs no margin.
 			b.BySource[index] = source.Boost
 			for _, addend := range slices.Backward(b.addends) {
@@ -59,6 +59,20 @@ func (b *BoostBounds) Compute(plan *Plan, scope *Scope, valueCounts *ValueCounts
 			b.limitAddends(b.findField(plan, scope, source.Field, valueCounts[source.Field]))
 		}
 	}
+}
+
+// maxShadowingSources bounds the time of isShadowed.
+const maxShadowingSources = 8
+
+// isShadowed reports whether one of the first sources lists every key of the source at position, so that no entity belongs to that.
+// Such a source gives a part of a capped source a boost of its own.
+func (b *BoostBounds) isShadowed(plan *Plan, scope *Scope, position int) bool {
+	source := &plan.Sources[b.Order[position]]
+	return source.Operator == OperatorIn && slices.ContainsFunc(b.Order[:min(position, maxShadowingSources)], func(index int) bool {
+		earlier := &plan.Sources[index]
+		isUnlisted := func(key EncodedKey) bool { return !scope.ResolveKeys(&earlier.Condition).Contains(key.Decode()) }
+		return earlier.Operator == OperatorIn && earlier.Field == source.Field && !slices.ContainsFunc(scope.ResolveKeys(&source.Condition).Elements(), isUnlisted)
+	})
 }
 
 // limitAddends counts a new addend of field, and removes the lowest if no entity can match them all.

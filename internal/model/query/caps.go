@@ -68,6 +68,17 @@ const (
 	OmitsAll
 )
 
+// MayAffectPage reports whether an omitted match could enter a page in which, at the candidate, its group and value are as given.
+func (o Omissions) MayAffectPage(isGroupFull, isValueFull bool) bool {
+	if isGroupFull {
+		o &^= OmitsGroup | OmitsValueInGroup
+	}
+	if isValueFull {
+		o &^= OmitsValue | OmitsValueInGroup
+	}
+	return o != 0
+}
+
 // HitTag is what the caps need to know about a candidate. In Hits, it is encoded at the start of Hit.JSON.
 type HitTag struct {
 	ValueKey  uint64 // 0 if the value is absent or has no cap.

@@ -26,6 +26,7 @@ type Read struct {
 	Shards       shard.Set // The needed shards, including ViewerShard if HasViewer is set.
 	ShardCount   int
 	Limit        int
+	Caps         *query.Caps // Nil if the query has none.
 	ExcludeStale bool
 	// IsUniform states that each needed shard is equally likely to hold any hit.
 	IsUniform      bool
@@ -117,7 +118,10 @@ type Gather struct {
 	hasStalledCall   bool
 	firstIndex       int // Of the attempts since the restart, or 0 without one.
 
+	fullLimit int // The limit of a call that is not reduced to its node's part of the page.
+
 	sources sourceHeap
+	capped  cappedPage
 	result  Result
 }
 
@@ -133,6 +137,7 @@ func (g *Gather) Begin(tracker *Tracker, read *Read) {
 		topTierState: topTierState{isTierDue: !read.TopTierShards.IsEmpty(), isListsOnly: read.HasViewer && read.Shards.Subtract(read.TopTierShards).IsEmpty()},
 		tracker:      tracker, weight: g.weight, scatterWeight: g.scatterWeight, attempts: g.attempts[:0], outbox: g.outbox[:0],
 		viewerLists: g.viewerLists[:0], sources: g.sources[:0], result: Result{Hits: g.result.Hits[:0]},
+		fullLimit: read.getInitialFullLimit(), capped: g.capped,
 	}
 }
 

@@ -22,11 +22,14 @@ func (s *scheduler) chooseLimit(call *Call) int {
 		return 0
 	}
 	if !s.IsUniform || s.isFirstSearch(call) || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome || t.policy.FullLimit {
-		return s.Limit
+		return s.fullLimit
 	}
 	share := float64(call.Shards.Len()) / float64(s.Shards.Len())
 	if s.isViewerMissing || s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.raisedLimitUntil) {
 		share = min(share*raisedShareFactor, 1)
+	}
+	if s.Caps != nil && s.Caps.ValueHits > 0 { // Each node has candidates with the most frequent values, and few are in the page.
+		share = min(2*share, 1)
 	}
 	mean := share * float64(s.Limit)
 	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)

@@ -47,7 +47,7 @@ type contribution struct {
 // mergeReply makes attempt the source of the served shards that have no source yet, or whose
 // source is unproven and has fewer hits.
 func (g *Gather) mergeReply(attempt *attempt, served shard.Set, reply *storageapi.QueryReply) {
-	if attempt.Limit == g.Limit && !attempt.HasMinScore {
+	if attempt.Limit >= g.Limit && !attempt.HasMinScore {
 		g.dropShards(served.Intersect(g.unproven))
 	}
 	attempt.merged, attempt.stale, attempt.maxLag, attempt.hits = served, reply.Coverage.Stale, reply.Coverage.MaxLag, reply.Hits
@@ -92,6 +92,10 @@ func (g *Gather) mergeHits() {
 		g.openSource(&g.attempts[index].contribution)
 	}
 	g.openSource(&g.tier)
+	if g.Caps != nil {
+		g.mergeCappedHits()
+		return
+	}
 	g.result.Hits = g.sources.appendTop(g.result.Hits[:0], g.Limit, g.ShardCount)
 	g.unproven, g.isProofValid = g.findUnprovenTierShards(), true
 	last := g.getLastHit()
@@ -142,7 +146,7 @@ func (g *Gather) Finish(now time.Time) *Result {
 		g.chargeUnusedRelay()
 	}
 	for !g.getUnproven().IsEmpty() {
-		g.dropShards(g.unproven)
+		g.dropShards(g.selectDroppedShards())
 	}
 	result := &g.result
 	result.Missing = g.Shards.Subtract(g.merged)
@@ -253,17 +257,27 @@ type sourceHeap []*contribution
 
 // appendTop consumes the heap, and appends its hits to top, in order, until top holds limit.
 func (h sourceHeap) appendTop(top []query.Hit, limit, shardCount int) []query.Hit {
+	for h.initialize(); len(h) > 0 && len(top) < limit; h = h.advanceFirst(shardCount) {
+		top = append(top, h[0].cursor.Hit)
+	}
+	return top
+}
+
+func (h sourceHeap) initialize() {
 	for index := len(h)/2 - 1; index >= 0; index-- {
 		h.siftDown(index)
 	}
-	for len(h) > 0 && len(top) < limit {
-		top = append(top, h[0].cursor.Hit)
-		if !h[0].advanceCursor(shardCount) {
-			h[0], h = h[len(h)-1], h[:len(h)-1]
-		}
+}
+
+// advanceFirst moves past the best hit, and returns the remaining heap.
+func (h sourceHeap) advanceFirst(shardCount int) sourceHeap {
+	if !h[0].advanceCursor(shardCount) {
+		h[0], h = h[len(h)-1], h[:len(h)-1]
+	}
+	if len(h) > 1 {
 		h.siftDown(0)
 	}
-	return top
+	return h
 }
 
 func (h sourceHeap) siftDown(index int) {

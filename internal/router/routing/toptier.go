@@ -16,8 +16,8 @@ type TopTier interface {
 	// SearchShards returns the best hits that it holds of those of shards that it can serve, which the coverage names.
 	// The hits are valid until the next call.
 	SearchShards(shards shard.Set, lists []query.KeyList, limit int) (query.Hits, stream.Coverage)
-	// FindUnproven returns those of the searched shards that may have further hits before last, which is nil for a short page.
-	FindUnproven(shards shard.Set, last *query.Hit) shard.Set
+	// FindUnproven returns those of the searched shards that may have further hits of a group of sources before last, which is nil for a short page.
+	FindUnproven(shards shard.Set, group int, last *query.Hit) shard.Set
 	// RecordOutcome reports whether the searched shards needed no call.
 	RecordOutcome(isProven bool)
 }
@@ -86,6 +86,12 @@ func (g *Gather) mergeTier() {
 	}
 	g.TopTier.RecordOutcome(unproven.IsEmpty())
 	switch last := g.getLastHit(); {
+	case g.Caps != nil && g.isMostlyUnproven(unproven):
+		unproven = g.tier.merged
+	case g.Caps != nil: // Hits of other shards can move the end of this page either way, so calls get no minimum score.
+		if g.merged.Subtract(unproven) != g.Shards && g.tierLimit < g.fullLimit {
+			unproven = g.searchTier(g.fullLimit)
+		}
 	case last == nil:
 	case unproven.IsEmpty(): // Failures of the calls for other shards cannot lower this page.
 		g.hasMinScore, g.minScore = true, last.Score
@@ -98,7 +104,7 @@ func (g *Gather) mergeTier() {
 		if last != nil {
 			g.hasMinScore, g.minScore = true, last.Score
 		}
-		unproven = g.TopTier.FindUnproven(g.tier.merged, last)
+		unproven = g.TopTier.FindUnproven(g.tier.merged, 0, last)
 	}
 	g.dropShards(unproven)
 }
@@ -115,6 +121,9 @@ func (g *Gather) searchTier(limit int) (unproven shard.Set) {
 	g.tier = contribution{merged: coverage.Serving, stale: coverage.Stale, maxLag: coverage.MaxLag, hits: hits, candidateCount: hits.Candidates}
 	g.merged, g.tierLimit = g.merged.Union(coverage.Serving), limit
 	g.mergeHits()
+	if limit < g.fullLimit && !g.unproven.IsEmpty() && !g.hasSufficientTierHits() {
+		return g.searchTier(g.fullLimit)
+	}
 	return g.unproven.Intersect(g.tier.merged)
 }
 
@@ -140,7 +149,7 @@ func (g *Gather) findUnprovenTierShards() shard.Set {
 	if g.tier.merged.IsEmpty() || g.tier.isCutBefore(last, g.tierLimit) {
 		return g.tier.merged
 	}
-	return g.TopTier.FindUnproven(g.tier.merged, last)
+	return g.TopTier.FindUnproven(g.tier.merged, 0, last)
 }
 
 // TierSource is a storage node and the shards that the top tier takes from it.

@@ -19,9 +19,16 @@ func (p *QueryParser) readSources(list jsontree.Value) {
 }
 
 func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
-	var field, in, inViewer, boost jsontree.Value
-	if !p.bindObject(value, optional("field", &field), optional("in", &in), optional("in_viewer", &inViewer), optional("boost", &boost)) {
+	var field, in, inViewer, text, boost, name, maxHits jsontree.Value
+	if !p.bindObject(value, optional("field", &field), optional("in", &in), optional("in_viewer", &inViewer), optional("text", &text),
+		optional("boost", &boost), optional("name", &name), optional("max_hits", &maxHits)) {
 		return source
+	}
+	if name.IsPresent() {
+		source.Name = p.readString(name, api.MaxSourceNameBytes)
+	}
+	if maxHits.IsPresent() {
+		source.Group = p.readSourceGroup(maxHits)
 	}
 	if boost.IsPresent() {
 		source.Boost = p.readNumber(boost)
@@ -30,12 +37,14 @@ func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 		}
 	}
 	switch {
-	case !field.IsPresent() && (in.IsPresent() || inViewer.IsPresent()):
-		p.failf(api.CodeMissingKey, value, `lacks the key "field", which "in" and "in_viewer" require`)
+	case !field.IsPresent() && (in.IsPresent() || inViewer.IsPresent() || text.IsPresent()):
+		p.failf(api.CodeMissingKey, value, `lacks the key "field", which "in", "in_viewer" and "text" require`)
 	case !field.IsPresent():
 		source.Operator = query.OperatorAll
-	case in.IsPresent() == inViewer.IsPresent():
-		p.rejectf(api.CodeInvalidValue, value, `a source with "field" requires exactly one of "in" and "in_viewer"`)
+	case text.IsPresent() && !in.IsPresent() && !inViewer.IsPresent():
+		p.readTextSource(&source, field, text)
+	case text.IsPresent() || in.IsPresent() == inViewer.IsPresent():
+		p.rejectf(api.CodeInvalidValue, value, `a source with "field" requires exactly one of "in", "in_viewer" and "text"`)
 	case in.IsPresent():
 		source.Condition = p.readListCondition(query.OperatorIn, field, in)
 	default:
@@ -90,7 +99,7 @@ func (p *QueryParser) readFilter(value jsontree.Value) {
 func (p *QueryParser) readListCondition(operator query.Operator, name, list jsontree.Value) query.Condition {
 	field, fieldType := p.readField(name, p.collection)
 	if fieldType == schema.TypeSet || fieldType == schema.TypeText || fieldType == schema.TypeJSON {
-		p.rejectf(api.CodeInvalidValue, name, "a source or filter cannot test a %s field", fieldType)
+		p.rejectf(api.CodeInvalidValue, name, "a list of values cannot test a %s field", fieldType)
 	}
 	return query.Condition{Operator: operator, Field: field, Keys: p.readKeyList(list, fieldType)}
 }

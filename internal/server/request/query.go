@@ -33,6 +33,7 @@ type QueryParser struct {
 	viewerCollection *schema.Collection // Nil if the query has no viewer.
 	hasher           shard.Hasher
 	listValueCount   int
+	sourceTextBytes  int
 	keys             []uint64      // The list that is being read.
 	returnedKeys     query.KeyList // The content of the cursor, in the order of its pages.
 	keyLists         []byte        // Backs every query.KeyList of the plan.
@@ -42,10 +43,12 @@ type QueryParser struct {
 func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int) (*Query, *api.Error) {
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
 	var collection, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
+	var boostMode, diversity jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
 		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit),
 		optional("deadline_ms", &deadline), optional("viewer", &viewer), optional("sources", &sources),
 		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("ids", &ids),
+		optional("boost_mode", &boostMode), optional("diversity", &diversity),
 		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("cursor", &cursor), optional("explain", &explain)) {
 		return nil, p.err
 	}
@@ -68,6 +71,8 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	p.readStale(stale)
 	viewerRequired := p.readViewer(viewer, catalog)
 	p.readSources(sources)
+	p.readBoostMode(boostMode)
+	p.readDiversity(diversity)
 	p.readFilters(filters)
 	if viewerRequired.IsPresent() { // Overrides the default, which depends on the filters.
 		p.query.ViewerRequired = p.readBoolean(viewerRequired)
@@ -92,12 +97,13 @@ func (p *QueryParser) resetQuery() {
 		Plan: query.Plan{
 			Collection: p.collection.ID, Sources: plan.Sources[:0], Filters: plan.Filters[:0],
 			IDs: plan.IDs[:0], ExcludedLists: plan.ExcludedLists[:0], Fields: plan.Fields[:0],
+			Caps: query.Caps{GroupHits: plan.Caps.GroupHits[:0]},
 		},
 		Limit:    api.DefaultLimit,
 		Deadline: api.DefaultDeadline,
 		Viewer:   storageapi.ViewerLookup{Fields: p.query.Viewer.Fields[:0]},
 	}
-	p.viewerCollection, p.listValueCount, p.keyLists = nil, 0, p.keyLists[:0]
+	p.viewerCollection, p.listValueCount, p.sourceTextBytes, p.keyLists = nil, 0, 0, p.keyLists[:0]
 }
 
 func (p *QueryParser) readProfile(value jsontree.Value) {
@@ -221,10 +227,10 @@ func (p *QueryParser) readFields(list jsontree.Value) {
 	}
 }
 
-// readPageAfter ignores "shard" and "fields", so that a whole hit can be passed.
+// readPageAfter ignores the other keys of a hit, so that a whole hit can be passed.
 func (p *QueryParser) readPageAfter(value jsontree.Value) {
 	var score, id, ignored jsontree.Value
-	if value.IsPresent() && p.bindObject(value, required("score", &score), required("id", &id), optional("shard", &ignored), optional("fields", &ignored)) {
+	if value.IsPresent() && p.bindObject(value, required("score", &score), required("id", &id), optional("shard", &ignored), optional("fields", &ignored), optional("source", &ignored)) {
 		p.query.Plan.PageAfter = &query.Cursor{Score: p.readNumber(score), ID: p.readID(id)}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -48,6 +49,7 @@ type Store struct {
 	slotCount   atomic.Uint32 // Changed under tablesMutex.
 
 	hasInlineColumn atomic.Bool
+	valueCounts     atomic.Pointer[query.ValueCounts]
 }
 
 type stripe struct {
@@ -286,6 +288,7 @@ func (h *Handle) AllocateSlot() {
 
 // StoreRecord copies a result of Layout.Encode. The caller passes the reference to Replace.
 func (h *Handle) StoreRecord(record Record) Reference {
+	h.store.recordValueCounts(record)
 	reference := h.stripe.records.allocate(&h.store.arena, len(record))
 	copy(h.store.Record(reference), record)
 	return reference

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/query"
 )
 
@@ -14,6 +15,7 @@ type condition struct {
 	keys             query.KeyList
 	minimum, maximum uint64 // The lowest and highest key that an In or Range condition accepts.
 	boost            float64
+	text             *text.Query // Of a source with query.OperatorText.
 	// For a filter: the number of rows that it has rejected, and the highest number of zones tried.
 	rejectionCount, zoneLimit int
 }

@@ -3,8 +3,10 @@ package search
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/query"
 )
 
 // maxBatchLength is the number of candidates whose cache misses are overlapped.
@@ -33,6 +35,9 @@ type scoredRow struct {
 	// If template is set: the exact boost, and the weighted sum at which the head gave baseScore.
 	boost, knownSum float64
 	wordMemory      [5]uint64 // Holds a short Words, so that the row is contiguous.
+	// For a composed plan. valueRank is 1 for the first hit of a group with its value, and 0 if that has no cap.
+	tag                       query.HitTag
+	sourcePosition, valueRank uint16
 }
 
 // readRow copies a row to the end of the batch, and returns nil if the slot is free.
@@ -87,26 +92,39 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 func (s *searcher) evaluateRows() {
 	rows := s.rows[:s.rowCount]
 	for _, row := range rows {
-		if row.template == nil || row.pending != 0 {
+		if row.template == nil || row.pending != 0 || s.plan.Caps.ValueHits > 0 {
 			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)
 		}
 	}
 	for index, row := range rows {
-		if row.template == nil {
+		top := &s.top
+		if s.isComposed {
+			top = s.classifyRow(row)
+		} else if row.template == nil {
 			row.boost = s.findBoost(row.Words, s.store.Record(row.Record))
 		}
 		score := row.baseScore + row.boost
-		if score >= s.top.threshold && !math.IsInf(score, -1) && (s.plan.PageAfter == nil || s.isAfterCursor(score, row.Record)) &&
+		if score >= top.threshold && !math.IsInf(score, -1) && (s.plan.PageAfter == nil || s.isAfterCursor(score, row.Record)) &&
 			(row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot) {
-			rows[index] = s.top.insert(score, row)
+			rows[index] = top.insert(score, row)
 		}
 	}
 	s.rowCount = 0
+	if s.isComposed {
+		s.updateThreshold()
+	}
+}
+
+func (s *searcher) containsID(row *entity.Row) bool {
+	if s.isComposed {
+		return slices.ContainsFunc(s.groupOrder, func(index int) bool { return s.groups[index].top.containsID(row) })
+	}
+	return s.top.containsID(row)
 }
 
 func (s *searcher) passesChecks(row *scoredRow) bool {
 	record := s.store.Record(row.Record)
-	if row.pending&checkID != 0 && (s.exclusions.isExcluded(row.IDKey) || s.top.containsID(&row.Row)) {
+	if row.pending&checkID != 0 && (s.exclusions.isExcluded(row.IDKey) || s.containsID(&row.Row)) {
 		return false
 	}
 	if row.pending&checkFilters != 0 {

@@ -101,18 +101,26 @@ func (s *searcher) acceptsMostRows(rows [][]uint64) bool {
 
 // queueHead queues a cursor over each run of the head, and a task that queues the rest of the segments.
 func (s *searcher) queueHead() {
-	s.listSourceTerms()
+	if !s.isComposed { // Its groups share the scans.
+		s.openScans()
+	}
 	s.checksShards = !s.head.Shards.Subtract(s.scope.Shards).IsEmpty()
-	s.queueRun(&s.baseScan, &s.head.Base)
-	s.queueRun(&s.deltaScan, &s.head.Delta)
+	s.queueRun(&s.baseScan)
+	s.queueRun(&s.deltaScan)
 	if !math.IsInf(s.head.ResumeBound, -1) {
 		s.pushTask(task{}, s.head.ResumeBound)
 	}
 }
 
-func (s *searcher) queueRun(scan *runScan, run *head.Run) {
-	*scan = runScan{run: run, level: len(s.sources.conditions), lists: scan.lists[:0], isMatched: scan.isMatched}
-	if len(run.Entries) > 0 {
+func (s *searcher) openScans() {
+	s.listSourceTerms()
+	s.baseScan.reset(&s.head.Base, len(s.sources.conditions))
+	s.deltaScan.reset(&s.head.Delta, len(s.sources.conditions))
+}
+
+func (s *searcher) queueRun(scan *runScan) {
+	scan.depth = 0
+	if run := scan.run; len(run.Entries) > 0 {
 		opened := s.cursors.allocate()
 		*opened = cursor{run: run, scan: scan, index: uint32(s.cursors.usedCount - 1)}
 		s.pushTask(task{cursor: opened}, run.Bound(0))

@@ -32,6 +32,11 @@ type runScan struct {
 	isMatched               []uint64 // A bitmap of entries.
 	// The numbers of matches so far, and of those that were not excluded.
 	matchCount, proposedCount int
+	boosts                    []entryBoost // Of the entries before topDepth, for a composed plan.
+}
+
+func (r *runScan) reset(run *head.Run, level int) {
+	*r = runScan{run: run, level: level, lists: r.lists[:0], isMatched: r.isMatched, boosts: r.boosts[:0]}
 }
 
 type headList struct {
@@ -221,6 +226,9 @@ func (s *searcher) readHeadCandidate(run *head.Run, match headMatch) *scoredRow 
 	case row == nil:
 	case sequence == values.Sequence && row.Record == values.Record:
 		row.template, row.boost = run.Template(entry), s.sources.getBoost(match.level())
+		if s.isComposed {
+			s.copyHeadBoost(row, run, match.index())
+		}
 		row.knownSum, row.baseScore = entry.Sum, entry.BaseScore
 		s.keepRow(row, row.boost, s.headPending)
 	case sequence > values.Sequence:

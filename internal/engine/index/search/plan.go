@@ -52,6 +52,9 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
 		return
 	}
+	if len(s.skippedTerms) > 0 {
+		s.planSkippedTerms(plan)
+	}
 	s.skipEarlierPages(plan)
 	plan.usesColumns = s.sources.hasColumns(&plan.segment.Columns)
 	if plan.usesColumns {
@@ -205,7 +208,9 @@ func (s *searcher) hasWastedPostingsCost(scanNanoseconds int) bool {
 func (s *searcher) queueSources(plan *segmentPlan) {
 	sources := s.sources.conditions
 	for index := range sources {
-		plan.segment.PrefetchTerm(entity.TermKey(sources[index].field.ID, sources[index].keys.At(0)))
+		if source := &sources[index]; source.text == nil {
+			plan.segment.PrefetchTerm(entity.TermKey(source.field.ID, source.keys.At(0)))
+		}
 	}
 	scanBoost, firstTask := s.sources.catchAllBoost, len(s.tasks)
 	for index := len(sources) - 1; index >= 0; index-- {
@@ -231,6 +236,9 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 	if plan.segment.Bound(plan.firstRank)+source.boost < s.top.threshold {
 		return true
 	}
+	if source.text != nil {
+		return s.queueTextSource(plan, source)
+	}
 	matchCount := float64(plan.rankCount) * plan.matchRate
 	if !source.field.HasTerms() || isScanCheaper(source.keys.Len()*lookupNanoseconds, matchCount) {
 		return false
@@ -254,7 +262,7 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 // skipEarlierPages raises firstRank past the hits of earlier pages if the order of ranks is the
 // order of hits, so that paging through a whole collection takes linear time.
 func (s *searcher) skipEarlierPages(plan *segmentPlan) {
-	if s.plan.PageAfter == nil || !s.ranking.HasConstantScores() || len(s.sources.conditions) > 0 || s.sources.catchAllBoost != 0 {
+	if s.plan.PageAfter == nil || !s.ranking.HasConstantScores() || len(s.sources.conditions) > 0 || s.sources.catchAllBoost != 0 || s.plan.SumsBoosts {
 		return
 	}
 	for end := plan.rankCount; plan.firstRank+maxBatchLength < end; {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"github.com/feeddb/feeddb/internal/engine/index/jsonformat"
 	"github.com/feeddb/feeddb/internal/model/query"
 )
 
@@ -17,8 +18,14 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 			s.buffer = s.layout.AppendTemplate(s.buffer[:0], s.plan.Fields, &row.Row, s.store.Record(row.Record))
 			template = s.buffer
 		}
-		rendered.Score = hit.score
-		rendered.JSON, rendered.ID = template.AppendJSON(rendered.JSON[:0], hit.score, row.Words, s.counterFormats)
+		rendered.Score, rendered.JSON = hit.score, rendered.JSON[:0]
+		if s.plan.Caps.IsSet() {
+			rendered.JSON = row.tag.AppendTo(rendered.JSON)
+		}
+		rendered.JSON, rendered.ID = template.AppendJSON(rendered.JSON, hit.score, row.Words, s.counterFormats)
+		if s.isComposed {
+			rendered.JSON = appendSourceName(rendered.JSON, s.getSource(int(row.sourcePosition)).Name)
+		}
 		hits.Append(rendered)
 		if len(hits.Data) < measuredHitsBytes {
 			continue
@@ -36,6 +43,14 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 	}
 	s.hitJSON = rendered.JSON
 	return nil
+}
+
+// appendSourceName adds name to the JSON object of a hit, unless it is empty.
+func appendSourceName(hitJSON, name []byte) []byte {
+	if len(name) == 0 {
+		return hitJSON
+	}
+	return append(jsonformat.AppendString(append(hitJSON[:len(hitJSON)-1], `,"source":`...), name), '}')
 }
 
 // measureHits returns a positive lower bound of the size of the rendered hits.

@@ -58,6 +58,7 @@ type searcher struct {
 	sources sourceSet
 	headState
 	traversal
+	composition
 }
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
@@ -78,10 +79,7 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 	case plan.HasIDs:
 		s.searchIDs()
 	case order != nil:
-		s.openView(heads)
-		if isComplete := s.searchSegments(); !isComplete {
-			s.searchMemtables()
-		}
+		s.searchRanking(heads)
 		if s.head != nil {
 			s.reportHeadCosts()
 		}
@@ -92,7 +90,24 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 	if s.timer.hasExpired {
 		return query.ErrDeadlineExceeded
 	}
+	if s.isComposed {
+		if plan.SumsBoosts && s.valueCounts != store.LoadValueCounts() { // A concurrent write may exceed the bounds of the boosts.
+			return Run(store, order, heads, plan, scope, hits)
+		}
+		s.finishGroups()
+	}
 	return s.renderHits(hits)
+}
+
+func (s *searcher) searchRanking(heads *head.Cache) {
+	if s.isComposed {
+		s.searchGroups(heads)
+		return
+	}
+	s.openView(heads)
+	if isComplete := s.searchSegments(); !isComplete {
+		s.searchMemtables()
+	}
 }
 
 // openView chooses the view and the head, and prefetches what the search reads of them first.
@@ -109,7 +124,13 @@ func (s *searcher) openView(heads *head.Cache) {
 func (s *searcher) hasPlanFields() bool {
 	fields, profile := s.layout.Fields, &s.plan.Profile
 	isFixedWidth := func(id schema.FieldID) bool { return int(id) < len(fields) && fields[id].IsFixedWidth() }
+	hasType := func(id schema.FieldID, expected schema.Type) bool {
+		return int(id) < len(fields) && fields[id].Type == expected
+	}
 	isValid := func(condition *query.Condition) bool {
+		if condition.Operator == query.OperatorText {
+			return hasType(condition.Field, schema.TypeText)
+		}
 		return condition.Operator == query.OperatorAll || isFixedWidth(condition.Field) ||
 			(int(condition.Field) < len(fields) && fields[condition.Field].HasTerms() && condition.Operator != query.OperatorRange)
 	}
@@ -126,6 +147,7 @@ func (s *searcher) hasPlanFields() bool {
 	for index := range s.plan.Filters {
 		hasFields = hasFields && isValid(&s.plan.Filters[index])
 	}
+	hasFields = hasFields && (s.plan.Caps.ValueHits == 0 || hasType(s.plan.Caps.ValueField, schema.TypeKeyword))
 	return hasFields && (len(s.plan.Fields) == 0 || int(slices.Max(s.plan.Fields)) < len(fields))
 }
 
@@ -152,6 +174,10 @@ func (s *searcher) prepare() bool {
 	s.rowPool.reset()
 	clear(s.rows[:])
 	s.slots, s.rowCount, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0, 0
+	s.isComposed, s.skippedTerms = s.plan.IsComposed(), s.skippedTerms[:0]
+	if s.isComposed {
+		return s.prepareGroups() && s.prepareFilters()
+	}
 	return s.prepareSources() && s.prepareFilters()
 }
 

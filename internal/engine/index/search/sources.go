@@ -42,7 +42,7 @@ func (f *sourceField) findIndex(key uint64) uint16 {
 // prepareSources reports whether any source can match.
 func (s *searcher) prepareSources() bool {
 	set, planned := &s.sources, s.plan.Sources
-	set.conditions, set.sorted, set.keyCount, set.catchAllBoost = set.conditions[:0], set.sorted[:0], 0, math.Inf(-1)
+	set.conditions, set.sorted, set.catchAllBoost = set.conditions[:0], set.sorted[:0], math.Inf(-1)
 	if len(planned) == 0 {
 		set.catchAllBoost = 0
 	}
@@ -59,10 +59,6 @@ func (s *searcher) prepareSources() bool {
 		if source.Boost > set.catchAllBoost {
 			set.conditions = append(set.conditions, s.resolveCondition(&source.Condition, source.Boost))
 		}
-	}
-	set.maxBoost = set.catchAllBoost
-	if len(set.conditions) > 0 {
-		set.maxBoost = set.conditions[len(set.conditions)-1].boost
 	}
 	set.prepareFields()
 	return !math.IsInf(set.maxBoost, -1)
@@ -81,9 +77,10 @@ func (s *sourceSet) findField(field *entity.Field) *sourceField {
 	return added
 }
 
+// prepareFields derives the other members from conditions and catchAllBoost.
 func (s *sourceSet) prepareFields() {
 	const entriesPerKey = 48
-	s.fields, s.hasLevels = s.fields[:0], false
+	s.fields, s.hasLevels, s.keyCount, s.maxBoost = s.fields[:0], false, 0, s.getBoost(len(s.conditions))
 	for index := len(s.conditions) - 1; index >= 0; index-- {
 		s.findField(s.conditions[index].field).keyCount += s.conditions[index].keys.Len()
 	}

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/query"
 )
 
 // topHits holds the best hits so far. Candidates arrive nearly in order, so it is a sorted array.
@@ -18,6 +19,9 @@ type topHits struct {
 	hits      []hit
 	// If sortsInBulk is set, only the first limit hits are in order, and only while there are that many.
 	sortsInBulk bool
+	// At most valueHits hits share a value of valueField, unless that is nil.
+	valueField *entity.Field
+	valueHits  int
 }
 
 type hit struct {
@@ -54,6 +58,9 @@ func (t *topHits) insert(score float64, row *scoredRow) (unused *scoredRow) {
 		t.appendUnsorted(score, row)
 		return nil
 	}
+	if t.valueField != nil && !t.limitValue(hit{score, row}) {
+		return row
+	}
 	t.hits = append(t.hits, hit{})
 	hits, position := t.hits, len(t.hits)-1
 	for ; position > 0 && hits[position-1].score < score; position-- {
@@ -70,6 +77,64 @@ func (t *topHits) insert(score float64, row *scoredRow) (unused *scoredRow) {
 		unused, t.hits = hits[t.limit].row, t.hits[:t.limit]
 	}
 	return unused
+}
+
+// limitValue reports whether added is among the best valueHits hits with its value. If so, it removes the hit that no longer is.
+func (t *topHits) limitValue(added hit) bool {
+	var buffer [1]uint64
+	keys := t.valueField.AppendKeys(buffer[:0], nil, t.store.Record(added.row.Record))
+	if len(keys) == 0 {
+		return true
+	}
+	key := max(keys[0], 1)
+	added.row.tag.ValueKey, added.row.valueRank = key, 1
+	for index, kept := range t.hits {
+		switch isLast := int(kept.row.valueRank) == t.valueHits; {
+		case kept.row.tag.ValueKey != key:
+		case compareHits(t.store, kept, added) < 0:
+			added.row.valueRank++
+			if isLast {
+				return false
+			}
+		case isLast:
+			t.hits = slices.Delete(t.hits, index, index+1)
+			return true
+		default:
+			kept.row.valueRank++
+		}
+	}
+	return true
+}
+
+// raiseThreshold removes the hits below threshold, and admits no others.
+func (t *topHits) raiseThreshold(threshold float64) {
+	for len(t.hits) > 0 && t.hits[len(t.hits)-1].score < threshold {
+		t.hits = t.hits[:len(t.hits)-1]
+	}
+	t.threshold = max(t.threshold, threshold)
+}
+
+// markOmissions tags the hits after which the limit or valueHits may have left out matches.
+func (t *topHits) markOmissions() {
+	for index, kept := range t.hits {
+		if t.valueField != nil && int(kept.row.valueRank) == t.valueHits {
+			kept.row.tag.Omissions |= query.OmitsValueInGroup
+		}
+		if index+1 == t.limit {
+			kept.row.tag.Omissions |= query.OmitsGroup
+		}
+	}
+}
+
+func compareHits(store *entity.Store, a, b hit) int {
+	if a.score != b.score {
+		return toInt(a.score < b.score) - toInt(a.score > b.score)
+	}
+	return bytes.Compare(store.Record(a.row.Record).ID(), store.Record(b.row.Record).ID())
+}
+
+func sortHits(store *entity.Store, hits []hit) {
+	slices.SortFunc(hits, func(a, b hit) int { return compareHits(store, a, b) })
 }
 
 // shiftTies moves the gap in hits before the tied hits whose ids exceed that in record, and returns its position.

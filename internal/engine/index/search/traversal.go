@@ -71,15 +71,9 @@ func (s *searcher) queueTask(added task, rank uint32) {
 // many candidates, because a cache miss costs ten times less if it overlaps with others.
 // It returns true if it also covered the entities of the memtables.
 func (s *searcher) searchSegments() (isComplete bool) {
-	s.resetTraversal()
-	s.reportsCosts = rand.IntN(costSampleInterval) == 0
+	s.beginTraversal()
 	if s.reportsCosts {
 		defer s.reportVisits()
-	}
-	if s.head != nil {
-		s.queueHead()
-	} else {
-		s.queueSegments(nil)
 	}
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
 		missingCount := s.estimateMissingCount()
@@ -107,6 +101,17 @@ func (s *searcher) searchSegments() (isComplete bool) {
 func (s *searcher) estimateMissingCount() int {
 	missingCount := s.top.limit - len(s.top.hits)
 	return max(missingCount+missingCount/8+2, minBatchLength)
+}
+
+// beginTraversal queues the first tasks.
+func (s *searcher) beginTraversal() {
+	s.resetTraversal()
+	s.reportsCosts = rand.IntN(costSampleInterval) == 0
+	if s.head != nil {
+		s.queueHead()
+	} else {
+		s.queueSegments(nil)
+	}
 }
 
 func (s *searcher) resetTraversal() {
@@ -160,6 +165,8 @@ func (s *searcher) runTask() {
 	current := &s.tasks[first.index]
 	plan := current.plan
 	switch {
+	case plan == nil && current.cursor != nil && s.isComposed:
+		s.scanGroupRun(current.cursor)
 	case plan == nil && current.cursor != nil:
 		s.scanRun(current.cursor)
 	case plan == nil:
@@ -380,6 +387,6 @@ func (s *searcher) readSegmentCandidate(cursor *cursor, slot entity.Slot) *score
 // if that is in its view. Otherwise the entry stands in for it, but proves nothing.
 func (s *searcher) keepOutdatedRow(row *scoredRow, sequence ranking.Sequence) {
 	if sequence.Generation() > s.view.Generation {
-		s.keepRow(row, s.sources.maxBoost, allChecks)
+		s.keepRow(row, math.Inf(1), allChecks) // The row may now belong to another group of sources.
 	}
 }

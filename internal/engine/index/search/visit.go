@@ -1,10 +1,6 @@
 package search
 
 import (
-	"bytes"
-	"cmp"
-	"slices"
-
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -47,11 +43,6 @@ func (t *topHits) appendUnsorted(score float64, row *scoredRow) {
 }
 
 func (t *topHits) sortAndTruncate() {
-	slices.SortFunc(t.hits, func(a, b hit) int {
-		if a.score != b.score {
-			return cmp.Compare(b.score, a.score)
-		}
-		return bytes.Compare(t.store.Record(a.row.Record).ID(), t.store.Record(b.row.Record).ID())
-	})
+	sortHits(t.store, t.hits)
 	t.hits = t.hits[:min(len(t.hits), t.limit)]
 }

@@ -55,12 +55,14 @@ func (q *runningQuery) checkAnswer(result *routing.Result) {
 func (q *runningQuery) recordAnswer(result *routing.Result) {
 	q.counts["answer"]++
 	q.countIf(result.IsFromTopTier, "proven answer")
-	q.countIf(result.IsFromTopTier && !q.search.FindUnproven(shard.FullSet(shardCount), nil).IsEmpty(), "proven answer with a tail")
+	q.countIf(result.IsFromTopTier && !q.search.FindUnproven(shard.FullSet(shardCount), 0, nil).IsEmpty(), "proven answer with a tail")
 	q.countIf(result.IsFromTopTier && q.hasViewer, "proven answer with a viewer")
 	q.countIf(result.IsFromTopTier && len(q.plan.Text) > 0, "proven answer with text")
 	q.countIf(result.IsFromTopTier && !result.Stale.IsEmpty(), "proven stale answer")
 	q.countIf(result.IsFromTopTier && !q.remoteShards.IsEmpty(), "proven answer with a remote source")
 	q.countIf(!result.Missing.IsEmpty(), "answer with missing shards")
+	q.countIf(result.IsFromTopTier && q.plan.Caps.IsSet() && q.plan.SumsBoosts, "proven answer with caps and summed boosts")
+	q.countIf(!result.Missing.IsEmpty() && q.plan.Caps.IsSet(), "answer with caps and missing shards")
 	fmt.Fprintln(q.digest, q.now.UnixNano(), result.Missing.Len(), result.Stale.Len(), result.MaxLag, result.IsFromTopTier)
 	q.template.shown = nil
 	for _, hit := range result.Hits {

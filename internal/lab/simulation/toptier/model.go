@@ -119,12 +119,16 @@ type page struct {
 	request
 	hits     []query.Hit
 	jsonByID map[string]string
+	usages   []capUsage // Of hits, if the plan has caps.
 }
 
 func newPage(answered request, hits []query.Hit) *page {
-	p := &page{answered, hits, make(map[string]string, len(hits))}
+	p := &page{answered, hits, make(map[string]string, len(hits)), nil}
 	for _, hit := range hits {
 		p.jsonByID[string(hit.ID)] = string(hit.JSON)
+		if p.plan.Caps.IsSet() {
+			p.usages = append(p.usages, p.readCapUsage(hit.JSON))
+		}
 	}
 	return p
 }
@@ -134,18 +138,10 @@ func (p *page) renderExpected(key entityKey, state entityState) string {
 	if state == nil {
 		return ""
 	}
-	boost := 0.0
-	if len(p.plan.Sources) > 0 {
-		boost = math.Inf(-1)
-	}
-	for _, source := range p.plan.Sources {
-		if source.Boost > boost && p.matchesCondition(source.Condition, state) {
-			boost = source.Boost
-		}
-	}
+	source, boost := p.findSource(state)
 	hit, after := query.Hit{ID: []byte(key.id), Score: p.computeBaseScore(state) + boost}, p.plan.PageAfter
 	if math.IsInf(boost, -1) || (len(p.hits) >= p.limit && p.hits[p.limit-1].Compare(&hit) < 0) ||
-		(after != nil && hit.Compare(&query.Hit{Score: after.Score, ID: after.ID}) <= 0) || p.isExcluded(key.id, state) {
+		(after != nil && hit.Compare(&query.Hit{Score: after.Score, ID: after.ID}) <= 0) || p.isExcluded(key.id, state) || p.exceedsCap(&hit, source.Group, state) {
 		return ""
 	}
 	var members [][]byte
@@ -154,7 +150,11 @@ func (p *page) renderExpected(key entityKey, state entityState) string {
 			members = append(members, value.AppendJSON([]byte(`"`+p.fields[field].Name+`":`)))
 		}
 	}
-	return fmt.Sprintf(`{"id":%q,"shard":%d,"score":%s,"fields":{%s}}`, key.id, key.getShard(), schema.AppendJSONNumber(nil, hit.Score), bytes.Join(members, []byte(",")))
+	name := ""
+	if len(source.Name) > 0 {
+		name = fmt.Sprintf(`,"source":%q`, source.Name)
+	}
+	return fmt.Sprintf(`{"id":%q,"shard":%d,"score":%s,"fields":{%s}%s}`, key.id, key.getShard(), schema.AppendJSONNumber(nil, hit.Score), bytes.Join(members, []byte(",")), name)
 }
 
 func (p *page) agreesWith(key entityKey, state entityState) bool {

@@ -81,7 +81,7 @@ func (p *pair) searchCopy(search *tier.Search, r request, now time.Time) (*page,
 	if len(hits) == r.limit {
 		last = &hits[r.limit-1]
 	}
-	unproven := search.FindUnproven(coverage.Serving, last)
+	unproven := search.FindUnproven(coverage.Serving, 0, last)
 	search.RecordOutcome(unproven.IsEmpty(), now)
 	return newPage(r, hits), coverage.Serving.Subtract(unproven)
 }

@@ -58,6 +58,9 @@ func (q *runningQuery) begin() {
 	}
 	q.profileKeys[fmt.Sprint(q.plan.Collection, q.plan.Profile.Name, q.plan.Profile.Version)] = true
 	read.TopTierShards = q.search.Begin(q.copy, &q.plan, read.HasViewer, read.ExcludeStale, q.now)
+	if q.plan.Caps.IsSet() {
+		read.Caps = &q.plan.Caps
+	}
 	q.gather.Begin(q.tracker, &read)
 	q.advance()
 }
@@ -71,8 +74,8 @@ func (q *runningQuery) SearchShards(shards shard.Set, lists []query.KeyList, lim
 	return q.search.SearchShards(shards, lists, limit, q.now)
 }
 
-func (q *runningQuery) FindUnproven(shards shard.Set, last *query.Hit) shard.Set {
-	return q.search.FindUnproven(shards, last)
+func (q *runningQuery) FindUnproven(shards shard.Set, group int, last *query.Hit) shard.Set {
+	return q.search.FindUnproven(shards, group, last)
 }
 
 func (q *runningQuery) RecordOutcome(isProven bool) { q.search.RecordOutcome(isProven, q.now) }
@@ -123,6 +126,7 @@ func (q *runningQuery) selectFault(n *node) callFault {
 func (q *runningQuery) sendCall(call routing.Call) {
 	n, lists, timeoutAt := q.findNode(call.Peer.ID), slices.Clone(q.gather.ViewerLists()), q.gather.Deadline().Add(routing.MaxReplyDelay)
 	q.counts[call.Purpose.String()+" call"]++
+	q.countIf(call.Purpose == routing.PurposeRefetch && q.plan.Caps.IsSet(), "refetch call with caps")
 	q.countIf(call.HasMinScore, "call with a minimum score")
 	if !n.isHome {
 		q.remoteShards = q.remoteShards.Union(call.Shards)

@@ -21,6 +21,7 @@ func (s *simulation) startWorkload() {
 		s.templates = append(s.templates, s.drawTemplate())
 	}
 	s.repeatAction(30*time.Millisecond*s.timeScale, func() { s.startQuery(pickOne(s.generator, s.templates...)) })
+	s.repeatAction(90*time.Millisecond*s.timeScale, s.startComposedQuery)
 	s.repeatAction(pickOne[time.Duration](s.generator, 20, 60, 300)*time.Millisecond*s.timeScale, s.writeRandomEntity)
 	s.repeatAction(3*time.Second*s.timeScale, s.replaceTemplate)
 	s.repeatAction(8*time.Second*s.timeScale, s.writeBurst)
@@ -34,8 +35,17 @@ func (s *simulation) drawTemplate() *template {
 func (s *simulation) replaceTemplate() { s.templates[s.IntN(len(s.templates))] = s.drawTemplate() }
 
 func (s *simulation) startQuery(recurring *template) {
+	s.startRequest(s.varyRequest(recurring.request, recurring.shown), recurring)
+}
+
+func (s *simulation) startComposedQuery() {
+	recurring := pickOne(s.generator, s.templates...)
+	s.startRequest(s.composeRequest(s.varyRequest(recurring.request, recurring.shown)), recurring)
+}
+
+func (s *simulation) startRequest(varied request, recurring *template) {
 	q := &runningQuery{
-		router: pickOne(s.generator, s.routers...), request: s.varyRequest(recurring.request, recurring.shown), template: recurring,
+		router: pickOne(s.generator, s.routers...), request: varied, template: recurring,
 		startedAt: s.now, failedNodes: map[*node]bool{},
 	}
 	if s.drawOneIn(8) {

@@ -1,0 +1,214 @@
+package search
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/model/query"
+)
+
+// This file executes a composed plan. Each group of sources has a result of its own, and a traversal in which the
+// searcher's sources are those of the group, with the upper bounds of their boosts. Whichever traversal finds a row,
+// the row enters the result of the group that it belongs to, so an entity that changes its group meanwhile is not lost.
+
+// composition is the part of a searcher that only composed plans use.
+type composition struct {
+	isComposed  bool
+	valueCounts *query.ValueCounts
+	matcher     sourceMatcher
+	groups      []sourceGroup // By query.Source.Group.
+	groupOrder  []int         // Of the groups that can have hits, by their first source in the matcher's order.
+	// current is the group that is being traversed, or nil. searcher.top is a read-only copy of its result.
+	current *sourceGroup
+	// hasPageEnd is set once the hits so far probably fill the page, so that all thresholds have been raised to its end.
+	hasPageEnd   bool
+	pageCounter  query.PageCounter
+	mergedHits   []hit
+	skippedTerms []uint64 // No further hit of current has one of these dictionary keys.
+	catchAllPlan query.Plan
+}
+
+type sourceGroup struct {
+	top       topHits
+	index     uint16
+	positions []int // In the matcher's order, of the sources that an entity can belong to.
+	maxBoost  float64
+}
+
+var catchAllSources = []query.Source{{}}
+
+// prepareGroups reports whether any source can match.
+func (s *searcher) prepareGroups() bool {
+	if len(s.plan.Sources) == 0 {
+		s.catchAllPlan = *s.plan
+		s.catchAllPlan.Sources, s.plan = catchAllSources, &s.catchAllPlan
+	}
+	caps := &s.plan.Caps
+	s.valueCounts, s.hasPageEnd, s.groupOrder = s.store.LoadValueCounts(), false, s.groupOrder[:0]
+	s.prepareMatcher()
+	s.groups = slices.Grow(s.groups[:0], caps.CountGroups())[:caps.CountGroups()]
+	for index := range s.groups {
+		group := &s.groups[index]
+		group.index, group.positions, group.maxBoost = uint16(index), group.positions[:0], math.Inf(-1)
+		group.top.reset(s.store, caps.GetGroupLimit(index, s.scope.Limit), s.top.threshold)
+		if caps.ValueHits > 0 {
+			group.top.valueField, group.top.valueHits = &s.layout.Fields[caps.ValueField], caps.ValueHits
+		}
+	}
+	for position, index := range s.matcher.Order {
+		group, maxBoost := &s.groups[s.plan.Sources[index].Group], s.matcher.BySource[index]
+		if group.top.limit == 0 || math.IsInf(maxBoost, -1) {
+			continue
+		}
+		if len(group.positions) == 0 {
+			s.groupOrder = append(s.groupOrder, int(group.index))
+		}
+		group.positions, group.maxBoost = append(group.positions, position), max(group.maxBoost, maxBoost)
+	}
+	s.selectGroup(nil)
+	return len(s.groupOrder) > 0
+}
+
+// selectGroup makes the searcher's sources and threshold those of group. With nil they admit what any group could use.
+func (s *searcher) selectGroup(group *sourceGroup) {
+	set := &s.sources
+	s.current, s.skippedTerms = group, s.skippedTerms[:0]
+	set.conditions, set.catchAllBoost = set.conditions[:0], 0
+	if group != nil {
+		set.catchAllBoost = math.Inf(-1)
+		for _, position := range group.positions {
+			if source, maxBoost := s.getSource(position), s.matcher.BySource[s.matcher.Order[position]]; source.Operator == query.OperatorAll {
+				set.catchAllBoost = maxBoost
+			} else {
+				set.conditions = append(set.conditions, s.resolveSource(position, maxBoost))
+			}
+		}
+	}
+	set.conditions = slices.DeleteFunc(set.conditions, func(source condition) bool { return source.boost <= set.catchAllBoost })
+	slices.Reverse(set.conditions)
+	slices.SortFunc(set.conditions, func(a, b condition) int { return toInt(a.boost > b.boost) - toInt(a.boost < b.boost) })
+	set.prepareFields()
+	s.updateThreshold()
+}
+
+// updateThreshold follows every change of the groups' results.
+func (s *searcher) updateThreshold() {
+	if s.current != nil {
+		s.top = s.current.top
+		return
+	}
+	s.top = topHits{store: s.store, threshold: math.Inf(1)}
+	for _, index := range s.groupOrder {
+		threshold, maxBoost := s.groups[index].top.threshold, s.groups[index].maxBoost
+		roundingMargin := (math.Abs(threshold) + math.Abs(maxBoost)) * 0x1p-50
+		s.top.threshold = min(s.top.threshold, threshold-maxBoost-roundingMargin)
+	}
+}
+
+// searchGroups is the search of a ranking for a composed plan.
+func (s *searcher) searchGroups(heads *head.Cache) {
+	s.sources.conditions = append(s.sources.conditions[:0], s.matcher.conditions...)
+	s.sources.prepareFields()
+	s.openView(heads)
+	if s.head != nil {
+		s.openScans()
+	}
+	for count, index := range s.groupOrder {
+		if count > 0 && (count < 8 || bits.OnesCount(uint(count)) == 1) { // Each attempt reads the hits of all groups.
+			s.findPageEnd()
+		}
+		s.selectGroup(&s.groups[index])
+		s.traverseGroup()
+		if s.timer.chargeTime(cursorNanoseconds) {
+			return
+		}
+	}
+	s.selectGroup(nil)
+	s.searchMemtables()
+}
+
+// traverseGroup is searchSegments for the current group. A bound can be far above the boosts that occur, so it evaluates
+// candidates at once: waiting until no task has a higher bound would leave it without a threshold for most of its work.
+func (s *searcher) traverseGroup() {
+	s.beginTraversal()
+	for index := range s.rowFilters {
+		s.rowFilters[index].rejectionCount, s.rowFilters[index].zoneLimit = 0, 0
+	}
+	firstCount, restartCount := s.candidateCount, minRestartCandidates+4*s.top.limit
+	for isComplete := false; !isComplete && s.hasTask(); {
+		for end := max(s.estimateMissingCount(), s.top.limit/2); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
+			s.runTask()
+		}
+		if s.plan.SumsBoosts && (s.head == nil || s.hasLeftHead) {
+			s.lowerSummedBounds(s.proposed)
+			s.lowerSummedBounds(s.unboosted)
+		}
+		s.selectCandidates(s.top.threshold)
+		s.proposed, s.unboosted, s.unboostedBound = s.proposed[:0], s.unboosted[:0], math.Inf(-1)
+		isComplete = s.evaluateEligible()
+		if count := s.candidateCount - firstCount; count >= restartCount && s.hasTask() {
+			restartCount = 2 * count
+			s.restartWithSkippedTerms()
+		}
+	}
+	if s.reportsCosts {
+		s.reportVisits()
+	}
+}
+
+// findPageEnd raises all thresholds to the score at which the hits so far fill this search's part of the page, if they do.
+func (s *searcher) findPageEnd() {
+	uncapped, caps, usableCount := &s.groups[0].top, &s.plan.Caps, 0
+	for _, index := range s.groupOrder {
+		usableCount += min(len(s.groups[index].top.hits), caps.GroupHits[index])
+	}
+	endScore := math.Inf(-1)
+	if uncapped.isFull() {
+		endScore = uncapped.threshold
+	}
+	if usableCount >= s.scope.Limit && s.mergeGroups() {
+		endScore = max(endScore, s.mergedHits[len(s.mergedHits)-1].score)
+	}
+	if math.IsInf(endScore, -1) {
+		return
+	}
+	s.hasPageEnd = true
+	for _, index := range s.groupOrder {
+		s.groups[index].top.raiseThreshold(endScore)
+	}
+}
+
+// mergeGroups sets mergedHits to the hits of all groups, up to that which fills a page of Scope.Limit hits.
+// It reports whether one does.
+func (s *searcher) mergeGroups() (isFull bool) {
+	s.mergedHits = s.mergedHits[:0]
+	for _, index := range s.groupOrder {
+		s.mergedHits = append(s.mergedHits, s.groups[index].top.hits...)
+	}
+	if len(s.groupOrder) == 1 {
+		return false // The limit of the group has the same effect.
+	}
+	sortHits(s.store, s.mergedHits)
+	s.timer.chargeTime(len(s.mergedHits) * candidateNanoseconds)
+	s.pageCounter.Reset(&s.plan.Caps, s.scope.Limit)
+	for index, merged := range s.mergedHits {
+		if s.pageCounter.AddHit(merged.row.tag) && s.pageCounter.IsFull() {
+			s.mergedHits = s.mergedHits[:index+1]
+			return true
+		}
+	}
+	return false
+}
+
+// finishGroups makes the hits of all groups the searcher's result, and marks those after which matches may be absent.
+func (s *searcher) finishGroups() {
+	for _, index := range s.groupOrder {
+		s.groups[index].top.markOmissions()
+	}
+	if isFull := s.mergeGroups(); isFull || s.hasPageEnd {
+		s.mergedHits[len(s.mergedHits)-1].row.tag.Omissions |= query.OmitsAll
+	}
+	s.top = topHits{store: s.store, hits: s.mergedHits}
+}

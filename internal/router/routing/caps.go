@@ -1,0 +1,141 @@
+package routing
+
+import (
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// This file builds and proves the page of a query with caps. A reply holds candidates, and marks those after which it
+// omits matches. It proves its shards if the page could take none of those matches from each mark on.
+
+// maxSpareCandidates bounds the candidates beyond the caps that a call asks for, until a reply shows that they are too few.
+const maxSpareCandidates = 4096
+
+// cappedPage is the state of the last merge of a read with caps.
+type cappedPage struct {
+	counter query.PageCounter
+	tags    []query.HitTag // Of Result.Hits.
+}
+
+// getInitialFullLimit returns the limit of a call whose reply is meant to prove its shards, whatever the others hold.
+func (r *Read) getInitialFullLimit() int {
+	if r.Caps == nil {
+		return r.Limit
+	}
+	return min(r.Caps.GetSufficientLimit(), r.Limit+maxSpareCandidates/r.Caps.CountGroups())
+}
+
+// mergeCappedHits is the part of mergeHits that follows the opening of the sources.
+func (g *Gather) mergeCappedHits() {
+	page, sources := &g.capped, g.sources
+	page.counter.Reset(g.Caps, g.Limit)
+	g.result.Hits, page.tags = g.result.Hits[:0], page.tags[:0]
+	for sources.initialize(); len(sources) > 0 && !page.counter.IsFull(); sources = sources.advanceFirst(g.ShardCount) {
+		hit := sources[0].cursor.Hit
+		if tag, hitJSON, ok := g.Caps.CutTag(hit.JSON); ok && page.counter.AddHit(tag) {
+			hit.JSON = hitJSON
+			g.result.Hits, page.tags = append(g.result.Hits, hit), append(page.tags, tag)
+		}
+	}
+	g.unproven, g.isProofValid = g.findUnprovenTierGroups(), true
+	for index := range g.attempts {
+		attempt := &g.attempts[index]
+		if attempt.merged.IsEmpty() {
+			continue
+		}
+		switch isSufficient, isMalformed := g.checkOmissions(&attempt.hits); {
+		case isSufficient:
+			continue
+		case isMalformed:
+			attempt.unserved, attempt.reasons = attempt.Shards, ReasonNodeError
+		case attempt.Limit == g.fullLimit:
+			g.fullLimit = min(g.Caps.GetSufficientLimit(), g.Limit+4*(g.fullLimit-g.Limit))
+		}
+		g.unproven = g.unproven.Union(attempt.merged)
+	}
+}
+
+// checkOmissions reports whether no match that candidates omit can be in the merged page.
+func (g *Gather) checkOmissions(candidates *query.Hits) (isSufficient, isMalformed bool) {
+	cursor, last, counter := candidates.NewCursor(), g.getLastHit(), &g.capped.counter
+	isReached := func(length int, isFull bool) bool {
+		return isFull && (length == 0 || !cursor.Precedes(&g.result.Hits[length-1]))
+	}
+	for cursor.Next() {
+		if last != nil && !cursor.Precedes(last) {
+			return true, false
+		}
+		switch tag, _, ok := g.Caps.CutTag(cursor.JSON); {
+		case !ok:
+			return false, true
+		case tag.Omissions == 0:
+		case tag.Omissions.MayAffectPage(isReached(counter.FindGroupEnd(int(tag.Group))), isReached(counter.FindValueEnd(tag.ValueKey))):
+			return false, false
+		}
+	}
+	return !cursor.IsMalformed(), cursor.IsMalformed()
+}
+
+func (g *Gather) hasSufficientTierHits() bool {
+	isSufficient, _ := g.checkOmissions(&g.tier.hits)
+	return isSufficient
+}
+
+// findUnprovenTierGroups compares the tail of each group with the hit that fills that group, or else the page.
+func (g *Gather) findUnprovenTierGroups() (unproven shard.Set) {
+	if g.tier.merged.IsEmpty() || !g.hasSufficientTierHits() {
+		return g.tier.merged
+	}
+	for group := 0; group < g.Caps.CountGroups() && unproven != g.tier.merged; group++ {
+		last := g.getLastHit()
+		if length, isFull := g.capped.counter.FindGroupEnd(group); isFull && length == 0 {
+			continue
+		} else if isFull {
+			last = &g.result.Hits[length-1]
+		}
+		unproven = unproven.Union(g.TopTier.FindUnproven(g.tier.merged.Subtract(unproven), group, last))
+	}
+	return unproven
+}
+
+// selectDroppedShards returns the shards to give up at the deadline. Those are the unproven ones, but the viewer's
+// shard goes last, because the hits of all others depend on its lists.
+func (g *Gather) selectDroppedShards() shard.Set {
+	if g.Caps == nil || !g.HasViewer || g.isViewerMissing || !g.unproven.Contains(g.ViewerShard) {
+		return g.unproven
+	}
+	for index := range g.attempts {
+		if kept := g.attempts[index].merged; kept.Contains(g.ViewerShard) && kept != g.merged {
+			return g.merged.Subtract(kept)
+		}
+	}
+	return g.merged
+}
+
+// EncodeHits appends the hits of a finished read to hits, as the reply of one node that holds all merged shards.
+func (g *Gather) EncodeHits(hits *query.Hits) {
+	var tagged []byte
+	for index, hit := range g.result.Hits {
+		if g.Caps != nil {
+			tagged = append(g.tagPageHit(index).AppendTo(tagged[:0]), hit.JSON...)
+			hit.JSON = tagged
+		}
+		hits.Append(hit)
+	}
+}
+
+// tagPageHit marks the hit at index with the caps that it reaches.
+func (g *Gather) tagPageHit(index int) query.HitTag {
+	tag, counter := g.capped.tags[index], &g.capped.counter
+	tag.Omissions = 0
+	if length, isFull := counter.FindGroupEnd(int(tag.Group)); isFull && length == index+1 {
+		tag.Omissions |= query.OmitsGroup
+	}
+	if length, isFull := counter.FindValueEnd(tag.ValueKey); isFull && length == index+1 {
+		tag.Omissions |= query.OmitsValue
+	}
+	if index+1 == g.Limit {
+		tag.Omissions |= query.OmitsAll
+	}
+	return tag
+}
