@@ -39,7 +39,7 @@ func TestConformance(t *testing.T) {
 		run  func(tester)
 	}{
 		{"schemas", checkSchemas}, {"schema defaults", checkSchemaDefaults}, {"invalid schemas", checkInvalidSchemas},
-		{"field types", checkFieldTypes}, {"counters", checkCounters}, {"lifecycle", checkLifecycle}, {"invalid writes", checkInvalidWrites},
+		{"field types", checkFieldTypes}, {"counters", checkCounters}, {"lifecycle", checkLifecycle}, {"late attempts", checkLateAttempts}, {"invalid writes", checkInvalidWrites},
 		{"hidden ops", checkHiddenOps}, {"increments", checkIncrements},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"future timestamps", checkFutureTimestamps},
 		{"text", checkText}, {"invalid queries", checkInvalidQueries},

@@ -117,6 +117,18 @@ func checkLifecycle(t tester) {
 	}
 }
 
+func checkLateAttempts(t tester) {
+	t = t.createCollection("late_attempts", videoSchema)
+	late := fmt.Sprintf(`"id": "v1", "op_id": %q, "set": {"caption": "old"}, "remove": {"labels": ["x"]}`, client.DeriveOpID(time.Now().Add(-time.Second), "late"))
+	t.applyOps(`"id": "v1", "set": {"caption": "new"}, "add": {"labels": ["x"]}`)
+	t.waitForEqualDigests()
+	t.sendOps(late, `"id": "v2", "set": {"caption": "other"}`).expectError(503, api.CodeResendRequired, "op_id").
+		expectJSON(503, `{"acknowledged": 1, "failures": [{"index": 0, "outcome": "refused", "retryable": true}]}`)
+	t.readEntity("v1").expectJSON(200, `{"fields": {"caption": "new", "labels": ["x"]}}`)
+	t.waitUntil("a resend is acknowledged", func() bool { return t.sendOps(late).hasJSON(`{"acknowledged": 1}`) })
+	t.waitUntil("the resend shows", func() bool { return t.readEntity("v1").hasJSON(`{"fields": {"caption": "old", "labels": []}}`) })
+}
+
 func checkIncrements(t tester) {
 	t = t.createCollection("increments", videoSchema)
 	t.applyOps(`"id": "v1", "set": {"caption": "a"}, "initial": {"views": 100, "hides": 3}`, formatIncrement("v1", client.NewOpID(), 50),

@@ -44,8 +44,22 @@ and in 990 and 1,010 ns with one on every op. An imported row took 7.7 and 8.0 Â
   | Floors alone | 910 to 1,280 MB | 126 to 194 MB | 3.8 s |
   | With `overwriteLimiter` | 430 to 530 MB | 31 MB | 0.17 s |
 
-  The limiter raises the floor so that 4 to 12 MiB of one origin's ops on a field stay above it. The price is that a resend
-  after more than that is only ordered before those last 4 MiB. Refusing such writes would be exact, but would close a busy field for the length of a split.
+  The limiter raised the floor so that 4 to 12 MiB of one origin's ops on a field stayed above it. A queue that redelivered more than that
+  could undo a later write, so it was removed.
+
+### Bounding memory without raising floors
+
+Any suffix of a field's writes in a split may turn out to be resends, so every value since the floor must be kept somewhere.
+
+| Option | Result |
+|---|---|
+| Refuse a write above some size of history | Exact. But a 100 KB value that changes each second has 60 MB in 10 minutes, so a split would close ordinary fields |
+| Keep only long values apart | 3,000 overwrites a second still make a record of 70 MB |
+| One record for each checkpoint | A duplicate and the copy that it lowers are in different records, so a search keeps all duplicates in memory |
+| One record for each version, once a checkpoint has 4 KiB of them | Chosen. A search reads writes in descending order, looks up the duplicates of each, and stops at the first that stays highest |
+
+The versions of a set element stay in the set, because its winner is found by a merge that reads nothing else. The limit on an entity's sets
+bounds them, with a refusal.
 
 ## An attempt that arrives late
 
@@ -61,6 +75,28 @@ If another attempt was acknowledged, the rule above covers it. If none was, the 
 
 The deadline is a header, which a 0.1.0 router ignores. The checks for a closed socket and for 400 ms of delay remain only for requests without
 it: 0.1.0's clients send registers with no `op_id`, and have no other protection from a paused router.
+
+### Without an expiry
+
+A client that sends only an `op_id` has two possible histories with the same bytes at the same times. It abandoned the attempt and then wrote a newer value,
+or it is a lagging consumer whose op must apply. They differ only in what happens after a response: the consumer is still there.
+
+| Option | Result |
+|---|---|
+| Order by `op_id`, or refuse for good | The consumer loses its write, silently or not |
+| Wait a round trip for the client's FIN | A proxy does not pass it on |
+| Send an interim response, to provoke a reset | Some HTTP clients fail on one that they did not ask for |
+| Refuse every late op once | A lagging consumer sends every batch twice |
+| A sketch of recent writes, to refuse fewer | A cache miss for each set add on every replica, and after an import it refuses nearly all |
+| Read the stamps, and refuse once if the op would overwrite a newer write | Chosen. 0.1.0's rules already resend a retryable refusal, and ops on time cost nothing |
+
+"Newer" is by the stored op's own `op_id` if that was late too, so a consumer does not conflict with itself.
+
+No finite number of refusals is exact. If a server accepts the k-th attempt of a consumer, then a network that delays k abandoned attempts and delivers
+them in turn gives it the same input. 0.1.0 tells clients to resend unchanged, so no attempt can prove that it follows a response. That proof is what `Feeddb-Expires` adds.
+
+Two further cases pass, because the replica has no evidence: the attempt looks under 400 ms old, or the newer write is across a split. Refusing those once would
+mean refusing every first attempt, or in a split every one of a lagging consumer. That price was judged higher than the gain, which would still not be exact.
 
 ## Why the checks missed both
 

@@ -1,12 +1,17 @@
 package storagenode
 
 import (
+	"time"
+
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
-// admission removes from one write the ops that exceed a limit of an entity or of a replica's resources.
+// maxLateOpSearchTime bounds the disk reads for the late ops of one write, which must still be stamped within MaxWriteDelay.
+const maxLateOpSearchTime = storageapi.MaxWriteDelay / 4
+
+// admission removes from one write the ops that exceed a limit of an entity or of a replica's resources, or that must be sent again.
 type admission struct {
 	assessment store.Assessment
 	refusals   []storageapi.WriteFailure
@@ -16,21 +21,25 @@ type admission struct {
 
 // admitWrite submits those ops of a write that are within the limits.
 func (n *Node) admitWrite(pending *pendingWrite) {
-	pending.request.Ops = pending.admission.admitOps(n, pending.request.Ops)
+	pending.request.Ops = pending.admission.admitOps(n, &pending.request)
 	n.submitWrite(pending)
 }
 
-// admitOps returns the admitted ops, in the memory of payloads. completeReply must follow.
-func (a *admission) admitOps(n *Node, payloads [][]byte) [][]byte {
-	shortages := n.capacity.listShortages()
-	n.store.AssessOps(&a.assessment, payloads, len(shortages) > 0)
+// admitOps returns the admitted ops, in the memory of request.Ops. completeReply must follow.
+func (a *admission) admitOps(n *Node, request *storageapi.WriteRequest) [][]byte {
+	payloads, shortages := request.Ops, n.capacity.listShortages()
+	n.store.AssessOps(&a.assessment, payloads, len(shortages) > 0 || request.SentAfter != 0)
 	if len(a.assessment.Impacts) == 0 {
 		return payloads
 	}
-	admitted := payloads[:0]
+	admitted, deadline := payloads[:0], time.Now().Add(maxLateOpSearchTime)
 	var order refusalOrder
 	for index, impact := range a.assessment.Impacts {
-		code := order.recordOp(payloads[index], n.capacity.checkImpact(impact, shortages))
+		code := n.capacity.checkImpact(impact, shortages)
+		if code == "" && request.SentAfter != 0 && n.store.NeedsResend(payloads[index], request.SentAfter, deadline) {
+			code = api.CodeResendRequired
+		}
+		code = order.recordOp(payloads[index], code)
 		if code != "" {
 			a.refusals = append(a.refusals, storageapi.WriteFailure{Index: index, Code: code})
 		} else {

@@ -46,7 +46,7 @@ func (n *Node) handleWrite(call *transport.Request) {
 		catalogVersion = max(catalogVersion, operation.CatalogVersion(payload))
 	}
 	switch {
-	case n.hasCatalog(catalogVersion):
+	case n.hasCatalog(catalogVersion) && pending.request.SentAfter == 0: // Admitting a late op reads the disk.
 		n.admitWrite(pending)
 	case concurrency.TrySend(n.waitingWrites):
 		go n.submitAfterCatalog(pending, catalogVersion)

@@ -110,6 +110,7 @@ type Store struct {
 	erasure        erasureState
 	hiddenFilter   hiddenFilter
 	reservations   reservations
+	lateOps        lateOps
 	setSizes       *setSizes
 
 	catalogMutex sync.Mutex // Serializes the writers of collections.

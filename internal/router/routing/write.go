@@ -204,7 +204,7 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time
 		index := opIndexes[position]
 		w.mayBeLogged[index] = w.mayBeLogged[index] || failure.Unknown
 		isSafe := w.ops[index].Commutes || !pinned[w.ops[index].Fingerprint]
-		mayResend := age < writeFailoverWindow && !isResendDue && isSafe && failure.Code.IsRetryable()
+		mayResend := age < writeFailoverWindow && !isResendDue && isSafe && failure.Code.IsRetryable() && failure.Code != api.CodeResendRequired
 		mayBeHandover := failure.Code == api.CodeNotReady || failure.Unknown && isBounded
 		switch {
 		case mayResend && w.assignOp(index, parent, firstIndex):

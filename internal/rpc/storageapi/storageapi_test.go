@@ -44,7 +44,7 @@ func newExampleMessages() []message {
 		&ExportReply{IsStale: true, Next: query.ExportPosition{Shard: 3, ID: []byte("u7"), Element: []byte("v1")}, Lines: []byte("{}\n")},
 		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
 		&EntityRequest{TimeLeft: 5, Collection: 1, ID: []byte("v1")},
-		&WriteRequest{TimeLeft: time.Second, ReportsHidden: true, IsInRound: true, After: 6, Ops: [][]byte{{1}, {2, 3}}},
+		&WriteRequest{TimeLeft: time.Second, ReportsHidden: true, IsInRound: true, After: 6, SentAfter: 5, Ops: [][]byte{{1}, {2, 3}}},
 		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}, Hidden: []api.HiddenOp{{Index: 2, Entity: api.EntityPurged}}},
 	}
 }

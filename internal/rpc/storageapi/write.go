@@ -32,17 +32,23 @@ type WriteRequest struct {
 	Ops   [][]byte // Encoded operation.Op values.
 	// ExpiresAt, if not 0, is the Unix millisecond before which the ops must be stamped. It needs op format 2.
 	ExpiresAt int64
+	// SentAfter, if not 0, says that the client sent the ops after this time, and may have abandoned them. It needs op format 2.
+	SentAfter hlc.Timestamp
 }
 
 // Flags in the encoded TimeLeft.
 const (
 	hasExpiryFlag = 2 // ExpiresAt follows the ops.
 	isInRoundFlag = 4
+	isLateFlag    = 8 // SentAfter comes last.
 )
 
 // AppendTo encodes the request.
 func (r *WriteRequest) AppendTo(buffer []byte) []byte {
-	timeLeft := r.TimeLeft &^ (1 | hasExpiryFlag | isInRoundFlag)
+	timeLeft := r.TimeLeft &^ (1 | hasExpiryFlag | isInRoundFlag | isLateFlag)
+	if r.SentAfter != 0 {
+		timeLeft |= isLateFlag
+	}
 	if r.IsInRound {
 		timeLeft |= isInRoundFlag
 	}
@@ -59,6 +65,9 @@ func (r *WriteRequest) AppendTo(buffer []byte) []byte {
 	if r.ExpiresAt != 0 {
 		buffer = codec.AppendVarint(buffer, r.ExpiresAt)
 	}
+	if r.SentAfter != 0 {
+		buffer = codec.AppendUint64(buffer, r.SentAfter)
+	}
 	return buffer
 }
 
@@ -71,9 +80,12 @@ func (r *WriteRequest) Decode(data []byte) error {
 	for range reader.Count(1) {
 		r.Ops = append(r.Ops, reader.Bytes())
 	}
-	r.ExpiresAt = 0
+	r.ExpiresAt, r.SentAfter = 0, 0
 	if r.TimeLeft&hasExpiryFlag != 0 {
 		r.TimeLeft, r.ExpiresAt = r.TimeLeft&^hasExpiryFlag, reader.Varint()
+	}
+	if r.TimeLeft&isLateFlag != 0 {
+		r.TimeLeft, r.SentAfter = r.TimeLeft&^isLateFlag, hlc.Timestamp(reader.Uint64())
 	}
 	return reader.Finish()
 }

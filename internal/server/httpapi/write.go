@@ -92,11 +92,12 @@ func describeAcknowledgedOps(result routing.WriteResult, opCount int) api.WriteR
 	return response
 }
 
-// limitMessages explains the codes by which a storage node refuses an op at a limit.
-var limitMessages = map[api.Code]string{
-	api.CodeLimitExceeded: fmt.Sprintf("the entity would exceed its limit of %d MiB of field values, or has reached that of %d MiB of sets", api.MaxEntityBytes>>20, api.MaxEntitySetBytes>>20),
-	api.CodeMemoryFull:    "a replica of the entity's shard is near its memory limit, and takes no new data; delete entities or add memory",
-	api.CodeDiskFull:      "a replica of the entity's shard is near its disk limit, and takes no new data; purge entities or add disk space",
+// refusalMessages explains the codes by which a storage node refuses single ops.
+var refusalMessages = map[api.Code]string{
+	api.CodeLimitExceeded:  fmt.Sprintf("the entity would exceed its limit of %d MiB of field values, or has reached that of %d MiB of sets", api.MaxEntityBytes>>20, api.MaxEntitySetBytes>>20),
+	api.CodeMemoryFull:     "a replica of the entity's shard is near its memory limit, and takes no new data; delete entities or add memory",
+	api.CodeResendRequired: "the op arrived late, and may overwrite a write that is newer than its op_id; send it again unchanged to apply it",
+	api.CodeDiskFull:       "a replica of the entity's shard is near its disk limit, and takes no new data; purge entities or add disk space",
 }
 
 func describeFailedOps(result routing.WriteResult, opCount int) api.WriteResponse {
@@ -110,19 +111,19 @@ func describeFailedOps(result routing.WriteResult, opCount int) api.WriteRespons
 		} else if !isRetryable {
 			permanentCount++
 		}
-		response.Failures = append(response.Failures, api.WriteFailure{Index: failure.Index, Outcome: outcome, Code: failure.Code, Message: limitMessages[failure.Code], Retryable: isRetryable})
+		response.Failures = append(response.Failures, api.WriteFailure{Index: failure.Index, Outcome: outcome, Code: failure.Code, Message: refusalMessages[failure.Code], Retryable: isRetryable})
 	}
 	first, code := result.Failures[0], api.CodeReplicasUnavailable
 	if unknownCount > 0 {
 		code = api.CodeOutcomeUnknown
 	} else if permanentCount == opCount { // Nothing was applied, so the batch is simply invalid.
 		code = first.Code
-	} else if first.Code == api.CodeMemoryFull || first.Code == api.CodeDiskFull {
+	} else if first.Code == api.CodeMemoryFull || first.Code == api.CodeDiskFull || first.Code == api.CodeResendRequired {
 		code = first.Code
 	}
 	response.Error = api.Errorf(code, "of %d ops, %d were refused and %d have an unknown outcome; the first is ops[%d], with %s",
 		opCount, len(result.Failures)-unknownCount, unknownCount, first.Index, first.Code)
-	if message := limitMessages[first.Code]; message != "" {
+	if message := refusalMessages[first.Code]; message != "" {
 		response.Error.Message += ": " + message
 	}
 	return response

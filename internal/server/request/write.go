@@ -1,6 +1,7 @@
 package request
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/google/uuid"
 )
 
@@ -30,6 +32,8 @@ type Batch struct {
 	After     hlc.Timestamp
 	Ops       []Op
 	ExpiresAt int64 // In Unix milliseconds, or 0.
+	// SentAfter is 0 unless the client may have abandoned the batch. It is then the latest time known to precede its sending.
+	SentAfter hlc.Timestamp
 }
 
 // InvalidOp describes an op that failed validation.
@@ -156,6 +160,7 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 	}
 	if !p.op.Identity.IsZero() && !p.op.Commutes() && p.rules.Catalog.HasProvisionalStamps() {
 		p.op.WindowMillis = 1
+		p.recordLateOp()
 	}
 	start := len(p.payloads)
 	p.payloads = p.op.AppendTo(p.payloads)
@@ -165,6 +170,14 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		Commutes:    p.op.Commutes(),
 		HasIdentity: !p.op.Identity.IsZero(),
 	})
+}
+
+// recordLateOp sets the batch's SentAfter, if p.op may have been on its way for longer than a client has to wait.
+func (p *WriteParser) recordLateOp() {
+	sentAfter := max(p.batch.After, hlc.FromTime(time.UnixMilli(p.op.Identity.UnixMilli())))
+	if p.batch.ExpiresAt == 0 && p.rules.Now.UnixMilli()-sentAfter.UnixMilli() > storageapi.MaxWriteDelay.Milliseconds() {
+		p.batch.SentAfter = min(cmp.Or(p.batch.SentAfter, sentAfter), sentAfter)
+	}
 }
 
 // readLifecycle reads flags, which is indexed by operation.Lifecycle.

@@ -134,7 +134,8 @@ func (a *auditor) addWrite(event *history.Event) {
 	expectation := a.getExpectation(event.Start-detectionTime, min(event.End, event.Start+writeTimeLimit))
 	mayHaveExpired := isResend && slices.ContainsFunc(response.Failures, func(failure api.WriteFailure) bool { return failure.Code == api.CodeOpIDExpired })
 	isPastExpiry := exchange.ExpiresAt != 0 && status == http.StatusServiceUnavailable
-	if slices.Contains(expectation.Writable, exchange.Region) && !mayHaveExpired && !isPastExpiry {
+	needsOnlyResend := len(response.Failures) > 0 && !slices.ContainsFunc(response.Failures, func(failure api.WriteFailure) bool { return failure.Code != api.CodeResendRequired })
+	if slices.Contains(expectation.Writable, exchange.Region) && !needsOnlyResend && !mayHaveExpired && !isPastExpiry {
 		a.assert(WriteAvailability, status == http.StatusOK && event.End-event.Start <= writeTimeLimit, event,
 			"expected an acknowledgement within %s; status %d %.400s%s", writeTimeLimit, status, exchange.Response, exchange.Error)
 	}

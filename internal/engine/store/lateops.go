@@ -1,0 +1,149 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+// An op is late if it arrives long after its op_id's time, and has no expiry. Its client has either abandoned it, or
+// lags. Only the second sends it again after a refusal, so a late op that would overwrite a newer write is refused once.
+
+// maxLateOps is the size of each generation of lateOps.
+const maxLateOps = 1 << 17
+
+// lateOps holds the late ops that the node has received lately, by the Low of their identity.
+type lateOps struct {
+	mutex             sync.Mutex
+	current, previous map[uint64]lateOp
+}
+
+type lateOp struct {
+	createdAt  int64 // The time of its op_id, in Unix milliseconds.
+	wasRefused bool
+}
+
+// findOp returns the zero value for an unknown op.
+func (l *lateOps) findOp(hash uint64) lateOp {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return cmp.Or(l.current[hash], l.previous[hash])
+}
+
+func (l *lateOps) recordOp(op operation.Identity, wasRefused bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.current == nil || len(l.current) >= maxLateOps {
+		l.previous, l.current = l.current, map[uint64]lateOp{}
+	}
+	l.current[op.Low] = lateOp{op.UnixMilli(), wasRefused}
+}
+
+// NeedsResend reports whether this attempt of an encoded late op must be refused. Its client has seen the writes
+// up to sentAfter. From deadline on, it assumes a newer write instead of reading the disk. A resend needs no read.
+func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline time.Time) bool {
+	if s.beginCall() != nil {
+		return false
+	}
+	defer s.endCall()
+	var op operation.Op
+	if op.Decode(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge || s.lateOps.findOp(op.Identity.Low).wasRefused {
+		return false
+	}
+	state, target, err := s.resolveEntity(op.Collection, op.ID)
+	lookup := identity.Lookup{Shard: state.id, Identity: op.Identity}
+	if err != nil || s.findIdentity(&lookup) != nil || lookup.IsFound {
+		return false
+	}
+	search := newerWriteSearch{shard: state, target: &target, op: &op, sentAfter: sentAfter, isFound: time.Now().After(deadline)}
+	if s.recordFailure(search.searchEntity()) != nil {
+		return false
+	}
+	s.lateOps.recordOp(op.Identity, search.isFound)
+	return search.isFound
+}
+
+// newerWriteSearch looks for a write that op would overwrite, and that may have begun after op was abandoned.
+type newerWriteSearch struct {
+	shard     *shardState
+	target    *entityReference
+	op        *operation.Op
+	sentAfter hlc.Timestamp
+	isFound   bool
+}
+
+func (w *newerWriteSearch) checkStamp(stamp crdt.Stamp) {
+	if !w.isFound && stamp.Timestamp > w.sentAfter {
+		createdAt := cmp.Or(w.shard.store.lateOps.findOp(uint64(stamp.Origin)).createdAt, stamp.Timestamp.UnixMilli())
+		w.isFound = createdAt > w.op.Identity.UnixMilli()
+	}
+}
+
+func (w *newerWriteSearch) searchEntity() error {
+	if w.isFound {
+		return nil
+	}
+	scan, err := w.searchRegisters()
+	if scan == nil || err != nil {
+		return err
+	}
+	return scan.visitSets(w.searchSet)
+}
+
+// searchRegisters returns a scan of the sets that remain to be searched, or nil.
+func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
+	w.shard.mutex.Lock()
+	defer w.shard.mutex.Unlock()
+	entity, err := w.shard.readOutline(w.target.key)
+	if err != nil {
+		return nil, err
+	}
+	if w.op.Lifecycle != operation.LifecycleNone {
+		w.checkStamp(entity.LifecycleStamp)
+	}
+	for _, field := range entity.Fields {
+		position, _ := w.findChange(field.ID, nil)
+		for _, change := range w.op.Changes[position:min(position+2, len(w.op.Changes))] { // A counter may also be incremented.
+			if change.Field == field.ID && change.Kind != operation.KindIncrement {
+				w.checkStamp(field.Stamp)
+			}
+		}
+	}
+	setFields := slices.DeleteFunc(w.target.listSetFields(), func(field schema.FieldID) bool {
+		position, _ := w.findChange(field, nil)
+		return position == len(w.op.Changes) || w.op.Changes[position].Field != field
+	})
+	if len(setFields) > 0 && w.shard.store.setSizes.getSize(crdt.ComputeSeededHash(w.target.key)) > 0 {
+		w.isFound = true // Reading large sets costs more than a resend.
+	}
+	if w.isFound || len(setFields) == 0 {
+		return nil, nil
+	}
+	return w.shard.openEntitySetScan(w.target.key, setFields)
+}
+
+// findChange returns the position of the op's first change that does not precede element of field.
+func (w *newerWriteSearch) findChange(field schema.FieldID, element []byte) (position int, isFound bool) {
+	return slices.BinarySearchFunc(w.op.Changes, element, func(change operation.Change, element []byte) int {
+		return cmp.Or(cmp.Compare(change.Field, field), bytes.Compare(change.Bytes, element))
+	})
+}
+
+func (w *newerWriteSearch) searchSet(suffix []byte, set crdt.Set) error {
+	cursor := set.NewCursor()
+	for !w.isFound && cursor.Next() {
+		position, isChanged := w.findChange(schema.FieldID(suffix[len(suffix)-1]), cursor.Value)
+		if isChanged && cursor.Removed != (w.op.Changes[position].Kind == operation.KindRemove) {
+			w.checkStamp(cursor.Stamp)
+		}
+	}
+	return cursor.Err()
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/operation"
+)
+
+func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
+	caption, add := *newOp(0, newCaptionChange("a")), *newOp(0, newAdd(crdttest.FieldFollows, "a"))
+	remove := *newOp(0, operation.Change{Kind: operation.KindRemove, Field: crdttest.FieldFollows, Bytes: []byte("a")})
+	initial := *newOp(0, operation.Change{Kind: operation.KindInitial, Field: crdttest.FieldViews, Integer: 1})
+	increment := operation.Change{Kind: operation.KindIncrement, Field: crdttest.FieldViews, Integer: 1}
+	deletion, restoration := *newOp(0), *newOp(0)
+	deletion.Lifecycle, restoration.Lifecycle = operation.LifecycleDelete, operation.LifecycleRestore
+	for name, testCase := range map[string]struct {
+		late, stored                                   operation.Op
+		hasToken, isStoredOlder, isApplied, isTimedOut bool
+		expected                                       bool
+	}{
+		"register":            {late: caption, stored: caption, expected: true},
+		"counter":             {late: *newOp(0, increment, operation.Change{Kind: operation.KindSetCounter}), stored: initial, expected: true},
+		"remove":              {late: remove, stored: add, expected: true},
+		"add":                 {late: add, stored: remove, expected: true},
+		"restore":             {late: restoration, stored: deletion, expected: true},
+		"past the deadline":   {late: add, stored: caption, isTimedOut: true, expected: true},
+		"other field":         {late: *newOp(0, increment, newCaptionChange("a")), stored: initial},
+		"other element":       {late: *newOp(0, newAdd(crdttest.FieldFollows, "b")), stored: remove},
+		"same add":            {late: add, stored: add},
+		"token of that write": {late: caption, stored: caption, hasToken: true},
+		"lagging consumer":    {late: remove, stored: add, isStoredOlder: true},
+		"duplicate":           {late: caption, stored: caption, isApplied: true},
+	} {
+		h, deadline := newHarness(t, 1, Options{}), time.Now().Add(time.Hour)
+		older, newer := &testCase.late, &testCase.stored
+		if testCase.isStoredOlder {
+			older, newer = newer, older
+		}
+		for _, op := range []*operation.Op{older, newer} {
+			op.WindowMillis = 1
+			h.AssignIdentity(op)
+			h.Now = h.Now.Add(time.Second)
+		}
+		if testCase.isApplied {
+			assertion.RequireNoError(t, h.store.Apply(h.logLater(0, &testCase.late)))
+		}
+		if testCase.isStoredOlder && h.store.NeedsResend(testCase.stored.AppendTo(nil), 1, deadline) {
+			t.Errorf("%s: the first op of an entity needs a resend", name)
+		}
+		entries := h.logLater(0, &testCase.stored)
+		assertion.RequireNoError(t, h.store.Apply(entries))
+		h.runCheckpoint()
+		sentAfter := entries[0].Timestamp
+		if !testCase.hasToken {
+			sentAfter--
+		}
+		if testCase.isTimedOut {
+			deadline = time.Time{}
+		}
+		for attempt, expected := range []bool{testCase.expected, false} {
+			if actual := h.store.NeedsResend(testCase.late.AppendTo(nil), sentAfter, deadline); actual != expected {
+				t.Errorf("%s, attempt %d: NeedsResend = %t, expected %t", name, attempt, actual, expected)
+			}
+		}
+	}
+}
