@@ -167,7 +167,7 @@ func (m *Machine) sendMessage(peer *peer) {
 			m.queueFullState(peer)
 		}
 		buffer := m.appendStatuses(m.appendPositions(header.appendTo(m.messageBuffer), peer), peer)
-		m.queueMessage(peer.id, append(buffer, pushes...))
+		m.queueMessage(peer.id, codec.AppendRaw(buffer, pushes))
 	} else {
 		m.queueMessage(peer.id, header.appendTo(m.messageBuffer))
 		peer.isFullStateDue = true

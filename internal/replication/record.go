@@ -108,7 +108,7 @@ func (r *Run) isWellFormed() bool {
 }
 
 func appendEntry(buffer []byte, timestamp hlc.Timestamp, payload []byte) []byte {
-	return codec.AppendBytes(codec.AppendUint64(buffer, timestamp), payload)
+	return codec.AppendRaw(codec.AppendUvarint(codec.AppendUint64(buffer, timestamp), len(payload)), payload)
 }
 
 // appendTo writes a header of fixed width. A merge scans one header for each live entry,
@@ -185,7 +185,7 @@ func (r *Run) appendItem(buffer []byte, lastOrigin *stream.Origin) []byte {
 		return r.appendTo(append(buffer, itemRun))
 	}
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, itemEntry), uint16(r.slot))
-	return append(binary.LittleEndian.AppendUint32(buffer, uint32(r.after)), r.data...)
+	return codec.AppendRaw(binary.LittleEndian.AppendUint32(buffer, uint32(r.after)), r.data)
 }
 
 // readEntry replaces the previous run with an itemEntry.

@@ -1,7 +1,9 @@
 package codec
 
+import "github.com/feeddb/feeddb/internal/base/concurrency"
+
 // The runtime cannot preempt a copy. One of several megabytes into untouched memory takes tens of milliseconds,
-// for which a garbage collection waits, and with it every goroutine that allocates. These functions copy in steps.
+// for which a garbage collection waits, and with it every goroutine that allocates. These functions copy in steps, and yield between them.
 const copyStepSize = 64 << 10
 
 // Grow is slices.Grow for a buffer that may be large.
@@ -22,8 +24,10 @@ func AppendRaw(buffer, data []byte) []byte {
 }
 
 func appendInSteps(buffer, data []byte) []byte {
+	var yielder concurrency.Yielder
 	for buffer = Grow(buffer, len(data)); len(data) > 0; {
 		buffer, data = appendStep(buffer, data)
+		yielder.Advance(copyStepSize)
 	}
 	return buffer
 }

@@ -14,6 +14,9 @@ import (
 // ErrTooDeep is wrapped by the error for a text that exceeds the nesting limit.
 var ErrTooDeep = errors.New("nesting depth exceeds the limit")
 
+// minPresizedBytes is the size of a text from which growing its nodes could take milliseconds, in a copy that the runtime cannot preempt.
+const minPresizedBytes = 1 << 20
+
 // node is one value or member name. Nodes are stored in document order.
 type node struct {
 	start, end uint32 // Byte offsets in Document.text.
@@ -37,10 +40,23 @@ type Document struct {
 func (d *Document) Parse(text []byte, maxDepth int) (Value, error) {
 	d.text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	d.hasEscapes = bytes.IndexByte(d.text, '\\') >= 0
+	if len(text) >= minPresizedBytes {
+		d.reserveNodes()
+	}
 	if err := d.tokenizeText(maxDepth); err != nil {
 		return Value{}, err
 	}
 	return Value{document: d}, nil
+}
+
+func (d *Document) reserveNodes() {
+	maxCount := 1
+	for _, precedingByte := range []byte(",:[{") {
+		maxCount += bytes.Count(d.text, []byte{precedingByte})
+	}
+	if capacity := min(maxCount, len(d.text)/2); cap(d.nodes) < capacity {
+		d.nodes = make([]node, 0, capacity)
+	}
 }
 
 func (d *Document) tokenizeText(maxDepth int) error {

@@ -6,7 +6,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
 )
+
+// hitHeaderSize covers the score and the two lengths of an encoded hit.
+const hitHeaderSize = 14
 
 // Hit is one result.
 type Hit struct {
@@ -47,9 +52,10 @@ func (h *Hits) Reset() { *h = Hits{Data: h.Data[:0]} }
 // Append copies hit to the end of the sequence.
 func (h *Hits) Append(hit Hit) {
 	h.Count++
-	data := binary.LittleEndian.AppendUint64(h.Data, math.Float64bits(hit.Score))
+	data := codec.Grow(h.Data, hitHeaderSize+len(hit.ID)+len(hit.JSON))
+	data = binary.LittleEndian.AppendUint64(data, math.Float64bits(hit.Score))
 	data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(data, uint16(len(hit.ID))), uint32(len(hit.JSON)))
-	h.Data = append(append(data, hit.ID...), hit.JSON...)
+	h.Data = codec.AppendRaw(append(data, hit.ID...), hit.JSON)
 }
 
 // Decode appends the hits, which alias Data, to hits.

@@ -80,7 +80,7 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 	}
 	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), lists)
 	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), r.Hits.Candidates)
-	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Hits.Count), r.Hits.Data)
+	return codec.AppendRaw(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Hits.Count), len(r.Hits.Data)), r.Hits.Data)
 }
 
 // Decode replaces the reply with the encoded one.
@@ -100,7 +100,7 @@ func (r *QueryReply) Decode(data []byte) error {
 func appendLists(buffer []byte, lists []query.KeyList) []byte {
 	buffer = codec.AppendUvarint(buffer, len(lists))
 	for _, list := range lists {
-		buffer = codec.AppendBytes(buffer, list)
+		buffer = codec.AppendRaw(codec.AppendUvarint(buffer, len(list)), list)
 	}
 	return buffer
 }

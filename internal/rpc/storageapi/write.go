@@ -60,7 +60,7 @@ func (r *WriteRequest) AppendTo(buffer []byte) []byte {
 	}
 	buffer = codec.AppendUvarint(codec.AppendUint64(codec.AppendVarint(buffer, timeLeft), r.After), len(r.Ops))
 	for _, op := range r.Ops {
-		buffer = codec.AppendBytes(buffer, op)
+		buffer = codec.AppendRaw(codec.AppendUvarint(buffer, len(op)), op)
 	}
 	if r.ExpiresAt != 0 {
 		buffer = codec.AppendVarint(buffer, r.ExpiresAt)

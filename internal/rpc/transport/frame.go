@@ -25,6 +25,7 @@ const (
 	kindError                          // The body is the handler's error text.
 	kindRefusal                        // No handler ran; the body is the reason. Also refuses a hello.
 	kindHeartbeat                      // Shows the dialer that its frames arrive, and the listener the dialer's clock.
+	kindTicket                         // Stands for a large reply.
 )
 
 type frame struct {
@@ -34,15 +35,25 @@ type frame struct {
 	// sendTime is the dialer's readClock when it accepted the frame, and 0 in the other direction.
 	sendTime time.Duration
 	body     []byte
+	buffer   []byte // If not nil, the frame owns it. It has room for the header, and then holds body.
+}
+
+// copyLargeBody makes the frame own a large body, so that no mutex is held while that is copied.
+func (f *frame) copyLargeBody() {
+	if len(f.body) > maxBatchSize && len(f.body) <= MaxBodySize && f.buffer == nil {
+		f.buffer = codec.AppendRaw(allocateBuffer(f.size())[:headerSize], f.body)
+		f.body = f.buffer[headerSize:]
+	}
 }
 
 func (f frame) size() int { return headerSize + len(f.body) }
 
-func (f frame) appendTo(buffer []byte) []byte {
+func (f frame) appendTo(buffer []byte) []byte { return codec.AppendRaw(f.appendHeader(buffer), f.body) }
+
+func (f *frame) appendHeader(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.body)))
 	buffer = append(buffer, byte(f.kind), f.method)
-	buffer = codec.AppendUint64(codec.AppendUint64(buffer, f.callID), uint64(f.sendTime))
-	return codec.AppendRaw(buffer, f.body)
+	return codec.AppendUint64(codec.AppendUint64(buffer, f.callID), uint64(f.sendTime))
 }
 
 // readFrame reads one frame, whose body the caller owns.
@@ -54,7 +65,7 @@ func readFrame(reader *bufio.Reader, maxBodySize uint32) (frame, error) {
 	bodySize := binary.LittleEndian.Uint32(header)
 	decoded := frame{kind: frameKind(header[4]), method: header[5], callID: binary.LittleEndian.Uint64(header[6:])}
 	decoded.sendTime = time.Duration(binary.LittleEndian.Uint64(header[14:]))
-	if decoded.kind < kindHello || decoded.kind > kindHeartbeat {
+	if decoded.kind < kindHello || decoded.kind > kindTicket {
 		return frame{}, newFrameKindError(decoded.kind)
 	}
 	if bodySize > maxBodySize {

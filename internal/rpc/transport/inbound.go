@@ -59,11 +59,14 @@ func (r *Request) Reply(body []byte) {
 // ReplyError is Reply for a failure. The caller receives a *RemoteError with the text of err.
 func (r *Request) ReplyError(err error) { r.sendReply(kindError, []byte(err.Error())) }
 
-func (r *Request) sendReply(kind frameKind, body []byte) {
+func (r *Request) sendReply(kind frameKind, body []byte) { r.sendFrame(frame{kind: kind, body: body}) }
+
+func (r *Request) sendFrame(reply frame) {
 	if r.connection == nil {
 		return
 	}
-	r.connection.sendFrame(frame{kind: kind, callID: r.callID, body: body})
+	reply.callID = r.callID
+	r.connection.sendFrame(reply)
 	Release(r.buffer)
 	r.connection, r.Body, r.buffer = nil, nil, nil
 }
@@ -120,6 +123,10 @@ func (t *Transport) serveConnection(socket net.Conn) {
 
 // sendFrame closes the connection if the queue is full, so that the peer's calls fail instead of waiting.
 func (c *inboundConnection) sendFrame(outgoing frame) {
+	outgoing.copyLargeBody()
+	if len(outgoing.body) > maxInlineBodySize && outgoing.callID&acceptsTicketFlag != 0 {
+		outgoing = c.transport.heldReplies.replaceWithTicket(outgoing)
+	}
 	c.needsHeartbeat.Store(false)
 	err := c.sender.enqueueFrame(outgoing)
 	if err != nil && c.sender.isLargeReply(&outgoing) {

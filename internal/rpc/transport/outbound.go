@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
@@ -58,6 +58,12 @@ type outboundConnection struct {
 
 func newOutboundConnection(t *Transport, to shardmap.NodeID, class Class) *outboundConnection {
 	c := &outboundConnection{transport: t, to: to, class: class, pending: map[uint64]pendingCall{}}
+	if class.isQuery() {
+		c.class = ClassQuery
+		if class != classLargeQuery {
+			c.lastCallID = acceptsTicketFlag
+		}
+	}
 	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
 	return c
 }
@@ -156,7 +162,8 @@ func (c *outboundConnection) enqueueLocked(outgoing frame) error {
 	case c.backlogBytes >= maxQueuedBytes:
 		return c.recordOverflow()
 	default:
-		c.backlog = append(c.backlog, frame{outgoing.kind, outgoing.method, outgoing.callID, outgoing.sendTime, slices.Clone(outgoing.body)})
+		queued := frame{kind: outgoing.kind, method: outgoing.method, callID: outgoing.callID, sendTime: outgoing.sendTime, body: codec.AppendRaw(nil, outgoing.body)}
+		c.backlog = append(c.backlog, queued)
 		c.backlogBytes += outgoing.size()
 	}
 	if err != nil {
@@ -182,13 +189,16 @@ func (c *outboundConnection) startCall(now time.Duration, method Method, body []
 		return 0, newNotSentError(c.to, ErrTimeout)
 	}
 	timeout = min(timeout, maxTimeout)
+	call := frame{kind: kindCall, method: method, sendTime: now, body: body}
+	call.copyLargeBody()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.pending) >= maxPendingCalls {
 		return 0, c.recordOverflow()
 	}
 	c.lastCallID++
-	if err := c.enqueueLocked(frame{kind: kindCall, method: method, callID: c.lastCallID, sendTime: now, body: body}); err != nil {
+	call.callID = c.lastCallID
+	if err := c.enqueueLocked(call); err != nil {
 		return 0, err
 	}
 	c.pending[c.lastCallID] = pendingCall{deadline: now + timeout, done: done}
@@ -255,6 +265,8 @@ func (c *outboundConnection) receiveFrame(received frame) error {
 	delete(c.pending, received.callID)
 	c.mutex.Unlock()
 	switch {
+	case received.kind == kindTicket:
+		c.fetchReply(received.body, call)
 	case !isPending:
 		Release(received.body)
 	case received.kind == kindReply:

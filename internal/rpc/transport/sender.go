@@ -57,8 +57,7 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 		return ErrQueueFull
 	}
 	wasEmpty := len(s.batches) == 0
-	last := s.reserveSpace(outgoing.size(), s.scheduleFrame())
-	last.data = outgoing.appendTo(last.data)
+	last := s.appendFrame(&outgoing, s.scheduleFrame())
 	s.queuedBytes += outgoing.size()
 	if isLargeReply {
 		last.isLargeReply = true
@@ -70,6 +69,18 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 		s.session.writerTask.Wake()
 	}
 	return nil
+}
+
+// appendFrame returns the batch to which it has added outgoing.
+func (s *sender) appendFrame(outgoing *frame, due time.Duration) *batch {
+	if outgoing.buffer != nil {
+		outgoing.appendHeader(outgoing.buffer[:0])
+		s.batches = append(s.batches, batch{data: outgoing.buffer, due: due})
+		return &s.batches[len(s.batches)-1]
+	}
+	last := s.reserveSpace(outgoing.size(), due)
+	last.data = outgoing.appendTo(last.data)
+	return last
 }
 
 func (s *sender) isLargeReply(outgoing *frame) bool {
@@ -183,5 +194,11 @@ func (s *sender) writeBatch(ctx context.Context, data []byte) error {
 	}
 	s.metrics.writes.Inc()
 	s.metrics.bytes.Add(float64(len(data)))
+	for ; len(data) > maxBatchSize; data = data[maxBatchSize:] {
+		if err := s.session.writeAll(data[:maxBatchSize]); err != nil {
+			return err
+		}
+		s.session.writerTask.YieldToFlushes()
+	}
 	return s.session.writeAll(data)
 }

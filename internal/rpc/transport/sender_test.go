@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -31,7 +32,7 @@ func TestLargeQueryRepliesKeepTheConnection(t *testing.T) {
 	})
 	results := make(chan error, callCount)
 	for range callCount {
-		caller.Go("b", ClassQuery, methodCustom, nil, time.Minute, func(_ []byte, err error) { results <- err })
+		caller.Go("b", classLargeQuery, methodCustom, nil, time.Minute, func(_ []byte, err error) { results <- err })
 	}
 	replyCount := 0
 	for range callCount {
@@ -44,5 +45,28 @@ func TestLargeQueryRepliesKeepTheConnection(t *testing.T) {
 	}
 	if replyCount != expectedReplyCount {
 		t.Errorf("%d calls succeeded, expected %d", replyCount, expectedReplyCount)
+	}
+}
+
+func TestLargeQueryBodiesDelayNoOtherQuery(t *testing.T) {
+	large := bytes.Repeat([]byte("large"), maxInlineBodySize)
+	for name, request := range map[string][]byte{"small request": nil, "large request": large} {
+		network := newTestNetwork(t)
+		caller, callee := network.startNode("a"), network.startNode("b")
+		replied, replies := make(chan struct{}), make(chan []byte, 1)
+		callee.Handle(methodCustom, func(request *Request) {
+			request.Reply(large)
+			close(replied)
+		})
+		for range maxLargeReplyReads { // The large reply then stays in its connection.
+			caller.largeReplyReads <- struct{}{}
+		}
+		caller.Go("b", ClassQuery, methodCustom, request, time.Minute, func(reply []byte, _ error) { replies <- reply })
+		<-replied
+		err := callEcho(caller, "b")
+		<-caller.largeReplyReads
+		if reply := <-replies; err != nil || !bytes.Equal(reply, large) {
+			t.Errorf("%s: the next call's error is %v and the reply has %d bytes, expected nil and %d", name, err, len(reply), len(large))
+		}
 	}
 }

@@ -99,6 +99,7 @@ type Transport struct {
 	listener        net.Listener
 	metrics         *metrics
 	largeReplyReads chan struct{} // Holds an element for each large reply to a query that is being read.
+	heldReplies     heldReplies
 	handlers        [256]atomic.Pointer[func(*Request)]
 	peers           sync.Map // From shardmap.NodeID to *peer.
 	inbound         sync.Map // A set of *inboundConnection.
@@ -110,7 +111,7 @@ type Transport struct {
 }
 
 // peer holds the newest outbound connection of each class and query lane.
-type peer [classCount + QueryLaneCount - 1]atomic.Pointer[outboundConnection]
+type peer [classLargeQuery + 1]atomic.Pointer[outboundConnection]
 
 // New binds the listen address. The transport can send at once, and accepts connections after Start.
 func New(options Options) (*Transport, error) {
@@ -129,6 +130,7 @@ func New(options Options) (*Transport, error) {
 	}
 	t := &Transport{options: options, listener: listener, metrics: newMetrics(options.Registry), largeReplyReads: make(chan struct{}, maxLargeReplyReads)}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.Handle(methodFetch, t.heldReplies.handleFetch)
 	t.startGoroutine(t.monitorConnections)
 	return t, nil
 }
@@ -183,7 +185,7 @@ func (t *Transport) Go(to shardmap.NodeID, class Class, method Method, body []by
 // GoAt is Go for a call that the caller decided to send at sentAt. The age of the peer's
 // Request.Received counts from then, so it includes a pause of this process after the decision.
 func (t *Transport) GoAt(sentAt time.Time, to shardmap.NodeID, class Class, method Method, body []byte, timeout time.Duration, done func(reply []byte, err error)) {
-	if _, err := t.getConnection(to, class).startCall(sentAt.Sub(processStart), method, body, timeout, done); err != nil {
+	if _, err := t.getConnection(to, class.selectConnection(body)).startCall(sentAt.Sub(processStart), method, body, timeout, done); err != nil {
 		go done(nil, err)
 	}
 }
@@ -195,7 +197,7 @@ func (t *Transport) Call(ctx context.Context, to shardmap.NodeID, class Class, m
 	}
 	var reply []byte
 	finished := make(chan error, 1)
-	connection := t.getConnection(to, class)
+	connection := t.getConnection(to, class.selectConnection(body))
 	callID, err := connection.startCall(readClock(), method, body, maxTimeout, func(received []byte, err error) {
 		reply = received
 		finished <- err
@@ -223,9 +225,6 @@ func (t *Transport) getConnection(to shardmap.NodeID, class Class) *outboundConn
 	current := slot.Load()
 	if current != nil && !current.isReplaceable() {
 		return current
-	}
-	if class >= classCount {
-		class = ClassQuery
 	}
 	replacement := newOutboundConnection(t, to, class)
 	if !slot.CompareAndSwap(current, replacement) {

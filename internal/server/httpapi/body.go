@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/server/security"
 )
 
@@ -121,7 +122,7 @@ func (s *Server) readBody(e exchange) *api.Error {
 func (c *connection) extendBody(stream io.Reader, size int) (err error) {
 	body := *c.body
 	if cap(body) < size {
-		body = append(make([]byte, 0, size), body...)
+		body = codec.AppendRaw(make([]byte, 0, size), body)
 	}
 	for len(body) < size && err == nil {
 		var count int

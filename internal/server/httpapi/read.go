@@ -7,6 +7,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/router/routing"
@@ -73,14 +76,24 @@ func (e exchange) appendHits(body []byte, result *routing.Result) []byte {
 	for index, hit := range result.Hits {
 		if len(body)+len(hit.JSON) > maxInlineResponseBytes {
 			large := body
-			e.getConnection().task.RunBlocking(func() {
-				for _, hit := range result.Hits[index:] {
-					large = append(append(large, hit.JSON...), ',')
-				}
-			})
+			e.getConnection().task.RunBlocking(func() { large = appendLargeHits(large, result.Hits[index:]) })
 			return large
 		}
 		body = append(append(body, hit.JSON...), ',')
+	}
+	return body
+}
+
+func appendLargeHits(body []byte, hits []query.Hit) []byte {
+	sizeBytes := maxInlineResponseBytes // Room for the rest of the answer.
+	for _, hit := range hits {
+		sizeBytes += len(hit.JSON) + 1
+	}
+	body = codec.Grow(body, sizeBytes)
+	var yielder concurrency.Yielder
+	for _, hit := range hits {
+		body = append(codec.AppendRaw(body, hit.JSON), ',')
+		yielder.Advance(len(hit.JSON) / 8)
 	}
 	return body
 }
