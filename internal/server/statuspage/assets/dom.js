@@ -49,6 +49,25 @@ export function fillTable(selector, headings, rows) {
 
 export const formatNumber = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 
+/** @param {number} count @param {string} noun */
+export function formatCount(count, noun) {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} eventMS A past value of performance.now(). */
+export function formatAge(eventMS) {
+  const seconds = Math.floor((performance.now() - eventMS) / 1000);
+  return seconds < 120 ? `${seconds} s ago` : `${Math.floor(seconds / 60)} min ago`;
+}
+
+// A node that has had no freshness proof since it started reports at least this lag.
+const UNKNOWN_LAG_MS = 365 * 24 * 3600 * 1000;
+
+/** @param {number} lagMS */
+export function formatLag(lagMS) {
+  return lagMS >= UNKNOWN_LAG_MS ? "unknown" : `${Math.ceil(lagMS / 1000)} s`;
+}
+
 /** @param {number[]} values */
 export function computeSum(values) {
   return values.reduce((sum, value) => sum + value, 0);

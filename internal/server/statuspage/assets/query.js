@@ -1,81 +1,98 @@
-// Runs the query form.
+// Keeps the query form's fields and its JSON request in step. Each field changes only its own key.
 
-/** @import {Answer} from "./api.js" */
-import { callRouter, describeError } from "./api.js";
-import { fillTable, formatNumber, getElement, setText } from "./dom.js";
+import { runQuery } from "./answer.js";
+import { callRouter, hasToken } from "./api.js";
+import { getElement, setText } from "./dom.js";
+import { parseJSON } from "./json.js";
 
 const collection = getElement("#collection", HTMLSelectElement);
 const profile = getElement("#profile", HTMLSelectElement);
 const text = getElement("#text", HTMLInputElement);
 const request = getElement("#request", HTMLTextAreaElement);
 
+/** @type {Record<string, string | undefined>} Changes of fields that wait until the request is valid JSON. */
+let pendingChanges = {};
+let needsProfile = false; // Set from the choice of a collection until its schema arrives.
+let isLoadingProfiles = false;
+
 export function bindQueryForm() {
-  collection.addEventListener("change", loadProfiles);
-  profile.addEventListener("change", updateRequest);
-  text.addEventListener("input", updateRequest);
+  setText("#router-url", new URL(".", location.href).href.replace(/\/$/, ""));
+  collection.addEventListener("change", selectCollection);
+  profile.addEventListener("change", () => updateRequest({ rank_profile: profile.value || undefined }));
+  text.addEventListener("input", () => updateRequest({ text: text.value.trim() || undefined }));
+  request.addEventListener("change", () => updateRequest({}));
   getElement("#query-form", HTMLFormElement).addEventListener("submit", (event) => {
     event.preventDefault();
-    callRouter("v1/query", request.value).then(renderAnswer, renderError);
+    runQuery(request.value);
   });
-  updateRequest();
 }
 
-/** @param {string[]} names Collections are only ever appended. */
+/** @param {string[]} names */
 export function renderCollections(names) {
-  const knownCount = collection.length;
-  collection.append(...names.slice(knownCount).map((name) => new Option(name)));
-  if (knownCount === 0 && names.length > 0) loadProfiles();
+  getElement("#first-steps", HTMLElement).hidden = names.length > 0;
+  getElement("#credentials-hint", HTMLElement).hidden = !hasToken();
+  getElement("#query", HTMLElement).hidden = names.length === 0;
+  const selected = collection.value;
+  const needsSelection = collection.length === 0 || (selected !== "" && !names.includes(selected));
+  setOptions(collection, names);
+  if (needsSelection && names.length > 0) {
+    collection.value = names[0];
+    selectCollection();
+  } else if (collection.value !== "" && !isLoadingProfiles) {
+    loadProfiles();
+  }
 }
 
-function loadProfiles() {
-  callRouter(`v1/collections/${encodeURIComponent(collection.value)}`).then((schema) => {
-    profile.replaceChildren(...Object.keys(schema.rank_profiles ?? {}).map((name) => new Option(name, name, false, name === schema.default_rank_profile)));
-    updateRequest();
-  }, renderError);
+function selectCollection() {
+  needsProfile = true;
+  updateRequest({ collection: collection.value, rank_profile: undefined });
+  loadProfiles();
 }
 
-// Copies the form's fields into the request, and keeps its other keys if it is valid JSON.
-function updateRequest() {
-  let edited;
+async function loadProfiles() {
+  const name = collection.value;
+  isLoadingProfiles = true;
+  const schema = await callRouter(`v1/collections/${encodeURIComponent(name)}`).catch(() => undefined); // The next poll tries again.
+  isLoadingProfiles = false;
+  if (!schema || name !== collection.value) return;
+  const names = Object.keys(schema.rank_profiles ?? {});
+  if (setOptions(profile, ["", ...names])) profile.value = parseRequest()?.rank_profile ?? "";
+  if (needsProfile && !schema.default_rank_profile && names.length > 0 && profile.value === "") updateRequest({ rank_profile: names[0] });
+  needsProfile = false;
+}
+
+/**
+ * Keeps the selection, and returns whether the options changed. Replacing unchanged ones would close an open list.
+ * @param {HTMLSelectElement} select
+ * @param {string[]} values
+ */
+function setOptions(select, values) {
+  if (JSON.stringify(Array.from(select.options, (option) => option.value)) === JSON.stringify(values)) return false;
+  const selected = select.value;
+  select.replaceChildren(...values.map((value) => new Option(value || "(default)", value)));
+  select.value = selected;
+  return true;
+}
+
+// Returns undefined unless the request is a JSON object.
+function parseRequest() {
   try {
-    edited = JSON.parse(request.value);
+    return request.value.trimStart().startsWith("{") ? parseJSON(request.value) : undefined;
   } catch {
-    edited = { limit: 10 };
+    return undefined;
   }
-  request.value = JSON.stringify({ ...edited, collection: collection.value, rank_profile: profile.value || undefined, text: text.value.trim() || undefined }, null, 2);
 }
 
-/** @param {unknown} error */
-function renderError(error) {
-  setText("#coverage", describeError(error), "notice missing");
-  fillTable("#hits", [], []);
-}
-
-/** @param {Answer} answer */
-function renderAnswer(answer) {
-  const summary = `${answer.hits.length} ${answer.hits.length === 1 ? "hit" : "hits"} in ${formatNumber(answer.took_ms)} ms.`;
-  if (answer.degraded) {
-    const shards = `Missing shards: ${formatShards(answer.missing_shards)}. Stale shards: ${formatShards(answer.stale_shards)}.`;
-    setText("#coverage", `Degraded (${answer.reasons.join(", ")}): ${summary} ${shards}`, `notice ${answer.missing_shards.length > 0 ? "missing" : "stale"}`);
-  } else {
-    setText("#coverage", `Complete: ${summary}`, "notice current");
-  }
-  const fieldNames = [...new Set(answer.hits.flatMap((hit) => Object.keys(hit.fields)))];
-  fillTable("#hits", ["id", "score", "shard", ...fieldNames], answer.hits.map((hit) => {
-    const fields = new Map(Object.entries(hit.fields));
-    return [hit.id, hit.score.toFixed(2), `${hit.shard}`, ...fieldNames.map((name) => formatField(fields.get(name) ?? ""))];
-  }));
-}
-
-/** @param {unknown} value */
-function formatField(value) {
-  if (Array.isArray(value) && value.every((element) => typeof element === "string")) return value.join(", ");
-  return typeof value === "string" ? value : JSON.stringify(value);
-}
-
-/** @param {number[]} shards Sorted. Consecutive ones are written as a range. */
-function formatShards(shards) {
-  const starts = shards.filter((shard, index) => shards[index - 1] !== shard - 1);
-  const ends = shards.filter((shard, index) => shards[index + 1] !== shard + 1);
-  return starts.map((start, index) => (start === ends[index] ? start : `${start}–${ends[index]}`)).join(", ") || "none";
+/** @param {Record<string, string | undefined>} changes undefined removes a key. */
+function updateRequest(changes) {
+  Object.assign(pendingChanges, changes);
+  const edited = request.value.trim() === "" ? {} : parseRequest();
+  setText("#request-error", edited ? "" : "The edited request is not a valid JSON object. The fields above apply once it is.");
+  if (!edited) return;
+  if (edited.collection === undefined) pendingChanges.collection = collection.value || collection.options[0]?.value;
+  const updated = { ...edited, ...pendingChanges };
+  if (JSON.stringify(updated) !== JSON.stringify(edited)) request.value = JSON.stringify(updated, null, 2);
+  pendingChanges = {};
+  [collection.value, profile.value] = [updated.collection, updated.rank_profile ?? ""];
+  if (text.value.trim() !== (updated.text ?? "")) text.value = updated.text ?? "";
 }

@@ -1,15 +1,29 @@
 // Shows each region's shards and nodes, and the links between regions.
 
-/** @import {NodeStatus, RegionStatus, Status} from "./api.js" */
-import { createElement, fillTable, formatNumber, getElement, setText } from "./dom.js";
+/** @import {NodeStatus, ProcessState, RegionStatus, Status} from "./api.js" */
+import { createElement, fillTable, formatLag, formatNumber, getElement, setText } from "./dom.js";
+import { isRegionUnreachable } from "./health.js";
+
+const BUTTON_LABELS = { running: "Kill", cut_off: "Kill", paused: "Resume", exited: "Restart" };
 
 // Elements are rebuilt only when the nodes change, so that buttons keep their focus.
 let layoutKey = "";
 /** @type {((status: Status) => void)[]} */
 let updaters = [];
+/** @type {Status | undefined} */
+let latestStatus;
+/** @type {Map<string, ProcessState>} Empty in a deployment. */
+let processStates = new Map();
+
+/** @param {Record<string, ProcessState>} states */
+export function renderProcessStates(states) {
+  processStates = new Map(Object.entries(states));
+  if (latestStatus) renderRegions(latestStatus);
+}
 
 /** @param {Status} status */
 export function renderRegions(status) {
+  latestStatus = status;
   const key = JSON.stringify([status.router, status.shard_count, status.nodes.map((node) => node.id)]);
   if (key !== layoutKey) {
     [layoutKey, updaters] = [key, []];
@@ -24,7 +38,7 @@ function createRegionCard(status, regionIndex) {
   const name = status.regions[regionIndex].region;
   const cells = Array.from({ length: status.shard_count }, () => createElement("i", {}));
   const counts = createElement("p", { class: "legend" });
-  updaters.push((next) => updateShards(next.regions[regionIndex], cells, counts));
+  updaters.push((next) => updateShards(next, next.regions[regionIndex], cells, counts));
   const rows = status.nodes.flatMap((node, index) => (node.region === name ? [createNodeRow(status, index)] : []));
   const partitionButton = createElement("button", { class: "local", "data-action": "partition", "data-target": name }, "Cut off");
   return createElement("section", { class: "card", "data-region": name },
@@ -34,15 +48,18 @@ function createRegionCard(status, regionIndex) {
     createElement("div", { class: "scroll" }, createElement("table", { class: "nodes" }, ...rows)));
 }
 
-/** @param {RegionStatus} region @param {Element[]} cells @param {Element} counts */
-function updateShards(region, cells, counts) {
+/** @param {Status} status @param {RegionStatus} region @param {Element[]} cells @param {Element} counts */
+function updateShards(status, region, cells, counts) {
+  const isUnknown = isRegionUnreachable(status, region.region) &&
+    status.nodes.some((node) => node.region === region.region && processStates.get(node.id) !== "exited");
   const [missing, stale] = [new Set(region.missing_shards), new Set(region.stale_shards)];
   cells.forEach((cell, shard) => {
-    const state = missing.has(shard) ? "missing" : stale.has(shard) ? "stale" : "current";
+    const state = isUnknown ? "unknown" : missing.has(shard) ? "missing" : stale.has(shard) ? "stale" : "current";
     cell.setAttribute("class", `shard ${state}`);
     cell.setAttribute("title", `Shard ${shard}: ${state}`);
   });
-  setText(counts, `${cells.length - missing.size - stale.size} current, ${stale.size} stale, ${missing.size} missing`);
+  setText(counts, isUnknown ? `${status.router} cannot reach this region. If it is only cut off, it still serves its own clients.`
+    : `${cells.length - missing.size - stale.size} current, ${stale.size} stale, ${missing.size} missing`);
 }
 
 /** @param {Status} status @param {number} nodeIndex */
@@ -54,21 +71,32 @@ function createNodeRow(status, nodeIndex) {
   updaters.push((next) => {
     const node = next.nodes[nodeIndex];
     setText(roles, node.roles.join(", "));
-    setText(state, ...describeNode(node));
+    setText(state, ...(node.reachable ? describeReachableNode(node) : describeUnreachableNode(next, node)));
     state.setAttribute("title", node.error ?? "");
-    setText(button, node.reachable ? "Kill" : "Restart");
-    button.setAttribute("data-action", node.reachable ? "kill" : "restart");
-    button.setAttribute("aria-label", `${button.textContent} ${id}`);
+    const label = BUTTON_LABELS[processStates.get(id) ?? "running"];
+    setText(button, label);
+    button.setAttribute("data-action", label.toLowerCase());
+    button.setAttribute("aria-label", `${label} ${id}`);
   });
   return createElement("tr", {}, createElement("td", {}, id), roles, state, createElement("td", {}, button));
 }
 
+/** @param {Status} status @param {NodeStatus} node @returns {[text: string, className: string]} */
+function describeUnreachableNode(status, { id, region }) {
+  const state = processStates.get(id);
+  if (state === "exited") return ["stopped", "missing"];
+  if (state === "paused") return ["paused", "missing"];
+  if (state === "cut_off") return ["cut off", "stale"];
+  const hasLink = status.nodes.some(({ storage }) => storage?.links.some((link) => link.node === id && link.reachable));
+  if (hasLink) return ["seen only by peers", "stale"];
+  return ["unreachable", isRegionUnreachable(status, region) ? "muted" : "missing"];
+}
+
 /** @param {NodeStatus} node @returns {[text: string, className: string]} */
-function describeNode({ reachable, storage }) {
-  if (!reachable) return ["unreachable", "missing"];
+function describeReachableNode({ storage }) {
   if (!storage) return ["up", "current"];
   if (storage.serving_shards < storage.assigned_shards) return [`${storage.serving_shards} of ${storage.assigned_shards} shards`, "missing"];
-  if (storage.stale_shards > 0) return [`lag ${Math.round(storage.max_lag_ms / 1000)} s`, "stale"];
+  if (storage.stale_shards > 0) return [`lag ${formatLag(storage.max_lag_ms)}`, "stale"];
   return [`${storage.serving_shards} shards`, "current"];
 }
 

@@ -1,0 +1,69 @@
+// Runs a query and shows its answer.
+
+/** @import {Answer} from "./api.js" */
+import { callRouter } from "./api.js";
+import { fillTable, formatAge, formatCount, formatLag, formatNumber, setText } from "./dom.js";
+import { clearError, showError } from "./errors.js";
+
+let runCount = 0;
+/** @type {number | undefined} */
+let answeredAtMS;
+
+/** @param {string} body */
+export function runQuery(body) {
+  runCount++;
+  const runNumber = runCount; // Only the latest run shows its result.
+  answeredAtMS = undefined;
+  renderAnswerAge();
+  clearError("#query-error");
+  setText("#coverage", "Running…", "notice muted");
+  fillTable("#hits", [], []);
+  callRouter("v1/query", body).then((answer) => {
+    if (runNumber === runCount) renderAnswer(answer);
+  }, (error) => {
+    if (runNumber !== runCount) return;
+    setText("#coverage", "");
+    showError("#query-error", error);
+  });
+}
+
+export function renderAnswerAge() {
+  setText("#answer-age", answeredAtMS === undefined ? "" : `Answered ${formatAge(answeredAtMS)}.`);
+}
+
+/** @param {Answer} answer */
+function renderAnswer(answer) {
+  answeredAtMS = performance.now();
+  renderAnswerAge();
+  const summary = `${formatCount(answer.hits.length, "hit")} in ${formatNumber(answer.took_ms)} ms.`;
+  if (answer.degraded) {
+    const lag = answer.stale_shards.length > 0 ? ` Maximum lag: ${formatLag(answer.max_lag_ms)}.` : "";
+    const shards = `Missing shards: ${formatShards(answer.missing_shards)}. Stale shards: ${formatShards(answer.stale_shards)}.`;
+    setText("#coverage", `Degraded (${answer.reasons.join(", ")}): ${summary} ${shards}${lag}`, `notice ${answer.missing_shards.length > 0 ? "missing" : "stale"}`);
+  } else {
+    setText("#coverage", `Complete: ${summary}`, "notice current");
+  }
+  const fieldNames = [...new Set(answer.hits.flatMap((hit) => Object.keys(hit.fields)))];
+  fillTable("#hits", ["id", "score", "shard", ...fieldNames], answer.hits.map((hit) => {
+    const fields = new Map(Object.entries(hit.fields));
+    return [hit.id, formatScore(hit.score), `${hit.shard}`, ...fieldNames.map((name) => formatField(fields.get(name) ?? ""))];
+  }));
+}
+
+/** @param {unknown} score parseJSON makes an object of a very large one. */
+function formatScore(score) {
+  return typeof score === "number" ? score.toFixed(2) : JSON.stringify(score);
+}
+
+/** @param {unknown} value */
+function formatField(value) {
+  if (Array.isArray(value) && value.every((element) => typeof element === "string")) return value.join(", ");
+  return typeof value === "string" ? value : JSON.stringify(value);
+}
+
+/** @param {number[]} shards Sorted. Consecutive ones are written as a range. */
+function formatShards(shards) {
+  const starts = shards.filter((shard, index) => shards[index - 1] !== shard - 1);
+  const ends = shards.filter((shard, index) => shards[index + 1] !== shard + 1);
+  return starts.map((start, index) => (start === ends[index] ? start : `${start}–${ends[index]}`)).join(", ") || "none";
+}
