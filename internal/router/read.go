@@ -39,6 +39,8 @@ type Answer struct {
 	tierSearch tierSearch
 	plan       []byte // The encoded rankedPlan.
 	encoded    []byte // The call that is being sent.
+
+	isSubstituted bool // The hits are ranked by another profile than the query's.
 }
 
 var answers = sync.Pool{New: func() any { return new(Answer) }}
@@ -70,11 +72,7 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	}
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.query = r, caller.Task, query
-	// Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
-	current, previous := &query.Plan.Profile, query.Plan.Profile.Previous
-	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
-		answer.runProfile(&read, current, false)
-	}
+	answer.isSubstituted = answer.runIndexedProfile(&read)
 	r.logIfSlow(answer, answer.finish(arrival))
 	return answer
 }
@@ -97,6 +95,22 @@ func (r *Router) describeRead(arrival time.Time, deadline time.Duration) routing
 	return routing.Read{ShardCount: len(r.Meta.Current().Map.Shards), Start: arrival, Timeout: deadline - min(deadline/10, maxRenderTime)}
 }
 
+// runIndexedProfile runs the query with its rank profile or, if some node has not indexed that, with its Previous.
+// Every run starts afresh, so all shards of an answer are scored by one definition.
+func (a *Answer) runIndexedProfile(read *routing.Read) (isSubstituted bool) {
+	current := &a.query.Plan.Profile
+	if current.Previous != nil && !(current.HasSubstitute() && a.query.ExcludeStale) {
+		if a.runProfile(read, current, true) {
+			return false
+		}
+		if a.runProfile(read, current.Previous, true) {
+			return current.HasSubstitute()
+		}
+	}
+	a.runProfile(read, current, false)
+	return false
+}
+
 func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, hasAlternative bool) bool {
 	a.rankedPlan = a.query.Plan
 	a.rankedPlan.Profile = *profile
@@ -113,7 +127,12 @@ func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, has
 func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 	defer a.mailbox.reset()
 	a.gather.Begin(a.router.tracker, read)
-	for {
+	return a.driveGather(hasAlternative, true)
+}
+
+// driveGather leaves the event loop after a large reply, since a viewer's lists may have millions of keys.
+func (a *Answer) driveGather(hasAlternative, isOnLoop bool) bool {
+	for hasLargeReply := false; !isOnLoop || !hasLargeReply; {
 		calls, wakeAt, isDone := a.gather.Advance(time.Now())
 		if isDone {
 			return true
@@ -121,6 +140,7 @@ func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 		a.sendCalls(calls)
 		for _, call := range a.mailbox.wait(wakeAt) {
 			a.calls = append(a.calls, call)
+			hasLargeReply = hasLargeReply || len(call.body) > largeReplyBytes
 			switch {
 			case call.failure != 0:
 				a.gather.HandleFailure(call.Index, call.failure, call.finishedAt)
@@ -131,6 +151,12 @@ func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
 			}
 		}
 	}
+	var isDone bool
+	a.mailbox.task.RunBlocking(func() {
+		a.mailbox.task.Wake() // Leaving the loop discards an earlier Wake.
+		isDone = a.driveGather(hasAlternative, false)
+	})
+	return isDone
 }
 
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {
@@ -139,6 +165,9 @@ func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	if a.IsRefused {
 		a.router.metrics.refusedRequests.Add(1)
 		return took
+	}
+	if a.isSubstituted {
+		a.Stale, a.Reasons = a.gather.Shards.Subtract(a.Missing), a.Reasons|routing.ReasonSchemaNotReady
 	}
 	a.router.metrics.recordAnswer(a.Result, a.getKind(), took)
 	return took
@@ -170,5 +199,6 @@ func (a *Answer) Release() {
 		call.release()
 	}
 	a.calls, a.query, a.entity.ID = a.calls[:0], nil, nil
+	a.isSubstituted = false
 	answers.Put(a)
 }

@@ -3,6 +3,8 @@ package router
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,10 +12,17 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
 // schemaCheckTimeout leaves the search for the schema leader its time within the 3 s in which a refusal is due.
 const schemaCheckTimeout = 200 * time.Millisecond
+
+const (
+	// maxIndexWait is below the clients' timeout of a request.
+	maxIndexWait      = 10 * time.Second
+	indexPollInterval = 50 * time.Millisecond
+)
 
 // CheckSchema refuses a schema for whose indexes a storage node lacks the memory. A node that does
 // not answer has no say, and a definition that is invalid is left for the schema leader to refuse.
@@ -24,20 +33,7 @@ func (r *Router) CheckSchema(name string, definition api.Schema) (pending []sche
 	if err != nil || evolved.Version == state.Catalog.Version || state.Catalog.FindCollection(name) == nil {
 		return nil, nil
 	}
-	body, err := json.Marshal(evolved.FindCollection(name))
-	if err != nil {
-		return nil, api.Errorf(api.CodeInternal, "encode collection %q: %v", name, err)
-	}
-	replies := make([]storageapi.CheckSchemaReply, len(state.Map.Nodes))
-	var calls sync.WaitGroup
-	for index, node := range state.Map.Nodes {
-		if node.HasRole(shardmap.RoleStorage) && !r.tracker.IsUnreachable(node.ID) {
-			calls.Go(func() {
-				_ = r.callJSON(node.ID, storageapi.MethodCheckSchema, body, schemaCheckTimeout, &replies[index])
-			})
-		}
-	}
-	calls.Wait()
+	replies, silentNodeCount := r.collectSchemaChecks(evolved.FindCollection(name))
 	indexedNodeCounts := map[schema.DefinitionID]int{}
 	for _, reply := range replies {
 		refusal = cmp.Or(refusal, reply.Refusal)
@@ -45,5 +41,47 @@ func (r *Router) CheckSchema(name string, definition api.Schema) (pending []sche
 			indexedNodeCounts[id]++
 		}
 	}
-	return state.Catalog.FindCollection(name).ListPendingDefinitions(indexedNodeCounts), refusal
+	return state.Catalog.FindCollection(name).ListPendingDefinitions(indexedNodeCounts, silentNodeCount), refusal
+}
+
+// collectSchemaChecks returns the replies of the reachable storage nodes, and the number that timed out.
+func (r *Router) collectSchemaChecks(collection *schema.Collection) (replies []storageapi.CheckSchemaReply, silentNodeCount int) {
+	body, _ := json.Marshal(collection) // Its numbers are finite.
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range r.Meta.Current().Map.Nodes {
+		if !node.HasRole(shardmap.RoleStorage) || r.tracker.IsUnreachable(node.ID) {
+			continue
+		}
+		calls.Go(func() {
+			var reply storageapi.CheckSchemaReply
+			err := r.callJSON(node.ID, storageapi.MethodCheckSchema, body, schemaCheckTimeout, &reply)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				replies = append(replies, reply)
+			} else if errors.Is(err, transport.ErrTimeout) {
+				silentNodeCount++
+			}
+		})
+	}
+	calls.Wait()
+	return replies, silentNodeCount
+}
+
+// WaitForAddedProfiles returns once the reachable storage nodes have indexed the profiles that were added to collection, or after maxIndexWait.
+func (r *Router) WaitForAddedProfiles(collection *schema.Collection) {
+	if !slices.ContainsFunc(collection.Profiles, func(profile schema.RankProfile) bool { return profile.HasSubstitute() }) {
+		return
+	}
+	isIndexing := func(reply storageapi.CheckSchemaReply) bool {
+		return slices.ContainsFunc(collection.Profiles, func(profile schema.RankProfile) bool {
+			return profile.HasSubstitute() && !slices.Contains(reply.Indexed, profile.ID())
+		})
+	}
+	for start := time.Now(); time.Since(start) < maxIndexWait; time.Sleep(indexPollInterval) {
+		if replies, silentNodeCount := r.collectSchemaChecks(collection); silentNodeCount == 0 && !slices.ContainsFunc(replies, isIndexing) {
+			return
+		}
+	}
 }

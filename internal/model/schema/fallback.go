@@ -1,6 +1,9 @@
 package schema
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // DefinitionID identifies one definition of a rank profile within its collection.
 type DefinitionID struct {
@@ -11,10 +14,27 @@ type DefinitionID struct {
 // ID returns the identifier of the definition.
 func (p *RankProfile) ID() DefinitionID { return DefinitionID{p.Name, p.Version} }
 
+// HasSubstitute reports whether Previous belongs to another profile, because this one was added to an existing collection.
+func (p *RankProfile) HasSubstitute() bool { return p.Previous != nil && p.Previous.Name != p.Name }
+
+// selectSubstitute returns the Previous of a profile that is added to c.
+func (c *Collection) selectSubstitute() *RankProfile {
+	if len(c.Profiles) == 0 {
+		return &RankProfile{}
+	}
+	substitute := *cmp.Or(c.FindDefaultProfile(), &c.Profiles[0])
+	substitute.Previous = nil
+	return &substitute
+}
+
 // ListPendingDefinitions returns the current definitions that fewer nodes have indexed than their Previous.
-func (c *Collection) ListPendingDefinitions(indexedNodeCounts map[DefinitionID]int) (pending []DefinitionID) {
+// If any node has that, the silentNodeCount nodes whose indexes are unknown count as having only that.
+func (c *Collection) ListPendingDefinitions(indexedNodeCounts map[DefinitionID]int, silentNodeCount int) (pending []DefinitionID) {
 	for _, profile := range c.Profiles {
-		if profile.Previous != nil && indexedNodeCounts[profile.ID()] < indexedNodeCounts[profile.Previous.ID()] {
+		if profile.Previous == nil {
+			continue
+		}
+		if previousCount := indexedNodeCounts[profile.Previous.ID()]; previousCount > 0 && indexedNodeCounts[profile.ID()] < previousCount+silentNodeCount {
 			pending = append(pending, profile.ID())
 		}
 	}
@@ -27,7 +47,7 @@ func (c *Collection) SkipPendingDefinitions(replaced *Collection, pending []Defi
 	for index := range c.Profiles {
 		profile := &c.Profiles[index]
 		if profile.Previous != nil && profile.Version > replaced.Version && slices.Contains(pending, profile.Previous.ID()) {
-			profile.Previous = replaced.FindProfile(profile.Name).Previous
+			profile.Previous = replaced.FindProfile(profile.Previous.Name).Previous
 		}
 	}
 }

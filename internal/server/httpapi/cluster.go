@@ -50,6 +50,7 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	} else if err != nil {
 		return api.Errorf(api.CodeInternal, "put collection %.80q: %v", e.variables[0], err)
 	}
+	s.Router.WaitForAddedProfiles(collection)
 	writeJSON(e.RequestCtx, collection.Definition())
 	return nil
 }
