@@ -2,6 +2,8 @@
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
+COPY api/go.mod api/
+COPY client/go.mod client/
 RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -ldflags='-s -w' -o /feeddb ./cmd/feeddb

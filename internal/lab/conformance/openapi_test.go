@@ -1,4 +1,4 @@
-package api_test
+package conformance
 
 import (
 	"os"
@@ -15,7 +15,7 @@ import (
 
 func loadSpecification(t *testing.T) *openapi3.T {
 	t.Helper()
-	specification, err := openapi3.NewLoader().LoadFromFile("openapi.yaml")
+	specification, err := openapi3.NewLoader().LoadFromFile("../../../api/openapi.yaml")
 	assertion.RequireNoError(t, err)
 	assertion.RequireNoError(t, specification.Validate(t.Context()))
 	return specification
@@ -54,7 +54,7 @@ func checkKeys(t *testing.T, path string, goType reflect.Type, schema *openapi3.
 
 func TestSpecificationHasEveryCodeAndReason(t *testing.T) {
 	schemas := loadSpecification(t).Components.Schemas
-	source, err := os.ReadFile("error.go")
+	source, err := os.ReadFile("../../../api/error.go")
 	assertion.RequireNoError(t, err)
 	for pattern, enumeration := range map[string][]any{
 		`Code = "(\w+)"`:       schemas["Code"].Value.Enum,

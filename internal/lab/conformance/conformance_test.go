@@ -1,4 +1,5 @@
-package api_test
+// Package conformance tests a real cluster against api/openapi.yaml and docs/api.md.
+package conformance
 
 import (
 	"bytes"

@@ -1,0 +1,3 @@
+module github.com/feeddb/feeddb/api
+
+go 1.26.0
