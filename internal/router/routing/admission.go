@@ -100,7 +100,7 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 	}
 	a.excessCount.Add(1)
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
-	if socketDelay > burstLatency && a.overdueAllowance.Add(-queryWeight) < 0 {
+	if isEnabled("overdue_allowance") && socketDelay > burstLatency && a.overdueAllowance.Add(-queryWeight) < 0 {
 		return false
 	}
 	return inProgress < a.minLimit.Load()
@@ -123,7 +123,7 @@ func (a *Admission) beginRead(deadline time.Duration) (weight int64) {
 
 // endRead records that a read has finished. idleTime is the part of its latency that does not count against the limit.
 func (a *Admission) endRead(weight int64, idleTime time.Duration) {
-	if idleTime > 0 {
+	if isEnabled("idle_allowance") && idleTime > 0 {
 		a.weightedIdleTime.Add(weight * int64(idleTime))
 	}
 	a.inProgress.Add(-weight)
@@ -142,12 +142,12 @@ func (a *Admission) setCongested(isCongested bool) {
 
 // isRecentlyCongested reports whether a queue may explain the delay of a read that is in progress.
 func (a *Admission) isRecentlyCongested() bool {
-	return a.isCongested.Load() || a.congestedTicks.Load() > 0
+	return a.isCongested.Load() || isEnabled("congestion_memory") && a.congestedTicks.Load() > 0
 }
 
 // hasQueue stays true during an overload, because behind a queue that exceeds the deadline only the calls that pass it reply.
 func (a *Admission) hasQueue() bool {
-	return a.isRecentlyCongested() || a.isShedding() || a.timeoutTicks.Load() > 0
+	return a.isRecentlyCongested() || a.isShedding() || isEnabled("timeout_queue") && a.timeoutTicks.Load() > 0
 }
 
 func (a *Admission) evaluateTimeouts(completed int64) {
@@ -180,11 +180,17 @@ func (a *Admission) adjustLimits(elapsed time.Duration) load {
 		step = max(step, excessShare)
 	}
 	a.pressure = min(max(a.pressure+step, 0), 1)
+	if !isEnabled("pressure") {
+		a.pressure = 0
+	}
 	a.isOverloaded.Store(a.pressure >= sheddingPressure)
 	latency := burstLatency - scaleDuration(burstLatency-sustainedLatency, a.pressure)
 	a.allowedLatency.Store(int64(latency))
 	// severity rises from 0 to 1 as the excess grows from a third to half of the reads. Below that, its rules would cause the excess.
 	severity := min(max(2*a.excessRate/max(a.readRate, 1)-1, 0), 1)
+	if !isEnabled("severity") {
+		severity = 0
+	}
 	weightPerSecond := a.throughput
 	if a.isRecentlyCongested() { // With a few reads in each tick, the peaks are twice the mean.
 		weightPerSecond -= severity * max(a.throughput-a.readRate*queryWeight, 0)

@@ -66,12 +66,12 @@ func (b *breaker) recordTick() bool {
 	if b.slowShare <= slowShareThreshold {
 		b.slowTicks = 0
 	}
-	return b.slowTicks >= slowTickCount
+	return isEnabled("slow_breaker") && b.slowTicks >= slowTickCount
 }
 
 func (b *breaker) open(now time.Time, random *rand.Rand) {
 	holdTime := minHoldTime
-	if now.Sub(b.holdUntil) < flapWindow {
+	if isEnabled("hold_backoff") && now.Sub(b.holdUntil) < flapWindow {
 		holdTime = min(3*b.holdTime, maxHoldTime)
 	}
 	b.isOpen, b.holdTime = true, scaleDuration(holdTime, 0.75+random.Float64()/2)
@@ -82,13 +82,13 @@ func (b *breaker) beginRecovery(now time.Time) {
 }
 
 func (b *breaker) postponeSlowStart(now time.Time) {
-	if next := now.Add(TickInterval); b.holdUntil.Before(next) && !b.isOpen {
+	if next := now.Add(TickInterval); isEnabled("postponed_start") && b.holdUntil.Before(next) && !b.isOpen {
 		b.holdUntil = next
 	}
 }
 
 func (b *breaker) prolongSlowStart(now time.Time) {
-	if b.setback < maxSlowStartSetback && b.getState(now) == BreakerRecovering {
+	if isEnabled("setback") && b.setback < maxSlowStartSetback && b.getState(now) == BreakerRecovering {
 		b.holdUntil, b.setback = b.holdUntil.Add(slowStartSetback), b.setback+slowStartSetback
 	}
 }

@@ -23,7 +23,7 @@ func (t *Tracker) recordQueueDelay(call *Call, delay time.Duration, isOverloaded
 			peer.lastDelayedReply = now
 		}
 	}
-	isDelayed := now.Sub(peer.lastDelayedReply) < delayMemoryTime || peer.meanDelay > allowedLatency/4
+	isDelayed := now.Sub(peer.lastDelayedReply) < delayMemoryTime || isEnabled("mean_delay") && peer.meanDelay > allowedLatency/4
 	if peer.isDelayed == isDelayed || t.findPeer(peer.ID) != peer {
 		return
 	}
@@ -54,8 +54,8 @@ func (t *Tracker) countDelayedPeers(now time.Time) {
 }
 
 func (t *Tracker) updateCongestion() {
-	t.Admission.isHalfDelayed.Store(2*t.delayedCount >= max(t.homeCount, 1))
-	t.Admission.setCongested(float64(t.delayedCount) > congestedShare*float64(t.homeCount))
+	t.Admission.isHalfDelayed.Store(isEnabled("half_delayed") && 2*t.delayedCount >= max(t.homeCount, 1))
+	t.Admission.setCongested(isEnabled("congestion_vote") && float64(t.delayedCount) > congestedShare*float64(t.homeCount))
 }
 
 // leaveAdmission decides which part of the read's time counts against the allowed latency.
@@ -71,7 +71,7 @@ func (g *Gather) leaveAdmission(now time.Time) {
 	admission.scattered.Add(-g.scatterWeight)
 	if g.result.IsRefused {
 		admission.inProgress.Add(-g.weight) // It adds nothing to the throughput.
-	} else if g.merged.IsEmpty() && now.Sub(g.Start) > burstLatency && admission.hasQueue() {
+	} else if isEnabled("abandoned_reads") && g.merged.IsEmpty() && now.Sub(g.Start) > burstLatency && admission.hasQueue() {
 		admission.abandonRead(g.weight)
 	} else {
 		admission.endRead(g.weight, idleTime)

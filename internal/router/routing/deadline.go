@@ -27,7 +27,7 @@ type timerDelay struct{ nanoseconds atomic.Int64 }
 func (d *timerDelay) getDelay() time.Duration { return time.Duration(d.nanoseconds.Load()) }
 
 func (d *timerDelay) recordDelay(delay time.Duration) {
-	if delay > d.getDelay() {
+	if isEnabled("timer_delay") && delay > d.getDelay() {
 		d.nanoseconds.Store(int64(min(delay, maxEarlyFinish)))
 	}
 }
@@ -76,7 +76,7 @@ func (g *Gather) getFinishTime() time.Time {
 
 // recoverLostTime keeps a delay of the router itself from making the answer blank.
 func (g *Gather) recoverLostTime(now time.Time) {
-	if g.isRestarted {
+	if g.isRestarted || !isEnabled("lost_time") {
 		return
 	}
 	g.blankDeadline = g.initialDeadline.Add(maxExtension)

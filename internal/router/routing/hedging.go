@@ -50,7 +50,7 @@ func (h *hedging) reduceDeficit(maxAmount float64) {
 }
 
 func (h *hedging) takeToken(isEssential bool) bool {
-	if h.tokens < 1 && (!isEssential || h.tokens < 1-h.credit) {
+	if h.tokens < 1 && (!isEssential || !isEnabled("credit") || h.tokens < 1-h.credit) {
 		return false
 	}
 	h.tokens--
@@ -60,6 +60,9 @@ func (h *hedging) takeToken(isEssential bool) bool {
 // chargeCalls pays for calls that have earned tokens and then proved to be extra.
 // It leaves hedgeBurst tokens, because one fallback at a high fan-out would otherwise stop all hedges for a while.
 func (h *hedging) chargeCalls(count int) {
+	if !isEnabled("deficit") {
+		return
+	}
 	h.deficit += (1 + hedgeTokensPerCall) * float64(count)
 	h.reduceDeficit(max(h.tokens-hedgeBurst, 0))
 }
@@ -75,6 +78,9 @@ func (h *hedging) expireTokens() {
 }
 
 func (h *hedging) recordDelay(delay time.Duration) {
+	if !isEnabled("delay_quantile") {
+		return
+	}
 	step := delayQuantileGain * (delayQuantile - 1)
 	if delay > h.delayP97 {
 		step = delayQuantileGain * delayQuantile

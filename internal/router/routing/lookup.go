@@ -57,7 +57,7 @@ func (g *Gather) isFallbackUseful(lookup *Call, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isRegionSlow := t.Admission.isCongested.Load() || t.Admission.isShedding()
-	return !g.isExpensive && !t.hedging.isOverdrawn() && (!isRegionSlow || lookup.isStalled(now, g.Timeout/4, g.Timeout/4))
+	return isEnabled("early_fallback") && !g.isExpensive && !t.hedging.isOverdrawn() && (!isRegionSlow || lookup.isStalled(now, g.Timeout/4, g.Timeout/4))
 }
 
 // completeLookup discards the fallback, whose hits are based on empty lists, and charges its calls to the hedge budget.

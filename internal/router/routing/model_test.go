@@ -65,11 +65,14 @@ func (m *model) transmit(c *modelConnection, sentAt time.Time) time.Time {
 // outcomes counts what happened to the queries of a model.
 type outcomes struct {
 	queries, complete, stale, blank, refused, fetchedHits int
+	feeds, completeFeeds, blankFeeds                      int // Of the queries with a viewer.
 	calls                                                 [PurposeRefetch + 1]int
 	maxLatency                                            time.Duration
 }
 
 func (o outcomes) getCompleteShare() float64 { return float64(o.complete) / float64(o.queries) }
+
+func (o outcomes) getCompleteFeedShare() float64 { return float64(o.completeFeeds) / float64(o.feeds) }
 
 func (o outcomes) getExtraCallShare() float64 {
 	return float64(o.calls[PurposeHedge]+o.calls[PurposeRefetch]+o.calls[PurposeFailover]) / float64(o.calls[PurposePrimary])
@@ -105,7 +108,9 @@ type model struct {
 	hasNetworkQueue    bool    // All regions have the same load, and their queues are where expired calls cannot be dropped.
 	passingProbability float64 // That a call passes that queue, as one on an idle connection does.
 	hasOneLane         bool
-	hasUnfairQueue     bool // A call waits a random multiple of the queue, as among threads that share cores.
+	hasUnfairQueue     bool      // A call waits a random multiple of the queue, as among threads that share cores.
+	feedShare          float64   // If positive, the router has a top tier, which proves this share of the queries.
+	withdrawnShards    shard.Set // Those that the top tier lacks.
 	lastResult         *Result
 }
 
@@ -232,13 +237,22 @@ type modelQuery struct {
 
 func (m *model) startQuery() {
 	m.queries++
+	read := m.read
+	if m.feedShare > 0 {
+		m.attachTier(&read)
+	}
+	if read.HasViewer {
+		m.feeds++
+	}
 	if !m.tracker.Admission.Admit(m.socketDelay) {
 		m.refused++
 		return
 	}
-	read := m.read
 	read.Start, read.ViewerShard = m.now.Add(-m.socketDelay), shard.ID(m.random.IntN(m.viewerShardCount))
 	q := &modelQuery{arrival: read.Start}
+	if read.TopTier == nil || !read.HasViewer {
+		q.attempts = make([]attempt, 0, len(m.nodes)/3+2)
+	}
 	q.Begin(m.tracker, &read)
 	m.advanceQuery(q)
 }
@@ -380,6 +394,10 @@ func (m *model) countUnusedCalls(q *modelQuery) {
 func (m *model) finishQuery(q *modelQuery) {
 	result := q.Finish(m.now)
 	m.lastResult, m.maxLatency = result, max(m.maxLatency, m.now.Sub(q.arrival))
+	if result.IsRefused {
+		m.refused++
+		return
+	}
 	m.countUnusedCalls(q)
 	var lists []query.KeyList
 	if q.HasViewer && !result.IsViewerMissing {
@@ -392,9 +410,16 @@ func (m *model) finishQuery(q *modelQuery) {
 	if !result.Missing.Intersect(result.Stale).IsEmpty() || result.IsDegraded() != (result.Reasons != 0) || (q.ExcludeStale && !result.Stale.IsEmpty()) {
 		m.Fatalf("inconsistent coverage %+v", result)
 	}
-	for counter, isCounted := range map[*int]bool{&m.complete: result.Missing.IsEmpty(), &m.stale: !result.Stale.IsEmpty(), &m.blank: len(result.Hits) == 0} {
-		if isCounted {
-			*counter++
-		}
+	isComplete, isBlank := result.Missing.IsEmpty(), len(result.Hits) == 0
+	incrementIf(&m.complete, isComplete)
+	incrementIf(&m.completeFeeds, isComplete && q.HasViewer)
+	incrementIf(&m.blank, isBlank)
+	incrementIf(&m.blankFeeds, isBlank && q.HasViewer)
+	incrementIf(&m.stale, !result.Stale.IsEmpty())
+}
+
+func incrementIf(counter *int, condition bool) {
+	if condition {
+		*counter++
 	}
 }

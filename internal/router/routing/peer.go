@@ -111,12 +111,12 @@ func (p *Peer) hasReplied() bool { return !p.newestAnswered.IsZero() }
 
 // isSilent reports whether several calls have been unanswered for longer than timeout.
 func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
-	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
+	return isEnabled("silence") && p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
 }
 
 // needsLaneProbe reports whether reads pass over the peer although only the lanes that they tried may have stalled.
 func (p *Peer) needsLaneProbe(now time.Time) bool {
-	return p.region.isHome && !p.isUnreachable && p.isSilent(now, minSilence)
+	return isEnabled("lane_probes") && p.region.isHome && !p.isUnreachable && p.isSilent(now, minSilence)
 }
 
 func (p *Peer) getProbeInterval(peerCount int, slowdown time.Duration, now time.Time) time.Duration {
@@ -148,7 +148,7 @@ func (p *Peer) evaluateHealth(now time.Time, random *rand.Rand) {
 
 // isBacklogged reports whether another call would only lengthen the queue that an unreachable peer finds when it returns.
 func (p *Peer) isBacklogged(now time.Time) bool {
-	return p.isUnreachable && p.unansweredCount > maxUnansweredCalls && now.Sub(p.lastSend) < backloggedCallInterval
+	return isEnabled("call_backlog") && p.isUnreachable && p.unansweredCount > maxUnansweredCalls && now.Sub(p.lastSend) < backloggedCallInterval
 }
 
 func (p *Peer) markUnreachable(now time.Time, random *rand.Rand) {

@@ -48,7 +48,7 @@ func (s *scheduler) relayLookup(call *Call) {
 		return
 	}
 	relay := s.findRelay(call.Peer.region)
-	if relay == nil || !s.mayNeedSecondRoundTrip(call) {
+	if relay == nil || !isEnabled("relays") || !s.mayNeedSecondRoundTrip(call) {
 		return
 	}
 	var offered shard.Set
@@ -92,7 +92,7 @@ func (s *scheduler) findRelay(region *region) *Peer {
 // mayNeedSecondRoundTrip reports whether the home region lacks shards beyond those of lookup,
 // or has so many nodes that one of them is likely to stall meanwhile.
 func (s *scheduler) mayNeedSecondRoundTrip(lookup *Call) bool {
-	if s.isSmallPart(lookup.Shards) {
+	if isEnabled("large_region_relay") && s.isSmallPart(lookup.Shards) {
 		return true
 	}
 	remaining := s.Shards.Subtract(lookup.Shards)

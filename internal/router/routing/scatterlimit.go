@@ -8,7 +8,7 @@ const scatterLatencyShare = 0.67
 func (a *Admission) beginScatter(weight int64) bool {
 	scattered, inProgress := a.scattered.Load(), a.inProgress.Load()
 	isFlood := 2*scattered > inProgress && scattered >= a.minLimit.Load()
-	if isFlood && a.hasQueue() && inProgress >= a.getLimit(scaleDuration(a.getAllowedLatency(), scatterLatencyShare)) {
+	if isEnabled("scatter_limit") && isFlood && a.hasQueue() && inProgress >= a.getLimit(scaleDuration(a.getAllowedLatency(), scatterLatencyShare)) {
 		return false
 	}
 	a.scattered.Add(weight)

@@ -107,7 +107,7 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	switch {
 	case attempt.isPending && s.isUnlikelyToReply(attempt.Peer):
 		return s.waitUntil(expectedAt.Add(min(hedgeDelay, maxUnreachableWait)))
-	case attempt.isPending && s.arePendingCallsStalled():
+	case attempt.isPending && isEnabled("early_finish") && s.arePendingCallsStalled():
 		return true
 	case attempt.isPending:
 		// Most losses are repaired within milliseconds, and the budget must last for the others.
@@ -178,12 +178,12 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	case overdue.Peer.breaker.getState(s.now) != BreakerClosed:
 		shards = s.assignShards(shards, hedge)
 	case isOvertaken:
-	case s.isSmallPart(shards) && s.isRemoteHedgeUrgent():
+	case isEnabled("urgent_remote_hedge") && s.isSmallPart(shards) && s.isRemoteHedgeUrgent():
 		remoteHedge := hedge
 		remoteHedge.isRemoteOnly = true
 		shards = s.assignShards(shards, remoteHedge)
-	case isFirst && overdue.hasFewSuccessors() && overdue.RoundTrip == 0:
-	case isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
+	case isEnabled("few_successors") && isFirst && overdue.hasFewSuccessors() && overdue.RoundTrip == 0:
+	case isEnabled("hedge_wait") && isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
 		return
 	default:
 		shards = s.assignShards(shards, hedge)
@@ -194,7 +194,7 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 
 // hedgeRemoteAttemptEarly hedges a remote call that is not overdue yet, at the last time at which a third region can still answer.
 func (s *scheduler) hedgeRemoteAttemptEarly(attempt *attempt, shards shard.Set) {
-	if attempt.RoundTrip == 0 || !s.isSmallPart(shards) {
+	if !isEnabled("early_remote_hedge") || attempt.RoundTrip == 0 || !s.isSmallPart(shards) {
 		return
 	}
 	farthest := s.tracker.regions[len(s.tracker.regions)-1]
@@ -262,7 +262,7 @@ func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region
 		}
 	}
 	draw := scaleDuration(totalSlack, s.random)
-	for index := firstRemote; s.tracker.isRerouting && index < len(regions); index++ {
+	for index := firstRemote; isEnabled("region_spread") && s.tracker.isRerouting && index < len(regions); index++ {
 		draw -= s.getSlack(regions[index])
 		if draw < 0 {
 			regions[firstRemote], regions[index] = regions[index], regions[firstRemote]
@@ -274,7 +274,7 @@ func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region
 
 // getSlack allows for a second round trip after a lookup if another node of the home region is avoided too.
 func (s *scheduler) getSlack(region *region) time.Duration {
-	if s.isLookup && s.tracker.avoidedCount > 1 {
+	if isEnabled("second_trip_slack") && s.isLookup && s.tracker.avoidedCount > 1 {
 		return max(s.timeLeft*3/4-2*region.roundTrip, 0)
 	}
 	return max(s.timeLeft*3/4-region.roundTrip, 0)
@@ -308,7 +308,7 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 
 // isSilent allows a whole deadline in a congested region, whose load would otherwise move to the other regions.
 func (s *scheduler) isSilent(peer *Peer) bool {
-	if s.tracker.Admission.isRecentlyCongested() {
+	if isEnabled("congested_silence") && s.tracker.Admission.isRecentlyCongested() {
 		return peer.isSilent(s.now, max(s.Timeout, stallTime))
 	}
 	return peer.isSilent(s.now, max(s.Timeout/4, minSilence))
@@ -316,7 +316,7 @@ func (s *scheduler) isSilent(peer *Peer) bool {
 
 // isUnlikelyToReply reports whether peer is unreachable or, if the answer has other shards, has been silent for several deadlines.
 func (s *scheduler) isUnlikelyToReply(peer *Peer) bool {
-	return peer.isUnreachable || (!s.merged.IsEmpty() && peer.isSilent(s.now, max(2*s.Timeout, minLongSilence)))
+	return peer.isUnreachable || (isEnabled("long_silence") && !s.merged.IsEmpty() && peer.isSilent(s.now, max(2*s.Timeout, minLongSilence)))
 }
 
 // removeAsked returns shards without those that peer has failed to deliver or, unless mayRepeat is set, still owes.
@@ -399,6 +399,9 @@ func (s *scheduler) allowHedge(how dispatch) bool {
 	t := s.tracker
 	if t.policy.NoHedging || t.policy.UnlimitedHedging {
 		return t.policy.UnlimitedHedging
+	}
+	if !isEnabled("hedge_suppression") {
+		return t.hedging.takeToken(how.isEssential)
 	}
 	// Under overload a hedge would only lengthen the queues, unless its call is stalled on a lossy path or would leave the answer blank.
 	if t.Admission.isShedding() {
