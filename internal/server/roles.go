@@ -85,10 +85,10 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		storeOptions.Directory, storeOptions.Registry = filepath.Join(n.config.DataDirectory, "reader"), n.registry
 		return follower.Open(follower.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
 	}
-	feed := follower.NewFeed(self.ID, cache)
-	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = feed.Append, feed.AppendPack
+	outbox := follower.NewOutbox(self.ID, cache)
+	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = outbox.Append, outbox.AppendPack
 	tiers := readservice.NewTierService(n.storageLoop, len(cache.Current().Map.Shards), processStart)
-	holdReply := func(appliedAt time.Time, send func()) { feed.HoldReply(func() { tiers.HoldReply(appliedAt, send) }) }
+	holdReply := func(appliedAt time.Time, send func()) { outbox.HoldReply(func() { tiers.HoldReply(appliedAt, send) }) }
 	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
 		Transport: n.transport, Loop: n.storageLoop, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply,
@@ -96,7 +96,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
 	if err == nil {
-		feed.Serve(n.transport, storage)
+		outbox.Serve(n.transport, storage)
 		tiers.Serve(n.transport, storage)
 		n.addCloser(tiers.Close)
 		n.httpServer.AddRoutes(backup.NewService(ctx, storage).ListRoutes()...)

@@ -1,8 +1,8 @@
 // Package follower adds query capacity with reader nodes, each of which mirrors the store of one
 // storage node of its region, its source. A reader keeps no log and is in no acknowledging pair.
 //
-// The source's Feed holds recently applied entries in memory, and the reader's Follower pulls them.
-// Correctness does not depend on the feed. Periodically the source sends the age of each shard's
+// The source's Outbox holds recently applied entries in memory, and the reader's Follower pulls them.
+// Correctness does not depend on the outbox. Periodically the source sends the age of each shard's
 // freshness proof with its version vector, and the reader inherits the proof only if it has applied
 // that vector. Otherwise it installs a snapshot.
 package follower
@@ -22,9 +22,9 @@ const (
 	proofInterval     = 500 * time.Millisecond
 )
 
-// cursor is a position in a Feed.
+// cursor is a position in an Outbox.
 type cursor struct {
-	feedID     uint64 // Random for each start of the source.
+	outboxID   uint64 // Random for each start of the source.
 	batchIndex uint64
 }
 
@@ -47,13 +47,13 @@ type pullReply struct {
 	next           cursor
 	catalogVersion uint64 // At least that of every entry.
 	wallTime       time.Time
-	// proofs is set only if entries reach the end that the feed had after the proofs were made.
+	// proofs is set only if entries reach the end that the outbox had after the proofs were made.
 	proofs  []shardProof
 	entries []stream.Entry // On the wire they fill the rest of the message.
 }
 
 func (c cursor) appendTo(buffer []byte) []byte {
-	return codec.AppendUvarint(codec.AppendUint64(append(buffer, pullFormatVersion), c.feedID), c.batchIndex)
+	return codec.AppendUvarint(codec.AppendUint64(append(buffer, pullFormatVersion), c.outboxID), c.batchIndex)
 }
 
 func readCursor(reader *codec.Reader) cursor {

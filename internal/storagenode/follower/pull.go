@@ -23,7 +23,7 @@ const (
 	snapshotRetryInterval = time.Second
 )
 
-// puller is the state of the goroutine that reads the feed.
+// puller is the state of the goroutine that reads the outbox.
 type puller struct {
 	*Follower
 	mapEpoch    uint64

@@ -62,16 +62,16 @@ func TestCopyDiscardsEntriesThatTheSourceLost(t *testing.T) {
 	}
 }
 
-func TestFeedExpandsAPack(t *testing.T) {
+func TestOutboxExpandsAPack(t *testing.T) {
 	cache, err := meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})
 	assertion.RequireNoError(t, err)
-	feed, entries := NewFeed("source", cache), packtest.SplitStreams(crdttest.NewGenerator(1, 1, 5).DrawEntries(10_000))[0]
-	feed.setReaders([]shardmap.NodeID{"reader"})
-	feed.AppendPack(packtest.BuildPack(t, entries))
+	outbox, entries := NewOutbox("source", cache), packtest.SplitStreams(crdttest.NewGenerator(1, 1, 5).DrawEntries(10_000))[0]
+	outbox.setReaders([]shardmap.NodeID{"reader"})
+	outbox.AppendPack(packtest.BuildPack(t, entries))
 	var reply pullReply
-	err = reply.decode(slices.Concat(reply.encodeHeader(), slices.Concat(feed.batches...)))
+	err = reply.decode(slices.Concat(reply.encodeHeader(), slices.Concat(outbox.batches...)))
 	if err != nil || !reflect.DeepEqual(reply.entries, entries) {
-		t.Errorf("the feed has %d entries (error %v), expected the pack's %d", len(reply.entries), err, len(entries))
+		t.Errorf("the outbox has %d entries (error %v), expected the pack's %d", len(reply.entries), err, len(entries))
 	}
 }
 
@@ -81,16 +81,16 @@ func TestWriteReplyWaitsForReaderUntilTimeout(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		feed, sent := NewFeed("source", cache), make(chan struct{}, 10)
-		feed.setReaders([]shardmap.NodeID{"reader"})
+		outbox, sent := NewOutbox("source", cache), make(chan struct{}, 10)
+		outbox.setReaders([]shardmap.NodeID{"reader"})
 		write := func() {
-			feed.Append([]stream.Entry{newEntry(1)})
-			feed.HoldReply(func() { sent <- struct{}{} })
+			outbox.Append([]stream.Entry{newEntry(1)})
+			outbox.HoldReply(func() { sent <- struct{}{} })
 		}
 		newPull := func(batchIndex uint64) func() {
 			return func() {
-				reader, _, _ := feed.recordProgress("reader", batchIndex)
-				feed.readBatches(reader, batchIndex)
+				reader, _, _ := outbox.recordProgress("reader", batchIndex)
+				outbox.readBatches(reader, batchIndex)
 			}
 		}
 		for index, step := range []struct {
@@ -101,7 +101,7 @@ func TestWriteReplyWaitsForReaderUntilTimeout(t *testing.T) {
 			{newPull(0), 1}, {write, 1}, {newPull(1), 1}, {newPull(2), 2},
 			{write, 2}, {func() { time.Sleep(readerTimeout) }, 3},
 			{write, 4}, // The reader has timed out.
-			{newPull(2), 4}, {write, 4}, {func() { feed.setReaders(nil) }, 5},
+			{newPull(2), 4}, {write, 4}, {func() { outbox.setReaders(nil) }, 5},
 		} {
 			step.action()
 			synctest.Wait()

@@ -10,7 +10,7 @@ import (
 const (
 	// maxBufferedBytes bounds the entries that arrive while one snapshot is installed.
 	maxBufferedBytes = 256 << 20
-	// maxLeadTime is how long a reader may hold an entry that its source has not applied. The feed
+	// maxLeadTime is how long a reader may hold an entry that its source has not applied. The outbox
 	// runs ahead of the store by milliseconds; a longer lead means that the source lost the entry.
 	maxLeadTime = 3 * time.Second
 )
@@ -18,7 +18,7 @@ const (
 type copyPhase uint8
 
 const (
-	phaseUnproven copyPhase = iota // Follows the feed, and waits for its first proof.
+	phaseUnproven copyPhase = iota // Follows the outbox, and waits for its first proof.
 	phaseServing
 	phaseNeedsSnapshot
 	phaseInstalling

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// maxFeedBytes decides how long a reader can be away without needing snapshots.
-	maxFeedBytes       = 64 << 20
+	// maxOutboxBytes decides how long a reader can be away without needing snapshots.
+	maxOutboxBytes     = 64 << 20
 	batchOverheadBytes = 64
 	packBatchBytes     = 64 << 10
 	maxReplyBytes      = 2 << 20
@@ -33,7 +33,7 @@ const (
 	readerTimeout = 250 * time.Millisecond
 )
 
-// Source is the storage node whose store a Feed follows.
+// Source is the storage node whose store an Outbox follows.
 type Source interface {
 	// Lags yields each shard in service with the age of its freshness proof.
 	Lags() iter.Seq2[shard.ID, time.Duration]
@@ -41,11 +41,11 @@ type Source interface {
 	Now() time.Time
 }
 
-// readerProgress is what a Feed knows about one reader.
+// readerProgress is what an Outbox knows about one reader.
 type readerProgress struct {
 	processedCount uint64 // The batches that the reader has acknowledged.
 	isAwaited      bool
-	servedAt       time.Time // Of the last reply that reached the end of the feed.
+	servedAt       time.Time // Of the last reply that reached the end of the outbox.
 }
 
 // heldReply is the reply to a write whose entries are among the first batchCount batches.
@@ -55,9 +55,9 @@ type heldReply struct {
 	send       func()
 }
 
-// Feed runs on a storage node. Without readers it stores nothing and delays nothing.
+// Outbox runs on a storage node. Without readers it stores nothing and delays nothing.
 // It is safe for concurrent use.
-type Feed struct {
+type Outbox struct {
 	id         uint64
 	hasReaders atomic.Bool
 
@@ -72,16 +72,16 @@ type Feed struct {
 	expiry     *time.Timer   // Fires no later than held[0].deadline.
 }
 
-// NewFeed returns the Feed for the readers that the shard map assigns to the node self.
-func NewFeed(self shardmap.NodeID, cache *meta.Cache) *Feed {
-	f := &Feed{id: rand.Uint64(), readers: map[shardmap.NodeID]*readerProgress{}, appended: make(chan struct{})}
+// NewOutbox returns the Outbox for the readers that the shard map assigns to the node self.
+func NewOutbox(self shardmap.NodeID, cache *meta.Cache) *Outbox {
+	f := &Outbox{id: rand.Uint64(), readers: map[shardmap.NodeID]*readerProgress{}, appended: make(chan struct{})}
 	f.expiry = time.AfterFunc(time.Hour, f.expireReplies)
 	f.expiry.Stop()
 	cache.Subscribe(func(state *meta.State) { f.setReaders(state.Map.ListReaders(self)) })
 	return f
 }
 
-func (f *Feed) setReaders(ids []shardmap.NodeID) {
+func (f *Outbox) setReaders(ids []shardmap.NodeID) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	maps.DeleteFunc(f.readers, func(id shardmap.NodeID, _ *readerProgress) bool { return !slices.Contains(ids, id) })
@@ -97,9 +97,9 @@ func (f *Feed) setReaders(ids []shardmap.NodeID) {
 	f.releaseReplies()
 }
 
-// Append must be called before the store applies entries, so that the feed is never behind a
+// Append must be called before the store applies entries, so that the outbox is never behind a
 // version vector of the store.
-func (f *Feed) Append(entries []stream.Entry) {
+func (f *Outbox) Append(entries []stream.Entry) {
 	if !f.hasReaders.Load() {
 		return
 	}
@@ -113,7 +113,7 @@ func (f *Feed) Append(entries []stream.Entry) {
 }
 
 // AppendPack is Append for the entries of a pack.
-func (f *Feed) AppendPack(source pack.Pack) {
+func (f *Outbox) AppendPack(source pack.Pack) {
 	if !f.hasReaders.Load() {
 		return
 	}
@@ -132,25 +132,25 @@ func (f *Feed) AppendPack(source pack.Pack) {
 	}
 }
 
-func (f *Feed) appendBatch(batch []byte) {
+func (f *Outbox) appendBatch(batch []byte) {
 	f.batches, f.sizeBytes = append(f.batches, slices.Clone(batch)), f.sizeBytes+len(batch)+batchOverheadBytes
-	f.trimBatches(maxFeedBytes)
+	f.trimBatches(maxOutboxBytes)
 	close(f.appended)
 	f.appended = make(chan struct{})
 }
 
-func (f *Feed) trimBatches(limitBytes int) {
+func (f *Outbox) trimBatches(limitBytes int) {
 	for ; f.sizeBytes > limitBytes; f.firstIndex++ {
 		f.sizeBytes -= len(f.batches[0]) + batchOverheadBytes
 		f.batches[0], f.batches = nil, f.batches[1:]
 	}
 }
 
-func (f *Feed) countBatches() uint64 { return f.firstIndex + uint64(len(f.batches)) }
+func (f *Outbox) countBatches() uint64 { return f.firstIndex + uint64(len(f.batches)) }
 
 // HoldReply calls send, which must not block, once the readers have applied everything in the
-// feed. The next query in the region then sees the write, whichever node serves it.
-func (f *Feed) HoldReply(send func()) {
+// outbox. The next query in the region then sees the write, whichever node serves it.
+func (f *Outbox) HoldReply(send func()) {
 	if !f.hasReaders.Load() {
 		send()
 		return
@@ -164,7 +164,7 @@ func (f *Feed) HoldReply(send func()) {
 	}
 }
 
-func (f *Feed) releaseReplies() {
+func (f *Outbox) releaseReplies() {
 	processedCount := f.countBatches()
 	for _, reader := range f.readers {
 		if reader.isAwaited {
@@ -178,7 +178,7 @@ func (f *Feed) releaseReplies() {
 	f.held = slices.Delete(f.held, 0, releasedCount)
 }
 
-func (f *Feed) expireReplies() {
+func (f *Outbox) expireReplies() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for len(f.held) > 0 {
@@ -194,7 +194,7 @@ func (f *Feed) expireReplies() {
 }
 
 // Serve answers the readers' pulls.
-func (f *Feed) Serve(network *transport.Transport, source Source) {
+func (f *Outbox) Serve(network *transport.Transport, source Source) {
 	slots := make(chan struct{}, maxConcurrentPulls)
 	network.Handle(methodPull, func(call *transport.Request) {
 		select {
@@ -214,12 +214,12 @@ func (f *Feed) Serve(network *transport.Transport, source Source) {
 	})
 }
 
-func (f *Feed) servePull(from shardmap.NodeID, body []byte, source Source) ([]byte, error) {
+func (f *Outbox) servePull(from shardmap.NodeID, body []byte, source Source) ([]byte, error) {
 	request, err := decodePullRequest(body)
 	if err != nil {
 		return nil, err
 	}
-	if request.feedID != f.id {
+	if request.outboxID != f.id {
 		request.batchIndex = 0
 	}
 	reader, appended, dueAt := f.recordProgress(from, request.batchIndex)
@@ -247,8 +247,8 @@ func (f *Feed) servePull(from shardmap.NodeID, body []byte, source Source) ([]by
 	return slices.Concat(slices.Insert(batches, 0, reply.encodeHeader())...), nil
 }
 
-// recordProgress also returns the earliest time for the reply and, if the reader is at the end of the feed, the channel that signals a new batch.
-func (f *Feed) recordProgress(id shardmap.NodeID, processedCount uint64) (reader *readerProgress, appended <-chan struct{}, dueAt time.Time) {
+// recordProgress also returns the earliest time for the reply and, if the reader is at the end of the outbox, the channel that signals a new batch.
+func (f *Outbox) recordProgress(id shardmap.NodeID, processedCount uint64) (reader *readerProgress, appended <-chan struct{}, dueAt time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	reader = f.readers[id]
@@ -264,7 +264,7 @@ func (f *Feed) recordProgress(id shardmap.NodeID, processedCount uint64) (reader
 
 // readBatches returns the retained batches from startIndex on. A reader that receives the last
 // batch is awaited from then on.
-func (f *Feed) readBatches(reader *readerProgress, startIndex uint64) (batches [][]byte, nextIndex uint64, isComplete bool) {
+func (f *Outbox) readBatches(reader *readerProgress, startIndex uint64) (batches [][]byte, nextIndex uint64, isComplete bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	nextIndex = min(max(startIndex, f.firstIndex), f.countBatches())
