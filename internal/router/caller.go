@@ -23,17 +23,14 @@ type Caller struct {
 
 // CheckCaller returns an error if the client may have given up on its request by now.
 // A schema change, or a write without api.HeaderExpires, could then overwrite its newer changes through another router.
-func (r *Router) CheckCaller(caller Caller, now time.Time) (err *api.Error) {
+func (r *Router) CheckCaller(caller Caller, now time.Time) *api.Error {
 	switch {
 	case r.pauses.hasPausedSince(caller.ReceivedAt, now):
-		err = errRouterPaused
+		return errRouterPaused
 	case caller.Socket.IsClosedByPeer():
-		err = errCallerClosed
-	default:
-		return nil
+		return errCallerClosed
 	}
-	r.metrics.refusedRequests.Add(1)
-	return err
+	return nil
 }
 
 // pauseDetector finds the intervals of over storageapi.MaxWriteDelay in which the router's ticker did not run.

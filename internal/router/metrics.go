@@ -88,6 +88,9 @@ func registerTierGauges(registry prometheus.Registerer, top *topTier) {
 	addGauge("feeddb_router_top_tier_shards", "Shards that the top tier can serve.", func(s tier.Statistics) int { return s.ShardCount })
 }
 
+// RecordRefusal counts a response with the code api.CodeOverloaded.
+func (r *Router) RecordRefusal() { r.metrics.refusedRequests.Add(1) }
+
 func (m *metrics) recordCall(purpose routing.Purpose, kind readKind) {
 	m.byKind[kind].calls.Add(1)
 	m.calls.Add(1)

@@ -50,7 +50,6 @@ func (r *Router) AdmitRead(socketDelay time.Duration) *api.Error {
 	if r.tracker.Admission.Admit(socketDelay) {
 		return nil
 	}
-	r.metrics.refusedRequests.Add(1)
 	return errReadOverload
 }
 
@@ -163,7 +162,6 @@ func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
 	a.Result, took = a.gather.Finish(now), now.Sub(arrival)
 	if a.IsRefused {
-		a.router.metrics.refusedRequests.Add(1)
 		return took
 	}
 	if a.isSubstituted {

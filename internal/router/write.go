@@ -50,7 +50,6 @@ func (r *Router) AdmitWrite(bodyBytes int, caller Caller) *api.Error {
 		return nil
 	}
 	r.EndWrite(bodyBytes)
-	r.metrics.refusedRequests.Add(1)
 	return errWriteOverload
 }
 

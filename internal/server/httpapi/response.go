@@ -23,6 +23,9 @@ func takeBuffer(ctx *fasthttp.RequestCtx) []byte { return ctx.Response.SwapBody(
 func writeBody(ctx *fasthttp.RequestCtx, err *api.Error, body []byte) {
 	if err != nil {
 		ctx.SetStatusCode(err.Code.HTTPStatus())
+		if router := ctx.Conn().(*connection).server.Router; err.Code == api.CodeOverloaded && router != nil {
+			router.RecordRefusal()
+		}
 		if err.Code.IsRetryable() {
 			ctx.Response.Header.Set("Retry-After", "1")
 		} else if err.Code.HTTPStatus() == http.StatusUnauthorized {
