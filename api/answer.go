@@ -62,7 +62,7 @@ type Fields map[string]json.RawMessage
 // Int64 returns a counter field.
 func (f Fields) Int64(name string) int64 { return decodeField[int64](f[name]) }
 
-// Float64 returns a number field.
+// Float64 returns a number field or a decayed counter.
 func (f Fields) Float64(name string) float64 { return decodeField[float64](f[name]) }
 
 // String returns a keyword or text field.

@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // MaxIncrementsIDs is the most ids in an IncrementsRequest.
 const MaxIncrementsIDs = 2000
 
@@ -20,4 +22,13 @@ type IncrementedCounter struct {
 	Field      string `json:"field"`
 	Initial    int64  `json:"initial"`
 	Increments int64  `json:"increments"` // Their sum, clamped to 64 bits.
+	// Decayed is set for a decayed counter, whose Initial and Increments are 0.
+	Decayed DecayedParts `json:"decayed,omitzero"`
+}
+
+// DecayedParts gives the two parts of a decayed counter's value at one time.
+type DecayedParts struct {
+	Initial    float64   `json:"initial"`
+	Increments float64   `json:"increments"`
+	At         time.Time `json:"at"`
 }

@@ -396,14 +396,34 @@ components:
       properties:
         type: {type: string, enum: [counter, set, keyword, keywords, text, number, boolean, timestamp, json]}
         ttl: {type: string, example: 168h, description: The lifetime of a set's elements. It cannot change.}
+        half_life: {type: string, example: 1h, description: Makes a counter decay. It cannot change.}
     RankProfile:
-      description: The base score log2(1 + max(0, sum of weight * value)) + unix_ms(time_field) / half_life_ms.
+      description: >-
+        The base score log2(1 + max(0, sum of weight * value)) + unix_ms(time_field) / half_life_ms.
+        A profile that weights decayed counters weights only those, with one half-life, and has no time_field.
+        Its base score is log2(sum of weight * value at T) + unix_ms(T) / half_life_ms for any T, or 0 if the sum is not positive.
       type: object
       additionalProperties: false
       properties:
         weights: {type: object, additionalProperties: {type: number, format: double}}
         time_field: {type: string}
         half_life: {type: string, example: 24h}
+        divide_by:
+          description: Subtracts log2(prior + max(0, sum of weight * value)) from the base score. Its weights name no decayed counter.
+          type: object
+          additionalProperties: false
+          required: [weights, prior]
+          properties:
+            weights: {type: object, minProperties: 1, additionalProperties: {type: number, format: double}}
+            prior: {type: number, format: double, minimum: 0, exclusiveMinimum: true}
+    DecayedValue:
+      description: The value of a decayed counter at a time, which defaults to that of the write.
+      type: object
+      additionalProperties: false
+      required: [value]
+      properties:
+        value: {type: number, format: double}
+        at: {type: string, format: date-time}
 
     WriteRequest:
       type: object
@@ -422,7 +442,8 @@ components:
         id: {$ref: "#/components/schemas/ID"}
         op_id: {type: string, format: uuid, description: A UUIDv7 under which the op takes effect once and keeps its order. Required with increment.}
         set: {type: object, additionalProperties: true, description: Assigns registers and the totals of counters. null clears one.}
-        initial: {type: object, additionalProperties: {type: integer, format: int64, nullable: true}}
+        initial: {type: object, additionalProperties: true, description: "A 64-bit integer for each counter, or a number or DecayedValue for a decayed one. null is 0."}
+        initial_decayed: {type: object, additionalProperties: {$ref: "#/components/schemas/DecayedValue"}, description: A typed form of initial for decayed counters.}
         increment: {type: object, additionalProperties: {type: integer, format: int64}}
         add: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
         remove: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
@@ -461,6 +482,15 @@ components:
               field: {type: string}
               initial: {type: integer, format: int64}
               increments: {type: integer, format: int64, description: Their sum.}
+              decayed:
+                description: The two parts of a decayed counter at one time. Its integer parts are 0.
+                type: object
+                additionalProperties: false
+                required: [initial, increments, at]
+                properties:
+                  initial: {type: number, format: double}
+                  increments: {type: number, format: double}
+                  at: {type: string, format: date-time}
     HiddenOp:
       type: object
       description: An acknowledged op on a purged entity, or an acknowledged field change of a deleted one.

@@ -16,8 +16,10 @@ type Op struct {
 	// Set assigns registers and the totals of counters. A nil value clears one.
 	Set map[string]any `json:"set,omitzero"`
 	// Initial assigns the values that counters' increments are added to.
-	Initial   map[string]int64 `json:"initial,omitempty"`
-	Increment map[string]int64 `json:"increment,omitempty"`
+	Initial map[string]int64 `json:"initial,omitempty"`
+	// InitialDecayed is Initial for decayed counters, whose values need not be integers.
+	InitialDecayed map[string]DecayedValue `json:"initial_decayed,omitempty"`
+	Increment      map[string]int64        `json:"increment,omitempty"`
 	// Add and Remove change the elements of sets.
 	Add    map[string][]string `json:"add,omitempty"`
 	Remove map[string][]string `json:"remove,omitempty"`

@@ -42,7 +42,7 @@ func newPendingOp(op *api.Op) (pendingOp, error) {
 	}
 	return pendingOp{
 		collection: op.Collection, id: op.ID, encoded: encoded, opID: op.OpID, hasCallerOpID: op.OpID != "",
-		isOrdered: len(op.Set)+len(op.Initial)+len(op.Add)+len(op.Remove) > 0 || op.Delete || op.Restore,
+		isOrdered: len(op.Set)+len(op.Initial)+len(op.InitialDecayed)+len(op.Add)+len(op.Remove) > 0 || op.Delete || op.Restore,
 	}, nil
 }
 

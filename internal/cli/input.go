@@ -111,7 +111,7 @@ var integerUnmarshaler = json.UnmarshalFunc(func(text []byte, value *int64) erro
 	return err
 })
 
-var requestUnmarshalers = json.WithUnmarshalers(json.JoinUnmarshalers(rawValueUnmarshaler, integerUnmarshaler))
+var requestUnmarshalers = json.WithUnmarshalers(json.JoinUnmarshalers(rawValueUnmarshaler, integerUnmarshaler, json.UnmarshalFromFunc(decodeOp)))
 
 // decodeRequest decodes value into an api type, and refuses unknown keys as the server does.
 func decodeRequest(value jsontext.Value, request any) error {

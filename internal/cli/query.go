@@ -190,7 +190,11 @@ func parseOperands(fieldName string, operands []string, getSchema schemaGetter) 
 		return nil, err
 	}
 	values := api.Values(operands...)
-	switch field := definition.Fields[fieldName]; field.Type {
+	field := definition.Fields[fieldName]
+	if field.HalfLife != "" {
+		field = api.Field{Type: "number"}
+	}
+	switch field.Type {
 	case "counter", "number", "boolean", "timestamp":
 		for index, operand := range operands {
 			values[index], err = (importer.Format{}).ParseValue(field, operand)

@@ -49,7 +49,7 @@ the command again with the same file: it reuses those op ids, so no increment co
 	flags.StringVar(&options.unfinished, "unfinished", "", "`action` on the op ids of a failed run of the file: resume or discard (needed only if the file has changed)")
 	flags.BoolVar(&options.causes.printsAll, "all-errors", false, "print every failed op, instead of 5 for each cause")
 	flags.StringArrayVar(&options.set, "set", nil, "assign a register or a counter: `FIELD=VALUE`; | separates keywords, and an empty value clears it")
-	flags.StringArrayVar(&options.initial, "initial", nil, "assign a counter's initial value: `FIELD=INTEGER`")
+	flags.StringArrayVar(&options.initial, "initial", nil, "assign a counter's initial value: `FIELD=NUMBER`")
 	flags.StringArrayVar(&options.increment, "increment", nil, "add to a counter: `FIELD=INTEGER`")
 	flags.StringArrayVar(&options.add, "add", nil, "add to a set: `FIELD=ELEMENT`")
 	flags.StringArrayVar(&options.remove, "remove", nil, "remove from a set: `FIELD=ELEMENT`")
@@ -159,7 +159,7 @@ func (f *writeFlags) buildOp(fields map[string]api.Field) (api.Op, error) {
 	op := f.op
 	var failures [5]error
 	op.Set, failures[0] = parseAssignments("--set", f.set, fields, parseRegister)
-	op.Initial, failures[1] = parseAssignments("--initial", f.initial, fields, parseAmount)
+	failures[1] = parseInitialValues(&op, f.initial, fields)
 	op.Increment, failures[2] = parseAssignments("--increment", f.increment, fields, parseAmount)
 	op.Add, failures[3] = parseAssignments("--add", f.add, fields, appendElement)
 	op.Remove, failures[4] = parseAssignments("--remove", f.remove, fields, appendElement)

@@ -42,7 +42,7 @@ func canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
 func adaptToHorizon(op *operation.Op, stampedAt, horizon int64) {
 	if op.Identity.UnixMilli() >= horizon && stampedAt > horizon {
 		op.WindowMillis = uint32(min(int64(op.WindowMillis), stampedAt-horizon))
-	} else if !op.HasChange(operation.KindIncrement) {
+	} else if !op.HasIncrement() {
 		op.Identity, op.WindowMillis = operation.Identity{}, 0
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -54,9 +55,7 @@ func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) ([]
 				for _, counter := range reply.Counters {
 					// The node may have a newer schema.
 					if counter.Index < len(nodeIDs) && isServed[counter.Index] && int(counter.Field) < len(collection.Fields) {
-						counters = append(counters, api.IncrementedCounter{
-							ID: string(nodeIDs[counter.Index]), Field: collection.Fields[counter.Field].Name, Initial: counter.Initial, Increments: counter.Increments,
-						})
+						counters = append(counters, r.describeCounter(nodeIDs[counter.Index], &collection.Fields[counter.Field], counter))
 					}
 				}
 			})
@@ -66,7 +65,7 @@ func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) ([]
 	slices.SortFunc(counters, func(a, b api.IncrementedCounter) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Field, b.Field))
 	})
-	return slices.Compact(counters), nil
+	return slices.CompactFunc(counters, func(a, b api.IncrementedCounter) bool { return a.ID == b.ID && a.Field == b.Field }), nil
 }
 
 // callIncrements returns a reply that serves no shard if the call fails.
@@ -84,4 +83,15 @@ func (r *Router) callIncrements(node shardmap.NodeID, request *storageapi.Increm
 		done <- reply
 	})
 	return <-done
+}
+
+func (r *Router) describeCounter(id []byte, field *schema.Field, counter storageapi.IncrementedCounter) api.IncrementedCounter {
+	if !field.IsDecayed() {
+		return api.IncrementedCounter{ID: string(id), Field: field.Name, Initial: counter.Initial, Increments: counter.Increments}
+	}
+	now := r.GetClusterTime().Truncate(time.Millisecond).UTC()
+	factor := decay.NewFactor(now.UnixMilli(), field.HalfLife)
+	return api.IncrementedCounter{ID: string(id), Field: field.Name, Decayed: api.DecayedParts{
+		Initial: factor.ToValue(decay.Amount(counter.Initial)), Increments: factor.ToValue(decay.Amount(counter.Increments)), At: now,
+	}}
 }

@@ -41,7 +41,8 @@ func (n *Node) findIncrements(body []byte) (reply storageapi.IncrementsReply, er
 			concurrency.Yield()
 		}
 		err = n.store.VisitIncrementedCounters(request.Collection, request.IDs[index], func(counter *crdt.Field) {
-			reply.Counters = append(reply.Counters, storageapi.IncrementedCounter{Index: index, Field: counter.ID, Initial: counter.Initial, Increments: counter.Sum.Clamp()})
+			increments := counter.ExtractIncrements()
+			reply.Counters = append(reply.Counters, storageapi.IncrementedCounter{Index: index, Field: counter.ID, Initial: counter.Initial, Increments: increments.Total()})
 		})
 	}
 	reply.Serving = servingBefore.Intersect(n.Coverage().Serving)

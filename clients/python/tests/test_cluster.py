@@ -40,6 +40,19 @@ class ClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(feeddb.ApiError, "version_mismatch"):
             self.client.put_schema(self.collection, SCHEMA, if_version=0)
 
+    def test_decayed_counter_and_rate(self) -> None:
+        divisor: feeddb.Divisor = {"weights": {"views": 1}, "prior": 1}
+        schema: feeddb.Schema = {
+            "fields": {**SCHEMA["fields"], "heat": {"type": "counter", "half_life": "1h"}},
+            "rank_profiles": {"rising": {"weights": {"heat": 1}, "divide_by": divisor}},
+        }
+        self.client.put_schema(self.collection, schema)
+        start = datetime(2020, 1, 1, tzinfo=UTC)
+        heat: feeddb.DecayedValue = {"value": 0.5, "at": start}
+        self.client.write([{"collection": self.collection, "id": "a", "set": {"views": 3}, "initial": {"heat": heat}}])
+        answer = self.client.query(self.collection, deadline_ms=DEADLINE_MS)
+        self.assertAlmostEqual(answer.hits[0].score, start.timestamp() / 3600 - 3)
+
     def test_write_reports_ops_on_purged_and_deleted_entities(self) -> None:
         edits: list[feeddb.Op] = [
             {"collection": self.collection, "id": entity_id, "set": {"caption": "a"}} for entity_id in "abc"

@@ -74,6 +74,9 @@ func (j *importJob) checkCounters(batch rowBatch) error {
 		}
 		op, err := j.mapper.convertRow(input)
 		for _, counter := range counters {
+			if conflict := j.mapper.checkDecayedCounter(&op, counter); err == nil && conflict != nil {
+				return fmt.Errorf("line %d (id %.80q) %w; %s", input.line, op.ID, conflict, countersAdvice)
+			}
 			if value, isInRow := op.Initial[counter.Field]; err == nil && isInRow && value != counter.Initial {
 				return fmt.Errorf("line %d (id %.80q) has %d for the counter %q, which has the initial value %d and increments of %d; %s",
 					input.line, op.ID, value, counter.Field, counter.Initial, counter.Increments, countersAdvice)
@@ -83,13 +86,16 @@ func (j *importJob) checkCounters(batch rowBatch) error {
 	return nil
 }
 
-func hasCounters(op *api.Op) bool { return len(op.Initial) > 0 }
+func hasCounters(op *api.Op) bool { return len(op.Initial)+len(op.InitialDecayed) > 0 }
 
 // convertToTotals returns op with its initial values moved to Set, whose map it reuses.
 func convertToTotals(op api.Op) api.Op {
 	for field, total := range op.Initial {
 		putEntry(&op.Set, field, any(total))
 	}
-	op.Initial = nil
+	for field, total := range op.InitialDecayed {
+		putEntry(&op.Set, field, any(total))
+	}
+	op.Initial, op.InitialDecayed = nil, nil
 	return op
 }

@@ -18,6 +18,7 @@ type binding struct {
 	field       string
 	fieldType   string
 	isID        bool
+	isDecayed   bool
 	isReference bool // The column is a keyword that is named like an id.
 	listStyle
 }
@@ -98,6 +99,7 @@ func (m *columnMapper) addBinding(column string) (binding, error) {
 		return binding{}, err
 	}
 	use := binding{field: field, fieldType: m.fields[field].Type, isID: isColumnFor(m.options.IDColumn, column, m.header)}
+	use.isDecayed = m.fields[field].HalfLife != ""
 	use.isReference = use.fieldType == "keyword" && idNamePattern.MatchString(splitWords(column))
 	m.bindings[column] = use
 	if use == (binding{}) && column != api.ExportVisibleKey {
@@ -220,6 +222,9 @@ func (m *columnMapper) addCell(op *api.Op, input cell) error {
 	}
 	if use.field == "" {
 		return nil
+	}
+	if use.isDecayed {
+		return m.addDecayedCell(op, input)
 	}
 	value, err := m.options.parseCell(use.fieldType, input)
 	switch {

@@ -40,6 +40,9 @@ func (f Format) ParseValue(field api.Field, text string) (any, error) {
 	if text == "" {
 		return nil, nil
 	}
+	if field.HalfLife != "" {
+		return f.ParseDecayedValue(text)
+	}
 	f.ListSeparator = cmp.Or(f.ListSeparator, defaultListSeparator)
 	return f.parseCell(field.Type, cell{text: text, kind: cellText})
 }

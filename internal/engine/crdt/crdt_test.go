@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -39,6 +40,8 @@ func readFields(state *State, collection schema.CollectionID, id []byte, asOf ti
 	fields := crdttest.Fields{}
 	for index, definition := range crdttest.Catalog.Collections[collection].Fields {
 		switch field := entity.Field(schema.FieldID(index)); {
+		case definition.IsDecayed():
+			fields[definition.Name] = decay.NewFactor(asOf.UnixMilli(), definition.HalfLife).ToValue(decay.Amount(field.Total()))
 		case definition.Type == schema.TypeCounter:
 			fields[definition.Name] = field.Total()
 		case definition.Type == schema.TypeSet:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/zeebo/xxh3"
 )
@@ -44,6 +45,14 @@ func (k KeyHash) hashContent(field schema.FieldID, content []byte) Int128 {
 // DigestCounter returns the term of a counter with the given total. It is linear in total.
 func (k KeyHash) DigestCounter(field schema.FieldID, total Int128) Int128 {
 	return k.hashContent(field, nil).multiply(total)
+}
+
+// DigestDecayedSum returns the term of the increments of a decayed counter. Its initial value has the term of a counter.
+func (k KeyHash) DigestDecayedSum(field schema.FieldID, sum decay.Sum) Int128 {
+	if sum == (decay.Sum{}) {
+		return Int128{}
+	}
+	return k.hashContent(field, sum.AppendTo(make([]byte, 0, decay.SumSize)))
 }
 
 // SetDigester sums the terms of sets as of one time.
@@ -104,6 +113,9 @@ func (k KeyHash) DigestEntity(entity *Entity) (digest Int128) {
 		digest = digest.Add(k.DigestRegister(field.ID, field.Value))
 		if total := field.computeWideTotal(); total != (Int128{}) {
 			digest = digest.Add(k.DigestCounter(field.ID, total))
+		}
+		if field.DecayedSum != nil {
+			digest = digest.Add(k.DigestDecayedSum(field.ID, *field.DecayedSum))
 		}
 	}
 	return digest

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -17,12 +18,9 @@ type Field struct {
 	Value   schema.Value // Empty after a null.
 	Initial int64
 	Sum     Int128 // Of the counter's distinct increments.
+	// DecayedSum takes the place of Sum in a decayed counter. It is nil or not empty, and its target is immutable.
+	DecayedSum *decay.Sum
 }
-
-func (f *Field) computeWideTotal() Int128 { return f.Sum.Add(Widen(f.Initial)) }
-
-// Total returns a counter's value, clamped to the range of int64.
-func (f *Field) Total() int64 { return f.computeWideTotal().Clamp() }
 
 // Entity is the state of one entity, except for its sets. The zero value has never been written.
 // Values alias the op or the encoding that they came from.
@@ -71,17 +69,6 @@ func (e *Entity) Total(id schema.FieldID) int64 {
 	return field.Total()
 }
 
-// CollectSums returns the sum of the increments of each counter that has any.
-func (e *Entity) CollectSums() map[schema.FieldID]Int128 {
-	sums := map[schema.FieldID]Int128{}
-	for index := range e.Fields {
-		if field := &e.Fields[index]; field.Sum != (Int128{}) {
-			sums[field.ID] = field.Sum
-		}
-	}
-	return sums
-}
-
 // addField returns the state of a field, which it adds if the field has never been written.
 func (e *Entity) addField(id schema.FieldID) *Field {
 	index, found := e.searchField(id)
@@ -94,7 +81,7 @@ func (e *Entity) addField(id schema.FieldID) *Field {
 	return &e.Fields[index]
 }
 
-// MergeField keeps the later of two writes to a field, and adds update.Sum.
+// MergeField keeps the later of two writes to a field, and adds the increments of update.
 func (e *Entity) MergeField(update *Field) {
 	if e.Purged {
 		return
@@ -103,7 +90,7 @@ func (e *Entity) MergeField(update *Field) {
 	if cmp.Or(update.Stamp.Compare(field.Stamp), cmp.Compare(update.Initial, field.Initial)) > 0 {
 		field.Stamp, field.Value, field.Initial = update.Stamp, update.Value, update.Initial
 	}
-	field.Sum = field.Sum.Add(update.Sum)
+	field.AddIncrementsOf(update)
 }
 
 // Merge combines two states. It is commutative and associative. It adds sums, so each increment
@@ -155,8 +142,8 @@ func (e *Entity) Apply(op *operation.Op, stamp Stamp, history History) (err erro
 		switch change.Kind {
 		case operation.KindSet, operation.KindInitial, operation.KindSetCounter:
 			applyWrite(registerWrite{change.Field, writeStamp.ForChange(change), change.Bytes, change.Integer})
-		case operation.KindIncrement:
-			e.MergeField(&Field{ID: change.Field, Sum: Widen(change.Integer)})
+		case operation.KindIncrement, operation.KindDecayedIncrement:
+			e.addField(change.Field).AddIncrement(change)
 		}
 	}
 	return err
@@ -164,6 +151,6 @@ func (e *Entity) Apply(op *operation.Op, stamp Stamp, history History) (err erro
 
 func removeIncrements(op *operation.Op) {
 	op.Changes = slices.DeleteFunc(op.Changes, func(change operation.Change) bool {
-		return change.Kind == operation.KindIncrement
+		return change.Kind.IsIncrement()
 	})
 }

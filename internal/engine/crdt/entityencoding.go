@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -19,6 +20,7 @@ const (
 	hasNarrowSumFlag
 	hasWideSumFlag
 	unstampedFlag
+	hasDecayedSumFlag
 )
 
 func selectFlag(condition bool, flag uint64) uint64 {
@@ -44,7 +46,8 @@ func (e *Entity) AppendTo(buffer []byte) []byte {
 
 func (f *Field) appendTo(buffer []byte, previous *Stamp) []byte {
 	header := selectFlag(!f.Value.IsAbsent(), hasValueFlag) | selectFlag(f.Initial != 0, hasInitialFlag) |
-		selectFlag(f.Sum.Low != 0 && f.Sum.fitsInt64(), hasNarrowSumFlag) | selectFlag(!f.Sum.fitsInt64(), hasWideSumFlag)
+		selectFlag(f.Sum.Low != 0 && f.Sum.fitsInt64(), hasNarrowSumFlag) | selectFlag(!f.Sum.fitsInt64(), hasWideSumFlag) |
+		selectFlag(f.DecayedSum != nil, hasDecayedSumFlag)
 	buffer = append(buffer, byte(f.ID))
 	if f.Stamp == (Stamp{}) {
 		buffer = previous.appendWithHeader(buffer, header|unstampedFlag, *previous)
@@ -63,6 +66,9 @@ func (f *Field) appendTo(buffer []byte, previous *Stamp) []byte {
 	}
 	if header&hasWideSumFlag != 0 {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, f.Sum.Low), f.Sum.High)
+	}
+	if header&hasDecayedSumFlag != 0 {
+		buffer = f.DecayedSum.AppendTo(buffer)
 	}
 	return buffer
 }
@@ -108,5 +114,10 @@ func (f *Field) readFrom(reader *codec.Reader, data []byte, previous *Stamp) {
 	}
 	if header&hasWideSumFlag != 0 {
 		f.Sum = Int128{Low: reader.Uint64(), High: reader.Uint64()}
+	}
+	if header&hasDecayedSumFlag != 0 {
+		if encoded := reader.Raw(decay.SumSize); len(encoded) == decay.SumSize {
+			f.addDecayedSum(decay.DecodeSum(encoded))
+		}
 	}
 }

@@ -97,7 +97,7 @@ func (f *fixture) addToCounters(id string, deltas ...Delta) {
 		values := make([]schema.Value, len(f.fields))
 		copy(values, previous)
 		for _, delta := range deltas {
-			values[delta.Field] = schema.CounterValue(f.getValue(values, delta.Field).Int64() + delta.Amount)
+			values[delta.Field] = f.addDelta(values, delta)
 		}
 		f.entities[id] = values
 	}

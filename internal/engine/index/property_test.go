@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -36,9 +37,11 @@ func newTestSchema() api.Schema {
 // newPropertySchema adds the other kinds of rank profile.
 func newPropertySchema() api.Schema {
 	definition := newTestSchema()
+	maps.Copy(definition.Fields, map[string]api.Field{"heat": {Type: "counter", HalfLife: "1s"}, "chill": {Type: "counter", HalfLife: "1s"}})
 	maps.Copy(definition.RankProfiles, map[string]api.RankProfile{
-		"rate":   {Weights: map[string]float64{"views": 1}, DivideBy: &api.Divisor{Weights: map[string]float64{"hides": 1, "quality": 2}, Prior: 10}},
-		"unseen": {TimeField: "created_at", HalfLife: "24h", DivideBy: &api.Divisor{Weights: map[string]float64{"views": 1e60}, Prior: 1e-30}},
+		"trending": {Weights: map[string]float64{"heat": 1, "chill": -0.5}},
+		"rate":     {Weights: map[string]float64{"views": 1}, DivideBy: &api.Divisor{Weights: map[string]float64{"hides": 1, "quality": 2}, Prior: 10}},
+		"unseen":   {TimeField: "created_at", HalfLife: "24h", DivideBy: &api.Divisor{Weights: map[string]float64{"views": 1e60}, Prior: 1e-30}},
 	})
 	return definition
 }
@@ -77,10 +80,19 @@ func (g *generator) drawText(wordCount, runLength int) string {
 	return strings.Join(words, " ")
 }
 
+// scaleAmount converts amount for a decayed counter. Its times make scores differ by about the period of a logarithmic sum limit, or half of it.
+func (g *generator) scaleAmount(field schema.Field, amount int64) int64 {
+	if !field.IsDecayed() {
+		return amount
+	}
+	unixSeconds := g.newestTime - pick[int64](g.Rand, 0, 0, 0, 0, 1, 128, 256)
+	return int64(decay.NewFactor(1000*unixSeconds, field.HalfLife).ToAmount(float64(amount)))
+}
+
 func (g *generator) drawValue(field schema.Field) schema.Value {
 	switch field.Type {
 	case schema.TypeCounter:
-		return schema.CounterValue(int64(g.drawSkewed(pick(g.Rand, 2, 2, 50, 100_000)) - g.IntN(20)/19))
+		return schema.CounterValue(g.scaleAmount(field, int64(g.drawSkewed(pick(g.Rand, 2, 2, 50, 100_000))-g.IntN(20)/19)))
 	case schema.TypeNumber:
 		return schema.NumberValue(float64(g.drawSkewed(300)-2) * pick(g.Rand, 0.25, 0.25, 1e-9))
 	case schema.TypeBoolean:
@@ -129,7 +141,8 @@ func (g *generator) applyRandomWrite() {
 	default:
 		deltas := make([]Delta, 1+g.IntN(2))
 		for index := range deltas {
-			deltas[index] = Delta{g.drawField(schema.TypeCounter), pick[int64](g.Rand, 1, 1, 1, 2, 20, 5000, -1, -5000)}
+			field := g.drawField(schema.TypeCounter)
+			deltas[index] = Delta{field, g.scaleAmount(g.fields[field], pick[int64](g.Rand, 1, 1, 1, 2, 20, 5000, -1, -5000))}
 		}
 		g.index.Prefetch([][]byte{[]byte(id)})
 		g.addToCounters(id, deltas...)
@@ -158,7 +171,7 @@ func (g *generator) drawCondition(operator query.Operator, scope *query.Scope) q
 }
 
 func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
-	plan, scope := &query.Plan{}, g.newScope(pick(g.Rand, 1, 3, 10, 50, 300))
+	plan, scope := &query.Plan{DecayTime: 1000 * g.newestTime}, g.newScope(pick(g.Rand, 1, 3, 10, 50, 300))
 	if len(g.collection.Profiles) > 0 {
 		plan.Profile = pick(g.Rand, g.collection.Profiles...)
 		if plan.Profile.Previous != nil && g.IntN(2) == 0 {
@@ -221,6 +234,7 @@ func (g *generator) changeSchema() {
 	definition := newPropertySchema()
 	maps.Copy(definition.Fields, map[string]api.Field{"likes": {Type: "counter"}, "album": {Type: "keyword"}, "title": {Type: "text"}, "price": {Type: "number"}})
 	definition.RankProfiles["top"] = api.RankProfile{Weights: map[string]float64{"views": 0.01, "likes": 10}}
+	definition.RankProfiles["trending"] = api.RankProfile{Weights: map[string]float64{"heat": 2}, DivideBy: &api.Divisor{Weights: map[string]float64{"views": 1}, Prior: 1}}
 	g.setSchema(definition)
 }
 

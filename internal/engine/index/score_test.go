@@ -38,3 +38,17 @@ func (m *model) computeBaseScore(profile *schema.RankProfile, values []schema.Va
 	}
 	return score
 }
+
+// addDelta returns the next value of a counter.
+func (m *model) addDelta(values []schema.Value, delta Delta) schema.Value {
+	previous := m.getValue(values, delta.Field)
+	if !m.fields[delta.Field].IsDecayed() {
+		return schema.CounterValue(previous.Int64() + delta.Amount)
+	}
+	counter, hasState := previous.DecodeDecayedState()
+	if !hasState {
+		counter.Initial = decay.Amount(previous.Int64())
+	}
+	counter.Increments.Add(decay.Amount(delta.Amount))
+	return schema.AppendDecayedValue(nil, counter)
+}

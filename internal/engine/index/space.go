@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -42,6 +43,9 @@ func (x *Index) EstimateGrowth(next *schema.Collection) (sizeBytes int) {
 	for _, field := range next.Fields[min(len(x.collection.Fields), len(next.Fields)):] {
 		if slices.Contains([]schema.Type{schema.TypeCounter, schema.TypeNumber, schema.TypeBoolean, schema.TypeTimestamp}, field.Type) {
 			sizeBytes += 8 * int(x.store.SlotCount())
+		}
+		if field.IsDecayed() {
+			sizeBytes += decay.CounterSize * int(x.store.SlotCount())
 		}
 	}
 	if addedCount == 0 {

@@ -33,6 +33,7 @@ func (x *Index) ReadValues(id []byte, values *Values) (exists bool) {
 	defer w.finish()
 	if w.handle.Exists {
 		w.change.Layout.Decode(values, w.previous.Words, x.store.Record(w.previous.Record))
+		w.change.Layout.LoadExactStates(w.handle.Slot, values)
 	}
 	return w.handle.Exists
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -14,8 +15,11 @@ import (
 // Delta is an amount to add to a counter field.
 type Delta struct {
 	Field  schema.FieldID
-	Amount int64
+	Amount int64 // A decay.Amount for a decayed counter.
 }
+
+// SumChange holds the increments of a decayed counter before and after a Delta.
+type SumChange struct{ Previous, Next decay.Sum }
 
 // writer is exclusive access to one entity, with reusable buffers.
 type writer struct {
@@ -88,9 +92,12 @@ func (x *Index) Put(id []byte, values []schema.Value, blobs ...Blob) {
 	}
 	change := &w.change
 	w.encoded = change.Layout.Encode(w.encoded[:0], change.Words, id, values, blobs...)
-	if !w.handle.Exists {
+	isNew := !w.handle.Exists
+	if isNew {
 		w.handle.AllocateSlot()
-	} else if w.changesOnlyCounters(x.store) {
+	}
+	change.Layout.StoreExactStates(w.handle.Slot, values, change.Words)
+	if !isNew && w.changesOnlyCounters(x.store) {
 		w.writeCounters()
 		return
 	}
@@ -112,21 +119,51 @@ func (x *Index) Put(id []byte, values []schema.Value, blobs ...Blob) {
 // If one of those counters is or would be at a limit of int64, it changes nothing and exact is false:
 // only the caller knows the exact total, and calls Put.
 func (x *Index) AddToCounters(id []byte, deltas []Delta) (exists, exact bool) {
+	return x.AddAndReportSums(id, deltas, nil)
+}
+
+// AddAndReportSums is AddToCounters. Unless sums is nil, it also sets sums[i] if deltas[i] belongs to a decayed counter.
+func (x *Index) AddAndReportSums(id []byte, deltas []Delta, sums []SumChange) (exists, exact bool) {
 	w := x.beginWrite(id)
 	defer w.finish()
 	if !w.handle.Exists {
 		return false, true
 	}
+	hasDecayedCounter := false
 	for _, delta := range deltas {
-		word := &w.change.Words[w.change.Layout.Fields[delta.Field].Position]
+		field := &w.change.Layout.Fields[delta.Field]
+		if field.HalfLife > 0 {
+			hasDecayedCounter = true
+			continue
+		}
+		word := &w.change.Words[field.Position]
 		total := int64(*word) + delta.Amount
 		if isSaturated(int64(*word)) || isSaturated(total) || (total < int64(*word)) != (delta.Amount < 0) {
 			return true, false
 		}
 		*word = uint64(total)
 	}
+	if hasDecayedCounter {
+		w.addToDecayedCounters(deltas, sums)
+	}
 	w.writeCounters()
 	return true, true
+}
+
+func (w *writer) addToDecayedCounters(deltas []Delta, sums []SumChange) {
+	for index, delta := range deltas {
+		field := &w.change.Layout.Fields[delta.Field]
+		if field.HalfLife == 0 {
+			continue
+		}
+		state := field.ExactState(w.handle.Slot)
+		previous := state.Increments
+		state.Increments.Add(decay.Amount(delta.Amount))
+		w.change.Words[field.Position] = uint64(state.Total())
+		if sums != nil {
+			sums[index] = SumChange{previous, state.Increments}
+		}
+	}
 }
 
 func isSaturated(total int64) bool { return total == math.MaxInt64 || total == math.MinInt64 }

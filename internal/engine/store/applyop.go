@@ -84,20 +84,28 @@ func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityRe
 	case writesRegister && isVisible && s.isCertainToWin(op, target, stamp) && s.tryApplyWinningEdit(op, target, stamp):
 	case writesRegister || !isVisible && changesSet: // An entity that has a set always has a record.
 		return s.rewriteEntity(op, target, stamp, exists)
+	case kinds&(1<<operation.KindDecayedIncrement) != 0:
+		if !s.tryApplyDecayedIncrements(op, target) {
+			return s.rewriteEntity(op, target, stamp, exists)
+		}
 	case kinds&(1<<operation.KindIncrement) != 0:
 		return s.applyIncrements(op, target)
 	}
 	return nil
 }
 
-// applyIncrements reads the entity only if a counter is at a limit of int64.
-func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) error {
-	deltas := make([]index.Delta, 0, 4)
+func appendDeltas(deltas []index.Delta, op *operation.Op) []index.Delta {
 	for position := range op.Changes {
-		if change := &op.Changes[position]; change.Kind == operation.KindIncrement {
+		if change := &op.Changes[position]; change.Kind.IsIncrement() {
 			deltas = append(deltas, index.Delta{Field: change.Field, Amount: change.Integer})
 		}
 	}
+	return deltas
+}
+
+// applyIncrements reads the entity only if a counter is at a limit of int64.
+func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) error {
+	deltas := appendDeltas(make([]index.Delta, 0, 4), op)
 	isVisible, isExact := target.index.AddToCounters(target.id, deltas)
 	if !isVisible {
 		lifecycle := s.unindexed[crdt.ComputeSeededHash(target.key)]
@@ -107,8 +115,7 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) 
 		s.hideEntity(target, lifecycle, false)
 	}
 	for _, delta := range deltas {
-		s.active.queueIncrement(target.key, delta.Field, delta.Amount)
-		s.entityDigest = s.entityDigest.Add(target.hash.DigestCounter(delta.Field, crdt.Widen(delta.Amount)))
+		s.bufferIncrement(target, delta)
 	}
 	if isExact {
 		return nil
@@ -118,6 +125,11 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) 
 		s.scratch.indexer.putEntity(target.collection, target.id, entity)
 	}
 	return err
+}
+
+func (s *shardState) bufferIncrement(target *entityReference, delta index.Delta) {
+	s.active.queueIncrement(target.key, delta.Field, delta.Amount)
+	s.entityDigest = s.entityDigest.Add(target.hash.DigestCounter(delta.Field, crdt.Widen(delta.Amount)))
 }
 
 func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
@@ -258,7 +270,7 @@ func (i *entityIndexer) collectValues(target collection, entity *crdt.Entity) []
 		value := getIndexedValue(field)
 		if target.Fields[id].Type == schema.TypeCounter {
 			start := len(i.counters)
-			i.counters = append(i.counters, schema.CounterValue(field.Total())...)
+			i.counters = appendCounterValue(i.counters, &target.Fields[id], field)
 			value = i.counters[start:]
 		}
 		i.values = append(i.values, value)

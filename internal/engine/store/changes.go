@@ -5,6 +5,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -12,10 +13,10 @@ import (
 
 // The first byte of an operand of an entity. These layouts exist in memory only.
 const (
-	operandSum   = iota // The field (1 byte) and the sum of its increments (16) follow.
-	operandState        // An encoded crdt.Entity follows. A replaced record has one. Only that of a large entity has several.
+	operandSum        = iota // The field (1 byte) and the sum of its increments (16) follow.
+	operandState             // An encoded crdt.Entity follows. A replaced record has one. Only that of a large entity has several.
+	operandDecayedSum        // The field (1 byte) and a decay.Sum follow.
 
-	sumOperandSize = 18
 	// An operand of a set is a timestamp (8 bytes), an origin (8) and a floor (8), and then for each element
 	// its length << 1 | removed as a varint, and its value.
 	stampSize = 24
@@ -35,19 +36,21 @@ func (c *changes) sizeBytes() int64 {
 	return int64(c.entities.SizeBytes() + c.sets.SizeBytes() + c.identityBytes)
 }
 
-func (c *changes) addIncrement(record writebuffer.Record, field schema.FieldID, amount int64) {
-	var target []byte
+// ensureSumOperand returns the sum in the operand of record with the given kind and field. A new one is zero.
+func (c *changes) ensureSumOperand(record writebuffer.Record, kind byte, field schema.FieldID, sumSize int) []byte {
 	for operand := range c.entities.Operands(record, 0) {
-		if operand[0] == operandSum && operand[1] == byte(field) {
-			target = operand
-			break
+		if operand[0] == kind && operand[1] == byte(field) {
+			return operand[2:]
 		}
 	}
-	if target == nil {
-		target = c.entities.AddOperand(record, sumOperandSize)
-		target[0], target[1] = operandSum, byte(field)
-	}
-	*(*[16]byte)(target[2:]) = crdt.DecodeInt128(target[2:]).Add(crdt.Widen(amount)).Bytes()
+	operand := c.entities.AddOperand(record, 2+sumSize)
+	operand[0], operand[1] = kind, byte(field)
+	return operand[2:]
+}
+
+func (c *changes) addIncrement(record writebuffer.Record, field schema.FieldID, amount int64) {
+	encoded := c.ensureSumOperand(record, operandSum, field, 16)
+	*(*[16]byte)(encoded) = crdt.DecodeInt128(encoded).Add(crdt.Widen(amount)).Bytes()
 }
 
 func (c *changes) addState(record writebuffer.Record, encoded []byte) {
@@ -71,7 +74,7 @@ func (c *changes) appendEntity(buffer []byte, record writebuffer.Record, scratch
 	operandCount := 0
 	for operand := range c.entities.Operands(record, 0) {
 		operandCount++
-		if operand[0] == operandSum || operandCount > 1 {
+		if operand[0] != operandState || operandCount > 1 {
 			scratch.Reset()
 			err := c.applyToEntity(record, scratch)
 			return scratch.AppendTo(buffer), err
@@ -99,8 +102,11 @@ func (c *changes) applyToEntity(record writebuffer.Record, entity *crdt.Entity) 
 		}
 	}
 	for operand := range c.entities.Operands(record, 0) {
-		if operand[0] == operandSum {
+		switch operand[0] {
+		case operandSum:
 			entity.MergeField(&crdt.Field{ID: schema.FieldID(operand[1]), Sum: crdt.DecodeInt128(operand[2:])})
+		case operandDecayedSum:
+			entity.MergeField(&crdt.Field{ID: schema.FieldID(operand[1]), DecayedSum: new(decay.DecodeSum(operand[2:]))})
 		}
 	}
 	return nil

@@ -7,9 +7,9 @@ import (
 )
 
 // SumIncrements returns the sum of the applied increments of each counter of an entity, visible or not.
-func (s *Store) SumIncrements(collectionID schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Int128, error) {
-	sums := map[schema.FieldID]crdt.Int128{}
-	return sums, s.VisitIncrementedCounters(collectionID, id, func(counter *crdt.Field) { sums[counter.ID] = counter.Sum })
+func (s *Store) SumIncrements(collectionID schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Field, error) {
+	sums := map[schema.FieldID]crdt.Field{}
+	return sums, s.VisitIncrementedCounters(collectionID, id, func(counter *crdt.Field) { sums[counter.ID] = counter.ExtractIncrements() })
 }
 
 // VisitIncrementedCounters calls visit for each counter of an entity, visible or not, whose increments do not
@@ -35,7 +35,7 @@ func (s *Store) VisitIncrementedCounters(collectionID schema.CollectionID, id []
 		return s.recordFailure(err)
 	}
 	for index := range entity.Fields {
-		if field := &entity.Fields[index]; field.Sum != (crdt.Int128{}) {
+		if field := &entity.Fields[index]; field.Sum != (crdt.Int128{}) || field.DecayedSum != nil && field.DecayedSum.Round() != 0 {
 			visit(field)
 		}
 	}

@@ -39,6 +39,11 @@ func (s *shardState) tryApplyWinningEdit(op *operation.Op, target *entityReferen
 	digestChange = digestChange.Add(target.hash.DigestEntity(edit))
 	target.index.ReadValues(target.id, values)
 	for _, field := range edit.Fields {
+		if target.Fields[field.ID].IsDecayed() {
+			value, digestCorrection := addDecayedEdit(target, values.ByField[field.ID], &field)
+			values.ByField[field.ID], digestChange = value, digestChange.Add(digestCorrection)
+			continue
+		}
 		if target.Fields[field.ID].Type == schema.TypeCounter {
 			previous := values.ByField[field.ID].Int64()
 			total := field.Sum.Add(crdt.Widen(previous)).Clamp()

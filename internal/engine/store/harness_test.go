@@ -25,7 +25,7 @@ const testShardCount = 4
 
 var (
 	setFields    = []schema.FieldID{crdttest.FieldSeen, crdttest.FieldFollows}
-	scalarFields = []schema.FieldID{crdttest.FieldViews, crdttest.FieldCreator, crdttest.FieldLikes, crdttest.FieldCaption, crdttest.FieldPrice}
+	scalarFields = []schema.FieldID{crdttest.FieldViews, crdttest.FieldCreator, crdttest.FieldLikes, crdttest.FieldCaption, crdttest.FieldPrice, crdttest.FieldHeat}
 )
 
 // harness keeps a log and two references, and compares a store with them.
@@ -209,7 +209,7 @@ func (h *harness) compareHit(collection schema.CollectionID, id []byte, expected
 	scope := query.Scope{Limit: 1}
 	scope.Shards.Add(shard.ForEntity(id, testShardCount))
 	var encoded query.Hits
-	if err := h.store.Search(&query.Plan{Collection: collection, IDs: [][]byte{id}, HasIDs: true, Fields: scalarFields}, &scope, &encoded); err != nil {
+	if err := h.store.Search(&query.Plan{Collection: collection, IDs: [][]byte{id}, HasIDs: true, Fields: scalarFields, DecayTime: h.Now.UnixMilli()}, &scope, &encoded); err != nil {
 		return err
 	}
 	var hit struct{ Fields json.RawMessage }

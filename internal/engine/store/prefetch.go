@@ -27,7 +27,7 @@ func (w *applyWindow) prefetchEntities(s *Store, decoded []decodedEntry) {
 	for first := range decoded {
 		entry := &decoded[first]
 		switch changes := entry.op.Changes; {
-		case entry.target.index == nil || len(changes) == 0 || changes[0].Kind == operation.KindIncrement:
+		case entry.target.index == nil || len(changes) == 0 || changes[0].Kind.IsIncrement():
 		case crdt.IsSetChange(&changes[0]):
 			s.lists.Prefetch(crdt.ComputeSeededHash(entry.key))
 		default:

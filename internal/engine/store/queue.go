@@ -7,6 +7,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -18,8 +19,9 @@ const (
 	maxQueueBytes = 8 << 10
 	// A queued update is: key length (2 bytes), operand length (4), key, operand.
 	updateHeaderSize = 6
-	// The operand of an increment is: field (1 byte), amount (8). That of a set is longer.
+	// The operand of an increment is: field (1 byte), amount (8). That of a decayed one has a byte of padding, and that of a set is longer.
 	incrementOperandSize = 9
+	decayedOperandSize   = 10
 )
 
 type queuedUpdate struct {
@@ -74,7 +76,7 @@ func (c *changes) decodeUpdate(update *queuedUpdate, data []byte) (unread []byte
 	keyEnd := updateHeaderSize + int(binary.LittleEndian.Uint16(data))
 	end := keyEnd + int(binary.LittleEndian.Uint32(data[2:]))
 	update.key, update.operand, update.buffer = data[updateHeaderSize:keyEnd], data[keyEnd:end], &c.sets
-	if len(update.operand) == incrementOperandSize {
+	if len(update.operand) <= decayedOperandSize {
 		update.buffer = &c.entities
 	}
 	update.hash = writebuffer.HashKey(update.key)
@@ -88,9 +90,12 @@ func (c *changes) applyUpdates(updates []queuedUpdate) {
 	}
 	for position := range updates {
 		update := &updates[position]
-		if record := update.buffer.InsertHashed(update.key, update.hash); update.buffer == &c.entities {
+		switch record := update.buffer.InsertHashed(update.key, update.hash); len(update.operand) {
+		case incrementOperandSize:
 			c.addIncrement(record, schema.FieldID(update.operand[0]), int64(binary.LittleEndian.Uint64(update.operand[1:])))
-		} else {
+		case decayedOperandSize:
+			c.addDecayedIncrement(record, schema.FieldID(update.operand[0]), decay.Amount(binary.LittleEndian.Uint64(update.operand[1:])))
+		default:
 			copy(c.sets.AddOperand(record, len(update.operand)), update.operand)
 		}
 	}

@@ -5,7 +5,7 @@ var (
 	AcknowledgeAfterOneLog = NewBug("acknowledge after one log", "replication/write.go",
 		"link.canAcknowledge && c.stream.remotes[index].committed >= c.sequence", "link.index == index")
 	NoDeduplication = NewBug("no deduplication", "engine/crdt/entity.go",
-		"return change.Kind == operation.KindIncrement", "return false")
+		"return change.Kind.IsIncrement()", "return false")
 	NoDeduplicationInPacks = NewBug("no deduplication in packs", "replication/pack/coalescer.go",
 		"c.uses[number].distinctCount--", "")
 	OmitMissingShard = NewBug("omit a missing shard", "router/routing/merge.go",

@@ -74,7 +74,7 @@ func (s *store) FindIdentities(lookups []identity.Lookup) error {
 	return nil
 }
 
-func (s *store) SumIncrements(collection schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Int128, error) {
+func (s *store) SumIncrements(collection schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Field, error) {
 	return s.shards[shard.ForEntity(id, len(s.shards))].Entity(collection, id).CollectSums(), nil
 }
 

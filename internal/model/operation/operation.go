@@ -34,12 +34,19 @@ const (
 	KindRemove                // Bytes is one set element.
 	// KindSetCounter has the counter's total as its Integer, which the origin replaces with the initial value that gives it.
 	KindSetCounter
+	// KindDecayedIncrement has a decay.Amount as its Integer. So have the other changes of a decayed counter.
+	KindDecayedIncrement
+
+	maxKind = KindDecayedIncrement
 )
+
+// IsIncrement reports whether a change of this kind adds to a counter, and so must count once.
+func (k Kind) IsIncrement() bool { return k == KindIncrement || k == KindDecayedIncrement }
 
 // MakesVisible reports whether a change of this kind shows an entity that is not deleted.
 func (k Kind) MakesVisible() bool { return k == KindSet || k == KindSetCounter || k == KindAdd }
 
-func (k Kind) hasInteger() bool { return k == KindInitial || k == KindIncrement || k == KindSetCounter }
+func (k Kind) hasInteger() bool { return k.IsIncrement() || k == KindInitial || k == KindSetCounter }
 
 // Change is one modification of one field.
 type Change struct {
@@ -85,10 +92,15 @@ func (o *Op) HasChange(kind Kind) bool {
 	return false
 }
 
+// HasIncrement reports whether the op adds to a counter.
+func (o *Op) HasIncrement() bool {
+	return o.HasChange(KindIncrement) || o.HasChange(KindDecayedIncrement)
+}
+
 // Commutes reports whether the op only increments, so that its stamp does not matter.
 func (o *Op) Commutes() bool {
 	for index := range o.Changes {
-		if o.Changes[index].Kind != KindIncrement {
+		if !o.Changes[index].Kind.IsIncrement() {
 			return false
 		}
 	}
@@ -135,7 +147,7 @@ func (o *Op) Decode(payload []byte) error {
 	for reader.Len() > 0 {
 		o.Changes = append(o.Changes, Change{})
 		change := &o.Changes[len(o.Changes)-1]
-		change.Kind, change.Field = Kind(reader.Bounded(int(KindSetCounter))), schema.FieldID(reader.Byte())
+		change.Kind, change.Field = Kind(reader.Bounded(int(maxKind))), schema.FieldID(reader.Byte())
 		if change.Kind.hasInteger() {
 			change.Integer = reader.Varint()
 		} else {
@@ -153,7 +165,7 @@ const maxUncountedBytes = 64 << 10
 
 func countChanges(reader codec.Reader) (changeCount int) {
 	for ; reader.Len() > 0; changeCount++ {
-		kind, _ := Kind(reader.Bounded(int(KindSetCounter))), reader.Byte()
+		kind, _ := Kind(reader.Bounded(int(maxKind))), reader.Byte()
 		if kind.hasInteger() {
 			reader.Varint()
 		} else {

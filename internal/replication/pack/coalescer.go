@@ -215,12 +215,12 @@ func (c *Coalescer) addTemplate(op *operation.Op, use *templateUse) error {
 	for index := range c.decoded.Changes {
 		change := &c.decoded.Changes[index]
 		integer := change.Integer
-		if change.Kind == operation.KindIncrement {
-			if use.distinctCount > 1 && isLargeAmount(integer) {
+		if change.Kind.IsIncrement() {
+			if use.distinctCount > 1 && preventsSharing(*change) {
 				return fmt.Errorf("%w: %d entries of a pack share the increment %d", codec.ErrMalformed, use.distinctCount, integer)
 			}
 			integer *= int64(use.distinctCount)
-			if use.distinctCount == 0 || tryAddIncrement(op.Changes, change.Field, integer) {
+			if use.distinctCount == 0 || change.Kind == operation.KindIncrement && tryAddIncrement(op.Changes, change.Field, integer) {
 				continue
 			}
 		}

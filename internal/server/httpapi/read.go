@@ -29,6 +29,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if len(e.PostBody()) <= maxPooledBodyBytes {
 		defer queryParsers.Put(parser)
 	}
+	parser.Clock = s.Router
 	query, err := parser.Parse(e.PostBody(), e.state.Catalog, len(e.state.Map.Shards))
 	if err != nil {
 		return err

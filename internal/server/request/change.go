@@ -24,10 +24,12 @@ func (p *WriteParser) readChanges(kind operation.Kind, object jsontree.Value, co
 		if p.err != nil {
 			return
 		}
-		switch fieldType {
-		case schema.TypeCounter:
+		switch {
+		case collection.Fields[field].IsDecayed():
+			p.readDecayedChange(kind, field, collection.Fields[field].HalfLife, value)
+		case fieldType == schema.TypeCounter:
 			p.readCounterChange(kind, field, value)
-		case schema.TypeSet:
+		case fieldType == schema.TypeSet:
 			p.readSetElements(kind, field, value)
 		default:
 			start := len(p.values)
@@ -132,13 +134,4 @@ func (p *WriteParser) checkSetConflicts(collection *schema.Collection) {
 			return
 		}
 	}
-}
-
-func countIncrements(changes []operation.Change) (count int) {
-	for index := range changes {
-		if changes[index].Kind == operation.KindIncrement {
-			count++
-		}
-	}
-	return count
 }

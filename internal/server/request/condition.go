@@ -101,6 +101,9 @@ func (p *QueryParser) readListCondition(operator query.Operator, name, list json
 	if fieldType == schema.TypeSet || fieldType == schema.TypeText || fieldType == schema.TypeJSON {
 		p.rejectf(api.CodeInvalidValue, name, "a list of values cannot test a %s field", fieldType)
 	}
+	if p.collection.Fields[field].IsDecayed() {
+		p.rejectf(api.CodeInvalidValue, name, "a decayed counter changes continuously, so only gt, gte, lt and lte can test it")
+	}
 	return query.Condition{Operator: operator, Field: field, Keys: p.readKeyList(list, fieldType)}
 }
 
@@ -145,6 +148,9 @@ func (p *QueryParser) readRangeCondition(name jsontree.Value, limits bounds) que
 	field, fieldType := p.readField(name, p.collection)
 	if fieldType != schema.TypeCounter && fieldType != schema.TypeNumber && fieldType != schema.TypeTimestamp {
 		p.rejectf(api.CodeInvalidValue, name, "gt, gte, lt and lte apply to a counter, number or timestamp field, not a %s field", fieldType)
+	}
+	if p.collection.Fields[field].IsDecayed() {
+		return p.readDecayedRange(field, limits)
 	}
 	minimum, maximum, isEmpty := uint64(0), uint64(math.MaxUint64), false
 	for _, bound := range []struct {

@@ -27,6 +27,8 @@ type Query struct {
 
 // QueryParser parses queries and reuses its memory. The zero value is ready to use.
 type QueryParser struct {
+	// Clock is required only for a collection with a decayed counter.
+	Clock interface{ GetClusterTime() time.Time }
 	reader
 	query            Query
 	collection       *schema.Collection
@@ -57,6 +59,7 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 		return nil, p.err
 	}
 	p.resetQuery()
+	p.setDecayTime()
 	if limit.IsPresent() {
 		p.query.Limit = int(p.readInteger(limit, 1, api.MaxLimit))
 	}

@@ -34,9 +34,9 @@ func ParseSchema(body []byte) (api.Schema, *api.Error) {
 }
 
 func (r *reader) readFieldDefinition(value jsontree.Value) api.Field {
-	var fieldType, ttl jsontree.Value
-	r.bindObject(value, required("type", &fieldType), optional("ttl", &ttl))
-	return api.Field{Type: r.readOptionalString(fieldType), TTL: r.readOptionalString(ttl)}
+	var fieldType, ttl, halfLife jsontree.Value
+	r.bindObject(value, required("type", &fieldType), optional("ttl", &ttl), optional("half_life", &halfLife))
+	return api.Field{Type: r.readOptionalString(fieldType), TTL: r.readOptionalString(ttl), HalfLife: r.readOptionalString(halfLife)}
 }
 
 func (r *reader) readProfileDefinition(value jsontree.Value) api.RankProfile {

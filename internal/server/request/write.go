@@ -55,9 +55,10 @@ type WriteParser struct {
 	reader
 	rules    WriteRules
 	batch    Batch
-	op       operation.Op // The op that is being read.
-	values   []byte       // Backs the register values of op.
-	payloads []byte       // Backs every Op.Payload of batch.
+	op       operation.Op     // The op that is being read.
+	values   []byte           // Backs the register values of op.
+	payloads []byte           // Backs every Op.Payload of batch.
+	unscaled []unscaledChange // Of op.
 }
 
 // Parse validates body. The batch is valid until the next call.
@@ -126,14 +127,14 @@ func (p *WriteParser) readToken(value jsontree.Value) hlc.Timestamp {
 }
 
 func (p *WriteParser) readOp(value jsontree.Value) {
-	var collectionName, id, opID jsontree.Value
+	var collectionName, id, opID, initialDecayed jsontree.Value
 	var changes [operation.KindRemove + 1]jsontree.Value
 	var flags [operation.LifecyclePurge + 1]jsontree.Value
 	if !p.bindObject(value, required("collection", &collectionName), required("id", &id), optional("op_id", &opID),
 		optional("increment", &changes[operation.KindIncrement]), optional("set", &changes[operation.KindSet]),
 		optional("initial", &changes[operation.KindInitial]), optional("add", &changes[operation.KindAdd]),
 		optional("remove", &changes[operation.KindRemove]), optional("delete", &flags[operation.LifecycleDelete]),
-		optional("restore", &flags[operation.LifecycleRestore]), optional("purge", &flags[operation.LifecyclePurge])) {
+		optional("restore", &flags[operation.LifecycleRestore]), optional("purge", &flags[operation.LifecyclePurge]), optional("initial_decayed", &initialDecayed)) {
 		return
 	}
 	collection := p.readCollection(collectionName, p.rules.Catalog)
@@ -141,7 +142,7 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		return
 	}
 	p.op = operation.Op{CatalogVersion: p.rules.Catalog.Version, Collection: collection.ID, ID: p.readID(id), Changes: p.op.Changes[:0]}
-	p.values = p.values[:0]
+	p.values, p.unscaled = p.values[:0], p.unscaled[:0]
 	hasChanges := false
 	for kind, object := range changes {
 		if p.hasMembers(object) {
@@ -149,15 +150,19 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 			hasChanges = true
 		}
 	}
+	if p.hasMembers(initialDecayed) {
+		p.readDecayedInitialValues(initialDecayed, collection)
+		hasChanges = true
+	}
 	p.readLifecycle(flags[:], hasChanges)
 	p.op.Canonicalize()
 	p.checkSetConflicts(collection)
-	incrementCount := countIncrements(p.op.Changes)
 	if opID.IsPresent() {
 		p.readOpID(opID)
-	} else if incrementCount > 0 {
+	} else if p.op.HasIncrement() {
 		p.failf(api.CodeOpIDRequired, value, `has "increment", which requires a UUIDv7 to count once; add "op_id": %q`, generateOpID(p.rules.Now))
 	}
+	p.scaleDecayedChanges(collection)
 	if !p.op.Identity.IsZero() && !p.op.Commutes() && p.rules.Catalog.HasProvisionalStamps() {
 		p.op.WindowMillis = 1
 		p.recordLateOp()

@@ -17,7 +17,7 @@ type counterKey struct {
 // resolveCounterSets replaces the total in each set of a counter with the initial value that gives that total
 // after the increments that the store has applied and those of the batch's earlier ops. It overwrites decoded.
 func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op) error {
-	appliedSums, batchSums := map[string]map[schema.FieldID]crdt.Int128{}, map[counterKey]crdt.Int128{}
+	appliedSums, batchSums := map[string]map[schema.FieldID]crdt.Field{}, map[counterKey]crdt.Field{}
 	isInBatch := map[operation.Identity]bool{}
 	for index := range ops {
 		op := &ops[index]
@@ -38,15 +38,18 @@ func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op
 			}
 			for position, change := range decoded.Changes {
 				if change.Kind == operation.KindSetCounter {
-					sum := appliedSums[entity][change.Field].Add(batchSums[counterKey{entity, change.Field}])
-					decoded.Changes[position].Integer = crdt.Widen(change.Integer).Subtract(sum).Clamp()
+					counter, batchSum := appliedSums[entity][change.Field], batchSums[counterKey{entity, change.Field}]
+					counter.AddIncrementsOf(&batchSum)
+					decoded.Changes[position].Integer = counter.ComputeInitial(change.Integer)
 				}
 			}
 			op.Payload = decoded.AppendTo(nil)
 		}
 		for _, change := range decoded.Changes {
-			if key := (counterKey{entity, change.Field}); change.Kind == operation.KindIncrement && !isInBatch[decoded.Identity] {
-				batchSums[key] = batchSums[key].Add(crdt.Widen(change.Integer))
+			if key := (counterKey{entity, change.Field}); change.Kind.IsIncrement() && !isInBatch[decoded.Identity] {
+				batchSum := batchSums[key]
+				batchSum.AddIncrement(&change)
+				batchSums[key] = batchSum
 			}
 		}
 		isInBatch[decoded.Identity] = true

@@ -4,12 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/durable"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication"
@@ -89,20 +90,25 @@ func describeEntry(entry stream.Entry, catalog *schema.Catalog) unmergedEntry {
 		described.Payload = entry.Payload
 		return described
 	}
-	described.Op = describeOp(&op, catalog.Collection(op.Collection))
+	described.Op = describeOp(&op, catalog.Collection(op.Collection), entry.Timestamp.UnixMilli())
 	if !op.Identity.IsZero() {
 		described.Identity = fmt.Sprintf("%016x%016x", op.Identity.High, op.Identity.Low)
 	}
 	return described
 }
 
-func describeOp(op *operation.Op, collection *schema.Collection) *api.Op {
+func describeOp(op *operation.Op, collection *schema.Collection, loggedAt int64) *api.Op {
 	described := &api.Op{
 		Collection: collection.Name, ID: string(op.ID),
-		Initial: map[string]int64{}, Increment: map[string]int64{}, Add: map[string][]string{}, Remove: map[string][]string{},
+		InitialDecayed: map[string]api.DecayedValue{},
+		Initial:        map[string]int64{}, Increment: map[string]int64{}, Add: map[string][]string{}, Remove: map[string][]string{},
 		Delete: op.Lifecycle == operation.LifecycleDelete, Restore: op.Lifecycle == operation.LifecycleRestore, Purge: op.Lifecycle == operation.LifecyclePurge,
 	}
 	for _, change := range op.Changes {
+		if field := &collection.Fields[change.Field]; field.IsDecayed() {
+			describeDecayedChange(described, field, change, op.Identity.UnixMilli(), loggedAt)
+			continue
+		}
 		switch name := collection.Fields[change.Field].Name; change.Kind {
 		case operation.KindSet:
 			if described.Set == nil {
@@ -123,4 +129,16 @@ func describeOp(op *operation.Op, collection *schema.Collection) *api.Op {
 		}
 	}
 	return described
+}
+
+// describeDecayedChange takes the Unix milliseconds of the op's op_id and of its entry.
+func describeDecayedChange(described *api.Op, field *schema.Field, change operation.Change, createdAt, loggedAt int64) {
+	amount := decay.Amount(change.Integer)
+	if change.Kind.IsIncrement() {
+		value := math.Round(decay.NewFactor(createdAt, field.HalfLife).ToValue(amount))
+		described.Increment[field.Name] = int64(min(max(value, math.MinInt64), math.Nextafter(math.MaxInt64, 0)))
+		return
+	}
+	value, unixMillis := amount.ToTimedValue(loggedAt, field.HalfLife)
+	described.InitialDecayed[field.Name] = api.DecayedValue{Value: value, At: time.UnixMilli(unixMillis).UTC()}
 }

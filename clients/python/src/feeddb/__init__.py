@@ -4,14 +4,29 @@ from ._answers import Answer, Coverage, Entity, Hit, WriteResult
 from ._client import Client
 from ._errors import ApiError, DegradedError, FeedDBError, TransportError, WriteError, WriteFailure
 from ._op_id import derive_op_id, generate_op_id
-from ._requests import Exclude, Field, Filter, Op, PageAfter, Query, RankProfile, Schema, Source, Viewer
+from ._requests import (
+    DecayedValue,
+    Divisor,
+    Exclude,
+    Field,
+    Filter,
+    Op,
+    PageAfter,
+    Query,
+    RankProfile,
+    Schema,
+    Source,
+    Viewer,
+)
 
 __all__ = [
     "Answer",
     "ApiError",
     "Client",
     "Coverage",
+    "DecayedValue",
     "DegradedError",
+    "Divisor",
     "Entity",
     "Exclude",
     "FeedDBError",

@@ -15,7 +15,7 @@ from ._transport import Response
 MAX_BATCH_OPS = 5000
 MAX_BATCH_BYTES = (8 << 20) - (64 << 10)
 
-_ORDERED_KEYS = ("set", "initial", "add", "remove", "delete", "restore")
+_ORDERED_KEYS = ("set", "initial", "initial_decayed", "add", "remove", "delete", "restore")
 
 RETRYABLE_CLIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 

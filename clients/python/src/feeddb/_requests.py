@@ -9,18 +9,30 @@ Operand = str | int | float | bool | datetime
 
 
 class Field(TypedDict, total=False):
-    """One field of a collection. Only a set has a ttl."""
+    """One field of a collection. Only a set has a ttl. A half_life makes a counter decay."""
 
     type: Required[Literal["counter", "set", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json"]]
     ttl: str
+    half_life: str
+
+
+class Divisor(TypedDict):
+    """Subtracts log2(prior + max(0, sum of weight * value)) from a base score. prior is positive."""
+
+    weights: dict[str, float]
+    prior: float
 
 
 class RankProfile(TypedDict, total=False):
-    """The base score log2(1 + max(0, sum of weight * value)) + unix_ms(time_field) / half_life_ms."""
+    """The base score log2(1 + max(0, sum of weight * value)) + unix_ms(time_field) / half_life_ms.
+
+    With decayed counters it is log2(sum of weight * value at T) + unix_ms(T) / half_life_ms, for any time T.
+    """
 
     weights: dict[str, float]
     time_field: str
     half_life: str
+    divide_by: Divisor
 
 
 class Schema(TypedDict, total=False):
@@ -36,6 +48,13 @@ class Schema(TypedDict, total=False):
     default_rank_profile: str
 
 
+class DecayedValue(TypedDict, total=False):
+    """The value of a decayed counter at a time, which defaults to that of the write. set and initial take it."""
+
+    value: Required[float]
+    at: str | datetime
+
+
 class Op(TypedDict, total=False):
     """An atomic change to one entity. None in set clears a register."""
 
@@ -43,7 +62,7 @@ class Op(TypedDict, total=False):
     id: Required[str]
     op_id: str
     set: Mapping[str, object]
-    initial: Mapping[str, int]
+    initial: Mapping[str, int | float | DecayedValue]
     increment: Mapping[str, int]
     add: Mapping[str, list[str]]
     remove: Mapping[str, list[str]]

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -26,11 +27,14 @@ const (
 	FieldSeen
 	FieldCaption
 	FieldPrice
+	FieldHeat
 )
 
 const (
 	// SeenTTL is the ttl of FieldSeen.
 	SeenTTL = 30 * time.Second
+	// HeatHalfLife is the half-life of FieldHeat. It is so short that sums keep dropping digits.
+	HeatHalfLife = 70 * time.Millisecond
 	// MaxAge bounds how far a generated op_id, timestamp or floor precedes Generator.Now.
 	MaxAge = 5 * time.Second
 
@@ -49,6 +53,7 @@ func newCollection(id schema.CollectionID, name string) *schema.Collection {
 		FieldSeen:    {Name: "seen", Type: schema.TypeSet, TTL: SeenTTL},
 		FieldCaption: {Name: "caption", Type: schema.TypeText},
 		FieldPrice:   {Name: "price", Type: schema.TypeNumber},
+		FieldHeat:    {Name: "heat", Type: schema.TypeCounter, HalfLife: HeatHalfLife},
 	}}
 }
 
@@ -103,11 +108,16 @@ func (g *Generator) drawCopy(op operation.Op) *operation.Op {
 	}
 	op.Changes = slices.Clone(op.Changes)
 	for index := range op.Changes {
-		if op.Changes[index].Kind == operation.KindSetCounter {
+		if differsBetweenCopies(op.Changes[index]) {
 			op.Changes[index].Integer ^= g.Random.Int64N(4)
 		}
 	}
 	return &op
+}
+
+// differsBetweenCopies reports whether the argument of change depends on where or when a copy of its op arrives.
+func differsBetweenCopies(change operation.Change) bool {
+	return change.Kind == operation.KindSetCounter || change.Kind == operation.KindInitial && change.Field == FieldHeat
 }
 
 // AssignIdentity gives op a new op_id with the time Now.
@@ -143,7 +153,7 @@ func (g *Generator) drawOp() *operation.Op {
 	for range g.Random.IntN(4) {
 		if change := g.drawChange(); !conflictsWithOp(change, op) {
 			op.Changes = append(op.Changes, change)
-			needsIdentity = needsIdentity || change.Kind == operation.KindIncrement
+			needsIdentity = needsIdentity || change.Kind.IsIncrement()
 		}
 	}
 	op.Canonicalize()
@@ -175,9 +185,12 @@ func (g *Generator) drawChange() operation.Change {
 		operation.KindIncrement, operation.KindAdd, operation.KindAdd, operation.KindAdd, operation.KindRemove, operation.KindRemove)
 	switch kind {
 	case operation.KindInitial, operation.KindSetCounter, operation.KindIncrement:
-		change := operation.Change{Kind: kind, Field: drawOne(g, FieldViews, FieldLikes), Integer: g.Random.Int64N(20) - 5}
-		if change.Field == FieldLikes && g.Random.IntN(3) == 0 {
+		change := operation.Change{Kind: kind, Field: drawOne(g, FieldViews, FieldLikes, FieldHeat), Integer: g.Random.Int64N(20) - 5}
+		if change.Field != FieldViews && g.Random.IntN(3) == 0 {
 			change.Integer = drawOne[int64](g, math.MaxInt64, math.MinInt64)
+		}
+		if change.Field == FieldHeat {
+			g.convertToDecayed(&change)
 		}
 		return change
 	case operation.KindAdd, operation.KindRemove:
@@ -191,6 +204,14 @@ func (g *Generator) drawChange() operation.Change {
 			change.Bytes = nil
 		}
 		return change
+	}
+}
+
+func (g *Generator) convertToDecayed(change *operation.Change) {
+	factor := decay.NewFactor(g.Now.UnixMilli()-g.Random.Int64N(1000), HeatHalfLife)
+	change.Integer = int64(factor.ToAmount(float64(change.Integer)))
+	if change.Kind == operation.KindIncrement {
+		change.Kind = operation.KindDecayedIncrement
 	}
 }
 

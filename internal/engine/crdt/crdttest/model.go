@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -45,8 +46,8 @@ func (m *Model) AddEntries(entries ...stream.Entry) {
 	}
 }
 
-// Fields holds the fields of a visible entity by name: an int64 for a counter, a sorted []string
-// for a set, and a json.RawMessage for a register.
+// Fields holds the fields of a visible entity by name: an int64 for a counter, a float64 for a decayed one,
+// a sorted []string for a set, and a json.RawMessage for a register.
 type Fields map[string]any
 
 type execution struct {
@@ -56,10 +57,11 @@ type execution struct {
 }
 
 type executedField struct {
-	value   schema.Value
-	initial int64
-	sum     big.Int
-	addedAt map[string]time.Time
+	value      schema.Value
+	initial    int64
+	sum        big.Int
+	decayedSum decay.Sum
+	addedAt    map[string]time.Time
 }
 
 // Evaluate returns the fields of an entity as of a time, or nil if the entity is not visible.
@@ -138,6 +140,10 @@ func (e *execution) executeOp(logged *loggedOp) {
 			if !e.counted[logged.Identity] {
 				field.sum.Add(&field.sum, big.NewInt(change.Integer))
 			}
+		case operation.KindDecayedIncrement:
+			if !e.counted[logged.Identity] {
+				field.decayedSum.Add(decay.Amount(change.Integer))
+			}
 		case operation.KindAdd:
 			if field.addedAt == nil {
 				field.addedAt = map[string]time.Time{}
@@ -152,6 +158,9 @@ func (e *execution) executeOp(logged *loggedOp) {
 
 func (f *executedField) evaluateField(definition schema.Field, asOf time.Time) any {
 	switch {
+	case definition.IsDecayed():
+		counter := decay.Counter{Increments: f.decayedSum, Initial: decay.Amount(f.initial)}
+		return decay.NewFactor(asOf.UnixMilli(), definition.HalfLife).ToValue(counter.Total())
 	case definition.Type == schema.TypeCounter:
 		total := new(big.Int).Add(&f.sum, big.NewInt(f.initial))
 		if total.IsInt64() {

@@ -110,12 +110,13 @@ type Layout struct {
 	// WordCount is the length of Row.Words.
 	WordCount int
 
-	hasher       *shard.Hasher
-	arena        *arena
-	counters     []*Field
-	recordFields []Field // Indexed by Position.
-	rows         *offheap.Table
-	addedColumns []*offheap.Table // One table for each schema change that added fixed-width fields.
+	hasher          *shard.Hasher
+	arena           *arena
+	counters        []*Field
+	decayedCounters []*Field // A subset of counters.
+	recordFields    []Field  // Indexed by Position.
+	rows            *offheap.Table
+	addedColumns    []*offheap.Table // One table for each schema change that added fixed-width fields.
 }
 
 // extend returns the layout with the fields that it lacks, but without their tables.

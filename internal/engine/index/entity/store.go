@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -84,7 +85,7 @@ func (s *Store) SetFields(fields []schema.Field) {
 }
 
 func (s *Store) publishLayout(layout *Layout) {
-	layout.counters = nil
+	layout.counters, layout.decayedCounters = nil, nil
 	for index := range layout.Fields {
 		if field := &layout.Fields[index]; field.Type == schema.TypeCounter {
 			if field.zones == nil {
@@ -94,6 +95,12 @@ func (s *Store) publishLayout(layout *Layout) {
 				}
 			}
 			layout.counters = append(layout.counters, field)
+		}
+		if field := &layout.Fields[index]; field.HalfLife > 0 {
+			if field.exactStates == nil {
+				field.exactStates = s.addTable(decay.CounterSize/8, 1)
+			}
+			layout.decayedCounters = append(layout.decayedCounters, field)
 		}
 	}
 	s.layout.Store(layout)
