@@ -8,7 +8,6 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/engine/index"
-	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
