@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -42,6 +43,10 @@ func (h *harness) exportCollection(collection schema.CollectionID, pageBytes int
 				h.t.Fatalf("set %s repeats an element in %s", name, line)
 			}
 		}
+		var heat api.DecayedValue
+		assertion.RequireNoError(h.t, json.Unmarshal(members["heat"], &heat))
+		importedAmount := decay.NewFactor(heat.At.UnixMilli(), crdttest.HeatHalfLife).ToAmount(heat.Value)
+		members["heat"], _ = json.Marshal(decay.NewFactor(h.Now.UnixMilli(), crdttest.HeatHalfLife).ToValue(importedAmount))
 		delete(members, "id")
 		delete(members, api.ExportVisibleKey)
 		fieldsByID[id], _ = json.Marshal(members)

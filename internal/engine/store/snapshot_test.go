@@ -15,6 +15,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/klauspost/compress/s2"
 )
 
 func TestSnapshotCarriesStateCatalogAndIdentities(t *testing.T) {
@@ -46,6 +47,15 @@ func TestSnapshotCarriesStateCatalogAndIdentities(t *testing.T) {
 	assertion.RequireNoError(t, h.compareStore())
 }
 
+// decompressSnapshot returns nil for an invalid S2 stream.
+func decompressSnapshot(snapshot []byte) []byte {
+	records, err := io.ReadAll(s2.NewReader(bytes.NewReader(snapshot), s2.ReaderMaxBlockSize(streamBlockBytes)))
+	if err != nil {
+		return nil
+	}
+	return records
+}
+
 func TestDamagedSnapshotChangesNothing(t *testing.T) {
 	h := newHarness(t, 1, Options{})
 	h.applyRandomEntries(100)
@@ -55,6 +65,9 @@ func TestDamagedSnapshotChangesNothing(t *testing.T) {
 	for offset := 0; offset < len(snapshot); offset += 7 {
 		changed := bytes.Clone(snapshot)
 		changed[offset] ^= 0x55
+		for bytes.Equal(decompressSnapshot(changed), decompressSnapshot(snapshot)) {
+			changed[offset]++ // The byte is the offset of an S2 copy, and now refers to another occurrence of the same text.
+		}
 		damaged = append(damaged, changed, snapshot[:offset])
 	}
 	for number, data := range damaged {
