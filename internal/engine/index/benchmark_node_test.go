@@ -184,6 +184,30 @@ func (n *benchmarkNode) drawFeed(random *workload.Random) *nodeQuery {
 	return n.planQuery(n.NewFeedQuery(viewer), n.GenerateViewerLists(viewer))
 }
 
+// composeFeed turns a feed into a For You page.
+func (n *benchmarkNode) composeFeed(feed *nodeQuery, mix workload.Mix, profile string) {
+	plan := &feed.plan
+	topics, follows := plan.Sources[:len(plan.Sources)-2], plan.Sources[len(plan.Sources)-2]
+	joinTopics := func(count int) query.Condition {
+		var keys []uint64
+		for _, topic := range topics[:count] {
+			keys = append(keys, topic.Keys.At(0))
+		}
+		return query.Condition{Operator: query.OperatorIn, Field: topics[0].Field, Keys: query.NewKeyList(keys...)}
+	}
+	plan.Profile, plan.SumsBoosts, plan.Sources = *n.collection.FindProfile(profile), true, nil
+	plan.Caps = query.Caps{GroupHits: []int{workload.FeedLimit}, ValueField: follows.Field, ValueHits: workload.MaxCreatorHits}
+	for index, condition := range []query.Condition{follows.Condition, joinTopics(len(topics)), {}} {
+		capped := workload.ForYouSources[index+1]
+		plan.Sources = append(plan.Sources, query.Source{Condition: condition, Boost: capped.Boost, Name: []byte(capped.Name), Group: index + 1})
+		plan.Caps.GroupHits = append(plan.Caps.GroupHits, capped.MaxHits)
+	}
+	if mix == workload.MixFavorites {
+		topics = []query.Source{{Condition: joinTopics(3), Boost: workload.FavoriteBoost}}
+	}
+	plan.Sources = append(plan.Sources, topics...)
+}
+
 func (n *benchmarkNode) drawSearch(random *workload.Random) *nodeQuery {
 	return n.planQuery(n.DrawSearchQuery(random), nil)
 }

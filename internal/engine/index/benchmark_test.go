@@ -55,8 +55,15 @@ func (n *benchmarkNode) listFeedCases() []queryCase {
 			}
 		})
 	}
+	compose := func(name string, mix workload.Mix, profile string) queryCase {
+		return vary(name, func(feed *nodeQuery, _ *workload.Random) { n.composeFeed(feed, mix, profile) })
+	}
 	return []queryCase{
 		{"feed", n.drawFeed},
+		compose("for-you", workload.MixFavorites, workload.LikeRateProfile.Name),
+		compose("for-you-topics", workload.MixEachTopic, workload.LikeRateProfile.Name),
+		compose("for-you-hot", workload.MixFavorites, "hot"),
+		compose("for-you-topics-hot", workload.MixEachTopic, "hot"),
 		{"heavy-viewer", func(random *workload.Random) *nodeQuery {
 			viewer := random.Uint32N(workload.HeavyViewerCount)
 			return n.planQuery(n.NewFeedQuery(viewer), n.NewCreateHeavyViewerOp(viewer).Lists)
@@ -123,7 +130,7 @@ func (n *benchmarkNode) drawQueries(draw func(*workload.Random) *nodeQuery, coun
 
 // BenchmarkQuery measures one node's part of each kind of query, without writes.
 func BenchmarkQuery(b *testing.B) {
-	definition := workload.ItemSchema()
+	definition := new(workload.Workload).BuildItemSchema(workload.LikeRateProfile)
 	definition.RankProfiles["tied"] = api.RankProfile{}
 	definition.RankProfiles["newest"] = api.RankProfile{TimeField: "created_at", HalfLife: "1h"}
 	definition.RankProfiles["most_hidden"] = api.RankProfile{Weights: map[string]float64{"hides": 1}}

@@ -63,6 +63,8 @@ func listQueryScenarios() []scenario {
 		})),
 		newScenario("viral-upload", "the standard workload, and every 5 s an upload that becomes a most viewed item", (*session).buildViralUploadPhases).withSweepSupport(),
 		newScenario("trends", "the standard queries, with writes that replace the top items every 3 s", (*session).buildTrendPhases).withSweepSupport(),
+		newQueryScenario("for-you", "one of four pages by cursor, with a rate profile, summed boosts, a 60/30/10 mix and two hits a creator", prepareForYouPages(workload.MixFavorites)),
+		newQueryScenario("for-you-topics", "for-you with a summed boost of up to 3 for each of ten topics", prepareForYouPages(workload.MixEachTopic)),
 		newQueryScenario("following", "a chronological feed of followed creators only", withProfiles(changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
 			*query = workload.NewFollowingQuery(query.Viewer)
 		}), workload.NewestProfile)),
@@ -182,6 +184,35 @@ func prepareTenthPages(excludeShown bool) prepareQueriesFunc {
 		}
 		return drawFrom(queries), nil
 	}
+}
+
+// prepareForYouPages scrolls through the first pages of 1,000 viewers, and keeps the query for each page.
+func prepareForYouPages(mix workload.Mix) prepareQueriesFunc {
+	const viewerCount, pageCount = 1000, 4
+	return withProfiles(func(ctx context.Context, s *session) (drawQueryFunc, error) {
+		queries, random := make([]workload.Query, viewerCount*pageCount), s.newRandom()
+		for first := 0; first < len(queries); first += pageCount {
+			queries[first] = s.workload.NewForYouQuery(s.workload.DrawViewer(&random, s.Partition), mix)
+		}
+		return drawFrom(queries), s.forEachRange(ctx, s.listEndpoints(), 0, uint32(len(queries)), pageCount, func(ctx context.Context, connection Connection, from, to uint32) error {
+			var shown []uint32
+			for index := from + 1; index < to; index++ {
+				attempt, err := s.fetchCompleteAnswer(ctx, connection, queries[index-1])
+				if err == nil {
+					err = attempt.answerErr
+				}
+				if err != nil {
+					return err
+				}
+				for _, hit := range attempt.answer.Hits {
+					shown = append(shown, hit.Item)
+				}
+				queries[index] = queries[from]
+				queries[index].Page = &workload.Page{ShownItems: slices.Sorted(slices.Values(shown)), Cursor: string(attempt.answer.NextCursor)}
+			}
+			return nil
+		})
+	}, workload.LikeRateProfile)
 }
 
 // putProfiles adds or changes rank profiles. Those of earlier scenarios stay, because finalQueries use them.

@@ -17,6 +17,7 @@ type Hit struct {
 	Score    float64
 	Counters workload.Counters
 	Caption  []byte // Set for a search. It may alias the decoded body.
+	Source   workload.Source
 }
 
 // Answer is the response to a query.
@@ -28,6 +29,7 @@ type Answer struct {
 	StaleShards   []int
 	Reasons       []string
 	TookMs        float64
+	NextCursor    []byte // It may alias the decoded body.
 }
 
 // Reset empties the answer and keeps its buffers.

@@ -40,6 +40,8 @@ func (a *Answer) DecodeJSON(body []byte) error {
 			requiredCount++
 		case "viewer_missing":
 			a.ViewerMissing = s.readBool()
+		case "next_cursor":
+			a.NextCursor = s.readString()
 		case "took_ms":
 			a.TookMs = s.readFloat()
 		case "reasons":
@@ -69,6 +71,9 @@ func (s *scanner) readHit(hit *Hit) {
 			hit.Score = s.readFloat()
 		case "fields":
 			s.readFields(hit)
+		case "source":
+			hit.Source = findSource(s.readString())
+			continue
 		default:
 			s.skipValue()
 			continue

@@ -87,6 +87,7 @@ func (w *hitWindow) parseScore(offset uint8) (score float64, end uint8) {
 func decodeCompactHit(input []byte, hit *Hit) int {
 	const id, shard, score, creator = `{"id":"v`, `","shard":`, `,"score":`, `,"fields":{"creator":"c`
 	const views, likes, hides, caption = `","views":`, `,"likes":`, `,"hides":`, `,"caption":"`
+	const source = `},"source":"`
 	var w *hitWindow
 	if len(input) >= len(w) {
 		w = (*hitWindow)(input)
@@ -124,6 +125,14 @@ func decodeCompactHit(input []byte, hit *Hit) int {
 	hit.Shard, hit.Counters = int(shardNumber), workload.Counters{int64(viewCount), int64(likeCount), int64(hideCount)}
 	if w.hasText(offset, "}}") {
 		return int(offset) + 2
+	}
+	if w.hasText(offset, source) {
+		name, rest, _ := bytes.Cut(input[int(offset)+len(source):], []byte(`"`))
+		if !bytes.HasPrefix(rest, []byte("}")) {
+			return 0
+		}
+		hit.Source = findSource(name)
+		return len(input) - len(rest) + 1
 	}
 	if !w.hasText(offset, caption) {
 		return 0

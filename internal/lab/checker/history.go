@@ -54,6 +54,15 @@ func (s *itemState) getLowestEngagement() workload.Counters {
 	return counters
 }
 
+// getLowestScoreCounters is getLowestEngagement for any profile.
+func (s *itemState) getLowestScoreCounters(profile *workload.Profile) workload.Counters {
+	counters := s.getLowestEngagement()
+	if profile.ViewPrior > 0 {
+		counters[workload.OpView] = int64(s.sent.counters[workload.OpView].Load())
+	}
+	return counters
+}
+
 // viewerLists is what is known of a viewer's sets. A pending element has an op that is sent and
 // not settled, so it may be present or absent.
 type viewerLists struct {

@@ -29,6 +29,11 @@ func ranksBefore(a, b *Hit) bool {
 	return bytes.Compare(workload.AppendID(idA[:0], workload.ItemPrefix, a.Item), workload.AppendID(idB[:0], workload.ItemPrefix, b.Item)) < 0
 }
 
+// certainlyRanksBefore is ranksBefore for a score of a that may differ from the server's by rounding.
+func certainlyRanksBefore(a, b *Hit) bool {
+	return ranksBefore(a, b) && (a.Score == b.Score || !isNear(a.Score, b.Score))
+}
+
 // CheckAnswer verifies an answer's coverage fields, its order, and each hit's filters, fields and
 // score. It does not look for omitted items: see CheckOmissions.
 //
@@ -70,7 +75,7 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 			return fmt.Errorf("hit v%d: %w", hit.Item, err)
 		}
 	}
-	return nil
+	return checkCaps(query, answer.Hits)
 }
 
 // checkOrder also adds the hits' items to returned.
@@ -141,7 +146,7 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 	}
 	boost := hit.Score - c.query.ComputeBaseScore(hit.Counters, item.CreatedAtMs)
 	if !c.isBoostPossible(hit, &facts, boost, first, last) {
-		return fmt.Errorf("score %v with counters %v implies boost %v, which is not that of the best matching source", hit.Score, hit.Counters, boost)
+		return fmt.Errorf("score %v with counters %v implies boost %v, which does not fit the matching sources and the name %q", hit.Score, hit.Counters, boost, workload.ForYouSources[hit.Source].Name)
 	}
 	if c.query.Kind == workload.QuerySearch && !c.isCaptionPossible(hit, first, last) {
 		return fmt.Errorf("caption %q is not a current caption that has every searched word", hit.Caption)
@@ -225,6 +230,9 @@ func (c *hitCheck) isBoostPossible(hit *Hit, facts *itemFacts, boost float64, fi
 		return isNear(boost, 0)
 	}
 	mayFollow, mustFollow := c.getFollowState(hit.Creator)
+	if c.query.Mix != workload.MixNone {
+		return c.isSourcePossible(hit, boost, itemVersions{first, last, mayFollow, mustFollow})
+	}
 	if isNear(boost, workload.FollowBoost) {
 		return mayFollow
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
+// maxSummedBoost bounds the boosts in a For You page.
+const maxSummedBoost = workload.FollowBoost * (2 + workload.MaxItemTopicCount)
+
 // Sample is an answer kept for CheckOmissions. If CheckAnswer accepts an answer and no item is
 // omitted from it, it is the top of a state within the history's bounds.
 type Sample struct {
@@ -46,7 +49,9 @@ func (h *History) NewSample(query *workload.Query, answer *Answer) *Sample {
 		sample.last = Hit{Item: answer.Hits[count-1].Item, Score: answer.Hits[count-1].Score}
 	}
 	sample.minBaseScore = sample.last.Score - scoreTolerance
-	if query.Kind == workload.QueryFeed {
+	if query.Mix != workload.MixNone {
+		sample.answer.Hits, sample.minBaseScore = slices.Clone(answer.Hits), sample.minBaseScore-maxSummedBoost
+	} else if query.Kind == workload.QueryFeed {
 		sample.minBaseScore -= workload.FollowBoost
 	}
 	return sample
@@ -95,7 +100,7 @@ func (h *History) CheckOmissions(samples []*Sample, from, to uint32) {
 		for _, sample := range samples {
 			candidate.Score = baseScore
 			if profile := sample.Query.Profile; profile != nil {
-				candidate.Score = profile.ComputeBaseScore(counters, createdAtMs)
+				candidate.Score = profile.ComputeBaseScore(state.getLowestScoreCounters(profile), createdAtMs)
 			}
 			if candidate.Score >= sample.minBaseScore && h.passesFilters(&sample.Query, &candidate, item) {
 				h.checkCandidate(sample, state, candidate)
@@ -108,11 +113,10 @@ func (h *History) CheckOmissions(samples []*Sample, from, to uint32) {
 func (h *History) checkCandidate(sample *Sample, state *itemState, candidate Hit) {
 	boost, matches := h.findLowestBoost(sample, state, &candidate)
 	candidate.Score += boost
-	if !matches || !ranksBefore(&candidate, &sample.last) || sample.accounted[candidate.Item] {
+	if !matches || !certainlyRanksBefore(&candidate, &sample.last) || sample.accounted[candidate.Item] {
 		return
 	}
-	withinRounding := candidate.Score != sample.last.Score && isNear(candidate.Score, sample.last.Score)
-	if !withinRounding && !sample.mayBeOnEarlierPage(state, &candidate) && sample.answer.isCurrent(h.computeShard(workload.ItemPrefix, candidate.Item)) {
+	if !sample.mayBeOnEarlierPage(state, &candidate) && sample.answer.isCurrent(h.computeShard(workload.ItemPrefix, candidate.Item)) {
 		sample.omission.Store(new(candidate))
 	}
 }
@@ -124,7 +128,10 @@ func (h *History) findLowestBoost(sample *Sample, state *itemState, candidate *H
 	switch sample.Query.Kind {
 	case workload.QueryFeed:
 		boost = workload.FollowBoost
-		_, mustFollow := sample.lists.getFollowState(candidate.Creator)
+		mayFollow, mustFollow := sample.lists.getFollowState(candidate.Creator)
+		if sample.Query.Mix != workload.MixNone {
+			return h.findLowestSummedBoost(sample, candidate, itemVersions{first, last, mayFollow, mustFollow})
+		}
 		mustFollow = mustFollow && !sample.Query.IgnoresFollows
 		for revision := first; revision <= last && !mustFollow; revision++ {
 			topics := h.workload.Topics(candidate.Item, revision)

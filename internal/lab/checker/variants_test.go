@@ -107,3 +107,34 @@ func TestViralUploadReachesTheTop(t *testing.T) {
 		t.Errorf("the first hit is %+v, expected item %d with at least %d views; error is %v", first, item, f.ItemCount, err)
 	}
 }
+
+func TestChecksForYouPages(t *testing.T) {
+	f := newSizedFixture(t, workload.Partition{}, 20_000, 1)
+	for _, mix := range []workload.Mix{workload.MixFavorites, workload.MixEachTopic} {
+		f.query = f.NewForYouQuery(0, mix)
+		for expectedError, change := range map[string]func([]checker.Hit) []checker.Hit{
+			"":        func(hits []checker.Hit) []checker.Hit { return hits },
+			"omitted": func(hits []checker.Hit) []checker.Hit { return hits[1:] },
+			"implies boost": func(hits []checker.Hit) []checker.Hit {
+				hits[0].Score++
+				return hits
+			},
+			`the name "explore"`: func(hits []checker.Hit) []checker.Hit {
+				hits[0].Source = workload.SourceExplore
+				return hits
+			},
+			"exceeds the cap": func([]checker.Hit) []checker.Hit {
+				maxHits := &workload.ForYouSources[workload.SourceTopics].MaxHits
+				*maxHits++
+				defer func() { *maxHits-- }()
+				return f.model.RunQuery(&f.query).Hits
+			},
+		} {
+			f.refreshAnswer()
+			f.answer.Hits = change(f.answer.Hits)
+			if err := f.checkAnswer(); (err == nil) != (expectedError == "") || (err != nil && !strings.Contains(err.Error(), expectedError)) {
+				t.Errorf("mix %d: error is %v, expected %q", mix, err, expectedError)
+			}
+		}
+	}
+}

@@ -174,12 +174,19 @@ func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
 
 var eighths = [8]string{"", ".125", ".25", ".375", ".5", ".625", ".75", ".875"}
 
+// closeSource appends a source's boost, which is a non-negative multiple of 0.125, and a comma.
+func closeSource(buffer []byte, boost float64) []byte {
+	boostEighths := int64(boost * 8)
+	return appendStrings(strconv.AppendInt(append(buffer, `"boost":`...), boostEighths/8, 10), eighths[boostEighths%8], `},`)
+}
+
 func appendSources(buffer []byte, query *Query) []byte {
+	if query.Mix != MixNone {
+		return appendComposition(buffer, query)
+	}
 	buffer = append(buffer, `"sources":[`...)
 	for position, topic := range query.Topics.Values() {
-		buffer = append(AppendTopic(append(buffer, `{"field":"topics","in":["`...), topic), `"],"boost":`...)
-		boostEighths := int64(query.Boosts[position] * 8)
-		buffer = appendStrings(strconv.AppendInt(buffer, boostEighths/8, 10), eighths[boostEighths%8], `},`)
+		buffer = closeSource(openTopicSource(buffer, []uint16{topic}), query.Boosts[position])
 	}
 	if !query.IgnoresFollows {
 		buffer = append(strconv.AppendInt(append(buffer, `{"field":"creator","in_viewer":"follows","boost":`...), FollowBoost, 10), `},`...)
@@ -214,7 +221,7 @@ func appendExclusions(buffer []byte, page *Page) []byte {
 		buffer = append(AppendID(append(buffer, `,"id":"`...), ItemPrefix, page.LastItem), `"},`...)
 	}
 	buffer = append(buffer, `"exclude":{`...)
-	if page != nil && len(page.ShownItems) > 0 {
+	if page != nil && len(page.ShownItems) > 0 && page.Cursor == "" {
 		buffer = appendIDMember(buffer, "ids", ItemPrefix, page.ShownItems...)
 	}
 	return append(buffer, `"viewer_fields":["hidden","seen"]},`...)

@@ -16,6 +16,8 @@ type Profile struct {
 	Weights Counters
 	// HalfLifeHours is 0 for a profile without a time field.
 	HalfLifeHours int64
+	// A positive ViewPrior divides the weighted sum by ViewPrior plus the views, which then have no weight.
+	ViewPrior int64
 }
 
 var (
@@ -25,13 +27,13 @@ var (
 	NewestProfile = &Profile{Name: "newest", HalfLifeHours: 24}
 	// ExperimentProfiles are the profiles that DrawProfile returns besides "hot", most used first.
 	ExperimentProfiles = []*Profile{
-		{"hot_12h", Counters{1, 10, -30}, 12},
-		{"liked", Counters{0, 1, -2}, 24},
-		{"rising", Counters{1, 5, -10}, 3},
-		{"weekly", Counters{1, 20, -50}, 168},
-		{"viewed", Counters{1, 0, 0}, 48},
-		{"few_hides", Counters{1, 10, -150}, 24},
-		{"all_time", Counters{1, 10, 0}, 0},
+		{"hot_12h", Counters{1, 10, -30}, 12, 0},
+		{"liked", Counters{0, 1, -2}, 24, 0},
+		{"rising", Counters{1, 5, -10}, 3, 0},
+		{"weekly", Counters{1, 20, -50}, 168, 0},
+		{"viewed", Counters{1, 0, 0}, 48, 0},
+		{"few_hides", Counters{1, 10, -150}, 24, 0},
+		{"all_time", Counters{1, 10, 0}, 0, 0},
 	}
 	profileDistribution = newZipf(uint32(1 + len(ExperimentProfiles)))
 )
@@ -51,6 +53,9 @@ func (p *Profile) ComputeBaseScore(counters Counters, createdAtMs int64) float64
 		engagement += weight * counters[counter]
 	}
 	score := math.Log2(1 + float64(max(0, engagement)))
+	if p.ViewPrior > 0 {
+		score -= math.Log2(float64(p.ViewPrior + counters[OpView]))
+	}
 	if p.HalfLifeHours != 0 {
 		score += float64(createdAtMs) / float64(p.HalfLifeHours*time.Hour.Milliseconds())
 	}
@@ -66,6 +71,9 @@ func (p *Profile) buildDefinition() api.RankProfile {
 	}
 	if p.HalfLifeHours != 0 {
 		definition.TimeField, definition.HalfLife = "created_at", fmt.Sprintf("%dh", p.HalfLifeHours)
+	}
+	if p.ViewPrior > 0 {
+		definition.DivideBy = &api.Divisor{Weights: map[string]float64{CounterNames[OpView]: 1}, Prior: float64(p.ViewPrior)}
 	}
 	return definition
 }

@@ -49,6 +49,7 @@ type Query struct {
 	Items          []uint32 // Sorted.
 	Creator        uint32
 	Hashtag        uint16
+	Mix            Mix // Of a QueryFeed.
 	Restrictions
 	// Profile is nil for the profile "hot".
 	Profile *Profile
@@ -71,6 +72,7 @@ type Page struct {
 	ShownItems []uint32 // Sorted.
 	LastScore  float64
 	LastItem   uint32
+	Cursor     string // Stands for ShownItems in a query with a Mix.
 }
 
 // ExpectsHits reports whether an answer without hits is a blank feed.

@@ -86,6 +86,15 @@ func (m *Model) RunQuery(query *workload.Query) *checker.Answer {
 		}
 		return cmp.Compare(m.items[a.Item].id, m.items[b.Item].id)
 	})
+	creatorCounts, sourceCounts := map[uint32]int{}, map[workload.Source]int{}
+	hits = slices.DeleteFunc(hits, func(hit checker.Hit) bool {
+		if creatorCounts[hit.Creator] == workload.MaxCreatorHits || sourceCounts[hit.Source] == workload.ForYouSources[hit.Source].MaxHits {
+			return query.Mix != workload.MixNone
+		}
+		creatorCounts[hit.Creator]++
+		sourceCounts[hit.Source]++
+		return false
+	})
 	return &checker.Answer{Hits: hits[:min(len(hits), query.Limit)]}
 }
 
@@ -138,6 +147,9 @@ func (m *Model) buildHit(query *workload.Query, index uint32, stored *item) chec
 		}
 		if query.HasViewer && !query.IgnoresFollows && m.follows[[2]uint32{query.Viewer, stored.Creator}] {
 			boost = max(boost, workload.FollowBoost)
+		}
+		if query.Mix != workload.MixNone {
+			hit.Source, boost = query.FindSource(boost == workload.FollowBoost, topics.Values())
 		}
 		hit.Score += boost
 	}
