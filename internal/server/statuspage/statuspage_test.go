@@ -216,7 +216,8 @@ func checkRouterOutage(p page, cluster *localcluster.Cluster) {
 
 // startDeployment runs two nodes from the files that "feeddb init" generates, and returns the URL of one.
 func startDeployment(t *testing.T) (string, security.Issuer) {
-	basePort, err := localcluster.PickFreePorts(4)
+	basePort, releasePorts, err := localcluster.PickFreePorts(4)
+	t.Cleanup(releasePorts)
 	assertion.RequireNoError(t, err)
 	topologyPath := filepath.Join(t.TempDir(), "topology.yaml")
 	const format = "nodes: [{id: a-1, region: a, address: '127.0.0.1:%d'}, {id: b-1, region: b, address: '127.0.0.1:%d'}]"
