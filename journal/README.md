@@ -34,6 +34,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A time limit for erasure](erasure.md)
 - [Restoring a backup](backup.md)
 - [Reading files for import](import.md)
+- [Memory after an import](import-memory.md)
+- [Exporting a collection](export.md)
 
 ## Replication and membership
 

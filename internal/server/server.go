@@ -60,7 +60,7 @@ func Run(ctx context.Context, settings config.Node, extraRoutes ...endpoint.Rout
 	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: extraRoutes}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
-	for _, start := range []func(context.Context) error{n.prepareHeap, n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
+	for _, start := range []func(context.Context) error{n.prepareHeap, n.startGarbageLimit, n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
 		if err := start(nodeContext); err != nil {
 			fail(err)
 			break

@@ -53,6 +53,7 @@ func (s *Store) registerMetrics() {
 		newGauge("identity_cache_bytes", "Memory of the cached identities.", s.identityBudget.UsedBytes),
 		newGauge("write_buffer_bytes", "Memory of the changes that no checkpoint has saved.", s.bufferedBytes.Load),
 		newGauge("entities", "Visible entities.", s.CountEntities),
+		collectionCollector{s},
 		newGauge("disk_bytes", "Size of the store on disk.", func() int64 { return int64(s.readDatabaseMetrics().DiskSpaceUsage()) }),
 		newGauge("read_amplification", "Sorted runs that a read may visit.", func() int { return s.readDatabaseMetrics().ReadAmp() }),
 	}
