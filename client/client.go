@@ -22,7 +22,8 @@ import (
 type Options struct {
 	// URLs are routers of the nearest region, such as "http://127.0.0.1:7100". Requests rotate over them.
 	URLs []string
-	// FallbackURLs are routers of other regions, used while none of URLs is ready.
+	// FallbackURLs are routers of other regions, used while none of URLs is ready,
+	// and for a request whose shards the nearest region cannot reach.
 	FallbackURLs []string
 	// Token is sent as a bearer token.
 	Token string
@@ -43,17 +44,18 @@ const (
 	defaultRequestTimeout    = 15 * time.Second
 	defaultReadTimeoutMargin = time.Second
 	defaultRetryTimeout      = 30 * time.Second
-	dialTimeout              = 3 * time.Second
+	handshakeTimeout         = 15 * time.Second
 	idleConnectionTimeout    = 30 * time.Second
 	maxIdleConnections       = 256 // Per router.
 )
 
 // Client calls a feeddb cluster. It is safe for concurrent use.
 type Client struct {
-	options   Options
-	routers   *routerPool
-	transport *http.Transport
-	order     writeOrder
+	options    Options
+	routers    *routerPool
+	transport  *http.Transport
+	order      writeOrder
+	lookupHost func(ctx context.Context, host string) ([]string, error)
 }
 
 // New returns a Client. It connects on first use.
@@ -65,14 +67,16 @@ func New(options Options) (*Client, error) {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
 	options.ReadTimeoutMargin = cmp.Or(options.ReadTimeoutMargin, defaultReadTimeoutMargin)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, defaultRetryTimeout)
-	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+	c := &Client{options: options, routers: routers, lookupHost: net.DefaultResolver.LookupHost}
+	c.transport = &http.Transport{
+		DialContext:         c.dialRouter,
+		TLSHandshakeTimeout: handshakeTimeout, // A dial outlives the request that started it.
 		TLSClientConfig:     options.TLS,
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,
 	}
-	return &Client{options: options, routers: routers, transport: transport}, nil
+	return c, nil
 }
 
 // Close releases the client's idle connections. Just after a write with the outcome unknown it first

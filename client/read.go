@@ -22,13 +22,30 @@ func (e *DegradedError) Error() string {
 		len(e.MissingShards), len(e.StaleShards), strings.Join(e.Reasons, ", "))
 }
 
+// ShardMissingError wraps an *api.Error with api.CodeShardMissing, and names the shards and the reasons.
+type ShardMissingError struct {
+	api.Coverage
+	cause error
+}
+
+func (e *ShardMissingError) Error() string { return e.cause.Error() }
+
+func (e *ShardMissingError) Unwrap() error { return e.cause }
+
+func addCoverage(err error, coverage api.Coverage) error {
+	if GetCode(err) == api.CodeShardMissing {
+		return &ShardMissingError{coverage, err}
+	}
+	return err
+}
+
 // Query runs a feed or search query. Unless Options.AllowDegraded is set, a degraded answer is
 // returned together with a *DegradedError. With any other error the answer is nil.
 func (c *Client) Query(ctx context.Context, query api.QueryRequest) (*api.QueryResponse, error) {
 	var answer api.QueryResponse
 	timeout := c.getReadTimeout(time.Duration(query.DeadlineMS) * time.Millisecond)
 	if err := c.call(ctx, request{method: http.MethodPost, path: "/v1/query", timeout: timeout}, &query, &answer); err != nil {
-		return nil, err
+		return nil, addCoverage(err, answer.Coverage)
 	}
 	return &answer, c.checkCoverage(answer.Coverage)
 }
@@ -44,7 +61,7 @@ func (c *Client) GetEntity(ctx context.Context, collection, id string, deadline 
 	var answer api.EntityResponse
 	err := c.call(ctx, request{method: http.MethodGet, path: path, timeout: c.getReadTimeout(deadline)}, nil, &answer)
 	if err != nil && GetCode(err) != api.CodeEntityNotFound {
-		return nil, err
+		return nil, addCoverage(err, answer.Coverage)
 	}
 	return &answer, c.checkCoverage(answer.Coverage)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"syscall"
@@ -25,12 +24,13 @@ type request struct {
 }
 
 type response struct {
-	status      int       // 0 if no response arrived.
-	clusterTime time.Time // From api.HeaderTime, or zero.
-	header      http.Header
-	body        []byte
-	retryAfter  time.Duration
-	isUnready   bool // The router answered, but is starting or stopping.
+	status          int       // 0 if no response arrived.
+	clusterTime     time.Time // From api.HeaderTime, or zero.
+	header          http.Header
+	body            []byte
+	retryAfter      time.Duration
+	isUnready       bool // The router answered, but is starting or stopping.
+	isRegionFailure bool // The router works, but could not reach the nodes that the request needs.
 }
 
 // Call sends an idempotent request to any endpoint. It encodes body, unless that is nil, and decodes
@@ -62,11 +62,25 @@ func (c *Client) sendWithFailover(ctx context.Context, outgoing request) (incomi
 	for target := c.routers.selectRouter(nil); target != nil; target = c.routers.selectRouter(attempted) {
 		attempted = append(attempted, target)
 		incoming, err = c.send(ctx, target, outgoing)
+		if incoming.isRegionFailure {
+			return c.sendToAlternatives(ctx, outgoing, attempted, incoming, err)
+		}
 		if !isRouterFailure(err) || ctx.Err() != nil {
 			break
 		}
 	}
 	return incoming, err
+}
+
+// sendToAlternatives follows a region failure. It returns failed and failure if no other router does better.
+func (c *Client) sendToAlternatives(ctx context.Context, outgoing request, attempted []*router, failed response, failure error) (response, error) {
+	for target := c.routers.selectAlternative(attempted); target != nil && ctx.Err() == nil; target = c.routers.selectAlternative(attempted) {
+		attempted = append(attempted, target)
+		if incoming, err := c.send(ctx, target, outgoing); !isRouterFailure(err) && !incoming.isRegionFailure {
+			return incoming, err
+		}
+	}
+	return failed, failure
 }
 
 // send makes one attempt and records whether the router was available.
@@ -91,7 +105,7 @@ func (c *Client) probeRouter(target *router) {
 
 // exchange returns a body only if the error is nil or an *api.Error.
 func (c *Client) exchange(ctx context.Context, url string, outgoing request) (response, error) {
-	ctx, cancel := context.WithTimeout(ctx, outgoing.timeout)
+	ctx, cancel := withAttemptTimeout(ctx, outgoing.timeout)
 	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, outgoing.method, url, bytes.NewReader(outgoing.body))
 	if err != nil {
@@ -123,15 +137,10 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 	if httpResponse.StatusCode < http.StatusMultipleChoices {
 		return incoming, nil
 	}
-	var envelope struct {
-		Error *api.Error `json:"error"`
-	}
-	if json.Unmarshal(body, &envelope) != nil || envelope.Error == nil {
-		return response{status: incoming.status}, fmt.Errorf("status %d with a body that is not a feeddb error: %.200q", httpResponse.StatusCode, body)
-	}
 	retryAfterSeconds, _ := strconv.Atoi(httpResponse.Header.Get("Retry-After"))
 	incoming.retryAfter = time.Duration(retryAfterSeconds) * time.Second
-	return incoming, envelope.Error
+	err = incoming.parseFailure()
+	return incoming, err
 }
 
 // GetCode returns the code of the *api.Error in err's chain, or "" if there is none.
@@ -140,16 +149,4 @@ func GetCode(err error) api.Code {
 		return apiError.Code
 	}
 	return ""
-}
-
-// isRouterFailure reports whether another router could do better. Overload is not such a failure:
-// repeating refused reads elsewhere would multiply the load of a cluster that is already saturated.
-func isRouterFailure(err error) bool {
-	code := GetCode(err)
-	return err != nil && (code == "" || code == api.CodeNotReady || code == api.CodeInternal)
-}
-
-func isDialFailure(err error) bool {
-	networkError, ok := errors.AsType[*net.OpError](err)
-	return ok && networkError.Op == "dial"
 }

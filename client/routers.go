@@ -23,8 +23,8 @@ type router struct {
 type routerPool struct {
 	routers []*router // The routers of Options.URLs come first.
 
-	mutex    sync.Mutex
-	rotation int
+	mutex     sync.Mutex
+	rotations [3]int // By rank.
 }
 
 func newRouterPool(urls, fallbackURLs []string) (*routerPool, error) {
@@ -45,12 +45,26 @@ func newRouterPool(urls, fallbackURLs []string) (*routerPool, error) {
 // selectRouter rotates over the most preferred routers that are not in excluded.
 // It returns nil if all are excluded.
 func (p *routerPool) selectRouter(excluded []*router) *router {
+	return p.selectAmong(func(r *router) bool { return !slices.Contains(excluded, r) })
+}
+
+// selectAlternative returns an available router that is not in excluded, of another region if possible, or else nil.
+func (p *routerPool) selectAlternative(excluded []*router) *router {
+	isUsable := func(r *router) bool { return r.nextProbe.IsZero() && !slices.Contains(excluded, r) }
+	if remote := p.selectAmong(func(r *router) bool { return r.isFallback && isUsable(r) }); remote != nil {
+		return remote
+	}
+	return p.selectAmong(isUsable)
+}
+
+// selectAmong calls isEligible with p.mutex held.
+func (p *routerPool) selectAmong(isEligible func(*router) bool) *router {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	candidates := make([]*router, 0, 8)
 	for _, candidate := range p.routers {
 		switch {
-		case slices.Contains(excluded, candidate):
+		case !isEligible(candidate):
 		case len(candidates) == 0 || candidate.getRank() == candidates[0].getRank():
 			candidates = append(candidates, candidate)
 		case candidate.getRank() < candidates[0].getRank():
@@ -60,8 +74,9 @@ func (p *routerPool) selectRouter(excluded []*router) *router {
 	if len(candidates) == 0 {
 		return nil
 	}
-	selected := candidates[p.rotation%len(candidates)]
-	p.rotation++
+	rotation := &p.rotations[candidates[0].getRank()]
+	selected := candidates[*rotation%len(candidates)]
+	*rotation++
 	return selected
 }
 

@@ -156,12 +156,23 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 	defer c.recordAbandonedOps(batch)
 	deadline := time.Now().Add(c.options.RetryTimeout)
 	ops := listUnfinishedOps(batch)
+	var failedRouters []*router // Those tried since a region failure.
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		c.order.waitForExpiry(ctx, maxAbandonedLead)
 		if ctx.Err() != nil {
 			break
 		}
-		retryAfter := c.attemptWrite(ctx, ops)
+		var target *router
+		if len(failedRouters) > 0 {
+			target = c.routers.selectAlternative(failedRouters)
+		}
+		if target == nil {
+			target, failedRouters = c.routers.selectRouter(nil), nil
+		}
+		incoming := c.attemptWrite(ctx, target, ops)
+		if incoming.isRegionFailure || len(failedRouters) > 0 {
+			failedRouters = append(failedRouters, target)
+		}
 		if policy == abortOnInvalidOp && slices.ContainsFunc(ops, func(op *pendingOp) bool { return op.isPermanent }) {
 			return false
 		}
@@ -170,7 +181,7 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 		if len(ops) == 0 || timeLeft <= 0 {
 			return len(ops) == 0
 		}
-		sleepUnlessDone(ctx, min(retryAfter+rand.N(backoff), timeLeft))
+		sleepUnlessDone(ctx, min(incoming.retryAfter+rand.N(backoff), timeLeft))
 	}
 	for _, op := range ops {
 		op.failure = errors.Join(ctx.Err(), op.failure)
@@ -206,15 +217,14 @@ func (c *Client) ensureClockSample(ctx context.Context, target *router) (err err
 	return nil
 }
 
-// attemptWrite sends one request, records the result of each op, and returns the least delay before a resend.
-func (c *Client) attemptWrite(ctx context.Context, ops []*pendingOp) time.Duration {
-	target := c.routers.selectRouter(nil)
+// attemptWrite sends one request, and records the result of each op.
+func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendingOp) response {
 	if err := c.ensureClockSample(ctx, target); err != nil {
-		_, isRetryable := classifyRequestFailure(err)
+		_, isRetryable := c.classifyRequestFailure(err)
 		for _, op := range ops {
 			op.recordFailure(err, api.OutcomeRefused, isRetryable, time.Time{})
 		}
-		return 0
+		return response{}
 	}
 	afterToken, expiry := c.order.planAttempt()
 	body := encodeAttempt(afterToken, ops, c.order.estimateClusterTime())
@@ -232,11 +242,11 @@ func (c *Client) attemptWrite(ctx context.Context, ops []*pendingOp) time.Durati
 		err = fmt.Errorf("%s responded %.200q to a write of %d ops", target.baseURL, incoming.body, len(ops))
 	}
 	if err != nil && (!isDecoded || len(answer.Failures) == 0) {
-		outcome, isRetryable := classifyRequestFailure(err)
+		outcome, isRetryable := c.classifyRequestFailure(err)
 		for _, op := range ops {
 			op.recordFailure(err, outcome, isRetryable, expiry)
 		}
-		return incoming.retryAfter
+		return incoming
 	}
 	c.ObserveToken(answer.Token)
 	for _, hidden := range answer.Hidden {
@@ -258,15 +268,18 @@ func (c *Client) attemptWrite(ctx context.Context, ops []*pendingOp) time.Durati
 			op.isAcknowledged, op.mayBeLogged = true, true
 		}
 	}
-	return 0 // The router has already seen which replicas failed, so an early resend takes another path.
+	incoming.retryAfter = 0 // The router has already seen which replicas failed, so an early resend takes another path.
+	return incoming
 }
 
 // classifyRequestFailure interprets an error that names no individual ops.
-func classifyRequestFailure(err error) (outcome api.Outcome, isRetryable bool) {
+func (c *Client) classifyRequestFailure(err error) (outcome api.Outcome, isRetryable bool) {
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return api.OutcomeRefused, false
 	}
 	switch code := GetCode(err); {
+	case errors.Is(err, errNotARouter):
+		return api.OutcomeRefused, c.routers.selectAlternative(nil) != nil
 	case isDialFailure(err), code == api.CodeNotReady:
 		return api.OutcomeRefused, true
 	case code.HTTPStatus() < http.StatusInternalServerError:

@@ -3,6 +3,8 @@
 import json
 import pickle
 import random
+import socket
+import ssl
 import threading
 import time
 import unittest
@@ -201,3 +203,56 @@ class FailureTest(unittest.TestCase):
         with self.assertRaisesRegex(feeddb.DegradedError, "1 missing and 0 stale"):
             client.query("videos")
         self.assertEqual(client.query("videos", allow_degraded=True).coverage.missing_shards, [3])
+
+    def test_missing_shard_is_read_in_another_region_unless_overloaded(self) -> None:
+        def start_failing_router(reason: str) -> str:
+            coverage = {"degraded": True, "missing_shards": [3], "reasons": [reason]}
+            return self.start_router(lambda _: (503, {**COMPLETE_ANSWER, **coverage, **create_error("shard_missing")}))
+
+        dead_url, remote_url = self.start_router(lambda _: None), self.start_router(lambda _: (200, COMPLETE_ANSWER))
+        client = feeddb.Client(start_failing_router("timeout"), fallback_urls=[dead_url, remote_url])
+        self.assertFalse(client.query("videos", deadline_ms=60_000).coverage.degraded)
+        for reason, fallback_url in [("overloaded", remote_url), ("timeout", dead_url)]:
+            client = feeddb.Client(start_failing_router(reason), fallback_urls=fallback_url)
+            with self.assertRaisesRegex(feeddb.ApiError, "shard_missing") as caught:
+                client.query("videos", deadline_ms=60_000)
+            restored = pickle.loads(pickle.dumps(caught.exception))
+            self.assertEqual(restored.coverage, feeddb.Coverage(True, [3], [], 0, [reason]))
+
+    def test_write_moves_to_another_region_and_the_next_one_starts_locally(self) -> None:
+        failure = {"index": 0, "outcome": "refused", "code": "replicas_unavailable", "retryable": True}
+        local = mock.Mock(return_value=(503, {**create_error("replicas_unavailable"), "failures": [failure]}))
+        remote_url = self.start_router(lambda _: (200, {"acknowledged": 1}))
+        client = feeddb.Client(self.start_router(local), fallback_urls=remote_url)
+        for _ in range(2):
+            client.write([{"collection": "videos", "id": "v1", "delete": True}])
+        self.assertEqual(sum("ops" in call.args[0] for call in local.call_args_list), 2)
+
+    def test_write_that_a_proxy_refuses_is_repeated_only_after_a_temporary_status(self) -> None:
+        for status in (301, 400, 403, 404, 413, 408, 429):
+            respond = mock.Mock(side_effect=[(200, {}), (status, "<html>"), (200, {"acknowledged": 1})])
+            is_temporary = status in (408, 429)
+            with nullcontext() if is_temporary else self.assertRaisesRegex(feeddb.WriteError, "outcome refused"):
+                feeddb.Client(self.start_router(respond)).write([{"collection": "videos", "id": "v1", "delete": True}])
+
+    def test_refusal_is_read_after_the_proxy_has_closed_the_connection(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+
+        def refuse_request() -> None:
+            with listener.accept()[0] as connection:
+                connection.recv(1)
+                connection.sendall(b"HTTP/1.1 413 Too Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
+
+        threading.Thread(target=refuse_request).start()
+        client = feeddb.Client(f"http://127.0.0.1:{listener.getsockname()[1]}")
+        with self.assertRaisesRegex(feeddb.ApiError, "body_too_large"):
+            client.query("videos", text="a" * (16 << 20), deadline_ms=60_000)
+
+    def test_connections_share_one_tls_context(self) -> None:
+        with (
+            mock.patch.object(ssl.SSLContext, "load_default_certs") as load_authorities,
+            mock.patch("socket.create_connection", side_effect=ConnectionRefusedError) as connect,
+            self.assertRaises(feeddb.TransportError),
+        ):
+            feeddb.Client([self.start_router(lambda _: None).replace("http:", "https:")] * 3).get_status()
+        self.assertEqual((connect.call_count, load_authorities.call_count), (3, 1))

@@ -60,7 +60,8 @@ class Entity:
     fields: dict[str, Any] | None
 
 
-def _parse_coverage(body: dict[str, Any]) -> Coverage:
+def parse_coverage(body: dict[str, Any]) -> Coverage:
+    """Convert the coverage keys of a response."""
     return Coverage(body["degraded"], body["missing_shards"], body["stale_shards"], body["max_lag_ms"], body["reasons"])
 
 
@@ -68,7 +69,7 @@ def parse_answer(body: dict[str, Any]) -> Answer:
     """Convert the response to POST /v1/query."""
     hits = [Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"]) for hit in body["hits"]]
     return Answer(
-        _parse_coverage(body),
+        parse_coverage(body),
         hits,
         body["viewer_missing"],
         body["took_ms"],
@@ -80,4 +81,4 @@ def parse_answer(body: dict[str, Any]) -> Answer:
 
 def parse_entity(body: dict[str, Any]) -> Entity:
     """Convert the response to an entity read with status 200 or 404."""
-    return Entity(_parse_coverage(body), body["id"], body["shard"], body.get("fields"))
+    return Entity(parse_coverage(body), body["id"], body["shard"], body.get("fields"))

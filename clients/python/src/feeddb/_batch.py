@@ -9,7 +9,7 @@ from typing import Literal
 from ._errors import ApiError, TransportError
 from ._op_id import generate_op_id_at
 from ._requests import Op, encode_json
-from ._transport import Response
+from ._response import Response
 
 # A batch uses half of the server's limits, which leaves room for the op ids.
 MAX_BATCH_OPS = 5000

@@ -22,7 +22,8 @@ from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteF
 from ._export import ExportPage, iterate_lines
 from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
 from ._requests import Op, Query, Schema, encode_json
-from ._transport import PROBE_PATH, Response, Sender, Transport
+from ._response import Response
+from ._transport import PROBE_PATH, Router, Transport
 
 DEFAULT_LIMIT = 20
 DEFAULT_DEADLINE_MS = 50
@@ -36,7 +37,7 @@ class Client:
 
     Args:
         urls: Routers of the nearest region, such as "http://127.0.0.1:7100". Requests rotate over them.
-        fallback_urls: Routers of other regions, used while none of urls responds.
+        fallback_urls: Routers of other regions, used while none of urls responds or reaches the needed shards.
         token: The bearer token.
         ssl_context: For https; ssl.create_default_context(cafile=...) trusts a cluster's own authority.
         request_timeout_s: The socket timeout of a request that has no deadline_ms.
@@ -199,47 +200,55 @@ class Client:
     def _deliver_batch(self, batch: list[PendingOp]) -> bool:
         deadline = time.monotonic() + self._retry_timeout_s
         backoff_s = INITIAL_BACKOFF_S
+        failed_routers: list[Router] = []  # Those tried since a region failure.
         while True:
             self._order.wait_for_expiry(MAX_ABANDONED_LEAD_MS)
-            retry_after_s = self._attempt_write(batch)
+            router = self._transport.select_alternative(failed_routers) if failed_routers else None
+            if router is None:
+                router, failed_routers = self._transport.select_router(()), []
+            response = self._attempt_write(router, batch)
+            if response.is_region_failure() or failed_routers:
+                failed_routers.append(router)
+            if response.is_from_wrong_url() and not self._transport.select_alternative(()):
+                return False
             if any(pending.is_permanent for pending in batch):
                 return False
             batch = [pending for pending in batch if not pending.is_acknowledged]
             time_left_s = deadline - time.monotonic()
             if not batch or time_left_s <= 0:
                 return not batch
+            # After failures of single ops the router knows the failed replicas, so an early resend avoids them.
+            retry_after_s = 0.0 if response.body.get("failures") else response.retry_after_s
             time.sleep(min(retry_after_s + random.uniform(0, backoff_s), time_left_s))
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
-    def _attempt_write(self, ops: list[PendingOp]) -> float:
-        """Send one request, record the result of each op, and return the least delay before a resend."""
-        send = self._transport.select_sender()
+    def _attempt_write(self, router: Router, ops: list[PendingOp]) -> Response:
+        """Send one request, and record the result of each op."""
         if self._order.needs_clock_sample():
-            error = self._send_and_sample_clock(send, "GET", PROBE_PATH, None, 0).error
-            if isinstance(error, TransportError) and self._order.needs_clock_sample():
-                record_transport_error(ops, error, were_sent=False)
-                return 0.0
+            response = self._send_and_sample_clock(router, "GET", PROBE_PATH, None, 0)
+            if isinstance(response.error, TransportError) and self._order.needs_clock_sample():
+                record_transport_error(ops, response.error, were_sent=False)
+                return response
         after_token, expiry_ms = self._order.plan_attempt()
         if not any(pending.is_ordered for pending in ops):
             expiry_ms = 0
         body = encode_attempt(after_token, ops, self._order.estimate_cluster_time_ms())
         for pending in ops:
             pending.is_in_flight, pending.expiry_ms = True, max(pending.expiry_ms, expiry_ms)
-        response = self._send_and_sample_clock(send, "POST", "/v1/write", body, expiry_ms)
+        response = self._send_and_sample_clock(router, "POST", "/v1/write", body, expiry_ms)
         self.observe_token(response.body.get("token", ""))
         if isinstance(response.error, ApiError) and response.error.code == "invalid_token":
             self._order.discard_token()
         record_response(ops, response)
         for pending in ops:
             pending.is_in_flight = False
-        # After failures of single ops the router knows the failed replicas, so an early resend avoids them.
-        return 0.0 if response.body.get("failures") else response.retry_after_s
+        return response
 
     def _send_and_sample_clock(
-        self, send: Sender, method: str, path: str, body: bytes | None, expiry_ms: int
+        self, router: Router, method: str, path: str, body: bytes | None, expiry_ms: int
     ) -> Response:
         start = time.monotonic()
-        response = send(method, path, body, self._request_timeout_s, expiry_ms)
+        response = self._transport.send_to(router, method, path, body, self._request_timeout_s, expiry_ms)
         self._order.record_response(response, time.monotonic() - start)
         return response
 

@@ -11,10 +11,14 @@ class FeedDBError(Exception):
 
 
 class ApiError(FeedDBError):
-    """An error from a router. The code is stable; the message is not."""
+    """An error from a router, or a proxy's refusal. The code is stable; the message is not.
 
-    def __init__(self, status: int, code: str, message: str) -> None:
-        super().__init__(status, code, message)
+    If the response has the coverage keys, as with the code shard_missing, coverage holds them.
+    """
+
+    def __init__(self, status: int, code: str, message: str, coverage: Coverage | None = None) -> None:
+        super().__init__(status, code, message, coverage)
+        self.coverage = coverage
         self.status = status
         self.code = code
         self.message = message

@@ -5,7 +5,7 @@ import time
 from contextlib import suppress
 from http import HTTPStatus
 
-from ._transport import Response
+from ._response import Response
 
 # An attempt expires after this plus twice the duration of the last attempt that had a response.
 MIN_ATTEMPT_LIFETIME_MS = 1000

@@ -1,73 +1,45 @@
 """Persistent HTTP connections to routers, and the order in which routers are tried."""
 
 import http.client
-import json
 import selectors
 import ssl
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import partial
-from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
-from ._errors import ApiError, TransportError
-from ._export import ExportPage, parse_export_page
+from ._errors import TransportError
+from ._response import Response, is_refusal, read_response
 
 PROBE_INTERVAL_S = 1.0  # Between two requests for an unavailable router's /readyz, and their timeout.
 PROBE_PATH = "/readyz"
 CONNECT_TIMEOUT_S = 3.0
-
-
-@dataclass(frozen=True, slots=True)
-class Response:
-    """The result of one attempt. The body is empty after a TransportError."""
-
-    body: dict[str, Any]
-    error: ApiError | TransportError | None = None
-    retry_after_s: float = 0.0
-    is_unready: bool = False  # The router answered, but is starting or stopping.
-    status: int = 0  # 0 if no response arrived.
-    cluster_time_ms: int = 0  # From the header Feeddb-Time, or 0.
-    export_page: ExportPage | None = None
-
-    def is_router_failure(self) -> bool:
-        """Report whether another router could do better. Repeating a request after overload would add to it."""
-        if isinstance(self.error, ApiError):
-            return self.error.code in ("not_ready", "internal")
-        return self.error is not None
-
-    def get_body(self) -> dict[str, Any]:
-        """Return the body of a successful response, or raise its error."""
-        if self.error:
-            raise self.error
-        return self.body
-
-
-# Makes one attempt, given the method, the path, the body, timeout_s and expiry_ms, which is 0 for none.
-Sender = Callable[[str, str, bytes | None, float, int], Response]
+IDLE_TIMEOUT_S = 30.0  # Below that of routers and usual proxies, which may close a connection just as it is reused.
 
 
 @dataclass(eq=False, slots=True)
-class _Router:
+class Router:
+    """One URL of the client."""
+
     url: SplitResult
     is_fallback: bool
     next_probe: float | None = None  # In time.monotonic(); None while the router is available.
-    idle_connections: list[http.client.HTTPConnection] = field(default_factory=list)
+    idle_connections: list[tuple[float, http.client.HTTPConnection]] = field(default_factory=list)  # With expiries.
 
     def get_rank(self) -> int:
         """Return a lower number for a more preferred router."""
         return 2 if self.next_probe is not None else int(self.is_fallback)
 
 
-def _parse_routers(urls: str | Sequence[str], is_fallback: bool) -> list[_Router]:
+def _parse_routers(urls: str | Sequence[str], is_fallback: bool) -> list[Router]:
     routers = []
     for url in [urls] if isinstance(urls, str) else urls:
         parsed = urlsplit(url.rstrip("/"))
         if parsed.scheme not in ("http", "https") or not parsed.hostname or parsed.port == 0:
             raise ValueError(f"router URL {url!r} is invalid; expected http://HOST:PORT or https://HOST:PORT")
-        routers.append(_Router(parsed, is_fallback))
+        routers.append(Router(parsed, is_fallback))
     return routers
 
 
@@ -80,21 +52,13 @@ def _is_closed(connection: http.client.HTTPConnection) -> bool:
         return bool(selector.select(0))
 
 
-def _read_response(response: http.client.HTTPResponse) -> Response:
-    text = response.read()
-    is_unready = response.getheader("Feeddb-Ready") == "false"
-    if export_page := parse_export_page(response, text):
-        return Response({}, is_unready=is_unready, status=response.status, export_page=export_page)
-    try:
-        body, cluster_time_ms = json.loads(text), int(response.getheader("Feeddb-Time", "0"))
-        if response.status == http.HTTPStatus.OK:
-            return Response(dict(body), None, 0.0, is_unready, response.status, cluster_time_ms)
-        error = ApiError(response.status, body["error"]["code"], body["error"]["message"])
-        retry_after_s = float(response.getheader("Retry-After", "0"))
-        return Response(body, error, retry_after_s, is_unready, response.status, cluster_time_ms)
-    except (ValueError, KeyError, TypeError) as cause:
-        message = f"status {response.status} with a body that is not from feeddb: {text[:200]!r}"
-        raise http.client.HTTPException(message) from cause
+def _send_request(
+    connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
+) -> http.client.HTTPResponse:
+    # A proxy may refuse a body and close the connection before all of it is sent. Its response can still be read.
+    with suppress(ConnectionError, ssl.SSLEOFError):
+        connection.request(method, path, body, headers)
+    return connection.getresponse()
 
 
 class Transport:
@@ -113,39 +77,54 @@ class Transport:
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
+        if ssl_context is None and any(router.url.scheme == "https" for router in self._routers):
+            ssl_context = ssl.create_default_context()  # Otherwise each connection loads the system's authorities.
         self._ssl_context = ssl_context
-        self._lock = threading.Lock()  # Guards _rotation, and next_probe and idle_connections of each router.
-        self._rotation = 0
+        self._lock = threading.Lock()  # Guards _rotations, and next_probe and idle_connections of each router.
+        self._rotations = [0, 0, 0]  # By rank.
 
     def close(self) -> None:
         """Close the idle connections."""
         with self._lock:
             for router in self._routers:
                 while router.idle_connections:
-                    router.idle_connections.pop().close()
-
-    def select_sender(self) -> Sender:
-        """Return a function that sends to the next router."""
-        return partial(self._send_to, self._select_router([]))
+                    router.idle_connections.pop()[1].close()
 
     def send_with_failover(self, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
-        """Send an idempotent request to one router after another until one responds."""
-        attempted: list[_Router] = []
+        """Send an idempotent request to one router after another until one responds and reaches the needed nodes."""
+        attempted: list[Router] = []
         while True:
-            attempted.append(self._select_router(attempted))
-            response = self._send_to(attempted[-1], method, path, body, timeout_s)
+            attempted.append(self.select_router(attempted))
+            response = self.send_to(attempted[-1], method, path, body, timeout_s)
             if not response.is_router_failure() or len(attempted) == len(self._routers):
-                return response
+                break
+        while response.is_region_failure() and (router := self.select_alternative(attempted)):
+            attempted.append(router)
+            alternative = self.send_to(router, method, path, body, timeout_s)
+            if not alternative.is_router_failure() and not alternative.is_region_failure():
+                return alternative
+        return response
 
-    def _select_router(self, excluded: list[_Router]) -> _Router:
-        remaining = [router for router in self._routers if router not in excluded]
+    def select_router(self, excluded: Sequence[Router]) -> Router:
+        """Return the next of the most preferred routers. At least one must be outside excluded."""
         with self._lock:
-            self._start_due_probes()
-            best_rank = min(router.get_rank() for router in remaining)
-            candidates = [router for router in remaining if router.get_rank() == best_rank]
-            selected = candidates[self._rotation % len(candidates)]
-            self._rotation += 1
-            return selected
+            return self._select_among([router for router in self._routers if router not in excluded])
+
+    def select_alternative(self, excluded: Sequence[Router]) -> Router | None:
+        """Return an available router outside excluded, of another region if possible."""
+        with self._lock:
+            usable = [router for router in self._routers if router.next_probe is None and router not in excluded]
+            remote = [router for router in usable if router.is_fallback]
+            return self._select_among(remote or usable) if usable else None
+
+    def _select_among(self, routers: list[Router]) -> Router:
+        """Rotate over the most preferred of routers. The caller holds _lock."""
+        self._start_due_probes()
+        best_rank = min(router.get_rank() for router in routers)
+        candidates = [router for router in routers if router.get_rank() == best_rank]
+        selected = candidates[self._rotations[best_rank] % len(candidates)]
+        self._rotations[best_rank] += 1
+        return selected
 
     def _start_due_probes(self) -> None:
         """Request /readyz of unavailable routers on other threads. The caller holds _lock."""
@@ -154,11 +133,12 @@ class Transport:
             if router.next_probe is not None and router.next_probe <= now:
                 router.next_probe = now + PROBE_INTERVAL_S
                 arguments = (router, "GET", PROBE_PATH, None, PROBE_INTERVAL_S)
-                threading.Thread(target=self._send_to, args=arguments, daemon=True).start()
+                threading.Thread(target=self.send_to, args=arguments, daemon=True).start()
 
-    def _send_to(
-        self, router: _Router, method: str, path: str, body: bytes | None, timeout_s: float, expiry_ms: int = 0
+    def send_to(
+        self, router: Router, method: str, path: str, body: bytes | None, timeout_s: float, expiry_ms: int = 0
     ) -> Response:
+        """Make one attempt, and record whether router was available. An expiry_ms of 0 stands for none."""
         connection = self._acquire_connection(router, min(timeout_s, CONNECT_TIMEOUT_S))
         was_sent, status = False, 0
         headers = {**self._headers, "Feeddb-Expires": str(expiry_ms)} if expiry_ms else self._headers
@@ -167,13 +147,14 @@ class Transport:
                 connection.connect()
             connection.sock.settimeout(timeout_s)
             was_sent = True
-            connection.request(method, router.url.path + path, body, headers)
-            http_response = connection.getresponse()
+            http_response = _send_request(connection, method, router.url.path + path, body, headers)
             status = http_response.status
-            response = _read_response(http_response)
+            response = read_response(http_response)
         except (OSError, http.client.HTTPException) as cause:
             connection.close()
-            error = TransportError(f"{method} {router.url.geturl()}{path}: {cause}", was_sent)
+            error = TransportError(
+                f"{method} {router.url.geturl()}{path}: {cause}", was_sent and not is_refusal(status)
+            )
             error.__cause__ = cause
             response = Response({}, error, status=status)
         is_available = not (response.is_router_failure() or response.is_unready)
@@ -182,14 +163,14 @@ class Transport:
             if path == PROBE_PATH:
                 connection.close()  # A probe can finish after close().
             elif connection.sock is not None:
-                router.idle_connections.append(connection)
+                router.idle_connections.append((time.monotonic() + IDLE_TIMEOUT_S, connection))
         return response
 
-    def _acquire_connection(self, router: _Router, connect_timeout_s: float) -> http.client.HTTPConnection:
+    def _acquire_connection(self, router: Router, connect_timeout_s: float) -> http.client.HTTPConnection:
         with self._lock:
             while router.idle_connections:
-                connection = router.idle_connections.pop()
-                if not _is_closed(connection):
+                expiry, connection = router.idle_connections.pop()
+                if time.monotonic() < expiry and not _is_closed(connection):
                     return connection
                 connection.close()
         if router.url.scheme == "https":
