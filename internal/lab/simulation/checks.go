@@ -145,6 +145,7 @@ func (p *process) checkState(id shard.ID) {
 		if total := actual.Total(counterField); total != expectedTotal {
 			w.failf("counter", "%s has total %d for entity %s of shard %d, expected %d", p.ID, total, entity.id, id, expectedTotal)
 		}
+		p.checkDecayedCounter(entity, actual.Field(decayedField), vector)
 		if winner == nil {
 			continue
 		}

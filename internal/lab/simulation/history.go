@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -43,6 +44,7 @@ type entity struct {
 }
 
 type op struct {
+	decayedAmount decay.Amount // Caches computeDecayedAmount.
 	index         int
 	entity        *entity
 	after         hlc.Timestamp

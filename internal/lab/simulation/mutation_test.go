@@ -52,6 +52,8 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("rewrite one tail block", "engine/wal/block.go", "(w.tailIndex + 1) % tailBlockCount", "0"), "durability"},
 	{mutation.NewBug("raise a floor without a proof", "replication/write.go", "freshness.oldest-m.now", "maxClockDifference"), "write order"},
 	{mutation.NoDeduplicationInPacks, "counter"},
+	{mutation.RoundEachDecayedSum, "decayed counter"},
+	{mutation.NewBug("count each copy of a decayed increment", "engine/crdt/entity.go", "return change.Kind.IsIncrement()", "return change.Kind == operation.KindIncrement"), "decayed counter"},
 	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
 }
 

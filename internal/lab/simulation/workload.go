@@ -18,6 +18,7 @@ const (
 	counterField schema.FieldID = iota
 	registerField
 	setField
+	decayedField
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 var (
 	catalog = &schema.Catalog{Collections: []*schema.Collection{{Fields: []schema.Field{
 		counterField: {Name: "counter", Type: schema.TypeCounter}, registerField: {Type: schema.TypeKeyword}, setField: {Type: schema.TypeSet},
+		decayedField: {Name: "decayed", Type: schema.TypeCounter, HalfLife: halfLife},
 	}}}}
 	setElement = []byte("e")
 )
@@ -96,11 +98,12 @@ func (o *op) encode(catalogVersion uint64) []byte {
 	}
 	encoded := operation.Op{
 		CatalogVersion: catalogVersion, ID: o.entity.id, WindowMillis: 1,
-		Identity: operation.Identity{High: uint64(wallClockStart.Add(o.createdAt+o.clockOffset).UnixMilli()) << 16, Low: encodeMarker(o.index)},
+		Identity: operation.Identity{High: uint64(o.getIdentityTime()) << 16, Low: encodeMarker(o.index)},
 		Changes: []operation.Change{
 			{Kind: operation.KindIncrement, Field: counterField, Integer: o.amount},
 			{Kind: operation.KindSet, Field: registerField, Bytes: o.registerValue},
 			setChange,
+			{Kind: operation.KindDecayedIncrement, Field: decayedField, Integer: int64(o.computeDecayedAmount())},
 		},
 	}
 	return encoded.AppendTo(nil)

@@ -46,6 +46,7 @@ func (g *generator) evolveCatalog(catalog *schema.Catalog, id schema.CollectionI
 	fields := map[string]api.Field{
 		"creator": {Type: "keyword"}, "language": {Type: "keyword"}, "topics": {Type: "keywords"}, "caption": {Type: "text"}, "viewers": {Type: "set"},
 		"views": {Type: "counter"}, "hides": {Type: "counter"}, "created": {Type: "timestamp"}, "price": {Type: "number"}, "public": {Type: "boolean"}, "payload": {Type: "json"},
+		"heat": {Type: "counter", HalfLife: "1h"},
 	}
 	weights := map[string]float64{"views": pickOne(g, 1.0, 3)}
 	for version := uint64(0); catalog.Collection(id) != nil && version < catalog.Collection(id).Version; version++ {
@@ -56,7 +57,7 @@ func (g *generator) evolveCatalog(catalog *schema.Catalog, id schema.CollectionI
 		}
 	}
 	evolved, err := catalog.Evolve(fmt.Sprint("items", id), api.Schema{Fields: fields, RankProfiles: map[string]api.RankProfile{
-		"hot": {Weights: map[string]float64{"views": 1, "hides": -3}, TimeField: "created", HalfLife: "24h"}, "top": {Weights: weights},
+		"hot": {Weights: map[string]float64{"views": 1, "hides": -3}, TimeField: "created", HalfLife: "24h"}, "top": g.drawProfile(weights),
 	}}, nil)
 	panicOnError(err)
 	evolved.Secret = hasher.Secret
@@ -102,7 +103,7 @@ func (g *generator) drawValue(field schema.Field) schema.Value {
 	case schema.TypeJSON:
 		return newPayload(g.IntN(8))
 	case schema.TypeCounter:
-		return schema.CounterValue(int64(g.drawSkewed(pickOne(g, 2, g.maxCounter))))
+		return g.addToCounter(field, 0, g.drawSkewed(pickOne(g, 2, g.maxCounter)))
 	case schema.TypeNumber:
 		return schema.NumberValue(float64(g.IntN(40)-4) / 4)
 	case schema.TypeBoolean:
@@ -139,8 +140,8 @@ func (g *generator) drawTopState(fields []schema.Field, payloadBytes int) entity
 	state := g.drawState(fields)
 	for id, field := range fields {
 		switch field.Name {
-		case "views":
-			state[id] = schema.CounterValue(int64(g.maxCounter * (1 + g.IntN(8))))
+		case "views", "heat":
+			state[id] = g.addToCounter(field, 0, g.maxCounter*(1+g.IntN(8)))
 		case "created":
 			state[id] = schema.TimestampValue(newestTime)
 		case "payload":
@@ -164,7 +165,7 @@ func (g *generator) drawNextState(fields []schema.Field, previous entityState) e
 		next[id] = pickOne(g, g.drawValue(fields[id]), g.drawValue(fields[id]), nil)
 	default:
 		id := g.drawField(fields, schema.TypeCounter)
-		next[id] = schema.CounterValue(next.getValue(fields, id).Int64() + int64(pickOne(g, 1, 1, -1, g.maxCounter, -g.maxCounter)))
+		next[id] = g.addToCounter(fields[id], next.getValue(fields, id).Int64(), pickOne(g, 1, 1, -1, g.maxCounter, -g.maxCounter))
 	}
 	return next
 }
@@ -199,7 +200,7 @@ func (g *generator) addFilter(r *request) {
 
 func (g *generator) drawRequest(collection *schema.Collection) request {
 	r := request{fields: collection.Fields, hasViewer: g.drawOneIn(3), limit: pickOne(g, 1, 3, 5, 10)}
-	r.plan = query.Plan{Collection: collection.ID, Profile: pickOne(g, collection.Profiles...)}
+	r.plan = query.Plan{Collection: collection.ID, Profile: pickOne(g, collection.Profiles...), DecayTime: newestTime.UnixMilli()}
 	for range pickOne(g, 0, 0, 1, 2, 4) {
 		condition := g.drawCondition(&r, pickOne(g, query.OperatorIn, query.OperatorIn, query.OperatorAll))
 		// The largest boost rounds different base scores to one score.

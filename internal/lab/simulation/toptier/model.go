@@ -2,7 +2,6 @@ package toptier
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -95,17 +94,6 @@ func (r *request) matchesCondition(condition query.Condition, state entityState)
 	return hasMatch != (condition.Operator == query.OperatorNotIn)
 }
 
-func (r *request) computeBaseScore(state entityState) float64 {
-	profile, sum, unixMicros := &r.plan.Profile, 0.0, int64(0)
-	for _, weight := range profile.Weights {
-		sum += float64(weight.Factor * float64(state.getValue(r.fields, weight.Field).Int64()))
-	}
-	if value := state.getValue(r.fields, profile.TimeField); profile.HalfLife > 0 && !value.IsAbsent() {
-		unixMicros = int64(binary.LittleEndian.Uint64(value[len(value)-8:])) // A score time follows the timestamp.
-	}
-	return profile.Score(sum, unixMicros)
-}
-
 func (r *request) isExcluded(id string, state entityState) bool {
 	idKey := hasher.ComputeKey([]byte(id))
 	return r.plan.ExcludedIDs.Contains(idKey) ||
@@ -147,7 +135,7 @@ func (p *page) renderExpected(key entityKey, state entityState) string {
 	var members [][]byte
 	for _, field := range p.plan.Fields {
 		if value := state.getValue(p.fields, field); !value.IsAbsent() {
-			members = append(members, value.AppendJSON([]byte(`"`+p.fields[field].Name+`":`)))
+			members = append(members, p.fields[field].AppendValueJSON([]byte(`"`+p.fields[field].Name+`":`), value, p.plan.DecayTime))
 		}
 	}
 	name := ""

@@ -32,6 +32,7 @@ var promiseBugs = []plantedBug{
 
 // ruleBugs each remove one rule, to show that the rule is needed and that a test reaches it.
 var ruleBugs = []plantedBug{
+	expectViolation(mutation.IgnoreRisingLogarithm, lostWrite),
 	expectViolation(mutation.NewBug("leave an oversized entity out of the bounds", "engine/tier/selection.go", "range s.findRules() {", "range s.findRules()[:0] {"), lostWrite),
 	expectViolation(mutation.NewBug("ignore ties that a boost creates", "engine/tier/tier.go", " || math.Nextafter(b.score, math.Inf(-1))+boost == score", ""), lostWrite),
 	expectViolation(mutation.NewBug("apply the rule of a phrase to its terms", "engine/tier/demand.go", "added.phrases = string(plan.Text)", ""), lostWrite),
