@@ -42,6 +42,8 @@ type Hit struct {
 	Shard  int     `json:"shard"`
 	Score  float64 `json:"score"`
 	Fields Fields  `json:"fields"`
+	// Source is the name of the source that the hit belongs to, if that has one.
+	Source string `json:"source,omitzero"`
 }
 
 // EntityResponse is the response to GET /v1/collections/{name}/entities/{id}.

@@ -540,6 +540,8 @@ components:
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         exclude: {$ref: "#/components/schemas/Exclude"}
         cursor: {type: string, description: "Empty for the first page of a scroll, then the next_cursor of the previous page."}
+        boost_mode: {type: string, enum: [max, sum], default: max, description: "Whether a score has the highest boost of the matching sources, or their sum."}
+        diversity: {$ref: "#/components/schemas/Diversity"}
         page_after: {$ref: "#/components/schemas/PageAfter"}
         stale: {type: string, enum: [include, exclude], default: include}
         fields: {$ref: "#/components/schemas/Strings"}
@@ -553,14 +555,25 @@ components:
         id: {$ref: "#/components/schemas/ID"}
         required: {type: boolean, description: Gives 503 if the viewer's shard is missing. The default with not_in_viewer.}
     Source:
-      description: A field with in or in_viewer. Without a field it matches everything.
+      description: A field with in, in_viewer or text. Without a field it matches everything.
       type: object
       additionalProperties: false
       properties:
         field: {type: string}
         in: {$ref: "#/components/schemas/Operands"}
         in_viewer: {type: string, description: A set field of the viewer.}
+        text: {type: string, description: Every word occurs in the text field.}
         boost: {type: number, format: double, default: 0}
+        name: {type: string, description: "The source of each hit whose matching source with the highest boost, or first of equals, is this one."}
+        max_hits: {type: integer, minimum: 0, description: At most this many hits of a page belong to the source.}
+    Diversity:
+      description: At most max_hits hits of a page share a value of the keyword field. An absent value is not limited.
+      type: object
+      additionalProperties: false
+      required: [field, max_hits]
+      properties:
+        field: {type: string}
+        max_hits: {type: integer, minimum: 1}
     Filter:
       description: A field with at least one operator. An absent value passes only not_in and not_in_viewer.
       type: object
@@ -583,7 +596,7 @@ components:
         ids: {$ref: "#/components/schemas/Strings"}
         viewer_fields: {$ref: "#/components/schemas/Strings"}
     PageAfter:
-      description: The last hit of the previous page. Its shard and fields are ignored.
+      description: The last hit of the previous page. Only its score and id are used.
       type: object
       additionalProperties: false
       required: [score, id]
@@ -592,6 +605,7 @@ components:
         id: {$ref: "#/components/schemas/ID"}
         shard: {type: integer}
         fields: {$ref: "#/components/schemas/Fields"}
+        source: {type: string}
 
     QueryResponse:
       description: Missing shards contributed nothing. Stale shards contributed, but may be over 5 s behind.
@@ -617,7 +631,8 @@ components:
       properties:
         id: {$ref: "#/components/schemas/ID"}
         shard: {type: integer}
-        score: {type: number, format: double, description: The base score plus the highest boost of a matching source.}
+        score: {type: number, format: double, description: The base score plus the boost that boost_mode selects.}
+        source: {type: string, description: "The name of the source that the hit belongs to, if that has one."}
         fields: {$ref: "#/components/schemas/Fields"}
     CallTrace:
       type: object

@@ -16,6 +16,9 @@ type QueryRequest struct {
 	IDs       []string   `json:"ids,omitzero"`
 	Exclude   *Exclude   `json:"exclude,omitzero"`
 	PageAfter *PageAfter `json:"page_after,omitzero"`
+	// BoostMode is BoostModeMax (the default) or BoostModeSum.
+	BoostMode string     `json:"boost_mode,omitzero"`
+	Diversity *Diversity `json:"diversity,omitzero"`
 	// Cursor is "" for the first page of a scroll, and then the NextCursor of the previous page.
 	Cursor *string `json:"cursor,omitzero"`
 	// Stale is StaleInclude (the default) or StaleExclude.
@@ -60,6 +63,12 @@ type Source struct {
 	In       []any   `json:"in,omitzero"`
 	InViewer string  `json:"in_viewer,omitzero"`
 	Boost    float64 `json:"boost,omitzero"`
+	// Text matches if every word occurs in the text field Field.
+	Text string `json:"text,omitzero"`
+	// Name is returned as the Source of each hit that belongs to the source.
+	Name string `json:"name,omitzero"`
+	// At most MaxHits hits of a page belong to the source, unless it is nil.
+	MaxHits *int `json:"max_hits,omitzero"`
 }
 
 // Filter restricts candidates by one field. An absent value passes only NotIn and NotInViewer.

@@ -37,6 +37,8 @@ func TestScrollPagesFollowsCursorsPastAShortDegradedPage(t *testing.T) {
 		"":  `{"hits": [{"id": "a"}, {"id": "b"}], "next_cursor": "1"}`,
 		"1": `{"hits": [{"id": "c"}], "next_cursor": "2", "degraded": true, "missing_shards": [3]}`,
 		"2": `{"hits": [{"id": "d"}], "next_cursor": "3"}`,
+		"3": `{"hits": [{"id": "e"}], "next_cursor": "4"}`,
+		"4": `{"hits": [], "next_cursor": "4"}`,
 	}
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var query api.QueryRequest
@@ -44,17 +46,27 @@ func TestScrollPagesFollowsCursorsPastAShortDegradedPage(t *testing.T) {
 			respondWith(http.StatusOK, answers[*query.Cursor]).ServeHTTP(writer, request)
 		}
 	})
-	ids := ""
-	for page, err := range newTestClient(t, Options{}, handler).ScrollPages(t.Context(), api.QueryRequest{Limit: 2, DeadlineMS: 10_000}) {
-		if page == nil {
-			t.Fatal(err)
+	for _, testCase := range []struct {
+		query       api.QueryRequest
+		expectedIDs string
+	}{
+		{api.QueryRequest{}, "abcd"},
+		{api.QueryRequest{Diversity: &api.Diversity{}}, "abcde"},
+		{api.QueryRequest{Sources: []api.Source{{MaxHits: new(1)}}}, "abcde"},
+	} {
+		ids := ""
+		testCase.query.Limit, testCase.query.DeadlineMS = 2, 10_000
+		for page, err := range newTestClient(t, Options{}, handler).ScrollPages(t.Context(), testCase.query) {
+			if page == nil {
+				t.Fatal(err)
+			}
+			for _, hit := range page.Hits {
+				ids += hit.ID
+			}
 		}
-		for _, hit := range page.Hits {
-			ids += hit.ID
+		if ids != testCase.expectedIDs {
+			t.Errorf("ids = %q, expected %s", ids, testCase.expectedIDs)
 		}
-	}
-	if ids != "abcd" {
-		t.Errorf("ids = %q, expected abcd", ids)
 	}
 }
 

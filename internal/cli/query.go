@@ -21,10 +21,10 @@ func init() { register(newQueryCommand) }
 
 // queryFlags override and extend the query in file.
 type queryFlags struct {
-	file, viewer, cursor           string
-	overrides                      api.QueryRequest
-	deadline                       time.Duration
-	sources, filters, excludedSets []string
+	file, viewer, cursor, diversity string
+	overrides                       api.QueryRequest
+	deadline                        time.Duration
+	sources, filters, excludedSets  []string
 }
 
 func newQueryCommand() *cobra.Command {
@@ -35,6 +35,7 @@ func newQueryCommand() *cobra.Command {
 A degraded answer is printed with its missing and stale shards, and the exit code is 3.`,
 		Example: `  feeddb query videos --text 'cat piano' --filter language=en,de --filter 'views>=1000'
   feeddb query videos --viewer users/u7 --source 'topics=cats^2.5' --source 'creator@follows^4' --source '*^-8' --exclude hidden,seen
+  feeddb query videos --source 'cats:topics=cats^2/14' --source 'explore:*^0/6' --diversity creator=2 --cursor ''
   feeddb query --file feed.json --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -49,7 +50,9 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.DurationVar(&options.deadline, "deadline", 0, "time after which the router answers with what it has (default 50ms)")
 	flags.StringVar(&options.cursor, "cursor", "", "scroll: '' for the first page, then the `cursor` that the previous page printed")
 	flags.StringVar(&options.viewer, "viewer", "", "`COLLECTION/ID` of the viewer")
-	flags.StringArrayVar(&options.sources, "source", nil, "`source` of candidates: FIELD=A,B or FIELD@VIEWER_SET or *, then optionally ^BOOST")
+	flags.StringArrayVar(&options.sources, "source", nil, "`source` of candidates: "+sourceSyntax)
+	flags.StringVar(&options.overrides.BoostMode, "boost-mode", "", "max or sum of the boosts of the matching sources (default max)")
+	flags.StringVar(&options.diversity, "diversity", "", "`FIELD=MAX_HITS`: the most hits that share a value of a keyword field")
 	flags.StringArrayVar(&options.filters, "filter", nil, "`condition`: FIELD=A,B, FIELD!=A,B, FIELD!@VIEWER_SET, or FIELD with >, >=, < or <= and a value")
 	flags.StringSliceVar(&options.excludedSets, "exclude", nil, "the viewer's `sets` of ids to leave out")
 	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
@@ -92,6 +95,7 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 	query.RankProfile = cmp.Or(f.overrides.RankProfile, query.RankProfile)
 	query.Limit = cmp.Or(f.overrides.Limit, query.Limit)
 	query.Stale = cmp.Or(f.overrides.Stale, query.Stale)
+	query.BoostMode = cmp.Or(f.overrides.BoostMode, query.BoostMode)
 	query.Explain = f.overrides.Explain || query.Explain
 	query.DeadlineMS = cmp.Or(int((f.deadline + time.Millisecond - 1).Milliseconds()), query.DeadlineMS)
 	if f.overrides.Fields != nil {
@@ -107,6 +111,14 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 		}
 		query.Viewer = cmp.Or(query.Viewer, &api.Viewer{})
 		query.Viewer.Collection, query.Viewer.ID = collection, id
+	}
+	if f.diversity != "" {
+		field, count, _ := strings.Cut(f.diversity, "=")
+		maxHits, err := strconv.Atoi(strings.TrimSpace(count))
+		if err != nil {
+			return query, fmt.Errorf("--diversity is %q; expected FIELD=MAX_HITS, such as creator=2", f.diversity)
+		}
+		query.Diversity = &api.Diversity{Field: strings.TrimSpace(field), MaxHits: maxHits}
 	}
 	if f.excludedSets != nil {
 		query.Exclude = cmp.Or(query.Exclude, &api.Exclude{})
@@ -135,26 +147,34 @@ func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGett
 	return nil
 }
 
+const sourceSyntax = "optionally NAME:, then FIELD=A,B or FIELD@VIEWER_SET or FIELD~WORDS or *, then optionally ^BOOST or ^BOOST/MAX_HITS"
+
 var (
-	sourcePattern = regexp.MustCompile(`^(?:\*|([^=@]+?)\s*(==?|@)\s*(.+?))(?:\^([+-]?\d+(?:\.\d+)?))?$`)
+	sourcePattern = regexp.MustCompile(`^(?:([^=@~:]+):\s*)?(?:\*|([^=@~:]+?)\s*(==?|@|~)\s*(.+?))(?:\^([+-]?\d+(?:\.\d+)?)(?:/(\d+))?)?$`)
 	filterPattern = regexp.MustCompile(`^([^=!<>]+?)\s*(==?|!=|!@|>=|<=|>|<)\s*(.+)$`)
 )
 
 func parseSource(text string, getSchema schemaGetter) (source api.Source, err error) {
 	match := sourcePattern.FindStringSubmatch(text)
 	if match == nil {
-		return source, errors.New("expected FIELD=A,B or FIELD@VIEWER_SET or *, then optionally ^BOOST")
+		return source, errors.New("expected " + sourceSyntax)
 	}
-	source.Field = match[1]
-	source.Boost, err = strconv.ParseFloat(cmp.Or(match[4], "0"), 64)
+	source.Name, source.Field = match[1], match[2]
+	source.Boost, err = strconv.ParseFloat(cmp.Or(match[5], "0"), 64)
+	if err == nil && match[6] != "" {
+		source.MaxHits = new(int)
+		*source.MaxHits, err = strconv.Atoi(match[6])
+	}
 	if err != nil {
 		return source, err
 	}
-	switch match[2] {
+	switch operator, operand := match[3], match[4]; operator {
 	case "@":
-		source.InViewer = match[3]
+		source.InViewer = operand
+	case "~":
+		source.Text = operand
 	case "=", "==":
-		source.In, err = parseOperands(source.Field, splitList(match[3]), getSchema)
+		source.In, err = parseOperands(source.Field, splitList(operand), getSchema)
 	}
 	return source, err
 }

@@ -26,6 +26,12 @@ func (p *Printer) PrintAnswer(answer *api.QueryResponse, fieldNames []string) {
 		}
 		rows = append(rows, row)
 	}
+	if slices.ContainsFunc(answer.Hits, func(hit api.Hit) bool { return hit.Source != "" }) {
+		rows[0] = slices.Insert(rows[0], 2, "source")
+		for index, hit := range answer.Hits {
+			rows[index+1] = slices.Insert(rows[index+1], 2, truncateCell(hit.Source))
+		}
+	}
 	if len(answer.Hits) > 0 {
 		p.PrintTable(rows)
 	}

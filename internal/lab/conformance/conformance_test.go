@@ -45,6 +45,7 @@ func TestConformance(t *testing.T) {
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"future timestamps", checkFutureTimestamps},
 		{"text", checkText}, {"invalid queries", checkInvalidQueries},
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
+		{"composed pages", checkComposedPages},
 		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
 		{"split", checkSplit}, {"missing shards", checkMissingShards},
 	} {

@@ -6,6 +6,7 @@ from ._errors import ApiError, DegradedError, FeedDBError, TransportError, Write
 from ._op_id import derive_op_id, generate_op_id
 from ._requests import (
     DecayedValue,
+    Diversity,
     Divisor,
     Exclude,
     Field,
@@ -26,6 +27,7 @@ __all__ = [
     "Coverage",
     "DecayedValue",
     "DegradedError",
+    "Diversity",
     "Divisor",
     "Entity",
     "Exclude",

@@ -80,7 +80,19 @@ class Viewer(TypedDict, total=False):
 
 
 # "in" is a Python keyword, so these two need the functional syntax.
-Source = TypedDict("Source", {"field": str, "in": Sequence[Operand], "in_viewer": str, "boost": float}, total=False)
+Source = TypedDict(
+    "Source",
+    {
+        "field": str,
+        "in": Sequence[Operand],
+        "in_viewer": str,
+        "text": str,
+        "boost": float,
+        "name": str,
+        "max_hits": int,
+    },
+    total=False,
+)
 Filter = TypedDict(
     "Filter",
     {
@@ -96,6 +108,13 @@ Filter = TypedDict(
     },
     total=False,
 )
+
+
+class Diversity(TypedDict):
+    """At most max_hits hits of a page share a value of the keyword field."""
+
+    field: str
+    max_hits: int
 
 
 class Exclude(TypedDict, total=False):
@@ -120,6 +139,8 @@ class Query(TypedDict, total=False):
     deadline_ms: int
     viewer: Viewer
     sources: list[Source]
+    boost_mode: Literal["max", "sum"]
+    diversity: Diversity
     filters: list[Filter]
     text: str
     ids: list[str]
