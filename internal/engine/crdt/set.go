@@ -25,7 +25,7 @@ func NewElement(value []byte, stamp Stamp, removed bool) Element {
 
 // IsSetChange reports whether change adds or removes an element.
 func IsSetChange(change *operation.Change) bool {
-	return change.Kind == operation.KindAdd || change.Kind == operation.KindRemove
+	return change.Kind.IsSetChange()
 }
 
 // ElementOf returns the element that a set change writes.

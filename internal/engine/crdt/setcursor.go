@@ -47,6 +47,9 @@ func canFollow(value, previous []byte) bool {
 	return order > 0 || order == 0 && isHidden(value)
 }
 
+// CountUnreadBytes returns the size of the part of the Set that follows Value.
+func (c *SetCursor) CountUnreadBytes() int { return len(c.unread) }
+
 // Err returns the decoding error that ended the iteration, if any.
 func (c *SetCursor) Err() error { return c.err }
 

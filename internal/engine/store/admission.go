@@ -88,7 +88,7 @@ func (s *Store) AssessOps(assessment *Assessment, payloads [][]byte, isExhaustiv
 
 // decodeOp sets op, and returns a nil shard for an invalid one.
 func (a *Assessment) decodeOp(s *Store, payload []byte) (*shardState, entityReference) {
-	if a.op.Decode(payload) != nil {
+	if a.op.DecodeAbridged(payload) != nil {
 		return nil, entityReference{}
 	}
 	state, target, err := s.resolveEntity(a.op.Collection, a.op.ID)
@@ -152,7 +152,7 @@ func measureValue(value schema.Value) int32 {
 
 // measureRegisters stores the measureValue of each register in sizes. It leaves out those of a small hidden entity.
 func (s *shardState) measureRegisters(target *entityReference, sizes *[schema.MaxFields]int32) (isVisible, exists, isPurged bool) {
-	s.mutex.Lock()
+	s.mutex.lockToRead(target.key)
 	defer s.mutex.Unlock()
 	if current, entity := s.findOutline(target.key), &s.scratch.outlined; current != nil && entity.Decode(current.encoded) == nil {
 		for _, field := range entity.Fields {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
@@ -15,6 +16,9 @@ import (
 // windowSize is the number of entries that are decoded and prefetched together.
 // It also bounds how many are applied in one hold of a shard's mutex.
 const windowSize = 64
+
+// maxWindowBytes ends a window of large entries early.
+const maxWindowBytes = 64 << 10
 
 type decodedEntry struct {
 	op     operation.Op
@@ -52,10 +56,18 @@ func (s *Store) Apply(entries []stream.Entry) error {
 	}
 	window := applyWindowPool.Get().(*applyWindow)
 	defer applyWindowPool.Put(window)
-	for chunk := range slices.Chunk(entries, windowSize) {
-		if err := window.applyEntries(s, chunk); err != nil {
+	for len(entries) > 0 {
+		count, sizeBytes := 0, 0
+		for ; count < min(len(entries), windowSize) && sizeBytes < maxWindowBytes; count++ {
+			sizeBytes += len(entries[count].Payload)
+		}
+		if err := window.applyEntries(s, entries[:count]); err != nil {
 			return err
 		}
+		if sizeBytes >= maxWindowBytes {
+			concurrency.Yield()
+		}
+		entries = entries[count:]
 	}
 	return nil
 }
@@ -95,7 +107,7 @@ func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
 	if d.key == nil || cap(d.op.Changes) > max(len(payload), windowSize) { // That releases the memory of a much larger op.
 		d.op.Changes, d.key = d.changeMemory[:], d.keyMemory[:]
 	}
-	d.err = d.op.Decode(payload)
+	d.err = d.op.DecodeAbridged(payload)
 	if d.err == nil {
 		d.resolveTarget(s)
 	}

@@ -133,6 +133,19 @@ func (s *shardState) bufferIncrement(target *entityReference, delta index.Delta)
 }
 
 func (s *shardState) applySetChanges(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
+	if op.EncodedSets == nil && len(op.Changes) <= maxDecodedElements {
+		s.applyElements(op, target, stamp)
+		return
+	}
+	s.store.lists.Remove(crdt.ComputeSeededHash(target.key)) // The cache would show a part of the op.
+	part := *op
+	for part.Changes = range op.ChunkSetChanges() {
+		s.applyElements(&part, target, stamp)
+		s.yieldToReaders(target)
+	}
+}
+
+func (s *shardState) applyElements(op *operation.Op, target *entityReference, stamp crdt.Stamp) {
 	s.writeElements(op.Changes, target, stamp.ForWrites(op))
 	if op.IsDuplicate {
 		crdt.AddDuplicateElements(op, stamp, s.openHistory(target))
@@ -187,7 +200,7 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 	s.bufferState(target, record, entity)
 
 	if isLargeEntity(entity) {
-		s.addOutline(target.key, s.scratch.indexer.newOutline(target, entity))
+		s.createOutline(target, entity)
 	} else if entity.IsVisible() && (changesIndex(op, digestChange) || op.IsDuplicate) { // A duplicate may have ended an outline.
 		s.scratch.indexer.putEntity(target.collection, target.id, entity)
 	}
@@ -207,8 +220,12 @@ func (s *shardState) recordVisibility(target *entityReference, entity *crdt.Enti
 }
 
 func (s *shardState) bufferState(target *entityReference, record writebuffer.Record, state *crdt.Entity) {
-	s.scratch.encoded = state.AppendTo(s.scratch.encoded[:0])
-	s.active.addState(record, s.scratch.encoded)
+	if measureValues(state) < minUnlockedBytes {
+		s.scratch.encoded = state.AppendTo(s.scratch.encoded[:0])
+		s.active.addState(record, s.scratch.encoded)
+	} else {
+		s.bufferLargeState(target, record, state)
+	}
 	latestWrite := state.FindLatestWrite()
 	s.active.latestWrite = max(s.active.latestWrite, latestWrite)
 	s.store.writeTimes.recordWrite(target.hash, latestWrite)

@@ -112,14 +112,6 @@ func (c *changes) applyToEntity(record writebuffer.Record, entity *crdt.Entity) 
 	return nil
 }
 
-// appendElements appends the writes to a set that are newer than end. Their values are immutable.
-func (c *changes) appendElements(elements []crdt.Element, record writebuffer.Record, end writebuffer.Operand) []crdt.Element {
-	for operand := range c.sets.Operands(record, end) {
-		elements = appendOperandElements(elements, operand)
-	}
-	return elements
-}
-
 func appendOperandElements(elements []crdt.Element, operand []byte) []crdt.Element {
 	stamp := crdt.Stamp{
 		Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(operand)),

@@ -151,7 +151,7 @@ func (s *shardState) freezeChanges(snapshot *pebble.Snapshot) bool {
 		s.frozen.identities, s.identityEnd = s.identities.Freeze()
 		s.frozen.metadata, s.latestFrozenWrite = s.metadata, max(s.latestFrozenWrite, s.active.latestWrite)
 		s.active, s.applied, s.isDirty = &changes{}, slices.Clone(s.applied), false
-		s.scratch = applyScratch{} // Releases the memory that an unusually large op has needed.
+		*s.scratch = applyScratch{} // Releases the memory that an unusually large op has needed.
 	}
 	s.stored = snapshot
 	return true

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -69,22 +71,31 @@ func (o *jsonObject) appendName(name string) {
 // appendScalarFields appends the registers and counters, and opens a scan of setFields, if there
 // are any, as of the same instant.
 func (s *shardState) appendScalarFields(object *jsonObject, target *entityReference, setFields []schema.FieldID) (scan *setScan, found bool, err error) {
-	s.mutex.Lock()
+	s.mutex.lockToRead(target.key)
 	defer s.mutex.Unlock()
-	if !target.index.ReadValues(target.id, &s.scratch.values) {
-		return nil, false, nil
+	if s.findOutline(target.key) == nil {
+		found = s.appendIndexedValues(object, target, &s.scratch.values)
+	} else {
+		s.runUnlocked(target, func() { found = s.appendIndexedValues(object, target, new(index.Values)) })
 	}
-	now := s.store.options.Now().UnixMilli()
-	for field, value := range s.scratch.values.ByField[:len(target.Fields)] { // The index may have a newer schema.
-		if !value.IsAbsent() {
-			object.appendName(target.Fields[field].Name)
-			object.text = target.Fields[field].AppendValueJSON(object.text, value, now)
-		}
-	}
-	if len(setFields) > 0 {
+	if found && len(setFields) > 0 {
 		scan, err = s.openEntitySetScan(target.key, setFields)
 	}
-	return scan, true, err
+	return scan, found, err
+}
+
+func (s *shardState) appendIndexedValues(object *jsonObject, target *entityReference, values *index.Values) (found bool) {
+	if !target.index.ReadValues(target.id, values) {
+		return false
+	}
+	now := s.store.options.Now().UnixMilli()
+	for field, value := range values.ByField[:len(target.Fields)] { // The index may have a newer schema.
+		if !value.IsAbsent() {
+			object.appendName(target.Fields[field].Name)
+			object.text = target.Fields[field].AppendValueJSON(codec.Grow(object.text, len(value)+len(`"",`)), value, now)
+		}
+	}
+	return true
 }
 
 func appendSetFields(object *jsonObject, target *entityReference, scan *setScan, now int64) error {
@@ -111,24 +122,27 @@ func (o *jsonObject) appendSet(set crdt.Set, ttl time.Duration, now int64) error
 	for cursor := set.NewCursor(); cursor.Next() && o.advanceStep(); {
 		count, sizeBytes = count+1, sizeBytes+len(cursor.Value)+len(`"",`)
 	}
-	values, cursor := make([][]byte, 0, count), set.NewCursor()
+	// A garbage collection would have to scan a list of slices.
+	type span struct{ start, length uint32 }
+	getValue := func(value span) []byte { return set[value.start:][:value.length] }
+	values, cursor := make([]span, 0, count), set.NewCursor()
 	for cursor.Next() && o.advanceStep() {
 		if cursor.IsPresent(ttl, now, &validity) {
-			values = append(values, cursor.Value)
+			values = append(values, span{uint32(len(set) - cursor.CountUnreadBytes() - len(cursor.Value)), uint32(len(cursor.Value))})
 		}
 	}
-	slices.SortFunc(values, func(a, b []byte) int {
+	slices.SortFunc(values, func(a, b span) int {
 		if !o.advanceStep() {
 			return 0 // That ends the sort in linear time.
 		}
-		return bytes.Compare(a, b)
+		return bytes.Compare(getValue(a), getValue(b))
 	})
-	o.text = append(slices.Grow(o.text, sizeBytes+len("[]}")), '[')
+	o.text = append(codec.Grow(o.text, sizeBytes+len("[]}")), '[')
 	for position := 0; position < len(values) && o.advanceStep(); position++ {
 		if position > 0 {
 			o.text = append(o.text, ',')
 		}
-		o.text = schema.AppendJSONString(o.text, values[position])
+		o.text = schema.AppendJSONString(o.text, getValue(values[position]))
 	}
 	o.text = append(o.text, ']')
 	return cursor.Err()

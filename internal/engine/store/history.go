@@ -23,6 +23,9 @@ func (s *shardState) openHistory(target *entityReference) crdt.History {
 
 func (h *entityHistory) AddVersion(field schema.FieldID, element crdt.Element) {
 	h.shard.writeElements([]operation.Change{{Kind: operation.KindRemove, Field: field, Bytes: element.Value}}, &h.target, element.Stamp)
+	if len(element.Value) >= minUnlockedBytes/4 {
+		h.shard.yieldToReaders(&h.target)
+	}
 }
 
 func (h *entityHistory) ExpandValue(value schema.Value) schema.Value {

@@ -55,7 +55,7 @@ func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline ti
 	}
 	defer s.endCall()
 	var op operation.Op
-	if op.Decode(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge || s.lateOps.findOp(op.Identity.Low).wasRefused {
+	if op.DecodeAbridged(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge || s.lateOps.findOp(op.Identity.Low).wasRefused {
 		return false
 	}
 	state, target, err := s.resolveEntity(op.Collection, op.ID)
@@ -112,7 +112,7 @@ func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
 	for _, field := range entity.Fields {
 		position, _ := w.findChange(field.ID, nil)
 		for _, change := range w.op.Changes[position:min(position+2, len(w.op.Changes))] { // A counter may also be incremented.
-			if change.Field == field.ID && change.Kind != operation.KindIncrement {
+			if change.Field == field.ID && !change.Kind.IsIncrement() {
 				w.checkStamp(field.Stamp)
 			}
 		}
@@ -138,6 +138,9 @@ func (w *newerWriteSearch) findChange(field schema.FieldID, element []byte) (pos
 }
 
 func (w *newerWriteSearch) searchSet(suffix []byte, set crdt.Set) error {
+	if w.op.EncodedSets != nil {
+		w.isFound = true // Comparing so many elements costs more than a resend.
+	}
 	cursor := set.NewCursor()
 	for !w.isFound && cursor.Next() {
 		position, isChanged := w.findChange(schema.FieldID(suffix[len(suffix)-1]), cursor.Value)

@@ -24,7 +24,7 @@ func (s *Store) GetLifecycle(id shard.ID, key []byte) operation.Lifecycle {
 		return operation.LifecycleNone
 	}
 	state := s.shards[id]
-	state.mutex.Lock()
+	state.mutex.lockToRead(key)
 	defer state.mutex.Unlock()
 	return state.unindexed[hash]
 }

@@ -36,7 +36,7 @@ func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []
 	if err != nil {
 		return lists, err
 	}
-	state.mutex.Lock()
+	state.mutex.lockToRead(target.key)
 	isFound := state.hasViewer(&target)
 	state.mutex.Unlock()
 	if !isFound {
@@ -154,7 +154,7 @@ func (l *listLoad) recordSummary(memory *[]byte, field schema.FieldID, summary c
 // openScan returns nil if the entity is no longer a viewer.
 func (l *listLoad) openScan() (*setScan, error) {
 	l.summaries = make([]crdt.Summary, len(l.fields))
-	l.shard.mutex.Lock()
+	l.shard.mutex.lockToRead(l.target.key)
 	defer l.shard.mutex.Unlock()
 	if !l.shard.hasViewer(&l.target) {
 		return nil, l.shard.store.Err()
@@ -170,7 +170,7 @@ func (l *listLoad) openScan() (*setScan, error) {
 }
 
 func (l *listLoad) fillCache() {
-	l.shard.mutex.Lock()
+	l.shard.mutex.lockToRead(l.target.key)
 	defer l.shard.mutex.Unlock()
 	if l.shard.active != l.active || !l.shard.hasViewer(&l.target) {
 		return // A checkpoint, a snapshot or a purge has intervened.
@@ -178,13 +178,20 @@ func (l *listLoad) fillCache() {
 	l.shard.drainQueue()
 	sets := make([]listcache.Set, 0, 4)
 	var missedWrites []listcache.Write
+	missedBytes := 0
 	for position, field := range l.fields {
 		if slices.Contains(l.fields[:position], field) {
 			continue
 		}
 		sets = append(sets, listcache.Set{Field: field, Summary: l.summaries[position]})
-		for _, element := range l.active.appendElements(nil, l.active.findSet(l.target.key, field), l.newest[position]) {
-			missedWrites = append(missedWrites, listcache.NewWrite(l.target.index.Hasher(), field, l.target.Fields[field].TTL, &element))
+		for operand := range l.active.sets.Operands(l.active.findSet(l.target.key, field), l.newest[position]) {
+			missedBytes += len(operand)
+			if missedBytes >= minUnlockedBytes {
+				return
+			}
+			for _, element := range appendOperandElements(nil, operand) {
+				missedWrites = append(missedWrites, listcache.NewWrite(l.target.index.Hasher(), field, l.target.Fields[field].TTL, &element))
+			}
 		}
 	}
 	l.shard.store.lists.Insert(l.shard.id, crdt.ComputeSeededHash(l.target.key), sets, missedWrites)

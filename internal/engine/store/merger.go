@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 )
 
@@ -26,7 +27,7 @@ var valueMergerPool = sync.Pool{New: func() any { return &valueMerger{} }}
 
 func newValueMerger(key, value []byte) (pebble.ValueMerger, error) {
 	merger := valueMergerPool.Get().(*valueMerger)
-	merger.keyspace, merger.merged = keyspace(key[0]), append(merger.merged[:0], value...)
+	merger.keyspace, merger.merged = keyspace(key[0]), codec.AppendRaw(merger.merged[:0], value)
 	merger.elementMemory = merger.elementMemory[:0]
 	return merger, nil
 }
@@ -71,10 +72,10 @@ func (m *valueMerger) addSet(value []byte) error {
 	}
 	start := len(m.elementMemory)
 	if len(value) > len(m.merged) {
-		m.elementMemory = append(m.elementMemory, m.merged...)
-		m.merged = append(m.merged[:0], value...)
+		m.elementMemory = codec.AppendRaw(m.elementMemory, m.merged)
+		m.merged = codec.AppendRaw(m.merged[:0], value)
 	} else {
-		m.elementMemory = append(m.elementMemory, value...)
+		m.elementMemory = codec.AppendRaw(m.elementMemory, value)
 	}
 	m.builder.addSet(m.elementMemory[start:])
 	return m.builder.err

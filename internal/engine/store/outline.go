@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -37,21 +39,41 @@ func (s stub) getBlob() index.Blob    { return index.Blob(binary.LittleEndian.Ui
 func (s stub) getValueSize() int      { return int(binary.LittleEndian.Uint32(s[9:])) }
 func (s stub) getDigest() crdt.Int128 { return crdt.DecodeInt128(s[13:]) }
 
-func isLargeEntity(entity *crdt.Entity) bool {
-	sizeBytes := 0
+func isLargeEntity(entity *crdt.Entity) bool { return measureValues(entity) > maxSmallEntityBytes }
+
+func measureValues(entity *crdt.Entity) (sizeBytes int) {
 	for position := range entity.Fields {
 		sizeBytes += len(entity.Fields[position].Value)
 	}
-	return sizeBytes > maxSmallEntityBytes
+	return sizeBytes
+}
+
+func (s *shardState) bufferLargeState(target *entityReference, record writebuffer.Record, state *crdt.Entity) {
+	const maxFieldOverheadBytes = 128
+	var memory []byte
+	s.runUnlocked(target, func() {
+		memory = make([]byte, writebuffer.OperandHeaderSize, measureValues(state)+maxFieldOverheadBytes*(1+len(state.Fields)))
+		memory = state.AppendTo(append(memory, operandState))
+	})
+	s.active.entities.AdoptOperand(record, memory)
+}
+
+func (s *shardState) createOutline(target *entityReference, entity *crdt.Entity) {
+	var created *outline
+	indexer := &s.scratch.indexer
+	s.runUnlockedIfLarge(target, measureValues(entity), func() { created = indexer.newOutline(target, entity) })
+	s.addOutline(target.key, created)
 }
 
 // replaceLongValues moves the long values of entity to blobs, and leaves stubs.
 func replaceLongValues(target *entityReference, entity *crdt.Entity) {
+	var yielder concurrency.Yielder
 	for position := range entity.Fields {
 		field := &entity.Fields[position]
 		if len(field.Value) < stubSize {
 			continue
 		}
+		yielder.Advance(len(field.Value))
 		created := make([]byte, stubSize)
 		created[0] = field.Value[0]
 		binary.LittleEndian.PutUint64(created[1:], uint64(target.index.StoreBlob(target.id, field.Value)))
@@ -149,7 +171,7 @@ func (s *shardState) applyToOutline(op *operation.Op, target *entityReference, s
 	}
 	s.bufferState(target, record, edit)
 
-	replaceLongValues(target, edit)
+	s.runUnlockedIfLarge(target, measureValues(edit), func() { replaceLongValues(target, edit) })
 	blobs := appendBlobs(appendBlobs(make([]index.Blob, 0, 8), entity), edit)
 	wasVisible, previousDigest := entity.IsVisible(), digestOutline(target.hash, entity)
 	entity.Merge(edit)

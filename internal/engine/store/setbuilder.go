@@ -37,6 +37,7 @@ func (b *setBuilder) encodeExcessElements() {
 	if len(b.elements) >= maxDecodedElements {
 		b.runs = append(b.runs, crdt.BuildSet(nil, b.elements))
 		b.elements = b.elements[:0]
+		concurrency.Yield()
 	}
 }
 

@@ -21,7 +21,7 @@ type shardState struct {
 	id    shard.ID
 	store *Store
 
-	mutex      sync.Mutex // Guards the fields from here to scratch.
+	mutex      shardMutex // Guards the fields from here to scratch.
 	identities *identity.Table
 	active     *changes
 	outlines   map[crdt.SeededHash]*outline // Nil until the shard has a large entity.
@@ -42,7 +42,7 @@ type shardState struct {
 	// latestFrozenWrite bounds the timestamps of the entities in stored and frozen. latestLoadedWrite is its value at the load.
 	latestFrozenWrite, latestLoadedWrite hlc.Timestamp
 	setDigest                            setDigest
-	scratch                              applyScratch
+	scratch                              *applyScratch
 	cursor                               *recordCursor // Set while a slice of a pack holds the mutex.
 
 	packMutex sync.Mutex // Held while a pack is applied.
@@ -66,6 +66,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.applied = slices.Clone(saved.applied)
 	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
 	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[crdt.SeededHash]operation.Lifecycle{}, 0, 0
+	s.scratch = new(applyScratch)
 	s.setVersion++
 	s.generation++
 }
@@ -160,7 +161,7 @@ func (s *Store) findIdentity(lookup *identity.Lookup) (err error) {
 		return err
 	}
 	state := s.shards[lookup.Shard]
-	state.mutex.Lock()
+	state.mutex.lockToRead(nil)
 	defer state.mutex.Unlock()
 	if state.mayBeInPartialPack(lookup.Identity) {
 		state.waitForPacks() // Their identities are inserted by time, so those of earlier entries may be absent until then.

@@ -74,7 +74,8 @@ type Options struct {
 	// BlockCacheBytes is the size of Pebble's block cache. Default 64 MiB.
 	BlockCacheBytes int64
 
-	minArchivedBytes int // Replaces defaultMinArchivedBytes.
+	minArchivedBytes int    // Replaces defaultMinArchivedBytes.
+	whileUnlocked    func() // If set, runs in each call of runUnlocked.
 }
 
 func (o *Options) applyDefaults() {

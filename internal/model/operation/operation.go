@@ -68,6 +68,8 @@ type Op struct {
 	Identity       Identity // Zero if the client sent no op_id.
 	Lifecycle      Lifecycle
 	Changes        []Change // In the order that Canonicalize gives.
+	// EncodedSets, if not nil, holds the encoded changes of each set. The op is then abridged: Changes has only their first add and remove.
+	EncodedSets map[schema.FieldID][]byte
 	// WindowMillis, if not 0, makes the stamp of this copy provisional: an earlier copy can lower it by up to that much.
 	// The router sets it to any positive value, and the origin replaces that with SetWindow. It requires an Identity.
 	WindowMillis uint32
@@ -124,9 +126,17 @@ func (o *Op) AppendTo(buffer []byte) []byte {
 }
 
 func (o *Op) appendContent(buffer []byte) []byte {
-	buffer = codec.AppendBytes(codec.AppendUvarint(buffer, o.Collection), o.ID)
+	return o.AppendChanges(codec.AppendBytes(codec.AppendUvarint(buffer, o.Collection), o.ID))
+}
+
+// AppendChanges encodes the op's changes.
+func (o *Op) AppendChanges(buffer []byte) []byte {
 	for index := range o.Changes {
 		change := &o.Changes[index]
+		if o.EncodedSets != nil && change.Kind.IsSetChange() {
+			buffer = codec.AppendRaw(buffer, o.expandChange(index))
+			continue
+		}
 		buffer = append(buffer, byte(change.Kind), byte(change.Field))
 		if change.Kind.hasInteger() {
 			buffer = codec.AppendVarint(buffer, change.Integer)
@@ -146,18 +156,21 @@ func (o *Op) Decode(payload []byte) error {
 	}
 	for reader.Len() > 0 {
 		o.Changes = append(o.Changes, Change{})
-		change := &o.Changes[len(o.Changes)-1]
-		change.Kind, change.Field = Kind(reader.Bounded(int(maxKind))), schema.FieldID(reader.Byte())
-		if change.Kind.hasInteger() {
-			change.Integer = reader.Varint()
-		} else {
-			change.Bytes = reader.Bytes()
-		}
-		if change.Kind == KindSet && !schema.Value(change.Bytes).IsWellFormed() {
-			reader.Failf("invalid value for field %d", change.Field)
-		}
+		o.Changes[len(o.Changes)-1].readFrom(reader)
 	}
 	return reader.Err()
+}
+
+func (c *Change) readFrom(reader *codec.Reader) {
+	c.Kind, c.Field = Kind(reader.Bounded(int(maxKind))), schema.FieldID(reader.Byte())
+	if c.Kind.hasInteger() {
+		c.Integer = reader.Varint()
+	} else {
+		c.Bytes = reader.Bytes()
+	}
+	if c.Kind == KindSet && !schema.Value(c.Bytes).IsWellFormed() {
+		reader.Failf("invalid value for field %d", c.Field)
+	}
 }
 
 // maxUncountedBytes is the size up to which Decode grows Changes by appending, which allocates five times their size.
@@ -193,7 +206,7 @@ func (o *Op) readHeader(reader *codec.Reader) {
 	}
 	o.Collection = schema.CollectionID(reader.Bounded(schema.MaxCollections - 1))
 	o.ID = reader.Bytes()
-	o.Changes = o.Changes[:0]
+	o.Changes, o.EncodedSets = o.Changes[:0], nil
 }
 
 // CatalogVersion returns the CatalogVersion of an encoded op, or 0 for an empty payload.

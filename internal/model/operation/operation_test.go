@@ -1,6 +1,7 @@
 package operation
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 	"testing"
@@ -54,8 +55,12 @@ func FuzzDecode(f *testing.F) {
 	checkRoundTrip(f, seed)
 	f.Add(seed.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		var op Op
-		if op.Decode(payload) == nil {
+		var op, abridged Op
+		isValid := op.Decode(payload) == nil
+		if err := abridged.abridgePayload(payload); isValid != (err == nil) || isValid && !bytes.Equal(abridged.AppendTo(nil), op.AppendTo(nil)) {
+			t.Fatalf("the abridged op is %+v with error %v, expected the encoding of %+v", abridged, err, op)
+		}
+		if isValid {
 			checkRoundTrip(t, op)
 		}
 	})

@@ -66,11 +66,14 @@ func checkKind(kind operation.Kind, fieldType schema.Type) (isAllowed bool, allo
 }
 
 func (p *WriteParser) readSetElements(kind operation.Kind, field schema.FieldID, list jsontree.Value) {
-	if p.expectKind(list, jsontext.KindBeginArray, "an array of strings") && p.hasElements(list, api.MaxSetElements) {
-		for _, element := range list.Elements {
-			p.op.Changes = append(p.op.Changes, operation.Change{Kind: kind, Field: field, Bytes: p.readKeyword(element)})
-		}
+	if !p.expectKind(list, jsontext.KindBeginArray, "an array of strings") || !p.hasElements(list, api.MaxSetElements) {
+		return
 	}
+	elements, maxCount := elementList{kind, field, list}, api.MaxSetElements
+	if len(p.root.Raw()) >= operation.MinAbridgedBytes {
+		p.abridgedLists, maxCount = append(p.abridgedLists, elements), 1
+	}
+	p.readElements(elements, maxCount)
 }
 
 // appendRegister appends value as a schema.Value, which is empty for null.

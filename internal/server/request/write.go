@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
@@ -55,10 +56,12 @@ type WriteParser struct {
 	reader
 	rules    WriteRules
 	batch    Batch
-	op       operation.Op     // The op that is being read.
-	values   []byte           // Backs the register values of op.
-	payloads []byte           // Backs every Op.Payload of batch.
-	unscaled []unscaledChange // Of op.
+	op       operation.Op // The op that is being read.
+	values   []byte       // Backs the register values of op.
+	payloads []byte       // Backs every Op.Payload of batch.
+
+	abridgedLists []elementList    // Those of op, if it is large.
+	unscaled      []unscaledChange // Of op.
 }
 
 // Parse validates body. The batch is valid until the next call.
@@ -68,7 +71,7 @@ func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp,
 	if !p.parseBody(body) || !p.bindObject(p.root, required("ops", &ops), optional("after", &after)) {
 		return nil, nil, p.err
 	}
-	p.rules, p.payloads = rules, p.payloads[:0]
+	p.rules, p.payloads = rules, codec.Grow(p.payloads[:0], len(body))
 	p.batch = Batch{After: p.readToken(after), Ops: p.batch.Ops[:0]}
 	if !p.hasElements(ops, api.MaxBatchOps) {
 		return nil, nil, p.err
@@ -142,7 +145,7 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		return
 	}
 	p.op = operation.Op{CatalogVersion: p.rules.Catalog.Version, Collection: collection.ID, ID: p.readID(id), Changes: p.op.Changes[:0]}
-	p.values, p.unscaled = p.values[:0], p.unscaled[:0]
+	p.values, p.abridgedLists, p.unscaled = codec.Grow(p.values[:0], len(value.Raw())), p.abridgedLists[:0], p.unscaled[:0]
 	hasChanges := false
 	for kind, object := range changes {
 		if p.hasMembers(object) {
@@ -157,6 +160,9 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 	p.readLifecycle(flags[:], hasChanges)
 	p.op.Canonicalize()
 	p.checkSetConflicts(collection)
+	if len(p.abridgedLists) > 0 {
+		p.encodeAbridgedLists(collection)
+	}
 	if opID.IsPresent() {
 		p.readOpID(opID)
 	} else if p.op.HasIncrement() {

@@ -60,7 +60,7 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 // decodeOp repeats the router's structural checks, because a logged op that the store
 // cannot apply would stop every replica of its shard.
 func decodeOp(op *operation.Op, payload []byte, catalog *schema.Catalog) error {
-	if err := op.Decode(payload); err != nil {
+	if err := op.DecodeAbridged(payload); err != nil {
 		return err
 	}
 	collection := catalog.Collection(op.Collection)

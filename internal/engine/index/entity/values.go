@@ -27,7 +27,7 @@ func (f *Field) appendValue(buffer []byte, words []uint64, record Record) []byte
 	case f.Type == schema.TypeSet:
 	case !f.IsFixedWidth():
 		if body, isPresent := record.Body(f); isPresent {
-			return append(append(buffer, byte(f.Type)), body...)
+			return codec.AppendRaw(append(codec.Grow(buffer, 1+len(body)), byte(f.Type)), body)
 		}
 	case f.Type == schema.TypeCounter:
 		return codec.AppendUint64(append(buffer, byte(f.Type)), words[f.Position])

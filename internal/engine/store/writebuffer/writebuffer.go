@@ -27,8 +27,8 @@ const (
 	recordHeaderSize = 7
 	replacedFlag     = 1
 	changedFlag      = 2
-	// An operand is: next older operand (4 bytes), data length (4), data.
-	operandHeaderSize = 8
+	// OperandHeaderSize covers what precedes the data of an operand: the next older operand (4 bytes) and the data length (4).
+	OperandHeaderSize = 8
 	slotSize          = 8
 	// typicalRecordSize covers a record and its oldest operand.
 	typicalRecordSize = 48
@@ -60,12 +60,14 @@ func (b *Buffer) resolveAddress(address uint32) []byte {
 	return b.chunks[address>>offsetBits][address&(maximumChunkSize-1):]
 }
 
-func (b *Buffer) addChunk(size int) int {
+func (b *Buffer) addChunk(size int) int { return b.adoptChunk(make([]byte, size)) }
+
+func (b *Buffer) adoptChunk(chunk []byte) int {
 	if len(b.chunks) == maximumChunks {
 		panic(fmt.Sprintf("write buffer of %d bytes has reached %d chunks", b.chunkBytes, maximumChunks))
 	}
-	b.chunks = append(b.chunks, make([]byte, size))
-	b.chunkBytes += size
+	b.chunks = append(b.chunks, chunk)
+	b.chunkBytes += cap(chunk)
 	return len(b.chunks) - 1
 }
 
@@ -191,14 +193,22 @@ func (b *Buffer) TakeChangeMark(record Record) bool {
 
 // AddOperand makes a new operand the newest of record, and returns its size zeroed bytes.
 func (b *Buffer) AddOperand(record Record, size int) []byte {
-	address := b.allocateBytes(operandHeaderSize + size)
+	return b.linkOperand(record, b.allocateBytes(OperandHeaderSize+size), size)
+}
+
+// AdoptOperand is AddOperand for the data that follows the first OperandHeaderSize bytes of memory, which the buffer keeps.
+func (b *Buffer) AdoptOperand(record Record, memory []byte) {
+	b.linkOperand(record, uint32(b.adoptChunk(memory)<<offsetBits), len(memory)-OperandHeaderSize)
+}
+
+func (b *Buffer) linkOperand(record Record, address uint32, size int) []byte {
 	data := b.resolveAddress(address)
 	binary.LittleEndian.PutUint32(data, uint32(b.Newest(record)))
 	binary.LittleEndian.PutUint32(data[4:], uint32(size))
 	header := b.resolveAddress(uint32(record))
 	binary.LittleEndian.PutUint32(header, address)
 	header[4] |= changedFlag
-	return data[operandHeaderSize:][:size:size]
+	return data[OperandHeaderSize:][:size:size]
 }
 
 // Newest returns the newest operand of record, which may be 0.
@@ -215,7 +225,7 @@ func (b *Buffer) Operands(record Record, end Operand) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for operand := b.Newest(record); operand != 0 && operand != end; {
 			data := b.resolveAddress(uint32(operand))
-			if !yield(data[operandHeaderSize:][:binary.LittleEndian.Uint32(data[4:])]) {
+			if !yield(data[OperandHeaderSize:][:binary.LittleEndian.Uint32(data[4:])]) {
 				return
 			}
 			operand = Operand(binary.LittleEndian.Uint32(data))
