@@ -34,7 +34,7 @@ var promiseBugs = []plantedBug{
 var ruleBugs = []plantedBug{
 	expectViolation(mutation.IgnoreRisingLogarithm, lostWrite),
 	expectViolation(mutation.NewBug("leave an oversized entity out of the bounds", "engine/tier/selection.go", "range s.findRules() {", "range s.findRules()[:0] {"), lostWrite),
-	expectViolation(mutation.NewBug("ignore ties that a boost creates", "engine/tier/tier.go", " || math.Nextafter(b.score, math.Inf(-1))+boost == score", ""), lostWrite),
+	expectViolation(mutation.NewBug("ignore ties that a boost creates", "engine/tier/tier.go", " || (b.score > minScore && math.Nextafter(b.score, minScore)+boost == score)", ""), lostWrite),
 	expectViolation(mutation.NewBug("apply the rule of a phrase to its terms", "engine/tier/demand.go", "added.phrases = string(plan.Text)", ""), lostWrite),
 	expectViolation(mutation.NewBug("forget the leases of the previous process", "engine/tier/publisher.go", "startedAt.Add(maxHoldTime + leaseMargin)", "startedAt"), "read-your-writes"),
 	expectViolation(mutation.NewBug("serve with changes pending", "engine/tier/selection.go", " || s.isBehind() || ", " || "), lostWrite),
