@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/membership/planner"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/storagenode"
 	"github.com/feeddb/feeddb/internal/storagenode/backup"
@@ -90,7 +91,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	tiers := readservice.NewTierService(n.storageLoop, len(cache.Current().Map.Shards), processStart)
 	holdReply := func(appliedAt time.Time, send func()) { outbox.HoldReply(func() { tiers.HoldReply(appliedAt, send) }) }
 	storage, err := storagenode.Open(storagenode.Options{
-		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(vfs.Default),
+		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(wal.WithAsyncWrites(vfs.Default)),
 		Transport: n.transport, Loop: n.storageLoop, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply,
 		ReadMemory: n.readMemory, DiskLimitBytes: n.config.DiskLimitMiB << 20,
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,

@@ -25,6 +25,8 @@ const (
 	readBufferSize  = 128 << 10
 )
 
+const segmentCategory vfs.DiskWriteCategory = "log segment"
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // errNoRecord means that the segment ends, or holds an invalid frame, at the reader's location.

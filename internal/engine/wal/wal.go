@@ -130,7 +130,7 @@ func (l *Log) startSegment() error {
 	if err := l.closeFile(); err != nil {
 		return err
 	}
-	file, err := l.options.FS.Create(l.getPath(segment), vfs.WriteCategoryUnspecified)
+	file, err := l.options.FS.Create(l.getPath(segment), segmentCategory)
 	if err != nil {
 		return fmt.Errorf("create log segment %d: %w", segment, err)
 	}

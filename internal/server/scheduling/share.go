@@ -55,6 +55,10 @@ func ConfigureProcess(self shardmap.Node, topology []shardmap.Node) error {
 		return err
 	}
 	policy := ChoosePolicy(self.HasRole(shardmap.RoleRouter), share)
+	if !self.HasRole(shardmap.RoleRouter) {
+		// Processors beyond the cores of the affinity mask only wake each other.
+		policy.ProcessorCount = min(policy.ProcessorCount, runtime.NumCPU())
+	}
 	// Setting an unchanged value would stop the runtime from following changes of the cgroup's limit.
 	if os.Getenv("GOMAXPROCS") == "" && policy.ProcessorCount != runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(policy.ProcessorCount)
