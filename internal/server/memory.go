@@ -27,6 +27,9 @@ const (
 	minHeapSlackBytes           = 16 << 20
 	heapInterval                = time.Second
 	minForcedCollectionInterval = 10 * time.Second
+
+	maxGrowthBytesPerSecond = 2 << 30
+	maxSampleAgeSeconds     = 10
 )
 
 // prepareHeap tunes the Go heap. journal/event-loop.md has the measurements.
@@ -68,6 +71,19 @@ func (n *node) limitHeap(ctx context.Context) {
 
 var getMemoryReader = sync.OnceValue(func() *resourceusage.MemoryReader { return resourceusage.NewMemoryReader(os.DirFS("/")) })
 
+// memorySample is the last measurement of the process's memory. Taking one costs half a millisecond.
+type memorySample struct {
+	resourceusage.Usage
+	expiry time.Time
+}
+
+// readMemory reuses a sample for as long as the process could not have grown to half of its usable memory.
 func (n *node) readMemory() resourceusage.Usage {
-	return getMemoryReader().ReadUsage().Restrict(n.config.MemoryLimitMiB << 20)
+	if sample := n.memorySample.Load(); sample != nil && time.Now().Before(sample.expiry) {
+		return sample.Usage
+	}
+	usage := getMemoryReader().ReadUsage().Restrict(n.config.MemoryLimitMiB << 20)
+	lifetimeSeconds := min((usage.Usable/2-usage.Used)/maxGrowthBytesPerSecond, maxSampleAgeSeconds)
+	n.memorySample.Store(&memorySample{usage, time.Now().Add(time.Duration(lifetimeSeconds) * time.Second)})
+	return usage
 }

@@ -32,9 +32,10 @@ import (
 
 // node holds the parts of a running node.
 type node struct {
-	config   config.Node
-	logger   *slog.Logger
-	registry *prometheus.Registry
+	memorySample atomic.Pointer[memorySample]
+	config       config.Node
+	logger       *slog.Logger
+	registry     *prometheus.Registry
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
 	// closers run in reverse order when the node stops.
