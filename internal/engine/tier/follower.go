@@ -12,10 +12,12 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// An idle node is polled once in holdTimePerNode for each node that a copy follows, within minHoldTime and maxHoldTime.
+// A node is polled at least once in holdTimePerNode for each node that a copy follows, within minHoldTime and maxHoldTime.
 const (
 	holdTimePerNode = 2 * time.Millisecond
 	minHoldTime     = 100 * time.Millisecond
+	// After idleUpdateCount consecutive updates without a change, polls are held for maxHoldTime.
+	idleUpdateCount = 10
 )
 
 // ErrCatalogBehind means that an update needs a newer catalog. It can be applied again after SetCatalog.
@@ -26,12 +28,14 @@ var ErrCatalogBehind = errors.New("the update needs a newer catalog")
 // The driver sends the result of AppendPoll, passes the reply to ApplyUpdate, and repeats that. After a failed call,
 // or any error but ErrCatalogBehind, it closes the Follower and starts another.
 type Follower struct {
-	copy         *Copy
-	poll         poll
-	polledAt     time.Time
-	rulesVersion uint64
-	values       []schema.Value
-	counters     counterBatch
+	copy             *Copy
+	poll             poll
+	polledAt         time.Time
+	rulesVersion     uint64
+	activeHoldTime   time.Duration
+	emptyUpdateCount int
+	values           []schema.Value
+	counters         counterBatch
 
 	published source // Guarded by Copy.mutex. Only the driver's calls change it.
 }
@@ -40,7 +44,7 @@ type Follower struct {
 // holdsWrites is set for a node of the router's region.
 func (c *Copy) Follow(subscriptionID uint64, shards shard.Set, holdsWrites bool) *Follower {
 	holdTime := min(max(time.Duration(c.ShardCount/shards.Len())*holdTimePerNode, minHoldTime), maxHoldTime)
-	f := &Follower{copy: c, poll: poll{subscriptionID: subscriptionID, shards: shards, holdTime: holdTime, holdsWrites: holdsWrites}}
+	f := &Follower{copy: c, activeHoldTime: holdTime, poll: poll{subscriptionID: subscriptionID, shards: shards, holdsWrites: holdsWrites}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.followers = append(c.followers, f)
@@ -52,6 +56,10 @@ func (f *Follower) AppendPoll(buffer []byte, now time.Time) []byte {
 	c := f.copy
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	f.poll.holdTime = f.activeHoldTime
+	if f.emptyUpdateCount >= idleUpdateCount {
+		f.poll.holdTime = maxHoldTime
+	}
 	next := f.poll
 	if f.rulesVersion != c.rulesVersion {
 		next.hasRules = true
@@ -91,6 +99,10 @@ func (f *Follower) ApplyUpdate(body []byte) error {
 	}
 	f.publish(next, received.hasBounds)
 	f.poll.sequence++
+	f.emptyUpdateCount++
+	if received.hasBounds || len(received.changes) > 0 || next.current != f.poll.shards {
+		f.emptyUpdateCount = 0
+	}
 	return f.applyChanges(known, received.evictions)
 }
 

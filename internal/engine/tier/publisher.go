@@ -70,6 +70,7 @@ func (p *Publisher) HandlePoll(body []byte, call Call, now time.Time) {
 		call.ReplyError(err)
 		return
 	}
+	previousDueTime := s.getDueTime()
 	if err := s.acceptPoll(&received, call, now); err != nil {
 		p.removeSubscription(s, err, now)
 		call.ReplyError(err)
@@ -77,7 +78,7 @@ func (p *Publisher) HandlePoll(body []byte, call Call, now time.Time) {
 	}
 	isAwaited := p.gate.confirm(s.lease, s.sentAsOf, now)
 	// The driver's timer is already set for the usual time of the next update.
-	if isAwaited || s.hasWork() || !s.getDueTime().After(now) {
+	if isAwaited || s.hasWork() || !s.getDueTime().After(now) || !s.getDueTime().Equal(previousDueTime) {
 		p.Wake()
 	}
 }
@@ -94,7 +95,7 @@ func (p *Publisher) findSubscription(received *poll) (*subscription, error) {
 	if len(p.subscriptions) == maxSubscriptions {
 		return nil, fmt.Errorf("the node has its limit of %d subscriptions", maxSubscriptions)
 	}
-	s := &subscription{publisher: p, id: received.subscriptionID, shards: received.shards, holdTime: received.holdTime}
+	s := &subscription{publisher: p, id: received.subscriptionID, shards: received.shards}
 	if received.holdsWrites {
 		s.lease = new(lease)
 	}
@@ -105,7 +106,7 @@ func (p *Publisher) findSubscription(received *poll) (*subscription, error) {
 // removeSubscription leaves the lease in force, unless the copy itself has ended the subscription.
 func (p *Publisher) removeSubscription(s *subscription, cause error, now time.Time) {
 	if cause == errUnsubscribed {
-		p.gate.setExpiry(s.lease, now)
+		p.gate.endLease(s.lease)
 		p.gate.releaseReplies(now)
 	}
 	s.close(cause)

@@ -60,7 +60,7 @@ func (s *subscription) acceptPoll(received *poll, call Call, now time.Time) erro
 	if s.sequence == 0 {
 		s.repliedAt = now
 	}
-	s.call, s.polledAt = call, now
+	s.call, s.polledAt, s.holdTime = call, now, received.holdTime
 	return nil
 }
 

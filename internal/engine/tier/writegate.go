@@ -54,13 +54,20 @@ func (g *writeGate) beginUpdate(l *lease, expiry, now time.Time) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	l.expiry, l.sentAsOf = expiry, now
+	l.sentAsOf = now
+	if expiry.After(l.expiry) { // If the hold time has fallen, the copy keeps its longer lease until the update arrives.
+		l.expiry = expiry
+	}
 	if !slices.Contains(g.leases, l) {
 		g.leases = append(g.leases, l)
 	}
 }
 
-func (g *writeGate) setExpiry(l *lease, expiry time.Time) { g.beginUpdate(l, expiry, expiry) }
+func (g *writeGate) endLease(l *lease) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.leases = slices.DeleteFunc(g.leases, func(other *lease) bool { return other == l })
+}
 
 // confirm records that a copy has the writes applied before asOf, and reports whether a reply still waits for it.
 func (g *writeGate) confirm(l *lease, asOf, now time.Time) (isAwaited bool) {
