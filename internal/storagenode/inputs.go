@@ -48,7 +48,7 @@ func (n *Node) drainMachine(now time.Duration) time.Duration {
 	n.machine.Drain(now, n.performActions)
 	for _, pipeline := range n.pipelines {
 		if n.machine.HasBatch(pipeline.id) {
-			pipeline.task.Wake()
+			concurrency.TrySend(pipeline.batchSignal)
 		}
 	}
 	if n.isSkippingTicks && !n.machine.IsIdle() {

@@ -124,7 +124,7 @@ func Open(options Options) (*Node, error) {
 		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
 	n.drainTask = options.Loop.NewTask()
-	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, options.Loop, nil), newPipeline(n, replication.PipelineBulk, nil, &n.throttle)}
+	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, nil), newPipeline(n, replication.PipelineBulk, &n.throttle)}
 	if err := n.openStorage(state); err != nil {
 		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
 	}
@@ -145,7 +145,7 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
 	n.startTask(n.drainTask, n.runDrains)
 	for _, pipeline := range n.pipelines {
-		n.startTask(pipeline.task, pipeline.runLogStage)
+		n.goroutines.Go(pipeline.runLogStage)
 		n.goroutines.Go(pipeline.runApplyStage)
 	}
 	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking, n.runErasures} {

@@ -1,7 +1,6 @@
 package storagenode
 
 import (
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -9,26 +8,21 @@ import (
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/replication"
-	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 )
 
 const (
 	// maxInlineSize is the size in bytes up to which applying a live batch costs less than waking a goroutine.
 	maxInlineSize     = 16 << 10
 	maxPrefetchedSize = 64 << 10
-	// Executing a batch on the loop saves waking two threads, but no thread reads the sockets meanwhile, which
-	// delays queries. So only a node that is short of processors does that, and only while its disk is fast.
-	maxInlineProcessors = 2
-	maxInlineTime       = 4 * time.Millisecond
 )
 
 // pipeline executes the batches of one replication.Pipeline in two stages. One goroutine logs and
 // confirms a batch while another applies the previous one, so a slow store delays no confirmation.
 type pipeline struct {
-	node      *Node
-	id        replication.Pipeline
-	task      *eventloop.Task // Runs the log stage. It is woken while the Machine has a batch.
-	committed chan *replication.Batch
+	node        *Node
+	id          replication.Pipeline
+	batchSignal chan struct{} // Wakes the log stage while the Machine has a batch.
+	committed   chan *replication.Batch
 	// queuedCount counts the unfinished batches sent to committed. While it is 0, applier is idle.
 	queuedCount atomic.Int32
 	applier     *applier
@@ -36,39 +30,23 @@ type pipeline struct {
 	// applications has an element for each unfinished batch and one for the next. That of a batch
 	// without writes of this node is nil. It is guarded by Node.mutex.
 	applications []*application
-
-	meanDuration time.Duration // A moving average of the time in executeBatch. Only task uses it.
 }
 
-func newPipeline(node *Node, id replication.Pipeline, loop *eventloop.Loop, throttle *mergeThrottle) *pipeline {
-	if runtime.GOMAXPROCS(0) > maxInlineProcessors {
-		loop = nil
-	}
+func newPipeline(node *Node, id replication.Pipeline, throttle *mergeThrottle) *pipeline {
 	return &pipeline{
 		node: node, id: id, applier: newApplier(throttle), applications: []*application{nil},
-		task: loop.NewTask(), committed: make(chan *replication.Batch, replication.MaxTakenBatches),
+		batchSignal: make(chan struct{}, 1), committed: make(chan *replication.Batch, replication.MaxTakenBatches),
 	}
 }
 
 func (l *pipeline) runLogStage() {
 	for l.node.ctx.Err() == nil {
-		switch batch := l.takeBatch(); {
-		case batch == nil:
-			l.task.Wait(time.Time{})
-		case l.mayBlockLoop(batch):
+		if batch := l.takeBatch(); batch != nil {
 			l.executeBatch(batch)
-		default:
-			l.task.RunBlocking(func() { l.executeBatch(batch) })
+		} else {
+			waitFor(l.node, l.batchSignal)
 		}
 	}
-}
-
-func (l *pipeline) mayBlockLoop(batch *replication.Batch) bool {
-	return len(batch.Record) <= maxInlineSize && l.meanDuration <= maxInlineTime
-}
-
-func (l *pipeline) recordExecution(start time.Time) {
-	l.meanDuration += (time.Since(start) - l.meanDuration) / 8
 }
 
 func (l *pipeline) takeBatch() *replication.Batch {
@@ -85,11 +63,9 @@ func (l *pipeline) takeBatch() *replication.Batch {
 }
 
 func (l *pipeline) executeBatch(batch *replication.Batch) {
-	defer l.recordExecution(time.Now())
 	switch {
 	case !l.commitBatch(batch):
 	case l.id == replication.PipelineLive && len(batch.Record) <= maxInlineSize && l.queuedCount.Load() == 0:
-		l.task.YieldToFlushes() // The confirmations leave first.
 		l.finishBatch(batch)
 	default:
 		l.queuedCount.Add(1)

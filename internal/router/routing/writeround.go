@@ -22,7 +22,7 @@ const (
 	maxRoundOps = 500
 	// writePhaseCount is the number of groups of nodes whose rounds are spread over the interval,
 	// so that a router's socket writes, and the commits of nodes that share a disk, queue less.
-	writePhaseCount = 2
+	writePhaseCount = 4
 	// maxWriteSpacing bounds the effect of an idle period on writeLoad.spacing.
 	maxWriteSpacing = 2 * time.Second
 )
