@@ -11,13 +11,16 @@ import (
 
 // corePin keeps a goroutine on some cores, because the kernel can leave two busy threads on the same
 // core for tens of milliseconds. It follows the goroutine from thread to thread: with
-// runtime.LockOSThread, each preemption would wait for a second thread.
+// runtime.LockOSThread, each preemption would wait for a second thread. A nil *corePin does nothing.
 type corePin struct {
 	cores    []int
 	threadID int // 0 unless a thread is pinned.
 }
 
 func (p *corePin) moveToCores() {
+	if p == nil {
+		return
+	}
 	var current uint32
 	unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0)
 	if slices.Contains(p.cores, int(current)) {
@@ -29,7 +32,7 @@ func (p *corePin) moveToCores() {
 }
 
 func (p *corePin) releaseThread() {
-	if p.threadID != 0 {
+	if p != nil && p.threadID != 0 {
 		p.setAffinity(localcluster.ListCores()...)
 	}
 }

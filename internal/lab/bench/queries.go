@@ -185,6 +185,8 @@ type timedSample struct {
 // It scans the items of the last three days, which supply most of a feed.
 func (t *trial) checkSamples(ctx context.Context) {
 	const chunkSize = 1 << 15
+	pin := t.newSparePin()
+	defer pin.releaseThread()
 	for concurrency.Sleep(ctx, 20*time.Millisecond) {
 		t.sampleRequested.Store(true)
 		var next timedSample
@@ -196,6 +198,7 @@ func (t *trial) checkSamples(ctx context.Context) {
 			continue
 		}
 		for from, end := uint32(t.ItemCount-t.ItemCount/10), t.history.ItemCount(); from < end; from += chunkSize {
+			pin.moveToCores()
 			start := time.Now()
 			t.history.CheckOmissions([]*checker.Sample{next.sample}, from, min(from+chunkSize, end))
 			time.Sleep(min(9*time.Since(start), 5*time.Millisecond))

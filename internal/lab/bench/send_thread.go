@@ -66,12 +66,21 @@ func (t *trial) createThreads(coreCount float64) []*sendThread {
 		}
 		if index < count && len(t.threads) < len(t.ReservedCores) {
 			thread.pin = &corePin{cores: t.ReservedCores[len(t.threads):][:1]}
-		} else if cores := localcluster.ListCores(); len(t.ReservedCores) > 0 {
-			thread.pin = &corePin{cores: cores[len(cores)/2:]} // The routers' cores are in the first half.
+		} else {
+			thread.pin = t.newSparePin()
 		}
 		t.threads = append(t.threads, thread)
 	}
 	return t.threads[first:]
+}
+
+// newSparePin keeps a goroutine off the routers' cores, which are in the first half. It returns nil without reserved cores.
+func (t *trial) newSparePin() *corePin {
+	if len(t.ReservedCores) == 0 {
+		return nil
+	}
+	cores := localcluster.ListCores()
+	return &corePin{cores: cores[len(cores)/2:]}
 }
 
 // openConnections grows each pool to its initial size, by one connection at a time and for at most 10 s.
@@ -99,13 +108,9 @@ func (s *sendThread) waitUntilIdle() {
 // answered, until ctx is done. It then waits for the requests in flight.
 func (s *sendThread) runSchedules(ctx context.Context) {
 	defer s.waitUntilIdle()
-	if s.pin != nil {
-		defer s.pin.releaseThread()
-	}
+	defer s.pin.releaseThread()
 	for {
-		if s.pin != nil {
-			s.pin.moveToCores()
-		}
+		s.pin.moveToCores()
 		isStopping, now := ctx.Err() != nil, time.Now()
 		dueTime, gap, rate := now.Add(-s.takeoverDelay), maxGap, 0.0
 		for _, sender := range s.senders {
