@@ -13,6 +13,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/router"
+	"github.com/feeddb/feeddb/internal/server/scheduling"
 	"github.com/feeddb/feeddb/internal/storagenode"
 	"github.com/feeddb/feeddb/internal/storagenode/backup"
 	"github.com/feeddb/feeddb/internal/storagenode/follower"
@@ -81,7 +82,14 @@ func (n *node) startStorage(ctx context.Context) error {
 
 func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	self, cache := n.config.Self, n.meta.Cache()
-	storeOptions := store.Options{BlockCacheBytes: n.config.BlockCacheMiB << 20, ListCacheBytes: n.config.ListCacheMiB << 20, MemoryLimitBytes: n.readMemory().Limit}
+	share, err := scheduling.FindCoreShare(self, n.config.Topology.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	storeOptions := store.Options{
+		BlockCacheBytes: n.config.BlockCacheMiB << 20, ListCacheBytes: n.config.ListCacheMiB << 20,
+		MemoryLimitBytes: n.readMemory().Limit, MachineNodeCount: share.NodeCount,
+	}
 	if self.HasRole(shardmap.RoleReader) {
 		storeOptions.Directory, storeOptions.Registry = filepath.Join(n.config.DataDirectory, "reader"), n.registry
 		return follower.Open(follower.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})

@@ -61,6 +61,8 @@ type Options struct {
 
 	// MemoryLimitBytes, if not 0, lowers the defaults of the sizes below to a quarter of it together, and the size of index merges.
 	MemoryLimitBytes int64
+	// MachineNodeCount, if not 0, is the number of nodes on this machine, which divide the default WriteBufferBytes among them.
+	MachineNodeCount int
 	// WriteBufferBytes is the size of the buffered changes at which the store starts a checkpoint
 	// by itself. Apply blocks at three times that. Default 128 MiB.
 	WriteBufferBytes int64
@@ -88,7 +90,7 @@ func (o *Options) applyDefaults() {
 	o.Catalog = cmp.Or(o.Catalog, &schema.Catalog{})
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	memoryBytes := cmp.Or(o.MemoryLimitBytes, math.MaxInt64)
-	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, min(128<<20, memoryBytes/32))
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, min(128<<20, memoryBytes/32, max(memoryBytes/32/int64(max(o.MachineNodeCount, 1)), 16<<20)))
 	o.ListCacheBytes = cmp.Or(o.ListCacheBytes, min(512<<20, memoryBytes/8))
 	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, min(64<<20, memoryBytes/32))
 	o.IdentityFilterBytes = cmp.Or(o.IdentityFilterBytes, min(320<<20, memoryBytes/32))

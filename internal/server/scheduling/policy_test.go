@@ -34,7 +34,7 @@ func TestFindCoreShare(t *testing.T) {
 	requireShare := func(variable string, expected CoreShare) {
 		t.Helper()
 		t.Setenv(CoreShareVariable, variable)
-		if share, err := findCoreShare(topology[0], topology); share != expected || (err != nil) != (expected == CoreShare{}) {
+		if share, err := FindCoreShare(topology[0], topology); share != expected || (err != nil) != (expected == CoreShare{}) {
 			t.Errorf("%s=%s: share is %v with error %v, expected %v", CoreShareVariable, variable, share, err, expected)
 		}
 	}

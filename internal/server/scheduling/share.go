@@ -31,8 +31,8 @@ func parseCoreShare(text string) (CoreShare, error) {
 	return CoreShare{coreCount, nodeCount}, nil
 }
 
-// findCoreShare returns the share in the environment, or else divides the available cores among the nodes of self's machine.
-func findCoreShare(self shardmap.Node, topology []shardmap.Node) (CoreShare, error) {
+// FindCoreShare returns the share in the environment, or else divides the available cores among the nodes of self's machine.
+func FindCoreShare(self shardmap.Node, topology []shardmap.Node) (CoreShare, error) {
 	if text := os.Getenv(CoreShareVariable); text != "" {
 		return parseCoreShare(text)
 	}
@@ -50,7 +50,7 @@ func findCoreShare(self shardmap.Node, topology []shardmap.Node) (CoreShare, err
 
 // ConfigureProcess applies the policy of node self to this process. The variable GOMAXPROCS takes precedence.
 func ConfigureProcess(self shardmap.Node, topology []shardmap.Node) error {
-	share, err := findCoreShare(self, topology)
+	share, err := FindCoreShare(self, topology)
 	if err != nil {
 		return err
 	}
