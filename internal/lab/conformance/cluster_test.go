@@ -81,6 +81,7 @@ func (t tester) resendWrite(afterToken, op string) (token string) {
 
 // checkSplit cuts off region c, whose clocks are slow, so that only "after" can order a write there after one in a.
 func checkSplit(t tester) {
+	t.createCollection("trends", trendSchema)
 	t = t.createCollection("split", videoSchema)
 	isolated, view := t.inRegion("c"), formatIncrement("v1", client.NewOpID(), 1)
 	assertion.RequireNoError(t.T, t.cluster.SetClockOffset("c", -500*time.Millisecond))
@@ -88,6 +89,7 @@ func checkSplit(t tester) {
 	splitAt := time.Now()
 	t.resendWrite("", view)
 	isolated.resendWrite("", view)
+	checkHeat := writeHeatOnBothSides(t, isolated)
 
 	// Until the split is 5 s old, a stale shard can become current again: region b may hold a newer proof than a, and pass it on.
 	time.Sleep(time.Until(splitAt.Add(stream.StaleAfter + 100*time.Millisecond)))
@@ -108,6 +110,7 @@ func checkSplit(t tester) {
 	isolated.sendRequest("PUT", "/v1/collections/forked", videoSchema).expectError(503, api.CodeSchemaLeaderUnreachable)
 
 	t.healCluster()
+	checkHeat()
 	for _, region := range localcluster.Regions {
 		t.inRegion(region).readEntity("v1").expectJSON(200, `{"fields": {"views": 1, "caption": "second"}}`)
 		t.inRegion(region).sendRequest("GET", "/v1/collections/forked", "").expectError(404, api.CodeCollectionNotFound)
