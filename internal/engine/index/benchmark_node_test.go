@@ -68,7 +68,7 @@ func (n *benchmarkNode) newItemValues(index uint32, revision workload.Revision) 
 	values[n.findField("created_at")] = schema.TimestampValue(time.UnixMilli(item.CreatedAtMs))
 	for kind, field := range n.counters {
 		if index < n.FirstUpload() {
-			values[field] = schema.CounterValue(counters[kind])
+			values[field] = schema.CounterValue(n.scaleAmount(field, counters[kind], item.CreatedAtMs))
 		}
 	}
 	return values
@@ -112,7 +112,7 @@ func (n *benchmarkNode) drawWrites(random *workload.Random, opCount int, now tim
 		case op.Kind.IsViewerOp():
 			continue
 		case op.Kind.IsIncrement():
-			write.deltas = []Delta{{n.counters[op.Kind], 1}}
+			write.deltas = []Delta{{n.counters[op.Kind], n.scaleAmount(n.counters[op.Kind], 1, now.UnixMilli())}}
 		case op.Kind == workload.OpUpload:
 			op.Entity, write.values = n.nextUpload, n.newItemValues(n.nextUpload, workload.Original)
 			n.nextUpload++

@@ -160,7 +160,7 @@ func BenchmarkQuery(b *testing.B) {
 // at peak rate: 300,000 ops, and a sample of the 20,000 queries of a region.
 func BenchmarkMixed(b *testing.B) {
 	const batchesPerSecond, queriesPerSecond = 3000, 20_000
-	node := newBenchmarkNode(b, workload.ItemSchema())
+	node := newBenchmarkNode(b, newMixedSchema())
 	node.loadItems(uint32(node.ItemCount))
 	feeds, searches := node.drawQueries(node.drawFeed, 4000), node.drawQueries(node.drawSearch, 20_000)
 	for _, feed := range feeds {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -111,12 +112,17 @@ func (c *movingCollection) checkConcurrentSearch(random *rand.Rand) error {
 }
 
 func TestSearchIsExactUnderConcurrentWrites(t *testing.T) {
-	t.Run("many segments", func(t *testing.T) { searchUnderConcurrentWrites(t, 1500) })
-	t.Run("long-lived heads", func(t *testing.T) { searchUnderConcurrentWrites(t, 0) })
+	t.Run("many segments", func(t *testing.T) { searchUnderConcurrentWrites(t, 1500, nil) })
+	t.Run("long-lived heads", func(t *testing.T) { searchUnderConcurrentWrites(t, 0, nil) })
+	// No entity has a quality, so this divisor changes no score.
+	t.Run("logarithmic sums", func(t *testing.T) {
+		searchUnderConcurrentWrites(t, 1500, &api.Divisor{Weights: map[string]float64{"quality": 1}, Prior: 1})
+	})
 }
 
-func searchUnderConcurrentWrites(t *testing.T, maxSegmentEntities int) {
+func searchUnderConcurrentWrites(t *testing.T, maxSegmentEntities int, divisor *api.Divisor) {
 	definition := newTestSchema()
+	definition.RankProfiles["top"] = api.RankProfile{Weights: map[string]float64{"views": 1}, DivideBy: divisor}
 	delete(definition.RankProfiles, "hot")
 	delete(definition.RankProfiles, "newest")
 	f := newFixture(t, definition, Options{ShardCount: 8, MaxSegmentEntities: maxSegmentEntities})
