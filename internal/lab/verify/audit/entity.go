@@ -76,6 +76,7 @@ func (a *auditor) checkEntity(r *read, target *entity) {
 	}
 	if r.Exchange.Final && r.Exchange.Kind == history.KindGetEntity && !r.Degraded {
 		delete(fields, history.FieldRecent) // Its elements can expire between two reads.
+		delete(fields, history.FieldHeat)   // It decays. The digests cover its bits.
 		state, _ := json.Marshal(fields)    // The values were decoded from JSON.
 		target.finalStates[r.Exchange.Region] = string(state)
 	}
@@ -156,13 +157,9 @@ func (a *auditor) checkAbsence(r *read, target *entity, promise requirement, pos
 		a.countCase(promise.deletionCheck)
 		return true
 	}
-	var minimumTotal int64
-	for _, included := range required {
-		minimumTotal += included.amount
-	}
 	hitCount := len(r.Hits)
 	mayRankLower := !r.isRankedBySerial() && hitCount > 0 && hitCount == r.request.Limit &&
-		computeScore(r.weight, minimumTotal) <= r.Hits[hitCount-1].Score+scoreTolerance
+		r.mayRankBelow(r.Hits[hitCount-1].Score, required, possible)
 	return a.assert(promise.check, mayRankLower || !slices.ContainsFunc(required, (*op).makesVisible), r.Event,
 		"shard %d with max_lag_ms %d is not listed as missing, yet %s is absent despite %d ops, the last being %v",
 		target.shard, r.MaxLagMS, target.id, len(required), required[len(required)-1])

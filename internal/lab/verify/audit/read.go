@@ -175,6 +175,8 @@ func (a *auditor) checkHits(r *read, candidates []*entity) {
 		isReturned[hit.ID] = true
 		if r.isRankedBySerial() {
 			a.checkSerialScore(r, hit)
+		} else if r.hasDerivedScores() {
+			a.checkDerivedScore(r, hit)
 		} else if r.Exchange.Kind == history.KindQuery {
 			total := hit.Fields.Int64(history.FieldTotal)
 			if index == 0 {

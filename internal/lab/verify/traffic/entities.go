@@ -22,6 +22,7 @@ var setElements = []string{"x", "y", "z"}
 // It is safe for concurrent use.
 type entityPool struct {
 	collection string
+	hasRanking bool // The collection has the fields of addRanking.
 
 	mutex       sync.Mutex // Guards the fields below.
 	active      [activeEntityCount]activeEntity
@@ -124,6 +125,7 @@ func (p *entityPool) newAssignment(number, digit int) api.Op {
 		Increment: map[string]int64{history.FieldTotal: 1 << (digit * history.DigitBits)},
 		Set:       map[string]any{history.FieldGroup: formatGroup(number), history.FieldSerial: number, history.FieldRegister: "v" + strconv.Itoa(digit)},
 	}
+	p.addRankingIncrements(&op, number, digit)
 	if digit == 0 {
 		op.Set[history.FieldPadding] = padding
 	}

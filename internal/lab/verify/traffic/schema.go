@@ -36,6 +36,7 @@ func (c *Clients) changeSchema(ctx context.Context, random *rand.Rand, target ro
 	definition.Fields[fmt.Sprintf("f%d", changeNumber)] = api.Field{Type: "json"}
 	if collection == c.collection && random.IntN(3) == 0 {
 		definition.RankProfiles = newRankProfiles(1 + random.IntN(history.MaxWeight))
+		c.entities.addRanking(definition)
 	}
 	query := ""
 	if random.IntN(2) == 0 {

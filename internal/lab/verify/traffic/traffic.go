@@ -62,6 +62,8 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 			history.FieldRecent: {Type: "set", TTL: history.RecentTTL.String()}},
 		RankProfiles: newRankProfiles(1), DefaultRankProfile: history.ProfileTop,
 	}
+	c.entities.hasRanking = connection.supportsRanking(ctx, collection)
+	c.entities.addRanking(definition)
 	for _, target := range connection.routers {
 		err := PollUntilSuccess(ctx, requestTimeout, func() error { return c.putSchema(ctx, target, collection, "", definition) })
 		if err != nil {
@@ -90,6 +92,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(writersPerRouter, writeInterval, c.writeNewOps)
 	startClients(readersPerRouter, readInterval, c.readEntities)
 	startClients(1, newestInterval, c.readNewestEntities)
+	startClients(1, readInterval, c.readRankedEntities)
 	startClients(1, resendInterval, c.resendOps)
 	startClients(1, conflictInterval, c.writeConflict)
 	startClients(1, redeliveryInterval, c.writeRedelivery)
