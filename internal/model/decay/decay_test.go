@@ -93,9 +93,11 @@ func TestValuesFarFromTheirTimeStayFiniteAndKeepTheirAmount(t *testing.T) {
 		if value := NewFactor(startTime+year.Milliseconds(), halfLife).ToValue(amount); math.Float64bits(value) != 0 {
 			t.Errorf("half-life %v: value a year later = %v, expected +0", halfLife, value)
 		}
-		value, unixMillis := amount.ToTimedValue(startTime+year.Milliseconds(), halfLife)
-		if restored := NewFactor(unixMillis, halfLife).ToAmount(value); restored != amount {
-			t.Errorf("half-life %v: amount from %v at %d = %#x, expected %#x", halfLife, value, unixMillis, restored, amount)
+		for _, offset := range []time.Duration{-year, 0, year} {
+			value, unixMillis := amount.ToTimedValue(startTime+offset.Milliseconds(), halfLife)
+			if restored := NewFactor(unixMillis, halfLife).ToAmount(value); restored != amount {
+				t.Errorf("half-life %v: amount from %v at %d = %#x, expected %#x", halfLife, value, unixMillis, restored, amount)
+			}
 		}
 	}
 }

@@ -63,12 +63,13 @@ func (f Factor) FindFirstAbove(limit float64) Amount {
 }
 
 // ToTimedValue returns a value and its time, from which ToAmount restores the amount. That time is
-// unixMillis, unless the value has become too small for a float64 by then.
+// unixMillis, unless the value is then too small or too large for a float64.
 func (a Amount) ToTimedValue(unixMillis int64, halfLife time.Duration) (value float64, valueUnixMillis int64) {
-	const maxHalvings = 1000
+	const maxHalvings, maxDoublings = 1000, 1023
 	if significand, exponent := a.Split(); significand != 0 {
-		latest := float64(exponent+maxHalvings) * (float64(halfLife) / float64(time.Millisecond))
-		unixMillis = int64(max(0, min(float64(unixMillis), latest)))
+		halfLifeMillis := float64(halfLife) / float64(time.Millisecond)
+		earliest, latest := float64(exponent-maxDoublings)*halfLifeMillis, float64(exponent+maxHalvings)*halfLifeMillis
+		unixMillis = int64(max(0, math.Ceil(earliest), min(float64(unixMillis), latest)))
 	}
 	return NewFactor(unixMillis, halfLife).ToValue(a), unixMillis
 }
