@@ -28,6 +28,12 @@ type Retention struct {
 	MinCutoff time.Time `json:"min_cutoff,omitzero"`
 }
 
+// DeletedCollection is the response to DELETE /v1/collections/{name}.
+type DeletedCollection struct {
+	Collection string `json:"collection"`
+	Deleted    bool   `json:"deleted"`
+}
+
 // Field declares one field of a collection.
 type Field struct {
 	// Type is counter, set, keyword, keywords, text, number, boolean, timestamp or json.

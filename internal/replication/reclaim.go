@@ -23,6 +23,11 @@ type reclaimState struct {
 	candidate      int64
 	roundCount     int
 	roundStartedAt time.Duration
+	// The epochs of the shard's layout when the proofs of horizon and candidate began.
+	horizonEpoch, candidateEpoch uint64
+	// The last clearing op of this process is entry clearingEnd of clearingStream, unless that is nil.
+	clearingStream *streamState
+	clearingEnd    uint64
 }
 
 // raiseRejectBefore promises to admit no op_id, and to issue no timestamp, below a time.
@@ -60,6 +65,7 @@ func (m *Machine) advanceHorizon(replica *replica) {
 		}
 		if promised > state.horizon {
 			state.candidate, state.roundCount, state.roundStartedAt = promised, 0, m.now
+			state.candidateEpoch = m.shardMap.Shards[replica.slot.shard()].Epoch
 		}
 		return
 	}
@@ -69,7 +75,7 @@ func (m *Machine) advanceHorizon(replica *replica) {
 	state.roundStartedAt = m.now
 	state.roundCount++
 	if state.roundCount == reclaimRounds {
-		state.horizon, state.candidate = state.candidate, 0
+		state.horizon, state.horizonEpoch, state.candidate = state.candidate, state.candidateEpoch, 0
 		batch := &m.pipelines[PipelineBulk].next
 		batch.Reclaims = append(batch.Reclaims, Reclaim{replica.slot.shard(), time.UnixMilli(state.horizon)})
 	}

@@ -107,7 +107,7 @@ func (r *Router) GetStatus() api.Status {
 		Router: string(r.Self.ID), Region: r.Self.Region, ShardCount: len(state.Map.Shards), MapEpoch: state.Map.Epoch,
 		Collections: []string{}, Nodes: make([]api.NodeStatus, len(state.Map.Nodes)),
 	}
-	for _, collection := range state.Catalog.Collections {
+	for _, collection := range state.Catalog.ListCollections() {
 		status.Collections = append(status.Collections, collection.Name)
 	}
 	replies := map[shardmap.NodeID]*storageapi.StatusReply{}

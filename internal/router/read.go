@@ -84,7 +84,7 @@ func (r *Router) ReadEntity(collection schema.CollectionID, id []byte, deadline 
 	read := r.describeRead(arrival, deadline)
 	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(id, read.ShardCount))
 	answer := answers.Get().(*Answer)
-	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{Collection: collection, ID: id}
+	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{EntityRead: query.EntityRead{Collection: collection, ID: id}}
 	answer.run(&read, false)
 	answer.finish(arrival)
 	return answer

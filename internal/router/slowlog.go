@@ -50,7 +50,7 @@ func (r *Router) logIfSlow(answer *Answer, took time.Duration) {
 	query := answer.query
 	// A blocked log must not delay the answer.
 	go r.Logger.Warn("slow query",
-		"collection", r.Meta.Current().Catalog.Collection(query.Plan.Collection).Name, "rank_profile", query.Plan.Profile.Name,
+		"collection", r.Meta.Current().Catalog.Collections[query.Plan.Collection].Name, "rank_profile", query.Plan.Profile.Name,
 		"took_ms", tookMS, "deadline_ms", query.Deadline.Milliseconds(), "limit", query.Limit,
 		"sources", len(query.Plan.Sources), "filters", len(query.Plan.Filters), "text_bytes", len(query.Plan.Text),
 		"missing_shards", answer.Missing.Len(), "reasons", slices.Collect(answer.Reasons.Names),

@@ -20,6 +20,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -39,7 +40,7 @@ func (c *testCluster) checkViews(expectedViews int) {
 	expected := fmt.Sprintf(`{"views":%d,"title":"x"}`, expectedViews)
 	for index, node := range c.nodes {
 		for entity := range entityCount {
-			if fields, _, err := node.Store().AppendEntity(nil, 0, fmt.Append(nil, "v", entity), nil); string(fields) != expected {
+			if fields, _, err := node.Store().AppendEntity(nil, &query.EntityRead{ID: fmt.Append(nil, "v", entity)}, nil); string(fields) != expected {
 				c.Fatalf("node %d, entity %d: fields = %s, %v, expected %s", index, entity, fields, err, expected)
 			}
 		}

@@ -29,16 +29,28 @@ type Client struct {
 // PutCollection creates or changes a collection, as schema.Catalog.Evolve and SkipPendingDefinitions define it.
 // When it succeeds, every reachable node has the new schema. Errors are *api.Error.
 func (c *Client) PutCollection(ctx context.Context, name string, definition api.Schema, ifVersion *uint64, pending []schema.DefinitionID) (*schema.Collection, error) {
-	state := c.cache.Current()
-	if state == nil {
-		state = &State{Catalog: new(schema.Catalog)}
-	}
-	if err := state.Catalog.CheckFeatures(definition); err != nil {
+	if err := c.getCatalog().CheckFeatures(definition); err != nil {
 		return nil, err
 	}
 	var collection *schema.Collection
 	err := c.CallLeader(ctx, methodPropose, command{PutCollection: &putCollectionCommand{name, definition, ifVersion, pending}}, &collection)
 	return collection, err
+}
+
+// DeleteCollection deletes a collection, as schema.Catalog.DeleteCollection defines it. It succeeds and fails like PutCollection.
+func (c *Client) DeleteCollection(ctx context.Context, name string, ifVersion *uint64) error {
+	if err := c.getCatalog().RequireUpgradedNodes("deleting a collection"); err != nil {
+		return err
+	}
+	return c.CallLeader(ctx, methodPropose, command{DeleteCollection: &deleteCollectionCommand{name, ifVersion}}, nil)
+}
+
+// getCatalog returns the empty catalog before the node has heard from the cluster.
+func (c *Client) getCatalog() *schema.Catalog {
+	if state := c.cache.Current(); state != nil {
+		return state.Catalog
+	}
+	return new(schema.Catalog)
 }
 
 // CallLeader calls a method that the leader answers with ReplyAsLeader, and decodes the reply into

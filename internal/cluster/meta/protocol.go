@@ -24,7 +24,13 @@ const (
 
 // command is a change to the State. Exactly one field is set.
 type command struct {
-	PutCollection *putCollectionCommand `json:"put_collection,omitempty"`
+	PutCollection    *putCollectionCommand    `json:"put_collection,omitempty"`
+	DeleteCollection *deleteCollectionCommand `json:"delete_collection,omitempty"`
+}
+
+type deleteCollectionCommand struct {
+	Name      string  `json:"name"`
+	IfVersion *uint64 `json:"if_version,omitempty"`
 }
 
 type putCollectionCommand struct {
@@ -51,6 +57,12 @@ func (c command) apply(state *State) (result any, err error) {
 		collection.SkipPendingDefinitions(state.Catalog.FindCollection(collection.Name), c.PutCollection.Pending)
 		state.Catalog = catalog
 		return collection, nil
+	case c.DeleteCollection != nil:
+		catalog, err := state.Catalog.DeleteCollection(c.DeleteCollection.Name, c.DeleteCollection.IfVersion)
+		if err == nil {
+			state.Catalog = catalog
+		}
+		return nil, err
 	default:
 		return nil, errors.New("the schema leader does not know this command")
 	}

@@ -49,7 +49,7 @@ func (k KeyHash) DigestCounter(field schema.FieldID, total Int128) Int128 {
 
 // DigestDecayedSum returns the term of the increments of a decayed counter. Its initial value has the term of a counter.
 func (k KeyHash) DigestDecayedSum(field schema.FieldID, sum decay.Sum) Int128 {
-	if sum == (decay.Sum{}) {
+	if sum.IsCancelled() {
 		return Int128{}
 	}
 	return k.hashContent(field, sum.AppendTo(make([]byte, 0, decay.SumSize)))

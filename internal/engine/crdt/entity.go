@@ -144,6 +144,8 @@ func (e *Entity) Apply(op *operation.Op, stamp Stamp, history History) (err erro
 			applyWrite(registerWrite{change.Field, writeStamp.ForChange(change), change.Bytes, change.Integer})
 		case operation.KindIncrement, operation.KindDecayedIncrement:
 			e.addField(change.Field).AddIncrement(change)
+		case operation.KindDecayedSum:
+			e.addField(change.Field).addDecayedSum(decay.DecodeSum(change.Bytes))
 		}
 	}
 	return err

@@ -29,7 +29,7 @@ type Stamp struct {
 // StampOf returns the stamp of the copy of op that origin has logged at timestamp.
 func StampOf(op *operation.Op, timestamp hlc.Timestamp, origin stream.Origin) Stamp {
 	if op.WindowMillis == 0 {
-		return Stamp{Timestamp: timestamp, Origin: origin}
+		return Stamp{Timestamp: cmp.Or(op.ClearedThrough, timestamp), Origin: origin}
 	}
 	return Stamp{timestamp, stream.Origin(op.Identity.Low), timestamp.SubtractMillis(op.WindowMillis)}
 }

@@ -158,15 +158,17 @@ func findTTL(catalog *schema.Catalog, key string, field schema.FieldID) time.Dur
 // Digest returns the digest of the shard as of a time.
 func (s *State) Digest(catalog *schema.Catalog, asOf time.Time) [16]byte {
 	var digest Int128
+	var written WrittenDigests
 	sets := NewSetDigester(asOf.UnixMilli())
 	for key, entity := range s.entities {
 		keyHash := HashKey([]byte(key))
 		digest = digest.Add(keyHash.DigestEntity(&entity.Entity))
+		written.RecordChange(schema.CollectionID(key[0]), keyHash, false, entity.Written)
 		for field, set := range entity.sets {
 			assertNoError(sets.AddSet(keyHash, field, set, findTTL(catalog, key, field)))
 		}
 	}
-	return digest.Add(sets.Sum).Bytes()
+	return written.SubtractFrom(digest, catalog).Add(sets.Sum).Bytes()
 }
 
 // Reclaim drops the identities, removed elements and expired elements that precede horizon.

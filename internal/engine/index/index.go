@@ -43,15 +43,19 @@ type Options struct {
 }
 
 // Index is the in-memory index of one collection. It is safe for concurrent use,
-// except that only Search and Close may overlap or follow Close.
+// except that only searches, Prefetch and Close may overlap or follow Close. Retire allows more.
 type Index struct {
-	store    *entity.Store
-	rankings *ranking.Group
-	profiles atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
-	watchers watchers
-	isClosed atomic.Bool
+	store     *entity.Store
+	rankings  *ranking.Group
+	profiles  atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
+	watchers  watchers
+	isClosed  atomic.Bool
+	isRetired atomic.Bool
 
 	shardRemovalCount atomic.Uint64
+
+	deleted      atomic.Pointer[Index] // Stored under mutex.
+	restoreCount atomic.Uint64         // Of the entities that have moved back from deleted.
 
 	// mutex guards the fields below, and stores to profiles and isClosed.
 	mutex       sync.Mutex
@@ -95,6 +99,9 @@ func (x *Index) Len() int { return x.store.Len() }
 
 // Contains reports whether the index holds id. If not, it prefetches the memory that a Put of id writes.
 func (x *Index) Contains(id []byte) bool {
+	if x.IsRetired() {
+		return false
+	}
 	handle := x.store.Lock(id)
 	if !handle.Exists {
 		handle.PrefetchInsertion()
@@ -107,6 +114,9 @@ func (x *Index) Contains(id []byte) bool {
 // Overlapping the cache misses of a batch is several times faster than taking them one by one.
 func (x *Index) Prefetch(ids [][]byte) {
 	defer x.store.Epochs.Exit(x.store.Epochs.Enter())
+	if x.isClosed.Load() {
+		return
+	}
 	var buffer [entity.MaxPrefetchedIDs]entity.Slot
 	for batch := range slices.Chunk(ids, entity.MaxPrefetchedIDs) {
 		slots := x.store.PrefetchIDs(buffer[:0], batch)
@@ -131,6 +141,13 @@ func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) e
 	if x.isClosed.Load() {
 		return ErrClosed
 	}
+	if plan.IncludesDeleted {
+		return x.searchWithDeleted(plan, scope, hits)
+	}
+	return x.searchVisible(plan, scope, hits)
+}
+
+func (x *Index) searchVisible(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	if profile := x.findRanking(&plan.Profile); profile != nil {
 		return search.Run(x.store, profile.Ranking, &profile.heads, plan, scope, hits)
 	}
@@ -151,10 +168,19 @@ func (x *Index) maintain() {
 		profile.Maintain()
 		profile.heads.Maintain()
 	}
-	x.store.WaitForWriters()
-	x.store.Epochs.Collect()
+	for _, store := range x.listEntityStores() {
+		store.WaitForWriters()
+		store.Epochs.Collect()
+	}
 	x.maintenance.Reset(concurrency.UntilNextTick(maintenanceInterval))
 }
+
+// Retire makes the lookups of single entities find nothing, so that they may overlap or follow Close. It must not
+// overlap a lookup or a write, and no write may follow.
+func (x *Index) Retire() { x.isRetired.Store(true) }
+
+// IsRetired reports whether Retire has been called.
+func (x *Index) IsRetired() bool { return x.isRetired.Load() }
 
 // Close waits for running searches and releases all memory.
 func (x *Index) Close() error {
@@ -166,7 +192,9 @@ func (x *Index) Close() error {
 	x.maintenance.Stop()
 	x.removeProfiles(func(*indexedProfile) bool { return true })
 	x.closing.Wait()
-	x.store.Epochs.Drain()
-	x.store.Free()
+	for _, store := range x.listEntityStores() {
+		store.Epochs.Drain()
+		store.Free()
+	}
 	return nil
 }

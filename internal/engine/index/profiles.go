@@ -104,7 +104,9 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 	}
 	x.removeProfiles(func(profile *indexedProfile) bool { return x.isObsoleteIn(collection, profile) })
 	x.collection = collection
-	x.store.SetFields(collection.Fields)
+	for _, store := range x.listEntityStores() {
+		store.SetFields(collection.Fields)
+	}
 	if !x.isLoading {
 		_, fileBytes := x.store.MeasureSpace() // Only large entities have files.
 		x.addProfiles(x.Len() > maxForegroundEntities || fileBytes > 0)

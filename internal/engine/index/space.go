@@ -24,7 +24,14 @@ func ComputeMaxSegmentEntities(memoryLimitBytes int64) int {
 }
 
 // MeasureSpace returns the resident memory that new entities will reuse, and the size of the scratch files.
-func (x *Index) MeasureSpace() (reusableBytes, fileBytes int) { return x.store.MeasureSpace() }
+func (x *Index) MeasureSpace() (reusableBytes, fileBytes int) {
+	reusableBytes, fileBytes = x.store.MeasureSpace()
+	if deleted := x.deleted.Load(); deleted != nil {
+		_, deletedFileBytes := deleted.store.MeasureSpace()
+		fileBytes += deletedFileBytes
+	}
+	return reusableBytes, fileBytes
+}
 
 // EstimateGrowth returns about the memory that the index would add, if SetCollection received next, until every profile
 // is indexed. It is 0 if next adds no profile and no fixed-width field.

@@ -29,6 +29,9 @@ type Values = entity.Values
 // ReadValues replaces values with the argument of a Put that would change nothing.
 // It returns false if the index does not hold id.
 func (x *Index) ReadValues(id []byte, values *Values) (exists bool) {
+	if x.IsRetired() {
+		return false
+	}
 	w := x.beginWrite(id)
 	defer w.finish()
 	if w.handle.Exists {

@@ -181,6 +181,9 @@ func (x *Index) Remove(id []byte) {
 // RemoveShards deletes all entities of some shards.
 func (x *Index) RemoveShards(removed shard.Set) {
 	x.shardRemovalCount.Add(1)
+	if deleted := x.deleted.Load(); deleted != nil {
+		deleted.RemoveShards(removed)
+	}
 	var row entity.Row
 	layout := x.store.Layout()
 	layout.ResizeRow(&row)

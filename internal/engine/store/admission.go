@@ -233,7 +233,7 @@ func (s *Store) MeasureSpace() (reusableBytes, diskBytes int64) {
 		return 0, 0
 	}
 	defer s.endCall()
-	for _, collectionIndex := range s.collections.Load().indexes {
+	for _, collectionIndex := range s.listIndexes() {
 		reusable, scratch := collectionIndex.MeasureSpace()
 		reusableBytes, diskBytes = reusableBytes+int64(reusable), diskBytes+int64(scratch)
 	}

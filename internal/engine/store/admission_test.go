@@ -85,7 +85,9 @@ func TestReadOfTwoMillionElementsIsBounded(t *testing.T) {
 	}
 	var fieldsJSON []byte
 	var err error
-	allocatedBytes := measureAllocatedBytes(func() { fieldsJSON, _, err = h.store.AppendEntity(nil, 0, crdttest.FormatID(0), nil) })
+	allocatedBytes := measureAllocatedBytes(func() {
+		fieldsJSON, _, err = h.store.AppendEntity(nil, &query.EntityRead{ID: crdttest.FormatID(0)}, nil)
+	})
 	if count := bytes.Count(fieldsJSON, []byte(`"c`)); err != nil || count != opCount*api.MaxSetElements || allocatedBytes > 400<<20 {
 		t.Errorf("the read returned %d elements (error: %v) and allocated %d MiB in all, expected 2 million and at most 400 MiB", count, err, allocatedBytes>>20)
 	}
@@ -94,7 +96,7 @@ func TestReadOfTwoMillionElementsIsBounded(t *testing.T) {
 		assertion.RequireNoError(t, err)
 		defer endRead()
 	}
-	if _, _, err := h.store.AppendEntity(nil, 0, crdttest.FormatID(0), nil); !errors.Is(err, ErrTooManyLargeReads) {
+	if _, _, err := h.store.AppendEntity(nil, &query.EntityRead{ID: crdttest.FormatID(0)}, nil); !errors.Is(err, ErrTooManyLargeReads) {
 		t.Errorf("error of a third read = %v, expected ErrTooManyLargeReads", err)
 	}
 }
@@ -102,7 +104,7 @@ func TestReadOfTwoMillionElementsIsBounded(t *testing.T) {
 func TestYieldEndsTheReadOfALongSet(t *testing.T) {
 	h := newHarness(t, 1, Options{})
 	h.applyWithoutModel(newAddOp(0, 0, api.MaxSetElements))
-	_, _, err := h.store.AppendEntity(nil, 0, crdttest.FormatID(0), func() error { return query.ErrDeadlineExceeded })
+	_, _, err := h.store.AppendEntity(nil, &query.EntityRead{ID: crdttest.FormatID(0)}, func() error { return query.ErrDeadlineExceeded })
 	if !errors.Is(err, query.ErrDeadlineExceeded) || h.store.Err() != nil {
 		t.Errorf("error = %v and store failure = %v, expected ErrDeadlineExceeded and none", err, h.store.Err())
 	}

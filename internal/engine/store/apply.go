@@ -113,10 +113,15 @@ func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
 	}
 }
 
-// resolveTarget sets target from op, or else err.
+// resolveTarget sets target from op, or else err. An op of a deleted collection has neither.
 func (d *decodedEntry) resolveTarget(s *Store) {
+	known := s.collections.Load()
+	if known.deletions.IsDeletedSince(d.op.Collection, d.op.CatalogVersion) {
+		d.target, d.err = (entityReference{}), nil
+		return
+	}
 	var target collection
-	target, d.err = s.findCollection(d.op.Collection)
+	target, d.err = known.findStoredCollection(d.op.Collection)
 	for position := 0; position < len(d.op.Changes) && d.err == nil; position++ {
 		d.err = target.checkField(d.op.Changes[position].Field)
 	}

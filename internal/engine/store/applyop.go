@@ -40,6 +40,9 @@ func (s *shardState) applyOp(op *operation.Op, target *entityReference, stamp cr
 }
 
 func (s *shardState) applyDeduplicatedOp(op *operation.Op, target *entityReference, stamp crdt.Stamp) error {
+	if target.index == nil || target.index.IsRetired() {
+		return nil
+	}
 	if len(s.active.queue) >= maxQueueBytes {
 		s.drainQueue()
 	}
@@ -60,7 +63,7 @@ func (s *shardState) applyDeduplicatedOp(op *operation.Op, target *entityReferen
 
 // applyChanges applies a deduplicated op. kinds has a bit for each operation.Kind among its changes.
 func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityReference, stamp crdt.Stamp) error {
-	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial|1<<operation.KindSetCounter) != 0
+	writesRegister := op.Lifecycle != operation.LifecycleNone || kinds&(1<<operation.KindSet|1<<operation.KindInitial|1<<operation.KindSetCounter|1<<operation.KindDecayedSum) != 0
 	if writesRegister {
 		s.active.entities.PrefetchSlot(writebuffer.HashKey(target.key))
 	}
@@ -113,6 +116,9 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) 
 			return nil
 		}
 		s.hideEntity(target, lifecycle, false)
+		if deleted := target.index.FindDeletedIndex(); lifecycle == operation.LifecycleDelete && deleted != nil {
+			_, isExact = deleted.AddToCounters(target.id, deltas)
+		}
 	}
 	for _, delta := range deltas {
 		s.bufferIncrement(target, delta)
@@ -122,7 +128,7 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) 
 	}
 	entity, err := s.readEntity(target.key)
 	if err == nil {
-		s.scratch.indexer.putEntity(target.collection, target.id, entity)
+		s.scratch.indexer.putEntity(s, target, entity)
 	}
 	return err
 }
@@ -189,33 +195,39 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 			return err
 		}
 	}
-	wasVisible, previousDigest := entity.IsVisible(), target.hash.DigestEntity(entity)
+	wasWritten, previousDigest := entity.Written, target.hash.DigestEntity(entity)
 	if err := entity.Apply(op, stamp, s.openHistory(target)); err != nil {
 		return err
 	}
 	digestChange := target.hash.DigestEntity(entity).Subtract(previousDigest)
 	s.entityDigest = s.entityDigest.Add(digestChange)
+	s.writtenDigests.RecordChange(target.ID, target.hash, wasWritten, entity.Written)
 	record := s.active.entities.Insert(target.key)
 	s.active.entities.Replace(record)
 	s.bufferState(target, record, entity)
 
 	if isLargeEntity(entity) {
 		s.createOutline(target, entity)
-	} else if entity.IsVisible() && (changesIndex(op, digestChange) || op.IsDuplicate) { // A duplicate may have ended an outline.
-		s.scratch.indexer.putEntity(target.collection, target.id, entity)
+	} else if changesIndex(op, digestChange) || op.IsDuplicate { // A duplicate may have ended an outline.
+		s.scratch.indexer.putEntity(s, target, entity)
 	}
-	if exists || !entity.IsVisible() {
-		s.recordVisibility(target, entity, wasVisible)
+	if exists || !entity.IsVisible() || target.Retention != nil {
+		s.recordVisibility(target, entity)
 	}
 	return nil
 }
 
-// recordVisibility follows a change of entity. The caller has indexed it if it is visible.
-func (s *shardState) recordVisibility(target *entityReference, entity *crdt.Entity, wasVisible bool) {
-	if !entity.IsVisible() {
-		s.hideEntity(target, getEntityLifecycle(entity), wasVisible)
-	} else if !wasVisible {
-		delete(s.unindexed, crdt.ComputeSeededHash(target.key))
+// recordVisibility follows a change of entity, and removes it from the other indexes than the one in which the caller has put it.
+func (s *shardState) recordVisibility(target *entityReference, entity *crdt.Entity) {
+	hash, selected := crdt.ComputeSeededHash(target.key), s.selectIndex(target.collection, entity)
+	previousLifecycle, wasUnindexed := s.unindexed[hash]
+	if selected != target.index {
+		s.hideEntity(target, getEntityLifecycle(entity), !wasUnindexed)
+	} else if wasUnindexed && target.index.Contains(target.id) { // An op that changes nothing leaves an evicted entity so.
+		delete(s.unindexed, hash)
+	}
+	if previousLifecycle == operation.LifecycleDelete && (selected == nil || selected == target.index) {
+		target.index.RemoveDeleted(target.id)
 	}
 }
 
@@ -270,8 +282,11 @@ type entityIndexer struct {
 	counters []byte
 }
 
-func (i *entityIndexer) putEntity(target collection, id []byte, entity *crdt.Entity) {
-	target.index.Put(id, i.collectValues(target, entity))
+// putEntity adds entity to the index that must hold it, if any.
+func (i *entityIndexer) putEntity(owner *shardState, target *entityReference, entity *crdt.Entity) {
+	if selected := owner.selectIndex(target.collection, entity); selected != nil {
+		selected.Put(target.id, i.collectValues(target.collection, entity))
+	}
 }
 
 // collectValues returns the value of each field. A counter is never absent, and a set always is.

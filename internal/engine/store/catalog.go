@@ -7,12 +7,43 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // collections is one immutable version of the catalog with the index of each collection.
 type collections struct {
 	catalog *schema.Catalog
-	indexes []*index.Index // Indexed by schema.CollectionID.
+	// deletions says which collections are deleted. It is catalog, or a newer one that waits for their data to be dropped.
+	deletions *schema.Catalog
+	// definitions and indexes are indexed by schema.CollectionID. A deleted collection keeps its last ones, for the
+	// records that it still has in Pebble, or has nil if the store never knew it.
+	definitions []*schema.Collection
+	indexes     []*index.Index
+	hasher      shard.Hasher
+}
+
+// newUnindexedCollections returns collections that suffice to parse the records that catalog describes.
+func newUnindexedCollections(catalog *schema.Catalog) *collections {
+	known := &collections{catalog: catalog, deletions: catalog, indexes: make([]*index.Index, len(catalog.Collections))}
+	for id := range catalog.Collections {
+		known.definitions = append(known.definitions, catalog.Collection(schema.CollectionID(id)))
+	}
+	return known
+}
+
+func (c *collections) isDeleted(id schema.CollectionID) bool {
+	return c.catalog.Collections[id].IsDeleted() || c.deletions.IsDeletedSince(id, c.catalog.Version)
+}
+
+// listIndexes returns the indexes of the collections that are not deleted.
+func (s *Store) listIndexes() (indexes []*index.Index) {
+	known := s.collections.Load()
+	for id, held := range known.indexes {
+		if !known.isDeleted(schema.CollectionID(id)) {
+			indexes = append(indexes, held)
+		}
+	}
+	return indexes
 }
 
 // collection is the schema and the index of one collection.
@@ -26,10 +57,18 @@ func (s *Store) findCollection(id schema.CollectionID) (collection, error) {
 }
 
 func (c *collections) findCollection(id schema.CollectionID) (collection, error) {
-	if int(id) >= len(c.indexes) {
+	if int(id) < len(c.indexes) && c.isDeleted(id) {
+		return collection{}, fmt.Errorf("%w: collection %d is deleted", query.ErrSchemaUnknown, id)
+	}
+	return c.findStoredCollection(id)
+}
+
+// findStoredCollection also finds a deleted collection whose records may not be dropped yet.
+func (c *collections) findStoredCollection(id schema.CollectionID) (collection, error) {
+	if int(id) >= len(c.indexes) || c.definitions[id] == nil {
 		return collection{}, fmt.Errorf("%w: collection %d at catalog version %d", query.ErrSchemaUnknown, id, c.catalog.Version)
 	}
-	return collection{c.catalog.Collections[id], c.indexes[id]}, nil
+	return collection{c.definitions[id], c.indexes[id]}, nil
 }
 
 func (c collection) checkField(id schema.FieldID) error {
@@ -63,11 +102,35 @@ func (s *Store) adoptCatalog(catalog *schema.Catalog) error {
 		raised.OpFormat = current.catalog.OpFormat
 		catalog = &raised
 	}
-	indexes := slices.Clone(current.indexes)
+	if slices.ContainsFunc(catalog.ListCollections(), func(c *schema.Collection) bool { return c.ClearedVersion > s.clearedVersion.Load() }) {
+		// A collection has taken the id of one that may still have data.
+		waiting := *current
+		waiting.deletions = catalog
+		s.collections.Store(&waiting)
+		if err := s.dropDeletedCollections(); err != nil {
+			return err
+		}
+	}
+	return s.publishCatalog(current, catalog)
+}
+
+// publishCatalog replaces current, and creates or updates the indexes. The caller holds catalogMutex.
+func (s *Store) publishCatalog(current *collections, catalog *schema.Catalog) error {
+	next := &collections{
+		catalog: catalog, deletions: catalog, hasher: shard.Hasher{Secret: catalog.Secret, ShardCount: s.options.ShardCount},
+		definitions: make([]*schema.Collection, len(catalog.Collections)), indexes: make([]*index.Index, len(catalog.Collections)),
+	}
+	copy(next.definitions, current.definitions)
+	copy(next.indexes, current.indexes)
 	for id, definition := range catalog.Collections {
-		if id < len(indexes) {
-			if definition.Version != current.catalog.Collections[id].Version {
-				indexes[id].SetCollection(definition)
+		if definition.IsDeleted() {
+			continue
+		}
+		previous := next.definitions[id]
+		next.definitions[id] = definition
+		if previous != nil && previous.ClearedVersion == definition.ClearedVersion {
+			if definition.Version != previous.Version {
+				next.indexes[id].SetCollection(definition)
 			}
 			continue
 		}
@@ -78,9 +141,9 @@ func (s *Store) adoptCatalog(catalog *schema.Catalog) error {
 		if err != nil {
 			return fmt.Errorf("create the index of collection %q: %w", definition.Name, err)
 		}
-		indexes = append(indexes, created)
+		next.indexes[id] = created
 	}
-	s.collections.Store(&collections{catalog: catalog, indexes: indexes})
+	s.collections.Store(next)
 	return nil
 }
 
@@ -107,7 +170,7 @@ func (s *Store) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) e
 func (s *Store) CountEntities() (count int) {
 	if s.beginCall() == nil {
 		defer s.endCall()
-		for _, collectionIndex := range s.collections.Load().indexes {
+		for _, collectionIndex := range s.listIndexes() {
 			count += collectionIndex.Len()
 		}
 	}

@@ -16,6 +16,9 @@ func (s *Store) SumIncrements(collectionID schema.CollectionID, id []byte) (map[
 // sum to 0. visit runs under the shard's mutex. An entity that has never been written costs no disk read.
 func (s *Store) VisitIncrementedCounters(collectionID schema.CollectionID, id []byte, visit func(*crdt.Field)) error {
 	target, err := s.findCollection(collectionID)
+	if err != nil && s.collections.Load().deletions.IsDeletedSince(collectionID, 0) {
+		return nil // The router does not know of the deletion yet.
+	}
 	if err != nil {
 		return err
 	}

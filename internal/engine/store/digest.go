@@ -29,6 +29,9 @@ func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error)
 		return digest, err
 	}
 	defer s.endCall()
+	if err := s.dropDeletedCollections(); err != nil {
+		return digest, err
+	}
 	cache := &state.setDigest
 	cache.computing.Lock()
 	defer cache.computing.Unlock()
@@ -74,7 +77,7 @@ func (s *shardState) beginDigest(asOf time.Time) (entityDigest crdt.Int128, scan
 			s.id, asOf.UTC().Format(time.RFC3339), ErrBeforeHorizon, time.UnixMilli(earliest).UTC().Format(time.RFC3339))
 	}
 	scan, err = s.openDigestScan(asOf.UnixMilli())
-	return s.entityDigest, scan, err
+	return s.writtenDigests.SubtractFrom(s.entityDigest, s.store.Catalog()), scan, err
 }
 
 // newDigestVisitor returns a function that adds one stored set to digester.

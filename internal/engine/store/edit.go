@@ -16,7 +16,7 @@ import (
 // value, and stays later than the entity's previous writes of registers and of the deleted mark.
 func (s *shardState) isCertainToWin(op *operation.Op, target *entityReference, stamp crdt.Stamp) bool {
 	latestWrite := min(s.latestFrozenWrite, max(s.latestLoadedWrite, s.store.writeTimes.getBound(target.hash)))
-	if op.Lifecycle == operation.LifecyclePurge || op.IsDuplicate || stamp.LowerBound().Timestamp <= latestWrite {
+	if op.Lifecycle == operation.LifecyclePurge || op.IsDuplicate || op.ClearedThrough != 0 || stamp.LowerBound().Timestamp <= latestWrite {
 		return false
 	}
 	for position := range op.Changes {
@@ -69,6 +69,7 @@ func (s *shardState) tryApplyWinningEdit(op *operation.Op, target *entityReferen
 	s.entityDigest = s.entityDigest.Add(digestChange)
 	s.bufferState(target, s.active.entities.Insert(target.key), edit)
 	if edit.Deleted {
+		target.index.EnsureDeletedIndex().Put(target.id, values.ByField)
 		s.hideEntity(target, operation.LifecycleDelete, true)
 	} else if changesIndex(op, digestChange) {
 		target.index.Put(target.id, values.ByField)

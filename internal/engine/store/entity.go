@@ -8,28 +8,32 @@ import (
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-// AppendEntity appends the fields of a visible entity as a JSON object. Sets are sorted arrays.
+// AppendEntity appends the fields of an entity as a JSON object, and then query.DeletedMember if it is deleted. Sets are sorted arrays.
 // Counters and sets are always present; a register is absent until it is set and after a null.
 // While it reads long sets it calls yield, if that is not nil, and returns the first error of that.
-func (s *Store) AppendEntity(buffer []byte, collectionID schema.CollectionID, id []byte, yield func() error) (fieldsJSON []byte, found bool, err error) {
+func (s *Store) AppendEntity(buffer []byte, read *query.EntityRead, yield func() error) (fieldsJSON []byte, found bool, err error) {
 	if err := s.beginCall(); err != nil {
 		return buffer, false, err
 	}
 	defer s.endCall()
-	state, target, err := s.resolveEntity(collectionID, id)
+	state, target, err := s.resolveEntity(read.Collection, read.ID)
 	if err != nil {
 		return buffer, false, err
 	}
-	endRead, err := s.setSizes.beginRead(crdt.ComputeSeededHash(target.key))
-	if err != nil {
-		return buffer, false, err
+	setFields := slices.DeleteFunc(target.listSetFields(), func(id schema.FieldID) bool { return !read.HasField(id) })
+	if len(setFields) > 0 {
+		endRead, err := s.setSizes.beginRead(crdt.ComputeSeededHash(target.key))
+		if err != nil {
+			return buffer, false, err
+		}
+		defer endRead()
 	}
-	defer endRead()
 	object := jsonObject{text: append(buffer, '{'), yield: yield}
-	scan, found, err := state.appendScalarFields(&object, &target, target.listSetFields())
+	scan, found, err := state.appendScalarFields(&object, &target, read, setFields)
 	if err == nil && scan != nil {
 		err = appendSetFields(&object, &target, scan, s.options.Now().UnixMilli())
 	}
@@ -39,12 +43,13 @@ func (s *Store) AppendEntity(buffer []byte, collectionID schema.CollectionID, id
 	if err != nil || !found {
 		return buffer, false, s.recordFailure(err)
 	}
-	return append(object.text, '}'), true, nil
+	return append(append(object.text, '}'), object.suffix...), true, nil
 }
 
 type jsonObject struct {
 	text       []byte
 	hasMembers bool
+	suffix     string // Follows the object.
 
 	yield     func() error
 	yieldErr  error
@@ -70,13 +75,24 @@ func (o *jsonObject) appendName(name string) {
 
 // appendScalarFields appends the registers and counters, and opens a scan of setFields, if there
 // are any, as of the same instant.
-func (s *shardState) appendScalarFields(object *jsonObject, target *entityReference, setFields []schema.FieldID) (scan *setScan, found bool, err error) {
+func (s *shardState) appendScalarFields(object *jsonObject, target *entityReference, read *query.EntityRead, setFields []schema.FieldID) (scan *setScan, found bool, err error) {
 	s.mutex.lockToRead(target.key)
 	defer s.mutex.Unlock()
+	cutoff := read.Cutoff
+	if !read.HasCutoff {
+		cutoff = target.Retention.ComputeCutoff(s.store.options.Now())
+	}
+	holder := target.findHolder(cutoff, read.IncludesDeleted)
+	if holder == nil {
+		return nil, false, nil
+	}
+	if holder != target.index {
+		object.suffix = query.DeletedMember
+	}
 	if s.findOutline(target.key) == nil {
-		found = s.appendIndexedValues(object, target, &s.scratch.values)
+		found = s.appendIndexedValues(object, target, read, holder, &s.scratch.values)
 	} else {
-		s.runUnlocked(target, func() { found = s.appendIndexedValues(object, target, new(index.Values)) })
+		s.runUnlocked(target, func() { found = s.appendIndexedValues(object, target, read, holder, new(index.Values)) })
 	}
 	if found && len(setFields) > 0 {
 		scan, err = s.openEntitySetScan(target.key, setFields)
@@ -84,13 +100,13 @@ func (s *shardState) appendScalarFields(object *jsonObject, target *entityRefere
 	return scan, found, err
 }
 
-func (s *shardState) appendIndexedValues(object *jsonObject, target *entityReference, values *index.Values) (found bool) {
-	if !target.index.ReadValues(target.id, values) {
+func (s *shardState) appendIndexedValues(object *jsonObject, target *entityReference, read *query.EntityRead, holder *index.Index, values *index.Values) (found bool) {
+	if !holder.ReadValues(target.id, values) {
 		return false
 	}
 	now := s.store.options.Now().UnixMilli()
 	for field, value := range values.ByField[:len(target.Fields)] { // The index may have a newer schema.
-		if !value.IsAbsent() {
+		if !value.IsAbsent() && read.HasField(schema.FieldID(field)) {
 			object.appendName(target.Fields[field].Name)
 			object.text = target.Fields[field].AppendValueJSON(codec.Grow(object.text, len(value)+len(`"",`)), value, now)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/codec"
@@ -142,7 +143,7 @@ func (p *exportPage) readEntity(key, id []byte) (sets exportedSets, isVisible bo
 	if p.shard.generation != p.generation {
 		return sets, false, errShardReplaced
 	}
-	if !p.index.ReadValues(id, &p.values) {
+	if !p.index.ReadValues(id, &p.values) || p.Retention.HidesValues(p.values.ByField, p.Retention.ComputeCutoff(time.UnixMilli(p.now))) {
 		return sets, false, nil
 	}
 	sets, err = p.openSetScans(key, 0)

@@ -148,9 +148,9 @@ func (h *harness) compareStore() error {
 
 func (h *harness) compareEntity(collection schema.CollectionID, id []byte) error {
 	expected := h.model.Evaluate(collection, id, h.Now)
-	fieldsJSON, _, err := h.store.AppendEntity(nil, collection, id, nil)
+	fieldsJSON, _, err := h.store.AppendEntity(nil, &query.EntityRead{Collection: collection, ID: id}, nil)
 	if err == nil {
-		err = errors.Join(compareFields("fields", fieldsJSON, expected), h.compareRecordWithIndex(collection, id))
+		err = errors.Join(compareFields("fields", fieldsJSON, expected), h.compareRecordWithIndex(collection, id), h.compareDeletedReads(collection, id, expected != nil))
 	}
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ func buildMarkerKey(id shard.ID) []byte { return keyspaceHashedSet.appendKey(nil
 
 // computeMarker identifies the secret on which hashed sets depend. The store must have a collection.
 func (s *Store) computeMarker() []byte {
-	return codec.AppendUint64(nil, s.FindIndex(0).Hasher().ComputeKey(nil))
+	return codec.AppendUint64(nil, s.collections.Load().hasher.ComputeKey(nil))
 }
 
 func (s *shardState) loadMarker() error {
@@ -72,11 +72,8 @@ func (w *setWriter) writeSet(key []byte, set crdt.Set, isReplacement bool) error
 	return errors.Join(w.sets.err, w.writeHashedSet(key, set, isReplacement))
 }
 
-func (w *setWriter) writeHashedSet(key []byte, set crdt.Set, isReplacement bool) error {
-	target, err := w.sets.store.findCollection(schema.CollectionID(key[keyPrefixSize]))
-	if err == nil {
-		w.hashed, err = set.ComputeHashedSet(target.index.Hasher(), w.hashed, func(entryCount int) { w.yielder.Advance(16 * entryCount) })
-	}
+func (w *setWriter) writeHashedSet(key []byte, set crdt.Set, isReplacement bool) (err error) {
+	w.hashed, err = set.ComputeHashedSet(&w.sets.store.collections.Load().hasher, w.hashed, func(entryCount int) { w.yielder.Advance(16 * entryCount) })
 	if err != nil {
 		return err
 	}

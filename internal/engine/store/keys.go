@@ -58,7 +58,7 @@ func appendIdentityKey(buffer []byte, id shard.ID, bucket identity.Bucket) []byt
 func (c *collections) parseEntitySuffix(suffix []byte) (target collection, id []byte, err error) {
 	reader := codec.NewReader(suffix)
 	collectionID, id := crdt.ReadKey(reader)
-	target, err = c.findCollection(collectionID)
+	target, err = c.findStoredCollection(collectionID)
 	if err != nil {
 		reader.Failf("key %x: %v", suffix, err)
 	}

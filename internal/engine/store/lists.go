@@ -9,20 +9,22 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/store/listcache"
 	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
-	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // ReadLists appends, for each of fields, the query keys of the elements of that set of an entity.
-// It reuses the memory of the lists beyond len(lists). A deleted entity keeps its lists, and one that is unknown
-// or purged gives query.ErrViewerNotFound. Only the lists of found entities are cached. It calls beforeLoad if the lists are not cached.
+// It reuses the memory of the lists beyond len(lists). A deleted entity keeps its lists, and one that is unknown,
+// expired or purged gives query.ErrViewerNotFound. Only the lists of found entities are cached. It calls beforeLoad if the lists are not cached.
 func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
 	if err := s.beginCall(); err != nil {
 		return lists, err
 	}
 	defer s.endCall()
+	if s.isExpiredViewer(collectionID, id) {
+		return lists, query.ErrViewerNotFound
+	}
 	now, entity := s.options.Now().UnixMilli(), crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id))
 	lists, isCached := s.lists.Lookup(entity, fields, now, lists)
 	if isCached {
@@ -79,17 +81,20 @@ func (s *Store) resolveEntity(collectionID schema.CollectionID, id []byte) (*sha
 	return s.shards[shard.ForEntity(id, len(s.shards))], entityReference{target, id, key, crdt.HashKey(key)}, err
 }
 
-// hasViewer reports whether an entity is written and not purged. It reports false after a failed read,
-// which stops the store. The caller holds the shard's mutex.
+// hasViewer reports whether an entity is written, and neither purged nor expired. The caller holds the shard's mutex.
 func (s *shardState) hasViewer(target *entityReference) bool {
-	if target.index.Contains(target.id) {
-		return true
-	}
-	if s.unindexed[crdt.ComputeSeededHash(target.key)] != operation.LifecycleDelete {
+	return target.findHolder(target.Retention.ComputeCutoff(s.store.options.Now()), true) != nil
+}
+
+// isExpiredViewer precedes the list cache, which does not follow the cutoff.
+func (s *Store) isExpiredViewer(collectionID schema.CollectionID, id []byte) bool {
+	if definition := s.Catalog().Collection(collectionID); definition == nil || definition.Retention == nil {
 		return false
 	}
-	entity, err := s.readOutline(target.key)
-	return s.store.recordFailure(err) == nil && entity.Written
+	state, target, err := s.resolveEntity(collectionID, id)
+	state.mutex.lockToRead(target.key)
+	defer state.mutex.Unlock()
+	return err == nil && !state.hasViewer(&target)
 }
 
 // listLoad is one miss of the list cache. It reads the disk without the shard's mutex, and then

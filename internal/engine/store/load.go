@@ -19,13 +19,13 @@ func (s *Store) loadState() error {
 	if err != nil {
 		return err
 	}
-	for _, collectionIndex := range s.collections.Load().indexes {
+	for _, collectionIndex := range s.listIndexes() {
 		collectionIndex.BeginLoad()
 	}
 	start := time.Now()
 	err = s.loadShards()
 	readAt := time.Now()
-	for _, collectionIndex := range s.collections.Load().indexes {
+	for _, collectionIndex := range s.listIndexes() {
 		collectionIndex.FinishLoad()
 	}
 	if count := s.CountEntities(); err == nil && count > 0 {
@@ -55,6 +55,11 @@ func (s *shardState) loadStoredState(workerCount int) error {
 	if err != nil {
 		return fmt.Errorf("metadata of shard %d: %w", s.id, err)
 	}
+	dropped, err := s.dropStoredRecords(s.store.collections.Load().deletions, saved, func(crdt.SeededHash) {})
+	if err != nil {
+		return err
+	}
+	saved.recordDrop(dropped)
 	s.resetState(saved)
 	if err := s.loadMarker(); err != nil {
 		return err
@@ -72,11 +77,12 @@ func (s *shardState) loadStoredState(workerCount int) error {
 
 // entityDecoder decodes and checks the entity records of one shard, and sums their digest terms.
 type entityDecoder struct {
-	collections *collections
-	shardCount  int
-	shard       shard.ID
-	entity      crdt.Entity // Of the last record.
-	digest      crdt.Int128
+	collections    *collections
+	shardCount     int
+	shard          shard.ID
+	entity         crdt.Entity // Of the last record.
+	digest         crdt.Int128
+	writtenDigests crdt.WrittenDigests
 }
 
 func (d *entityDecoder) decodeRecord(suffix, value []byte) (target entityReference, err error) {
@@ -98,6 +104,7 @@ func (d *entityDecoder) decodeRecord(suffix, value []byte) (target entityReferen
 		}
 	}
 	d.digest = d.digest.Add(target.hash.DigestEntity(&d.entity))
+	d.writtenDigests.RecordChange(target.ID, target.hash, false, d.entity.Written)
 	return target, nil
 }
 

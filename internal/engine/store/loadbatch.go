@@ -66,14 +66,14 @@ func (l *entityLoader) indexBatch(batch *loadBatch) error {
 		}
 		latestWrite = max(latestWrite, decoder.entity.FindLatestWrite())
 		if isLargeEntity(&decoder.entity) {
-			created := batch.indexer.newOutline(&target, &decoder.entity)
+			created := batch.indexer.newOutline(s, &target, &decoder.entity)
 			l.mutex.Lock()
 			s.addOutline(target.key, created)
 			l.mutex.Unlock()
-		} else if decoder.entity.IsVisible() {
-			batch.indexer.putEntity(target.collection, target.id, &decoder.entity)
+		} else {
+			batch.indexer.putEntity(s, &target, &decoder.entity)
 		}
-		if decoder.entity.IsVisible() {
+		if s.selectIndex(target.collection, &decoder.entity) == target.index {
 			continue
 		}
 		l.mutex.Lock()
@@ -83,6 +83,7 @@ func (l *entityLoader) indexBatch(batch *loadBatch) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.digest, s.latestLoadedWrite = l.digest.Add(decoder.digest), max(s.latestLoadedWrite, latestWrite)
+	s.writtenDigests.Merge(decoder.writtenDigests)
 	return nil
 }
 

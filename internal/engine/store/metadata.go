@@ -106,12 +106,20 @@ type metadata struct {
 	horizon, sweptHorizon int64
 	// Of purgeCount purges, the content of the first erasedPurgeCount has left every table.
 	purgeCount, erasedPurgeCount uint64
+	// The shard has no record of a collection that was deleted at or before the catalog version clearedVersion.
+	clearedVersion uint64
+	// The indexes leave out the entities that had expired by evictedAsOf, in Unix milliseconds.
+	evictedAsOf int64
 }
 
 func (m *metadata) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(m.applied.AppendTo(buffer), m.entityDigest.Low), m.entityDigest.High)
 	buffer = codec.AppendVarint(codec.AppendVarint(codec.AppendUvarint(buffer, m.identityEnd), m.horizon), m.sweptHorizon)
-	return codec.AppendUvarint(codec.AppendUvarint(buffer, m.purgeCount), m.erasedPurgeCount)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, m.purgeCount), m.erasedPurgeCount)
+	if m.clearedVersion == 0 && m.evictedAsOf == 0 { // Version 0.1.0 reads no more.
+		return buffer
+	}
+	return codec.AppendVarint(codec.AppendUvarint(buffer, m.clearedVersion), m.evictedAsOf)
 }
 
 // decodeMetadata decodes a stored record. An empty one stands for a shard that has never been saved.
@@ -125,5 +133,8 @@ func decodeMetadata(data []byte) (decoded metadata, err error) {
 	decoded.identityEnd = identity.Bucket(reader.Uvarint())
 	decoded.horizon, decoded.sweptHorizon = reader.Varint(), reader.Varint()
 	decoded.purgeCount, decoded.erasedPurgeCount = reader.Uvarint(), reader.Uvarint()
+	if reader.Len() > 0 {
+		decoded.clearedVersion, decoded.evictedAsOf = reader.Uvarint(), reader.Varint()
+	}
 	return decoded, reader.Finish()
 }

@@ -11,7 +11,7 @@ type metrics struct {
 	listSetReadCount                                          atomic.Uint64
 	checkpointCount, checkpointNanoseconds, stallCount        atomic.Uint64
 	entityReadCount, identityLoadCount, reclaimedElementCount atomic.Uint64
-	digestedBytes                                             atomic.Uint64
+	digestedBytes, freedEntityCount                           atomic.Uint64
 
 	registered []prometheus.Collector
 }
@@ -45,6 +45,7 @@ func (s *Store) registerMetrics() {
 		newCounter("entity_reads_total", "Entities read from disk.", m.entityReadCount.Load),
 		newCounter("identity_loads_total", "Buckets of identities read from disk.", m.identityLoadCount.Load),
 		newCounter("reclaimed_elements_total", "Removed and expired set elements deleted from disk.", m.reclaimedElementCount.Load),
+		newCounter("freed_entities_total", "Expired entities deleted from disk.", m.freedEntityCount.Load),
 		newCounter("digested_bytes_total", "Bytes of sets that digests have read.", m.digestedBytes.Load),
 		newCounter("list_cache_hits_total", "Viewer lookups answered from memory.", func() uint64 { return s.lists.Statistics().HitCount }),
 		newCounter("list_cache_misses_total", "Viewer lookups not answered from memory.", func() uint64 { return s.lists.Statistics().MissCount }),

@@ -61,7 +61,7 @@ func (s *shardState) bufferLargeState(target *entityReference, record writebuffe
 func (s *shardState) createOutline(target *entityReference, entity *crdt.Entity) {
 	var created *outline
 	indexer := &s.scratch.indexer
-	s.runUnlockedIfLarge(target, measureValues(entity), func() { created = indexer.newOutline(target, entity) })
+	s.runUnlockedIfLarge(target, measureValues(entity), func() { created = indexer.newOutline(s, target, entity) })
 	s.addOutline(target.key, created)
 }
 
@@ -104,7 +104,11 @@ func digestOutline(hash crdt.KeyHash, outlined *crdt.Entity) crdt.Int128 {
 }
 
 // putOutline is putEntity for an entity with stubs.
-func (i *entityIndexer) putOutline(target *entityReference, outlined *crdt.Entity) {
+func (i *entityIndexer) putOutline(owner *shardState, target *entityReference, outlined *crdt.Entity) {
+	selected := owner.selectIndex(target.collection, outlined)
+	if selected == nil {
+		return
+	}
 	var blobs [schema.MaxFields]index.Blob
 	values := i.collectValues(target.collection, outlined)
 	for id, value := range values {
@@ -112,15 +116,13 @@ func (i *entityIndexer) putOutline(target *entityReference, outlined *crdt.Entit
 			blobs[id] = stub(value).getBlob()
 		}
 	}
-	target.index.Put(target.id, values, blobs[:len(values)]...)
+	selected.Put(target.id, values, blobs[:len(values)]...)
 }
 
-// newOutline turns entity into its outline, and indexes it if it is visible.
-func (i *entityIndexer) newOutline(target *entityReference, entity *crdt.Entity) *outline {
+// newOutline turns entity into its outline, and indexes it.
+func (i *entityIndexer) newOutline(owner *shardState, target *entityReference, entity *crdt.Entity) *outline {
 	replaceLongValues(target, entity)
-	if entity.IsVisible() {
-		i.putOutline(target, entity)
-	}
+	i.putOutline(owner, target, entity)
 	return &outline{collection: target.ID, id: string(target.id), encoded: entity.AppendTo(nil)}
 }
 
@@ -173,14 +175,15 @@ func (s *shardState) applyToOutline(op *operation.Op, target *entityReference, s
 
 	s.runUnlockedIfLarge(target, measureValues(edit), func() { replaceLongValues(target, edit) })
 	blobs := appendBlobs(appendBlobs(make([]index.Blob, 0, 8), entity), edit)
-	wasVisible, previousDigest := entity.IsVisible(), digestOutline(target.hash, entity)
+	wasWritten, previousDigest := entity.Written, digestOutline(target.hash, entity)
 	entity.Merge(edit)
 	digestChange := digestOutline(target.hash, entity).Subtract(previousDigest)
 	s.entityDigest = s.entityDigest.Add(digestChange)
-	if entity.IsVisible() && changesIndex(op, digestChange) {
-		s.scratch.indexer.putOutline(target, entity)
+	s.writtenDigests.RecordChange(target.ID, target.hash, wasWritten, entity.Written)
+	if digestChange != (crdt.Int128{}) || op.HasChange(operation.KindSet) { // A value that is written again has a new blob.
+		s.scratch.indexer.putOutline(s, target, entity)
 	}
-	s.recordVisibility(target, entity, wasVisible)
+	s.recordVisibility(target, entity)
 	releaseUnusedBlobs(target, blobs, entity)
 
 	s.scratch.encoded = entity.AppendTo(s.scratch.encoded[:0]) // entity aliases current.encoded.

@@ -55,7 +55,7 @@ func (p *postponement) getMergedBytes(now time.Time) int64 {
 
 func (s *Store) postponeMaintenance(sources []pack.Pack) {
 	until := s.postponement.recordPacks(time.Now(), sources)
-	for _, collectionIndex := range s.collections.Load().indexes {
+	for _, collectionIndex := range s.listIndexes() {
 		collectionIndex.PostponeCompactions(until)
 	}
 }

@@ -40,8 +40,8 @@ func (s *shardState) preloadLists(target collection, entityKey []byte, summaries
 // preloadStoredLists reads sets until the cache is full. The shard must have no buffered changes.
 func (s *shardState) preloadStoredLists() error {
 	known := s.store.collections.Load()
-	for id, definition := range known.catalog.Collections {
-		if target := (collection{definition, known.indexes[id]}); target.mayHoldViewers() {
+	for id := range known.indexes {
+		if target, err := known.findCollection(schema.CollectionID(id)); err == nil && target.mayHoldViewers() {
 			if err := s.preloadCollection(known, target); err != nil {
 				return err
 			}

@@ -35,6 +35,7 @@ func (s *Store) Reclaim(id shard.ID, horizon time.Time) error {
 	defer s.endCall()
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	s.isClockConfirmed.Store(true)
 	if horizon.UnixMilli() <= state.horizon {
 		return nil
 	}
@@ -90,8 +91,12 @@ func (s *Store) sweepShards() error {
 }
 
 func (p *sweep) isDue(now time.Time) bool {
-	interval := max((now.UnixMilli()-p.saved.horizon)/sweepsPerWindow, minimumSweepInterval.Milliseconds())
-	return len(p.saved.applied) > 0 && p.saved.horizon-p.saved.sweptHorizon >= interval
+	return len(p.saved.applied) > 0 && isSweepDue(now, p.saved.horizon, p.saved.sweptHorizon)
+}
+
+// isSweepDue takes horizons in Unix milliseconds.
+func isSweepDue(now time.Time, horizon, sweptHorizon int64) bool {
+	return horizon-sweptHorizon >= max((now.UnixMilli()-horizon)/sweepsPerWindow, minimumSweepInterval.Milliseconds())
 }
 
 func (p *sweep) sweepShard() error {

@@ -68,11 +68,12 @@ func (s *shardState) collectChangedSets() {
 
 // digestScan is a consistent view of the outdated ranges of one shard.
 type digestScan struct {
-	shard    *shardState
-	asOf     int64
-	ranges   []digestRange
-	spans    []*setScan // By range; nil for a current one. Adjacent outdated ranges share a scan, which has no iterator yet.
-	iterator *pebble.Iterator
+	shard       *shardState
+	collections *collections
+	asOf        int64
+	ranges      []digestRange
+	spans       []*setScan // By range; nil for a current one. Adjacent outdated ranges share a scan, which has no iterator yet.
+	iterator    *pebble.Iterator
 }
 
 // openDigestScan takes no disk read. The caller holds the shard's mutex and setDigest.computing.
@@ -85,7 +86,7 @@ func (s *shardState) openDigestScan(asOf int64) (_ *digestScan, err error) {
 			s.active.sets.TakeChangeMark(record)
 		}
 	}
-	scan := &digestScan{shard: s, asOf: asOf, ranges: slices.Clone(cache.ranges), spans: make([]*setScan, len(cache.ranges))}
+	scan := &digestScan{shard: s, collections: s.store.collections.Load(), asOf: asOf, ranges: slices.Clone(cache.ranges), spans: make([]*setScan, len(cache.ranges))}
 	for _, suffix := range cache.changedKeys {
 		scan.ranges[findDigestRange(scan.ranges, suffix)].validity = crdt.Interval{}
 	}
@@ -163,7 +164,7 @@ func (d *digestScan) appendSpan(current []digestRange, start, end int) (_ []dige
 func (d *digestScan) digestSets(span *setScan) (sets []digestRange, err error) {
 	const recordOverheadBytes = 128 // Reading a record costs as much as hashing that many bytes.
 	digester := crdt.NewSetDigester(d.asOf)
-	addSet := newDigestVisitor(span.store.collections.Load(), digester)
+	addSet := newDigestVisitor(d.collections, digester)
 	err = span.visitSets(func(suffix []byte, set crdt.Set) error {
 		digester.Sum, digester.Validity = crdt.Int128{}, crdt.UnboundedInterval()
 		err := addSet(suffix, set)

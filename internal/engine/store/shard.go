@@ -36,15 +36,17 @@ type shardState struct {
 	frozen *frozenChanges
 	// hasHashedSets is true if every set in stored has its hashed set. Changing it also needs Store.checkpointMutex.
 	hasHashedSets bool
-	// unindexed holds the entities that have state and are not visible, and whether each is deleted or purged.
+	// unindexed holds the entities that have state and are not in their collection's index, and whether each is deleted or purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
 	unindexed map[crdt.SeededHash]operation.Lifecycle
 	// latestFrozenWrite bounds the timestamps of the entities in stored and frozen. latestLoadedWrite is its value at the load.
 	latestFrozenWrite, latestLoadedWrite hlc.Timestamp
 	setDigest                            setDigest
+	writtenDigests                       crdt.WrittenDigests
 	scratch                              *applyScratch
 	cursor                               *recordCursor // Set while a slice of a pack holds the mutex.
 
+	expiry    expiryState
 	packMutex sync.Mutex // Held while a pack is applied.
 
 	// Guarded by Store.checkpointMutex.
@@ -67,6 +69,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
 	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[crdt.SeededHash]operation.Lifecycle{}, 0, 0
 	s.scratch = new(applyScratch)
+	s.writtenDigests = nil
 	s.setVersion++
 	s.generation++
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -19,10 +20,10 @@ func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector
 	}
 	defer s.endCall()
 	defer s.erasure.snapshots.Exit(s.erasure.snapshots.Enter())
-	snapshot, vector, err := s.pinShard(state)
+	snapshot, vector, catalog, err := s.pinShard(state)
 	if err == nil {
 		defer snapshot.Close()
-		err = s.writeSnapshotRecords(id, destination, func(space keyspace, visit recordVisitor) error {
+		err = s.writeSnapshotRecords(id, catalog, destination, func(space keyspace, visit recordVisitor) error {
 			return s.scanRecords(snapshot, space.computeBounds(id), visit)
 		})
 	}
@@ -32,20 +33,24 @@ func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector
 	return vector, nil
 }
 
-// pinShard saves a shard, and returns a view of Pebble in which it has the returned vector.
-func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, error) {
+// pinShard saves a shard, and returns a view of Pebble in which it has the returned vector, and only records that the returned catalog describes.
+func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, *schema.Catalog, error) {
 	defer s.throttle.addWaiter()()
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
-	if err := s.checkpointShards([]*shardState{state}); err != nil {
-		return nil, nil, err
+	err := s.checkpointShards([]*shardState{state})
+	for err == nil {
+		if catalog := s.Catalog(); !s.hasPendingDrop() {
+			return s.database.NewSnapshot(), slices.Clone(state.saved.applied), catalog, nil
+		}
+		err = s.finishPendingDrop()
 	}
-	return s.database.NewSnapshot(), slices.Clone(state.saved.applied), nil
+	return nil, nil, nil, err
 }
 
-// writeSnapshotRecords writes the store's header and the records that readKeyspace supplies.
-func (s *Store) writeSnapshotRecords(id shard.ID, destination io.Writer, readKeyspace func(keyspace, recordVisitor) error) error {
-	encoded, err := s.encodeHeader(FormatVersion, s.Catalog())
+// writeSnapshotRecords writes a header with catalog and the records that readKeyspace supplies.
+func (s *Store) writeSnapshotRecords(id shard.ID, catalog *schema.Catalog, destination io.Writer, readKeyspace func(keyspace, recordVisitor) error) error {
+	encoded, err := s.encodeHeader(FormatVersion, catalog)
 	if err != nil {
 		return err
 	}
@@ -141,7 +146,7 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 	}
 	if len(state.applied) > 0 {
 		s.lists.RemoveShard(state.id)
-		for _, collectionIndex := range s.collections.Load().indexes {
+		for _, collectionIndex := range s.listIndexes() {
 			collectionIndex.RemoveShards(shard.SetOf(state.id))
 		}
 	}

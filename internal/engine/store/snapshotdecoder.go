@@ -10,7 +10,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
-	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -39,8 +38,7 @@ func openSnapshot(id shard.ID, source io.Reader) (*snapshotDecoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	unindexed := &collections{catalog: decoded.Catalog, indexes: make([]*index.Index, len(decoded.Catalog.Collections))}
-	entities := entityDecoder{collections: unindexed, shard: id, shardCount: decoded.ShardCount}
+	entities := entityDecoder{collections: newUnindexedCollections(decoded.Catalog), shard: id, shardCount: decoded.ShardCount}
 	return &snapshotDecoder{reader: reader, header: decoded, entities: entities}, reader.readRecord()
 }
 
@@ -116,7 +114,8 @@ func InspectSnapshot(id shard.ID, source io.Reader, asOf time.Time) (SnapshotSum
 			return SnapshotSummary{}, err
 		}
 	}
-	return SnapshotSummary{decoder.header.Catalog, decoder.entityCount, decoder.entities.digest.Add(sets.Sum).Bytes()}, decoder.finishSnapshot()
+	entityDigest := decoder.entities.writtenDigests.SubtractFrom(decoder.entities.digest, decoder.header.Catalog)
+	return SnapshotSummary{decoder.header.Catalog, decoder.entityCount, entityDigest.Add(sets.Sum).Bytes()}, decoder.finishSnapshot()
 }
 
 // AdaptSnapshot copies another cluster's snapshot so that InstallSnapshot accepts it, and returns
@@ -130,12 +129,16 @@ func (s *Store) AdaptSnapshot(id shard.ID, source io.Reader, destination io.Writ
 	if err != nil {
 		return nil, err
 	}
-	for position, foreign := range decoder.header.Catalog.Collections {
-		if err := checkCompatibility(s.Catalog().Collection(schema.CollectionID(position)), foreign); err != nil {
+	catalog := s.Catalog()
+	for _, foreign := range decoder.header.Catalog.ListCollections() {
+		if catalog.IsDeletedSince(foreign.ID, 0) {
+			return nil, fmt.Errorf("collection %q: %w", foreign.Name, ErrIncompatibleCatalog)
+		}
+		if err := checkCompatibility(catalog.Collection(foreign.ID), foreign); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.writeSnapshotRecords(id, destination, decoder.readKeyspace); err != nil {
+	if err := s.writeSnapshotRecords(id, catalog, destination, decoder.readKeyspace); err != nil {
 		return nil, err
 	}
 	return decoder.metadata.applied, decoder.finishSnapshot()

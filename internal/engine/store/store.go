@@ -8,7 +8,7 @@
 // Increments, set changes and most edits are written without reading the stored state, as merge operands.
 // Other changes read the entity and replace it. docs/formats/store.md gives the disk format.
 //
-// Lock order: checkpointMutex, packGate, a shard's packMutex, its mutex, then the locks of the list cache or an index.
+// Lock order: catalogMutex, checkpointMutex, packGate, a shard's packMutex, its mutex, then the locks of the list cache or an index.
 package store
 
 import (
@@ -118,6 +118,13 @@ type Store struct {
 
 	catalogMutex sync.Mutex // Serializes the writers of collections.
 	collections  atomic.Pointer[collections]
+	// clearedVersion is the catalog version of the last deletion of a collection that every shard has dropped.
+	clearedVersion atomic.Uint64
+
+	isClockConfirmed atomic.Bool // Reclaim has been called, which needs most peers to have voted on the clock.
+	nextEviction     time.Time   // Only evictIfDue uses it.
+	clearer          atomic.Pointer[Clearer]
+	expiryMutex      sync.Mutex // Serializes the passes that free expired entities. It precedes every other lock.
 
 	checkpointMutex sync.Mutex      // Serializes every change to database.
 	packGate        sync.RWMutex    // Read-locked while a pack is applied, and locked while shards are frozen.
@@ -152,7 +159,7 @@ func Open(options Options) (*Store, error) {
 		sweepSignal:      make(chan struct{}, 1),
 	}
 	s.backgroundContext, s.stopBackground = context.WithCancel(context.Background())
-	s.collections.Store(&collections{catalog: &schema.Catalog{}})
+	s.collections.Store(newUnindexedCollections(&schema.Catalog{}))
 	if err := s.openDatabase(); err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, err)
 	}
@@ -163,6 +170,9 @@ func Open(options Options) (*Store, error) {
 	s.background.Go(func() { s.runOnSignal(s.checkpointSignal, "checkpoint", s.checkpointIfFull) })
 	s.background.Go(func() { s.runOnSignal(s.sweepSignal, "sweep", s.sweepShards) })
 	s.background.Go(s.runErasures)
+	s.background.Go(func() { s.runPeriodically("evict entities", s.evictIfDue) })
+	s.background.Go(func() { s.runPeriodically("free entities", s.freeExpiredEntities) })
+	s.background.Go(func() { s.runPeriodically("drop collections", s.dropDeletedCollections) })
 	s.background.Go(func() { s.runOnSignal(s.setSizes.signal, "measure sets", s.measurePendingSets) })
 	return s, nil
 }
@@ -179,7 +189,9 @@ func (s *Store) Close() (err error) {
 		s.unregisterMetrics()
 		s.lists.Close()
 		for _, collectionIndex := range s.collections.Load().indexes {
-			err = errors.Join(err, collectionIndex.Close())
+			if collectionIndex != nil {
+				err = errors.Join(err, collectionIndex.Close())
+			}
 		}
 		err = errors.Join(err, s.database.Close(), s.databaseConfig.Lock.Close())
 	})
@@ -235,6 +247,15 @@ func (s *Store) checkShard(id shard.ID) error {
 		return fmt.Errorf("shard %d is not below the shard count %d", id, len(s.shards))
 	}
 	return nil
+}
+
+// runPeriodically runs task every second, until Close.
+func (s *Store) runPeriodically(name string, task func() error) {
+	for concurrency.WaitForTick(s.backgroundContext, time.Second) {
+		if err := task(); err != nil && s.Err() == nil {
+			s.options.Logger.Error("store task failed", "task", name, "error", err)
+		}
+	}
 }
 
 // runOnSignal runs task after each signal, until Close.

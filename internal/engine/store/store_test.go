@@ -102,7 +102,7 @@ func TestConcurrentCallsLoseNothing(t *testing.T) {
 			return err
 		},
 		func(step int) error {
-			_, _, err := h.store.AppendEntity(nil, 0, crdttest.FormatID(step%h.EntityCount), nil)
+			_, _, err := h.store.AppendEntity(nil, &query.EntityRead{ID: crdttest.FormatID(step % h.EntityCount)}, nil)
 			_, digestErr := h.store.Digest(shard.ID(step%testShardCount), h.Now)
 			_, snapshotErr := h.store.WriteSnapshot(shard.ID(step%testShardCount), &bytes.Buffer{})
 			return errors.Join(err, digestErr, snapshotErr)

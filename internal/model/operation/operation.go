@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -36,8 +37,10 @@ const (
 	KindSetCounter
 	// KindDecayedIncrement has a decay.Amount as its Integer. So have the other changes of a decayed counter.
 	KindDecayedIncrement
+	// KindDecayedSum has as its Bytes a decay.Sum to add. Only a clearing op has it.
+	KindDecayedSum
 
-	maxKind = KindDecayedIncrement
+	maxKind = KindDecayedSum
 )
 
 // IsIncrement reports whether a change of this kind adds to a counter, and so must count once.
@@ -73,6 +76,8 @@ type Op struct {
 	// WindowMillis, if not 0, makes the stamp of this copy provisional: an earlier copy can lower it by up to that much.
 	// The router sets it to any positive value, and the origin replaces that with SetWindow. It requires an Identity.
 	WindowMillis uint32
+	// ClearedThrough, if not 0, marks an op that clears an expired entity. It replaces the timestamp of the op's entry.
+	ClearedThrough hlc.Timestamp
 	// IsDuplicate is set while a replica applies the op, if it has applied another copy. It is not encoded.
 	IsDuplicate bool
 }
@@ -81,6 +86,7 @@ const (
 	lifecycleMask   = 0b011
 	hasIdentityFlag = 0b100
 	hasWindowFlag   = 0b1000
+	isClearingFlag  = 0b10000
 	windowSize      = 4
 )
 
@@ -121,6 +127,10 @@ func (o *Op) AppendTo(buffer []byte) []byte {
 	if !o.Identity.IsZero() {
 		buffer[flagsIndex] |= hasIdentityFlag
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, o.Identity.High), o.Identity.Low)
+	}
+	if o.ClearedThrough != 0 {
+		buffer[flagsIndex] |= isClearingFlag
+		buffer = codec.AppendUint64(buffer, o.ClearedThrough)
 	}
 	return o.appendContent(buffer)
 }
@@ -168,7 +178,7 @@ func (c *Change) readFrom(reader *codec.Reader) {
 	} else {
 		c.Bytes = reader.Bytes()
 	}
-	if c.Kind == KindSet && !schema.Value(c.Bytes).IsWellFormed() {
+	if c.Kind == KindSet && !schema.Value(c.Bytes).IsWellFormed() || c.Kind == KindDecayedSum && len(c.Bytes) != decay.SumSize {
 		reader.Failf("invalid value for field %d", c.Field)
 	}
 }
@@ -193,9 +203,9 @@ func (o *Op) DecodeHeader(payload []byte) { o.readHeader(codec.NewReader(payload
 
 func (o *Op) readHeader(reader *codec.Reader) {
 	o.CatalogVersion = reader.Uvarint()
-	flags := reader.Bounded(lifecycleMask | hasIdentityFlag | hasWindowFlag)
+	flags := reader.Bounded(lifecycleMask | hasIdentityFlag | hasWindowFlag | isClearingFlag)
 	o.Lifecycle = Lifecycle(flags & lifecycleMask)
-	o.Identity, o.WindowMillis, o.IsDuplicate = Identity{}, 0, false
+	o.Identity, o.WindowMillis, o.ClearedThrough, o.IsDuplicate = Identity{}, 0, 0, false
 	if flags&hasWindowFlag != 0 {
 		if window := reader.Raw(windowSize); len(window) == windowSize {
 			o.WindowMillis = binary.LittleEndian.Uint32(window)
@@ -203,6 +213,9 @@ func (o *Op) readHeader(reader *codec.Reader) {
 	}
 	if flags&hasIdentityFlag != 0 {
 		o.Identity = Identity{High: reader.Uint64(), Low: reader.Uint64()}
+	}
+	if flags&isClearingFlag != 0 {
+		o.ClearedThrough = hlc.Timestamp(reader.Uint64())
 	}
 	o.Collection = schema.CollectionID(reader.Bounded(schema.MaxCollections - 1))
 	o.ID = reader.Bytes()

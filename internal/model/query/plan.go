@@ -74,10 +74,11 @@ type Plan struct {
 	IDs    [][]byte
 	HasIDs bool
 	// ExcludedIDs and the Scope.ViewerLists at the indexes ExcludedLists hold keys of ids.
-	ExcludedIDs   KeyList
-	ExcludedLists []int
-	PageAfter     *Cursor
-	Fields        []schema.FieldID // The fields of each hit; no sets and no repeats.
+	ExcludedIDs     KeyList
+	ExcludedLists   []int
+	PageAfter       *Cursor
+	IncludesDeleted bool
+	Fields          []schema.FieldID // The fields of each hit; no sets and no repeats.
 	// SumsBoosts adds the boosts of all matching sources, in descending order, instead of taking the highest.
 	SumsBoosts bool
 	Caps       Caps

@@ -182,7 +182,7 @@ func (b *Builder) canShare(keys []sortKey) bool {
 
 // preventsSharing reports whether change is an increment whose integer cannot be multiplied by a number of entries.
 func preventsSharing(change operation.Change) bool {
-	return change.Kind == operation.KindDecayedIncrement || change.Kind == operation.KindIncrement && isLargeAmount(change.Integer)
+	return change.Kind == operation.KindDecayedIncrement || change.Kind == operation.KindDecayedSum || change.Kind == operation.KindIncrement && isLargeAmount(change.Integer)
 }
 
 func isLargeAmount(amount int64) bool { return amount > maxSharedAmount || amount < -maxSharedAmount }

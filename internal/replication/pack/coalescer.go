@@ -143,7 +143,8 @@ func (c *Coalescer) NextOp(op *operation.Op) (timestamp hlc.Timestamp, found boo
 			if err := c.decodeTemplate(c.entities[index].body); err != nil {
 				return 0, false, err
 			}
-			if found && c.isOrderedByIdentity(use) {
+			// Another catalog version may mean another collection with the same id.
+			if found && (c.isOrderedByIdentity(use) || c.decoded.ClearedThrough != op.ClearedThrough || c.decoded.CatalogVersion != op.CatalogVersion) {
 				break
 			}
 			if err := c.addTemplate(op, use); err != nil {
@@ -207,8 +208,8 @@ func (c *Coalescer) isOrderedByIdentity(use *templateUse) bool {
 
 // addTemplate adds the changes of the decoded template to op.
 func (c *Coalescer) addTemplate(op *operation.Op, use *templateUse) error {
-	op.Lifecycle = c.decoded.Lifecycle
-	timestamp := use.timestamp
+	op.CatalogVersion, op.Lifecycle, op.ClearedThrough = c.decoded.CatalogVersion, c.decoded.Lifecycle, c.decoded.ClearedThrough
+	timestamp := cmp.Or(op.ClearedThrough, use.timestamp)
 	if c.isOrderedByIdentity(use) {
 		op.Identity.Low, op.WindowMillis, op.IsDuplicate, timestamp = use.identityLow, c.decoded.WindowMillis, use.distinctCount < use.rowCount, 0
 	}

@@ -113,22 +113,21 @@ func readLists(reader *codec.Reader, lists []query.KeyList) []query.KeyList {
 	return lists
 }
 
-// EntityRequest asks for all fields of one entity. If it is visible, the reply has one hit,
-// whose JSON is the object of those fields.
+// EntityRequest asks for one entity. If it is found, the reply has one hit, whose JSON is the object
+// of its fields, followed by query.DeletedMember if it is deleted.
 type EntityRequest struct {
-	TimeLeft   time.Duration
-	Collection schema.CollectionID
-	ID         []byte
+	TimeLeft time.Duration
+	query.EntityRead
 }
 
 // AppendTo encodes the request.
 func (r *EntityRequest) AppendTo(buffer []byte) []byte {
-	return codec.AppendBytes(append(codec.AppendVarint(buffer, r.TimeLeft), byte(r.Collection)), r.ID)
+	return r.EntityRead.AppendTo(codec.AppendVarint(buffer, r.TimeLeft))
 }
 
 // Decode replaces the request with the encoded one.
 func (r *EntityRequest) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	r.TimeLeft, r.Collection, r.ID = time.Duration(reader.Varint()), schema.CollectionID(reader.Byte()), reader.Bytes()
+	r.TimeLeft, r.EntityRead = time.Duration(reader.Varint()), query.ReadEntityRead(reader)
 	return reader.Finish()
 }

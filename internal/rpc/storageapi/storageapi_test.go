@@ -43,7 +43,8 @@ func newExampleMessages() []message {
 		&ExportRequest{Collection: 1, ExcludeStale: true, Position: query.ExportPosition{Shard: 3, ID: []byte("u7"), IsInSet: true, Field: 2, Element: []byte("v1")}},
 		&ExportReply{IsStale: true, Next: query.ExportPosition{Shard: 3, ID: []byte("u7"), Element: []byte("v1")}, Lines: []byte("{}\n")},
 		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
-		&EntityRequest{TimeLeft: 5, Collection: 1, ID: []byte("v1")},
+		&EntityRequest{TimeLeft: 5, EntityRead: query.EntityRead{Collection: 1, ID: []byte("v1")}},
+		&EntityRequest{EntityRead: query.EntityRead{ID: []byte("v1"), Fields: []schema.FieldID{3}, HasFields: true, IncludesDeleted: true, Cutoff: -7, HasCutoff: true}},
 		&WriteRequest{TimeLeft: time.Second, ReportsHidden: true, IsInRound: true, After: 6, SentAfter: 5, Ops: [][]byte{{1}, {2, 3}}},
 		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}, Hidden: []api.HiddenOp{{Index: 2, Entity: api.EntityPurged}}},
 	}

@@ -67,8 +67,8 @@ func (f *fakeStorage) ReadLists(_ schema.CollectionID, _ []byte, _ []schema.Fiel
 	return append(lists, query.NewKeyList(keys...)), nil
 }
 
-func (f *fakeStorage) AppendEntity(buffer []byte, _ schema.CollectionID, id []byte, _ func() error) ([]byte, bool, error) {
-	return append(buffer, `{"views":1}`...), string(id) != "absent", nil
+func (f *fakeStorage) AppendEntity(buffer []byte, read *query.EntityRead, _ func() error) ([]byte, bool, error) {
+	return append(buffer, `{"views":1}`...), string(read.ID) != "absent", nil
 }
 
 func (f *fakeStorage) Digest(id shard.ID, _ time.Time) ([16]byte, error) {

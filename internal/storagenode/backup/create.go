@@ -5,14 +5,18 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
+
+const maxCopyRounds = 4
 
 // Create copies every shard of a running cluster to options.Directory. Each shard is copied as of
 // one instant from one full replica, and read back to check it.
@@ -29,25 +33,46 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 		return nil, err
 	}
 	manifest := &Manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC(), Shards: make([]ShardFile, len(source.replicas))}
-	err = options.runForEachShard(ctx, "Copying", len(manifest.Shards), func(ctx context.Context, id shard.ID) error {
-		err := options.retryStep(ctx, func() (err error) {
-			for _, node := range source.replicas[id] {
-				err = downloadShard(ctx, &options, node, id)
-				if !isRetryable(err) {
-					break
-				}
+	// A restore has one catalog, so a shard that still has a collection which another has deleted is copied again.
+	lastDeletions, requiredDeletion := make([]uint64, len(manifest.Shards)), uint64(math.MaxUint64)
+	for roundCount := 0; slices.Min(lastDeletions) < requiredDeletion; roundCount++ {
+		if roundCount == maxCopyRounds {
+			return nil, fmt.Errorf("after %d copies, the shards still differ in which collections are deleted; run the backup again", maxCopyRounds)
+		}
+		err = options.runForEachShard(ctx, "Copying", len(manifest.Shards), func(ctx context.Context, id shard.ID) (err error) {
+			if lastDeletions[id] < requiredDeletion {
+				lastDeletions[id], err = source.copyShard(ctx, &options, manifest, id)
 			}
 			return err
 		})
-		if err == nil {
-			manifest.Shards[id], _, err = inspectFile(options.Directory, id, manifest.StartedAt)
+		if err != nil {
+			return nil, err
+		}
+		requiredDeletion = slices.Max(lastDeletions)
+	}
+	return manifest, writeManifest(options.Directory, manifest)
+}
+
+// copyShard adds a shard to manifest, and returns the schema.Catalog.FindLastDeletion of its file.
+func (c *cluster) copyShard(ctx context.Context, options *Options, manifest *Manifest, id shard.ID) (lastDeletion uint64, _ error) {
+	err := options.retryStep(ctx, func() (err error) {
+		for _, node := range c.replicas[id] {
+			err = downloadShard(ctx, options, node, id)
+			if !isRetryable(err) {
+				break
+			}
 		}
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	return manifest, writeManifest(options.Directory, manifest)
+	file, summary, err := inspectFile(options.Directory, id, manifest.StartedAt)
+	if err != nil {
+		return 0, err
+	}
+	manifest.Shards[id] = file
+	return summary.Catalog.FindLastDeletion(), nil
 }
 
 func downloadShard(ctx context.Context, options *Options, node storageNode, id shard.ID) (err error) {

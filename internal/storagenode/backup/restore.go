@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
@@ -38,6 +39,9 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 	if err := target.createCollections(ctx, newest.Catalog); err != nil {
 		return nil, err
 	}
+	if err := target.deletePlaceholders(ctx, newest.Catalog); err != nil {
+		return nil, err
+	}
 	err = options.runForEachShard(ctx, "Uploading", shardCount, func(ctx context.Context, id shard.ID) error {
 		return options.retryStep(ctx, func() error { return uploadShard(ctx, options.Directory, target.replicas[id][0], id) })
 	})
@@ -50,6 +54,7 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 }
 
 func (c *cluster) createCollections(ctx context.Context, catalog *schema.Catalog) error {
+	catalog = addPlaceholders(catalog)
 	for _, name := range c.collectionNames {
 		if catalog.FindCollection(name) == nil {
 			return fmt.Errorf("the cluster has collection %q, which is not in the backup; a restore needs a new cluster", name)
@@ -68,11 +73,42 @@ func (c *cluster) createCollections(ctx context.Context, catalog *schema.Catalog
 	return nil
 }
 
+// addPlaceholders returns catalog with a collection in place of each deleted one, so that creating them in order gives each its id.
+func addPlaceholders(catalog *schema.Catalog) *schema.Catalog {
+	filled := &schema.Catalog{Collections: slices.Clone(catalog.Collections)}
+	for id, collection := range filled.Collections {
+		if collection.IsDeleted() {
+			filled.Collections[id] = &schema.Collection{Name: formatPlaceholderName(collection), Fields: []schema.Field{{Name: "unused"}}}
+		}
+	}
+	return filled
+}
+
+func formatPlaceholderName(deleted *schema.Collection) string {
+	return fmt.Sprintf("_deleted-%d-%d", deleted.ID, deleted.ClearedVersion)
+}
+
+func (c *cluster) deletePlaceholders(ctx context.Context, catalog *schema.Catalog) error {
+	for _, collection := range catalog.Collections {
+		if !collection.IsDeleted() {
+			continue
+		}
+		name := formatPlaceholderName(collection)
+		if err := c.router.DeleteCollection(ctx, name); err != nil && client.GetCode(err) != api.CodeCollectionNotFound {
+			return fmt.Errorf("delete the placeholder collection %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
 // listDefinitions returns a series of schemas that gives each field the id that it has in
 // collection. One change numbers its new fields in the order of their names.
 func listDefinitions(collection *schema.Collection) (definitions []api.Schema) {
 	final := collection.Definition()
 	final.Version = 0
+	if retention := collection.Retention; retention != nil {
+		final.Retention.MinCutoff = time.UnixMicro(retention.ComputeCutoff(time.UnixMicro(retention.ChangedAt).Add(schema.RetentionChangeDelay)))
+	}
 	fields := map[string]api.Field{}
 	for id, field := range collection.Fields {
 		if id > 0 && field.Name < collection.Fields[id-1].Name {

@@ -139,7 +139,7 @@ func (s *Service) handleEntity(c call, yield yieldFunc) {
 	state := readStates.Get().(*readState)
 	defer readStates.Put(state)
 	s.serveRead(request, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
-		fieldsJSON, found, err := s.GetStore().AppendEntity(state.buffer[:0], entity.Collection, entity.ID, func() error {
+		fieldsJSON, found, err := s.GetStore().AppendEntity(state.buffer[:0], &entity.EntityRead, func() error {
 			if !yield() || time.Since(request.Received) >= entity.TimeLeft {
 				return query.ErrDeadlineExceeded
 			}

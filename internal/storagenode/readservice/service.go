@@ -34,7 +34,7 @@ const maxInlineDelay = 3 * time.Millisecond
 type Store interface {
 	Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error
 	ReadLists(collection schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error)
-	AppendEntity(buffer []byte, collection schema.CollectionID, id []byte, yield func() error) ([]byte, bool, error)
+	AppendEntity(buffer []byte, read *query.EntityRead, yield func() error) ([]byte, bool, error)
 	Digest(id shard.ID, asOf time.Time) ([16]byte, error)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,10 @@ func (s *Storage) Salvage(salvage *replication.Salvage, catalog *schema.Catalog)
 		return err
 	}
 	entries, err := salvage.Split(runs)
+	entries = slices.DeleteFunc(entries, func(entry stream.Entry) bool {
+		var op operation.Op
+		return op.Decode(entry.Payload) == nil && catalog.IsDeletedSince(op.Collection, op.CatalogVersion)
+	})
 	if len(entries) == 0 {
 		return err
 	}

@@ -63,6 +63,9 @@ func decodeOp(op *operation.Op, payload []byte, catalog *schema.Catalog) error {
 	if err := op.DecodeAbridged(payload); err != nil {
 		return err
 	}
+	if catalog.IsDeletedSince(op.Collection, op.CatalogVersion) {
+		return nil // Every store ignores it.
+	}
 	collection := catalog.Collection(op.Collection)
 	if collection == nil {
 		return fmt.Errorf("collection %d is not in catalog version %d", op.Collection, catalog.Version)

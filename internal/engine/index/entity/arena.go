@@ -80,6 +80,7 @@ func (e *extent) take(size int) (address uint64, ok bool) {
 // arena is the address space of records.
 type arena struct {
 	scratchDirectory string
+	parent           *arena // If not nil, it has the blobs.
 	chunks           [1 << (addressBits - chunkUnitBits)]unsafe.Pointer
 
 	mutex         sync.Mutex // Guards the fields below and stores to chunks.
@@ -190,7 +191,7 @@ func (a *allocator) allocate(arena *arena, size int) Reference {
 	}
 	address, ok := a.block.take(classBytes[class])
 	if !ok {
-		a.block = arena.allocateBlock()
+		a.block = arena.allocateSmallBlock()
 		address, _ = a.block.take(classBytes[class])
 	}
 	return newReference(class, address)

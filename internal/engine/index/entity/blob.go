@@ -1,6 +1,7 @@
 package entity
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"unsafe"
@@ -34,7 +35,7 @@ func resolveBlob(data []byte) *blobHeader {
 }
 
 func (a *arena) appendBlobAddress(record []byte, blob Blob) []byte {
-	address := uintptr(unsafe.Pointer(&a.resolve(Reference(blob))[0]))
+	address := uintptr(unsafe.Pointer(&cmp.Or(a.parent, a).resolve(Reference(blob))[0]))
 	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(record, blobLength), uint64(address))
 }
 

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// Reads hide expired entities by their own cutoff. Eviction only moves them out of the indexes, and so out of the
+// routers' top tiers, where they would take memory and search time until they are freed. It changes no stored entity.
+
+const (
+	// evictionDelay exceeds the difference between the corrected clock of a node and that of any router.
+	evictionDelay = 5 * time.Second
+	// evictionPauseFactor limits the scans of the indexes to 0.5% of a core.
+	evictionPauseFactor = 200
+	maxEvictionPause    = time.Minute
+	evictionsPerYield   = 128
+)
+
+// evictIfDue waits until the other nodes have confirmed the clock, since one that is ahead would evict visible entities.
+func (s *Store) evictIfDue() error {
+	if s.isClockConfirmed.Load() && !time.Now().Before(s.nextEviction) {
+		scanTime := s.evictExpiredEntities(s.options.Now().Add(-evictionDelay))
+		s.nextEviction = time.Now().Add(min(evictionPauseFactor*scanTime, maxEvictionPause))
+	}
+	return nil
+}
+
+func (s *Store) evictExpiredEntities(asOf time.Time) (scanTime time.Duration) {
+	asOf = asOf.Truncate(time.Millisecond)
+	var ids [][]byte
+	for _, target := range s.collections.Load().listWithRetention() {
+		cutoff := target.Retention.ComputeCutoff(asOf)
+		for next, isDone := entity.Slot(0), false; !isDone; isDone = next == 0 || s.Err() != nil {
+			start := time.Now()
+			ids, next = target.index.AppendExpiredIDs(ids[:0], target.Retention, cutoff, next)
+			scanTime += time.Since(start)
+			concurrency.Yield()
+			for position, id := range ids {
+				s.shards[shard.ForEntity(id, len(s.shards))].evictEntity(target, id, asOf)
+				if (position+1)%evictionsPerYield == 0 {
+					concurrency.Yield()
+				}
+			}
+		}
+	}
+	return scanTime
+}
+
+func (c *collections) listWithRetention() (targets []collection) {
+	for _, definition := range c.catalog.Collections {
+		if definition.Retention != nil && !c.isDeleted(definition.ID) {
+			targets = append(targets, collection{definition, c.indexes[definition.ID]})
+		}
+	}
+	return targets
+}
+
+// evictEntity does nothing if a write has renewed the entity since the scan.
+func (s *shardState) evictEntity(target collection, id []byte, asOf time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, holder := range [...]*index.Index{target.index, target.index.FindDeletedIndex()} {
+		if holder == nil || !holder.Contains(id) || holder.ContainsUnexpired(id, target.Retention, target.Retention.ComputeCutoff(asOf)) {
+			continue
+		}
+		key := crdt.AppendKey(make([]byte, 0, 64), target.ID, id)
+		hash := crdt.ComputeSeededHash(key)
+		s.recordUnindexed(key, s.unindexed[hash])
+		s.store.lists.Remove(hash)
+		holder.Remove(id)
+		s.evictedAsOf, s.isDirty = max(s.evictedAsOf, asOf.UnixMilli()), true
+	}
+}
+
+// selectIndex returns the index that must hold an entity. It is nil if the entity is not written, or is evicted.
+func (s *shardState) selectIndex(target collection, entity *crdt.Entity) *index.Index {
+	switch retention := target.Retention; {
+	case !entity.Written || retention != nil && entity.IsExpired(retention, retention.ComputeCutoff(time.UnixMilli(s.evictedAsOf))):
+		return nil
+	case entity.Deleted:
+		return target.index.EnsureDeletedIndex()
+	}
+	return target.index
+}
+
+// findHolder returns the index that holds an entity which has not expired at cutoff, or nil. The caller holds the shard's mutex.
+func (t *entityReference) findHolder(cutoff int64, includesDeleted bool) *index.Index {
+	if t.index.ContainsUnexpired(t.id, t.Retention, cutoff) {
+		return t.index
+	}
+	if deleted := t.index.FindDeletedIndex(); includesDeleted && deleted != nil && deleted.ContainsUnexpired(t.id, t.Retention, cutoff) {
+		return deleted
+	}
+	return nil
+}

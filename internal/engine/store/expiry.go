@@ -1,0 +1,204 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+const (
+	maxClearingBatchOps   = 512
+	maxClearingBatchBytes = 256 << 10
+	// expirySliceBytes is the size of the records that a pass decodes in about 100 µs. An entity that is due counts as dueEntityBytes.
+	expirySliceBytes = 48 << 10
+	dueEntityBytes   = 1 << 10
+)
+
+// Clearer logs the ops that clear expired entities.
+type Clearer interface {
+	// GetClearingRole reports whether this replica is the one that clears a shard, and whether it may do so now.
+	GetClearingRole(shard.ID) (isAssigned, isReady bool)
+	// LogClearingOps returns true once the store has applied the ops, and false if the replica is no longer ready.
+	LogClearingOps(id shard.ID, payloads [][]byte) bool
+}
+
+// SetClearer enables the clearing of expired entities. Without it, the store only drops those that another replica has cleared.
+func (s *Store) SetClearer(clearer Clearer) { s.clearer.Store(&clearer) }
+
+// expiryState is what a shard keeps from one expiryPass to the next. Store.expiryMutex guards it.
+type expiryState struct {
+	horizon int64 // Of the last complete pass, in Unix milliseconds.
+	ages    crdt.IncrementAges
+}
+
+// expiryPass is one scan of the stored entities of one shard's collections with retention.
+type expiryPass struct {
+	shard   *shardState
+	clearer Clearer // Nil unless this replica clears the shard.
+	crdt.Expiry
+
+	payloads                   [][]byte
+	payloadBytes, unpacedBytes int
+	isInterrupted              bool
+}
+
+// freeExpiredEntities runs the passes that are due. It then saves their result, which no write may follow.
+func (s *Store) freeExpiredEntities() error {
+	if len(s.collections.Load().listWithRetention()) == 0 {
+		return nil
+	}
+	s.expiryMutex.Lock()
+	defer s.expiryMutex.Unlock()
+	freedCount := s.metrics.freedEntityCount.Load()
+	for _, state := range s.shards {
+		if err := state.runExpiryPass(); err != nil {
+			return fmt.Errorf("free the expired entities of shard %d: %w", state.id, err)
+		}
+	}
+	if s.metrics.freedEntityCount.Load() == freedCount {
+		return nil
+	}
+	_, err := s.CheckpointThrottled(s.backgroundContext)
+	return err
+}
+
+func (s *shardState) runExpiryPass() error {
+	pass := &expiryPass{shard: s, Expiry: crdt.Expiry{Horizon: s.store.Horizon(s.id)}}
+	if !isSweepDue(s.store.options.Now(), pass.Horizon.UnixMilli(), s.expiry.horizon) {
+		return nil
+	}
+	if clearer := s.store.clearer.Load(); clearer != nil {
+		if isAssigned, isReady := (*clearer).GetClearingRole(s.id); isReady {
+			pass.clearer = *clearer
+		} else if isAssigned {
+			return nil
+		}
+	}
+	known := s.store.collections.Load()
+	for _, target := range known.listWithRetention() {
+		pass.Collection, pass.CatalogVersion = target.Collection, known.catalog.Version
+		if err := pass.scanCollection(known, target); err != nil {
+			return err
+		}
+	}
+	pass.logOps()
+	if !pass.isInterrupted {
+		s.expiry.horizon = pass.Horizon.UnixMilli()
+		s.expiry.ages.FinishPass()
+	}
+	return nil
+}
+
+func (p *expiryPass) scanCollection(known *collections, target collection) error {
+	var stored crdt.Entity
+	s := p.shard.store
+	return s.scanRecords(s.database, keyspaceEntity.computeCollectionBounds(p.shard.id, target.ID), func(key, value []byte) error {
+		if p.isInterrupted || target.index.IsRetired() {
+			return errStopScan
+		}
+		suffix := key[keyPrefixSize:len(key):len(key)]
+		_, id, err := known.parseEntitySuffix(suffix)
+		err = errors.Join(err, stored.Decode(value))
+		p.unpacedBytes += len(key) + len(value)
+		if err == nil && p.IsDue(&stored) {
+			p.unpacedBytes += dueEntityBytes
+			err = p.visitEntity(&entityReference{target, id, suffix, crdt.HashKey(suffix)}, &stored)
+		}
+		if p.unpacedBytes >= expirySliceBytes {
+			p.unpacedBytes = 0
+			yieldToForeground()
+		}
+		_ = s.recordFailure(err)
+		return s.Err()
+	})
+}
+
+// visitEntity clears or drops an entity whose stored record is due, if its current state is too.
+func (p *expiryPass) visitEntity(target *entityReference, stored *crdt.Entity) error {
+	if p.clearer == nil && !p.BeginClearing(target.id, stored).IsComplete() {
+		return nil
+	}
+	due, err := p.readDueEntity(target)
+	if due == nil || err != nil {
+		return err
+	}
+	if due.sets != nil {
+		err = due.sets.visitSets(func(suffix []byte, set crdt.Set) error {
+			field := schema.FieldID(suffix[len(suffix)-1])
+			due.storedSets = append(due.storedSets, field)
+			return due.AddSet(field, set)
+		})
+	}
+	switch {
+	case err != nil:
+	case due.IsComplete():
+		p.shard.dropEntity(target, due)
+	case due.mayBeCleared:
+		for _, payload := range due.ListOps() {
+			p.payloads, p.payloadBytes = append(p.payloads, payload), p.payloadBytes+len(payload)
+			if len(p.payloads) >= maxClearingBatchOps || p.payloadBytes >= maxClearingBatchBytes {
+				p.logOps()
+			}
+		}
+	}
+	return err
+}
+
+// dueEntity is an entity that is due, as of one instant.
+type dueEntity struct {
+	*crdt.Clearing
+	mayBeCleared, isWritten bool
+	active                  *changes // The shard's write buffer.
+	sets                    *setScan // Nil if the collection has no set.
+	storedSets              []schema.FieldID
+}
+
+func (p *expiryPass) readDueEntity(target *entityReference) (*dueEntity, error) {
+	s := p.shard
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isUnindexed := s.unindexed[crdt.ComputeSeededHash(target.key)]; !isUnindexed && !target.index.Contains(target.id) || target.index.IsRetired() {
+		return nil, nil // The shard was replaced, or the collection was deleted.
+	}
+	entity, err := s.readOutline(target.key)
+	if err != nil || !p.IsDue(entity) || s.horizon < p.Horizon.UnixMilli() { // A snapshot can lower the horizon.
+		return nil, err
+	}
+	due := &dueEntity{Clearing: p.BeginClearing(target.id, entity), isWritten: entity.Written, active: s.active}
+	due.mayBeCleared = p.clearer != nil && s.expiry.ages.IsBehindHorizon(&p.Expiry, target.hash, entity, s.store.options.Now())
+	if fields := target.listSetFields(); len(fields) > 0 {
+		due.sets, err = s.openEntitySetScan(target.key, fields)
+	}
+	return due, err
+}
+
+func (p *expiryPass) logOps() {
+	p.isInterrupted = p.isInterrupted || len(p.payloads) > 0 && !p.clearer.LogClearingOps(p.shard.id, p.payloads)
+	p.payloads, p.payloadBytes = nil, 0
+}
+
+// dropEntity deletes a completely cleared entity, unless it has been written since it was read.
+// Every op on an entity that is in no index leaves a record in the write buffer.
+func (s *shardState) dropEntity(target *entityReference, due *dueEntity) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.drainQueue()
+	if s.active != due.active || s.active.entities.Find(target.key) != 0 || target.index.Contains(target.id) || target.index.IsRetired() {
+		return
+	}
+	s.active.entities.Replace(s.active.entities.Insert(target.key))
+	for _, field := range due.storedSets {
+		s.active.sets.Replace(s.active.sets.Insert(append(target.key, byte(field))))
+		s.setVersion++
+	}
+	s.entityDigest = s.entityDigest.Subtract(target.hash.DigestEntity(&crdt.Entity{Written: due.isWritten}))
+	s.writtenDigests.RecordChange(target.ID, target.hash, due.isWritten, false)
+	hash := crdt.ComputeSeededHash(target.key)
+	delete(s.outlines, hash) // It has no value, and so no blob.
+	s.forgetEntity(hash)
+	s.purgeCount, s.isDirty = s.purgeCount+1, true
+	s.store.metrics.freedEntityCount.Add(1)
+}

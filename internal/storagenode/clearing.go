@@ -1,0 +1,36 @@
+package storagenode
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+const (
+	// clearingPollInterval also limits a node to one batch of clearing ops in that time.
+	clearingPollInterval = 25 * time.Millisecond
+	clearingTimeout      = 5 * time.Second
+)
+
+// GetClearingRole implements store.Clearer.
+func (n *Node) GetClearingRole(id shard.ID) (isAssigned, isReady bool) {
+	if n.options.Meta.Current().Map.Shards[id].Full[0] == n.options.Self.ID {
+		n.update(func(time.Duration) { isAssigned, isReady = n.machine.GetClearingRole(id) })
+	}
+	coverage := n.Coverage()
+	return isAssigned, isReady && !coverage.Stale.Contains(id) // The other side of a split may have renewed an entity.
+}
+
+// LogClearingOps implements store.Clearer.
+func (n *Node) LogClearingOps(id shard.ID, payloads [][]byte) bool {
+	_, isReady := n.GetClearingRole(id)
+	isAppended := false
+	n.update(func(now time.Duration) { isAppended = isReady && n.machine.AppendClearingOps(now, id, payloads) })
+	for start := time.Now(); isAppended && time.Since(start) < clearingTimeout && concurrency.Sleep(n.ctx, clearingPollInterval); {
+		if _, isReady := n.GetClearingRole(id); isReady {
+			return true
+		}
+	}
+	return false
+}
