@@ -143,6 +143,7 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(methodShortage, n.handleShortage)
 	options.Transport.Handle(storageapi.MethodCheckSchema, func(request *transport.Request) { n.serveInBackground(request, n.checkSchema) })
 	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
+	n.store.SetClearer(n)
 	n.startTask(n.drainTask, n.runDrains)
 	for _, pipeline := range n.pipelines {
 		n.goroutines.Go(pipeline.runLogStage)
