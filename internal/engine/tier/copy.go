@@ -27,6 +27,8 @@ type Copy struct {
 	// generation rises before the entities of any shard stop being what an earlier view says.
 	generation atomic.Uint64
 	proofRates proofRates
+	// indexMutex is read-locked while a Follower writes to the indexes, and locked while one is dropped. It precedes mutex.
+	indexMutex sync.RWMutex
 
 	mutex     sync.Mutex // Guards the fields below, the published state of each Follower, and the stores to the fields above.
 	followers []*Follower
@@ -38,6 +40,10 @@ type Copy struct {
 type collections struct {
 	catalog *schema.Catalog
 	indexes [schema.MaxCollections]*index.Index
+	// droppedCount is the number of indexes that were closed because their collection is deleted.
+	droppedCount int
+	// A node below minCatalogVersion has another collection at the id of one of indexes.
+	minCatalogVersion uint64
 }
 
 // NewCopy returns an empty Copy.
@@ -49,19 +55,37 @@ func NewCopy(options CopyOptions) *Copy {
 
 // SetCatalog adopts a newer catalog.
 func (c *Copy) SetCatalog(catalog *schema.Catalog) {
+	for _, dropped := range c.replaceCatalog(catalog) {
+		dropped.Close() // It waits for searches, which may need the mutexes.
+	}
+}
+
+// replaceCatalog returns the indexes of the collections that catalog has deleted.
+func (c *Copy) replaceCatalog(catalog *schema.Catalog) (dropped []*index.Index) {
+	if catalog.FindLastDeletion() > c.collections.Load().catalog.Version {
+		c.indexMutex.Lock()
+		defer c.indexMutex.Unlock()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.collections.Load()
 	if c.isClosed || catalog.Version <= next.catalog.Version {
-		return
+		return nil
 	}
-	next.catalog = catalog
 	for id, definition := range catalog.Collections {
-		if next.indexes[id] != nil {
-			next.indexes[id].SetCollection(definition)
+		switch held := next.indexes[id]; {
+		case held == nil:
+		case definition.ClearedVersion > next.catalog.Version:
+			c.removeRules(func(r *rule) bool { return r.profile.collection == definition.ID })
+			next.indexes[id], next.droppedCount = nil, next.droppedCount+1
+			dropped = append(dropped, held)
+		default:
+			held.SetCollection(definition)
 		}
 	}
+	next.catalog = catalog
 	c.collections.Store(&next)
+	return dropped
 }
 
 func (c *Copy) ensureIndex(id schema.CollectionID) error {
@@ -75,7 +99,7 @@ func (c *Copy) ensureIndex(id schema.CollectionID) error {
 	}
 	created, err := index.New(definition, index.Options{ShardCount: c.ShardCount, Secret: next.catalog.Secret, ScratchDirectory: c.ScratchDirectory})
 	if err == nil {
-		next.indexes[id] = created
+		next.indexes[id], next.minCatalogVersion = created, max(next.minCatalogVersion, definition.ClearedVersion)
 		c.collections.Store(&next)
 	}
 	return err

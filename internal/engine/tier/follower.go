@@ -23,6 +23,8 @@ const (
 // ErrCatalogBehind means that an update needs a newer catalog. It can be applied again after SetCatalog.
 var ErrCatalogBehind = errors.New("the update needs a newer catalog")
 
+var errCollectionDeleted = errors.New("a collection of the subscription was deleted")
+
 // Follower keeps some shards of a Copy equal to one storage node's. It is not safe for concurrent use.
 //
 // The driver sends the result of AppendPoll, passes the reply to ApplyUpdate, and repeats that. After a failed call,
@@ -36,6 +38,7 @@ type Follower struct {
 	emptyUpdateCount int
 	values           []schema.Value
 	counters         counterBatch
+	droppedCount     int // That of the collections when the Follower started.
 
 	published source // Guarded by Copy.mutex. Only the driver's calls change it.
 }
@@ -47,7 +50,7 @@ func (c *Copy) Follow(subscriptionID uint64, shards shard.Set, holdsWrites bool)
 	f := &Follower{copy: c, activeHoldTime: holdTime, poll: poll{subscriptionID: subscriptionID, shards: shards, holdsWrites: holdsWrites}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.followers = append(c.followers, f)
+	c.followers, f.droppedCount = append(c.followers, f), c.collections.Load().droppedCount
 	return f
 }
 
@@ -77,7 +80,12 @@ func (f *Follower) ApplyUpdate(body []byte) error {
 	if err != nil {
 		return err
 	}
+	f.copy.indexMutex.RLock()
+	defer f.copy.indexMutex.RUnlock()
 	known := f.copy.collections.Load()
+	if known.droppedCount != f.droppedCount || received.catalogVersion < known.minCatalogVersion {
+		return errCollectionDeleted
+	}
 	if known.catalog.Version < received.catalogVersion {
 		return ErrCatalogBehind
 	}
@@ -195,6 +203,8 @@ func (f *Follower) readValues(reader *codec.Reader, fields []schema.Field) bool 
 // Close removes the shards from the Copy. It returns a last poll, which lets the node end the lease early.
 func (f *Follower) Close() []byte {
 	c := f.copy
+	c.indexMutex.RLock()
+	defer c.indexMutex.RUnlock()
 	f.publish(source{}, true)
 	for _, held := range c.collections.Load().listIndexes() {
 		held.RemoveShards(f.poll.shards)

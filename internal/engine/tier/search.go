@@ -56,6 +56,9 @@ func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, 
 		return shard.Set{}
 	}
 	s.index = c.collections.Load().indexes[plan.Collection]
+	if s.index == nil { // The collection has just been deleted.
+		return shard.Set{}
+	}
 	s.fields = s.index.Fields()
 	s.requiredTerms = s.appendRequiredTerms(s.requiredTerms[:0], plan, s.fields)
 	general := s.trie.values[0]
