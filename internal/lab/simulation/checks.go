@@ -25,6 +25,9 @@ const (
 // checkEntry runs before a store applies an entry, and records the entry if it is new.
 func (p *process) checkEntry(entry *stream.Entry) {
 	w := p.world
+	if w.recordExpiringEntry(entry) {
+		return
+	}
 	op, _ := w.history.findOp(entry.Payload)
 	if version := operation.CatalogVersion(entry.Payload); version > p.disk.metadata.catalogVersion {
 		w.failf("schema order", "%s applies op %d of catalog %d with catalog %d", p.ID, op.index, version, p.disk.metadata.catalogVersion)
@@ -189,6 +192,7 @@ func (w *world) awaitConvergence() {
 				w.failf("durability", "%s has lost op %d", p.ID, op.index)
 			}
 			p.checkState(id)
+			p.checkExpiringEntities(id)
 			if p.store.shards[id].Digest(catalog, wallClockStart) != first.store.shards[id].Digest(catalog, wallClockStart) {
 				w.failf("convergence", "%s and %s have different digests for shard %d", p.ID, first.ID, id)
 			}

@@ -40,6 +40,10 @@ func (w *world) drawScenario() scenario {
 
 func (w *world) createCluster() {
 	w.scenario = w.drawScenario()
+	if w.retention.isEnabled { // The horizon must pass several times between the faults.
+		w.scenario.duration, w.scenario.retryWindow, w.scenario.faultInterval = 40*time.Second, time.Second, 4*time.Second
+		w.scenario.writeInterval = max(w.scenario.writeInterval, 150*time.Millisecond)
+	}
 	var members []shardmap.Node
 	for region := range regionCount {
 		memberCount := drawFrom(w, 1, 2, 2, 2, 3)

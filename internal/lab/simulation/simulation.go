@@ -71,6 +71,7 @@ type world struct {
 	network    network
 	controller controller
 	history    history
+	retention  retentionHistory
 	isHealed   bool
 	// recovering is the node whose disk lost data that it has not regained. The guarantees cover one at a time.
 	recovering *node
@@ -98,6 +99,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 
 func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result, err error) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
+	w.retention.isEnabled = seed%retentionSeedInterval == 0
 	defer func() {
 		result = Result{Fingerprint: w.digest.Sum64(), Counts: w.counts}
 		switch cause := recover().(type) {

@@ -72,7 +72,7 @@ func TestSeeds(t *testing.T) {
 	}
 	for _, kind := range []string{
 		"acknowledged", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "log replica fetch", "backlog fetch",
-		"snapshot installed", "shard dropped", "truncation", "reclaim", "torn write", "torn block", "storage failure", "power loss",
+		"snapshot installed", "shard dropped", "truncation", "reclaim", "entity cleared", "torn write", "torn block", "storage failure", "power loss",
 		"old disk", "empty disk", "corrupt disk", "split", "add", "drain", "replace", "replace refused", "forfeited", "degraded read", "handoff", "idle tick", "pack applied", "packs applied together", "part of a pack applied",
 	} {
 		if counts[kind] == 0 {

@@ -29,6 +29,8 @@ type storedShard struct {
 	isDirty bool
 	// verifiedCount is the length of the prefix of the shard's acknowledged ops that the state is known to hold.
 	verifiedCount int
+	horizon       time.Time
+	incrementAges crdt.IncrementAges
 }
 
 func (p *process) openStore(directory string) (storage.Store, error) {
@@ -104,7 +106,7 @@ func (s *store) replaceShard(id shard.ID, data []byte) error {
 func (s *store) Reclaim(id shard.ID, horizon time.Time) error {
 	s.process.world.record("reclaim", s.process.ID, id, horizon.Sub(wallClockStart))
 	s.shards[id].Reclaim(catalog, horizon)
-	s.shards[id].isDirty = true
+	s.shards[id].isDirty, s.shards[id].horizon = true, horizon
 	return nil
 }
 

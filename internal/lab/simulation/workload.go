@@ -31,13 +31,14 @@ var (
 	catalog = &schema.Catalog{Collections: []*schema.Collection{{Fields: []schema.Field{
 		counterField: {Name: "counter", Type: schema.TypeCounter}, registerField: {Type: schema.TypeKeyword}, setField: {Type: schema.TypeSet},
 		decayedField: {Name: "decayed", Type: schema.TypeCounter, HalfLife: halfLife},
-	}}}}
+	}}, expiringCollection}}
 	setElement = []byte("e")
 )
 
 func (w *world) startWorkload() {
 	w.repeat(w.scenario.writeInterval, w.sendNewOps)
 	w.repeat(time.Second, w.checkRead)
+	w.startRetentionWorkload()
 }
 
 func (w *world) sendNewOps() {
