@@ -38,10 +38,11 @@ const PurposeTopTier = "top_tier"
 
 // Hit is one entity in the answer to a query.
 type Hit struct {
-	ID     string  `json:"id"`
-	Shard  int     `json:"shard"`
-	Score  float64 `json:"score"`
-	Fields Fields  `json:"fields"`
+	ID      string  `json:"id"`
+	Shard   int     `json:"shard"`
+	Score   float64 `json:"score"`
+	Fields  Fields  `json:"fields"`
+	Deleted bool    `json:"deleted,omitzero"`
 	// Source is the name of the source that the hit belongs to, if that has one.
 	Source string `json:"source,omitzero"`
 }
@@ -49,10 +50,11 @@ type Hit struct {
 // EntityResponse is the response to GET /v1/collections/{name}/entities/{id}.
 // With status 404 or 503 it has Error and Coverage, and no Fields.
 type EntityResponse struct {
-	Error  *Error `json:"error,omitzero"`
-	ID     string `json:"id"`
-	Shard  int    `json:"shard"`
-	Fields Fields `json:"fields,omitzero"`
+	Error   *Error `json:"error,omitzero"`
+	ID      string `json:"id"`
+	Shard   int    `json:"shard"`
+	Fields  Fields `json:"fields,omitzero"`
+	Deleted bool   `json:"deleted,omitzero"`
 	Coverage
 	TookMS float64 `json:"took_ms"`
 }

@@ -38,6 +38,20 @@ paths:
         "200": {$ref: "#/components/responses/Schema"}
         4XX: {$ref: "#/components/responses/Error"}
         5XX: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteCollection
+      summary: Delete a collection with all of its entities
+      description: A schema change. A new collection of that name starts empty.
+      parameters:
+        - {name: if_version, in: query, description: Gives 409 unless the collection is at this version., schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        "200":
+          description: The collection is deleted.
+          content:
+            application/json:
+              schema: {type: object, required: [collection, deleted], properties: {collection: {type: string}, deleted: {type: boolean}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
 
   /v1/write:
     post:
@@ -90,6 +104,8 @@ paths:
         - $ref: "#/components/parameters/Collection"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
         - {name: deadline_ms, in: query, schema: {$ref: "#/components/schemas/Deadline"}}
+        - {name: fields, in: query, allowEmptyValue: true, description: The comma-separated fields to return. The default is all., schema: {type: string}}
+        - {name: include_deleted, in: query, schema: {$ref: "#/components/schemas/IncludeDeleted"}}
       responses:
         "200":
           description: The entity.
@@ -328,6 +344,8 @@ components:
   schemas:
     ID: {type: string, minLength: 1, maxLength: 256, description: At most 256 bytes of UTF-8.}
     Deadline: {type: integer, minimum: 1, maximum: 60000, default: 50}
+    IncludeDeleted: {type: boolean, default: false, description: Also returns deleted entities. Needs the write token.}
+    Deleted: {type: boolean, description: "True for a deleted entity, and otherwise absent."}
     Strings: {type: array, items: {type: string}}
     Shards: {type: array, uniqueItems: true, items: {type: integer, minimum: 0}, description: In ascending order.}
     Operand:
@@ -545,6 +563,7 @@ components:
         page_after: {$ref: "#/components/schemas/PageAfter"}
         stale: {type: string, enum: [include, exclude], default: include}
         fields: {$ref: "#/components/schemas/Strings"}
+        include_deleted: {$ref: "#/components/schemas/IncludeDeleted"}
         explain: {type: boolean, default: false}
     Viewer:
       type: object
@@ -629,6 +648,7 @@ components:
       additionalProperties: false
       required: [id, shard, score, fields]
       properties:
+        deleted: {$ref: "#/components/schemas/Deleted"}
         id: {$ref: "#/components/schemas/ID"}
         shard: {type: integer}
         score: {type: number, format: double, description: The base score plus the boost that boost_mode selects.}
@@ -655,6 +675,7 @@ components:
       additionalProperties: false
       required: [id, shard, fields, degraded, missing_shards, stale_shards, max_lag_ms, reasons, took_ms]
       properties:
+        deleted: {$ref: "#/components/schemas/Deleted"}
         id: {$ref: "#/components/schemas/ID"}
         shard: {type: integer}
         fields: {$ref: "#/components/schemas/Fields"}

@@ -25,6 +25,8 @@ type QueryRequest struct {
 	Stale string `json:"stale,omitzero"`
 	// Fields names the fields of each hit. The default is every field that is not a set.
 	Fields []string `json:"fields,omitzero"`
+	// IncludeDeleted also returns deleted entities, each with Hit.Deleted. It needs the write token.
+	IncludeDeleted bool `json:"include_deleted,omitzero"`
 	// Explain asks for QueryResponse.Explain.
 	Explain bool `json:"explain,omitzero"`
 }

@@ -54,12 +54,32 @@ func (c *Client) Query(ctx context.Context, query api.QueryRequest) (*api.QueryR
 // If the entity is not visible, the answer's Fields is nil and that is not an error.
 // Like Query, it returns a *DegradedError with an answer from a stale shard.
 func (c *Client) GetEntity(ctx context.Context, collection, id string, deadline time.Duration) (*api.EntityResponse, error) {
-	path := getCollectionPath(collection) + "/entities/" + url.PathEscape(id)
-	if deadline != 0 {
-		path += "?deadline_ms=" + strconv.FormatInt(deadline.Milliseconds(), 10)
+	return c.ReadEntity(ctx, collection, id, EntityOptions{Deadline: deadline})
+}
+
+// EntityOptions are the parameters of ReadEntity.
+type EntityOptions struct {
+	Deadline time.Duration // 0 selects the server's default.
+	Fields   []string      // nil selects all.
+	// IncludeDeleted also finds a deleted entity, whose answer has Deleted set. It needs the write token.
+	IncludeDeleted bool
+}
+
+// ReadEntity is GetEntity with options.
+func (c *Client) ReadEntity(ctx context.Context, collection, id string, options EntityOptions) (*api.EntityResponse, error) {
+	parameters := url.Values{}
+	if options.Deadline != 0 {
+		parameters.Set("deadline_ms", strconv.FormatInt(options.Deadline.Milliseconds(), 10))
 	}
+	if options.Fields != nil {
+		parameters.Set("fields", strings.Join(options.Fields, ","))
+	}
+	if options.IncludeDeleted {
+		parameters.Set("include_deleted", "true")
+	}
+	path := strings.TrimSuffix(getCollectionPath(collection)+"/entities/"+url.PathEscape(id)+"?"+parameters.Encode(), "?")
 	var answer api.EntityResponse
-	err := c.call(ctx, request{method: http.MethodGet, path: path, timeout: c.getReadTimeout(deadline)}, nil, &answer)
+	err := c.call(ctx, request{method: http.MethodGet, path: path, timeout: c.getReadTimeout(options.Deadline)}, nil, &answer)
 	if err != nil && GetCode(err) != api.CodeEntityNotFound {
 		return nil, addCoverage(err, answer.Coverage)
 	}

@@ -18,9 +18,12 @@ func newGetCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	connection, output := addConnectionFlags(command), addAnswerFlags(command)
-	deadline := command.Flags().Duration("deadline", 0, "time after which the entity's shard counts as missing (default 50ms)")
+	var options client.EntityOptions
+	command.Flags().StringSliceVar(&options.Fields, "fields", nil, "`fields` to return (default all)")
+	command.Flags().BoolVar(&options.IncludeDeleted, "include-deleted", false, "also find a deleted entity; needs the write token")
+	command.Flags().DurationVar(&options.Deadline, "deadline", 0, "time after which the entity's shard counts as missing (default 50ms)")
 	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
-		entity, err := cluster.GetEntity(command.Context(), arguments[0], arguments[1], *deadline)
+		entity, err := cluster.ReadEntity(command.Context(), arguments[0], arguments[1], options)
 		if err != nil {
 			return err
 		}

@@ -46,6 +46,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.IntVar(&options.overrides.Limit, "limit", 0, "most hits (default 20)")
 	flags.StringSliceVar(&options.overrides.Fields, "fields", nil, "`fields` to return (default all that are not sets)")
 	flags.StringVar(&options.overrides.Stale, "stale", "", "include or exclude stale shards (default include)")
+	flags.BoolVar(&options.overrides.IncludeDeleted, "include-deleted", false, "also return deleted entities; needs the write token")
 	flags.BoolVar(&options.overrides.Explain, "explain", false, "show the time and the candidates of each storage node")
 	flags.DurationVar(&options.deadline, "deadline", 0, "time after which the router answers with what it has (default 50ms)")
 	flags.StringVar(&options.cursor, "cursor", "", "scroll: '' for the first page, then the `cursor` that the previous page printed")
@@ -96,6 +97,7 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 	query.Limit = cmp.Or(f.overrides.Limit, query.Limit)
 	query.Stale = cmp.Or(f.overrides.Stale, query.Stale)
 	query.BoostMode = cmp.Or(f.overrides.BoostMode, query.BoostMode)
+	query.IncludeDeleted = f.overrides.IncludeDeleted || query.IncludeDeleted
 	query.Explain = f.overrides.Explain || query.Explain
 	query.DeadlineMS = cmp.Or(int((f.deadline + time.Millisecond - 1).Milliseconds()), query.DeadlineMS)
 	if f.overrides.Fields != nil {

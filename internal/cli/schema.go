@@ -16,12 +16,12 @@ func init() { register(newSchemaCommand) }
 func newSchemaCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "schema",
-		Short: "List the collections, or set or show the schema of one",
+		Short: "List the collections, set or show the schema of one, or delete one",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	connection := addConnectionFlags(command)
-	command.AddCommand(newSchemaListCommand(connection), newSchemaSetCommand(connection), &cobra.Command{
+	command.AddCommand(newSchemaListCommand(connection), newSchemaSetCommand(connection), newSchemaDeleteCommand(connection), &cobra.Command{
 		Use:   "get COLLECTION",
 		Short: "Print a collection's schema as JSON, in the form that 'schema set' reads",
 		Args:  cobra.ExactArgs(1),
@@ -72,12 +72,8 @@ A file with an outdated "version" cannot change the schema: run 'schema get' aga
 		if err != nil {
 			return err
 		}
-		path := "/v1/collections/" + url.PathEscape(arguments[0])
-		if command.Flags().Changed("if-version") {
-			path += fmt.Sprintf("?if_version=%d", *ifVersion)
-		}
 		var committed api.Schema
-		if err := cluster.Call(command.Context(), http.MethodPut, path, definition, &committed); err != nil {
+		if err := cluster.Call(command.Context(), http.MethodPut, buildChangePath(command, arguments[0], *ifVersion), definition, &committed); err != nil {
 			return err
 		}
 		return output.printResult(command, committed, func(printer *display.Printer) {
@@ -86,4 +82,27 @@ A file with an outdated "version" cannot change the schema: run 'schema get' aga
 		})
 	})
 	return command
+}
+
+func newSchemaDeleteCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{Use: "delete COLLECTION", Short: "Delete a collection with all of its entities, permanently", Args: cobra.ExactArgs(1)}
+	output := addOutputFlags(command)
+	ifVersion := command.Flags().Uint64("if-version", 0, "fail unless the collection is at this `version`")
+	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		var deleted api.DeletedCollection
+		if err := cluster.Call(command.Context(), http.MethodDelete, buildChangePath(command, arguments[0], *ifVersion), nil, &deleted); err != nil {
+			return err
+		}
+		return output.printResult(command, deleted, func(printer *display.Printer) { printer.Printf("Collection %s is deleted.\n", arguments[0]) })
+	})
+	return command
+}
+
+// buildChangePath returns the path of a schema change, with ifVersion if the command has that flag set.
+func buildChangePath(command *cobra.Command, collection string, ifVersion uint64) string {
+	path := "/v1/collections/" + url.PathEscape(collection)
+	if command.Flags().Changed("if-version") {
+		path += fmt.Sprintf("?if_version=%d", ifVersion)
+	}
+	return path
 }

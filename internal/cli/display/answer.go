@@ -24,6 +24,9 @@ func (p *Printer) PrintAnswer(answer *api.QueryResponse, fieldNames []string) {
 		for _, name := range fieldNames {
 			row = append(row, truncateCell(formatField(hit.Fields, name)))
 		}
+		if hit.Deleted {
+			row[0] += " (deleted)"
+		}
 		rows = append(rows, row)
 	}
 	if slices.ContainsFunc(answer.Hits, func(hit api.Hit) bool { return hit.Source != "" }) {
@@ -63,6 +66,9 @@ func (p *Printer) PrintEntity(entity *api.EntityResponse) {
 	}
 	if len(entity.Fields) > 0 {
 		p.PrintTable(rows)
+	}
+	if entity.Deleted {
+		p.Printf("The entity is deleted.\n")
 	}
 	p.Printf("Shard %d: ", entity.Shard)
 	p.printCoverage(entity.Coverage)
