@@ -83,6 +83,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.ServeFromOldDisk, "slow-catch-up", audit.CatchUp},
 		{mutation.VoteFromOldDisk, "old-voter", audit.SchemaRefusal},
 		{mutation.GiveUpDeadNode, "rebuild-after-disk-loss", audit.Freshness},
+		{mutation.NewBug("move the cutoff back", "cluster/meta/protocol.go", "collection.DateRetention(replaced, ", "collection.DateRetention(nil, "), "split-region", audit.Retention},
 		{mutation.NeverRaiseBound, "kill-node", audit.Freshness},
 		{mutation.RoundEachDecayedSum, "split-region", audit.Agreement},
 		{mutation.IgnoreRisingLogarithm, "kill-node", audit.LagBound},

@@ -53,6 +53,7 @@ func CheckHistory(recorded *history.History) *Report {
 	for _, event := range slices.Concat(exchanges[history.KindQuery], exchanges[history.KindGetEntity]) {
 		a.checkRead(event)
 	}
+	a.checkLifecycle(exchanges)
 	if a.report.Results[Recovery].ViolationCount == 0 { // A run ends at such a failure, without final reads.
 		a.checkFinalStates()
 	}

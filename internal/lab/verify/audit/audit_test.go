@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/json"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +31,27 @@ var testCases = []struct {
 		f.advanceSeconds(6)
 		f.addFinalRead("a", 0o11, "v0")
 		f.addFinalRead("b", 0o11, "v0")
+	}},
+	{"a generation has its entities", noViolation, func(f *fixture) {
+		f.addGeneration()
+		f.addGenerationQuery(false, visiblePost)
+		f.addGenerationQuery(true, visiblePost, deletedPost)
+	}},
+	{"the cutoff moves back", Retention, func(f *fixture) {
+		f.addGeneration().addGenerationQuery(false, visiblePost, newPost("g1-c", 2*history.InitialMaxAge, false))
+	}},
+	{"an entity expires early", Retention, func(f *fixture) { f.addGeneration().addGenerationQuery(false) }},
+	{"an entity survives the deletion of its collection", CollectionDeletion, func(f *fixture) {
+		f.addGeneration().addGenerationQuery(false, visiblePost, newPost("g0-a", 0, false))
+	}},
+	{"a deleted entity is a hit without include_deleted", Deletion, func(f *fixture) { f.addGeneration().addGenerationQuery(false, visiblePost, deletedPost) }},
+	{"a deleted hit is not marked", Deletion, func(f *fixture) {
+		f.addGeneration().addGenerationQuery(true, visiblePost, newPost(deletedPost.ID, 0, false))
+	}},
+	{"a deleted collection answers", SchemaVisibility, func(f *fixture) {
+		f.addCondition(history.Expectation{Healthy: fixtureRegions})
+		f.addGeneration().addExchange(history.KindDeleteGeneration, nil, http.StatusOK, api.DeletedCollection{})
+		f.addGenerationQuery(false, visiblePost)
 	}},
 	{"an acknowledged op is lost", Durability, func(f *fixture) {
 		f.addWrite("", newUpdate(1))

@@ -13,22 +13,24 @@ type Check string
 
 // Safety checks hold however slow the machine is.
 const (
-	Durability    Check = "durability"
-	Freshness     Check = "freshness"
-	LagBound      Check = "lag_bound"
-	ExactlyOnce   Check = "exactly_once"
-	RefusedOps    Check = "refused_ops"
-	Atomicity     Check = "atomicity"
-	WriteOrder    Check = "write_order"
-	Deletion      Check = "deletion"
-	Expiry        Check = "expiry"
-	MissingHits   Check = "missing_hits"
-	AnswerFormat  Check = "answer_format"
-	Ranking       Check = "ranking"
-	Agreement     Check = "agreement"
-	SchemaFork    Check = "schema_fork"
-	SchemaRefusal Check = "schema_refusal"
-	Recovery      Check = "recovery"
+	Durability         Check = "durability"
+	Freshness          Check = "freshness"
+	LagBound           Check = "lag_bound"
+	ExactlyOnce        Check = "exactly_once"
+	RefusedOps         Check = "refused_ops"
+	Atomicity          Check = "atomicity"
+	WriteOrder         Check = "write_order"
+	Deletion           Check = "deletion"
+	Expiry             Check = "expiry"
+	Retention          Check = "retention"
+	CollectionDeletion Check = "collection_deletion"
+	MissingHits        Check = "missing_hits"
+	AnswerFormat       Check = "answer_format"
+	Ranking            Check = "ranking"
+	Agreement          Check = "agreement"
+	SchemaFork         Check = "schema_fork"
+	SchemaRefusal      Check = "schema_refusal"
+	Recovery           Check = "recovery"
 )
 
 // Timing checks can also fail because the machine did not run a node in time.
@@ -48,7 +50,7 @@ const (
 // SafetyChecks and TimingChecks together list every Check.
 var (
 	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, Atomicity, WriteOrder, Deletion,
-		Expiry, MissingHits, AnswerFormat, Ranking, Agreement, SchemaFork, SchemaRefusal, Recovery}
+		Expiry, Retention, CollectionDeletion, MissingHits, AnswerFormat, Ranking, Agreement, SchemaFork, SchemaRefusal, Recovery}
 	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, CatchUp, WriteAvailability, ReadYourWrites, ConvergenceTime,
 		SchemaRefusalTime, SchemaVisibility, OutdatedProfile}
 )

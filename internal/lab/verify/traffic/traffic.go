@@ -98,6 +98,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, redeliveryInterval, c.writeRedelivery)
 	startClients(1, time.Duration(4*len(c.connection.routers))*attemptLifetime, c.writeDelayedAttempt)
 	startClients(1, schemaInterval, c.changeSchema)
+	startClients(1, lifecycleInterval, c.exerciseLifecycle)
 	return func() {
 		cancel()
 		clients.Wait()
