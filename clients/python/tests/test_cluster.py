@@ -102,6 +102,12 @@ class ClusterTest(unittest.TestCase):
         )
         pages = self.client.scroll_pages(self.collection, limit=2, deadline_ms=DEADLINE_MS)
         self.assertEqual([[hit.id for hit in page.hits] for page in pages], [["黒猫", "犬"], ["猫とピアノ"]])
+        cats: feeddb.Source = {"name": "cats", "field": "caption", "text": "猫", "max_hits": 1}
+        pages = self.client.scroll_pages(self.collection, sources=[cats, {}], deadline_ms=DEADLINE_MS)
+        self.assertEqual(
+            [[(hit.id, hit.source) for hit in page.hits] for page in pages],
+            [[("黒猫", "cats"), ("犬", None)], [("猫とピアノ", "cats")], []],
+        )
 
     def test_replays_from_several_threads_count_once(self) -> None:
         entity_id, event_time = "a/b c?%é", datetime.now(UTC)

@@ -3,7 +3,9 @@ package index
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -195,6 +197,34 @@ func TestShortGroupsDoNotReadEveryRow(t *testing.T) {
 		var hits query.Hits
 		if err := f.index.Search(plan, f.newScope(20), &hits); err != nil || hits.Candidates > entityCount/10 {
 			t.Errorf("%s: the search read %d rows with error %v, expected at most %d", name, hits.Candidates, err, entityCount/10)
+		}
+	}
+}
+
+func TestEntityThatChangesItsGroupDuringASearchIsFoundOnce(t *testing.T) {
+	const entityCount, writeCount = 300, 60_000
+	f := newFixture(t, newTestSchema(), Options{ShardCount: 4})
+	putEntity := func(number, group int) {
+		f.index.Put(fmt.Append(nil, number), f.newValues(map[string]schema.Value{"topics": schema.KeywordsValue(fmt.Sprint(group))}))
+	}
+	plan, scope := &query.Plan{Profile: *f.collection.FindProfile("top"), Caps: query.Caps{GroupHits: []int{1000, 999, 999, 999}}}, f.newScope(1000)
+	for group := range 3 {
+		plan.Sources = append(plan.Sources, query.Source{Condition: f.newInCondition("topics", fmt.Sprint(group)), Group: 1 + group})
+	}
+	for number := range entityCount {
+		putEntity(number, 0)
+	}
+	var isFinished atomic.Bool
+	go func() {
+		defer isFinished.Store(true)
+		random := rand.New(rand.NewPCG(1, 1))
+		for range writeCount {
+			putEntity(random.IntN(entityCount), random.IntN(3))
+		}
+	}()
+	for scope.Yield = runtime.Gosched; !isFinished.Load(); {
+		if hits, err := searchIndex(f.index, plan, scope); (err != nil || len(hits) != entityCount) && !t.Failed() {
+			t.Errorf("the search returned %d hits and error %v, expected %d hits", len(hits), err, entityCount)
 		}
 	}
 }

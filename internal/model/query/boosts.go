@@ -44,6 +44,10 @@ func (b *BoostBounds) Compute(plan *Plan, scope *Scope, valueCounts *ValueCounts
 		if source.Operator == OperatorIn && len(scope.ResolveKeys(&source.Condition)) == 0 {
 			continue
 		}
+		isAddend := plan.SumsBoosts && (source.Boost > 0 || source.Operator == OperatorAll)
+		if isAddend && source.Operator == OperatorIn {
+			b.limitAddends(b.findField(plan, scope, source.Field, valueCounts[source.Field]))
+		}
 		if (catchAll < 0 || position <= catchAll) && !b.isShadowed(plan, scope, position) {
 			// Rounding is monotonic and an entity's boosts are added in the same order, so the bound needs no margin.
 			b.BySource[index] = source.Boost
@@ -51,12 +55,8 @@ func (b *BoostBounds) Compute(plan *Plan, scope *Scope, valueCounts *ValueCounts
 				b.BySource[index] += addend.Boost
 			}
 		}
-		if !plan.SumsBoosts || (source.Boost <= 0 && source.Operator != OperatorAll) {
-			continue
-		}
-		b.addends = append(b.addends, source)
-		if source.Operator == OperatorIn {
-			b.limitAddends(b.findField(plan, scope, source.Field, valueCounts[source.Field]))
+		if isAddend {
+			b.addends = append(b.addends, source)
 		}
 	}
 }
@@ -75,7 +75,7 @@ func (b *BoostBounds) isShadowed(plan *Plan, scope *Scope, position int) bool {
 	})
 }
 
-// limitAddends counts a new addend of field, and removes the lowest if no entity can match them all.
+// limitAddends counts the next addend of field, and removes the lowest if no entity can match them all.
 func (b *BoostBounds) limitAddends(field *summedField) {
 	if field.count < field.maxCount {
 		field.count++

@@ -73,8 +73,8 @@ func (p *Plan) readComposition(reader *codec.Reader) {
 	for range reader.Bounded(1 + api.MaxConditions) {
 		p.Caps.GroupHits = append(p.Caps.GroupHits, reader.Bounded(api.MaxLimit))
 	}
-	if p.Caps.IsSet() && p.Caps.PageLimit() == 0 {
-		reader.Failf("the page limit of a plan with caps is 0")
+	if (p.Caps.IsSet() && p.Caps.PageLimit() == 0) || (!p.Caps.IsSet() && p.Caps.ValueHits > 0) {
+		reader.Failf("a plan with caps has no positive page limit")
 	}
 	for index := range p.Sources {
 		source := &p.Sources[index]

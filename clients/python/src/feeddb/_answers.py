@@ -35,6 +35,7 @@ class Hit:
     shard: int
     score: float
     fields: dict[str, Any]
+    source: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +68,7 @@ def parse_coverage(body: dict[str, Any]) -> Coverage:
 
 def parse_answer(body: dict[str, Any]) -> Answer:
     """Convert the response to POST /v1/query."""
-    hits = [Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"]) for hit in body["hits"]]
+    hits = [Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"], hit.get("source")) for hit in body["hits"]]
     return Answer(
         parse_coverage(body),
         hits,

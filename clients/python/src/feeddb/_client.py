@@ -103,13 +103,14 @@ class Client:
     ) -> Iterator[Answer]:
         """Yield the pages of a query. Each has the best hits that no earlier page had.
 
-        The iteration ends after a short page that lacks no shard, and after an empty page.
+        The iteration ends after an empty page, and after a short page that lacks no shard and has no caps.
         """
         query.setdefault("cursor", "")
+        has_caps = "diversity" in query or any("max_hits" in source for source in query.get("sources") or [])
         while True:
             page = self.query(collection, allow_degraded=allow_degraded, **query)
             yield page
-            is_short = len(page.hits) < query.get("limit", DEFAULT_LIMIT)
+            is_short = not has_caps and len(page.hits) < query.get("limit", DEFAULT_LIMIT)
             if not page.hits or page.next_cursor is None or (is_short and not page.coverage.missing_shards):
                 return
             query["cursor"] = page.next_cursor

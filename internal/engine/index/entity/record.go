@@ -101,6 +101,14 @@ func (f *Field) AppendKeys(keys, words []uint64, record Record) []uint64 {
 	return keys
 }
 
+// ComputeValueKey returns the nonzero key of the value of a keyword field, or 0 if that is absent.
+func (f *Field) ComputeValueKey(record Record) uint64 {
+	if body, present := record.Body(f); present {
+		return max(f.hasher.ComputeKey(body), 1)
+	}
+	return 0
+}
+
 // AppendText appends all text values of record, each followed by a space.
 func (l *Layout) AppendText(buffer []byte, record Record) []byte {
 	for position, body := range record.values() {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
@@ -42,6 +43,9 @@ type copier struct {
 func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier {
 	c := &copier{Source: source, head: head, layout: source.Store.Layout()}
 	c.run = Run{Entries: make([]Entry, 0, entryCount), IDKeys: make([]uint64, 0, entryCount), copies: copies, meanCopyBytes: head.Base.meanCopyBytes}
+	if head.definition.HasValueField {
+		c.run.valueKeyBytes = 8
+	}
 	c.terms = termLists{make([]uint64, 0, 4*entryCount), make([]uint32, 0, entryCount)}
 	c.layout.ResizeRow(&c.row)
 	return c
@@ -54,6 +58,9 @@ func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequ
 	c.head.Shards.Add(shard.ForFingerprint(idKey, c.Store.ShardCount))
 	if isRowCurrent {
 		c.appendTerms()
+		if definition := c.head.definition; definition.HasValueField {
+			c.run.copies = codec.AppendUint64(c.run.copies, c.layout.Fields[definition.ValueField].ComputeValueKey(c.Store.Record(c.row.Record)))
+		}
 		c.appendTemplate(&values)
 		entry.Sum = c.Ranking.Sum(c.row.Words)
 		entry.BaseScore = c.Ranking.Score(entry.Sum, &c.row)
@@ -221,7 +228,7 @@ func (c *copier) passesFilters() bool {
 // ascending replacedSlots.
 func (c *copier) combineDelta(previous *Head, replacedSlots []entity.Slot) (combined Run, terms termLists) {
 	older, newer, next := previous.Delta.Entries, c.run.Entries, 0
-	combined = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
+	combined = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes, valueKeyBytes: c.run.valueKeyBytes}
 	terms = termLists{make([]uint64, 0, len(previous.deltaTerms.keys)+len(c.terms.keys)), make([]uint32, 0, cap(combined.Entries))}
 	appendNewer := func(lowestBound float64) {
 		for ; next < len(newer) && newer[next].Bound >= lowestBound; next++ {

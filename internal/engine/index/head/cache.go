@@ -65,6 +65,7 @@ var keySeed = maphash.MakeSeed()
 
 func (d *Definition) appendKey(key []byte) []byte {
 	key = query.AppendIndexes(query.AppendIndexes(key, d.SourceFields), d.OutputFields)
+	key = append(codec.AppendBool(key, d.HasValueField), byte(d.ValueField))
 	for _, filter := range d.Filters {
 		key = codec.AppendBytes(binary.LittleEndian.AppendUint16(key, uint16(filter.Field)), filter.Keys)
 	}
@@ -72,7 +73,7 @@ func (d *Definition) appendKey(key []byte) []byte {
 }
 
 func (d *Definition) clone() Definition {
-	cloned := Definition{slices.Clone(d.Filters), slices.Clone(d.SourceFields), slices.Clone(d.OutputFields)}
+	cloned := Definition{slices.Clone(d.Filters), slices.Clone(d.SourceFields), slices.Clone(d.OutputFields), d.ValueField, d.HasValueField}
 	for index := range cloned.Filters {
 		cloned.Filters[index].Keys = slices.Clone(d.Filters[index].Keys)
 	}

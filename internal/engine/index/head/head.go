@@ -6,6 +6,7 @@
 package head
 
 import (
+	"encoding/binary"
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/base/prefetch"
@@ -22,6 +23,9 @@ type Definition struct {
 	Filters      []Filter
 	SourceFields []schema.FieldID // Ascending. Each has terms.
 	OutputFields []schema.FieldID
+	// If HasValueField is set, each copy has the result of entity.Field.ComputeValueKey for the keyword field ValueField.
+	ValueField    schema.FieldID
+	HasValueField bool
 }
 
 // Filter accepts the entities whose field has one of Keys.
@@ -76,6 +80,7 @@ type Run struct {
 	stepBounds    []float64
 	copies        []byte
 	meanCopyBytes uintptr
+	valueKeyBytes uint32 // Between each Copy and its template.
 }
 
 // Bound returns an upper bound of the base scores of the current entries from index on.
@@ -112,8 +117,13 @@ type Copy struct {
 
 const copyHeaderBytes = int(unsafe.Sizeof(Copy{}))
 
+// ValueKey returns the key of Definition.ValueField in an entry whose Copy has a Record.
+func (r *Run) ValueKey(entry *Entry) uint64 {
+	return binary.LittleEndian.Uint64(r.copies[int(entry.copyOffset)+copyHeaderBytes:])
+}
+
 // Template returns the template of an entry whose Copy has a Record. Other memory may follow it.
 func (r *Run) Template(entry *Entry) entity.Template {
-	template := r.copies[int(entry.copyOffset)+copyHeaderBytes:]
+	template := r.copies[int(entry.copyOffset+r.valueKeyBytes)+copyHeaderBytes:]
 	return template[:min(len(template), maxTemplateBytes)]
 }

@@ -92,7 +92,7 @@ func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
 func (s *searcher) evaluateRows() {
 	rows := s.rows[:s.rowCount]
 	for _, row := range rows {
-		if row.template == nil || row.pending != 0 || s.plan.Caps.ValueHits > 0 {
+		if row.template == nil || row.pending != 0 {
 			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)
 		}
 	}

@@ -61,6 +61,7 @@ func (s *searcher) findHead(cache *head.Cache) {
 func (s *searcher) defineHead() bool {
 	definition := &s.headDefinition
 	*definition = head.Definition{Filters: definition.Filters[:0], SourceFields: definition.SourceFields[:0], OutputFields: s.plan.Fields}
+	definition.ValueField, definition.HasValueField = s.plan.Caps.ValueField, s.plan.Caps.ValueHits > 0
 	for index := range s.sources.fields {
 		if !s.sources.fields[index].HasTerms() {
 			return false

@@ -133,11 +133,15 @@ func selectEntries(indexes []uint32, scan *runScan, start int, group uint16, thr
 	return indexes[:count]
 }
 
-// copyHeadBoost sets the source and the boost of a row to those of its entry.
+// copyHeadBoost sets the source, the boost and the value key of a row to those of its entry.
 func (s *searcher) copyHeadBoost(row *scoredRow, run *head.Run, index int) {
 	scan := &s.baseScan
 	if run != scan.run {
 		scan = &s.deltaScan
 	}
 	row.boost, row.sourcePosition = scan.boosts[index].boost, scan.boosts[index].first-1
+	row.tag.ValueKey = 0
+	if s.headDefinition.HasValueField {
+		row.tag.ValueKey = run.ValueKey(&run.Entries[index])
+	}
 }

@@ -78,6 +78,7 @@ func (s *searcher) classifyRow(row *scoredRow) *topHits {
 			return &s.top
 		}
 		row.sourcePosition, row.boost = uint16(matches[0]), s.getSource(matches[0]).Boost
+		row.tag.ValueKey = 0
 		for index := 1; index < len(matches) && s.plan.SumsBoosts; index++ {
 			row.boost += s.getSource(matches[index]).Boost
 		}
@@ -86,7 +87,7 @@ func (s *searcher) classifyRow(row *scoredRow) *topHits {
 	if group.top.limit == 0 {
 		row.boost = math.Inf(-1)
 	}
-	row.tag, row.valueRank = query.HitTag{Group: group.index}, 0
+	row.tag.Group, row.tag.Omissions, row.valueRank = group.index, 0, 0
 	return &group.top
 }
 

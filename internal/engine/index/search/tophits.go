@@ -81,13 +81,14 @@ func (t *topHits) insert(score float64, row *scoredRow) (unused *scoredRow) {
 
 // limitValue reports whether added is among the best valueHits hits with its value. If so, it removes the hit that no longer is.
 func (t *topHits) limitValue(added hit) bool {
-	var buffer [1]uint64
-	keys := t.valueField.AppendKeys(buffer[:0], nil, t.store.Record(added.row.Record))
-	if len(keys) == 0 {
+	if added.row.template == nil {
+		added.row.tag.ValueKey = t.valueField.ComputeValueKey(t.store.Record(added.row.Record))
+	}
+	key := added.row.tag.ValueKey
+	if key == 0 {
 		return true
 	}
-	key := max(keys[0], 1)
-	added.row.tag.ValueKey, added.row.valueRank = key, 1
+	added.row.valueRank = 1
 	for index, kept := range t.hits {
 		switch isLast := int(kept.row.valueRank) == t.valueHits; {
 		case kept.row.tag.ValueKey != key:
