@@ -20,10 +20,11 @@ type clause struct {
 	// extendBitmap fills by consuming lists.
 	bitmap, storage []uint64
 	union, scratch  []uint32 // Buffers of setTrimmedBuckets.
+	counter         sourceCounter
 }
 
 func (c *clause) reset(isNegated bool) {
-	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
+	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch, counter: sourceCounter{sources: c.counter.sources[:0]}}
 	if c.lists == nil {
 		c.lists = c.listMemory[:0]
 	}
@@ -81,27 +82,36 @@ func (c *clause) extendBitmap(end int) {
 	bitmap := slices.Grow(c.storage, end-start)[:end]
 	added := bitmap[start:]
 	clear(added)
-	for index := range c.lists {
-		switch list := &c.lists[index]; {
-		case int(list.Head/64) >= end:
-		case list.Bitmap != nil:
-			for offset, word := range list.Bitmap[start:end] {
-				added[offset] |= word
-			}
-		default:
-			postings := list.Postings
-			for ; len(postings) > 0 && int(postings[0]&segment.RankMask/64) < len(bitmap); postings = postings[1:] {
-				bitmap[postings[0]&segment.RankMask/64] |= 1 << (postings[0] % 64)
-			}
-			list.Postings = postings
-		}
+	if c.counter.searcher != nil {
+		c.counter.fillWords(added, start)
 	}
+	c.addLists(added, start)
 	if c.isNegated {
 		for offset := range added {
 			added[offset] = ^added[offset]
 		}
 	}
 	c.bitmap, c.storage = bitmap, bitmap
+}
+
+// addLists adds the lists' ranks to the next words of a bitmap, of which the first has the index start.
+func (c *clause) addLists(words []uint64, start int) {
+	end := start + len(words)
+	for index := range c.lists {
+		switch list := &c.lists[index]; {
+		case int(list.Head/64) >= end:
+		case list.Bitmap != nil:
+			for offset, word := range list.Bitmap[start:end] {
+				words[offset] |= word
+			}
+		default:
+			postings := list.Postings
+			for ; len(postings) > 0 && int(postings[0]&segment.RankMask/64) < end; postings = postings[1:] {
+				words[int(postings[0]&segment.RankMask/64)-start] |= 1 << (postings[0] % 64)
+			}
+			list.Postings = postings
+		}
+	}
 }
 
 // filterBySignature stores in output the ranks of the postings that have all bits of signature.

@@ -28,12 +28,14 @@ type composition struct {
 	mergedHits   []hit
 	skippedTerms []uint64 // No further hit of current has one of these dictionary keys.
 	catchAllPlan query.Plan
+	sourceCounts
 }
 
 type sourceGroup struct {
 	top       topHits
 	index     uint16
-	positions []int // In the matcher's order, of the sources that an entity can belong to.
+	positions []int      // In the matcher's order, of the sources that an entity can belong to.
+	mask      sourceMask // Of positions.
 	maxBoost  float64
 }
 
@@ -51,7 +53,7 @@ func (s *searcher) prepareGroups() bool {
 	s.groups = slices.Grow(s.groups[:0], caps.CountGroups())[:caps.CountGroups()]
 	for index := range s.groups {
 		group := &s.groups[index]
-		group.index, group.positions, group.maxBoost = uint16(index), group.positions[:0], math.Inf(-1)
+		group.index, group.positions, group.mask, group.maxBoost = uint16(index), group.positions[:0], 0, math.Inf(-1)
 		group.top.reset(s.store, caps.GetGroupLimit(index, s.scope.Limit), s.top.threshold)
 		if caps.ValueHits > 0 {
 			group.top.valueField, group.top.valueHits = &s.layout.Fields[caps.ValueField], caps.ValueHits
@@ -65,7 +67,7 @@ func (s *searcher) prepareGroups() bool {
 		if len(group.positions) == 0 {
 			s.groupOrder = append(s.groupOrder, int(group.index))
 		}
-		group.positions, group.maxBoost = append(group.positions, position), max(group.maxBoost, maxBoost)
+		group.positions, group.mask, group.maxBoost = append(group.positions, position), group.mask|1<<position, max(group.maxBoost, maxBoost)
 	}
 	s.selectGroup(nil)
 	return len(s.groupOrder) > 0
@@ -90,6 +92,7 @@ func (s *searcher) selectGroup(group *sourceGroup) {
 	slices.Reverse(set.conditions)
 	slices.SortFunc(set.conditions, func(a, b condition) int { return toInt(a.boost > b.boost) - toInt(a.boost < b.boost) })
 	set.prepareFields()
+	s.prepareSourceCounts()
 	s.updateThreshold()
 }
 

@@ -41,7 +41,8 @@ func (s *searcher) getHeadSource() head.Source {
 // findHead sets head to the head for the search's filters and fields, or to nil.
 func (s *searcher) findHead(cache *head.Cache) {
 	s.head, s.hasLeftHead = nil, false
-	if len(s.text.Terms) > 0 || len(s.view.Segments) == 0 || len(s.sources.conditions) > maxHeadLevel || !s.defineHead() {
+	if len(s.text.Terms) > 0 || len(s.view.Segments) == 0 || len(s.sources.conditions) > maxHeadLevel ||
+		(s.isComposed && len(s.plan.Sources) > maxMaskedSources) || !s.defineHead() {
 		return
 	}
 	s.headEntry = cache.FindEntry(&s.headDefinition)

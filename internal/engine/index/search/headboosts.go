@@ -2,95 +2,68 @@ package search
 
 import (
 	"math"
-	"slices"
+	"math/bits"
 
 	"github.com/feeddb/feeddb/internal/engine/index/head"
-	"github.com/feeddb/feeddb/internal/model/query"
 )
 
-// A composed search adds the head's posting lists, source by source, into the exact boost of each entry. All groups read those.
+// A composed search reads the head's posting lists once, into a sourceMask for each entry. All groups scan those.
 
-// entryBoost is the boost and the source of an entry of a run.
-type entryBoost struct {
-	boost float64
-	// The positions, plus one, of the first and of the last source that the entry has matched so far.
-	first, last uint16
-	group       uint16 // Of the first source, or noGroup or anyGroup.
-}
+// sourceMask is a set of positions in the matcher's order.
+type sourceMask uint64
 
 const (
-	anyGroup = math.MaxUint16 // The values of the entry are absent.
-	noGroup  = anyGroup - 1
+	maxMaskedSources = 63
+	// unknownSources is the mask of an entry whose values are absent.
+	unknownSources = math.MaxUint64
 
 	minGroupStep = 64
 )
 
-// extendBoosts computes the boosts of the entries before depth.
-func (s *searcher) extendBoosts(scan *runScan, depth int) {
-	start := scan.topDepth
-	if start == 0 {
+// extendMasks computes the masks of the entries before depth.
+func (s *searcher) extendMasks(scan *runScan, depth int) {
+	if scan.topDepth == 0 {
 		s.openLists(scan, 4*depth)
 	}
-	scan.topDepth, scan.boosts = depth, slices.Grow(scan.boosts, depth-start)[:depth]
-	for index := start; index < depth; index++ {
-		scan.boosts[index] = entryBoost{group: noGroup}
-	}
-	m, lists, postingCount := &s.matcher, scan.lists, 0
-	if len(lists) > 0 && lists[0].term.HasKey(head.UnknownTerm) {
-		lists[0].addBoosts(scan, entryBoost{math.Inf(1), math.MaxUint16, math.MaxUint16, anyGroup})
-		lists = lists[1:]
-	}
-	for position := range m.Order {
-		source := s.getSource(position)
-		added := entryBoost{source.Boost, uint16(position + 1), uint16(position + 1), uint16(source.Group)}
-		if !s.plan.SumsBoosts {
-			added.last = 1 // Every further source counts as a repeat.
-		}
-		if source.Operator == query.OperatorAll {
-			addToAllBoosts(scan.boosts[start:], added)
-			postingCount += depth - start
-		}
-		for ; len(lists) > 0 && m.positions[lists[0].level-1] == position; lists = lists[1:] {
-			if int(lists[0].nextIndex) < depth {
-				postingCount += lists[0].addBoosts(scan, added)
-			}
+	scan.topDepth, scan.masks = depth, append(scan.masks, make([]sourceMask, depth-scan.topDepth)...)
+	postingCount := 0
+	for index := range scan.lists {
+		switch list := &scan.lists[index]; {
+		case int(list.nextIndex) >= depth:
+		case list.term.HasKey(head.UnknownTerm):
+			postingCount += list.addToMasks(scan, unknownSources)
+		default:
+			postingCount += list.addToMasks(scan, 1<<s.matcher.positions[list.level-1])
 		}
 	}
-	s.timer.chargeTime((len(m.Order) + len(scan.lists) + postingCount) * postingNanoseconds)
+	s.timer.chargeTime((len(scan.lists) + postingCount) * postingNanoseconds)
 }
 
-// add adds the boost of a source, unless that was the last one too.
-func (e *entryBoost) add(source entryBoost) {
-	switch e.last {
-	case 0:
-		*e = source
-	case source.last:
-	default:
-		e.boost, e.last = e.boost+source.boost, source.last
-	}
-}
-
-//go:noinline
-func addToAllBoosts(boosts []entryBoost, source entryBoost) {
-	for index := range boosts {
-		boosts[index].add(source)
-	}
-}
-
-// addBoosts adds source to the list's unread entries among scan.boosts, and returns their number.
+// addToMasks adds sources to the list's unread entries among scan.masks, and returns their number.
 //
 //go:noinline
-func (l *headList) addBoosts(scan *runScan, source entryBoost) int {
-	boosts, postings := scan.boosts, scan.run.Terms.Postings(l.term)[l.readCount:]
+func (l *headList) addToMasks(scan *runScan, sources sourceMask) int {
+	masks, postings := scan.masks, scan.run.Terms.Postings(l.term)[l.readCount:]
 	for count, index := range postings {
-		if int(index) >= len(boosts) {
+		if int(index) >= len(masks) {
 			l.readCount, l.nextIndex = l.readCount+uint16(count), index
 			return count
 		}
-		boosts[index].add(source)
+		masks[index] |= sources
 	}
-	l.nextIndex, l.readCount = math.MaxInt32, l.readCount+uint16(len(postings))
+	l.nextIndex = math.MaxInt32
 	return len(postings)
+}
+
+// computeMaskBoost returns the position of the source that an entry with mask belongs to, and its boost. Some source must match.
+func (s *searcher) computeMaskBoost(mask sourceMask) (position int, boost float64) {
+	remaining, boosts := uint64(mask|s.matcher.catchAllMask), &s.matcher.maskBoosts
+	position = bits.TrailingZeros64(remaining)
+	boost = boosts[position]
+	for remaining &= remaining - 1; remaining != 0 && s.plan.SumsBoosts; remaining &= remaining - 1 {
+		boost += boosts[bits.TrailingZeros64(remaining)]
+	}
+	return position, boost
 }
 
 // scanGroupRun is scanRun for the current group.
@@ -100,17 +73,21 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 	step := min(max(start, minGroupStep, 4*s.top.limit), maxChunkLength) &^ (head.StepLength - 1)
 	scan.depth = run.LimitDepth(min(start+step, len(run.Entries)), maxBoost, math.Nextafter(threshold, math.Inf(-1)))
 	if scan.depth > scan.topDepth {
-		s.extendBoosts(scan, scan.depth)
+		s.extendMasks(scan, scan.depth)
 	}
-	indexes := selectEntries(s.scratch.ranks[:], scan, start, s.current.index, threshold)
-	idKeys := s.scratch.words[:len(indexes)]
-	for position, index := range indexes {
-		idKeys[position] = run.IDKeys[index]
+	indexes := selectEntries(&s.scratch.ranks, scan.masks[:scan.depth], start, s.matcher.catchAllMask, s.current.mask, s.countNeededSources(run.Bound(start)))
+	s.timer.chargeTime((scan.depth-start)*postingNanoseconds + len(indexes)*columnNanoseconds)
+	firstProposed, idKeys := len(s.proposed), s.scratch.words[:0]
+	for _, index := range indexes {
+		boost := maxBoost
+		if mask := scan.masks[index]; mask != unknownSources {
+			_, boost = s.computeMaskBoost(mask)
+		}
+		if run.Bound(int(index))+boost >= threshold {
+			s.proposed, idKeys = append(s.proposed, candidate{run.Entries[index].Bound + boost, index << 16, cursor.index}), append(idKeys, run.IDKeys[index])
+		}
 	}
-	for _, index := range removeExcluded(&s.exclusions, indexes, idKeys, s.checksShards) {
-		s.proposed = append(s.proposed, candidate{run.Entries[index].Bound + min(scan.boosts[index].boost, maxBoost), index << 16, cursor.index})
-	}
-	s.timer.chargeTime((scan.depth-start)*postingNanoseconds + len(idKeys)*columnNanoseconds)
+	s.proposed = s.proposed[:firstProposed+len(removeExcluded(&s.exclusions, s.proposed[firstProposed:], idKeys, s.checksShards))]
 	if scan.depth == len(run.Entries) {
 		s.queue.pop()
 	} else {
@@ -118,17 +95,19 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 	}
 }
 
-// selectEntries stores in indexes the entries from start to scan.depth that belong to group and may reach threshold.
+// selectEntries returns the indexes of the masks from start on that have at least minCount sources, and whose first is in group.
 //
 //go:noinline
-func selectEntries(indexes []uint32, scan *runScan, start int, group uint16, threshold float64) []uint32 {
-	count := 0
-	for ; start < scan.depth; start += head.StepLength {
-		baseBound := scan.run.Bound(start)
-		for offset, entry := range scan.boosts[start:min(start+head.StepLength, scan.depth)] {
-			indexes[count] = uint32(start + offset)
-			count += (toInt(entry.group == group) | toInt(entry.group == anyGroup)) & toInt(baseBound+entry.boost >= threshold)
-		}
+func selectEntries(indexes *[maxChunkLength]uint32, masks []sourceMask, start int, catchAll, group sourceMask, minCount int) []uint32 {
+	selectedCount, count := 0, 0
+	for offset, mask := range masks[start:] {
+		indexes[uint(selectedCount)%maxChunkLength] = uint32(start + offset)
+		selectedCount += toInt(bits.OnesCount64(uint64(mask)) >= minCount)
+	}
+	for _, index := range indexes[:selectedCount] {
+		mask := masks[index] | catchAll
+		indexes[uint(count)%maxChunkLength] = index
+		count += toInt(mask&-mask&group|mask>>maxMaskedSources != 0)
 	}
 	return indexes[:count]
 }
@@ -139,8 +118,8 @@ func (s *searcher) copyHeadBoost(row *scoredRow, run *head.Run, index int) {
 	if run != scan.run {
 		scan = &s.deltaScan
 	}
-	row.boost, row.sourcePosition = scan.boosts[index].boost, scan.boosts[index].first-1
-	row.tag.ValueKey = 0
+	position, boost := s.computeMaskBoost(scan.masks[index])
+	row.sourcePosition, row.boost, row.tag.ValueKey = uint16(position), boost, 0
 	if s.headDefinition.HasValueField {
 		row.tag.ValueKey = run.ValueKey(&run.Entries[index])
 	}

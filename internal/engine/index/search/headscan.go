@@ -32,11 +32,11 @@ type runScan struct {
 	isMatched               []uint64 // A bitmap of entries.
 	// The numbers of matches so far, and of those that were not excluded.
 	matchCount, proposedCount int
-	boosts                    []entryBoost // Of the entries before topDepth, for a composed plan.
+	masks                     []sourceMask // Of the entries before topDepth, for a composed plan.
 }
 
 func (r *runScan) reset(run *head.Run, level int) {
-	*r = runScan{run: run, level: level, lists: r.lists[:0], isMatched: r.isMatched, boosts: r.boosts[:0]}
+	*r = runScan{run: run, level: level, lists: r.lists[:0], isMatched: r.isMatched, masks: r.masks[:0]}
 }
 
 type headList struct {

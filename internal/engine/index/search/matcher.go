@@ -22,6 +22,9 @@ type sourceMatcher struct {
 	// testedBoost bounds the sum of the boosts of testedPositions, and the rounding errors of any sum.
 	testedBoost float64
 	matches     []int
+	// For the positions that a sourceMask holds.
+	catchAllMask sourceMask
+	maskBoosts   [maxMaskedSources]float64
 }
 
 func (s *searcher) getSource(position int) *query.Source {
@@ -41,6 +44,7 @@ func (s *searcher) prepareMatcher() {
 	m.Compute(s.plan, s.scope, s.valueCounts)
 	m.conditions, m.positions, m.testedPositions, m.testedBoost = m.conditions[:0], m.positions[:0], m.testedPositions[:0], 0
 	m.texts = slices.Grow(m.texts[:0], len(m.Order))[:len(m.Order)]
+	m.catchAllMask = 0
 	for position, index := range slices.Backward(m.Order) {
 		source := &s.plan.Sources[index]
 		if (!s.plan.SumsBoosts && math.IsInf(m.BySource[index], -1)) ||
@@ -48,8 +52,12 @@ func (s *searcher) prepareMatcher() {
 			continue
 		}
 		m.testedBoost += math.Abs(source.Boost) * 0x1p-40
+		if position < maxMaskedSources {
+			m.maskBoosts[position] = source.Boost
+		}
 		switch source.Operator {
 		case query.OperatorAll:
+			m.catchAllMask |= 1 << position
 			m.testedPositions, m.testedBoost = append(m.testedPositions, position), m.testedBoost+source.Boost
 			continue
 		case query.OperatorText:

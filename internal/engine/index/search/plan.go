@@ -52,8 +52,9 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
 		return
 	}
-	if len(s.skippedTerms) > 0 {
+	if s.isComposed {
 		s.planSkippedTerms(plan)
+		s.planSourceCount(plan)
 	}
 	s.skipEarlierPages(plan)
 	plan.usesColumns = s.sources.hasColumns(&plan.segment.Columns)

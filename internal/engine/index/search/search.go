@@ -174,7 +174,7 @@ func (s *searcher) prepare() bool {
 	s.rowPool.reset()
 	clear(s.rows[:])
 	s.slots, s.rowCount, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0, 0
-	s.isComposed, s.skippedTerms = s.plan.IsComposed(), s.skippedTerms[:0]
+	s.isComposed = s.plan.IsComposed()
 	if s.isComposed {
 		return s.prepareGroups() && s.prepareFilters()
 	}
