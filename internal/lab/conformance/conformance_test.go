@@ -48,6 +48,7 @@ func TestConformance(t *testing.T) {
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
 		{"composed pages", checkComposedPages},
 		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
+		{"exported values", checkExportedValues}, {"export of a large entity", checkExportOfLargeEntity}, {"export under faults", checkExportUnderFaults},
 		{"split", checkSplit}, {"missing shards", checkMissingShards},
 	} {
 		t.Run(step.name, func(t *testing.T) {
