@@ -110,6 +110,7 @@ type Machine struct {
 	durableRejectBefore int64
 	// lateHandoff is the end of the last handoff that was admitted despite rejectBefore.
 	lateHandoff probeTarget
+	relocation  *relocation // Nil unless one is in progress.
 
 	firstSegment   uint32       // The oldest segment that is not scheduled for truncation.
 	lastRunSegment uint32       // No later segment holds an entry.
@@ -160,6 +161,7 @@ func (m *Machine) Tick(now time.Duration) {
 		m.advanceReclamation()
 		m.planTruncation()
 	}
+	m.advanceRelocation()
 	m.tickCount++
 	m.reportLogSpeed()
 	m.expireWrites()

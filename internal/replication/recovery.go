@@ -29,7 +29,7 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 				reader.Failf("run of shard %d does not hold its %d entries", next.run.Shard(), next.run.count)
 			}
 			stream := m.getReplica(next.run.slot).getStream(next.run.origin)
-			stream.commit(next.run.after, next.run.lastSequence(), location)
+			stream.recoverRun(&next.run, location)
 			stream.applied = stream.committed
 			if next.run.count == 0 {
 				stream.replicatedFloor = max(stream.replicatedFloor, next.run.after)

@@ -61,7 +61,7 @@ func (s *streamState) getDisposable() uint64 {
 	return max(s.floor, disposable)
 }
 
-func (m *Machine) findOldestNeeded() wal.Location {
+func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
 	oldest := m.lastLocation
 	for index := range m.pipelines {
 		if pipeline := &m.pipelines[index]; pipeline.isLogging {
@@ -70,7 +70,7 @@ func (m *Machine) findOldestNeeded() wal.Location {
 	}
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
-			if disposable := stream.getDisposable(); disposable < stream.committed {
+			if disposable := stream.getDisposable(); disposable < stream.committed && (includesHandoffs || !replica.isHandingOff) {
 				oldest = min(oldest, stream.locate(disposable))
 			}
 		}
@@ -84,7 +84,8 @@ func (m *Machine) planTruncation() {
 	if m.lastLocation.Segment() <= m.firstSegment {
 		return
 	}
-	keep := m.findOldestNeeded()
+	m.beginRelocation()
+	keep := m.findOldestNeeded(true)
 	if keep.Segment() <= m.firstSegment {
 		return
 	}

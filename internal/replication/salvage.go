@@ -27,6 +27,7 @@ type salvageState struct {
 	destination  stream.Origin // Of the new stream.
 	rejectBefore int64         // Of the receiver that refused the entry that follows after.
 	isRunning    bool
+	isRelocation bool // The entries are only copied, and stay in source.
 }
 
 // canMerge decodes entry into op, and reports whether its merge needs no identity or tombstone that precedes horizon.
@@ -56,11 +57,11 @@ func (s *Salvage) Split(runs []Run) (unmerged []stream.Entry, _ error) {
 			if err != nil {
 				return nil, err
 			}
-			if op.Decode(entry.Payload) == nil {
+			if !s.state.isRelocation && op.Decode(entry.Payload) == nil {
 				adaptToHorizon(&op, entry.Timestamp.UnixMilli(), s.state.rejectBefore)
 				entry.Payload = op.AppendTo(nil)
 			}
-			if canMerge(&op, &entry, s.state.rejectBefore) {
+			if s.state.isRelocation || canMerge(&op, &entry, s.state.rejectBefore) {
 				s.mergeable.data = appendEntry(s.mergeable.data, entry.Timestamp, entry.Payload)
 				s.mergeable.count++
 			} else {
@@ -100,11 +101,16 @@ func (m *Machine) beginSalvage(source *streamState, after uint64, rejectBefore i
 
 func (m *Machine) advanceSalvages(replica *replica) {
 	for _, state := range replica.salvages {
-		if !state.isRunning && state.through < state.source.committed {
-			salvage := &Salvage{Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, state: state}
-			salvage.Plan.add(state.source, replica.slot, state.through, state.source.committed)
-			state.isRunning, m.actions.Salvages = true, append(m.actions.Salvages, salvage)
-		}
+		m.startSalvage(state)
+	}
+}
+
+// startSalvage asks the driver to read the next entries, unless there are none or it is reading.
+func (m *Machine) startSalvage(state *salvageState) {
+	if !state.isRunning && state.through < state.source.committed {
+		salvage := &Salvage{Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, state: state}
+		salvage.Plan.add(state.source, state.source.slot, state.through, state.source.committed)
+		state.isRunning, m.actions.Salvages = true, append(m.actions.Salvages, salvage)
 	}
 }
 
@@ -112,10 +118,14 @@ func (m *Machine) advanceSalvages(replica *replica) {
 func (m *Machine) FinishSalvage(now time.Duration, salvage *Salvage) {
 	m.now = now
 	state, run := salvage.state, &salvage.mergeable
-	state.through, state.isRunning = state.through+salvage.readCount, false
-	if replica := state.source.replica; run.count > 0 && replica.isHandingOff {
+	switch replica := state.source.replica; {
+	case run.count == 0 || !replica.isHandingOff:
+	case state.isRelocation:
+		m.appendCopies(run)
+	default:
 		destination := replica.getStream(state.destination)
 		run.slot, run.origin, run.after = replica.slot, destination.origin, destination.appended
 		m.appendRun(destination, run, PipelineLive)
 	}
+	state.through, state.isRunning = state.through+salvage.readCount, false
 }
