@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
 	"github.com/feeddb/feeddb/internal/model/decay"
@@ -80,7 +81,7 @@ func (c *changes) appendEntity(buffer []byte, record writebuffer.Record, scratch
 			return scratch.AppendTo(buffer), err
 		}
 	}
-	return append(buffer, c.findState(record)...), nil
+	return codec.AppendRaw(buffer, c.findState(record)), nil
 }
 
 // applyToEntity turns the state of an entity before the changes into its state after them.

@@ -54,6 +54,7 @@ func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline ti
 		return false
 	}
 	defer s.endCall()
+	mayRead := time.Now().Before(deadline)
 	var op operation.Op
 	if op.DecodeAbridged(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge || s.lateOps.findOp(op.Identity.Low).wasRefused {
 		return false
@@ -63,7 +64,7 @@ func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline ti
 	if err != nil || s.findIdentity(&lookup) != nil || lookup.IsFound {
 		return false
 	}
-	search := newerWriteSearch{shard: state, target: &target, op: &op, sentAfter: sentAfter, isFound: time.Now().After(deadline)}
+	search := newerWriteSearch{shard: state, target: &target, op: &op, sentAfter: sentAfter, mayRead: mayRead}
 	if s.recordFailure(search.searchEntity()) != nil {
 		return false
 	}
@@ -77,6 +78,7 @@ type newerWriteSearch struct {
 	target    *entityReference
 	op        *operation.Op
 	sentAfter hlc.Timestamp
+	mayRead   bool // Otherwise any existing entity counts as having one.
 	isFound   bool
 }
 
@@ -88,9 +90,6 @@ func (w *newerWriteSearch) checkStamp(stamp crdt.Stamp) {
 }
 
 func (w *newerWriteSearch) searchEntity() error {
-	if w.isFound {
-		return nil
-	}
 	scan, err := w.searchRegisters()
 	if scan == nil || err != nil {
 		return err
@@ -100,8 +99,13 @@ func (w *newerWriteSearch) searchEntity() error {
 
 // searchRegisters returns a scan of the sets that remain to be searched, or nil.
 func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
-	w.shard.mutex.Lock()
+	w.shard.mutex.lockToRead(w.target.key)
 	defer w.shard.mutex.Unlock()
+	_, isHidden := w.shard.unindexed[crdt.ComputeSeededHash(w.target.key)]
+	if exists := isHidden || w.target.index.Contains(w.target.id); !exists || !w.mayRead {
+		w.isFound = exists
+		return nil, nil
+	}
 	entity, err := w.shard.readOutline(w.target.key)
 	if err != nil {
 		return nil, err

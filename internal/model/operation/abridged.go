@@ -44,15 +44,17 @@ func (o *Op) abridgePayload(payload []byte) error {
 			continue
 		}
 		field := change.Field
-		for next := *reader; next.Len() > 0; *reader = next {
+		for {
+			yielder.Advance(skipShortElements(reader, payload[len(payload)-reader.Len():], o.Changes[firstIndex:]))
+			next := *reader
 			change.readFrom(&next)
-			if change.Field != field || !change.Kind.IsSetChange() {
+			if next.Err() != nil || change.Field != field || !change.Kind.IsSetChange() {
 				break
 			}
 			if len(o.Changes) == firstIndex+1 && change.Kind != o.Changes[firstIndex].Kind {
 				o.Changes = append(o.Changes, change)
 			}
-			yielder.Advance(8)
+			*reader = next
 		}
 		if o.EncodedSets[field] != nil { // The op is not canonicalized.
 			return o.Decode(payload)
@@ -60,6 +62,22 @@ func (o *Op) abridgePayload(payload []byte) error {
 		o.EncodedSets[field] = payload[start : len(payload)-reader.Len()]
 	}
 	return reader.Err()
+}
+
+// skipShortElements advances reader, which is at unread, over up to chunkBytes of changes that have
+// the field and a kind of listed, and a length of one byte.
+func skipShortElements(reader *codec.Reader, unread []byte, listed []Change) (sizeBytes int) {
+	const headerSize = 3
+	field, firstKind, lastKind := byte(listed[0].Field), byte(listed[0].Kind), byte(listed[len(listed)-1].Kind)
+	for end := min(len(unread)-headerSize-0x80, chunkBytes); sizeBytes < end; {
+		header := unread[sizeBytes:][:headerSize]
+		if header[0] != firstKind && header[0] != lastKind || header[1] != field || header[2] >= 0x80 {
+			break
+		}
+		sizeBytes += headerSize + int(header[2])
+	}
+	reader.Raw(sizeBytes)
+	return sizeBytes
 }
 
 // expandChange returns the encoded changes for which the set change at index of an abridged op stands.

@@ -151,7 +151,7 @@ func (o *Op) AppendChanges(buffer []byte) []byte {
 		if change.Kind.hasInteger() {
 			buffer = codec.AppendVarint(buffer, change.Integer)
 		} else {
-			buffer = codec.AppendBytes(buffer, change.Bytes)
+			buffer = codec.AppendRaw(codec.AppendUvarint(buffer, len(change.Bytes)), change.Bytes)
 		}
 	}
 	return buffer

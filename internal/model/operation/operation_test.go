@@ -54,6 +54,10 @@ func FuzzDecode(f *testing.F) {
 	seed := newIdentifiedOp(func(*Op) {})
 	checkRoundTrip(f, seed)
 	f.Add(seed.AppendTo(nil))
+	for index := range 200 {
+		seed.Changes = append(seed.Changes, Change{Kind: KindAdd + Kind(index/30%2), Field: schema.FieldID(100 + index/70), Bytes: make([]byte, index%50*index%131)})
+	}
+	f.Add(seed.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var op, abridged Op
 		isValid := op.Decode(payload) == nil
