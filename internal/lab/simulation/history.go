@@ -108,7 +108,7 @@ func (h *history) observeUnmerged(disk *disk) {
 			continue
 		}
 		for _, op := range h.ops {
-			op.isUnmerged = op.isUnmerged || bytes.Contains(file.durable, fmt.Appendf(nil, `"increment":{"counter":%d}`, op.amount))
+			op.isUnmerged = op.isUnmerged || bytes.Contains(file.durable, fmt.Appendf(nil, `"increment":{"counter":%d,`, op.amount))
 		}
 	}
 }
