@@ -17,6 +17,8 @@ import (
 // maxListLoads bounds the goroutines that have left a connection to wait for the disk.
 const maxListLoads = 256
 
+const maxPooledHitsBytes = 1 << 20
+
 var (
 	errOverloaded = errors.New("too many reads are in progress")
 	errInProgress = errors.New("the hedged query is still running")
@@ -173,6 +175,12 @@ func (s *Service) serveRead(request *transport.Request, state *readState, timeLe
 		reply.Refusal = s.recordRefusal(err)
 	}
 	reply.QueueTime, reply.ExecutionTime = queueTime, time.Since(start)
+	if len(reply.Hits.Data) > maxPooledHitsBytes { // Copying them would keep a worker, or the turn of a long task.
+		large := *reply
+		*reply = storageapi.QueryReply{}
+		go func() { request.Reply(large.AppendTo(nil)) }()
+		return
+	}
 	state.buffer = reply.AppendTo(state.buffer[:0])
 	request.Reply(state.buffer)
 }

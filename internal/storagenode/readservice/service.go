@@ -62,6 +62,7 @@ type Options struct {
 type Service struct {
 	Options
 	reads             *scheduler[call]
+	entityReads       *scheduler[call] // They merge sets without yielding, so no query may wait for their turn.
 	inspections       *scheduler[call] // Digests and status, which never take a worker from reads.
 	longQueries       sync.Map         // Has the QueryID of each running search that has yielded.
 	listLoadCount     atomic.Int32
@@ -88,6 +89,7 @@ func Start(options Options) *Service {
 	s := &Service{
 		Options:     options,
 		reads:       newScheduler(runtime.GOMAXPROCS(0), runCall),
+		entityReads: newScheduler(runtime.GOMAXPROCS(0), runCall),
 		inspections: newScheduler(4, runCall),
 		queueDelay: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "feeddb_storage_read_queue_seconds", Help: "Time that a read waited for a worker.",
@@ -97,8 +99,8 @@ func Start(options Options) *Service {
 			Name: "feeddb_storage_read_refusals_total", Help: "Reads that this node did not serve.",
 		}, []string{"reason"}),
 	}
-	s.handleRead(storageapi.MethodQuery, s.handleQuery, maxInlineDelay)
-	s.handleRead(storageapi.MethodEntity, s.handleEntity, 0) // Reads the disk.
+	s.handleRead(storageapi.MethodQuery, s.reads, s.handleQuery, maxInlineDelay)
+	s.handleRead(storageapi.MethodEntity, s.entityReads, s.handleEntity, 0) // Reads the disk.
 	s.handleInspection(storageapi.MethodDigest, s.computeDigests)
 	s.handleInspection(storageapi.MethodStatus, s.getStatus)
 	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {
@@ -113,16 +115,17 @@ func Start(options Options) *Service {
 func (s *Service) Close() {
 	s.isClosed.Store(true)
 	s.reads.close()
+	s.entityReads.close()
 	s.inspections.close()
 }
 
 // handleRead runs a call on its connection's reader if that is less than inlineDelay behind, otherwise on a worker.
-func (s *Service) handleRead(method transport.Method, handle handlerFunc, inlineDelay time.Duration) {
+func (s *Service) handleRead(method transport.Method, reads *scheduler[call], handle handlerFunc, inlineDelay time.Duration) {
 	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
 	s.Transport.Handle(method, func(request *transport.Request) {
 		switch {
-		case request.ReaderDelay < inlineDelay && s.reads.runInline(call{request, handle, true}, request.ReleaseReader):
-		case s.reads.submit(call{request: request, handle: handle}):
+		case request.ReaderDelay < inlineDelay && reads.runInline(call{request, handle, true}, request.ReleaseReader):
+		case reads.submit(call{request: request, handle: handle}):
 		case s.isClosed.Load():
 			request.Reply(new(storageapi.QueryReply).AppendTo(nil))
 		default:
