@@ -33,21 +33,28 @@ func (p *Plan) AppendTo(buffer []byte) []byte {
 // A plan ends with the extensions that it needs, each after its tag. A node refuses a plan with a tag that it does not know.
 const (
 	extensionComposition = 1 + iota
+	extensionDeleted
 )
 
 func (p *Plan) appendExtensions(buffer []byte) []byte {
 	if p.IsComposed() {
 		buffer = p.appendComposition(append(buffer, extensionComposition))
 	}
+	if p.IncludesDeleted {
+		buffer = append(buffer, extensionDeleted)
+	}
 	return buffer
 }
 
 func (p *Plan) readExtensions(reader *codec.Reader) {
+	p.IncludesDeleted = false
 	p.SumsBoosts, p.Caps = false, Caps{GroupHits: p.Caps.GroupHits[:0]}
 	for reader.Len() > 0 {
 		switch tag := reader.Byte(); tag {
 		case extensionComposition:
 			p.readComposition(reader)
+		case extensionDeleted:
+			p.IncludesDeleted = true
 		default:
 			reader.Failf("plan extension %d is unknown", tag)
 		}
