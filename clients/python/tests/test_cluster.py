@@ -53,6 +53,20 @@ class ClusterTest(unittest.TestCase):
         answer = self.client.query(self.collection, deadline_ms=DEADLINE_MS)
         self.assertAlmostEqual(answer.hits[0].score, start.timestamp() / 3600 - 3)
 
+    def test_lifecycle_of_entities_and_collection(self) -> None:
+        self.client.put_schema(self.collection, {**SCHEMA, "retention": {"field": "created_at", "max_age": "24h"}})
+        for entity_id, created_at in ("new", datetime.now(UTC)), ("old", datetime(2020, 1, 1, tzinfo=UTC)):
+            self.client.write([{"collection": self.collection, "id": entity_id, "set": {"created_at": created_at}}])
+        self.client.write([{"collection": self.collection, "id": "new", "delete": True}])
+        hits = self.client.query(self.collection, include_deleted=True, deadline_ms=DEADLINE_MS).hits
+        self.assertEqual([(hit.id, hit.deleted) for hit in hits], [("new", True)])
+        entity = self.client.get_entity(
+            self.collection, "new", fields=["views"], include_deleted=True, deadline_ms=DEADLINE_MS
+        )
+        self.assertEqual((entity.fields, entity.deleted), ({"views": 0}, True))
+        self.client.delete_collection(self.collection, if_version=2)
+        self.assertNotIn(self.collection, self.client.get_status()["collections"])
+
     def test_write_reports_ops_on_purged_and_deleted_entities(self) -> None:
         edits: list[feeddb.Op] = [
             {"collection": self.collection, "id": entity_id, "set": {"caption": "a"}} for entity_id in "abc"

@@ -36,6 +36,7 @@ class Hit:
     score: float
     fields: dict[str, Any]
     source: str | None = None
+    deleted: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +60,7 @@ class Entity:
     id: str
     shard: int
     fields: dict[str, Any] | None
+    deleted: bool = False
 
 
 def parse_coverage(body: dict[str, Any]) -> Coverage:
@@ -68,7 +70,10 @@ def parse_coverage(body: dict[str, Any]) -> Coverage:
 
 def parse_answer(body: dict[str, Any]) -> Answer:
     """Convert the response to POST /v1/query."""
-    hits = [Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"], hit.get("source")) for hit in body["hits"]]
+    hits = [
+        Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"], hit.get("source"), hit.get("deleted", False))
+        for hit in body["hits"]
+    ]
     return Answer(
         parse_coverage(body),
         hits,
@@ -82,4 +87,4 @@ def parse_answer(body: dict[str, Any]) -> Answer:
 
 def parse_entity(body: dict[str, Any]) -> Entity:
     """Convert the response to an entity read with status 200 or 404."""
-    return Entity(parse_coverage(body), body["id"], body["shard"], body.get("fields"))
+    return Entity(parse_coverage(body), body["id"], body["shard"], body.get("fields"), body.get("deleted", False))

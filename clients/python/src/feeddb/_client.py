@@ -79,8 +79,11 @@ class Client:
 
     def put_schema(self, collection: str, schema: Schema, *, if_version: int | None = None) -> Schema:
         """Create or change a collection. An if_version of 0 requires that it does not exist."""
-        path = _get_collection_path(collection) + ("" if if_version is None else f"?if_version={if_version}")
-        return cast(Schema, self._call_router("PUT", path, encode_json(schema)))
+        return cast(Schema, self._call_router("PUT", _get_change_path(collection, if_version), encode_json(schema)))
+
+    def delete_collection(self, collection: str, *, if_version: int | None = None) -> None:
+        """Delete a collection with all of its entities. A new collection of that name starts empty."""
+        self._call_router("DELETE", _get_change_path(collection, if_version))
 
     def get_schema(self, collection: str) -> Schema:
         """Return a collection's schema with its version."""
@@ -116,10 +119,24 @@ class Client:
             query["cursor"] = page.next_cursor
 
     def get_entity(
-        self, collection: str, entity_id: str, *, deadline_ms: int = DEFAULT_DEADLINE_MS, allow_degraded: bool = False
+        self,
+        collection: str,
+        entity_id: str,
+        *,
+        fields: list[str] | None = None,
+        include_deleted: bool = False,
+        deadline_ms: int = DEFAULT_DEADLINE_MS,
+        allow_degraded: bool = False,
     ) -> Entity:
-        """Read one entity with its sets. A stale shard raises DegradedError unless allow_degraded is true."""
+        """Read one entity with its sets, or only the given fields. include_deleted needs the write token.
+
+        A stale shard raises DegradedError unless allow_degraded is true.
+        """
         path = f"{_get_collection_path(collection)}/entities/{quote(entity_id, safe='')}?deadline_ms={deadline_ms}"
+        if fields is not None:
+            path += "&fields=" + quote(",".join(fields), safe="")
+        if include_deleted:
+            path += "&include_deleted=true"
         response = self._send_read("GET", path, None, deadline_ms)
         is_absent = isinstance(response.error, ApiError) and response.error.code == "entity_not_found"
         entity = parse_entity(response.body if is_absent else response.get_body())
@@ -263,6 +280,10 @@ class Client:
 
 def _get_collection_path(collection: str) -> str:
     return "/v1/collections/" + quote(collection, safe="")
+
+
+def _get_change_path(collection: str, if_version: int | None) -> str:
+    return _get_collection_path(collection) + ("" if if_version is None else f"?if_version={if_version}")
 
 
 def _check_coverage(coverage: Coverage, allow_degraded: bool) -> None:

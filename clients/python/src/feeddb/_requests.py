@@ -35,6 +35,14 @@ class RankProfile(TypedDict, total=False):
     divide_by: Divisor
 
 
+class Retention(TypedDict, total=False):
+    """Hides, and later frees, the entities whose timestamp field is absent or older than max_age, such as "720h"."""
+
+    field: Required[str]
+    max_age: Required[str]
+    min_cutoff: datetime | str
+
+
 class Schema(TypedDict, total=False):
     """The definition of a collection.
 
@@ -46,6 +54,7 @@ class Schema(TypedDict, total=False):
     fields: Required[dict[str, Field]]
     rank_profiles: dict[str, RankProfile]
     default_rank_profile: str
+    retention: Retention
 
 
 class DecayedValue(TypedDict, total=False):
@@ -149,6 +158,7 @@ class Query(TypedDict, total=False):
     cursor: str
     stale: Literal["include", "exclude"]
     fields: list[str]
+    include_deleted: bool
     explain: bool
 
 
