@@ -125,4 +125,12 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          summary: "A certificate of {{ $labels.instance }} expires within 30 days."
+          runbook: docs/deployment.md#renew-a-certificate
+      - alert: FeeddbReloadFailed
+        expr: feeddb_credentials_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found invalid credentials after SIGHUP, and would not start with them. Its log names the file."
+          runbook: docs/deployment.md#reload-credentials

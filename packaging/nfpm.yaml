@@ -17,6 +17,9 @@ contents:
   - {src: api/openapi.yaml, dst: /usr/share/doc/feeddb/api/openapi.yaml}
   - {src: monitoring/alerts.yaml, dst: /usr/share/doc/feeddb/monitoring/alerts.yaml}
   - {src: monitoring/dashboard.json, dst: /usr/share/doc/feeddb/monitoring/dashboard.json}
+  - {src: monitoring/prometheus.yaml, dst: /usr/share/doc/feeddb/monitoring/prometheus.yaml}
+  - {src: packaging/haproxy.cfg, dst: /usr/share/doc/feeddb/packaging/haproxy.cfg}
+  - {src: packaging/nginx.conf, dst: /usr/share/doc/feeddb/packaging/nginx.conf}
   - {dst: /etc/feeddb, type: dir}
 scripts:
   postinstall: packaging/postinstall.sh

@@ -83,7 +83,7 @@ func renewCertificates(command *cobra.Command, target deployment.Deployment, top
 		if err := target.RenewCertificate(node); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Renewed the certificate of %s. Copy node.pem and node-key.pem from %s to the node.\n", id, target.GetNodeDirectory(node.ID))
+		fmt.Fprintf(command.OutOrStdout(), "Renewed the certificate of %s. Copy node.pem and node-key.pem from %s to the node, and send it SIGHUP.\n", id, target.GetNodeDirectory(node.ID))
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ func newServerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "server",
 		Short: "Run one node",
-		Long: "Run one node until SIGINT or SIGTERM.\n" +
+		Long: "Run one node until SIGINT or SIGTERM. SIGHUP reloads its certificates and token hashes.\n" +
 			"The node listens on loopback unless told otherwise, and needs credentials to listen anywhere else.",
 		Example: "  feeddb server --config /etc/feeddb/a-1/feeddb.yaml\n" +
 			"  feeddb server --topology topology.yaml --id a-1 --data-dir data/a-1",

@@ -13,9 +13,9 @@ import (
 
 const (
 	shutdownTimeout = 10 * time.Second
-	// drainTime is how long a node that is stopping keeps working after it has told its
+	// inFlightTime is how long a node that is stopping keeps working after it has told its
 	// clients or routers to move away, so that requests already on their way succeed.
-	drainTime = 600 * time.Millisecond
+	inFlightTime = 600 * time.Millisecond
 	// maxListenDelay is how long a new router refuses clients while it connects to its region's storage nodes.
 	maxListenDelay = 100 * time.Millisecond
 
@@ -42,14 +42,11 @@ func (n *node) startHTTP(context.Context) error {
 		return fmt.Errorf("listen for HTTP on %s: %w", n.config.HTTPListen, err)
 	}
 	server := httpapi.New(httpapi.Options{
-		Loop: n.loop, TLS: n.credentials.HTTPTLS,
-		Router: n.router, Ready: n.checkReady, Registry: n.registry, Authorize: n.credentials.Authorize, Logger: n.logger,
+		Loop: n.loop, TLS: n.newHTTPTLS(),
+		Router: n.router, Ready: n.checkReady, Registry: n.registry, Authorize: n.authorizeRequest, Logger: n.logger,
 	})
 	n.httpServer = server
 	server.AddRoutes(n.extraRoutes...)
-	if n.faults != nil {
-		server.AddRoutes(httpapi.ListProfilingRoutes()...)
-	}
 	if n.router != nil {
 		server.AddRoutes(statuspage.ListRoutes()...)
 	}
@@ -61,7 +58,7 @@ func (n *node) startHTTP(context.Context) error {
 	n.addCloser(func() error {
 		server.BeginDrain()
 		if n.router != nil {
-			time.Sleep(drainTime)
+			time.Sleep(inFlightTime)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()

@@ -66,7 +66,7 @@ func (n *node) startStorage(ctx context.Context) error {
 	})
 	n.addCloser(func() error {
 		reads.Close()
-		time.Sleep(drainTime)
+		time.Sleep(inFlightTime)
 		return nil
 	})
 	n.replica.Store(&storage)

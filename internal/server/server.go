@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/durable"
@@ -27,7 +29,6 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // node holds the parts of a running node.
@@ -43,7 +44,7 @@ type node struct {
 	// extraRoutes come from the program that runs the node.
 	extraRoutes []endpoint.Route
 
-	credentials *security.Credentials
+	credentials atomic.Pointer[security.Credentials]
 	httpServer  *httpapi.Server
 	faults      *fault.Injector
 	loop        *eventloop.Loop // Nil without the router role.
@@ -58,10 +59,12 @@ type node struct {
 func Run(ctx context.Context, settings config.Node, extraRoutes ...endpoint.Route) error {
 	nodeContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	drainContext, endDrain := newDrainContext()
+	defer endDrain()
 	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: extraRoutes}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
-	for _, start := range []func(context.Context) error{n.prepareHeap, n.startGarbageLimit, n.loadCredentials, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
+	for _, start := range []func(context.Context) error{n.startCredentials, n.prepareHeap, n.startGarbageLimit, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
 		if err := start(nodeContext); err != nil {
 			fail(err)
 			break
@@ -72,11 +75,31 @@ func Run(ctx context.Context, settings config.Node, extraRoutes ...endpoint.Rout
 	var err error
 	if ctx.Err() == nil {
 		err = context.Cause(nodeContext)
+	} else if n.router != nil && n.httpServer != nil {
+		n.httpServer.WaitForLoadBalancers(drainContext, n.config.DrainTime)
 	}
 	for _, closePart := range slices.Backward(n.closers) {
 		err = errors.Join(err, closePart())
 	}
 	return err
+}
+
+// newDrainContext returns a context that ends when the process receives its second SIGINT or SIGTERM.
+func newDrainContext() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.Background())
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		defer cancel()
+		defer signal.Stop(signals)
+		for range cap(signals) {
+			select {
+			case <-signals:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 func newLogger(settings config.Node) *slog.Logger {
@@ -89,17 +112,6 @@ func newLogger(settings config.Node) *slog.Logger {
 }
 
 func (n *node) addCloser(closePart func() error) { n.closers = append(n.closers, closePart) }
-
-func (n *node) loadCredentials(context.Context) (err error) {
-	n.credentials, err = security.LoadCredentials(n.config.Security, n.config.Self.ID)
-	if err != nil || n.credentials.PeerTLS == nil {
-		return err
-	}
-	promauto.With(n.registry).NewGauge(prometheus.GaugeOpts{
-		Name: "feeddb_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.",
-	}).Set(float64(n.credentials.PeerTLS.Certificates[0].Leaf.NotAfter.Unix()))
-	return nil
-}
 
 func (n *node) lockDataDirectory(context.Context) error {
 	directory := n.config.DataDirectory
@@ -155,7 +167,7 @@ func (n *node) startMeta(context.Context) (err error) {
 	}
 	n.transport, err = transport.New(transport.Options{
 		Self: n.config.Self, Cluster: n.config.Topology.Cluster, ListenAddress: n.config.PeerListen,
-		TLS: n.credentials.PeerTLS, Loop: n.loop, StorageLoop: n.storageLoop,
+		GetTLS: n.getPeerTLS, Loop: n.loop, StorageLoop: n.storageLoop,
 		Resolve: resolveNode, Faults: n.faults, Logger: n.logger, Registry: n.registry,
 	})
 	if err != nil {

@@ -63,23 +63,24 @@ func TestGeneratedDeploymentRunsAndEnforcesTokens(t *testing.T) {
 	admin, schema := newClient(t, d, topology.Nodes[0], security.PermissionAdmin), api.Schema{Fields: map[string]api.Field{"creator": {Type: "keyword"}}}
 	clustertest.WaitUntilNoError(t, func() error { _, err := admin.PutSchema(t.Context(), "videos", schema); return err })
 
-	for permission, expected := range map[security.Permission][3]api.Code{
-		security.PermissionNone:  {api.CodeUnauthorized, api.CodeUnauthorized, api.CodeUnauthorized},
-		security.PermissionRead:  {"", api.CodeForbidden, api.CodeForbidden},
-		security.PermissionWrite: {"", "", api.CodeForbidden},
+	for permission, expected := range map[security.Permission][5]api.Code{
+		security.PermissionNone:    {api.CodeUnauthorized, api.CodeUnauthorized, api.CodeUnauthorized, api.CodeUnauthorized, api.CodeUnauthorized},
+		security.PermissionMetrics: {api.CodeForbidden, api.CodeForbidden, api.CodeForbidden, "", api.CodeForbidden},
+		security.PermissionRead:    {"", api.CodeForbidden, api.CodeForbidden, "", api.CodeForbidden},
+		security.PermissionWrite:   {"", "", api.CodeForbidden, "", api.CodeForbidden},
+		security.PermissionAdmin:   {},
 	} {
 		connection := newClient(t, d, topology.Nodes[0], permission)
 		_, readError := connection.GetSchema(t.Context(), "videos")
 		writeError := connection.Write(t.Context(), api.Op{Collection: "videos", ID: "v1", Set: map[string]any{"creator": "c9"}})
 		_, adminError := connection.PutSchema(t.Context(), "videos", schema)
-		for index, err := range []error{readError, writeError, adminError} {
+		metricsError := connection.Call(t.Context(), http.MethodGet, "/metrics", nil, nil)
+		profileError := connection.Call(t.Context(), http.MethodGet, "/debug/pprof/heap", nil, nil)
+		for index, err := range []error{readError, writeError, adminError, metricsError, profileError} {
 			if client.GetCode(err) != expected[index] || (err == nil) != (expected[index] == "") {
 				t.Errorf("%v token, request %d: error = %v, expected code %q", permission, index, err, expected[index])
 			}
 		}
-	}
-	if err := admin.Call(t.Context(), http.MethodGet, "/debug/pprof/heap", nil, nil); client.GetCode(err) != api.CodeNotFound {
-		t.Errorf("profiling: error = %v, expected %s", err, api.CodeNotFound)
 	}
 
 	extended := buildTopology(t, basePort, "a-1", "b-1", "c-1", "a-0")

@@ -28,6 +28,7 @@ func (c *Cluster) fetchPath(ctx context.Context, node *api.NodeStatus, path stri
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("Content-Type", "application/json") // As the clients do, so that a router does not take /readyz for a health check.
 	if c.options.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}

@@ -105,7 +105,7 @@ func (s *controlServer) executeRequest(request controlRequest, reply *controlRep
 	case actionKill:
 		err = l.changeMember(request.Target, func(m *member) error { m.process.kill(); return nil })
 	case actionShutDown:
-		err = l.changeMember(request.Target, func(m *member) error { m.process.shutDown(); return nil })
+		err = l.changeMember(request.Target, func(m *member) error { m.process.drainAndShutDown(); return nil })
 	case actionRestart:
 		err = l.changeMember(request.Target, l.restartMember)
 	case actionPause, actionResume:

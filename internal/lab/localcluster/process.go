@@ -15,7 +15,9 @@ import (
 const (
 	// shutdownTimeout is the time between SIGTERM and SIGKILL.
 	shutdownTimeout = 8 * time.Second
-	logTailSize     = 2048
+	// drainTimeout replaces it for a node that may wait for load balancers.
+	drainTimeout = 90 * time.Second
+	logTailSize  = 2048
 )
 
 // process is one run of a node.
@@ -93,14 +95,22 @@ func (p *process) kill() {
 	<-p.exited
 }
 
-// shutDown asks for a graceful exit, and kills the process after shutdownTimeout.
-func (p *process) shutDown() {
+// shutDown ends the process gracefully. The second signal keeps it from waiting for load balancers.
+func (p *process) shutDown() { p.signalAndWait(shutdownTimeout, syscall.SIGTERM, syscall.SIGINT) }
+
+// drainAndShutDown ends the process as systemd would.
+func (p *process) drainAndShutDown() { p.signalAndWait(drainTimeout, syscall.SIGTERM) }
+
+// signalAndWait kills the process if it has not exited after timeout.
+func (p *process) signalAndWait(timeout time.Duration, signals ...syscall.Signal) {
 	p.isExitExpected.Store(true)
-	_ = p.command.Process.Signal(syscall.SIGTERM) // Both fail only if the process has exited.
+	for _, signal := range signals {
+		_ = p.command.Process.Signal(signal) // This and setPaused fail only if the process has exited.
+	}
 	_ = p.setPaused(false)
 	select {
 	case <-p.exited:
-	case <-time.After(shutdownTimeout):
+	case <-time.After(timeout):
 		p.kill()
 	}
 }

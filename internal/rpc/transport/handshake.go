@@ -17,12 +17,10 @@ import (
 )
 
 const (
-	protocolMagic   = "feeddb"
-	protocolVersion = 1
-	maxHelloSize    = 4096
-	readBufferSize  = 64 << 10
-	// dialTimeout keeps the kernel's exponential SYN backoff from delaying a reconnection.
-	dialTimeout      = time.Second
+	protocolMagic    = "feeddb"
+	protocolVersion  = 1
+	maxHelloSize     = 4096
+	readBufferSize   = 64 << 10
 	handshakeTimeout = 5 * time.Second
 )
 
@@ -118,13 +116,11 @@ func (s *session) writeHandshakeFrame(ctx context.Context, kind frameKind, body 
 	return s.writeAll(frame{kind: kind, body: body}.appendTo(nil))
 }
 
-func dialSocket(ctx context.Context, address string, link *fault.Link) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	if !link.WaitUntilOpen(ctx.Done()) || !link.WaitUntilReverseOpen(ctx.Done()) {
-		return nil, fmt.Errorf("dial tcp %s: %w", address, os.ErrDeadlineExceeded)
+func (t *Transport) getTLS() *tls.Config {
+	if t.options.GetTLS == nil {
+		return nil
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return t.options.GetTLS()
 }
 
 // dialSession connects to a peer. The socket closes when ctx ends, also after an error.
@@ -135,7 +131,7 @@ func (t *Transport) dialSession(ctx context.Context, to shardmap.NodeID, class C
 		return nil, errors.New("the node has no known address")
 	}
 	link := t.options.Faults.NewLink(node)
-	socket, err := dialSocket(ctx, node.Address, link)
+	socket, err := dialSocket(ctx, node.Address, link, net.DefaultResolver.LookupHost)
 	if err != nil {
 		return nil, err
 	}
@@ -150,8 +146,8 @@ func (t *Transport) dialSession(ctx context.Context, to shardmap.NodeID, class C
 	if err != nil {
 		return nil, err
 	}
-	if t.options.TLS != nil {
-		config := t.options.TLS.Clone()
+	if config := t.getTLS(); config != nil {
+		config = config.Clone()
 		config.ServerName = string(to)
 		dialed.useTLS(tls.Client(dialed.socket, config))
 	}
@@ -180,8 +176,8 @@ func (t *Transport) acceptSession(ctx context.Context, socket net.Conn) (*sessio
 	if err != nil {
 		return nil, err
 	}
-	if t.options.TLS != nil {
-		accepted.useTLS(tls.Server(accepted.socket, t.options.TLS))
+	if config := t.getTLS(); config != nil {
+		accepted.useTLS(tls.Server(accepted.socket, config))
 	}
 	first, err := readFrame(accepted.reader, maxHelloSize)
 	if err != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
 	"path/filepath"
 	"testing"
@@ -21,7 +22,7 @@ func useCertificate(t testing.TB, issuer security.Issuer, id shardmap.NodeID) fu
 		CAFile: getPath("tls-ca"), CertificateFile: getPath("tls-cert"), KeyFile: getPath("tls-key"), TokensFile: getPath("token-hashes"),
 	}, id)
 	assertion.RequireNoError(t, err)
-	return func(options *Options) { options.TLS = credentials.PeerTLS }
+	return func(options *Options) { options.GetTLS = func() *tls.Config { return credentials.PeerTLS } }
 }
 
 func TestMutualTLSChecksAuthorityAndNodeID(t *testing.T) {
@@ -34,8 +35,8 @@ func TestMutualTLSChecksAuthorityAndNodeID(t *testing.T) {
 		"other-authority": useCertificate(t, security.Issuer{Directory: t.TempDir()}, "other-authority"),
 	} {
 		untrustedNode := network.startNode(id, adjust, func(options *Options) {
-			if options.TLS != nil {
-				options.TLS.RootCAs, options.TLS.ClientCAs = member.options.TLS.RootCAs, member.options.TLS.RootCAs
+			if options.GetTLS != nil {
+				options.GetTLS().RootCAs, options.GetTLS().ClientCAs = member.getTLS().RootCAs, member.getTLS().RootCAs
 			}
 		})
 		if err := callEcho(untrustedNode, "a"); !errors.Is(err, ErrNotSent) {

@@ -86,8 +86,9 @@ type Options struct {
 	Loop *eventloop.Loop
 	// StorageLoop, if set, runs the accepted connections of writes and all those of replication, and so their handlers.
 	StorageLoop *eventloop.Loop
-	// TLS, if set, is used for both ends. A peer's certificate must hold its node id as a DNS name.
-	TLS      *tls.Config
+	// GetTLS, if set, returns the configuration for either end of a new connection, or nil for plain text.
+	// A peer's certificate must hold its node id as a DNS name.
+	GetTLS   func() *tls.Config
 	Faults   *fault.Injector       // Optional.
 	Logger   *slog.Logger          // Optional.
 	Registry prometheus.Registerer // Optional.

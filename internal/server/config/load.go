@@ -105,6 +105,8 @@ func (t *Tuning) Validate() error {
 	switch {
 	case t.RetryWindow < time.Second:
 		return fmt.Errorf("--retry-window %v is below the minimum of 1s", t.RetryWindow)
+	case t.DrainTime < 0:
+		return fmt.Errorf("--drain-time %v is negative", t.DrainTime)
 	case t.RebuildTimeout < 0:
 		return fmt.Errorf("--rebuild-timeout %v is negative", t.RebuildTimeout)
 	case !(t.RebuildMaxGrowth >= 1):

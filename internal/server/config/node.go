@@ -51,6 +51,7 @@ type Tuning struct {
 	RebuildMaxGrowth   float64
 	SlowQueryThreshold time.Duration
 	BatchInterval      time.Duration
+	DrainTime          time.Duration
 	MemoryLimitMiB     int64
 	DiskLimitMiB       int64
 	BlockCacheMiB      int64
@@ -67,6 +68,7 @@ func (t *Tuning) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&t.RebuildMaxGrowth, "rebuild-max-growth", 1.5, "`factor` by which rebuilds may raise the shard count of a region's remaining nodes")
 	flags.DurationVar(&t.SlowQueryThreshold, "slow-query-threshold", 40*time.Millisecond, "duration from which a router logs a query; 0 disables the log")
 	flags.DurationVar(&t.BatchInterval, "batch-interval", 750*time.Microsecond, "time between two polls of the sockets of a busy router; 0 lowers latency and costs CPU")
+	flags.DurationVar(&t.DrainTime, "drain-time", 8*time.Second, "least time for which a router behind a load balancer fails /readyz before it stops; 0 does not wait")
 	flags.Int64Var(&t.MemoryLimitMiB, "memory-limit-mib", 0, "memory of a node, in MiB; from 75% of it new data is refused (default: that of the cgroup or the machine)")
 	flags.Int64Var(&t.DiskLimitMiB, "disk-limit-mib", 0, "disk space of a storage node, in MiB; from 75% of it new data is refused (default: what the file system has)")
 	flags.Int64Var(&t.BlockCacheMiB, "block-cache-mib", 0, "size of a storage node's disk block cache, in MiB (default: 1/32 of the memory limit, up to 64)")

@@ -39,17 +39,12 @@ func adaptHandler(r endpoint.Route) handlerFunc {
 	})
 }
 
-func newRoute(pattern string, permission security.Permission, handler http.HandlerFunc) endpoint.Route {
-	return endpoint.Route{Method: http.MethodGet, Pattern: pattern, Permission: permission, Handler: handler}
-}
-
 func listDiagnosticRoutes(registry prometheus.Gatherer) []endpoint.Route {
-	return []endpoint.Route{newRoute("/metrics", security.PermissionMetrics, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP)}
-}
-
-// ListProfilingRoutes returns the routes under /debug/pprof.
-func ListProfilingRoutes() []endpoint.Route {
+	newRoute := func(pattern string, permission security.Permission, handler http.HandlerFunc) endpoint.Route {
+		return endpoint.Route{Method: http.MethodGet, Pattern: pattern, Permission: permission, Handler: handler}
+	}
 	return []endpoint.Route{
+		newRoute("/metrics", security.PermissionMetrics, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP),
 		newRoute("/debug/pprof/", security.PermissionAdmin, pprof.Index),
 		newRoute("/debug/pprof/profile", security.PermissionAdmin, pprof.Profile),
 		newRoute("/debug/pprof/trace", security.PermissionAdmin, pprof.Trace),

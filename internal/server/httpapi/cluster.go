@@ -77,7 +77,8 @@ func (s *Server) handleHealth(e exchange) *api.Error {
 
 func (s *Server) handleReadiness(e exchange) *api.Error {
 	s.setTimeHeader(e)
-	if s.isDraining.Load() {
+	s.drain.recordHealthCheck(e)
+	if s.drain.isUnready.Load() {
 		return api.Errorf(api.CodeNotReady, "the node is shutting down")
 	}
 	if err := s.Ready(); err != nil {

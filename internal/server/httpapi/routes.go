@@ -144,6 +144,7 @@ func (s *Server) serveRoute(route *route, needsRouter bool, e exchange) (err *ap
 		e.variables[index] = decoded
 	}
 	if needsRouter {
+		s.drain.recordRequest()
 		if s.Router == nil {
 			return api.Errorf(api.CodeNotFound, "path %.200q is served by routers, and this node is not one", e.Path())
 		}

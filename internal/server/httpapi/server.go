@@ -50,7 +50,7 @@ type Server struct {
 	server       fasthttp.Server
 	routes       atomic.Pointer[[]route]
 	parkedWrites *parkedWrites
-	isDraining   atomic.Bool
+	drain        drainState
 	bodyBudget   bodyBudget
 	valueLimiter valueLimiter
 	exportCount  atomic.Int32 // Of the responses in progress.
@@ -101,10 +101,6 @@ func (s *Server) Serve(socket net.Listener) error {
 	return nil
 }
 
-// BeginDrain makes /readyz fail and closes each connection after its next response,
-// so that load balancers and clients move away while requests are still served.
-func (s *Server) BeginDrain() { s.isDraining.Store(true) }
-
 // Shutdown closes the listener, and waits for the requests in progress or for the end of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.BeginDrain()
@@ -133,10 +129,10 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	if err := s.dispatchRequest(ctx); err != nil {
 		writeError(ctx, err)
 	}
-	if s.isDraining.Load() {
+	if s.drain.closesConnections.Load() {
 		ctx.SetConnectionClose()
 	}
-	if s.Router != nil && (s.isDraining.Load() || !s.Router.IsReady()) {
+	if s.Router != nil && (s.drain.isUnready.Load() || !s.Router.IsReady()) {
 		ctx.Response.Header.Set(api.HeaderReady, "false")
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/server/config"
@@ -17,7 +19,9 @@ import (
 type Credentials struct {
 	PeerTLS *tls.Config
 	HTTPTLS *tls.Config
-	tokens  tokenTable
+	// Expiry is the earliest end of a certificate that the node shows, or of the authority of its own.
+	Expiry time.Time
+	tokens tokenTable
 }
 
 // LoadCredentials reads a node's credentials, and checks that its peers would accept its certificate.
@@ -33,7 +37,8 @@ func LoadCredentials(files config.Security, id shardmap.NodeID) (*Credentials, e
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyNodeCertificate(certificate, authorities, id); err != nil {
+	chain, err := verifyNodeCertificate(certificate, authorities, id)
+	if err != nil {
 		return nil, fmt.Errorf("%s is not a certificate of node %q under %s: %w", files.CertificateFile, id, files.CAFile, err)
 	}
 	httpCertificate := certificate
@@ -43,6 +48,11 @@ func LoadCredentials(files config.Security, id shardmap.NodeID) (*Credentials, e
 			return nil, err
 		}
 	}
+	httpChain, err := parseChain(httpCertificate)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", files.HTTPCertificateFile, err)
+	}
+	firstExpiring := slices.MinFunc(slices.Concat(chain, httpChain), func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 	tokens, err := readTokenTable(files.TokensFile)
 	if err != nil {
 		return nil, err
@@ -62,6 +72,7 @@ func LoadCredentials(files config.Security, id shardmap.NodeID) (*Credentials, e
 			Certificates:                []tls.Certificate{httpCertificate},
 			DynamicRecordSizingDisabled: true, // One record, and so one system call, for each answer.
 		},
+		Expiry: firstExpiring.NotAfter,
 		tokens: tokens,
 	}, nil
 }
@@ -87,20 +98,27 @@ func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
 	return certificate, nil
 }
 
-func verifyNodeCertificate(certificate tls.Certificate, authorities *x509.CertPool, id shardmap.NodeID) error {
+func parseChain(certificate tls.Certificate) ([]*x509.Certificate, error) {
+	return x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+}
+
+// verifyNodeCertificate returns the chain from certificate to one of authorities.
+func verifyNodeCertificate(certificate tls.Certificate, authorities *x509.CertPool, id shardmap.NodeID) ([]*x509.Certificate, error) {
+	presented, err := parseChain(certificate)
+	if err != nil {
+		return nil, err
+	}
 	options := x509.VerifyOptions{DNSName: string(id), Roots: authorities, Intermediates: x509.NewCertPool()}
-	for _, encoded := range certificate.Certificate[1:] {
-		intermediate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return err
-		}
+	for _, intermediate := range presented[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
+	var chains [][]*x509.Certificate
 	for _, usage := range nodeKeyUsages {
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := certificate.Leaf.Verify(options); err != nil {
-			return err
+		chains, err = certificate.Leaf.Verify(options)
+		if err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return chains[0], nil
 }

@@ -136,6 +136,7 @@ func (i Issuer) encodeTokenHashes() ([]byte, error) {
 }
 
 // newNodeTemplate names the node's id, which peers verify, and the hosts by which clients reach it.
+// Load balancers and Prometheus verify "localhost", because they take one name for all nodes.
 func newNodeTemplate(node shardmap.Node) (*x509.Certificate, error) {
 	parsed, err := url.Parse(node.URL)
 	if err != nil {

@@ -1,14 +1,18 @@
 package security
 
 import (
+	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/server/config"
 )
@@ -115,5 +119,20 @@ func TestWrongCredentialsNameTheCauseButNoSecret(t *testing.T) {
 	}
 	if _, err := LoadCredentials(files, "b-1"); err == nil || !strings.Contains(err.Error(), `not a certificate of node "b-1"`) {
 		t.Errorf("error for another node's certificate = %v", err)
+	}
+}
+
+func TestExpiryIsThatOfTheFirstCertificateToExpire(t *testing.T) {
+	_, files := issueCredentials(t)
+	files.HTTPCertificateFile = filepath.Join(t.TempDir(), "http.pem")
+	files.HTTPKeyFile = files.HTTPCertificateFile
+	for httpYears, expectedYears := range map[int]int{1: 1, 10: nodeCertificateYears} {
+		certificate, key, err := createCertificate(&x509.Certificate{}, httpYears, nil)
+		assertion.RequireNoError(t, errors.Join(err, os.WriteFile(files.HTTPCertificateFile, append(certificate, key...), 0o600)))
+		credentials, err := LoadCredentials(files, "a-1")
+		assertion.RequireNoError(t, err)
+		if expected := time.Now().AddDate(expectedYears, 0, 0); credentials.Expiry.Sub(expected).Abs() > 48*time.Hour {
+			t.Errorf("http-tls-cert of %d years: Expiry = %v, expected %v", httpYears, credentials.Expiry, expected)
+		}
 	}
 }

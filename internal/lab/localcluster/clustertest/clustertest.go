@@ -106,16 +106,22 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	return cluster
 }
 
-// StartCommand runs feeddb with the given arguments, and kills it at the end of the test.
-// It returns the path of the file that receives the command's output.
+// StartCommand is StartProgram for feeddb.
 func StartCommand(t testing.TB, arguments ...string) (command *exec.Cmd, outputPath string) {
+	t.Helper()
+	return StartProgram(t, BuildBinary(t), arguments...)
+}
+
+// StartProgram runs program with the given arguments, and kills it at the end of the test.
+// It returns the path of the file that receives the program's output.
+func StartProgram(t testing.TB, program string, arguments ...string) (command *exec.Cmd, outputPath string) {
 	t.Helper()
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer output.Close()
-	command = exec.CommandContext(t.Context(), BuildBinary(t), arguments...)
+	command = exec.CommandContext(t.Context(), program, arguments...)
 	command.Stdout, command.Stderr = output, output
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
