@@ -81,3 +81,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The race detector and the invariants build](race-and-invariants.md)
 - [Design review](design-review.md)
 - [First use](first-use.md)
+- [Stopping a router behind a load balancer](drain.md)
+- [Installing the clients](client-packaging.md)
