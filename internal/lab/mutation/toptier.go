@@ -4,7 +4,8 @@ package mutation
 var (
 	NeverRaiseBound = NewBug("never raise a bound", "engine/tier/follower.go", "next.bounds[loaded.ruleID] = loaded",
 		"if known, exists := f.published.bounds[loaded.ruleID]; exists && known.score < loaded.score { loaded.bound = known.bound }; next.bounds[loaded.ruleID] = loaded")
-	LoseRemoval = NewBug("lose a removal", "engine/tier/selection.go",
+	IgnoreOmittedMatches = NewBug("apply caps without checking what replies omit", "model/query/caps.go", "return o != 0", "return false")
+	LoseRemoval          = NewBug("lose a removal", "engine/tier/selection.go",
 		"range s.taken.Removed {", "range s.taken.Removed[:0] {")
 	NeverAgeProof = NewBug("never age a copy's proof", "engine/tier/view.go",
 		"s := &follower.published", "s := new(follower.published); s.asOf, s.leaseExpiry = now, now.Add(leaseMargin)")

@@ -88,6 +88,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.RoundEachDecayedSum, "split-region", audit.Agreement},
 		{mutation.IgnoreRisingLogarithm, "kill-node", audit.LagBound},
 		{mutation.NewBug("decay from an op's arrival", "server/request/decayed.go", "if change.Kind.IsIncrement() {", "if false {"), "split-region", audit.Ranking},
+		{mutation.IgnoreOmittedMatches, "kill-node", audit.Freshness},
 		{mutation.LoseRemoval, "kill-node", audit.Deletion},
 		{mutation.NeverAgeProof, "split-router", audit.LagBound},
 		{mutation.ReplyBeforeCopyHasWrite, "no-fault", audit.ReadYourWrites},

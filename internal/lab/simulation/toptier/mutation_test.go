@@ -32,6 +32,9 @@ var promiseBugs = []plantedBug{
 
 // ruleBugs each remove one rule, to show that the rule is needed and that a test reaches it.
 var ruleBugs = []plantedBug{
+	expectViolation(mutation.IgnoreOmittedMatches, lostWrite),
+	expectViolation(mutation.NewBug("prove caps by the first group alone", "router/routing/caps.go", "group < g.Caps.CountGroups() &&", "group < 1 &&"), lostWrite),
+	expectViolation(mutation.NewBug("bound summed boosts by one value a field", "engine/tier/view.go", "max(highest[field], loaded[field])", "1"), lostWrite),
 	expectViolation(mutation.IgnoreRisingLogarithm, lostWrite),
 	expectViolation(mutation.NewBug("leave an oversized entity out of the bounds", "engine/tier/selection.go", "range s.findRules() {", "range s.findRules()[:0] {"), lostWrite),
 	expectViolation(mutation.NewBug("ignore ties that a boost creates", "engine/tier/tier.go", " || (b.score > minScore && math.Nextafter(b.score, minScore)+boost == score)", ""), lostWrite),

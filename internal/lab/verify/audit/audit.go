@@ -24,6 +24,7 @@ type auditor struct {
 	collections map[string]*collectionHistory
 	// groupedEntities holds the entities of all groups.
 	groupedEntities []*entity
+	cursors         map[string][]string // The ids that each next_cursor stands for.
 }
 
 // CheckHistory checks every event of recorded.
@@ -33,6 +34,7 @@ func CheckHistory(recorded *history.History) *Report {
 		report:      &Report{Results: map[Check]*Result{}},
 		entities:    map[string]*entity{},
 		groups:      map[string][]*entity{},
+		cursors:     map[string][]string{},
 		collections: map[string]*collectionHistory{},
 	}
 	for _, check := range slices.Concat(SafetyChecks, TimingChecks) {

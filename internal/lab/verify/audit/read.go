@@ -91,9 +91,10 @@ func (a *auditor) decodeEntityRead(r *read) bool {
 	return true
 }
 
-// listCandidates returns the entities that match the request if they are visible. A request has ids, group sources or neither.
+// listCandidates returns the entities that match the request if they are visible. A request has ids, group sources, a catch-all source or none.
 func (a *auditor) listCandidates(r *read) (candidates []*entity) {
-	if r.request.IDs == nil && r.request.Sources == nil {
+	hasCatchAll := slices.ContainsFunc(r.request.Sources, func(source api.Source) bool { return source.In == nil && source.Text == "" })
+	if hasCatchAll || (r.request.IDs == nil && r.request.Sources == nil) {
 		return a.groupedEntities
 	}
 	for _, id := range r.request.IDs {

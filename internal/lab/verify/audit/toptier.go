@@ -13,18 +13,16 @@ func (r *read) isRankedBySerial() bool { return r.request.RankProfile == history
 
 // selectPageRange returns those of candidates that a page which is ranked by serial must have if they are visible.
 func (a *auditor) selectPageRange(r *read, candidates []*entity) []*entity {
-	var minSerial int64
-	if len(r.Hits) > 0 && len(r.Hits) == r.request.Limit {
-		minSerial = a.getEntity(r.Hits[len(r.Hits)-1].ID).serial
-	}
+	shownIDs := a.followCursor(r)
 	return slices.DeleteFunc(slices.Clone(candidates), func(candidate *entity) bool {
-		return candidate.serial < minSerial || candidate.ops[0].attempts[0].Start > r.End ||
+		return candidate.ops[0].attempts[0].Start > r.End || a.isBeyondPage(r, candidate) || slices.Contains(shownIDs, candidate.id) ||
 			(r.request.PageAfter != nil && computeScore(1, candidate.serial) > r.request.PageAfter.Score)
 	})
 }
 
 func (a *auditor) checkSerialScore(r *read, hit api.Hit) {
-	expected := computeScore(1, a.getEntity(hit.ID).serial)
+	source, expected := r.findSource(a.getEntity(hit.ID))
+	a.assert(Ranking, hit.Source == source.Name, r.Event, "hit %s has source %q; expected %q", hit.ID, hit.Source, source.Name)
 	a.assert(Ranking, math.Abs(hit.Score-expected) <= scoreTolerance, r.Event, "hit %s has score %v; its serial gives %v", hit.ID, hit.Score, expected)
 }
 

@@ -20,6 +20,8 @@ const (
 	FieldGroup = "group"
 	// FieldSerial is a number that is assigned with FieldGroup. It is unique, and higher for a newer entity.
 	FieldSerial = "serial"
+	// FieldLabel is a text that is assigned with FieldGroup. It is the FormatLabel of the serial.
+	FieldLabel = "label"
 	// FieldPadding is a JSON value that only takes memory.
 	FieldPadding = "padding"
 )
@@ -52,3 +54,6 @@ const DeadlineParameter = "deadline_ms"
 func FormatDeadline(deadlineMS int) string {
 	return DeadlineParameter + "=" + strconv.Itoa(deadlineMS)
 }
+
+// FormatLabel returns one of three words.
+func FormatLabel(serial int64) string { return "word" + strconv.FormatInt(serial%3, 10) }

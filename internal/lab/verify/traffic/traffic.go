@@ -58,7 +58,7 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 	definition := api.Schema{
 		Fields: map[string]api.Field{history.FieldTotal: {Type: "counter"}, history.FieldRegister: {Type: "keyword"},
 			history.FieldMembers: {Type: "set"}, history.FieldGroup: {Type: "keyword"},
-			history.FieldSerial: {Type: "number"}, history.FieldPadding: {Type: "json"},
+			history.FieldSerial: {Type: "number"}, history.FieldLabel: {Type: "text"}, history.FieldPadding: {Type: "json"},
 			history.FieldRecent: {Type: "set", TTL: history.RecentTTL.String()}},
 		RankProfiles: newRankProfiles(1), DefaultRankProfile: history.ProfileTop,
 	}
@@ -93,6 +93,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(readersPerRouter, readInterval, c.readEntities)
 	startClients(1, newestInterval, c.readNewestEntities)
 	startClients(1, readInterval, c.readRankedEntities)
+	startClients(1, 2*readInterval, c.scrollComposedPages)
 	startClients(1, resendInterval, c.resendOps)
 	startClients(1, conflictInterval, c.writeConflict)
 	startClients(1, redeliveryInterval, c.writeRedelivery)

@@ -1,0 +1,35 @@
+package traffic
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/lab/verify/history"
+)
+
+// scrollComposedPages reads two pages of a query with named, capped and text sources. An entity's source and group never change.
+func (c *Clients) scrollComposedPages(ctx context.Context, random *rand.Rand, target router) {
+	if !c.entities.hasRanking { // Nodes of version 0.1.0 refuse the query.
+		return
+	}
+	number := c.entities.pickNumber(random)
+	request := c.addQueryOptions(random, newGroupQuery(number, PickElement(random, deadlinesMS)))
+	request.Collection, request.RankProfile, request.Limit, request.Cursor = c.collection, history.ProfileNewest, PickElement(random, []int{shortLimit, 10}), new("")
+	request.BoostMode = PickElement(random, []string{api.BoostModeMax, api.BoostModeSum})
+	request.Diversity = PickElement(random, []*api.Diversity{nil, {Field: history.FieldGroup, MaxHits: 2}, {Field: history.FieldGroup, MaxHits: 4}})
+	request.Sources[0].Name = "group"
+	request.Sources = append(request.Sources, api.Source{Name: "label", Field: history.FieldLabel, Text: history.FormatLabel(int64(number))}, api.Source{})
+	for index := range request.Sources {
+		request.Sources[index].Boost = PickElement(random, []float64{-0.3, 0, 0, 0.1, 0.45})
+		request.Sources[index].MaxHits = PickElement(random, []*int{nil, new(random.IntN(shortLimit))})
+	}
+	for range 2 {
+		var page api.QueryResponse
+		if c.call(ctx, target, history.Exchange{Kind: history.KindQuery, Method: http.MethodPost, Path: "/v1/query"}, request, &page) != nil {
+			return
+		}
+		request.Cursor = &page.NextCursor
+	}
+}
