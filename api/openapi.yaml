@@ -310,7 +310,7 @@ paths:
 
 components:
   securitySchemes:
-    bearerToken: {type: http, scheme: bearer, description: "A read, write or admin token."}
+    bearerToken: {type: http, scheme: bearer, description: "A metrics, read, write or admin token."}
 
   parameters:
     Collection: {name: name, in: path, required: true, schema: {type: string}}
