@@ -95,7 +95,7 @@ func describeAcknowledgedOps(result routing.WriteResult, opCount int) api.WriteR
 // refusalMessages explains the codes by which a storage node refuses single ops.
 var refusalMessages = map[api.Code]string{
 	api.CodeLimitExceeded:  fmt.Sprintf("the entity would exceed its limit of %d MiB of field values, or has reached that of %d MiB of sets", api.MaxEntityBytes>>20, api.MaxEntitySetBytes>>20),
-	api.CodeMemoryFull:     "a replica of the entity's shard is near its memory limit, and takes no new data; delete entities or add memory",
+	api.CodeMemoryFull:     "a replica of the entity's shard is near its memory limit, and takes no new data; purge entities or add memory",
 	api.CodeResendRequired: "the op arrived late, and may overwrite a write that is newer than its op_id; send it again unchanged to apply it",
 	api.CodeDiskFull:       "a replica of the entity's shard is near its disk limit, and takes no new data; purge entities or add disk space",
 }
