@@ -29,6 +29,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Write latency at the peak](peak-write-latency.md)
 - [The identity table](identity-table.md)
 - [Ops on large entities](large-entities.md)
+- [Queries for a rank profile that is not indexed yet](added-profiles.md)
 - [Memory and disk limits](memory-limit.md)
 - [Digests of sets](digest.md)
 - [A time limit for erasure](erasure.md)

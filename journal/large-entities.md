@@ -36,3 +36,18 @@ Elements are now encoded in sorted runs. Merging those in pairs still allocated 
 
 A set's size is unknown when it is written. Reading it at admission would cost an add as much as a query, so the origin measures, in the background,
 the sets of about one op in 512 KiB. The limit is therefore late: back-to-back ops of 10 MB reached 90 MB before the limit of 64 MiB refused one.
+
+## Feeds beside a large request
+
+On an idle 2-core machine, one op of 2.7 million elements still made 10 feeds late and 2 blank. So did large texts, sets and answers. The causes were found in CPU profiles and by reading each path:
+
+| Cause | Change |
+|---|---|
+| The router, the admission and the store each decoded that op into 130 MB of structures with pointers. Growing them took 0.5 s of copies that the runtime cannot preempt | The op stays encoded. The router holds one set at a time, and the store 32 KiB |
+| The shard's mutex was held for a whole op, including the analysis of its texts. A feed needs it unless its viewer is cached | Its holder lets in readers of other entities between steps. Readers of the same entity wait, so the op stays atomic |
+| A large reply was copied under its connection's mutex, and later replies waited for its transfer | It is replaced with a ticket, and fetched on another connection |
+| An entity read held the turn of long searches while it merged sets and copied its reply | Entity reads have their own scheduler, and a large reply is encoded outside any turn |
+| Copies of 16 to 31 MB in one `append` | They proceed in steps of 64 KiB, and yield |
+
+Preparing an op's whole effect before taking the mutex was rejected, because overwritten values and duplicates depend on the state. Sending a large reply in
+fragments was rejected, because it needs its own flow control to keep 32 nodes from each sending 31 MB at once. Choosing the connection by the deadline misses a large answer with the default one.

@@ -11,6 +11,7 @@ by itself, a silent node cannot be told from a cut-off one, and a node cannot te
 | A rebuild or a replacement could end staleness by giving up writes | [Only `--force` does](accepted-loss.md) |
 | One voter down and another restarted stops schema changes and rebuilds | [Six voters, and recovery from three](voter-fencing.md#recovery-beside-a-dead-voter) |
 | A suspended machine calls its shards current for 5 s | Proofs age on the boot clock |
+| A removed replica that cannot hand off keeps its node from truncating the log | Its entries are logged again once they alone keep old segments. A file of their own would have needed a second recovery path |
 
 On a busy two-core machine, reading the boot clock took 830 to 1,050 ns, and Go's monotonic clock 88 to 99 ns. A suspension also moves the wall clock
 against the monotonic one, so the boot clock is read only after such a change: 179 to 189 ns. The wall clock alone would make a clock jump stale.
@@ -38,16 +39,40 @@ The test supplies the clocks' values. No real machine was suspended.
 | A hypervisor that stops every clock hides a pause | Only a round trip for each query could notice, and a local answer exists to avoid that |
 | A failed fsync stops the node | The kernel may have dropped the pages, so a second fsync proves nothing. The log must be read again, as a start does |
 
+## Required by the design's promises
+
+**Only one disk may be lost at a time.** A write is acknowledged once two logs have it. In a split between regions with two machines each, no third disk
+is reachable, so losing those two loses the write. Waiting for a third contradicts that both sides keep writing.
+
+**A full replica's restart beside a dead full replica makes shards stale.** A is silent, B restarts, and C runs. Compare two histories:
+
+1. A is dead, and B was down.
+2. A and B ran cut off from everyone else, and acknowledged a write. Then A died, and B restarted on its earlier disk.
+
+All survivors have the same state in both, so calling the shard current is false in the second. Only a rule that forbids the second history avoids that, and such
+a rule makes two full replicas that reach each other refuse a write. That contradicts acknowledgement by a pair, and with one machine in each region it stops
+the writes of the larger side of a split. The rule would be that a restarted replica tells the third before it confirms again.
+
+**A cut-off region refuses writes to a shard whose full replica is down.** It then has no copy of the shard's state, and another would be a fourth replica.
+A node without the state cannot apply the limits on an entity's size, which must hold at admission, and cannot resolve a counter's `set`. With two machines there
+is also no second log. Increments need no state, so for larger regions this is part of the first open caveat below.
+
+**Reads are not monotonic.** A client reads a write of 10 ms ago from replica A, which then dies. Its next query reaches B, which is 100 ms from any other copy.
+Within 50 ms, B can answer without the write, or leave the shard out. The shard is neither absent nor 5 s behind, so it must not be named, and after the loss of a region
+the feed would be blank. A could instead hide writes until every replica has them, but then one dead node makes its shards stale.
+
+**Peers keep their logs while a member is away.** The member may have logged a copy of any increment that was sent meanwhile, and each must count once.
+So the merge must find the intersection of two sets of identities, and subtract its amounts. Sums for each origin do not determine that, and no summary smaller than
+the identities does. Space that grows with each increment therefore follows from exact counters. Only its constant is a choice.
+
+**A reader that falls 64 MiB behind copies its shards again.** Every queue is bounded, and a reader may be away for any time. So beyond some bound it needs a copy.
+Serving it from the log would move that bound to one or two checkpoint intervals, or else let an optional node fill its source's disk. No answer depends on it.
+
 ## Avoidable, and not done
+
+No promise requires these two.
 
 | Caveat | What it would take |
 |---|---|
-| A full replica's restart beside a dead full replica makes shards stale | The third could testify that their pair acknowledged nothing more, if a restarted replica had to tell it before confirming again. While it is unreachable, writes would be acknowledged in one region only, or refused where there is no log replica |
-| Only one disk may be lost at a time | A third copy before each acknowledgement: the farther region's round trip, and three machines in a cut-off region |
-| A cut-off region refuses writes while a shard's log replica is down | A second log replica, in regions of three machines or more. Each added pair is another way to be stale |
-| The same while its full replica is down | A second full replica in each region, at twice the memory, or log replicas that originate writes without the shard's state |
-| Reads are not monotonic | Clients would carry a version vector for each shard, and a replica behind it would count as missing. Monotonic and complete answers together are impossible once the replica that was ahead is unreachable |
-| Peers keep their logs while a member is away, until a rebuild | Counters kept for each origin, so that snapshots can be merged |
-| A removed replica that cannot hand off keeps its node from truncating the log | Copying its entries out of the shared log |
-| Each process that writes adds a position to the version vector for good | An agreement that a stream has ended, which must also hold against old disks |
-| A reader that falls 64 MiB behind copies its shards again | Serving it from the log on disk |
+| A cut-off region of three or more machines refuses writes while a shard's log replica is down, and increments while its full replica is | A second log replica, and log replicas that originate increments. Each added pair is another restart that makes a shard stale beside a dead partner |
+| Each process that writes adds about 10 bytes to a shard's version vector for good | An agreement that a stream has ended, and another way to recognize its entries on an old disk, such as their timestamps |

@@ -15,12 +15,16 @@ import (
 )
 
 func TestLargeOpAdmitsReadersOfOtherEntitiesAndStaysAtomic(t *testing.T) {
-	const elementCount = 30_000
+	const elementCount = 400
+	addOp := newAddOp(0, 1, elementCount)
+	for index := range addOp.Changes {
+		addOp.Changes[index].Bytes = append(addOp.Changes[index].Bytes, strings.Repeat(" ", 1000)...)
+	}
 	for name, testCase := range map[string]struct {
 		op           *operation.Op
 		minReadCount int
 	}{
-		"elements": {newAddOp(0, 1, elementCount), 10},
+		"elements": {addOp, 10},
 		"text":     {newOp(0, newCaptionChange(strings.Repeat("cat ", minUnlockedBytes))), 2},
 	} {
 		var h *harness

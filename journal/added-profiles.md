@@ -1,0 +1,13 @@
+# Queries for a rank profile that is not indexed yet
+
+**Problem.** A changed profile falls back on its previous definition. An added one had none, so above 200,000 entities on a node its answers were blank
+until the index was built. That also hit feeds that name no profile, when a `PUT` replaced the default or added the first profile.
+
+| Option | Result |
+|---|---|
+| Scan at any size | The time grows with the collection, and soon exceeds a feed's deadline |
+| The `PUT` waits until the index exists | A large build outlasts the clients' 15 s timeout, and feeds that use the default do not wait for the `PUT` |
+| Rank by the earlier default, unmarked | An answer for one profile would silently be that of another |
+| Wait up to 10 s, and until the index exists rank by the earlier default and name every shard as stale | Chosen |
+
+A query with `"stale": "exclude"` gets no substitute. Only the chosen option was built.
