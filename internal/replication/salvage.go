@@ -35,7 +35,7 @@ func canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
 	return op.Decode(entry.Payload) == nil &&
 		(op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon) &&
 		(op.WindowMillis == 0 || entry.Timestamp.SubtractMillis(op.WindowMillis).UnixMilli() >= horizon) &&
-		(entry.Timestamp.UnixMilli() >= horizon || !op.HasChange(operation.KindAdd))
+		(entry.Timestamp.UnixMilli() >= horizon || !op.HasChange(operation.KindAdd) && op.ClearedThrough == 0)
 }
 
 // adaptToHorizon raises the floor of op, which is stamped at the Unix millisecond stampedAt, to horizon. If op precedes
@@ -58,6 +58,9 @@ func (s *Salvage) Split(runs []Run) (unmerged []stream.Entry, _ error) {
 				return nil, err
 			}
 			if !s.state.isRelocation && op.Decode(entry.Payload) == nil {
+				if op.ClearedThrough != 0 { // A repeat would subtract twice, and the members clear the entity by themselves.
+					continue
+				}
 				adaptToHorizon(&op, entry.Timestamp.UnixMilli(), s.state.rejectBefore)
 				entry.Payload = op.AppendTo(nil)
 			}

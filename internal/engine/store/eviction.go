@@ -19,8 +19,20 @@ const (
 	// evictionPauseFactor limits the scans of the indexes to 0.5% of a core.
 	evictionPauseFactor = 200
 	maxEvictionPause    = time.Minute
-	evictionsPerYield   = 128
+
+	minExpirySlice = 200 * time.Microsecond
+	maxExpirySlice = 20 * time.Millisecond
 )
+
+// expiryYielder lets queries run first, but takes a fifth of the time on a saturated machine, since expiry must keep up with the uploads.
+type expiryYielder struct{ nextYield time.Time }
+
+func (y *expiryYielder) yieldIfDue() {
+	if start := time.Now(); start.After(y.nextYield) {
+		concurrency.Yield()
+		y.nextYield = time.Now().Add(min(max(time.Since(start)/4, minExpirySlice), maxExpirySlice))
+	}
+}
 
 // evictIfDue waits until the other nodes have confirmed the clock, since one that is ahead would evict visible entities.
 func (s *Store) evictIfDue() error {
@@ -34,18 +46,17 @@ func (s *Store) evictIfDue() error {
 func (s *Store) evictExpiredEntities(asOf time.Time) (scanTime time.Duration) {
 	asOf = asOf.Truncate(time.Millisecond)
 	var ids [][]byte
+	var yielder expiryYielder
 	for _, target := range s.collections.Load().listWithRetention() {
 		cutoff := target.Retention.ComputeCutoff(asOf)
 		for next, isDone := entity.Slot(0), false; !isDone; isDone = next == 0 || s.Err() != nil {
 			start := time.Now()
 			ids, next = target.index.AppendExpiredIDs(ids[:0], target.Retention, cutoff, next)
 			scanTime += time.Since(start)
-			concurrency.Yield()
-			for position, id := range ids {
+			yielder.yieldIfDue()
+			for _, id := range ids {
 				s.shards[shard.ForEntity(id, len(s.shards))].evictEntity(target, id, asOf)
-				if (position+1)%evictionsPerYield == 0 {
-					concurrency.Yield()
-				}
+				yielder.yieldIfDue()
 			}
 		}
 	}

@@ -10,11 +10,8 @@ import (
 )
 
 const (
-	maxClearingBatchOps   = 512
+	maxClearingBatchOps   = 4096
 	maxClearingBatchBytes = 256 << 10
-	// expirySliceBytes is the size of the records that a pass decodes in about 100 µs. An entity that is due counts as dueEntityBytes.
-	expirySliceBytes = 48 << 10
-	dueEntityBytes   = 1 << 10
 )
 
 // Clearer logs the ops that clear expired entities.
@@ -40,9 +37,10 @@ type expiryPass struct {
 	clearer Clearer // Nil unless this replica clears the shard.
 	crdt.Expiry
 
-	payloads                   [][]byte
-	payloadBytes, unpacedBytes int
-	isInterrupted              bool
+	payloads      [][]byte
+	payloadBytes  int
+	yielder       expiryYielder
+	isInterrupted bool
 }
 
 // freeExpiredEntities runs the passes that are due. It then saves their result, which no write may follow.
@@ -102,15 +100,10 @@ func (p *expiryPass) scanCollection(known *collections, target collection) error
 		suffix := key[keyPrefixSize:len(key):len(key)]
 		_, id, err := known.parseEntitySuffix(suffix)
 		err = errors.Join(err, stored.Decode(value))
-		p.unpacedBytes += len(key) + len(value)
 		if err == nil && p.IsDue(&stored) {
-			p.unpacedBytes += dueEntityBytes
 			err = p.visitEntity(&entityReference{target, id, suffix, crdt.HashKey(suffix)}, &stored)
 		}
-		if p.unpacedBytes >= expirySliceBytes {
-			p.unpacedBytes = 0
-			yieldToForeground()
-		}
+		p.yielder.yieldIfDue()
 		_ = s.recordFailure(err)
 		return s.Err()
 	})

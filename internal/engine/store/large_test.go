@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
@@ -173,4 +174,15 @@ func TestDigestReadsOnlyChangedSets(t *testing.T) {
 			t.Errorf("step %d: the digests read %d of %d bytes after changes to two entities", step, readBytes, fullBytes)
 		}
 	}
+}
+
+func TestLargeValueSurvivesAnIdenticalWrite(t *testing.T) {
+	h, caption := newHarness(t, 0, Options{}), strings.Repeat("long ", maxSmallEntityBytes)
+	for number := range 3 {
+		for range 4 {
+			h.applyChanges(number, newCaptionChange(fmt.Sprint(caption, number)))
+		}
+	}
+	time.Sleep(time.Second) // The index frees released blobs in the background.
+	assertion.RequireNoError(t, h.compareStore())
 }
