@@ -76,6 +76,13 @@ func TestGeneratedDeploymentRunsAndEnforcesTokens(t *testing.T) {
 		_, adminError := connection.PutSchema(t.Context(), "videos", schema)
 		metricsError := connection.Call(t.Context(), http.MethodGet, "/metrics", nil, nil)
 		profileError := connection.Call(t.Context(), http.MethodGet, "/debug/pprof/heap", nil, nil)
+		_, queryError := connection.Query(t.Context(), api.QueryRequest{Collection: "videos", IncludeDeleted: true})
+		_, entityError := connection.ReadEntity(t.Context(), "videos", "v1", client.EntityOptions{IncludeDeleted: true})
+		for _, err := range []error{queryError, entityError} {
+			if code := client.GetCode(err); (code == api.CodeForbidden || code == api.CodeUnauthorized) != (writeError != nil) {
+				t.Errorf("%v token: include_deleted gives the error %v, expected the permission of a write, which gives %v", permission, err, writeError)
+			}
+		}
 		for index, err := range []error{readError, writeError, adminError, metricsError, profileError} {
 			if client.GetCode(err) != expected[index] || (err == nil) != (expected[index] == "") {
 				t.Errorf("%v token, request %d: error = %v, expected code %q", permission, index, err, expected[index])

@@ -26,14 +26,16 @@ type Client struct {
 	transport *transport.Transport
 }
 
-// PutCollection creates or changes a collection, as schema.Catalog.Evolve and SkipPendingDefinitions define it.
+// PutCollection creates or changes a collection, as schema.Catalog.Evolve, SkipPendingDefinitions and DateRetention define it.
 // When it succeeds, every reachable node has the new schema. Errors are *api.Error.
-func (c *Client) PutCollection(ctx context.Context, name string, definition api.Schema, ifVersion *uint64, pending []schema.DefinitionID) (*schema.Collection, error) {
+func (c *Client) PutCollection(ctx context.Context, name string, definition api.Schema, ifVersion *uint64, pending []schema.DefinitionID, getClusterTime func() time.Time) (*schema.Collection, error) {
 	if err := c.getCatalog().CheckFeatures(definition); err != nil {
 		return nil, err
 	}
 	var collection *schema.Collection
-	err := c.CallLeader(ctx, methodPropose, command{PutCollection: &putCollectionCommand{name, definition, ifVersion, pending}}, &collection)
+	err := c.sendToLeader(ctx, methodPropose, &collection, func() any {
+		return command{PutCollection: &putCollectionCommand{name, definition, ifVersion, pending, getClusterTime()}}
+	})
 	return collection, err
 }
 
@@ -59,6 +61,11 @@ func (c *Client) getCatalog() *schema.Catalog {
 // The request is sent only to a leader that has just confirmed its quorum. A partition is silent,
 // so after sending it to an unconfirmed leader no refusal could be certain.
 func (c *Client) CallLeader(ctx context.Context, method transport.Method, request, result any) error {
+	return c.sendToLeader(ctx, method, result, func() any { return request })
+}
+
+// sendToLeader is CallLeader for a request that is built once a leader is found.
+func (c *Client) sendToLeader(ctx context.Context, method transport.Method, result any, buildRequest func() any) error {
 	searchContext, cancel := context.WithTimeout(ctx, leaderSearchTimeout)
 	defer cancel()
 	for {
@@ -66,7 +73,7 @@ func (c *Client) CallLeader(ctx context.Context, method transport.Method, reques
 		if err != nil {
 			return err
 		}
-		failure := c.callNode(ctx, leader, method, request, result)
+		failure := c.callNode(ctx, leader, method, buildRequest(), result)
 		if failure == nil {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
@@ -39,6 +40,7 @@ type putCollectionCommand struct {
 	IfVersion  *uint64    `json:"if_version,omitempty"`
 	// Pending lists the definitions of rank profiles that were still being indexed.
 	Pending []schema.DefinitionID `json:"pending,omitempty"`
+	SentAt  time.Time             `json:"sent_at"` // In the cluster's time, which the leader's own clock may not show.
 }
 
 // apply runs only on the leader. The log holds its outcome, so voters of different releases cannot
@@ -53,8 +55,11 @@ func (c command) apply(state *State) (result any, err error) {
 		if len(state.Catalog.Collections) == 0 {
 			catalog.Secret = shard.NewSecret()
 		}
-		collection := catalog.FindCollection(c.PutCollection.Name)
-		collection.SkipPendingDefinitions(state.Catalog.FindCollection(collection.Name), c.PutCollection.Pending)
+		collection, replaced := catalog.FindCollection(c.PutCollection.Name), state.Catalog.FindCollection(c.PutCollection.Name)
+		collection.SkipPendingDefinitions(replaced, c.PutCollection.Pending)
+		if err := collection.DateRetention(replaced, c.PutCollection.SentAt); err != nil {
+			return nil, err
+		}
 		state.Catalog = catalog
 		return collection, nil
 	case c.DeleteCollection != nil:

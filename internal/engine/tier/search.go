@@ -51,6 +51,9 @@ type Search struct {
 // Begin prepares a query without ids. It returns the shards for which a search is worthwhile.
 func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, now time.Time) shard.Set {
 	s.copy, s.plan, s.excludeStale = c, plan, excludeStale
+	if plan.IncludesDeleted { // The copy has none.
+		return shard.Set{}
+	}
 	if !s.openView(now) {
 		c.recordFirstUse(plan, now)
 		return shard.Set{}

@@ -47,6 +47,7 @@ func TestConformance(t *testing.T) {
 		{"text", checkText}, {"invalid queries", checkInvalidQueries},
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
 		{"composed pages", checkComposedPages},
+		{"retention", checkRetention}, {"deleted entities", checkDeletedReads}, {"deleted collections", checkCollectionDeletion},
 		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
 		{"exported values", checkExportedValues}, {"export of a large entity", checkExportOfLargeEntity}, {"export under faults", checkExportUnderFaults},
 		{"split", checkSplit}, {"missing shards", checkMissingShards},

@@ -18,6 +18,9 @@ func (c *Catalog) RequireUpgradedNodes(feature string) error {
 
 // CheckFeatures is RequireUpgradedNodes for the keys of definition that would make version 0.1.0 give wrong answers.
 func (c *Catalog) CheckFeatures(definition api.Schema) error {
+	if definition.Retention != nil {
+		return c.RequireUpgradedNodes("retention")
+	}
 	for _, name := range slices.Sorted(maps.Keys(definition.Fields)) {
 		if definition.Fields[name].HalfLife != "" {
 			return c.RequireUpgradedNodes("fields." + name + ".half_life")

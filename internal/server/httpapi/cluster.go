@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"math"
-	"strconv"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/server/request"
 )
@@ -44,7 +44,7 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
 		return err
 	}
-	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion, pending)
+	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion, pending, s.Router.GetClusterTime)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	} else if err != nil {
@@ -55,11 +55,25 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	return nil
 }
 
+func (s *Server) handleDeleteCollection(e exchange) *api.Error {
+	ifVersion, invalid := e.readIntegerParameter("if_version", 0, math.MaxInt64)
+	if invalid != nil {
+		return invalid
+	}
+	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
+		return err
+	}
+	if err := s.Router.MetaClient.DeleteCollection(context.Background(), e.variables[0], ifVersion); err != nil {
+		return meta.ToAPIError(err)
+	}
+	writeJSON(e.RequestCtx, api.DeletedCollection{Collection: e.variables[0], Deleted: true})
+	return nil
+}
+
 func (s *Server) handleShards(e exchange) *api.Error {
-	text := e.QueryArgs().Peek("digest")
-	withDigests, err := strconv.ParseBool(string(text))
-	if err != nil && e.QueryArgs().Has("digest") {
-		return api.Errorf(api.CodeInvalidValue, "digest is %.80q; expected true or false", text)
+	withDigests, err := e.readBooleanParameter("digest")
+	if err != nil {
+		return err
 	}
 	writeJSON(e.RequestCtx, s.Router.ListShards(withDigests))
 	return nil

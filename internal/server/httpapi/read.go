@@ -34,6 +34,10 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if err != nil {
 		return err
 	}
+	if err := s.admitDeletedRead(e, query.Plan.IncludesDeleted); err != nil {
+		return err
+	}
+	s.hideExpired(&query.Plan, e.state.Catalog.Collection(query.Plan.Collection).Retention)
 	release, err := s.Router.AdmitBulkQuery(query, caller)
 	if err != nil {
 		return err
@@ -108,11 +112,15 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 	if err != nil {
 		return err
 	}
+	read, err := s.describeEntityRead(e, collection, id)
+	if err != nil {
+		return err
+	}
 	caller := e.getCaller()
 	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
 		return err
 	}
-	answer := s.Router.ReadEntity(collection.ID, id, deadline, caller)
+	answer := s.Router.RunEntityRead(read, deadline, caller)
 	defer answer.Release()
 	entityShard := shard.ForEntity(id, len(e.state.Map.Shards))
 	if !answer.Missing.IsEmpty() {

@@ -44,10 +44,10 @@ type QueryParser struct {
 // Parse validates body. The result aliases body and is valid until the next call.
 func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int) (*Query, *api.Error) {
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
-	var collection, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
+	var collection, includeDeleted, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
 	var boostMode, diversity jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
-		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit),
+		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit), optional("include_deleted", &includeDeleted),
 		optional("deadline_ms", &deadline), optional("viewer", &viewer), optional("sources", &sources),
 		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("ids", &ids),
 		optional("boost_mode", &boostMode), optional("diversity", &diversity),
@@ -69,7 +69,7 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	if text.IsPresent() {
 		p.query.Plan.Text = p.readString(text, api.MaxQueryTextBytes)
 	}
-	p.query.Explain = p.readFlag(explain)
+	p.query.Explain, p.query.Plan.IncludesDeleted = p.readFlag(explain), p.readFlag(includeDeleted)
 	p.readProfile(profile)
 	p.readStale(stale)
 	viewerRequired := p.readViewer(viewer, catalog)
@@ -233,7 +233,7 @@ func (p *QueryParser) readFields(list jsontree.Value) {
 // readPageAfter ignores the other keys of a hit, so that a whole hit can be passed.
 func (p *QueryParser) readPageAfter(value jsontree.Value) {
 	var score, id, ignored jsontree.Value
-	if value.IsPresent() && p.bindObject(value, required("score", &score), required("id", &id), optional("shard", &ignored), optional("fields", &ignored), optional("source", &ignored)) {
+	if value.IsPresent() && p.bindObject(value, required("score", &score), required("id", &id), optional("shard", &ignored), optional("fields", &ignored), optional("deleted", &ignored), optional("source", &ignored)) {
 		p.query.Plan.PageAfter = &query.Cursor{Score: p.readNumber(score), ID: p.readID(id)}
 	}
 }

@@ -10,14 +10,17 @@ import (
 // ParseSchema checks the structure of a collection's definition. schema.Catalog.Evolve checks its meaning.
 func ParseSchema(body []byte) (api.Schema, *api.Error) {
 	var r reader
-	var fields, profiles, defaultProfile, version jsontree.Value
+	var fields, profiles, defaultProfile, retention, version jsontree.Value
 	if !r.parseBody(body) || !r.bindObject(r.root, required("fields", &fields), optional("rank_profiles", &profiles),
-		optional("default_rank_profile", &defaultProfile), optional("version", &version)) {
+		optional("default_rank_profile", &defaultProfile), optional("retention", &retention), optional("version", &version)) {
 		return api.Schema{}, r.err
 	}
 	definition := api.Schema{Fields: map[string]api.Field{}, DefaultRankProfile: r.readOptionalString(defaultProfile)}
 	if version.IsPresent() {
 		definition.Version = uint64(r.readInteger(version, 0, math.MaxInt64))
+	}
+	if retention.IsPresent() {
+		definition.Retention = r.readRetention(retention)
 	}
 	if r.hasMembers(fields) {
 		for name, field := range fields.Members {

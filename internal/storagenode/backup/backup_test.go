@@ -65,6 +65,18 @@ func writeItems(t *testing.T, router *client.Client) (increments []api.Op) {
 	return increments
 }
 
+// writeExpiringItems leaves one visible entity, and one that only the cutoff of an earlier max_age hides.
+func writeExpiringItems(t *testing.T, router *client.Client, collection string) {
+	for _, maxAge := range []string{"1h", "100h"} {
+		definition := api.Schema{Fields: map[string]api.Field{"posted": {Type: "timestamp"}}, Retention: &api.Retention{Field: "posted", MaxAge: maxAge}}
+		_, err := router.PutSchema(t.Context(), collection, definition)
+		assertion.RequireNoError(t, err)
+	}
+	for id, age := range map[string]time.Duration{"new": 0, "old": 2 * time.Hour} {
+		assertion.RequireNoError(t, router.Write(t.Context(), api.Op{Collection: collection, ID: id, Set: map[string]any{"posted": time.Now().Add(-age)}}))
+	}
+}
+
 func waitForDigests(t *testing.T, router *client.Client) (digests []string) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
@@ -85,14 +97,17 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	layout := localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: 2, Network: "none", TLS: true}
 	original := clustertest.Start(t, layout)
 	router := clustertest.NewClient(t, original, "a")
+	writeExpiringItems(t, router, "drafts")
+	assertion.RequireNoError(t, router.DeleteCollection(t.Context(), "drafts"))
+	writeExpiringItems(t, router, "stories")
 	increments := writeItems(t, router)
 	expectedDigests := waitForDigests(t, router)
 	assertion.RequireNoError(t, original.Kill("a-storage-1"))
 	options := Options{Directory: filepath.Join(t.TempDir(), "backup"), Client: original.GetClientOptions("a"), Parallelism: 2, Timeout: time.Minute}
 	manifest, err := Create(t.Context(), options)
 	assertion.RequireNoError(t, err)
-	if entityCount, sizeBytes := manifest.SumShards(); entityCount != itemCount-1 || sizeBytes < 3*chunkSize {
-		t.Errorf("the backup has %d entities in %d bytes, expected %d in at least %d", entityCount, sizeBytes, itemCount-1, 3*chunkSize)
+	if entityCount, sizeBytes := manifest.SumShards(); entityCount != itemCount+1 || sizeBytes < 3*chunkSize {
+		t.Errorf("the backup has %d entities in %d bytes, expected %d in at least %d", entityCount, sizeBytes, itemCount+1, 3*chunkSize)
 	}
 	_, err = Create(t.Context(), options)
 	expectError(t, err, "already holds a backup")
@@ -131,6 +146,13 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	assertion.RequireNoError(t, err)
 	if string(entity.Fields["views"]) != "8" {
 		t.Errorf("views = %s, expected 8", entity.Fields["views"])
+	}
+	stories, err := router.Query(t.Context(), api.QueryRequest{Collection: "stories", DeadlineMS: 10_000})
+	if stories == nil || len(stories.Hits) != 1 {
+		t.Errorf(`the stories are %+v (error %v), expected only "new"`, stories, err)
+	}
+	if status, err := router.GetStatus(t.Context()); err != nil || !slices.Equal(status.Collections, []string{"stories", "videos"}) {
+		t.Errorf("status = %+v (error %v), expected the collections stories and videos", status, err)
 	}
 	_, err = Restore(t.Context(), options) // The cluster has all of the backup, and a later write.
 	expectError(t, err, "needs a new cluster")
