@@ -16,11 +16,13 @@ import (
 
 const (
 	pollTimeout = 3 * time.Second
-	// resubscribeDelay follows a failed subscription. A node of version 0.1.0 refuses each one.
+	// resubscribeDelay separates a failed subscription from the next one to the same source. A node of version 0.1.0 refuses each one.
 	resubscribeDelay     = 500 * time.Millisecond
 	catalogRetryInterval = 5 * time.Millisecond
-	// An update of up to maxInlineUpdateBytes takes under a millisecond, and is applied on the event loop. Writes wait
-	// for it, and a goroutine could wait long for a processor while the loop is busy.
+	// An update of up to inlineRoundBytes times its part of the shards, within these limits, is applied on the event loop.
+	// Writes wait for it, and a goroutine could wait long for a processor. The updates that load a rule are larger, and throttled.
+	inlineRoundBytes     = 128 << 10
+	minInlineUpdateBytes = 3 << 10
 	maxInlineUpdateBytes = 16 << 10
 )
 
@@ -31,6 +33,7 @@ type tierSubscription struct {
 	ctx      context.Context
 	stop     context.CancelCauseFunc
 	finished chan struct{}
+	retryAt  time.Time   // Valid once finished is closed.
 	deferred chan []byte // An update for the goroutine of run.
 
 	mutex    sync.Mutex // Guards the fields below, which are unused once ctx has ended.
@@ -57,7 +60,7 @@ func (s *tierSubscription) run() {
 		select {
 		case <-s.ctx.Done():
 		case update := <-s.deferred:
-			for !s.applyUpdate(update) {
+			for !s.applyDeferredUpdate(update) {
 				r.Meta.Refresh(s.source.Peer.ID)
 				concurrency.Sleep(s.ctx, catalogRetryInterval)
 			}
@@ -83,9 +86,15 @@ func (s *tierSubscription) handleOutcome(update []byte, err error) {
 	}
 	s.owner.router.metrics.tierUpdates.Add(1)
 	s.owner.router.metrics.tierBytes.Add(uint64(len(update)))
-	if len(update) > maxInlineUpdateBytes || !s.applyUpdate(update) {
+	inlineBytes := min(max(inlineRoundBytes*s.source.Shards.Len()/s.owner.ShardCount, minInlineUpdateBytes), maxInlineUpdateBytes)
+	if len(update) > inlineBytes || !s.applyUpdate(update) {
 		s.deferred <- update // It has capacity, because one poll at a time is pending.
 	}
+}
+
+func (s *tierSubscription) applyDeferredUpdate(update []byte) bool {
+	defer s.owner.largeUpdates.AcquireSlot()()
+	return s.applyUpdate(update)
 }
 
 // applyUpdate also sends the next poll. It returns false if the update must wait for a newer catalog.

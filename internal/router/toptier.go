@@ -24,9 +24,10 @@ const sourceInterval = 100 * time.Millisecond
 // topTier keeps the router's tier.Copy current.
 type topTier struct {
 	*tier.Copy
-	router    *Router
-	startedAt time.Time
-	uptime    *uptime.Clock
+	router       *Router
+	startedAt    time.Time
+	uptime       *uptime.Clock
+	largeUpdates *concurrency.Throttle
 
 	mutex         sync.Mutex    // Guards the fields below.
 	shardMap      *shardmap.Map // From which the sources were last selected.
@@ -37,7 +38,8 @@ type topTier struct {
 func newTopTier(r *Router, shardCount int) *topTier {
 	return &topTier{
 		Copy:   tier.NewCopy(tier.CopyOptions{ShardCount: shardCount, SizeBytes: r.TopTierBytes, ScratchDirectory: r.ScratchDirectory}),
-		router: r, startedAt: time.Now(), uptime: uptime.Start(), subscriptions: map[routing.TierSource]*tierSubscription{},
+		router: r, startedAt: time.Now(), uptime: uptime.Start(), largeUpdates: concurrency.NewThrottle(),
+		subscriptions: map[routing.TierSource]*tierSubscription{},
 	}
 }
 
@@ -61,7 +63,9 @@ func (t *topTier) updateSubscriptions(ctx context.Context, shardMap *shardmap.Ma
 	for source, subscription := range t.subscriptions {
 		select {
 		case <-subscription.finished:
-			delete(t.subscriptions, source)
+			if !now.Before(subscription.retryAt) {
+				delete(t.subscriptions, source)
+			}
 		default:
 			followed = followed.Union(source.Shards)
 		}
@@ -70,7 +74,7 @@ func (t *topTier) updateSubscriptions(ctx context.Context, shardMap *shardmap.Ma
 		}
 	}
 	for _, source := range sources {
-		if source.Shards.Intersect(followed).IsEmpty() {
+		if t.subscriptions[source] == nil && source.Shards.Intersect(followed).IsEmpty() {
 			t.startSubscription(ctx, source)
 		}
 	}
@@ -80,11 +84,14 @@ func (t *topTier) startSubscription(ctx context.Context, source routing.TierSour
 	subscription := newTierSubscription(ctx, t, source)
 	t.subscriptions[source] = subscription
 	go func() {
-		defer close(subscription.finished)
 		subscription.run()
 		if context.Cause(subscription.ctx) != context.Canceled {
-			concurrency.Sleep(ctx, resubscribeDelay)
+			subscription.retryAt = time.Now().Add(resubscribeDelay)
 		}
+		close(subscription.finished)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.selectedAt = time.Time{} // Every query calls for these shards until they have another source.
 	}()
 }
 

@@ -16,6 +16,8 @@ const (
 	maxGrowthDivisor = 4
 	refreshInterval  = 2 * time.Minute
 	minLoadInterval  = 250 * time.Millisecond
+	// maxFirstLoadBytes lets a new subscription to a large rule prove most pages within milliseconds. The rest follows in a second load.
+	maxFirstLoadBytes = 4 << 20
 	// minRuleEntities keeps chance from giving one of many nodes a bound far above the others.
 	minRuleEntities = 6
 )
@@ -87,6 +89,9 @@ func (s *selection) needsLoad(rule *nodeRule, now time.Time) bool {
 
 func (s *selection) startLoad(rule *nodeRule, now time.Time) {
 	load := &ruleLoad{rule: rule, sizeBytes: rule.requestedBytes, watcher: s.index.Watch(), bound: emptyTail}
+	if rule.loadedBytes == 0 {
+		load.sizeBytes = min(load.sizeBytes, maxFirstLoadBytes)
+	}
 	s.load, rule.loadedAt, rule.changeCount = load, now, s.changeCount
 	source, remainingBytes := s.index, s.scaleToShards(load.sizeBytes)
 	limit := remainingBytes/max(rule.meanEntityBytes, entityOverheadBytes) + minRuleEntities + 1

@@ -94,8 +94,12 @@ func (c *connection) completeHandshake() (isOpen bool) {
 	if _, isEncrypted := c.Conn.(*tls.Conn); isEncrypted || c.server.TLS == nil {
 		return true
 	}
-	encrypted, err := tls.Server(c.socket, c.server.TLS), c.SetDeadline(c.idleDeadline)
-	c.task.RunBlocking(func() { err = cmp.Or(err, encrypted.Handshake()) })
+	socket := &handshakeSocket{Conn: c.socket, throttle: c.server.handshakes}
+	encrypted, err := tls.Server(socket, c.server.TLS), c.SetDeadline(c.idleDeadline)
+	c.task.RunBlocking(func() {
+		defer socket.endThrottling()
+		err = cmp.Or(err, encrypted.Handshake())
+	})
 	if err == nil {
 		c.Conn = encrypted
 	}

@@ -51,6 +51,7 @@ type Server struct {
 	routes       atomic.Pointer[[]route]
 	parkedWrites *parkedWrites
 	drain        drainState
+	handshakes   *concurrency.Throttle
 	bodyBudget   bodyBudget
 	valueLimiter valueLimiter
 	exportCount  atomic.Int32 // Of the responses in progress.
@@ -69,6 +70,7 @@ func New(options Options) *Server {
 		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
 	}
 	s.bodyBudget = bodyBudget{limitBytes: maxReservedBytes, incomplete: map[*upload]struct{}{}}
+	s.handshakes = concurrency.NewThrottle()
 	s.serving, s.stopServing = context.WithCancel(context.Background())
 	s.server = fasthttp.Server{
 		Handler: s.handleRequest, ErrorHandler: s.handleMalformedRequest, HeaderReceived: s.screenBody, ExpectHandler: handleExpectation, ConnState: recordState,
