@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,6 +75,28 @@ func newMetrics(registry prometheus.Registerer, tracker *routing.Tracker) *metri
 		registry.MustRegister(breakerCollector{tracker})
 	}
 	return m
+}
+
+func registerControlGauges(r *Router) {
+	type state = routing.ControlState
+	addGauge := func(name, help string, selectValue func(state) float64) {
+		promauto.With(r.Registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			return selectValue(r.tracker.GetControlState(time.Now()))
+		})
+	}
+	addGauge("feeddb_router_queue_delay_seconds", "Time that calls in the router's region wait in queues.", func(s state) float64 { return s.QueueDelay.Seconds() })
+	addGauge("feeddb_router_timer_delay_seconds", "Recent lateness of the router's timers.", func(s state) float64 { return s.TimerDelay.Seconds() })
+	addGauge("feeddb_router_read_limit", "Reads that may be in progress.", func(s state) float64 { return s.ReadLimit })
+	addGauge("feeddb_router_reads_in_progress", "Reads in progress, scaled to the default deadline.", func(s state) float64 { return s.ReadsInProgress })
+	addGauge("feeddb_router_scattered_read_limit", "Reads that may call most nodes at a time.", func(s state) float64 { return s.ScatterLimit })
+	addGauge("feeddb_router_scattered_reads_in_progress", "Reads in progress that call most nodes.", func(s state) float64 { return s.ScatteredInProgress })
+	addGauge("feeddb_router_hedge_tokens", "Hedges that the budget allows now.", func(s state) float64 { return s.HedgeTokens })
+	addGauge("feeddb_router_write_limit_bytes_per_second", "Rate to which writers are slowed, or 0 for none.", func(s state) float64 { return s.WriteRateLimit })
+	addGauge("feeddb_router_usual_write_bytes_per_second", "Recent rate of writers while none waited.", func(s state) float64 { return s.UsualWriteRate })
+	addGauge("feeddb_router_lossy_nodes", "Storage nodes to which a connection has recently stalled.", func(s state) float64 { return float64(s.LossyNodeCount) })
+	addGauge("feeddb_router_waiting_writes", "Batches that wait in memory for the write limit.", func(state) float64 { return float64(r.CountWaitingWrites()) })
+	addGauge("feeddb_router_waiting_bulk_queries", "Bulk queries that wait for others.", func(state) float64 { return float64(r.bulk.waitingCount.Load()) })
+	addGauge("feeddb_router_throttled_tasks", "TLS handshakes and large updates of the top tier that wait for a processor.", func(state) float64 { return float64(concurrency.CountThrottledTasks()) })
 }
 
 func registerTierGauges(registry prometheus.Registerer, top *topTier) {

@@ -73,6 +73,7 @@ type clockEstimate struct{ wall, estimatedAt time.Time }
 func New(options Options) *Router {
 	r := &Router{Options: options, bulk: newBulkLimiter(), pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
 	r.metrics = newMetrics(options.Registry, r.tracker)
+	registerControlGauges(r)
 	r.pauses.origin = time.Now()
 	r.estimateClock(time.Now())
 	r.Meta.Subscribe(func(state *meta.State) { r.tracker.SetMap(state.Map) })

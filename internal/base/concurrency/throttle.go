@@ -2,11 +2,17 @@ package concurrency
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
 // throttleSlice is how long a slot of a Throttle works, and how long it then pauses.
 const throttleSlice = time.Millisecond
+
+var throttledCount atomic.Int64
+
+// CountThrottledTasks returns the number of goroutines of this process that wait for any Throttle.
+func CountThrottledTasks() int64 { return throttledCount.Load() }
 
 // Throttle runs short pieces of deferrable work, in order of arrival, on about a quarter of the processors.
 // The Go scheduler has no priorities, so hundreds of such goroutines would otherwise starve an event loop.
@@ -25,7 +31,9 @@ func NewThrottle() *Throttle {
 
 // AcquireSlot waits for a slot. The caller must call release once, before it waits for anything else.
 func (t *Throttle) AcquireSlot() (release func()) {
+	throttledCount.Add(1)
 	workTime := <-t.slots
+	throttledCount.Add(-1)
 	start := time.Now()
 	return func() {
 		workTime += time.Since(start)

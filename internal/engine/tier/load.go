@@ -89,10 +89,10 @@ func (s *selection) needsLoad(rule *nodeRule, now time.Time) bool {
 
 func (s *selection) startLoad(rule *nodeRule, now time.Time) {
 	load := &ruleLoad{rule: rule, sizeBytes: rule.requestedBytes, watcher: s.index.Watch(), bound: emptyTail}
-	if rule.loadedBytes == 0 {
-		load.sizeBytes = min(load.sizeBytes, maxFirstLoadBytes)
-	}
 	s.load, rule.loadedAt, rule.changeCount = load, now, s.changeCount
+	if rule.loadedBytes == 0 && load.sizeBytes > maxFirstLoadBytes {
+		load.sizeBytes = maxFirstLoadBytes
+	}
 	source, remainingBytes := s.index, s.scaleToShards(load.sizeBytes)
 	limit := remainingBytes/max(rule.meanEntityBytes, entityOverheadBytes) + minRuleEntities + 1
 	scope := &query.Scope{Shards: s.shards, Limit: limit, Yield: concurrency.Yield}
@@ -150,6 +150,9 @@ func (s *selection) sendCandidates(endBytes int) {
 		load.candidates = load.candidates[1:]
 	}
 	s.needsSweep = s.needsSweep || load.sizeBytes <= rule.loadedBytes
+	if rule.loadedBytes == 0 && load.sizeBytes == maxFirstLoadBytes && rule.requestedBytes > maxFirstLoadBytes {
+		rule.loadedAt = time.Time{} // The rest precedes the loads of other rules.
+	}
 	rule.bound, rule.nextBound, rule.loadedBytes, rule.addedBytes = rule.nextBound, unknownTail, load.sizeBytes, 0
 	s.load, s.isCompiled, s.update.hasBounds = nil, false, true
 }

@@ -62,7 +62,7 @@ func (g *Gather) getBatchTime(now time.Time) time.Time {
 	}
 	g.batchTime = now
 	if !t.policy.NoBatching {
-		g.batchTime = t.batcher.joinBatch(now, g.Start.Add(g.Timeout/5), callShare)
+		g.batchTime = t.batcher.joinBatch(now, selectEarlier(now.Add(g.Timeout/5), g.Start.Add(g.Timeout/2)), callShare)
 		g.batchWait = g.batchTime.Sub(now)
 	}
 	return g.batchTime

@@ -29,10 +29,6 @@ const (
 	minHoldTime   = 100 * time.Millisecond
 	maxHoldTime   = 3 * time.Second
 	slowStartTime = time.Second
-	// Each call that takes over slowStartDelay sets a slow start back by slowStartSetback, at most by maxSlowStartSetback in all.
-	slowStartDelay      = 15 * time.Millisecond
-	slowStartSetback    = 5 * time.Millisecond
-	maxSlowStartSetback = 5 * time.Second
 	// flapWindow is how long a breaker must stay closed for its hold time to return to the minimum.
 	flapWindow = 5 * time.Second
 )
@@ -48,7 +44,6 @@ type breaker struct {
 	isOpen    bool // Open until beginRecovery.
 	holdTime  time.Duration
 	holdUntil time.Time
-	setback   time.Duration // Of the current slow start.
 }
 
 func (b *breaker) recordCall(isSlow bool) {
@@ -66,30 +61,24 @@ func (b *breaker) recordTick() bool {
 	if b.slowShare <= slowShareThreshold {
 		b.slowTicks = 0
 	}
-	return isEnabled("slow_breaker") && b.slowTicks >= slowTickCount
+	return b.slowTicks >= slowTickCount
 }
 
 func (b *breaker) open(now time.Time, random *rand.Rand) {
 	holdTime := minHoldTime
-	if isEnabled("hold_backoff") && now.Sub(b.holdUntil) < flapWindow {
+	if now.Sub(b.holdUntil) < flapWindow {
 		holdTime = min(3*b.holdTime, maxHoldTime)
 	}
 	b.isOpen, b.holdTime = true, scaleDuration(holdTime, 0.75+random.Float64()/2)
 }
 
 func (b *breaker) beginRecovery(now time.Time) {
-	b.isOpen, b.slowShare, b.holdUntil, b.setback = false, 0, now.Add(b.holdTime), 0
+	b.isOpen, b.slowShare, b.holdUntil = false, 0, now.Add(b.holdTime)
 }
 
 func (b *breaker) postponeSlowStart(now time.Time) {
-	if next := now.Add(TickInterval); isEnabled("postponed_start") && b.holdUntil.Before(next) && !b.isOpen {
+	if next := now.Add(TickInterval); b.holdUntil.Before(next) && !b.isOpen {
 		b.holdUntil = next
-	}
-}
-
-func (b *breaker) prolongSlowStart(now time.Time) {
-	if isEnabled("setback") && b.setback < maxSlowStartSetback && b.getState(now) == BreakerRecovering {
-		b.holdUntil, b.setback = b.holdUntil.Add(slowStartSetback), b.setback+slowStartSetback
 	}
 }
 

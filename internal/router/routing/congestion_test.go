@@ -11,12 +11,10 @@ func TestUnfairQueuesDoNotRaiseLimit(t *testing.T) {
 	m := newModel(t, 1, threeNodes, nearRoundTrips)
 	m.read.Limit, m.serviceTime, m.hasNetworkQueue, m.hasUnfairQueue = 5, time.Second/capacity, true, true
 	m.runQueries(2*capacity, time.Second)
-	var maxIdleWeight float64
-	m.repeat(TickInterval, func() { maxIdleWeight = max(maxIdleWeight, m.tracker.Admission.idleWeight) })
 	result := m.runQueries(2*capacity, duration*time.Second)
 	incompleteCount := result.queries - result.refused - result.complete
-	if result.complete < 0.9*capacity*duration || incompleteCount > result.complete/25 || result.blank > 0 || maxIdleWeight >= 1 {
-		t.Errorf("%v, idleWeight up to %.1f; expected 90%% of the capacity, at most 4%% incomplete, none blank and no idleWeight", result, maxIdleWeight)
+	if result.complete < 0.9*capacity*duration || incompleteCount > result.complete/25 || result.blank > 0 {
+		t.Errorf("%v; expected 90%% of the capacity, at most 4%% incomplete and none blank", result)
 	}
 }
 
@@ -31,10 +29,10 @@ func TestSmallRegionBelowCapacityRefusesLittle(t *testing.T) {
 	}
 }
 
-func TestRefusalsEndAlthoughQueriesExceedSustainedLatency(t *testing.T) {
+func TestRefusalsEndAlthoughQueriesAreSlow(t *testing.T) {
 	const capacity = 1000
 	m := newModel(t, 1, threeNodes, farRoundTrips)
-	m.read.Limit, m.serviceTime, m.executionTime = 5, time.Second/capacity, sustainedLatency*2/3
+	m.read.Limit, m.serviceTime, m.executionTime = 5, time.Second/capacity, 16*ms*2/3
 	m.runQueries(2*capacity, time.Second)
 	m.runQueries(0.6*capacity, 2*time.Second)
 	if result := m.runQueries(0.6*capacity, time.Second); result.refused > 0 {

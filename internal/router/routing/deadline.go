@@ -14,6 +14,8 @@ const (
 	MaxReplyDelay = 2 * maxExtension
 	// deadlineSlack is how long after its deadline an answer is still on time.
 	deadlineSlack = 10 * time.Millisecond
+	// maxEarlyFinish bounds how long before its deadline a read gives up overdue calls.
+	maxEarlyFinish = 10 * time.Millisecond
 	// minCallTime is the least time in which a round of calls is attempted.
 	minCallTime = time.Millisecond
 	// A pause of minLongPause leaves a backlog, so lateTimeoutFactor then multiplies the timeout of a read while it would be blank.
@@ -27,7 +29,7 @@ type timerDelay struct{ nanoseconds atomic.Int64 }
 func (d *timerDelay) getDelay() time.Duration { return time.Duration(d.nanoseconds.Load()) }
 
 func (d *timerDelay) recordDelay(delay time.Duration) {
-	if isEnabled("timer_delay") && delay > d.getDelay() {
+	if delay > d.getDelay() {
 		d.nanoseconds.Store(int64(min(delay, maxEarlyFinish)))
 	}
 }
@@ -76,7 +78,7 @@ func (g *Gather) getFinishTime() time.Time {
 
 // recoverLostTime keeps a delay of the router itself from making the answer blank.
 func (g *Gather) recoverLostTime(now time.Time) {
-	if g.isRestarted || !isEnabled("lost_time") {
+	if g.isRestarted {
 		return
 	}
 	g.blankDeadline = g.initialDeadline.Add(maxExtension)

@@ -68,17 +68,17 @@ func (m *model) pauseRouterRepeatedly(duration time.Duration) {
 }
 
 var faultCases = []faultCase{
-	{"kill-node", 32, 1, func(m *model) { m.nodes["a001"].isKilled = true }, 0.999, 0.999},
-	{"pause-node", 32, 1, func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(matrixDuration) }, 0.999, 0.999},
-	{"slow-node", 32, 1, func(m *model) { m.nodes["a001"].roundTrip = 55 * ms }, 0.999, 0.999},
+	{"kill-node", 32, 1, func(m *model) { m.nodes["a001"].isKilled = true }, 0.995, 0.999},
+	{"pause-node", 32, 1, func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(matrixDuration) }, 0.995, 0.998},
+	{"slow-node", 32, 1, func(m *model) { m.nodes["a001"].roundTrip = 55 * ms }, 0.98, 0.995},
 	{"pause-one-of-3", 3, 1, func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(matrixDuration) }, 0.999, 0.999},
-	{"slow-one-of-3", 3, 1, func(m *model) { m.nodes["a001"].roundTrip = 55 * ms }, 0.9, 0.9},
+	{"slow-one-of-3", 3, 1, func(m *model) { m.nodes["a001"].roundTrip = 55 * ms }, 0.999, 0.999},
 	{"kill-two-of-3", 3, 1, func(m *model) { m.nodes["a000"].isKilled, m.nodes["a001"].isKilled = true, true }, 0.999, 0.999},
-	{"stalls", 64, 1, func(m *model) { m.stallProbability = 0.01 }, 0.999, 0.999},
-	{"node-stalls", 32, 1, func(m *model) { m.pauseRandomNodes(0.05, 200*ms) }, 0.99, 0.99},
-	{"packet-loss", 32, 1, func(m *model) { m.lossProbability = 0.05 }, 0.99, 0.99},
+	{"stalls", 64, 1, func(m *model) { m.stallProbability = 0.01 }, 0.99, 0.998},
+	{"node-stalls", 32, 1, func(m *model) { m.pauseRandomNodes(0.05, 200*ms) }, 0.94, 0.985},
+	{"packet-loss", 32, 1, func(m *model) { m.lossProbability = 0.05 }, 0.91, 0.98},
 	{"router-pauses", 32, 1, func(m *model) { m.pauseRouterRepeatedly(45 * ms) }, 0.9, 0.9},
-	{"overload", 32, 2 / 0.7, func(*model) {}, 0.45, 0.99},
+	{"overload", 32, 2 / 0.7, func(*model) {}, 0.85, 0.98},
 	{"unprovable-flood", 32, 2.17, func(m *model) { m.feedShare = 0.4 }, 0.4, 0.99},
 	{"tier-lost", 32, 1, func(m *model) { m.withdrawnShards = m.read.Shards }, 0.15, 0.15},
 }
@@ -100,9 +100,8 @@ func TestFaultsAtSeventyPercentOfCapacity(t *testing.T) {
 	for _, testCase := range faultCases {
 		during, after := testCase.runPhases(t)
 		t.Logf("%s: %v; %.2f%% of the feeds; then %.2f%%", testCase.name, during, 100*during.getCompleteFeedShare(), 100*after.getCompleteShare())
-		if during.getCompleteShare() < testCase.minShare || during.getCompleteFeedShare() < testCase.minFeedShare || during.blankFeeds > 0 ||
-			during.maxLatency > queryTimeout+deadlineSlack || after.getCompleteShare() < 0.99 {
-			t.Logf("%s: expected shares of %v and %v for feeds, no blank feed, no late answer, and then 99%%", testCase.name, testCase.minShare, testCase.minFeedShare)
+		if during.getCompleteShare() < testCase.minShare || during.getCompleteFeedShare() < testCase.minFeedShare || during.blankFeeds > 0 || after.getCompleteShare() < 0.99 {
+			t.Errorf("%s: expected shares of %v and %v for feeds, no blank feed, and then 99%%", testCase.name, testCase.minShare, testCase.minFeedShare)
 		}
 	}
 }

@@ -167,6 +167,10 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 	}
 	g.outbox = g.outbox[:0]
 	g.wakeAt, isDone = g.planCalls(now)
+	if isDone && g.isLookupPending && !g.ViewerRequired && g.merged.IsEmpty() && !g.TopTierShards.IsEmpty() {
+		g.beginFallback()
+		g.mergeTier()
+	}
 	slices.Reverse(g.outbox) // The farthest peers are chosen last, and have the least time to spare.
 	return g.outbox, g.wakeAt, isDone
 }
@@ -272,7 +276,7 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 	if !attempt.isPending && (!mayReplace || isSuperseded) {
 		return
 	}
-	if mayReplace && !g.merged.IsEmpty() && !now.Before(g.getCutoff()) && !attempt.Peer.IsRelay {
+	if mayReplace && !g.merged.IsEmpty() && !now.Before(g.getLookupCutoff()) && !attempt.Peer.IsRelay {
 		g.HandleFailure(index, ReasonTimeout, now)
 		return
 	}

@@ -5,52 +5,38 @@ import "time"
 const (
 	// hedgeTokensPerCall leaves room for the burst and for refetches within 5% of extra calls.
 	hedgeTokensPerCall = 0.04
-	// hedgeBurst is the balance that never expires. The rest expires within about a second,
-	// so the budget follows the recent volume of calls.
-	hedgeBurst = 8
-	// hedgeCredit is how far essential hedges may overdraw the budget. Later calls repay it first.
-	// At high rates it is the budget of hedgeCreditTime.
-	hedgeCreditTime = 100 * time.Millisecond
-	hedgeCredit     = 16
+	// The budget holds minHedgeCapacity and the tokens earned in about hedgeCapacityTime. Essential hedges may overdraw it by a quarter of that, and at least minHedgeCapacity.
+	minHedgeCapacity  = 12
+	hedgeCapacityTime = 750 * time.Millisecond
 	// maxHedgeDepth bounds the chain of hedges that descend from one call.
 	maxHedgeDepth = 3
-
-	// A read gives up a call that is overtaken by stalledCallDelay up to maxEarlyFinish before its deadline.
-	stalledCallDelay = 15 * time.Millisecond
-	maxEarlyFinish   = 10 * time.Millisecond
-
+	minHedgeDelay = 2 * time.Millisecond
 	// overtakingMargin exceeds the usual reordering of calls among a node's workers.
 	overtakingMargin = time.Millisecond
-
-	delayQuantile     = 0.97
-	delayQuantileGain = 0.05
 )
 
-// hedging holds the budget for hedges and the estimate of when a call is overdue.
+// hedging is the token bucket that pays for extra calls. Its fields are guarded by Tracker.mutex.
 type hedging struct {
-	tokens               float64
-	earnedTokens, credit float64       // earnedTokens counts from the last tick.
-	deficit              float64       // For calls that proved to be extra after they were sent. Half of the earnings repay it.
-	delayP97             time.Duration // A running estimate of the delayQuantile of calls in the home region.
+	tokens       float64
+	recentTokens float64 // Those earned in about hedgeCapacityTime.
 }
 
-func newHedging() hedging {
-	return hedging{tokens: hedgeBurst, credit: hedgeCredit, delayP97: time.Millisecond}
-}
+func newHedging() hedging { return hedging{tokens: minHedgeCapacity} }
+
+func (h *hedging) getCapacity() float64 { return minHedgeCapacity + h.recentTokens }
 
 func (h *hedging) recordCall() {
 	h.tokens += hedgeTokensPerCall
-	h.earnedTokens += hedgeTokensPerCall
-	h.reduceDeficit(hedgeTokensPerCall / 2)
+	h.recentTokens += hedgeTokensPerCall
 }
 
-func (h *hedging) reduceDeficit(maxAmount float64) {
-	amount := min(h.deficit, maxAmount)
-	h.tokens, h.deficit = h.tokens-amount, h.deficit-amount
+func (h *hedging) endTick() {
+	h.recentTokens *= 1 - TickInterval.Seconds()/hedgeCapacityTime.Seconds()
+	h.tokens = min(h.tokens, h.getCapacity())
 }
 
 func (h *hedging) takeToken(isEssential bool) bool {
-	if h.tokens < 1 && (!isEssential || !isEnabled("credit") || h.tokens < 1-h.credit) {
+	if h.tokens < 1 && (!isEssential || h.tokens < 1-max(h.getCapacity()/4, minHedgeCapacity)) {
 		return false
 	}
 	h.tokens--
@@ -58,52 +44,27 @@ func (h *hedging) takeToken(isEssential bool) bool {
 }
 
 // chargeCalls pays for calls that have earned tokens and then proved to be extra.
-// It leaves hedgeBurst tokens, because one fallback at a high fan-out would otherwise stop all hedges for a while.
-func (h *hedging) chargeCalls(count int) {
-	if !isEnabled("deficit") {
-		return
-	}
-	h.deficit += (1 + hedgeTokensPerCall) * float64(count)
-	h.reduceDeficit(max(h.tokens-hedgeBurst, 0))
-}
+func (h *hedging) chargeCalls(count int) { h.tokens -= (1 + hedgeTokensPerCall) * float64(count) }
 
-func (h *hedging) isOverdrawn() bool { return h.deficit > h.credit }
+// isDepleted reports whether the budget is below a quarter. The remainder is for calls that have stalled.
+func (h *hedging) isDepleted() bool { return h.tokens < h.getCapacity()/4 }
 
-// isDepleted reports whether more calls are slow than the budget can hedge.
-func (h *hedging) isDepleted() bool { return h.tokens < hedgeBurst/2 }
-
-func (h *hedging) expireTokens() {
-	h.tokens -= max(0, h.tokens-hedgeBurst) * TickInterval.Seconds()
-	h.credit, h.earnedTokens = max(hedgeCredit, h.earnedTokens*float64(hedgeCreditTime/TickInterval)), 0
-}
-
-func (h *hedging) recordDelay(delay time.Duration) {
-	if !isEnabled("delay_quantile") {
-		return
-	}
-	step := delayQuantileGain * (delayQuantile - 1)
-	if delay > h.delayP97 {
-		step = delayQuantileGain * delayQuantile
-	}
-	h.delayP97 = min(max(scaleDuration(h.delayP97, 1+step), time.Millisecond), slowCallDelay)
-}
+func (h *hedging) isOverdrawn() bool { return h.tokens < 0 }
 
 // getDelay returns how long beyond its round trip a call may take before it is hedged.
-func (h *hedging) getDelay(timeLeft time.Duration) time.Duration {
-	return max(min(h.delayP97*3/2, timeLeft/4), timeLeft/10, 2*time.Millisecond)
+// Unless the answer is still blank, that rises as the budget runs out, which then pays for the slowest calls instead of the first.
+func (h *hedging) getDelay(timeLeft time.Duration, isBlank bool) time.Duration {
+	delay := max(timeLeft/4, minHedgeDelay)
+	if h.isDepleted() && !isBlank {
+		delay += scaleDuration(timeLeft/3, min(1-4*h.tokens/h.getCapacity(), 1))
+	}
+	return delay
 }
-
-func (h *hedging) getLaneTimeout() time.Duration { return max(h.delayP97*5/4, minLaneTimeout) }
 
 // isOvertaken reports whether the peer has answered a later call, so that this one is not merely queued.
 func (c *Call) isOvertaken() bool { return c.Peer.newestAnswered.Sub(c.SentAt) > overtakingMargin }
 
-// isStalled reports whether the peer has answered a call that was sent minLead after this one, or has been silent for silenceTimeout.
-func (c *Call) isStalled(now time.Time, minLead, silenceTimeout time.Duration) bool {
-	return c.Peer.newestAnswered.Sub(c.SentAt) >= minLead+c.RelayTimeout || c.Peer.isSilent(now, silenceTimeout)
-}
-
-// hasFewSuccessors reports whether too few calls have followed this unanswered one to tell a stall from a pause of the peer.
-func (c *Call) hasFewSuccessors() bool {
-	return c.Peer.unansweredCount < silenceCount && !c.Peer.firstUnanswered.After(c.SentAt)
+// isStalled reports whether the peer has answered a call that was sent margin after this one, or has been silent for margin.
+func (c *Call) isStalled(now time.Time, margin time.Duration) bool {
+	return c.Peer.newestAnswered.Sub(c.SentAt) >= margin+c.RelayTimeout || c.Peer.isSilent(now, margin)
 }

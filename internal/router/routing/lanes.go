@@ -60,8 +60,6 @@ func (p *Peer) findLane(now time.Time, avoidedLane int, timeout time.Duration) i
 		lane := &p.lanes[index]
 		unansweredCount, wait := lane.sentCount-lane.answeredCount, now.Sub(lane.waitingSince)
 		switch {
-		case !isEnabled("lanes"):
-			return 0
 		case index == avoidedLane:
 		case unansweredCount == 0 || wait > laneRetryTime:
 			lane.answeredCount = lane.sentCount
@@ -105,9 +103,7 @@ func (s *laneSet) countStall(lane *lane, now time.Time) {
 	}
 }
 
-func (s *laneSet) isLossy(now time.Time) bool {
-	return isEnabled("lossy_window") && s.lossyUntil.After(now)
-}
+func (s *laneSet) isLossy(now time.Time) bool { return s.lossyUntil.After(now) }
 
 func (s *laneSet) recordLaneReply(call *Call, now time.Time) {
 	if lane := &s.lanes[call.Lane]; int32(call.laneSequence-lane.answeredCount) > 0 {

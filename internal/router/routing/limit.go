@@ -31,9 +31,6 @@ func (s *scheduler) chooseLimit(call *Call) int {
 	if s.Caps != nil && s.Caps.ValueHits > 0 { // Each node has candidates with the most frequent values, and few are in the page.
 		share = min(2*share, 1)
 	}
-	if !isEnabled("raised_limit") {
-		share = float64(call.Shards.Len()) / float64(s.Shards.Len())
-	}
 	mean := share * float64(s.Limit)
 	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)
 }

@@ -7,29 +7,49 @@ import "time"
 // While that call is overdue, the query also runs with empty lists. This fallback keeps one node from making the
 // answer blank. Both isLookupPending and isViewerMissing are then set, and the lookup's reply replaces the fallback.
 type lookupState struct {
-	isLookupPending bool // The read still waits for the lists.
-	isViewerMissing bool // Calls carry empty lists.
-	hasUsedRelay    bool
+	isLookupPending  bool // The read still waits for the lists.
+	isViewerMissing  bool // Calls carry empty lists.
+	hasUsedRelay     bool
+	hasReceivedLists bool
+}
+
+// mayBeProven reports whether the top tier will probably complete the page once the lists arrive.
+func (g *Gather) mayBeProven() bool { return g.TopTierShards == g.Shards && !g.hasReceivedLists }
+
+// getLookupCutoff returns the last time at which the lists leave enough time for the other shards.
+func (g *Gather) getLookupCutoff() time.Time {
+	if g.mayBeProven() {
+		return g.Start.Add(g.Timeout)
+	}
+	return g.getCutoff()
+}
+
+// beginFallback searches the top tier again, because empty lists may give a page that it proves.
+func (g *Gather) beginFallback() {
+	if !g.isViewerMissing {
+		g.isViewerMissing, g.isTierDue = true, !g.TopTierShards.IsEmpty()
+	}
 }
 
 // advanceLookup schedules the pending lookup, gives it up, or starts the fallback. It returns when it is due again.
 func (g *Gather) advanceLookup(now, finishAt time.Time) (wakeAt time.Time) {
 	deadline := finishAt
 	if !g.ViewerRequired && !g.hasUsedRelay && !g.merged.IsEmpty() {
-		deadline = g.getCutoff() // The other shards need a round of calls after it.
+		deadline = g.getLookupCutoff()
 	}
 	wakeAt, isWaiting := g.schedule(g.getLookupShards(), true, now, deadline)
 	switch {
 	case !isWaiting:
-		g.isLookupPending, g.isViewerMissing = false, true
+		g.isLookupPending = false
+		g.beginFallback()
 		g.abandonLookups()
 		return finishAt
 	case g.ViewerRequired || g.isViewerMissing:
 		return wakeAt
 	}
 	fallbackAt := g.getFallbackTime(now)
-	g.isViewerMissing = !now.Before(fallbackAt)
-	if g.isViewerMissing {
+	if !now.Before(fallbackAt) {
+		g.beginFallback()
 		return wakeAt
 	}
 	return selectEarlier(wakeAt, fallbackAt)
@@ -56,8 +76,7 @@ func (g *Gather) isFallbackUseful(lookup *Call, now time.Time) bool {
 	t := g.tracker
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isRegionSlow := t.Admission.isCongested.Load() || t.Admission.isShedding()
-	return isEnabled("early_fallback") && !g.isExpensive && !t.hedging.isOverdrawn() && (!isRegionSlow || lookup.isStalled(now, g.Timeout/4, g.Timeout/4))
+	return !g.isExpensive && !g.mayBeProven() && !t.hedging.isOverdrawn() && (!t.queueDelay.isCongested() || lookup.isStalled(now, g.Timeout/4))
 }
 
 // completeLookup discards the fallback, whose hits are based on empty lists, and charges its calls to the hedge budget.
@@ -77,7 +96,7 @@ func (g *Gather) completeLookup() {
 		}
 		g.chargeDiscardedCalls(discardedCount)
 	}
-	g.isLookupPending, g.isViewerMissing = false, false
+	g.isLookupPending, g.isViewerMissing, g.hasReceivedLists = false, false, true
 }
 
 func (g *Gather) chargeDiscardedCalls(count int) {

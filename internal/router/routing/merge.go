@@ -137,7 +137,7 @@ func (c *contribution) isCutBefore(last *query.Hit, limit int) bool {
 // Finish ends the read. Shards that are still unproven become missing, so the hits are always exact.
 // The result is valid until the next Begin.
 func (g *Gather) Finish(now time.Time) *Result {
-	g.leaveAdmission(now)
+	g.leaveAdmission()
 	if g.result.IsRefused {
 		return &g.result
 	}
@@ -169,10 +169,7 @@ func (g *Gather) Finish(now time.Time) *Result {
 	}
 	result.IsTooLarge = result.IsTooLarge || sizeBytes > api.MaxAnswerBytes
 	if result.IsDegraded() {
-		g.explainDegradation(now)
-	}
-	if g.hasRegionTimedOut() {
-		g.tracker.Admission.timeoutCount.Add(1)
+		g.explainDegradation()
 	}
 	return result
 }
@@ -184,7 +181,7 @@ func (g *Gather) getUnproven() shard.Set {
 	return g.unproven
 }
 
-func (g *Gather) explainDegradation(now time.Time) {
+func (g *Gather) explainDegradation() {
 	result := &g.result
 	unexplained := result.Missing
 	for index := range g.attempts {
@@ -197,9 +194,6 @@ func (g *Gather) explainDegradation(now time.Time) {
 	defer g.tracker.mutex.Unlock()
 	if !unexplained.IsEmpty() {
 		result.Reasons |= g.tracker.explainUnaskedShards(unexplained)
-	}
-	if !result.Missing.IsEmpty() && !g.tracker.Admission.isShedding() {
-		g.tracker.raisedLimitUntil = now.Add(raisedLimitTime)
 	}
 	if !result.Stale.IsEmpty() {
 		result.Reasons |= ReasonReplicationLag

@@ -25,11 +25,11 @@ func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
 	const batchBytes, usualRate = 10_000, 200
 	var pacer WritePacer
 	now := time.Unix(1e9, 0)
-	offerBatches := func(rate int, load load, duration time.Duration) (admittedRate float64) {
+	offerBatches := func(rate int, readRate float64, delay, duration time.Duration) (admittedRate float64) {
 		admittedCount := 0
 		for elapsed := time.Duration(0); elapsed < duration; elapsed, now = elapsed+ms, now.Add(ms) {
 			if elapsed%TickInterval == 0 {
-				pacer.adjustRate(now, load, 0, 0)
+				pacer.adjustRate(TickInterval, readRate*TickInterval.Seconds(), delay)
 			}
 			for float64(admittedCount) < float64(rate)*elapsed.Seconds() && pacer.Admit(batchBytes, now) == 0 {
 				admittedCount++
@@ -39,16 +39,16 @@ func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
 	}
 	for _, step := range []struct {
 		factor           int
-		load             load
-		duration         time.Duration
+		readRate         float64
+		delay, duration  time.Duration
 		minimum, maximum float64 // The admitted multiple of usualRate.
 	}{
-		{1, loadNormal, 20 * time.Second, 0.99, 1},
-		{25, loadCongested, 2 * time.Second, 0.9, 1.3},
-		{25, loadNormal, 3 * time.Second, 24.5, 25},
-		{500, loadLight, 100 * ms, 490, 500},
+		{1, 100, 0, 20 * time.Second, 0.99, 1},
+		{25, 100, readTarget, 2 * time.Second, 0.9, 1.3},
+		{25, 100, 0, 3 * time.Second, 24.5, 25},
+		{500, 0, 0, time.Second, 490, 500},
 	} {
-		if admitted := offerBatches(step.factor*usualRate, step.load, step.duration) / usualRate; admitted < step.minimum || admitted > step.maximum {
+		if admitted := offerBatches(step.factor*usualRate, step.readRate, step.delay, step.duration) / usualRate; admitted < step.minimum || admitted > step.maximum {
 			t.Errorf("step %+v admitted %.2f times the usual rate", step, admitted)
 		}
 	}
@@ -57,12 +57,12 @@ func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
 // Writers never stop asking, and calls wait as in a single queue that the writes fill at saturationRate.
 func TestWritersStayBelowSaturation(t *testing.T) {
 	const saturationRate = 30e6
-	for _, idleDelay := range []time.Duration{ms, 10 * ms} {
+	for _, idleDelay := range []time.Duration{ms, 3 * ms} {
 		var pacer WritePacer
-		now, peakRate := time.Unix(1e9, 0), 0.0
+		peakRate := 0.0
 		for tick := range 800 {
-			now, pacer.hasDelayed = now.Add(TickInterval), tick >= 200
-			pacer.adjustRate(now, loadNormal, 5000, scaleDuration(idleDelay, 1/max(1-pacer.rate/saturationRate, 0.01)))
+			pacer.hasDelayed = tick >= 200
+			pacer.adjustRate(TickInterval, 5000*TickInterval.Seconds(), scaleDuration(idleDelay, 1/max(1-pacer.rate/saturationRate, 0.01)))
 			peakRate = max(peakRate, pacer.rate)
 		}
 		if pacer.rate < 0.3*saturationRate || peakRate > 0.85*saturationRate {
@@ -90,10 +90,10 @@ func (r *saturatedRouter) offerQueries(rate int) (goodCount, lateCount int) {
 	for range rate {
 		r.arrival += time.Second / time.Duration(rate)
 		for r.now = max(r.now, r.arrival); len(r.finishTimes) > 0 && r.finishTimes[0] <= r.now; r.finishTimes = r.finishTimes[1:] {
-			r.endRead(queryWeight, 0)
+			r.endRead(queryWeight, true)
 		}
 		if r.lastTick == 0 || r.now >= r.lastTick+TickInterval {
-			r.adjustLimits(max(r.now-r.lastTick, TickInterval))
+			r.endTick(0, 1)
 			r.lastTick = r.now
 		}
 		if !r.ignoresSocketDelay && !r.Admit(r.now-r.arrival) {
@@ -125,23 +125,11 @@ func TestSaturatedRouterKeepsGoodput(t *testing.T) {
 }
 
 func TestBacklogOfPausedRouterIsRefused(t *testing.T) {
-	const rate, maxOverdueCount = routerCapacity * 7 / 10, minBurstLimit / queryWeight
+	const rate, maxOverdueCount = routerCapacity * 7 / 10, 32
 	router := new(saturatedRouter)
 	router.offerQueries(rate)
 	router.now += 500 * ms
 	if goodCount, lateCount := router.offerQueries(rate); goodCount < rate*48/100 || lateCount > maxOverdueCount {
 		t.Errorf("%d good and %d late, expected nearly %d and at most %d", goodCount, lateCount, rate/2, maxOverdueCount)
-	}
-}
-
-func TestWritersShareIgnoresPeaksOfThroughput(t *testing.T) {
-	const readsPerTick = 200
-	var admission Admission
-	for tick := range 100 {
-		admission.completed.Store(int64(tick%2) * 2 * readsPerTick * queryWeight)
-		admission.adjustLimits(TickInterval)
-	}
-	if ratio := admission.readRate * TickInterval.Seconds() / readsPerTick; ratio < 0.9 || ratio > 1.1 {
-		t.Errorf("readRate is %.2f times the mean rate, expected 0.9 to 1.1", ratio)
 	}
 }

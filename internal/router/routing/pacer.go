@@ -7,48 +7,38 @@ import (
 )
 
 const (
-	minWriteRate = 64 << 10 // Bytes per second.
-	// writeHeadroom is the multiple of the sustained rate that is admitted without any wait.
+	minWriteRate = 256 << 10 // Bytes per second.
+	// Writers always get backlogHeadroom times their usual rate, so that a backlog drains,
+	// and writeBytesPerRead (about 6 ops) for each answered query, since a new router knows no usual rate.
+	backlogHeadroom   = 1.15
+	writeBytesPerRead = 600
+	// writeHeadroom is the multiple of that share that an uncongested region admits without any wait.
 	writeHeadroom = 2
-	// Few batches vary more, so a low rate has lowRateHeadroom instead, within these bounds.
-	lowRateHeadroom        = 3
-	minLowRate, maxLowRate = 256 << 10, 1 << 20
-	// A burst of writes runs at once and delays the reads behind it, so it is short.
-	// It holds writeBurstTime of the rate, and lowRateBurstTime of its part up to maxLowRate.
-	writeBurstTime   = 10 * time.Millisecond
-	lowRateBurstTime = 125 * time.Millisecond
-	// The rate of waiting writers doubles in writeDoublingTime. It takes cautiousDoublingTime while calls
-	// wait over busyCallDelay and, beyond the headroom, for cautionTime after it was lowered.
-	writeDoublingTime    = 250 * time.Millisecond
-	cautiousDoublingTime = 3 * time.Second
-	cautionTime          = time.Second
-	busyCallDelay        = 4 * time.Millisecond
-	sustainedRateTime    = 3 * time.Second
-	// maxDelayGrowth is the factor by which writers beyond the headroom may raise the delay of busy calls.
-	maxDelayGrowth = 1.5
-	// backlogHeadroom is the multiple of the sustained rate that congestion leaves, so that a backlog drains.
-	backlogHeadroom = 1.15
+	// A burst of writes runs at once and delays the reads behind it, so it holds only minBurstBytes and writeBurstTime of the rate.
+	minBurstBytes  = 64 << 10
+	writeBurstTime = 25 * time.Millisecond
+	// writeDoublingTime applies to waiting writers while no queue delays reads.
+	writeDoublingTime = 250 * time.Millisecond
+	// usualRateTime and readRateTime are the time constants of two moving averages.
+	usualRateTime = 3 * time.Second
+	readRateTime  = 200 * time.Millisecond
 	// minPacedReadRate is the rate of queries per second below which a router does not pace.
 	minPacedReadRate = 30
-	// writeBytesPerRead is the writers' share of a congested region: about 6 ops for each query that it answers.
-	writeBytesPerRead = 600
 )
 
-// WritePacer slows writers so that they do not make reads late. Their rate may rise only
-// gradually, and congestion returns it to the rate that was recently sustained without congestion,
-// or to the writers' share if that is higher. So steady writers are never slowed.
-// A router that serves few reads does not pace. WritePacer is safe for concurrent use.
+// WritePacer slows writers so that they do not make reads late. Their rate may rise only gradually,
+// and a queue delay above writeTarget returns it to their guaranteed share. So steady writers are never slowed.
+// WritePacer is safe for concurrent use.
 type WritePacer struct {
-	mutex               sync.Mutex
-	rate, sustainedRate float64 // Bytes per second. A rate of 0 means no pacing.
-	balance             float64 // Bytes that may be admitted now. A large batch makes it negative.
-	lastRefill          time.Time
+	mutex           sync.Mutex
+	rate, usualRate float64 // Bytes per second. A rate of 0 means no pacing.
+	readRate        float64 // Answered queries per second.
+	balance         float64 // Bytes that may be admitted now. A large batch makes it negative.
+	lastRefill      time.Time
 
-	lastDecrease time.Time
-	baseDelay    time.Duration // The mean delay of calls while writers are within the headroom.
-	windowStart  time.Time
-	windowBytes  int
-	hasDelayed   bool // In the current window.
+	// Since the last tick.
+	admittedBytes int
+	hasDelayed    bool
 }
 
 // Admit admits a batch of size bytes and returns 0, or returns the time after which to ask again.
@@ -56,7 +46,7 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.rate > 0 {
-		burstBytes := p.rate*writeBurstTime.Seconds() + min(p.rate, maxLowRate)*lowRateBurstTime.Seconds()
+		burstBytes := minBurstBytes + p.rate*writeBurstTime.Seconds()
 		p.balance = min(p.balance+p.rate*now.Sub(p.lastRefill).Seconds(), burstBytes)
 		p.lastRefill = now
 		if p.balance < 0 {
@@ -65,38 +55,31 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 		}
 		p.balance = max(p.balance-float64(size), -p.rate/2) // No batch delays the next by over half a second.
 	}
-	p.windowBytes += size
+	p.admittedBytes += size
 	return 0
 }
 
-// adjustRate ends a tick. callDelay is a high quantile of the time that read calls wait in queues.
-func (p *WritePacer) adjustRate(now time.Time, load load, readRate float64, callDelay time.Duration) {
+// adjustRate ends a tick of length elapsed, in which readCount reads were answered and waited delay in queues.
+func (p *WritePacer) adjustRate(elapsed time.Duration, readCount float64, delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	elapsed := min(max(now.Sub(p.windowStart), TickInterval), time.Second).Seconds()
-	// A backlog that is being drained says nothing about what can be sustained.
-	if !p.hasDelayed {
-		p.sustainedRate += (float64(p.windowBytes) - p.sustainedRate*elapsed) / sustainedRateTime.Seconds()
+	updateMeanRate(&p.readRate, readCount, elapsed, readRateTime)
+	if !p.hasDelayed { // A backlog that is being drained says nothing about the usual rate.
+		updateMeanRate(&p.usualRate, float64(p.admittedBytes), elapsed, usualRateTime)
 	}
-	minimum := max(backlogHeadroom*p.sustainedRate, writeBytesPerRead*readRate, minWriteRate)
-	headroom := max(writeHeadroom*p.sustainedRate, minimum, min(max(lowRateHeadroom*minimum, minLowRate), maxLowRate))
-	isBeyondHeadroom := p.hasDelayed && p.rate > headroom
-	if !isBeyondHeadroom {
-		p.baseDelay += scaleDuration(callDelay-p.baseDelay, elapsed)
-	}
+	share := max(backlogHeadroom*p.usualRate, writeBytesPerRead*p.readRate, minWriteRate)
+	growth := math.Exp2((1 - delay.Seconds()/writeTarget.Seconds()) * TickInterval.Seconds() / writeDoublingTime.Seconds())
 	switch {
-	case load == loadLight:
+	case p.readRate < minPacedReadRate:
 		p.rate = 0
-	case load == loadCongested:
-		p.rate, p.lastDecrease = max(p.rate*2/3, minimum), now
-	case !p.hasDelayed:
-		p.rate = max(headroom, p.rate*math.Exp2(-elapsed))
-	case isBeyondHeadroom && callDelay > max(busyCallDelay, scaleDuration(p.baseDelay, maxDelayGrowth)):
-		p.rate, p.lastDecrease = max(p.rate*math.Exp2(-elapsed/writeDoublingTime.Seconds()), minimum), now
-	case callDelay > busyCallDelay || (isBeyondHeadroom && now.Sub(p.lastDecrease) < cautionTime):
-		p.rate = max(p.rate*math.Exp2(elapsed/cautiousDoublingTime.Seconds()), minimum)
+	case p.hasDelayed || delay > writeTarget:
+		p.rate = max(p.rate*growth, share)
 	default:
-		p.rate = max(p.rate*math.Exp2(elapsed/writeDoublingTime.Seconds()), minimum)
+		p.rate = max(p.rate*math.Exp2(-elapsed.Seconds()), writeHeadroom*share)
 	}
-	p.windowStart, p.windowBytes, p.hasDelayed = now, 0, false
+	p.admittedBytes, p.hasDelayed = 0, false
+}
+
+func updateMeanRate(mean *float64, amount float64, elapsed, timeConstant time.Duration) {
+	*mean += (amount - *mean*elapsed.Seconds()) / max(timeConstant, elapsed).Seconds()
 }

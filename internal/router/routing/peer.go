@@ -48,16 +48,15 @@ type Peer struct {
 	// Reads then stay with it. They would otherwise all move to the first replica that finishes its merge.
 	mergingUntil time.Time
 
-	unansweredCount            int // Calls and probes sent since the last reply of any kind.
-	firstUnanswered            time.Time
-	silentSince                time.Time // When unansweredCount reached silenceCount.
-	stallEnd                   time.Time // When a reply last ended a pause of the whole peer.
-	newestAnswered             time.Time // The latest send time among the answered calls and probes.
-	lastSend, lastDelayedReply time.Time
-	lastReadReply              time.Time
-	isUnreachable              bool
-	isDelayed                  bool // The latest reply waited in a queue. Only in the home region, like lanes.
-	breaker                    breaker
+	unansweredCount int // Calls and probes sent since the last reply of any kind.
+	firstUnanswered time.Time
+	silentSince     time.Time     // When unansweredCount reached silenceCount.
+	stallEnd        time.Time     // When a reply last ended a pause of the whole peer.
+	newestAnswered  time.Time     // The latest send time among the answered calls and probes.
+	newestDelay     time.Duration // How long that call or probe waited in queues.
+	lastSend        time.Time
+	isUnreachable   bool
+	breaker         breaker
 	laneSet
 
 	lastProbe   time.Time
@@ -92,7 +91,9 @@ func (p *Peer) recordSend(now time.Time) {
 	}
 }
 
-func (p *Peer) recordReply(sentAt, now time.Time) {
+func (p *Peer) recordReply(sentAt, now time.Time, executionTime time.Duration) (delay time.Duration) {
+	// An expensive query is no evidence against its node.
+	delay = now.Sub(sentAt) - executionTime - p.region.roundTrip
 	if !p.hasReplied() {
 		p.breaker = breaker{} // A node that merely started after the router needs no slow start.
 	} else if p.isUnreachable {
@@ -103,26 +104,27 @@ func (p *Peer) recordReply(sentAt, now time.Time) {
 	}
 	p.unansweredCount, p.isUnreachable = 0, false
 	if sentAt.After(p.newestAnswered) {
-		p.newestAnswered = sentAt
+		p.newestAnswered, p.newestDelay = sentAt, delay
 	}
+	return delay
 }
 
 func (p *Peer) hasReplied() bool { return !p.newestAnswered.IsZero() }
 
 // isSilent reports whether several calls have been unanswered for longer than timeout.
 func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
-	return isEnabled("silence") && p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
+	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
 }
 
 // needsLaneProbe reports whether reads pass over the peer although only the lanes that they tried may have stalled.
 func (p *Peer) needsLaneProbe(now time.Time) bool {
-	return isEnabled("lane_probes") && p.region.isHome && !p.isUnreachable && p.isSilent(now, minSilence)
+	return p.region.isHome && !p.isUnreachable && p.isSilent(now, minSilence)
 }
 
 func (p *Peer) getProbeInterval(peerCount int, slowdown time.Duration, now time.Time) time.Duration {
 	isOverdue := p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > p.region.roundTrip+stallTime
 	switch spacedInterval := time.Duration(peerCount) * probeSpacing; {
-	case p.needsLaneProbe(now):
+	case p.needsLaneProbe(now) || (p.newestDelay > 2*minSilence && p.unansweredCount == 0):
 		return 0
 	case p.isUnreachable || isOverdue || (!p.region.isHome && len(p.region.samples) < roundTripSamples/2):
 		return urgentProbeInterval
@@ -148,7 +150,7 @@ func (p *Peer) evaluateHealth(now time.Time, random *rand.Rand) {
 
 // isBacklogged reports whether another call would only lengthen the queue that an unreachable peer finds when it returns.
 func (p *Peer) isBacklogged(now time.Time) bool {
-	return isEnabled("call_backlog") && p.isUnreachable && p.unansweredCount > maxUnansweredCalls && now.Sub(p.lastSend) < backloggedCallInterval
+	return p.isUnreachable && p.unansweredCount > maxUnansweredCalls && now.Sub(p.lastSend) < backloggedCallInterval
 }
 
 func (p *Peer) markUnreachable(now time.Time, random *rand.Rand) {

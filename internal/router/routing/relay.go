@@ -44,11 +44,11 @@ func (t *Tracker) chooseRelays(shardMap *shardmap.Map) (relays []*Peer) {
 // relayLookup redirects an unsent lookup in another region to a relay there, if a second round trip may be needed and would not fit.
 func (s *scheduler) relayLookup(call *Call) {
 	timeLeft := s.Start.Add(s.Timeout).Sub(s.now)
-	if call.RoundTrip == 0 || call.RoundTrip*7/2 < timeLeft || s.hasUsedRelay || s.tracker.relayCount == maxRelaysPerTick || s.tracker.policy.NoHedging {
+	if call.RoundTrip == 0 || call.RoundTrip*7/2 < timeLeft || s.mayBeProven() || s.hasUsedRelay || s.tracker.relayCount == maxRelaysPerTick || s.tracker.policy.NoHedging {
 		return
 	}
 	relay := s.findRelay(call.Peer.region)
-	if relay == nil || !isEnabled("relays") || !s.mayNeedSecondRoundTrip(call) {
+	if relay == nil {
 		return
 	}
 	var offered shard.Set
@@ -82,31 +82,16 @@ func (g *Gather) chargeUnusedRelay() {
 func (s *scheduler) findRelay(region *region) *Peer {
 	for offset := range region.relays {
 		relay := region.relays[(int(s.random*(1<<30))+offset)%len(region.relays)]
-		if relay.hasReplied() && !s.isSilent(relay) && relay.breaker.getState(s.now) != BreakerOpen {
+		if relay.hasReplied() && !s.isUnresponsive(relay) && relay.breaker.getState(s.now) != BreakerOpen {
 			return relay
 		}
 	}
 	return nil
 }
 
-// mayNeedSecondRoundTrip reports whether the home region lacks shards beyond those of lookup,
-// or has so many nodes that one of them is likely to stall meanwhile.
-func (s *scheduler) mayNeedSecondRoundTrip(lookup *Call) bool {
-	if isEnabled("large_region_relay") && s.isSmallPart(lookup.Shards) {
-		return true
-	}
-	remaining := s.Shards.Subtract(lookup.Shards)
-	for _, peer := range s.tracker.peers {
-		if offered := s.getOfferedShards(peer, tierServing); offered != nil && peer.region.isHome {
-			remaining = remaining.Subtract(*offered)
-		}
-	}
-	return !remaining.IsEmpty()
-}
-
 // ObserveRelayProbe records the reply to the probe of a relay.
 func (t *Tracker) ObserveRelayProbe(relay *Peer, sentAt, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	relay.recordReply(sentAt, now)
+	relay.recordReply(sentAt, now, 0)
 }

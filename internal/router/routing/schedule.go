@@ -35,6 +35,7 @@ type dispatch struct {
 	hedgeDepth   int
 	lastTier     tier
 	isEssential  bool  // The hedge may overdraw the budget.
+	hasStalled   bool  // The hedged call is not merely queued.
 	overdue      *Call // The call that is hedged, if any.
 	isRemoteOnly bool
 	mayRepeat    bool // A peer may be asked for shards that it has been asked for already.
@@ -56,7 +57,7 @@ func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline ti
 		priorCount: len(g.attempts), isLookup: isLookup,
 	}
 	if isLookup && !g.ViewerRequired {
-		s.timeLeft = min(s.timeLeft, g.getCutoff().Sub(now))
+		s.timeLeft = min(s.timeLeft, g.getLookupCutoff().Sub(now))
 	}
 	// The newest attempt that still has a claim on a shard decides what happens to it.
 	var failed shard.Set
@@ -103,23 +104,16 @@ func (a *attempt) getAskedShards() shard.Set {
 func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	attempt := &s.attempts[index]
 	expectedAt := attempt.getReplyDue()
-	hedgeDelay := s.tracker.hedging.getDelay(s.Timeout - attempt.SentAt.Sub(s.Start))
+	hedgeDelay := s.tracker.hedging.getDelay(s.Timeout-attempt.SentAt.Sub(s.Start), s.merged == s.unproven)
 	switch {
 	case attempt.isPending && s.isUnlikelyToReply(attempt.Peer):
-		return s.waitUntil(expectedAt.Add(min(hedgeDelay, maxUnreachableWait)))
-	case attempt.isPending && isEnabled("early_finish") && s.arePendingCallsStalled():
-		return true
+		return s.waitUntil(expectedAt.Add(min(max(s.Timeout/16, minHedgeDelay), maxUnreachableWait)))
 	case attempt.isPending:
-		// Most losses are repaired within milliseconds, and the budget must last for the others.
-		if attempt.Peer.isLossy(s.now) {
-			hedgeDelay = max(hedgeDelay, s.getMaxHedgeDelay(attempt))
-		}
 		if s.waitUntil(expectedAt.Add(hedgeDelay)) {
 			s.hedgeRemoteAttemptEarly(attempt, shards)
 		} else {
 			s.hedgeAttempt(attempt, shards)
 			s.waitUntil(s.now.Add(max(hedgeDelay, s.now.Sub(expectedAt)/2)))
-			s.waitUntil(s.Deadline().Add(-maxEarlyFinish))
 		}
 		return true
 	case attempt.reasons&(ReasonOverloaded|ReasonTimeout) != 0:
@@ -133,24 +127,6 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	}
 }
 
-// arePendingCallsStalled reports whether the deadline is near, and each pending call's peer has answered much later ones or has long been silent.
-// Answering now leaves more slack for a delay of the router.
-func (s *scheduler) arePendingCallsStalled() bool {
-	if s.Deadline().Sub(s.now) > maxEarlyFinish || s.isExpensive || s.merged == s.unproven {
-		return false
-	}
-	for index := range s.attempts {
-		if attempt := &s.attempts[index]; attempt.isPending && s.isRelevant(attempt) && !attempt.isStalled(s.now, stalledCallDelay, s.Timeout) {
-			return false
-		}
-	}
-	return true
-}
-
-func (s *scheduler) getMaxHedgeDelay(attempt *attempt) time.Duration {
-	return s.Start.Add(s.Timeout).Sub(attempt.SentAt) / 4
-}
-
 // waitUntil keeps the read waiting until wakeAt at the latest. It returns false if that time has passed.
 func (s *scheduler) waitUntil(wakeAt time.Time) bool {
 	if !s.now.Before(wakeAt) {
@@ -160,32 +136,19 @@ func (s *scheduler) waitUntil(wakeAt time.Time) bool {
 	return true
 }
 
-// hedgeAttempt asks again for the shards of an overdue attempt. If only this call or its lane may have
-// stalled, the peer itself is the nearest replica to ask. If the peer is behind with all of its calls,
-// it usually catches up before another region could answer, so the hedge waits as long as it safely can.
+// hedgeAttempt asks again for the shards of an overdue attempt. If its peer has answered a later call, only this call or
+// its lane has stalled, and that peer is the nearest replica to ask. Otherwise it is asked only if no other replica fits.
 func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
-	if overdue.hedgeDepth == maxHedgeDepth || (s.isExpensive && !s.isSilent(overdue.Peer)) {
+	if overdue.hedgeDepth == maxHedgeDepth || (s.isExpensive && !s.isUnresponsive(overdue.Peer)) {
 		return
 	}
 	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing, overdue: &overdue.Call}
+	isOvertaken, isUnresponsive := overdue.isOvertaken(), s.isUnresponsive(overdue.Peer)
+	hedge.hasStalled = isOvertaken || isUnresponsive
 	// Without this hedge the answer may be blank, or the whole node has stopped.
-	hedge.isEssential = (!s.isLookup && s.merged == s.unproven) || s.isSilent(overdue.Peer)
-	isOvertaken := overdue.isOvertaken()
-	if (isOvertaken && !overdue.Peer.isDelayed) || s.isSilent(overdue.Peer) {
-		s.hasStalledCall = true
-	}
-	switch isFirst := overdue.hedgeDepth == 0; {
-	case overdue.Peer.breaker.getState(s.now) != BreakerClosed:
-		shards = s.assignShards(shards, hedge)
-	case isOvertaken:
-	case isEnabled("urgent_remote_hedge") && s.isSmallPart(shards) && s.isRemoteHedgeUrgent():
-		remoteHedge := hedge
-		remoteHedge.isRemoteOnly = true
-		shards = s.assignShards(shards, remoteHedge)
-	case isEnabled("few_successors") && isFirst && overdue.hasFewSuccessors() && overdue.RoundTrip == 0:
-	case isEnabled("hedge_wait") && isFirst && s.waitUntil(overdue.SentAt.Add(s.getMaxHedgeDelay(overdue))):
-		return
-	default:
+	hedge.isEssential = (isOvertaken && !s.isLookup && s.merged == s.unproven) || isUnresponsive
+	s.hasStalledCall = s.hasStalledCall || isUnresponsive || (isOvertaken && !s.tracker.queueDelay.isCongested())
+	if !isOvertaken || overdue.Peer.breaker.getState(s.now) != BreakerClosed {
 		shards = s.assignShards(shards, hedge)
 	}
 	hedge.mayRepeat = true
@@ -194,7 +157,7 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 
 // hedgeRemoteAttemptEarly hedges a remote call that is not overdue yet, at the last time at which a third region can still answer.
 func (s *scheduler) hedgeRemoteAttemptEarly(attempt *attempt, shards shard.Set) {
-	if !isEnabled("early_remote_hedge") || attempt.RoundTrip == 0 || !s.isSmallPart(shards) {
+	if attempt.RoundTrip == 0 || attempt.Peer.IsRelay {
 		return
 	}
 	farthest := s.tracker.regions[len(s.tracker.regions)-1]
@@ -203,17 +166,6 @@ func (s *scheduler) hedgeRemoteAttemptEarly(attempt *attempt, shards shard.Set) 
 	if !s.waitUntil(selectLater(hedgeAt, attempt.SentAt.Add(time.Microsecond))) {
 		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, isRemoteOnly: true})
 	}
-}
-
-// isRemoteHedgeUrgent reports whether no other region could answer any more if a hedge to the same node came first.
-func (s *scheduler) isRemoteHedgeUrgent() bool {
-	regions := s.tracker.regions
-	return len(regions) > 1 && regions[1].roundTrip < s.timeLeft && s.now.Sub(s.Start)+regions[1].roundTrip > s.Timeout*2/3
-}
-
-// isSmallPart reports whether the budget would cover a hedge for shards in every read, as it does from 25 nodes a region.
-func (s *scheduler) isSmallPart(shards shard.Set) bool {
-	return float64(shards.Len()) <= hedgeTokensPerCall*float64(s.Shards.Len())
 }
 
 // assignShards adds calls for shards, and returns those for which no replica qualifies.
@@ -262,7 +214,7 @@ func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region
 		}
 	}
 	draw := scaleDuration(totalSlack, s.random)
-	for index := firstRemote; isEnabled("region_spread") && s.tracker.isRerouting && index < len(regions); index++ {
+	for index := firstRemote; s.tracker.isRerouting && index < len(regions); index++ {
 		draw -= s.getSlack(regions[index])
 		if draw < 0 {
 			regions[firstRemote], regions[index] = regions[index], regions[firstRemote]
@@ -272,11 +224,7 @@ func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region
 	return regions
 }
 
-// getSlack allows for a second round trip after a lookup if another node of the home region is avoided too.
 func (s *scheduler) getSlack(region *region) time.Duration {
-	if isEnabled("second_trip_slack") && s.isLookup && s.tracker.avoidedCount > 1 {
-		return max(s.timeLeft*3/4-2*region.roundTrip, 0)
-	}
 	return max(s.timeLeft*3/4-region.roundTrip, 0)
 }
 
@@ -291,7 +239,7 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 		return nil
 	case tier == tierReachable:
 		return &peer.assigned
-	case s.isSilent(peer):
+	case s.isUnresponsive(peer):
 		return nil
 	case tier == tierServing && s.ExcludeStale:
 		return &peer.current
@@ -306,17 +254,16 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 	}
 }
 
-// isSilent allows a whole deadline in a congested region, whose load would otherwise move to the other regions.
-func (s *scheduler) isSilent(peer *Peer) bool {
-	if isEnabled("congested_silence") && s.tracker.Admission.isRecentlyCongested() {
-		return peer.isSilent(s.now, max(s.Timeout, stallTime))
-	}
-	return peer.isSilent(s.now, max(s.Timeout/4, minSilence))
+// isUnresponsive reports whether peer is silent, or far behind the other nodes.
+// It allows for the queue delay, since the load of a congested region would otherwise move to the other regions.
+func (s *scheduler) isUnresponsive(peer *Peer) bool {
+	timeout := max(s.Timeout/4, minSilence, s.tracker.queueDelay.getOverdueDelay())
+	return peer.isSilent(s.now, timeout) || peer.newestDelay > 2*timeout
 }
 
 // isUnlikelyToReply reports whether peer is unreachable or, if the answer has other shards, has been silent for several deadlines.
 func (s *scheduler) isUnlikelyToReply(peer *Peer) bool {
-	return peer.isUnreachable || (isEnabled("long_silence") && !s.merged.IsEmpty() && peer.isSilent(s.now, max(2*s.Timeout, minLongSilence)))
+	return peer.isUnreachable || (!s.merged.IsEmpty() && peer.isSilent(s.now, max(2*s.Timeout, minLongSilence)))
 }
 
 // removeAsked returns shards without those that peer has failed to deliver or, unless mayRepeat is set, still owes.
@@ -392,7 +339,7 @@ func (s *scheduler) assignLane(call, overdue *Call) {
 	if overdue != nil && overdue.Peer == call.Peer {
 		avoidedLane = int(overdue.Lane)
 	}
-	call.Peer.assignLane(call, avoidedLane, s.tracker.hedging.getLaneTimeout())
+	call.Peer.assignLane(call, avoidedLane, max(s.tracker.queueDelay.getOverdueDelay(), minLaneTimeout))
 }
 
 func (s *scheduler) allowHedge(how dispatch) bool {
@@ -400,13 +347,7 @@ func (s *scheduler) allowHedge(how dispatch) bool {
 	if t.policy.NoHedging || t.policy.UnlimitedHedging {
 		return t.policy.UnlimitedHedging
 	}
-	if !isEnabled("hedge_suppression") {
-		return t.hedging.takeToken(how.isEssential)
-	}
-	// Under overload a hedge would only lengthen the queues, unless its call is stalled on a lossy path or would leave the answer blank.
-	if t.Admission.isShedding() {
-		return how.overdue != nil && how.overdue.isOvertaken() && (how.isEssential || how.overdue.Peer.isLossy(s.now)) && t.hedging.takeToken(how.isEssential)
-	}
-	isUseful := how.isEssential || how.isRemoteOnly || !t.Admission.isCongested.Load() || (how.overdue != nil && how.overdue.isOvertaken())
+	// A call that may be only queued is hedged while the region and the budget have capacity to spare.
+	isUseful := how.hasStalled || !(t.queueDelay.isCongested() || t.hedging.isDepleted())
 	return isUseful && t.hedging.takeToken(how.isEssential)
 }

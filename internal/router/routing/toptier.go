@@ -192,11 +192,12 @@ func (t *Tracker) SelectTierSources(previous []TierSource, now time.Time) (sourc
 }
 
 // rankAsTierSource prefers a current replica, then the home region's, then the followed one. It returns 0 for one that does not serve.
+// Shards return to a restarted node together, since each change of a source reloads all of its shards.
 func (p *Peer) rankAsTierSource(id shard.ID, isFollowed bool, now time.Time) (rank int) {
 	if p.isUnreachable || !p.serving.Contains(id) {
 		return 0
 	}
-	for _, isPreferred := range [...]bool{true, p.current.Contains(id) || now.Before(p.mergingUntil), p.region.isHome, isFollowed} {
+	for _, isPreferred := range [...]bool{true, p.current.Contains(id) || now.Before(p.mergingUntil), p.region.isHome && (isFollowed || p.serving == p.assigned || p.breaker.getState(now) == BreakerClosed), isFollowed} {
 		rank *= 2
 		if isPreferred {
 			rank++

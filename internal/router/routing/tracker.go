@@ -69,25 +69,23 @@ type Tracker struct {
 	batcher     batcher
 	writeLoad   writeLoad
 	copyDraw    copyDraw
-	// delayedCount counts the peers of the home region that have isDelayed set, and homeCount the reachable ones.
-	delayedCount, homeCount int
-	resumedAt               time.Time // Calls sent earlier were delayed by a pause of the router.
-	// raisedLimitUntil is set after an answer with missing shards, because other nodes then hold more of each answer.
+	queueDelay  queueDelay
+	resumedAt   time.Time // Calls sent earlier were delayed by a pause of the router.
+	// raisedLimitUntil is set while some shards have no responsive replica, because other nodes then hold more of each answer.
 	raisedLimitUntil time.Time
 	// isRerouting is set while some node of the home region is unreachable or not current.
-	isRerouting  bool
-	avoidedCount int           // The nodes of the home region that are not current, or whose breaker is not closed.
-	relayCount   int           // The lookups sent to relays since the last tick.
-	slowdown     time.Duration // 1, or idleSlowdown.
-	activeAt     time.Time     // The last tick with a request or a breaker that was not closed.
-	lastTick     time.Time
-	probeIndex   int // The index in probed at which the next Tick starts to probe.
+	isRerouting bool
+	relayCount  int           // The lookups sent to relays since the last tick.
+	slowdown    time.Duration // 1, or idleSlowdown.
+	activeAt    time.Time     // The last tick with a request or a breaker that was not closed.
+	lastTick    time.Time
+	probeIndex  int // The index in probed at which the next Tick starts to probe.
 }
 
 // NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
 func NewTracker(homeRegion string, seed uint64) *Tracker {
 	t := &Tracker{homeRegion: homeRegion, relayOffset: int(seed % math.MaxInt32), slowdown: 1, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
-	t.Admission.adjustLimits(TickInterval)
+	t.Admission.endTick(0, 1)
 	return t
 }
 
@@ -133,7 +131,6 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 	t.peers = peers
 	t.configureWriteRounds(shardMap)
 	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
-	t.countDelayedPeers(t.lastTick)
 	t.sortRegions()
 }
 
@@ -177,27 +174,21 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 		t.resumedAt = now
 	}
 	t.updateSlowdown(now)
-	t.countDelayedPeers(now)
-	t.adjustAdmission(now, elapsed)
-	t.hedging.expireTokens()
-	t.timerDelay.recordTick()
-	isShedding, isCongested := t.Admission.isShedding(), t.Admission.isCongested.Load()
-	t.isRerouting, t.avoidedCount, t.relayCount = false, 0, 0
+	t.adjustLimits(elapsed)
+	t.isRerouting, t.relayCount = false, 0
 	for _, peer := range t.probed {
 		if wasPaused {
 			peer.unansweredCount = 0
 		}
-		if wasPaused || isShedding || (isCongested && peer.region.isHome) {
+		if wasPaused || t.queueDelay.isCongested() {
 			peer.breaker.slowShare = 0
 		}
 		if peer.isFullyCurrent {
 			peer.mergingUntil = time.Time{}
 		}
+		peer.meanDelay -= peer.meanDelay / 4 // An avoided copy gets no calls that would lower it.
 		peer.evaluateHealth(now, t.random)
-		if peer.region.isHome && (!peer.isFullyCurrent || peer.breaker.getState(now) != BreakerClosed) {
-			t.isRerouting = t.isRerouting || peer.isUnreachable || !peer.isFullyCurrent
-			t.avoidedCount++
-		}
+		t.isRerouting = t.isRerouting || (peer.region.isHome && (peer.isUnreachable || !peer.isFullyCurrent))
 	}
 	if t.isRerouting {
 		t.markMergingPeers(now)
@@ -219,13 +210,13 @@ func (t *Tracker) markMergingPeers(now time.Time) {
 	}
 }
 
-// updateSlowdown must precede adjustAdmission, which resets the counts of requests.
+// updateSlowdown must precede adjustLimits, which resets the counts of requests.
 func (t *Tracker) updateSlowdown(now time.Time) {
 	t.WritePacer.mutex.Lock()
-	hasWrites := t.WritePacer.windowBytes > 0
+	hasWrites := t.WritePacer.admittedBytes > 0
 	t.WritePacer.mutex.Unlock()
 	hasFailure := slices.ContainsFunc(t.peers, func(peer *Peer) bool { return peer.breaker.getState(now) != BreakerClosed })
-	if hasWrites || hasFailure || t.Admission.inProgress.Load() > 0 || t.Admission.completed.Load() > 0 || t.activeAt.IsZero() {
+	if hasWrites || hasFailure || t.Admission.reads.peak.Load() > 0 || t.activeAt.IsZero() {
 		t.activeAt = now
 	}
 	t.slowdown = 1
@@ -241,13 +232,16 @@ func (t *Tracker) GetTickInterval() time.Duration {
 	return t.slowdown * TickInterval
 }
 
-func (t *Tracker) adjustAdmission(now time.Time, elapsed time.Duration) {
-	load := t.Admission.adjustLimits(elapsed)
+func (t *Tracker) adjustLimits(elapsed time.Duration) {
+	t.queueDelay.endTick()
+	t.hedging.endTick()
+	t.timerDelay.recordTick()
+	t.Admission.isDisabled.Store(t.policy.NoAdmission)
+	readCount, delay := t.Admission.endTick(t.queueDelay.estimate, t.batcher.fanOut)
 	if t.policy.NoAdmission {
-		load = loadLight
-		t.Admission.allowedLatency.Store(math.MaxInt64)
+		readCount = 0
 	}
-	t.WritePacer.adjustRate(now, load, t.Admission.readRate, t.hedging.delayP97)
+	t.WritePacer.adjustRate(elapsed, readCount, delay)
 }
 
 func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {
@@ -271,7 +265,7 @@ func (t *Tracker) selectProbes(now time.Time) (probes []Probe) {
 func (t *Tracker) ObserveProbe(peer *Peer, reply *storageapi.HealthReply, sentAt, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	peer.recordReply(sentAt, now)
+	peer.recordReply(sentAt, now, 0)
 	peer.recordCoverage(&peer.assigned, &reply.Coverage)
 	peer.clock = clockSample{wall: reply.Now, receivedAt: now}
 	peer.region.recordRoundTrip(now.Sub(sentAt))
@@ -282,7 +276,7 @@ func (t *Tracker) ObserveProbe(peer *Peer, reply *storageapi.HealthReply, sentAt
 func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	call.Peer.recordReply(call.SentAt, now)
+	delay := call.Peer.recordReply(call.SentAt, now, reply.ExecutionTime)
 	if reply.Refusal == storageapi.RefusalNone {
 		call.Peer.recordCoverage(&call.Shards, &reply.Coverage)
 	}
@@ -293,25 +287,24 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	if call.SentAt.Before(t.resumedAt) {
 		return
 	}
-	// An expensive query is no evidence against its node, so its execution time is subtracted.
-	delay, isOverloaded := now.Sub(call.SentAt)-reply.ExecutionTime-call.RoundTrip, reply.Refusal == storageapi.RefusalOverloaded
-	call.Peer.breaker.recordCall(isOverloaded || delay > slowCallDelay)
-	if isOverloaded || delay+reply.ExecutionTime > slowStartDelay {
-		call.Peer.breaker.prolongSlowStart(now)
-	}
+	call.Peer.breaker.recordCall(reply.Refusal == storageapi.RefusalOverloaded || delay > slowCallDelay)
 	if isHome {
-		t.recordQueueDelay(call, delay, isOverloaded, now)
+		call.Peer.meanDelay += (delay - call.Peer.meanDelay) / 16
+		t.queueDelay.recordCall(delay)
 	}
 }
 
-// ObserveTimeout records that a read got no reply by its deadline. That is no sign of
-// congestion: an overloaded node keeps replying, and refusing queries does not help a stalled one.
+// ObserveTimeout records that a read got no reply by its deadline. A peer that has stopped has no queue that refusals could shorten.
 func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !call.SentAt.Before(t.resumedAt) {
-		call.Peer.breaker.recordCall(now.Sub(call.SentAt)-call.RoundTrip > slowCallDelay)
-		call.Peer.breaker.prolongSlowStart(now)
+	if call.SentAt.Before(t.resumedAt) {
+		return
+	}
+	delay := now.Sub(call.SentAt) - call.RoundTrip
+	call.Peer.breaker.recordCall(delay > slowCallDelay)
+	if call.RoundTrip == 0 && !call.Peer.isSilent(now, minLongSilence) {
+		t.queueDelay.recordCall(delay)
 	}
 }
 

@@ -15,8 +15,8 @@ const (
 	// maxReplyHoldTime exceeds every lease. It also bounds how long a copy repeats that a shard is stale.
 	maxReplyHoldTime = time.Second
 	deadlineSlack    = 10 * time.Millisecond
-	// maxRefusalTime is how long after a pause a router may refuse queries. See journal/top-tier.md.
-	maxRefusalTime = 250 * time.Millisecond
+	// maxRefusalTime is how long after a pause a router may refuse queries. Its backlog has finished by then.
+	maxRefusalTime = queryTimeout + deadlineSlack
 	// detectionTime is how long a router may take to notice that a node has started.
 	detectionTime = 2 * time.Second
 )
