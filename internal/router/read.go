@@ -53,9 +53,6 @@ func (r *Router) AdmitRead(socketDelay time.Duration) *api.Error {
 	return errReadOverload
 }
 
-// IsOverloaded reports whether the router has recently refused a read.
-func (r *Router) IsOverloaded() bool { return r.tracker.Admission.IsOverloaded() }
-
 // Query runs a query. The caller must release the answer.
 func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	arrival := caller.ReceivedAt

@@ -44,7 +44,6 @@ type httpConnection struct {
 	workload *workload.Workload
 	endpoint int
 	dialTCP  dialFunc
-	task     *eventloop.Task // Set while the connection carries the requests of a sendThread.
 
 	socket net.Conn // Nil while disconnected.
 	// inputWaiter is the TCP socket, if it can wait without a buffer.
@@ -140,14 +139,6 @@ func (c *httpConnection) dialRouter(endpoint int) error {
 	return c.extendDeadline()
 }
 
-// completeHandshake leaves the send thread. A handshake costs as much as ten queries, and would delay the thread's other requests.
-func (c *httpConnection) completeHandshake() (err error) {
-	if encrypted, ok := c.socket.(*tls.Conn); ok && c.task != nil {
-		c.task.RunBlocking(func() { err = encrypted.Handshake() })
-	}
-	return err
-}
-
 func (c *httpConnection) extendDeadline() error {
 	c.refreshTime = time.Now().Add(failbackInterval)
 	return c.socket.SetDeadline(c.refreshTime.Add(responseTimeout))
@@ -202,9 +193,6 @@ func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]
 	}
 	if c.socket == nil {
 		if err := c.openSocket(); err != nil {
-			return err
-		}
-		if err := c.completeHandshake(); err != nil {
 			return err
 		}
 	}

@@ -50,11 +50,8 @@ func (p *workerPool) startWorker(first *request) {
 	}
 	w.task.Go(func() {
 		w.connection = p.sender.trial.connectTask(p.sender.loop, w.task, p.endpoint)
-		if connection, ok := w.connection.(*httpConnection); ok {
-			if !w.hasRequest {
-				connection.openInAdvance()
-			}
-			connection.task = w.task
+		if connection, ok := w.connection.(*httpConnection); ok && !w.hasRequest {
+			connection.openInAdvance()
 		}
 		defer w.connection.Close()
 		for ; w.hasRequest || w.waitForRequest(); w.hasRequest = false {

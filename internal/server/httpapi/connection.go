@@ -94,7 +94,7 @@ func (c *connection) completeHandshake() (isOpen bool) {
 	if _, isEncrypted := c.Conn.(*tls.Conn); isEncrypted || c.server.TLS == nil {
 		return true
 	}
-	socket := &handshakeSocket{Conn: c.socket, throttle: c.server.handshakes, isOverloaded: c.server.isOverloaded}
+	socket := &handshakeSocket{Conn: c.socket, throttle: c.server.handshakes}
 	encrypted, err := tls.Server(socket, c.server.TLS), c.SetDeadline(c.idleDeadline)
 	c.task.RunBlocking(func() {
 		defer socket.endThrottling()
