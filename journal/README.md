@@ -9,6 +9,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The cost of a call in a large region](fan-out.md)
 - [The index under moving scores](index-layout.md)
 - [The cost of a search](index-search-cost.md)
+- [Decayed counters and rates](decay-and-rates.md)
 - [Text analysis](text-analysis.md)
 - [Timestamps in the future](future-timestamps.md)
 - [Hashes that users cannot make collide](keyed-hashes.md)

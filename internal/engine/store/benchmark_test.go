@@ -26,6 +26,7 @@ var (
 	heldShardsFlag    = flag.Int("store.shards", 85, "shards that the node holds: of 256, except in BenchmarkRestart, where it holds all")
 	trafficFlag       = flag.Duration("store.traffic", 2*time.Minute, "duration of the traffic at 300,000 ops/s in BenchmarkNode")
 	opFormatFlag      = flag.Int("store.op-format", schema.LatestOpFormat, "op format of the catalog; with 1 the store has no hashed sets")
+	halfLifeFlag      = flag.String("store.half-life", "", "half_life of the counter of views")
 	profilePrefixFlag = flag.String("store.profiles", "", "path prefix of a CPU profile for each phase")
 )
 

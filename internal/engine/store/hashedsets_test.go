@@ -73,9 +73,6 @@ func TestHashedSetsAreBuiltForExistingSets(t *testing.T) {
 
 	id := shard.ForEntity(crdttest.FormatID(0), testShardCount)
 	snapshot := h.writeSnapshot(id)
-	if decoder, err := openSnapshot(id, bytes.NewReader(snapshot)); err != nil || decoder.header.FormatVersion != FormatVersion {
-		t.Fatalf("the snapshot does not have version %d: error %v", FormatVersion, err)
-	}
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "d"))
 	h.runCheckpoint()
 	_, err := h.store.InstallSnapshot(id, bytes.NewReader(snapshot))

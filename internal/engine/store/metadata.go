@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// FormatVersion is the version of snapshots, and of a store without hashed sets.
+	// FormatVersion is the version of a snapshot that version 0.1.0 can read, and of a store without hashed sets.
 	FormatVersion = 1
 	// hashedFormatVersion is that of a store that may have keyspaceHashedSet.
 	hashedFormatVersion = 2
@@ -137,4 +137,15 @@ func decodeMetadata(data []byte) (decoded metadata, err error) {
 		decoded.clearedVersion, decoded.evictedAsOf = reader.Uvarint(), reader.Varint()
 	}
 	return decoded, reader.Finish()
+}
+
+// selectSnapshotVersion makes version 0.1.0 refuse a backup with a schema that it would misread.
+func selectSnapshotVersion(catalog *schema.Catalog) int {
+	var legacy schema.Catalog
+	for _, definition := range catalog.Collections {
+		if legacy.CheckFeatures(definition.Definition()) != nil {
+			return hashedFormatVersion
+		}
+	}
+	return FormatVersion
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -133,4 +134,19 @@ func FuzzInstallSnapshot(f *testing.F) {
 		_, _ = source.store.Digest(0, source.Now)
 		assertion.RequireNoError(t, source.store.Err()) // A snapshot is either refused or usable.
 	})
+}
+
+func TestSnapshotHasVersion1UnlessItsSchemaNeedsMore(t *testing.T) {
+	plain, collection := *crdttest.Catalog, *crdttest.Catalog.Collections[0]
+	collection.Fields, plain.Collections = collection.Fields[:crdttest.FieldHeat], []*schema.Collection{&collection}
+	for expected, catalog := range map[int]*schema.Catalog{1: &plain, 2: crdttest.Catalog} {
+		opened, err := Open(Options{Directory: "store", FS: vfs.NewMem(), ShardCount: 1, Catalog: catalog})
+		assertion.RequireNoError(t, err)
+		var snapshot bytes.Buffer
+		_, err = opened.WriteSnapshot(0, &snapshot)
+		assertion.RequireNoError(t, errors.Join(err, opened.Close()))
+		if decoder, err := openSnapshot(0, &snapshot); err != nil || decoder.header.FormatVersion != expected {
+			t.Errorf("the snapshot does not have version %d: error %v", expected, err)
+		}
+	}
 }

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/lab/workload"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -36,7 +38,12 @@ type workloadLog struct {
 func newWorkloadLog(b *testing.B, shardCount, origin, heldShardCount int) *workloadLog {
 	generated, err := workload.New(workload.Config{Seed: 1, ItemCount: *itemCountFlag, Epoch: time.Now()})
 	assertion.RequireNoError(b, err)
-	catalog, err := new(schema.Catalog).Evolve(generated.ItemCollection, workload.ItemSchema(), nil)
+	items := workload.ItemSchema()
+	if *halfLifeFlag != "" {
+		items.Fields["views"] = api.Field{Type: "counter", HalfLife: *halfLifeFlag}
+		items.RankProfiles["hot"] = api.RankProfile{Weights: map[string]float64{"views": 1}}
+	}
+	catalog, err := new(schema.Catalog).Evolve(generated.ItemCollection, items, nil)
 	assertion.RequireNoError(b, err)
 	catalog, err = catalog.Evolve(generated.ViewerCollection, workload.ViewerSchema(), nil)
 	assertion.RequireNoError(b, err)
@@ -96,6 +103,12 @@ func (l *workloadLog) queueOp(source *workload.Op) {
 
 func (l *workloadLog) addChange(kind operation.Kind, name string, integer int64, value []byte) {
 	field, _ := l.catalog.Collections[l.op.Collection].FindField(name)
+	if halfLife := l.catalog.Collections[l.op.Collection].Fields[field].HalfLife; halfLife > 0 {
+		integer = int64(decay.NewFactor(l.timestamp.UnixMilli(), halfLife).ToAmount(float64(integer)))
+		if kind == operation.KindIncrement {
+			kind = operation.KindDecayedIncrement
+		}
+	}
 	l.op.Changes = append(l.op.Changes, operation.Change{Kind: kind, Field: field, Integer: integer, Bytes: value})
 }
 
