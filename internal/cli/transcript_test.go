@@ -19,10 +19,10 @@ var rewriteTranscripts = flag.Bool("rewrite", false, "replace the expected outpu
 var (
 	consoleBlockPattern = regexp.MustCompile("(?s)```console\n.*?```")
 	promptPattern       = regexp.MustCompile(`(?m)^\$ `)
-	// variablePattern matches the output that differs between runs.
-	variablePattern = regexp.MustCompile(`\d+\.\d m?s\b|pid \d+`)
+	// variablePattern matches the output that differs between runs: times, process ids, cursors and the scores of decayed counters.
+	variablePattern = regexp.MustCompile(`\d+\.\d m?s\b|pid \d+|--cursor \S{40,}|\b\d{6}\.\d{3}\b`)
 	// readCommandPattern matches the commands that are repeated until the cluster has reached the expected state.
-	readCommandPattern = regexp.MustCompile(`feeddb (query|status)|/v1/query`)
+	readCommandPattern = regexp.MustCompile(`feeddb (query|status|export)|/v1/query`)
 )
 
 // shellPrelude gives reads a deadline that a busy machine can meet.
@@ -32,6 +32,7 @@ const shellPrelude = `feeddb() { case $1 in query | get) command feeddb "$@" --d
 func TestTranscripts(t *testing.T) {
 	for path, options := range map[string]localcluster.Options{
 		"../../docs/tutorial.md": {},
+		"../../docs/recipes.md":  {NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"},
 		"testdata/commands.md":   {NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"},
 	} {
 		t.Run(filepath.Base(path), func(t *testing.T) {
