@@ -29,7 +29,7 @@ const (
 )
 
 var (
-	errShardReplaced = errors.New("the shard was replaced during the read")
+	errShardReplaced = errors.New("the shard was replaced, or the collection deleted, during the read")
 	// idNamePattern matches the field names that an importer, which ignores case and punctuation, takes for "id".
 	idNamePattern = regexp.MustCompile(`(?i)^[^\pL\pN]*i[^\pL\pN]*d[^\pL\pN]*$`)
 )
@@ -138,12 +138,17 @@ type exportedSets struct {
 
 // readEntity sets p.values, and opens the scans of the sets as of the same instant.
 func (p *exportPage) readEntity(key, id []byte) (sets exportedSets, isVisible bool, err error) {
-	p.shard.mutex.Lock()
+	p.shard.mutex.lockToRead(key)
 	defer p.shard.mutex.Unlock()
-	if p.shard.generation != p.generation {
+	if p.shard.generation != p.generation || p.index.IsRetired() {
 		return sets, false, errShardReplaced
 	}
-	if !p.index.ReadValues(id, &p.values) || p.Retention.HidesValues(p.values.ByField, p.Retention.ComputeCutoff(time.UnixMilli(p.now))) {
+	if p.shard.findOutline(key) == nil {
+		isVisible = p.index.ReadValues(id, &p.values)
+	} else {
+		p.shard.runUnlocked(&entityReference{key: key}, func() { isVisible = p.index.ReadValues(id, &p.values) })
+	}
+	if !isVisible || p.Retention.HidesValues(p.values.ByField, p.Retention.ComputeCutoff(time.UnixMilli(p.now))) {
 		return sets, false, nil
 	}
 	sets, err = p.openSetScans(key, 0)
