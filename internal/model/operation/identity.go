@@ -38,7 +38,7 @@ func (o *Op) Canonicalize() {
 
 // SetIdentity derives Identity from a UUIDv7 and the content of a canonicalized op.
 func (o *Op) SetIdentity(opID [16]byte) {
-	buffer := append(append(make([]byte, 0, 128), opID[:]...), byte(o.Lifecycle))
+	buffer := append(append(make([]byte, 0, 512), opID[:]...), byte(o.Lifecycle))
 	hash := xxh3.Hash128(o.appendContent(buffer))
 	o.Identity = Identity{High: binary.BigEndian.Uint64(opID[:])&^0xffff | hash.Hi&0xffff, Low: hash.Lo}
 }
