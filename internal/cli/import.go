@@ -136,6 +136,9 @@ func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, 
 		if result.CounterOnlyRows > 0 {
 			printer.Printf("%s had only counters, which alone do not make an entity visible.\n", display.FormatCount(result.CounterOnlyRows, "row"))
 		}
+		if result.ExpiredRows > 0 {
+			printer.Printf("%s had no time within the collection's retention, which an entity needs to be visible.\n", display.FormatCount(result.ExpiredRows, "row"))
+		}
 	})
 	var problems []string
 	for _, problem := range []struct {

@@ -58,6 +58,8 @@ type Result struct {
 	DeletedRows int `json:"deleted_rows"`
 	// CounterOnlyRows are imported rows with no register or set element. They make no entity visible.
 	CounterOnlyRows int `json:"counter_only_rows"`
+	// ExpiredRows are imported rows with no time within the collection's retention.
+	ExpiredRows int `json:"expired_rows,omitzero"`
 }
 
 // open completes the options from their defaults and from the start of the file.
@@ -94,19 +96,24 @@ func Import(ctx context.Context, cluster *client.Client, input io.Reader, option
 	if err != nil {
 		return Result{}, err
 	}
+	retention, err := newRetentionRule(definition.Retention)
+	if err != nil {
+		return Result{}, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	job := &importJob{options: &options, cluster: cluster, mapper: mapper, writer: cluster.NewWriter(ctx, options.Writer), cancel: cancel}
+	job := &importJob{options: &options, cluster: cluster, mapper: mapper, retention: retention, writer: cluster.NewWriter(ctx, options.Writer), cancel: cancel}
 	err = errors.Join(job.writeRows(ctx, file), job.writer.Close())
 	return job.result, cmp.Or(context.Cause(ctx), err)
 }
 
 type importJob struct {
-	options *Options
-	cluster *client.Client
-	mapper  *columnMapper
-	writer  *client.Writer
-	cancel  context.CancelCauseFunc
+	options   *Options
+	cluster   *client.Client
+	mapper    *columnMapper
+	retention retentionRule
+	writer    *client.Writer
+	cancel    context.CancelCauseFunc
 
 	mutex  sync.Mutex // Guards result and serializes options.OnRefusedRow.
 	result Result
@@ -174,8 +181,8 @@ func (j *importJob) writeRow(input row) {
 		op = convertToTotals(op)
 		makesVisible = makesVisible || len(op.Set) > 0
 	}
-	line, id, isCounterOnly := input.line, op.ID, !makesVisible && !isMarkedVisible
-	done := func(state api.EntityState, err error) { j.recordWrite(line, id, isCounterOnly, state, err) }
+	line, id, isCounterOnly, isExpired := input.line, op.ID, !makesVisible && !isMarkedVisible, makesVisible && j.retention.excludesOp(&op)
+	done := func(state api.EntityState, err error) { j.recordWrite(line, id, isCounterOnly, isExpired, state, err) }
 	switch {
 	case err != nil:
 	case !makesVisible && isMarkedVisible:
@@ -212,7 +219,7 @@ func (j *importJob) writeOps(ops []api.Op, done func(api.EntityState, error)) er
 	return nil
 }
 
-func (j *importJob) recordWrite(line int, id string, isCounterOnly bool, state api.EntityState, err error) {
+func (j *importJob) recordWrite(line int, id string, isCounterOnly, isExpired bool, state api.EntityState, err error) {
 	switch cause, isAPIError := errors.AsType[*api.Error](err); {
 	case isAPIError && cause.Code.HTTPStatus() == http.StatusBadRequest:
 		j.reportRow(&j.result.RefusedRows, RefusedRow{line, id, cause})
@@ -228,6 +235,9 @@ func (j *importJob) recordWrite(line int, id string, isCounterOnly bool, state a
 		j.result.ImportedRows++
 		if isCounterOnly {
 			j.result.CounterOnlyRows++
+		}
+		if isExpired {
+			j.result.ExpiredRows++
 		}
 	}
 }
