@@ -177,6 +177,9 @@ func (s *shardState) writeElements(changes []operation.Change, target *entityRef
 		s.active.queueElements(target.key, rest[:length], shared)
 		for position := range length {
 			element := crdt.Element{Value: rest[position].Bytes, Stamp: shared, Removed: rest[position].Kind == operation.KindRemove}
+			if element.Removed {
+				s.store.removeTimes.recordRemove(target.hash, first.Field, shared.Timestamp)
+			}
 			writes = append(writes, listcache.NewWrite(target.index.Hasher(), first.Field, target.Fields[first.Field].TTL, &element))
 		}
 		rest = rest[length:]

@@ -99,6 +99,11 @@ func (w *newerWriteSearch) searchEntity() error {
 
 // searchRegisters returns a scan of the sets that remain to be searched, or nil.
 func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
+	setFields := slices.DeleteFunc(w.target.listSetFields(), func(field schema.FieldID) bool { return !w.mayConflictInSet(field) })
+	writesRegister := slices.ContainsFunc(w.op.Changes, func(change operation.Change) bool { return !change.Kind.IsIncrement() && !crdt.IsSetChange(&change) })
+	if len(setFields) == 0 && !writesRegister && w.op.Lifecycle == operation.LifecycleNone {
+		return nil, nil
+	}
 	w.shard.mutex.lockToRead(w.target.key)
 	defer w.shard.mutex.Unlock()
 	_, isHidden := w.shard.unindexed[crdt.ComputeSeededHash(w.target.key)]
@@ -121,10 +126,6 @@ func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
 			}
 		}
 	}
-	setFields := slices.DeleteFunc(w.target.listSetFields(), func(field schema.FieldID) bool {
-		position, _ := w.findChange(field, nil)
-		return position == len(w.op.Changes) || w.op.Changes[position].Field != field
-	})
 	if len(setFields) > 0 && w.shard.store.setSizes.getSize(crdt.ComputeSeededHash(w.target.key)) > 0 {
 		w.isFound = true // Reading large sets costs more than a resend.
 	}
@@ -132,6 +133,15 @@ func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
 		return nil, nil
 	}
 	return w.shard.openEntitySetScan(w.target.key, setFields)
+}
+
+// mayConflictInSet reads no disk. In an overload every op is late, and reading a set for each add would sustain it.
+func (w *newerWriteSearch) mayConflictInSet(field schema.FieldID) bool {
+	hasChange := func(kind operation.Kind) bool {
+		return slices.ContainsFunc(w.op.Changes, func(change operation.Change) bool { return change.Field == field && change.Kind == kind })
+	}
+	latestRemove := w.shard.store.removeTimes.getBound(w.target.hash, field)
+	return hasChange(operation.KindRemove) || hasChange(operation.KindAdd) && (w.op.EncodedSets != nil || latestRemove.UnixMilli() > w.op.Identity.UnixMilli())
 }
 
 // findChange returns the position of the op's first change that does not precede element of field.

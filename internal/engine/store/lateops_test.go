@@ -17,22 +17,24 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 	deletion, restoration := *newOp(0), *newOp(0)
 	deletion.Lifecycle, restoration.Lifecycle = operation.LifecycleDelete, operation.LifecycleRestore
 	for name, testCase := range map[string]struct {
-		late, stored                                   operation.Op
-		hasToken, isStoredOlder, isApplied, isTimedOut bool
-		expected                                       bool
+		late, stored                                                operation.Op
+		hasToken, isStoredOlder, isApplied, isTimedOut, isRestarted bool
+		expected                                                    bool
 	}{
-		"register":            {late: caption, stored: caption, expected: true},
-		"counter":             {late: *newOp(0, increment, operation.Change{Kind: operation.KindSetCounter}), stored: initial, expected: true},
-		"remove":              {late: remove, stored: add, expected: true},
-		"add":                 {late: add, stored: remove, expected: true},
-		"restore":             {late: restoration, stored: deletion, expected: true},
-		"past the deadline":   {late: add, stored: caption, isTimedOut: true, expected: true},
-		"other field":         {late: *newOp(0, increment, newCaptionChange("a")), stored: initial},
-		"other element":       {late: *newOp(0, newAdd(crdttest.FieldFollows, "b")), stored: remove},
-		"same add":            {late: add, stored: add},
-		"token of that write": {late: caption, stored: caption, hasToken: true},
-		"lagging consumer":    {late: remove, stored: add, isStoredOlder: true},
-		"duplicate":           {late: caption, stored: caption, isApplied: true},
+		"register":               {late: caption, stored: caption, expected: true},
+		"counter":                {late: *newOp(0, increment, operation.Change{Kind: operation.KindSetCounter}), stored: initial, expected: true},
+		"remove":                 {late: remove, stored: add, expected: true},
+		"add":                    {late: add, stored: remove, expected: true},
+		"restore":                {late: restoration, stored: deletion, expected: true},
+		"past the deadline":      {late: remove, stored: caption, isTimedOut: true, expected: true},
+		"add that needs no read": {late: add, stored: add, isTimedOut: true},
+		"add after a restart":    {late: add, stored: remove, isRestarted: true, expected: true},
+		"other field":            {late: *newOp(0, increment, newCaptionChange("a")), stored: initial},
+		"other element":          {late: *newOp(0, newAdd(crdttest.FieldFollows, "b")), stored: remove},
+		"same add":               {late: add, stored: add},
+		"token of that write":    {late: caption, stored: caption, hasToken: true},
+		"lagging consumer":       {late: remove, stored: add, isStoredOlder: true},
+		"duplicate":              {late: caption, stored: caption, isApplied: true},
 	} {
 		h, deadline := newHarness(t, 1, Options{}), time.Now().Add(time.Hour)
 		older, newer := &testCase.late, &testCase.stored
@@ -53,6 +55,9 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 		entries := h.logLater(0, &testCase.stored)
 		assertion.RequireNoError(t, h.store.Apply(entries))
 		h.runCheckpoint()
+		if testCase.isRestarted {
+			assertion.RequireNoError(t, h.reopenStore(h.store.options.FS))
+		}
 		sentAfter := entries[0].Timestamp
 		if !testCase.hasToken {
 			sentAfter--

@@ -61,6 +61,9 @@ func (s *shardState) loadStoredState(workerCount int) error {
 	}
 	saved.recordDrop(dropped)
 	s.resetState(saved)
+	if len(encoded) > 0 {
+		s.store.removeTimes.recordLoad(s.store.options.Now())
+	}
 	if err := s.loadMarker(); err != nil {
 		return err
 	}

@@ -109,6 +109,7 @@ type Store struct {
 	metrics        metrics
 	throttle       throttle
 	writeTimes     writeTimes
+	removeTimes    removeTimes
 	postponement   postponement
 	erasure        erasureState
 	hiddenFilter   hiddenFilter
@@ -153,6 +154,7 @@ func Open(options Options) (*Store, error) {
 		lists:            listcache.New(int(options.ListCacheBytes)),
 		identityBudget:   identity.Budget{LimitBytes: options.IdentityCacheBytes, FilterLimitBytes: options.IdentityFilterBytes},
 		writeTimes:       newWriteTimes(options.WriteBufferBytes),
+		removeTimes:      removeTimes{bySet: newWriteTimes(options.WriteBufferBytes / 8)},
 		reservations:     reservations{byEntity: map[crdt.SeededHash]*reservation{}},
 		setSizes:         newSetSizes(),
 		checkpointSignal: make(chan struct{}, 1),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // writeTimes bounds the timestamp of each entity's last register write since its shard was loaded.
@@ -37,4 +38,30 @@ func (w writeTimes) getBound(entity crdt.KeyHash) hlc.Timestamp {
 		return hlc.FromTime(time.Unix(int64(end), 0))
 	}
 	return math.MaxUint64
+}
+
+// removeTimes bounds the timestamp of the last remove from each set.
+type removeTimes struct {
+	bySet writeTimes
+	// loadedBound is an hlc.Timestamp after the removes of all shards that were loaded from tables.
+	loadedBound atomic.Uint64
+}
+
+func hashSet(entity crdt.KeyHash, field schema.FieldID) crdt.KeyHash {
+	const slotsPerCacheLine = 16
+	entity.Low += slotsPerCacheLine * uint64(field)
+	return entity
+}
+
+func (r *removeTimes) recordLoad(now time.Time) {
+	const maxClockLead = time.Second
+	r.loadedBound.Store(uint64(hlc.FromTime(now.Add(maxClockLead))))
+}
+
+func (r *removeTimes) recordRemove(entity crdt.KeyHash, field schema.FieldID, timestamp hlc.Timestamp) {
+	r.bySet.recordWrite(hashSet(entity, field), timestamp)
+}
+
+func (r *removeTimes) getBound(entity crdt.KeyHash, field schema.FieldID) hlc.Timestamp {
+	return max(r.bySet.getBound(hashSet(entity, field)), hlc.Timestamp(r.loadedBound.Load()))
 }
