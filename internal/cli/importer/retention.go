@@ -31,5 +31,5 @@ func (r *retentionRule) excludesOp(op *api.Op) bool {
 	}
 	text, _ := op.Set[r.Field].(string)
 	value, err := time.Parse(time.RFC3339, text)
-	return err != nil || time.Since(value) > r.maxAge || value.Before(r.MinCutoff)
+	return err != nil || time.Since(value) > r.maxAge
 }
