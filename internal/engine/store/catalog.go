@@ -144,6 +144,12 @@ func (s *Store) publishCatalog(current *collections, catalog *schema.Catalog) er
 		next.indexes[id] = created
 	}
 	s.collections.Store(next)
+	targets := next.listWithRetention()
+	for position := 0; position < len(s.shards) && len(targets) > 0; position++ {
+		if err := s.shards[position].adoptRetentions(next, targets); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

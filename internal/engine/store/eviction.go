@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+	"math"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
@@ -77,7 +79,7 @@ func (s *shardState) evictEntity(target collection, id []byte, asOf time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, holder := range [...]*index.Index{target.index, target.index.FindDeletedIndex()} {
-		if holder == nil || !holder.Contains(id) || holder.ContainsUnexpired(id, target.Retention, target.Retention.ComputeCutoff(asOf)) {
+		if holder == nil || !holder.Contains(id) || holder.ContainsUnexpired(id, target.Retention, s.computeEvictionCutoff(target, asOf.UnixMilli())) {
 			continue
 		}
 		key := crdt.AppendKey(make([]byte, 0, 64), target.ID, id)
@@ -89,10 +91,68 @@ func (s *shardState) evictEntity(target collection, id []byte, asOf time.Time) {
 	}
 }
 
+// computeEvictionCutoff uses the shard's own version of the retention, which cannot change during an op.
+func (s *shardState) computeEvictionCutoff(target collection, unixMillis int64) int64 {
+	definition := s.evictionCatalog.Collection(target.ID)
+	if definition == nil || definition.ClearedVersion != target.ClearedVersion {
+		return math.MinInt64
+	}
+	return definition.Retention.ComputeCutoff(time.UnixMilli(unixMillis))
+}
+
+// adoptRetentions indexes again what the shard has evicted after a rise of max_age of which it did not know, as in a split.
+func (s *shardState) adoptRetentions(known *collections, targets []collection) error {
+	s.mutex.Lock()
+	previousCutoffs, evictedAsOf := make([]int64, len(targets)), time.UnixMilli(s.evictedAsOf)
+	for position, target := range targets {
+		previousCutoffs[position] = s.computeEvictionCutoff(target, s.evictedAsOf)
+	}
+	s.evictionCatalog = known.catalog
+	s.mutex.Unlock()
+	for position, target := range targets {
+		if cutoff := target.Retention.ComputeCutoff(evictedAsOf); cutoff < previousCutoffs[position] {
+			if err := s.undoEvictions(known, target, cutoff, previousCutoffs[position]); err != nil {
+				return fmt.Errorf("index the entities of collection %q that shard %d has evicted: %w", target.Name, s.id, err)
+			}
+		}
+	}
+	return nil
+}
+
+// undoEvictions indexes the entities whose retention field is from cutoff to before previousCutoff.
+func (s *shardState) undoEvictions(known *collections, target collection, cutoff, previousCutoff int64) error {
+	defer s.store.throttle.addWaiter()()
+	s.store.checkpointMutex.Lock()
+	defer s.store.checkpointMutex.Unlock()
+	if err := s.store.checkpointShards([]*shardState{s}); err != nil {
+		return err
+	}
+	decoder := entityDecoder{collections: known, shard: s.id, shardCount: len(s.store.shards)}
+	return s.store.scanRecords(s.store.database, keyspaceEntity.computeCollectionBounds(s.id, target.ID), func(key, value []byte) error {
+		evicted, err := decoder.decodeRecord(key[keyPrefixSize:len(key):len(key)], value)
+		if err != nil || decoder.entity.IsExpired(target.Retention, cutoff) || !decoder.entity.IsExpired(target.Retention, previousCutoff) {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		current, err := s.readOutline(evicted.key)
+		if err != nil {
+			return err
+		}
+		if s.findOutline(evicted.key) != nil {
+			s.scratch.indexer.putOutline(s, &evicted, current)
+		} else {
+			s.scratch.indexer.putEntity(s, &evicted, current)
+		}
+		s.recordVisibility(&evicted, current)
+		return nil
+	})
+}
+
 // selectIndex returns the index that must hold an entity. It is nil if the entity is not written, or is evicted.
 func (s *shardState) selectIndex(target collection, entity *crdt.Entity) *index.Index {
 	switch retention := target.Retention; {
-	case !entity.Written || retention != nil && entity.IsExpired(retention, retention.ComputeCutoff(time.UnixMilli(s.evictedAsOf))):
+	case !entity.Written || retention != nil && entity.IsExpired(retention, s.computeEvictionCutoff(target, s.evictedAsOf)):
 		return nil
 	case entity.Deleted:
 		return target.index.EnsureDeletedIndex()

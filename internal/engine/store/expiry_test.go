@@ -256,6 +256,30 @@ func TestEvictedEntitiesStayOutOfMemoryAfterARestart(t *testing.T) {
 	}
 }
 
+// A node that is cut off evicts by the previous max_age.
+func TestLateRiseOfMaxAgeUndoesEvictions(t *testing.T) {
+	c := newRetentionCluster(t, 0)
+	for number, age := range []time.Duration{0, 0, 0, 2 * testMaxAge} {
+		posted := operation.Change{Kind: operation.KindSet, Field: postedField, Bytes: schema.TimestampValue(c.Now.Add(-age))}
+		c.log = append(c.log, c.LogOp(0, newOp(number, newCaptionChange(strings.Repeat("x", number*maxSmallEntityBytes)), posted)))
+	}
+	c.log = append(c.log, c.LogOp(0, &operation.Op{ID: crdttest.FormatID(2), Lifecycle: operation.LifecycleDelete}))
+	c.catchUp(c.harness)
+	definition := c.options.Catalog.Collections[0].Definition()
+	definition.Retention.MaxAge = "10h"
+	raised, err := c.options.Catalog.Evolve("first", definition, nil)
+	assertion.RequireNoError(t, err)
+	assertion.RequireNoError(t, raised.Collections[0].DateRetention(c.options.Catalog.Collections[0], c.Now))
+	c.advanceTime(time.Hour)
+	c.store.evictExpiredEntities(c.Now)
+	c.store.SetCatalog(raised)
+	for number, isExpected := range []bool{true, true, true, false} {
+		if _, found, err := c.store.AppendEntity(nil, &query.EntityRead{ID: crdttest.FormatID(number), IncludesDeleted: true}, nil); found != isExpected || err != nil {
+			t.Errorf("entity %d: found = %t, error = %v, expected %t", number, found, err, isExpected)
+		}
+	}
+}
+
 // compareDeletedReads checks the reads that include deleted entities.
 func (h *harness) compareDeletedReads(collection schema.CollectionID, id []byte, isVisible bool) error {
 	expected := h.model.EvaluateViewer(collection, id, h.Now)

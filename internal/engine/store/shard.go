@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -43,6 +44,7 @@ type shardState struct {
 	latestFrozenWrite, latestLoadedWrite hlc.Timestamp
 	setDigest                            setDigest
 	writtenDigests                       crdt.WrittenDigests
+	evictionCatalog                      *schema.Catalog // With evictedAsOf, it decides which entities the indexes may lack.
 	scratch                              *applyScratch
 	cursor                               *recordCursor // Set while a slice of a pack holds the mutex.
 
@@ -69,7 +71,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
 	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[crdt.SeededHash]operation.Lifecycle{}, 0, 0
 	s.scratch = new(applyScratch)
-	s.writtenDigests = nil
+	s.writtenDigests, s.evictionCatalog = nil, s.store.Catalog()
 	s.setVersion++
 	s.generation++
 }
