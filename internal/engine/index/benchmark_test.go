@@ -62,6 +62,10 @@ func (n *benchmarkNode) listFeedCases() []queryCase {
 		{"feed", n.drawFeed},
 		compose("for-you", workload.MixFavorites, workload.LikeRateProfile.Name),
 		compose("for-you-topics", workload.MixEachTopic, workload.LikeRateProfile.Name),
+		vary("for-you-limit-10", func(feed *nodeQuery, _ *workload.Random) {
+			n.composeFeed(feed, workload.MixFavorites, workload.LikeRateProfile.Name)
+			feed.scope.Limit = 10
+		}),
 		compose("for-you-hot", workload.MixFavorites, "hot"),
 		compose("for-you-topics-hot", workload.MixEachTopic, "hot"),
 		{"heavy-viewer", func(random *workload.Random) *nodeQuery {
