@@ -5,6 +5,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Queries
 
 - [The top tier](top-tier.md)
+- [Exact pages under caps and summed boosts](page-composition.md)
 - [The cost of a query in the router](scatter-gather.md)
 - [The cost of a call in a large region](fan-out.md)
 - [The index under moving scores](index-layout.md)
