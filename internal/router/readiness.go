@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// minReadyUptime keeps clients from all moving to the first of several routers that restart together.
+	minReadyUptime = time.Second
 	// startupGracePeriod is how long a new router is not ready while some shard has no serving replica in its region.
 	startupGracePeriod = 5 * time.Second
 	// regionGracePeriod replaces it while other regions serve every shard and the router's region lacks several
@@ -22,7 +24,7 @@ func (r *Router) Ready() error {
 		return errors.New(err.Message)
 	}
 	if !r.isReady.Load() {
-		return fmt.Errorf("router %s is waiting for %d storage nodes of its region; %d shards have no serving replica in any region",
+		return fmt.Errorf("router %s is starting, and waiting for %d storage nodes of its region; %d shards have no serving replica in any region",
 			r.Self.ID, len(r.ListAvoidedNodes()), r.tracker.FindUnservedShards().Len())
 	}
 	return nil
@@ -36,7 +38,7 @@ func (r *Router) ListAvoidedNodes() []shardmap.NodeID { return r.tracker.ListAvo
 
 // updateReadiness never withdraws readiness: a router that serves degraded answers is better than none.
 func (r *Router) updateReadiness(uptime time.Duration) {
-	if r.isReady.Load() {
+	if r.isReady.Load() || uptime < minReadyUptime {
 		return
 	}
 	switch avoidedCount := len(r.ListAvoidedNodes()); {

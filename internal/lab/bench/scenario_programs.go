@@ -25,6 +25,9 @@ func listProgramScenarios() []scenario {
 			return s.runCommand(ctx, "bench", ConsumeCPUCommandName, s.Duration.String())
 		}),
 		newBackgroundScenario("backup", "backups are taken", (*session).takeBackup),
+		newBackgroundScenario("export", "the items are exported", func(s *session, ctx context.Context) error {
+			return s.runCommand(ctx, "export", s.workload.ItemCollection)
+		}),
 		newBackgroundScenario("digests", "the digests of all replicas are computed", func(s *session, ctx context.Context) error {
 			_, err := s.system.CountDivergentShards(ctx) // Replicas differ under writes.
 			return err

@@ -23,14 +23,17 @@ const (
 	// A limit starts to fall from burstWeight above its use, so that a short or slight excess refuses nothing.
 	burstWeight = 16 * queryWeight
 
-	overloadMemoryTime = 500 * time.Millisecond
+	// A router is saturated if it has refused a read within overloadMemoryTime, and reads wait over saturatedSocketDelay for it on average.
+	saturatedSocketDelay    = 4 * time.Millisecond
+	maxSaturatedSocketDelay = 20 * time.Millisecond
+	overloadMemoryTime      = 500 * time.Millisecond
 )
 
 // Admission refuses the reads that would be late, or would make others late. Its exported methods are safe for concurrent use.
 type Admission struct {
-	reads, scattered concurrencyLimit
-	isDisabled       atomic.Bool
-	overloadTicks    atomic.Int64 // What remains of overloadMemoryTime, if positive.
+	reads, scattered              concurrencyLimit
+	isDisabled, isRouterSaturated atomic.Bool
+	overloadTicks                 atomic.Int64 // What remains of overloadMemoryTime, if positive.
 	// Since the last tick: the answered weight, the reads that arrived, and the sum of their waits in sockets.
 	answeredWeight, arrivalCount, socketDelay atomic.Int64
 }
@@ -67,8 +70,12 @@ func (l *concurrencyLimit) adjustLimit(delay, target time.Duration, callsPerRead
 func (a *Admission) Admit(socketDelay time.Duration) bool {
 	a.arrivalCount.Add(1)
 	a.socketDelay.Add(int64(min(socketDelay, readTarget)))
+	maxSocketDelay := readTarget
+	if a.IsRouterSaturated() {
+		maxSocketDelay = maxSaturatedSocketDelay
+	}
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
-	return a.decideAdmission(a.reads.hasCapacity() && (socketDelay <= readTarget || a.reads.inProgress.Load() < minAdmissionLimit))
+	return a.decideAdmission(a.reads.hasCapacity() && (socketDelay <= maxSocketDelay || a.reads.inProgress.Load() < minAdmissionLimit))
 }
 
 func (a *Admission) decideAdmission(hasCapacity bool) bool {
@@ -79,8 +86,11 @@ func (a *Admission) decideAdmission(hasCapacity bool) bool {
 	return false
 }
 
-// IsOverloaded reports whether a read has been refused within overloadMemoryTime.
-func (a *Admission) IsOverloaded() bool { return a.overloadTicks.Load() > 0 }
+// isOverloaded reports whether a read has been refused within overloadMemoryTime.
+func (a *Admission) isOverloaded() bool { return a.overloadTicks.Load() > 0 }
+
+// IsRouterSaturated reports whether the router's own processors are the limit in an overload.
+func (a *Admission) IsRouterSaturated() bool { return a.isRouterSaturated.Load() }
 
 // beginRead counts an admitted read, and returns the weight to pass to endRead.
 // A read with a long deadline tolerates a longer queue, so it weighs less.
@@ -101,7 +111,8 @@ func (a *Admission) endRead(weight int64, isAnswered bool) {
 // their delay: callDelay plus their mean wait in sockets, where the queue of a saturated router is.
 func (a *Admission) endTick(callDelay time.Duration, nodeCount int) (readCount float64, delay time.Duration) {
 	socketDelay, minScatterLimit := time.Duration(a.socketDelay.Swap(0)/max(a.arrivalCount.Swap(0), 1)), int64(minAdmissionLimit)
-	if socketDelay > scatterTarget {
+	a.isRouterSaturated.Store(socketDelay > saturatedSocketDelay && a.isOverloaded())
+	if a.IsRouterSaturated() {
 		minScatterLimit = queryWeight
 	}
 	delay = callDelay + socketDelay

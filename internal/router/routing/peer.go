@@ -24,6 +24,9 @@ const (
 	// Beyond maxUnansweredCalls, an unreachable peer is called once in each backloggedCallInterval.
 	maxUnansweredCalls     = 1000
 	backloggedCallInterval = 2 * time.Millisecond
+	// A remote replica that lags by over maxRemoteLag is presumed stale. Its reports are seconds old,
+	// so in a split it would otherwise attract all reads once the home region has become stale.
+	maxRemoteLag = 1500 * time.Millisecond
 	// maxMergeTime is the time in which replicas promise to agree after a split.
 	maxMergeTime = 30 * time.Second
 )
@@ -72,12 +75,16 @@ func (p *Peer) assign(shards shard.Set) {
 }
 
 func (p *Peer) recordCoverage(requested *shard.Set, coverage *stream.Coverage) {
-	if p.isFullyCurrent && coverage.Serving == *requested && coverage.Stale.IsEmpty() {
+	stale := coverage.Stale
+	if !p.region.isHome && stale.IsEmpty() && coverage.MaxLag > maxRemoteLag {
+		stale = coverage.Serving
+	}
+	if p.isFullyCurrent && coverage.Serving == *requested && stale.IsEmpty() {
 		return
 	}
 	serving := coverage.Serving.Intersect(*requested).Intersect(p.assigned)
 	p.serving = p.serving.Subtract(*requested).Union(serving)
-	p.current = p.current.Subtract(*requested).Union(serving.Subtract(coverage.Stale))
+	p.current = p.current.Subtract(*requested).Union(serving.Subtract(stale))
 	p.isFullyCurrent = p.current == p.assigned
 }
 
