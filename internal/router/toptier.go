@@ -133,7 +133,4 @@ func (a *Answer) attachTopTier(read *routing.Read) {
 	a.tierSearch.TimeLimit = read.Timeout / 10
 	a.tierSearch.owner, read.TopTier = owner, &a.tierSearch
 	read.TopTierShards = a.tierSearch.Begin(owner.Copy, &a.rankedPlan, read.HasViewer, read.ExcludeStale, owner.readClock())
-	if !read.TopTierShards.IsEmpty() && a.router.tracker.Admission.IsRouterSaturated() && !a.tierSearch.IsUsuallyProven() {
-		read.TopTierShards = shard.Set{} // It would probably be refused after the search.
-	}
 }

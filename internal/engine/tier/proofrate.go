@@ -46,9 +46,6 @@ func (r *proofRate) isWorthSearching(nodeCount int, hasViewer bool) bool {
 	return (1-failureShare)*float64(nodeCount) >= failureShare*failureCalls || r.skipCount.Add(1)%probeInterval == 0
 }
 
-// IsUsuallyProven reports whether the copy proves most queries of this shape. It requires that Begin has returned some shards.
-func (s *Search) IsUsuallyProven() bool { return s.proofRate.failureRate.Load() < fullRate/2 }
-
 func (r *proofRate) recordOutcome(isProven bool, yieldCount int) {
 	if isProven {
 		updateAverage(&r.failureRate, 0)

@@ -24,7 +24,7 @@ const (
 	burstWeight = 16 * queryWeight
 
 	// A router is saturated if it has refused a read within overloadMemoryTime, and reads wait over saturatedSocketDelay for it on average.
-	saturatedSocketDelay    = 4 * time.Millisecond
+	saturatedSocketDelay    = 8 * time.Millisecond
 	maxSaturatedSocketDelay = 20 * time.Millisecond
 	overloadMemoryTime      = 500 * time.Millisecond
 )
@@ -71,7 +71,7 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 	a.arrivalCount.Add(1)
 	a.socketDelay.Add(int64(min(socketDelay, readTarget)))
 	maxSocketDelay := readTarget
-	if a.IsRouterSaturated() {
+	if a.isRouterSaturated.Load() {
 		maxSocketDelay = maxSaturatedSocketDelay
 	}
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
@@ -88,9 +88,6 @@ func (a *Admission) decideAdmission(hasCapacity bool) bool {
 
 // isOverloaded reports whether a read has been refused within overloadMemoryTime.
 func (a *Admission) isOverloaded() bool { return a.overloadTicks.Load() > 0 }
-
-// IsRouterSaturated reports whether the router's own processors are the limit in an overload.
-func (a *Admission) IsRouterSaturated() bool { return a.isRouterSaturated.Load() }
 
 // beginRead counts an admitted read, and returns the weight to pass to endRead.
 // A read with a long deadline tolerates a longer queue, so it weighs less.
@@ -112,7 +109,7 @@ func (a *Admission) endRead(weight int64, isAnswered bool) {
 func (a *Admission) endTick(callDelay time.Duration, nodeCount int) (readCount float64, delay time.Duration) {
 	socketDelay, minScatterLimit := time.Duration(a.socketDelay.Swap(0)/max(a.arrivalCount.Swap(0), 1)), int64(minAdmissionLimit)
 	a.isRouterSaturated.Store(socketDelay > saturatedSocketDelay && a.isOverloaded())
-	if a.IsRouterSaturated() {
+	if a.isRouterSaturated.Load() {
 		minScatterLimit = queryWeight
 	}
 	delay = callDelay + socketDelay
