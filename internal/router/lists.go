@@ -44,6 +44,9 @@ func (p *listPartitioner) partitionLists(lists []query.KeyList, plan *query.Plan
 			continue
 		}
 		parts := resizeAndEmpty(p.parts[index], 1+len(calls))
+		for callIndex := range calls { // Growing by appends would copy megabytes without preemption.
+			parts[1+callIndex] = codec.Grow(parts[1+callIndex], len(list)*9/8*calls[callIndex].Shards.Len()/shardCount)
+		}
 		for ; len(list) >= 8; list = list[8:] {
 			part := &parts[p.partByShard[shard.ForFingerprint(list.At(0), shardCount)]]
 			*part = codec.AppendUint64(*part, list.At(0))

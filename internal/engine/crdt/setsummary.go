@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -32,7 +33,9 @@ func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.D
 	var locationMemory [locationBatchSize]elementLocation
 	var spans [locationBatchSize]shard.Span
 	var timestamp hlc.Timestamp
+	var yielder concurrency.Yielder
 	for len(s) > 0 {
+		yielder.Advance(locationBatchSize / 4)
 		locations, presentCount := locateElements(s, &locationMemory), 0
 		if len(locations) == 0 {
 			return summary, newTruncatedError(s)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/store/listcache"
 	"github.com/feeddb/feeddb/internal/engine/store/writebuffer"
@@ -148,7 +149,7 @@ func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
 }
 
 func (l *listLoad) recordSummary(memory *[]byte, field schema.FieldID, summary crdt.Summary) {
-	*memory = append(*memory, summary.Keys...) // This moves nothing once memory is large enough.
+	*memory = codec.AppendRaw(*memory, summary.Keys) // This moves nothing once memory is large enough.
 	for position := range l.fields {
 		if l.fields[position] == field {
 			l.summaries[position] = summary
@@ -183,12 +184,13 @@ func (l *listLoad) fillCache() {
 	l.shard.drainQueue()
 	sets := make([]listcache.Set, 0, 4)
 	var missedWrites []listcache.Write
-	missedBytes := 0
+	keyBytes, missedBytes := 0, 0
 	for position, field := range l.fields {
 		if slices.Contains(l.fields[:position], field) {
 			continue
 		}
 		sets = append(sets, listcache.Set{Field: field, Summary: l.summaries[position]})
+		keyBytes += len(l.summaries[position].Keys)
 		for operand := range l.active.sets.Operands(l.active.findSet(l.target.key, field), l.newest[position]) {
 			missedBytes += len(operand)
 			if missedBytes >= minUnlockedBytes {
@@ -199,5 +201,7 @@ func (l *listLoad) fillCache() {
 			}
 		}
 	}
-	l.shard.store.lists.Insert(l.shard.id, crdt.ComputeSeededHash(l.target.key), sets, missedWrites)
+	if cache := l.shard.store.lists; cache.CanHold(keyBytes) {
+		l.shard.runUnlockedIfLarge(&l.target, keyBytes, func() { cache.Insert(l.shard.id, crdt.ComputeSeededHash(l.target.key), sets, missedWrites) })
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -39,16 +40,22 @@ type Statistics struct {
 
 // Cache holds lists by entity and field. It is safe for concurrent use, but the caller must
 // serialize Insert, Update and Remove for one entity.
-type Cache struct{ stripes [stripeCount]stripe }
+type Cache struct {
+	stripes     [stripeCount]stripe
+	stripeBytes int
+}
 
 // New returns a cache of limitBytes. It holds no entity whose lists exceed a sixteenth of that.
 func New(limitBytes int) *Cache {
-	cache := &Cache{}
+	cache := &Cache{stripeBytes: min(limitBytes/stripeCount, maxArenaBytes)}
 	for index := range cache.stripes {
-		cache.stripes[index].capacity = min(limitBytes/stripeCount, maxArenaBytes)
+		cache.stripes[index].capacity = cache.stripeBytes
 	}
 	return cache
 }
+
+// CanHold returns false if lists of sizeBytes are too large to be cached.
+func (c *Cache) CanHold(sizeBytes int) bool { return sizeBytes <= c.stripeBytes }
 
 // Close releases the memory. The cache then stays empty.
 func (c *Cache) Close() { c.visitStripes((*stripe).releaseMemory) }
@@ -70,7 +77,7 @@ func (c *Cache) visitStripes(visit func(*stripe)) {
 // AppendCopy appends a copy of keys to lists. It reuses the memory of the list that it overwrites.
 func AppendCopy(lists []query.KeyList, keys query.KeyList) []query.KeyList {
 	lists = slices.Grow(lists, 1)[:len(lists)+1]
-	lists[len(lists)-1] = append(lists[len(lists)-1][:0], keys...)
+	lists[len(lists)-1] = codec.AppendRaw(lists[len(lists)-1][:0], keys)
 	return lists
 }
 
