@@ -11,7 +11,7 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"get videos":                   "(1); usage: feeddb get COLLECTION ID",
 		"local kill a b --dir cluster": "(2); usage: feeddb local kill NODE",
 		"local kil a --dir cluster":    `unknown command "kil" for "feeddb local"`,
-		"schema drop":                  `unknown command "drop" for "feeddb schema"; expected one of get, list, set`,
+		"schema drop":                  `unknown command "drop" for "feeddb schema"; expected one of delete, get, list, set`,
 		"local --dri cluster":          "unknown flag: --dri",
 		"query videos --limt 3":        "unknown flag: --limt",
 	} {

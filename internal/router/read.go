@@ -76,15 +76,15 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	return answer
 }
 
-// ReadEntity reads one entity. If it is visible, the answer has one hit whose JSON is the object
-// of its fields. The caller must release the answer.
-func (r *Router) ReadEntity(collection schema.CollectionID, id []byte, deadline time.Duration, caller Caller) *Answer {
+// ReadEntity reads one entity. If it is found, the answer has the hit that storageapi.EntityRequest describes.
+// The caller must release the answer.
+func (r *Router) ReadEntity(entity query.EntityRead, deadline time.Duration, caller Caller) *Answer {
 	arrival := caller.ReceivedAt
 	r.bulk.recordRead(deadline, arrival)
 	read := r.describeRead(arrival, deadline)
-	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(id, read.ShardCount))
+	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(entity.ID, read.ShardCount))
 	answer := answers.Get().(*Answer)
-	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{EntityRead: query.EntityRead{Collection: collection, ID: id}}
+	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{EntityRead: entity}
 	answer.run(&read, false)
 	answer.finish(arrival)
 	return answer

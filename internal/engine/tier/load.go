@@ -12,7 +12,7 @@ import (
 
 const (
 	// A rule is loaded again once the entities that have passed its bound add a quarter to its size, which raises the bound.
-	// It is also loaded every refreshInterval under writes, which lowers the bound if members have left or fallen.
+	// It is also loaded every refreshInterval under writes, and once a third of the members have left, which lowers the bound.
 	maxGrowthDivisor = 4
 	refreshInterval  = 2 * time.Minute
 	minLoadInterval  = 250 * time.Millisecond
@@ -81,7 +81,8 @@ func (s *selection) advanceLoad(loadBytes int, now time.Time) {
 func (s *selection) needsLoad(rule *nodeRule, now time.Time) bool {
 	jitter := 1 - float64(s.id%128)/256 // All nodes would otherwise load at the same time.
 	maxAddedBytes := minLoadBytes + int(jitter*float64(s.scaleToShards(rule.loadedBytes)/maxGrowthDivisor))
-	if rule.requestedBytes != rule.loadedBytes || rule.addedBytes > maxAddedBytes {
+	hasShrunk := rule.bound != emptyTail && s.removalCount-rule.removalCount > len(s.members)/2
+	if rule.requestedBytes != rule.loadedBytes || rule.addedBytes > maxAddedBytes || hasShrunk {
 		return now.Sub(rule.loadedAt) >= minLoadInterval
 	}
 	return rule.changeCount != s.changeCount && now.Sub(rule.loadedAt) >= time.Duration(jitter*float64(refreshInterval))
@@ -90,6 +91,7 @@ func (s *selection) needsLoad(rule *nodeRule, now time.Time) bool {
 func (s *selection) startLoad(rule *nodeRule, now time.Time) {
 	load := &ruleLoad{rule: rule, sizeBytes: rule.requestedBytes, watcher: s.index.Watch(), bound: emptyTail}
 	s.load, rule.loadedAt, rule.changeCount = load, now, s.changeCount
+	rule.removalCount = s.removalCount
 	if rule.loadedBytes == 0 && load.sizeBytes > maxFirstLoadBytes {
 		load.sizeBytes = maxFirstLoadBytes
 	}

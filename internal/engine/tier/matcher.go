@@ -22,9 +22,10 @@ type nodeRule struct {
 	meanEntityBytes  int // Of the last load. It sets the limit of the next one's search.
 
 	// Since the last load began:
-	loadedAt    time.Time
-	changeCount int // The value of ruleMatcher.changeCount then.
-	addedBytes  int // The size of the entities that have passed the bound.
+	loadedAt     time.Time
+	changeCount  int // The value of ruleMatcher.changeCount then.
+	removalCount int // The value of ruleMatcher.removalCount then.
+	addedBytes   int // The size of the entities that have passed the bound.
 }
 
 // profileScore is shared by the rules of one rank profile.
@@ -37,8 +38,9 @@ type profileScore struct {
 
 // ruleMatcher finds the rules that need an entity.
 type ruleMatcher struct {
-	rules       []*nodeRule
-	changeCount int // The writes that the selection has seen.
+	rules        []*nodeRule
+	changeCount  int // The writes that the selection has seen.
+	removalCount int // The members that have left the index, as expired ones do.
 
 	// These are derived from the rules that have a bound. isCompiled is cleared when one is lowered.
 	isCompiled bool

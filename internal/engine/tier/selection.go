@@ -129,6 +129,7 @@ func (s *selection) appendChanges() {
 			s.taken.Written = append(s.taken.Written, index.Change{Location: removal.Location, IsReplacement: true})
 		default:
 			s.update.changes = s.appendRemoval(s.update.changes, removal.IDKey, []byte(removal.ID))
+			s.removalCount++
 		}
 	}
 	for _, change := range s.taken.Written {

@@ -82,6 +82,8 @@ func (t tester) resendWrite(afterToken, op string) (token string) {
 // checkSplit cuts off region c, whose clocks are slow, so that only "after" can order a write there after one in a.
 func checkSplit(t tester) {
 	t.createCollection("trends", trendSchema)
+	recreated := t.createCollection("recreated", "{"+postFields+"}")
+	recreated.applyOps(`"id": "old", "set": {"views": 3}`)
 	t = t.createCollection("split", videoSchema)
 	isolated, view := t.inRegion("c"), formatIncrement("v1", client.NewOpID(), 1)
 	assertion.RequireNoError(t.T, t.cluster.SetClockOffset("c", -500*time.Millisecond))
@@ -108,10 +110,12 @@ func checkSplit(t tester) {
 	}
 	isolated.expectStaleExport()
 	isolated.sendRequest("PUT", "/v1/collections/forked", videoSchema).expectError(503, api.CodeSchemaLeaderUnreachable)
+	recreated.recreateDuringSplit("c")
 
 	t.healCluster()
 	checkHeat()
 	for _, region := range localcluster.Regions {
+		t.waitUntil("only the new collection's entity is found", func() bool { return recreated.inRegion(region).sendQuery("").hasJSON(`{"hits": [{"id": "new"}]}`) })
 		t.inRegion(region).readEntity("v1").expectJSON(200, `{"fields": {"views": 1, "caption": "second"}}`)
 		t.inRegion(region).sendRequest("GET", "/v1/collections/forked", "").expectError(404, api.CodeCollectionNotFound)
 	}

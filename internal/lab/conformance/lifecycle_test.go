@@ -76,6 +76,7 @@ func checkDeletedReads(t tester) {
 	t.sendQuery(`"include_deleted": true, "filters": [{"field": "creator", "in": ["ada"]}]`).
 		expectJSON(200, `{"hits": [{"id": "b", "deleted": true, "fields": {"views": 5}}, {"id": "a", "deleted": null}]}`)
 	t.expectHits(`"include_deleted": true, "limit": 2`, "b a")
+	t.expectHits(`"include_deleted": true, "limit": 2, "diversity": {"field": "creator", "max_hits": 1}`, "b c")
 	t.readEntity("b").expectError(404, api.CodeEntityNotFound)
 	t.readEntityWith("b", "include_deleted=true&fields=tags,views").expectJSON(200, `{"deleted": true, "fields": {"tags": ["x"], "views": 5, "creator": null}}`)
 	t.readEntityWith("a", "include_deleted=true&fields=creator").expectJSON(200, `{"deleted": null, "fields": {"creator": "ada", "views": null, "tags": null}}`)
@@ -108,4 +109,13 @@ func checkCollectionDeletion(t tester) {
 	for _, region := range localcluster.Regions {
 		t.inRegion(region).expectHits(`"include_deleted": true`, "c")
 	}
+}
+
+// recreateDuringSplit deletes and creates the collection, while the isolated router still writes to the old one.
+func (t tester) recreateDuringSplit(isolatedRegion string) {
+	path := "/v1/collections/" + t.collection
+	t.waitUntil("the collection is deleted", func() bool { return t.sendRequest("DELETE", path, "").status == 404 })
+	t.waitUntil("the collection is created", func() bool { return t.sendRequest("PUT", path, "{"+postFields+"}").status == 200 })
+	t.resendWrite("", `"id": "new", "set": {"views": 1}`)
+	t.inRegion(isolatedRegion).resendWrite("", `"id": "late", "set": {"views": 2}`)
 }

@@ -28,22 +28,22 @@ func (r *EntityRead) HasField(id schema.FieldID) bool {
 	return !r.HasFields || slices.Contains(r.Fields, id)
 }
 
-// AppendTo encodes the read. Without options, version 0.1.0 can decode it.
+// AppendTo encodes the read. An empty id announces options and precedes the real one; version 0.1.0 refuses that.
 func (r *EntityRead) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendBytes(append(buffer, byte(r.Collection)), r.ID)
-	if !r.HasFields && !r.IncludesDeleted && !r.HasCutoff {
-		return buffer
+	buffer = append(buffer, byte(r.Collection))
+	if r.HasFields || r.IncludesDeleted || r.HasCutoff || len(r.ID) == 0 {
+		buffer = codec.AppendBool(codec.AppendBool(codec.AppendBytes(buffer, ""), r.IncludesDeleted), r.HasFields)
+		buffer = codec.AppendVarint(codec.AppendBool(AppendIndexes(buffer, r.Fields), r.HasCutoff), r.Cutoff)
 	}
-	buffer = AppendIndexes(codec.AppendBool(codec.AppendBool(buffer, r.IncludesDeleted), r.HasFields), r.Fields)
-	return codec.AppendVarint(codec.AppendBool(buffer, r.HasCutoff), r.Cutoff)
+	return codec.AppendBytes(buffer, r.ID)
 }
 
-// ReadEntityRead decodes the output of AppendTo, which must end the input.
+// ReadEntityRead decodes the output of AppendTo.
 func ReadEntityRead(reader *codec.Reader) EntityRead {
 	read := EntityRead{Collection: schema.CollectionID(reader.Byte()), ID: reader.Bytes()}
-	if reader.Len() > 0 {
+	if len(read.ID) == 0 {
 		read.IncludesDeleted, read.HasFields, read.Fields = reader.Bool(), reader.Bool(), ReadIndexes(reader, read.Fields)
-		read.HasCutoff, read.Cutoff = reader.Bool(), reader.Varint()
+		read.HasCutoff, read.Cutoff, read.ID = reader.Bool(), reader.Varint(), reader.Bytes()
 	}
 	return read
 }

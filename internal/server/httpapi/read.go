@@ -120,7 +120,7 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
 		return err
 	}
-	answer := s.Router.RunEntityRead(read, deadline, caller)
+	answer := s.Router.ReadEntity(read, deadline, caller)
 	defer answer.Release()
 	entityShard := shard.ForEntity(id, len(e.state.Map.Shards))
 	if !answer.Missing.IsEmpty() {
