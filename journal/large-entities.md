@@ -49,5 +49,16 @@ On an idle 2-core machine, one op of 2.7 million elements still made 10 feeds la
 | An entity read held the turn of long searches while it merged sets and copied its reply | Entity reads have their own scheduler, and a large reply is encoded outside any turn |
 | Copies of 16 to 31 MB in one `append` | They proceed in steps of 64 KiB, and yield |
 
+The machine was too busy to time feeds. So each feed had a long deadline, and the table gives the most CPU time that a node used while one was in progress. One run each:
+
+| Request | Before: router; storage node | After |
+|---|---|---|
+| One op of 2.7 million elements | 141 ms; not measured, since the op was refused as late | 8 ms; 18 ms |
+| One op of fifteen 1 MB texts | 15 ms; 133 ms | 2 ms; 11 ms |
+| Reading that entity | 19 ms; 194 ms | 5 ms; 16 ms |
+| An answer of 31 MB | 20 ms; 1 ms | 5 ms; 7 ms |
+| Reading a set of 2 million elements | 52 ms; 474 ms, with only the fourth cause left | 5 ms; 23 ms |
+| A query whose viewer has that set | 62 ms; 57 ms, while its lists were still cached under the shard's mutex | 5 ms; 10 ms |
+
 Preparing an op's whole effect before taking the mutex was rejected, because overwritten values and duplicates depend on the state. Sending a large reply in
 fragments was rejected, because it needs its own flow control to keep 32 nodes from each sending 31 MB at once. Choosing the connection by the deadline misses a large answer with the default one.

@@ -58,6 +58,9 @@ Any suffix of a field's writes in a split may turn out to be resends, so every v
 | One record for each checkpoint | A duplicate and the copy that it lowers are in different records, so a search keeps all duplicates in memory |
 | One record for each version, once a checkpoint has 4 KiB of them | Chosen. A search reads writes in descending order, looks up the duplicates of each, and stops at the first that stays highest |
 
+In a split, one field was overwritten 560 times with 1 MB, under a memory limit of 1,400 MiB. The origin's peak resident memory was 347 MiB after 140 writes, and 402 MiB
+after 420 and after 560. The third replica reached 739 MiB while it merged them.
+
 The versions of a set element stay in the set, because its winner is found by a merge that reads nothing else. The limit on an entity's sets
 bounds them, with a refusal.
 
