@@ -31,8 +31,9 @@ func newUnindexedCollections(catalog *schema.Catalog) *collections {
 	return known
 }
 
+// isDeleted is false for a collection that a later catalog has added.
 func (c *collections) isDeleted(id schema.CollectionID) bool {
-	return c.catalog.Collections[id].IsDeleted() || c.deletions.IsDeletedSince(id, c.catalog.Version)
+	return int(id) < len(c.indexes) && (c.catalog.Collections[id].IsDeleted() || c.deletions.IsDeletedSince(id, c.catalog.Version))
 }
 
 // listIndexes returns the indexes of the collections that are not deleted.
@@ -57,7 +58,7 @@ func (s *Store) findCollection(id schema.CollectionID) (collection, error) {
 }
 
 func (c *collections) findCollection(id schema.CollectionID) (collection, error) {
-	if int(id) < len(c.indexes) && c.isDeleted(id) {
+	if c.isDeleted(id) {
 		return collection{}, fmt.Errorf("%w: collection %d is deleted", query.ErrSchemaUnknown, id)
 	}
 	return c.findStoredCollection(id)
