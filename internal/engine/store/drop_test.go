@@ -14,6 +14,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/pack/packtest"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -120,4 +121,31 @@ func TestCollectionIsErasedWhileInUse(t *testing.T) {
 	}
 	assertion.RequireNoError(t, h.store.eraseShadowedRecords())
 	assertion.WaitUntil(t, time.Minute, "no file has the content", func() bool { return h.countStoredCopies(t, "secret") == 0 })
+}
+
+// Each collection is created and written while earlier ones are being dropped, until ids are reused.
+func TestCollectionsAreCreatedDuringDrops(t *testing.T) {
+	h, catalog := newHarness(t, 3, Options{}), crdttest.Catalog
+	var drops errgroup.Group
+	for number := range schema.MaxCollections + 8 {
+		created, err := catalog.Evolve("drafts", crdttest.Catalog.Collections[0].Definition(), nil)
+		assertion.RequireNoError(t, err)
+		h.store.SetCatalog(created)
+		drafts := created.FindCollection("drafts")
+		caption := newCaptionChange("draft")
+		caption.Field, _ = drafts.FindField("caption")
+		op := &operation.Op{CatalogVersion: created.Version, Collection: drafts.ID, ID: crdttest.FormatID(number), Changes: []operation.Change{caption}}
+		entry := h.LogOp(0, op)
+		assertion.RequireNoError(t, h.store.Apply([]stream.Entry{entry}))
+		entry.Payload = nil
+		assertion.RequireNoError(t, h.reference[entry.Shard].Apply(entry))
+		if count := h.store.CountEntities(); count != 1 {
+			t.Fatalf("with collection %d, the store has %d entities, expected 1", number, count)
+		}
+		catalog, err = created.DeleteCollection("drafts", nil)
+		assertion.RequireNoError(t, err)
+		h.store.SetCatalog(catalog)
+		drops.Go(h.store.dropDeletedCollections)
+	}
+	assertion.RequireNoError(t, errors.Join(drops.Wait(), h.reopenStore(h.cloneDisk()), h.compareStore()))
 }
