@@ -35,6 +35,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Memory and disk limits](memory-limit.md)
 - [Digests of sets](digest.md)
 - [A time limit for erasure](erasure.md)
+- [Retention, deleted entities and deleted collections](retention.md)
 - [Restoring a backup](backup.md)
 - [Reading files for import](import.md)
 - [Memory after an import](import-memory.md)

@@ -143,7 +143,7 @@ func decodeMetadata(data []byte) (decoded metadata, err error) {
 func selectSnapshotVersion(catalog *schema.Catalog) int {
 	var legacy schema.Catalog
 	for _, definition := range catalog.Collections {
-		if legacy.CheckFeatures(definition.Definition()) != nil {
+		if definition.ClearedVersion != 0 || legacy.CheckFeatures(definition.Definition()) != nil {
 			return hashedFormatVersion
 		}
 	}
