@@ -36,7 +36,7 @@ The alternative, raising everyone's cutoff to that of the isolated region, would
 
 ## Does it level off?
 
-Three regions with one storage node each, 12 shards, `--retry-window 10s`, `max_age` 30 s. 500 uploads/s of about 500 bytes with a set, and 500 increments/s, an eighth of them on expired ids.
+Three regions with one storage node each, 12 shards, `--retry-window 10s`, `max_age` 30 s. 500 uploads/s of about 500 bytes with a set, and 500 increments/s, about a third of them on expired ids.
 The machine had 2 cores and a load average of 25 to 40 from other work. The figures are those of the node that clears.
 
 | Time, s | Uploads | Indexed | Freed | Anonymous memory, MiB | Data directory, MiB | Feeds proven by the tier |
