@@ -136,3 +136,10 @@ A node's mean delay now counts as congestion. On one machine, with three storage
 17, 56 and 63% (6dbfd4b) to 0.9, 3.1 and 4.2% (eea7ea6), in one run each. It was not repeated on separate machines.
 
 [Later changes to admission](congestion.md) nearly removed those blank answers on one machine. Separate machines were not used again, since the log and the rules of acknowledgement have not changed.
+
+## The full shape
+
+On one machine, 96 storage nodes share 15 cores and one disk, and no rate passes the write gate. Only separate machines can answer this:
+with 32 storage nodes a region that each have their own cores, kernel, disk and links, what does the peak cost, and does it hold when machines fail?
+
+The smallest cluster for that has 96 storage machines of 2 cores, four routers and two load generators in each region, and a spare.
