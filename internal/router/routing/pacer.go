@@ -9,9 +9,9 @@ import (
 const (
 	minWriteRate = 256 << 10 // Bytes per second.
 	// Writers always get backlogHeadroom times their usual rate, so that a backlog drains,
-	// and writeBytesPerRead (about 6 ops) for each answered query, since a new router knows no usual rate.
+	// and writeBytesPerRead (about 9 ops) for each answered query, since a new router knows no usual rate.
 	backlogHeadroom   = 1.15
-	writeBytesPerRead = 600
+	writeBytesPerRead = 1000
 	// writeHeadroom is the multiple of that share that an uncongested region admits without any wait.
 	writeHeadroom = 2
 	// A burst of writes runs at once and delays the reads behind it, so it holds only minBurstBytes and writeBurstTime of the rate.
