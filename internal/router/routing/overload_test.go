@@ -133,3 +133,14 @@ func TestBacklogOfPausedRouterIsRefused(t *testing.T) {
 		t.Errorf("%d good and %d late, expected nearly %d and at most %d", goodCount, lateCount, rate/2, maxOverdueCount)
 	}
 }
+
+func TestWritersShareIgnoresPeaksOfThroughput(t *testing.T) {
+	const readsPerTick = 200
+	var pacer WritePacer
+	for tick := range 100 {
+		pacer.adjustRate(TickInterval, float64(tick%2*2*readsPerTick), 0)
+	}
+	if ratio := pacer.readRate * TickInterval.Seconds() / readsPerTick; ratio < 0.9 || ratio > 1.1 {
+		t.Errorf("readRate is %.2f times the mean rate, expected 0.9 to 1.1", ratio)
+	}
+}
