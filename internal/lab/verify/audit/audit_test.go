@@ -286,6 +286,20 @@ var testCases = []struct {
 		f.addCondition(history.Expectation{Writable: fixtureRegions})
 		f.addFailedWrite(api.OutcomeRefused, newUpdate(1))
 	}},
+	{"a late op must be resent", noViolation, func(f *fixture) {
+		f.addCondition(history.Expectation{Writable: fixtureRegions})
+		f.addResendRefusal(newUpdate(1))
+	}},
+	{"every resend is refused", WriteAvailability, func(f *fixture) {
+		f.addCondition(history.Expectation{Writable: fixtureRegions})
+		for range maxResendRefusals + 1 {
+			f.addResendRefusal(newUpdate(1))
+		}
+	}},
+	{"resend_required arrives after the time limit", WriteAvailability, func(f *fixture) {
+		f.addCondition(history.Expectation{Writable: fixtureRegions})
+		f.addResendRefusal(newUpdate(1)).End += 2 * writeTimeLimit
+	}},
 	{"the next query lacks a write", ReadYourWrites, func(f *fixture) {
 		f.addCondition(history.Expectation{Healthy: fixtureRegions})
 		f.addWrite("", newUpdate(1))

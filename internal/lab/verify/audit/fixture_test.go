@@ -73,6 +73,11 @@ func (f *fixture) addFailedWrite(outcome api.Outcome, sent api.Op) {
 		api.WriteResponse{Failures: []api.WriteFailure{{Outcome: outcome}}})
 }
 
+func (f *fixture) addResendRefusal(sent api.Op) *history.Event {
+	return f.addExchange(history.KindWrite, api.WriteRequest{Ops: []api.Op{sent}}, http.StatusServiceUnavailable,
+		api.WriteResponse{Failures: []api.WriteFailure{{Outcome: api.OutcomeRefused, Code: api.CodeResendRequired}}})
+}
+
 // newAnswer returns a complete answer with an uninformative max_lag_ms. It has no hit if total is 0.
 func newAnswer(total int64, register string) api.QueryResponse {
 	answer := api.QueryResponse{Coverage: api.Coverage{MissingShards: []int{}, StaleShards: []int{}, MaxLagMS: 60_000}}

@@ -20,6 +20,8 @@ const (
 	clockDisagreement = 4 * time.Second
 	// writeTimeLimit is how long a write may stay unacknowledged in a writable region.
 	writeTimeLimit = 3 * time.Second
+	// maxResendRefusals allows each of an op's three origins to refuse it with resend_required, and again after a restart.
+	maxResendRefusals = 6
 )
 
 // A cell is a last-writer-wins value of an entity: the register, the deletion flag or one set element.
@@ -47,6 +49,8 @@ type op struct {
 	cells        map[string]string
 	attempts     []attempt // In the order sent. Never empty.
 	isLateWinner bool
+
+	resendRefusalCount int
 }
 
 type attempt struct {
@@ -134,11 +138,27 @@ func (a *auditor) addWrite(event *history.Event) {
 	expectation := a.getExpectation(event.Start-detectionTime, min(event.End, event.Start+writeTimeLimit))
 	mayHaveExpired := isResend && slices.ContainsFunc(response.Failures, func(failure api.WriteFailure) bool { return failure.Code == api.CodeOpIDExpired })
 	isPastExpiry := exchange.ExpiresAt != 0 && status == http.StatusServiceUnavailable
-	needsOnlyResend := len(response.Failures) > 0 && !slices.ContainsFunc(response.Failures, func(failure api.WriteFailure) bool { return failure.Code != api.CodeResendRequired })
-	if slices.Contains(expectation.Writable, exchange.Region) && !needsOnlyResend && !mayHaveExpired && !isPastExpiry {
-		a.assert(WriteAvailability, status == http.StatusOK && event.End-event.Start <= writeTimeLimit, event,
+	needsOnlyResend := a.recordResendRefusals(request.Ops, response.Failures)
+	if slices.Contains(expectation.Writable, exchange.Region) && !mayHaveExpired && !isPastExpiry {
+		a.assert(WriteAvailability, (status == http.StatusOK || needsOnlyResend) && event.End-event.Start <= writeTimeLimit, event,
 			"expected an acknowledgement within %s; status %d %.400s%s", writeTimeLimit, status, exchange.Response, exchange.Error)
 	}
+}
+
+// recordResendRefusals reports whether there are failures, and each is a resend_required within its op's maxResendRefusals.
+func (a *auditor) recordResendRefusals(sent []api.Op, failures []api.WriteFailure) bool {
+	permittedCount := 0
+	for _, failure := range failures {
+		if failure.Code != api.CodeResendRequired || failure.Index < 0 || failure.Index >= len(sent) {
+			continue
+		}
+		refused := a.getOp(sent[failure.Index])
+		refused.resendRefusalCount++
+		if refused.resendRefusalCount <= maxResendRefusals {
+			permittedCount++
+		}
+	}
+	return permittedCount > 0 && permittedCount == len(failures)
 }
 
 // classifyOutcome returns what a response says about the op at index of its batch.
