@@ -24,7 +24,8 @@ const (
 
 func (p *QueryParser) newCursorCipher() cipher.AEAD {
 	material := codec.AppendUint64(codec.AppendUint64([]byte("cursor"), p.hasher.Secret[0]), p.hasher.Secret[1])
-	key := sha256.Sum256(codec.AppendUvarint(material, p.collection.ID))
+	// ClearedVersion tells the collection from a deleted one whose id it has taken.
+	key := sha256.Sum256(codec.AppendUvarint(codec.AppendUvarint(material, p.collection.ID), p.collection.ClearedVersion))
 	aead, _ := chacha20poly1305.NewX(key[:]) // It fails only for another key length.
 	return aead
 }

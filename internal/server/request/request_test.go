@@ -330,3 +330,18 @@ func BenchmarkParse100Increments(b *testing.B) {
 		}
 	}
 }
+
+func TestCursorOfDeletedCollectionIsRefusedByItsSuccessor(t *testing.T) {
+	catalog, parser := newRules(t).Catalog, new(QueryParser)
+	parseCursor := func(cursor []byte) *api.Error {
+		_, err := parser.Parse(fmt.Appendf(nil, `{"collection":"videos","cursor":%q}`, cursor), catalog, 256)
+		return err
+	}
+	firstError := parseCursor(nil)
+	cursor := parser.AppendNextCursor(nil, []query.Hit{{ID: []byte("v1")}})
+	if err := parseCursor(cursor); firstError != nil || err != nil {
+		t.Fatalf("the errors of the first two pages are %v and %v, expected none", firstError, err)
+	}
+	catalog.FindCollection("videos").ClearedVersion++
+	errorCase{string(cursor), api.CodeInvalidValue, "is not a next_cursor"}.check(t, parseCursor(cursor))
+}
