@@ -40,3 +40,7 @@ A stream has no status left to say so, so plain HTTP refuses unless asked.
 |---|---|---|
 | Storage nodes and routers | 2.0, 1.8, 2.2 | 180,000 to 220,000 |
 | `feeddb export` | 0.39, 0.39, 0.41 | 1 million |
+
+Two slowed exports of 40,000 items each listed every item once, while their node was replaced, 5,000 items were added, and the new node was paused.
+
+The effect on feeds is not established. On that machine, three alternating runs had 0, 41 and 0 late feeds without an export, and 18, 0 and 11 with one.

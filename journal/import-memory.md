@@ -19,4 +19,14 @@ a buffer without pointers. And an idle process allocates too little to start a c
 | `debug.FreeOSMemory` | Not tried. It releases all pages in one call that cannot be preempted, on nodes that may have one processor |
 | A smaller write buffer | Not tried. It would combine fewer increments and cause more compactions |
 
+Anonymous memory in MiB, one run each on two cores that other work kept saturated. Mapped files are 168 MiB throughout. The two changes were not
+measured separately, and the later build also divides the write buffer among the nodes of a machine, which may lower the first row.
+
+| Process | Before | After |
+|---|---|---|
+| Three storage nodes, at the end of the import | 455, 452, 411 | 384, 316, 417 |
+| The same, 20 s later | 531, 527, 481 | 246, 225, 315 |
+| The same, 90 s later | 473, 466, 423 | 177, 184, 173 |
+| The router, at those times | 410, 410, 410 | 258, 24, 24 |
+
 Sizing uses sums of the index's own allocations, by collection. Resident memory would count the fixed buffers against a small sample.

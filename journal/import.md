@@ -86,6 +86,22 @@ older commit beside it. The target is missed.
 
 Not built: skipping the memtable's signatures while no search arrives, for about 0.5 us. The first search would then analyze up to 262,144 texts and miss its deadline.
 
+## Where the remaining cost is
+
+One import of 400,000 rows of JSON Lines, on two saturated cores, took 14 us a row in `feeddb import`, 11 us in the routers and 45 us in the three
+storage nodes, their idle CPU included. So the command meets the target and the servers miss it. `BenchmarkImportAndExport` in `engine/store` gave 7.6 us for one replica's store alone:
+
+| Part | Share |
+|---|---|
+| Applying ops | 46% |
+| Building segments | 20% |
+| The compaction of segments that ends the import | 19% |
+| Checkpoints | 8% |
+| Populating new memory | 6% |
+
+Three stores thus exceed the target's 20 us before any network or log. Meeting it needs replicas that do not each build their own index.
+The router hashed each op in a buffer that outgrew the stack, a quarter of its allocated bytes. The larger buffer was not timed.
+
 ## Initial values or totals
 
 An import of 100, an increment of 50 and an import of a newer export with 150 gave 200, with exit code 0.

@@ -206,11 +206,12 @@ func (p *exportPage) appendElements(field schema.FieldID, set crdt.Set, lastElem
 	var validity crdt.Interval
 	cursor, needsComma := set.NewCursor(), lastElement != nil
 	for cursor.Next() {
-		p.paceWork(1 + len(cursor.Value))
+		p.paceWork(2 + len(cursor.Value)/16) // Skipping an element costs much less than writing it.
 		if !cursor.IsPresent(p.Fields[field].TTL, p.now, &validity) ||
 			lastElement != nil && cmp.Or(cmp.Compare(cursor.Fingerprint, lastElement.Fingerprint), bytes.Compare(cursor.Value, lastElement.Value)) <= 0 {
 			continue
 		}
+		p.paceWork(len(cursor.Value))
 		if needsComma {
 			p.text = append(p.text, ',')
 		}
