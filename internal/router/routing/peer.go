@@ -24,8 +24,8 @@ const (
 	// Beyond maxUnansweredCalls, an unreachable peer is called once in each backloggedCallInterval.
 	maxUnansweredCalls     = 1000
 	backloggedCallInterval = 2 * time.Millisecond
-	// A remote replica that lags by over maxRemoteLag is presumed stale. Its reports are seconds old,
-	// so in a split it would otherwise attract all reads once the home region has become stale.
+	// A remote replica that lags by over maxRemoteLag does not replace a stale one of the home region.
+	// Its reports are seconds old, so in a split it has probably become stale too.
 	maxRemoteLag = 1500 * time.Millisecond
 	// maxMergeTime is the time in which replicas promise to agree after a split.
 	maxMergeTime = 30 * time.Second
@@ -46,7 +46,8 @@ type Peer struct {
 	// Invariant: current ⊆ serving ⊆ assigned. The first two are the peer's last report, and only
 	// order replicas: the coverage of an answer comes from the replies that it merged.
 	assigned, serving, current shard.Set
-	isFullyCurrent             bool // current == assigned
+	isFullyCurrent             bool          // current == assigned
+	lag                        time.Duration // In the last probe.
 	// mergingUntil is set while the peer has stale shards of which no replica was current a short time ago, as after a split.
 	// Reads then stay with it. They would otherwise all move to the first replica that finishes its merge.
 	mergingUntil time.Time
@@ -75,16 +76,12 @@ func (p *Peer) assign(shards shard.Set) {
 }
 
 func (p *Peer) recordCoverage(requested *shard.Set, coverage *stream.Coverage) {
-	stale := coverage.Stale
-	if !p.region.isHome && stale.IsEmpty() && coverage.MaxLag > maxRemoteLag {
-		stale = coverage.Serving
-	}
-	if p.isFullyCurrent && coverage.Serving == *requested && stale.IsEmpty() {
+	if p.isFullyCurrent && coverage.Serving == *requested && coverage.Stale.IsEmpty() {
 		return
 	}
 	serving := coverage.Serving.Intersect(*requested).Intersect(p.assigned)
 	p.serving = p.serving.Subtract(*requested).Union(serving)
-	p.current = p.current.Subtract(*requested).Union(serving.Subtract(stale))
+	p.current = p.current.Subtract(*requested).Union(serving.Subtract(coverage.Stale))
 	p.isFullyCurrent = p.current == p.assigned
 }
 

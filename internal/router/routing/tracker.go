@@ -199,7 +199,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 func (t *Tracker) markMergingPeers(now time.Time) {
 	var current shard.Set
 	for _, peer := range t.peers {
-		if !peer.isUnreachable {
+		if !peer.isUnreachable && (peer.region.isHome || peer.lag <= maxRemoteLag || !peer.isFullyCurrent) {
 			current = current.Union(peer.current)
 		}
 	}
@@ -267,6 +267,7 @@ func (t *Tracker) ObserveProbe(peer *Peer, reply *storageapi.HealthReply, sentAt
 	defer t.mutex.Unlock()
 	peer.recordReply(sentAt, now, 0)
 	peer.recordCoverage(&peer.assigned, &reply.Coverage)
+	peer.lag = reply.Coverage.MaxLag
 	peer.clock = clockSample{wall: reply.Now, receivedAt: now}
 	peer.region.recordRoundTrip(now.Sub(sentAt))
 	t.sortRegions()
