@@ -28,6 +28,7 @@ type worker struct {
 	connection Connection
 	request    request
 	hasRequest bool
+	isDialing  bool // The request counts in workerPool.dialCount.
 }
 
 // workerPool holds one sender's connections to one endpoint. It grows on demand, and reuses the
@@ -36,8 +37,9 @@ type workerPool struct {
 	sender            *sender
 	endpoint          int
 	size, initialSize int
+	dialCount         int // The requests in progress that started without a connection.
 	idle              []*worker
-	backlog           []request // Oldest first. Invariant: it is empty unless no worker is idle and none may start.
+	backlog           []request // Oldest first. Invariant: it is empty unless no worker may take a request.
 	isClosed          bool
 }
 
@@ -47,6 +49,7 @@ func (p *workerPool) startWorker(first *request) {
 	w := &worker{workerPool: p, task: p.sender.loop.NewTask(), hasRequest: first != nil}
 	if w.hasRequest {
 		w.request = *first
+		w.setDialing(true)
 	}
 	w.task.Go(func() {
 		w.connection = p.sender.trial.connectTask(p.sender.loop, w.task, p.endpoint)
@@ -56,8 +59,19 @@ func (p *workerPool) startWorker(first *request) {
 		defer w.connection.Close()
 		for ; w.hasRequest || w.waitForRequest(); w.hasRequest = false {
 			p.sender.sendRequest(w)
+			w.setDialing(false)
 		}
 	})
+}
+
+func (w *worker) setDialing(isDialing bool) {
+	w.dialCount += int(countIf(isDialing) - countIf(w.isDialing))
+	w.isDialing = isDialing
+}
+
+func (w *worker) isDisconnected() bool {
+	connection, ok := w.connection.(*httpConnection)
+	return ok && connection.socket == nil
 }
 
 // waitForRequest sets w.request, or returns false once the pool is closed.
@@ -89,9 +103,13 @@ func (p *workerPool) submitRequest(next *request) {
 }
 
 func (p *workerPool) trySubmitRequest(next *request) bool {
-	switch count := len(p.idle); {
+	count, maxDialCount := len(p.idle), p.sender.trial.current.Load().maxDialCount
+	switch needsDial := count == 0 || p.idle[count-1].isDisconnected(); {
+	case needsDial && maxDialCount > 0 && p.dialCount >= maxDialCount:
+		return false
 	case count > 0:
 		w := p.idle[count-1]
+		w.setDialing(needsDial)
 		w.request, w.hasRequest, p.idle = *next, true, p.idle[:count-1]
 		p.sender.loop.ResumeTask(w.task)
 	case p.sender.schedule.spareConnections.Add(-1) >= 0:

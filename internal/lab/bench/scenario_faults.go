@@ -51,9 +51,8 @@ func listFaultScenarios() []scenario {
 		newBreakerScenario("pause-router", "a router is paused for 500 ms", func(ctx context.Context, s *session) error {
 			return s.pauseNode(ctx, s.topology.Endpoints[0].Name, 500*time.Millisecond)
 		}, newRecoveryGate(time.Second), checkLateAfterOutage, checkBlankFeeds),
-		newBreakerScenario("restart-routers", "all routers are restarted together", func(_ context.Context, s *session) error {
-			return s.forEachNode(s.cluster.listNodes(roleRouter), (*localcluster.Cluster).Restart)
-		}, newRecoveryGate(2*time.Second), checkLateAfterOutage, checkBlankFeeds),
+		newRouterRestartScenario("restart-routers", "all routers are restarted together"),
+		newRouterRestartScenario("restart-few-dials", "restart-routers, with client pools that open 16 connections at a time").withMaxDialCount(16),
 		newSplitScenario("split", "a region with 500 ms of skew is cut off for --duration, at 10 ops per query", splitOptions{}),
 		newSplitScenario("split-crash", "split, with a crash and a second split during the merge", splitOptions{disturbsMerge: true}),
 		newSplitScenario("split-live", "split, with writes running during the merge", splitOptions{writesDuringMerge: true}),
@@ -63,6 +62,24 @@ func listFaultScenarios() []scenario {
 		scenarios[index].injectsFaults = true
 	}
 	return scenarios
+}
+
+func newRouterRestartScenario(name, summary string) scenario {
+	return newBreakerScenario(name, summary, func(_ context.Context, s *session) error {
+		return s.forEachNode(s.cluster.listNodes(roleRouter), (*localcluster.Cluster).Restart)
+	}, newRecoveryGate(2*time.Second), checkLateAfterOutage, checkBlankFeeds)
+}
+
+func (s scenario) withMaxDialCount(count int) scenario {
+	buildPhases := s.buildPhases
+	s.buildPhases = func(ctx context.Context, s *session, rate float64) ([]phase, error) {
+		phases, err := buildPhases(ctx, s, rate)
+		for index := range phases {
+			phases[index].maxDialCount = count
+		}
+		return phases, err
+	}
+	return s
 }
 
 func (s *session) healFaults(context.Context, *phaseRun) error { return s.cluster.local.Heal() }

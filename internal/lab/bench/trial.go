@@ -34,6 +34,8 @@ type phase struct {
 	sideShare     float64
 	// expectedMissing, if set, gives the missing shards of every answer by region.
 	expectedMissing map[string][]int
+	// maxDialCount, if positive, bounds the connections that each workerPool opens at a time. The wait of further requests counts as latency.
+	maxDialCount int
 	// gates apply in addition to the correctness gates.
 	gates []gateFunc
 }
