@@ -17,7 +17,7 @@ const (
 	refreshInterval  = 2 * time.Minute
 	minLoadInterval  = 250 * time.Millisecond
 	// maxFirstLoadBytes lets a new subscription to a large rule prove most pages within milliseconds. The rest follows in a second load.
-	maxFirstLoadBytes = 16 << 20
+	maxFirstLoadBytes = 4 << 20
 	// minRuleEntities keeps chance from giving one of many nodes a bound far above the others.
 	minRuleEntities = 6
 )

@@ -38,8 +38,6 @@ type connection struct {
 	server   *Server
 	socket   eventloop.Conn
 	task     *eventloop.Task
-	host     *clientHost // Nil without TLS.
-	isReused bool        // It has carried a request.
 
 	// prefix is the start of a request that fasthttp has not read. prefixBuffer backs it, and is nil while it is empty.
 	prefix                        []byte
@@ -96,8 +94,7 @@ func (c *connection) completeHandshake() (isOpen bool) {
 	if _, isEncrypted := c.Conn.(*tls.Conn); isEncrypted || c.server.TLS == nil {
 		return true
 	}
-	c.host = c.server.clientHosts.findHost(c.RemoteAddr())
-	socket := &handshakeSocket{Conn: c.socket, throttle: c.server.handshakes, host: c.host}
+	socket := &handshakeSocket{Conn: c.socket, throttle: c.server.handshakes}
 	encrypted, err := tls.Server(socket, c.server.TLS), c.SetDeadline(c.idleDeadline)
 	c.task.RunBlocking(func() {
 		defer socket.endThrottling()
@@ -140,10 +137,6 @@ func (c *connection) setPrefix(prefix []byte) {
 // serveRequest serves the request that starts with c.prefix, and those that are pipelined with it.
 func (c *connection) serveRequest() (isOpen bool) {
 	c.isBetweenRequests = false
-	if c.isReused && c.host != nil {
-		c.host.recordReuse(time.Now())
-	}
-	c.isReused = true
 	err := c.server.server.ServeConn(c)
 	c.idleDeadline = time.Now().Add(idleTimeout)
 	c.hasRequest.Store(false)

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 )
@@ -25,22 +24,4 @@ func TestSlowClientsHoldNoHandshakeSlot(t *testing.T) {
 			go socket.Read(make([]byte, 1))
 		}
 	})
-}
-
-func TestOnlyHostThatReusesConnectionsIsPaced(t *testing.T) {
-	for _, testCase := range []struct {
-		dialCount               int
-		reuseAge, expectedDelay time.Duration
-	}{{dialBurst, 0, 0}, {dialBurst + 10, 0, 10 * dialInterval}, {100_000, 2 * hostReuseTime, 0}} {
-		var host clientHost
-		var delay time.Duration
-		now := time.Unix(1e9, 0)
-		host.recordReuse(now.Add(-testCase.reuseAge))
-		for range testCase.dialCount {
-			delay = host.reserveHandshake(now)
-		}
-		if delay != testCase.expectedDelay {
-			t.Errorf("%+v: the last handshake waits %v", testCase, delay)
-		}
-	}
 }

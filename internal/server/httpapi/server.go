@@ -51,7 +51,6 @@ type Server struct {
 	routes       atomic.Pointer[[]route]
 	parkedWrites *parkedWrites
 	drain        drainState
-	clientHosts  clientHosts
 	handshakes   *concurrency.Throttle
 	bodyBudget   bodyBudget
 	valueLimiter valueLimiter
