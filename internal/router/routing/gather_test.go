@@ -199,3 +199,19 @@ func TestReadsStayInTheirRegionDuringMerge(t *testing.T) {
 		t.Errorf("after maxMergeTime %d shards are stale, expected the current replica to be read", result.Stale.Len())
 	}
 }
+
+// Every replica of a split becomes stale at the same time, but the router learns that of the home region first.
+func TestOldReportsOfLaggingReplicasAttractNoReads(t *testing.T) {
+	m := newModel(t, 1, []int{32, 32, 32}, nearRoundTrips)
+	for _, node := range m.nodes {
+		node.lag = 3 * time.Second
+	}
+	m.runFor(3 * time.Second)
+	m.markAllStale()
+	m.runOneQuery()
+	for _, source := range m.tracker.SelectTierSources(nil, m.now) {
+		if !source.IsHome {
+			t.Fatalf("the top tier follows %s, expected only nodes of the home region", source.Peer.ID)
+		}
+	}
+}

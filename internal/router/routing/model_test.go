@@ -36,7 +36,7 @@ type modelNode struct {
 	isKilled                  bool
 	silentUntil               time.Time // Requests that arrive earlier are answered then.
 	refusal                   storageapi.Refusal
-	clockOffset               time.Duration
+	clockOffset, lag          time.Duration
 	busyUntil                 time.Time
 	connections               [LaneCount][2]modelConnection // The directions of calls and of replies.
 	hits                      []query.Hit                   // Of its shards, in answer order.
@@ -191,7 +191,7 @@ func (m *model) runFor(duration time.Duration) {
 
 func (n *modelNode) getCoverage(requested shard.Set) stream.Coverage {
 	serving := requested.Intersect(n.shards).Subtract(n.catchingUp)
-	return stream.Coverage{Serving: serving, Stale: serving.Intersect(n.stale)}
+	return stream.Coverage{Serving: serving, Stale: serving.Intersect(n.stale), MaxLag: n.lag}
 }
 
 func (m *model) tick() {
