@@ -39,7 +39,7 @@ func TestErrorsAreJSON(t *testing.T) {
 	}{
 		{"GET", "/v2/query", "", 404, api.CodeNotFound},
 		{"GET", "/v1/query", "", 405, api.CodeMethodNotAllowed},
-		{"DELETE", "/v1/collections/videos", "", 405, api.CodeMethodNotAllowed},
+		{"PATCH", "/v1/collections/videos", "", 405, api.CodeMethodNotAllowed},
 		{"GET", "/v1/collections/clips", "", 404, api.CodeCollectionNotFound},
 		{"GET", "/v1/collections/videos/entities/absent?deadline_ms=20000", "", 404, api.CodeEntityNotFound},
 		{"GET", "/v1/collections/videos/entities/100%", "", 400, api.CodeInvalidValue},
