@@ -14,7 +14,12 @@ import (
 	"github.com/feeddb/feeddb/api"
 )
 
-const exportRetryInterval = 250 * time.Millisecond
+const (
+	exportRetryInterval = 250 * time.Millisecond
+	// A page may take exportTimeoutFactor times Options.RequestTimeout. A busy node reads a large set
+	// slowly, and a retry would only wait behind the abandoned attempt.
+	exportTimeoutFactor = 8
+)
 
 // Export writes the visible entities of a collection to output as JSON Lines, which feeddb import reads. Each entity that
 // exists throughout appears once. Once it has begun, it outlasts failures that are shorter than Options.RetryTimeout.
@@ -44,7 +49,7 @@ func (c *Client) Export(ctx context.Context, collection string, output io.Writer
 func (c *Client) readExportPage(ctx context.Context, collection, cursor string) (page response, err error) {
 	path := getCollectionPath(collection) + "/export?stale=include&cursor=" + url.QueryEscape(cursor)
 	for deadline := time.Now().Add(c.options.RetryTimeout); ctx.Err() == nil; sleepUnlessDone(ctx, exportRetryInterval) {
-		page, err = c.sendWithFailover(ctx, request{method: http.MethodGet, path: path, timeout: c.options.RequestTimeout})
+		page, err = c.sendWithFailover(ctx, request{method: http.MethodGet, path: path, timeout: exportTimeoutFactor * c.options.RequestTimeout})
 		if err == nil || cursor == "" || !GetCode(err).IsRetryable() || time.Now().After(deadline) {
 			return page, err
 		}

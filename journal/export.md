@@ -18,6 +18,7 @@ The write buffer is a hash table. A page copies its slots under the shard's mute
 The sets of one entity can be 64 MiB, and six times that as JSON, which exceeds a transport message. Several lines for one entity would
 break "appears once" for every reader but our importer. So a page may end within a set, and the importer divides a long line into ops.
 Each such page reads the set again, so those pages are eight times as large.
+On a saturated machine, a page of a set of 3 million elements outlasted the clients' usual 15 s, and the export failed. A page now gets 2 minutes.
 
 ## What import could not read back
 

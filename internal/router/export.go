@@ -19,7 +19,7 @@ import (
 
 const (
 	// exportCallTimeout is long because a busy node renders pages slowly. The call to a silent node ends sooner.
-	exportCallTimeout = 45 * time.Second
+	exportCallTimeout = 110 * time.Second
 	// exportRetryTimeout covers the handover of a shard that moves, and a short loss of its freshness proof.
 	exportRetryTimeout = 3 * time.Second
 	exportPollInterval = 200 * time.Millisecond

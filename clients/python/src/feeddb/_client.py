@@ -30,6 +30,7 @@ DEFAULT_DEADLINE_MS = 50
 INITIAL_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
 EXPORT_RETRY_INTERVAL_S = 0.25
+EXPORT_TIMEOUT_FACTOR = 8  # Times request_timeout_s, for one page. A busy node reads a large set slowly.
 
 
 class Client:
@@ -194,9 +195,10 @@ class Client:
 
     def _read_export_page(self, collection: str, cursor: str) -> ExportPage:
         path = f"{_get_collection_path(collection)}/export?stale=include&cursor={quote(cursor, safe='')}"
+        timeout_s = EXPORT_TIMEOUT_FACTOR * self._request_timeout_s
         deadline = time.monotonic() + self._retry_timeout_s
         while True:
-            response = self._transport.send_with_failover("GET", path, None, self._request_timeout_s)
+            response = self._transport.send_with_failover("GET", path, None, timeout_s)
             if response.export_page:
                 return response.export_page
             error = response.error or TransportError(f"GET {path}: the response is not a page of an export", True)
