@@ -2,7 +2,7 @@ package server
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/router"
+	"github.com/feeddb/feeddb/internal/server/httpapi"
 	"github.com/feeddb/feeddb/internal/server/scheduling"
 	"github.com/feeddb/feeddb/internal/storagenode"
 	"github.com/feeddb/feeddb/internal/storagenode/backup"
@@ -129,6 +130,7 @@ func (n *node) startMembership(ctx context.Context) error {
 	}
 	service := membership.Start(options)
 	n.httpServer.AddRoutes(service.ListRoutes()...)
+	n.hasAllRoutes.Store(true)
 	n.addCloser(func() error { service.Close(); return nil })
 	return nil
 }
@@ -136,13 +138,12 @@ func (n *node) startMembership(ctx context.Context) error {
 // checkReady returns nil once every role of the node has caught up.
 func (n *node) checkReady() error {
 	if n.meta.Cache().Current() == nil {
-		return errors.New("waiting for the cluster's metadata")
+		return fmt.Errorf("%w: waiting for the cluster's metadata", httpapi.ErrStarting)
 	}
-	if n.config.Self.ServesReads() {
-		storage := n.replica.Load()
-		if storage == nil {
-			return errors.New("loading the data directory")
-		}
+	if !n.hasAllRoutes.Load() {
+		return fmt.Errorf("%w: loading the data directory", httpapi.ErrStarting)
+	}
+	if storage := n.replica.Load(); storage != nil {
 		if err := (*storage).Ready(); err != nil {
 			return err
 		}

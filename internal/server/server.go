@@ -43,6 +43,8 @@ type node struct {
 	closers []func() error
 	// extraRoutes come from the program that runs the node.
 	extraRoutes []endpoint.Route
+	// hasAllRoutes is set by the last step of the start.
+	hasAllRoutes atomic.Bool
 
 	credentials atomic.Pointer[security.Credentials]
 	httpServer  *httpapi.Server

@@ -2,6 +2,8 @@ package server_test
 
 import (
 	"fmt"
+	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -104,4 +106,35 @@ func TestCountersStayExactThroughKillSplitAndRestart(t *testing.T) {
 		digests, err := ledger.clients["c"].GetDigests(t.Context())
 		return err == nil && len(digests.FindDivergent()) == 0
 	})
+
+	t.Run("a starting node is not ready on its own paths", func(t *testing.T) { checkPathsOfStartingNode(t, cluster) })
+}
+
+// checkPathsOfStartingNode kills the cluster, and starts one node without metadata, so that its start cannot finish.
+func checkPathsOfStartingNode(t *testing.T, cluster *localcluster.Cluster) {
+	for _, node := range cluster.Nodes() {
+		assertion.RequireNoError(t, cluster.Kill(node.ID))
+	}
+	node, _ := cluster.FindNode("a-storage-1")
+	assertion.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+	assertion.RequireNoError(t, cluster.Restart(node.ID))
+	nodeClient, err := client.New(client.Options{URLs: []string{node.URL}})
+	assertion.RequireNoError(t, err)
+	for _, testCase := range []struct {
+		method, path string
+		expectedCode api.Code
+	}{
+		{http.MethodGet, "/v1/nodes", api.CodeNotReady},
+		{http.MethodGet, "/v1/nodes/a-storage-0/safe-to-stop", api.CodeNotReady},
+		{http.MethodPost, "/v1/backup/digest", api.CodeNotReady},
+		{http.MethodGet, "/v2/nodes", api.CodeNotFound},
+	} {
+		assertion.WaitUntil(t, time.Minute, "the node answers "+testCase.path, func() bool {
+			err = nodeClient.Call(t.Context(), testCase.method, testCase.path, nil, nil)
+			return client.GetCode(err) != ""
+		})
+		if client.GetCode(err) != testCase.expectedCode {
+			t.Errorf("%s %s: error = %v, expected %s", testCase.method, testCase.path, err, testCase.expectedCode)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -15,6 +16,9 @@ import (
 )
 
 const apiPrefix = "/v1/"
+
+// ErrStarting is wrapped by the error of Options.Ready until the node has added all of its routes.
+var ErrStarting = errors.New("the node is starting")
 
 // exchange is one request and its response.
 type exchange struct {
@@ -106,11 +110,20 @@ func (s *Server) dispatchRequest(ctx *fasthttp.RequestCtx) *api.Error {
 		allowedMethods = append(allowedMethods, route.method)
 	}
 	if len(allowedMethods) == 0 {
-		return api.Errorf(api.CodeNotFound, "path %.200q does not exist", ctx.Path())
+		return wrapBlocking((*Server).handleUnknownPath)(s, exchange{RequestCtx: ctx})
 	}
 	allowed := strings.Join(slices.Compact(allowedMethods), ", ")
 	ctx.Response.Header.Set("Allow", allowed)
 	return api.Errorf(api.CodeMethodNotAllowed, "the method is %.20s, but path %.200q allows %s", ctx.Method(), ctx.Path(), allowed)
+}
+
+func (s *Server) handleUnknownPath(e exchange) *api.Error {
+	if bytes.HasPrefix(e.Path(), []byte(apiPrefix)) {
+		if err := s.Ready(); errors.Is(err, ErrStarting) {
+			return api.Errorf(api.CodeNotReady, "%v", err)
+		}
+	}
+	return api.Errorf(api.CodeNotFound, "path %.200q does not exist", e.Path())
 }
 
 func (s *Server) authorize(header *fasthttp.RequestHeader, required security.Permission) *api.Error {
