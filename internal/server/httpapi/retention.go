@@ -13,8 +13,6 @@ import (
 // retentionClock keeps the cutoffs of a router from moving back when its estimate of the cluster's time does.
 type retentionClock struct{ highestUnixMillis atomic.Int64 }
 
-var routerClock retentionClock
-
 // advance returns the highest estimate so far. One that is ahead by more than clocks can differ was wrong, and would hide entities for long.
 func (c *retentionClock) advance(estimate time.Time) time.Time {
 	for next := estimate.UnixMilli(); ; {
@@ -30,7 +28,7 @@ func (c *retentionClock) advance(estimate time.Time) time.Time {
 
 // computeCutoff returns the present cutoff of retention. One answer uses one cutoff for all of its shards.
 func (s *Server) computeCutoff(retention *schema.Retention) (unixMicros int64) {
-	return retention.ComputeCutoff(routerClock.advance(s.Router.GetClusterTime()))
+	return retention.ComputeCutoff(s.retentionClock.advance(s.Router.GetClusterTime()))
 }
 
 // hideExpired adds the filter of retention, which may be nil, to plan.

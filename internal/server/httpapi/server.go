@@ -47,14 +47,15 @@ type Options struct {
 // Server is the HTTP server of one node.
 type Server struct {
 	Options
-	server       fasthttp.Server
-	routes       atomic.Pointer[[]route]
-	parkedWrites *parkedWrites
-	drain        drainState
-	handshakes   *concurrency.Throttle
-	bodyBudget   bodyBudget
-	valueLimiter valueLimiter
-	exportCount  atomic.Int32 // Of the responses in progress.
+	server         fasthttp.Server
+	routes         atomic.Pointer[[]route]
+	parkedWrites   *parkedWrites
+	drain          drainState
+	handshakes     *concurrency.Throttle
+	bodyBudget     bodyBudget
+	valueLimiter   valueLimiter
+	retentionClock retentionClock
+	exportCount    atomic.Int32 // Of the responses in progress.
 	// serving is done from the start of Shutdown.
 	serving     context.Context
 	stopServing context.CancelFunc
