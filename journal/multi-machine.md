@@ -139,7 +139,29 @@ A node's mean delay now counts as congestion. On one machine, with three storage
 
 ## The full shape
 
-On one machine, 96 storage nodes share 15 cores and one disk, and no rate passes the write gate. Only separate machines can answer this:
+On one machine, 96 storage nodes share 15 cores and one disk, and at first no rate passed the write gate. Only separate machines can answer this:
 with 32 storage nodes a region that each have their own cores, kernel, disk and links, what does the peak cost, and does it hold when machines fail?
 
 The smallest cluster for that has 96 storage machines of 2 cores, four routers and two load generators in each region, and a spare.
+
+All figures are from one run of c8e1494, deployed by `feeddb init` with TLS and `near` round trips. Routers had 6 cores. Traffic went through tunnels that use the machines' own cores and add at least 2 ms,
+and processors differ by up to two times. 200 million items loaded in 107 s, and 4 million viewers in 109 s. A storage node then used 2.3 GB of memory, 232 bytes an item of it for items, and 2.5 GB of disk.
+
+| Queries/s, with five ops each, for 40 s | Good | Query p50 | feeddb's cores: storage, routers | Tunnels and kernel, further cores | Sent by storage nodes; by routers |
+|---|---|---|---|---|---|
+| 20,000 | 96.5% | 16 ms | 46.3, 10.5 | 58 | 176; 165 MB/s |
+| 42,000 | 93.9% | 24 ms | 46.7, 16.4 | 66 | 331; 321 MB/s |
+| 60,000 | 78.6% | 30 ms | 46.9, 20.3 | 67 | 404; 427 MB/s |
+
+No answer was wrong or blank, and every write was acknowledged. **No rate passed the gates**, although the machines were half idle. The bytes between regions were not counted apart.
+
+- **The storage nodes' CPU did not depend on the rate.** It follows rounds, as on one machine.
+- **The routers measured a queue delay of 7 to 11 ms** at 42,000, presumably the tunnels' jitter. That is near the target for scattered reads, so 2% of the queries were refused there, and 7% at the peak.
+- **Writers were held at their guaranteed share, and waited for seconds.** The share, 600 bytes for each answered query, was about equal to the load, so a backlog never drained.
+  It is now 1,000 bytes (f82cca0), which was not run on separate machines. Where writes were not paced, their median was 50 to 70 ms.
+- **Most late answers were late in the load generators,** which stalled for up to a second and opened tens of thousands of connections. The routers' own clocks saw 8 late answers in the three phases.
+
+At 42,000 queries/s, a storage machine lost power for 12 s, and another was destroyed and replaced. Region c's clocks then jumped 500 ms, and it was cut off for 50 s, about half of that under load.
+`feeddb verify --url` recorded 185 s of this, with 31,126 acknowledged attempts and 43,681 reads, and found no violation (seed 3568203203). It excuses late answers, of which there were 96.
+The benchmark saw 19 blank feeds in the split. The replacement had moved one of its 8 full replicas after a minute, was blocked by the split, and ended by itself after the heal. All digests then agreed.
+The benchmark's reading of all 200 million counters was not awaited.

@@ -77,3 +77,42 @@ Without the pinning, that took 13.7 cores, so about a quarter of the cost comes 
 - Import is unchanged within the noise, at 14,000 to 29,000 items/s per core. A quarter of the storage nodes' CPU then goes to the first touch of memory.
 - With 4 million items a node has 215 MB resident, of which 140 are the Go heap. Its largest live parts are the write buffer (27 MB until the next checkpoint) and
   the table of write times (8 MB), and the collector doubles both. About 22 MB are the executable's shared pages.
+
+## One processor and asynchronous commits
+
+No rate passed the write gate with 32 nodes. A system-wide trace at 15,000 queries/s showed 17 context switches, 22 `epoll` calls, 6 futexes and 4 sleeps for each node in each 7 ms.
+A temporary build then read its settings from shared memory, and one run cycled three times through the variants, for 1.5 s each. The host was slow.
+Latencies are for regions a and b, measured in the routers.
+
+| Standard workload, 9,000 queries/s | Storage cores | Write p50 / p99 |
+|---|---|---|
+| Before: two processors on one core | 10.5 | 23.8 / over 100 |
+| One processor | 10.1 | 22.9 / 41 |
+| And raw system calls for the commit, as an upper bound | 9.8 | 22.4 / 35 |
+| And the tier's confirmations sent with the next round. Not kept | 9.4 | 22.1 / 35 |
+| Before, with queries aligned to the rounds of writes. Not kept | 10.5 | 23.9 / 40 |
+| Before, with no wait for the tier at all, as an upper bound | 9.5 | 21.5 / 45 |
+
+| One processor, 11,000 queries/s | Storage cores | Write p50 / p99 |
+|---|---|---|
+| `pwrite` and `fdatasync` | 11.5 | 32.0 / 70 |
+| The same as raw calls | 11.4 | 27.5 / 57 |
+| **One asynchronous write with `RWF_DSYNC`** (3847a07) | 10.6 | 24.6 / 47 |
+| Raw calls, and rounds forced at 7, 10 and 12 ms. Not kept | 10.3, 9.7, 9.4 | 29.0 / 51, 30.8 / 69, 32.6 / 57 |
+
+A p99 from 4.5 s is noisy; the first row of the first table probably met a checkpoint. The call that submits the write is raw, so a file system that blocks in it pauses the node.
+Only a node with one processor takes that risk.
+
+- **Commits left the event loop again** (6bb32c2). Pushes and confirmations had waited behind them. The median fell from 26.7 to 21.9 ms for 7% more storage CPU, or 3% with rounds.
+- **Measuring memory** took 0.9% of the storage cores, three times a second and on all nodes at once. A sample is now reused far from the limit (939fa59).
+  With the first change and slower idle polls, p99 at 6,000 queries/s went from 48.7 to 34.4 ms, and storage cores from 8.4 to 7.5.
+- **Four phases instead of two** were timed only together with a shorter wait for the second router, and gave about 1 ms at the origin.
+- **Nodes of one machine divide the write buffer** (fc18051). With [earlier collections](import-memory.md), 3 million items took 12.1 GiB under load instead of 18.0. The two were not separated.
+
+What remains is the design. At 9,000 queries/s a commit holds three ops, because each batch of 100 reaches 31 nodes, and each call costs about 500 us on its three replicas.
+Rounds long enough to combine more would break the gate. A few nodes that log whole batches for their region would remove that, but each such pair would enter every shard's freshness proof.
+
+## A check that sustained an overload
+
+The [refusal of late ops](write-order.md#without-an-expiry) first read the viewer's set for each late add. With real viewers, one slow second made every op late, that check took 45 to 60% of the storage
+nodes' CPU, and writes waited for over a minute. An add conflicts only with a remove, so a table of remove times now answers for nearly all of them (c8e1494). The same rate then had a write p99 of 27 ms, on another host.
