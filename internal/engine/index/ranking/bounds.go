@@ -15,6 +15,9 @@ const (
 	// the best rank, which most searches read, to bottomRankFactor at the worst.
 	topRankFactor    = 0.97
 	bottomRankFactor = 0.25
+	// bottomRateFactor replaces bottomRankFactor for a rate. Rates span few score units, so boosts make searches
+	// read far down the ranking, and increments of the divisor need no slack.
+	bottomRateFactor = 0.75
 	// maxSlack limits the slack in score, for filters that correlate with it, such as a time window.
 	maxSlack = 2.0
 )
@@ -28,12 +31,16 @@ func (r *Ranking) assignBounds(output *Segment, entries []buildEntry, start, end
 	stepCount := findStep(uint32(end-start-1)) + 1
 	output.bounds, output.untiedBounds = make([]float64, stepCount), make([]float64, stepCount)
 	firstUntied, previousBound := start, math.Inf(1)
+	bottomFactor := bottomRankFactor
+	if r.Profile.HasDivisor() {
+		bottomFactor = bottomRateFactor
+	}
 	for step := range stepCount {
 		rank := start + findStepStart(step)
 		bound := entries[rank].score()
 		if r.largestIncrement > 0 {
 			depth := float64(rank) / float64(len(entries))
-			factor := 1 / (1/topRankFactor + (1/bottomRankFactor-1/topRankFactor)*depth*depth)
+			factor := 1 / (1/topRankFactor + (1/bottomFactor-1/topRankFactor)*depth*depth)
 			bound = min(entries[int(float64(rank)*factor)].score(), bound+maxSlack, previousBound)
 		}
 		for firstUntied = max(firstUntied, rank); firstUntied < end && entries[firstUntied].score() == bound; {
