@@ -66,7 +66,7 @@ func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Du
 	}
 	request := storageapi.QueryRequest{
 		TimeLeft: timeLeft, ExcludeStale: a.query.ExcludeStale, Plan: a.plan, QueryID: a.queryID, IsHedge: call.Purpose == routing.PurposeHedge,
-		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, HasMinScore: call.HasMinScore, MinScore: call.MinScore, ViewerLists: a.lists.getLists(roundIndex)},
+		Scope: query.Scope{Shards: call.Shards, Limit: call.Limit, HasMinScore: call.HasMinScore, MinScore: call.MinScore, GroupMinScores: call.GroupMinScores, ViewerLists: a.lists.getLists(roundIndex)},
 	}
 	if call.IsLookup {
 		request.Viewer = a.query.Viewer

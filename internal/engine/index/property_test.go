@@ -219,6 +219,9 @@ func (g *generator) checkRandomQuery() (hitCount int) {
 	switch last := hits[len(hits)-1]; g.IntN(5) {
 	case 0:
 		scope.HasMinScore, scope.MinScore = true, pick(g.Rand, hits...).Score
+		for group := range plan.Caps.GroupHits {
+			scope.GroupMinScores = append(scope.GroupMinScores, hits[(group+1)*7%len(hits)].Score)
+		}
 	case 1:
 		plan.ExcludedIDs = g.newKeywordList(shown...)
 	case 2:

@@ -19,6 +19,8 @@ const (
 	yieldInterval = 250 * time.Microsecond
 	maxHitsBytes  = 4 << 20
 	maxAttempts   = 3
+	// minBoundedNodes is the number of nodes from which minimum scores save them more than a search of the copy costs.
+	minBoundedNodes = 24
 )
 
 // Search runs one query on a Copy. It is not safe for concurrent use. The zero value is ready for Begin, and can be reused.
@@ -67,7 +69,7 @@ func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, 
 	general := s.trie.values[0]
 	general.markUsed()
 	s.proofRate = c.proofRates.findRate(plan, hasViewer)
-	if !s.proofRate.isWorthSearching(len(s.view.tails), hasViewer) {
+	if !s.mayBoundCalls() && !s.proofRate.isWorthSearching(len(s.view.tails), hasViewer) {
 		return shard.Set{}
 	}
 	shards := storageapi.SelectReadable(&s.view.coverage, excludeStale)
@@ -77,6 +79,19 @@ func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, 
 		}
 	}
 	return shards
+}
+
+// mayBoundCalls reports whether a search that proves nothing is still worth the minimum scores that it gives the groups.
+// Those come from spare candidates, which a group has if values are capped and only its own cap ends it.
+func (s *Search) mayBoundCalls() bool {
+	caps, cappedCount := &s.plan.Caps, 0
+	if caps.ValueHits == 0 || len(s.view.tails) < minBoundedNodes {
+		return false
+	}
+	for _, maxHits := range caps.GroupHits[1:] {
+		cappedCount += maxHits
+	}
+	return caps.CountGroups() > 2 && cappedCount == caps.PageLimit() && s.proofRate.yieldRate.Load() < maxYields/4*fullRate
 }
 
 // openView reports whether the plan's profile has rules.

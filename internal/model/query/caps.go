@@ -31,6 +31,14 @@ func (c *Caps) CountGroups() int { return max(len(c.GroupHits), 1) }
 // PageLimit returns the number of hits of a full page.
 func (c *Caps) PageLimit() int { return c.GroupHits[0] }
 
+// SumGroupHits returns the sum of the caps of groups.
+func (c *Caps) SumGroupHits(groups []int) (hitCount int) {
+	for _, group := range groups {
+		hitCount += c.GroupHits[group]
+	}
+	return hitCount
+}
+
 // GetSufficientLimit returns a Scope.Limit at which a search returns every hit that can be in the page, whatever other shards hold.
 func (c *Caps) GetSufficientLimit() int {
 	if c.ValueHits == 0 || len(c.GroupHits) == 1 {

@@ -93,9 +93,11 @@ type Scope struct {
 	// MinScore excludes hits with a lower score if HasMinScore is set.
 	MinScore    float64
 	HasMinScore bool
-	ViewerLists []KeyList
-	MaxBytes    int       // Of the hits. 0 means no limit.
-	Deadline    time.Time // Zero means none.
+	// GroupMinScores is MinScore for each Source.Group that is below its length.
+	GroupMinScores []float64
+	ViewerLists    []KeyList
+	MaxBytes       int       // Of the hits. 0 means no limit.
+	Deadline       time.Time // Zero means none.
 	// Yield, if not nil, is called by a long search about every 250 µs, with no lock held,
 	// so that the caller can run short searches first.
 	Yield func()

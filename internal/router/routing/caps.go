@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"math"
+
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -44,8 +46,9 @@ func (g *Gather) mergeCappedHits() {
 			continue
 		}
 		switch isSufficient, isMalformed := g.checkOmissions(&attempt.hits); {
-		case isSufficient:
+		case isSufficient && g.reachesMinScores(attempt.GroupMinScores):
 			continue
+		case isSufficient:
 		case isMalformed:
 			attempt.unserved, attempt.reasons = attempt.Shards, ReasonNodeError
 		case attempt.Limit == g.fullLimit:
@@ -87,15 +90,78 @@ func (g *Gather) findUnprovenTierGroups() (unproven shard.Set) {
 		return g.tier.merged
 	}
 	for group := 0; group < g.Caps.CountGroups() && unproven != g.tier.merged; group++ {
-		last := g.getLastHit()
-		if length, isFull := g.capped.counter.FindGroupEnd(group); isFull && length == 0 {
-			continue
-		} else if isFull {
-			last = &g.result.Hits[length-1]
+		if g.Caps.GroupHits[group] > 0 {
+			unproven = unproven.Union(g.TopTier.FindUnproven(g.tier.merged.Subtract(unproven), group, g.findGroupEnd(group)))
 		}
-		unproven = unproven.Union(g.TopTier.FindUnproven(g.tier.merged.Subtract(unproven), group, last))
 	}
 	return unproven
+}
+
+// findGroupEnd returns the hit that fills group, whose cap is positive, or else the page. It returns nil if there is neither.
+func (g *Gather) findGroupEnd(group int) *query.Hit {
+	if length, isFull := g.capped.counter.FindGroupEnd(group); isFull {
+		return &g.result.Hits[length-1]
+	}
+	return g.getLastHit()
+}
+
+// reachesMinScores reports whether each group of the merged page ends at or above its element of minScores.
+func (g *Gather) reachesMinScores(minScores []float64) bool {
+	for group, minScore := range minScores {
+		if math.IsInf(minScore, -1) {
+			continue
+		}
+		if last := g.findGroupEnd(group); last == nil || last.Score < minScore {
+			return false
+		}
+	}
+	return true
+}
+
+// estimateGroupMinScores follows a search of the top tier. For each group it returns the score of the last candidate, if the
+// candidates after the group's end could replace the hits of any one node, or else -Inf. It returns nil if the scores bound less than half of the page.
+func (g *Gather) estimateGroupMinScores() []float64 {
+	if g.Caps == nil {
+		return nil
+	}
+	minScores, spareCounts := make([]float64, g.Caps.CountGroups()), make([]int, g.Caps.CountGroups())
+	for cursor := g.tier.hits.NewCursor(); cursor.Next(); {
+		tag, _, _ := g.Caps.CutTag(cursor.JSON)
+		_, isValueFull := g.capped.counter.FindValueEnd(tag.ValueKey)
+		if last := g.findGroupEnd(int(tag.Group)); last != nil && last.Precedes(&cursor.Hit) && !isValueFull {
+			minScores[tag.Group] = cursor.Score
+			spareCounts[tag.Group]++
+		}
+	}
+	boundedCount := 0
+	for group, nodeHitCount := range g.countMaxNodeHits() {
+		if spareCounts[group] < max(nodeHitCount, 1) {
+			minScores[group] = math.Inf(-1)
+		} else {
+			boundedCount += g.Caps.GroupHits[group]
+		}
+	}
+	if 2*boundedCount < g.Limit {
+		return nil
+	}
+	return minScores
+}
+
+// countMaxNodeHits returns for each group the highest number of its hits in the merged page that one node holds.
+func (g *Gather) countMaxNodeHits() []int {
+	type nodeGroup struct {
+		peer  *Peer
+		group int
+	}
+	hitCounts, maxCounts := make(map[nodeGroup]int, len(g.result.Hits)), make([]int, g.Caps.CountGroups())
+	g.tracker.mutex.Lock()
+	defer g.tracker.mutex.Unlock()
+	for index, tag := range g.capped.tags {
+		key := nodeGroup{g.tracker.findHomeReplica(shard.ForEntity(g.result.Hits[index].ID, g.ShardCount)), int(tag.Group)}
+		hitCounts[key]++
+		maxCounts[tag.Group] = max(maxCounts[tag.Group], hitCounts[key])
+	}
+	return maxCounts
 }
 
 // selectDroppedShards returns the shards to give up at the deadline. Those are the unproven ones, but the viewer's

@@ -61,14 +61,15 @@ type Call struct {
 	Shards shard.Set
 	Limit  int
 	// If HasMinScore is set, the node leaves out the hits below MinScore.
-	HasMinScore  bool
-	MinScore     float64
-	IsLookup     bool // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
-	Purpose      Purpose
-	SentAt       time.Time
-	RoundTrip    time.Duration // Of the network alone. It is 0 in the home region.
-	RelayTimeout time.Duration // The time that a relay has for the query. It is 0 for a storage node.
-	Lane         uint8         // The query connection to use, below LaneCount.
+	HasMinScore    bool
+	MinScore       float64
+	GroupMinScores []float64 // Empty, or the same for each group of a read with caps.
+	IsLookup       bool      // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
+	Purpose        Purpose
+	SentAt         time.Time
+	RoundTrip      time.Duration // Of the network alone. It is 0 in the home region.
+	RelayTimeout   time.Duration // The time that a relay has for the query. It is 0 for a storage node.
+	Lane           uint8         // The query connection to use, below LaneCount.
 
 	laneSequence uint32
 	relayFanOut  int

@@ -24,8 +24,11 @@ func (s *scheduler) chooseLimit(call *Call) int {
 	if !s.IsUniform || s.isFirstSearch(call) || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome || t.policy.FullLimit {
 		return s.fullLimit
 	}
+	if len(s.selectGroupMinScores(call)) > 0 {
+		return s.Limit
+	}
 	share := float64(call.Shards.Len()) / float64(s.Shards.Len())
-	if s.isViewerMissing || s.timeLeft < s.Timeout/2 || t.hedging.isDepleted() || s.now.Before(t.raisedLimitUntil) {
+	if s.shouldAvoidRefetch() {
 		share = min(share*raisedShareFactor, 1)
 	}
 	if s.Caps != nil && s.Caps.ValueHits > 0 { // Each node has candidates with the most frequent values, and few are in the page.
@@ -35,9 +38,21 @@ func (s *scheduler) chooseLimit(call *Call) int {
 	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)
 }
 
+// shouldAvoidRefetch reports whether a refetch would be slow or likely.
+func (s *scheduler) shouldAvoidRefetch() bool {
+	return s.isViewerMissing || s.timeLeft < s.Timeout/2 || s.tracker.hedging.isDepleted() || s.now.Before(s.tracker.raisedLimitUntil)
+}
+
+func (s *scheduler) selectGroupMinScores(call *Call) []float64 {
+	if len(s.groupMinScores) == 0 || !s.mayUseMinScore(call) || !call.Peer.region.isHome || s.tracker.policy.FullLimit || s.shouldAvoidRefetch() {
+		return nil
+	}
+	return s.groupMinScores
+}
+
 // mayUseMinScore exempts the same first call, and every call that replaces another.
 func (s *scheduler) mayUseMinScore(call *Call) bool {
-	return s.hasMinScore && !call.IsLookup && call.Purpose == PurposePrimary && !s.isFirstSearch(call)
+	return !call.IsLookup && call.Purpose == PurposePrimary && !s.isFirstSearch(call)
 }
 
 // isFirstSearch reports whether call is the first one of the read, or of its fallback.

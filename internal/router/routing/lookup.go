@@ -27,7 +27,7 @@ func (g *Gather) getLookupCutoff() time.Time {
 // beginFallback searches the top tier again, because empty lists may give a page that it proves.
 func (g *Gather) beginFallback() {
 	if !g.isViewerMissing {
-		g.isViewerMissing, g.isTierDue = true, !g.TopTierShards.IsEmpty()
+		g.isViewerMissing, g.isTierDue, g.groupMinScores = true, !g.TopTierShards.IsEmpty(), nil
 	}
 }
 
@@ -84,7 +84,7 @@ func (g *Gather) completeLookup() {
 	g.abandonLookups()
 	if g.isViewerMissing {
 		g.dropShards(g.merged)
-		g.isTierDue, g.hasMinScore = !g.TopTierShards.IsEmpty(), false
+		g.isTierDue, g.hasMinScore, g.groupMinScores = !g.TopTierShards.IsEmpty(), false, nil
 		discardedCount := 0
 		for index := g.firstIndex; index < len(g.attempts); index++ {
 			// The call has not failed, so its peer may be asked again.

@@ -47,7 +47,7 @@ type contribution struct {
 // mergeReply makes attempt the source of the served shards that have no source yet, or whose
 // source is unproven and has fewer hits.
 func (g *Gather) mergeReply(attempt *attempt, served shard.Set, reply *storageapi.QueryReply) {
-	if attempt.Limit >= g.Limit && !attempt.HasMinScore {
+	if attempt.Limit >= g.Limit && !attempt.HasMinScore && len(attempt.GroupMinScores) == 0 {
 		g.dropShards(served.Intersect(g.unproven))
 	}
 	attempt.merged, attempt.stale, attempt.maxLag, attempt.hits = served, reply.Coverage.Stale, reply.Coverage.MaxLag, reply.Hits

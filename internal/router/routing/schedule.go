@@ -321,7 +321,8 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 			attempt.Purpose = PurposeRefetch
 		}
 		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)
-		attempt.HasMinScore, attempt.MinScore = s.mayUseMinScore(&attempt.Call), s.minScore
+		attempt.HasMinScore, attempt.MinScore = s.hasMinScore && s.mayUseMinScore(&attempt.Call), s.minScore
+		attempt.GroupMinScores = s.selectGroupMinScores(&attempt.Call)
 		attempt.Peer.recordSend(s.now)
 		s.assignLane(&attempt.Call, how.overdue)
 		s.maxRoundTrip = max(s.maxRoundTrip, attempt.RoundTrip)

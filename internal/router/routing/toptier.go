@@ -33,6 +33,8 @@ type topTierState struct {
 	// If hasMinScore is set, no hit below minScore is in the page, even without the shards of any one node.
 	hasMinScore bool
 	minScore    float64
+	// groupMinScores is empty, or estimates minScore for each group of a read with caps. Calls share it, so it is never modified.
+	groupMinScores []float64
 }
 
 // getLookupShards returns the shards that a lookup may search.
@@ -66,7 +68,7 @@ func (g *Gather) mergeWithLists(lookup *stream.Coverage) {
 		g.isTierDue = false
 	case g.isMostlyUnproven(unproven):
 		g.TopTier.RecordOutcome(false)
-		g.isTierDue = false
+		g.isTierDue, g.groupMinScores = false, g.estimateGroupMinScores()
 	}
 	g.dropShards(g.merged)
 	g.viewerLists, g.isLookupPending, g.result.IsViewerFound = g.viewerLists[:0], true, false
@@ -88,7 +90,7 @@ func (g *Gather) mergeTier() {
 	switch last := g.getLastHit(); {
 	case g.Caps != nil && g.isMostlyUnproven(unproven):
 		unproven = g.tier.merged
-	case g.Caps != nil: // Hits of other shards can move the end of this page either way, so calls get no minimum score.
+	case g.Caps != nil: // Hits of other shards can move the end of this page either way.
 		if g.merged.Subtract(unproven) != g.Shards && g.tierLimit < g.fullLimit {
 			unproven = g.searchTier(g.fullLimit)
 		}
@@ -105,6 +107,9 @@ func (g *Gather) mergeTier() {
 			g.hasMinScore, g.minScore = true, last.Score
 		}
 		unproven = g.TopTier.FindUnproven(g.tier.merged, 0, last)
+	}
+	if g.merged.Subtract(unproven) != g.Shards {
+		g.groupMinScores = g.estimateGroupMinScores()
 	}
 	g.dropShards(unproven)
 }

@@ -37,8 +37,7 @@ func (r *QueryRequest) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendVarint(buffer, r.TimeLeft), r.ExcludeStale)
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, r.QueryID), r.IsHedge)
 	buffer = codec.AppendUvarint(r.Scope.Shards.AppendTo(buffer), r.Scope.Limit)
-	buffer = codec.AppendFloat64(codec.AppendBool(buffer, r.Scope.HasMinScore), r.Scope.MinScore)
-	buffer = appendLists(buffer, r.Scope.ViewerLists)
+	buffer = appendLists(appendMinScores(buffer, &r.Scope), r.Scope.ViewerLists)
 	buffer = codec.AppendBytes(append(buffer, byte(r.Viewer.Collection)), r.Viewer.ID)
 	return codec.AppendBytes(query.AppendIndexes(buffer, r.Viewer.Fields), r.Plan)
 }
@@ -49,12 +48,43 @@ func (r *QueryRequest) Decode(data []byte) error {
 	r.TimeLeft, r.ExcludeStale = time.Duration(reader.Varint()), reader.Bool()
 	r.QueryID, r.IsHedge = reader.Uint64(), reader.Bool()
 	r.Scope.Shards, r.Scope.Limit = shard.ReadSet(reader), reader.Bounded(math.MaxUint16)
-	r.Scope.HasMinScore, r.Scope.MinScore = reader.Bool(), reader.Float64()
+	readMinScores(reader, &r.Scope)
 	r.Scope.ViewerLists = readLists(reader, r.Scope.ViewerLists)
 	r.Viewer.Collection, r.Viewer.ID = schema.CollectionID(reader.Byte()), reader.Bytes()
 	r.Viewer.Fields = query.ReadIndexes(reader, r.Viewer.Fields)
 	r.Plan = reader.Bytes()
 	return reader.Finish()
+}
+
+// The flags before the minimum scores of a QueryRequest.
+const (
+	flagMinScore = 1 << iota
+	flagGroupMinScores
+)
+
+func appendMinScores(buffer []byte, scope *query.Scope) []byte {
+	flags := byte(0)
+	if scope.HasMinScore {
+		flags = flagMinScore
+	}
+	if len(scope.GroupMinScores) == 0 {
+		return codec.AppendFloat64(append(buffer, flags), scope.MinScore)
+	}
+	buffer = codec.AppendUvarint(codec.AppendFloat64(append(buffer, flags|flagGroupMinScores), scope.MinScore), len(scope.GroupMinScores))
+	for _, score := range scope.GroupMinScores {
+		buffer = codec.AppendFloat64(buffer, score)
+	}
+	return buffer
+}
+
+func readMinScores(reader *codec.Reader, scope *query.Scope) {
+	flags := reader.Byte()
+	scope.HasMinScore, scope.MinScore, scope.GroupMinScores = flags&flagMinScore != 0, reader.Float64(), scope.GroupMinScores[:0]
+	if flags&flagGroupMinScores != 0 {
+		for range reader.Count(8) {
+			scope.GroupMinScores = append(scope.GroupMinScores, reader.Float64())
+		}
+	}
 }
 
 // QueryReply holds the exact top hits of the shards that SelectReadable returns for Coverage.

@@ -37,6 +37,7 @@ func newExampleMessages() []message {
 			Scope:  query.Scope{Shards: shard.SetOf(9), Limit: 50, MinScore: 1, HasMinScore: true, ViewerLists: []query.KeyList{keys}},
 			Viewer: ViewerLookup{Collection: 1, ID: []byte("u7"), Fields: []schema.FieldID{1, 2}},
 		},
+		&QueryRequest{Plan: []byte("plan"), Scope: query.Scope{GroupMinScores: []float64{-1, 2.5}}},
 		&QueryReply{Coverage: coverage, ViewerLists: []query.KeyList{keys}, Hits: hits},
 		&IncrementsRequest{Collection: 1, IDs: [][]byte{[]byte("v1")}},
 		&IncrementsReply{Serving: shard.SetOf(3), Counters: []IncrementedCounter{{Index: 1, Field: 2, Initial: 100, Increments: -50}}},

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
@@ -44,7 +43,7 @@ func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier
 	c := &copier{Source: source, head: head, layout: source.Store.Layout()}
 	c.run = Run{Entries: make([]Entry, 0, entryCount), IDKeys: make([]uint64, 0, entryCount), copies: copies, meanCopyBytes: head.Base.meanCopyBytes}
 	if head.definition.HasValueField {
-		c.run.valueKeyBytes = 8
+		c.run.ValueKeys = make([]uint64, 0, entryCount)
 	}
 	c.terms = termLists{make([]uint64, 0, 4*entryCount), make([]uint32, 0, entryCount)}
 	c.layout.ResizeRow(&c.row)
@@ -58,22 +57,30 @@ func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequ
 	c.head.Shards.Add(shard.ForFingerprint(idKey, c.Store.ShardCount))
 	if isRowCurrent {
 		c.appendTerms()
-		if definition := c.head.definition; definition.HasValueField {
-			c.run.copies = codec.AppendUint64(c.run.copies, c.layout.Fields[definition.ValueField].ComputeValueKey(c.Store.Record(c.row.Record)))
-		}
 		c.appendTemplate(&values)
 		entry.Sum = c.Ranking.Sum(c.row.Words)
 		entry.BaseScore = c.Ranking.Score(entry.Sum, &c.row)
 	} else {
 		c.terms.appendList(UnknownTerm)
 	}
+	if definition := c.head.definition; definition.HasValueField {
+		valueKey := uint64(0)
+		if isRowCurrent {
+			valueKey = c.layout.Fields[definition.ValueField].ComputeValueKey(c.Store.Record(c.row.Record))
+		}
+		c.run.ValueKeys = append(c.run.ValueKeys, valueKey)
+	}
 	*c.run.Copy(&entry) = values
-	c.run.appendEntry(entry, idKey)
+	c.run.Entries, c.run.IDKeys = append(c.run.Entries, entry), append(c.run.IDKeys, idKey)
 	c.run.copies = append(c.run.copies, make([]byte, -len(c.run.copies)&(cacheLineBytes-1))...)
 }
 
-func (r *Run) appendEntry(entry Entry, idKey uint64) {
-	r.Entries, r.IDKeys = append(r.Entries, entry), append(r.IDKeys, idKey)
+// copyEntry appends the entry of source at index.
+func (r *Run) copyEntry(source *Run, index int) {
+	r.Entries, r.IDKeys = append(r.Entries, source.Entries[index]), append(r.IDKeys, source.IDKeys[index])
+	if len(source.ValueKeys) > 0 {
+		r.ValueKeys = append(r.ValueKeys, source.ValueKeys[index])
+	}
 }
 
 func (c *copier) appendTerms() {
@@ -228,18 +235,18 @@ func (c *copier) passesFilters() bool {
 // ascending replacedSlots.
 func (c *copier) combineDelta(previous *Head, replacedSlots []entity.Slot) (combined Run, terms termLists) {
 	older, newer, next := previous.Delta.Entries, c.run.Entries, 0
-	combined = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes, valueKeyBytes: c.run.valueKeyBytes}
+	combined = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
 	terms = termLists{make([]uint64, 0, len(previous.deltaTerms.keys)+len(c.terms.keys)), make([]uint32, 0, cap(combined.Entries))}
 	appendNewer := func(lowestBound float64) {
 		for ; next < len(newer) && newer[next].Bound >= lowestBound; next++ {
-			combined.appendEntry(newer[next], c.run.IDKeys[next])
+			combined.copyEntry(&c.run, next)
 			terms.appendList(c.terms.getList(next)...)
 		}
 	}
 	for index, entry := range older {
 		appendNewer(entry.Bound)
 		if _, isReplaced := slices.BinarySearch(replacedSlots, entry.Slot); !isReplaced {
-			combined.appendEntry(entry, previous.Delta.IDKeys[index])
+			combined.copyEntry(&previous.Delta, index)
 			terms.appendList(previous.deltaTerms.getList(index)...)
 		}
 	}

@@ -6,7 +6,6 @@
 package head
 
 import (
-	"encoding/binary"
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/base/prefetch"
@@ -75,12 +74,12 @@ const StepLength = 8
 type Run struct {
 	Entries       []Entry
 	IDKeys        []uint64        // Of Entries. A search reads the others only for the ids that it does not exclude.
+	ValueKeys     []uint64        // Of Definition.ValueField in Entries, if there is one. 0 stands for an absent or unknown value.
 	Terms         segment.Segment // The indexes in Entries of each term of the source fields.
 	filter        termFilter
 	stepBounds    []float64
 	copies        []byte
 	meanCopyBytes uintptr
-	valueKeyBytes uint32 // Between each Copy and its template.
 }
 
 // Bound returns an upper bound of the base scores of the current entries from index on.
@@ -117,13 +116,8 @@ type Copy struct {
 
 const copyHeaderBytes = int(unsafe.Sizeof(Copy{}))
 
-// ValueKey returns the key of Definition.ValueField in an entry whose Copy has a Record.
-func (r *Run) ValueKey(entry *Entry) uint64 {
-	return binary.LittleEndian.Uint64(r.copies[int(entry.copyOffset)+copyHeaderBytes:])
-}
-
 // Template returns the template of an entry whose Copy has a Record. Other memory may follow it.
 func (r *Run) Template(entry *Entry) entity.Template {
-	template := r.copies[int(entry.copyOffset+r.valueKeyBytes)+copyHeaderBytes:]
+	template := r.copies[int(entry.copyOffset)+copyHeaderBytes:]
 	return template[:min(len(template), maxTemplateBytes)]
 }

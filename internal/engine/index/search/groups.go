@@ -22,11 +22,15 @@ type composition struct {
 	groupOrder  []int         // Of the groups that can have hits, by their first source in the matcher's order.
 	// current is the group that is being traversed, or nil. searcher.top is a read-only copy of its result.
 	current *sourceGroup
+	// mayOverfill is set if the caps of groupOrder add up to more than the page. Otherwise only its own cap ends a group.
+	mayOverfill bool
 	// hasPageEnd is set once the hits so far probably fill the page, so that all thresholds have been raised to its end.
 	hasPageEnd   bool
 	pageCounter  query.PageCounter
 	mergedHits   []hit
-	skippedTerms []uint64 // No further hit of current has one of these dictionary keys.
+	skippedTerms []uint64       // No further hit of current has one of these dictionary keys.
+	skippedCount int            // The entries of the head that the traversal of current has skipped for their values.
+	fullValues   fullValueTable // Of current.
 	catchAllPlan query.Plan
 	sourceCounts
 }
@@ -55,6 +59,9 @@ func (s *searcher) prepareGroups() bool {
 		group := &s.groups[index]
 		group.index, group.positions, group.mask, group.maxBoost = uint16(index), group.positions[:0], 0, math.Inf(-1)
 		group.top.reset(s.store, caps.GetGroupLimit(index, s.scope.Limit), s.top.threshold)
+		if index < len(s.scope.GroupMinScores) {
+			group.top.raiseThreshold(s.scope.GroupMinScores[index])
+		}
 		if caps.ValueHits > 0 {
 			group.top.valueField, group.top.valueHits = &s.layout.Fields[caps.ValueField], caps.ValueHits
 		}
@@ -69,6 +76,7 @@ func (s *searcher) prepareGroups() bool {
 		}
 		group.positions, group.mask, group.maxBoost = append(group.positions, position), group.mask|1<<position, max(group.maxBoost, maxBoost)
 	}
+	s.mayOverfill = caps.IsSet() && caps.SumGroupHits(s.groupOrder) > caps.PageLimit()
 	s.selectGroup(nil)
 	return len(s.groupOrder) > 0
 }
@@ -76,7 +84,7 @@ func (s *searcher) prepareGroups() bool {
 // selectGroup makes the searcher's sources and threshold those of group. With nil they admit what any group could use.
 func (s *searcher) selectGroup(group *sourceGroup) {
 	set := &s.sources
-	s.current, s.skippedTerms = group, s.skippedTerms[:0]
+	s.current, s.skippedTerms, s.skippedCount, s.fullValues = group, s.skippedTerms[:0], 0, fullValueTable{}
 	set.conditions, set.catchAllBoost = set.conditions[:0], 0
 	if group != nil {
 		set.catchAllBoost = math.Inf(-1)
@@ -100,6 +108,7 @@ func (s *searcher) selectGroup(group *sourceGroup) {
 func (s *searcher) updateThreshold() {
 	if s.current != nil {
 		s.top = s.current.top
+		s.fullValues.addValues(&s.top)
 		return
 	}
 	s.top = topHits{store: s.store, threshold: math.Inf(1)}
@@ -118,12 +127,14 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 	if s.head != nil {
 		s.openScans()
 	}
+	openedHead := s.head
 	for count, index := range s.groupOrder {
-		if count > 0 && (count < 8 || bits.OnesCount(uint(count)) == 1) { // Each attempt reads the hits of all groups.
+		if s.mayOverfill && count > 0 && (count < 8 || bits.OnesCount(uint(count)) == 1) { // Each attempt reads the hits of all groups.
 			s.findPageEnd()
 		}
 		s.selectGroup(&s.groups[index])
 		s.traverseGroup()
+		s.head = openedHead // A restart bypasses the head for one group only.
 		if s.timer.chargeTime(cursorNanoseconds) {
 			return
 		}
@@ -151,7 +162,7 @@ func (s *searcher) traverseGroup() {
 		s.selectCandidates(s.top.threshold)
 		s.proposed, s.unboosted, s.unboostedBound = s.proposed[:0], s.unboosted[:0], math.Inf(-1)
 		isComplete = s.evaluateEligible()
-		if count := s.candidateCount - firstCount; count >= restartCount && s.hasTask() {
+		if count := s.candidateCount - firstCount + s.skippedCount/skipsPerCandidate; count >= restartCount && s.hasTask() {
 			restartCount = 2 * count
 			s.restartWithSkippedTerms()
 		}
@@ -195,6 +206,9 @@ func (s *searcher) mergeGroups() (isFull bool) {
 	}
 	sortHits(s.store, s.mergedHits)
 	s.timer.chargeTime(len(s.mergedHits) * candidateNanoseconds)
+	if !s.mayOverfill {
+		return false
+	}
 	s.pageCounter.Reset(&s.plan.Caps, s.scope.Limit)
 	for index, merged := range s.mergedHits {
 		if s.pageCounter.AddHit(merged.row.tag) && s.pageCounter.IsFull() {

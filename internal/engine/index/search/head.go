@@ -14,6 +14,8 @@ const (
 	maxHeadFilterKeys = 4
 	// overflowNanoseconds is the cost of the cache misses with which a search goes on to the segments.
 	overflowNanoseconds = 30_000
+	// composedCostFactor corrects the estimated costs for a composed plan, whose sources the segments match row by row.
+	composedCostFactor = 4
 )
 
 // headState is the part of a searcher that reads a head.
@@ -138,6 +140,9 @@ func (s *searcher) pushTask(added task, baseBound float64) {
 func (s *searcher) leaveHead() {
 	s.hasLeftHead, s.headNanoseconds = true, s.timer.total
 	s.memtableStart, s.scannedCount = 0, s.baseScan.topDepth
+	if s.isComposed {
+		s.skippedTerms = s.appendFullValueTerms(s.skippedTerms[:0], s.head.ResumeBound+s.sources.maxBoost)
+	}
 	s.queueSegments(s.head.ResumeRanks)
 }
 
@@ -146,11 +151,15 @@ func (s *searcher) reportHeadCosts() {
 	if s.reportsCosts {
 		s.headEntry.MarkPopular()
 	}
+	factor := 1
+	if s.isComposed {
+		factor = composedCostFactor
+	}
 	switch {
 	case s.hasLeftHead:
-		s.headEntry.AddSavedCost(s.headNanoseconds)
-		s.startHeadBuild(s.headEntry.AddOverflowCost(s.head, overflowNanoseconds+s.timer.total-s.headNanoseconds))
+		s.headEntry.AddSavedCost(factor * s.headNanoseconds)
+		s.startHeadBuild(s.headEntry.AddOverflowCost(s.head, overflowNanoseconds+factor*(s.timer.total-s.headNanoseconds)))
 	case 2*s.baseScan.topDepth > len(s.head.Base.Entries):
-		s.headEntry.AddSavedCost(2*overflowNanoseconds + s.timer.total)
+		s.headEntry.AddSavedCost(2*overflowNanoseconds + factor*s.timer.total)
 	}
 }

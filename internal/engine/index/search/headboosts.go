@@ -83,7 +83,11 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 		if mask := scan.masks[index]; mask != unknownSources {
 			_, boost = s.computeMaskBoost(mask)
 		}
-		if run.Bound(int(index))+boost >= threshold {
+		switch bound := run.Bound(int(index)) + boost; {
+		case bound < threshold:
+		case s.fullValues.excludesEntry(run, int(index), bound):
+			s.skippedCount++
+		default:
 			s.proposed, idKeys = append(s.proposed, candidate{run.Entries[index].Bound + boost, index << 16, cursor.index}), append(idKeys, run.IDKeys[index])
 		}
 	}
@@ -121,6 +125,6 @@ func (s *searcher) copyHeadBoost(row *scoredRow, run *head.Run, index int) {
 	position, boost := s.computeMaskBoost(scan.masks[index])
 	row.sourcePosition, row.boost, row.tag.ValueKey = uint16(position), boost, 0
 	if s.headDefinition.HasValueField {
-		row.tag.ValueKey = run.ValueKey(&run.Entries[index])
+		row.tag.ValueKey = run.ValueKeys[index]
 	}
 }

@@ -29,6 +29,7 @@ type traversal struct {
 	unboostedBound float64
 	// The numbers of candidates that columns have proposed, and that have left proposed.
 	scannedCount, selectedCount int
+	earlierCount                int // The candidates that the search evaluated before this traversal.
 	reportsCosts                bool
 	scratch                     chunkScratch
 }
@@ -117,6 +118,7 @@ func (s *searcher) beginTraversal() {
 func (s *searcher) resetTraversal() {
 	s.queue, s.tasks, s.proposed, s.eligible = s.queue[:0], s.tasks[:0], s.proposed[:0], s.eligible[:0]
 	s.scannedCount, s.selectedCount, s.unboosted, s.unboostedBound = 0, 0, s.unboosted[:0], math.Inf(-1)
+	s.earlierCount = s.candidateCount
 	s.plans.reset()
 	s.clauses.reset()
 	s.cursors.reset()
@@ -318,9 +320,9 @@ func (s *searcher) sortRoughly(candidates []candidate) []candidate {
 func (s *searcher) evaluateEligible() (isComplete bool) {
 	for remaining := s.sortRoughly(s.eligible); len(remaining) > 0 && !s.timer.hasExpired; {
 		batch := remaining[:0]
-		batchLength := min(max(s.estimateMissingCount(), s.candidateCount/4), maxBatchLength)
+		batchLength := min(max(s.estimateMissingCount(), (s.candidateCount-s.earlierCount)/4), maxBatchLength)
 		for ; len(remaining) > 0 && len(batch) < batchLength; remaining = remaining[1:] {
-			if candidate := remaining[0]; candidate.bound >= s.top.threshold {
+			if candidate := remaining[0]; candidate.bound >= s.top.threshold && !(s.isComposed && s.hasFullValue(candidate)) {
 				batch = append(batch, candidate)
 			}
 		}

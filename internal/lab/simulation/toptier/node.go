@@ -156,7 +156,7 @@ func (p *process) answerCall(q *runningQuery, call *routing.Call, lists []query.
 	reply := &storageapi.QueryReply{Coverage: p.getCoverage(call.Shards, q.gather.ExcludeStale)}
 	scope := query.Scope{
 		Shards: storageapi.SelectReadable(&reply.Coverage, q.gather.ExcludeStale),
-		Limit:  call.Limit, HasMinScore: call.HasMinScore, MinScore: call.MinScore, ViewerLists: lists,
+		Limit:  call.Limit, HasMinScore: call.HasMinScore, MinScore: call.MinScore, GroupMinScores: call.GroupMinScores, ViewerLists: lists,
 	}
 	if call.IsLookup {
 		if !scope.Shards.Contains(q.gather.ViewerShard) {

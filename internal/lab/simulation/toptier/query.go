@@ -128,6 +128,7 @@ func (q *runningQuery) sendCall(call routing.Call) {
 	q.counts[call.Purpose.String()+" call"]++
 	q.countIf(call.Purpose == routing.PurposeRefetch && q.plan.Caps.IsSet(), "refetch call with caps")
 	q.countIf(call.HasMinScore, "call with a minimum score")
+	q.countIf(len(call.GroupMinScores) > 0, "call with minimum scores of groups")
 	if !n.isHome {
 		q.remoteShards = q.remoteShards.Union(call.Shards)
 	}

@@ -66,7 +66,7 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 		"proven answer with a viewer", "proven answer with text", "proven stale answer", "proven answer with a remote source", "answer without one node",
 		"call with a minimum score", "refetch call", "hedge call", "held reply", "rule load", "eviction", "update with specific rules", "catalog behind",
 		"burst", "large burst", "oversized entity", "lost message", "restart", "shard replacement", "paused router",
-		"proven answer with caps and summed boosts", "answer with caps and missing shards", "refetch call with caps",
+		"proven answer with caps and summed boosts", "answer with caps and missing shards", "refetch call with caps", "call with minimum scores of groups",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no seed had the event %q", kind)
