@@ -39,6 +39,9 @@ func (n *Node) readExportPage(buffer, body []byte) (reply storageapi.ExportReply
 	if err := request.Decode(body); err != nil {
 		return reply, err
 	}
+	if n.store.Catalog().HasOtherCollection(request.Collection, request.ClearedVersion) {
+		return reply, fmt.Errorf("collection %d was deleted during the export, or the node still has its predecessor", request.Collection)
+	}
 	reply.IsStale, err = n.checkServing(request.Position.Shard)
 	if err != nil || reply.IsStale && request.ExcludeStale {
 		return reply, err

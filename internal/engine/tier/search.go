@@ -60,8 +60,9 @@ func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, 
 		c.recordFirstUse(plan, now)
 		return shard.Set{}
 	}
-	s.index = c.collections.Load().indexes[plan.Collection]
-	if s.index == nil { // The collection has just been deleted.
+	known := c.collections.Load()
+	s.index = known.indexes[plan.Collection]
+	if s.index == nil || known.catalog.HasOtherCollection(plan.Collection, plan.ClearedVersion) { // The collection has just been deleted.
 		return shard.Set{}
 	}
 	s.fields = s.index.Fields()

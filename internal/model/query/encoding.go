@@ -34,6 +34,7 @@ func (p *Plan) AppendTo(buffer []byte) []byte {
 const (
 	extensionComposition = 1 + iota
 	extensionDeleted
+	extensionClearedVersions
 )
 
 func (p *Plan) appendExtensions(buffer []byte) []byte {
@@ -43,11 +44,14 @@ func (p *Plan) appendExtensions(buffer []byte) []byte {
 	if p.IncludesDeleted {
 		buffer = append(buffer, extensionDeleted)
 	}
+	if p.ClearedVersion != 0 || p.ViewerClearedVersion != 0 {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, extensionClearedVersions), p.ClearedVersion), p.ViewerClearedVersion)
+	}
 	return buffer
 }
 
 func (p *Plan) readExtensions(reader *codec.Reader) {
-	p.IncludesDeleted = false
+	p.IncludesDeleted, p.ClearedVersion, p.ViewerClearedVersion = false, 0, 0
 	p.SumsBoosts, p.Caps = false, Caps{GroupHits: p.Caps.GroupHits[:0]}
 	for reader.Len() > 0 {
 		switch tag := reader.Byte(); tag {
@@ -55,6 +59,8 @@ func (p *Plan) readExtensions(reader *codec.Reader) {
 			p.readComposition(reader)
 		case extensionDeleted:
 			p.IncludesDeleted = true
+		case extensionClearedVersions:
+			p.ClearedVersion, p.ViewerClearedVersion = reader.Uvarint(), reader.Uvarint()
 		default:
 			reader.Failf("plan extension %d is unknown", tag)
 		}

@@ -12,8 +12,9 @@ const DeletedMember = `,"deleted":true`
 
 // EntityRead names one entity, and the part of it to read.
 type EntityRead struct {
-	Collection schema.CollectionID
-	ID         []byte
+	Collection     schema.CollectionID
+	ClearedVersion uint64 // Of the collection.
+	ID             []byte
 	// Fields restricts the read if HasFields is set.
 	Fields          []schema.FieldID
 	HasFields       bool
@@ -31,9 +32,10 @@ func (r *EntityRead) HasField(id schema.FieldID) bool {
 // AppendTo encodes the read. An empty id announces options and precedes the real one; version 0.1.0 refuses that.
 func (r *EntityRead) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.Collection))
-	if r.HasFields || r.IncludesDeleted || r.HasCutoff || len(r.ID) == 0 {
+	if r.HasFields || r.IncludesDeleted || r.HasCutoff || r.ClearedVersion != 0 || len(r.ID) == 0 {
 		buffer = codec.AppendBool(codec.AppendBool(codec.AppendBytes(buffer, ""), r.IncludesDeleted), r.HasFields)
 		buffer = codec.AppendVarint(codec.AppendBool(AppendIndexes(buffer, r.Fields), r.HasCutoff), r.Cutoff)
+		buffer = codec.AppendUvarint(buffer, r.ClearedVersion)
 	}
 	return codec.AppendBytes(buffer, r.ID)
 }
@@ -43,7 +45,7 @@ func ReadEntityRead(reader *codec.Reader) EntityRead {
 	read := EntityRead{Collection: schema.CollectionID(reader.Byte()), ID: reader.Bytes()}
 	if len(read.ID) == 0 {
 		read.IncludesDeleted, read.HasFields, read.Fields = reader.Bool(), reader.Bool(), ReadIndexes(reader, read.Fields)
-		read.HasCutoff, read.Cutoff, read.ID = reader.Bool(), reader.Varint(), reader.Bytes()
+		read.HasCutoff, read.Cutoff, read.ClearedVersion, read.ID = reader.Bool(), reader.Varint(), reader.Uvarint(), reader.Bytes()
 	}
 	return read
 }

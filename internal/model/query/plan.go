@@ -65,6 +65,8 @@ type Cursor struct {
 // Plan is the part of a query that is the same for every node.
 type Plan struct {
 	Collection schema.CollectionID
+	// ClearedVersion and ViewerClearedVersion tell the collection, and the viewer's, from others that had or will have their ids.
+	ClearedVersion, ViewerClearedVersion uint64
 	// Profile is the whole definition, without Previous, so every node scores by the same one.
 	Profile schema.RankProfile
 	Sources []Source // Empty means that every entity matches, with boost 0.

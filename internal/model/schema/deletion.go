@@ -25,7 +25,7 @@ func (c *Catalog) DeleteCollection(name string, ifVersion *uint64) (*Catalog, er
 }
 
 // allocateCollection returns version 0 of a new collection, or nil at the limit. It takes the id of the earliest deleted one only once
-// every id has been used, because queries name a collection by its id alone.
+// every id has been used, because a store must drop that one's data before it adopts the successor.
 func (c *Catalog) allocateCollection(name string) *Collection {
 	if len(c.Collections) < MaxCollections {
 		return &Collection{ID: CollectionID(len(c.Collections)), Name: name}
@@ -50,6 +50,11 @@ func (c *Catalog) ListCollections() []*Collection {
 // IsDeletedSince reports whether the collection that had id at an earlier catalogVersion has been deleted.
 func (c *Catalog) IsDeletedSince(id CollectionID, catalogVersion uint64) bool {
 	return int(id) < len(c.Collections) && c.Collections[id].ClearedVersion > catalogVersion
+}
+
+// HasOtherCollection reports whether id belongs to a predecessor or a successor of the collection with clearedVersion.
+func (c *Catalog) HasOtherCollection(id CollectionID, clearedVersion uint64) bool {
+	return int(id) < len(c.Collections) && c.Collections[id].ClearedVersion != clearedVersion
 }
 
 // FindLastDeletion returns the highest ClearedVersion, which is 0 if no collection was ever deleted.

@@ -11,20 +11,22 @@ const MethodExport = 24
 
 // ExportRequest asks for the page of a collection that starts at Position.
 type ExportRequest struct {
-	Collection   schema.CollectionID
-	ExcludeStale bool
-	Position     query.ExportPosition
+	Collection     schema.CollectionID
+	ClearedVersion uint64 // Of the collection.
+	ExcludeStale   bool
+	Position       query.ExportPosition
 }
 
 // AppendTo encodes the request.
 func (r *ExportRequest) AppendTo(buffer []byte) []byte {
-	return r.Position.AppendTo(codec.AppendBool(codec.AppendUvarint(buffer, r.Collection), r.ExcludeStale))
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Collection), r.ClearedVersion)
+	return r.Position.AppendTo(codec.AppendBool(buffer, r.ExcludeStale))
 }
 
 // Decode replaces the request with the encoded one.
 func (r *ExportRequest) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	r.Collection, r.ExcludeStale = schema.CollectionID(reader.Bounded(schema.MaxCollections-1)), reader.Bool()
+	r.Collection, r.ClearedVersion, r.ExcludeStale = schema.CollectionID(reader.Bounded(schema.MaxCollections-1)), reader.Uvarint(), reader.Bool()
 	r.Position = query.ReadExportPosition(reader)
 	return reader.Finish()
 }

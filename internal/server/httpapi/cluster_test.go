@@ -74,6 +74,7 @@ func (f *fakeStorage) AppendEntity(buffer []byte, read *query.EntityRead, _ func
 func (f *fakeStorage) Digest(id shard.ID, _ time.Time) ([16]byte, error) {
 	return [16]byte{byte(id)}, nil
 }
+func (f *fakeStorage) Catalog() *schema.Catalog                      { return new(schema.Catalog) }
 func (f *fakeStorage) Coverage() stream.Coverage                     { return stream.Coverage{Serving: f.shards} }
 func (f *fakeStorage) Status() (status storageapi.ReplicationStatus) { return status }
 func (f *fakeStorage) ReportQueryDelay(time.Duration)                {}

@@ -26,7 +26,7 @@ func (s *Server) handleExport(e exchange) *api.Error {
 		return api.Errorf(api.CodeInvalidValue, `stale is %.80q; expected "include" or "exclude"`, stale)
 	}
 	body := &exportBody{server: s, connection: e.getConnection(), shardCount: len(e.state.Map.Shards), isPaged: isPaged}
-	body.request = storageapi.ExportRequest{Collection: collection.ID, ExcludeStale: stale != "include"}
+	body.request = storageapi.ExportRequest{Collection: collection.ID, ClearedVersion: collection.ClearedVersion, ExcludeStale: stale != "include"}
 	body.request.Position, err = request.ParseExportCursor(string(e.QueryArgs().Peek("cursor")), collection, body.shardCount)
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ func (s *Server) admitDeletedRead(e exchange, includesDeleted bool) *api.Error {
 
 // describeEntityRead applies the URL parameters "fields" and "include_deleted", and the collection's retention.
 func (s *Server) describeEntityRead(e exchange, collection *schema.Collection, id []byte) (read query.EntityRead, err *api.Error) {
-	read = query.EntityRead{Collection: collection.ID, ID: id, HasCutoff: collection.Retention != nil}
+	read = query.EntityRead{Collection: collection.ID, ClearedVersion: collection.ClearedVersion, ID: id, HasCutoff: collection.Retention != nil}
 	if read.HasCutoff {
 		read.Cutoff = s.computeCutoff(collection.Retention)
 	}

@@ -98,7 +98,7 @@ func (p *QueryParser) resetQuery() {
 	plan := &p.query.Plan
 	p.query = Query{
 		Plan: query.Plan{
-			Collection: p.collection.ID, Sources: plan.Sources[:0], Filters: plan.Filters[:0],
+			Collection: p.collection.ID, ClearedVersion: p.collection.ClearedVersion, Sources: plan.Sources[:0], Filters: plan.Filters[:0],
 			IDs: plan.IDs[:0], ExcludedLists: plan.ExcludedLists[:0], Fields: plan.Fields[:0],
 			Caps: query.Caps{GroupHits: plan.Caps.GroupHits[:0]},
 		},
@@ -145,6 +145,7 @@ func (p *QueryParser) readViewer(value jsontree.Value, catalog *schema.Catalog) 
 		p.viewerCollection = p.readCollection(collection, catalog)
 		if p.err == nil {
 			p.query.Viewer.Collection, p.query.Viewer.ID = p.viewerCollection.ID, p.readID(id)
+			p.query.Plan.ViewerClearedVersion = p.viewerCollection.ClearedVersion
 		}
 	}
 	return isRequired

@@ -83,6 +83,11 @@ func (s *Service) runQuery(state *readState, c call) error {
 		}
 	}
 	scope, viewer, reply := &state.request.Scope, &state.request.Viewer, &state.reply
+	catalog := s.GetStore().Catalog()
+	if catalog.HasOtherCollection(state.plan.Collection, state.plan.ClearedVersion) ||
+		len(viewer.ID) > 0 && catalog.HasOtherCollection(viewer.Collection, state.plan.ViewerClearedVersion) {
+		return query.ErrSchemaUnknown
+	}
 	if !state.plan.HasIDs && isSparse(reply.Coverage.Serving, state.requestedShards) {
 		defer s.sparseSearchCount.Add(-1)
 		if int(s.sparseSearchCount.Add(1)) > cap(s.reads.longTurns) {
@@ -141,6 +146,9 @@ func (s *Service) handleEntity(c call, yield yieldFunc) {
 	state := readStates.Get().(*readState)
 	defer readStates.Put(state)
 	s.serveRead(request, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
+		if s.GetStore().Catalog().HasOtherCollection(entity.Collection, entity.ClearedVersion) {
+			return query.ErrSchemaUnknown
+		}
 		fieldsJSON, found, err := s.GetStore().AppendEntity(state.buffer[:0], &entity.EntityRead, func() error {
 			if !yield() || time.Since(request.Received) >= entity.TimeLeft {
 				return query.ErrDeadlineExceeded

@@ -32,6 +32,7 @@ const maxInlineDelay = 3 * time.Millisecond
 
 // Store is the merged state that calls read.
 type Store interface {
+	Catalog() *schema.Catalog
 	Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error
 	ReadLists(collection schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error)
 	AppendEntity(buffer []byte, read *query.EntityRead, yield func() error) ([]byte, bool, error)

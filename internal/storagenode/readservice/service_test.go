@@ -22,6 +22,7 @@ import (
 type uncachedNode struct {
 	Store
 	Replica
+	catalog                   schema.Catalog
 	startedLoads, finishLoads chan struct{}
 	slowSearchCount           atomic.Int64 // That many further searches are slow.
 }
@@ -33,6 +34,11 @@ func (n *uncachedNode) Search(*query.Plan, *query.Scope, *query.Hits) error {
 	return nil
 }
 
+func (*uncachedNode) AppendEntity(buffer []byte, _ *query.EntityRead, _ func() error) ([]byte, bool, error) {
+	return buffer, false, nil
+}
+
+func (n *uncachedNode) Catalog() *schema.Catalog     { return &n.catalog }
 func (*uncachedNode) ReportQueryDelay(time.Duration) {}
 func (*uncachedNode) Coverage() stream.Coverage      { return stream.Coverage{Serving: shard.SetOf(0)} }
 
@@ -122,4 +128,36 @@ func TestSparseSearchesUseHalfOfTheCores(t *testing.T) {
 	close(node.finishLoads)
 	assertion.RequireNoError(t, <-load)
 	checkServed(2, 1)
+}
+
+func TestReadOfAnotherCollectionWithTheSameIDIsRefused(t *testing.T) {
+	const nodeVersion = 300
+	node := &uncachedNode{finishLoads: make(chan struct{}), catalog: schema.Catalog{Collections: []*schema.Collection{{ClearedVersion: nodeVersion}}}}
+	close(node.finishLoads)
+	endpoint := startService(t, node)
+	encodePlan := func(plan query.Plan) []byte {
+		request := storageapi.QueryRequest{Plan: plan.AppendTo(nil), TimeLeft: time.Minute}
+		request.Scope.Shards, request.Viewer.ID = shard.SetOf(0), []byte("viewer")
+		return request.AppendTo(nil)
+	}
+	for routerVersion, expected := range map[uint64]storageapi.Refusal{
+		0: storageapi.RefusalSchemaUnknown, nodeVersion: storageapi.RefusalNone, nodeVersion + 1: storageapi.RefusalSchemaUnknown,
+	} {
+		entity := storageapi.EntityRequest{TimeLeft: time.Minute, EntityRead: query.EntityRead{ID: []byte("v1"), ClearedVersion: routerVersion}}
+		for name, call := range map[string]struct {
+			method transport.Method
+			body   []byte
+		}{
+			"query":  {storageapi.MethodQuery, encodePlan(query.Plan{ClearedVersion: routerVersion, ViewerClearedVersion: nodeVersion})},
+			"viewer": {storageapi.MethodQuery, encodePlan(query.Plan{ClearedVersion: nodeVersion, ViewerClearedVersion: routerVersion})},
+			"entity": {storageapi.MethodEntity, entity.AppendTo(nil)},
+		} {
+			body, err := endpoint.Call(t.Context(), "a", transport.ClassQuery, call.method, call.body)
+			var reply storageapi.QueryReply
+			assertion.RequireNoError(t, errors.Join(err, reply.Decode(body)))
+			if reply.Refusal != expected {
+				t.Errorf("%s with cleared version %d: refusal = %d, expected %d", name, routerVersion, reply.Refusal, expected)
+			}
+		}
+	}
 }
