@@ -12,7 +12,7 @@ func Grow(buffer []byte, size int) []byte {
 		return buffer
 	}
 	required := len(buffer) + size
-	return AppendRaw(make([]byte, 0, max(required, min(2*cap(buffer), required+copyStepSize), cap(buffer)+cap(buffer)/4)), buffer)
+	return AppendRaw(AllocateUncleared[byte](max(required, min(2*cap(buffer), required+copyStepSize), cap(buffer)+cap(buffer)/4)), buffer)
 }
 
 // AppendRaw is append for data that may be large.

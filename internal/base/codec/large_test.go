@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 )
 
@@ -15,6 +16,25 @@ func TestLargeCopiesEqualAppend(t *testing.T) {
 		actual, expected = Grow(AppendRaw(actual, data), size), append(expected, data...)
 		if !bytes.Equal(actual, expected) || cap(actual)-len(actual) < size {
 			t.Fatalf("size %d: the content differs, or capacity %d is below %d", size, cap(actual), len(actual)+size)
+		}
+	}
+}
+
+func TestUnclearedSliceSurvivesGarbageCollection(t *testing.T) {
+	for _, capacity := range []int{0, 1, minUnclearedBytes/8 - 1, minUnclearedBytes / 8, minUnclearedBytes + 1} {
+		values := AllocateUncleared[uint64](capacity)
+		for index := range capacity {
+			values = append(values, uint64(index))
+		}
+		if len(values) != capacity || cap(values) != capacity {
+			t.Fatalf("length = %d, capacity = %d, expected %d", len(values), cap(values), capacity)
+		}
+		runtime.GC()
+		clear(AllocateUncleared[uint64](capacity)[:capacity])
+		for index, value := range values {
+			if value != uint64(index) {
+				t.Fatalf("capacity %d: values[%d] = %d", capacity, index, value)
+			}
 		}
 	}
 }

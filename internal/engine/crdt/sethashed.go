@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/radixsort"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -94,18 +95,20 @@ func (h HashedSet) Validate() error {
 	return nil
 }
 
-// MergeHashedSets encodes the merge of two valid sets into the memory of buffer, which must not overlap them.
+// MergeHashedSets encodes the merge of two valid sets into the memory of buffer, which must not overlap them. A long merge yields.
 func MergeHashedSets(buffer []byte, a, b HashedSet) HashedSet {
 	if len(a) > len(b) {
 		a, b = b, a
 	}
-	merged := HashedSet(slices.Grow(buffer[:0], len(a)+len(b)))
+	merged := HashedSet(codec.Grow(buffer[:0], len(a)+len(b)))
+	var yielder concurrency.Yielder
 	for ; len(a) > 0; a = a[hashedEntrySize:] {
 		entry := a.decodeFirst()
 		end := b.measureThrough(entry)
-		merged, b = append(merged, b[:end]...).appendEntry(entry), b[end:]
+		merged, b = HashedSet(codec.AppendRaw(merged, b[:end])).appendEntry(entry), b[end:]
+		yielder.Advance(1 + end>>8)
 	}
-	return append(merged, b...)
+	return codec.AppendRaw(merged, b)
 }
 
 // measureThrough returns the size of the entries of h that limit does not precede.

@@ -3,6 +3,8 @@ package crdt
 import (
 	"cmp"
 	"container/heap"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
 )
 
 // cursorHeap orders cursors that are at an element by its key.
@@ -19,6 +21,10 @@ func (h *cursorHeap) Pop() any {
 	return last
 }
 
+// keyReserveBytes is the spare capacity for the versions of one key, so that append does not copy a large set in one step.
+// A merge can be several times as large as its inputs, because interleaved elements no longer share their stamps.
+const keyReserveBytes = 16 << 10
+
 // MergeSets returns the merge of sets. Unlike MergeElements it needs no memory for each element.
 // It calls afterKey for each key.
 func MergeSets(sets []Set, afterKey func()) (_ Set, err error) {
@@ -31,7 +37,7 @@ func MergeSets(sets []Set, afterKey func()) (_ Set, err error) {
 		}
 		sizeBytes, err = sizeBytes+len(set), cmp.Or(err, cursor.Err())
 	}
-	m := setMerger{setWriter: setWriter{set: make(Set, 0, sizeBytes+sizeBytes/8)}}
+	m := setMerger{setWriter: setWriter{set: codec.AllocateUncleared[byte](sizeBytes + sizeBytes/8 + keyReserveBytes)}}
 	for len(cursors) > 0 && err == nil {
 		first := cursors[0].Element
 		for isFirst := true; len(cursors) > 0 && cursors[0].compareKey(&first) == 0; isFirst = false {
@@ -44,6 +50,7 @@ func MergeSets(sets []Set, afterKey func()) (_ Set, err error) {
 				err = cmp.Or(err, heap.Pop(&cursors).(*SetCursor).Err())
 			}
 		}
+		m.set = codec.Grow(m.set, keyReserveBytes)
 		m.mergeKey(&first)
 		afterKey()
 	}

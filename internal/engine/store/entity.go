@@ -131,6 +131,11 @@ func appendSetFields(object *jsonObject, target *entityReference, scan *setScan,
 	return err
 }
 
+// growForElement reserves capacity for value as a JSON string, so that append does not copy a large text in one step.
+func growForElement(text, value []byte) []byte {
+	return codec.Grow(text, len(value)*len(`\u0000`)+len(`"",`))
+}
+
 // appendSet leaves the text incomplete once yieldErr is set.
 func (o *jsonObject) appendSet(set crdt.Set, ttl time.Duration, now int64) error {
 	var validity crdt.Interval
@@ -138,27 +143,27 @@ func (o *jsonObject) appendSet(set crdt.Set, ttl time.Duration, now int64) error
 	for cursor := set.NewCursor(); cursor.Next() && o.advanceStep(); {
 		count, sizeBytes = count+1, sizeBytes+len(cursor.Value)+len(`"",`)
 	}
-	// A garbage collection would have to scan a list of slices.
-	type span struct{ start, length uint32 }
-	getValue := func(value span) []byte { return set[value.start:][:value.length] }
-	values, cursor := make([]span, 0, count), set.NewCursor()
+	// A garbage collection would have to scan a list of slices. A span has the offset in its high half, and the length in its low half.
+	getValue := func(span uint64) []byte { return set[span>>32:][:uint32(span)] }
+	values, cursor := codec.AllocateUncleared[uint64](count), set.NewCursor()
 	for cursor.Next() && o.advanceStep() {
 		if cursor.IsPresent(ttl, now, &validity) {
-			values = append(values, span{uint32(len(set) - cursor.CountUnreadBytes() - len(cursor.Value)), uint32(len(cursor.Value))})
+			values = append(values, uint64(len(set)-cursor.CountUnreadBytes()-len(cursor.Value))<<32|uint64(len(cursor.Value)))
 		}
 	}
-	slices.SortFunc(values, func(a, b span) int {
+	slices.SortFunc(values, func(a, b uint64) int {
 		if !o.advanceStep() {
 			return 0 // That ends the sort in linear time.
 		}
 		return bytes.Compare(getValue(a), getValue(b))
 	})
-	o.text = append(codec.Grow(o.text, sizeBytes+len("[]}")), '[')
+	o.text = append(codec.Grow(o.text, sizeBytes+sizeBytes/16), '[') // The excess is for the members that follow.
 	for position := 0; position < len(values) && o.advanceStep(); position++ {
 		if position > 0 {
 			o.text = append(o.text, ',')
 		}
-		o.text = schema.AppendJSONString(o.text, getValue(values[position]))
+		value := getValue(values[position])
+		o.text = schema.AppendJSONString(growForElement(o.text, value), value)
 	}
 	o.text = append(o.text, ']')
 	return cursor.Err()

@@ -215,7 +215,7 @@ func (p *exportPage) appendElements(field schema.FieldID, set crdt.Set, lastElem
 		if needsComma {
 			p.text = append(p.text, ',')
 		}
-		p.text, needsComma = jsonformat.AppendString(p.text, cursor.Value), true
+		p.text, needsComma = jsonformat.AppendString(growForElement(p.text, cursor.Value), cursor.Value), true
 		if len(p.text) >= p.maxLength {
 			p.position.IsInSet, p.position.Field, p.position.Element = true, field, bytes.Clone(cursor.Value)
 			break

@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 )
 
 const (
 	// diskFullDelay separates the attempts to write to a full disk.
 	diskFullDelay    = 100 * time.Millisecond
 	tableBufferBytes = 128 << 10
+	// maxTransferBytes bounds one read or write, because a system call can keep its processor for 20 ms.
+	maxTransferBytes = 1 << 20
 	// openReserveBytes is the free space that Open requires. It exceeds the manifest of 10,000 tables.
 	openReserveBytes = 1 << 20
 )
@@ -39,6 +42,28 @@ func (f fileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		return manifestFile{file, f.store}, nil
 	}
 	return file, nil
+}
+
+func (f fileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return yieldingFile{file}, nil
+}
+
+// yieldingFile reads a large block in steps.
+type yieldingFile struct{ vfs.File }
+
+func (f yieldingFile) ReadAt(buffer []byte, offset int64) (readCount int, _ error) {
+	for {
+		count, err := f.File.ReadAt(buffer[readCount:min(readCount+maxTransferBytes, len(buffer))], offset+int64(readCount))
+		readCount += count
+		if err != nil || readCount == len(buffer) || count < maxTransferBytes {
+			return readCount, err
+		}
+		concurrency.Yield()
+	}
 }
 
 // delayIfDiskFull slows Pebble's retries of a failed compaction, which are immediate otherwise.
@@ -79,12 +104,14 @@ type tableFile struct {
 	sliceStart   time.Duration
 }
 
-func (f *tableFile) Write(data []byte) (int, error) {
+func (f *tableFile) Write(data []byte) (written int, err error) {
 	if f.isCompaction {
 		f.store.delayCompaction()
 	}
-	f.store.throttle.endSlice(&f.sliceStart)
-	written, err := f.buffer.Write(data)
+	for count := 0; written < len(data) && err == nil; written += count {
+		f.store.throttle.endSlice(&f.sliceStart)
+		count, err = f.buffer.Write(data[written:min(written+maxTransferBytes, len(data))])
+	}
 	return written, delayIfDiskFull(err)
 }
 

@@ -44,7 +44,7 @@ func (b *setBuilder) encodeExcessElements() {
 // finishSet empties the builder, and returns its merge with base. The result may alias base
 // or memory, which it may replace with a larger buffer.
 func (b *setBuilder) finishSet(memory *[]byte, base crdt.Set) (merged crdt.Set, err error) {
-	if len(b.runs) > 0 {
+	if len(b.runs) > 0 || len(b.elements) > 0 && len(base) >= minLargeSetBytes { // MergeElements does not yield.
 		var yielder concurrency.Yielder
 		merged, err = crdt.MergeSets(append(b.runs, base, crdt.BuildSet(nil, b.elements)), func() { yielder.Advance(16) })
 		*b, err = setBuilder{}, cmp.Or(b.err, err)

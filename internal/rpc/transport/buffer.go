@@ -5,6 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 )
 
@@ -25,7 +26,7 @@ var (
 func allocateBuffer(size int) []byte {
 	shift := bits.Len(uint(max(size, 1<<minPooledShift) - 1))
 	if shift > maxPooledShift {
-		return make([]byte, size)
+		return codec.AllocateUncleared[byte](size)[:size]
 	}
 	var first *byte
 	if shift < minLargeShift {
@@ -36,7 +37,7 @@ func allocateBuffer(size int) []byte {
 	if first != nil {
 		return unsafe.Slice(first, 1<<shift)[:size]
 	}
-	return make([]byte, size, 1<<shift)
+	return codec.AllocateUncleared[byte](1 << shift)[:size]
 }
 
 // Release recycles a reply. Calling it is optional. Nothing may refer to the buffer afterwards.
