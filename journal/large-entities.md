@@ -62,3 +62,19 @@ The machine was too busy to time feeds. So each feed had a long deadline, and th
 
 Preparing an op's whole effect before taking the mutex was rejected, because overwritten values and duplicates depend on the state. Sending a large reply in
 fragments was rejected, because it needs its own flow control to keep 32 nodes from each sending 31 MB at once. Choosing the connection by the deadline misses a large answer with the default one.
+
+### A set of 2 million elements
+
+On an idle machine, reading that set still made one or two feeds blank, during 80 to 90 ms of a storage node's CPU. CPU samples by time
+showed that the longest delay, 76 ms, came from the checkpoint that saves the new set during the read.
+
+| Cause | CPU without a yield | Change |
+|---|---|---|
+| The checkpoint merged the runs of the hashed set, each pair in one step | Most of the 76 ms | That merge yields |
+| Interleaved elements do not share stamps, so a merged set outgrew its buffer and `append` copied it. So did the JSON text and an export page | 35 ms; 10 ms; 5 ms | They grow in steps |
+| `make` cleared large buffers, with a fault for each released page | 13 ms | Buffers from 1 MiB are not cleared |
+| One system call read or wrote the set's whole block | 24 ms | Steps of 1 MiB |
+
+On a busy machine, three runs afterwards gave 24, 51 and 87 ms, with no blank feed, and two runs before gave 19 and 47 ms, so they show no gain in the maximum.
+**One cause remains.** Pebble's table writer copies the set's record twice, and neither copy can be preempted. The first took 34 ms of those 51, and the 87 ms were not sampled.
+Removing it requires storing a large set in several records, which changes the disk format.

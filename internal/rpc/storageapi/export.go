@@ -40,7 +40,8 @@ type ExportReply struct {
 
 // AppendTo encodes the reply.
 func (r *ExportReply) AppendTo(buffer []byte) []byte {
-	return codec.AppendBytes(r.Next.AppendTo(codec.AppendBool(buffer, r.IsStale)), r.Lines)
+	buffer = r.Next.AppendTo(codec.AppendBool(buffer, r.IsStale))
+	return codec.AppendRaw(codec.AppendUvarint(buffer, len(r.Lines)), r.Lines)
 }
 
 // Decode replaces the reply with the encoded one.
