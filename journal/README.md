@@ -59,6 +59,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Hedging, breakers and admission](tail-policies.md)
 - [Overload, write bursts and router restarts](overload.md)
 - [Congestion that sustains itself](congestion.md)
+- [Control from one queue delay](simpler-control.md)
 - [Tracing late and degraded answers](late-answers.md)
 - [Threads, wakeups and the router's event loop](event-loop.md)
 - [The cost of a call between nodes](transport.md)

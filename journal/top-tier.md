@@ -90,7 +90,6 @@ The copy's size is fixed, and its traffic follows the writes to the entities tha
 
 - Queries that the tier cannot prove cost what they did, plus its search. [The sweep](../docs/performance.md#other-queries) has them up to a third slower in total.
 - An idle cluster of 96 nodes took 1.6 cores instead of 0.9. The polls and the new checks of memory use are suspected; neither was isolated.
-- Nothing paces the growth of a rule, so a restarted router spends about a core on loading just while its clients reconnect.
 - A replaced definition of a profile keeps its share of the copy for two minutes.
 
 ## What the checks found
@@ -104,6 +103,5 @@ and stopped on all three replicas. No test had a large `keywords` value that was
 
 ## Refusals after a router's pause
 
-The limit on scattered reads refuses part of the backlog of a paused router, so the simulation accepts refusals for 250 ms after a pause.
-The backlog itself ends within 58 ms, a query's timeout and its slack. With that bound 599 of 600 seeds pass: seed 14 refuses a query 107 ms
-after the pause, probably because admission's estimate of the queue outlasts the queue. That is not fixed, and the 250 ms were chosen knowing it.
+The simulation first accepted refusals for 250 ms after a pause, because with the right bound of 58 ms, seed 14 refused a query after 107 ms.
+[Admission by queue delay](simpler-control.md) passes the default 40 seeds at 58 ms.
