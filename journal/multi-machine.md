@@ -158,7 +158,7 @@ No answer was wrong or blank, and every write was acknowledged. **No rate passed
 - **The storage nodes' CPU did not depend on the rate.** It follows rounds, as on one machine.
 - **The routers measured a queue delay of 7 to 11 ms** at 42,000, presumably the tunnels' jitter. That is near the target for scattered reads, so 2% of the queries were refused there, and 7% at the peak.
 - **Writers were held at their guaranteed share, and waited for seconds.** The share, 600 bytes for each answered query, was about equal to the load, so a backlog never drained.
-  It is now 1,000 bytes (f82cca0), which was not run on separate machines. Where writes were not paced, their median was 50 to 70 ms.
+  It is now 1,000 bytes (f82cca0), and the target for writes rises with the usual delay. Neither was run on separate machines. Where writes were not paced, their median was 50 to 70 ms.
 - **Most late answers were late in the load generators,** which stalled for up to a second and opened tens of thousands of connections. The routers' own clocks saw 8 late answers in the three phases.
 
 At 42,000 queries/s, a storage machine lost power for 12 s, and another was destroyed and replaced. Region c's clocks then jumped 500 ms, and it was cut off for 50 s, about half of that under load.

@@ -57,7 +57,7 @@ func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
 // Writers never stop asking, and calls wait as in a single queue that the writes fill at saturationRate.
 func TestWritersStayBelowSaturation(t *testing.T) {
 	const saturationRate = 30e6
-	for _, idleDelay := range []time.Duration{ms, 3 * ms} {
+	for _, idleDelay := range []time.Duration{ms, 3 * ms, 10 * ms} {
 		var pacer WritePacer
 		peakRate := 0.0
 		for tick := range 800 {

@@ -22,6 +22,8 @@ const (
 	// usualRateTime and readRateTime are the time constants of two moving averages.
 	usualRateTime = 3 * time.Second
 	readRateTime  = 200 * time.Millisecond
+	// Writers may raise the usual delay by maxDelayGrowth. A network's jitter alone can exceed writeTarget.
+	maxDelayGrowth = 1.5
 	// minPacedReadRate is the rate of queries per second below which a router does not pace.
 	minPacedReadRate = 30
 )
@@ -31,9 +33,10 @@ const (
 // WritePacer is safe for concurrent use.
 type WritePacer struct {
 	mutex           sync.Mutex
-	rate, usualRate float64 // Bytes per second. A rate of 0 means no pacing.
-	readRate        float64 // Answered queries per second.
-	balance         float64 // Bytes that may be admitted now. A large batch makes it negative.
+	rate, usualRate float64       // Bytes per second. A rate of 0 means no pacing.
+	readRate        float64       // Answered queries per second.
+	balance         float64       // Bytes that may be admitted now. A large batch makes it negative.
+	usualDelay      time.Duration // The mean queue delay while no writer waits, up to scatterTarget.
 	lastRefill      time.Time
 
 	// Since the last tick.
@@ -66,13 +69,15 @@ func (p *WritePacer) adjustRate(elapsed time.Duration, readCount float64, delay 
 	updateMeanRate(&p.readRate, readCount, elapsed, readRateTime)
 	if !p.hasDelayed { // A backlog that is being drained says nothing about the usual rate.
 		updateMeanRate(&p.usualRate, float64(p.admittedBytes), elapsed, usualRateTime)
+		p.usualDelay += scaleDuration(min(delay, scatterTarget)-p.usualDelay, TickInterval.Seconds()/usualRateTime.Seconds())
 	}
 	share := max(backlogHeadroom*p.usualRate, writeBytesPerRead*p.readRate, minWriteRate)
-	growth := math.Exp2((1 - delay.Seconds()/writeTarget.Seconds()) * TickInterval.Seconds() / writeDoublingTime.Seconds())
+	target := max(writeTarget, scaleDuration(p.usualDelay, maxDelayGrowth))
+	growth := math.Exp2((1 - delay.Seconds()/target.Seconds()) * TickInterval.Seconds() / writeDoublingTime.Seconds())
 	switch {
 	case p.readRate < minPacedReadRate:
 		p.rate = 0
-	case p.hasDelayed || delay > writeTarget:
+	case p.hasDelayed || delay > target:
 		p.rate = max(p.rate*growth, share)
 	default:
 		p.rate = max(p.rate*math.Exp2(-elapsed.Seconds()), writeHeadroom*share)
