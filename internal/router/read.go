@@ -39,8 +39,6 @@ type Answer struct {
 	tierSearch tierSearch
 	plan       []byte // The encoded rankedPlan.
 	encoded    []byte // The call that is being sent.
-
-	isSubstituted bool // The hits are ranked by another profile than the query's.
 }
 
 var answers = sync.Pool{New: func() any { return new(Answer) }}
@@ -71,7 +69,11 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	}
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.query = r, caller.Task, query
-	answer.isSubstituted = answer.runIndexedProfile(&read)
+	// Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
+	current, previous := &query.Plan.Profile, query.Plan.Profile.Previous
+	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
+		answer.runProfile(&read, current, false)
+	}
 	r.logIfSlow(answer, answer.finish(arrival))
 	return answer
 }
@@ -92,22 +94,6 @@ func (r *Router) ReadEntity(entity query.EntityRead, deadline time.Duration, cal
 
 func (r *Router) describeRead(arrival time.Time, deadline time.Duration) routing.Read {
 	return routing.Read{ShardCount: len(r.Meta.Current().Map.Shards), Start: arrival, Timeout: deadline - min(deadline/10, maxRenderTime)}
-}
-
-// runIndexedProfile runs the query with its rank profile or, if some node has not indexed that, with its Previous.
-// Every run starts afresh, so all shards of an answer are scored by one definition.
-func (a *Answer) runIndexedProfile(read *routing.Read) (isSubstituted bool) {
-	current := &a.query.Plan.Profile
-	if current.Previous != nil && !(current.HasSubstitute() && a.query.ExcludeStale) {
-		if a.runProfile(read, current, true) {
-			return false
-		}
-		if a.runProfile(read, current.Previous, true) {
-			return current.HasSubstitute()
-		}
-	}
-	a.runProfile(read, current, false)
-	return false
 }
 
 func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, hasAlternative bool) bool {
@@ -164,9 +150,6 @@ func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	if a.IsRefused {
 		return took
 	}
-	if a.isSubstituted {
-		a.Stale, a.Reasons = a.gather.Shards.Subtract(a.Missing), a.Reasons|routing.ReasonSchemaNotReady
-	}
 	a.router.metrics.recordAnswer(a.Result, a.getKind(), took)
 	return took
 }
@@ -197,6 +180,5 @@ func (a *Answer) Release() {
 		call.release()
 	}
 	a.calls, a.query, a.entity.ID = a.calls[:0], nil, nil
-	a.isSubstituted = false
 	answers.Put(a)
 }

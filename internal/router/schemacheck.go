@@ -69,14 +69,18 @@ func (r *Router) collectSchemaChecks(collection *schema.Collection) (replies []s
 	return replies, silentNodeCount
 }
 
-// WaitForAddedProfiles returns once the reachable storage nodes have indexed the profiles that were added to collection, or after maxIndexWait.
-func (r *Router) WaitForAddedProfiles(collection *schema.Collection) {
-	if !slices.ContainsFunc(collection.Profiles, func(profile schema.RankProfile) bool { return profile.HasSubstitute() }) {
+// WaitForAddedProfiles returns once the reachable storage nodes have indexed the profiles that collection has
+// and replaced lacks, or after maxIndexWait. replaced is nil for a new collection.
+func (r *Router) WaitForAddedProfiles(replaced, collection *schema.Collection) {
+	isAdded := func(profile schema.RankProfile) bool {
+		return replaced != nil && replaced.FindProfile(profile.Name) == nil
+	}
+	if !slices.ContainsFunc(collection.Profiles, isAdded) {
 		return
 	}
 	isIndexing := func(reply storageapi.CheckSchemaReply) bool {
 		return slices.ContainsFunc(collection.Profiles, func(profile schema.RankProfile) bool {
-			return profile.HasSubstitute() && !slices.Contains(reply.Indexed, profile.ID())
+			return isAdded(profile) && !slices.Contains(reply.Indexed, profile.ID())
 		})
 	}
 	for start := time.Now(); time.Since(start) < maxIndexWait; time.Sleep(indexPollInterval) {

@@ -16,7 +16,7 @@ const (
 	// maxForegroundEntities is the size of the largest collection that SetCollection indexes before it returns.
 	maxForegroundEntities = 2000
 	// A search by a definition that is not indexed scans up to maxScannedEntities, or up to
-	// maxReplacedEntities if the router can fall back on another definition.
+	// maxReplacedEntities if the router can fall back on another definition of the profile.
 	maxScannedEntities  = 200_000
 	maxReplacedEntities = 20_000
 	// profileRetention is how long a definition that the schema no longer has stays indexed after its
@@ -68,22 +68,7 @@ func (x *Index) ListIndexedDefinitions() (indexed []schema.DefinitionID) {
 	return indexed
 }
 
-func (x *Index) isIndexed(definition *schema.RankProfile) bool {
-	profile := x.findProfile(definition)
-	return profile != nil && profile.IsReady()
-}
-
-// isSubstituteIn reports whether profile serves the queries of another profile of collection, which is not indexed yet.
-func (x *Index) isSubstituteIn(collection *schema.Collection, profile *indexedProfile) bool {
-	return profile.IsReady() && slices.ContainsFunc(collection.Profiles, func(added schema.RankProfile) bool {
-		return added.HasSubstitute() && profile.hasDefinition(added.Previous) && !x.isIndexed(&added)
-	})
-}
-
 func (x *Index) shouldScan(definition *schema.RankProfile) bool {
-	if building := x.findProfile(definition); building != nil && x.isIndexed(building.Profile.Previous) {
-		return x.Len() <= maxReplacedEntities
-	}
 	// A router that asks for a replaced definition has no further choice.
 	isPrevious := slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool {
 		return other.Profile.Name == definition.Name && other.Profile.Version > definition.Version
@@ -123,7 +108,7 @@ func (x *Index) isObsoleteIn(next *schema.Collection, profile *indexedProfile) b
 		previous = x.findProfile(adopted.Previous)
 	}
 	switch replacement := x.findProfile(current); {
-	case profile.hasDefinition(adopted) || x.isSubstituteIn(next, profile):
+	case profile.hasDefinition(adopted):
 		return false
 	case previous != nil && previous.IsReady():
 		return profile != previous
@@ -207,7 +192,7 @@ func (x *Index) removeUnusedProfiles() {
 	x.removeProfiles(func(profile *indexedProfile) bool {
 		current := x.findProfile(findDefinition(x.collection, profile.Profile.Name))
 		profile.unusedTime += maintenanceInterval
-		if profile.wasUsed.Swap(false) || current == profile || (current != nil && !current.IsReady()) || x.isSubstituteIn(x.collection, profile) {
+		if profile.wasUsed.Swap(false) || current == profile || (current != nil && !current.IsReady()) {
 			profile.unusedTime = 0
 		}
 		return profile.unusedTime >= profileRetention

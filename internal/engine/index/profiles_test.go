@@ -63,19 +63,3 @@ func TestPreviousProfileOutlastsAChangeWhileOtherNodesAreIndexing(t *testing.T) 
 		})
 	}
 }
-
-func TestSubstituteOutlastsTwoQuickReplacementsOfTheOnlyProfile(t *testing.T) {
-	define := func(name string) api.Schema {
-		return api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}}, RankProfiles: map[string]api.RankProfile{name: {Weights: map[string]float64{"views": 1}}}}
-	}
-	f := newFixture(t, define("first"), Options{ShardCount: 4})
-	first := f.collection.Profiles[0]
-	f.setSchema(define("second"))
-	replaced := f.collection
-	f.evolveCatalog(define("third"))
-	f.collection.SkipPendingDefinitions(replaced, []schema.DefinitionID{replaced.Profiles[0].ID()})
-	f.index.SetCollection(f.collection)
-	if !f.index.isIndexed(&first) {
-		t.Errorf("indexed definitions = %v, expected the first among them", f.index.ListIndexedDefinitions())
-	}
-}

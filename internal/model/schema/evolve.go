@@ -159,8 +159,6 @@ func (c *Collection) addProfiles(definitions map[string]api.RankProfile, current
 		}
 		if existing := current.FindProfile(name); existing != nil {
 			profile = replaceProfile(*existing, profile)
-		} else if len(current.Fields) > 0 {
-			profile.Previous = current.selectSubstitute()
 		}
 		c.Profiles = append(c.Profiles, profile)
 	}

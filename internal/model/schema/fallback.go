@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -13,19 +12,6 @@ type DefinitionID struct {
 
 // ID returns the identifier of the definition.
 func (p *RankProfile) ID() DefinitionID { return DefinitionID{p.Name, p.Version} }
-
-// HasSubstitute reports whether Previous belongs to another profile, because this one was added to an existing collection.
-func (p *RankProfile) HasSubstitute() bool { return p.Previous != nil && p.Previous.Name != p.Name }
-
-// selectSubstitute returns the Previous of a profile that is added to c.
-func (c *Collection) selectSubstitute() *RankProfile {
-	if len(c.Profiles) == 0 {
-		return &RankProfile{}
-	}
-	substitute := *cmp.Or(c.FindDefaultProfile(), &c.Profiles[0])
-	substitute.Previous = nil
-	return &substitute
-}
 
 // ListPendingDefinitions returns the current definitions that fewer nodes have indexed than their Previous.
 // If any node has that, the silentNodeCount nodes whose indexes are unknown count as having only that.
@@ -47,7 +33,7 @@ func (c *Collection) SkipPendingDefinitions(replaced *Collection, pending []Defi
 	for index := range c.Profiles {
 		profile := &c.Profiles[index]
 		if profile.Previous != nil && profile.Version > replaced.Version && slices.Contains(pending, profile.Previous.ID()) {
-			profile.Previous = replaced.FindProfile(profile.Previous.Name).Previous
+			profile.Previous = replaced.FindProfile(profile.Name).Previous
 		}
 	}
 }

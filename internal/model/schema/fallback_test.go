@@ -26,28 +26,3 @@ func TestPreviousIsTheDefinitionThatMostNodesHaveIndexed(t *testing.T) {
 		}
 	}
 }
-
-func TestSubstituteOfAnAddedProfileIsTheIndexedDefault(t *testing.T) {
-	catalog := new(Catalog)
-	for _, step := range []struct {
-		profiles string
-		pending  []DefinitionID
-		expected *DefinitionID
-	}{
-		{``, nil, nil},
-		{`"hot": {"weights": {"views": 1}}`, nil, &DefinitionID{}},
-		{`"new": {"weights": {"views": 2}}`, nil, &DefinitionID{"hot", 2}},
-		{`"newer": {"weights": {"views": 3}}`, []DefinitionID{{"new", 3}}, &DefinitionID{"hot", 2}},
-	} {
-		next, err := evolveFromJSON(t, catalog, fmt.Sprintf(`{"fields": {%s}, "rank_profiles": {%s}}`, videoFields, step.profiles), nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		collection := next.FindCollection("videos")
-		collection.SkipPendingDefinitions(catalog.FindCollection("videos"), step.pending)
-		catalog = next
-		if profile := collection.FindDefaultProfile(); step.expected != nil && (!profile.HasSubstitute() || profile.Previous.ID() != *step.expected) {
-			t.Errorf("profiles {%s}: Previous = %+v, expected %v", step.profiles, profile.Previous, *step.expected)
-		}
-	}
-}

@@ -44,13 +44,14 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
 		return err
 	}
+	replaced := s.Router.Meta.Current().Catalog.FindCollection(e.variables[0])
 	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion, pending, s.Router.GetClusterTime)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	} else if err != nil {
 		return api.Errorf(api.CodeInternal, "put collection %.80q: %v", e.variables[0], err)
 	}
-	s.Router.WaitForAddedProfiles(collection)
+	s.Router.WaitForAddedProfiles(replaced, collection)
 	writeJSON(e.RequestCtx, collection.Definition())
 	return nil
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/google/uuid"
@@ -105,24 +104,6 @@ func TestOneProfileDefinitionPerQuery(t *testing.T) {
 		result := c.runQuery("")
 		if len(result.Hits) != 20 || result.Degraded || slices.ContainsFunc(result.Hits, func(hit api.Hit) bool { return hit.Fields.Int64("version") != expected }) {
 			t.Errorf("result = %+v, expected 20 hits of version %d", result, expected)
-		}
-	}
-}
-
-func TestAddedProfileHasAMarkedSubstituteUntilItIsIndexed(t *testing.T) {
-	c := startCluster(t)
-	state := c.cache.Current()
-	definition := state.Catalog.FindCollection("videos").Definition()
-	definition.RankProfiles["added"] = api.RankProfile{Weights: map[string]float64{"views": 7}}
-	catalog := requireSuccess(state.Catalog.Evolve("videos", definition, nil))
-	if err := c.cache.Install(&meta.State{Version: state.Version + 1, Catalog: catalog, Map: state.Map}); err != nil {
-		t.Fatal(err)
-	}
-	for unindexedVersion, expectedStaleCount := range map[uint64]int{2: shardCount, 1: 0} {
-		c.storage["a1"].unindexedVersion.Store(unindexedVersion)
-		result := c.runQuery(`,"rank_profile":"added"`)
-		if len(result.Hits) != 20 || len(result.StaleShards) != expectedStaleCount || slices.Contains(result.Reasons, api.ReasonSchemaNotReady) != result.Degraded {
-			t.Errorf("result = %+v, expected 20 hits and %d stale shards", result, expectedStaleCount)
 		}
 	}
 }
