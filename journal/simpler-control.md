@@ -68,6 +68,23 @@ Single runs of 4 s at 17,000 queries/s, with 32 nodes a region, unless stated. H
 | A split left 8,852 answers incomplete and 9,850 refused | The home region is seen to be stale at once, and others only at their next probe, so reads and tier sources moved there | A lagging remote replica does not count as current: 2,220 and 1,565 |
 | A cold tier gave no good answer for 4 s | Scattered reads were barely limited | Their own limit: 88% good |
 
+### Side by side on a busy host
+
+Three alternating runs of the parent of 3cae0ea and of 6db4bdf, with 500,000 items. The host withheld up to 8 cores, unevenly, so this is weak evidence. Two results were cut off.
+
+| Scenario | Good % before | After | Write p99 ms before | After |
+|---|---|---|---|---|
+| `cpu-bursts` | 0; 98; 32 | 88; 81 | 4,530; 513; 3,525 | 122; 152 |
+| `kill-node` | 75; 71; 83 | 88; 85 | 2,253; 2,597; 1,388 | 612; 451 |
+| `unprovable-flood` | 2; 1; 28 | **2; 6; 15** | 2,992; 6,050; 1,744 | **3,844; 2,562; 1,292** |
+
+Both collapse in the flood there. The new design had **2,044 to 6,314 answers late inside a router, against 2 to 32**, and no blank one, against up to 3.
+
+### The cost of a refusal
+
+A temporary patch refused 98.6% of 17,000 queries/s. The servers took 3.9 cores above idle, against 6.1 to answer them all, in one run each.
+That includes wakeups and the loading of the tiers, so it is only an upper bound. **The target of a twentieth is not shown.**
+
 ### Connection storms
 
 A client whose answers are late opens more connections. In one profile of a restart, TLS handshakes were 48% of the load generator's CPU.
