@@ -105,3 +105,29 @@ and stopped on all three replicas. No test had a large `keywords` value that was
 
 The simulation first accepted refusals for 250 ms after a pause, because with the right bound of 58 ms, seed 14 refused a query after 107 ms.
 [Admission by queue delay](simpler-control.md) passes the default 40 seeds at 58 ms.
+
+## The standard workload at 6197f8e
+
+Three alternating runs with 10 million items: `feeddb bench --rate 9000,24000` at `6197f8e`, and the same load generator with
+`--server-binary` of 0.1.0, `--rate 4000,7000` and `--duration 25s`. Each cell has the median and then the worst run.
+
+| Version | Queries/s | Good/s | Good/s per core | Late | Blank | p99 ms | Write p99 ms in region a (limit 32) |
+|---|---|---|---|---|---|---|---|
+| This one | 24,000 | **23,845**; 23,756 | **1,248**; 1,231 | 18; 39 | 2; 6 | 35; 37 | 105; 123 |
+| This one | 9,000 | 8,992; 8,933 | 661; 649 | 0; 3,253 | 0; 0 | 16; 20 | 34; 44 |
+| 0.1.0 | 7,000 | 4,688; 2,442 | 247; 158 | 99; 169 | 6; 7 | 53; 53 | 365; 22,774 |
+| 0.1.0 | 4,000 | 3,979; 2,625 | 305; 179 | 2; 205 | 0; 4 | 22; 53 | 52; 1,609 |
+
+Every run failed the write gate. So did one run at 6,000 queries/s on another machine (write p99 59 ms), which passed every other gate.
+The host withheld 5 to 7 cores from the worst run of 0.1.0. The 3,253 late answers, of up to 422 ms, were not traced.
+The servers took 29 to 35 GiB, and imported about 27,500 items/s per core.
+
+The storage nodes are the limit. They use 13 of their 15 cores at 24,000 queries/s, and 10 at 9,000, because most of their CPU follows
+[rounds of messages and commits](write-rounds.md#roofline), not requests.
+
+| Single runs of 5 to 8 s | Flags of `feeddb bench` | Result |
+|---|---|---|
+| Queries without writes | `--rate 30000 --scenario parts` | 487 us a query, 100% good. The phase before it, with no load, took 4.3 of those 14.6 cores |
+| Feeds at 3 and 64 nodes | `--items 1000000 --rate 30000 --sweep --scenario feed` | 6.9 and 10.4 cores; p99 4 and 18 ms |
+| 3 nodes | `--items 3000000 --nodes-per-region 3 --rate 50000` | 94.6% good on 16.5 cores, limited by the routers. 0.1.0: 93.3% on 19.2 |
+| 256 nodes | `--items 200000 --nodes-per-region 256 --rate 200 --sweep --scenario feed` | Ready in 13 s. Idle, the 774 processes take 3.9 cores and 44 GiB |

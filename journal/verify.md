@@ -191,3 +191,15 @@ on a 32-core virtual machine, each pinned to four cores with `taskset`.
   machine's cores meanwhile, and in one nothing. At least three came within 0.6 s of the start.
 - Two ended because the process of a router had exited (seeds 522188383 and 3239134555). The cause is not known. Seven of the 14 runs repeat
   these two seeds, and no process exited in them.
+
+## Runs with four and six cores
+
+Launchers now reserve their ports against each other (a32854a). No node exited in the 38 runs since, so a collision remains the likely cause of the two exits, but was never observed.
+
+With four cores each, 4 of 7 runs of 110 s passed. The others had four late answers in all: three while the verifier itself was paused for 11 to 20 ms, and one of 32 ms with no known cause.
+Admission was then rebuilt, and 10 of 10 runs passed at 5e59efe with six cores each. Both changed, so that does not show that the late answers are gone.
+
+At 3ad6cbc, `-planted-bugs` missed one bug, "apply caps without checking what replies omit", which it had caught before calls carried a minimum score for each group. The simulations caught all of theirs.
+
+Seeds 341, 370, 463 and 718 of the top tier's simulation fail at 3ad6cbc. In the first, a lookup in another region leaves too little time for the next call. The second refuses a query although the router never paused.
+The others refuse one 72 and 86 ms after a pause, where the bound is now 58 ms instead of 250. None is fixed.
