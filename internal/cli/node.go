@@ -114,7 +114,16 @@ func (n *nodeCommands) runDrain(command *cobra.Command, cluster *client.Client, 
 
 func (n *nodeCommands) changeMembership(command *cobra.Command, cluster *client.Client, id, action string, body any) error {
 	var change api.MembershipChange
-	if err := cluster.Call(command.Context(), http.MethodPost, getNodePath(id, action), body, &change); err != nil {
+	const electionTime = 3 * time.Second
+	sendChange := func() error {
+		return cluster.Call(command.Context(), http.MethodPost, getNodePath(id, action), body, &change)
+	}
+	err := sendChange()
+	if client.GetCode(err) == api.CodeOutcomeUnknown { // The leader has changed, and repeating a change is harmless.
+		time.Sleep(electionTime)
+		err = sendChange()
+	}
+	if err != nil {
 		return err
 	}
 	if !n.noWait {

@@ -87,7 +87,9 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 	if collection.Version <= x.collection.Version {
 		return
 	}
-	x.removeProfiles(func(profile *indexedProfile) bool { return x.isObsoleteIn(collection, profile) })
+	for range 2 { // A build that ends during the first pass makes a definition obsolete that the pass has kept.
+		x.removeProfiles(func(profile *indexedProfile) bool { return x.isObsoleteIn(collection, profile) })
+	}
 	x.collection = collection
 	for _, store := range x.listEntityStores() {
 		store.SetFields(collection.Fields)
