@@ -67,7 +67,10 @@ type contact struct {
 
 // CheckOpFormat returns an *api.Error if the last poll from node id shows that it cannot read the catalog's op format.
 func (s *Service) CheckOpFormat(id shardmap.NodeID) error {
-	state := s.Cache().Current()
+	return s.checkOpFormat(s.Cache().Current(), id)
+}
+
+func (s *Service) checkOpFormat(state *State, id shardmap.NodeID) error {
 	s.contacts.mutex.Lock()
 	defer s.contacts.mutex.Unlock()
 	if last, found := s.contacts.contacts[id]; found && state != nil && last.opFormat < state.Catalog.OpFormat {

@@ -40,16 +40,35 @@ type leaderState struct {
 func (s *Service) UpdateMap(ctx context.Context, change func(*shardmap.Map) (*shardmap.Map, error)) error {
 	return s.updateState(ctx, func(state *State) error {
 		changed, err := change(state.Map)
-		if err == nil {
-			state.Map = changed
+		if err != nil {
+			return err
 		}
-		return err
+		for _, id := range listAddedNodes(state.Map, changed) {
+			if err := s.checkOpFormat(state, id); err != nil {
+				return err
+			}
+		}
+		state.Map = changed
+		return nil
 	})
 }
 
+func listAddedNodes(previous, next *shardmap.Map) (ids []shardmap.NodeID) {
+	for _, node := range next.Nodes {
+		if _, found := previous.FindNode(node.ID); !found {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
 // RaiseOpFormat commits a catalog whose OpFormat is at least opFormat, if this node is the leader.
-func (s *Service) RaiseOpFormat(ctx context.Context, opFormat int) error {
+// It fails if the map has a node that checkedMap, whose nodes read that format, lacks.
+func (s *Service) RaiseOpFormat(ctx context.Context, opFormat int, checkedMap *shardmap.Map) error {
 	return s.updateState(ctx, func(state *State) error {
+		if added := listAddedNodes(checkedMap, state.Map); len(added) > 0 {
+			return api.Errorf(api.CodeMembershipConflict, "nodes %v were added after the op formats were checked", added)
+		}
 		if next := *state.Catalog; next.OpFormat < opFormat {
 			next.Version, next.OpFormat = next.Version+1, opFormat
 			state.Catalog = &next
