@@ -27,6 +27,8 @@ type Op struct {
 	Delete  bool `json:"delete,omitzero"`
 	Restore bool `json:"restore,omitzero"`
 	Purge   bool `json:"purge,omitzero"`
+	// RetryState belongs to the Go client, which sets it with OpID after a failed write. It is not sent.
+	RetryState any `json:"-"`
 }
 
 // WriteResponse is the response to POST /v1/write. Error and Failures are set unless the status is 200.

@@ -22,6 +22,7 @@ type pendingOp struct {
 	opID           string // The caller's, or else assigned at the first attempt.
 	hasCallerOpID  bool
 	isOrdered      bool // The op has a last-writer-wins part. Increments commute.
+	repetition
 
 	isAcknowledged bool
 	mayBeLogged    bool

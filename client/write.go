@@ -72,8 +72,9 @@ func (e *WriteError) Unwrap() error {
 // Write applies ops after every write that this client has completed, and resends them until they
 // are acknowledged or Options.RetryTimeout has passed. Ops on one entity take effect in order.
 //
-// Each call is a new event: an op without an OpID gets a new one. Only if a write with an Increment fails does Write
-// store those ids in ops, so that passing the same slice again counts once. It removes them when that succeeds.
+// Each call is a new event: an op without an OpID gets a new one. Only if a write fails does Write store those
+// ids in ops, so that passing the same slice or its elements again counts once and keeps their position. One successful
+// call uses an id up. Write(ctx, op) cannot change op: to repeat that call, first set op.OpID to OpError.OpID.
 //
 // Ops are sent in batches of at most 5,000 ops and about 8 MiB. An invalid op aborts its batch
 // and the following ones. Unless an op cannot be encoded, the error is a *WriteError.
@@ -91,13 +92,9 @@ type WriteResult struct {
 // WriteWithResult is Write, and also reports the ops on purged and deleted entities. The result is valid with a *WriteError too.
 func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResult, error) {
 	var result WriteResult
-	pending := make([]pendingOp, len(ops))
-	for index := range ops {
-		var err error
-		pending[index], err = newPendingOp(&ops[index])
-		if err != nil {
-			return result, fmt.Errorf("ops[%d]: %w", index, err)
-		}
+	pending, err := prepareOps(ops)
+	if err != nil {
+		return result, fmt.Errorf("ops[%d]: %w", len(pending), err)
 	}
 	for remaining := pending; len(remaining) > 0; {
 		opCount, byteCount := 0, 0
@@ -123,25 +120,8 @@ func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResul
 		storeOpIDs(ops, pending)
 		return result, &WriteError{failures}
 	}
-	for index := range ops {
-		if pending[index].hasCallerOpID && isAssignedOpID(ops[index].OpID) {
-			ops[index].OpID = ""
-		}
-	}
+	removeOpIDs(ops, pending)
 	return result, nil
-}
-
-// storeOpIDs lets the caller of a failed write repeat it without counting an increment twice.
-// The other ops of such a write keep their ids too, and with them their order.
-func storeOpIDs(ops []api.Op, pending []pendingOp) {
-	if !slices.ContainsFunc(ops, func(op api.Op) bool { return len(op.Increment) > 0 }) {
-		return
-	}
-	for index := range ops {
-		if pending[index].mayBeLogged && !pending[index].hasCallerOpID {
-			ops[index].OpID = pending[index].opID
-		}
-	}
 }
 
 type invalidOpPolicy bool

@@ -81,10 +81,11 @@ func (w *Writer) AddFunc(op api.Op, done func(error)) error {
 // AddResultFunc is AddFunc with a callback that also receives api.EntityPurged or api.EntityDeleted
 // if reads do not show the acknowledged op for that reason, and otherwise an empty state.
 func (w *Writer) AddResultFunc(op api.Op, done func(api.EntityState, error)) error {
-	pending, err := newPendingOp(&op)
+	prepared, err := prepareOps([]api.Op{op})
 	if err != nil {
 		return err
 	}
+	pending := prepared[0]
 	queue := w.partitions[maphash.String(w.seed, op.ID)%uint64(len(w.partitions))]
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -92,6 +93,7 @@ func (w *Writer) AddResultFunc(op api.Op, done func(api.EntityState, error)) err
 		queue.changed.Wait()
 	}
 	if queue.isClosed {
+		pending.settleEvent()
 		return ErrWriterClosed
 	}
 	queue.ops, queue.callbacks = append(queue.ops, pending), append(queue.callbacks, done)
@@ -137,6 +139,7 @@ func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
 	for batch, callbacks := queue.takeBatch(0); len(batch) > 0; batch, callbacks = queue.takeBatch(len(batch)) {
 		w.client.deliverBatch(ctx, batch, skipInvalidOps)
 		for index, done := range callbacks {
+			batch[index].settleEvent()
 			var err error
 			if !batch[index].isAcknowledged {
 				err = batch[index].getError()

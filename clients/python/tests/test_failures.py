@@ -197,6 +197,15 @@ class FailureTest(unittest.TestCase):
         self.query_until(self.start_router(respond), lambda: respond.call_count > 1 and bool(respond.call_args.args[0]))
         self.assertGreaterEqual(respond.call_count, 4)
 
+    def test_scrolling_treats_none_as_an_absent_key(self) -> None:
+        def respond_with_page(body: dict[str, Any]) -> Reply:
+            hits = [] if body["cursor"] else [{"id": "v1", "shard": 0, "score": 1.0, "fields": {}}] * 20
+            return 200, {**COMPLETE_ANSWER, "hits": hits, **({} if body["cursor"] is None else {"next_cursor": "c"})}
+
+        client = feeddb.Client(self.start_router(respond_with_page), read_timeout_margin_s=60)
+        query: dict[str, Any] = {"cursor": None, "limit": None, "deadline_ms": None}
+        self.assertEqual([len(page.hits) for page in client.scroll_pages("videos", **query)], [20, 0])
+
     def test_degraded_answer_raises_unless_allowed(self) -> None:
         answer = {**COMPLETE_ANSWER, "degraded": True, "missing_shards": [3], "reasons": ["timeout"]}
         client = feeddb.Client(self.start_router(lambda _: (200, answer)), read_timeout_margin_s=10)

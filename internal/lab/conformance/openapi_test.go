@@ -45,7 +45,7 @@ func checkKeys(t *testing.T, path string, goType reflect.Type, schema *openapi3.
 		checkKeys(t, path+".*", goType.Elem(), schema.Value.AdditionalProperties.Schema)
 	case kind == reflect.Struct:
 		for _, field := range reflect.VisibleFields(goType) {
-			if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "" {
+			if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "" && key != "-" {
 				checkKeys(t, path+"."+key, field.Type, schema.Value.Properties[key])
 			}
 		}

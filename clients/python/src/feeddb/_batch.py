@@ -1,8 +1,7 @@
 """The state of ops across the attempts of a write. This module does no I/O."""
 
 import ssl
-from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from http import HTTPStatus
 from typing import Literal
 
@@ -20,13 +19,6 @@ _ORDERED_KEYS = ("set", "initial", "initial_decayed", "add", "remove", "delete",
 RETRYABLE_CLIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 
 
-class _StoredOpId(str):
-    """The op_id that a failed write has left in an op. op_ids has one for each time that the op was in the write."""
-
-    __slots__ = ("op_ids",)
-    op_ids: list[str]
-
-
 class PendingOp:
     """One op of a write.
 
@@ -34,13 +26,14 @@ class PendingOp:
     earliest attempt in the order of writes.
     """
 
-    def __init__(self, op: Op, occurrence: int) -> None:
+    def __init__(self, op: Op, caller_op_id: str) -> None:
         self.op = op
-        self.op_id = op.get("op_id") or ""  # Assigned at the first attempt if it is empty.
-        self.has_caller_op_id = bool(self.op_id) and not isinstance(self.op_id, _StoredOpId)
-        if isinstance(self.op_id, _StoredOpId):
-            self.op_id = self.op_id.op_ids[occurrence] if occurrence < len(self.op_id.op_ids) else ""
-        self.encoded = encode_json(op if self.has_caller_op_id or "op_id" not in op else _omit_op_id(op))
+        self.op_id = caller_op_id  # Assigned at the first attempt if it is empty.
+        self.has_caller_op_id = bool(caller_op_id)
+        content = dict(op)  # A concurrent call may store an op_id in op.
+        if not caller_op_id:
+            content.pop("op_id", None)
+        self.encoded = encode_json(content)
         if len(self.encoded) > MAX_BATCH_BYTES:
             raise ValueError(f"the op on id {op['id']!r} has {len(self.encoded)} bytes; the limit is {MAX_BATCH_BYTES}")
         self.is_ordered = any(map(op.get, _ORDERED_KEYS))  # Increments commute.
@@ -62,43 +55,6 @@ class PendingOp:
     def record_failure(self, error: ApiError | TransportError, is_refused: bool, is_retryable: bool) -> None:
         self.may_be_logged |= not is_refused
         self.failure, self.is_permanent = error, not is_retryable
-
-
-def _omit_op_id(op: Op) -> dict[str, object]:
-    return {key: value for key, value in op.items() if key != "op_id"}
-
-
-def create_pending_ops(ops: Iterable[Op]) -> list[PendingOp]:
-    """Return one PendingOp for each element of ops. A dictionary that occurs twice is two events."""
-    occurrence_counts: Counter[int] = Counter()
-    pending_ops = []
-    for op in ops:
-        pending_ops.append(PendingOp(op, occurrence_counts[id(op)]))
-        occurrence_counts[id(op)] += 1
-    return pending_ops
-
-
-def store_op_ids(pending_ops: list[PendingOp]) -> None:
-    """Let the caller of a failed write repeat it without counting an increment twice.
-
-    The other ops of such a write keep their ids too, and with them their order.
-    """
-    if not any(pending.op.get("increment") for pending in pending_ops):
-        return
-    stored: dict[int, _StoredOpId] = {}
-    for pending in pending_ops:
-        if pending.op_id and not pending.has_caller_op_id:
-            if id(pending.op) not in stored:
-                pending.op["op_id"] = stored[id(pending.op)] = _StoredOpId(pending.op_id)
-                stored[id(pending.op)].op_ids = []
-            stored[id(pending.op)].op_ids.append(pending.op_id)
-
-
-def remove_stored_op_ids(pending_ops: list[PendingOp]) -> None:
-    """Undo store_op_ids, so that the next write of the same dictionaries is a new event."""
-    for pending in pending_ops:
-        if isinstance(pending.op.get("op_id"), _StoredOpId):
-            del pending.op["op_id"]
 
 
 def split_batches(ops: list[PendingOp]) -> Iterator[list[PendingOp]]:

@@ -8,19 +8,11 @@ from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
 from ._answers import Answer, Coverage, Entity, WriteResult, parse_answer, parse_entity
-from ._batch import (
-    PendingOp,
-    create_pending_ops,
-    encode_attempt,
-    record_response,
-    record_transport_error,
-    remove_stored_op_ids,
-    split_batches,
-    store_op_ids,
-)
+from ._batch import PendingOp, encode_attempt, record_response, record_transport_error, split_batches
 from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
 from ._export import ExportPage, iterate_lines
 from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
+from ._repeat import WriteCall
 from ._requests import Op, Query, Schema, encode_json
 from ._response import Response
 from ._transport import PROBE_PATH, Router, Transport
@@ -97,7 +89,7 @@ class Client:
     def query(self, collection: str, *, allow_degraded: bool = False, **query: Unpack[Query]) -> Answer:
         """Run a feed or search query. A degraded answer raises DegradedError unless allow_degraded is true."""
         body = encode_json({"collection": collection, **query})
-        response = self._send_read("POST", "/v1/query", body, query.get("deadline_ms", DEFAULT_DEADLINE_MS))
+        response = self._send_read("POST", "/v1/query", body, query.get("deadline_ms") or DEFAULT_DEADLINE_MS)
         answer = parse_answer(response.get_body())
         _check_coverage(answer.coverage, allow_degraded)
         return answer
@@ -109,12 +101,12 @@ class Client:
 
         The iteration ends after an empty page, and after a short page that lacks no shard and has no caps.
         """
-        query.setdefault("cursor", "")
+        query["cursor"] = query.get("cursor") or ""
         has_caps = "diversity" in query or any("max_hits" in source for source in query.get("sources") or [])
         while True:
             page = self.query(collection, allow_degraded=allow_degraded, **query)
             yield page
-            is_short = not has_caps and len(page.hits) < query.get("limit", DEFAULT_LIMIT)
+            is_short = not has_caps and len(page.hits) < (query.get("limit") or DEFAULT_LIMIT)
             if not page.hits or page.next_cursor is None or (is_short and not page.coverage.missing_shards):
                 return
             query["cursor"] = page.next_cursor
@@ -162,18 +154,19 @@ class Client:
         """Apply ops after every write that this client has completed. Ops on one entity take effect in order.
 
         Unacknowledged ops are resent until retry_timeout_s has passed; then WriteError lists them.
-        Each call is a new event: an op without an op_id gets a new one. Only if a write with an increment
-        fails are those ids stored in the ops, so that passing the same ops again counts once. They are
-        removed when that succeeds. Ops are sent in batches of at most 5,000 ops and about 8 MiB.
+        Each call is a new event: an op without an op_id gets a new one. Only if a write fails are those
+        ids stored in the ops, so that passing the same ops again counts once and keeps their position. One
+        successful call uses an id up. Ops are sent in batches of at most 5,000 ops and about 8 MiB.
         An invalid op aborts its batch and the following ones.
         """
-        pending_ops = create_pending_ops(ops)
+        call = WriteCall(ops)
+        pending_ops = call.pending_ops
         try:
             for batch in split_batches(pending_ops):
                 if not self._deliver_batch(batch):
                     break
         finally:  # A KeyboardInterrupt abandons the attempt in progress.
-            self._finish_write(pending_ops)
+            self._finish_write(call)
         failures = [
             WriteFailure(index, "unknown" if pending.may_be_logged else "refused", pending.failure)
             for index, pending in enumerate(pending_ops)
@@ -207,12 +200,12 @@ class Client:
                 raise error
             time.sleep(EXPORT_RETRY_INTERVAL_S)
 
-    def _finish_write(self, pending_ops: list[PendingOp]) -> None:
-        unacknowledged_ops = [pending for pending in pending_ops if not pending.is_acknowledged]
+    def _finish_write(self, call: WriteCall) -> None:
+        unacknowledged_ops = [pending for pending in call.pending_ops if not pending.is_acknowledged]
         if not unacknowledged_ops:
-            remove_stored_op_ids(pending_ops)
+            call.remove_op_ids()
             return
-        store_op_ids(pending_ops)
+        call.store_op_ids(self._order.estimate_cluster_time_ms())
         for pending in unacknowledged_ops:
             if pending.is_ordered and (pending.may_be_logged or pending.is_in_flight):
                 self._order.record_abandoned_attempt(pending.expiry_ms)

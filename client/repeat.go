@@ -1,0 +1,181 @@
+package client
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/go-json-experiment/json"
+)
+
+// repeatMutex guards every eventQueue and failedWrite, and the OpID and RetryState in the callers' slices.
+// It is global because another Client may repeat a failed write.
+var repeatMutex sync.Mutex
+
+// retryState is the api.Op.RetryState of an op of a failed write. It is ignored once the caller changes the op or its OpID.
+type retryState struct {
+	opID        string
+	contentHash [sha256.Size]byte
+	queue       *eventQueue
+}
+
+// eventQueue holds the events of one op that await their repetition. All copies of the op share it,
+// and a call removes the events that it repeats, so that no two successful calls use one id.
+type eventQueue struct{ events []storedEvent }
+
+// storedEvent is one occurrence of an op in a failed write.
+type storedEvent struct {
+	opID           string // Empty if no attempt can take effect.
+	isAcknowledged bool
+	write          *failedWrite
+}
+
+type failedWrite struct {
+	isRepeated bool // A call with some of its events has succeeded.
+	// isResendOnly is set if the first such call had no acknowledged event, which the caller thereby treats as complete.
+	isResendOnly bool
+}
+
+// repetition links a pendingOp to the failed write that it repeats.
+type repetition struct {
+	retryState any         // The op's RetryState at the start of the call.
+	queue      *eventQueue // Nil unless the op has a valid retryState.
+	event      storedEvent // Zero if the op is a new event.
+}
+
+func hashContent(op api.Op) [sha256.Size]byte {
+	op.OpID = ""
+	encoded, _ := json.Marshal(&op, json.Deterministic(true)) // newPendingOp reports the error.
+	return sha256.Sum256(encoded)
+}
+
+// prepareOps encodes ops, and claims the stored events that they repeat. With an error, it returns the ops before the invalid one.
+func prepareOps(ops []api.Op) ([]pendingOp, error) {
+	pending := make([]pendingOp, len(ops))
+	occurrences := map[*eventQueue][]*pendingOp{}
+	for index := range ops {
+		repeatMutex.Lock()
+		op := ops[index]
+		repeatMutex.Unlock()
+		state, isStored := op.RetryState.(*retryState)
+		if isStored = isStored && state.opID == op.OpID; isStored {
+			op.OpID = ""
+		}
+		var err error
+		if pending[index], err = newPendingOp(&op); err != nil {
+			return pending[:index], err
+		}
+		pending[index].retryState = op.RetryState
+		if isStored && state.contentHash == hashContent(op) {
+			pending[index].queue = state.queue
+			occurrences[state.queue] = append(occurrences[state.queue], &pending[index])
+		}
+	}
+	if len(occurrences) > 0 {
+		repeatMutex.Lock()
+		defer repeatMutex.Unlock()
+		for queue, copies := range occurrences {
+			queue.claimEvents(copies)
+		}
+	}
+	return pending, nil
+}
+
+// claimEvents moves events to the copies of an op in one call. Fewer copies than a failed write had repeat only its unacknowledged events.
+func (q *eventQueue) claimEvents(copies []*pendingOp) {
+	copyCount, eventCounts := len(copies), map[*failedWrite]int{}
+	for _, event := range q.events {
+		eventCounts[event.write]++
+	}
+	var remaining []storedEvent
+	for _, event := range q.events {
+		switch {
+		case event.isAcknowledged && event.write.isResendOnly:
+		case len(copies) == 0 || event.isAcknowledged && eventCounts[event.write] > copyCount:
+			remaining = append(remaining, event)
+		default:
+			copies[0].event, copies[0].opID, copies[0].mayBeLogged = event, event.opID, event.opID != ""
+			copies = copies[1:]
+		}
+	}
+	q.events = remaining
+}
+
+// storeEvent lets a later call repeat p. A repeated event stays in its first failed write.
+func (p *pendingOp) storeEvent(write *failedWrite) storedEvent {
+	event := p.event
+	if event.write == nil {
+		event.write = write
+	}
+	if p.mayBeLogged {
+		event.opID = p.opID
+	}
+	event.isAcknowledged = p.isAcknowledged
+	p.queue.events = append(p.queue.events, event)
+	return event
+}
+
+// storeOpIDs lets the caller of a failed write repeat it, so that each op counts once and keeps its position.
+func storeOpIDs(ops []api.Op, pending []pendingOp) {
+	if !slices.ContainsFunc(pending, func(op pendingOp) bool { return op.mayBeLogged || op.event.write != nil }) {
+		return
+	}
+	states, write := make([]retryState, len(ops)), &failedWrite{}
+	repeatMutex.Lock()
+	copies := slices.Clone(ops)
+	repeatMutex.Unlock()
+	for index, op := range copies {
+		states[index].contentHash = hashContent(op)
+	}
+	repeatMutex.Lock()
+	defer repeatMutex.Unlock()
+	for index := range pending {
+		op, state := &pending[index], &states[index]
+		if op.hasCallerOpID {
+			continue
+		}
+		if current, isStored := ops[index].RetryState.(*retryState); isStored && current != op.retryState && current.contentHash == state.contentHash {
+			op.queue = current.queue // A concurrent call with the same slice has failed too.
+		} else if op.queue == nil {
+			op.queue = &eventQueue{}
+		}
+		state.opID, state.queue = op.storeEvent(write).opID, op.queue
+		ops[index].OpID, ops[index].RetryState = state.opID, state
+	}
+}
+
+// removeOpIDs ends the repetition of a failed write after its success, so that the next call with ops is a new event.
+func removeOpIDs(ops []api.Op, pending []pendingOp) {
+	repeatMutex.Lock()
+	defer repeatMutex.Unlock()
+	hasAcknowledgedEvent := map[*failedWrite]bool{}
+	for index := range pending {
+		op := &pending[index]
+		if write := op.event.write; write != nil && !write.isRepeated {
+			hasAcknowledgedEvent[write] = hasAcknowledgedEvent[write] || op.event.isAcknowledged
+		}
+		isStateUsedUp := !op.hasCallerOpID && ops[index].RetryState != nil && ops[index].RetryState == op.retryState && (op.queue == nil || len(op.queue.events) == 0)
+		if isStateUsedUp || op.hasCallerOpID && isAssignedOpID(ops[index].OpID) {
+			ops[index].OpID, ops[index].RetryState = "", nil
+		}
+	}
+	for write, isComplete := range hasAcknowledgedEvent {
+		write.isRepeated, write.isResendOnly = true, !isComplete
+	}
+}
+
+// settleEvent is storeOpIDs and removeOpIDs for an op of a Writer, which has no access to the caller's op.
+func (p *pendingOp) settleEvent() {
+	write := p.event.write
+	if write == nil {
+		return
+	}
+	repeatMutex.Lock()
+	defer repeatMutex.Unlock()
+	if !p.isAcknowledged {
+		p.storeEvent(write)
+	} else if !write.isRepeated {
+		write.isRepeated, write.isResendOnly = true, !p.event.isAcknowledged
+	}
+}

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+// newLossyClient returns a client whose writes router applies, and whose responses are lost.
+func newLossyClient(t *testing.T, router *fakeRouter) *Client {
+	return newTestClient(t, Options{RetryTimeout: time.Nanosecond}, handleWritesWith(func(writer http.ResponseWriter, request *http.Request) {
+		router.ServeHTTP(writer, request)
+		abortConnection(writer, request)
+	}))
+}
+
+func TestStoredOpIDServesOneSuccessfulCall(t *testing.T) {
+	router := newFakeRouter()
+	reliable, lossy := newTestClient(t, Options{}, router.ServeHTTP), newLossyClient(t, router)
+	writeOps := func(client *Client, ops ...api.Op) {
+		if err := client.Write(t.Context(), ops...); (err != nil) != (client == lossy) {
+			t.Errorf("write of %s: error = %v, expected one only for a lost response", ops[0].ID, err)
+		}
+	}
+	writeConcurrently := func(client *Client, ops []api.Op) {
+		var calls sync.WaitGroup
+		for range 8 {
+			calls.Go(func() { writeOps(client, ops...) })
+		}
+		calls.Wait()
+	}
+	for name, testCase := range map[string]struct {
+		run           func(ops []api.Op)
+		expectedViews int64
+	}{
+		"copies": {func(ops []api.Op) {
+			writeOps(lossy, ops...)
+			writeOps(lossy, ops[0])
+			writeOps(reliable, ops[0])
+			writeOps(reliable, ops[0], ops[0])
+			writeOps(reliable, ops...)
+		}, 4},
+		"goroutines": {func(ops []api.Op) {
+			writeOps(lossy, ops...)
+			writeConcurrently(reliable, ops)
+		}, 8},
+		"goroutines that all fail": {func(ops []api.Op) {
+			writeConcurrently(lossy, ops)
+			writeConcurrently(reliable, ops)
+		}, 8},
+		"changed copy": {func(ops []api.Op) {
+			writeOps(lossy, ops...)
+			changed := ops[0]
+			changed.ID = "other"
+			writeOps(reliable, changed)
+			writeOps(reliable, ops...)
+		}, 1},
+		"Writer": {func(ops []api.Op) {
+			writeOps(lossy, ops...)
+			writer := reliable.NewWriter(t.Context(), WriterOptions{})
+			if err := errors.Join(writer.Add(ops[0]), writer.Add(ops[0]), writer.Close()); err != nil {
+				t.Error(err)
+			}
+		}, 2},
+		"listed ops, then a new event": {func(ops []api.Op) {
+			ops = append(slices.Repeat(ops, maxBatchOps+1), api.Op{Collection: "absent"})
+			if err := reliable.Write(t.Context(), ops...); err == nil {
+				t.Error("a write with an invalid op succeeded")
+			}
+			writeOps(reliable, ops[maxBatchOps])
+			writeOps(reliable, ops[maxBatchOps-2:maxBatchOps+1]...)
+		}, maxBatchOps + 4},
+	} {
+		testCase.run([]api.Op{newView(name)})
+		if views := router.entities[name].views; views != testCase.expectedViews {
+			t.Errorf("%s: views = %d, expected %d", name, views, testCase.expectedViews)
+		}
+	}
+}
+
+func TestRepeatedWriteWithoutIncrementKeepsItsPosition(t *testing.T) {
+	router := newFakeRouter()
+	client := newTestClient(t, Options{}, router.ServeHTTP)
+	buildSet := func(caption string) []api.Op {
+		return []api.Op{{Collection: "videos", ID: "v1", Set: map[string]any{"caption": caption}}}
+	}
+	earlier := buildSet("earlier")
+	if err := newLossyClient(t, router).Write(t.Context(), earlier...); err == nil {
+		t.Fatal("a write succeeded without a response")
+	}
+	err := errors.Join(client.Write(t.Context(), buildSet("later")...), client.Write(t.Context(), earlier...))
+	if caption := router.entities["v1"].caption; err != nil || caption != "later" {
+		t.Errorf("caption = %q and error = %v, expected the later caption", caption, err)
+	}
+}
