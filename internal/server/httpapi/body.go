@@ -52,7 +52,7 @@ func (s *Server) screenBody(header *fasthttp.RequestHeader) fasthttp.RequestConf
 }
 
 func (s *Server) checkBodyHeaders(header *fasthttp.RequestHeader) *api.Error {
-	if header.ContentLength() > bufferBytes {
+	if header.ContentLength() > bufferBytes || header.ContentLength() == chunkedLength {
 		if err := s.authorize(header, security.PermissionRead); err != nil {
 			return err
 		}

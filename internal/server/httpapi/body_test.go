@@ -254,3 +254,14 @@ func TestHealthChecksAcceptOptions(t *testing.T) {
 	c.server.BeginDrain()
 	c.sendRaw("OPTIONS /readyz", "\r\n").checkError(t, api.CodeNotReady)
 }
+
+func TestPublicPathBuffersNoBodyBeyondTheLimits(t *testing.T) {
+	c := startEchoServer(t, func(s *Server) { s.bodyBudget.limitBytes = 4 * unreservedBytes })
+	for _, path := range []string{"/healthz", "/readyz"} {
+		c.sendRaw("GET "+path, formatChunkedBody(bufferBytes+1)).checkError(t, api.CodeUnauthorized)
+		for _, body := range []string{formatChunkedBody(5 * unreservedBytes), formatFixedBody(5*unreservedBytes, 5*unreservedBytes)} {
+			c.sendRaw("GET "+path, validToken+body).checkError(t, api.CodeOverloaded)
+		}
+		c.sendRaw("GET "+path, formatFixedBody(bufferBytes, bufferBytes)).checkSuccess(t, `{"status":"ok"}`)
+	}
+}

@@ -133,9 +133,9 @@ func (s *Server) authorize(header *fasthttp.RequestHeader, required security.Per
 	return s.Authorize(header, required)
 }
 
-// admitRequest authorizes a request, and only then reads its body. No public path uses one.
+// admitRequest authorizes a request, and only then reads its body. PostBody would read an unread one without a limit.
 func (s *Server) admitRequest(e exchange, required security.Permission) *api.Error {
-	if err := s.authorize(&e.Request.Header, required); err != nil || required == security.PermissionNone {
+	if err := s.authorize(&e.Request.Header, required); err != nil {
 		return err
 	}
 	return s.readBody(e)
