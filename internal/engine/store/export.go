@@ -82,12 +82,11 @@ type exportPage struct {
 func (p *exportPage) appendEntities(maxKeyCount int) error {
 	lastKey := crdt.AppendKey(nil, p.ID, p.position.ID)
 	p.shard.mutex.Lock()
-	if p.position.IsInSet {
-		sets, err := p.openSetScans(lastKey, p.position.Field)
-		p.shard.mutex.Unlock()
-		return cmp.Or(err, p.finishLine(sets))
-	}
 	p.generation = p.shard.generation
+	if p.position.IsInSet {
+		p.shard.mutex.Unlock()
+		return p.continueLine(lastKey)
+	}
 	keys, err := p.shard.openKeyScan(lastKey)
 	p.shard.mutex.Unlock()
 	if err != nil {
@@ -100,11 +99,24 @@ func (p *exportPage) appendEntities(maxKeyCount int) error {
 	return err
 }
 
+// continueLine follows a page that ended within a set. It adds no element to an entity that is no longer visible.
+func (p *exportPage) continueLine(key []byte) error {
+	sets, isVisible, err := p.readEntity(key, p.position.ID, p.position.Field)
+	if err != nil {
+		return err
+	}
+	if isVisible {
+		return p.finishLine(sets)
+	}
+	p.text, p.position = append(p.text, "]}\n"...), query.ExportPosition{Shard: p.position.Shard, ID: p.position.ID}
+	return nil
+}
+
 // appendEntity returns errStopScan once the page is full.
 func (p *exportPage) appendEntity(key []byte) error {
 	_, id := crdt.ReadKey(codec.NewReader(key))
 	p.position.ID = append(p.position.ID[:0], id...)
-	sets, isVisible, err := p.readEntity(key, id)
+	sets, isVisible, err := p.readEntity(key, id, 0)
 	if err != nil || !isVisible {
 		p.paceWork(exportKeyBytes)
 		return err
@@ -136,8 +148,8 @@ type exportedSets struct {
 	needsVisibleKey bool // Unless a set has an element.
 }
 
-// readEntity sets p.values, and opens the scans of the sets as of the same instant.
-func (p *exportPage) readEntity(key, id []byte) (sets exportedSets, isVisible bool, err error) {
+// readEntity sets p.values, and opens the scans of the sets from firstField on as of the same instant.
+func (p *exportPage) readEntity(key, id []byte, firstField schema.FieldID) (sets exportedSets, isVisible bool, err error) {
 	p.shard.mutex.lockToRead(key)
 	defer p.shard.mutex.Unlock()
 	if p.shard.generation != p.generation || p.index.IsRetired() {
@@ -151,7 +163,7 @@ func (p *exportPage) readEntity(key, id []byte) (sets exportedSets, isVisible bo
 	if !isVisible || p.Retention.HidesValues(p.values.ByField, p.Retention.ComputeCutoff(time.UnixMilli(p.now))) {
 		return sets, false, nil
 	}
-	sets, err = p.openSetScans(key, 0)
+	sets, err = p.openSetScans(key, firstField)
 	return sets, true, err
 }
 

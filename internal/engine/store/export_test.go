@@ -12,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // exportCollection returns the fields of each exported id, with sorted sets, and the number of pages that ended within a set.
@@ -108,5 +109,28 @@ func TestExportUnderWritesHasEachLastingEntityOnce(t *testing.T) {
 	}
 	if checkedCount < 50 {
 		t.Errorf("%d entities stayed visible, expected at least 50", checkedCount)
+	}
+}
+
+func TestExportPositionWithinASetShowsNothingOfAHiddenEntity(t *testing.T) {
+	hiddenCount := 0
+	for seed := range uint64(16) {
+		h := newHarness(t, seed, Options{})
+		h.applyRandomEntries(60)
+		for number := range h.EntityCount {
+			id := crdttest.FormatID(number)
+			if h.model.Evaluate(0, id, h.Now) != nil {
+				continue
+			}
+			hiddenCount++
+			start := query.ExportPosition{Shard: shard.ForEntity(id, testShardCount), ID: id, IsInSet: true, Field: slices.Min(setFields)}
+			text, next, err := h.store.AppendExportPage(nil, 0, start, 1<<20)
+			if string(text) != "]}\n" || next.IsInSet || err != nil {
+				t.Fatalf("seed %d, entity %s: page %q, position %+v and error %v, expected only the end of the line", seed, id, text, next, err)
+			}
+		}
+	}
+	if hiddenCount == 0 {
+		t.Error("no entity was hidden")
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/feeddb/feeddb/api"
 )
 
+// HasOpFormat3 reports whether every member runs version 0.3.0 or later.
+func (c *Catalog) HasOpFormat3() bool { return c.OpFormat >= 3 }
+
 // RequireUpgradedNodes returns an *api.Error that names feature while some node may run version 0.1.0.
 // Such a node ignores the keys of a schema that it does not know, also as the leader. None can join once this returns nil.
 func (c *Catalog) RequireUpgradedNodes(feature string) error {

@@ -27,7 +27,7 @@ func (s *Server) handleExport(e exchange) *api.Error {
 	}
 	body := &exportBody{server: s, connection: e.getConnection(), shardCount: len(e.state.Map.Shards), isPaged: isPaged}
 	body.request = storageapi.ExportRequest{Collection: collection.ID, ClearedVersion: collection.ClearedVersion, ExcludeStale: stale != "include"}
-	body.request.Position, err = request.ParseExportCursor(string(e.QueryArgs().Peek("cursor")), collection, body.shardCount)
+	body.request.Position, err = request.ParseExportCursor(string(e.QueryArgs().Peek("cursor")), e.state.Catalog, collection, body.shardCount)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (s *Server) handleExport(e exchange) *api.Error {
 	if isPaged {
 		nextCursor := api.EndCursor
 		if body.hasNextPage() {
-			nextCursor = request.FormatExportCursor(collection, body.page.Next)
+			nextCursor = request.FormatExportCursor(e.state.Catalog, collection, body.page.Next)
 		}
 		e.Response.Header.Set(api.HeaderNextCursor, nextCursor)
 		if body.page.IsStale {

@@ -11,6 +11,8 @@ import (
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
@@ -22,12 +24,38 @@ const (
 	maxCursorBytes    = 1 << 20 // Exceeds the length of any cursor that a router issues.
 )
 
-func (p *QueryParser) newCursorCipher() cipher.AEAD {
-	material := codec.AppendUint64(codec.AppendUint64([]byte("cursor"), p.hasher.Secret[0]), p.hasher.Secret[1])
+// cursorCipher encrypts and authenticates the cursors of one kind and one collection.
+type cursorCipher struct {
+	version byte
+	aead    cipher.AEAD
+}
+
+func newCursorCipher(kind string, version byte, secret shard.Secret, collection *schema.Collection) cursorCipher {
+	material := codec.AppendUint64(codec.AppendUint64([]byte(kind), secret[0]), secret[1])
 	// ClearedVersion tells the collection from a deleted one whose id it has taken.
-	key := sha256.Sum256(codec.AppendUvarint(codec.AppendUvarint(material, p.collection.ID), p.collection.ClearedVersion))
+	key := sha256.Sum256(codec.AppendUvarint(codec.AppendUvarint(material, collection.ID), collection.ClearedVersion))
 	aead, _ := chacha20poly1305.NewX(key[:]) // It fails only for another key length.
-	return aead
+	return cursorCipher{version, aead}
+}
+
+func (c cursorCipher) appendCursor(buffer, content []byte) []byte {
+	header := make([]byte, cursorHeaderBytes, cursorHeaderBytes+len(content)+chacha20poly1305.Overhead)
+	header[0] = c.version
+	rand.Read(header[1:])
+	return base64.RawURLEncoding.AppendEncode(buffer, c.aead.Seal(header, header[1:], content, nil))
+}
+
+func (c cursorCipher) appendContent(buffer, cursor []byte) (_ []byte, isValid bool) {
+	sealed, err := base64.RawURLEncoding.AppendDecode(nil, cursor)
+	if err != nil || len(sealed) < cursorHeaderBytes || sealed[0] != c.version {
+		return buffer, false
+	}
+	buffer, err = c.aead.Open(buffer, sealed[1:cursorHeaderBytes], sealed[cursorHeaderBytes:], nil)
+	return buffer, err == nil
+}
+
+func (p *QueryParser) newCursorCipher() cursorCipher {
+	return newCursorCipher("cursor", cursorVersion, p.hasher.Secret, p.collection)
 }
 
 // readCursor adds the hits of earlier pages to the plan's excluded ids.
@@ -50,13 +78,9 @@ func (p *QueryParser) readCursor(value jsontree.Value) {
 	}
 }
 
-func (p *QueryParser) openCursor(text []byte) bool {
-	sealed, err := base64.RawURLEncoding.AppendDecode(nil, text)
-	if err != nil || len(sealed) < cursorHeaderBytes || sealed[0] != cursorVersion {
-		return false
-	}
-	p.returnedKeys, err = p.newCursorCipher().Open(p.returnedKeys, sealed[1:cursorHeaderBytes], sealed[cursorHeaderBytes:], nil)
-	return err == nil
+func (p *QueryParser) openCursor(text []byte) (isValid bool) {
+	p.returnedKeys, isValid = p.newCursorCipher().appendContent(p.returnedKeys, text)
+	return isValid
 }
 
 // AppendNextCursor appends the cursor that follows the last parsed query, whose answer has hits. It needs no escaping in JSON.
@@ -65,8 +89,5 @@ func (p *QueryParser) AppendNextCursor(buffer []byte, hits []query.Hit) []byte {
 	for index := range hits {
 		keys = codec.AppendUint64(keys, p.hasher.ComputeKey(hits[index].ID))
 	}
-	header := make([]byte, cursorHeaderBytes, cursorHeaderBytes+len(keys)+chacha20poly1305.Overhead)
-	header[0] = cursorVersion
-	rand.Read(header[1:])
-	return base64.RawURLEncoding.AppendEncode(buffer, p.newCursorCipher().Seal(header, header[1:], keys, nil))
+	return p.newCursorCipher().appendCursor(buffer, keys)
 }
