@@ -1,6 +1,7 @@
 package storagenode
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
+	"github.com/feeddb/feeddb/internal/storagenode/storage"
 )
 
 const (
@@ -79,7 +81,11 @@ func (n *Node) submitWrite(pending *pendingWrite) {
 	if err == nil && pending.request.ReportsHidden {
 		reply.Hidden = n.appendHiddenOps(reply.Hidden, pending.write.Ops)
 	}
-	if err != nil && n.store.Err() == nil {
+	if errors.Is(err, storage.ErrCollectionDeleted) {
+		// With any other retryable code, the router would try a replica that may not know of the deletion yet.
+		n.options.Meta.Refresh(pending.call.From)
+		n.refuseWrite(pending, api.CodeResendRequired)
+	} else if err != nil && n.store.Err() == nil {
 		pending.call.ReplyError(err)
 	} else if err != nil || !n.queueInput(func(now time.Duration) { n.appendWrite(now, pending) }) {
 		n.refuseWrite(pending, api.CodeNotReady)

@@ -116,6 +116,8 @@ type Collection struct {
 	Retention      *Retention `json:"retention,omitempty"` // Once set, it stays, with the same Field.
 	// ClearedVersion is the version of the catalog that last deleted a collection with this ID, or 0.
 	ClearedVersion uint64 `json:"cleared_version,omitempty"`
+	// IdentitySalt tells the identities of this collection's ops from those of a deleted one with its ID. It never changes.
+	IdentitySalt uint64 `json:"identity_salt,omitempty"`
 }
 
 // FindField returns the id of the field with the given name.

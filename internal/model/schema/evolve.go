@@ -62,7 +62,7 @@ func (c *Catalog) replaceCollection(next *Collection) *Catalog {
 
 // applyDefinition returns the next version of the collection, or the receiver if definition changes nothing.
 func (c *Collection) applyDefinition(definition api.Schema) (*Collection, error) {
-	next := &Collection{ID: c.ID, Name: c.Name, Version: c.Version + 1, Fields: slices.Clone(c.Fields), ClearedVersion: c.ClearedVersion}
+	next := &Collection{ID: c.ID, Name: c.Name, Version: c.Version + 1, Fields: slices.Clone(c.Fields), ClearedVersion: c.ClearedVersion, IdentitySalt: c.IdentitySalt}
 	if err := next.addFields(definition.Fields); err != nil {
 		return nil, err
 	}

@@ -164,7 +164,7 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		p.encodeAbridgedLists(collection)
 	}
 	if opID.IsPresent() {
-		p.readOpID(opID)
+		p.readOpID(opID, collection.IdentitySalt)
 	} else if p.op.HasIncrement() {
 		p.failf(api.CodeOpIDRequired, value, `has "increment", which requires a UUIDv7 to count once; add "op_id": %q`, generateOpID(p.rules.Now))
 	}
@@ -207,13 +207,14 @@ func (p *WriteParser) readLifecycle(flags []jsontree.Value, hasChanges bool) {
 	}
 }
 
-func (p *WriteParser) readOpID(value jsontree.Value) {
+func (p *WriteParser) readOpID(value jsontree.Value, identitySalt uint64) {
 	now := p.rules.Now
 	opID, err := uuid.ParseBytes(p.readKeyword(value))
 	if err != nil || opID.Version() != 7 || opID.Variant() != uuid.RFC4122 {
 		p.rejectf(api.CodeOpIDInvalid, value, "expected a UUIDv7 such as %q", generateOpID(now))
 		return
 	}
+	binary.BigEndian.PutUint64(opID[8:], binary.BigEndian.Uint64(opID[8:])^identitySalt)
 	p.op.SetIdentity(opID)
 	created := time.UnixMilli(p.op.Identity.UnixMilli()).UTC()
 	switch ageMillis := now.UnixMilli() - created.UnixMilli(); {

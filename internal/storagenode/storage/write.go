@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,9 @@ import (
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
+
+// ErrCollectionDeleted means that a router has encoded an op with an outdated catalog. Every store would ignore that op.
+var ErrCollectionDeleted = errors.New("the op's collection has been deleted")
 
 // writeScratch is the reusable memory of PrepareWrite.
 type writeScratch struct {
@@ -64,7 +68,7 @@ func decodeOp(op *operation.Op, payload []byte, catalog *schema.Catalog) error {
 		return err
 	}
 	if catalog.IsDeletedSince(op.Collection, op.CatalogVersion) {
-		return nil // Every store ignores it.
+		return ErrCollectionDeleted
 	}
 	collection := catalog.Collection(op.Collection)
 	if collection == nil {
