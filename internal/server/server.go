@@ -26,6 +26,7 @@ import (
 	"github.com/feeddb/feeddb/internal/server/endpoint"
 	"github.com/feeddb/feeddb/internal/server/httpapi"
 	"github.com/feeddb/feeddb/internal/server/security"
+	"github.com/feeddb/feeddb/internal/storagenode"
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -66,7 +67,7 @@ func Run(ctx context.Context, settings config.Node, extraRoutes ...endpoint.Rout
 	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: extraRoutes}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
-	for _, start := range []func(context.Context) error{n.startCredentials, n.prepareHeap, n.startGarbageLimit, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership} {
+	for _, start := range []func(context.Context) error{n.startCredentials, n.prepareHeap, n.startGarbageLimit, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership, n.startOwnerRecording} {
 		if err := start(nodeContext); err != nil {
 			fail(err)
 			break
@@ -149,13 +150,18 @@ func (n *node) startStorageLoop(context.Context) (err error) {
 }
 
 // startMeta connects the node to its peers and follows the cluster's metadata.
-func (n *node) startMeta(context.Context) (err error) {
+func (n *node) startMeta(ctx context.Context) (err error) {
 	n.faults, err = fault.Open(n.config.FaultDirectory, n.config.Self)
 	if err != nil {
 		return err
 	}
+	clusterID, err := readClusterID(n.config.DataDirectory, n.config.Self.ID)
+	if err != nil {
+		return err
+	}
 	cache, err := meta.OpenCache(meta.CacheOptions{
-		Directory: filepath.Join(n.config.DataDirectory, "meta"), InitialNodes: n.config.Topology.Nodes, Logger: n.logger,
+		Directory: filepath.Join(n.config.DataDirectory, metaDirectoryName), InitialNodes: n.config.Topology.Nodes, Logger: n.logger,
+		ClusterID: clusterID, IsSavingOptional: !n.config.Self.HasRole(shardmap.RoleStorage),
 	})
 	if err != nil {
 		return err
@@ -167,9 +173,9 @@ func (n *node) startMeta(context.Context) (err error) {
 		}
 		return cache.ResolveNode(id)
 	}
-	n.transport, err = transport.New(transport.Options{
+	n.transport, err = cache.NewTransport(transport.Options{
 		Self: n.config.Self, Cluster: n.config.Topology.Cluster, ListenAddress: n.config.PeerListen,
-		GetTLS: n.getPeerTLS, Loop: n.loop, StorageLoop: n.storageLoop,
+		GetTLS: n.getPeerTLS, Loop: n.loop, StorageLoop: n.storageLoop, UnrestrictedMethods: []transport.Method{storagenode.MethodHandoff},
 		Resolve: resolveNode, Faults: n.faults, Logger: n.logger, Registry: n.registry,
 	})
 	if err != nil {
@@ -178,7 +184,8 @@ func (n *node) startMeta(context.Context) (err error) {
 	n.addCloser(n.transport.Close)
 	n.meta, err = meta.Start(meta.Options{
 		Self: n.config.Self, Cache: cache, Transport: n.transport, ShardCount: n.config.Topology.ShardCount,
-		Logger: n.logger, Registry: n.registry,
+		OnOtherCluster: func(err error) { n.fail(newWrongDirectoryError(n.config.DataDirectory, err)) },
+		Logger:         n.logger, Registry: n.registry,
 	})
 	if err != nil {
 		return err
@@ -186,5 +193,5 @@ func (n *node) startMeta(context.Context) (err error) {
 	n.addCloser(n.meta.Close)
 	n.transport.Handle(storageapi.MethodPing, func(request *transport.Request) { request.Reply(nil) })
 	n.transport.Start()
-	return nil
+	return n.meta.WaitForSurvey(ctx)
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
+// MethodHandoff is the method by which a removed replica hands off its entries. A drained node of any version must be able to call it.
+const MethodHandoff = methodHandoff
+
 func (n *Node) runHandoff(handoff *replication.Handoff) {
 	reply, err := n.sendHandoff(handoff)
 	if err != nil {

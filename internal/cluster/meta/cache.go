@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
 const (
@@ -26,7 +28,11 @@ type CacheOptions struct {
 	// InitialNodes is the topology in the node's configuration. It tells a node with an empty
 	// disk whom to ask, and is the layout of a new cluster. It is never assumed to be current.
 	InitialNodes []shardmap.Node
-	Logger       *slog.Logger
+	// ClusterID is that of the node's other files, or "". The Cache installs no State with another.
+	ClusterID string
+	// IsSavingOptional lets the Cache publish a State that it cannot save. A storage node must not set it, because it reports the map as stored.
+	IsSavingOptional bool
+	Logger           *slog.Logger
 }
 
 // encodedState is a State together with its encoding.
@@ -44,9 +50,12 @@ type Cache struct {
 	known           chan struct{} // Closed once current is not nil.
 	refreshRequests chan shardmap.NodeID
 	refreshSources  sync.Map // The nodes with a queued or running refresh.
+	identity        atomic.Pointer[transport.Identity]
+	confirmed       chan struct{} // Closed once identity is confirmed.
 
-	mutex       sync.Mutex // Serializes installations and guards subscribers.
+	mutex       sync.Mutex // Serializes installations and changes of identity, and guards the fields below.
 	subscribers []func(*State)
+	isUnsaved   atomic.Bool // The file is older than durable. It may be read without the mutex.
 }
 
 // OpenCache loads the State on disk, if there is one. Start makes the Cache follow the voters.
@@ -59,6 +68,8 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 	}
 	cache := &Cache{options: options, known: make(chan struct{}), refreshRequests: make(chan shardmap.NodeID, maxQueuedRefreshes)}
 	cache.durable.Store(&encodedState{})
+	cache.confirmed = make(chan struct{})
+	cache.identity.Store(newUnconfirmedIdentity(options.ClusterID))
 	path := cache.getPath(stateFileName)
 	data, err := readFile(path, options.Logger)
 	if err != nil {
@@ -69,6 +80,7 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, err)
 		}
+		cache.identity.Store(newUnconfirmedIdentity(cmp.Or(state.Catalog.ComputeClusterID(), options.ClusterID)))
 		cache.publish(&encodedState{state, data})
 	}
 	return cache, nil
@@ -89,7 +101,7 @@ func (c *Cache) Wait(ctx context.Context) (*State, error) {
 }
 
 // Subscribe calls callback with the current State, if there is one, and then with each newer one,
-// in order. Each call happens after the State is on disk and before Current returns it.
+// in order. Each call happens after the State is on disk, unless CacheOptions.IsSavingOptional is set, and before Current returns it.
 func (c *Cache) Subscribe(callback func(*State)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -142,14 +154,32 @@ func (c *Cache) installEncoded(state *encodedState) error {
 	if state.Version <= c.Current().getVersion() {
 		return nil
 	}
-	if err := writeFile(c.getPath(stateFileName), state.data); err != nil {
+	if err := c.checkClusterID(state.State); err != nil {
 		return err
 	}
+	err := writeFile(c.getPath(stateFileName), state.data)
+	if err != nil && !c.options.IsSavingOptional {
+		return err
+	}
+	if err != nil {
+		c.options.Logger.Error("cannot save metadata; using it from memory", "version", state.Version, "error", err)
+	}
+	c.isUnsaved.Store(err != nil)
 	c.publish(state)
 	return nil
 }
 
+// retrySave saves a State that was published from memory.
+func (c *Cache) retrySave() {
+	if c.isUnsaved.Load() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isUnsaved.Store(writeFile(c.getPath(stateFileName), c.durable.Load().data) != nil)
+	}
+}
+
 func (c *Cache) publish(state *encodedState) {
+	c.updateIdentity(state.State)
 	c.durable.Store(state)
 	for _, callback := range c.subscribers {
 		callback(state.State)
@@ -168,6 +198,8 @@ func (c *Cache) listNodes() []shardmap.Node {
 	}
 	return c.options.InitialNodes
 }
+
+func (c *Cache) listConfiguredNodes() []shardmap.Node { return c.options.InitialNodes }
 
 func (c *Cache) listVoters() []shardmap.NodeID { return selectVoters(c.listNodes()) }
 

@@ -125,6 +125,7 @@ func (s *Service) runPolls() {
 		if polled != "" {
 			leader = s.pollNode(s.ctx, polled).Leader
 		}
+		s.Cache().retrySave()
 		interval := s.getPollInterval()
 		successCount++
 		if leader == "" || leader != polled {

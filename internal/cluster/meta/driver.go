@@ -52,10 +52,15 @@ func (s *Service) VoterStatus() voter.Status { return *s.driver.status.Load() }
 // IsLeader reports whether this node believes that it is the schema leader.
 func (s *Service) IsLeader() bool { return s.VoterStatus().Leader == s.options.Self.ID }
 
-// TrustDisk unfences this node's voter, as voter.Voter.TrustDisk describes.
+// TrustDisk unfences this node's voter, as voter.Voter.TrustDisk describes, and confirms the node's cluster id. It has no effect after ctx has ended.
 func (s *Service) TrustDisk(ctx context.Context) error {
 	results := make(chan bool, 1)
-	s.driver.post(func() { results <- s.driver.voter != nil && s.driver.voter.TrustDisk() })
+	s.driver.post(func() {
+		if ctx.Err() == nil {
+			isConfirmed := s.Cache().confirmClusterID()
+			results <- s.driver.voter != nil && s.driver.voter.TrustDisk() || isConfirmed
+		}
+	})
 	select {
 	case isUnfenced := <-results:
 		if !isUnfenced {

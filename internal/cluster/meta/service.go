@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -23,8 +24,10 @@ type Options struct {
 	Transport *transport.Transport
 	// ShardCount is used only when the voters create the cluster.
 	ShardCount int
-	Logger     *slog.Logger          // Optional.
-	Registry   prometheus.Registerer // Optional.
+	// OnOtherCluster, if set, is called when other nodes show that this node's data is of another cluster. It should stop the node.
+	OnOtherCluster func(error)
+	Logger         *slog.Logger          // Optional.
+	Registry       prometheus.Registerer // Optional.
 }
 
 // Service runs on every node. It keeps the node's Cache current, serves it to other nodes, and
@@ -36,6 +39,9 @@ type Service struct {
 	contacts contactTable
 	// installations holds the States that wait for the disk and the subscribers.
 	installations chan installation
+	surveyed      chan struct{} // Closed after the first survey of cluster ids.
+	// emptyNodes holds the nodes without a cluster id if they were the majority of the last survey, and is nil otherwise.
+	emptyNodes atomic.Pointer[[]shardmap.NodeID]
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -47,6 +53,9 @@ func Start(options Options) (*Service, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if options.OnOtherCluster == nil {
+		options.OnOtherCluster = func(error) {}
+	}
 	initialMap, err := placement.NewMap(options.Cache.options.InitialNodes, options.ShardCount)
 	if err != nil {
 		return nil, fmt.Errorf("initial topology: %w", err)
@@ -54,7 +63,7 @@ func Start(options Options) (*Service, error) {
 	if len(selectVoters(initialMap.Nodes)) == 0 {
 		return nil, errors.New("initial topology: no node has the meta role")
 	}
-	s := &Service{options: options, installations: make(chan installation, maxQueuedInstallations)}
+	s := &Service{options: options, installations: make(chan installation, maxQueuedInstallations), surveyed: make(chan struct{})}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.client = &Client{cache: options.Cache, transport: options.Transport}
 	s.driver = newDriver(s, &State{Catalog: &schema.Catalog{OpFormat: schema.LatestOpFormat}, Map: initialMap})
@@ -68,8 +77,13 @@ func Start(options Options) (*Service, error) {
 	options.Transport.Handle(methodPropose, s.driver.handlePropose)
 	options.Transport.Handle(methodPoll, s.handlePoll)
 	options.Transport.Handle(methodInstall, s.handleInstall)
+	s.goroutines.Go(s.runSurveys)
 	for _, task := range []func(){s.driver.run, s.runPolls, s.runRefreshes, s.runInstallations} {
-		s.goroutines.Go(task)
+		s.goroutines.Go(func() {
+			if s.WaitForSurvey(s.ctx) == nil {
+				task()
+			}
+		})
 	}
 	return s, nil
 }

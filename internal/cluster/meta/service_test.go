@@ -23,11 +23,12 @@ type testCluster struct {
 	nodes     []shardmap.Node
 	addresses sync.Map
 	services  map[shardmap.NodeID]*Service
+	refusals  chan error // Receives the calls of Options.OnOtherCluster.
 }
 
 func startTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	c := &testCluster{t: t, directory: t.TempDir(), services: map[shardmap.NodeID]*Service{}}
+	c := &testCluster{t: t, directory: t.TempDir(), services: map[shardmap.NodeID]*Service{}, refusals: make(chan error, 8)}
 	for _, region := range []string{"a", "b", "c"} {
 		c.nodes = append(c.nodes,
 			shardmap.Node{ID: shardmap.NodeID(region + "-voter"), Region: region, Roles: []shardmap.Role{shardmap.RoleStorage, shardmap.RoleMeta}},
@@ -56,7 +57,7 @@ func (c *testCluster) startNode(id shardmap.NodeID) {
 	self, _ := cache.ResolveNode(id)
 	faults, err := fault.Open(c.directory, self)
 	assertion.RequireNoError(c.t, err)
-	network, err := transport.New(transport.Options{Self: self, Cluster: c.t.Name(), ListenAddress: "127.0.0.1:0", Faults: faults, Resolve: func(id shardmap.NodeID) (shardmap.Node, bool) {
+	network, err := cache.NewTransport(transport.Options{Self: self, Cluster: c.t.Name(), ListenAddress: "127.0.0.1:0", Faults: faults, Resolve: func(id shardmap.NodeID) (shardmap.Node, bool) {
 		node, _ := cache.ResolveNode(id)
 		address, found := c.addresses.Load(id)
 		node.Address, _ = address.(string)
@@ -64,7 +65,7 @@ func (c *testCluster) startNode(id shardmap.NodeID) {
 	}})
 	assertion.RequireNoError(c.t, err)
 	c.addresses.Store(id, network.Address())
-	c.services[id], err = Start(Options{Self: self, Cache: cache, Transport: network, ShardCount: 8})
+	c.services[id], err = Start(Options{Self: self, Cache: cache, Transport: network, ShardCount: 8, OnOtherCluster: func(err error) { c.refusals <- err }})
 	assertion.RequireNoError(c.t, err)
 	network.Start()
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
@@ -80,16 +82,24 @@ func (s *Store) adoptHeader(source header) error {
 	if err := s.checkShardCount(source); err != nil {
 		return err
 	}
+	if err := s.checkClusterID(source); err != nil {
+		return err
+	}
 	return s.adoptCatalog(source.Catalog)
 }
 
-func (s *Store) loadHeader() error {
-	encoded, err := appendStoredValue(nil, s.database, keyspaceHeader.appendKey(nil, 0, nil))
+// readHeader returns the zero value if database has no header.
+func readHeader(database pebble.Reader) (header, error) {
+	encoded, err := appendStoredValue(nil, database, keyspaceHeader.appendKey(nil, 0, nil))
 	if err != nil || len(encoded) == 0 {
-		return err
+		return header{}, err
 	}
-	saved, err := decodeHeader(encoded)
-	if err != nil {
+	return decodeHeader(encoded)
+}
+
+func (s *Store) loadHeader() error {
+	saved, err := readHeader(s.database)
+	if err != nil || saved.Catalog == nil {
 		return err
 	}
 	return s.adoptHeader(saved)

@@ -18,7 +18,7 @@ const headerSize = 22
 type frameKind uint8
 
 const (
-	kindHello     frameKind = iota + 1 // The dialer's first frame.
+	kindHello     frameKind = iota + 1 // The dialer's first frame, and its second, which holds its Identity.
 	kindMessage                        // One-way.
 	kindCall                           // Answered by one of the next three kinds.
 	kindReply                          // Also accepts a hello.

@@ -70,6 +70,8 @@ type session struct {
 	readerTask, writerTask *eventloop.Task
 	hello                  hello
 	link                   *fault.Link
+	peer                   Identity
+	isLegacy               bool // One end sent no Identity.
 }
 
 // newSession takes ownership of socket, and closes it when ctx ends. loop may be nil.
@@ -107,13 +109,13 @@ func (s *session) writeAll(data []byte) error {
 }
 
 // writeHandshakeFrame writes directly to the socket, unless an injected partition outlasts the handshake.
-func (s *session) writeHandshakeFrame(ctx context.Context, kind frameKind, body []byte) error {
+func (s *session) writeHandshakeFrame(ctx context.Context, outgoing frame) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if !s.link.WaitUntilOpen(ctx.Done()) {
 		return os.ErrDeadlineExceeded
 	}
-	return s.writeAll(frame{kind: kind, body: body}.appendTo(nil))
+	return s.writeAll(outgoing.appendTo(nil))
 }
 
 func (t *Transport) getTLS() *tls.Config {
@@ -125,11 +127,21 @@ func (t *Transport) getTLS() *tls.Config {
 
 // dialSession connects to a peer. The socket closes when ctx ends, also after an error.
 func (t *Transport) dialSession(ctx context.Context, to shardmap.NodeID, class Class) (*session, error) {
-	self := t.options.Self
 	node, found := t.options.Resolve(to)
 	if !found {
 		return nil, errors.New("the node has no known address")
 	}
+	node.ID = to
+	dialed, err := t.dialNode(ctx, node, class)
+	if err != nil {
+		return nil, err
+	}
+	return dialed, t.checkCluster(to, &dialed.peer)
+}
+
+// dialNode is dialSession for a given address, without the check of the peer's cluster id.
+func (t *Transport) dialNode(ctx context.Context, node shardmap.Node, class Class) (*session, error) {
+	self, to := t.options.Self, node.ID
 	link := t.options.Faults.NewLink(node)
 	socket, err := dialSocket(ctx, node.Address, link, net.DefaultResolver.LookupHost)
 	if err != nil {
@@ -153,21 +165,24 @@ func (t *Transport) dialSession(ctx context.Context, to shardmap.NodeID, class C
 	}
 	dialed.link = link
 	dialed.hello = hello{cluster: t.options.Cluster, from: self.ID, fromRegion: self.Region, to: to, class: class}
-	if err := dialed.exchangeHello(ctx); err != nil {
+	if err := t.exchangeHello(ctx, dialed); err != nil {
 		return nil, fmt.Errorf("handshake with %s: %w", node.Address, err)
 	}
 	return dialed, dialed.socket.SetDeadline(time.Time{})
 }
 
-func (s *session) exchangeHello(ctx context.Context) error {
-	if err := s.writeHandshakeFrame(ctx, kindHello, s.hello.encode()); err != nil {
+func (t *Transport) exchangeHello(ctx context.Context, s *session) error {
+	if err := s.writeHandshakeFrame(ctx, frame{kind: kindHello, body: s.hello.encode()}); err != nil {
 		return err
 	}
 	answer, err := readFrame(s.reader, 2*maxHelloSize)
-	if err == nil && answer.kind != kindReply {
+	if err != nil {
+		return err
+	}
+	if answer.kind != kindReply {
 		return fmt.Errorf("refused: %s", answer.body)
 	}
-	return err
+	return t.identifyListener(ctx, s, answer.body)
 }
 
 // acceptSession answers a peer's handshake. The socket closes when ctx ends, also after an error.
@@ -185,10 +200,14 @@ func (t *Transport) acceptSession(ctx context.Context, socket net.Conn) (*sessio
 	}
 	accepted.hello, err = t.verifyHello(first, accepted.stream)
 	if err != nil {
-		return nil, errors.Join(err, accepted.writeHandshakeFrame(ctx, kindRefusal, []byte(err.Error())))
+		return nil, errors.Join(err, accepted.writeHandshakeFrame(ctx, frame{kind: kindRefusal, body: []byte(err.Error())}))
 	}
 	accepted.link = t.options.Faults.NewLink(shardmap.Node{ID: accepted.hello.from, Region: accepted.hello.fromRegion})
-	if err := accepted.writeHandshakeFrame(ctx, kindReply, nil); err != nil {
+	reply := frame{kind: kindReply}
+	if t.options.GetIdentity != nil {
+		reply.body = t.options.GetIdentity().encode() // A legacy dialer ignores it.
+	}
+	if err := accepted.writeHandshakeFrame(ctx, reply); err != nil {
 		return nil, err
 	}
 	if class := accepted.hello.class; t.options.StorageLoop != nil && (class == ClassWrite || class == ClassReplication) {

@@ -79,6 +79,8 @@ type inboundConnection struct {
 	transit      transitEstimator
 	hasBacklog   bool // More input was buffered behind the previous frame.
 	backlogStart time.Time
+	isIdentified bool
+	queryError   error // Why the cluster id of a legacy dialer is unknown.
 
 	// needsHeartbeat is set if a frame has arrived since the last one was sent.
 	needsHeartbeat atomic.Bool
@@ -141,6 +143,9 @@ func (c *inboundConnection) receiveFrame(received frame) error {
 	hello := &c.hello
 	now := time.Now()
 	excessTransit := c.transit.recordFrame(received.sendTime, now.Sub(processStart))
+	if err := c.admitFrame(received); err != nil {
+		return err
+	}
 	if !c.hasBacklog {
 		c.backlogStart = now
 	}
@@ -148,13 +153,17 @@ func (c *inboundConnection) receiveFrame(received frame) error {
 	request := &Request{From: hello.from, Body: received.body, Received: now.Add(-excessTransit), ReaderDelay: now.Sub(c.backlogStart)}
 	c.needsHeartbeat.Store(true)
 	switch received.kind {
-	case kindHeartbeat:
+	case kindHeartbeat, kindHello:
 		return nil
 	case kindMessage:
 	case kindCall:
 		request.connection, request.callID, request.buffer = c, received.callID, received.body
 	default:
 		return newFrameKindError(received.kind)
+	}
+	if err := c.checkMethod(&received); err != nil {
+		request.sendReply(kindRefusal, []byte(err.Error()))
+		return nil
 	}
 	handler := c.transport.handlers[received.method].Load()
 	if handler == nil {

@@ -34,6 +34,7 @@ type outboundConnection struct {
 	class     Class
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
+	peer      Identity // Set by the handshake.
 
 	// replaceTime is 0 until the connection closes, then the readClock time from which it may be replaced.
 	replaceTime atomic.Int64
@@ -90,7 +91,8 @@ func (c *outboundConnection) run() {
 		c.transport.options.Logger.Info("peer connection restored", "peer", c.to, "class", c.class.String())
 	}
 	sender := c.transport.newSender(dialed)
-	c.flushBacklog(sender)
+	c.peer = dialed.peer
+	c.flushBacklog(sender, c.transport.newOpeningFrame(dialed))
 	sender.metrics.connections.Inc()
 	replies := &receiver{session: dialed, sender: sender, ctx: c.ctx, cancel: c.cancel, receive: c.receiveFrame}
 	if dialed.hello.class == ClassQuery {
@@ -102,11 +104,11 @@ func (c *outboundConnection) run() {
 }
 
 // flushBacklog makes the connection established. Calls that have already failed with ErrNotSent are left out.
-func (c *outboundConnection) flushBacklog(sender *sender) {
+func (c *outboundConnection) flushBacklog(sender *sender, opening frame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sender = sender
-	_ = c.enqueueLocked(frame{kind: kindHeartbeat, sendTime: readClock()}) // The reference for the backlog's age.
+	_ = c.enqueueLocked(opening)
 	for _, queued := range c.backlog {
 		if _, isPending := c.pending[queued.callID]; isPending || queued.kind == kindMessage {
 			if err := c.enqueueLocked(queued); err != nil {
@@ -258,6 +260,9 @@ func (c *outboundConnection) cancelCall(callID uint64, cause error) {
 func (c *outboundConnection) receiveFrame(received frame) error {
 	if received.kind < kindReply || received.kind == kindHeartbeat && received.callID != 0 {
 		return newFrameKindError(received.kind)
+	}
+	if err := c.transport.checkCluster(c.to, &c.peer); err != nil {
+		return err
 	}
 	c.mutex.Lock()
 	c.silentTicks = 0

@@ -78,6 +78,13 @@ type Options struct {
 	Self shardmap.Node
 	// Cluster is the cluster's name. Nodes with different names refuse each other's connections.
 	Cluster string
+	// GetIdentity returns this node's current Identity, which is immutable. It is called for each frame.
+	// If it is nil, the transport checks no Identity and sends none, like a legacy peer.
+	GetIdentity func() *Identity
+	// LegacyQuery is required with GetIdentity.
+	LegacyQuery LegacyQuery
+	// UnrestrictedMethods are served even to a caller whose op format is below Identity.MinOpFormat.
+	UnrestrictedMethods []Method
 	// ListenAddress defaults to Self.Address.
 	ListenAddress string
 	// Resolve returns a peer's address and region. It is called on every dial, on a goroutine of the transport.
@@ -104,6 +111,7 @@ type Transport struct {
 	handlers        [256]atomic.Pointer[func(*Request)]
 	peers           sync.Map // From shardmap.NodeID to *peer.
 	inbound         sync.Map // A set of *inboundConnection.
+	refusals        sync.Map // From shardmap.NodeID to the text of the last refusal that was logged.
 
 	ctx        context.Context // The parent of every connection's context.
 	cancel     context.CancelCauseFunc
@@ -138,6 +146,11 @@ func New(options Options) (*Transport, error) {
 
 // Address returns the bound listen address.
 func (t *Transport) Address() string { return t.listener.Addr().String() }
+
+// ResolveNode calls Options.Resolve.
+func (t *Transport) ResolveNode(id shardmap.NodeID) (shardmap.Node, bool) {
+	return t.options.Resolve(id)
+}
 
 // Start begins to accept connections.
 func (t *Transport) Start() { t.startGoroutine(t.acceptConnections) }

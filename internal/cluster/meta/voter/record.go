@@ -221,6 +221,12 @@ func decodeRecord(data []byte) (record, error) {
 	return decoded, reader.Finish()
 }
 
+// DecodeCommitted returns the last committed value of an Output.Record. It is empty before the first proposal.
+func DecodeCommitted(data []byte) ([]byte, error) {
+	decoded, err := decodeRecord(data)
+	return decoded.applied.data, err
+}
+
 // must and mustSucceed panic on an error that only a violated invariant can cause.
 func must[T any](result T, err error) T {
 	mustSucceed(err)

@@ -1,0 +1,85 @@
+package meta
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+// NewTransport returns a transport that refuses the nodes of other clusters, and those that cannot read the catalog's op format.
+func (c *Cache) NewTransport(options transport.Options) (*transport.Transport, error) {
+	// With version 0 the peer sends its State, and does not fetch this node's.
+	body, err := json.Marshal(pollRequest{Node: options.Self, OpFormat: schema.LatestOpFormat})
+	if err != nil {
+		return nil, err
+	}
+	options.GetIdentity = c.identity.Load
+	options.LegacyQuery = transport.LegacyQuery{Method: methodPoll, Body: body, ParseClusterID: parsePolledClusterID}
+	options.UnrestrictedMethods = append(options.UnrestrictedMethods, methodPoll)
+	return transport.New(options)
+}
+
+func parsePolledClusterID(body []byte) (string, error) {
+	var reply pollReply
+	if err := json.Unmarshal(body, &reply); err != nil {
+		return "", err
+	}
+	return decodeClusterID(reply.State)
+}
+
+// decodeClusterID returns the cluster id of an encoded State, which may be empty.
+func decodeClusterID(data []byte) (string, error) {
+	if len(data) == 0 {
+		return "", nil
+	}
+	state, err := decodeState(data)
+	if err != nil {
+		return "", err
+	}
+	return state.Catalog.ComputeClusterID(), nil
+}
+
+// ClusterID returns the id of the cluster whose data this node holds, or "" if it knows of no collection.
+func (c *Cache) ClusterID() string { return c.identity.Load().ClusterID }
+
+// Confirmed returns a channel that is closed once ClusterID is known to be that of the other nodes.
+func (c *Cache) Confirmed() <-chan struct{} { return c.confirmed }
+
+// checkClusterID also refuses a State without an id: whatever its version, it does not descend from one that has an id.
+func (c *Cache) checkClusterID(state *State) error {
+	if own, received := c.ClusterID(), state.Catalog.ComputeClusterID(); own != "" && received != own {
+		return fmt.Errorf("%w: metadata version %d has the cluster id %q, but this node holds data of cluster %s", transport.ErrOtherCluster, state.Version, received, own)
+	}
+	return nil
+}
+
+// confirmClusterID reports whether it changed an unconfirmed id into a confirmed one.
+func (c *Cache) confirmClusterID() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := *c.identity.Load()
+	if next.IsConfirmed || next.ClusterID == "" {
+		return false
+	}
+	next.IsConfirmed = true
+	c.identity.Store(&next)
+	close(c.confirmed)
+	return true
+}
+
+// updateIdentity follows a State. A first id comes from a confirmed peer or from the voters, so it is confirmed.
+func (c *Cache) updateIdentity(state *State) {
+	next := *c.identity.Load()
+	next.MinOpFormat = state.Catalog.OpFormat
+	if clusterID := state.Catalog.ComputeClusterID(); next.ClusterID == "" && clusterID != "" {
+		next.ClusterID, next.IsConfirmed = clusterID, true
+		defer close(c.confirmed)
+	}
+	c.identity.Store(&next)
+}
+
+func newUnconfirmedIdentity(clusterID string) *transport.Identity {
+	return &transport.Identity{ClusterID: clusterID, OpFormat: schema.LatestOpFormat}
+}

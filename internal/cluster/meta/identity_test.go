@@ -1,0 +1,122 @@
+package meta
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+func newStateWithSecret(version, secret uint64) *State {
+	state := newTestState(version)
+	state.Catalog.Secret = shard.Secret{secret}
+	return state
+}
+
+func TestCacheRefusesStateOfAnotherCluster(t *testing.T) {
+	directory := t.TempDir()
+	assertion.RequireNoError(t, openTestCache(t, directory).Install(newStateWithSecret(1, 1)))
+	for _, secret := range []uint64{0, 2} {
+		if err := openTestCache(t, directory).Install(newStateWithSecret(9+secret, secret)); !errors.Is(err, transport.ErrOtherCluster) {
+			t.Errorf("Install of a State with secret %d = %v, expected %v", secret, err, transport.ErrOtherCluster)
+		}
+	}
+	if version := openTestCache(t, directory).Current().Version; version != 1 {
+		t.Errorf("saved version = %d, expected 1", version)
+	}
+}
+
+func TestCachePublishesUnsavedStateOnlyIfSavingIsOptional(t *testing.T) {
+	for _, isSavingOptional := range []bool{false, true} {
+		directory := t.TempDir()
+		cache, err := OpenCache(CacheOptions{Directory: directory, IsSavingOptional: isSavingOptional})
+		assertion.RequireNoError(t, errors.Join(err, os.Remove(directory)))
+		if err := cache.Install(newTestState(1)); (err == nil) != isSavingOptional || (cache.Current() != nil) != isSavingOptional {
+			t.Errorf("IsSavingOptional %v: Install = %v, Current = %v", isSavingOptional, err, cache.Current())
+		}
+		assertion.RequireNoError(t, os.Mkdir(directory, 0o700))
+		cache.retrySave()
+		if saved := openTestCache(t, directory).Current(); (saved != nil) != isSavingOptional {
+			t.Errorf("IsSavingOptional %v: saved State after the disk has recovered = %v", isSavingOptional, saved)
+		}
+	}
+}
+
+func TestNodeOnDirectoryOfAnotherClusterStopsAndChangesNothing(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })
+	own, foreign := c.services["c-router"].Cache().Current(), newStateWithSecret(1000, 7)
+	foreign.Map = own.Map
+	c.stopNode("c-router")
+	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("c-router")))
+	assertion.RequireNoError(t, openTestCache(t, c.getDirectory("c-router")).Install(foreign))
+	c.startNode("c-router")
+	c.waitUntil("c-router stops or its State spreads", func() bool { return len(c.refusals) > 0 || c.countHolders("first") < len(c.nodes)-1 })
+	if count := c.countHolders("first"); count != len(c.nodes)-1 {
+		t.Fatalf("%d nodes have kept the schema, expected %d", count, len(c.nodes)-1)
+	}
+	if text := (<-c.refusals).Error(); !strings.Contains(text, own.Catalog.ComputeClusterID()) || !strings.Contains(text, foreign.Catalog.ComputeClusterID()) {
+		t.Errorf("refusal %q does not name both cluster ids", text)
+	}
+	c.stopNode("c-router")
+	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("c-router")))
+	c.startNode("c-router")
+	c.expectConvergence()
+}
+
+func TestEmptyNodesAdoptASingleOldDirectoryOnlyAfterTrustDisk(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("a-voter has the schema", func() bool { return c.hasCollection("a-voter", "first") })
+	c.stopAll()
+	for _, node := range c.nodes[1:] {
+		assertion.RequireNoError(t, os.RemoveAll(c.getDirectory(node.ID)))
+		c.startNode(node.ID)
+	}
+	c.startNode("a-voter")
+	c.waitUntil("a-voter reports the empty nodes or its State spreads", func() bool { return c.services["a-voter"].CheckClusterID() != nil || c.countHolders("first") > 1 })
+	if c.services["b-voter"].pollNode(t.Context(), "a-voter").isReceived || c.countHolders("first") > 1 {
+		t.Fatal("an empty node received a State with an unconfirmed cluster id")
+	}
+	assertion.RequireNoError(t, c.services["a-voter"].TrustDisk(t.Context()))
+	c.expectConvergence()
+}
+
+func TestSurveyVerdicts(t *testing.T) {
+	for _, testCase := range []struct {
+		answers                string // One machine for each letter: x has this node's id, y another, - is empty, and r is an empty router.
+		minMachineCount        int
+		isConfirmed, isRefused bool
+	}{
+		{"x", 2, false, false},
+		{"xx", 2, true, false},
+		{"xy", 2, false, false},
+		{"xy", 1, false, false},
+		{"xxy", 2, true, false},
+		{"xyy", 2, false, true},
+		{"xxyyy", 2, false, true},
+		{"x-", 2, false, false},
+		{"x-", 1, true, false},
+		{"xx--", 2, true, false},
+		{"xx---", 2, false, false},
+		{"xxrrr", 2, true, false},
+	} {
+		answers := survey{}
+		for index, letter := range testCase.answers {
+			node := shardmap.Node{Machine: string(rune('0' + index))}
+			if letter != 'r' {
+				node.Roles = []shardmap.Role{shardmap.RoleStorage}
+			}
+			for range 2 { // Two nodes of one machine count once.
+				answers.addAnswer(node, strings.Trim(string(letter), "-r"))
+			}
+		}
+		if isConfirmed, err := answers.evaluate("x", testCase.minMachineCount); isConfirmed != testCase.isConfirmed || (err != nil) != testCase.isRefused {
+			t.Errorf("evaluate = %v, %v, expected %+v", isConfirmed, err, testCase)
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+// A node that starts with a cluster id cannot tell whether its data directory is the right one, so it surveys the ids of
+// other nodes. The transport separates nodes with different ids in any case. The survey decides which of them stops,
+// and whether a node without an id may adopt this one.
+const (
+	maxSurveyedNodesPerRegion = 16
+	// surveyQuerySpacing lets the first answer end a survey before most queries are sent.
+	surveyQuerySpacing = 10 * time.Millisecond
+	minSurveyInterval  = 100 * time.Millisecond
+	maxSurveyInterval  = 2 * time.Second
+)
+
+// machineSet holds one node of each machine, by region and machine name.
+type machineSet map[[2]string]shardmap.NodeID
+
+func (s machineSet) addNode(node shardmap.Node) { s[[2]string{node.Region, node.Machine}] = node.ID }
+
+func (s machineSet) listNodes() []shardmap.NodeID { return slices.Sorted(maps.Values(s)) }
+
+// survey holds the machines that have answered with each cluster id, including this node's.
+type survey map[string]machineSet
+
+// addAnswer ignores a router or reader without an id, because those may have no persistent disk.
+func (s survey) addAnswer(node shardmap.Node, clusterID string) {
+	if clusterID == "" && !hasPersistentDisk(node) {
+		return
+	}
+	if s[clusterID] == nil {
+		s[clusterID] = machineSet{}
+	}
+	s[clusterID].addNode(node)
+}
+
+func hasPersistentDisk(node shardmap.Node) bool {
+	return node.HasRole(shardmap.RoleStorage) || node.HasRole(shardmap.RoleMeta)
+}
+
+// evaluate reports whether the answers confirm clusterID, which at least minMachineCount machines must have.
+// It returns an error if more machines have another id.
+func (s survey) evaluate(clusterID string, minMachineCount int) (isConfirmed bool, err error) {
+	matchCount := len(s[clusterID])
+	isConfirmed = matchCount >= max(minMachineCount, len(s[""]))
+	for otherID, machines := range s {
+		if otherID == "" || otherID == clusterID || len(machines) < matchCount {
+			continue
+		}
+		if len(machines) > matchCount {
+			return false, fmt.Errorf("%w: it holds data of cluster %s, but the nodes %v hold data of cluster %s", transport.ErrOtherCluster, clusterID, machines.listNodes(), otherID)
+		}
+		isConfirmed = false
+	}
+	return isConfirmed, nil
+}
+
+// WaitForSurvey returns once the first survey has ended without a call to Options.OnOtherCluster.
+func (s *Service) WaitForSurvey(ctx context.Context) error {
+	select {
+	case <-s.surveyed:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// CheckClusterID returns an error while this node's cluster id is unconfirmed, and most machines that answer have none.
+func (s *Service) CheckClusterID() error {
+	if emptyNodes := s.emptyNodes.Load(); emptyNodes != nil && !s.Cache().identity.Load().IsConfirmed {
+		return fmt.Errorf("the data directory holds data of cluster %s, but the nodes %v hold none; if they are a new cluster, empty the directory, "+
+			"and if they have lost their disks, run 'feeddb node trust-disk %s' with the --url of this node", s.Cache().ClusterID(), *emptyNodes, s.options.Self.ID)
+	}
+	return nil
+}
+
+func (s *Service) runSurveys() {
+	for interval := minSurveyInterval; ; interval = min(2*interval, maxSurveyInterval) {
+		isFinished, err := s.runSurvey()
+		if err != nil {
+			s.options.OnOtherCluster(err)
+			return
+		}
+		if interval == minSurveyInterval {
+			close(s.surveyed)
+		}
+		if isFinished || !concurrency.Sleep(s.ctx, interval) {
+			return
+		}
+	}
+}
+
+func (s *Service) runSurvey() (isFinished bool, err error) {
+	cache := s.Cache()
+	own := cache.identity.Load()
+	if own.ClusterID == "" || own.IsConfirmed {
+		return true, nil
+	}
+	answers, isConfirmed := s.collectAnswers(own.ClusterID)
+	if !isConfirmed {
+		// In a cluster of two machines, one must suffice after the other has lost its disk.
+		machineCount := max(countPersistentMachines(cache.listNodes()), countPersistentMachines(cache.options.InitialNodes))
+		isConfirmed, err = answers.evaluate(own.ClusterID, min(2, machineCount-1))
+	}
+	switch {
+	case isConfirmed:
+		cache.confirmClusterID()
+	case len(answers[""]) <= len(answers[own.ClusterID]):
+		s.emptyNodes.Store(nil)
+	case s.emptyNodes.Swap(new(answers[""].listNodes())) == nil:
+		s.options.Logger.Warn("the cluster id is not confirmed", "error", s.CheckClusterID())
+	}
+	return isConfirmed, err
+}
+
+func countPersistentMachines(nodes []shardmap.Node) int {
+	machines := machineSet{}
+	for _, node := range nodes {
+		if hasPersistentDisk(node) {
+			machines.addNode(node)
+		}
+	}
+	return len(machines)
+}
+
+// collectAnswers returns early if a node has clusterID and has confirmed it.
+func (s *Service) collectAnswers(clusterID string) (answers survey, isConfirmed bool) {
+	type result struct {
+		node     shardmap.Node
+		identity transport.Identity
+		err      error
+	}
+	answers = survey{}
+	answers.addAnswer(s.options.Self, clusterID)
+	nodes := s.selectSurveyedNodes()
+	results := make(chan result, len(nodes))
+	for remainingCount := len(nodes); remainingCount > 0; {
+		var nextQuery <-chan time.Time
+		if len(nodes) > 0 {
+			node := nodes[0]
+			nodes, nextQuery = nodes[1:], time.After(surveyQuerySpacing)
+			s.goroutines.Go(func() {
+				ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+				defer cancel()
+				identity, err := s.options.Transport.QueryIdentity(ctx, node)
+				results <- result{node, identity, err}
+			})
+		}
+		select {
+		case <-nextQuery:
+		case received := <-results:
+			remainingCount--
+			if peer := received.identity; received.err == nil {
+				answers.addAnswer(received.node, peer.ClusterID)
+				if peer.ClusterID == clusterID && peer.IsConfirmed && !peer.IsLegacy() {
+					return answers, true
+				}
+			}
+		}
+	}
+	return answers, false
+}
+
+// selectSurveyedNodes returns a random sample of each region, this node's region first. It includes the
+// addresses in the configuration, because those in the map of a wrong data directory belong to the other cluster.
+func (s *Service) selectSurveyedNodes() []shardmap.Node {
+	byAddress := map[[2]string]shardmap.Node{}
+	for _, node := range s.Cache().listConfiguredNodes() {
+		byAddress[[2]string{string(node.ID), node.Address}] = node
+	}
+	for _, member := range s.Cache().listNodes() {
+		if node, found := s.options.Transport.ResolveNode(member.ID); found {
+			byAddress[[2]string{string(node.ID), node.Address}] = node
+		}
+	}
+	candidates := slices.Collect(maps.Values(byAddress))
+	var local, remote []shardmap.Node
+	counts := map[string]int{}
+	for _, index := range rand.Perm(len(candidates)) {
+		node := candidates[index]
+		if node.ID == s.options.Self.ID || counts[node.Region] == maxSurveyedNodesPerRegion {
+			continue
+		}
+		counts[node.Region]++
+		if node.Region == s.options.Self.Region {
+			local = append(local, node)
+		} else {
+			remote = append(remote, node)
+		}
+	}
+	return append(local, remote...)
+}

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// ReadClusterID returns the cluster id in the header of the store in directory, without changing the store.
+// It returns "" if there is no store or no readable header. Open reports the reason.
+func ReadClusterID(directory string) string {
+	s := &Store{options: Options{Directory: directory}}
+	s.options.applyDefaults()
+	path := s.joinPath("pebble")
+	if description, err := pebble.Peek(path, s.options.FS); err != nil || !description.Exists {
+		return ""
+	}
+	config := s.newDatabaseConfig()
+	config.FS, config.ReadOnly, config.DisableConsistencyCheck, config.DisableTableStats = s.options.FS, true, true, true
+	database, err := pebble.Open(path, config)
+	if err != nil {
+		return ""
+	}
+	defer database.Close()
+	saved, _ := readHeader(database)
+	return saved.Catalog.ComputeClusterID()
+}
+
+func (s *Store) checkClusterID(source header) error {
+	own, received := cmp.Or(s.Catalog().ComputeClusterID(), s.options.Catalog.ComputeClusterID()), source.Catalog.ComputeClusterID()
+	if own != "" && received != "" && received != own {
+		return fmt.Errorf("the data belongs to cluster %s, but this node belongs to cluster %s", received, own)
+	}
+	return nil
+}

@@ -1,0 +1,19 @@
+package schema
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// ComputeClusterID returns the id of the cluster that drew Secret, or "" before its first collection.
+// The id does not reveal Secret. c may be nil.
+func (c *Catalog) ComputeClusterID() string {
+	if c == nil || c.Secret == (shard.Secret{}) {
+		return ""
+	}
+	digest := sha256.Sum256(codec.AppendUint64(codec.AppendUint64([]byte("cluster id"), c.Secret[0]), c.Secret[1]))
+	return hex.EncodeToString(digest[:8])
+}

@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+// ErrOtherCluster is wrapped when a peer's data is not known to be of this node's cluster.
+var ErrOtherCluster = errors.New("cluster ids differ")
+
+// Identity is what a node states about itself in a handshake.
+type Identity struct {
+	// ClusterID is that of the node's data, or "" if it has none.
+	ClusterID string
+	// IsConfirmed is set once the node has learned from other nodes that ClusterID is that of their cluster.
+	IsConfirmed bool
+	// OpFormat is the newest format of ops that the node reads.
+	OpFormat int
+	// MinOpFormat is the OpFormat that the node requires of its callers. It is not sent.
+	MinOpFormat int
+}
+
+func (i Identity) encode() []byte {
+	var flags byte
+	if i.IsConfirmed {
+		flags = 1
+	}
+	return codec.AppendUvarint(append(codec.AppendBytes(nil, i.ClusterID), flags), i.OpFormat)
+}
+
+// decodeIdentity ignores trailing bytes, which a later version may add.
+func decodeIdentity(body []byte) (Identity, error) {
+	reader := codec.NewReader(body)
+	decoded := Identity{ClusterID: reader.Text(), IsConfirmed: reader.Byte()&1 != 0, OpFormat: int(reader.Uvarint())}
+	return decoded, reader.Err()
+}
+
+// QueryIdentity returns the Identity of the node at node.Address, even if it is of another cluster.
+func (t *Transport) QueryIdentity(ctx context.Context, node shardmap.Node) (Identity, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialed, err := t.dialNode(ctx, node, ClassControl)
+	if err != nil {
+		return Identity{}, err
+	}
+	return dialed.peer, nil
+}
+
+// checkCluster gives the same result at both ends of a connection. It is repeated for each frame, because a node can gain an id.
+func (t *Transport) checkCluster(peerID shardmap.NodeID, peer *Identity) error {
+	if t.options.GetIdentity == nil {
+		return nil
+	}
+	local, selfID := t.options.GetIdentity(), t.options.Self.ID
+	const unconfirmedFormat = "%w: node %s has no cluster id, and other nodes have not confirmed the cluster id %s of node %s"
+	switch {
+	case local.ClusterID == peer.ClusterID:
+	case local.ClusterID != "" && peer.ClusterID != "":
+		return fmt.Errorf("%w: node %s holds data of cluster %s, but node %s holds data of cluster %s", ErrOtherCluster, peerID, peer.ClusterID, selfID, local.ClusterID)
+	case local.ClusterID == "" && !peer.IsConfirmed:
+		return fmt.Errorf(unconfirmedFormat, ErrOtherCluster, selfID, peer.ClusterID, peerID)
+	case peer.ClusterID == "" && !local.IsConfirmed:
+		return fmt.Errorf(unconfirmedFormat, ErrOtherCluster, peerID, local.ClusterID, selfID)
+	}
+	return nil
+}
+
+// identifyListener sets dialed.peer from the listener's reply to the hello.
+func (t *Transport) identifyListener(ctx context.Context, dialed *session, reply []byte) (err error) {
+	dialed.isLegacy = t.options.GetIdentity == nil || len(reply) == 0
+	if !dialed.isLegacy {
+		dialed.peer, err = decodeIdentity(reply)
+	} else if t.options.GetIdentity != nil {
+		dialed.peer, err = t.queryLegacyListener(ctx, dialed)
+	}
+	return err
+}
+
+// newOpeningFrame returns the frame that follows the handshake. Its send time is the reference for the age of the backlog.
+func (t *Transport) newOpeningFrame(dialed *session) frame {
+	if dialed.isLegacy {
+		return frame{kind: kindHeartbeat, sendTime: readClock()}
+	}
+	return frame{kind: kindHello, sendTime: readClock(), body: t.options.GetIdentity().encode()}
+}
+
+// identifyDialer sets c.peer from the result of newOpeningFrame.
+func (c *inboundConnection) identifyDialer(opening frame) (err error) {
+	c.isLegacy = opening.kind != kindHello
+	if c.isLegacy {
+		c.readerTask.RunBlocking(func() { err = c.queryLegacyDialer() })
+	} else {
+		c.peer, err = decodeIdentity(opening.body)
+	}
+	return err
+}
+
+// admitFrame returns an error if the connection must close.
+func (c *inboundConnection) admitFrame(received frame) (err error) {
+	if c.transport.options.GetIdentity == nil {
+		return nil
+	}
+	if !c.isIdentified {
+		c.isIdentified, err = true, c.identifyDialer(received)
+	}
+	if err == nil {
+		err = c.transport.checkCluster(c.hello.from, &c.peer)
+	}
+	if err != nil {
+		c.logRefusal(err)
+	}
+	return err
+}
+
+// checkMethod returns the reason why the handler of a call or message must not run, or nil.
+func (c *inboundConnection) checkMethod(received *frame) error {
+	options := &c.transport.options
+	if options.GetIdentity == nil || slices.Contains(options.UnrestrictedMethods, received.method) {
+		return nil
+	}
+	opFormat := c.peer.OpFormat
+	if c.isLegacy {
+		opFormat = inferLegacyOpFormat(c.hello.class, received)
+	}
+	if required := options.GetIdentity().MinOpFormat; opFormat < required {
+		err := fmt.Errorf("node %s runs a version that cannot read the cluster's op format %d; upgrade it", c.hello.from, required)
+		c.logRefusal(err)
+		return err
+	}
+	return c.queryError
+}
+
+// logRefusal logs err unless it repeats the last refusal of the same peer.
+func (c *inboundConnection) logRefusal(err error) {
+	if previous, _ := c.transport.refusals.Swap(c.hello.from, err.Error()); previous != err.Error() {
+		c.transport.options.Logger.Warn("refused a peer", "peer", c.hello.from, "error", err)
+	}
+}
