@@ -80,7 +80,7 @@ func (j *exportJob) exportToPath(path string) error {
 		target, _ := filepath.EvalSymlinks(path) // It is empty for a new file.
 		return j.exportToFile(cmp.Or(target, path))
 	}
-	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
+	pipe, err := openUntilCancelled(j.command.Context(), path, os.O_WRONLY)
 	if err != nil {
 		return fmt.Errorf("--output: %w", err)
 	}
@@ -109,7 +109,7 @@ func (j *exportJob) exportToStream(stream io.Writer) error {
 	if !isAPIError {
 		failure = api.Errorf(api.CodeInternal, "%v", err)
 	}
-	_, _ = stream.Write(api.FormatExportFailure(failure, j.isWithinLine)) // The stream itself may be what failed.
+	_, _ = cancellableWriter{stream, j.command.Context()}.Write(api.FormatExportFailure(failure, j.isWithinLine)) // The stream itself may be what failed.
 	return fmt.Errorf("the export is incomplete after %s: %w", display.FormatCount(j.rowCount, "row"), err)
 }
 
@@ -120,6 +120,6 @@ func (j *exportJob) copyLines(destination io.Writer) (err error) {
 	}
 	progress := newByteProgress(messages, "Exporting", unknownSize)
 	defer progress.bar.Finish()
-	j.coverage, err = j.cluster.Export(j.command.Context(), j.collection, io.MultiWriter(destination, progress, j))
+	j.coverage, err = j.cluster.Export(j.command.Context(), j.collection, io.MultiWriter(cancellableWriter{destination, j.command.Context()}, progress, j))
 	return err
 }

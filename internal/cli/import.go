@@ -96,8 +96,8 @@ func (f *importFlags) resolveOptions() (err error) {
 	return nil
 }
 
-func runImport(command *cobra.Command, cluster *client.Client, input io.Reader, options *importFlags, output *outputFlags) error {
-	progress := newByteProgress(command.ErrOrStderr(), "Importing", getFileSize(input))
+func runImport(command *cobra.Command, cluster *client.Client, input *cancellableReader, options *importFlags, output *outputFlags) error {
+	progress := newByteProgress(command.ErrOrStderr(), "Importing", getFileSize(input.ReadCloser))
 	options.OnSkippedColumn = func(column string) {
 		progress.printLine("Skipped column %.80q: it matches no field of %s.", column, options.Collection)
 	}

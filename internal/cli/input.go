@@ -17,12 +17,13 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// openInput opens a file, or standard input for "-".
-func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(command.InOrStdin()), nil
+// openInput opens a file, or standard input for "-". Reads fail once the command is cancelled.
+func openInput(command *cobra.Command, path string) (input *cancellableReader, err error) {
+	input = &cancellableReader{ReadCloser: io.NopCloser(command.InOrStdin()), ctx: command.Context()}
+	if path != "-" {
+		input.ReadCloser, err = openUntilCancelled(input.ctx, path, os.O_RDONLY)
 	}
-	return os.Open(path)
+	return input, err
 }
 
 func describeInput(path string) string {
