@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -66,65 +67,89 @@ the command again with the same file: it reuses those op ids, so no increment co
 			return err
 		}
 		cluster.ObserveToken(max(request.After, options.afterToken))
-		result, err := options.sendOps(command, cluster, request.Ops)
+		run, err := options.beginRun(command, connection, cluster, request.Ops)
 		if err != nil {
 			return err
 		}
-		answer := api.WriteResponse{Acknowledged: len(request.Ops), Token: cluster.AfterToken(), Ignored: result.Ignored, Hidden: result.Hidden}
-		return output.printResult(command, answer, func(printer *display.Printer) {
-			printer.Printf("Acknowledged %s.\n", display.FormatCount(answer.Acknowledged, "op"))
-			if result.Ignored > 0 {
-				printer.Printf("Ignored %s on a purged entity.\n", display.FormatCount(result.Ignored, "op"))
-			}
-			if deletedCount := len(result.Hidden) - result.Ignored; deletedCount > 0 {
-				printer.Printf("%s changed a deleted entity, which stays hidden until --restore.\n", display.FormatCount(deletedCount, "op"))
-			}
-		})
+		result, err := cluster.WriteWithResult(command.Context(), request.Ops...)
+		if _, wasSent := errors.AsType[*client.WriteError](err); err == nil {
+			answer := api.WriteResponse{Acknowledged: len(request.Ops), Token: cluster.AfterToken(), Ignored: result.Ignored, Hidden: result.Hidden}
+			err = output.printResult(command, answer, func(printer *display.Printer) { printWriteResponse(printer, answer) })
+		} else if !wasSent && run != nil {
+			run.DiscardNewOps()
+		}
+		return options.finishRun(command, run, request.Ops, err)
 	})
 	return command
 }
 
-// sendOps writes ops. If they come from a file and need op ids, it keeps those until all are acknowledged.
-func (f *writeFlags) sendOps(command *cobra.Command, cluster *client.Client, ops []api.Op) (client.WriteResult, error) {
-	if f.file == "" || !slices.ContainsFunc(ops, resume.NeedsRecord) {
-		result, err := cluster.WriteWithResult(command.Context(), ops...)
-		return result, f.reportWriteError(command, ops, err)
+func printWriteResponse(printer *display.Printer, answer api.WriteResponse) {
+	printer.Printf("Acknowledged %s.\n", display.FormatCount(answer.Acknowledged, "op"))
+	if answer.Ignored > 0 {
+		printer.Printf("Ignored %s on a purged entity.\n", display.FormatCount(answer.Ignored, "op"))
 	}
-	run, err := f.beginRun(ops)
+	if deletedCount := len(answer.Hidden) - answer.Ignored; deletedCount > 0 {
+		printer.Printf("%s changed a deleted entity, which stays hidden until --restore.\n", display.FormatCount(deletedCount, "op"))
+	}
+}
+
+// beginRun gives saved op ids to the ops of a file. It returns nil if they need none.
+func (f *writeFlags) beginRun(command *cobra.Command, connection *connectionFlags, cluster *client.Client, ops []api.Op) (*resume.Run, error) {
+	policy := resume.Policy(f.unfinished)
+	if policy != resume.PolicyDetect && policy != resume.PolicyResume && policy != resume.PolicyDiscard {
+		return nil, fmt.Errorf("--unfinished is %q; expected resume or discard", f.unfinished)
+	}
+	if f.file == "" || !slices.ContainsFunc(ops, func(op api.Op) bool { return op.OpID == "" }) {
+		return nil, nil
+	}
+	directory, err := resume.FindDirectory()
 	if err != nil {
-		return client.WriteResult{}, err
+		if slices.ContainsFunc(ops, func(op api.Op) bool { return op.OpID != "" || len(op.Increment) > 0 }) {
+			return nil, err
+		}
+		return nil, nil // Another run applies all of these ops again, in order.
 	}
-	if run.IsResumed {
-		command.PrintErrf("Resuming the unfinished run of %s. The ops that it applied count once.\n", run.StartedAt.Format(time.RFC3339))
-	}
-	result, writeError := cluster.WriteWithResult(command.Context(), ops...)
-	isUnfinished, err := run.Finish(writeError)
+	options, err := connection.loadOptions()
 	if err != nil {
+		return nil, err
+	}
+	invocation := resume.Invocation{Source: resume.StandardInput, URLs: options.URLs}
+	invocation.WorkingDirectory, _ = os.Getwd() // It only tells pipelines apart.
+	// The path of a pipe, such as /dev/stdin or /dev/fd/63, does not identify its content.
+	if info, err := os.Stat(f.file); f.file != "-" && (err != nil || info.Mode().IsRegular()) {
+		if invocation.Source, err = filepath.Abs(f.file); err != nil {
+			return nil, err
+		}
+	}
+	if invocation.ClusterID, invocation.StartedAt, err = cluster.IdentifyCluster(command.Context()); err != nil {
+		return nil, err
+	}
+	run, err := resume.Begin(directory, invocation, ops, policy)
+	if err == nil && !run.ResumedStart.IsZero() {
+		command.PrintErrf("Resuming the unfinished run of %s. The ops that it applied count once.\n", run.ResumedStart.Format(time.RFC3339))
+	}
+	return run, err
+}
+
+// finishRun returns the command's error for failure. It deletes the saved op ids of applied ops only if that is nil.
+func (f *writeFlags) finishRun(command *cobra.Command, run *resume.Run, ops []api.Op, failure error) error {
+	if run == nil {
+		return f.reportWriteError(command, ops, failure)
+	}
+	isUnfinished, err := run.Finish(failure)
+	if err != nil && failure == nil {
+		return fmt.Errorf("every op is acknowledged, but the next run of the file resumes this one: delete the saved op ids: %w", err)
+	} else if err != nil {
 		command.PrintErrln("warning: update the saved op ids:", err)
 	}
-	err = f.reportWriteError(command, ops, writeError)
+	err = f.reportWriteError(command, ops, failure)
 	switch {
-	case run.IsResumed && client.GetCode(writeError) == api.CodeOpIDExpired:
+	case !run.ResumedStart.IsZero() && client.GetCode(failure) == api.CodeOpIDExpired:
 		err = fmt.Errorf("%w; the unfinished run is older than the retry window, so remove the ops that it applied and pass --unfinished discard", err)
 	case isUnfinished:
 		err = fmt.Errorf("%w; run the command again with the same --file, and no increment counts twice", err)
 	}
-	return result, err
-}
-
-func (f *writeFlags) beginRun(ops []api.Op) (*resume.Run, error) {
-	policy, source := resume.Policy(f.unfinished), describeInput(f.file)
-	if policy != resume.PolicyDetect && policy != resume.PolicyResume && policy != resume.PolicyDiscard {
-		return nil, fmt.Errorf("--unfinished is %q; expected resume or discard", f.unfinished)
-	}
-	directory, err := resume.FindDirectory()
-	if err == nil && f.file != "-" {
-		source, err = filepath.Abs(f.file)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return resume.Begin(directory, source, ops, policy)
+	return err
 }
 
 func (f *writeFlags) buildRequest(command *cobra.Command, cluster *client.Client, arguments []string) (request api.WriteRequest, err error) {
@@ -231,7 +256,7 @@ func (f *writeFlags) reportWriteError(command *cobra.Command, ops []api.Op, err 
 			}
 			command.PrintErrf("op %d: %v\n", failure.Index, failure.OpError)
 		}
-		if opID := ops[failure.Index].OpID; f.file == "" && opID != "" && failure.Outcome == api.OutcomeUnknown {
+		if opID := failure.OpID; f.file == "" && opID != "" && failure.Outcome == api.OutcomeUnknown {
 			command.PrintErrf("op %d counts once if it is sent again with the op id %s\n", failure.Index, opID)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
@@ -50,10 +51,10 @@ func TestSecondRunReusesOnlyTheOpIDsOfAnUnfinishedRun(t *testing.T) {
 		"discarded":         {refuseLast, "ops", "aabc", PolicyDiscard, "----"},
 	} {
 		directory, firstOps, secondOps := t.TempDir(), buildIncrements("aabc"), buildIncrements(testCase.ids)
-		first, err := Begin(directory, "ops", firstOps, PolicyDetect)
+		first, err := Begin(directory, Invocation{Source: "ops", StartedAt: time.Now()}, firstOps, PolicyDetect)
 		assertion.RequireNoError(t, err)
 		assertion.RequireNoError(t, testCase.endFirstRun(first))
-		second, err := Begin(directory, testCase.source, secondOps, testCase.policy)
+		second, err := Begin(directory, Invocation{Source: testCase.source, StartedAt: time.Now()}, secondOps, testCase.policy)
 		assertion.RequireNoError(t, first.lock.Unlock())
 		if err != nil {
 			if !strings.Contains(testCase.expected, " ") || !strings.Contains(err.Error(), testCase.expected) {
@@ -73,7 +74,7 @@ func TestSecondRunReusesOnlyTheOpIDsOfAnUnfinishedRun(t *testing.T) {
 			t.Errorf("%s: reused op ids = %s, expected %s", name, actual, testCase.expected)
 		}
 		assertion.RequireNoError(t, finishWith()(second))
-		if files, _ := os.ReadDir(directory); second.IsResumed && len(files) > 0 {
+		if files, _ := os.ReadDir(directory); !second.ResumedStart.IsZero() && len(files) > 0 {
 			t.Errorf("%s: files after a successful run = %v, expected none", name, files)
 		}
 	}

@@ -1,0 +1,167 @@
+package resume
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+const (
+	// newPosition is the position of an op that no earlier run has sent. It takes effect after all others.
+	newPosition = math.MaxInt
+	// defaultRetryWindow limits how long a record applies if it is another cluster's, or if it protects no increment.
+	defaultRetryWindow = 24 * time.Hour
+)
+
+// relation is what the record of an unfinished run means for a new run.
+type relation int
+
+const (
+	relationNone       relation = iota
+	relationRepeated            // The new run repeats it.
+	relationAmbiguous           // Only --unfinished can tell.
+	relationSuperseded          // The new run overwrites it, and no op of it can count twice.
+)
+
+// hasSameLayout reports whether the input differs from that of earlier only in ops that took no effect.
+func (r *Run) hasSameLayout(earlier record) bool {
+	return earlier.OpCount == len(r.inputOps) && !slices.ContainsFunc(earlier.Ops, func(op recordedOp) bool {
+		return op.Index < 0 || op.Index >= len(r.inputOps) || r.inputOps[op.Index].Hash != op.Hash
+	})
+}
+
+// matchOps returns for each op of the input its position in earlier.Ops, or newPosition.
+// Unless the layout is the same, it pairs the nth occurrences of equal ops.
+func (r *Run) matchOps(earlier record) []int {
+	positions, hasSameLayout := slices.Repeat([]int{newPosition}, len(r.inputOps)), r.hasSameLayout(earlier)
+	positionsByHash := map[string][]int{}
+	for position, op := range earlier.Ops {
+		if hasSameLayout {
+			positions[op.Index] = position
+		} else {
+			positionsByHash[op.Hash] = append(positionsByHash[op.Hash], position)
+		}
+	}
+	for index, op := range r.inputOps {
+		if remaining := positionsByHash[op.Hash]; len(remaining) > 0 {
+			positions[index], positionsByHash[op.Hash] = remaining[0], remaining[1:]
+		}
+	}
+	return positions
+}
+
+func (r *Run) isOtherCluster(earlier record) bool {
+	return earlier.ClusterID != "" && r.invocation.ClusterID != "" && earlier.ClusterID != r.invocation.ClusterID
+}
+
+// mayBeOtherPipeline reports whether earlier read a different standard input, which has no name to tell by.
+func (r *Run) mayBeOtherPipeline(earlier record) bool {
+	return r.invocation.Source == StandardInput && (!r.hasSameLayout(earlier) || earlier.WorkingDirectory != r.invocation.WorkingDirectory)
+}
+
+func (r *Run) sharesEntity(earlier record) bool {
+	isRecorded := map[string]bool{}
+	for _, op := range earlier.Ops {
+		isRecorded[op.EntityHash] = true
+	}
+	return slices.ContainsFunc(r.inputOps, func(op recordedOp) bool { return isRecorded[op.EntityHash] })
+}
+
+func countIncrements(ops []recordedOp) (count int) {
+	for _, op := range ops {
+		if op.isCountedBySavedID() {
+			count++
+		}
+	}
+	return count
+}
+
+// classifyRecord also describes an ambiguous relation.
+func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
+	var sharedOps []recordedOp
+	for _, position := range r.matchOps(earlier) {
+		if position != newPosition {
+			sharedOps = append(sharedOps, earlier.Ops[position])
+		}
+	}
+	isRecent, start := r.invocation.StartedAt.Sub(earlier.StartedAt) < defaultRetryWindow, earlier.StartedAt.Format(time.RFC3339)
+	sharesFixedID := slices.ContainsFunc(sharedOps, recordedOp.hasFixedID)
+	sharedCount, recordedCount := countIncrements(sharedOps), countIncrements(earlier.Ops)
+	switch {
+	case r.isOtherCluster(earlier):
+		// A cluster that is restored from a backup has a new id, and knows the op ids of the old one.
+		if sharesFixedID && isRecent && slices.ContainsFunc(earlier.URLs, func(url string) bool { return slices.Contains(r.invocation.URLs, url) }) {
+			return relationAmbiguous, fmt.Sprintf("has ops that its unfinished run of %s sent to another cluster at this URL, of which this one may be a restored backup", start)
+		}
+		return relationNone, ""
+	case !slices.ContainsFunc(earlier.Ops, recordedOp.hasFixedID):
+		if !r.sharesEntity(earlier) {
+			return relationNone, ""
+		}
+		if !isRecent || len(sharedOps) < len(earlier.Ops) || r.mayBeOtherPipeline(earlier) {
+			return relationSuperseded, ""
+		}
+	case !sharesFixedID, earlier.IsOtherInput && r.mayBeOtherPipeline(earlier):
+		return relationNone, ""
+	case sharedCount < recordedCount || r.mayBeOtherPipeline(earlier):
+		return relationAmbiguous, fmt.Sprintf("has %d of the %d increments that its unfinished run of %s may have applied, but is not the same input", sharedCount, recordedCount, start)
+	}
+	return relationRepeated, ""
+}
+
+// acquireRecord applies policy to the records of the source. If the run resumes one, it returns it, and sets r.path and r.lock.
+func (r *Run) acquireRecord(directory, prefix string, policy Policy) (resumed record, err error) {
+	names, err := fs.Glob(os.DirFS(directory), prefix+"*"+recordSuffix)
+	if err != nil {
+		return record{}, err
+	}
+	// An unrelated record is not locked, because the run that resumes it would take it for one in progress.
+	pathsByRelation := map[relation][]string{}
+	for _, name := range names {
+		earlier, err := readRecord(filepath.Join(directory, name))
+		if err != nil {
+			return record{}, err
+		}
+		kind, _ := r.classifyRecord(earlier)
+		pathsByRelation[kind] = append(pathsByRelation[kind], filepath.Join(directory, name))
+	}
+	for _, path := range slices.Concat(pathsByRelation[relationRepeated], pathsByRelation[relationAmbiguous], pathsByRelation[relationSuperseded]) {
+		lock := flock.New(path + lockSuffix)
+		isLocked, err := lock.TryLock()
+		if isLocked {
+			err = r.applyPolicy(path, lock, policy, &resumed)
+		}
+		if err != nil {
+			return record{}, err
+		}
+	}
+	return resumed, nil
+}
+
+// applyPolicy releases lock, unless the run takes over the record at path, which it then stores in resumed.
+func (r *Run) applyPolicy(path string, lock *flock.Flock, policy Policy, resumed *record) error {
+	earlier, err := readRecord(path) // Its run may have finished before the lock was free.
+	kind, ambiguity := r.classifyRecord(earlier)
+	switch {
+	case err != nil || kind == relationNone || policy == PolicyDiscard && r.isOtherCluster(earlier):
+	case kind == relationSuperseded || policy == PolicyDiscard && !r.mayBeOtherPipeline(earlier):
+		return removeRecord(path, lock)
+	case policy == PolicyDiscard:
+		earlier.IsOtherInput = true
+		err = saveRecord(path, earlier)
+	case r.lock != nil:
+	case kind == relationAmbiguous && policy == PolicyDetect:
+		err = fmt.Errorf("%s %s; pass --unfinished resume if they are the same events, or --unfinished discard if they are new ones", r.invocation.Source, ambiguity)
+	default:
+		r.path, r.lock, *resumed = path, lock, earlier
+		return nil
+	}
+	return errors.Join(err, lock.Unlock())
+}

@@ -1,0 +1,89 @@
+package resume
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+)
+
+// parseOps reads ops on one entity: FIELD=VALUE sets, +FIELD increments, and #FIELD increments with an op id.
+func parseOps(text string) (ops []api.Op) {
+	for word := range strings.FieldsSeq(text) {
+		op := api.Op{Collection: "videos", ID: "v1"}
+		if field, value, isSet := strings.Cut(word, "="); isSet {
+			op.Set = map[string]any{field: value}
+		} else {
+			op.Increment = map[string]int64{word[1:]: 1}
+		}
+		if word[0] == '#' {
+			op.OpID = client.DeriveOpID(time.Unix(0, 0), word)
+		}
+		ops = append(ops, op)
+	}
+	return ops
+}
+
+func TestRunsOfOneSource(t *testing.T) {
+	type step struct {
+		ops       string
+		expected  string // For each op, the index of the first run's op with its op id, or "-". Or a part of the error.
+		policy    Policy
+		hasFailed bool
+		cluster   string // Its first character stands for the URL.
+		age       time.Duration
+	}
+	for name, testCase := range map[string]struct {
+		source, failedOps string
+		steps             []step
+	}{
+		"only the increments have op ids":   {"ops", "views=0 #views", []step{{ops: "views=0 #views", expected: "01"}}},
+		"no increment":                      {"ops", "views=0", []step{{ops: "views=0", expected: "0"}, {ops: "views=0", expected: "-"}}},
+		"no increment, a day later":         {"ops", "a=1", []step{{ops: "a=1", age: 25 * time.Hour, expected: "-"}}},
+		"no increment, overwritten":         {"ops", "a=1", []step{{ops: "a=2", expected: "-"}, {ops: "a=1", expected: "-"}}},
+		"corrected set before a set":        {"ops", "a=1 a=2 b=1 +views", []step{{ops: "a=3 a=2 b=1 +views", expected: "--23"}}},
+		"swapped sets":                      {"ops", "a=1 a=2 +views", []step{{ops: "a=2 a=1 +views", expected: "1-2"}}},
+		"corrected set before an increment": {"ops", "views=1 +views", []step{{ops: "views=2 +views", policy: PolicyResume, expected: "after op 1"}, {ops: "views=1 +views", expected: "01"}}},
+		"failed resumption of a part":       {"ops", "+a +b", []step{{ops: "+a", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "+a +b", expected: "01"}}},
+		"other cluster":                     {"ops", "+a", []step{{ops: "+a", cluster: "staging", expected: "-"}, {ops: "+a", expected: "0"}}},
+		"other cluster at the same URL": {"ops", "+a", []step{
+			{ops: "+a", cluster: "preview", expected: "another cluster"}, {ops: "+a", cluster: "preview", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "0"}}},
+		"other pipeline": {StandardInput, "+a", []step{
+			{ops: "+a +b", expected: "not the same input"}, {ops: "+a +b", policy: PolicyDiscard, expected: "--"}, {ops: "+a +c", expected: "--"}, {ops: "+a", expected: "0"}}},
+	} {
+		directory, start := t.TempDir(), time.Unix(1e9, 0)
+		var firstOps []api.Op
+		for index, step := range append([]step{{ops: testCase.failedOps, hasFailed: true}}, testCase.steps...) {
+			ops, cluster := parseOps(step.ops), step.cluster+"production"
+			run, err := Begin(directory, Invocation{Source: testCase.source, ClusterID: cluster, URLs: []string{cluster[:1]}, StartedAt: start.Add(step.age)}, ops, step.policy)
+			if err != nil {
+				if !strings.Contains(step.expected, " ") || !strings.Contains(err.Error(), step.expected) {
+					t.Errorf("%s, run %d: error = %v, expected %q", name, index, err, step.expected)
+				}
+				continue
+			}
+			actual := ""
+			for _, op := range ops {
+				actual += string("-0123"[1+slices.IndexFunc(firstOps, func(first api.Op) bool { return first.OpID == op.OpID })])
+			}
+			if index == 0 {
+				firstOps = ops
+			} else if actual != step.expected {
+				t.Errorf("%s, run %d: reused op ids = %s, expected %s", name, index, actual, step.expected)
+			}
+			if step.hasFailed {
+				err = context.Canceled
+			}
+			_, err = run.Finish(err)
+			assertion.RequireNoError(t, err)
+		}
+		if prefix := client.DeriveOpID(start, "")[:13]; !strings.HasPrefix(firstOps[0].OpID, prefix) {
+			t.Errorf("%s: op id = %s, expected the cluster's time %s", name, firstOps[0].OpID, prefix)
+		}
+	}
+}
