@@ -31,7 +31,7 @@ func (m *Machine) AppendClearingOps(now time.Duration, id shard.ID, payloads [][
 		return false
 	}
 	m.recordActivity()
-	replica, physical := m.findReplica(newSlot(id, shardmap.KindFull)), hlc.FromTime(m.clock.Physical(now, m.options.WallClock()))
+	replica, physical := m.findReplica(newSlot(id, shardmap.KindFull)), hlc.FromTime(m.CorrectedTime(now))
 	for _, payload := range payloads {
 		m.entryBuffer = appendEntry(m.entryBuffer[:0], m.clock.Next(physical), payload)
 		stream := m.appendOwnEntry(replica)

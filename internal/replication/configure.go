@@ -65,6 +65,7 @@ func (m *Machine) reconcileReplicas() {
 		}
 	}
 	m.indexLinks()
+	m.configureClock()
 	m.publishFreshness()
 }
 
@@ -173,7 +174,6 @@ func (m *Machine) indexLinks() {
 		if len(peer.links) == 0 {
 			peer.abandonFetches()
 			delete(m.peersByID, peer.id)
-			m.clock.RemovePeer(string(peer.id))
 		}
 		return len(peer.links) == 0
 	})

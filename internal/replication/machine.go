@@ -91,6 +91,10 @@ type Machine struct {
 	shardMap       *shardmap.Map
 	catalogVersion uint64
 
+	estimator hlc.Estimator
+	// savedTime is a time that the cluster had reached when this incarnation started, or zero.
+	savedTime time.Time
+
 	replicas     []*replica // Sorted by slot.
 	replicaTable []*replica // Indexed by slot.
 	peers        []*peer    // In the order of creation.
@@ -138,6 +142,7 @@ func New(options Options) *Machine {
 // Tick advances timers, proofs, catch-up, seals and retention.
 func (m *Machine) Tick(now time.Duration) {
 	m.now = now
+	m.updateClock()
 	for _, peer := range m.peers {
 		m.tickPeer(peer)
 	}
@@ -210,9 +215,4 @@ func (m *Machine) Status() storageapi.ReplicationStatus {
 		}
 	}
 	return status
-}
-
-// CorrectedTime returns the wall clock, or the median clock if the peers outvote it.
-func (m *Machine) CorrectedTime(now time.Duration) time.Time {
-	return m.clock.Physical(now, m.options.WallClock())
 }

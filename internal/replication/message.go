@@ -20,6 +20,8 @@ const (
 	flagNeedsPositions             // The sender is waiting for the positions that have changed.
 	flagNeedsCommit                // Writes are waiting for the receiver to commit the runs.
 	flagSlowLog                    // The sender's commits take over slowCommitTime.
+	flagAcceptsReading             // The sender decodes flagHasReading, which versions 0.1.0 and 0.2.0 do not.
+	flagHasReading                 // The header ends with reading.
 )
 
 // header starts every message.
@@ -37,13 +39,18 @@ type header struct {
 	wallClock    int64         // Uncorrected Unix milliseconds.
 	clock        hlc.Timestamp
 	rejectBefore int64
+	reading      hlc.Reading
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, wireVersion, h.flags), h.incarnation), h.receiverIncarnation)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, h.epoch), h.catalogVersion), h.sequence)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, h.sentAt), h.echo), h.echoDelay)
-	return codec.AppendVarint(codec.AppendUint64(codec.AppendVarint(buffer, h.wallClock), h.clock), h.rejectBefore)
+	buffer = codec.AppendVarint(codec.AppendUint64(codec.AppendVarint(buffer, h.wallClock), h.clock), h.rejectBefore)
+	if h.flags&flagHasReading != 0 {
+		buffer = h.reading.AppendTo(buffer, time.UnixMilli(h.wallClock))
+	}
+	return buffer
 }
 
 func readVersion(reader *codec.Reader) {
@@ -62,6 +69,10 @@ func (h *header) read(reader *codec.Reader) {
 	h.epoch, h.catalogVersion, h.sequence = reader.Uvarint(), reader.Uvarint(), reader.Uvarint()
 	h.sentAt, h.echo, h.echoDelay = readDuration(reader), readDuration(reader), readDuration(reader)
 	h.wallClock, h.clock, h.rejectBefore = reader.Varint(), hlc.Timestamp(reader.Uint64()), reader.Varint()
+	h.reading = hlc.Reading{}
+	if h.flags&flagHasReading != 0 {
+		h.reading = hlc.DecodeReading(reader, time.UnixMilli(h.wallClock))
+	}
 }
 
 // linkKey names a link on the wire: the sender's slot times two, plus the kind of the receiver's replica.

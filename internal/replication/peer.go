@@ -15,6 +15,7 @@ import (
 // message is lost, the receiver then knows at least what the sender had committed at the echoed time.
 type peer struct {
 	id         shardmap.NodeID
+	machineKey string
 	links      []*link
 	linksByKey []*link // Indexed by the linkKey that the peer sends.
 
@@ -28,6 +29,7 @@ type peer struct {
 	rejectBefore     int64
 	unreachableTicks int
 	hasSlowLog       bool
+	acceptsReading   bool // Its last message had flagAcceptsReading.
 	mayHavePacks     bool // It was unreachable for long enough to prepare some, and has sent nothing else since.
 
 	receivedSequence uint64
@@ -130,8 +132,13 @@ func (m *Machine) tickPeer(peer *peer) {
 	}
 }
 
-func (m *Machine) newHeader(receiverIncarnation uint64, echo, echoDelay time.Duration) header {
+func (m *Machine) newHeader(receiverIncarnation uint64, echo, echoDelay time.Duration, hasReading bool) header {
+	flags := byte(flagAcceptsReading)
+	if hasReading {
+		flags |= flagHasReading
+	}
 	return header{
+		flags: flags, reading: m.ReadClock(m.now),
 		incarnation: m.incarnation, receiverIncarnation: receiverIncarnation,
 		epoch: m.shardMap.Epoch, catalogVersion: m.catalogVersion,
 		sentAt: m.now, echo: echo, echoDelay: echoDelay,
@@ -148,7 +155,7 @@ func (m *Machine) queueMessage(to shardmap.NodeID, buffer []byte) {
 
 // sendMessage sends a peer all that is queued for it and due. An unreachable peer gets only a hello.
 func (m *Machine) sendMessage(peer *peer) {
-	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt)
+	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt, peer.acceptsReading)
 	if !peer.isInOrder {
 		header.flags |= flagNeedsFullState
 	}

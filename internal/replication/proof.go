@@ -187,7 +187,7 @@ func (m *Machine) publishFreshness() {
 			freshness.unsynchronizedCount++
 		}
 		if replica.isServing && replica.canAppend() {
-			freshness.AddProof(replica.slot.shard(), replica.currentAsOf)
+			freshness.AddProof(replica.slot.shard(), m.getPublishedProof(replica))
 		} else if m.isAwaitingOnlyDeadMembers(replica) {
 			freshness.blocked.Add(replica.slot.shard())
 		}

@@ -11,8 +11,6 @@ import (
 const (
 	// maxHeldSize bounds, in bytes, a peer's messages that wait for a newer shard map or catalog.
 	maxHeldSize = 8 << 20
-	// maxClockSampleDelay bounds the error of a sample of a peer's wall clock.
-	maxClockSampleDelay = time.Second
 	// A relayed proof's age grows by one part in clockDriftDivisor, for the peer's clock rate.
 	clockDriftDivisor = 100
 )
@@ -40,7 +38,7 @@ func (m *Machine) Receive(now time.Duration, from shardmap.NodeID, body []byte) 
 			m.receiveContent(peer, received)
 		}
 	default: // The hello also tells a former member that its shard map is outdated.
-		hello := m.newHeader(received.incarnation, received.sentAt, 0)
+		hello := m.newHeader(received.incarnation, received.sentAt, 0, received.flags&flagAcceptsReading != 0)
 		m.queueMessage(from, hello.appendTo(m.messageBuffer))
 	}
 	return nil
@@ -112,11 +110,8 @@ func (m *Machine) receiveHeader(peer *peer, header *header) {
 	if wasSilent || header.flags&flagNeedsPositions != 0 || m.isReachable(peer) && (!wasReachable || peer.isFullStateDue) {
 		peer.isMessageDue = true
 	}
-	m.clock.Observe(header.clock)
 	peer.rejectBefore = max(peer.rejectBefore, header.rejectBefore)
-	if peer.id != m.options.Self && m.now-header.echo < maxClockSampleDelay {
-		m.clock.RecordPeer(string(peer.id), m.now, time.UnixMilli(header.wallClock))
-	}
+	m.receiveClocks(peer, header)
 }
 
 func (m *Machine) receiveContent(peer *peer, received *message) {
@@ -198,8 +193,7 @@ func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Dura
 		link.status.currentAsOf, replica.isMapConfirmed = currentAsOf, true
 	}
 	if link.synchronizedAsOf == 0 {
-		// The disk may have lost a promise on which a peer has reclaimed identities.
-		m.raiseRejectBefore(link.peer.rejectBefore)
+		m.recoverPromise(link)
 	}
 }
 

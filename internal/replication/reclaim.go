@@ -40,12 +40,7 @@ func (m *Machine) raiseRejectBefore(unixMilli int64) {
 }
 
 func (m *Machine) advanceReclamation() {
-	// The promise cannot be withdrawn, so it follows only a clock that most peers have voted on.
-	if 2*m.clock.PeerCount() > len(m.peers) {
-		step := min(max(m.options.RetryWindow/8, minRejectStep), maxRejectStep)
-		physical := m.clock.Physical(m.now, m.options.WallClock())
-		m.raiseRejectBefore(physical.Add(-m.options.RetryWindow - hlc.MaxSkew).Truncate(step).UnixMilli())
-	}
+	m.raiseRejectBefore(m.computeRejectTarget())
 	for _, replica := range m.replicas {
 		if replica.isServing && replica.canAppend() {
 			m.advanceHorizon(replica)

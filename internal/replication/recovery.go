@@ -44,6 +44,7 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 			m.clock.Observe(next.clock)
 			m.rejectBefore = max(m.rejectBefore, next.rejectBefore)
 			m.durableRejectBefore = m.rejectBefore
+			m.recordSavedTime(next.clock)
 		}
 	}
 	if err := reader.Err(); err != nil {

@@ -81,10 +81,8 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
 	write.Reply.Failures = write.Reply.Failures[:0]
 	m.prefetchReplicas(write.Ops)
-	wall := m.options.WallClock()
-	batchRefusal := m.checkBatch(write, wall)
-	physical := m.clock.Physical(now, wall)
-	timestamp := hlc.FromTime(physical)
+	batchRefusal, physical := m.checkBatch(write), m.CorrectedTime(now)
+	timestamp := max(hlc.FromTime(physical), write.After+1)
 	for index := range write.Ops {
 		op := &write.Ops[index]
 		replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull))
@@ -100,7 +98,7 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 		}
 	}
 	m.scheduleWrite(write.PushDelay)
-	write.Reply.Timestamp = m.clock.Last()
+	write.Reply.Timestamp = m.getReplyTimestamp(write)
 	m.pendingOps += len(write.Ops)
 	if write.isConfirmed() {
 		m.finishWrite(write)
@@ -109,7 +107,7 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	}
 }
 
-func (m *Machine) checkBatch(write *Write, wall time.Time) api.Code {
+func (m *Machine) checkBatch(write *Write) api.Code {
 	// Behind a stalled commit the write would time out as unknown. Refused, it can go to another replica.
 	taken := m.pipelines[PipelineLive].taken
 	isStalled := len(taken) > 0 && m.now-taken[0].takenAt > write.TimeLeft/3
@@ -119,19 +117,8 @@ func (m *Machine) checkBatch(write *Write, wall time.Time) api.Code {
 		return api.CodeTimeout
 	case m.isLivePipelineFull() || m.pendingOps >= maxPendingOps || isStalled:
 		return api.CodeOverloaded
-	case m.clock.PeerCount() == 0: // Nothing could yet outvote a wrong wall clock.
-		return api.CodeNotReady
-	case !m.clock.ObserveToken(write.After, m.now, wall):
-		return api.CodeInvalidToken
-	case write.ExpiresAt != 0 && m.predictLastTimestamp(write, wall).UnixMilli() >= write.ExpiresAt:
-		return api.CodeTimeout
 	}
-	return ""
-}
-
-// predictLastTimestamp bounds the timestamps that Submit issues for write.
-func (m *Machine) predictLastTimestamp(write *Write, wall time.Time) hlc.Timestamp {
-	return max(m.clock.Last(), hlc.FromTime(m.clock.Physical(m.now, wall))) + hlc.Timestamp(len(write.Ops))
+	return m.checkTimestamps(write)
 }
 
 func (m *Machine) checkOp(replica *replica, op *Op, batchRefusal api.Code) api.Code {

@@ -18,9 +18,12 @@ const (
 	regionGracePeriod = 2 * time.Minute
 )
 
-// Ready returns nil once the router has the shard map and its region serves every shard, or after a grace period.
+// Ready returns nil once the router has the shard map and the cluster's time, and its region serves every shard or a grace period has passed.
 func (r *Router) Ready() error {
 	if _, err := r.GetState(); err != nil {
+		return errors.New(err.Message)
+	}
+	if err := r.CheckClock(); err != nil {
 		return errors.New(err.Message)
 	}
 	if !r.isReady.Load() {
@@ -38,7 +41,7 @@ func (r *Router) ListAvoidedNodes() []shardmap.NodeID { return r.tracker.ListAvo
 
 // updateReadiness never withdraws readiness: a router that serves degraded answers is better than none.
 func (r *Router) updateReadiness(uptime time.Duration) {
-	if r.isReady.Load() || uptime < minReadyUptime {
+	if r.isReady.Load() || uptime < minReadyUptime || r.CheckClock() != nil {
 		return
 	}
 	switch avoidedCount := len(r.ListAvoidedNodes()); {

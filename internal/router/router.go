@@ -15,17 +15,14 @@ import (
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-const (
-	probeTimeout = time.Second
-	// clockInterval is the longest time between estimates of the cluster's wall clock.
-	clockInterval = time.Second
-)
+const probeTimeout = time.Second
 
 // Options are the dependencies and settings of a Router.
 type Options struct {
@@ -52,7 +49,7 @@ type Router struct {
 	metrics           *metrics
 	bulk              *bulkLimiter
 	slowQueries       slowQueryLog
-	clock             atomic.Pointer[clockEstimate]
+	clock             *clusterClock
 	topTier           atomic.Pointer[topTier] // Nil until the shard map is known, and if TopTierBytes is 0.
 	skipsTopTier      atomic.Bool             // The naive policy no_top_tier is selected.
 	isReady           atomic.Bool
@@ -66,17 +63,17 @@ type Router struct {
 	background sync.WaitGroup
 }
 
-// clockEstimate is the cluster's wall time at one instant of the monotonic clock.
-type clockEstimate struct{ wall, estimatedAt time.Time }
-
 // New starts a Router. Its cache need not have a state yet.
 func New(options Options) *Router {
 	r := &Router{Options: options, bulk: newBulkLimiter(), pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
 	r.metrics = newMetrics(options.Registry, r.tracker)
 	registerControlGauges(r)
 	r.pauses.origin = time.Now()
-	r.estimateClock(time.Now())
-	r.Meta.Subscribe(func(state *meta.State) { r.tracker.SetMap(state.Map) })
+	r.clock = newClusterClock(options.Now)
+	r.Meta.Subscribe(func(state *meta.State) {
+		r.clock.setMap(state.Map)
+		r.tracker.SetMap(state.Map)
+	})
 	r.Transport.Handle(storageapi.MethodTraffic, r.handleTraffic)
 	r.Transport.Handle(storageapi.MethodRelay, r.handleRelay)
 	ctx, stop := context.WithCancel(context.Background())
@@ -97,16 +94,6 @@ func (r *Router) GetState() (*meta.State, *api.Error) {
 		return state, nil
 	}
 	return nil, api.Errorf(api.CodeNotReady, "router %s has not received the shard map yet", r.Self.ID)
-}
-
-// GetClusterTime returns the median wall time of the cluster, which a wrong clock on this node does not affect.
-func (r *Router) GetClusterTime() time.Time {
-	estimate := r.clock.Load()
-	return estimate.wall.Add(time.Since(estimate.estimatedAt))
-}
-
-func (r *Router) estimateClock(now time.Time) {
-	r.clock.Store(&clockEstimate{wall: r.tracker.EstimateWallTime(r.Now(), now), estimatedAt: now})
 }
 
 func (r *Router) runTicker(ctx context.Context) {
@@ -132,10 +119,6 @@ func (r *Router) runTicker(ctx context.Context) {
 		}
 		r.skipsTopTier.Store(r.HasPolicy != nil && r.HasPolicy("no_top_tier"))
 		top.updateSubscriptions(ctx, r.Meta.Current().Map, now)
-		isStarting := now.Sub(start) < startupGracePeriod
-		if isStarting || now.Sub(r.clock.Load().estimatedAt) >= clockInterval {
-			r.estimateClock(now)
-		}
 		r.updateReadiness(now.Sub(start))
 	}
 }
@@ -156,11 +139,11 @@ func (r *Router) readPolicy() routing.Policy {
 
 // sendProbe uses the query connection, which keeps it open and measures the path that queries take.
 func (r *Router) sendProbe(probe routing.Probe, sentAt time.Time) {
-	peer, method := probe.Peer, transport.Method(storageapi.MethodHealth)
+	peer, method, request := probe.Peer, transport.Method(storageapi.MethodHealth), storageapi.HealthRequest
 	if peer.IsRelay {
-		method = storageapi.MethodPing
+		method, request = storageapi.MethodPing, nil
 	}
-	r.Transport.Go(peer.ID, transport.SelectQueryLane(probe.Lane), method, nil, probeTimeout, func(body []byte, err error) {
+	r.Transport.Go(peer.ID, transport.SelectQueryLane(probe.Lane), method, request, probeTimeout, func(body []byte, err error) {
 		defer transport.Release(body)
 		var reply storageapi.HealthReply
 		switch {
@@ -170,6 +153,7 @@ func (r *Router) sendProbe(probe routing.Probe, sentAt time.Time) {
 		case peer.IsRelay:
 			r.tracker.ObserveRelayProbe(peer, sentAt, time.Now())
 		case reply.Decode(body) == nil:
+			r.clock.recordSample(peer.ID, hlc.Sample{Wall: reply.Now, Reading: reply.Reading}, sentAt)
 			r.tracker.ObserveProbe(peer, &reply, sentAt, time.Now())
 		}
 	})

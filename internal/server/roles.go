@@ -61,10 +61,14 @@ func (n *node) startStorage(ctx context.Context) error {
 		return err
 	}
 	n.addCloser(storage.Close)
-	reads := readservice.Start(readservice.Options{
+	options := readservice.Options{
 		Transport: n.transport, Replica: storage, GetStore: func() readservice.Store { return storage.Store() },
 		ShardCount: len(state.Map.Shards), Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
-	})
+	}
+	if replicas, isStorageNode := storage.(*storagenode.Node); isStorageNode {
+		options.ReadClock = replicas.ReadClock
+	}
+	reads := readservice.Start(options)
 	n.addCloser(func() error {
 		reads.Close()
 		time.Sleep(inFlightTime)

@@ -27,6 +27,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -86,8 +87,8 @@ type Node struct {
 	uploads   uploads
 	capacity  capacity
 	freshness atomic.Pointer[replication.Freshness]
-	// correctedStart is the start of uptime on the corrected wall clock, in Unix nanoseconds, or 0 before the first tick.
-	correctedStart atomic.Int64
+	// clockAtStart is the cluster's time at the start of uptime. It is nil before the first tick.
+	clockAtStart   atomic.Pointer[hlc.Reading]
 	truncateBefore atomic.Uint64 // A wal.Location.
 
 	pipelines        [2]*pipeline    // Indexed by replication.Pipeline.
@@ -176,6 +177,7 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 		OpenStore: func(directory string) (opened storage.Store, err error) {
 			storeOptions := options.StoreOptions
 			storeOptions.Directory, storeOptions.FS, storeOptions.Now = directory, options.FS, n.Now
+			storeOptions.GetSafeTime = func() (time.Time, bool) { return n.ReadClock().GetSafeTime() }
 			storeOptions.ShardCount, storeOptions.Catalog = len(state.Map.Shards), state.Catalog
 			storeOptions.Logger, storeOptions.Registry = options.Logger, options.Registry
 			n.store, err = store.Open(storeOptions)
@@ -274,19 +276,21 @@ func (n *Node) Failed() <-chan error { return n.failed }
 // Store returns the merged state. Read only the shards in Coverage.
 func (n *Node) Store() *store.Store { return n.store }
 
-// Now returns the wall clock, corrected if the peers' clocks show it to be wrong.
-// Between ticks it follows the monotonic clock, so a jump of the wall clock is outvoted before it shows.
-func (n *Node) Now() time.Time {
-	if start := n.correctedStart.Load(); start != 0 {
-		return time.Unix(0, start).Add(n.uptime.Elapsed())
+// ReadClock returns the node's estimate of the cluster's time. It takes no lock.
+func (n *Node) ReadClock() hlc.Reading {
+	if start := n.clockAtStart.Load(); start != nil {
+		return start.Add(n.uptime.Elapsed())
 	}
-	return n.options.Now()
+	return hlc.Reading{Time: n.options.Now()}
 }
 
-// publishClock updates Now. The caller holds the mutex of the machine.
+// Now returns the Time of ReadClock.
+func (n *Node) Now() time.Time { return n.ReadClock().Time }
+
+// publishClock updates ReadClock. The caller holds the mutex of the machine.
 func (n *Node) publishClock() {
 	now := n.uptime.Elapsed()
-	n.correctedStart.Store(n.machine.CorrectedTime(now).Add(-now).UnixNano())
+	n.clockAtStart.Store(new(n.machine.ReadClock(now).Add(-now)))
 }
 
 // Coverage returns the shards that the node can serve now. It takes no lock.

@@ -38,9 +38,42 @@ func (y *expiryYielder) yieldIfDue() {
 
 // evictIfDue waits until the other nodes have confirmed the clock, since one that is ahead would evict visible entities.
 func (s *Store) evictIfDue() error {
-	if s.isClockConfirmed.Load() && !time.Now().Before(s.nextEviction) {
-		scanTime := s.evictExpiredEntities(s.options.Now().Add(-evictionDelay))
+	safeTime, isConfirmed := s.getSafeTime()
+	if !isConfirmed {
+		return nil
+	}
+	if err := s.lowerEvictionTimes(safeTime); err != nil {
+		return s.recordFailure(err)
+	}
+	if !time.Now().Before(s.nextEviction) {
+		scanTime := s.evictExpiredEntities(safeTime.Add(-evictionDelay))
 		s.nextEviction = time.Now().Add(min(evictionPauseFactor*scanTime, maxEvictionPause))
+	}
+	return nil
+}
+
+func (s *Store) getSafeTime() (safeTime time.Time, isConfirmed bool) {
+	if s.options.GetSafeTime == nil {
+		return time.Time{}, false
+	}
+	return s.options.GetSafeTime()
+}
+
+// lowerEvictionTimes indexes again what a clock that was ahead of safeTime has evicted, here or at the source of a snapshot.
+func (s *Store) lowerEvictionTimes(safeTime time.Time) error {
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	known := s.collections.Load()
+	for _, state := range s.shards {
+		state.mutex.Lock()
+		isAhead := state.evictedAsOf > safeTime.UnixMilli()
+		state.mutex.Unlock()
+		if !isAhead {
+			continue
+		}
+		if err := state.reviseEvictions(known, known.listWithRetention(), safeTime.Add(-evictionDelay).UnixMilli()); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -102,12 +135,22 @@ func (s *shardState) computeEvictionCutoff(target collection, unixMillis int64) 
 
 // adoptRetentions indexes again what the shard has evicted after a rise of max_age of which it did not know, as in a split.
 func (s *shardState) adoptRetentions(known *collections, targets []collection) error {
+	return s.reviseEvictions(known, targets, math.MaxInt64)
+}
+
+// reviseEvictions adopts the retentions of known, lowers evictedAsOf to maxEvictedAsOf, and indexes what is then no longer evicted.
+// The caller holds catalogMutex.
+func (s *shardState) reviseEvictions(known *collections, targets []collection, maxEvictedAsOf int64) error {
 	s.mutex.Lock()
-	previousCutoffs, evictedAsOf := make([]int64, len(targets)), time.UnixMilli(s.evictedAsOf)
+	previousCutoffs := make([]int64, len(targets))
 	for position, target := range targets {
 		previousCutoffs[position] = s.computeEvictionCutoff(target, s.evictedAsOf)
 	}
 	s.evictionCatalog = known.catalog
+	if s.evictedAsOf > maxEvictedAsOf {
+		s.evictedAsOf, s.isDirty = maxEvictedAsOf, true
+	}
+	evictedAsOf := time.UnixMilli(s.evictedAsOf)
 	s.mutex.Unlock()
 	for position, target := range targets {
 		if cutoff := target.Retention.ComputeCutoff(evictedAsOf); cutoff < previousCutoffs[position] {

@@ -256,6 +256,26 @@ func TestEvictedEntitiesStayOutOfMemoryAfterARestart(t *testing.T) {
 	}
 }
 
+func TestCorrectedClockUndoesEvictions(t *testing.T) {
+	c := newRetentionCluster(t, 0)
+	uploadEntity := func(number int) {
+		posted := operation.Change{Kind: operation.KindSet, Field: postedField, Bytes: schema.TimestampValue(c.Now)}
+		c.log = append(c.log, c.LogOp(0, newOp(number, posted)))
+		c.catchUp(c.harness)
+	}
+	uploadEntity(0)
+	c.store.evictExpiredEntities(c.Now.Add(48 * time.Hour))
+	uploadEntity(1)
+	c.runCheckpoint()
+	correctedTime := c.Now
+	c.options.GetSafeTime = func() (time.Time, bool) { return correctedTime, true }
+	assertion.RequireNoError(t, errors.Join(c.reopenStore(c.cloneDisk()), c.store.lowerEvictionTimes(correctedTime)))
+	uploadEntity(2)
+	if count := c.store.CountEntities(); count != 3 {
+		t.Errorf("the index has %d entities, expected 3", count)
+	}
+}
+
 // A node that is cut off evicts by the previous max_age.
 func TestLateRiseOfMaxAgeUndoesEvictions(t *testing.T) {
 	c := newRetentionCluster(t, 0)

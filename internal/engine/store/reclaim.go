@@ -35,7 +35,6 @@ func (s *Store) Reclaim(id shard.ID, horizon time.Time) error {
 	defer s.endCall()
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	s.isClockConfirmed.Store(true)
 	if horizon.UnixMilli() <= state.horizon {
 		return nil
 	}

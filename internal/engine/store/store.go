@@ -49,11 +49,13 @@ type Options struct {
 	Directory  string
 	ShardCount int
 	// Catalog is the newest catalog that the caller knows. The store uses its saved one if that is newer.
-	Catalog  *schema.Catalog
-	FS       vfs.FS
-	Now      func() time.Time // The wall clock by which set elements expire.
-	Logger   *slog.Logger
-	Registry prometheus.Registerer
+	Catalog *schema.Catalog
+	FS      vfs.FS
+	Now     func() time.Time // The wall clock by which set elements expire.
+	// GetSafeTime returns the time by which expired entities leave the indexes. None do if it is nil or unconfirmed.
+	GetSafeTime func() (safeTime time.Time, isConfirmed bool)
+	Logger      *slog.Logger
+	Registry    prometheus.Registerer
 	// BeforeApply, if set, receives the argument of every Apply. It must not keep it.
 	BeforeApply func([]stream.Entry)
 	// BeforeApplyPack is the same for each pack of ApplyPacks.
@@ -122,10 +124,9 @@ type Store struct {
 	// clearedVersion is the catalog version of the last deletion of a collection that every shard has dropped.
 	clearedVersion atomic.Uint64
 
-	isClockConfirmed atomic.Bool // Reclaim has been called, which needs most peers to have voted on the clock.
-	nextEviction     time.Time   // Only evictIfDue uses it.
-	clearer          atomic.Pointer[Clearer]
-	expiryMutex      sync.Mutex // Serializes the passes that free expired entities. It precedes every other lock.
+	nextEviction time.Time // Only evictIfDue uses it.
+	clearer      atomic.Pointer[Clearer]
+	expiryMutex  sync.Mutex // Serializes the passes that free expired entities. It precedes every other lock.
 
 	checkpointMutex sync.Mutex      // Serializes every change to database.
 	packGate        sync.RWMutex    // Read-locked while a pack is applied, and locked while shards are frozen.

@@ -16,7 +16,7 @@ var (
 		"cmp.Compare(s.Origin, other.Origin), cmp.Compare(s.Floor, other.Floor)", "0")
 	StampEachCopy = NewBug("order each copy of an op by its own stamp", "engine/crdt/stamp.go",
 		"if op.WindowMillis == 0 {", "if true {")
-	IgnoreExpiry = NewBug("stamp an attempt after its expiry", "replication/write.go",
+	IgnoreExpiry = NewBug("stamp an attempt after its expiry", "replication/clock.go",
 		"case write.ExpiresAt != 0 &&", "case false &&")
 	ServeFromOldDisk = NewBug("serve from an old disk", "replication/proof.go",
 		"link.peer.unreachableTicks < startupGraceTicks", "false")

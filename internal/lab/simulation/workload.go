@@ -25,6 +25,9 @@ const (
 	// writeTimeout is the promised time within which writes resume after a single fault.
 	writeTimeout = time.Second
 	maxAttempts  = 5
+	// maxClockError bounds the normal skew plus the error of a sample.
+	maxClockError     = 600 * time.Millisecond
+	tokenPollInterval = 100 * time.Millisecond
 )
 
 var (
@@ -171,6 +174,14 @@ func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Dura
 
 func (p *process) finishWrite(write *replication.Write) {
 	w, sent := p.world, write.Caller.(attempt)
+	isTokenPending := write.Reply.IsTokenPending(write.After) && write.After.Time().Sub(wallClockStart)-w.now > hlc.MaxTokenAdvance-maxClockError
+	if after := write.After; isTokenPending { // As a router does.
+		w.schedule(tokenPollInterval, func() {
+			if !w.isHealed {
+				w.deliverAttempt(sent.ops, after)
+			}
+		})
+	}
 	for index, op := range sent.ops {
 		failureIndex := slices.IndexFunc(write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Index == index })
 		if failureIndex < 0 {
@@ -193,7 +204,7 @@ func (p *process) finishWrite(write *replication.Write) {
 			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
 		isExpired = isExpired || op.expiresAt != 0 && failure.Code == api.CodeTimeout
-		if !isExpired && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
+		if !isExpired && !isTokenPending && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
 		}
 	}

@@ -1,44 +1,11 @@
 package hlc
 
 import (
-	"fmt"
 	"testing"
 	"time"
 )
 
 var trueTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-
-func newClockWithPeers(peerErrors []time.Duration) *Clock {
-	clock := &Clock{}
-	for index, peerError := range peerErrors {
-		clock.RecordPeer(fmt.Sprint(index), 0, trueTime.Add(peerError))
-	}
-	return clock
-}
-
-func TestPhysicalFollowsTheMedianOnlyBeyondMaxSkew(t *testing.T) {
-	const skew = 500 * time.Millisecond
-	for _, testCase := range []struct {
-		localError    time.Duration
-		peerErrors    []time.Duration
-		expectedError time.Duration
-	}{
-		{time.Hour, nil, time.Hour},
-		{skew, []time.Duration{-skew, 0}, skew},
-		{time.Hour, []time.Duration{0}, 0},
-		{0, []time.Duration{time.Hour}, 0},
-		{time.Hour, []time.Duration{0, skew}, skew},
-		{-time.Hour, []time.Duration{0, skew}, 0},
-		{0, []time.Duration{time.Hour, 0, -time.Hour, time.Hour}, 0},
-	} {
-		// A minute has passed since the peers' clocks were read.
-		now := trueTime.Add(time.Minute)
-		actual := newClockWithPeers(testCase.peerErrors).Physical(time.Minute, now.Add(testCase.localError)).Sub(now)
-		if actual != testCase.expectedError {
-			t.Errorf("local error %v, peer errors %v: error = %v, expected %v", testCase.localError, testCase.peerErrors, actual, testCase.expectedError)
-		}
-	}
-}
 
 func TestNextIncreasesWhenTheWallClockJumpsBack(t *testing.T) {
 	var clock Clock
@@ -48,20 +15,33 @@ func TestNextIncreasesWhenTheWallClockJumpsBack(t *testing.T) {
 	}
 }
 
-func TestObserveTokenRefusesOnlyForgedTokens(t *testing.T) {
+func TestCheckTokenAdmitsOnlyASmallAdvance(t *testing.T) {
 	for _, testCase := range []struct {
-		lead       time.Duration
-		peerErrors []time.Duration
-		isAccepted bool
+		lastLead, tokenLead time.Duration
+		isValid, isDue      bool
 	}{
-		{time.Second, []time.Duration{0, 0}, true},
-		{time.Second, []time.Duration{-time.Hour}, true},
-		{time.Minute, []time.Duration{0, time.Hour}, false},
+		{0, MaxTokenAdvance, true, true},
+		{0, time.Second, true, false},
+		{0, time.Minute, false, false},
+		{time.Hour, time.Hour, true, true},
+		{time.Hour, time.Hour + time.Millisecond, true, false},
+		{time.Hour, time.Hour + time.Minute, false, false},
 	} {
-		clock, token := newClockWithPeers(testCase.peerErrors), FromTime(trueTime.Add(testCase.lead))
-		isAccepted := clock.ObserveToken(token, 0, trueTime)
-		if isOrdered := clock.Next(FromTime(trueTime)) > token; isAccepted != testCase.isAccepted || isOrdered != isAccepted {
-			t.Errorf("lead %v, peer errors %v: accepted %t, ordered %t, expected %t", testCase.lead, testCase.peerErrors, isAccepted, isOrdered, testCase.isAccepted)
+		clock := Clock{last: FromTime(trueTime.Add(testCase.lastLead))}
+		if isValid, isDue := clock.CheckToken(FromTime(trueTime.Add(testCase.tokenLead)), trueTime); isValid != testCase.isValid || isDue != testCase.isDue {
+			t.Errorf("CheckToken = %t, %t, expected %+v", isValid, isDue, testCase)
 		}
+	}
+}
+
+func TestTimestampsThatAreAheadAdvanceAtHalfRate(t *testing.T) {
+	clocks := [2]Clock{{last: FromTime(trueTime.Add(time.Hour))}}
+	for step := range 201 { // The clocks observe each other, which must not add their advances.
+		now, clock := time.Duration(step)*100*time.Millisecond, &clocks[step%2]
+		clock.Observe(clocks[1-step%2].Last())
+		clock.Advance(now, trueTime.Add(now))
+	}
+	if advance := clocks[0].Last().Time().Sub(trueTime) - time.Hour; advance != 10*time.Second {
+		t.Errorf("the timestamps advance by %v in 20 s, expected 10 s", advance)
 	}
 }

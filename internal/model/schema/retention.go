@@ -76,6 +76,12 @@ func (c *Collection) setRetention(definition *api.Retention, current *Collection
 	return nil
 }
 
+// HasRetention reports whether definition leaves the retention of c as it is.
+func (c *Collection) HasRetention(definition *api.Retention) bool {
+	next := *c
+	return next.setRetention(definition, c) == nil && next.Retention == c.Retention
+}
+
 // DateRetention modifies c, which Evolve has just derived from replaced, so that a changed retention
 // continues from the cutoff that replaced has at now. replaced is nil for a new collection.
 func (c *Collection) DateRetention(replaced *Collection, now time.Time) error {

@@ -122,15 +122,6 @@ func TestLateLookupIsUsedWhileNothingIsMerged(t *testing.T) {
 	}
 }
 
-func TestWallTimeIgnoresMinorityOfWrongClocks(t *testing.T) {
-	m := newModel(t, 1, threeNodes, nearRoundTrips)
-	m.nodes["a000"].clockOffset, m.nodes["a001"].clockOffset, m.nodes["b000"].clockOffset = 5*time.Hour, 5*time.Hour, -time.Hour
-	m.runFor(time.Second)
-	if offset := m.tracker.EstimateWallTime(m.now.Add(5*time.Hour), m.now).Sub(m.now); offset != 0 {
-		t.Errorf("estimate is off by %v, expected 0", offset)
-	}
-}
-
 // TestRandomFaults relies on the model's check of every answer. Regions differ in size,
 // so that hedges and failovers overlap the calls that they replace only in part.
 func TestRandomFaults(t *testing.T) {

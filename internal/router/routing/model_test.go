@@ -36,7 +36,7 @@ type modelNode struct {
 	isKilled                  bool
 	silentUntil               time.Time // Requests that arrive earlier are answered then.
 	refusal                   storageapi.Refusal
-	clockOffset, lag          time.Duration
+	lag                       time.Duration
 	busyUntil                 time.Time
 	connections               [LaneCount][2]modelConnection // The directions of calls and of replies.
 	hits                      []query.Hit                   // Of its shards, in answer order.
@@ -208,7 +208,7 @@ func (m *model) tick() {
 				m.tracker.ObserveRelayProbe(peer, sentAt, m.now)
 				return
 			}
-			m.tracker.ObserveProbe(peer, &storageapi.HealthReply{Coverage: node.getCoverage(node.shards), Now: m.now.Add(node.clockOffset)}, sentAt, m.now)
+			m.tracker.ObserveProbe(peer, &storageapi.HealthReply{Coverage: node.getCoverage(node.shards), Now: m.now}, sentAt, m.now)
 		})
 	}
 }

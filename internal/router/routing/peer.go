@@ -65,7 +65,6 @@ type Peer struct {
 
 	lastProbe   time.Time
 	probeJitter float64
-	clock       clockSample
 }
 
 // assign presumes that the peer serves the shards that are new to it, until it reports otherwise.

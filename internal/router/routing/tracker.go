@@ -268,7 +268,6 @@ func (t *Tracker) ObserveProbe(peer *Peer, reply *storageapi.HealthReply, sentAt
 	peer.recordReply(sentAt, now, 0)
 	peer.recordCoverage(&peer.assigned, &reply.Coverage)
 	peer.lag = reply.Coverage.MaxLag
-	peer.clock = clockSample{wall: reply.Now, receivedAt: now}
 	peer.region.recordRoundTrip(now.Sub(sentAt))
 	t.sortRegions()
 }

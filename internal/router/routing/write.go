@@ -36,7 +36,7 @@ type WriteCall struct {
 
 // WriteResult is the outcome of a batch. Every op that is not in Failures is acknowledged.
 type WriteResult struct {
-	// Timestamp is at least the batch's After and the timestamp of every acknowledged op.
+	// Timestamp is at least the timestamp of every acknowledged op, and the batch's After unless that is invalid.
 	Timestamp hlc.Timestamp
 	Failures  []storageapi.WriteFailure // In ascending order of their index in the batch.
 	Hidden    []api.HiddenOp            // Acknowledged ops only, in the same order.
@@ -51,7 +51,9 @@ type WriteResult struct {
 type Write struct {
 	tracker      *Tracker
 	ops          []request.Op
-	start        time.Time
+	token        hlc.Timestamp // The batch's After.
+	receivedAt   time.Time
+	start        time.Time // receivedAt, or the end of the wait for token.
 	calls        []WriteCall
 	sentCount    int
 	pendingCount int
@@ -64,9 +66,8 @@ type Write struct {
 // Begin starts a batch.
 func (w *Write) Begin(tracker *Tracker, batch *request.Batch, now time.Time) {
 	*w = Write{
-		tracker: tracker, ops: batch.Ops, start: now, calls: w.calls[:0],
+		tracker: tracker, ops: batch.Ops, token: batch.After, receivedAt: now, start: now, calls: w.calls[:0],
 		mayBeLogged: append(w.mayBeLogged[:0], make([]bool, len(batch.Ops))...),
-		result:      WriteResult{Timestamp: batch.After},
 	}
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
@@ -78,7 +79,7 @@ func (w *Write) Begin(tracker *Tracker, batch *request.Batch, now time.Time) {
 }
 
 // After returns the lower bound on the timestamps of the calls that are sent now.
-func (w *Write) After() hlc.Timestamp { return w.result.Timestamp }
+func (w *Write) After() hlc.Timestamp { return max(w.token, w.result.Timestamp) }
 
 // Advance returns the calls to send now, and the time at which to call Advance again if no
 // outcome arrives earlier. The driver bounds each call with a timeout.
@@ -167,7 +168,7 @@ func (w *Write) HandleReply(index int, reply *storageapi.WriteReply, now time.Ti
 	if len(reply.Hidden) > 0 {
 		w.recordHiddenOps(call.OpIndexes, reply)
 	}
-	if len(reply.Failures) > 0 {
+	if len(reply.Failures) > 0 && !w.deferForToken(call, reply, now) {
 		w.failOver(index, reply, now)
 	}
 }
@@ -290,6 +291,9 @@ func (w *Write) recordFailure(opIndex int, code api.Code) {
 
 // Finish returns the result of a batch that is done.
 func (w *Write) Finish() WriteResult {
+	if !slices.ContainsFunc(w.result.Failures, func(failure storageapi.WriteFailure) bool { return failure.Code == api.CodeInvalidToken }) {
+		w.result.Timestamp = w.After()
+	}
 	slices.SortFunc(w.result.Failures, func(a, b storageapi.WriteFailure) int { return cmp.Compare(a.Index, b.Index) })
 	slices.SortFunc(w.result.Hidden, func(a, b api.HiddenOp) int { return cmp.Compare(a.Index, b.Index) })
 	return w.result

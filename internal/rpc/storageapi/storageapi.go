@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -15,7 +16,7 @@ const (
 	MethodQuery    = 1  // QueryRequest, QueryReply
 	MethodEntity   = 2  // EntityRequest, QueryReply
 	MethodWrite    = 3  // WriteRequest, WriteReply
-	MethodHealth   = 4  // Empty request; HealthReply
+	MethodHealth   = 4  // Empty request or HealthRequest; HealthReply
 	MethodDigest   = 5  // DigestRequest, DigestReply, both as JSON
 	MethodStatus   = 6  // Empty request; StatusReply as JSON
 	MethodTraffic  = 7  // To another router. Empty request; api.Traffic as JSON
@@ -59,21 +60,32 @@ func SelectReadable(coverage *stream.Coverage, excludeStale bool) shard.Set {
 	return coverage.Serving
 }
 
+// HealthRequest asks for HealthReply.Reading. Versions 0.1.0 and 0.2.0 send an empty request, and ignore this one.
+var HealthRequest = []byte{1}
+
 // HealthReply answers a router's probe.
 type HealthReply struct {
 	Coverage stream.Coverage
-	Now      time.Time // The node's wall clock, in whole microseconds.
+	Now      time.Time   // The node's wall clock, in whole microseconds.
+	Reading  hlc.Reading // The node's estimate of the cluster's time, or zero.
 }
 
 // AppendTo encodes the reply.
 func (r *HealthReply) AppendTo(buffer []byte) []byte {
-	return codec.AppendVarint(appendCoverage(buffer, &r.Coverage), r.Now.UnixMicro())
+	buffer = codec.AppendVarint(appendCoverage(buffer, &r.Coverage), r.Now.UnixMicro())
+	if !r.Reading.Time.IsZero() {
+		buffer = r.Reading.AppendTo(buffer, r.Now)
+	}
+	return buffer
 }
 
 // Decode replaces the reply with the encoded one.
 func (r *HealthReply) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	r.Coverage, r.Now = readCoverage(reader), time.UnixMicro(reader.Varint())
+	*r = HealthReply{Coverage: readCoverage(reader), Now: time.UnixMicro(reader.Varint())}
+	if reader.Len() > 0 {
+		r.Reading = hlc.DecodeReading(reader, r.Now)
+	}
 	return reader.Finish()
 }
 

@@ -2,6 +2,7 @@ package storageapi
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -105,6 +106,11 @@ type WriteReply struct {
 	Failures  []WriteFailure
 	// Hidden lists ops on purged and deleted entities, by their index in WriteRequest.Ops. It may include failed ops.
 	Hidden []api.HiddenOp
+}
+
+// IsTokenPending reports whether the origin refused ops because its time has yet to reach after, the token of the request.
+func (r *WriteReply) IsTokenPending(after hlc.Timestamp) bool {
+	return r.Timestamp != 0 && r.Timestamp < after && slices.ContainsFunc(r.Failures, func(failure WriteFailure) bool { return failure.Code == api.CodeNotReady })
 }
 
 // hiddenOpKind marks an encoded element of Hidden, where one of Failures has 0 or 1 for Unknown.

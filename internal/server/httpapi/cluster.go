@@ -44,8 +44,11 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
 		return err
 	}
+	if err := s.checkRetentionClock(e.variables[0], definition); err != nil {
+		return err
+	}
 	replaced := s.Router.Meta.Current().Catalog.FindCollection(e.variables[0])
-	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion, pending, s.Router.GetClusterTime)
+	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion, pending, s.getRetentionTime)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	} else if err != nil {

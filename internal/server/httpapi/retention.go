@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -28,7 +29,34 @@ func (c *retentionClock) advance(estimate time.Time) time.Time {
 
 // computeCutoff returns the present cutoff of retention. One answer uses one cutoff for all of its shards.
 func (s *Server) computeCutoff(retention *schema.Retention) (unixMicros int64) {
+	if !s.Router.HasClockSample() {
+		return retention.ComputeCutoff(time.Unix(0, 0))
+	}
 	return retention.ComputeCutoff(s.retentionClock.advance(s.Router.GetClusterTime()))
+}
+
+// checkRetentionClock refuses a definition that changes the retention of the collection name while the time that dates the change is in doubt.
+func (s *Server) checkRetentionClock(name string, definition api.Schema) *api.Error {
+	catalog := s.Router.Meta.Current().Catalog
+	return checkRetentionChange(catalog.FindCollection(name), definition.Retention, s.Router.ReadClock())
+}
+
+// checkRetentionChange takes a nil current for a new collection.
+func checkRetentionChange(current *schema.Collection, next *api.Retention, clock hlc.Reading) *api.Error {
+	switch {
+	case next == nil:
+	case clock.Level != hlc.LevelConfirmed:
+		return api.Errorf(api.CodeNotReady, "a schema with retention needs the cluster's time, but the clocks of most storage machines have not agreed within %v yet", hlc.MaxSkew)
+	case clock.Jump < 0 && current != nil && !current.HasRetention(next):
+		return api.Errorf(api.CodeNotReady, "the cluster's clocks have jumped back by %v; retention can change once they return, or within an hour", -clock.Jump.Round(time.Second))
+	}
+	return nil
+}
+
+// getRetentionTime returns the time that dates a change of retention, once checkRetentionClock has accepted it.
+func (s *Server) getRetentionTime() time.Time {
+	safeTime, _ := s.Router.ReadClock().GetSafeTime()
+	return safeTime
 }
 
 // hideExpired adds the filter of retention, which may be nil, to plan.

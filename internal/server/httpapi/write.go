@@ -13,13 +13,16 @@ import (
 var writeParsers = sync.Pool{New: func() any { return new(request.WriteParser) }}
 
 func (s *Server) setTimeHeader(e exchange) {
-	if s.Router != nil {
+	if s.Router != nil && s.Router.CheckClock() == nil {
 		e.Response.Header.Set(api.HeaderTime, strconv.FormatInt(s.Router.GetClusterTime().UnixMilli(), 10))
 	}
 }
 
 func (s *Server) handleWrite(e exchange) *api.Error {
 	defer s.setTimeHeader(e)
+	if err := s.Router.CheckClock(); err != nil {
+		return err
+	}
 	bodyBytes := len(e.PostBody())
 	s.parkedWrites.recordArrival()
 	err := s.Router.AdmitWrite(bodyBytes, e.getCaller())

@@ -41,13 +41,12 @@ type Options struct {
 
 // Follower runs on a reader node and keeps its store equal to its source's. It is safe for concurrent use.
 type Follower struct {
-	options   Options
-	uptime    *uptime.Clock
-	store     *store.Store
-	freshness atomic.Pointer[replication.Freshness]
-	link      atomic.Pointer[storageapi.PeerStatus]
-	// wallOffset is the source's wall clock, in Unix nanoseconds, at the start of uptime.
-	wallOffset   atomic.Int64
+	options      Options
+	uptime       *uptime.Clock
+	store        *store.Store
+	freshness    atomic.Pointer[replication.Freshness]
+	link         atomic.Pointer[storageapi.PeerStatus]
+	sourceTime   atomic.Pointer[sourceTime]
 	appliedCount atomic.Uint64
 	lastProofAt  atomic.Int64 // A time.Duration of uptime.
 
@@ -62,13 +61,21 @@ type Follower struct {
 	goroutines     sync.WaitGroup
 }
 
+// sourceTime is the cluster's time as the source has reported it.
+type sourceTime struct {
+	start time.Time // As of the start of uptime.
+	// isConfirmed is set if the source had a current shard. It has none while it is cut off or does not know the time.
+	isConfirmed bool
+}
+
 // Open loads the reader's store and starts following. A shard enters Coverage with its first proof.
 func Open(options Options) (*Follower, error) {
 	f := &Follower{options: options, uptime: uptime.Start(), snapshotSignal: make(chan struct{}, 1), failed: make(chan error, 1)}
-	f.wallOffset.Store(time.Now().UnixNano())
+	f.sourceTime.Store(&sourceTime{start: time.Now().Round(0)})
 	f.link.Store(&storageapi.PeerStatus{})
 	state, storeOptions := options.Meta.Current(), options.StoreOptions
 	storeOptions.ShardCount, storeOptions.Catalog, storeOptions.Now, storeOptions.Logger = len(state.Map.Shards), state.Catalog, f.Now, options.Logger
+	storeOptions.GetSafeTime = f.getSafeTime
 	var err error
 	f.store, err = store.Open(storeOptions)
 	if errors.Is(err, store.ErrCorrupt) {
@@ -144,9 +151,14 @@ func (f *Follower) runCheckpoints() {
 // Store returns the mirrored state. Read only the shards in Coverage.
 func (f *Follower) Store() *store.Store { return f.store }
 
-// Now returns the source's wall clock, so that set elements expire together on both.
+// Now returns the source's estimate of the cluster's time, so that set elements expire together on both.
 func (f *Follower) Now() time.Time {
-	return time.Unix(0, f.wallOffset.Load()).Add(f.uptime.Elapsed())
+	return f.sourceTime.Load().start.Add(f.uptime.Elapsed())
+}
+
+func (f *Follower) getSafeTime() (safeTime time.Time, isConfirmed bool) {
+	adopted := f.sourceTime.Load()
+	return adopted.start.Add(f.uptime.Elapsed()), adopted.isConfirmed
 }
 
 // Coverage returns the shards that the node can serve now. It takes no lock.

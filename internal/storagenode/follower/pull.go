@@ -84,11 +84,20 @@ func (p *puller) pullOnce(source shardmap.NodeID) error {
 	}
 	if request.waitTime == 0 {
 		p.nextProofAt = requestedAt + proofInterval
-		p.wallOffset.Store(p.reply.wallTime.Add(-p.uptime.Elapsed()).UnixNano())
+		p.adoptTime(&p.reply)
 		p.link.Store(&storageapi.PeerStatus{Node: string(source), Reachable: true, RoundTrip: p.uptime.Elapsed() - requestedAt})
 	}
 	p.cursor = p.reply.next
 	return p.applyReply(&p.reply, requestedAt)
+}
+
+// adoptTime ignores a source that serves no shard, since it may have just started with a wrong clock.
+func (f *Follower) adoptTime(reply *pullReply) {
+	if len(reply.proofs) == 0 {
+		return
+	}
+	isConfirmed := slices.ContainsFunc(reply.proofs, func(proof shardProof) bool { return proof.lag <= stream.StaleAfter })
+	f.sourceTime.Store(&sourceTime{reply.wallTime.Add(-f.uptime.Elapsed()), isConfirmed})
 }
 
 func (f *Follower) applyReply(reply *pullReply, requestedAt time.Duration) error {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -55,8 +56,10 @@ type Options struct {
 	GetStore   func() Store
 	ShardCount int
 	Now        func() time.Time // The node's wall clock.
-	Logger     *slog.Logger
-	Registry   prometheus.Registerer
+	// ReadClock returns a storage node's estimate of the cluster's time. It is nil on a reader.
+	ReadClock func() hlc.Reading
+	Logger    *slog.Logger
+	Registry  prometheus.Registerer
 }
 
 // Service serves read calls until it is closed.
@@ -106,6 +109,9 @@ func Start(options Options) *Service {
 	s.handleInspection(storageapi.MethodStatus, s.getStatus)
 	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {
 		reply := storageapi.HealthReply{Coverage: s.getCoverage(shard.FullSet(s.ShardCount)), Now: s.Now()}
+		if len(request.Body) > 0 && s.ReadClock != nil {
+			reply.Reading = s.ReadClock()
+		}
 		request.Reply(reply.AppendTo(make([]byte, 0, 128)))
 	})
 	return s

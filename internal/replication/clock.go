@@ -1,0 +1,143 @@
+package replication
+
+import (
+	"math"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+const (
+	// maxClockSampleDelay bounds the error of a sample of a peer's wall clock.
+	maxClockSampleDelay = time.Second
+	// maxPlausibleDowntime is how far past savedTime a wall clock that no peer supports is believed.
+	maxPlausibleDowntime = 15 * time.Minute
+)
+
+// ReadClock returns the node's estimate of the cluster's time.
+func (m *Machine) ReadClock(now time.Duration) hlc.Reading {
+	reading := m.estimator.Read(now)
+	if m.tickCount == 0 && reading.Level == hlc.LevelUnknown {
+		reading.Time = m.options.WallClock()
+	}
+	if saved := m.savedTime.Add(now); reading.Level == hlc.LevelUnknown && !m.savedTime.IsZero() && reading.Time.Sub(saved) > maxPlausibleDowntime {
+		reading.Time = saved
+	}
+	return reading
+}
+
+// CorrectedTime returns the Time of ReadClock.
+func (m *Machine) CorrectedTime(now time.Duration) time.Time { return m.ReadClock(now).Time }
+
+// configureClock gives the machine of each peer a vote.
+func (m *Machine) configureClock() {
+	var machines []string
+	for _, peer := range m.peers {
+		if peer.id != m.options.Self {
+			peer.machineKey = m.shardMap.GetMachineKey(peer.id)
+			machines = append(machines, peer.machineKey)
+		}
+	}
+	m.estimator.SetMachines(m.shardMap.GetMachineKey(m.options.Self), machines)
+}
+
+func (m *Machine) updateClock() {
+	m.estimator.Update(m.now, m.options.WallClock())
+	if reading := m.ReadClock(m.now); reading.Level != hlc.LevelUnknown {
+		m.clock.Advance(m.now, reading.Time)
+	}
+}
+
+func (m *Machine) receiveClocks(peer *peer, header *header) {
+	m.clock.Observe(header.clock)
+	peer.acceptsReading = header.flags&flagAcceptsReading != 0
+	// The peer has held the echo for echoDelay by its own clock, and has truncated wallClock.
+	maxAge := m.now - header.echo - header.echoDelay + header.echoDelay/clockDriftDivisor + time.Millisecond
+	if peer.id == m.options.Self || maxAge >= maxClockSampleDelay {
+		return
+	}
+	sample := hlc.Sample{Wall: time.UnixMilli(header.wallClock), Reading: header.reading, MaxAge: max(maxAge, 0)}
+	m.estimator.RecordSample(peer.machineKey, m.now, m.options.WallClock(), sample)
+	if m.estimator.Read(m.now).Level != hlc.LevelConfirmed {
+		m.updateClock()
+	}
+}
+
+// getPublishedProof makes every shard stale while the time, by which reads hide expired data, is unknown.
+func (m *Machine) getPublishedProof(replica *replica) time.Duration {
+	if m.estimator.Read(m.now).Level == hlc.LevelUnknown {
+		return -stream.UnknownLag
+	}
+	return replica.currentAsOf
+}
+
+// checkTimestamps returns the reason why write cannot be stamped now, if there is one.
+func (m *Machine) checkTimestamps(write *Write) api.Code {
+	reading := m.ReadClock(m.now)
+	lastTimestamp := max(m.clock.Last(), hlc.FromTime(reading.Time), write.After) + hlc.Timestamp(len(write.Ops))
+	switch isValid, isDue := m.clock.CheckToken(write.After, reading.Time); {
+	case reading.Level == hlc.LevelUnknown:
+		return api.CodeNotReady
+	case !isValid:
+		return api.CodeInvalidToken
+	case write.ExpiresAt != 0 && lastTimestamp.UnixMilli() >= write.ExpiresAt:
+		return api.CodeTimeout
+	case !isDue:
+		return api.CodeNotReady
+	}
+	return ""
+}
+
+// getReplyTimestamp returns the Timestamp of the reply to write, as storageapi.WriteReply.IsTokenPending interprets it.
+func (m *Machine) getReplyTimestamp(write *Write) hlc.Timestamp {
+	reading := m.ReadClock(m.now)
+	if _, isDue := m.clock.CheckToken(write.After, reading.Time); !isDue && reading.Level != hlc.LevelUnknown {
+		return max(m.clock.Last(), 1)
+	}
+	return max(m.clock.Last(), write.After)
+}
+
+// recordSavedTime raises savedTime to the time at which the cluster had issued timestamp and promised rejectBefore.
+func (m *Machine) recordSavedTime(timestamp hlc.Timestamp) {
+	if m.rejectBefore == 0 {
+		return
+	}
+	promisedAt := m.rejectBefore + (m.options.RetryWindow + hlc.MaxSkew).Milliseconds()
+	if saved := time.UnixMilli(max(promisedAt, timestamp.UnixMilli())).Add(-m.now); saved.After(m.savedTime) {
+		m.savedTime = saved
+	}
+}
+
+// computeRejectTarget returns the highest rejectBefore that the time allows, or 0. That promise cannot be withdrawn.
+func (m *Machine) computeRejectTarget() int64 {
+	safeTime, isConfirmed := m.ReadClock(m.now).GetSafeTime()
+	if !isConfirmed {
+		return 0
+	}
+	step := min(max(m.options.RetryWindow/8, minRejectStep), maxRejectStep)
+	// After a restart of all nodes, no monotonic clock tells downtime from a jump. So the gap is closed gradually.
+	if limit := m.savedTime.Add(step + 2*m.now); !m.savedTime.IsZero() && limit.Before(safeTime) {
+		safeTime = limit
+	}
+	return safeTime.Add(-m.options.RetryWindow - hlc.MaxSkew).Truncate(step).UnixMilli()
+}
+
+// recoverPromise repeats a promise that the disk may have lost, and on which the member at source may have reclaimed identities.
+// A promise that is ahead of the time is copied only if all members have made it, since no horizon exceeds the lowest.
+func (m *Machine) recoverPromise(source *link) {
+	promised, lowest := source.peer.rejectBefore, int64(math.MaxInt64)
+	for _, link := range source.replica.links {
+		if link.peer.id != m.options.Self {
+			lowest = min(lowest, link.peer.rejectBefore)
+		}
+	}
+	if reading := m.ReadClock(m.now); reading.Level == hlc.LevelConfirmed {
+		promised = min(promised, max(lowest, reading.Time.Add(-min(reading.Jump, 0)).UnixMilli()))
+	}
+	if promised > m.rejectBefore {
+		m.raiseRejectBefore(promised)
+		m.recordSavedTime(0)
+	}
+}

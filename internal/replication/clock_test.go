@@ -1,0 +1,136 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+)
+
+var clockTestStart = time.Unix(2e9, 0)
+
+// clockedNodes is twoNodes with wall clocks that advance.
+type clockedNodes struct {
+	twoNodes
+	clockErrors [2]time.Duration
+}
+
+// startClockedNodes gives each node the log record at its index, if there is one.
+func startClockedNodes(t *testing.T, clockErrors [2]time.Duration, records ...[]byte) *clockedNodes {
+	nodes := &clockedNodes{twoNodes{machines: [2]*Machine{newTestMachine("a"), newTestMachine("b")}}, clockErrors}
+	for index, machine := range nodes.machines {
+		machine.options.WallClock = func() time.Time { return nodes.getTime(nodes.clockErrors[index]) }
+		if index < len(records) {
+			if err := machine.Recover(wal.Location(1<<32), records[index]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		machine.Configure(twoNodeMap, 0)
+	}
+	nodes.runTicks(30)
+	return nodes
+}
+
+func (n *clockedNodes) getTime(lead time.Duration) time.Time { return clockTestStart.Add(n.now + lead) }
+
+// checkWrite submits write to node a, with one op whose op_id has the true time.
+func (n *clockedNodes) checkWrite(t *testing.T, write *Write, expected api.Code) {
+	t.Helper()
+	write.Ops, write.SentAt, write.TimeLeft = []Op{{Payload: []byte("op"), IdentityTime: n.getTime(0).UnixMilli()}}, n.now, time.Second
+	n.machines[0].Submit(n.now, write)
+	n.runTicks(3)
+	var actual api.Code
+	if len(write.Reply.Failures) > 0 {
+		actual = write.Reply.Failures[0].Code
+	}
+	if actual != expected {
+		t.Errorf("the write fails with %q, expected %q", actual, expected)
+	}
+}
+
+func TestJumpOfAllClocksExpiresNoOpID(t *testing.T) {
+	ahead := [2]time.Duration{48 * time.Hour, 48 * time.Hour}
+	saved := appendNodeItem(nil, hlc.FromTime(clockTestStart), clockTestStart.Add(-time.Hour).UnixMilli())
+	for _, nodes := range []*clockedNodes{startClockedNodes(t, [2]time.Duration{}), startClockedNodes(t, ahead, saved, saved)} {
+		nodes.clockErrors = ahead
+		nodes.runTicks(100)
+		nodes.clockErrors = [2]time.Duration{}
+		nodes.runTicks(20)
+		nodes.checkWrite(t, &Write{ExpiresAt: nodes.getTime(time.Second).UnixMilli()}, "")
+	}
+}
+
+func TestPromiseOfOnePeerIsCopiedOnlyUpToTheTime(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{})
+	nodes.machines[1].raiseRejectBefore(nodes.getTime(time.Hour).UnixMilli())
+	nodes.runTicks(10)
+	for _, machine := range nodes.machines { // Node c has promised nothing.
+		machine.Configure(&shardmap.Map{Epoch: 2, Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"a", "b", "c"}, Epoch: 2}}}, 0)
+	}
+	nodes.runTicks(10)
+	nodes.checkWrite(t, &Write{}, "")
+}
+
+func TestTwoClocksThatDifferDateNoOp(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{-2 * time.Hour, 0})
+	nodes.checkWrite(t, &Write{}, api.CodeNotReady)
+	nodes.machines[0].publishFreshness()
+	if coverage := nodes.machines[0].actions.Freshness.Evaluate(nodes.now); !coverage.Stale.Contains(0) {
+		t.Error("shard 0 is not stale while the time is unknown")
+	}
+	nodes.clockErrors[0] = 0
+	nodes.runTicks(10)
+	nodes.checkWrite(t, &Write{}, "")
+}
+
+func TestToleratedSkewRefusesNoExpiry(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{1500 * time.Millisecond, 0})
+	nodes.checkWrite(t, &Write{ExpiresAt: nodes.getTime(time.Second).UnixMilli()}, "")
+}
+
+func TestTokenAheadDoesNotAffectOtherWrites(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{})
+	early := &Write{After: hlc.FromTime(nodes.getTime(9 * time.Second))}
+	nodes.checkWrite(t, early, api.CodeNotReady)
+	if !early.Reply.IsTokenPending(early.After) {
+		t.Errorf("IsTokenPending is false for %+v", early.Reply)
+	}
+	nodes.checkWrite(t, &Write{After: early.After, ExpiresAt: 1}, api.CodeTimeout)
+	nodes.checkWrite(t, &Write{ExpiresAt: nodes.getTime(time.Second).UnixMilli()}, "")
+	nodes.runTicks(75)
+	nodes.checkWrite(t, early, "")
+	if early.Reply.Timestamp <= early.After {
+		t.Errorf("Timestamp = %x, expected one above the token %x", early.Reply.Timestamp, early.After)
+	}
+}
+
+func TestExpiryFromARefusalWorksWhileTimestampsAreAhead(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{}, appendNodeItem(nil, hlc.FromTime(clockTestStart.Add(time.Hour)), 0))
+	refused := &Write{ExpiresAt: nodes.getTime(time.Second).UnixMilli()}
+	nodes.checkWrite(t, refused, api.CodeTimeout)
+	expiry := refused.Reply.Timestamp.Time().Add(time.Second)
+	nodes.checkWrite(t, &Write{ExpiresAt: expiry.UnixMilli()}, "")
+	nodes.runTicks(20)
+	nodes.checkWrite(t, &Write{ExpiresAt: expiry.UnixMilli()}, api.CodeTimeout)
+	nodes.checkWrite(t, &Write{After: hlc.FromTime(expiry)}, "")
+}
+
+func TestPeerOfAnEarlierVersionGetsNoReading(t *testing.T) {
+	machine := newTestMachine("a")
+	machine.Configure(twoNodeMap, 0)
+	for _, flags := range []byte{0, flagAcceptsReading} {
+		hello := header{flags: flags, incarnation: 1, epoch: 1}
+		if err := machine.Receive(1, "b", hello.appendTo(nil)); err != nil {
+			t.Fatal(err)
+		}
+		machine.Drain(1, func(actions *Actions) {
+			var reply message
+			if err := reply.decode(actions.Messages[0].Body); err != nil || reply.reading.Time.IsZero() != (flags == 0) {
+				t.Errorf("the reply to flags %d has the reading %+v and the error %v", flags, reply.reading, err)
+			}
+		})
+	}
+}
