@@ -21,6 +21,7 @@ type pendingOp struct {
 	encoded        []byte // It has opID only if hasCallerOpID is set.
 	opID           string // The caller's, or else assigned at the first attempt.
 	hasCallerOpID  bool
+	isOpIDRenewed  bool
 	isOrdered      bool // The op has a last-writer-wins part. Increments commute.
 	repetition
 
@@ -69,6 +70,14 @@ func (p *pendingOp) recordFailure(err error, outcome api.Outcome, isRetryable bo
 	p.failure, p.isPermanent, p.mayBeLogged = err, !isRetryable, p.mayBeLogged || outcome != api.OutcomeRefused
 	if outcome != api.OutcomeRefused && expiry.After(p.expiry) {
 		p.expiry = expiry
+	}
+}
+
+// renewOpID gives the op one more attempt with a new op_id, if the client dated the refused one
+// before the cluster's time was corrected, and no attempt with it can take effect.
+func (p *pendingOp) renewOpID() {
+	if !p.hasCallerOpID && !p.mayBeLogged && !p.isOpIDRenewed {
+		p.opID, p.isOpIDRenewed, p.isPermanent = "", true, false
 	}
 }
 

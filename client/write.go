@@ -137,6 +137,7 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 	deadline := time.Now().Add(c.options.RetryTimeout)
 	ops := listUnfinishedOps(batch)
 	var failedRouters []*router // Those tried since a region failure.
+	var lastDuration time.Duration
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		c.order.waitForExpiry(ctx, maxAbandonedLead)
 		if ctx.Err() != nil {
@@ -149,7 +150,7 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 		if target == nil {
 			target, failedRouters = c.routers.selectRouter(nil), nil
 		}
-		incoming := c.attemptWrite(ctx, target, ops)
+		incoming := c.attemptWrite(ctx, target, ops, &lastDuration)
 		if incoming.isRegionFailure || len(failedRouters) > 0 {
 			failedRouters = append(failedRouters, target)
 		}
@@ -197,8 +198,8 @@ func (c *Client) ensureClockSample(ctx context.Context, target *router) (err err
 	return nil
 }
 
-// attemptWrite sends one request, and records the result of each op.
-func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendingOp) response {
+// attemptWrite sends one request, and records the result of each op. It updates lastDuration if a router answers.
+func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendingOp, lastDuration *time.Duration) response {
 	if err := c.ensureClockSample(ctx, target); err != nil {
 		_, isRetryable := c.classifyRequestFailure(err)
 		for _, op := range ops {
@@ -206,15 +207,19 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 		}
 		return response{}
 	}
-	afterToken, expiry := c.order.planAttempt()
+	afterToken, expiry := c.order.planAttempt(*lastDuration)
 	body := encodeAttempt(afterToken, ops, c.order.estimateClusterTime())
 	outgoing := request{method: http.MethodPost, path: "/v1/write", body: body, timeout: c.options.RequestTimeout}
 	if slices.ContainsFunc(ops, func(op *pendingOp) bool { return op.isOrdered }) {
 		outgoing.expiry = expiry
 	}
+	start := time.Now()
 	incoming, err := c.sendAndSampleClock(ctx, target, outgoing)
+	if !incoming.clusterTime.IsZero() {
+		*lastDuration = time.Since(start)
+	}
 	if GetCode(err) == api.CodeInvalidToken {
-		c.order.discardToken()
+		c.order.discardToken(afterToken)
 	}
 	var answer api.WriteResponse
 	isDecoded := json.Unmarshal(incoming.body, &answer) == nil
@@ -228,7 +233,7 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 		}
 		return incoming
 	}
-	c.ObserveToken(answer.Token)
+	c.order.recordToken(answer.Token, afterToken)
 	for _, hidden := range answer.Hidden {
 		if hidden.Index >= 0 && hidden.Index < len(ops) {
 			ops[hidden.Index].entityState = hidden.Entity
@@ -244,6 +249,12 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 		if failure, hasFailed := failures[index]; hasFailed {
 			cause := &api.Error{Code: failure.Code, Message: cmp.Or(failure.Message, fmt.Sprint(err))}
 			op.recordFailure(cause, failure.Outcome, failure.Retryable, expiry)
+			switch failure.Code {
+			case api.CodeInvalidToken: // The response has another code if other ops failed differently.
+				c.order.discardToken(afterToken)
+			case api.CodeOpIDExpired, api.CodeOpIDInFuture:
+				op.renewOpID()
+			}
 		} else if othersAreAcknowledged {
 			op.isAcknowledged, op.mayBeLogged = true, true
 		}

@@ -110,7 +110,7 @@ func TestOpIDsAndExpiriesFollowTheClusterClock(t *testing.T) {
 			t.Fatal(err)
 		}
 		earliest, latest := time.Now().Add(clockOffset-time.Minute), time.Now().Add(clockOffset+time.Minute)
-		_, expiry := client.order.planAttempt()
+		_, expiry := client.order.planAttempt(0)
 		if opID := router.requests[0].Ops[0].OpID; opID < DeriveOpID(earliest, "") || opID > DeriveOpID(latest, "") || expiry.Before(earliest) || expiry.After(latest) {
 			t.Errorf("op id %s and expiry %v, expected times from %v to %v", opID, expiry, earliest, latest)
 		}
