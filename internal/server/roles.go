@@ -96,7 +96,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		MemoryLimitBytes: n.readMemory().Limit, MachineNodeCount: share.NodeCount,
 	}
 	if self.HasRole(shardmap.RoleReader) {
-		storeOptions.Directory, storeOptions.Registry = filepath.Join(n.config.DataDirectory, "reader"), n.registry
+		storeOptions.Directory, storeOptions.Registry = filepath.Join(n.config.DataDirectory, readerDirectoryName), n.registry
 		return follower.Open(follower.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
 	}
 	outbox := follower.NewOutbox(self.ID, cache)
@@ -146,6 +146,9 @@ func (n *node) checkReady() error {
 	}
 	if !n.hasAllRoutes.Load() {
 		return fmt.Errorf("%w: loading the data directory", httpapi.ErrStarting)
+	}
+	if err := n.meta.CheckClusterID(); err != nil {
+		return err
 	}
 	if storage := n.replica.Load(); storage != nil {
 		if err := (*storage).Ready(); err != nil {

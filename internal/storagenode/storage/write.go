@@ -75,8 +75,12 @@ func decodeOp(op *operation.Op, payload []byte, catalog *schema.Catalog) error {
 		return fmt.Errorf("collection %d is not in catalog version %d", op.Collection, catalog.Version)
 	}
 	for index := range op.Changes {
-		if field := op.Changes[index].Field; int(field) >= len(collection.Fields) {
-			return fmt.Errorf("field %d is not in collection %q", field, collection.Name)
+		change := &op.Changes[index]
+		if int(change.Field) >= len(collection.Fields) {
+			return fmt.Errorf("field %d is not in collection %q", change.Field, collection.Name)
+		}
+		if field := &collection.Fields[change.Field]; !change.Kind.AppliesTo(field) {
+			return fmt.Errorf("a change of kind %d does not apply to field %q of collection %q", change.Kind, field.Name, collection.Name)
 		}
 	}
 	return nil

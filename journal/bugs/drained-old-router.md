@@ -1,0 +1,26 @@
+# A drained router of an old version lost increments and answered wrongly
+
+## Found by
+
+An independent tester (a model).
+
+## Symptom
+
+A router of 0.1.0 was drained to finish an upgrade, and booted later. It acknowledged an increment of a decayed counter that never counted, and showed that counter as 2.96e+150.
+
+## Cause
+
+Only `node add` checked a node's op format. Storage nodes served any caller, and logged a plain increment for a decayed counter.
+
+## Fix
+
+The handshake states the op format, and a node refuses every call from a peer whose format is below the catalog's. Polls and handoffs are exempt, so a drained storage node still learns of its removal and hands off its writes.
+The two releases state no format, so they count as format 2, and 0.1.0 is recognized by its queries. The origin also refuses a change whose kind does not match its field.
+
+## Cost
+
+A few comparisons for each frame and each change. The old router's own `/readyz` still answers 200, but its writes get 503 and it gives no complete answer.
+
+## Test
+
+`TestRaisedOpFormatRestrictsLegacyCallers` and `TestOriginRefusesChangeOfTheWrongKindForItsField`.

@@ -1,0 +1,39 @@
+# One node on another cluster's data directory corrupted the whole cluster
+
+## Found by
+
+An independent tester (a model). A design review by another model added the case of a foreign `store/` or `reader/`.
+
+## Symptom
+
+A storage node started on a directory of another cluster, and the sum of a counter went from 100 to 51,100 on every replica. A router on such a directory replaced the schema everywhere, which dropped a collection.
+
+## Cause
+
+No file and no connection identified its cluster, apart from a name that comes from the configuration. Nodes and stores adopted any catalog with a higher version.
+
+## Fix
+
+The cluster id is a hash of the catalog's secret, which the directories of 0.1.0 and 0.2.0 already hold. It is checked among the parts of a data directory, in each handshake, and wherever a state or a
+store's header is adopted. Each part of a directory also records its node. A starting node surveys its peers' ids, and exits if it is outvoted. docs/formats/meta.md has the rules.
+
+Designs that were rejected:
+
+- A random id in the State. A leader of an old version drops unknown keys, and an old directory would have to accept whichever id it saw first.
+- An id in the hello. Both releases refuse a longer hello, but they ignore the body of the reply to it.
+- Keeping the store closed until a majority agrees. A node could then not restart in a split. The check of each connection gives the same protection.
+- Trusting the `owner` file. A foreign directory has one too, and a new cluster, which has no id yet, would adopt it.
+
+## Cost
+
+A start takes one more handshake, or up to about 2 s if no node with a confirmed id answers. While versions are mixed, each new connection between versions takes one more call.
+
+A single restarted node among empty ones looks like an old directory in a new cluster, so it now needs `trust-disk` before they copy its data.
+
+These remain undetectable: a cluster cloned from disk images; another node's directory, or a foreign `log/` alone, that was last used by 0.1.0 or 0.2.0; a foreign directory under an old binary that is no member;
+and a new cluster in which two machines with old directories start before the empty ones outnumber them.
+
+## Test
+
+`TestNodeOnDirectoryOfAnotherClusterStopsAndChangesNothing`, `TestEmptyNodesAdoptASingleOldDirectoryOnlyAfterTrustDisk`, `TestCacheRefusesStateOfAnotherCluster`, `TestSurveyVerdicts`,
+`TestNodesOfDifferentClustersRefuseEachOther`, `TestOpenConnectionsCloseWhenANodeGainsAnotherClusterID`, `TestStoreOfAnotherClusterIsRefusedUnchanged` and `TestDirectoryWithAnotherOwnerIsRefused`.
