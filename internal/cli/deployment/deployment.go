@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/server/config"
@@ -20,6 +21,7 @@ const (
 	// ConfigFileName is the file in a node's directory that 'feeddb server --config' takes.
 	ConfigFileName   = "feeddb.yaml"
 	topologyFileName = "initial-topology.yaml"
+	seedsFileName    = "seeds.yaml"
 )
 
 // Deployment is a directory of generated files.
@@ -59,7 +61,7 @@ func (d Deployment) Generate(topology config.Topology) (generated []shardmap.Nod
 		return nil, err
 	}
 	for _, node := range absent {
-		if err := d.writeNodeFiles(node, initial, known); err != nil {
+		if err := d.writeNodeFiles(node, initial, topology, known); err != nil {
 			return nil, fmt.Errorf("node %s: %w", node.ID, err)
 		}
 	}
@@ -87,16 +89,20 @@ func (d Deployment) loadInitialTopology(requested config.Topology) (config.Topol
 	for _, node := range requested.Nodes {
 		stored, found := initial.FindNode(node.ID)
 		// A topology assigns RoleMeta by default, and after the first start the cluster moves it itself.
-		if found && !reflect.DeepEqual(node.WithoutRole(shardmap.RoleMeta), stored.WithoutRole(shardmap.RoleMeta)) {
+		if found && (node.Region != stored.Region || !slices.Equal(node.WithoutRole(shardmap.RoleMeta).Roles, stored.WithoutRole(shardmap.RoleMeta).Roles)) {
 			return initial, fmt.Errorf("node %q differs from its entry in %s; give the changed node a new id, "+
 				"or delete %s if the cluster has never run", node.ID, storedPath, d.Directory)
+		}
+		if settings, err := readSettings(d.getConfigPath(node.ID)); err == nil && found && !hasSameLocation(node, stored) && !hasSameLocation(node, settings.applyLocation(stored)) {
+			return initial, fmt.Errorf("node %q differs from its generated settings in machine, address or url; delete %s to generate it again, "+
+				"or delete %s if the cluster has never run", node.ID, d.GetNodeDirectory(node.ID), d.Directory)
 		}
 	}
 	return initial, nil
 }
 
 // writeNodeFiles writes the configuration file last, so that its presence marks a complete directory.
-func (d Deployment) writeNodeFiles(node shardmap.Node, initial config.Topology, known map[shardmap.NodeID]nodeSettings) error {
+func (d Deployment) writeNodeFiles(node shardmap.Node, initial, current config.Topology, known map[shardmap.NodeID]nodeSettings) error {
 	dataDirectory, err := d.chooseDataDirectory(node.ID, known)
 	if err != nil {
 		return err
@@ -110,8 +116,13 @@ func (d Deployment) writeNodeFiles(node shardmap.Node, initial config.Topology, 
 		return err
 	}
 	paths["data-dir"] = dataDirectory
-	_, isInitial := initial.FindNode(node.ID)
-	settings := buildSettings(node, isInitial, paths, known[node.ID])
+	if !reflect.DeepEqual(current, initial) || known[node.ID].getText("seeds") == seedsFileName {
+		paths["seeds"] = seedsFileName
+		if err := config.WriteTopology(filepath.Join(outputDirectory, seedsFileName), current); err != nil {
+			return err
+		}
+	}
+	settings := buildSettings(node, initial, paths, known[node.ID])
 	if err := writeSettings(d.getSavedSettingsPath(node.ID), settings); err != nil {
 		return err
 	}

@@ -7,9 +7,14 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"reflect"
+	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/spf13/pflag"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
@@ -167,5 +172,62 @@ func TestLaterRunsKeepSettings(t *testing.T) {
 	d.DataRoot = ""
 	if err := generateWithout("nodes", savedSettingsDirectory); err == nil || !strings.Contains(err.Error(), "--data-root is required") {
 		t.Errorf("no known data root: error = %v, expected one that requires --data-root", err)
+	}
+}
+
+func loadGeneratedNode(t *testing.T, d Deployment, id shardmap.NodeID) (node config.Node) {
+	flags := pflag.NewFlagSet("server", pflag.ContinueOnError)
+	node.AddFlags(flags)
+	assertion.RequireNoError(t, flags.Parse([]string{"--config", d.getConfigPath(id)}))
+	assertion.RequireNoError(t, node.Load(flags))
+	return node
+}
+
+func TestLaterNodeHasTheCurrentNodesAsSeeds(t *testing.T) {
+	d := Deployment{Directory: t.TempDir(), DataRoot: DefaultDataRoot}
+	for _, topology := range []config.Topology{buildTopology(t, 7100, "a-1", "b-1"), buildTopology(t, 7200, "a-2", "b-2")} {
+		_, err := d.Generate(topology)
+		assertion.RequireNoError(t, err)
+	}
+	if node := loadGeneratedNode(t, d, "b-2"); len(node.Seeds) != 2 || node.Seeds[0].Address != "127.0.0.1:7201" || node.Topology.Nodes[0].ID != "a-1" {
+		t.Errorf("seeds = %+v and topology = %+v, expected a-2 and b-2 beside the initial topology", node.Seeds, node.Topology)
+	}
+}
+
+func TestInitialNodeCanChangeItsAddress(t *testing.T) {
+	d := Deployment{Directory: t.TempDir()}
+	for _, basePort := range []int{7100, 7200, 7100} {
+		topology := buildTopology(t, basePort, "a-1", "b-1")
+		assertion.RequireNoError(t, os.RemoveAll(filepath.Join(d.Directory, "nodes")))
+		for range 2 {
+			_, err := d.Generate(topology)
+			assertion.RequireNoError(t, err)
+		}
+		node, expected := loadGeneratedNode(t, d, "a-1"), topology.Nodes[0]
+		if !reflect.DeepEqual(node.Self, expected) || node.PeerListen != expected.Address || node.HTTPListen != config.GetHTTPAddress(expected) {
+			t.Errorf("the node is %+v and listens on %s and %s, expected %+v", node.Self, node.PeerListen, node.HTTPListen, expected)
+		}
+	}
+}
+
+func TestManualMovesANewAuthorityIntoTheDeployment(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/deployment.md")
+	assertion.RequireNoError(t, err)
+	command := exec.Command("sh", "-c", string(regexp.MustCompile(`\(cd new-authority .*`).Find(page)))
+	command.Dir = t.TempDir()
+	original, replacement := Deployment{Directory: filepath.Join(command.Dir, "feeddb-deployment")}, Deployment{Directory: filepath.Join(command.Dir, "new-authority")}
+	for _, d := range []Deployment{original, replacement} {
+		_, err := d.Generate(buildTopology(t, 7100, "a-1", "b-1"))
+		assertion.RequireNoError(t, err)
+	}
+	authority, tokenHashes := readNodeFile(t, replacement, "a-1", "ca.pem"), readNodeFile(t, original, "a-1", "token-hashes.yaml")
+	assertion.RequireNoError(t, command.Run())
+	_, err = original.Generate(buildTopology(t, 7100, "a-1", "b-1", "b-2"))
+	assertion.RequireNoError(t, err)
+	for _, id := range []shardmap.NodeID{"a-1", "b-2"} {
+		_, err := security.LoadCredentials(loadGeneratedNode(t, original, id).Security, id)
+		if err != nil || readNodeFile(t, original, id, "ca.pem") != authority || readNodeFile(t, original, id, "token-hashes.yaml") != tokenHashes {
+			t.Errorf("%s: LoadCredentials = %v, expected valid credentials with the new authority and the original tokens", id, err)
+		}
 	}
 }

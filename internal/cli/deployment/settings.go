@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,6 +41,16 @@ func (s nodeSettings) setTexts(texts map[string]string) {
 	for flag, text := range texts {
 		s[flag] = &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
 	}
+}
+
+// applyLocation returns node with the machine, address and URL that the settings override.
+func (s nodeSettings) applyLocation(node shardmap.Node) shardmap.Node {
+	node.Machine, node.Address, node.URL = cmp.Or(s.getText("machine"), node.Machine), cmp.Or(s.getText("address"), node.Address), cmp.Or(s.getText("url"), node.URL)
+	return node
+}
+
+func hasSameLocation(left, right shardmap.Node) bool {
+	return left.Machine == right.Machine && left.Address == right.Address && left.URL == right.URL
 }
 
 func readSettings(path string) (nodeSettings, error) {
@@ -116,8 +127,8 @@ func (d Deployment) chooseDataDirectory(id shardmap.NodeID, known map[shardmap.N
 }
 
 // buildSettings returns the generated settings of node, overridden by saved. Only the topology
-// entry of a node that joins, and the listen addresses that follow from a changed one, override saved.
-func buildSettings(node shardmap.Node, isInitial bool, paths map[string]string, saved nodeSettings) nodeSettings {
+// entry of a node that joins or moves, and the listen addresses that follow from a changed one, override saved.
+func buildSettings(node shardmap.Node, initial config.Topology, paths map[string]string, saved nodeSettings) nodeSettings {
 	settings := nodeSettings{}
 	peerListen := map[string]string{"peer-listen": chooseListenAddress(node.Address)}
 	httpListen := map[string]string{"http-listen": chooseListenAddress(config.GetHTTPAddress(node))}
@@ -125,14 +136,20 @@ func buildSettings(node shardmap.Node, isInitial bool, paths map[string]string, 
 		settings.setTexts(texts)
 	}
 	maps.Copy(settings, saved)
-	if isInitial {
+	listed, isInitial := initial.FindNode(node.ID)
+	previous := saved.applyLocation(listed)
+	if isInitial && hasSameLocation(node, previous) {
 		return settings
 	}
-	if saved.getText("address") != node.Address {
+	if previous.Address != node.Address {
 		settings.setTexts(peerListen)
 	}
-	if saved.getText("url") != node.URL {
+	if previous.URL != node.URL {
 		settings.setTexts(httpListen)
+	}
+	settings.setTexts(map[string]string{"machine": node.Machine, "address": node.Address, "url": node.URL})
+	if isInitial {
+		return settings
 	}
 	if len(node.Roles) > 1 {
 		node = node.WithoutRole(shardmap.RoleMeta)
@@ -141,7 +158,7 @@ func buildSettings(node shardmap.Node, isInitial bool, paths map[string]string, 
 	for _, role := range node.Roles {
 		roles = append(roles, string(role))
 	}
-	settings.setTexts(map[string]string{"region": node.Region, "machine": node.Machine, "roles": strings.Join(roles, ","), "address": node.Address, "url": node.URL})
+	settings.setTexts(map[string]string{"region": node.Region, "roles": strings.Join(roles, ",")})
 	return settings
 }
 

@@ -28,6 +28,8 @@ type CacheOptions struct {
 	// InitialNodes is the topology in the node's configuration. It tells a node with an empty
 	// disk whom to ask, and is the layout of a new cluster. It is never assumed to be current.
 	InitialNodes []shardmap.Node
+	// Seeds are further nodes to ask, because all of InitialNodes may have been replaced.
+	Seeds []shardmap.Node
 	// ClusterID is that of the node's other files, or "". The Cache installs no State with another.
 	ClusterID string
 	// IsSavingOptional lets the Cache publish a State that it cannot save. A storage node must not set it, because it reports the map as stored.
@@ -49,7 +51,8 @@ type Cache struct {
 	current         atomic.Pointer[State]
 	known           chan struct{} // Closed once current is not nil.
 	refreshRequests chan shardmap.NodeID
-	refreshSources  sync.Map // The nodes with a queued or running refresh.
+	refreshSources  sync.Map                      // The nodes with a queued or running refresh.
+	newerCaller     atomic.Pointer[shardmap.Node] // The last node whose poll showed a newer State.
 	identity        atomic.Pointer[transport.Identity]
 	confirmed       chan struct{} // Closed once identity is confirmed.
 
@@ -124,18 +127,22 @@ func (c *Cache) Refresh(from shardmap.NodeID) {
 	}
 }
 
-// ResolveNode finds a node in the newest map, or else in the initial topology.
+// ResolveNode finds a node in the newest map, or else in a poll or in the configuration.
 func (c *Cache) ResolveNode(id shardmap.NodeID) (shardmap.Node, bool) {
 	if state := c.durable.Load().State; state != nil {
 		if node, found := state.Map.FindNode(id); found {
 			return node, true
 		}
 	}
-	index := slices.IndexFunc(c.options.InitialNodes, func(node shardmap.Node) bool { return node.ID == id })
+	if caller := c.newerCaller.Load(); caller != nil && caller.ID == id {
+		return *caller, true
+	}
+	configured := c.listConfiguredNodes()
+	index := slices.IndexFunc(configured, func(node shardmap.Node) bool { return node.ID == id })
 	if index < 0 {
 		return shardmap.Node{}, false
 	}
-	return c.options.InitialNodes[index], true
+	return configured[index], true
 }
 
 // Install saves and publishes a committed State, unless the Cache holds that version or a newer one.
@@ -199,7 +206,9 @@ func (c *Cache) listNodes() []shardmap.Node {
 	return c.options.InitialNodes
 }
 
-func (c *Cache) listConfiguredNodes() []shardmap.Node { return c.options.InitialNodes }
+func (c *Cache) listConfiguredNodes() []shardmap.Node {
+	return slices.Concat(c.options.Seeds, c.options.InitialNodes)
+}
 
 func (c *Cache) listVoters() []shardmap.NodeID { return selectVoters(c.listNodes()) }
 

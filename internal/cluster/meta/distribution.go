@@ -32,12 +32,15 @@ const (
 	basePushTimeout        = 1500 * time.Millisecond
 	minRefreshInterval     = 20 * time.Millisecond
 	maxQueuedInstallations = 64
+	// fallbackPollCount is the number of random nodes that a node asks when the voters are of no help.
+	fallbackPollCount = 3
 )
 
 type pollRequest struct {
-	Version  uint64        `json:"version"`
-	Node     shardmap.Node `json:"node"`
-	OpFormat int           `json:"op_format"` // The newest format of ops that Node reads.
+	Version  uint64           `json:"version"`
+	Node     shardmap.Node    `json:"node"`
+	OpFormat int              `json:"op_format"` // The newest format of ops that Node reads.
+	Process  shardmap.Process `json:"process"`
 }
 
 type pollReply struct {
@@ -62,6 +65,7 @@ type contactTable struct {
 type contact struct {
 	node     shardmap.Node
 	opFormat int
+	process  shardmap.Process
 	time     time.Time
 }
 
@@ -93,6 +97,17 @@ func (s *Service) ListLiveNodes() map[shardmap.NodeID]shardmap.Node {
 	return live
 }
 
+// ListProcesses returns the process that made the last poll of each node in ListLiveNodes.
+func (s *Service) ListProcesses() map[shardmap.NodeID]shardmap.Process {
+	s.contacts.mutex.Lock()
+	defer s.contacts.mutex.Unlock()
+	processes := map[shardmap.NodeID]shardmap.Process{}
+	for id, last := range s.contacts.contacts {
+		processes[id] = last.process
+	}
+	return processes
+}
+
 // LivenessTimeout is the time within which every reachable node polls a leader.
 func (s *Service) LivenessTimeout() time.Duration {
 	return s.getStablePollInterval() + 2*s.getPollInterval() + pollTimeout
@@ -104,7 +119,7 @@ func (t *contactTable) recordContact(poll pollRequest) {
 	if t.contacts == nil {
 		t.contacts = map[shardmap.NodeID]contact{}
 	}
-	t.contacts[poll.Node.ID] = contact{poll.Node, poll.OpFormat, time.Now()}
+	t.contacts[poll.Node.ID] = contact{poll.Node, poll.OpFormat, poll.Process, time.Now()}
 }
 
 func (s *Service) getPollInterval() time.Duration {
@@ -125,6 +140,9 @@ func (s *Service) runPolls() {
 		if polled != "" {
 			leader = s.pollNode(s.ctx, polled).Leader
 		}
+		if s.IsLeader() {
+			s.pollSilentMembers()
+		}
 		s.Cache().retrySave()
 		interval := s.getPollInterval()
 		successCount++
@@ -141,8 +159,18 @@ func (s *Service) runPolls() {
 	}
 }
 
-// discoverLeader polls the voters. If none answers, they may all have been replaced, so it asks a
-// random node for a newer State.
+// pollSilentMembers gives the leader's address to members that know no current node, as on an empty or old disk.
+func (s *Service) pollSilentMembers() {
+	live := s.ListLiveNodes()
+	for _, node := range s.Cache().listNodes() {
+		if _, isLive := live[node.ID]; !isLive {
+			s.Cache().Refresh(node.ID)
+		}
+	}
+}
+
+// discoverLeader polls the voters. If none answers, they may all have been replaced, so it asks
+// random nodes for a newer State.
 func (s *Service) discoverLeader() shardmap.NodeID {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
@@ -159,8 +187,11 @@ func (s *Service) discoverLeader() shardmap.NodeID {
 		}
 		isAnswered = isAnswered || reply.isReceived
 	}
-	if nodes := s.Cache().listNodes(); !isAnswered {
-		s.pollNode(ctx, nodes[rand.IntN(len(nodes))].ID)
+	if !isAnswered || s.Cache().Current() == nil {
+		nodes := slices.Concat(s.Cache().listNodes(), s.Cache().options.Seeds)
+		for range fallbackPollCount {
+			s.Cache().Refresh(nodes[rand.IntN(len(nodes))].ID)
+		}
 	}
 	return ""
 }
@@ -172,13 +203,20 @@ func (s *Service) pollNode(ctx context.Context, target shardmap.NodeID) pollRepl
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	request := pollRequest{Version: s.Cache().durable.Load().getVersion(), Node: s.options.Self, OpFormat: schema.LatestOpFormat}
+	request := pollRequest{Version: s.Cache().durable.Load().getVersion(), Node: s.options.Self, OpFormat: schema.LatestOpFormat, Process: s.describeProcess()}
 	reply := pollReply{isReceived: true}
 	if CallJSON(ctx, s.options.Transport, target, methodPoll, request, &reply) != nil {
 		return pollReply{}
 	}
+	recordAnswer := func(err error) {
+		if err == nil {
+			s.polledNodes.Store(target, nil)
+		}
+	}
 	if reply.State != nil {
-		s.enqueueInstallation(reply.State, func(error) {})
+		s.enqueueInstallation(reply.State, recordAnswer)
+	} else {
+		recordAnswer(nil)
 	}
 	return reply
 }
@@ -195,6 +233,7 @@ func (s *Service) handlePoll(request *transport.Request) {
 	if local := s.Cache().durable.Load(); local.getVersion() > poll.Version {
 		reply.State = local.data
 	} else if local.getVersion() < poll.Version {
+		s.Cache().newerCaller.Store(&poll.Node)
 		s.Cache().Refresh(request.From)
 	}
 	ReplyJSON(request, reply)

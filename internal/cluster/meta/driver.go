@@ -134,12 +134,13 @@ func (d *driver) openVoter() error {
 		return err
 	}
 	d.voter, err = voter.New(voter.Options{
-		Self:           d.service.options.Self.ID,
-		Record:         record,
-		ListSeeds:      d.service.Cache().listVoters,
-		Founders:       selectVoters(d.initialState.Map.Nodes),
-		HasLegacyNodes: func() bool { return d.getNewestState().HasLegacyNodes() },
-		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Self:                 d.service.options.Self.ID,
+		Record:               record,
+		ListSeeds:            d.service.Cache().listVoters,
+		Founders:             selectVoters(d.initialState.Map.Nodes),
+		ListAwaitedWitnesses: d.service.listAwaitedWitnesses,
+		HasLegacyNodes:       func() bool { return d.getNewestState().HasLegacyNodes() },
+		Random:               rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)

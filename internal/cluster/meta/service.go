@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -37,6 +39,10 @@ type Service struct {
 	client   *Client
 	driver   *driver
 	contacts contactTable
+	// polledNodes is the set of nodes that have answered a poll, and whose State was not newer or has been installed.
+	polledNodes sync.Map
+	incarnation uint64
+	openedAt    atomic.Pointer[time.Time]
 	// installations holds the States that wait for the disk and the subscribers.
 	installations chan installation
 	surveyed      chan struct{} // Closed after the first survey of cluster ids.
@@ -64,6 +70,7 @@ func Start(options Options) (*Service, error) {
 		return nil, errors.New("initial topology: no node has the meta role")
 	}
 	s := &Service{options: options, installations: make(chan installation, maxQueuedInstallations), surveyed: make(chan struct{})}
+	s.incarnation = rand.Uint64() | 1
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.client = &Client{cache: options.Cache, transport: options.Transport}
 	s.driver = newDriver(s, &State{Catalog: &schema.Catalog{OpFormat: schema.LatestOpFormat}, Map: initialMap})
@@ -93,6 +100,17 @@ func (s *Service) Client() *Client { return s.client }
 
 // Cache returns the node's Cache.
 func (s *Service) Cache() *Cache { return s.options.Cache }
+
+// StartUptime records that the node has opened its data. Its polls report the time since then.
+func (s *Service) StartUptime() { s.openedAt.Store(new(time.Now())) }
+
+func (s *Service) describeProcess() shardmap.Process {
+	process := shardmap.Process{Incarnation: s.incarnation}
+	if openedAt := s.openedAt.Load(); openedAt != nil {
+		process.Uptime = time.Since(*openedAt)
+	}
+	return process
+}
 
 // Close stops the service. No subscriber is called after it returns.
 func (s *Service) Close() error {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,6 +40,13 @@ func (n *Node) Load(flags *pflag.FlagSet) (err error) {
 	if err != nil {
 		return err
 	}
+	if n.seedsFile != "" {
+		seeds, err := ReadTopology(n.seedsFile, n.Security.IsEnabled())
+		if err != nil {
+			return err
+		}
+		n.Seeds = seeds.Nodes
+	}
 	if err := n.resolveIdentity(); err != nil {
 		return err
 	}
@@ -57,7 +65,7 @@ func findEmptyFlags(flags *pflag.FlagSet, names ...string) string {
 	return strings.Join(empty, ", ")
 }
 
-// resolveIdentity sets Self from the topology, or from the flags for a node that joins later.
+// resolveIdentity sets Self from the topology, or from the flags for a node that joins later or has moved.
 func (n *Node) resolveIdentity() error {
 	given := nodeEntry{ID: string(n.Self.ID), Region: n.Self.Region, Machine: n.Self.Machine, Roles: n.roleNames, Address: n.Self.Address, URL: n.Self.URL}
 	listed, isListed := n.Topology.FindNode(n.Self.ID)
@@ -69,8 +77,8 @@ func (n *Node) resolveIdentity() error {
 	if err != nil && !isListed {
 		return fmt.Errorf("node %q is not in %s, so its own settings must describe it: %w", given.ID, n.topologyFile, err)
 	}
-	if actual, expected := fmt.Sprintf("%+v", n.Self), fmt.Sprintf("%+v", listed); err == nil && isListed && actual != expected {
-		return fmt.Errorf("the settings describe the node as %s, but %s has %s", actual, n.topologyFile, expected)
+	if err == nil && isListed && (n.Self.Region != listed.Region || !slices.Equal(n.Self.Roles, listed.Roles)) {
+		return fmt.Errorf("the settings describe the node as %+v, but %s has %+v; its region and roles cannot change", n.Self, n.topologyFile, listed)
 	}
 	return err
 }

@@ -17,7 +17,9 @@ type Node struct {
 	// Self is this node's identity. Load completes it from the node's entry in Topology.
 	Self shardmap.Node
 	// Topology is the cluster's initial layout. A node that is absent from it joins through its meta nodes.
-	Topology      Topology
+	Topology Topology
+	// Seeds are further nodes from which a node without current metadata can learn it.
+	Seeds         []shardmap.Node
 	DataDirectory string
 	HTTPListen    string
 	PeerListen    string
@@ -28,6 +30,7 @@ type Node struct {
 
 	configFile   string
 	topologyFile string
+	seedsFile    string
 	roleNames    []string
 }
 
@@ -85,6 +88,7 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	addPath(&n.configFile, configFlagName, "YAML file that sets any of these flags by name")
 	flags.StringVar((*string)(&n.Self.ID), "id", "", "name of this node (required)")
 	addPath(&n.topologyFile, "topology", "YAML file with the cluster's name, shard count and initial nodes (required)")
+	addPath(&n.seedsFile, "seeds", "topology file with later nodes, which this node asks if the initial ones are gone")
 	addPath(&n.DataDirectory, "data-dir", "directory of this node's data (required)")
 	flags.StringVar(&n.Self.Region, "region", "", "region of this node (default: from the topology)")
 	flags.StringVar(&n.Self.Machine, "machine", "", "failure domain inside the region (default: from the topology, or the host of --address)")

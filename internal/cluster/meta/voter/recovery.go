@@ -29,7 +29,7 @@ type recovery struct {
 func (v *Voter) TrustDisk() bool {
 	if v.recovery != nil && !v.recovery.record.isEmpty() {
 		v.joinGroup()
-	} else if v.recovery != nil && len(v.listAwaitedVoters()) == 0 {
+	} else if v.recovery != nil && len(v.listSilentVoters()) == 0 {
 		v.formGroup(v.options.ListSeeds())
 	}
 	return v.recovery == nil
@@ -37,7 +37,7 @@ func (v *Voter) TrustDisk() bool {
 
 func (v *Voter) tickRecovery() {
 	// The voters in an old record may all be gone, so the seeds and any caller are asked too.
-	for _, peer := range computeUnion(v.listAwaitedVoters(), v.options.ListSeeds(), slices.Collect(maps.Keys(v.links))) {
+	for _, peer := range computeUnion(v.listSilentVoters(), v.options.ListSeeds(), slices.Collect(maps.Keys(v.links))) {
 		v.requestRecord(peer)
 	}
 	v.finishRecoveryIfComplete()
@@ -76,13 +76,27 @@ func (v *Voter) receiveRecord(from shardmap.NodeID, message envelope) error {
 	return nil
 }
 
-// listAwaitedVoters includes the voters of every configuration in the log, committed or not.
-func (v *Voter) listAwaitedVoters() []shardmap.NodeID {
+// listSilentVoters includes the voters of every configuration in the log, committed or not.
+func (v *Voter) listSilentVoters() []shardmap.NodeID {
 	voters := v.recovery.record.listAllVoters()
-	if v.recovery.record.isEmpty() {
+	// A record of this voter alone may have been rolled back to before the group grew.
+	if v.recovery.record.isEmpty() || v.isOnlyVoter(voters) {
 		voters = slices.Clone(v.options.ListSeeds())
 	}
 	return slices.DeleteFunc(voters, v.hasRecordOf)
+}
+
+func (v *Voter) isOnlyVoter(voters []shardmap.NodeID) bool {
+	return len(voters) == 1 && voters[0] == v.options.Self
+}
+
+// listAwaitedVoters is listSilentVoters, except that a sole voter awaits its witnesses.
+func (v *Voter) listAwaitedVoters() []shardmap.NodeID {
+	saved := &v.recovery.record
+	if v.options.ListAwaitedWitnesses != nil && v.isOnlyVoter(computeUnion(saved.listAllVoters(), v.options.ListSeeds())) {
+		return v.options.ListAwaitedWitnesses(saved.isEmpty())
+	}
+	return v.listSilentVoters()
 }
 
 func (v *Voter) finishRecoveryIfComplete() {

@@ -25,6 +25,9 @@ type Options struct {
 	ListSeeds func() []shardmap.NodeID
 	// Founders are the sorted voters of a new cluster. They form a group if all their disks are empty.
 	Founders []shardmap.NodeID
+	// ListAwaitedWitnesses, if not nil, is called by a fenced voter that knows of no other voter. It returns the nodes
+	// that may know of one and have yet to update ListSeeds.
+	ListAwaitedWitnesses func(isRecordEmpty bool) []shardmap.NodeID
 	// HasLegacyNodes, if not nil, reports whether a node may run version 0.1.0, which cannot read a joint configuration.
 	HasLegacyNodes func() bool
 	// Random must give different values in each incarnation of the node.
@@ -49,7 +52,7 @@ type Output struct {
 // Status describes a Voter as of its last Flush.
 type Status struct {
 	IsFenced bool
-	// AwaitedVoters lists the voters from which a fenced voter has yet to hear, or that have yet to add a recovered one.
+	// AwaitedVoters lists the nodes from which a fenced voter has yet to hear, or that have yet to add a recovered one.
 	AwaitedVoters []shardmap.NodeID
 	Voters        []shardmap.NodeID
 	Leader        shardmap.NodeID // "" if unknown.

@@ -84,3 +84,14 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestVoterRolledBackToAGroupOfOneAwaitsItsSeeds(t *testing.T) {
+	alone := value{voters: testVoters[:1], targetVoters: testVoters[:1]}
+	voter := newTestVoter("a", record{term: 1, log: log{appliedIndex: 1, appliedTerm: 1, applied: alone}}.encode(), 1)
+	for range 100 {
+		voter.Tick()
+	}
+	if status := voter.Status(); !status.IsFenced || len(status.AwaitedVoters) != 2 {
+		t.Errorf("status = %+v, expected a fenced voter that awaits b and c", status)
+	}
+}

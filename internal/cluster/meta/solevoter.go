@@ -1,0 +1,40 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+// listAwaitedWitnesses implements voter.Options.ListAwaitedWitnesses, and polls the nodes that it returns. A node has answered once its State is installed.
+//
+// A group of one grows only within its region, by at least two storage nodes on other machines, so those must answer.
+// A voter without a record may have missed any change of nodes, so it also needs a majority of the storage nodes.
+func (s *Service) listAwaitedWitnesses(isRecordEmpty bool) []shardmap.NodeID {
+	self := s.options.Self
+	var candidates, storageNodes []shardmap.NodeID
+	for _, node := range s.Cache().listNodes() {
+		if node.HasRole(shardmap.RoleStorage) {
+			storageNodes = append(storageNodes, node.ID)
+			if node.Region == self.Region && node.Machine != self.Machine {
+				candidates = append(candidates, node.ID)
+			}
+		}
+	}
+	removeAnswered := func(ids []shardmap.NodeID) []shardmap.NodeID {
+		return slices.DeleteFunc(slices.Clone(ids), func(id shardmap.NodeID) bool {
+			_, isPolled := s.polledNodes.Load(id)
+			return isPolled || id == self.ID
+		})
+	}
+	var awaited []shardmap.NodeID
+	if silent := removeAnswered(storageNodes); isRecordEmpty && 2*len(silent) >= len(storageNodes) {
+		awaited = silent
+	} else if len(candidates) >= 2 {
+		awaited = removeAnswered(candidates)
+	}
+	for _, id := range awaited {
+		s.Cache().Refresh(id)
+	}
+	return awaited
+}
