@@ -10,7 +10,7 @@ import (
 )
 
 // AddNode returns the map in which the live node id is an active member. For a member it cancels a
-// drain and adopts a changed machine, address or URL. Errors are *api.Error.
+// drain and adopts a changed machine, address, URL or router role. Errors are *api.Error.
 func AddNode(current *shardmap.Map, id shardmap.NodeID, live map[shardmap.NodeID]shardmap.Node) (*shardmap.Map, error) {
 	next := newDraft(current)
 	if err := addDraftNode(next, id, live); err != nil {
@@ -32,7 +32,13 @@ func addDraftNode(next *shardmap.Map, id shardmap.NodeID, live map[shardmap.Node
 	case existing != nil && existing.Region != added.Region:
 		return newConflict("node %s cannot move from region %q to %q; give it a new id", id, existing.Region, added.Region)
 	case existing != nil:
-		added.Roles, added.Source = existing.Roles, existing.Source
+		if added.HasRole(shardmap.RoleStorage) != existing.HasRole(shardmap.RoleStorage) || added.HasRole(shardmap.RoleReader) != existing.HasRole(shardmap.RoleReader) {
+			return newConflict("node %s runs with the roles %v, but is a member with %v; only the router role can change, so drain it and add it again", id, described.Roles, existing.Roles)
+		}
+		added.Roles, added.Source = existing.WithoutRole(shardmap.RoleRouter).Roles, existing.Source
+		if described.HasRole(shardmap.RoleRouter) {
+			added.Roles = slices.Insert(added.Roles, 0, shardmap.RoleRouter)
+		}
 		*existing = added
 	case added.HasRole(shardmap.RoleStorage) && !slices.Contains(next.Regions, added.Region):
 		return newConflict("storage node %s is in region %q; expected one of %q", id, added.Region, next.Regions)
@@ -62,7 +68,7 @@ func DrainNode(current *shardmap.Map, id shardmap.NodeID, request api.DrainReque
 		leaving.Loss = nil
 	}
 	*findDraftNode(next, id) = leaving
-	if err := checkRemainingNodes(current, next, leaving, request.Force); err != nil {
+	if err := checkRemainingNodes(current, next, leaving, observation, request.Force); err != nil {
 		return nil, err
 	}
 	switch {
@@ -107,8 +113,10 @@ func addSuccessor(next *shardmap.Map, leaving shardmap.Node, live map[shardmap.N
 	return nil
 }
 
-func checkRemainingNodes(current, next *shardmap.Map, leaving shardmap.Node, isForced bool) error {
-	isActiveRouter := func(node shardmap.Node) bool { return node.IsActive() && node.HasRole(shardmap.RoleRouter) }
+func checkRemainingNodes(current, next *shardmap.Map, leaving shardmap.Node, observation Observation, isForced bool) error {
+	isActiveRouter := func(node shardmap.Node) bool {
+		return node.IsActive() && node.HasRole(shardmap.RoleRouter) && !observation.hasDroppedRole(node, shardmap.RoleRouter)
+	}
 	machineCount := countStorageMachines(next, leaving.Region)
 	switch {
 	case leaving.HasRole(shardmap.RoleStorage) && machineCount == 0:
@@ -121,6 +129,11 @@ func checkRemainingNodes(current, next *shardmap.Map, leaving shardmap.Node, isF
 		return newConflict("without %s region %q has one storage machine and no log replicas, so it refuses writes while cut off; use force to accept that", leaving.ID, leaving.Region)
 	}
 	return nil
+}
+
+// hasDroppedRole reports whether member runs without a role that the map gives it.
+func (o Observation) hasDroppedRole(member shardmap.Node, role shardmap.Role) bool {
+	return o.isLive(member.ID) && member.HasRole(role) && !o.Live[member.ID].HasRole(role)
 }
 
 func newConflict(format string, arguments ...any) error {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/placement"
@@ -9,7 +10,7 @@ import (
 
 const (
 	// maxReturnDelay is how long a dead node must stay reachable before it is given replicas again,
-	// unless the rebuild timeout is shorter.
+	// unless the rebuild timeout is shorter and not 0.
 	maxReturnDelay = 30 * time.Second
 	// massFailureDivisor defines a mass failure: more than one machine, and more than one in this
 	// many, are unreachable. A cut-off region always is one, unless it has no node to rebuild on.
@@ -40,7 +41,10 @@ func (p *Planner) updateReachability(layout *shardmap.Map, observation Observati
 
 // updateDeadNodes sets and clears Node.IsDead, and reports whether it changed a node.
 func (p *Planner) updateDeadNodes(next *shardmap.Map, observation Observation) (isChanged bool) {
-	isSilent := func(node shardmap.Node) bool { return !observation.isLive(node.ID) }
+	p.countStarts(next, observation)
+	isSilent := func(node shardmap.Node) bool {
+		return !observation.isLive(node.ID) || p.isInCrashLoop(node.ID) || observation.hasDroppedRole(node, shardmap.RoleStorage)
+	}
 	isMassFailure := isMassFailure(next, isSilent)
 	previous := p.contradictedSince
 	p.contradictedSince = map[shardmap.NodeID]time.Duration{}
@@ -57,7 +61,8 @@ func (p *Planner) updateDeadNodes(next *shardmap.Map, observation Observation) (
 			since = observation.Now
 		}
 		elapsed := observation.Now - since
-		hasReturned := node.IsDead && elapsed >= min(maxReturnDelay, p.options.RebuildTimeout)
+		// A drain can declare a node dead before its last poll has expired.
+		hasReturned := node.IsDead && elapsed > observation.LivenessTimeout && elapsed >= min(maxReturnDelay, cmp.Or(p.options.RebuildTimeout, maxReturnDelay))
 		hasTimedOut := !node.IsDead && p.options.RebuildTimeout > 0 && elapsed >= p.options.RebuildTimeout
 		if hasReturned || hasTimedOut {
 			next.Nodes[index].IsDead, next.Nodes[index].Loss, isChanged = !node.IsDead, nil, true

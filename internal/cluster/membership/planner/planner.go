@@ -18,6 +18,10 @@ type Observation struct {
 	Now time.Duration // On a monotonic clock.
 	// Live holds the nodes in contact with the leader, as they describe themselves.
 	Live map[shardmap.NodeID]shardmap.Node
+	// LivenessTimeout is how long a node stays in Live after its last contact.
+	LivenessTimeout time.Duration
+	// Processes describes nodes of Live.
+	Processes map[shardmap.NodeID]shardmap.Process
 	// Progress holds the reports of reachable nodes. PlanNextMap needs only those of ListMovingNodes.
 	Progress map[shardmap.NodeID]shardmap.Progress
 	// HasLegacyNodes is set while a node may run version 0.1.0.
@@ -43,6 +47,7 @@ type Planner struct {
 	contradictedSince map[shardmap.NodeID]time.Duration
 	// unreachableSince holds, for each node that is not live, since when.
 	unreachableSince map[shardmap.NodeID]time.Duration
+	starts           map[shardmap.NodeID]startHistory
 	// settled is the last map found to need no step, which spares an idle cluster the placement.
 	settled *shardmap.Map
 }
@@ -52,7 +57,7 @@ func New(options Options) *Planner {
 	if options.MaxRebuildGrowth == 0 {
 		options.MaxRebuildGrowth = DefaultMaxRebuildGrowth
 	}
-	return &Planner{options: options}
+	return &Planner{options: options, starts: map[shardmap.NodeID]startHistory{}}
 }
 
 // PlanNextMap returns the successor of current, or current itself if no step is due. The caller

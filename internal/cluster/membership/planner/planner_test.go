@@ -26,6 +26,7 @@ type model struct {
 	copyCount int
 	// restarted is not synchronized with its partners that are down.
 	restarted shardmap.NodeID
+	processes map[shardmap.NodeID]shardmap.Process
 }
 
 func newModel(t *testing.T, nodesPerRegion int) *model {
@@ -63,7 +64,7 @@ func (m *model) commitMap(layout *shardmap.Map, err error) {
 }
 
 func (m *model) observe() Observation {
-	observation := Observation{Now: m.now, Live: m.live, Progress: map[shardmap.NodeID]shardmap.Progress{}}
+	observation := Observation{Now: m.now, Live: m.live, Processes: m.processes, Progress: map[shardmap.NodeID]shardmap.Progress{}}
 	moving := slices.Collect(ListMovingShards(m.layout).All())
 	for node := range m.live {
 		report := shardmap.Progress{Epoch: m.layout.Epoch, Ready: moving, ReadyLogs: moving}
