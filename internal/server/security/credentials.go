@@ -3,8 +3,10 @@
 package security
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"slices"
@@ -30,6 +32,9 @@ func LoadCredentials(files config.Security, id shardmap.NodeID) (*Credentials, e
 		return &Credentials{}, nil
 	}
 	authorities, err := LoadAuthorities(files.CAFile)
+	if err == nil {
+		err = checkEveryAuthority(files.CAFile)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +93,24 @@ func LoadAuthorities(path string) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", path)
 	}
 	return pool, nil
+}
+
+// checkEveryAuthority fails for a damaged certificate, which LoadAuthorities skips.
+func checkEveryAuthority(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	validCount := 0
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if _, err := x509.ParseCertificate(block.Bytes); err == nil && block.Type == "CERTIFICATE" {
+			validCount++
+		}
+	}
+	if count := max(bytes.Count(data, []byte("-BEGIN CERTIFICATE-")), bytes.Count(data, []byte("-END CERTIFICATE-"))); validCount < count {
+		return fmt.Errorf("%s holds %d certificates, of which only %d can be parsed", path, count, validCount)
+	}
+	return nil
 }
 
 func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {

@@ -38,6 +38,12 @@ func readTokenTable(path string) (tokenTable, error) {
 		decoders[permission.String()] = func(list *yaml.Node) error { return table.addHashes(list, permission) }
 	}
 	return table, config.ReadYAML(path, func(root *yaml.Node) error {
+		for index := 0; root.Kind == yaml.MappingNode && index < len(root.Content); index += 2 {
+			if key := root.Content[index]; decoders[config.NormalizeKey(key.Value)] == nil {
+				// The key is left out because it may be a token.
+				return fmt.Errorf("line %d: unknown key; the keys are %v", key.Line, tokenPermissions)
+			}
+		}
 		if err := decoders.Decode(root); err != nil || len(table) > 0 {
 			return err
 		}
