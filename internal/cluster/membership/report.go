@@ -29,6 +29,9 @@ type report struct {
 	Unlisted []shardmap.Node `json:"unlisted,omitempty"`
 	// OpFormat is the newest format of ops that the node reads.
 	OpFormat int `json:"op_format"`
+	// LacksReadyRouter is set unless the node runs a router and is ready, and IsStopping once the node has begun to shut down.
+	LacksReadyRouter bool `json:"lacks_ready_router,omitempty"`
+	IsStopping       bool `json:"is_stopping,omitempty"`
 }
 
 func (s *Service) buildReport() report {

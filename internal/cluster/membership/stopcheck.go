@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/feeddb/feeddb/api"
@@ -13,6 +14,8 @@ import (
 // checkStop decides whether stopping a node leaves every answer complete, every write
 // acknowledged and the schema changeable. It holds only until the next node stops.
 func checkStop(layout *shardmap.Map, stopping shardmap.Node, reports map[shardmap.NodeID]report) api.StopCheck {
+	reports = maps.Clone(reports)
+	maps.DeleteFunc(reports, func(_ shardmap.NodeID, received report) bool { return received.IsStopping })
 	reasons := append([]string{}, checkReplicas(layout, stopping, reports)...)
 	if !layout.ListReadableShards(stopping.ID).IsEmpty() && stopping.HasRole(shardmap.RoleStorage) {
 		reasons = append(reasons, checkRouters(layout, stopping, reports)...)
@@ -21,11 +24,11 @@ func checkStop(layout *shardmap.Map, stopping shardmap.Node, reports map[shardma
 		reasons = append(reasons, checkVoters(layout, stopping, reports)...)
 	}
 	isOtherRouter := func(node shardmap.Node) bool {
-		_, isReachable := reports[node.ID]
-		return isReachable && node.ID != stopping.ID && node.Region == stopping.Region && node.HasRole(shardmap.RoleRouter)
+		received, isReachable := reports[node.ID]
+		return isReachable && !received.LacksReadyRouter && node.ID != stopping.ID && node.Region == stopping.Region && node.HasRole(shardmap.RoleRouter)
 	}
 	if stopping.HasRole(shardmap.RoleRouter) && !slices.ContainsFunc(layout.Nodes, isOtherRouter) {
-		reasons = append(reasons, fmt.Sprintf("region %q has no other reachable router", stopping.Region))
+		reasons = append(reasons, fmt.Sprintf("region %q has no other ready router", stopping.Region))
 	}
 	return api.StopCheck{Safe: len(reasons) == 0, Reasons: reasons}
 }
@@ -37,6 +40,12 @@ func checkReplicas(layout *shardmap.Map, stopping shardmap.Node, reports map[sha
 	if count := shards.Intersect(planner.ListMovingShards(layout)).Len(); count > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of its shards are changing replicas", count))
 	}
+	lacksOtherPair := func(replicas shardmap.Replicas) bool {
+		return !slices.ContainsFunc(replicas.ActivePairs(), func(pair shardmap.Pair) bool { return pair[0].Node != stopping.ID && pair[1].Node != stopping.ID })
+	}
+	if count := planner.SelectShards(layout, lacksOtherPair).Len(); count > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d of its shards have no acknowledging pair without it, so they would refuse writes", count))
+	}
 	for _, peer := range planner.ListHolders(layout, shards) {
 		received, isReachable := reports[peer.ID]
 		full := planner.SelectShards(layout, func(replicas shardmap.Replicas) bool { return slices.Contains(replicas.Full, peer.ID) })
@@ -44,7 +53,7 @@ func checkReplicas(layout *shardmap.Map, stopping shardmap.Node, reports map[sha
 		switch {
 		case peer.ID == stopping.ID:
 		case !isReachable:
-			reasons = append(reasons, fmt.Sprintf("%s, which holds replicas of the same shards, is unreachable", peer.ID))
+			reasons = append(reasons, fmt.Sprintf("%s, which holds replicas of the same shards, is unreachable or stopping", peer.ID))
 		case received.Progress.Unsynchronized:
 			reasons = append(reasons, fmt.Sprintf("%s has not synchronized with all its peers since it started", peer.ID))
 		case behindCount > 0:
@@ -67,10 +76,18 @@ func checkRouters(layout *shardmap.Map, stopping shardmap.Node, reports map[shar
 	return reasons
 }
 
+func listVoters(layout *shardmap.Map) []shardmap.Node {
+	return slices.DeleteFunc(slices.Clone(layout.Nodes), func(node shardmap.Node) bool { return !node.HasRole(shardmap.RoleMeta) })
+}
+
 func checkVoters(layout *shardmap.Map, stopping shardmap.Node, reports map[shardmap.NodeID]report) (reasons []string) {
-	for _, node := range layout.Nodes {
-		if node.ID != stopping.ID && node.HasRole(shardmap.RoleMeta) && reports[node.ID].Leader == "" {
-			reasons = append(reasons, fmt.Sprintf("the voter %s is unreachable, fenced or without a leader", node.ID))
+	voters := listVoters(layout)
+	if len(voters) < 3 {
+		reasons = append(reasons, fmt.Sprintf("it is one of %d voters, so the others are no quorum for schema and membership changes", len(voters)))
+	}
+	for _, node := range voters {
+		if node.ID != stopping.ID && reports[node.ID].Leader == "" {
+			reasons = append(reasons, fmt.Sprintf("the voter %s is unreachable, stopping, fenced or without a leader", node.ID))
 		}
 	}
 	return reasons

@@ -43,3 +43,44 @@ func TestCheckStop(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckStopCountsNoStoppingNodeOrUnreadyRouter(t *testing.T) {
+	layout := placementtest.NewMap(t, 4, 4, 4, 4)
+	for _, index := range []int{1, 3} {
+		layout.Nodes[index].Roles = []shardmap.Role{shardmap.RoleRouter, shardmap.RoleStorage}
+	}
+	healthy := report{Current: []shard.ID{0, 1, 2, 3}, Leader: "a0"}
+	for _, testCase := range []struct {
+		stopping, faulty shardmap.NodeID
+		isStopping       bool // Otherwise faulty is not ready.
+		expectedReason   string
+	}{
+		{"a1", "a3", true, "no other ready router"},
+		{"a1", "a3", false, "no other ready router"},
+		{"a1", "b1", true, "b1, which holds"},
+		{"a0", "b0", true, "the voter b0"},
+		{"a1", "a1", true, ""},
+		{"a1", "b3", true, ""},
+	} {
+		reports := map[shardmap.NodeID]report{}
+		for _, node := range layout.Nodes {
+			reports[node.ID] = healthy
+		}
+		faulty := healthy
+		faulty.IsStopping, faulty.LacksReadyRouter = testCase.isStopping, !testCase.isStopping
+		reports[testCase.faulty] = faulty
+		node, _ := layout.FindNode(testCase.stopping)
+		if check := checkStop(layout, node, reports); check.Safe != (testCase.expectedReason == "") || !strings.Contains(strings.Join(check.Reasons, ";"), testCase.expectedReason) {
+			t.Errorf("%+v: checkStop = %+v", testCase, check)
+		}
+	}
+}
+
+func TestCheckStopRequiresAPairAndAQuorumWithoutTheNode(t *testing.T) {
+	layout := placementtest.NewMap(t, 1, 1, 1)
+	healthy := report{Current: []shard.ID{0}, Leader: "a0"}
+	check := checkStop(layout, layout.Nodes[1], map[shardmap.NodeID]report{"a0": healthy, "b0": healthy})
+	if reasons := strings.Join(check.Reasons, ";"); check.Safe || !strings.Contains(reasons, "no acknowledging pair") || !strings.Contains(reasons, "no quorum") {
+		t.Errorf("checkStop = %+v, expected the reasons that no pair and no quorum would remain", check)
+	}
+}
