@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -71,6 +72,16 @@ func (m *Machine) getPublishedProof(replica *replica) time.Duration {
 		return -stream.UnknownLag
 	}
 	return replica.currentAsOf
+}
+
+// MarkStaleIf returns f or, if isStale is set, a copy in which every shard in service is stale.
+func (f *Freshness) MarkStaleIf(isStale bool) *Freshness {
+	if !isStale {
+		return f
+	}
+	stale := *f
+	stale.oldest, stale.proofs = -stream.UnknownLag, slices.Repeat([]time.Duration{-stream.UnknownLag}, len(f.proofs))
+	return &stale
 }
 
 // checkTimestamps returns the reason why write cannot be stamped now, if there is one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 )
 
 // The refusals of Restore.
@@ -13,6 +14,18 @@ var (
 	ErrShardUnavailable = errors.New("the node is not serving the shard")
 	ErrShardNotEmpty    = errors.New("the shard already holds other data")
 )
+
+// RecordHorizon takes the horizon of a shard that was loaded or installed. That of a backup can exceed rejectBefore,
+// and the shard has no identities below it.
+func (m *Machine) RecordHorizon(horizon time.Time) { m.raiseRejectBefore(horizon.UnixMilli()) }
+
+// ObserveRestoredTimestamp orders later writes after the highest timestamp of a backup, which may be ahead of the time.
+// It precedes Restore, so the clock is logged before the snapshot is installed.
+func (m *Machine) ObserveRestoredTimestamp(timestamp hlc.Timestamp) {
+	m.clock.Observe(timestamp)
+	batch := &m.pipelines[PipelineBulk].next
+	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), m.durableRejectBefore)
+}
 
 // Restore fills an empty shard from another cluster's snapshot, of which the caller sets Shard,
 // Vector and Data. Unless Restore fails, the snapshot later appears in Batch.Installs or in

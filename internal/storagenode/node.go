@@ -184,6 +184,9 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 			return n.store, err
 		},
 	})
+	for id := 0; err == nil && id < len(state.Map.Shards); id++ {
+		n.machine.RecordHorizon(n.store.Horizon(shard.ID(id)))
+	}
 	return err
 }
 
@@ -295,7 +298,12 @@ func (n *Node) publishClock() {
 
 // Coverage returns the shards that the node can serve now. It takes no lock.
 func (n *Node) Coverage() stream.Coverage {
-	return n.freshness.Load().Evaluate(n.uptime.Elapsed())
+	return n.getFreshness().Evaluate(n.uptime.Elapsed())
+}
+
+func (n *Node) getFreshness() *replication.Freshness {
+	freshness := n.freshness.Load()
+	return freshness.MarkStaleIf(n.store.HasEarlyEvictions(n.Now()))
 }
 
 // Ready returns nil if the node serves every shard of which it is an active full replica.
@@ -308,7 +316,7 @@ func (n *Node) Ready() error {
 
 // Lags yields each shard in Coverage with the age of its freshness proof.
 func (n *Node) Lags() iter.Seq2[shard.ID, time.Duration] {
-	return n.freshness.Load().Lags(n.uptime.Elapsed())
+	return n.getFreshness().Lags(n.uptime.Elapsed())
 }
 
 // Status describes the node's replication progress.

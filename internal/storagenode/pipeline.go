@@ -109,6 +109,10 @@ func (l *pipeline) finishBatch(batch *replication.Batch) {
 		n.truncateBefore.Store(uint64(batch.TruncateBefore))
 		concurrency.TrySend(n.truncationSignal)
 	}
+	for _, snapshot := range batch.Installs {
+		horizon := n.store.Horizon(snapshot.Shard)
+		n.update(func(time.Duration) { n.machine.RecordHorizon(horizon) })
+	}
 	n.update(func(now time.Duration) {
 		n.machine.FinishBatch(now, batch)
 		l.recordApplication()

@@ -59,22 +59,41 @@ func (s *Store) getSafeTime() (safeTime time.Time, isConfirmed bool) {
 	return s.options.GetSafeTime()
 }
 
+// HasEarlyEvictions reports whether the indexes may lack entities that have not expired at now, because a clock was ahead.
+func (s *Store) HasEarlyEvictions(now time.Time) bool {
+	return s.highestEvictedAsOf.Load() > now.UnixMilli()
+}
+
+func (s *Store) recordEvictionTime(unixMillis int64) {
+	for highest := s.highestEvictedAsOf.Load(); highest < unixMillis && !s.highestEvictedAsOf.CompareAndSwap(highest, unixMillis); {
+		highest = s.highestEvictedAsOf.Load()
+	}
+}
+
+// admitEvictionTime returns the evictedAsOf with which to load a shard that has saved unixMillis.
+func (s *Store) admitEvictionTime(unixMillis int64) int64 {
+	if safeTime, isConfirmed := s.getSafeTime(); isConfirmed && unixMillis > safeTime.UnixMilli() {
+		unixMillis = safeTime.Add(-evictionDelay).UnixMilli()
+	}
+	s.recordEvictionTime(unixMillis)
+	return unixMillis
+}
+
 // lowerEvictionTimes indexes again what a clock that was ahead of safeTime has evicted, here or at the source of a snapshot.
 func (s *Store) lowerEvictionTimes(safeTime time.Time) error {
+	if !s.HasEarlyEvictions(safeTime) {
+		return nil
+	}
+	highest, lowered := s.highestEvictedAsOf.Load(), safeTime.Add(-evictionDelay).UnixMilli()
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
 	known := s.collections.Load()
 	for _, state := range s.shards {
-		state.mutex.Lock()
-		isAhead := state.evictedAsOf > safeTime.UnixMilli()
-		state.mutex.Unlock()
-		if !isAhead {
-			continue
-		}
-		if err := state.reviseEvictions(known, known.listWithRetention(), safeTime.Add(-evictionDelay).UnixMilli()); err != nil {
+		if err := state.reviseEvictions(known, known.listWithRetention(), lowered); err != nil {
 			return err
 		}
 	}
+	s.highestEvictedAsOf.CompareAndSwap(highest, lowered)
 	return nil
 }
 
@@ -119,6 +138,7 @@ func (s *shardState) evictEntity(target collection, id []byte, asOf time.Time) {
 		hash := crdt.ComputeSeededHash(key)
 		s.recordUnindexed(key, s.unindexed[hash])
 		s.store.lists.Remove(hash)
+		s.store.recordEvictionTime(asOf.UnixMilli())
 		holder.Remove(id)
 		s.evictedAsOf, s.isDirty = max(s.evictedAsOf, asOf.UnixMilli()), true
 	}

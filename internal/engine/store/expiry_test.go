@@ -267,12 +267,19 @@ func TestCorrectedClockUndoesEvictions(t *testing.T) {
 	c.store.evictExpiredEntities(c.Now.Add(48 * time.Hour))
 	uploadEntity(1)
 	c.runCheckpoint()
-	correctedTime := c.Now
-	c.options.GetSafeTime = func() (time.Time, bool) { return correctedTime, true }
-	assertion.RequireNoError(t, errors.Join(c.reopenStore(c.cloneDisk()), c.store.lowerEvictionTimes(correctedTime)))
+	disk, correctedTime := c.cloneDisk(), c.Now
+	if !c.store.HasEarlyEvictions(correctedTime) {
+		t.Error("HasEarlyEvictions = false while the index lacks both entities")
+	}
+	assertion.RequireNoError(t, c.store.lowerEvictionTimes(correctedTime))
 	uploadEntity(2)
-	if count := c.store.CountEntities(); count != 3 {
-		t.Errorf("the index has %d entities, expected 3", count)
+	if count := c.store.CountEntities(); count != 3 || c.store.HasEarlyEvictions(correctedTime) {
+		t.Errorf("the index has %d entities, expected 3 and no early evictions", count)
+	}
+	c.options.GetSafeTime = func() (time.Time, bool) { return correctedTime, true }
+	assertion.RequireNoError(t, c.reopenStore(disk)) // A snapshot is loaded likewise.
+	if count := c.store.CountEntities(); count != 2 {
+		t.Errorf("the loaded index has %d entities, expected 2", count)
 	}
 }
 

@@ -60,6 +60,7 @@ func (s *shardState) loadStoredState(workerCount int) error {
 		return err
 	}
 	saved.recordDrop(dropped)
+	saved.evictedAsOf = s.store.admitEvictionTime(saved.evictedAsOf)
 	s.resetState(saved)
 	if len(encoded) > 0 {
 		s.store.removeTimes.recordLoad(s.store.options.Now())

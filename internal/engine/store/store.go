@@ -124,9 +124,10 @@ type Store struct {
 	// clearedVersion is the catalog version of the last deletion of a collection that every shard has dropped.
 	clearedVersion atomic.Uint64
 
-	nextEviction time.Time // Only evictIfDue uses it.
-	clearer      atomic.Pointer[Clearer]
-	expiryMutex  sync.Mutex // Serializes the passes that free expired entities. It precedes every other lock.
+	highestEvictedAsOf atomic.Int64 // At least the evictedAsOf of every shard. It falls only once the indexes are complete again.
+	nextEviction       time.Time    // Only evictIfDue uses it.
+	clearer            atomic.Pointer[Clearer]
+	expiryMutex        sync.Mutex // Serializes the passes that free expired entities. It precedes every other lock.
 
 	checkpointMutex sync.Mutex      // Serializes every change to database.
 	packGate        sync.RWMutex    // Read-locked while a pack is applied, and locked while shards are frozen.

@@ -164,7 +164,7 @@ func (f *Follower) getSafeTime() (safeTime time.Time, isConfirmed bool) {
 // Coverage returns the shards that the node can serve now. It takes no lock.
 func (f *Follower) Coverage() stream.Coverage {
 	if now := f.uptime.Elapsed(); f.hasSource(now) {
-		return f.freshness.Load().Evaluate(now)
+		return f.freshness.Load().MarkStaleIf(f.store.HasEarlyEvictions(f.Now())).Evaluate(now)
 	}
 	return stream.Coverage{}
 }
