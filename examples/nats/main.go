@@ -9,6 +9,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -57,7 +58,7 @@ func consumeSignals(ctx context.Context) error {
 		return err
 	}
 	defer database.Close()
-	connection, err := nats.Connect(*natsURL)
+	connection, err := nats.Connect(*natsURL, nats.ReconnectBufSize(-1)) // A buffered acknowledgement could reach a later stream.
 	if err != nil {
 		return err
 	}
@@ -66,17 +67,28 @@ func consumeSignals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	stream, err := streams.Stream(ctx, *streamName)
+	if err != nil {
+		return fmt.Errorf("look up stream %q: %w", *streamName, err)
+	}
 	messages, err := subscribeToStream(ctx, streams)
 	if err != nil {
 		return err
 	}
 	defer messages.Stop()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	settled := make(chan jetstream.Msg, maxQueuedAcknowledgements)
+	var acknowledging sync.WaitGroup
+	acknowledging.Go(func() { acknowledgeMessages(streams, stream.CachedInfo().Created, settled, stop) })
+	defer acknowledging.Wait()
+	defer close(settled)
 	writer := database.NewWriter(ctx, client.WriterOptions{})
-	results := &resultHandler{streams: streams, loggedAt: map[api.Code]time.Time{}}
+	results := &resultHandler{streams: streams, settled: settled, loggedAt: map[api.Code]time.Time{}}
 	for {
 		message, err := messages.Next(jetstream.NextContext(ctx))
 		if err != nil {
-			return errors.Join(err, writer.Close())
+			return errors.Join(cmp.Or(context.Cause(ctx), err), writer.Close())
 		}
 		op, err := convertMessage(message)
 		if err == nil {
@@ -112,7 +124,7 @@ func convertMessage(message jetstream.Msg) (api.Op, error) {
 		return api.Op{}, api.Errorf(api.CodeInvalidJSON, "%v", err)
 	}
 	if event.VideoID == "" || event.Counter == "" {
-		return api.Op{}, api.Errorf(api.CodeMissingKey, "video_id is %q and counter is %q; both are required", event.VideoID, event.Counter)
+		return api.Op{}, api.Errorf(api.CodeMissingKey, "video_id is %.80q and counter is %.80q; both are required", event.VideoID, event.Counter)
 	}
 	return api.Op{
 		Collection: *collection,
@@ -125,21 +137,24 @@ func convertMessage(message jetstream.Msg) (api.Op, error) {
 // resultHandler reports the result of each message to JetStream. It is safe for concurrent use.
 type resultHandler struct {
 	streams jetstream.JetStream
+	settled chan<- jetstream.Msg // The queue of acknowledgeMessages.
 
 	mutex    sync.Mutex // Guards loggedAt.
 	loggedAt map[api.Code]time.Time
 }
 
 // settleMessage acknowledges a message only once feeddb or the dead-letter stream has it.
-// A lost acknowledgement is harmless: the message is delivered again and counts once.
 func (h *resultHandler) settleMessage(message jetstream.Msg, cause error) {
 	switch client.GetCode(cause) {
 	case api.CodeInvalidJSON, api.CodeMissingKey, api.CodeInvalidValue, api.CodeLimitExceeded, api.CodeOpIDExpired:
+		if failure, ok := errors.AsType[*client.OpError](cause); ok && failure.Outcome != api.OutcomeRefused {
+			break // An earlier attempt may have counted, and the next delivery may be acknowledged.
+		}
 		h.logFailure("goes to the dead-letter stream", message, cause)
 		cause = h.publishDeadLetter(message, cause)
 	}
 	if cause == nil {
-		_ = message.Ack()
+		h.settled <- message
 		return
 	}
 	h.logFailure("will be delivered again", message, cause)
@@ -155,12 +170,29 @@ func (h *resultHandler) publishDeadLetter(message jetstream.Msg, cause error) er
 	name := *streamName + "_rejected"
 	_, err := h.streams.CreateStream(ctx, jetstream.StreamConfig{Name: name})
 	if err == nil || errors.Is(err, jetstream.ErrStreamNameAlreadyInUse) {
-		_, err = h.streams.PublishMsg(ctx, &nats.Msg{Subject: name, Data: message.Data(), Header: nats.Header{"Feeddb-Error": {cause.Error()}}})
+		// A message near the server's max_payload has room for fewer headers.
+		for _, header := range []nats.Header{describeRejection(message, cause), {"Feeddb-Error": {string(client.GetCode(cause))}}, nil} {
+			if _, err = h.streams.PublishMsg(ctx, &nats.Msg{Subject: name, Data: message.Data(), Header: header}); !errors.Is(err, nats.ErrMaxPayload) {
+				break
+			}
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("publish to stream %q: %w", name, err)
 	}
 	return nil
+}
+
+// describeRejection returns the headers of a dead letter. Its outcome is unknown if an earlier delivery may have counted.
+func describeRejection(message jetstream.Msg, cause error) nats.Header {
+	outcome := api.OutcomeRefused
+	if _, wasSent := errors.AsType[*client.OpError](cause); wasSent {
+		if metadata, err := message.Metadata(); err != nil || metadata.NumDelivered > 1 {
+			outcome = api.OutcomeUnknown
+		}
+	}
+	refusal, _ := errors.AsType[*api.Error](cause)
+	return nats.Header{"Feeddb-Error": {fmt.Sprintf("%.500s", refusal.Error())}, "Feeddb-Outcome": {string(outcome)}}
 }
 
 func (h *resultHandler) logFailure(action string, message jetstream.Msg, cause error) {

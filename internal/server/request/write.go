@@ -140,6 +140,10 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		optional("restore", &flags[operation.LifecycleRestore]), optional("purge", &flags[operation.LifecyclePurge]), optional("initial_decayed", &initialDecayed)) {
 		return
 	}
+	var parsedOpID uuid.UUID
+	if opID.IsPresent() { // Its expiry is final, so it takes precedence over the errors that a schema change resolves.
+		parsedOpID = p.readOpID(opID)
+	}
 	collection := p.readCollection(collectionName, p.rules.Catalog)
 	if p.err != nil {
 		return
@@ -164,7 +168,8 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		p.encodeAbridgedLists(collection)
 	}
 	if opID.IsPresent() {
-		p.readOpID(opID, collection.IdentitySalt)
+		binary.BigEndian.PutUint64(parsedOpID[8:], binary.BigEndian.Uint64(parsedOpID[8:])^collection.IdentitySalt)
+		p.op.SetIdentity(parsedOpID)
 	} else if p.op.HasIncrement() {
 		p.failf(api.CodeOpIDRequired, value, `has "increment", which requires a UUIDv7 to count once; add "op_id": %q`, generateOpID(p.rules.Now))
 	}
@@ -207,22 +212,21 @@ func (p *WriteParser) readLifecycle(flags []jsontree.Value, hasChanges bool) {
 	}
 }
 
-func (p *WriteParser) readOpID(value jsontree.Value, identitySalt uint64) {
+func (p *WriteParser) readOpID(value jsontree.Value) uuid.UUID {
 	now := p.rules.Now
 	opID, err := uuid.ParseBytes(p.readKeyword(value))
 	if err != nil || opID.Version() != 7 || opID.Variant() != uuid.RFC4122 {
 		p.rejectf(api.CodeOpIDInvalid, value, "expected a UUIDv7 such as %q", generateOpID(now))
-		return
+		return opID
 	}
-	binary.BigEndian.PutUint64(opID[8:], binary.BigEndian.Uint64(opID[8:])^identitySalt)
-	p.op.SetIdentity(opID)
-	created := time.UnixMilli(p.op.Identity.UnixMilli()).UTC()
+	created := time.UnixMilli(int64(binary.BigEndian.Uint64(opID[:]) >> 16)).UTC()
 	switch ageMillis := now.UnixMilli() - created.UnixMilli(); {
 	case ageMillis > p.rules.RetryWindow.Milliseconds():
 		p.rejectf(api.CodeOpIDExpired, value, "its time %s is older than the retry window of %s", created.Format(time.RFC3339), p.rules.RetryWindow)
 	case -ageMillis > api.MaxOpIDAhead.Milliseconds():
 		p.rejectf(api.CodeOpIDInFuture, value, "its time %s is more than %s ahead", created.Format(time.RFC3339), api.MaxOpIDAhead)
 	}
+	return opID
 }
 
 // generateOpID returns a random UUIDv7 whose time is now, which may differ from the system clock.
