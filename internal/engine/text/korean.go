@@ -90,8 +90,20 @@ func findStems(word []byte) iter.Seq[[]byte] {
 	}
 }
 
+// mayBeAttachedParticle reports whether the Hangul at text[start] is attached to a word of another script,
+// as in PS5를, C++를 or "BTS"를. After a number, 만 and 도 are units.
+func mayBeAttachedParticle(text []byte, start int) bool {
+	if text[start-1] != scriptBoundary {
+		return strings.IndexByte(`+#%'")]`, text[start-1]) >= 0 && (isSegmentByte[text[start-2]] || text[start-2] == '+')
+	}
+	beforeDigits := bytes.TrimRight(text[:start-1], "0123456789")
+	isNumber := len(beforeDigits) < start-1 && !isLowerCase(beforeDigits[len(beforeDigits)-1])
+	first, _ := utf8.DecodeRune(text[start:])
+	return !isNumber || first != '만' && first != '도'
+}
+
 // addKoreanWord adds the pairs of syllables of word. A single syllable is a term only if it is the stem.
-func (t *tokenizer) addKoreanWord(word []byte, followsLatinWord bool) {
+func (t *tokenizer) addKoreanWord(word []byte, followsOtherWord bool) {
 	if t.query == nil {
 		if stem := word[:syllableBytes]; isParticleSeries(classifyEnding(stem), word[syllableBytes:]) {
 			t.addTerm(stem)
@@ -99,7 +111,7 @@ func (t *tokenizer) addKoreanWord(word []byte, followsLatinWord bool) {
 		t.addPairs(word)
 		return
 	}
-	if followsLatinWord && isParticleSeries(afterAny, word) {
+	if followsOtherWord && isParticleSeries(afterAny, word) {
 		return
 	}
 	stem := word

@@ -24,9 +24,16 @@ type compound struct {
 	starts [3]int
 	// wholeStart is the offset in text after the last hyphen, and wordCount the number of words from there.
 	wholeStart, wordCount int
+	// visibleStart is the offset in text of the last word as it is displayed, which zeroWidthBoundary does not divide.
+	visibleStart int
+	// hasIgnoredJoiner is set if an apostrophe or a zeroWidthBoundary joins two of the words.
+	hasIgnoredJoiner bool
+	series           []uint64 // Of a query: the term of each three consecutive words.
 }
 
-func (c *compound) reset() { *c = compound{text: c.text[:0], starts: [...]int{-1, -1, -1}} }
+func (c *compound) reset() {
+	*c = compound{text: c.text[:0], series: c.series[:0], starts: [...]int{-1, -1, -1}}
+}
 
 func (t *tokenizer) addTerm(term []byte) { t.terms = append(t.terms, hashTerm(term)) }
 
@@ -60,7 +67,7 @@ func (t *tokenizer) addSegment(start, end int) int {
 	case classUnspaced:
 		t.addUnspacedRun(segment)
 	case classHangul:
-		t.addKoreanWord(segment, t.text[start-1] == scriptBoundary && isLowerCase(t.text[start-2]))
+		t.addKoreanWord(segment, mayBeAttachedParticle(t.text, start))
 	default:
 		t.addSymbol(segment)
 	}
@@ -92,22 +99,33 @@ func (t *tokenizer) addPairs(run []byte) {
 
 // addWord returns the offset after the word and its suffix.
 func (t *tokenizer) addWord(start, end int) int {
-	word := t.text[start:end]
+	word, c := t.text[start:end], &t.compound
+	if t.text[start-1] != zeroWidthBoundary {
+		c.visibleStart = len(c.text)
+	}
 	suffixLength, isPartOfWord := measureSuffix(t.text, start, end)
 	end += suffixLength
 	if isPartOfWord {
 		word = t.text[start:end]
 	} else if suffixLength > 0 {
-		t.addTerm(t.text[start:end])
+		t.scratch = append(append(t.scratch[:0], c.text[c.visibleStart:]...), t.text[start:end]...)
+		t.addTerm(t.scratch)
+		if t.query == nil && c.visibleStart < len(c.text) {
+			t.addTerm(t.text[start:end])
+		}
 	}
-	c := &t.compound
 	c.starts = [...]int{len(c.text), c.starts[0], c.starts[1]}
 	c.text = append(c.text, word...)
 	c.wordCount++
 	for index, offset := range c.starts {
-		if offset >= 0 && (t.query == nil || index == len(c.starts)-1) {
+		if offset >= 0 && t.query == nil {
 			t.addTerm(c.text[offset:])
+		} else if offset >= 0 && index == len(c.starts)-1 {
+			c.series = append(c.series, hashTerm(c.text[offset:]))
 		}
+	}
+	if t.query == nil && c.visibleStart < c.starts[len(c.starts)-1] && t.text[end] != zeroWidthBoundary {
+		t.addTerm(c.text[c.visibleStart:])
 	}
 	if noun := trimArabicArticle(word); noun != nil && t.query == nil {
 		t.addTerm(noun)
@@ -121,6 +139,8 @@ func (t *tokenizer) addWord(start, end int) int {
 		c.wholeStart, c.wordCount = len(c.text), 0
 	case kind == joinerKept:
 		c.text = append(c.text, t.text[end])
+	case t.text[end] != '.':
+		c.hasIgnoredJoiner = true
 	}
 	return end
 }
@@ -129,12 +149,14 @@ func (t *tokenizer) addWord(start, end int) int {
 func (t *tokenizer) finishCompound() {
 	c := &t.compound
 	switch whole := c.text[c.wholeStart:]; {
-	case t.query == nil && c.wordCount > len(c.starts), t.query != nil && c.wordCount < len(c.starts):
+	case t.query == nil:
+		if c.wordCount > len(c.starts) {
+			t.addTerm(whole)
+		}
+	case c.wordCount < len(c.starts), c.hasIgnoredJoiner, c.wordCount == utf8.RuneCount(whole): // So that U.S.S.R. finds USSR.
 		t.addTerm(whole)
-	case t.query != nil && c.wordCount == utf8.RuneCount(whole): // An acronym replaces its series, so that U.S.S.R. finds USSR.
-		seriesCount := c.wordCount - len(c.starts) + 1
-		t.terms = t.terms[:len(t.terms)-seriesCount]
-		t.addTerm(whole)
+	default:
+		t.terms = append(t.terms, c.series...)
 	}
 }
 
