@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	"github.com/feeddb/feeddb/api"
@@ -81,26 +82,55 @@ func (w *Writer) AddFunc(op api.Op, done func(error)) error {
 // AddResultFunc is AddFunc with a callback that also receives api.EntityPurged or api.EntityDeleted
 // if reads do not show the acknowledged op for that reason, and otherwise an empty state.
 func (w *Writer) AddResultFunc(op api.Op, done func(api.EntityState, error)) error {
-	prepared, err := prepareOps([]api.Op{op})
+	return w.AddGroupFunc([]api.Op{op}, done)
+}
+
+// AddGroupFunc is AddResultFunc for a few ops on one entity that must be sent in one request. done runs once, with their first error.
+func (w *Writer) AddGroupFunc(ops []api.Op, done func(api.EntityState, error)) error {
+	if len(ops) == 0 || slices.ContainsFunc(ops, func(op api.Op) bool { return op.ID != ops[0].ID }) {
+		return errors.New("a group requires at least one op, and the same ID in all")
+	}
+	pending, err := prepareOps(ops)
 	if err != nil {
 		return err
 	}
-	pending := prepared[0]
-	queue := w.partitions[maphash.String(w.seed, op.ID)%uint64(len(w.partitions))]
+	byteCount := 0
+	for index := range pending {
+		byteCount += len(pending[index].encoded)
+	}
+	if len(ops) > 1 && done != nil {
+		done = joinResults(len(ops), done)
+	}
+	queue := w.partitions[maphash.String(w.seed, ops[0].ID)%uint64(len(w.partitions))]
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	for len(queue.ops) >= w.batchSize || queue.byteCount+len(pending.encoded) > maxBatchBytes {
+	for len(queue.ops) > 0 && (len(queue.ops)+len(ops) > w.batchSize || queue.byteCount+byteCount > maxBatchBytes) {
 		queue.changed.Wait()
 	}
 	if queue.isClosed {
-		pending.settleEvent()
+		for index := range pending {
+			pending[index].settleEvent()
+		}
 		return ErrWriterClosed
 	}
-	queue.ops, queue.callbacks = append(queue.ops, pending), append(queue.callbacks, done)
-	queue.byteCount += len(pending.encoded)
-	queue.addedCount++
+	for _, op := range pending {
+		queue.ops, queue.callbacks = append(queue.ops, op), append(queue.callbacks, done)
+	}
+	queue.byteCount += byteCount
+	queue.addedCount += uint64(len(ops))
 	queue.changed.Broadcast()
 	return nil
+}
+
+// joinResults returns a callback whose last of opCount calls runs done. The callbacks of one partition run on one goroutine.
+func joinResults(opCount int, done resultCallback) resultCallback {
+	var firstError error
+	return func(state api.EntityState, err error) {
+		firstError = cmp.Or(firstError, err)
+		if opCount--; opCount == 0 {
+			done(state, firstError)
+		}
+	}
 }
 
 // Flush waits for the result of every op that was added before the call.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/feeddb/feeddb/api"
@@ -112,7 +113,34 @@ var integerUnmarshaler = json.UnmarshalFunc(func(text []byte, value *int64) erro
 	return err
 })
 
-var requestUnmarshalers = json.WithUnmarshalers(json.JoinUnmarshalers(rawValueUnmarshaler, integerUnmarshaler, json.UnmarshalFromFunc(decodeOp)))
+// stringsUnmarshaler refuses a null element, which would become the empty string.
+var stringsUnmarshaler = json.UnmarshalFunc(func(text []byte, values *[]string) error {
+	var elements []*string
+	if json.Unmarshal(text, &elements) == nil && slices.Contains(elements, nil) {
+		return errors.New("an element is null")
+	}
+	return wrapDecodingError(json.Unmarshal(text, values))
+})
+
+// wrapDecodingError hides the offset in a nested value's *json.SemanticError, so that the decoder adds the value's own.
+func wrapDecodingError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(err.Error())
+}
+
+// decayedUnmarshaler refuses an object without "value", which would become 0.
+var decayedUnmarshaler = json.UnmarshalFunc(func(text []byte, value *api.DecayedValue) error {
+	if string(text) == "null" { // As over HTTP, it is the default, 0.
+		return nil
+	}
+	parsed, err := importer.Format{DecimalSeparator: "."}.ParseDecayedValue(string(text))
+	*value, _ = parsed.(api.DecayedValue)
+	return err
+})
+
+var requestUnmarshalers = json.WithUnmarshalers(json.JoinUnmarshalers(rawValueUnmarshaler, integerUnmarshaler, stringsUnmarshaler, decayedUnmarshaler, json.UnmarshalFromFunc(decodeOp)))
 
 // decodeRequest decodes value into an api type, and refuses unknown keys as the server does.
 func decodeRequest(value jsontext.Value, request any) error {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // maxRowsAboveHeader bounds the search for the header.
@@ -86,12 +87,14 @@ type delimitedReader struct {
 	header headerCandidate
 	quotes string // Options.Quotes.
 	quoteEvidence
-	cells     []cell
-	line      int // Where the latest record starts.
-	lineCount int // Of the records so far.
+	areLineEndsSwapped bool // The input is a carriageReturnReader.
+	hasSpacedHeader    bool // A space follows a delimiter in the header.
+	cells              []cell
+	line               int // Where the latest record starts.
+	lineCount          int // Of the records so far.
 }
 
-func openDelimited(input io.Reader, sample []byte, options *Options) (*source, error) {
+func openDelimited(input io.Reader, sample []byte, areLineEndsSwapped bool, options *Options) (*source, error) {
 	header, err := findHeader(sample, options)
 	if err != nil {
 		return nil, err
@@ -105,7 +108,7 @@ func openDelimited(input io.Reader, sample []byte, options *Options) (*source, e
 		cells[index].column = columns[index]
 	}
 	newReader := func(input io.Reader, evidence quoteEvidence) *delimitedReader {
-		reader := &delimitedReader{input: &recordingReader{input: input}, header: header, quotes: options.Quotes, quoteEvidence: evidence, cells: cells}
+		reader := &delimitedReader{input: &recordingReader{input: input}, header: header, quotes: options.Quotes, quoteEvidence: evidence, cells: cells, areLineEndsSwapped: areLineEndsSwapped}
 		reader.restartParser()
 		return reader
 	}
@@ -152,6 +155,7 @@ func (r *delimitedReader) readRow() (row, error) {
 			r.restartParser()
 		}
 		if r.line <= r.header.line {
+			r.hasSpacedHeader = bytes.Contains(rawRecord, []byte(string(r.header.delimiter)+" "))
 			continue
 		}
 		if err != nil {
@@ -187,22 +191,44 @@ func (r *delimitedReader) hasHeaderWidth(record []string) bool {
 	return len(record) >= len(r.cells) && len(trimCells(record[len(r.cells):])) == 0
 }
 
-// fillCells drops the spaces around a value, unless they are inside its quotes.
+// nullMarker is NULL, as PostgreSQL and MySQL export it.
+const nullMarker = `\N`
+
+// fillCells drops the spaces around a value. It takes a quoted one from rawRecord, because the parser turns CRLF into LF.
 func (r *delimitedReader) fillCells(record []string, rawRecord []byte) {
+	rest, delimiter := "", string(r.header.delimiter)
+	if bytes.IndexByte(rawRecord, '"') >= 0 {
+		rest = string(rawRecord)
+	}
 	for index := range r.cells {
-		text, kind := strings.TrimSpace(record[index]), cellText
-		if text == "" || text == `\N` { // NULL, as PostgreSQL and MySQL export it.
-			text, kind = "", cellEmpty
-		} else if text != record[index] && isQuotedIn(rawRecord, record[index]) {
-			text = record[index]
+		value := &r.cells[index]
+		rest = strings.TrimLeftFunc(rest, func(character rune) bool { return character != r.header.delimiter && unicode.IsSpace(character) })
+		quoted, length := decodeQuotedCell(rest)
+		value.text, value.kind = strings.TrimSpace(record[index]), cellText
+		value.isQuoted = length > 0 && strings.ReplaceAll(quoted, "\r\n", "\n") == record[index]
+		if value.isQuoted {
+			value.text, rest = quoted, rest[length:]
 		}
-		r.cells[index].text, r.cells[index].kind = text, kind
+		if r.areLineEndsSwapped {
+			value.text = string(swapLineEnds([]byte(value.text)))
+		}
+		if value.text == "" || value.text == nullMarker && !value.isQuoted {
+			value.text, value.kind = "", cellEmpty
+		}
+		_, rest, _ = strings.Cut(rest, delimiter)
 	}
 }
 
-func isQuotedIn(rawRecord []byte, value string) bool {
-	quoted := `"` + strings.ReplaceAll(value, `"`, `""`) + `"`
-	return strings.Contains(strings.ReplaceAll(string(rawRecord), "\r\n", "\n"), quoted)
+// decodeQuotedCell returns the value of the quoted cell at the start of text, and its length there, or 0.
+func decodeQuotedCell(text string) (value string, length int) {
+	for index := 1; index < len(text) && text[0] == '"'; index++ {
+		if strings.HasPrefix(text[index:], `""`) {
+			index++
+		} else if text[index] == '"' {
+			return strings.ReplaceAll(text[1:index], `""`, `"`), index + 1
+		}
+	}
+	return "", 0
 }
 
 var errRowTooLong = fmt.Errorf("a row exceeds the limit of %d bytes", maxRowBytes)

@@ -134,7 +134,7 @@ func (j *importJob) writeRows(ctx context.Context, file *source) error {
 	if err := j.mapper.bindRows(rows); err != nil {
 		return err
 	}
-	j.mapper.observeLists(rows)
+	j.mapper.observeNotations(rows)
 	workers := startRowWorkers(j.writeRow)
 	defer workers.waitForRows()
 	var pending []rowBatch
@@ -186,15 +186,15 @@ func (j *importJob) writeRow(input row) {
 	switch {
 	case err != nil:
 	case !makesVisible && isMarkedVisible:
-		err = j.writeOps(j.mapper.listVisibilityOps(op), done)
+		err = j.writer.AddGroupFunc(j.mapper.listVisibilityOps(op), done)
 	case !makesVisible && !hasCounters(&op):
 		err = errNoValues
 	case hasTooManyElements(&op):
-		err = j.writeOps(splitOp(op), done)
+		err = j.writeLargeRow(op, done)
 	default:
 		err = j.writer.AddResultFunc(op, done)
 		if err != nil && client.GetCode(err) == api.CodeLimitExceeded {
-			err = j.writeOps(splitOp(op), done)
+			err = j.writeLargeRow(op, done)
 		}
 	}
 	if err != nil {
@@ -202,26 +202,38 @@ func (j *importJob) writeRow(input row) {
 	}
 }
 
-// writeOps queues the ops of one row. Unless it fails, done receives their first error.
-func (j *importJob) writeOps(ops []api.Op, done func(api.EntityState, error)) error {
-	var firstError error // The callbacks of one entity run in order, on one goroutine.
-	for index, op := range ops {
-		err := j.writer.AddResultFunc(op, func(state api.EntityState, err error) {
-			firstError = cmp.Or(firstError, err)
-			if index == len(ops)-1 {
-				done(state, firstError)
-			}
+// writeLargeRow sends each part of op once the previous one is acknowledged. If it fails, it has written nothing and does not call done.
+func (j *importJob) writeLargeRow(op api.Op, done func(api.EntityState, error)) error {
+	if err := checkLimits(&op, j.mapper.fields); err != nil {
+		return err
+	}
+	var state api.EntityState
+	results := make(chan error, 1)
+	for index, part := range splitOp(op) {
+		err := j.writer.AddResultFunc(part, func(partState api.EntityState, err error) {
+			state = partState
+			results <- err
 		})
+		if err == nil {
+			err = <-results
+		}
+		if err != nil && index > 0 {
+			err = fmt.Errorf("the row is too large for one op, and is partly written: %v", err) // Not wrapped, since it is no refusal.
+		}
 		if err != nil {
-			return err
+			done(state, err)
+			return nil
 		}
 	}
+	done(state, nil)
 	return nil
 }
 
 func (j *importJob) recordWrite(line int, id string, isCounterOnly, isExpired bool, state api.EntityState, err error) {
+	failure, isOpError := errors.AsType[*client.OpError](err)
+	mayBeWritten := isOpError && failure.Outcome != api.OutcomeRefused
 	switch cause, isAPIError := errors.AsType[*api.Error](err); {
-	case isAPIError && cause.Code.HTTPStatus() == http.StatusBadRequest:
+	case isAPIError && !mayBeWritten && cause.Code.HTTPStatus() == http.StatusBadRequest:
 		j.reportRow(&j.result.RefusedRows, RefusedRow{line, id, cause})
 	case err != nil:
 		j.cancel(fmt.Errorf("line %d: %w", line, err))

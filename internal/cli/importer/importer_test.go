@@ -51,7 +51,7 @@ func (r *importRecord) serveRequest(writer http.ResponseWriter, request *http.Re
 		}
 		if code := map[string]api.Code{"invalid": api.CodeInvalidValue, "forbidden": api.CodeForbidden}[op.ID]; code != "" {
 			writer.WriteHeader(code.HTTPStatus())
-			json.NewEncoder(writer).Encode(api.WriteResponse{Error: &api.Error{Code: code}, Failures: []api.WriteFailure{{Index: index, Code: code}}})
+			json.NewEncoder(writer).Encode(api.WriteResponse{Error: &api.Error{Code: code}, Failures: []api.WriteFailure{{Index: index, Code: code, Outcome: api.OutcomeRefused}}})
 			return
 		}
 	}
@@ -118,7 +118,7 @@ func TestQuotesAndQuotedSpacesAreKept(t *testing.T) {
 	for text, expected := range map[string]string{
 		"id,caption\nv1,a 5\" disk\n":          `a 5" disk`,
 		"id\tcaption\n\nv1\t\"Hi\" she said\n": `"Hi" she said`,
-		"id,caption\nv1,\" a,\"\"b\r\nc \"\n":  " a,\"b\nc ",
+		"id,caption\nv1,\" a,\"\"b\r\nc \"\n":  " a,\"b\r\nc ",
 	} {
 		if record := importText(t, text, Options{}); len(record.ops) != 1 || record.ops[0].Set["caption"] != expected {
 			t.Errorf("%q: %+v, expected the caption %q", text, *record, expected)

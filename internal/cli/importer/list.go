@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -19,16 +18,31 @@ const defaultListSeparator = "|"
 
 // listStyle is how the first rows of a column spell lists. It resolves the cells that have two readings.
 type listStyle struct {
-	hasSeparator bool // Some cell is like a|b.
-	hasLiteral   bool // Some cell is like [a, b] or {a,b}.
+	hasSeparator       bool // Some cell is like a|b.
+	hasLiteral         bool // Some cell is like [a, b] or {a,b}.
+	hasQuotedList      bool // ['a', 'b']
+	hasSparkList       bool // [a, b]
+	hasPythonSet       bool // {'a', 'b'}
+	hasPostgreSQLArray bool // {a,b}
+	hasRVector         bool // c("a", "b")
+}
+
+// hasOnlyRVectors reports whether a cell without brackets can be a vector, which R prints so if it is a range or has one element.
+func (s listStyle) hasOnlyRVectors() bool {
+	return s.hasRVector && !s.hasQuotedList && !s.hasSparkList && !s.hasPythonSet && !s.hasPostgreSQLArray
 }
 
 var (
-	errAmbiguousList = errors.New("it can be a list or one element")
-	errInvalidList   = errors.New(`expected an array of strings, such as ["a", "b"] or a|b`)
+	errAmbiguousList        = errors.New("it can be a list or one element")
+	errInvalidList          = errors.New(`expected an array of strings, such as ["a", "b"] or a|b`)
+	errAmbiguousBar         = errors.New("its elements can have either of two separators; pass --list-separator ',', or --list-separator '|' if the brackets are text")
+	errAmbiguousSparkList   = errors.New("its quotes, or its commas without a space, can be text; pass --list-separator ', ' if they are, or write it as a JSON array")
+	errAmbiguousApostrophes = errors.New("its apostrophes can be quotes or text; pass --list-separator ',' if they are text, or write it as a JSON array")
 
-	// listLiteralPattern matches a list as JSON, Python, NumPy, R, Java, Spark or PostgreSQL print it.
-	listLiteralPattern = regexp.MustCompile(`(?s)^(?:\[(.*)\]|\{(.*)\}|c?\((\s*['"].*)\)|(?:set)?\(\))$`)
+	// otherListPattern matches the start of a list in a notation that is not read.
+	otherListPattern = regexp.MustCompile(`^(?:(?:(?:np\.)?array|ARRAY|list|set|frozenset|tuple|dict_keys|tensor|Index|structure|factor|List|Set|Vector|(?:Wrapped)?Array(?:Seq|Buffer)?)[(\[]|\[-?\d+:\d+\]=\{)`)
+	callPattern      = regexp.MustCompile(`(?s)^[\w.]*(\(.*\)|\[.*\]|\{.*\})$`)
+	rangePattern     = regexp.MustCompile(`^-?\d+:-?\d+$`)
 )
 
 // parseList accepts an array in the notation of a programming language, or elements between list separators.
@@ -44,23 +58,15 @@ func (f *Format) parseList(input cell) ([]string, error) {
 	if err != nil {
 		return nil, errInvalidList
 	}
+	if literal, isLiteral := parseListLiteral(text); isLiteral {
+		if elements, err := f.resolveListLiteral(literal, input.listStyle); elements != nil || err != nil {
+			return elements, err
+		}
+	} else if err := f.checkPlainList(text, input.listStyle); err != nil {
+		return nil, err
+	}
 	separator := cmp.Or(f.ListSeparator, defaultListSeparator)
 	isSeparatorKnown := f.ListSeparator != "" || input.hasSeparator || strings.Contains(text, separator)
-	if literal, isLiteral := parseListLiteral(text); isLiteral {
-		switch {
-		case literal.err != nil:
-			return nil, literal.err
-		case literal.hasQuotes || len(literal.elements) == 0 || separator == ",":
-			return literal.elements, nil
-		case strings.Contains(text, separator): // Like [a|b].
-		case len(literal.elements) > 1 || input.hasLiteral:
-			return literal.elements, nil
-		case !isSeparatorKnown && !strings.EqualFold(text, "[none]"):
-			return nil, newAmbiguousListError(",")
-		}
-	} else if strings.HasPrefix(text, "['") || strings.HasPrefix(text, `["`) {
-		return nil, errInvalidList // It is truncated.
-	}
 	if !isSeparatorKnown {
 		if index := strings.IndexAny(text, ",;，、；\n"); index >= 0 {
 			candidate, _ := utf8.DecodeRuneInString(text[index:])
@@ -77,6 +83,87 @@ func (f *Format) parseList(input cell) ([]string, error) {
 		}
 	}
 	return elements, nil
+}
+
+// resolveListLiteral chooses among the readings of literal. It returns nil and no error if the brackets are text.
+func (f *Format) resolveListLiteral(literal listLiteral, style listStyle) ([]string, error) {
+	if elements, isArray := literal.parsePostgreSQLArray(); isArray && (literal.err != nil || !slices.Equal(elements, literal.elements)) {
+		isPythonSet := literal.err == nil && literal.wordCount == 0
+		switch {
+		case isPythonSet && !style.hasPostgreSQLArray && (style.hasPythonSet || len(elements) == len(literal.elements)):
+			return literal.elements, nil
+		case f.ListSeparator == "," || !style.hasPythonSet && (style.hasPostgreSQLArray || !isPythonSet):
+			return elements, nil
+		}
+		return nil, errAmbiguousApostrophes
+	}
+	if literal.opener == "[" && literal.content != "" {
+		hasTextQuotes := literal.quotedCount > 0 && (literal.wordCount > 0 ||
+			style.hasSparkList && len(literal.elements) == 1 && (!style.hasQuotedList || strings.Contains(literal.content, ", ")))
+		spacedCount := strings.Count(literal.content, ", ")
+		hasTextCommas := literal.quotedCount == 0 && spacedCount < len(literal.elements)-1 && (spacedCount > 0 || style.hasSparkList)
+		switch {
+		case f.ListSeparator == ", " && (literal.quotedCount == 0 || hasTextQuotes):
+			return checkUnquotedElements(strings.Split(literal.content, ", "))
+		case literal.err == nil && (hasTextQuotes || hasTextCommas && f.ListSeparator != ","):
+			return nil, errAmbiguousSparkList
+		}
+	}
+	separator := cmp.Or(f.ListSeparator, defaultListSeparator)
+	areBracketsText := !style.hasLiteral && (f.ListSeparator != "" || style.hasSeparator)
+	switch {
+	case literal.err != nil:
+		return nil, literal.err
+	case literal.mayBeNumPyArray() && separator == " " && !strings.HasSuffix(literal.content, "."):
+		return checkUnquotedElements(strings.Fields(literal.content))
+	case literal.mayBeNumPyArray() && (!areBracketsText || separator != defaultListSeparator):
+		return nil, newAmbiguousListError(" ")
+	case literal.quotedCount > 0 || len(literal.elements) == 0 || separator[0] == ',' || strings.HasSuffix(literal.opener, "("):
+		return literal.elements, nil
+	case !strings.Contains(literal.content, separator):
+		if len(literal.elements) > 1 || style.hasLiteral {
+			return literal.elements, nil
+		}
+		if !areBracketsText && !strings.EqualFold(literal.opener+literal.content, "[none") {
+			return nil, newAmbiguousListError(",")
+		}
+	case style.hasLiteral && !style.hasSeparator && (len(literal.elements) > 1 || style.hasSparkList || style.hasPostgreSQLArray):
+		return literal.elements, nil
+	case separator != defaultListSeparator && len(literal.elements) == 1:
+		return checkUnquotedElements(strings.Split(literal.content, separator))
+	case separator != defaultListSeparator || !areBracketsText:
+		return nil, errAmbiguousBar
+	}
+	return nil, nil
+}
+
+// checkPlainList refuses text that is no listLiteral, but whose parts are not its elements either.
+func (f *Format) checkPlainList(text string, style listStyle) error {
+	if text == "" {
+		return nil
+	}
+	startsLiteral := text[0] == '[' || text[0] == '{' || strings.HasPrefix(text, "c(")
+	isClosed := strings.ContainsAny(text, "]})")
+	switch {
+	case strings.HasPrefix(text, "['"), strings.HasPrefix(text, `["`), strings.HasPrefix(text, `c("`):
+		return errInvalidList // It is truncated.
+	case f.ListSeparator == defaultListSeparator:
+		return nil
+	case startsLiteral && (style.hasLiteral && !style.hasSeparator || !isClosed && strings.Contains(text, ",")),
+		isClosed && otherListPattern.MatchString(text),
+		style.hasLiteral && isMissingMarker(text),
+		style.hasOnlyRVectors() && rangePattern.MatchString(text):
+		return errInvalidList
+	case style.hasOnlyRVectors() && f.ListSeparator == "" && strings.Contains(text, defaultListSeparator):
+		return fmt.Errorf("%w; pass --list-separator '|' for a list, or --list-separator ';' to keep it whole", errAmbiguousList)
+	case style.hasOnlyRVectors() && f.ListSeparator != "" && strings.Contains(text, f.ListSeparator):
+		return fmt.Errorf("%w of an R vector; pass --list-separator '|' to keep it whole", errAmbiguousList)
+	case isClosed && f.ListSeparator != "" && strings.Contains(text, f.ListSeparator):
+		if match := callPattern.FindStringSubmatch(text); match != nil && isEnclosed(match[1]) {
+			return errInvalidList
+		}
+	}
+	return nil
 }
 
 func newAmbiguousListError(separator string) error {
@@ -100,74 +187,29 @@ func convertJSONArray(array jsontree.Value) ([]string, error) {
 	return elements, nil
 }
 
-// observeValue updates the style with one cell of the column.
+// observeValue updates the style with one cell of the column. A cell with two readings shows nothing.
 func (s *listStyle) observeValue(text string) {
-	if literal, isLiteral := parseListLiteral(text); isLiteral {
-		s.hasLiteral = s.hasLiteral || literal.err == nil && len(literal.elements) != 1
-	} else {
-		s.hasSeparator = s.hasSeparator || strings.Contains(text, defaultListSeparator)
+	literal, isLiteral := parseListLiteral(text)
+	hasSeparator := strings.Contains(text, defaultListSeparator)
+	if !isLiteral {
+		s.hasSeparator = s.hasSeparator || hasSeparator
+		return
 	}
-}
-
-type listLiteral struct {
-	elements  []string
-	hasQuotes bool
-	err       error // Set if the text has quoted elements but is not a flat list.
-}
-
-// parseListLiteral reads elements between brackets. Commas separate them, or spaces if they are quoted.
-func parseListLiteral(text string) (literal listLiteral, isLiteral bool) {
-	if text == "" || strings.IndexByte("]})", text[len(text)-1]) < 0 {
-		return literal, false
+	if literal.err != nil || len(literal.elements) == 1 || hasSeparator && literal.quotedCount == 0 {
+		return
 	}
-	match := listLiteralPattern.FindStringSubmatch(text)
-	if match == nil {
-		return literal, false
+	s.hasLiteral = true
+	elements, isArray := literal.parsePostgreSQLArray()
+	switch {
+	case isArray:
+		s.hasPostgreSQLArray = s.hasPostgreSQLArray || slices.Equal(elements, literal.elements)
+	case literal.opener == "{" && literal.quotedCount > 0, text == "set()":
+		s.hasPythonSet = true
+	case literal.opener == "c(":
+		s.hasRVector = true
+	case literal.quotedCount > 0 && literal.wordCount == 0:
+		s.hasQuotedList = true
+	case literal.opener == "[" && literal.wordCount > 0 && strings.Contains(text, ", "):
+		s.hasSparkList = true
 	}
-	literal.elements = []string{}
-	for rest := strings.TrimSpace(cmp.Or(match[1:]...)); rest != ""; {
-		var element string
-		if strings.HasPrefix(rest, "u'") || strings.HasPrefix(rest, `u"`) {
-			rest = rest[1:] // Python 2.
-		}
-		if rest[0] == '\'' || rest[0] == '"' {
-			literal.hasQuotes = true
-			element, rest, literal.err = cutQuotedElement(rest)
-		} else {
-			element, rest, _ = strings.Cut(rest, ",")
-			element = strings.TrimSpace(element)
-			hasBracket := strings.ContainsAny(element, "[]{}")
-			if hasBracket && !literal.hasQuotes && !strings.ContainsAny(element[:1], "[{") {
-				return literal, false // Like [HD]|[Live].
-			}
-			if hasBracket || strings.Contains(element, "('") || slices.Contains([]string{"", "...", "None", "NULL", "null", "nan"}, element) {
-				literal.err = errInvalidList
-			}
-		}
-		if literal.err != nil {
-			break
-		}
-		literal.elements, rest = append(literal.elements, element), strings.TrimSpace(rest)
-	}
-	return literal, true
-}
-
-// cutQuotedElement decodes the string at the start of text, and removes it and a following comma.
-func cutQuotedElement(text string) (element, rest string, err error) {
-	quote, rest := text[0], text[1:]
-	var decoded strings.Builder
-	for rest == "" || rest[0] != quote {
-		var character rune
-		character, _, rest, err = strconv.UnquoteChar(rest, quote)
-		if err != nil {
-			return "", "", errInvalidList
-		}
-		decoded.WriteRune(character)
-	}
-	next := strings.TrimSpace(rest[1:])
-	isAfterSpace := len(next) < len(rest)-1
-	if next != "" && next[0] != ',' && (!isAfterSpace || next[0] != '\'' && next[0] != '"') {
-		return "", "", errInvalidList
-	}
-	return decoded.String(), strings.TrimPrefix(next, ","), nil
 }

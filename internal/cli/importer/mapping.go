@@ -15,11 +15,12 @@ const maxColumns = 10_000
 
 // binding is the use of one column. The zero value skips it.
 type binding struct {
-	field       string
-	fieldType   string
-	isID        bool
-	isDecayed   bool
-	isReference bool // The column is a keyword that is named like an id.
+	field           string
+	fieldType       string
+	isID            bool
+	isDecayed       bool
+	isReference     bool // The column is a keyword that is named like an id.
+	hasDecimalComma bool // Some number in the column's first rows has one.
 	listStyle
 }
 
@@ -151,15 +152,21 @@ func (m *columnMapper) checkColumns(cells []cell) error {
 	return nil
 }
 
-// observeLists sets the listStyle of each list column from the bound rows of the sample, which must then be bound again.
-func (m *columnMapper) observeLists(sample []row) {
+// observeNotations records how each column spells lists and numbers in the bound rows of the sample, which must then be bound again.
+func (m *columnMapper) observeNotations(sample []row) {
 	for _, input := range sample {
 		for _, value := range input.cells {
-			if value.kind != cellJSONValue && (value.fieldType == "keywords" || value.fieldType == "set") {
-				use := m.bindings[value.column]
-				use.observeValue(strings.TrimSpace(value.text))
-				m.bindings[value.column] = use
+			if value.kind == cellJSONValue {
+				continue
 			}
+			use, text := m.bindings[value.column], strings.TrimSpace(value.text)
+			switch value.fieldType {
+			case "keywords", "set":
+				use.observeValue(text)
+			case "number", "counter":
+				use.hasDecimalComma = use.hasDecimalComma || decimalCommaPattern.MatchString(text)
+			}
+			m.bindings[value.column] = use
 		}
 	}
 }
@@ -213,7 +220,9 @@ func (m *columnMapper) addCell(op *api.Op, input cell) error {
 		if _, err := m.options.parseCell("keyword", input); err != nil {
 			return err
 		}
-		op.ID = input.text
+		if !input.isQuoted || input.text != nullMarker && strings.TrimSpace(input.text) != "" {
+			op.ID = input.text
+		}
 	}
 	if use.isID || use.isReference {
 		if err := checkIdentifier(input); err != nil {

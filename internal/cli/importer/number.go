@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -13,10 +14,13 @@ import (
 const maxNumberBytes = 400
 
 var (
-	errNotNumber       = errors.New("expected a number, such as 1234.5")
-	errNotInteger      = errors.New("expected an integer that fits 64 bits, such as 1234")
-	errAmbiguousNumber = errors.New("the separator can mark thousands or decimals; pass --decimal-separator . or --decimal-separator ,")
+	errNotNumber         = errors.New("expected a number, such as 1234.5")
+	errNotInteger        = errors.New("expected an integer that fits 64 bits, such as 1234")
+	errAmbiguousNumber   = errors.New("the separator can mark thousands or decimals; pass --decimal-separator . or --decimal-separator ,")
+	errRepeatedSeparator = errors.New("expected a number with one decimal separator; if the repeated character marks thousands, pass the other as --decimal-separator")
 
+	// decimalCommaPattern matches the numbers that have no reading with a decimal point.
+	decimalCommaPattern    = regexp.MustCompile(`^[+-]?(?:[\d. ]+,(?:\d\d?|\d{4,})|(?:0|\d{4,}),\d+|\d+\.\d{3}[.,][\d.,]+)$`)
 	plainNumberPattern     = regexp.MustCompile(`^[+-]?(\d+(\.\d*)?|\.\d+)([eE][+-]?\d{1,3})?$`)
 	ambiguousNumberPattern = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
 	groupedIntegerPattern  = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}((,\d{3})+|(\.\d{3})+|([ '’_]\d{3})+)$`)
@@ -29,7 +33,7 @@ func (f *Format) parseCounter(text string) (int64, error) {
 		return value, nil
 	}
 	plain, err := f.normalizeNumber(text, ',')
-	if errors.Is(err, errAmbiguousNumber) {
+	if errors.Is(err, errAmbiguousNumber) || f.DecimalSeparator != "" && errors.Is(err, errRepeatedSeparator) {
 		return 0, err
 	}
 	value, isValid := new(big.Rat).SetString(plain)
@@ -61,6 +65,9 @@ func (f *Format) normalizeNumber(text string, usualSeparator rune) (string, erro
 	if f.DecimalSeparator != "," && integer != "" && len(fraction) != 3 && len(text) <= maxNumberBytes && isDigits(integer) && isDigits(fraction) {
 		return text, nil // The usual spelling needs no pattern.
 	}
+	if hasNonDecimalDigit(text) {
+		return "", errNotNumber
+	}
 	text = strings.ReplaceAll(norm.NFKC.String(text), "−", "-")
 	decimalIndex := strings.LastIndexAny(text, ".,")
 	switch {
@@ -77,6 +84,9 @@ func (f *Format) normalizeNumber(text string, usualSeparator rune) (string, erro
 	integer, fraction = text, ""
 	if decimalIndex >= 0 {
 		integer, fraction = text[:decimalIndex], "."+text[decimalIndex+1:]
+		if strings.IndexByte(integer, text[decimalIndex]) >= 0 {
+			return "", errRepeatedSeparator
+		}
 	}
 	if groupedIntegerPattern.MatchString(integer) {
 		integer = groupSeparatorRemover.Replace(integer)
@@ -85,6 +95,11 @@ func (f *Format) normalizeNumber(text string, usualSeparator rune) (string, erro
 		return "", errNotNumber
 	}
 	return integer + fraction, nil
+}
+
+// hasNonDecimalDigit reports whether text has a character such as ², which NFKC would turn into a digit.
+func hasNonDecimalDigit(text string) bool {
+	return strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII && unicode.Is(unicode.No, character) })
 }
 
 func isDigits(text string) bool { return strings.TrimLeft(text, "0123456789") == "" }

@@ -99,10 +99,10 @@ func (r *delimitedReader) areLinesRows(lines []string) bool {
 	return len(lines) == 1 || balance > 0
 }
 
-// mayBeUnescapedCSV excludes the records whose lines have the header's width by chance:
-// prose, in which a space follows the delimiter, and two lines of two columns.
+// mayBeUnescapedCSV excludes the records whose lines have the header's width by chance: those with an
+// escaped quote, and prose, in which a space follows the delimiter although none does in the header.
 func (r *delimitedReader) mayBeUnescapedCSV(record quotedRecord) bool {
-	return !r.hasEscaped && len(record.lines)+len(r.cells) > 4 && !slices.ContainsFunc(record.cells, func(text string) bool {
-		return hasQuote(text) || strings.Contains(text, string(r.header.delimiter)+" ")
+	return !slices.ContainsFunc(record.cells, func(text string) bool {
+		return hasQuote(text) || !r.hasSpacedHeader && strings.Contains(text, string(r.header.delimiter)+" ")
 	})
 }

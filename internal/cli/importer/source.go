@@ -33,10 +33,11 @@ const (
 )
 
 type cell struct {
-	column  string
-	text    string
-	kind    cellKind
-	binding // Set by columnMapper.bindColumns.
+	column   string
+	text     string
+	kind     cellKind
+	isQuoted bool // The cell of a delimited file is enclosed in quotes.
+	binding       // Set by columnMapper.bindColumns.
 }
 
 type row struct {
@@ -82,7 +83,9 @@ func openSource(input io.Reader, options *Options) (*source, error) {
 		if err != nil {
 			return nil, fmt.Errorf("--encoding is %q; expected a name such as windows-1252 or shift_jis", options.Encoding)
 		}
-		decoder = encoding.NewDecoder()
+		if name, _ := htmlindex.Name(encoding); name != "utf-8" { // Its decoder would replace invalid bytes.
+			decoder, options.hasLegacyEncoding = encoding.NewDecoder(), !strings.HasPrefix(name, "utf-")
+		}
 	}
 	buffered := bufio.NewReaderSize(transform.NewReader(input, unicodeencoding.BOMOverride(decoder)), sampleBytes)
 	sample, err := buffered.Peek(sampleBytes)
@@ -96,8 +99,9 @@ func openSource(input io.Reader, options *Options) (*source, error) {
 	}
 	var text io.Reader = buffered
 	content := bytes.TrimSpace(sample)
-	if !bytes.ContainsRune(content, '\n') && bytes.ContainsRune(content, '\r') {
-		text, sample = carriageReturnReader{buffered}, bytes.ReplaceAll(sample, []byte("\r"), []byte("\n"))
+	areLineEndsSwapped := hasCRLineEnds(content)
+	if areLineEndsSwapped {
+		text, sample = carriageReturnReader{buffered}, swapLineEnds(bytes.Clone(sample))
 	}
 	switch {
 	case len(content) == 0:
@@ -107,7 +111,7 @@ func openSource(input io.Reader, options *Options) (*source, error) {
 	case jsonLinesPattern.Match(content):
 		return &source{rowReader: newJSONLinesReader(text, maxJSONLineBytes)}, nil
 	default:
-		return openDelimited(text, sample, options)
+		return openDelimited(text, sample, areLineEndsSwapped, options)
 	}
 }
 
@@ -117,12 +121,35 @@ func IsCommentLine(line []byte) bool {
 	return bytes.HasPrefix(line, []byte("#")) || bytes.HasPrefix(line, []byte("//")) || bytes.HasPrefix(line, []byte(codeFence)) && !bytes.ContainsAny(line, "{[")
 }
 
-// carriageReturnReader reads a file whose lines end in CR alone.
+// hasCRLineEnds reports whether the first line of content ends in CR, and every LF is between quotes.
+func hasCRLineEnds(content []byte) bool {
+	isQuoted := false
+	for part := range bytes.SplitSeq(content, []byte(`"`)) {
+		if !isQuoted && bytes.Contains(part, newline) {
+			return false
+		}
+		isQuoted = !isQuoted
+	}
+	index := bytes.IndexAny(content, "\r\n")
+	return index >= 0 && content[index] == '\r' && !bytes.HasPrefix(content[index+1:], newline)
+}
+
+// swapLineEnds exchanges CR and LF in place.
+func swapLineEnds(text []byte) []byte {
+	for index, character := range text {
+		if character == '\r' || character == '\n' {
+			text[index] = '\r' + '\n' - character
+		}
+	}
+	return text
+}
+
+// carriageReturnReader applies swapLineEnds to a file whose lines end in CR alone.
 type carriageReturnReader struct{ input io.Reader }
 
 func (r carriageReturnReader) Read(buffer []byte) (int, error) {
 	count, err := r.input.Read(buffer)
-	copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n")))
+	swapLineEnds(buffer[:count])
 	return count, err
 }
 

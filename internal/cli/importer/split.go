@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/client"
 	"github.com/go-json-experiment/json"
 )
 
@@ -13,7 +12,10 @@ const (
 	// maxSharedValueBytes lets the short values of all fields fit in one op.
 	maxSharedValueBytes = 16 << 10
 	// maxAddedBytes bounds the elements of one op, which may be six times as long in JSON.
-	maxAddedBytes = 1 << 20
+	maxAddedBytes     = 1 << 20
+	maxFirstPartBytes = 3 << 20
+	// placeholderElement is added to a set and removed. It is constant, so that any later import removes a leftover.
+	placeholderElement = "feeddb import placeholder 5c1e9b7a40d3"
 )
 
 func hasTooManyElements(op *api.Op) bool {
@@ -25,12 +27,52 @@ func hasTooManyElements(op *api.Op) bool {
 	return false
 }
 
-// splitOp divides an op that is too large. The first part has the counters and the short values.
+// checkLimits finds the values of op that the cluster would refuse after it has applied an earlier part.
+func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
+	checkLength := func(field string, length, limit int) int {
+		if length > limit {
+			err = api.Errorf(api.CodeLimitExceeded, "the field %q has a value or element of length %d; the limit is %d", field, length, limit)
+		}
+		return length
+	}
+	valueBytes := 0
+	for field, value := range op.Set {
+		switch text, _ := value.(string); fields[field].Type {
+		case "keyword":
+			valueBytes += checkLength(field, len(text), api.MaxKeywordBytes)
+		case "text":
+			valueBytes += checkLength(field, len(text), api.MaxTextBytes)
+		case "json":
+			encoded, _ := json.Marshal(value) // parseJSON has validated it.
+			valueBytes += checkLength(field, len(encoded), api.MaxJSONBytes)
+		case "keywords":
+			elements, _ := value.([]string)
+			checkLength(field, len(elements), api.MaxKeywords)
+			for _, element := range elements {
+				valueBytes += checkLength(field, len(element), api.MaxKeywordBytes)
+			}
+		}
+	}
+	for field, elements := range op.Add {
+		for _, element := range elements {
+			checkLength(field, len(element), api.MaxKeywordBytes)
+		}
+	}
+	if valueBytes > api.MaxEntityBytes {
+		return api.Errorf(api.CodeLimitExceeded, "the row's values have %d bytes; the limit is %d", valueBytes, api.MaxEntityBytes)
+	}
+	return err
+}
+
+// splitOp divides an op that is too large. The first part has the counters, the short values, and long ones up to maxFirstPartBytes.
 func splitOp(op api.Op) (parts []api.Op) {
+	longValueBytes := 0
 	for field, value := range op.Set {
 		if encoded, _ := json.Marshal(value); len(encoded) > maxSharedValueBytes { // Sending the op reports an error.
-			parts = append(parts, api.Op{Collection: op.Collection, ID: op.ID, Set: map[string]any{field: value}})
-			delete(op.Set, field)
+			if longValueBytes += len(encoded); longValueBytes > maxFirstPartBytes {
+				parts = append(parts, api.Op{Collection: op.Collection, ID: op.ID, Set: map[string]any{field: value}})
+				delete(op.Set, field)
+			}
 		}
 	}
 	for field, elements := range op.Add {
@@ -58,8 +100,8 @@ func (m *columnMapper) listVisibilityOps(op api.Op) []api.Op {
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.fields)) {
 		if m.fields[name].Type == "set" {
-			unusedElement := map[string][]string{name: {client.NewOpID()}}
-			return []api.Op{{Collection: op.Collection, ID: op.ID, Add: unusedElement}, {Collection: op.Collection, ID: op.ID, Remove: unusedElement}}
+			placeholder := map[string][]string{name: {placeholderElement}}
+			return []api.Op{{Collection: op.Collection, ID: op.ID, Add: placeholder}, {Collection: op.Collection, ID: op.ID, Remove: placeholder}}
 		}
 		putEntry(&op.Set, name, nil)
 	}

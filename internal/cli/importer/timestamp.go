@@ -45,9 +45,12 @@ func (f *Format) parseTimestamp(text string) (time.Time, error) {
 	if plainNumberPattern.MatchString(text) {
 		return parseUnixTime(text)
 	}
+	if hasNonDecimalDigit(text) {
+		return time.Time{}, errNotTimestamp
+	}
 	text = universalZoneReplacer.Replace(strings.ToUpper(norm.NFKC.String(text)))
 	if match := numericDatePattern.FindStringSubmatch(text); match != nil {
-		date, err := f.reorderDate([3]string(match[1:4]))
+		date, err := f.reorderDate([3]string(match[1:4]), strings.HasPrefix(text, strings.Join(match[1:4], "-")+"T"))
 		if err != nil {
 			return time.Time{}, err
 		}
@@ -68,16 +71,21 @@ func parseWithAnyLayout(text string, zone *time.Location) (time.Time, error) {
 		}
 	}
 	hint := &layoutHints[hash%uint32(len(layoutHints))]
-	if value, err := time.ParseInLocation(timestampLayouts[hint.Load()], text, zone); err == nil {
-		return value, nil
-	}
-	for index, layout := range timestampLayouts {
-		if value, err := time.ParseInLocation(layout, text, zone); err == nil {
+	layout := timestampLayouts[hint.Load()]
+	value, err := time.ParseInLocation(layout, text, time.UTC)
+	for index := 0; err != nil && index < len(timestampLayouts); index++ {
+		layout = timestampLayouts[index]
+		if value, err = time.ParseInLocation(layout, text, time.UTC); err == nil {
 			hint.Store(int32(index))
-			return value, nil
 		}
 	}
-	return time.Time{}, errNotTimestamp
+	switch {
+	case err != nil:
+		return time.Time{}, errNotTimestamp
+	case zone == time.UTC || strings.Contains(layout, "Z07"):
+		return value, nil
+	}
+	return resolveLocalTime(value, zone, !strings.Contains(layout, ":"))
 }
 
 func parseUnixTime(text string) (time.Time, error) {
@@ -93,15 +101,15 @@ func parseUnixTime(text string) (time.Time, error) {
 	return time.UnixMilli(seconds*1000 + milliseconds).Add(fraction + submilliseconds), nil
 }
 
-// reorderDate returns the three numbers of a date as year-month-day.
-func (f *Format) reorderDate(parts [3]string) (string, error) {
+// reorderDate returns the three numbers of a date as year-month-day. isISO8601 is set for a timestamp like 2024-03-25T14:05.
+func (f *Format) reorderDate(parts [3]string, isISO8601 bool) (string, error) {
 	var numbers [3]int
 	for index, part := range parts {
 		numbers[index], _ = strconv.Atoi(part) // The pattern admits only digits.
 	}
 	order := f.DateOrder
 	switch {
-	case len(parts[0]) == 4:
+	case len(parts[0]) == 4 && (order != "ydm" || isISO8601):
 		order = "ymd"
 	case order != "":
 	case len(parts[2]) != 4:

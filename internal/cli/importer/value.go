@@ -20,8 +20,10 @@ type Format struct {
 	DateOrder        string         // "dmy", "mdy", "ymd", "ydm" or "".
 	TimeZone         *time.Location // Of timestamps without an offset. The default is UTC.
 
-	// mayUseDecimalComma is set for semicolon-separated files, which locales with a decimal comma write.
+	// mayUseDecimalComma is set for semicolon-separated files, which locales with a decimal comma write, and for a column that has one.
 	mayUseDecimalComma bool
+	// hasLegacyEncoding is set if the file's encoding has no U+FFFD, which then stands for bytes that it cannot decode.
+	hasLegacyEncoding bool
 }
 
 func (f *Format) validate() error {
@@ -54,14 +56,18 @@ func (f Format) parseCell(fieldType string, input cell) (any, error) {
 		return nil, nil
 	case !utf8.ValidString(input.text):
 		return nil, errors.New("it is not UTF-8; name the file's encoding with --encoding, such as windows-1252")
+	case f.hasLegacyEncoding && strings.ContainsRune(input.text, utf8.RuneError):
+		return nil, errors.New("it has bytes that are invalid in the file's encoding; name another with --encoding")
 	case fieldType == "keyword" || fieldType == "text":
 		return parseString(input)
+	case input.isQuoted && (input.text == nullMarker || strings.TrimSpace(input.text) == ""):
+		return nil, nil
 	case fieldType == "json":
 		return parseJSON(input)
 	case input.kind == cellJSONValue:
 		f.DecimalSeparator = "."
 	}
-	input.text = strings.TrimSpace(input.text)
+	input.text, f.mayUseDecimalComma = strings.TrimSpace(input.text), f.mayUseDecimalComma || input.hasDecimalComma
 	if input.text == "" {
 		return nil, nil
 	}
