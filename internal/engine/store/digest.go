@@ -90,3 +90,6 @@ func newDigestVisitor(known *collections, digester *crdt.SetDigester) func(suffi
 		return digester.AddSet(crdt.HashKey(entityKey), id, set, field.TTL)
 	}
 }
+
+// GetTime returns the time by which the store expires set elements.
+func (s *Store) GetTime() time.Time { return s.options.Now() }

@@ -14,6 +14,16 @@ import (
 // WriteSnapshot writes the state and identities of a shard, and returns the version vector that
 // they correspond to. That covers everything applied before the call. Apply may run meanwhile.
 func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector, error) {
+	return s.writeSnapshotWith(id, destination, func(catalog *schema.Catalog) *schema.Catalog { return catalog })
+}
+
+// WriteBackupSnapshot is WriteSnapshot without the cluster's secret. AdaptSnapshot must precede its installation.
+func (s *Store) WriteBackupSnapshot(id shard.ID, destination io.Writer) error {
+	_, err := s.writeSnapshotWith(id, destination, (*schema.Catalog).WithoutSecret)
+	return err
+}
+
+func (s *Store) writeSnapshotWith(id shard.ID, destination io.Writer, convertCatalog func(*schema.Catalog) *schema.Catalog) (stream.Vector, error) {
 	state, err := s.beginShardCall(id)
 	if err != nil {
 		return nil, err
@@ -23,7 +33,7 @@ func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector
 	snapshot, vector, catalog, err := s.pinShard(state)
 	if err == nil {
 		defer snapshot.Close()
-		err = s.writeSnapshotRecords(id, catalog, destination, func(space keyspace, visit recordVisitor) error {
+		err = s.writeSnapshotRecords(id, convertCatalog(catalog), destination, func(space keyspace, visit recordVisitor) error {
 			return s.scanRecords(snapshot, space.computeBounds(id), visit)
 		})
 	}

@@ -150,3 +150,15 @@ func TestSnapshotHasVersion1UnlessItsSchemaNeedsMore(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotDigestFollowsALaterRetention(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.applyRandomEntries(100)
+	summary, err := InspectSnapshot(0, bytes.NewReader(h.writeSnapshot(0)), h.Now)
+	assertion.RequireNoError(t, err)
+	later := newRetentionCatalog()
+	h.store.SetCatalog(later)
+	if expected, err := h.store.Digest(0, h.Now); err != nil || summary.ComputeDigest(later) != expected || expected == summary.Digest {
+		t.Errorf("the digest goes from %x to %x, and the store's is %x with error %v", summary.Digest, summary.ComputeDigest(later), expected, err)
+	}
+}

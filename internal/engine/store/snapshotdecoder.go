@@ -90,17 +90,32 @@ func (d *snapshotDecoder) finishSnapshot() error {
 // SnapshotSummary describes the content of a snapshot.
 type SnapshotSummary struct {
 	Catalog     *schema.Catalog
-	EntityCount int // Of visible entities.
-	Digest      [16]byte
+	EntityCount int       // Of visible entities.
+	Digest      [16]byte  // With Catalog.
+	AsOf        time.Time // Of the digests.
+	ShardCount  int
+	Applied     stream.Vector
+
+	fullDigest     crdt.Int128
+	writtenDigests crdt.WrittenDigests
+}
+
+// ComputeDigest returns the digest in a store with catalog, which is Catalog or a later version. A retention changes it.
+func (s *SnapshotSummary) ComputeDigest(catalog *schema.Catalog) [16]byte {
+	return s.writtenDigests.SubtractFrom(s.fullDigest, catalog).Bytes()
 }
 
 // InspectSnapshot checks every record of a snapshot, and computes the digest that a store which
-// installed it would return for asOf.
+// installed it would return for asOf, or for the snapshot's horizon if that is later.
 func InspectSnapshot(id shard.ID, source io.Reader, asOf time.Time) (SnapshotSummary, error) {
 	decoder, err := openSnapshot(id, source)
+	if err == nil {
+		err = decoder.readKeyspace(keyspaceMetadata, func(_, _ []byte) error { return nil })
+	}
 	if err != nil {
 		return SnapshotSummary{}, err
 	}
+	asOf = time.UnixMilli(max(asOf.UnixMilli(), decoder.metadata.horizon))
 	sets := crdt.NewSetDigester(asOf.UnixMilli())
 	digestSet := newDigestVisitor(decoder.entities.collections, sets)
 	for _, space := range shardKeyspaces {
@@ -114,8 +129,12 @@ func InspectSnapshot(id shard.ID, source io.Reader, asOf time.Time) (SnapshotSum
 			return SnapshotSummary{}, err
 		}
 	}
-	entityDigest := decoder.entities.writtenDigests.SubtractFrom(decoder.entities.digest, decoder.header.Catalog)
-	return SnapshotSummary{decoder.header.Catalog, decoder.entityCount, entityDigest.Add(sets.Sum).Bytes()}, decoder.finishSnapshot()
+	summary := SnapshotSummary{
+		Catalog: decoder.header.Catalog, EntityCount: decoder.entityCount, AsOf: asOf, ShardCount: decoder.header.ShardCount, Applied: decoder.metadata.applied,
+		fullDigest: decoder.entities.digest.Add(sets.Sum), writtenDigests: decoder.entities.writtenDigests,
+	}
+	summary.Digest = summary.ComputeDigest(summary.Catalog)
+	return summary, decoder.finishSnapshot()
 }
 
 // AdaptSnapshot copies another cluster's snapshot so that InstallSnapshot accepts it, and returns

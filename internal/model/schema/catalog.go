@@ -173,6 +173,13 @@ const LatestOpFormat = 3
 // HasProvisionalStamps reports whether ops may use format 2, which adds provisional stamps and the set of a counter.
 func (c *Catalog) HasProvisionalStamps() bool { return c.OpFormat >= 2 }
 
+// WithoutSecret returns a copy that may leave the cluster.
+func (c *Catalog) WithoutSecret() *Catalog {
+	copied := *c
+	copied.Secret = shard.Secret{}
+	return &copied
+}
+
 // FindCollection returns the collection with the given name, or nil.
 func (c *Catalog) FindCollection(name string) *Collection {
 	for _, collection := range c.Collections {

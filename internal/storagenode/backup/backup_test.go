@@ -17,6 +17,7 @@ import (
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/server/security"
 )
 
@@ -104,8 +105,16 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	expectedDigests := waitForDigests(t, router)
 	assertion.RequireNoError(t, original.Kill("a-storage-1"))
 	options := Options{Directory: filepath.Join(t.TempDir(), "backup"), Client: original.GetClientOptions("a"), Parallelism: 2, Timeout: time.Minute}
+	lock, err := lockDirectory(options.Directory)
+	assertion.RequireNoError(t, err)
+	_, err = Create(t.Context(), options)
+	expectError(t, err, "another backup is writing")
+	assertion.RequireNoError(t, lock.Close())
 	manifest, err := Create(t.Context(), options)
 	assertion.RequireNoError(t, err)
+	if _, summary, err := inspectFile(options.Directory, 0, time.Now()); err != nil || summary.Catalog.Secret != (shard.Secret{}) {
+		t.Errorf("the backup holds the cluster's secret, or is unreadable (error %v)", err)
+	}
 	if entityCount, sizeBytes := manifest.SumShards(); entityCount != itemCount+1 || sizeBytes < 3*chunkSize {
 		t.Errorf("the backup has %d entities in %d bytes, expected %d in at least %d", entityCount, sizeBytes, itemCount+1, 3*chunkSize)
 	}
@@ -156,15 +165,33 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	}
 	_, err = Restore(t.Context(), options) // The cluster has all of the backup, and a later write.
 	expectError(t, err, "needs a new cluster")
+	checkRefusalChangesNoSchema(t, options, router)
 	checkDamageIsDetected(t, options, later.Directory)
+}
+
+func checkRefusalChangesNoSchema(t *testing.T, options Options, router *client.Client) {
+	definition, err := router.GetSchema(t.Context(), "stories")
+	assertion.RequireNoError(t, err)
+	definition.Retention.MaxAge = "720h"
+	expected, err := router.PutSchema(t.Context(), "stories", *definition)
+	assertion.RequireNoError(t, err)
+	_, err = Restore(t.Context(), options)
+	expectError(t, err, "needs a new cluster")
+	if actual, err := router.GetSchema(t.Context(), "stories"); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("after a refused restore, the schema is %+v (error %v), expected %+v", actual, err, expected)
+	}
 }
 
 func checkDamageIsDetected(t *testing.T, options Options, otherDirectory string) {
 	manifestPath := filepath.Join(options.Directory, manifestName)
+	partial, err := readManifest(options.Directory)
+	assertion.RequireNoError(t, err)
+	partial.Shards = partial.Shards[:1]
 	for _, step := range []struct {
 		damage       func() error
 		expectedText string
 	}{
+		{func() error { return writeManifest(options.Directory, partial) }, "is one of 2 shards"},
 		{func() error { return os.Rename(filepath.Join(otherDirectory, manifestName), manifestPath) }, "has SHA-256"},
 		{func() error { return os.Truncate(getShardPath(options.Directory, 0), chunkSize) }, "shard-0000.snapshot is damaged"},
 		{func() error { return os.Remove(manifestPath) }, "not a complete backup"},

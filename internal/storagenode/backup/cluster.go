@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -78,8 +79,9 @@ func isRetryable(err error) bool {
 }
 
 type storageNode struct {
-	id     string
-	client *client.Client
+	id       string
+	client   *client.Client
+	isSilent *atomic.Bool
 }
 
 func (n storageNode) wrapError(err error) error {
@@ -87,7 +89,9 @@ func (n storageNode) wrapError(err error) error {
 }
 
 func (n storageNode) callEndpoint(ctx context.Context, path string, call *request, reply any) error {
-	if err := n.client.Call(ctx, http.MethodPost, path, call, reply); err != nil {
+	err := n.client.Call(ctx, http.MethodPost, path, call, reply)
+	n.isSilent.Store(err != nil && client.GetCode(err) == "")
+	if err != nil {
 		return n.wrapError(err)
 	}
 	return nil
@@ -98,8 +102,7 @@ type cluster struct {
 	router *client.Client
 	nodes  map[string]storageNode
 	// replicas lists the full replicas of each shard, that of the router's region first.
-	replicas        [][]storageNode
-	collectionNames []string
+	replicas [][]storageNode
 }
 
 func connectCluster(ctx context.Context, options *Options) (*cluster, error) {
@@ -124,15 +127,15 @@ func (c *cluster) discoverNodes(ctx context.Context, options *Options) error {
 	if err != nil {
 		return err
 	}
-	c.collectionNames = status.Collections
 	for _, node := range status.Nodes {
 		nodeOptions := options.Client
-		nodeOptions.URLs, nodeOptions.RequestTimeout = []string{node.URL}, max(chunkTimeout, options.Timeout)
+		nodeOptions.URLs, nodeOptions.FallbackURLs, nodeOptions.RequestTimeout = []string{node.URL}, nil, max(chunkTimeout, options.Timeout)
 		nodeClient, err := client.New(nodeOptions)
 		if err != nil {
 			return fmt.Errorf("node %s: %w", node.ID, err)
 		}
-		c.nodes[node.ID] = storageNode{node.ID, nodeClient}
+		c.nodes[node.ID] = storageNode{node.ID, nodeClient, new(atomic.Bool)}
+		c.nodes[node.ID].isSilent.Store(!node.Reachable)
 	}
 	for _, listed := range shards.Shards {
 		var local, remote []storageNode

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -21,17 +19,16 @@ const maxCopyRounds = 4
 // Create copies every shard of a running cluster to options.Directory. Each shard is copied as of
 // one instant from one full replica, and read back to check it.
 func Create(ctx context.Context, options Options) (*Manifest, error) {
-	if _, err := os.Stat(filepath.Join(options.Directory, manifestName)); err == nil {
-		return nil, fmt.Errorf("%s already holds a backup", options.Directory)
-	}
 	source, err := connectCluster(ctx, &options)
 	if err != nil {
 		return nil, err
 	}
 	defer source.closeClients()
-	if err := durable.CreateDirectory(vfs.Default, options.Directory); err != nil {
+	lock, err := lockDirectory(options.Directory)
+	if err != nil {
 		return nil, err
 	}
+	defer lock.Close()
 	manifest := &Manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC(), Shards: make([]ShardFile, len(source.replicas))}
 	// A restore has one catalog, so a shard that still has a collection which another has deleted is copied again.
 	lastDeletions, requiredDeletion := make([]uint64, len(manifest.Shards)), uint64(math.MaxUint64)
@@ -50,13 +47,17 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 		}
 		requiredDeletion = slices.Max(lastDeletions)
 	}
-	return manifest, writeManifest(options.Directory, manifest)
+	if err := writeManifest(options.Directory, manifest); err != nil {
+		return nil, err
+	}
+	_ = os.Remove(filepath.Join(options.Directory, lockName)) // The manifest now excludes other backups, with or without that file.
+	return manifest, nil
 }
 
 // copyShard adds a shard to manifest, and returns the schema.Catalog.FindLastDeletion of its file.
 func (c *cluster) copyShard(ctx context.Context, options *Options, manifest *Manifest, id shard.ID) (lastDeletion uint64, _ error) {
 	err := options.retryStep(ctx, func() (err error) {
-		for _, node := range c.replicas[id] {
+		for _, node := range c.listSources(id) {
 			err = downloadShard(ctx, options, node, id)
 			if !isRetryable(err) {
 				break
@@ -73,6 +74,19 @@ func (c *cluster) copyShard(ctx context.Context, options *Options, manifest *Man
 	}
 	manifest.Shards[id] = file
 	return summary.Catalog.FindLastDeletion(), nil
+}
+
+// listSources returns the full replicas of a shard. Those whose last call had no response come last, since each attempt may wait for a timeout.
+func (c *cluster) listSources(id shard.ID) []storageNode {
+	var responsive, silent []storageNode
+	for _, node := range c.replicas[id] {
+		if node.isSilent.Load() {
+			silent = append(silent, node)
+		} else {
+			responsive = append(responsive, node)
+		}
+	}
+	return append(responsive, silent...)
 }
 
 func downloadShard(ctx context.Context, options *Options, node storageNode, id shard.ID) (err error) {

@@ -17,10 +17,12 @@ import (
 	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/gofrs/flock"
 )
 
 const (
 	manifestName  = "manifest.json"
+	lockName      = "lock"
 	formatVersion = 1
 )
 
@@ -48,6 +50,31 @@ func (m *Manifest) SumShards() (entityCount int, sizeBytes int64) {
 
 func getShardPath(directory string, id shard.ID) string {
 	return filepath.Join(directory, fmt.Sprintf("shard-%04d.snapshot", id))
+}
+
+// lockDirectory excludes other backups from a directory that holds no complete one. Closing the result ends that.
+func lockDirectory(directory string) (io.Closer, error) {
+	checkIncomplete := func() error {
+		if _, err := os.Stat(filepath.Join(directory, manifestName)); err == nil {
+			return fmt.Errorf("%s already holds a backup", directory)
+		}
+		return nil
+	}
+	if err := errors.Join(checkIncomplete(), durable.CreateDirectory(vfs.Default, directory)); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(directory, lockName))
+	isLocked, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	if !isLocked {
+		return nil, fmt.Errorf("another backup is writing to %s", directory)
+	}
+	if err := checkIncomplete(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 func writeManifest(directory string, manifest *Manifest) error {
@@ -102,28 +129,32 @@ func inspectFile(directory string, id shard.ID, asOf time.Time) (ShardFile, stor
 // verifiedBackup is a backup whose files match its manifest.
 type verifiedBackup struct {
 	*Manifest
-	asOf      time.Time               // The time of the digests in summaries.
 	summaries []store.SnapshotSummary // Indexed by shard.
 }
 
-func verifyDirectory(ctx context.Context, options *Options) (verified verifiedBackup, err error) {
+func verifyDirectory(ctx context.Context, options *Options, asOf time.Time) (verified verifiedBackup, err error) {
 	verified.Manifest, err = readManifest(options.Directory)
 	if err != nil {
 		return verified, err
 	}
-	verified.asOf, verified.summaries = time.Now(), make([]store.SnapshotSummary, len(verified.Shards))
+	verified.summaries = make([]store.SnapshotSummary, len(verified.Shards))
 	return verified, options.runForEachShard(ctx, "Verifying", len(verified.Shards), func(_ context.Context, id shard.ID) error {
-		actual, summary, err := inspectFile(options.Directory, id, verified.asOf)
-		if expected := verified.Shards[id]; err == nil && actual.SHA256 != expected.SHA256 {
-			return fmt.Errorf("%s has SHA-256 %s, but %s lists %s", getShardPath(options.Directory, id), actual.SHA256, manifestName, expected.SHA256)
+		actual, summary, err := inspectFile(options.Directory, id, asOf)
+		switch expected, path := verified.Shards[id], getShardPath(options.Directory, id); {
+		case err != nil:
+			return err
+		case actual.SHA256 != expected.SHA256:
+			return fmt.Errorf("%s has SHA-256 %s, but %s lists %s", path, actual.SHA256, manifestName, expected.SHA256)
+		case summary.ShardCount != len(verified.Shards):
+			return fmt.Errorf("%s is one of %d shards, but %s lists %d", path, summary.ShardCount, manifestName, len(verified.Shards))
 		}
-		verified.summaries[id] = summary
-		return err
+		verified.Shards[id], verified.summaries[id] = actual, summary
+		return nil
 	})
 }
 
 // Verify checks every record of the backup in options.Directory. It needs no cluster.
 func Verify(ctx context.Context, options Options) (*Manifest, error) {
-	verified, err := verifyDirectory(ctx, &options)
+	verified, err := verifyDirectory(ctx, &options, time.Now())
 	return verified.Manifest, err
 }

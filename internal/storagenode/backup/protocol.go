@@ -6,6 +6,7 @@ package backup
 import (
 	"time"
 
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -14,6 +15,7 @@ const (
 	downloadPath = "/v1/backup/download"
 	uploadPath   = "/v1/backup/upload"
 	digestPath   = "/v1/backup/digest"
+	statePath    = "/v1/backup/state"
 )
 
 const chunkSize = 2 << 20
@@ -27,13 +29,21 @@ type chunk struct {
 type request struct {
 	Shard shard.ID `json:"shard"`
 	// TransferID is chosen by the caller. Offset 0 starts a transfer; each later call continues it.
-	TransferID string    `json:"transfer_id,omitzero"`
-	Offset     int64     `json:"offset,omitzero"`
-	AllowStale bool      `json:"allow_stale,omitzero"` // Downloads only.
-	Chunk      chunk     `json:"chunk,omitzero"`       // Uploads only.
-	AsOf       time.Time `json:"as_of,omitzero"`       // Digests only.
+	TransferID  string    `json:"transfer_id,omitzero"`
+	Offset      int64     `json:"offset,omitzero"`
+	AllowStale  bool      `json:"allow_stale,omitzero"`  // Downloads only.
+	Chunk       chunk     `json:"chunk,omitzero"`        // Uploads only.
+	AsOf        time.Time `json:"as_of,omitzero"`        // Digests only.
+	WithCatalog bool      `json:"with_catalog,omitzero"` // States only.
 }
 
 type digestReply struct {
 	Digest string `json:"digest"`
+}
+
+// stateReply holds what a restore checks before it changes anything.
+type stateReply struct {
+	Applied []byte          `json:"applied"` // The shard's encoded stream.Vector.
+	Time    time.Time       `json:"time"`
+	Catalog *schema.Catalog `json:"catalog,omitzero"`
 }

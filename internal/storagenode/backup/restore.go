@@ -6,28 +6,32 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // Restore loads the backup in options.Directory into a running cluster that has the same shard
 // count and no data. It returns once every full replica has the digest of its shard's file.
-// An interrupted restore can be run again.
+// An interrupted restore can be run again. A cluster with other schemas or data is refused before any change.
 func Restore(ctx context.Context, options Options) (*Manifest, error) {
 	target, err := connectCluster(ctx, &options)
 	if err != nil {
 		return nil, err
 	}
 	defer target.closeClients()
-	source, err := verifyDirectory(ctx, &options)
+	newestState, err := target.fetchNewestState(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
+	source, err := verifyDirectory(ctx, &options, newestState.Time)
 	if err != nil {
 		return nil, err
 	}
@@ -35,12 +39,20 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 	if shardCount != len(target.replicas) {
 		return nil, fmt.Errorf("the backup has %d shards, but the cluster has %d", shardCount, len(target.replicas))
 	}
-	newest := slices.MaxFunc(source.summaries, func(a, b store.SnapshotSummary) int { return cmp.Compare(a.Catalog.Version, b.Catalog.Version) })
-	if err := target.createCollections(ctx, newest.Catalog); err != nil {
+	plans, err := planSchemas(source.findNewestCatalog(), newestState.Catalog)
+	if err != nil {
 		return nil, err
 	}
-	if err := target.deletePlaceholders(ctx, newest.Catalog); err != nil {
+	err = options.runForEachShard(ctx, "Checking the cluster", shardCount, func(ctx context.Context, id shard.ID) error {
+		return source.checkReplicas(ctx, &options, target.replicas[id], id)
+	})
+	if err != nil {
 		return nil, err
+	}
+	for _, plan := range plans {
+		if err := plan.applyChanges(ctx, target.router); err != nil {
+			return nil, err
+		}
 	}
 	err = options.runForEachShard(ctx, "Uploading", shardCount, func(ctx context.Context, id shard.ID) error {
 		return options.retryStep(ctx, func() error { return uploadShard(ctx, options.Directory, target.replicas[id][0], id) })
@@ -53,70 +65,48 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 	})
 }
 
-func (c *cluster) createCollections(ctx context.Context, catalog *schema.Catalog) error {
-	catalog = addPlaceholders(catalog)
-	for _, name := range c.collectionNames {
-		if catalog.FindCollection(name) == nil {
-			return fmt.Errorf("the cluster has collection %q, which is not in the backup; a restore needs a new cluster", name)
+func (b *verifiedBackup) findNewestCatalog() *schema.Catalog {
+	return slices.MaxFunc(b.summaries, func(a, b store.SnapshotSummary) int { return cmp.Compare(a.Catalog.Version, b.Catalog.Version) }).Catalog
+}
+
+func (n storageNode) fetchState(ctx context.Context, options *Options, call request) (state stateReply, _ error) {
+	err := options.retryStep(ctx, func() error {
+		err := n.callEndpoint(ctx, statePath, &call, &state)
+		if client.GetCode(err) == api.CodeNotFound {
+			return fmt.Errorf("node %s runs a version before 0.3.0; restore with the feeddb command of that version", n.id)
+		}
+		return err
+	})
+	return state, err
+}
+
+// fetchNewestState returns the state, with its catalog, of that replica of shard 0 which has the newest catalog.
+func (c *cluster) fetchNewestState(ctx context.Context, options *Options) (newest stateReply, _ error) {
+	for _, node := range c.replicas[0] {
+		state, err := node.fetchState(ctx, options, request{WithCatalog: true})
+		if err != nil {
+			return newest, err
+		}
+		if newest.Catalog == nil || state.Catalog.Version > newest.Catalog.Version {
+			newest = state
 		}
 	}
-	for _, collection := range catalog.Collections {
-		definitions := listDefinitions(collection)
-		for position, definition := range definitions {
-			// After an interrupted restore, the collection may already be past an early definition.
-			_, err := c.router.PutSchema(ctx, collection.Name, definition)
-			if err != nil && (position == len(definitions)-1 || client.GetCode(err) != api.CodeSchemaConflict) {
-				return fmt.Errorf("create collection %q: %w", collection.Name, err)
-			}
+	return newest, nil
+}
+
+// checkReplicas fails unless each replica is empty or holds exactly the shard's file.
+func (b *verifiedBackup) checkReplicas(ctx context.Context, options *Options, replicas []storageNode, id shard.ID) error {
+	for _, node := range replicas {
+		state, err := node.fetchState(ctx, options, request{Shard: id})
+		if err != nil {
+			return err
+		}
+		actual, expected := stream.ReadVector(codec.NewReader(state.Applied)), b.summaries[id].Applied
+		if isEmpty := (stream.Vector{}).Covers(actual); !isEmpty && !(actual.Covers(expected) && expected.Covers(actual)) {
+			return fmt.Errorf("node %s already holds other data; %w", node.id, errNeedsNewCluster)
 		}
 	}
 	return nil
-}
-
-// addPlaceholders returns catalog with a collection in place of each deleted one, so that creating them in order gives each its id.
-func addPlaceholders(catalog *schema.Catalog) *schema.Catalog {
-	filled := &schema.Catalog{Collections: slices.Clone(catalog.Collections)}
-	for id, collection := range filled.Collections {
-		if collection.IsDeleted() {
-			filled.Collections[id] = &schema.Collection{Name: formatPlaceholderName(collection), Fields: []schema.Field{{Name: "unused"}}}
-		}
-	}
-	return filled
-}
-
-func formatPlaceholderName(deleted *schema.Collection) string {
-	return fmt.Sprintf("_deleted-%d-%d", deleted.ID, deleted.ClearedVersion)
-}
-
-func (c *cluster) deletePlaceholders(ctx context.Context, catalog *schema.Catalog) error {
-	for _, collection := range catalog.Collections {
-		if !collection.IsDeleted() {
-			continue
-		}
-		name := formatPlaceholderName(collection)
-		if err := c.router.DeleteCollection(ctx, name); err != nil && client.GetCode(err) != api.CodeCollectionNotFound {
-			return fmt.Errorf("delete the placeholder collection %q: %w", name, err)
-		}
-	}
-	return nil
-}
-
-// listDefinitions returns a series of schemas that gives each field the id that it has in
-// collection. One change numbers its new fields in the order of their names.
-func listDefinitions(collection *schema.Collection) (definitions []api.Schema) {
-	final := collection.Definition()
-	final.Version = 0
-	if retention := collection.Retention; retention != nil {
-		final.Retention.MinCutoff = time.UnixMicro(retention.ComputeCutoff(time.UnixMicro(retention.ChangedAt).Add(schema.RetentionChangeDelay)))
-	}
-	fields := map[string]api.Field{}
-	for id, field := range collection.Fields {
-		if id > 0 && field.Name < collection.Fields[id-1].Name {
-			definitions = append(definitions, api.Schema{Fields: maps.Clone(fields)})
-		}
-		fields[field.Name] = final.Fields[field.Name]
-	}
-	return append(definitions, final)
 }
 
 func uploadShard(ctx context.Context, directory string, node storageNode, id shard.ID) error {
@@ -135,10 +125,11 @@ func uploadShard(ctx context.Context, directory string, node storageNode, id sha
 }
 
 func (b *verifiedBackup) compareDigests(ctx context.Context, replicas []storageNode, id shard.ID) error {
-	expected := hex.EncodeToString(b.summaries[id].Digest[:])
+	digest := b.summaries[id].ComputeDigest(b.findNewestCatalog())
+	expected := hex.EncodeToString(digest[:])
 	for _, node := range replicas {
 		var reply digestReply
-		if err := node.callEndpoint(ctx, digestPath, &request{Shard: id, AsOf: b.asOf}, &reply); err != nil {
+		if err := node.callEndpoint(ctx, digestPath, &request{Shard: id, AsOf: b.summaries[id].AsOf}, &reply); err != nil {
 			return err
 		}
 		if reply.Digest != expected {

@@ -62,19 +62,35 @@ func NewService(ctx context.Context, replica Replica) *Service {
 
 // ListRoutes returns the routes under /v1/backup.
 func (s *Service) ListRoutes() (routes []endpoint.Route) {
-	for path, serve := range map[string]func(*request) (any, error){downloadPath: s.serveDownload, uploadPath: s.serveUpload, digestPath: s.serveDigest} {
+	for path, serve := range map[string]func(*request) (any, error){downloadPath: s.serveDownload, uploadPath: s.serveUpload, digestPath: s.serveDigest, statePath: s.serveState} {
 		routes = append(routes, endpoint.NewJSONRoute(http.MethodPost, path, security.PermissionAdmin, func(call *http.Request) (any, error) {
 			var decoded request
 			if err := json.UnmarshalRead(call.Body, &decoded, json.RejectUnknownMembers(true)); err != nil {
 				return nil, api.Errorf(api.CodeInvalidJSON, "request body: %.200v", err)
 			}
-			if coverage := s.replica.Coverage(); decoded.Shard >= shard.MaxCount || !coverage.Serving.Contains(decoded.Shard) {
-				return nil, api.Errorf(api.CodeShardMissing, "the node is not serving shard %d", decoded.Shard)
+			if err := s.checkServing(decoded.Shard); err != nil {
+				return nil, err
 			}
 			return serve(&decoded)
 		}))
 	}
 	return routes
+}
+
+func (s *Service) checkServing(id shard.ID) error {
+	if coverage := s.replica.Coverage(); id >= shard.MaxCount || !coverage.Serving.Contains(id) {
+		return api.Errorf(api.CodeShardMissing, "the node is not serving shard %d", id)
+	}
+	return nil
+}
+
+func (s *Service) serveState(call *request) (any, error) {
+	source := s.replica.Store()
+	state := stateReply{Applied: source.Applied(call.Shard).AppendTo(nil), Time: source.GetTime()}
+	if call.WithCatalog {
+		state.Catalog = source.Catalog().WithoutSecret()
+	}
+	return state, nil
 }
 
 func (s *Service) serveDigest(call *request) (any, error) {
@@ -90,14 +106,16 @@ func (s *Service) serveDownload(call *request) (any, error) {
 		return nil, api.Errorf(api.CodeNotReady, "the node's replica of shard %d is stale; --allow-stale accepts it", call.Shard)
 	}
 	current, err := s.lockTransfer(downloadPath, call, func(started *transfer) error {
-		_, err := s.replica.Store().WriteSnapshot(call.Shard, started.writer)
-		return started.writer.CloseWithError(err)
+		return started.writer.CloseWithError(s.replica.Store().WriteBackupSnapshot(call.Shard, started.writer))
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer current.mutex.Unlock()
 	next, err := readChunk(current.reader)
+	if err == nil && call.Offset == 0 { // A shard that was dropped before the snapshot began would be saved as empty.
+		err = s.checkServing(call.Shard)
+	}
 	current.offset += int64(len(next.Data))
 	if next.IsLast || err != nil {
 		current.cancel()
