@@ -31,6 +31,8 @@ paths:
           in: query
           description: Gives 409 unless the collection is at this version. 0 means that it does not exist.
           schema: {type: integer, format: int64, minimum: 0}
+        - {name: identity_salt, in: query, description: For a restore. The salt that a new collection has in its backup., schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/ChangeID"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}
@@ -44,6 +46,7 @@ paths:
       description: A schema change. A new collection of that name starts empty.
       parameters:
         - {name: if_version, in: query, description: Gives 409 unless the collection is at this version., schema: {type: integer, format: int64, minimum: 0}}
+        - $ref: "#/components/parameters/ChangeID"
       responses:
         "200":
           description: The collection is deleted.
@@ -216,7 +219,7 @@ paths:
     post:
       operationId: addNode
       summary: Make a running node a member
-      parameters: [{$ref: "#/components/parameters/Node"}]
+      parameters: [{$ref: "#/components/parameters/Node"}, {$ref: "#/components/parameters/ChangeID"}]
       responses:
         "200": {$ref: "#/components/responses/MembershipChange"}
         4XX: {$ref: "#/components/responses/Error"}
@@ -226,7 +229,7 @@ paths:
     post:
       operationId: drainNode
       summary: Move a node's replicas elsewhere, then remove it
-      parameters: [{$ref: "#/components/parameters/Node"}]
+      parameters: [{$ref: "#/components/parameters/Node"}, {$ref: "#/components/parameters/ChangeID"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}
       responses:
@@ -238,7 +241,7 @@ paths:
     post:
       operationId: trustDisk
       summary: Declare that a fenced voter's disk is not rolled back
-      parameters: [{$ref: "#/components/parameters/Node"}]
+      parameters: [{$ref: "#/components/parameters/Node"}, {$ref: "#/components/parameters/ChangeID"}]
       responses:
         "200": {$ref: "#/components/responses/MembershipChange"}
         4XX: {$ref: "#/components/responses/Error"}
@@ -280,6 +283,18 @@ paths:
         4XX: {$ref: "#/components/responses/Error"}
         5XX: {$ref: "#/components/responses/Error"}
 
+  /v1/backup/state:
+    post:
+      operationId: getShardState
+      summary: Read what a restore checks before it changes anything
+      requestBody: {$ref: "#/components/requestBodies/Backup"}
+      responses:
+        "200":
+          description: The state of the node's replica of the shard.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupState"}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
+
   /healthz:
     get:
       operationId: getHealth
@@ -315,6 +330,11 @@ components:
   parameters:
     Collection: {name: name, in: path, required: true, schema: {type: string}}
     Node: {name: id, in: path, required: true, schema: {type: string}}
+    ChangeID:
+      name: Feeddb-Change-Id
+      in: header
+      description: Copied from a response to /readyz of the last minute. Requests with one id take effect at most once, and never after a later change of their collection or node.
+      schema: {type: string}
 
   requestBodies:
     Backup:
@@ -860,6 +880,15 @@ components:
         allow_stale: {type: boolean, description: Lets a download read a stale replica.}
         chunk: {$ref: "#/components/schemas/BackupChunk"}
         as_of: {type: string, format: date-time, description: The time at which a digest evaluates the expiry of set elements.}
+        with_catalog: {type: boolean, description: Adds the catalog to a state.}
+    BackupState:
+      type: object
+      additionalProperties: false
+      required: [applied, time]
+      properties:
+        applied: {type: string, format: byte, description: The replica's version vector.}
+        time: {type: string, format: date-time}
+        catalog: {type: object, description: As in the header of a snapshot.}
     BackupChunk:
       type: object
       additionalProperties: false

@@ -8,12 +8,12 @@ import (
 )
 
 func TestPutSchemaIfVersionSendsVersionZero(t *testing.T) {
-	client := newTestClient(t, Options{}, func(writer http.ResponseWriter, request *http.Request) {
+	client := newTestClient(t, Options{}, handleWritesWith(func(writer http.ResponseWriter, request *http.Request) {
 		if actual, expected := request.Method+" "+request.RequestURI, "PUT /v1/collections/videos?if_version=0"; actual != expected {
 			t.Errorf("request = %q, expected %q", actual, expected)
 		}
 		respondWith(http.StatusOK, `{"version": 1}`)(writer, request)
-	})
+	}))
 	if schema, err := client.PutSchemaIfVersion(t.Context(), "videos", api.Schema{}, 0); err != nil || schema.Version != 1 {
 		t.Errorf("schema %+v, error %v, expected version 1", schema, err)
 	}

@@ -49,7 +49,7 @@ func (c *Client) Export(ctx context.Context, collection string, output io.Writer
 func (c *Client) readExportPage(ctx context.Context, collection, cursor string) (page response, err error) {
 	path := getCollectionPath(collection) + "/export?stale=include&cursor=" + url.QueryEscape(cursor)
 	for deadline := time.Now().Add(c.options.RetryTimeout); ctx.Err() == nil; sleepUnlessDone(ctx, exportRetryInterval) {
-		page, err = c.sendWithFailover(ctx, request{method: http.MethodGet, path: path, timeout: exportTimeoutFactor * c.options.RequestTimeout})
+		page, err = c.sendWithFailover(ctx, request{method: http.MethodGet, path: path, timeout: exportTimeoutFactor * c.options.RequestTimeout}, c.send)
 		if err == nil || cursor == "" || !GetCode(err).IsRetryable() || time.Now().After(deadline) {
 			return page, err
 		}

@@ -16,12 +16,16 @@ import (
 )
 
 type request struct {
-	method  string
-	path    string
-	body    []byte
-	timeout time.Duration // Of one attempt.
-	expiry  time.Time     // Of a write, or zero.
+	method   string
+	path     string
+	body     []byte
+	timeout  time.Duration // Of one attempt.
+	expiry   time.Time     // Of a write, or zero.
+	changeID string        // The value of api.HeaderChangeID, or empty.
 }
+
+// sendFunc makes one attempt.
+type sendFunc func(ctx context.Context, target *router, outgoing request) (response, error)
 
 type response struct {
 	status          int       // 0 if no response arrived.
@@ -35,6 +39,7 @@ type response struct {
 
 // Call sends an idempotent request to any endpoint. It encodes body, unless that is nil, and decodes
 // a successful response into result, unless that is nil. It tries each router at most once.
+// A change of a schema or of the membership is sent as PutSchema sends it, so that it applies at most once.
 func (c *Client) Call(ctx context.Context, method, path string, body, result any) error {
 	return c.call(ctx, request{method: method, path: path, timeout: c.options.RequestTimeout}, body, result)
 }
@@ -47,7 +52,12 @@ func (c *Client) call(ctx context.Context, outgoing request, body, result any) (
 			return fmt.Errorf("encode the body of %s %s: %w", outgoing.method, outgoing.path, err)
 		}
 	}
-	incoming, err := c.sendWithFailover(ctx, outgoing)
+	var incoming response
+	if outgoing.isChange() {
+		incoming, err = c.sendChange(ctx, outgoing)
+	} else {
+		incoming, err = c.sendWithFailover(ctx, outgoing, c.send)
+	}
 	if result != nil && len(incoming.body) > 0 {
 		if decodeError := json.Unmarshal(incoming.body, result); decodeError != nil && err == nil {
 			return fmt.Errorf("decode the response to %s %s: %w", outgoing.method, outgoing.path, decodeError)
@@ -57,13 +67,13 @@ func (c *Client) call(ctx context.Context, outgoing request, body, result any) (
 }
 
 // sendWithFailover sends an idempotent request to one router after another until one responds.
-func (c *Client) sendWithFailover(ctx context.Context, outgoing request) (incoming response, err error) {
+func (c *Client) sendWithFailover(ctx context.Context, outgoing request, send sendFunc) (incoming response, err error) {
 	var attempted []*router
 	for target := c.routers.selectRouter(nil); target != nil; target = c.routers.selectRouter(attempted) {
 		attempted = append(attempted, target)
-		incoming, err = c.send(ctx, target, outgoing)
+		incoming, err = send(ctx, target, outgoing)
 		if incoming.isRegionFailure {
-			return c.sendToAlternatives(ctx, outgoing, attempted, incoming, err)
+			return c.sendToAlternatives(ctx, outgoing, send, attempted, incoming, err)
 		}
 		if !isRouterFailure(err) || ctx.Err() != nil {
 			break
@@ -73,10 +83,10 @@ func (c *Client) sendWithFailover(ctx context.Context, outgoing request) (incomi
 }
 
 // sendToAlternatives follows a region failure. It returns failed and failure if no other router does better.
-func (c *Client) sendToAlternatives(ctx context.Context, outgoing request, attempted []*router, failed response, failure error) (response, error) {
+func (c *Client) sendToAlternatives(ctx context.Context, outgoing request, send sendFunc, attempted []*router, failed response, failure error) (response, error) {
 	for target := c.routers.selectAlternative(attempted); target != nil && ctx.Err() == nil; target = c.routers.selectAlternative(attempted) {
 		attempted = append(attempted, target)
-		if incoming, err := c.send(ctx, target, outgoing); !isRouterFailure(err) && !incoming.isRegionFailure {
+		if incoming, err := send(ctx, target, outgoing); !isRouterFailure(err) && !incoming.isRegionFailure {
 			return incoming, err
 		}
 	}
@@ -114,6 +124,9 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 	httpRequest.Header.Set("Content-Type", "application/json")
 	if !outgoing.expiry.IsZero() {
 		httpRequest.Header.Set(api.HeaderExpires, formatExpiry(outgoing.expiry))
+	}
+	if outgoing.changeID != "" {
+		httpRequest.Header.Set(api.HeaderChangeID, outgoing.changeID)
 	}
 	if c.options.Token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -23,6 +24,8 @@ const (
 	// blockedTimeout is how long a command waits for an unreachable node that blocks its change. It allows for a restart.
 	blockedTimeout = 10 * time.Second
 )
+
+var errChangeUndone = errors.New("a later change has undone this one")
 
 func init() { register(newNodeCommand) }
 
@@ -106,6 +109,9 @@ func formatMemberNotes(node api.Member, leader string) string {
 }
 
 func (n *nodeCommands) runDrain(command *cobra.Command, cluster *client.Client, arguments []string) error {
+	if slices.Contains(arguments, "") {
+		return errors.New("a node id is empty; nothing was changed")
+	}
 	if len(arguments) > 1 {
 		n.drain.Successor = arguments[1]
 	}
@@ -114,20 +120,13 @@ func (n *nodeCommands) runDrain(command *cobra.Command, cluster *client.Client, 
 
 func (n *nodeCommands) changeMembership(command *cobra.Command, cluster *client.Client, id, action string, body any) error {
 	var change api.MembershipChange
-	const electionTime = 3 * time.Second
-	sendChange := func() error {
-		return cluster.Call(command.Context(), http.MethodPost, getNodePath(id, action), body, &change)
-	}
-	err := sendChange()
-	if client.GetCode(err) == api.CodeOutcomeUnknown { // The leader has changed, and repeating a change is harmless.
-		time.Sleep(electionTime)
-		err = sendChange()
-	}
-	if err != nil {
+	if err := cluster.Call(command.Context(), http.MethodPost, getNodePath(id, action), body, &change); err != nil {
 		return err
 	}
 	if !n.noWait {
-		if err := waitUntilSettled(command, cluster, id, change.MapEpoch); err != nil {
+		if err := waitUntilSettled(command, cluster, id, action == "drain", change.MapEpoch); errors.Is(err, errChangeUndone) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("the change is committed and continues (see 'feeddb node list'): %w", err)
 		}
 	}
@@ -135,10 +134,13 @@ func (n *nodeCommands) changeMembership(command *cobra.Command, cluster *client.
 }
 
 // waitUntilSettled waits for the change of node id that was committed at epoch. It fails if unreachable nodes block
-// that change, and does not wait for other changes that they block.
-func waitUntilSettled(command *cobra.Command, cluster *client.Client, id string, epoch uint64) error {
+// that change or a later one undoes it, and does not wait for other changes that they block.
+func waitUntilSettled(command *cobra.Command, cluster *client.Client, id string, isDrain bool, epoch uint64) error {
 	reportedCount, unblockedAt := 0, time.Now()
-	isBlocked := func(member api.Member) bool { return len(member.BlockedBy) > 0 }
+	expectedState := api.NodeActive
+	if isDrain {
+		expectedState = api.NodeDraining
+	}
 	return pollUntilDone(command.Context(), func() (bool, error) {
 		list, err := fetchNodeList(command.Context(), cluster)
 		if err != nil || list.MapEpoch < epoch {
@@ -150,15 +152,37 @@ func waitUntilSettled(command *cobra.Command, cluster *client.Client, id string,
 		}
 		index := slices.IndexFunc(list.Nodes, func(member api.Member) bool { return member.ID == id && member.State != api.NodeUnlisted })
 		switch {
-		case index < 0:
+		case index < 0 && isDrain:
 			return list.Settled || slices.ContainsFunc(list.Nodes, isBlocked), nil
-		case !isBlocked(list.Nodes[index]):
+		case index < 0:
+			return false, fmt.Errorf("%w: %s is not a member", errChangeUndone, id)
+		case list.Nodes[index].State != expectedState:
+			return false, fmt.Errorf("%w: %s is %s", errChangeUndone, id, list.Nodes[index].State)
+		}
+		blockers := list.Nodes[index].BlockedBy
+		// Another blocked change keeps the cluster from settling, and may hold the shards that an added node is still to get.
+		if other := slices.IndexFunc(list.Nodes, isBlocked); other >= 0 && !isDrain && len(blockers) == 0 && list.Nodes[index].JoiningShards == 0 {
+			if hasFullShare(list, list.Nodes[index]) {
+				return true, nil
+			}
+			blockers = list.Nodes[other].BlockedBy
+		}
+		if len(blockers) == 0 {
 			unblockedAt = time.Now()
-		case time.Since(unblockedAt) > blockedTimeout:
+		} else if time.Since(unblockedAt) > blockedTimeout {
 			return false, fmt.Errorf("it is blocked by the unreachable %s; start each, or drain or replace it with --force to give up the writes that only it holds",
-				strings.Join(list.Nodes[index].BlockedBy, ", "))
+				strings.Join(blockers, ", "))
 		}
 		return list.Settled, nil
+	})
+}
+
+func isBlocked(member api.Member) bool { return len(member.BlockedBy) > 0 }
+
+// hasFullShare reports whether added holds its share of its region's full replicas, which is none without the storage role.
+func hasFullShare(list api.NodeList, added api.Member) bool {
+	return !slices.Contains(added.Roles, "storage") || !slices.ContainsFunc(list.Nodes, func(other api.Member) bool {
+		return other.Region == added.Region && other.FullShards > added.FullShards+1
 	})
 }
 

@@ -25,6 +25,15 @@ const (
 type changeRequest struct {
 	Node  shardmap.NodeID   `json:"node"`
 	Drain *api.DrainRequest `json:"drain,omitempty"`
+	ID    meta.ChangeID     `json:"id,omitzero"`
+}
+
+func (r changeRequest) describeChange() meta.Change {
+	targets := []string{"node " + string(r.Node)}
+	if r.Drain != nil && r.Drain.Successor != "" {
+		targets = append(targets, "node "+r.Drain.Successor)
+	}
+	return meta.NewChange(r.ID, r, targets...)
 }
 
 func (s *Service) runController() {
@@ -51,7 +60,7 @@ func (s *Service) planStep(leaderPlanner *planner.Planner, now time.Duration) {
 	if next == current {
 		return
 	}
-	_, err := s.commitMap(func(newest *shardmap.Map) (*shardmap.Map, error) {
+	_, err := s.commitMap(meta.Change{}, func(newest *shardmap.Map) (*shardmap.Map, error) {
 		if newest.Epoch != current.Epoch {
 			return newest, nil
 		}
@@ -93,7 +102,7 @@ func (s *Service) handleChange(request *transport.Request) {
 			observation.Live[leaving.ID] = leaving
 		}
 	}
-	epoch, err := s.commitMap(func(current *shardmap.Map) (*shardmap.Map, error) {
+	epoch, err := s.commitMap(change.describeChange(), func(current *shardmap.Map) (*shardmap.Map, error) {
 		if change.Drain != nil {
 			return planner.DrainNode(current, change.Node, *change.Drain, observation)
 		}
@@ -112,17 +121,20 @@ func (s *Service) waitForContact(id shardmap.NodeID) {
 }
 
 // commitMap commits and logs a change, and returns the resulting epoch.
-func (s *Service) commitMap(change func(*shardmap.Map) (*shardmap.Map, error)) (uint64, error) {
+func (s *Service) commitMap(requested meta.Change, change func(*shardmap.Map) (*shardmap.Map, error)) (uint64, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, commitTimeout)
 	defer cancel()
 	var previous, next *shardmap.Map
-	err := s.options.Meta.UpdateMap(ctx, func(current *shardmap.Map) (_ *shardmap.Map, err error) {
+	err := s.options.Meta.UpdateMap(ctx, requested, func(current *shardmap.Map) (_ *shardmap.Map, err error) {
 		previous = current
 		next, err = change(current)
 		return next, err
 	})
 	if err != nil {
 		return 0, err
+	}
+	if next == nil { // The request is a resend.
+		return s.getMap().Epoch, nil
 	}
 	if next != previous {
 		s.options.Logger.Info("shard map changed", "epoch", next.Epoch, "nodes", len(next.Nodes), "moving_shards", planner.ListMovingShards(next).Len())

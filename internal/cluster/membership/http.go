@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
@@ -29,9 +30,11 @@ func (s *Service) ListRoutes() []endpoint.Route {
 }
 
 func newRoute(method, pattern string, permission security.Permission, serve func(*http.Request, shardmap.NodeID) (any, error)) endpoint.Route {
-	return endpoint.NewJSONRoute(method, pattern, permission, func(request *http.Request) (any, error) {
+	route := endpoint.NewJSONRoute(method, pattern, permission, func(request *http.Request) (any, error) {
 		return serve(request, shardmap.NodeID(request.PathValue("id")))
 	})
+	route.IsChange = method == http.MethodPost
+	return route
 }
 
 func (s *Service) serveList(request *http.Request, _ shardmap.NodeID) (any, error) {
@@ -49,7 +52,7 @@ func (s *Service) serveStopCheck(request *http.Request, id shardmap.NodeID) (any
 }
 
 func (s *Service) serveAdd(request *http.Request, id shardmap.NodeID) (any, error) {
-	return s.requestChange(request.Context(), changeRequest{Node: id})
+	return s.requestChange(request, changeRequest{Node: id})
 }
 
 func (s *Service) serveDrain(request *http.Request, id shardmap.NodeID) (any, error) {
@@ -59,11 +62,12 @@ func (s *Service) serveDrain(request *http.Request, id shardmap.NodeID) (any, er
 	if err := decoder.Decode(&drain); err != nil && !errors.Is(err, io.EOF) {
 		return nil, api.Errorf(api.CodeInvalidJSON, "request body: %v", err)
 	}
-	return s.requestChange(request.Context(), changeRequest{Node: id, Drain: &drain})
+	return s.requestChange(request, changeRequest{Node: id, Drain: &drain})
 }
 
-func (s *Service) requestChange(ctx context.Context, change changeRequest) (result api.MembershipChange, err error) {
-	err = s.options.Meta.Client().CallLeader(ctx, methodChange, change, &result)
+func (s *Service) requestChange(request *http.Request, change changeRequest) (result api.MembershipChange, err error) {
+	change.ID = endpoint.GetChange(request).ID
+	err = s.options.Meta.Client().CallLeader(request.Context(), methodChange, change, &result)
 	return result, err
 }
 
@@ -74,7 +78,7 @@ func (s *Service) serveTrustDisk(request *http.Request, id shardmap.NodeID) (any
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), reportTimeout)
 	defer cancel()
-	_, err := s.options.Transport.Call(ctx, id, transport.ClassControl, methodTrustDisk, nil)
+	_, err := s.options.Transport.Call(ctx, id, transport.ClassControl, methodTrustDisk, binary.AppendUvarint(nil, uint64(endpoint.GetChange(request).Age)))
 	if _, isRefusal := errors.AsType[*transport.RemoteError](err); isRefusal {
 		return nil, api.Errorf(api.CodeMembershipConflict, "node %s: %v", id, err)
 	} else if err != nil {

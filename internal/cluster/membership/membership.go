@@ -4,8 +4,11 @@ package membership
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -22,7 +25,7 @@ import (
 const (
 	methodReport    = 80 // Empty request, report
 	methodChange    = 81 // changeRequest, api.MembershipChange; served by the leader.
-	methodTrustDisk = 82 // Empty request and reply.
+	methodTrustDisk = 82 // The age of the request as a uvarint of nanoseconds, or nothing; empty reply.
 )
 
 const maxConcurrentRequests = 64
@@ -49,6 +52,7 @@ type Options struct {
 type Service struct {
 	options      Options
 	requestSlots chan struct{}
+	startedAt    time.Time
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -60,7 +64,7 @@ func Start(options Options) *Service {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Service{options: options, requestSlots: make(chan struct{}, maxConcurrentRequests)}
+	s := &Service{options: options, requestSlots: make(chan struct{}, maxConcurrentRequests), startedAt: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.handleConcurrently(methodReport, func(request *transport.Request) { meta.ReplyJSON(request, s.buildReport()) })
 	s.handleConcurrently(methodChange, s.handleChange)
@@ -101,6 +105,10 @@ func (s *Service) handleConcurrently(method transport.Method, handler func(*tran
 }
 
 func (s *Service) handleTrustDisk(request *transport.Request) {
+	if age, _ := binary.Uvarint(request.Body); time.Duration(age) > time.Since(s.startedAt) {
+		request.ReplyError(errors.New("the request was issued before the node started, so it may concern another disk"))
+		return
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, reportTimeout)
 	defer cancel()
 	if err := s.options.Meta.TrustDisk(ctx); err != nil {

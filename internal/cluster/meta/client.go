@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -28,23 +29,24 @@ type Client struct {
 
 // PutCollection creates or changes a collection, as schema.Catalog.Evolve, SkipPendingDefinitions and DateRetention define it.
 // When it succeeds, every reachable node has the new schema. Errors are *api.Error.
-func (c *Client) PutCollection(ctx context.Context, name string, definition api.Schema, ifVersion *uint64, pending []schema.DefinitionID, getClusterTime func() time.Time) (*schema.Collection, error) {
-	if err := c.getCatalog().CheckFeatures(definition); err != nil {
+// If a change with this id has succeeded before, and the collection has changed since, the result has only a Version.
+func (c *Client) PutCollection(ctx context.Context, id ChangeID, name string, definition api.Schema, options PutOptions, getClusterTime func() time.Time) (*schema.Collection, error) {
+	if err := cmp.Or(c.getCatalog().CheckFeatures(definition), c.getCatalog().CheckDefaultProfile(name, definition)); err != nil {
 		return nil, err
 	}
 	var collection *schema.Collection
 	err := c.sendToLeader(ctx, methodPropose, &collection, func() any {
-		return command{PutCollection: &putCollectionCommand{name, definition, ifVersion, pending, getClusterTime()}}
+		return command{ID: id, PutCollection: &putCollectionCommand{name, definition, options, getClusterTime()}}
 	})
 	return collection, err
 }
 
 // DeleteCollection deletes a collection, as schema.Catalog.DeleteCollection defines it. It succeeds and fails like PutCollection.
-func (c *Client) DeleteCollection(ctx context.Context, name string, ifVersion *uint64) error {
+func (c *Client) DeleteCollection(ctx context.Context, id ChangeID, name string, ifVersion *uint64) error {
 	if err := c.getCatalog().RequireUpgradedNodes("deleting a collection"); err != nil {
 		return err
 	}
-	return c.CallLeader(ctx, methodPropose, command{DeleteCollection: &deleteCollectionCommand{name, ifVersion}}, nil)
+	return c.CallLeader(ctx, methodPropose, command{ID: id, DeleteCollection: &deleteCollectionCommand{name, ifVersion}}, nil)
 }
 
 // getCatalog returns the empty catalog before the node has heard from the cluster.

@@ -15,7 +15,7 @@ const maxPendingRequests = 4096
 
 // proposal is one change that waits on the leader.
 type proposal struct {
-	// change replaces the Catalog or the Map of its argument. After an error it has replaced neither.
+	// change replaces fields of its argument. After an error it has replaced none.
 	change func(*State) error
 	done   func(error)
 	// failure is the error of change. It may depend on earlier changes of the batch, so it is
@@ -37,19 +37,24 @@ type leaderState struct {
 
 // UpdateMap commits change(current map) if this node is the leader. change runs on the voter's
 // goroutine, and returns its argument to change nothing. Errors are *api.Error.
-func (s *Service) UpdateMap(ctx context.Context, change func(*shardmap.Map) (*shardmap.Map, error)) error {
-	return s.updateState(ctx, func(state *State) error {
+// change does not run if a request with the ID of requested has succeeded before.
+func (s *Service) UpdateMap(ctx context.Context, requested Change, change func(*shardmap.Map) (*shardmap.Map, error)) error {
+	modifyState := func(state *State) (uint64, error) {
 		changed, err := change(state.Map)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for _, id := range listAddedNodes(state.Map, changed) {
 			if err := s.checkOpFormat(state, id); err != nil {
-				return err
+				return 0, err
 			}
 		}
 		state.Map = changed
-		return nil
+		return 0, nil
+	}
+	return s.updateState(ctx, func(state *State) error {
+		_, err := state.applyOnce(requested, modifyState)
+		return err
 	})
 }
 

@@ -23,8 +23,9 @@ const (
 	methodPropose = 68 // command, leaderReply
 )
 
-// command is a change to the State. Exactly one field is set.
+// command is a change to the State. Exactly one of its pointers is set.
 type command struct {
+	ID               ChangeID                 `json:"id,omitzero"`
 	PutCollection    *putCollectionCommand    `json:"put_collection,omitempty"`
 	DeleteCollection *deleteCollectionCommand `json:"delete_collection,omitempty"`
 }
@@ -37,40 +38,61 @@ type deleteCollectionCommand struct {
 type putCollectionCommand struct {
 	Name       string     `json:"name"`
 	Definition api.Schema `json:"definition"`
-	IfVersion  *uint64    `json:"if_version,omitempty"`
-	// Pending lists the definitions of rank profiles that were still being indexed.
-	Pending []schema.DefinitionID `json:"pending,omitempty"`
-	SentAt  time.Time             `json:"sent_at"` // In the cluster's time, which the leader's own clock may not show.
+	PutOptions
+	SentAt time.Time `json:"sent_at"` // In the cluster's time, which the leader's own clock may not show.
+}
+
+// PutOptions are the optional parameters of Client.PutCollection.
+type PutOptions struct {
+	IfVersion *uint64 `json:"if_version,omitempty"`
+	// Pending lists the definitions of rank profiles that were still being indexed at the collection's CheckedVersion.
+	Pending        []schema.DefinitionID `json:"pending,omitempty"`
+	CheckedVersion uint64                `json:"checked_version,omitempty"`
+	IdentitySalt   uint64                `json:"identity_salt,omitempty"` // As in schema.Catalog.AssignIdentitySalt.
 }
 
 // apply runs only on the leader. The log holds its outcome, so voters of different releases cannot
 // derive different States from one command.
 func (c command) apply(state *State) (result any, err error) {
-	switch {
-	case c.PutCollection != nil:
-		catalog, err := state.Catalog.Evolve(c.PutCollection.Name, c.PutCollection.Definition, c.PutCollection.IfVersion)
+	switch put, deletion := c.PutCollection, c.DeleteCollection; {
+	case put != nil:
+		version, err := state.applyOnce(NewChange(c.ID, []any{put.Name, put.Definition, put.IfVersion}, "collection "+put.Name), put.modifyState)
 		if err != nil {
 			return nil, err
 		}
-		if len(state.Catalog.Collections) == 0 {
-			catalog.Secret = shard.NewSecret()
+		if collection := state.Catalog.FindCollection(put.Name); collection != nil && collection.Version == version {
+			return collection, nil
 		}
-		collection, replaced := catalog.FindCollection(c.PutCollection.Name), state.Catalog.FindCollection(c.PutCollection.Name)
-		collection.SkipPendingDefinitions(replaced, c.PutCollection.Pending)
-		if err := collection.DateRetention(replaced, c.PutCollection.SentAt); err != nil {
-			return nil, err
-		}
-		state.Catalog = catalog
-		return collection, nil
-	case c.DeleteCollection != nil:
-		catalog, err := state.Catalog.DeleteCollection(c.DeleteCollection.Name, c.DeleteCollection.IfVersion)
-		if err == nil {
-			state.Catalog = catalog
-		}
+		return &schema.Collection{Version: version}, nil
+	case deletion != nil:
+		_, err := state.applyOnce(NewChange(c.ID, deletion, "collection "+deletion.Name), deletion.modifyState)
 		return nil, err
 	default:
 		return nil, errors.New("the schema leader does not know this command")
 	}
+}
+
+func (c *putCollectionCommand) modifyState(state *State) (version uint64, err error) {
+	catalog, err := state.Catalog.Evolve(c.Name, c.Definition, c.IfVersion)
+	if err != nil {
+		return 0, err
+	}
+	if len(state.Catalog.Collections) == 0 {
+		catalog.Secret = shard.NewSecret()
+	}
+	collection, replaced := catalog.FindCollection(c.Name), state.Catalog.FindCollection(c.Name)
+	if replaced != nil {
+		collection.SkipPendingDefinitions(replaced, replaced.AppendUncheckedDefinitions(c.Pending, c.CheckedVersion))
+	} else if err := catalog.AssignIdentitySalt(collection, c.IdentitySalt); err != nil {
+		return 0, err
+	}
+	state.Catalog = catalog
+	return collection.Version, collection.DateRetention(replaced, c.SentAt)
+}
+
+func (c *deleteCollectionCommand) modifyState(state *State) (_ uint64, err error) {
+	state.Catalog, err = state.Catalog.DeleteCollection(c.Name, c.IfVersion)
+	return 0, err
 }
 
 type leaderReply struct {

@@ -90,7 +90,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 // putCollection returns the error code, or "".
 func (c *testCluster) putCollection(from shardmap.NodeID, name string, ifVersion *uint64) api.Code {
 	definition := api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}}}
-	collection, err := c.services[from].Client().PutCollection(c.t.Context(), name, definition, ifVersion, nil, time.Now)
+	collection, err := c.services[from].Client().PutCollection(c.t.Context(), ChangeID{}, name, definition, PutOptions{IfVersion: ifVersion}, time.Now)
 	if err != nil {
 		return err.(*api.Error).Code
 	}

@@ -87,9 +87,8 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 	if collection.Version <= x.collection.Version {
 		return
 	}
-	for range 2 { // A build that ends during the first pass makes a definition obsolete that the pass has kept.
-		x.removeProfiles(func(profile *indexedProfile) bool { return x.isObsoleteIn(collection, profile) })
-	}
+	isReady := x.readBuildStates()
+	x.removeProfiles(func(profile *indexedProfile) bool { return x.isObsoleteIn(collection, profile, isReady) })
 	x.collection = collection
 	for _, store := range x.listEntityStores() {
 		store.SetFields(collection.Fields)
@@ -100,9 +99,18 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 	}
 }
 
+// readBuildStates returns one reading of each ranking's IsReady, which changes without the mutex.
+func (x *Index) readBuildStates() map[*indexedProfile]bool {
+	isReady := map[*indexedProfile]bool{}
+	for _, profile := range *x.profiles.Load() {
+		isReady[profile] = profile.IsReady()
+	}
+	return isReady
+}
+
 // isObsoleteIn reports whether adopting next drops profile. Beside its definition in next, a profile keeps
 // at most one that is indexed: that definition's Previous, or else the newest that a router with the current schema could ask for.
-func (x *Index) isObsoleteIn(next *schema.Collection, profile *indexedProfile) bool {
+func (x *Index) isObsoleteIn(next *schema.Collection, profile *indexedProfile, isReady map[*indexedProfile]bool) bool {
 	current := findDefinition(x.collection, profile.Profile.Name)
 	adopted := findDefinition(next, profile.Profile.Name)
 	var previous *indexedProfile
@@ -112,12 +120,12 @@ func (x *Index) isObsoleteIn(next *schema.Collection, profile *indexedProfile) b
 	switch replacement := x.findProfile(current); {
 	case profile.hasDefinition(adopted):
 		return false
-	case previous != nil && previous.IsReady():
+	case isReady[previous]:
 		return profile != previous
-	case replacement == nil || !profile.IsReady():
+	case replacement == nil || !isReady[profile]:
 		return true
 	default:
-		return profile != replacement && (replacement.IsReady() || !profile.hasDefinition(current.Previous))
+		return profile != replacement && (isReady[replacement] || !profile.hasDefinition(current.Previous))
 	}
 }
 

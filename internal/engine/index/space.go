@@ -58,10 +58,10 @@ func (x *Index) EstimateGrowth(next *schema.Collection) (sizeBytes int) {
 	if addedCount == 0 {
 		return sizeBytes
 	}
-	rankingBytes := 0
+	rankingBytes, isReady := 0, x.readBuildStates()
 	for _, profile := range *x.profiles.Load() {
 		rankingBytes = max(rankingBytes, profile.EstimateSize())
-		if isObsolete := x.isObsoleteIn(next, profile); isObsolete && profile.IsReady() {
+		if isObsolete := x.isObsoleteIn(next, profile, isReady); isObsolete && profile.IsReady() {
 			addedCount--
 		} else if !isObsolete && !profile.IsReady() {
 			addedCount++

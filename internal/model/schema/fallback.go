@@ -27,6 +27,17 @@ func (c *Collection) ListPendingDefinitions(indexedNodeCounts map[DefinitionID]i
 	return pending
 }
 
+// AppendUncheckedDefinitions adds to pending, which ListPendingDefinitions returned for checkedVersion, the definitions
+// that concurrent changes have introduced since. A checkedVersion of 0 means that no version was checked.
+func (c *Collection) AppendUncheckedDefinitions(pending []DefinitionID, checkedVersion uint64) []DefinitionID {
+	for _, profile := range c.Profiles {
+		if checkedVersion != 0 && profile.Version > checkedVersion && profile.Previous != nil {
+			pending = append(pending, profile.ID())
+		}
+	}
+	return pending
+}
+
 // SkipPendingDefinitions modifies c, which Evolve has just derived from replaced. A profile that replaces
 // a pending definition inherits that definition's Previous, so that queries still have an index to fall back on.
 func (c *Collection) SkipPendingDefinitions(replaced *Collection, pending []DefinitionID) {

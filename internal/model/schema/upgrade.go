@@ -36,3 +36,16 @@ func (c *Catalog) CheckFeatures(definition api.Schema) error {
 	}
 	return nil
 }
+
+// CheckDefaultProfile is RequireUpgradedNodes for a definition of the named collection that has several rank profiles and a default.
+// A leader of version 0.1.0 would drop that default, and queries that name no profile would then fail.
+func (c *Catalog) CheckDefaultProfile(name string, definition api.Schema) error {
+	defaultName := definition.DefaultRankProfile
+	if current := c.FindCollection(name); defaultName == "" && current != nil && current.FindDefaultProfile() != nil {
+		defaultName = current.FindDefaultProfile().Name
+	}
+	if _, hasDefault := definition.RankProfiles[defaultName]; hasDefault && len(definition.RankProfiles) > 1 {
+		return c.RequireUpgradedNodes("a default among several rank profiles")
+	}
+	return nil
+}

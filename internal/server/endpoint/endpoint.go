@@ -2,8 +2,10 @@
 package endpoint
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
@@ -17,11 +19,32 @@ type Route struct {
 	Pattern    string
 	Permission security.Permission
 	Handler    http.HandlerFunc
+	// IsChange marks a route that takes api.HeaderChangeID, and refuses requests that their client has abandoned.
+	IsChange bool
+}
+
+// Change describes a request to a route with IsChange. It is the zero value without api.HeaderChangeID.
+type Change struct {
+	ID  meta.ChangeID
+	Age time.Duration // Of ID.
+}
+
+type changeKey struct{}
+
+// AttachChange returns a request for which GetChange returns change.
+func AttachChange(request *http.Request, change Change) *http.Request {
+	return request.WithContext(context.WithValue(request.Context(), changeKey{}, change))
+}
+
+// GetChange returns the argument of AttachChange.
+func GetChange(request *http.Request) Change {
+	change, _ := request.Context().Value(changeKey{}).(Change)
+	return change
 }
 
 // NewJSONRoute returns a route that answers with the result of serve, or with the API's error object.
 func NewJSONRoute(method, pattern string, permission security.Permission, serve func(*http.Request) (any, error)) Route {
-	return Route{method, pattern, permission, func(writer http.ResponseWriter, request *http.Request) {
+	return Route{Method: method, Pattern: pattern, Permission: permission, Handler: func(writer http.ResponseWriter, request *http.Request) {
 		body, err := serve(request)
 		writer.Header().Set("Content-Type", "application/json")
 		if err != nil {

@@ -28,12 +28,19 @@ func (s *Server) AddRoutes(added ...endpoint.Route) {
 
 func adaptHandler(r endpoint.Route) handlerFunc {
 	variables := variablePattern.FindAllStringSubmatch(r.Pattern, -1)
-	return wrapBlocking(func(_ *Server, e exchange) *api.Error {
+	return wrapBlocking(func(s *Server, e exchange) (err *api.Error) {
+		var change endpoint.Change
+		if r.IsChange {
+			change, err = s.admitChange(e)
+			if err != nil {
+				return err
+			}
+		}
 		fasthttpadaptor.NewFastHTTPHandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			for index, match := range variables {
 				request.SetPathValue(match[1], e.variables[index])
 			}
-			r.Handler(writer, request)
+			r.Handler(writer, endpoint.AttachChange(request, change))
 		})(e.RequestCtx)
 		return nil
 	})

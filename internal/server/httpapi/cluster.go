@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
@@ -33,6 +32,10 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	if invalid != nil {
 		return invalid
 	}
+	identitySalt, invalid := e.readIntegerParameter("identity_salt", 0, math.MaxUint64)
+	if invalid != nil {
+		return invalid
+	}
 	definition, invalid := request.ParseSchema(e.PostBody())
 	if invalid != nil {
 		return invalid
@@ -41,21 +44,33 @@ func (s *Server) handlePutCollection(e exchange) *api.Error {
 	if refusal != nil {
 		return refusal
 	}
-	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
-		return err
+	change, refusal := s.admitChange(e)
+	if refusal != nil {
+		return refusal
 	}
 	if err := s.checkRetentionClock(e.variables[0], definition); err != nil {
 		return err
 	}
+	options := meta.PutOptions{IfVersion: ifVersion, Pending: pending}
+	if checked := e.state.Catalog.FindCollection(e.variables[0]); checked != nil {
+		options.CheckedVersion = checked.Version
+	}
+	if identitySalt != nil {
+		options.IdentitySalt = *identitySalt
+	}
 	replaced := s.Router.Meta.Current().Catalog.FindCollection(e.variables[0])
-	collection, err := s.Router.MetaClient.PutCollection(context.Background(), e.variables[0], definition, ifVersion, pending, s.getRetentionTime)
+	collection, err := s.Router.MetaClient.PutCollection(context.Background(), change.ID, e.variables[0], definition, options, s.getRetentionTime)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	} else if err != nil {
 		return api.Errorf(api.CodeInternal, "put collection %.80q: %v", e.variables[0], err)
 	}
 	s.Router.WaitForAddedProfiles(replaced, collection)
-	writeJSON(e.RequestCtx, collection.Definition())
+	definition.Version = collection.Version
+	if collection.Name != "" { // Otherwise the request is a resend, and the collection has changed again.
+		definition = collection.Definition()
+	}
+	writeJSON(e.RequestCtx, definition)
 	return nil
 }
 
@@ -64,10 +79,11 @@ func (s *Server) handleDeleteCollection(e exchange) *api.Error {
 	if invalid != nil {
 		return invalid
 	}
-	if err := s.Router.CheckCaller(e.getCaller(), time.Now()); err != nil {
-		return err
+	change, refusal := s.admitChange(e)
+	if refusal != nil {
+		return refusal
 	}
-	if err := s.Router.MetaClient.DeleteCollection(context.Background(), e.variables[0], ifVersion); err != nil {
+	if err := s.Router.MetaClient.DeleteCollection(context.Background(), change.ID, e.variables[0], ifVersion); err != nil {
 		return meta.ToAPIError(err)
 	}
 	writeJSON(e.RequestCtx, api.DeletedCollection{Collection: e.variables[0], Deleted: true})
@@ -95,6 +111,7 @@ func (s *Server) handleHealth(e exchange) *api.Error {
 
 func (s *Server) handleReadiness(e exchange) *api.Error {
 	s.setTimeHeader(e)
+	s.setChangeIDHeader(e)
 	s.drain.recordHealthCheck(e)
 	if s.drain.isUnready.Load() {
 		return api.Errorf(api.CodeNotReady, "the node is shutting down")

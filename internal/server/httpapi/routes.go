@@ -51,7 +51,7 @@ var builtInRoutes = []route{
 	{http.MethodPost, "/v1/write", nil, security.PermissionWrite, (*Server).handleWrite},
 	{http.MethodGet, "/v1/collections/{}/entities/{...}", []string{"deadline_ms", "fields", "include_deleted"}, security.PermissionRead, (*Server).handleEntity},
 	{http.MethodGet, "/v1/collections/{}", nil, security.PermissionRead, wrapBlocking((*Server).handleGetCollection)},
-	{http.MethodPut, "/v1/collections/{}", []string{"if_version"}, security.PermissionAdmin, wrapBlocking((*Server).handlePutCollection)},
+	{http.MethodPut, "/v1/collections/{}", []string{"if_version", "identity_salt"}, security.PermissionAdmin, wrapBlocking((*Server).handlePutCollection)},
 	{http.MethodDelete, "/v1/collections/{}", []string{"if_version"}, security.PermissionAdmin, wrapBlocking((*Server).handleDeleteCollection)},
 	{http.MethodPost, "/v1/increments", nil, security.PermissionWrite, wrapBlocking((*Server).handleIncrements)},
 	{http.MethodGet, "/v1/collections/{}/export", []string{"cursor", "stale"}, security.PermissionRead, wrapBlocking((*Server).handleExport)},

@@ -9,6 +9,7 @@ from urllib.parse import quote
 
 from ._answers import Answer, Coverage, Entity, WriteResult, parse_answer, parse_entity
 from ._batch import PendingOp, encode_attempt, record_response, record_transport_error, split_batches
+from ._change import PendingChange
 from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
 from ._export import ExportPage, iterate_lines
 from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
@@ -72,11 +73,11 @@ class Client:
 
     def put_schema(self, collection: str, schema: Schema, *, if_version: int | None = None) -> Schema:
         """Create or change a collection. An if_version of 0 requires that it does not exist."""
-        return cast(Schema, self._call_router("PUT", _get_change_path(collection, if_version), encode_json(schema)))
+        return cast(Schema, self._send_change("PUT", _get_change_path(collection, if_version), encode_json(schema)))
 
     def delete_collection(self, collection: str, *, if_version: int | None = None) -> None:
         """Delete a collection with all of its entities. A new collection of that name starts empty."""
-        self._call_router("DELETE", _get_change_path(collection, if_version))
+        self._send_change("DELETE", _get_change_path(collection, if_version))
 
     def get_schema(self, collection: str) -> Schema:
         """Return a collection's schema with its version."""
@@ -267,6 +268,10 @@ class Client:
 
     def _call_router(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
         return self._transport.send_with_failover(method, path, body, self._request_timeout_s).get_body()
+
+    def _send_change(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
+        change = PendingChange(self._transport, method, path, body, self._request_timeout_s)
+        return change.send_until(time.monotonic() + self._retry_timeout_s).get_body()
 
     def _send_read(self, method: str, path: str, body: bytes | None, deadline_ms: int) -> Response:
         timeout_s = max(deadline_ms, 0) / 1000 + self._read_timeout_margin_s

@@ -10,6 +10,7 @@ from ._answers import parse_coverage
 from ._errors import ApiError, TransportError
 from ._export import ExportPage, parse_export_page
 
+CHANGE_ID_HEADER = "Feeddb-Change-Id"
 _REGION_FAILURE_CODES = ("shard_missing", "replicas_unavailable", "outcome_unknown", "schema_leader_unreachable")
 
 # The statuses by which a proxy refuses a request for a cause that a router has a code for.
@@ -37,6 +38,7 @@ class Response:
     status: int = 0  # 0 if no response arrived.
     cluster_time_ms: int = 0  # From the header Feeddb-Time, or 0.
     export_page: ExportPage | None = None
+    change_id: str = ""
 
     def is_router_failure(self) -> bool:
         """Report whether another router could do better. Repeating a request after overload would add to it."""
@@ -79,7 +81,8 @@ def read_response(response: http.client.HTTPResponse) -> Response:
     try:
         body, cluster_time_ms = dict(json.loads(text)), int(response.getheader("Feeddb-Time", "0"))
         error = None if status == HTTPStatus.OK else _parse_error(status, body)
-        return Response(body, error, retry_after_s, is_unready, status, cluster_time_ms)
+        change_id = response.getheader(CHANGE_ID_HEADER, "")
+        return Response(body, error, retry_after_s, is_unready, status, cluster_time_ms, change_id=change_id)
     except (ValueError, KeyError, TypeError) as cause:
         message = f"status {status} with a body that is not from feeddb: {text[:200]!r}"
         if status not in _PROXY_REFUSALS:

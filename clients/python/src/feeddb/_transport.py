@@ -5,13 +5,13 @@ import selectors
 import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import TransportError
-from ._response import Response, is_refusal, read_response
+from ._response import CHANGE_ID_HEADER, Response, is_refusal, read_response
 
 PROBE_INTERVAL_S = 1.0  # Between two requests for an unavailable router's /readyz, and their timeout.
 PROBE_PATH = "/readyz"
@@ -92,15 +92,19 @@ class Transport:
 
     def send_with_failover(self, method: str, path: str, body: bytes | None, timeout_s: float) -> Response:
         """Send an idempotent request to one router after another until one responds and reaches the needed nodes."""
+        return self.attempt_with_failover(lambda router: self.send_to(router, method, path, body, timeout_s))
+
+    def attempt_with_failover(self, send: Callable[[Router], Response]) -> Response:
+        """Call send with the routers that send_with_failover would try."""
         attempted: list[Router] = []
         while True:
             attempted.append(self.select_router(attempted))
-            response = self.send_to(attempted[-1], method, path, body, timeout_s)
+            response = send(attempted[-1])
             if not response.is_router_failure() or len(attempted) == len(self._routers):
                 break
         while response.is_region_failure() and (router := self.select_alternative(attempted)):
             attempted.append(router)
-            alternative = self.send_to(router, method, path, body, timeout_s)
+            alternative = send(router)
             if not alternative.is_router_failure() and not alternative.is_region_failure():
                 return alternative
         return response
@@ -136,12 +140,21 @@ class Transport:
                 threading.Thread(target=self.send_to, args=arguments, daemon=True).start()
 
     def send_to(
-        self, router: Router, method: str, path: str, body: bytes | None, timeout_s: float, expiry_ms: int = 0
+        self,
+        router: Router,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+        expiry_ms: int = 0,
+        change_id: str = "",
     ) -> Response:
         """Make one attempt, and record whether router was available. An expiry_ms of 0 stands for none."""
         connection = self._acquire_connection(router, min(timeout_s, CONNECT_TIMEOUT_S))
         was_sent, status = False, 0
         headers = {**self._headers, "Feeddb-Expires": str(expiry_ms)} if expiry_ms else self._headers
+        if change_id:
+            headers = {**headers, CHANGE_ID_HEADER: change_id}
         try:
             if connection.sock is None:
                 connection.connect()
