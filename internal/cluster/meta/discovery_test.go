@@ -50,8 +50,9 @@ func TestEmptyNodesFindAClusterWithoutItsInitialNodes(t *testing.T) {
 	state := newTestState(5) // The leader has no change to push.
 	state.Map.Nodes = current
 	assertion.RequireNoError(t, leader.cache.Install(state))
-	leader.startService(t, current)
+	member.network.Start() // It refuses the polls by which the others look for a leader.
 	other.startService(t, current)
+	assertion.WaitUntil(t, time.Minute, "a-2 leads", leader.startService(t, current).IsLeader)
 	member.startService(t, replaced)
 	joiner.startService(t, replaced, other.Node)
 	for _, node := range []*unstartedNode{member, joiner} {
