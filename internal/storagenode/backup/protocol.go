@@ -4,6 +4,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -46,4 +47,10 @@ type stateReply struct {
 	Applied []byte          `json:"applied"` // The shard's encoded stream.Vector.
 	Time    time.Time       `json:"time"`
 	Catalog *schema.Catalog `json:"catalog,omitzero"`
+}
+
+// UnmarshalJSON uses encoding/json, because the client's decoder has no representation for the catalog's durations.
+func (r *stateReply) UnmarshalJSON(data []byte) error {
+	type plainReply stateReply
+	return json.Unmarshal(data, (*plainReply)(r))
 }
