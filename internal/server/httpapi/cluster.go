@@ -110,6 +110,7 @@ func (s *Server) handleHealth(e exchange) *api.Error {
 }
 
 func (s *Server) handleReadiness(e exchange) *api.Error {
+	s.setClusterHeader(e)
 	s.setTimeHeader(e)
 	s.setChangeIDHeader(e)
 	s.drain.recordHealthCheck(e)
