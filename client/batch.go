@@ -42,6 +42,9 @@ func newPendingOp(op *api.Op) (pendingOp, error) {
 	if len(encoded) > maxBatchBytes {
 		return pendingOp{}, api.Errorf(api.CodeLimitExceeded, "the op on id %.80q has %d bytes; the limit is %d", op.ID, len(encoded), maxBatchBytes)
 	}
+	if exceedsMaxOpDepth(encoded) {
+		return pendingOp{}, api.Errorf(api.CodeLimitExceeded, "the op on id %.80q has a nesting depth above the limit of %d", op.ID, maxOpDepth)
+	}
 	return pendingOp{
 		collection: op.Collection, id: op.ID, encoded: encoded, opID: op.OpID, hasCallerOpID: op.OpID != "",
 		isOrdered: len(op.Set)+len(op.Initial)+len(op.InitialDecayed)+len(op.Add)+len(op.Remove) > 0 || op.Delete || op.Restore,

@@ -35,9 +35,10 @@ type Writer struct {
 	partitions []*partition
 	senders    sync.WaitGroup
 
-	mutex        sync.Mutex // Guards the failures of ops without a callback since the last Flush.
-	firstFailure error
-	failureCount int
+	mutex        sync.Mutex // Guards the failures of ops without a callback.
+	firstFailure error      // The first after the previous report.
+	// A Flush has reported the first reportedCount failures, and an op was added after the report of the first clearedCount.
+	failureCount, reportedCount, clearedCount int
 }
 
 type resultCallback = func(api.EntityState, error)
@@ -101,6 +102,9 @@ func (w *Writer) AddGroupFunc(ops []api.Op, done func(api.EntityState, error)) e
 	if len(ops) > 1 && done != nil {
 		done = joinResults(len(ops), done)
 	}
+	w.mutex.Lock()
+	w.clearedCount = w.reportedCount
+	w.mutex.Unlock()
 	queue := w.partitions[maphash.String(w.seed, ops[0].ID)%uint64(len(w.partitions))]
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -134,8 +138,12 @@ func joinResults(opCount int, done resultCallback) resultCallback {
 }
 
 // Flush waits for the result of every op that was added before the call.
-// It returns an error if an op without a callback has failed since the previous Flush.
+// It returns an error if an op without a callback has failed. Every Flush reports that failure, until an op is added after
+// the first report. So goroutines that add and flush independently need AddFunc to learn the results of their own ops.
 func (w *Writer) Flush() error {
+	w.mutex.Lock()
+	clearedCount := w.clearedCount
+	w.mutex.Unlock()
 	for _, queue := range w.partitions {
 		queue.mutex.Lock()
 		for target := queue.addedCount; queue.completedCount < target; {
@@ -145,15 +153,19 @@ func (w *Writer) Flush() error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.failureCount == 0 {
-		return nil
-	}
-	err := fmt.Errorf("%w (unacknowledged ops: %d)", w.firstFailure, w.failureCount)
-	w.firstFailure, w.failureCount = nil, 0
-	return err
+	return w.reportFailures(clearedCount)
 }
 
-// Close refuses further ops, then works like Flush.
+// reportFailures returns an error for the failures after the first skippedCount. It requires w.mutex.
+func (w *Writer) reportFailures(skippedCount int) error {
+	if w.failureCount == skippedCount {
+		return nil
+	}
+	w.reportedCount = w.failureCount
+	return fmt.Errorf("%w (unacknowledged ops: %d)", w.firstFailure, w.failureCount-skippedCount)
+}
+
+// Close refuses further ops, waits for the queued ones, and returns an error for the failures that no Flush has reported.
 func (w *Writer) Close() error {
 	for _, queue := range w.partitions {
 		queue.mutex.Lock()
@@ -161,8 +173,13 @@ func (w *Writer) Close() error {
 		queue.changed.Broadcast()
 		queue.mutex.Unlock()
 	}
+	w.mutex.Lock()
+	reportedCount := w.reportedCount
+	w.mutex.Unlock()
 	w.senders.Wait()
-	return w.Flush()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.reportFailures(reportedCount)
 }
 
 func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
@@ -186,7 +203,9 @@ func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
 func (w *Writer) recordFailure(err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.firstFailure = cmp.Or(w.firstFailure, err)
+	if w.failureCount == w.reportedCount {
+		w.firstFailure = err
+	}
 	w.failureCount++
 }
 

@@ -3,6 +3,7 @@
 import http.client
 import json
 from dataclasses import dataclass
+from decimal import Decimal
 from http import HTTPStatus
 from typing import Any
 
@@ -79,7 +80,7 @@ def read_response(response: http.client.HTTPResponse) -> Response:
     retry_after = response.getheader("Retry-After", "")
     retry_after_s = float(retry_after) if retry_after.isdecimal() else 0.0
     try:
-        body, cluster_time_ms = dict(json.loads(text)), int(response.getheader("Feeddb-Time", "0"))
+        body, cluster_time_ms = dict(_decode_json(text)), int(response.getheader("Feeddb-Time", "0"))
         error = None if status == HTTPStatus.OK else _parse_error(status, body)
         change_id = response.getheader(CHANGE_ID_HEADER, "")
         return Response(body, error, retry_after_s, is_unready, status, cluster_time_ms, change_id=change_id)
@@ -89,6 +90,23 @@ def read_response(response: http.client.HTTPResponse) -> Response:
             raise http.client.HTTPException(message) from cause
         error = ApiError(status, _PROXY_REFUSALS[status], f"a proxy refused the request: {message}")
         return Response({}, error, retry_after_s, status=status)
+
+
+def _decode_json(text: bytes) -> dict[str, Any]:
+    body: dict[str, Any]
+    try:
+        body = json.loads(text)
+    except ValueError:
+        body = json.loads(text, parse_int=_parse_integer)
+    return body
+
+
+def _parse_integer(text: str) -> int | Decimal:
+    """Return a Decimal if text has more digits than int converts, as an integer in a json field may."""
+    try:
+        return int(text)
+    except ValueError:
+        return Decimal(text)
 
 
 def _parse_error(status: int, body: dict[str, Any]) -> ApiError:
