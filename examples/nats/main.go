@@ -22,6 +22,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unicode/utf8"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
@@ -38,6 +39,7 @@ var (
 )
 
 const (
+	consumerName      = "feeddb"
 	deadLetterTimeout = 10 * time.Second
 	// logInterval is the least time between two log lines with the same error code.
 	logInterval = 10 * time.Second
@@ -71,7 +73,12 @@ func consumeSignals(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("look up stream %q: %w", *streamName, err)
 	}
-	messages, err := subscribeToStream(ctx, streams)
+	consumer, err := createConsumer(ctx, stream)
+	if err != nil {
+		return err
+	}
+	lastLegacySequence := getLastLegacySequence(consumer)
+	messages, err := consumer.Messages()
 	if err != nil {
 		return err
 	}
@@ -90,7 +97,7 @@ func consumeSignals(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(cmp.Or(context.Cause(ctx), err), writer.Close())
 		}
-		op, err := convertMessage(message)
+		op, err := convertMessage(message, lastLegacySequence)
 		if err == nil {
 			err = writer.AddFunc(op, func(err error) { results.settleMessage(message, err) })
 		}
@@ -100,18 +107,22 @@ func consumeSignals(ctx context.Context) error {
 	}
 }
 
-func subscribeToStream(ctx context.Context, streams jetstream.JetStream) (jetstream.MessagesContext, error) {
+func createConsumer(ctx context.Context, stream jetstream.Stream) (jetstream.Consumer, error) {
+	metadata, err := buildConsumerMetadata(ctx, stream)
+	if err != nil {
+		return nil, err
+	}
 	// The Writer bounds the messages in progress. With a MaxAckPending, those that wait for a schema change would block the others.
-	consumer, err := streams.CreateOrUpdateConsumer(ctx, *streamName, jetstream.ConsumerConfig{
-		Durable: "feeddb", AckPolicy: jetstream.AckExplicitPolicy, AckWait: *ackTimeout, MaxAckPending: -1,
+	consumer, err := stream.CreateOrUpdateConsumer(ctx, jetstream.ConsumerConfig{
+		Durable: consumerName, Metadata: metadata, AckPolicy: jetstream.AckExplicitPolicy, AckWait: *ackTimeout, MaxAckPending: -1,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create a consumer of stream %q: %w", *streamName, err)
 	}
-	return consumer.Messages()
+	return consumer, nil
 }
 
-func convertMessage(message jetstream.Msg) (api.Op, error) {
+func convertMessage(message jetstream.Msg, lastLegacySequence uint64) (api.Op, error) {
 	var event struct {
 		VideoID string `json:"video_id"`
 		Counter string `json:"counter"`
@@ -123,13 +134,16 @@ func convertMessage(message jetstream.Msg) (api.Op, error) {
 	if err := json.Unmarshal(message.Data(), &event); err != nil {
 		return api.Op{}, api.Errorf(api.CodeInvalidJSON, "%v", err)
 	}
+	if !utf8.Valid(message.Data()) { // The decoder has replaced the invalid bytes.
+		return api.Op{}, api.Errorf(api.CodeInvalidJSON, "the message is not UTF-8")
+	}
 	if event.VideoID == "" || event.Counter == "" {
 		return api.Op{}, api.Errorf(api.CodeMissingKey, "video_id is %.80q and counter is %.80q; both are required", event.VideoID, event.Counter)
 	}
 	return api.Op{
 		Collection: *collection,
 		ID:         event.VideoID,
-		OpID:       client.DeriveOpID(metadata.Timestamp, fmt.Sprintf("%s/%d", metadata.Stream, metadata.Sequence.Stream)),
+		OpID:       deriveOpID(metadata, lastLegacySequence),
 		Increment:  map[string]int64{event.Counter: 1},
 	}, nil
 }

@@ -9,7 +9,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 	"github.com/nats-io/nats.go/jetstream"
@@ -79,10 +81,10 @@ func TestMessageOfADeletedStreamIsNotAcknowledged(t *testing.T) {
 	}
 }
 
-func TestLargeMalformedMessagesAreRejected(t *testing.T) {
+func TestMalformedMessagesAreRejected(t *testing.T) {
 	serverURL, streams := startJetStream(t)
 	consumeInProcess(t, serverURL, nil)
-	for index, text := range []string{fmt.Sprintf(`{"video_id": %q}`, strings.Repeat("v", 600_000)), strings.Repeat("x", int(streams.Conn().MaxPayload()))} {
+	for index, text := range []string{strings.Replace(validSignal, "v1", "ren\xe9", 1), fmt.Sprintf(`{"video_id": %q}`, strings.Repeat("v", 600_000)), strings.Repeat("x", int(streams.Conn().MaxPayload()))} {
 		publishMessage(t, streams, text)
 		if message := waitForDeadLetter(t, streams, uint64(index+1)); !bytes.Equal(message.Data, []byte(text)) {
 			t.Errorf("dead letter %d has %d bytes, expected %d", index, len(message.Data), len(text))
@@ -104,5 +106,27 @@ func TestDeadLetterSaysThatItMayHaveCounted(t *testing.T) {
 	})
 	if header := waitForDeadLetter(t, streams, 1).Header; header.Get("Feeddb-Outcome") != "unknown" {
 		t.Errorf("headers = %v, expected the outcome unknown", header)
+	}
+}
+
+func TestOpIDsHaveNanosecondsAfterTheLegacySequence(t *testing.T) {
+	_, streams := startJetStream(t)
+	stream, err := streams.Stream(t.Context(), "signals")
+	assertion.RequireNoError(t, err)
+	consumer, err := stream.CreateConsumer(t.Context(), jetstream.ConsumerConfig{Durable: consumerName})
+	assertion.RequireNoError(t, err)
+	for range 2 { // An upgrade, then a restart.
+		publishMessage(t, streams, validSignal)
+		_, err = consumer.Next()
+		assertion.RequireNoError(t, err)
+		consumer, err = createConsumer(t.Context(), stream)
+		assertion.RequireNoError(t, err)
+	}
+	deriveAt := func(sequence uint64, nanoseconds int64) string {
+		metadata := jetstream.MsgMetadata{Stream: "signals", Sequence: jetstream.SequencePair{Stream: sequence}, Timestamp: time.Unix(1, nanoseconds)}
+		return deriveOpID(&metadata, getLastLegacySequence(consumer))
+	}
+	if deriveAt(1, 0) != client.DeriveOpID(time.Unix(1, 0), "signals/1") || deriveAt(2, 0) == deriveAt(2, 1) {
+		t.Errorf("last legacy sequence = %d, expected the earlier op id for sequence 1, and distinct ones for 2", getLastLegacySequence(consumer))
 	}
 }

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`TestExpiredOpIDPrecedesSchemaErrors`, `TestLargeMalformedMessagesAreRejected` and `TestDeadLetterSaysThatItMayHaveCounted`.
+`TestExpiredOpIDPrecedesSchemaErrors`, `TestMalformedMessagesAreRejected` and `TestDeadLetterSaysThatItMayHaveCounted`.
