@@ -81,7 +81,7 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 		if err != nil {
 			return query, err
 		}
-		if err := decodeRequest(value, &query); err != nil {
+		if err := decodeQuery(value, &query); err != nil {
 			return query, fmt.Errorf("%s: %w", describeInput(f.file), err)
 		}
 	}
@@ -152,8 +152,8 @@ func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGett
 const sourceSyntax = "optionally NAME:, then FIELD=A,B or FIELD@VIEWER_SET or FIELD~WORDS or *, then optionally ^BOOST or ^BOOST/MAX_HITS"
 
 var (
-	sourcePattern = regexp.MustCompile(`^(?:([^=@~:]+):\s*)?(?:\*|([^=@~:]+?)\s*(==?|@|~)\s*(.+?))(?:\^([+-]?\d+(?:\.\d+)?)(?:/(\d+))?)?$`)
-	filterPattern = regexp.MustCompile(`^([^=!<>]+?)\s*(==?|!=|!@|>=|<=|>|<)\s*(.+)$`)
+	sourcePattern = regexp.MustCompile(`^(?:([^=@~:]+):\s*)?(?:\*|([^=@~:]+?)\s*(==?|@|~)\s*(.+?))(?:\s*\^\s*([+-]?[\d.][\d.,]*(?:[eE][+-]?\d+)?)(?:\s*/\s*(-?\d+))?\s*)?$`)
+	filterPattern = regexp.MustCompile(`^([^=!<>]+?)\s*(==?|!==?|!@|>=|<=|>|<)\s*(.+)$`)
 )
 
 func parseSource(text string, getSchema schemaGetter) (source api.Source, err error) {
@@ -192,7 +192,7 @@ func parseFilter(text string, getSchema schemaGetter) (filter api.Filter, err er
 		filter.NotInViewer = operand
 	case "=", "==":
 		filter.In, err = parseOperands(filter.Field, splitList(operand), getSchema)
-	case "!=":
+	case "!=", "!==":
 		filter.NotIn, err = parseOperands(filter.Field, splitList(operand), getSchema)
 	default:
 		values, err := parseOperands(filter.Field, []string{operand}, getSchema)
@@ -219,6 +219,9 @@ func parseOperands(fieldName string, operands []string, getSchema schemaGetter) 
 	switch field.Type {
 	case "counter", "number", "boolean", "timestamp":
 		for index, operand := range operands {
+			if index > 0 && len(operand) > 1 && operand[0] == '0' && operand[1] != '.' && field.Type != "timestamp" {
+				return nil, fmt.Errorf("a comma separates values, but %q looks like part of a number; write it without a comma", operand)
+			}
 			values[index], err = (importer.Format{}).ParseValue(field, operand)
 			if err != nil {
 				return nil, err

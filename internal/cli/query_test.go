@@ -2,6 +2,7 @@ package cli
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
@@ -15,5 +16,30 @@ func TestDoubleEqualsSignIsNotPartOfTheOperand(t *testing.T) {
 	}
 	if expected := api.Values("mia"); !slices.Equal(query.Sources[0].In, expected) || !slices.Equal(query.Filters[0].In, expected) {
 		t.Errorf("the operands are %q and %q; expected %q", query.Sources[0].In, query.Filters[0].In, expected)
+	}
+}
+
+func TestQueryIsNotChangedSilently(t *testing.T) {
+	getSchema := func() (*api.Schema, error) {
+		return &api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}}}, nil
+	}
+	for _, text := range []string{"topics=cats^.5", "topics=cats^5e-1", "topics=cats ^ 0.5"} {
+		if source, err := parseSource(text, getSchema); err != nil || source.Boost != 0.5 || source.In[0] != "cats" {
+			t.Errorf("%s: %+v with the error %v, expected cats with the boost 0.5", text, source, err)
+		}
+	}
+	if filter, err := parseFilter("topics!==cats", getSchema); err != nil || filter.NotIn[0] != "cats" {
+		t.Errorf("topics!==cats: %+v with the error %v, expected the operand cats", filter, err)
+	}
+	if filter, err := parseFilter("views=1,000", getSchema); err == nil {
+		t.Errorf("views=1,000: %+v, expected an error", filter)
+	}
+	for _, text := range []string{`{"sources": [null]}`, `{"limit": 0}`, `{"page_after": {"id": "v1"}}`, `{"filters": [{"field": "a", "in": ["b"], "not_in_viewer": ""}]}`} {
+		command := newQueryCommand()
+		command.SetContext(t.Context())
+		command.SetIn(strings.NewReader(text))
+		if query, err := (&queryFlags{file: "-"}).buildQuery(command, []string{"videos"}); err == nil {
+			t.Errorf("%s: %+v, expected an error", text, query)
+		}
 	}
 }
