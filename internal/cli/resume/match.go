@@ -46,12 +46,16 @@ func (r *Run) matchOps(earlier record) []int {
 		if hasSameLayout {
 			positions[op.Index] = position
 		} else {
-			positionsByHash[op.Hash] = append(positionsByHash[op.Hash], position)
+			positionsByHash[op.getCanonicalHash()] = append(positionsByHash[op.getCanonicalHash()], position)
 		}
 	}
 	for index, op := range r.inputOps {
-		if remaining := positionsByHash[op.Hash]; len(remaining) > 0 {
-			positions[index], positionsByHash[op.Hash] = remaining[0], remaining[1:]
+		hash := op.getCanonicalHash()
+		if earlier.Version == 1 {
+			hash = op.Hash
+		}
+		if remaining := positionsByHash[hash]; len(remaining) > 0 {
+			positions[index], positionsByHash[hash] = remaining[0], remaining[1:]
 		}
 	}
 	return positions
@@ -86,8 +90,10 @@ func countIncrements(ops []recordedOp) (count int) {
 // classifyRecord also describes an ambiguous relation.
 func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 	var sharedOps []recordedOp
-	for _, position := range r.matchOps(earlier) {
+	hasRespelledIncrement := false
+	for index, position := range r.matchOps(earlier) {
 		if position != newPosition {
+			hasRespelledIncrement = hasRespelledIncrement || earlier.Ops[position].HasIncrement && earlier.Ops[position].Hash != r.inputOps[index].Hash
 			sharedOps = append(sharedOps, earlier.Ops[position])
 		}
 	}
@@ -112,6 +118,8 @@ func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 		return relationNone, ""
 	case sharedCount < recordedCount || r.mayBeOtherPipeline(earlier):
 		return relationAmbiguous, fmt.Sprintf("has %d of the %d increments that its unfinished run of %s may have applied, but is not the same input", sharedCount, recordedCount, start)
+	case hasRespelledIncrement:
+		return relationAmbiguous, fmt.Sprintf("has increments of its unfinished run of %s with numbers in another spelling, which in a json field makes an op count again", start)
 	}
 	return relationRepeated, ""
 }

@@ -10,9 +10,10 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
-// parseOps reads ops on one entity: FIELD=VALUE sets, +FIELD increments, and #FIELD increments with an op id.
+// parseOps reads ops on one entity: FIELD=VALUE sets, +FIELD increments, +:NUMBER does both, and #FIELD increments with an op id.
 func parseOps(text string) (ops []api.Op) {
 	for word := range strings.FieldsSeq(text) {
 		op := api.Op{Collection: "videos", ID: "v1"}
@@ -20,6 +21,9 @@ func parseOps(text string) (ops []api.Op) {
 			op.Set = map[string]any{field: value}
 		} else {
 			op.Increment = map[string]int64{word[1:]: 1}
+		}
+		if _, number, hasNumber := strings.Cut(word, ":"); hasNumber {
+			op.Increment, op.Set = map[string]int64{"views": 1}, map[string]any{"ratio": jsontext.Value(number)}
 		}
 		if word[0] == '#' {
 			op.OpID = client.DeriveOpID(time.Unix(0, 0), word)
@@ -50,6 +54,7 @@ func TestRunsOfOneSource(t *testing.T) {
 		"swapped sets":                      {"ops", "a=1 a=2 +views", []step{{ops: "a=2 a=1 +views", expected: "1-2"}}},
 		"corrected set before an increment": {"ops", "views=1 +views", []step{{ops: "views=2 +views", policy: PolicyResume, expected: "after op 1"}, {ops: "views=1 +views", expected: "01"}}},
 		"failed resumption of a part":       {"ops", "+a +b", []step{{ops: "+a", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "+a +b", expected: "01"}}},
+		"respelled number":                  {"ops", "+:1.0", []step{{ops: "+:1", expected: "another spelling"}, {ops: "+:1", policy: PolicyResume, expected: "0"}}},
 		"other cluster":                     {"ops", "+a", []step{{ops: "+a", cluster: "staging", expected: "-"}, {ops: "+a", expected: "0"}}},
 		"other cluster at the same URL": {"ops", "+a", []step{
 			{ops: "+a", cluster: "preview", expected: "another cluster"}, {ops: "+a", cluster: "preview", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "0"}}},

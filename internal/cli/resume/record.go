@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ type record struct {
 
 type recordedOp struct {
 	Hash          string `json:"hash"`
+	CanonicalHash string `json:"canonical_hash,omitzero"` // With 1.0 spelled as 1, if that differs from Hash.
 	EntityHash    string `json:"entity_hash"`
 	Index         int    `json:"index"` // In the input, or -1 if the last run lacked the op.
 	OpID          string `json:"op_id"`
@@ -41,6 +43,8 @@ type recordedOp struct {
 
 // isCountedBySavedID reports whether only the record keeps the op from counting twice.
 func (o recordedOp) isCountedBySavedID() bool { return o.HasIncrement && !o.HasCallerOpID }
+
+func (o recordedOp) getCanonicalHash() string { return cmp.Or(o.CanonicalHash, o.Hash) }
 
 // hasFixedID reports whether the op cannot be applied again under a new id.
 func (o recordedOp) hasFixedID() bool { return o.HasIncrement || o.HasCallerOpID }

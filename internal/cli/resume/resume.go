@@ -69,6 +69,9 @@ func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy)
 			Hash: computeHash(encoded), EntityHash: computeHash([]byte(op.Collection + "/" + op.ID)), Index: index,
 			OpID: op.OpID, HasIncrement: len(op.Increment) > 0, HasCallerOpID: op.OpID != "",
 		}
+		if canonical := jsontext.Value(encoded); canonical.Format(jsontext.CanonicalizeRawFloats(true)) == nil && computeHash(canonical) != recorded.Hash {
+			recorded.CanonicalHash = computeHash(canonical)
+		}
 		if op.OpID == "" {
 			recorded.OpID = client.DeriveOpID(invocation.StartedAt, rand.Text())
 		}
@@ -133,10 +136,18 @@ func (r *Run) mergeOps(earlier record, ops []api.Op) error {
 
 // Finish ends the run with the command's result. After a failure, it keeps the ids of the ops that may have
 // taken effect, which are all except those that a *client.WriteError refuses, and reports whether there are any.
+// In that error, it changes the outcome of the ops that an earlier run may have applied to unknown.
 func (r *Run) Finish(failure error) (isUnfinished bool, err error) {
 	isRefused := map[int]bool{}
 	if failed, ok := errors.AsType[*client.WriteError](failure); ok {
+		isResumed := map[int]bool{}
+		for _, op := range r.saved.Ops[:r.resumedCount] {
+			isResumed[op.Index] = true
+		}
 		for _, op := range failed.Failures {
+			if isResumed[op.Index] {
+				op.Outcome = api.OutcomeUnknown
+			}
 			isRefused[op.Index] = op.Outcome == api.OutcomeRefused
 		}
 	}
