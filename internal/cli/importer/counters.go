@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -28,12 +29,13 @@ type incrementsResult struct {
 	err      error
 }
 
-// startLookup asks which counters of rows have increments. It returns nil if no row has a value for a counter.
+// startLookup asks which counters of rows have increments. It returns nil if no row needs that.
 func (j *importJob) startLookup(ctx context.Context, rows []row) chan incrementsResult {
 	ids := make([]string, 0, len(rows))
 	for index := range rows {
 		hasCounter := slices.ContainsFunc(rows[index].cells, func(value cell) bool { return value.fieldType == "counter" && value.kind != cellEmpty })
-		if id := rows[index].getID(); hasCounter && isValidID(id) {
+		needsLookup := j.options.Counters == "" || !slices.ContainsFunc(rows[index].cells, isRegisterCell)
+		if id := rows[index].getID(); hasCounter && needsLookup && isValidID(id) {
 			ids = append(ids, id)
 		}
 	}
@@ -60,16 +62,19 @@ func (j *importJob) checkCounters(batch rowBatch) error {
 		return nil
 	}
 	result := <-batch.increments
-	if result.err != nil {
+	if result.err != nil && j.options.Counters == CountersTotal {
+		return fmt.Errorf("find the increments of the rows that have only counters: %w", result.err)
+	} else if result.err != nil {
 		return fmt.Errorf("find the counters that have increments: %w; to import without that check, %s", result.err, countersAdvice)
 	}
 	countersByID := map[string][]api.IncrementedCounter{}
 	for _, counter := range result.counters {
 		countersByID[counter.ID] = append(countersByID[counter.ID], counter)
 	}
-	for _, input := range batch.rows {
+	for index, input := range batch.rows {
 		counters := countersByID[input.getID()]
-		if counters == nil {
+		batch.rows[index].increments = counters
+		if counters == nil || j.options.Counters == CountersTotal {
 			continue
 		}
 		op, err := j.mapper.convertRow(input)
@@ -81,6 +86,30 @@ func (j *importJob) checkCounters(batch rowBatch) error {
 				return fmt.Errorf("line %d (id %.80q) has %d for the counter %q, which has the initial value %d and increments of %d; %s",
 					input.line, op.ID, value, counter.Field, counter.Initial, counter.Increments, countersAdvice)
 			}
+		}
+	}
+	return nil
+}
+
+func isRegisterCell(value cell) bool {
+	return value.field != "" && value.fieldType != "counter" && value.fieldType != "set"
+}
+
+// subtractIncrements turns the totals in op's initial values into initial values. Unlike convertToTotals, it makes no entity visible.
+func (m *columnMapper) subtractIncrements(op *api.Op, counters []api.IncrementedCounter) error {
+	for _, counter := range counters {
+		if total, isInRow := op.Initial[counter.Field]; isInRow {
+			op.Initial[counter.Field] -= counter.Increments
+			if (op.Initial[counter.Field] < total) != (counter.Increments > 0) || counter.Increments == math.MaxInt64 || counter.Increments == math.MinInt64 {
+				return fmt.Errorf("the counter %q has increments of %d, which subtracted from %d do not fit 64 bits", counter.Field, counter.Increments, total)
+			}
+		}
+		if total, isInRow := op.InitialDecayed[counter.Field]; isInRow {
+			value, err := m.decayValue(total, counter)
+			if err != nil {
+				return err
+			}
+			op.InitialDecayed[counter.Field] = api.DecayedValue{Value: value - counter.Decayed.Increments, At: counter.Decayed.At}
 		}
 	}
 	return nil

@@ -48,11 +48,23 @@ func (f Format) parseDecayedCell(input cell) (any, error) {
 }
 
 func (m *columnMapper) addDecayedCell(op *api.Op, input cell) error {
+	if _, err := m.options.parseCell("counter", input); errors.Is(err, errAmbiguousNumber) {
+		return err
+	}
 	value, err := m.options.parseDecayedCell(input)
 	if value != nil {
 		SetInitialValue(op, input.field, value)
 	}
 	return err
+}
+
+// decayValue returns written at the time of counter's lookup.
+func (m *columnMapper) decayValue(written api.DecayedValue, counter api.IncrementedCounter) (float64, error) {
+	halfLife, err := time.ParseDuration(m.fields[counter.Field].HalfLife)
+	if err != nil || written.At.IsZero() {
+		return written.Value, err
+	}
+	return written.Value * math.Exp2(float64(written.At.Sub(counter.Decayed.At))/float64(halfLife)), nil
 }
 
 // checkDecayedCounter returns an error if op would change the initial value of counter by more than its accuracy.
@@ -62,13 +74,10 @@ func (m *columnMapper) checkDecayedCounter(op *api.Op, counter api.IncrementedCo
 	if !isInRow {
 		return nil
 	}
-	halfLife, err := time.ParseDuration(m.fields[counter.Field].HalfLife)
+	parts := counter.Decayed
+	value, err := m.decayValue(written, counter)
 	if err != nil {
 		return err
-	}
-	parts, value := counter.Decayed, written.Value
-	if !written.At.IsZero() {
-		value *= math.Exp2(float64(written.At.Sub(parts.At)) / float64(halfLife))
 	}
 	if tolerance := accuracy * math.Abs(value); math.Abs(parts.Increments) <= tolerance || math.Abs(value-parts.Initial) <= tolerance {
 		return nil

@@ -87,8 +87,11 @@ type delimitedReader struct {
 	header headerCandidate
 	quotes string // Options.Quotes.
 	quoteEvidence
-	areLineEndsSwapped bool // The input is a carriageReturnReader.
-	hasSpacedHeader    bool // A space follows a delimiter in the header.
+	idName             string   // The normalized name of the id column.
+	columnNames        []string // Those of all columns.
+	headerCellCount    int      // Of the latest header, with the empty cells at its end.
+	areLineEndsSwapped bool     // The input is a carriageReturnReader.
+	hasSpacedHeader    bool     // A space follows a delimiter in the header.
 	cells              []cell
 	line               int // Where the latest record starts.
 	lineCount          int // Of the records so far.
@@ -109,6 +112,7 @@ func openDelimited(input io.Reader, sample []byte, areLineEndsSwapped bool, opti
 	}
 	newReader := func(input io.Reader, evidence quoteEvidence) *delimitedReader {
 		reader := &delimitedReader{input: &recordingReader{input: input}, header: header, quotes: options.Quotes, quoteEvidence: evidence, cells: cells, areLineEndsSwapped: areLineEndsSwapped}
+		reader.idName, reader.columnNames = normalizeName(options.IDColumn), normalizeNames(header.columns)
 		reader.restartParser()
 		return reader
 	}
@@ -155,6 +159,7 @@ func (r *delimitedReader) readRow() (row, error) {
 			r.restartParser()
 		}
 		if r.line <= r.header.line {
+			r.headerCellCount = len(record)
 			r.hasSpacedHeader = bytes.Contains(rawRecord, []byte(string(r.header.delimiter)+" "))
 			continue
 		}
@@ -164,7 +169,14 @@ func (r *delimitedReader) readRow() (row, error) {
 		if r.isSkipped(record) {
 			continue
 		}
-		if !r.hasHeaderWidth(record) {
+		if isHeader, isEqual := r.compareWithHeader(record); isEqual {
+			r.headerCellCount = len(record)
+			continue
+		} else if isHeader {
+			return row{}, fmt.Errorf("line %d is a header with the columns %.40q, but the first has %.40q; import the files separately", r.line, record, r.header.columns)
+		}
+		r.hasExactRow = r.hasExactRow || len(record) == len(r.cells)
+		if !r.hasHeaderWidth(record) || r.hasExactRow && len(record) > max(r.headerCellCount, len(r.cells)) {
 			return row{line: r.line, syntaxError: fmt.Errorf("the row starting with %.40q has a cell count of %d; the header has %d; add the missing cells, or quote a cell that holds %q",
 				record[0], len(record), len(r.cells), r.header.delimiter)}, nil
 		}
@@ -179,11 +191,35 @@ func splitLines(text []byte) []string {
 	return strings.Split(strings.ReplaceAll(string(bytes.TrimRight(text, "\r\n")), "\r\n", "\n"), "\n")
 }
 
-// isSkipped recognizes an empty row, a code fence, and the header of a concatenated file, which may bring its byte order mark.
+// isSkipped recognizes an empty row and a code fence.
 func (r *delimitedReader) isSkipped(record []string) bool {
 	first := strings.TrimSpace(record[0])
-	return (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0 ||
-		strings.Trim(strings.TrimPrefix(first, "\ufeff"), `"`) == r.header.columns[0] && slices.Equal(trimCells(record[1:]), r.header.columns[1:])
+	return (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0
+}
+
+// compareWithHeader recognizes the header of a concatenated file: it names the id column, and most of its cells name columns.
+func (r *delimitedReader) compareWithHeader(record []string) (isHeader, isEqual bool) {
+	const maxDecorationBytes = 8 // Such as a byte order mark and quotes.
+	if !slices.ContainsFunc(record, func(text string) bool {
+		return len(text) <= len(r.idName)+maxDecorationBytes && normalizeName(text) == r.idName
+	}) {
+		return false, false
+	}
+	names := normalizeNames(trimCells(record))
+	knownCount := 0
+	for _, name := range r.columnNames {
+		if name != "" && slices.Contains(names, name) {
+			knownCount++
+		}
+	}
+	return knownCount > 1 && 2*knownCount > len(names), slices.Equal(names, r.columnNames)
+}
+
+func normalizeNames(columns []string) (names []string) {
+	for _, column := range columns {
+		names = append(names, normalizeName(column))
+	}
+	return names
 }
 
 // hasHeaderWidth reports whether record has a cell for each column, and only empty ones after those.

@@ -143,7 +143,7 @@ func (j *importJob) writeRows(ctx context.Context, file *source) error {
 			return err
 		}
 		batch := rowBatch{rows: rows}
-		if j.options.Counters == "" {
+		if j.options.Counters != CountersInitial {
 			batch.increments = j.startLookup(ctx, rows)
 		}
 		pending = append(pending, batch)
@@ -177,9 +177,11 @@ func (j *importJob) writeBatch(batch rowBatch, workers *rowWorkers) error {
 func (j *importJob) writeRow(input row) {
 	op, err := j.mapper.convertRow(input)
 	makesVisible, isMarkedVisible := len(op.Set)+len(op.Add) > 0, input.isMarkedVisible()
-	if j.options.Counters == CountersTotal {
+	if j.options.Counters == CountersTotal && (makesVisible || isMarkedVisible) {
 		op = convertToTotals(op)
 		makesVisible = makesVisible || len(op.Set) > 0
+	} else if j.options.Counters == CountersTotal && err == nil {
+		err = j.mapper.subtractIncrements(&op, input.increments)
 	}
 	line, id, isCounterOnly, isExpired := input.line, op.ID, !makesVisible && !isMarkedVisible, makesVisible && j.retention.excludesOp(&op)
 	done := func(state api.EntityState, err error) { j.recordWrite(line, id, isCounterOnly, isExpired, state, err) }

@@ -246,7 +246,9 @@ func TestCellsWithTwoReadingsFollowTheFlagOrTheColumn(t *testing.T) {
 		{"id,topics\nv1,{a}\nv2,\"{b,c}\"", Options{}, "map[topics:[a]] map[];map[topics:[b c]] map[];"},
 		{"id,view_count\nincremented,100", Options{}, "map[] map[view_count:100];"},
 		{"id,view_count\nincremented,150", Options{Counters: CountersInitial}, "map[] map[view_count:150];"},
-		{"id,view_count\nincremented,150", Options{Counters: CountersTotal}, "map[view_count:150] map[];"},
+		{"id,view_count\nincremented,150", Options{Counters: CountersTotal}, "map[] map[view_count:100];"},
+		{"id,view_count,caption\nincremented,150,a", Options{Counters: CountersTotal}, "map[caption:a view_count:150] map[];"},
+		{"id,caption\nv1,a\n\ufeff\"ID\",Caption,\nv2,b,", Options{}, "map[caption:a] map[];map[caption:b] map[];"},
 	} {
 		record, actual := importText(t, testCase.text, testCase.options), ""
 		for _, op := range record.ops {

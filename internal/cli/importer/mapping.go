@@ -263,17 +263,15 @@ func putEntry[T any](entries *map[string]T, key string, value T) {
 
 var totalsLabels = []string{"total", "totals", "total:", "grand total", "sum"}
 
-// isTotalsRow reports whether op has a label for an id, leaves some register empty, and sets only numbers.
+// isTotalsRow reports whether op has a label for an id, and sets only numbers.
 func isTotalsRow(op *api.Op) bool {
 	if !slices.ContainsFunc(totalsLabels, func(label string) bool { return strings.EqualFold(label, op.ID) }) {
 		return false
 	}
-	hasEmptyRegister := false
 	for _, value := range op.Set {
 		if _, isNumber := value.(float64); value != nil && !isNumber {
 			return false
 		}
-		hasEmptyRegister = hasEmptyRegister || value == nil
 	}
-	return hasEmptyRegister
+	return len(op.Add) == 0
 }

@@ -119,6 +119,10 @@ func TestTextIsReadAsWrittenOrRefused(t *testing.T) {
 	for _, testCase := range [][2]string{
 		{"id,caption\nv1,\"  \"", "  "},
 		{"id,caption\nv1,\"\\N\"", `\N`},
+		{"id,caption,topics\nv0,a,b\nid,topics,caption\nv1,c,d", "error: import the files separately"},
+		{"id,caption,topics\nv1,Hello, world,\nv2,a,b", "error: cell count of 4"},
+		{"id,caption\nv1,a,\nv2,b,", "a"},
+		{"id,rating\nTotal,3", "error: totals row"},
 		{"id,caption,topics\nv1,a ,\"a \"", "a"},
 		{"id,caption\r\n\r\n\"v1\", \"a\r\n\"\"b\"\r\n", "a\r\n\"b"},
 		{"id,caption\rv1,\"a\rb\nc\"\r", "a\rb\nc"},

@@ -18,6 +18,8 @@ const (
 type quoteEvidence struct {
 	hasEscaped bool // A record is valid only if quotes enclose cells.
 	hasLiteral bool // A TSV record is valid only if quotes are text.
+	// hasExactRow is set if a row has no more cells than the header, so a surplus delimiter may be part of a value.
+	hasExactRow bool
 }
 
 // quotedRecord is the result of parsing a record with a quote as RFC 4180.

@@ -45,6 +45,8 @@ type row struct {
 	cells []cell
 	// syntaxError is set if the row could not be split into cells. The following rows are unaffected.
 	syntaxError error
+	// increments are those of the row's entity, if its batch has looked them up.
+	increments []api.IncrementedCounter
 }
 
 // isMarkedVisible reports whether the row is from an export, and its values alone would not make its entity visible.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/go-json-experiment/json"
 )
 
@@ -14,6 +15,8 @@ const (
 	// maxAddedBytes bounds the elements of one op, which may be six times as long in JSON.
 	maxAddedBytes     = 1 << 20
 	maxFirstPartBytes = 3 << 20
+	// maxValueDepth leaves room for the body, its array of ops, the op and its "set".
+	maxValueDepth = api.MaxNestingDepth - 4
 	// placeholderElement is added to a set and removed. It is constant, so that any later import removes a leftover.
 	placeholderElement = "feeddb import placeholder 5c1e9b7a40d3"
 )
@@ -45,6 +48,9 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 		case "json":
 			encoded, _ := json.Marshal(value) // parseJSON has validated it.
 			valueBytes += checkLength(field, len(encoded), api.MaxJSONBytes)
+			if _, cause := new(jsontree.Document).Parse(encoded, maxValueDepth); cause != nil {
+				return api.Errorf(api.CodeLimitExceeded, "the field %q: %v", field, cause)
+			}
 		case "keywords":
 			elements, _ := value.([]string)
 			checkLength(field, len(elements), api.MaxKeywords)
@@ -99,11 +105,14 @@ func (m *columnMapper) listVisibilityOps(op api.Op) []api.Op {
 		return []api.Op{convertToTotals(op), op}
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.fields)) {
-		if m.fields[name].Type == "set" {
+		switch m.fields[name].Type {
+		case "set":
 			placeholder := map[string][]string{name: {placeholderElement}}
 			return []api.Op{{Collection: op.Collection, ID: op.ID, Add: placeholder}, {Collection: op.Collection, ID: op.ID, Remove: placeholder}}
+		case "counter": // Setting it would cancel its increments.
+		default:
+			putEntry(&op.Set, name, nil)
 		}
-		putEntry(&op.Set, name, nil)
 	}
 	return []api.Op{op}
 }

@@ -64,3 +64,10 @@ func TestPlaceholderIsConstantAndRemovedByTheSameRequest(t *testing.T) {
 		t.Errorf("requests = %+v with %+v and the error %v, expected one for each row, with the same element", requests, result, err)
 	}
 }
+
+func TestVisibilityOpsLeaveCountersUnchanged(t *testing.T) {
+	mapper := columnMapper{fields: map[string]api.Field{"title": {Type: "text"}, "views": {Type: "counter"}}}
+	if ops := mapper.listVisibilityOps(api.Op{}); !reflect.DeepEqual(ops, []api.Op{{Set: map[string]any{"title": nil}}}) {
+		t.Errorf("ops = %+v, expected one that sets only title", ops)
+	}
+}

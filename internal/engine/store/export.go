@@ -31,7 +31,7 @@ const (
 var (
 	errShardReplaced = errors.New("the shard was replaced, or the collection deleted, during the read")
 	// idNamePattern matches the field names that an importer, which ignores case and punctuation, takes for "id".
-	idNamePattern = regexp.MustCompile(`(?i)^[^\pL\pN]*i[^\pL\pN]*d[^\pL\pN]*$`)
+	idNamePattern = regexp.MustCompile(`(?i)^[^\pL\pN]*[iİ][^\pL\pN]*d[^\pL\pN]*$`)
 )
 
 // AppendExportPage appends about pageBytes of JSON Lines with the visible entities of one shard that follow start, and
