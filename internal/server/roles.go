@@ -122,7 +122,9 @@ func (n *node) startMembership(ctx context.Context) error {
 	if _, err := n.meta.Cache().Wait(ctx); err != nil {
 		return err
 	}
+	n.meta.StartUptime()
 	options := membership.Options{
+		CheckReady: n.checkReady, IsStopping: func() bool { return ctx.Err() != nil },
 		Meta: n.meta, Transport: n.transport, Planner: planner.Options{RebuildTimeout: n.config.RebuildTimeout, MaxRebuildGrowth: n.config.RebuildMaxGrowth},
 		Logger: n.logger, Registry: n.registry,
 	}

@@ -48,7 +48,13 @@ func (s *Service) serveStopCheck(request *http.Request, id shardmap.NodeID) (any
 	if err != nil {
 		return nil, err
 	}
-	return checkStop(layout, node, s.collectReports(request.Context(), layout.Nodes)), nil
+	reports := s.collectReports(request.Context(), layout.Nodes)
+	check := checkStop(layout, node, reports)
+	if check.Safe {
+		check.Reasons = s.checkLinks(request.Context(), layout, node, reports)
+		check.Safe = len(check.Reasons) == 0
+	}
+	return check, nil
 }
 
 func (s *Service) serveAdd(request *http.Request, id shardmap.NodeID) (any, error) {

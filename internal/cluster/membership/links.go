@@ -53,10 +53,8 @@ func (s *Service) checkLinks(ctx context.Context, layout *shardmap.Map, stopping
 	var calls sync.WaitGroup
 	for id, peers := range listRequiredLinks(layout, stopping) {
 		if known := (schema.Catalog{OpFormat: reports[id].OpFormat}); !known.HasOpFormat3() {
-			continue // It is unreachable, or lacks the method. Its upgraded peers check the same links.
+			continue // It lacks the method. Its upgraded peers check the same links.
 		}
-		// checkStop names the peers without a report, and waiting for them again would only add a timeout.
-		peers = slices.DeleteFunc(peers, func(peer shardmap.NodeID) bool { return !hasReport(reports, peer) })
 		calls.Go(func() {
 			var unreachable []shardmap.NodeID
 			err := meta.CallJSON(ctx, s.options.Transport, id, methodCheckLinks, peers, &unreachable)

@@ -43,9 +43,13 @@ type Options struct {
 	Storage   Storage // nil without the storage role.
 	// ListAvoidedNodes, nil without the router role, returns the storage nodes of its region that the router bypasses.
 	ListAvoidedNodes func() []shardmap.NodeID
-	Planner          planner.Options
-	Logger           *slog.Logger          // Optional.
-	Registry         prometheus.Registerer // Optional.
+	// CheckReady returns nil once every role of the node has caught up.
+	CheckReady func() error
+	// IsStopping reports whether the node has begun to shut down.
+	IsStopping func() bool
+	Planner    planner.Options
+	Logger     *slog.Logger          // Optional.
+	Registry   prometheus.Registerer // Optional.
 }
 
 // Service runs on every node.
@@ -67,6 +71,7 @@ func Start(options Options) *Service {
 	s := &Service{options: options, requestSlots: make(chan struct{}, maxConcurrentRequests), startedAt: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.handleConcurrently(methodReport, func(request *transport.Request) { meta.ReplyJSON(request, s.buildReport()) })
+	s.handleConcurrently(methodCheckLinks, s.handleCheckLinks)
 	s.handleConcurrently(methodChange, s.handleChange)
 	s.handleConcurrently(methodTrustDisk, s.handleTrustDisk)
 	promauto.With(options.Registry).NewGaugeFunc(

@@ -37,6 +37,7 @@ type report struct {
 func (s *Service) buildReport() report {
 	status := s.options.Meta.VoterStatus()
 	result := report{Leader: status.Leader, AwaitedVoters: status.AwaitedVoters, OpFormat: schema.LatestOpFormat}
+	result.LacksReadyRouter, result.IsStopping = s.options.ListAvoidedNodes == nil || s.options.CheckReady() != nil, s.options.IsStopping()
 	if s.options.Storage != nil {
 		coverage := s.options.Storage.Coverage()
 		result.Progress, result.Current = s.options.Storage.Progress(), slices.Collect(coverage.Serving.Subtract(coverage.Stale).All())
