@@ -44,6 +44,7 @@ const (
 	CodeReplicasUnavailable     Code = "replicas_unavailable"
 	CodeMemoryFull              Code = "memory_full"
 	CodeDiskFull                Code = "disk_full"
+	CodeOpIDEarly               Code = "op_id_early"
 	CodeResendRequired          Code = "resend_required"
 	CodeOutcomeUnknown          Code = "outcome_unknown"
 	CodeTimeout                 Code = "timeout"
@@ -84,6 +85,7 @@ var statusByCode = map[Code]int{
 	CodeReplicasUnavailable:     http.StatusServiceUnavailable,
 	CodeMemoryFull:              http.StatusServiceUnavailable,
 	CodeDiskFull:                http.StatusServiceUnavailable,
+	CodeOpIDEarly:               http.StatusServiceUnavailable,
 	CodeResendRequired:          http.StatusServiceUnavailable,
 	CodeOutcomeUnknown:          http.StatusServiceUnavailable,
 	CodeTimeout:                 http.StatusServiceUnavailable,

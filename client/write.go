@@ -252,7 +252,7 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 			switch failure.Code {
 			case api.CodeInvalidToken: // The response has another code if other ops failed differently.
 				c.order.discardToken(afterToken)
-			case api.CodeOpIDExpired, api.CodeOpIDInFuture:
+			case api.CodeOpIDExpired, api.CodeOpIDInFuture, api.CodeOpIDEarly:
 				op.renewOpID()
 			}
 		} else if othersAreAcknowledged {

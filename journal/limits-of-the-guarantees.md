@@ -35,7 +35,7 @@ The test supplies the clocks' values. No real machine was suspended.
 | With three voters, one down and one restarted stops schema changes | The two may have committed a change that the third never saw |
 | With one voter down, a restart of all others does too | A quorum of them may have been rolled back together. Assuming that at most one was would avoid it, at the risk of a fork |
 | A new or empty replica is missing until it has a proof, so a new cluster needs its nodes to start | An empty disk does not show whether the cluster is new |
-| If most clocks are wrong together, so are timestamps | There is no other source of time |
+| If most clocks are wrong together, so are timestamps | A monotonic clock shows the jump, but not whether it is a fault or a correction. So [only irreversible steps ignore it](bugs/jump-of-most-clocks-is-permanent.md) |
 | A hypervisor that stops every clock hides a pause | Only a round trip for each query could notice, and a local answer exists to avoid that |
 | A failed fsync stops the node | The kernel may have dropped the pages, so a second fsync proves nothing. The log must be read again, as a start does |
 

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,5 +43,14 @@ func TestInvalidTokenIsNotReturned(t *testing.T) {
 	write.HandleReply(0, &storageapi.WriteReply{Timestamp: 1, Failures: failures{{Code: api.CodeInvalidToken}}}, m.now)
 	if timestamp := write.Finish().Timestamp; timestamp != 1 {
 		t.Errorf("Timestamp = %d, expected the origin's, 1", timestamp)
+	}
+}
+
+func TestEarlyOpKeepsTheOrderOfItsEntity(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	var write Write
+	write.Begin(m.tracker, &request.Batch{Ops: []request.Op{{IsEarly: true, Commutes: true}, {}, {IsEarly: true}, {}, {Fingerprint: shardCount}}}, m.now)
+	if calls, _, _ := write.Advance(m.now); len(calls) != 1 || !slices.Equal(calls[0].OpIndexes, []int{1, 4}) {
+		t.Errorf("calls = %+v, expected one with ops 1 and 4", calls)
 	}
 }

@@ -71,8 +71,12 @@ func (w *Write) Begin(tracker *Tracker, batch *request.Batch, now time.Time) {
 	}
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
+	earlyEntities := map[uint64]bool{} // Their later ops are refused too, which keeps the batch's order.
 	for index := range w.ops {
-		if !w.assignOp(index, -1, 0) {
+		if op := &w.ops[index]; op.IsEarly || earlyEntities[op.Fingerprint] {
+			earlyEntities[op.Fingerprint] = earlyEntities[op.Fingerprint] || !op.Commutes
+			w.recordFailure(index, api.CodeOpIDEarly)
+		} else if !w.assignOp(index, -1, 0) {
 			w.recordFailure(index, api.CodeReplicasUnavailable)
 		}
 	}

@@ -100,6 +100,7 @@ var refusalMessages = map[api.Code]string{
 	api.CodeLimitExceeded:  fmt.Sprintf("the entity would exceed its limit of %d MiB of field values, or has reached that of %d MiB of sets", api.MaxEntityBytes>>20, api.MaxEntitySetBytes>>20),
 	api.CodeMemoryFull:     "a replica of the entity's shard is near its memory limit, and takes no new data; purge entities or add memory",
 	api.CodeResendRequired: "the op arrived late, and may overwrite a write that is newer than its op_id; send it again unchanged to apply it",
+	api.CodeOpIDEarly:      "this op, or an earlier one on its entity, increments a decayed counter under an op_id that is ahead of the cluster's time; send it again later",
 	api.CodeDiskFull:       "a replica of the entity's shard is near its disk limit, and takes no new data; purge entities or add disk space",
 }
 
@@ -121,7 +122,7 @@ func describeFailedOps(result routing.WriteResult, opCount int) api.WriteRespons
 		code = api.CodeOutcomeUnknown
 	} else if permanentCount == opCount { // Nothing was applied, so the batch is simply invalid.
 		code = first.Code
-	} else if first.Code == api.CodeMemoryFull || first.Code == api.CodeDiskFull || first.Code == api.CodeResendRequired {
+	} else if first.Code == api.CodeMemoryFull || first.Code == api.CodeDiskFull || first.Code == api.CodeResendRequired || first.Code == api.CodeOpIDEarly {
 		code = first.Code
 	}
 	response.Error = api.Errorf(code, "of %d ops, %d were refused and %d have an unknown outcome; the first is ops[%d], with %s",

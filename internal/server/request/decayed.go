@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/feeddb/feeddb/internal/model/decay"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -92,6 +93,15 @@ func (p *WriteParser) scaleDecayedChanges(collection *schema.Collection) {
 		factor := decay.NewFactor(unixMillis, collection.Fields[change.Field].HalfLife)
 		change.Integer = int64(factor.ToAmount(math.Float64frombits(uint64(change.Integer))))
 	}
+}
+
+// hasEarlyIncrement reports whether the op_id is ahead by more than clocks may differ, and would inflate a decayed increment by over 1.1%.
+func (p *WriteParser) hasEarlyIncrement(collection *schema.Collection) bool {
+	const halfLifeDivisor = 64
+	lead := time.UnixMilli(p.op.Identity.UnixMilli()).Sub(p.rules.Now)
+	return lead > hlc.MaxSkew && slices.ContainsFunc(p.unscaled, func(change unscaledChange) bool {
+		return change.kind.IsIncrement() && lead > collection.Fields[change.field].HalfLife/halfLifeDivisor
+	})
 }
 
 // setDecayTime fixes the time as of which the query filters and shows decayed counters.

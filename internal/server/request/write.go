@@ -26,6 +26,8 @@ type Op struct {
 	Commutes bool
 	// HasIdentity is set if a replica that has the op does not log it again.
 	HasIdentity bool
+	// IsEarly is set if the op must wait for the time of its op_id, because a decayed increment would count too much before.
+	IsEarly bool
 }
 
 // Batch is a validated body of POST /v1/write.
@@ -185,6 +187,7 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		Fingerprint: shard.Fingerprint(p.op.ID),
 		Commutes:    p.op.Commutes(),
 		HasIdentity: !p.op.Identity.IsZero(),
+		IsEarly:     p.hasEarlyIncrement(collection),
 	})
 }
 
