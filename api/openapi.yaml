@@ -387,7 +387,7 @@ components:
              entity_not_found, method_not_allowed, schema_conflict, version_mismatch, membership_conflict,
              request_timeout, unsupported_encoding,
              body_too_large, overloaded, internal, not_ready, shard_missing, schema_leader_unreachable,
-             replicas_unavailable, memory_full, disk_full, resend_required, outcome_unknown, timeout]
+             replicas_unavailable, memory_full, disk_full, resend_required, op_id_early, outcome_unknown, timeout]
 
     Error:
       type: object

@@ -151,6 +151,23 @@ class FailureTest(unittest.TestCase):
         self.assertTrue(CLUSTER_TIME_MS <= op_id_ms < expiries[1] < CLUSTER_TIME_MS + 60_000)
         self.assertLess(expiries[0], expiries[1])
 
+    def test_expiry_follows_timestamps_that_are_ahead(self) -> None:
+        expiries: list[int] = []
+        stamp_ms = CLUSTER_TIME_MS + 3_600_000
+        failure = {"index": 0, "outcome": "refused", "code": "timeout", "retryable": True}
+        refusal = {**create_error("timeout"), "failures": [failure], "token": f"{stamp_ms << 20:016x}"}
+        respond = mock.Mock(side_effect=[(200, {}), (503, refusal), (200, {"acknowledged": 1})])
+        client = feeddb.Client(self.start_router(respond, expiries=expiries))
+        client.write([{"collection": "videos", "id": "v1", "delete": True}])
+        self.assertTrue(stamp_ms < expiries[1] < stamp_ms + 60_000)
+
+    def test_op_id_is_renewed_after_the_cluster_time_is_corrected(self) -> None:
+        failure = {"index": 0, "outcome": "refused", "code": "op_id_in_future", "retryable": False}
+        refusal = {**create_error("op_id_in_future"), "failures": [failure]}
+        respond = mock.Mock(side_effect=[(200, {}), (400, refusal), (200, {"acknowledged": 1})])
+        feeddb.Client(self.start_router(respond)).write([{"collection": "videos", "id": "v1", "delete": True}])
+        self.assertEqual(len({call.args[0]["ops"][0]["op_id"] for call in respond.call_args_list[1:]}), 2)
+
     def test_large_write_is_split_and_ordered_by_tokens(self) -> None:
         requests: list[tuple[object, int]] = []
 

@@ -15,6 +15,7 @@ MAX_BATCH_OPS = 5000
 MAX_BATCH_BYTES = (8 << 20) - (64 << 10)
 
 _ORDERED_KEYS = ("set", "initial", "initial_decayed", "add", "remove", "delete", "restore")
+_OP_ID_TIME_CODES = ("op_id_expired", "op_id_in_future", "op_id_early")
 
 RETRYABLE_CLIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 
@@ -44,6 +45,8 @@ class PendingOp:
         self.entity_state: Literal["purged", "deleted"] | None = None
         self.failure: ApiError | TransportError | None = None
         self.is_permanent = False
+        self.is_op_id_renewed = False
+        self.last_duration_ms = 0  # Of its last attempt that a router answered.
 
     def encode_op(self, now_ms: int) -> bytes:
         """Return the op with its op_id. A new one has the time now_ms."""
@@ -55,6 +58,13 @@ class PendingOp:
     def record_failure(self, error: ApiError | TransportError, is_refused: bool, is_retryable: bool) -> None:
         self.may_be_logged |= not is_refused
         self.failure, self.is_permanent = error, not is_retryable
+        if isinstance(error, ApiError) and error.code in _OP_ID_TIME_CODES:
+            self._renew_op_id()
+
+    def _renew_op_id(self) -> None:
+        """Replace, once, an op_id that the client dated before a correction of the cluster's time, if it is unused."""
+        if not (self.has_caller_op_id or self.may_be_logged or self.is_op_id_renewed):
+            self.op_id, self.is_op_id_renewed, self.is_permanent = "", True, False
 
 
 def split_batches(ops: list[PendingOp]) -> Iterator[list[PendingOp]]:

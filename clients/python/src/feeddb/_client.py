@@ -243,19 +243,28 @@ class Client:
             if isinstance(response.error, TransportError) and self._order.needs_clock_sample():
                 record_transport_error(ops, response.error, were_sent=False)
                 return response
-        after_token, expiry_ms = self._order.plan_attempt()
+            error = response.error
+            if isinstance(error, ApiError) and error.code == "not_ready" and self._order.needs_clock_sample():
+                record_response(ops, response)
+                return response
+        after_token, expiry_ms = self._order.plan_attempt(ops[0].last_duration_ms)
         if not any(pending.is_ordered for pending in ops):
             expiry_ms = 0
         body = encode_attempt(after_token, ops, self._order.estimate_cluster_time_ms())
         for pending in ops:
             pending.is_in_flight, pending.expiry_ms = True, max(pending.expiry_ms, expiry_ms)
+        start = time.monotonic()
         response = self._send_and_sample_clock(router, "POST", "/v1/write", body, expiry_ms)
-        self.observe_token(response.body.get("token", ""))
-        if isinstance(response.error, ApiError) and response.error.code == "invalid_token":
-            self._order.discard_token()
+        duration_ms = int((time.monotonic() - start) * 1000)
+        self._order.record_token(response.body.get("token", ""), after_token)
         record_response(ops, response)
         for pending in ops:
             pending.is_in_flight = False
+            if response.cluster_time_ms:
+                pending.last_duration_ms = duration_ms
+        codes = {failure["code"] for failure in response.body.get("failures", [])}
+        if "invalid_token" in codes or isinstance(response.error, ApiError) and response.error.code == "invalid_token":
+            self._order.discard_token(after_token)
         return response
 
     def _send_and_sample_clock(
