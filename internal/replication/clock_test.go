@@ -134,3 +134,21 @@ func TestPeerOfAnEarlierVersionGetsNoReading(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreOrdersWritesAfterTheBackup(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{})
+	latestWrite := hlc.FromTime(nodes.getTime(time.Hour))
+	if err := nodes.machines[0].Restore(nodes.now, &Snapshot{Vector: snapshotVector}, latestWrite); err != nil {
+		t.Fatal(err)
+	}
+	batch, restarted := nodes.machines[0].TakeBatch(PipelineBulk), newTestMachine("a")
+	if err := restarted.Recover(wal.Location(1<<32), batch.Record); err != nil || len(batch.Installs) != 1 || restarted.clock.Last() < latestWrite {
+		t.Errorf("the batch with %d installations logs the clock %x, expected 1 and %x; error = %v", len(batch.Installs), restarted.clock.Last(), latestWrite, err)
+	}
+}
+
+func TestOpIDBelowARestoredHorizonIsExpired(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{})
+	nodes.machines[0].RecordHorizon(nodes.getTime(time.Millisecond))
+	nodes.checkWrite(t, &Write{}, api.CodeOpIDExpired)
+}

@@ -19,18 +19,11 @@ var (
 // and the shard has no identities below it.
 func (m *Machine) RecordHorizon(horizon time.Time) { m.raiseRejectBefore(horizon.UnixMilli()) }
 
-// ObserveRestoredTimestamp orders later writes after the highest timestamp of a backup, which may be ahead of the time.
-// It precedes Restore, so the clock is logged before the snapshot is installed.
-func (m *Machine) ObserveRestoredTimestamp(timestamp hlc.Timestamp) {
-	m.clock.Observe(timestamp)
-	batch := &m.pipelines[PipelineBulk].next
-	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), m.durableRejectBefore)
-}
-
 // Restore fills an empty shard from another cluster's snapshot, of which the caller sets Shard,
 // Vector and Data. Unless Restore fails, the snapshot later appears in Batch.Installs or in
 // Actions.Discards. No log holds its entries, so the other full replicas download it from this one.
-func (m *Machine) Restore(now time.Duration, snapshot *Snapshot) error {
+// Later writes are ordered after latestWrite, the snapshot's highest timestamp, which may be ahead of the time.
+func (m *Machine) Restore(now time.Duration, snapshot *Snapshot, latestWrite hlc.Timestamp) error {
 	m.now = now
 	replica := m.findReplica(newSlot(snapshot.Shard, shardmap.KindFull))
 	if !replica.canAppend() || !replica.isServing || replica.snapshot != nil {
@@ -39,6 +32,9 @@ func (m *Machine) Restore(now time.Duration, snapshot *Snapshot) error {
 	if slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.appended > 0 }) {
 		return ErrShardNotEmpty
 	}
+	m.clock.Observe(latestWrite)
+	batch := &m.pipelines[PipelineBulk].next // Its record is durable before the installation.
+	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), m.durableRejectBefore)
 	snapshot.source, snapshot.downloadedAt, snapshot.isAccepted = &link{replica: replica}, now, true
 	replica.snapshot, m.pipelines[PipelineBulk].hasTasks = snapshot, true
 	m.downloadCount++

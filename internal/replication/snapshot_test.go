@@ -26,7 +26,7 @@ func startDownloads(t *testing.T, shardCount int) *twoNodes {
 	}
 	nodes.runTicks(startupGraceTicks + 1)
 	for id := range shard.ID(shardCount) {
-		assertion.RequireNoError(t, nodes.machines[0].Restore(nodes.now, &Snapshot{Shard: id, Vector: snapshotVector}))
+		assertion.RequireNoError(t, nodes.machines[0].Restore(nodes.now, &Snapshot{Shard: id, Vector: snapshotVector}, 0))
 	}
 	nodes.runTicks(shardCount + 2*ticksPerHeartbeat) // A tick executes one batch.
 	if len(nodes.downloads) != shardCount {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 )
@@ -19,17 +20,19 @@ func (n *Node) RestoreShard(id shard.ID, source io.Reader) error {
 	}
 	snapshot := &replication.Snapshot{Shard: id, Data: file}
 	err = os.Remove(file.Name())
+	var progress *store.RestoredProgress
 	if err == nil {
-		snapshot.Vector, err = n.store.AdaptSnapshot(id, source, file)
+		progress, err = n.store.AdaptSnapshot(id, source, file)
 	}
 	if err == nil {
+		snapshot.Vector = progress.Vector
 		_, err = file.Seek(0, io.SeekStart)
 	}
 	if applied := n.store.Applied(id); err == nil && !snapshot.Vector.Covers(applied) {
 		err = replication.ErrShardNotEmpty
 	} else if err == nil && !applied.Covers(snapshot.Vector) {
 		err = errClosed
-		n.update(func(now time.Duration) { err = n.machine.Restore(now, snapshot) })
+		n.update(func(now time.Duration) { err = n.machine.Restore(now, snapshot, progress.LatestWrite) })
 		if err == nil {
 			return nil // The machine owns the file.
 		}

@@ -138,9 +138,9 @@ func InspectSnapshot(id shard.ID, source io.Reader, asOf time.Time) (SnapshotSum
 }
 
 // AdaptSnapshot copies another cluster's snapshot so that InstallSnapshot accepts it, and returns
-// its version vector. Catalog versions of two clusters are not comparable, so the copy has this
+// its progress. Catalog versions of two clusters are not comparable, so the copy has this
 // store's catalog, which must have the snapshot's collections and fields under the same ids.
-func (s *Store) AdaptSnapshot(id shard.ID, source io.Reader, destination io.Writer) (stream.Vector, error) {
+func (s *Store) AdaptSnapshot(id shard.ID, source io.Reader, destination io.Writer) (*RestoredProgress, error) {
 	decoder, err := openSnapshot(id, source)
 	if err == nil {
 		err = s.checkShardCount(decoder.header)
@@ -157,10 +157,16 @@ func (s *Store) AdaptSnapshot(id shard.ID, source io.Reader, destination io.Writ
 			return nil, err
 		}
 	}
-	if err := s.writeSnapshotRecords(id, catalog, destination, decoder.readKeyspace); err != nil {
+	progress := &RestoredProgress{}
+	readKeyspace := func(space keyspace, visit recordVisitor) error {
+		return decoder.readKeyspace(space, func(key, value []byte) error {
+			return visit(key, s.adaptRecord(decoder, space, value, progress))
+		})
+	}
+	if err := s.writeSnapshotRecords(id, catalog, destination, readKeyspace); err != nil {
 		return nil, err
 	}
-	return decoder.metadata.applied, decoder.finishSnapshot()
+	return progress, decoder.finishSnapshot()
 }
 
 // ErrIncompatibleCatalog means that no later catalog of this cluster can suit a snapshot.
