@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,6 +79,7 @@ func (s *Service) handleChange(request *transport.Request) {
 		request.ReplyError(err)
 		return
 	}
+	downCheckDeadline := time.Now().Add(downCheckTimeout)
 	joiningID := change.Node
 	if change.Drain != nil {
 		joiningID = shardmap.NodeID(change.Drain.Successor)
@@ -89,6 +91,7 @@ func (s *Service) handleChange(request *transport.Request) {
 			return
 		}
 	}
+	var forceRefusal error
 	observation := planner.Observation{Live: s.options.Meta.ListLiveNodes()}
 	if change.Drain != nil {
 		layout, leaving := s.getMap(), shardmap.Node{ID: change.Node}
@@ -101,9 +104,14 @@ func (s *Service) handleChange(request *transport.Request) {
 		delete(observation.Live, leaving.ID)
 		if _, isReachable := observation.Progress[leaving.ID]; isReachable {
 			observation.Live[leaving.ID] = leaving
+		} else if member, _ := layout.FindNode(leaving.ID); change.Drain.Force && member.HasRole(shardmap.RoleStorage) && member.Loss == nil {
+			forceRefusal = s.checkNodeIsDown(leaving.ID, slices.Collect(maps.Keys(observation.Progress)), downCheckDeadline)
 		}
 	}
 	epoch, err := s.commitMap(change.describeChange(), func(current *shardmap.Map) (*shardmap.Map, error) {
+		if forceRefusal != nil {
+			return nil, forceRefusal
+		}
 		if change.Drain != nil {
 			return planner.DrainNode(current, change.Node, *change.Drain, observation)
 		}

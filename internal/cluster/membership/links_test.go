@@ -14,7 +14,7 @@ import (
 )
 
 func TestStopCheckSeesACutLinkAndAStoppingRouter(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 2, ServerArguments: []string{"--drain-time=10m"}})
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 2, ShardCount: 2, Network: "none", ServerArguments: []string{"--drain-time=10m"}})
 	c, connection := &loadedCluster{Cluster: cluster, t: t}, clustertest.NewClient(t, cluster, "a")
 	waitForReason := func(id, expected string) {
 		t.Helper()
