@@ -21,7 +21,7 @@ const rewrittenUnmergedName = "unmerged.tmp"
 // FindPurgedFunc reports whether each of a shard's entities, named by its crdt.AppendKey, is purged.
 type FindPurgedFunc func(id shard.ID, keys [][]byte) ([]bool, error)
 
-// EraseUnmergedOps removes the ops of purged entities from the files of unmerged ops, where they could have no effect.
+// EraseUnmergedOps removes the ops of purged entities and deleted collections from the files of unmerged ops, where they could have no effect.
 func (s *Storage) EraseUnmergedOps(catalog *schema.Catalog, findPurged FindPurgedFunc) error {
 	err := s.options.FS.RemoveAll(s.getPath(rewrittenUnmergedName))
 	for _, name := range s.listUnmergedFiles() {
@@ -40,22 +40,24 @@ func (s *Storage) filterUnmergedFile(path string, id shard.ID, catalog *schema.C
 	}
 	lines := slices.Collect(bytes.Lines(text))
 	keys := make([][]byte, len(lines)) // Empty for a line that names no entity.
+	isDeleted := make([]bool, len(lines))
 	for index, line := range lines {
 		var entry unmergedEntry
 		if json.Unmarshal(line, &entry) != nil || entry.Op == nil {
 			continue
 		}
+		isDeleted[index] = entry.CatalogVersion != 0 && catalog.IsDeletedSince(entry.CollectionID, entry.CatalogVersion)
 		if collection := catalog.FindCollection(entry.Op.Collection); collection != nil {
 			keys[index] = crdt.AppendKey(nil, collection.ID, []byte(entry.Op.ID))
 		}
 	}
 	isPurged, err := findPurged(id, keys)
-	if err != nil || !slices.Contains(isPurged, true) {
+	if err != nil || !slices.Contains(isPurged, true) && !slices.Contains(isDeleted, true) {
 		return err
 	}
 	var remaining []byte
 	for index, line := range lines {
-		if !isPurged[index] {
+		if !isPurged[index] && !isDeleted[index] {
 			remaining = append(remaining, line...)
 		}
 	}

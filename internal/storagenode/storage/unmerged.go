@@ -27,6 +27,9 @@ type unmergedEntry struct {
 	Identity string    `json:"identity,omitempty"`
 	Op       *api.Op   `json:"op,omitempty"`
 	Payload  []byte    `json:"payload,omitempty"` // Set instead of Op if the entry does not decode.
+	// CollectionID and CatalogVersion tell the op's collection from a later one of the same name. Versions 0.1.0 and 0.2.0 omit them.
+	CollectionID   schema.CollectionID `json:"collection_id"`
+	CatalogVersion uint64              `json:"catalog_version"`
 }
 
 // Salvage performs the disk work of a salvage. After an error the node must stop.
@@ -95,6 +98,7 @@ func describeEntry(entry stream.Entry, catalog *schema.Catalog) unmergedEntry {
 		described.Payload = entry.Payload
 		return described
 	}
+	described.CollectionID, described.CatalogVersion = op.Collection, op.CatalogVersion
 	described.Op = describeOp(&op, catalog.Collection(op.Collection), entry.Timestamp.UnixMilli())
 	if !op.Identity.IsZero() {
 		described.Identity = fmt.Sprintf("%016x%016x", op.Identity.High, op.Identity.Low)

@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+func TestUnmergedOpsOfADeletedCollectionAreErased(t *testing.T) {
+	const path = "unmerged/shard-0-01-1-2.jsonl"
+	videos := &schema.Collection{ID: 1, Name: "videos"}
+	var lines []string
+	for id := range schema.CollectionID(2) {
+		op := operation.Op{CatalogVersion: 2, Collection: id, ID: []byte("e1"), Lifecycle: operation.LifecycleDelete}
+		line, err := json.Marshal(describeEntry(stream.Entry{Payload: op.AppendTo(nil)}, &schema.Catalog{Version: 2, Collections: []*schema.Collection{{Name: "users"}, videos}}))
+		assertion.RequireNoError(t, err)
+		lines = append(lines, string(line)+"\n")
+	}
+	s := &Storage{options: Options{FS: vfs.NewMem(), Map: &shardmap.Map{Shards: make([]shardmap.Replicas, 1)}}}
+	assertion.RequireNoError(t, s.writeUnmerged(path, []byte(lines[0]+lines[1])))
+	recreated := &schema.Catalog{Version: 4, Collections: []*schema.Collection{{ClearedVersion: 3}, videos, {ID: 2, Name: "users"}}}
+	assertion.RequireNoError(t, s.EraseUnmergedOps(recreated, func(_ shard.ID, keys [][]byte) ([]bool, error) { return make([]bool, len(keys)), nil }))
+	if text, err := s.readUnmerged(path); string(text) != lines[1] {
+		t.Errorf("the file holds %q (error %v), expected %q", text, err, lines[1])
+	}
+}
