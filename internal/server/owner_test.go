@@ -85,3 +85,13 @@ func TestDirectoryWithAnotherOwnerIsRefused(t *testing.T) {
 		assertion.RequireNoError(t, checkOwner(own))
 	}
 }
+
+func TestKnownIssueOldDirectoryOfAnotherNodeIsAccepted(t *testing.T) {
+	directory := createDataDirectory(t, "store", ownCatalog)
+	_, firstErr := readClusterID(directory, "a-1")
+	var violation error
+	if _, err := readClusterID(directory, "b-1"); firstErr == nil && err == nil {
+		violation = errors.New("both a-1 and b-1 accept one data directory of an old version")
+	}
+	assertion.ExpectFailure(t, violation)
+}

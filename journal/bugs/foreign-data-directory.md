@@ -37,3 +37,5 @@ and a new cluster in which two machines with old directories start before the em
 
 `TestNodeOnDirectoryOfAnotherClusterStopsAndChangesNothing`, `TestEmptyNodesAdoptASingleOldDirectoryOnlyAfterTrustDisk`, `TestCacheRefusesStateOfAnotherCluster`, `TestSurveyVerdicts`,
 `TestNodesOfDifferentClustersRefuseEachOther`, `TestOpenConnectionsCloseWhenANodeGainsAnotherClusterID`, `TestStoreOfAnotherClusterIsRefusedUnchanged` and `TestDirectoryWithAnotherOwnerIsRefused`.
+
+`TestKnownIssueNewClusterAdoptsTwoOldDirectoriesThatStartFirst` shows the last of the undetectable cases, which looks exactly like a cluster whose other nodes lost their disks.
