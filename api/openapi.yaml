@@ -881,6 +881,7 @@ components:
         chunk: {$ref: "#/components/schemas/BackupChunk"}
         as_of: {type: string, format: date-time, description: The time at which a digest evaluates the expiry of set elements.}
         with_catalog: {type: boolean, description: Adds the catalog to a state.}
+        restore_stage: {type: integer, minimum: 1, maximum: 2, description: "Makes an upload send no chunk, and record that the cluster's restore has started (1) or finished (2)."}
     BackupState:
       type: object
       additionalProperties: false

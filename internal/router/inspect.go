@@ -124,7 +124,7 @@ func (r *Router) GetStatus() api.Status {
 		})
 	}
 	calls.Wait()
-	status.Healthy = !slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return !node.Reachable })
+	status.Healthy = state.CheckRestore() == nil && !slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return !node.Reachable })
 	for index := range state.Map.Regions {
 		region := summarizeRegion(state.Map, index, replies)
 		status.Regions = append(status.Regions, region)
@@ -136,6 +136,9 @@ func (r *Router) GetStatus() api.Status {
 // getNodeStatus also fills reply, if node is a storage node that answers.
 func (r *Router) getNodeStatus(node shardmap.Node, shardMap *shardmap.Map, reply *storageapi.StatusReply) api.NodeStatus {
 	status := api.NodeStatus{ID: string(node.ID), Region: node.Region, Machine: node.Machine, URL: node.URL}
+	if resolved, found := r.Transport.ResolveNode(node.ID); found {
+		status.URL = resolved.URL // A local cluster may run on other ports than those in its map.
+	}
 	for _, role := range node.Roles {
 		status.Roles = append(status.Roles, string(role))
 	}

@@ -113,7 +113,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		outbox.Serve(n.transport, storage)
 		tiers.Serve(n.transport, storage)
 		n.addCloser(tiers.Close)
-		n.httpServer.AddRoutes(backup.NewService(ctx, storage).ListRoutes()...)
+		n.httpServer.AddRoutes(backup.NewService(ctx, storage, n.meta).ListRoutes()...)
 	}
 	return storage, err
 }

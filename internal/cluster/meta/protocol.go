@@ -28,6 +28,7 @@ type command struct {
 	ID               ChangeID                 `json:"id,omitzero"`
 	PutCollection    *putCollectionCommand    `json:"put_collection,omitempty"`
 	DeleteCollection *deleteCollectionCommand `json:"delete_collection,omitempty"`
+	AdvanceRestore   *RestoreStage            `json:"advance_restore,omitempty"`
 }
 
 type deleteCollectionCommand struct {
@@ -67,6 +68,11 @@ func (c command) apply(state *State) (result any, err error) {
 	case deletion != nil:
 		_, err := state.applyOnce(NewChange(c.ID, deletion, "collection "+deletion.Name), deletion.modifyState)
 		return nil, err
+	case c.AdvanceRestore != nil:
+		if *c.AdvanceRestore == state.RestoreStage+1 {
+			state.RestoreStage++
+		}
+		return nil, nil
 	default:
 		return nil, errors.New("the schema leader does not know this command")
 	}

@@ -24,11 +24,13 @@ const (
 
 // State is one committed version of the metadata. It is immutable.
 type State struct {
-	// Version rises with every change to Catalog, Map or Changes. A node may skip versions.
+	// Version rises with every change to another field. A node may skip versions.
 	Version uint64          `json:"version"`
 	Catalog *schema.Catalog `json:"catalog"`
 	Map     *shardmap.Map   `json:"map"`
 	Changes *changeHistory  `json:"changes,omitempty"` // Nil below op format 3.
+
+	RestoreStage RestoreStage `json:"restore_stage,omitempty"`
 }
 
 // getVersion returns 0 for the nil State of a node that has not heard from the cluster.

@@ -45,16 +45,26 @@ func wrapBlocking(handle handlerFunc) handlerFunc {
 	}
 }
 
+// requireData returns a handler that refuses requests until a restore has finished.
+func requireData(handle handlerFunc) handlerFunc {
+	return func(s *Server, e exchange) *api.Error {
+		if err := e.state.CheckRestore(); err != nil {
+			return err
+		}
+		return handle(s, e)
+	}
+}
+
 // builtInRoutes is the start of the route table, which AddRoutes extends. Those under apiPrefix need the router role.
 var builtInRoutes = []route{
-	{http.MethodPost, "/v1/query", nil, security.PermissionRead, (*Server).handleQuery},
-	{http.MethodPost, "/v1/write", nil, security.PermissionWrite, (*Server).handleWrite},
-	{http.MethodGet, "/v1/collections/{}/entities/{...}", []string{"deadline_ms", "fields", "include_deleted"}, security.PermissionRead, (*Server).handleEntity},
+	{http.MethodPost, "/v1/query", nil, security.PermissionRead, requireData((*Server).handleQuery)},
+	{http.MethodPost, "/v1/write", nil, security.PermissionWrite, requireData((*Server).handleWrite)},
+	{http.MethodGet, "/v1/collections/{}/entities/{...}", []string{"deadline_ms", "fields", "include_deleted"}, security.PermissionRead, requireData((*Server).handleEntity)},
 	{http.MethodGet, "/v1/collections/{}", nil, security.PermissionRead, wrapBlocking((*Server).handleGetCollection)},
 	{http.MethodPut, "/v1/collections/{}", []string{"if_version", "identity_salt"}, security.PermissionAdmin, wrapBlocking((*Server).handlePutCollection)},
 	{http.MethodDelete, "/v1/collections/{}", []string{"if_version"}, security.PermissionAdmin, wrapBlocking((*Server).handleDeleteCollection)},
-	{http.MethodPost, "/v1/increments", nil, security.PermissionWrite, wrapBlocking((*Server).handleIncrements)},
-	{http.MethodGet, "/v1/collections/{}/export", []string{"cursor", "stale"}, security.PermissionRead, wrapBlocking((*Server).handleExport)},
+	{http.MethodPost, "/v1/increments", nil, security.PermissionWrite, requireData(wrapBlocking((*Server).handleIncrements))},
+	{http.MethodGet, "/v1/collections/{}/export", []string{"cursor", "stale"}, security.PermissionRead, requireData(wrapBlocking((*Server).handleExport))},
 	{http.MethodGet, "/v1/shards", []string{"digest"}, security.PermissionRead, wrapBlocking((*Server).handleShards)},
 	{http.MethodGet, "/v1/status", nil, security.PermissionRead, wrapBlocking((*Server).handleStatus)},
 	{http.MethodGet, "/healthz", nil, security.PermissionNone, (*Server).handleHealth},

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -36,6 +37,8 @@ type request struct {
 	Chunk       chunk     `json:"chunk,omitzero"`        // Uploads only.
 	AsOf        time.Time `json:"as_of,omitzero"`        // Digests only.
 	WithCatalog bool      `json:"with_catalog,omitzero"` // States only.
+	// RestoreStage makes an upload record this stage for the whole cluster, in place of sending a chunk.
+	RestoreStage meta.RestoreStage `json:"restore_stage,omitzero"`
 }
 
 type digestReply struct {

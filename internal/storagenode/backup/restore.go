@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -43,9 +45,13 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	var isDataMissing atomic.Bool
 	err = options.runForEachShard(ctx, "Checking the cluster", shardCount, func(ctx context.Context, id shard.ID) error {
-		return source.checkReplicas(ctx, &options, target.replicas[id], id)
+		return source.checkReplicas(ctx, &options, target.replicas[id], id, &isDataMissing)
 	})
+	if err == nil && isDataMissing.Load() {
+		err = target.advanceRestore(ctx, &options, meta.RestoreStarted)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -60,8 +66,18 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return source.Manifest, options.runForEachShard(ctx, "Comparing digests", shardCount, func(ctx context.Context, id shard.ID) error {
+	err = options.runForEachShard(ctx, "Comparing digests", shardCount, func(ctx context.Context, id shard.ID) error {
 		return options.retryStep(ctx, func() error { return source.compareDigests(ctx, target.replicas[id], id) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return source.Manifest, target.advanceRestore(ctx, &options, meta.RestoreFinished)
+}
+
+func (c *cluster) advanceRestore(ctx context.Context, options *Options, stage meta.RestoreStage) error {
+	return options.retryStep(ctx, func() error {
+		return c.replicas[0][0].callEndpoint(ctx, uploadPath, &request{RestoreStage: stage}, nil)
 	})
 }
 
@@ -94,8 +110,8 @@ func (c *cluster) fetchNewestState(ctx context.Context, options *Options) (newes
 	return newest, nil
 }
 
-// checkReplicas fails unless each replica is empty or holds exactly the shard's file.
-func (b *verifiedBackup) checkReplicas(ctx context.Context, options *Options, replicas []storageNode, id shard.ID) error {
+// checkReplicas fails unless each replica is empty or holds exactly the shard's file. It sets isDataMissing if one lacks the file's data.
+func (b *verifiedBackup) checkReplicas(ctx context.Context, options *Options, replicas []storageNode, id shard.ID, isDataMissing *atomic.Bool) error {
 	for _, node := range replicas {
 		state, err := node.fetchState(ctx, options, request{Shard: id})
 		if err != nil {
@@ -104,6 +120,9 @@ func (b *verifiedBackup) checkReplicas(ctx context.Context, options *Options, re
 		actual, expected := stream.ReadVector(codec.NewReader(state.Applied)), b.summaries[id].Applied
 		if isEmpty := (stream.Vector{}).Covers(actual); !isEmpty && !(actual.Covers(expected) && expected.Covers(actual)) {
 			return fmt.Errorf("node %s already holds other data; %w", node.id, errNeedsNewCluster)
+		}
+		if !actual.Covers(expected) {
+			isDataMissing.Store(true)
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
@@ -36,8 +37,9 @@ type Replica interface {
 
 // Service answers a storage node's backup endpoints.
 type Service struct {
-	ctx     context.Context
-	replica Replica
+	ctx      context.Context
+	replica  Replica
+	metadata *meta.Service
 
 	mutex     sync.Mutex
 	transfers map[string]*transfer // By path and transfer id.
@@ -56,8 +58,8 @@ type transfer struct {
 }
 
 // NewService returns a service whose transfers end with ctx.
-func NewService(ctx context.Context, replica Replica) *Service {
-	return &Service{ctx: ctx, replica: replica, transfers: map[string]*transfer{}}
+func NewService(ctx context.Context, replica Replica, metadata *meta.Service) *Service {
+	return &Service{ctx: ctx, replica: replica, metadata: metadata, transfers: map[string]*transfer{}}
 }
 
 // ListRoutes returns the routes under /v1/backup.
@@ -102,6 +104,9 @@ func (s *Service) serveDigest(call *request) (any, error) {
 }
 
 func (s *Service) serveDownload(call *request) (any, error) {
+	if err := s.metadata.Cache().Current().CheckRestore(); err != nil {
+		return nil, err
+	}
 	if coverage := s.replica.Coverage(); call.Offset == 0 && !call.AllowStale && coverage.Stale.Contains(call.Shard) {
 		return nil, api.Errorf(api.CodeNotReady, "the node's replica of shard %d is stale; --allow-stale accepts it", call.Shard)
 	}
@@ -132,6 +137,12 @@ func readChunk(source io.Reader) (chunk, error) {
 }
 
 func (s *Service) serveUpload(call *request) (any, error) {
+	if call.RestoreStage > meta.RestoreFinished {
+		return nil, api.Errorf(api.CodeInvalidValue, "restore_stage is %d; expected at most %d", call.RestoreStage, meta.RestoreFinished)
+	}
+	if call.RestoreStage != meta.RestoreNotStarted {
+		return struct{}{}, s.metadata.Client().AdvanceRestore(s.ctx, call.RestoreStage)
+	}
 	current, err := s.lockTransfer(uploadPath, call, func(started *transfer) error {
 		defer started.reader.Close()
 		return s.replica.RestoreShard(call.Shard, started.reader)
