@@ -24,3 +24,4 @@ A CSV cell whose lines look like rows needs `--quotes escaped`, even in a file w
 ## Test
 
 `TestTextIsReadAsWrittenOrRefused`, `TestLocalTimeAtAClockChange` and `TestFileOfOpsRefusesValuesThatDecodingWouldChange`.
+Open: `TestKnownIssueUnescapedQuotesInProseJoinRows`. Refusing that input would also refuse valid captions of several lines.

@@ -25,3 +25,4 @@ One more mutex for each `Add`.
 ## Test
 
 `TestEveryFlushReportsAFailureUntilTheNextAdd`.
+Open: `TestKnownIssueFlushMissesAFailureAfterAnotherGoroutinesAdd`.

@@ -24,3 +24,4 @@ One lookup for each batch of such rows.
 ## Test
 
 `TestCellsWithTwoReadingsFollowTheFlagOrTheColumn`.
+Open: `TestKnownIssueExpiredRowsIgnoresTheStoredState`.

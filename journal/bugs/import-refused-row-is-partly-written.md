@@ -23,3 +23,4 @@ One round trip for each part of a large row.
 ## Test
 
 `TestNothingOfARefusedRowIsWritten`.
+Open: `TestKnownIssueLargeRowIsPartlyWrittenAtTheEntityLimit`. The entity's size is known only to its replicas.

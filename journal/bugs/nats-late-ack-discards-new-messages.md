@@ -25,3 +25,4 @@ One request to NATS for each batch, which needs the permission to read the strea
 ## Test
 
 `TestMessageOfADeletedStreamIsNotAcknowledged`.
+Open: `TestKnownIssueStalledConsumerAcknowledgesInTheNextStream`.

@@ -28,3 +28,4 @@ A table of ids in the client was rejected: it either grows without limit or forg
 ## Test
 
 `TestStoredOpIDServesOneSuccessfulCall` and `TestRepeatedWriteWithoutIncrementKeepsItsPosition` in `client`, and `clients/python/tests/test_repeat.py`.
+Open: `TestKnownIssueRepeatedWriteByValueCountsTwice`.

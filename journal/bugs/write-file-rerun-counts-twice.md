@@ -25,3 +25,4 @@ A pipeline that shares increments with a failed one stops until `--unfinished` i
 ## Test
 
 `TestRunsOfOneSource` in `internal/cli/resume`, and `TestWriteOfFileKeepsOpIDsUntilItSucceeds` in `internal/cli`.
+Open: `TestKnownIssueIdenticalPipelineResumesAnothersRun`.

@@ -80,11 +80,11 @@ func (j *importJob) checkCounters(batch rowBatch) error {
 		op, err := j.mapper.convertRow(input)
 		for _, counter := range counters {
 			if conflict := j.mapper.checkDecayedCounter(&op, counter); err == nil && conflict != nil {
-				return fmt.Errorf("line %d (id %.80q) %w; %s", input.line, op.ID, conflict, countersAdvice)
+				return counterConflictError{fmt.Errorf("line %d (id %.80q) %w; %s", input.line, op.ID, conflict, countersAdvice)}
 			}
 			if value, isInRow := op.Initial[counter.Field]; err == nil && isInRow && value != counter.Initial {
-				return fmt.Errorf("line %d (id %.80q) has %d for the counter %q, which has the initial value %d and increments of %d; %s",
-					input.line, op.ID, value, counter.Field, counter.Initial, counter.Increments, countersAdvice)
+				return counterConflictError{fmt.Errorf("line %d (id %.80q) has %d for the counter %q, which has the initial value %d and increments of %d; %s",
+					input.line, op.ID, value, counter.Field, counter.Initial, counter.Increments, countersAdvice)}
 			}
 		}
 	}

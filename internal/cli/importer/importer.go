@@ -148,7 +148,10 @@ func (j *importJob) writeRows(ctx context.Context, file *source) error {
 		}
 		pending = append(pending, batch)
 		for len(pending) > 0 && (readError != nil || len(pending) > maxPendingLookups || pending[0].isReady()) {
-			if err := j.writeBatch(pending[0], workers); err != nil {
+			err := j.writeBatch(pending[0], workers)
+			if _, isConflict := errors.AsType[counterConflictError](err); isConflict {
+				return j.writeAfterConflict(ctx, file, pending, readError, workers, err)
+			} else if err != nil {
 				return err
 			}
 			pending = slices.Delete(pending, 0, 1)
