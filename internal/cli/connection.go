@@ -36,6 +36,9 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 // loadOptions resolves the flags and the environment. Commands report degraded answers themselves.
 func (c *connectionFlags) loadOptions() (client.Options, error) {
 	options := client.Options{URLs: c.urls, Token: strings.TrimSpace(cmp.Or(c.token, os.Getenv("FEEDDB_TOKEN"))), AllowDegraded: true}
+	if c.urls != nil && len(c.urls) == 0 { // An unset shell variable must not select the default cluster.
+		return options, errors.New("--url is empty; expected http://HOST:PORT or https://HOST:PORT")
+	}
 	if len(options.URLs) == 0 {
 		options.URLs = splitList(cmp.Or(os.Getenv("FEEDDB_URL"), defaultRouterURL))
 	}

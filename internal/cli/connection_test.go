@@ -28,3 +28,14 @@ func TestConnectionErrorsNameTheRemedy(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyURLDoesNotSelectTheDefaultCluster(t *testing.T) {
+	command := newRootCommand()
+	connection := addConnectionFlags(command)
+	if err := command.ParseFlags([]string{"--url", ""}); err != nil {
+		t.Fatal(err)
+	}
+	if options, err := connection.loadOptions(); err == nil {
+		t.Errorf("URLs = %q, expected an error", options.URLs)
+	}
+}

@@ -35,15 +35,14 @@ func TestKnownIssueExpiredRowsIgnoresTheStoredState(t *testing.T) {
 	assertion.ExpectFailure(t, violation)
 }
 
-// repeatedRowReader yields its row without end.
-type repeatedRowReader struct{ repeated row }
-
-func (r repeatedRowReader) readRow() (row, error) { return r.repeated, nil }
-
 func TestKnownIssueSupersededCounterStopsALargeImport(t *testing.T) {
-	mapper, err := newColumnMapper(testSchema.Fields, nil, &Options{IDColumn: "id"})
-	assertion.RequireNoError(t, err)
-	file := &source{rowReader: repeatedRowReader{row{cells: []cell{{column: "caption", text: strings.Repeat("x", 1<<20)}}}}}
-	conflict := fmt.Errorf("the import stopped after %d bytes, before a row that may supersede the conflicting one", maxReadAheadBytes)
-	assertion.ExpectFailure(t, (&importJob{mapper: mapper}).writeAfterConflict(t.Context(), file, nil, nil, nil, conflict))
+	const columnCount = 1000
+	lineEnd := strings.Repeat(",", columnCount) + "\n"
+	filler := strings.Repeat("v1,1"+lineEnd, (maxReadAheadBytes+8*maxBatchBytes)/(columnCount*cellOverheadBytes))
+	text := "id,view_count" + strings.Repeat(",notes", columnCount) + "\nincremented,70" + lineEnd + filler + "incremented,100" + lineEnd
+	violation := importText(t, text, Options{}).err
+	if violation != nil && !strings.Contains(violation.Error(), "--counters") {
+		t.Fatal(violation)
+	}
+	assertion.ExpectFailure(t, violation)
 }
