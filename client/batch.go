@@ -22,7 +22,7 @@ type pendingOp struct {
 	opID           string // The caller's, or else assigned at the first attempt.
 	hasCallerOpID  bool
 	isOpIDRenewed  bool
-	isOrdered      bool // The op has a last-writer-wins part. Increments commute.
+	hasSet         bool
 	repetition
 
 	isAcknowledged bool
@@ -47,7 +47,7 @@ func newPendingOp(op *api.Op) (pendingOp, error) {
 	}
 	return pendingOp{
 		collection: op.Collection, id: op.ID, encoded: encoded, opID: op.OpID, hasCallerOpID: op.OpID != "",
-		isOrdered: len(op.Set)+len(op.Initial)+len(op.InitialDecayed)+len(op.Add)+len(op.Remove) > 0 || op.Delete || op.Restore,
+		hasSet: len(op.Set) > 0,
 	}, nil
 }
 

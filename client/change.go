@@ -26,6 +26,7 @@ type pendingChange struct {
 
 // sendChange fails with api.CodeOutcomeUnknown, whatever the last response, if any attempt may have applied.
 func (c *Client) sendChange(ctx context.Context, outgoing request) (response, error) {
+	c.order.waitForExpiry(ctx, 0) // An abandoned write must not reach the successor of its collection.
 	change, deadline := pendingChange{client: c}, time.Now().Add(c.options.RetryTimeout)
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		incoming, err := c.sendWithFailover(ctx, outgoing, change.sendAttempt)

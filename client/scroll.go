@@ -9,20 +9,29 @@ import (
 	"github.com/feeddb/feeddb/api"
 )
 
+const maxEmptyPages = 3
+
 // ScrollPages iterates over the pages of a query, from query.Cursor or else from the first. Each page has the best hits
 // that no earlier one had. Each step yields the results of Query, so a page with a *DegradedError is usable.
-// The iteration ends after any other error, after an empty page, and after a short page that lacks no shard and has no caps.
+// The iteration ends after any other error, and after a page that lacks no shard and is empty, or short without caps.
+// After maxEmptyPages consecutive empty pages that lack shards, it ends with a *ShardMissingError.
 func (c *Client) ScrollPages(ctx context.Context, query api.QueryRequest) iter.Seq2[*api.QueryResponse, error] {
 	hasCaps := query.Diversity != nil || slices.ContainsFunc(query.Sources, func(source api.Source) bool { return source.MaxHits != nil })
 	return func(yield func(*api.QueryResponse, error) bool) {
 		next := query
 		next.Cursor = cmp.Or(query.Cursor, new(string))
-		for {
+		for emptyPageCount := 0; ; {
 			page, err := c.Query(ctx, next)
-			if !yield(page, err) || page == nil || len(page.Hits) == 0 {
+			if !yield(page, err) || page == nil {
 				return
 			}
-			if len(page.Hits) < cmp.Or(query.Limit, api.DefaultLimit) && len(page.MissingShards) == 0 && !hasCaps {
+			if len(page.MissingShards) == 0 && (len(page.Hits) == 0 || len(page.Hits) < cmp.Or(query.Limit, api.DefaultLimit) && !hasCaps) {
+				return
+			}
+			if emptyPageCount++; len(page.Hits) > 0 {
+				emptyPageCount = 0
+			} else if emptyPageCount == maxEmptyPages {
+				yield(nil, &ShardMissingError{page.Coverage, api.Errorf(api.CodeShardMissing, "scrolling is incomplete: %d shards are missing", len(page.MissingShards))})
 				return
 			}
 			next.Cursor = &page.NextCursor

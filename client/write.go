@@ -137,14 +137,21 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 	deadline := time.Now().Add(c.options.RetryTimeout)
 	ops := listUnfinishedOps(batch)
 	var failedRouters []*router // Those tried since a region failure.
+	var attemptedRouters []*router
 	var lastDuration time.Duration
+	abandonedLead := maxAbandonedLead
+	if slices.ContainsFunc(ops, func(op *pendingOp) bool { return op.hasSet }) {
+		abandonedLead = 0 // The set of a counter replaces only the increments that arrive before it.
+	}
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		c.order.waitForExpiry(ctx, maxAbandonedLead)
+		c.order.waitForExpiry(ctx, abandonedLead)
 		if ctx.Err() != nil {
 			break
 		}
 		var target *router
-		if len(failedRouters) > 0 {
+		if len(attemptedRouters) > 0 && time.Now().After(deadline) {
+			target = c.routers.selectAlternative(attemptedRouters)
+		} else if len(failedRouters) > 0 {
 			target = c.routers.selectAlternative(failedRouters)
 		}
 		if target == nil {
@@ -159,7 +166,10 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 		}
 		ops = listUnfinishedOps(batch)
 		timeLeft := time.Until(deadline)
-		if len(ops) == 0 || timeLeft <= 0 {
+		attemptedRouters = append(attemptedRouters, target)
+		// Silent routers must not use up the time before the others have had an attempt.
+		hasUntriedRouter := timeLeft <= 0 && incoming.status == 0 && c.routers.selectAlternative(attemptedRouters) != nil
+		if len(ops) == 0 || timeLeft <= 0 && !hasUntriedRouter {
 			return len(ops) == 0
 		}
 		sleepUnlessDone(ctx, min(incoming.retryAfter+rand.N(backoff), timeLeft))
@@ -173,7 +183,7 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 // recordAbandonedOps orders later writes after the ops of batch that may still take effect.
 func (c *Client) recordAbandonedOps(batch []pendingOp) {
 	for index := range batch {
-		if op := &batch[index]; op.isOrdered && !op.isAcknowledged {
+		if op := &batch[index]; !op.isAcknowledged {
 			c.order.recordAbandonedAttempt(op.expiry)
 		}
 	}
@@ -209,10 +219,7 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 	}
 	afterToken, expiry := c.order.planAttempt(*lastDuration)
 	body := encodeAttempt(afterToken, ops, c.order.estimateClusterTime())
-	outgoing := request{method: http.MethodPost, path: "/v1/write", body: body, timeout: c.options.RequestTimeout}
-	if slices.ContainsFunc(ops, func(op *pendingOp) bool { return op.isOrdered }) {
-		outgoing.expiry = expiry
-	}
+	outgoing := request{method: http.MethodPost, path: "/v1/write", body: body, timeout: c.options.RequestTimeout, expiry: expiry}
 	start := time.Now()
 	incoming, err := c.sendAndSampleClock(ctx, target, outgoing)
 	if !incoming.clusterTime.IsZero() {
@@ -265,11 +272,9 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 
 // classifyRequestFailure interprets an error that names no individual ops.
 func (c *Client) classifyRequestFailure(err error) (outcome api.Outcome, isRetryable bool) {
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		return api.OutcomeRefused, false
-	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	switch code := GetCode(err); {
-	case errors.Is(err, errNotARouter):
+	case isUntrusted, errors.Is(err, errNotARouter):
 		return api.OutcomeRefused, c.routers.selectAlternative(nil) != nil
 	case isDialFailure(err), code == api.CodeNotReady:
 		return api.OutcomeRefused, true

@@ -223,6 +223,36 @@ class FailureTest(unittest.TestCase):
         query: dict[str, Any] = {"cursor": None, "limit": None, "deadline_ms": None}
         self.assertEqual([len(page.hits) for page in client.scroll_pages("videos", **query)], [20, 0])
 
+    def test_scrolling_does_not_end_silently_while_shards_are_missing(self) -> None:
+        answer = {**COMPLETE_ANSWER, "degraded": True, "missing_shards": [3], "next_cursor": "c"}
+        client = feeddb.Client(self.start_router(lambda _: (200, answer)), read_timeout_margin_s=60)
+        with self.assertRaisesRegex(feeddb.ApiError, "shard_missing"):
+            list(client.scroll_pages("videos", allow_degraded=True))
+
+    def test_write_reaches_a_fallback_after_the_retry_timeout(self) -> None:
+        urls = [self.start_router(lambda _: None) for _ in range(2)]
+        fallback_url = self.start_router(lambda _: (200, {"acknowledged": 1}))
+        client = feeddb.Client(urls, fallback_urls=fallback_url, retry_timeout_s=0)
+        client.write([{"collection": "videos", "id": "v1", "delete": True}])
+
+    def test_write_fails_over_from_an_untrusted_certificate(self) -> None:
+        url = self.start_router(lambda _: (200, {"acknowledged": 1}))
+        client = feeddb.Client(url.replace("http:", "https:"), fallback_urls=url)
+        with mock.patch("http.client.HTTPSConnection.connect", side_effect=ssl.SSLCertVerificationError):
+            client.write([{"collection": "videos", "id": "v1", "delete": True}])
+
+    def test_abandoned_increment_expires_before_a_set_or_a_deletion(self) -> None:
+        expiries: list[int] = []
+        respond = mock.Mock(side_effect=[(200, {}), None, *[(200, {"acknowledged": 1})] * 3])
+        client = feeddb.Client(self.start_router(respond, expiries=expiries), retry_timeout_s=0)
+        with self.assertRaises(feeddb.WriteError):
+            client.write([{"collection": "videos", "id": "v1", "increment": {"views": 1}}])
+        self.assertEqual(len(expiries), 1)
+        with mock.patch("feeddb._order.WriteOrder.wait_for_expiry") as wait, mock.patch("feeddb._client.PendingChange"):
+            client.write([{"collection": "videos", "id": "v1", "set": {"views": 0}}])
+            client.delete_collection("videos")
+        self.assertEqual(wait.call_args_list, [mock.call(0)] * 2)
+
     def test_degraded_answer_raises_unless_allowed(self) -> None:
         answer = {**COMPLETE_ANSWER, "degraded": True, "missing_shards": [3], "reasons": ["timeout"]}
         client = feeddb.Client(self.start_router(lambda _: (200, answer)), read_timeout_margin_s=10)

@@ -1,6 +1,5 @@
 """The state of ops across the attempts of a write. This module does no I/O."""
 
-import ssl
 from collections.abc import Iterator
 from http import HTTPStatus
 from typing import Literal
@@ -14,7 +13,6 @@ from ._response import Response
 MAX_BATCH_OPS = 5000
 MAX_BATCH_BYTES = (8 << 20) - (64 << 10)
 
-_ORDERED_KEYS = ("set", "initial", "initial_decayed", "add", "remove", "delete", "restore")
 _OP_ID_TIME_CODES = ("op_id_expired", "op_id_in_future", "op_id_early")
 
 RETRYABLE_CLIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
@@ -37,7 +35,7 @@ class PendingOp:
         self.encoded = encode_json(content)
         if len(self.encoded) > MAX_BATCH_BYTES:
             raise ValueError(f"the op on id {op['id']!r} has {len(self.encoded)} bytes; the limit is {MAX_BATCH_BYTES}")
-        self.is_ordered = any(map(op.get, _ORDERED_KEYS))  # Increments commute.
+        self.has_set = bool(op.get("set"))
         self.is_acknowledged = False
         self.is_in_flight = False
         self.may_be_logged = False
@@ -89,9 +87,8 @@ def encode_attempt(after_token: str, ops: list[PendingOp], now_ms: int) -> bytes
 
 def record_transport_error(ops: list[PendingOp], error: TransportError, were_sent: bool) -> None:
     """Record an attempt that got no response from a router."""
-    is_untrusted = isinstance(error.__cause__, ssl.SSLCertVerificationError)
     for pending in ops:
-        pending.record_failure(error, is_refused=not were_sent, is_retryable=not is_untrusted)
+        pending.record_failure(error, is_refused=not were_sent, is_retryable=True)
 
 
 def record_response(ops: list[PendingOp], response: Response) -> None:

@@ -4,6 +4,7 @@ import random
 import ssl
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from http import HTTPStatus
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
@@ -20,6 +21,7 @@ from ._transport import PROBE_PATH, Router, Transport
 
 DEFAULT_LIMIT = 20
 DEFAULT_DEADLINE_MS = 50
+MAX_EMPTY_PAGES = 3
 INITIAL_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
 EXPORT_RETRY_INTERVAL_S = 0.25
@@ -100,16 +102,22 @@ class Client:
     ) -> Iterator[Answer]:
         """Yield the pages of a query. Each has the best hits that no earlier page had.
 
-        The iteration ends after an empty page, and after a short page that lacks no shard and has no caps.
+        The iteration ends after a page that lacks no shard and is empty, or short without caps.
+        After MAX_EMPTY_PAGES consecutive empty pages that lack shards, it raises ApiError.
         """
         query["cursor"] = query.get("cursor") or ""
         has_caps = "diversity" in query or any("max_hits" in source for source in query.get("sources") or [])
+        empty_page_count = 0
         while True:
             page = self.query(collection, allow_degraded=allow_degraded, **query)
             yield page
             is_short = not has_caps and len(page.hits) < (query.get("limit") or DEFAULT_LIMIT)
-            if not page.hits or page.next_cursor is None or (is_short and not page.coverage.missing_shards):
+            if page.next_cursor is None or ((is_short or not page.hits) and not page.coverage.missing_shards):
                 return
+            empty_page_count = 0 if page.hits else empty_page_count + 1
+            if empty_page_count == MAX_EMPTY_PAGES:
+                message = f"scrolling is incomplete: {len(page.coverage.missing_shards)} shards are missing"
+                raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "shard_missing", message, page.coverage)
             query["cursor"] = page.next_cursor
 
     def get_entity(
@@ -208,16 +216,20 @@ class Client:
             return
         call.store_op_ids(self._order.estimate_cluster_time_ms())
         for pending in unacknowledged_ops:
-            if pending.is_ordered and (pending.may_be_logged or pending.is_in_flight):
+            if pending.may_be_logged or pending.is_in_flight:
                 self._order.record_abandoned_attempt(pending.expiry_ms)
 
     def _deliver_batch(self, batch: list[PendingOp]) -> bool:
         deadline = time.monotonic() + self._retry_timeout_s
         backoff_s = INITIAL_BACKOFF_S
         failed_routers: list[Router] = []  # Those tried since a region failure.
+        attempted_routers: list[Router] = []
+        # The set of a counter replaces only the increments that arrive before it.
+        abandoned_lead_ms = 0 if any(pending.has_set for pending in batch) else MAX_ABANDONED_LEAD_MS
         while True:
-            self._order.wait_for_expiry(MAX_ABANDONED_LEAD_MS)
-            router = self._transport.select_alternative(failed_routers) if failed_routers else None
+            self._order.wait_for_expiry(abandoned_lead_ms)
+            excluded_routers = attempted_routers if time.monotonic() >= deadline else failed_routers
+            router = self._transport.select_alternative(excluded_routers) if excluded_routers else None
             if router is None:
                 router, failed_routers = self._transport.select_router(()), []
             response = self._attempt_write(router, batch)
@@ -229,6 +241,9 @@ class Client:
                 return False
             batch = [pending for pending in batch if not pending.is_acknowledged]
             time_left_s = deadline - time.monotonic()
+            attempted_routers.append(router)
+            if time_left_s <= 0 and not response.status and self._transport.select_alternative(attempted_routers):
+                continue  # Silent routers must not use up the time before the others have had an attempt.
             if not batch or time_left_s <= 0:
                 return not batch
             # After failures of single ops the router knows the failed replicas, so an early resend avoids them.
@@ -248,8 +263,6 @@ class Client:
                 record_response(ops, response)
                 return response
         after_token, expiry_ms = self._order.plan_attempt(ops[0].last_duration_ms)
-        if not any(pending.is_ordered for pending in ops):
-            expiry_ms = 0
         body = encode_attempt(after_token, ops, self._order.estimate_cluster_time_ms())
         for pending in ops:
             pending.is_in_flight, pending.expiry_ms = True, max(pending.expiry_ms, expiry_ms)
@@ -263,7 +276,9 @@ class Client:
             if response.cluster_time_ms:
                 pending.last_duration_ms = duration_ms
         codes = {failure["code"] for failure in response.body.get("failures", [])}
-        if "invalid_token" in codes or isinstance(response.error, ApiError) and response.error.code == "invalid_token":
+        if isinstance(response.error, ApiError):
+            codes.add(response.error.code)
+        if "invalid_token" in codes:
             self._order.discard_token(after_token)
         return response
 
@@ -279,6 +294,7 @@ class Client:
         return self._transport.send_with_failover(method, path, body, self._request_timeout_s).get_body()
 
     def _send_change(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
+        self._order.wait_for_expiry(0)  # An abandoned write must not reach the successor of its collection.
         change = PendingChange(self._transport, method, path, body, self._request_timeout_s)
         return change.send_until(time.monotonic() + self._retry_timeout_s).get_body()
 

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import ssl
 from dataclasses import dataclass
 from decimal import Decimal
 from http import HTTPStatus
@@ -56,8 +57,10 @@ class Response:
         return "overloaded" not in self.body.get("reasons", ())
 
     def is_from_wrong_url(self) -> bool:
-        """Report whether something other than a router answered with a status such as 301 or 404."""
-        return isinstance(self.error, TransportError) and is_refusal(self.status)
+        """Report whether the URL has an untrusted certificate, or answered with a status such as 301 or 404."""
+        if not isinstance(self.error, TransportError):
+            return False
+        return is_refusal(self.status) or isinstance(self.error.__cause__, ssl.SSLCertVerificationError)
 
     def get_body(self) -> dict[str, Any]:
         """Return the body of a successful response, or raise its error."""
