@@ -46,6 +46,7 @@ func (m *Machine) NextDeadline() time.Duration {
 		next = pipeline.dueAt
 	}
 	next.advanceTo(time.Duration(m.getHedgeDeadline()))
+	next.advanceTo(time.Duration(m.replyDueAt))
 	for _, peer := range m.peers {
 		next.advanceTo(time.Duration(peer.messageDueAt))
 	}

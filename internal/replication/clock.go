@@ -53,6 +53,7 @@ func (m *Machine) updateClock() {
 
 func (m *Machine) receiveClocks(peer *peer, header *header) {
 	m.clock.Observe(header.clock)
+	peer.clock = max(peer.clock, header.clock)
 	peer.acceptsReading = header.flags&flagAcceptsReading != 0
 	// The peer has held the echo for echoDelay by its own clock, and has truncated wallClock.
 	maxAge := m.now - header.echo - header.echoDelay + header.echoDelay/clockDriftDivisor + time.Millisecond
@@ -63,6 +64,9 @@ func (m *Machine) receiveClocks(peer *peer, header *header) {
 	m.estimator.RecordSample(peer.machineKey, m.now, m.options.WallClock(), sample)
 	if m.estimator.Read(m.now).Level != hlc.LevelConfirmed {
 		m.updateClock()
+	}
+	if header.reading.Level != hlc.LevelUnknown {
+		peer.recordTime(m.now, header.reading.Time, sample.MaxAge)
 	}
 }
 

@@ -55,6 +55,7 @@ type Batch struct {
 	fullReplyCount int           // Of the fetches that added FetchSize or more to Record.
 	lastOrigin     stream.Origin // Of the last run in Record.
 	takenAt        time.Duration
+	firstAppendAt  time.Duration
 	appends        []appendedRun
 	created        []*replica
 	dropped        []*replica
@@ -98,6 +99,9 @@ func (l *pipeline) rotate() *Batch {
 // appendRun adds a run that follows the stream's appended position, or raises it, to a pipeline.
 func (m *Machine) appendRun(stream *streamState, run *Run, pipelineID Pipeline) {
 	batch := &m.pipelines[pipelineID].next
+	if len(batch.appends) == 0 {
+		batch.firstAppendAt = m.now
+	}
 	batch.Record = run.appendItem(batch.Record, &batch.lastOrigin)
 	end := int32(len(batch.Record))
 	batch.appends = append(batch.appends, appendedRun{stream, run.origin, run.after, run.lastSequence(), end - int32(len(run.data)), end, run.slot, run.isPacked})

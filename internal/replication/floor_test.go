@@ -9,7 +9,7 @@ import (
 
 func TestFloorPrecedesEveryPossibleAcknowledgement(t *testing.T) {
 	physical, proof := time.UnixMilli(1e12), NewFreshness(1)
-	proof.AddProof(0, time.Hour)
+	proof.completeAsOf = []time.Duration{time.Hour}
 	for name, testCase := range map[string]struct {
 		freshness                         *Freshness
 		proofAge, horizonAge, expectedAge time.Duration

@@ -102,7 +102,9 @@ type Machine struct {
 
 	pipelines     [pipelineCount]pipeline
 	pendingWrites []*Write
-	pendingOps    int // The sum of len(Ops) over pendingWrites.
+	pendingOps    int      // The sum of len(Ops) over pendingWrites.
+	delayedWrites []*Write // Finished, and waiting for the clocks of peers.
+	replyDueAt    deadline // Of the first of delayedWrites to end.
 	hedgedAt      time.Duration
 	reorderBuffer reorderBuffer
 	downloadCount int
@@ -112,6 +114,8 @@ type Machine struct {
 	// Invariant: durableRejectBefore <= rejectBefore, and neither decreases.
 	rejectBefore        int64
 	durableRejectBefore int64
+	// minIdentityTime is the time of the oldest op_id in the retry window. rejectBefore trails it while a full replica is away.
+	minIdentityTime int64
 	// lateHandoff is the end of the last handoff that was admitted despite rejectBefore.
 	lateHandoff probeTarget
 	relocation  *relocation // Nil unless one is in progress.
@@ -181,6 +185,7 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 	if m.hasConfirmation {
 		m.acknowledgeWrites()
 	}
+	m.releaseDelayedWrites()
 	if m.needsFetchPlan {
 		m.planFetches()
 	}

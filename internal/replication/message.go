@@ -22,6 +22,7 @@ const (
 	flagSlowLog                    // The sender's commits take over slowCommitTime.
 	flagAcceptsReading             // The sender decodes flagHasReading, which versions 0.1.0 and 0.2.0 do not.
 	flagHasReading                 // The header ends with reading.
+	flagOverdueCommit              // The positions omit an entry that the sender appended over maxCommitDelay ago.
 )
 
 // header starts every message.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
@@ -26,6 +27,8 @@ type peer struct {
 	remoteTime       time.Duration // The highest sentAt received, for the next echo.
 	remoteTimeAt     time.Duration // When remoteTime arrived.
 	roundTrip        time.Duration
+	timeAtStart      time.Time     // Its corrected time at now = 0, or zero if that is unknown.
+	clock            hlc.Timestamp // The highest that it has reported.
 	rejectBefore     int64
 	unreachableTicks int
 	hasSlowLog       bool
@@ -161,6 +164,9 @@ func (m *Machine) sendMessage(peer *peer) {
 	}
 	if m.hasSlowLog {
 		header.flags |= flagSlowLog
+	}
+	if m.hasOverdueCommit() {
+		header.flags |= flagOverdueCommit
 	}
 	if peer.needsPositions {
 		header.flags, peer.needsPositions = header.flags|flagNeedsPositions, false

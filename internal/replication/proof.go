@@ -22,6 +22,7 @@ type memberStatus struct {
 	currentAsOf       time.Duration
 	synchronizedPairs uint64 // Indexed like replica.pairs.
 	usesLog           bool
+	hasOverdueCommit  bool
 }
 
 // pairState is a replica's knowledge of one acknowledging pair.
@@ -74,17 +75,19 @@ func (m *Machine) advanceProofs(replica *replica) {
 	}
 	// The replica also probes itself, because a partner acknowledges entries that it has only committed.
 	if len(replica.ownProbes.probes) == 0 || m.tickCount%ticksPerHeartbeat == 0 {
-		status := memberStatus{asOf: m.now, synchronizedPairs: replica.getSynchronizedPairs()}
+		status := memberStatus{asOf: m.now, synchronizedPairs: replica.getSynchronizedPairs(), hasOverdueCommit: m.hasOverdueCommit()}
 		replica.ownProbes.add(status, replica.streams, func(s *streamState) uint64 { return s.committed })
 	}
 	if status, found := replica.ownProbes.takeFinished(); found {
 		replica.coverPairs(status)
+		replica.ownCompleteAsOf = max(replica.ownCompleteAsOf, replica.computeCompleteAsOf(m.getMember(replica), status))
 	}
 	currentAsOf := m.now
 	for index := range replica.pairs {
 		currentAsOf = min(currentAsOf, replica.pairs[index].coveredAsOf)
 	}
 	replica.raiseCurrentAsOf(currentAsOf)
+	m.advanceCompleteness(replica)
 }
 
 func (r *replica) coverPairs(status memberStatus) {
@@ -106,7 +109,7 @@ func (l *link) recordSynchronization(status memberStatus) {
 	replica := l.replica
 	replica.coverPairs(status)
 	replica.raiseCurrentAsOf(status.currentAsOf)
-	l.synchronizedAsOf = status.asOf
+	l.synchronizedAsOf, l.completeAsOf = status.asOf, max(l.completeAsOf, replica.computeCompleteAsOf(l.member, status))
 	if l.pairIndex >= 0 && !replica.pairs[l.pairIndex].isSynchronized {
 		replica.pairs[l.pairIndex].isSynchronized = true
 		for _, link := range replica.links {
@@ -147,6 +150,7 @@ type Freshness struct {
 	unsynchronizedCount int
 	oldest              time.Duration
 	proofs              []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
+	completeAsOf        []time.Duration // Indexed by shard.
 }
 
 // NewFreshness returns a Freshness with room for shardCount proofs.
@@ -173,6 +177,7 @@ func (f *Freshness) CheckServing() error {
 
 func (m *Machine) publishFreshness() {
 	freshness := NewFreshness(len(m.replicas))
+	freshness.completeAsOf = make([]time.Duration, len(m.shardMap.Shards))
 	for _, replica := range m.replicas {
 		if replica.isActive && !replica.isDropping {
 			freshness.Active.Add(replica.slot.shard())
@@ -188,6 +193,7 @@ func (m *Machine) publishFreshness() {
 		}
 		if replica.isServing && replica.canAppend() {
 			freshness.AddProof(replica.slot.shard(), m.getPublishedProof(replica))
+			freshness.completeAsOf[replica.slot.shard()] = replica.completeAsOf
 		} else if m.isAwaitingOnlyDeadMembers(replica) {
 			freshness.blocked.Add(replica.slot.shard())
 		}

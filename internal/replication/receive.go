@@ -131,6 +131,7 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 	for index := range received.statuses {
 		if link := peer.findLink(received.statuses[index].key, received.epoch); link != nil && peer.isInOrder {
 			m.receiveStatus(link, &received.statuses[index], received.echo)
+			link.status.hasOverdueCommit = link.status.hasOverdueCommit || received.flags&flagOverdueCommit != 0
 		}
 	}
 	for index := range received.runs {
@@ -192,7 +193,8 @@ func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Dura
 	if currentAsOf := echo - report.proofAge - report.proofAge/clockDriftDivisor; report.proofAge > 0 && report.proofAge < echo && currentAsOf > 0 {
 		link.status.currentAsOf, replica.isMapConfirmed = currentAsOf, true
 	}
-	if link.synchronizedAsOf == 0 {
+	// Any later horizon rests on a promise of this incarnation, and a copied one could raise floors.
+	if link.synchronizedAsOf == 0 && replica.isFull() && replica.completeAsOf <= 0 {
 		m.recoverPromise(link)
 	}
 }

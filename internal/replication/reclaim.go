@@ -40,7 +40,8 @@ func (m *Machine) raiseRejectBefore(unixMilli int64) {
 }
 
 func (m *Machine) advanceReclamation() {
-	m.raiseRejectBefore(m.computeRejectTarget())
+	m.minIdentityTime = max(m.minIdentityTime, m.computeRejectTarget())
+	m.raiseRejectBefore(m.computeMaxRejectBefore())
 	for _, replica := range m.replicas {
 		if replica.isServing && replica.canAppend() {
 			m.advanceHorizon(replica)

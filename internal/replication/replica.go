@@ -59,6 +59,10 @@ type replica struct {
 	ownProbes   probeQueue
 	installedAt time.Duration // The end of the last installation of a snapshot into an active replica, or 0.
 
+	// The replica has applied every entry stamped before completeAsOf, and its own before ownCompleteAsOf. 0 means no proof.
+	completeAsOf, ownCompleteAsOf time.Duration
+	formerPairSeenAt              time.Duration // The last tick at which the shard had a former pair.
+
 	reclaim reclaimState
 
 	handoffTargets []*handoffTarget
@@ -111,6 +115,8 @@ type link struct {
 	probes probeQueue
 	// The replica has applied all that the member had committed at synchronizedAsOf. 0 means never.
 	synchronizedAsOf time.Duration
+	// The replica has applied all that the member had stamped before completeAsOf.
+	completeAsOf time.Duration
 }
 
 func (l *link) isFull() bool { return l.member.Kind == shardmap.KindFull }

@@ -50,6 +50,8 @@ type Write struct {
 	deadline   time.Duration
 	conditions []condition // Ordered by opIndex.
 	metCount   int         // The length of the prefix of conditions that has been met.
+	// hasProvisionalStamp is set if an op that is not refused has a window.
+	hasProvisionalStamp bool
 }
 
 // condition is met once this replica has applied, and a pair partner has committed, a stream up to sequence.
@@ -79,14 +81,16 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	m.now = now
 	m.recordActivity()
 	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
-	write.Reply.Failures = write.Reply.Failures[:0]
+	write.Reply.Failures, write.hasProvisionalStamp = write.Reply.Failures[:0], false
 	m.prefetchReplicas(write.Ops)
 	batchRefusal, physical := m.checkBatch(write), m.CorrectedTime(now)
 	timestamp := max(hlc.FromTime(physical), write.After+1)
 	for index := range write.Ops {
 		op := &write.Ops[index]
 		replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull))
-		switch code := m.checkOp(replica, op, batchRefusal); {
+		code := m.checkOp(replica, op, batchRefusal)
+		write.hasProvisionalStamp = write.hasProvisionalStamp || code == "" && op.HasWindow
+		switch {
 		case code != "":
 			write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Code: code})
 		case op.IsDuplicate:
@@ -125,7 +129,7 @@ func (m *Machine) checkOp(replica *replica, op *Op, batchRefusal api.Code) api.C
 	switch {
 	case !replica.canAppend() || !replica.isServing || !replica.isActive:
 		return api.CodeNotReady
-	case op.IdentityTime != 0 && op.IdentityTime < m.rejectBefore:
+	case op.IdentityTime != 0 && op.IdentityTime < max(m.rejectBefore, m.minIdentityTime):
 		return api.CodeOpIDExpired
 	case !m.hasReachablePair(replica):
 		return api.CodeReplicasUnavailable
@@ -155,16 +159,6 @@ func (m *Machine) encodeEntry(op *Op, timestamp hlc.Timestamp, physical time.Tim
 		windowMillis := min(max(timestamp.UnixMilli()-floor, 1), math.MaxUint32)
 		operation.SetWindow(m.entryBuffer[len(m.entryBuffer)-len(op.Payload):], uint32(windowMillis))
 	}
-}
-
-// computeFloor returns a Unix millisecond that precedes the stamp of every write that began after another copy of op
-// was acknowledged. Replicas keep the writes that op overwrites back to that time, so it is as late as can be proven.
-func (m *Machine) computeFloor(op *Op, physical time.Time, freshness *Freshness) int64 {
-	unacknowledgedAt := op.IdentityTime - api.MaxOpIDAhead.Milliseconds()
-	if freshness != nil && freshness.serving.Contains(op.Shard) && freshness.oldest > 0 {
-		unacknowledgedAt = max(unacknowledgedAt, physical.Add(freshness.oldest-m.now).UnixMilli())
-	}
-	return max(unacknowledgedAt-maxClockDifference.Milliseconds(), m.rejectBefore)
 }
 
 // appendOwnEntry adds entryBuffer to the replica's own stream and queues it for the members that follow that stream.
@@ -263,6 +257,7 @@ func (m *Machine) expireWrites() {
 // Stop ends every pending write and withdraws all shards from service. Only Drain may follow.
 func (m *Machine) Stop() {
 	m.finishWrites(func(*Write) bool { return true })
+	m.actions.Writes, m.delayedWrites = append(m.actions.Writes, m.delayedWrites...), nil
 	m.actions.Freshness = &Freshness{}
 }
 
@@ -286,5 +281,5 @@ func (m *Machine) finishWrite(write *Write) {
 		}
 	}
 	m.pendingOps -= len(write.Ops)
-	m.actions.Writes = append(m.actions.Writes, write)
+	m.replyToWrite(write)
 }

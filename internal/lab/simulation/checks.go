@@ -142,7 +142,7 @@ func (p *process) checkFreshness() {
 func (p *process) checkState(id shard.ID) {
 	w, state := p.world, p.store.shards[id]
 	vector := state.Applied()
-	for _, entity := range w.history.listEntities(id) {
+	for _, entity := range append(w.history.listAddedEntities(id), w.history.listEntities(id)...) {
 		expectedTotal, winner := entity.computeExpected(vector)
 		actual := state.Entity(0, entity.id)
 		if total := actual.Total(counterField); total != expectedTotal {

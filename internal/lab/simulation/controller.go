@@ -51,7 +51,7 @@ func (w *world) commitMap(next *shardmap.Map) {
 			}
 		}
 	}
-	w.controller.shardMap = next
+	w.controller.shardMap, w.hasReconfigured = next, w.now > 0
 	w.controller.version++
 	for id, layout := range next.Shards {
 		if layout.Epoch == next.Epoch || w.now == 0 {

@@ -29,6 +29,8 @@ type history struct {
 	entities     []*entity // entitiesPerShard for each shard in turn.
 	acknowledged [][]*op   // For each shard, in the order of their first acknowledgement.
 	token        hlc.Timestamp
+	// addedEntities are not written by the ordinary workload.
+	addedEntities []*entity
 	// unprovable holds the ops that a removed pair may have acknowledged. They must be durable, but no proof can cover them.
 	unprovable []*op
 	// salvageOrigins holds the streams whose entries repeat those of another stream.
@@ -49,6 +51,7 @@ type op struct {
 	entity        *entity
 	after         hlc.Timestamp
 	amount        int64 // Random, so that a loss and a duplicate cannot cancel out.
+	predecessors  []*op // Each attempt of the op has these earlier in its batch, or their tokens as after.
 	isRemove      bool
 	createdAt     time.Duration
 	registerValue schema.Value
@@ -82,6 +85,17 @@ func (h *history) create(shardCount int) {
 			h.entities = append(h.entities, &entity{id: id, shard: neededShard})
 		}
 	}
+}
+
+func (h *history) addEntity() *entity {
+	id := fmt.Append(nil, "added", len(h.addedEntities))
+	added := &entity{id: id, shard: shard.ForEntity(id, len(h.acknowledged))}
+	h.addedEntities = append(h.addedEntities, added)
+	return added
+}
+
+func (h *history) listAddedEntities(id shard.ID) []*entity {
+	return slices.DeleteFunc(slices.Clone(h.addedEntities), func(added *entity) bool { return added.shard != id })
 }
 
 func (h *history) listEntities(id shard.ID) []*entity {

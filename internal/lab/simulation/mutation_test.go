@@ -50,7 +50,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("wait for unreachable members after a loss", "replication/seal.go", " || m.isGivenUp(link)", ""), "convergence"},
 	{mutation.NewBug("require a proof for every salvage", "replication/handoff.go", "|| isRecreated &&", "&& isRecreated &&"), "convergence"},
 	{mutation.NewBug("rewrite one tail block", "engine/wal/block.go", "(w.tailIndex + 1) % tailBlockCount", "0"), "durability"},
-	{mutation.NewBug("raise a floor without a proof", "replication/write.go", "freshness.oldest-m.now", "maxClockDifference"), "write order"},
+	{mutation.NewBug("raise a floor without a proof", "replication/floor.go", "completeAsOf - m.now - maxClockDifference", "0"), "write order"},
 	{mutation.NewBug("let every replica clear entities", "replication/clearing.go", "layout.Full[0] != m.options.Self || ", ""), "retention"},
 	{mutation.NewBug("clear at the time of the entry", "engine/crdt/stamp.go", "cmp.Or(op.ClearedThrough, timestamp)", "timestamp"), "retention"},
 	{mutation.NewBug("free entities without clearing them", "engine/crdt/expiry.go", "len(c.payloads) == 0 && ", ""), "retention"},

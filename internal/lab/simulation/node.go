@@ -67,7 +67,7 @@ func (n *node) start() {
 	}
 	w.record("start", n.ID, "epoch", n.disk.metadata.shardMap.Epoch)
 	p := &process{node: n, startedAt: w.now - 1, requiredAsOf: n.getRequiredAsOf(), freshness: &replication.Freshness{}}
-	n.process = p
+	n.process, w.hasReconfigured = p, w.now > 0
 	var err error
 	p.storage, p.machine, err = storage.Open(storage.Options{
 		FS: n.disk, Directory: "data", SegmentSize: w.scenario.segmentSize, Logger: discardLogger,

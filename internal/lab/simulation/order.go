@@ -12,7 +12,7 @@ import (
 // precedes reports whether the clients were promised that later wins over o. It uses only what they sent and received.
 func (o *op) precedes(later *op) bool {
 	hasEnded := o.token != 0 && o.endedAt <= later.createdAt && o.index < later.index
-	return hasEnded && (o.token <= later.after || o.endedAt+2*hlc.MaxSkew < later.createdAt)
+	return hasEnded && (o.token <= later.after || o.endedAt+2*hlc.MaxSkew < later.createdAt) || slices.Contains(later.predecessors, o)
 }
 
 // checkWriteOrder fails if value, the register of target at vector, is that of an op which precedes another applied one.
@@ -32,8 +32,12 @@ func (p *process) checkWriteOrder(target *entity, value schema.Value, vector str
 // Nor can any if op was resent after the retry window, or if a freshness proof was allowed to omit it.
 func (w *world) isOrderPromised(op *op, vector stream.Vector) bool {
 	isCovered := func(copied loggedCopy) bool { return copied.Timestamp <= op.token && copied.isIn(vector) }
+	window := w.scenario.retryWindow
+	if !w.hasReconfigured { // A replica that starts copies a peer's rejectBefore, which can raise its floors.
+		window += max(op.clockOffset, 0)
+	}
 	isLate := func(copied loggedCopy) bool {
-		return copied.Timestamp.Time().Sub(wallClockStart) > op.createdAt+w.scenario.retryWindow
+		return copied.Timestamp.Time().Sub(wallClockStart) > op.createdAt+window
 	}
 	return slices.ContainsFunc(op.copies, isCovered) && (len(op.copies) == 1 || !slices.ContainsFunc(op.copies, isLate)) &&
 		!w.forfeited[op] && !slices.Contains(w.history.unprovable, op) || op.expiresAt != 0

@@ -21,6 +21,8 @@ const (
 	startupDuration = time.Second
 	// convergenceTimeout is the promised time from a heal until all replicas agree.
 	convergenceTimeout = 30 * time.Second
+	// firstExtendedSeed is the lowest seed with the extended workload. Lower seeds, such as the regression seeds, keep theirs.
+	firstExtendedSeed = 1_000_000_000
 )
 
 var wallClockStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -73,6 +75,10 @@ type world struct {
 	history    history
 	retention  retentionHistory
 	isHealed   bool
+	// hasReconfigured is set once a node has restarted or the shard map has changed.
+	hasReconfigured bool
+	// hasExtendedWorkload adds resends with other batch boundaries.
+	hasExtendedWorkload bool
 	// recovering is the node whose disk lost data that it has not regained. The guarantees cover one at a time.
 	recovering *node
 	// hasReactivatedPair is set once an old disk has made both members of a retired pair consider it active.
@@ -100,6 +106,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result, err error) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
 	w.retention.isEnabled = seed%retentionSeedInterval == 0
+	w.hasExtendedWorkload = seed >= firstExtendedSeed
 	defer func() {
 		result = Result{Fingerprint: w.digest.Sum64(), Counts: w.counts}
 		switch cause := recover().(type) {

@@ -42,6 +42,9 @@ func (w *world) startWorkload() {
 	w.repeat(w.scenario.writeInterval, w.sendNewOps)
 	w.repeat(time.Second, w.checkRead)
 	w.startRetentionWorkload()
+	if w.hasExtendedWorkload {
+		w.repeat(300*time.Millisecond, w.sendRebatchedOps)
+	}
 }
 
 func (w *world) sendNewOps() {

@@ -1,0 +1,60 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+// An op takes effect at the lowest timestamp of its copies. A copy that is logged after the acknowledgement must not
+// lower it, so a write with such an op is delayed until every peer would issue a higher timestamp. That takes no time
+// while the clocks agree and no token has put the timestamps ahead.
+
+// recordTime updates timeAtStart from peerTime, which is at most maxAge old at now. A delayed message changes it least.
+// An asymmetric route makes it wrong by less than a client's request takes on that route.
+func (p *peer) recordTime(now time.Duration, peerTime time.Time, maxAge time.Duration) {
+	minDelay := min(p.roundTrip, maxAge) / 2
+	age := min(max(p.timeAtStart.Add(now).Sub(peerTime), minDelay), maxAge-minDelay)
+	p.timeAtStart = peerTime.Add(age - now)
+}
+
+// computeReplyTime returns when each peer's timestamps exceed those of write. It ignores
+// a peer that cannot get there before the write times out.
+func (m *Machine) computeReplyTime(write *Write) (replyAt time.Duration) {
+	maxReplyAt := write.SentAt + write.TimeLeft*9/10
+	for _, peer := range m.peers {
+		if peer.clock >= write.Reply.Timestamp || peer.timeAtStart.IsZero() {
+			continue
+		}
+		if reachedAt := write.Reply.Timestamp.Time().Sub(peer.timeAtStart); reachedAt < maxReplyAt || m.isReachable(peer) {
+			replyAt = max(replyAt, min(reachedAt, maxReplyAt)+time.Millisecond)
+		}
+	}
+	return replyAt
+}
+
+// replyToWrite passes a write whose Reply is final to the driver, at once or from releaseDelayedWrites.
+func (m *Machine) replyToWrite(write *Write) {
+	if !write.hasProvisionalStamp || len(write.Reply.Failures) == len(write.Ops) || m.computeReplyTime(write) <= m.now {
+		m.actions.Writes = append(m.actions.Writes, write)
+		return
+	}
+	m.delayedWrites = append(m.delayedWrites, write)
+	delay := m.computeReplyTime(write) - m.now
+	for _, peer := range m.peers {
+		if peer.clock < write.Reply.Timestamp && peer.roundTrip < delay && m.isReachable(peer) {
+			peer.requestPositions()
+		}
+	}
+}
+
+func (m *Machine) releaseDelayedWrites() {
+	m.replyDueAt = 0
+	m.delayedWrites = slices.DeleteFunc(m.delayedWrites, func(write *Write) bool {
+		if replyAt := m.computeReplyTime(write); replyAt > m.now {
+			m.replyDueAt.advanceTo(replyAt)
+			return false
+		}
+		m.actions.Writes = append(m.actions.Writes, write)
+		return true
+	})
+}
