@@ -17,6 +17,9 @@ const maxExports = 16
 
 // handleExport sends every page, or with a cursor only one. It reads the first before it chooses the status.
 func (s *Server) handleExport(e exchange) *api.Error {
+	if !e.Request.Header.IsHTTP11() { // Without chunks, a client could not tell a failed export from a complete one.
+		return api.Errorf(api.CodeInvalidRequest, "the request uses %.20s; an export needs HTTP/1.1", e.Request.Header.Protocol())
+	}
 	collection, err := e.findCollection()
 	if err != nil {
 		return err

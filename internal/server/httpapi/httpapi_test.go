@@ -175,3 +175,9 @@ func TestDrainingServerStillAnswers(t *testing.T) {
 		t.Errorf("result = %+v, expected 20 hits", result)
 	}
 }
+
+func TestExportNeedsChunkedEncoding(t *testing.T) {
+	client := startCluster(t).dialRouter()
+	requireSuccess(io.WriteString(client, "GET /v1/collections/videos/export HTTP/1.0\r\nHost: localhost\r\n\r\n"))
+	client.checkError(t, api.CodeInvalidRequest)
+}
