@@ -24,6 +24,7 @@ func checkBackup(t tester) {
 	}
 	sendCall("digest", fmt.Sprintf(`"as_of": %q`, time.Now().Format(time.RFC3339))).expectJSON(200, `{}`)
 	sendCall("digest", `"as_of": "1960-01-01T00:00:00Z"`).expectError(400, api.CodeInvalidValue, "as_of", "1960")
+	sendCall("state", `"with_catalog": true`).expectJSON(200, `{"catalog": {"hash_key": [0, 0]}}`)
 	sendCall("download", `"transfer_id": "first", "allow_stale": true`).expectJSON(200, `{"is_last": true}`)
 	sendCall("upload", `"transfer_id": "absent", "offset": 1, "chunk": {"is_last": true}`).expectError(503, api.CodeTimeout, "absent")
 }

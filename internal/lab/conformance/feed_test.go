@@ -59,7 +59,7 @@ func checkScrolling(t tester) {
 		}
 	}
 	withCursor := fmt.Sprintf(`"cursor": %q`, cursor)
-	t.waitUntil("region b has p7", func() bool { return t.inRegion("b").sendQuery(withCursor).hasJSON(`{"hits": [{"id": "p7"}]}`) })
+	t.waitForEqualDigests()
 	t.inRegion("b").expectHits(withCursor, "p7")
 	t.sendQuery(fmt.Sprintf(`"cursor": %q`, cursor[:len(cursor)-8])).expectError(400, api.CodeInvalidValue, "cursor")
 	t.sendQuery(withCursor+`, "page_after": {"score": 1, "id": "a"}`).expectError(400, api.CodeInvalidValue, "cursor", "page_after")

@@ -23,7 +23,7 @@ import (
 	"github.com/feeddb/feeddb/internal/storagenode/backup"
 )
 
-var releaseCommits = []string{"9d24a50"}
+var releaseCommits = []string{"9d24a50", "5e376a5"}
 
 func TestDataDirectoriesOfReleasesOpen(t *testing.T) {
 	for _, commit := range releaseCommits {
