@@ -39,6 +39,9 @@ type Answer struct {
 	tierSearch tierSearch
 	plan       []byte // The encoded rankedPlan.
 	encoded    []byte // The call that is being sent.
+
+	// The ChangedAt of the retention that gave the read's cutoff, and the highest in any reply.
+	retentionChangedAt, newestRetentionChange int64
 }
 
 var answers = sync.Pool{New: func() any { return new(Answer) }}
@@ -69,6 +72,7 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	}
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.query = r, caller.Task, query
+	answer.retentionChangedAt = query.RetentionChangedAt
 	// Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
 	current, previous := &query.Plan.Profile, query.Plan.Profile.Previous
 	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
@@ -80,13 +84,14 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 
 // ReadEntity reads one entity. If it is found, the answer has the hit that storageapi.EntityRequest describes.
 // The caller must release the answer.
-func (r *Router) ReadEntity(entity query.EntityRead, deadline time.Duration, caller Caller) *Answer {
+func (r *Router) ReadEntity(entity query.EntityRead, retention *schema.Retention, deadline time.Duration, caller Caller) *Answer {
 	arrival := caller.ReceivedAt
 	r.bulk.recordRead(deadline, arrival)
 	read := r.describeRead(arrival, deadline)
 	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(entity.ID, read.ShardCount))
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{EntityRead: entity}
+	answer.retentionChangedAt = retention.GetChangedAt()
 	answer.run(&read, false)
 	answer.finish(arrival)
 	return answer
@@ -132,6 +137,7 @@ func (a *Answer) driveGather(hasAlternative, isOnLoop bool) bool {
 			case hasAlternative && call.reply.Refusal == storageapi.RefusalProfileNotReady:
 				return false
 			default:
+				a.checkRetention(call)
 				a.gather.HandleReply(call.Index, &call.reply, call.finishedAt)
 			}
 		}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -58,6 +59,7 @@ func (r *Router) runRelay(call *transport.Request) error {
 	answer := answers.Get().(*Answer)
 	defer answer.Release()
 	answer.router, answer.mailbox.task, answer.query = r, (*eventloop.Loop)(nil).NewTask(), &query
+	answer.retentionChangedAt, answer.newestRetentionChange = math.MaxInt64, 0 // The caller checks its own cutoff.
 	hasProfile := answer.runProfile(&read, &query.Plan.Profile, true)
 	switch answer.Result = answer.gather.Finish(time.Now()); {
 	case !hasProfile:
@@ -76,6 +78,7 @@ func (a *Answer) encodeRelayReply(read *routing.Read) []byte {
 	reply := storageapi.QueryReply{
 		Coverage:    stream.Coverage{Serving: read.Shards.Subtract(a.Missing), Stale: a.Stale, MaxLag: a.MaxLag},
 		ViewerLists: a.gather.ViewerLists(), IsViewerUnknown: !a.IsViewerFound, ExecutionTime: time.Since(read.Start),
+		RetentionChangedAt: a.newestRetentionChange,
 	}
 	a.gather.EncodeHits(&reply.Hits)
 	a.encoded = reply.AppendTo(a.encoded[:0])

@@ -22,6 +22,21 @@ func (n *Node) GetClearingRole(id shard.ID) (isAssigned, isReady bool) {
 	return isAssigned, isReady && !coverage.Stale.Contains(id) // The other side of a split may have renewed an entity.
 }
 
+// WaitUntilCurrent implements store.Clearer.
+func (n *Node) WaitUntilCurrent(id shard.ID, asOf time.Time) bool {
+	for {
+		age := time.Since(asOf)
+		for servedID, lag := range n.Lags() {
+			if servedID == id && lag < age {
+				return true
+			}
+		}
+		if age > clearingTimeout || !concurrency.Sleep(n.ctx, clearingPollInterval) {
+			return false
+		}
+	}
+}
+
 // LogClearingOps implements store.Clearer.
 func (n *Node) LogClearingOps(id shard.ID, payloads [][]byte) bool {
 	_, isReady := n.GetClearingRole(id)

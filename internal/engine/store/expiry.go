@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -12,12 +14,16 @@ import (
 const (
 	maxClearingBatchOps   = 4096
 	maxClearingBatchBytes = 256 << 10
+	// maxHeldClearingBytes bounds the ops that share one wait for the other replicas.
+	maxHeldClearingBytes = 8 << 20
 )
 
 // Clearer logs the ops that clear expired entities.
 type Clearer interface {
 	// GetClearingRole reports whether this replica is the one that clears a shard, and whether it may do so now.
 	GetClearingRole(shard.ID) (isAssigned, isReady bool)
+	// WaitUntilCurrent returns true once the store has every write that was acknowledged before asOf, and false after a timeout.
+	WaitUntilCurrent(id shard.ID, asOf time.Time) bool
 	// LogClearingOps returns true once the store has applied the ops, and false if the replica is no longer ready.
 	LogClearingOps(id shard.ID, payloads [][]byte) bool
 }
@@ -36,6 +42,7 @@ type expiryPass struct {
 	shard   *shardState
 	clearer Clearer // Nil unless this replica clears the shard.
 	crdt.Expiry
+	held *heldClearings
 
 	payloads      [][]byte
 	payloadBytes  int
@@ -51,10 +58,20 @@ func (s *Store) freeExpiredEntities() error {
 	s.expiryMutex.Lock()
 	defer s.expiryMutex.Unlock()
 	freedCount := s.metrics.freedEntityCount.Load()
+	var held heldClearings
+	var passes []*expiryPass
 	for _, state := range s.shards {
-		if err := state.runExpiryPass(); err != nil {
+		if pass, err := state.runExpiryPass(&held); err != nil {
 			return fmt.Errorf("free the expired entities of shard %d: %w", state.id, err)
+		} else if pass != nil {
+			passes = append(passes, pass)
 		}
+	}
+	if err := held.releaseClearings(); err != nil {
+		return s.recordFailure(err)
+	}
+	for _, pass := range passes {
+		pass.finishPass()
 	}
 	if s.metrics.freedEntityCount.Load() == freedCount {
 		return nil
@@ -63,31 +80,35 @@ func (s *Store) freeExpiredEntities() error {
 	return err
 }
 
-func (s *shardState) runExpiryPass() error {
-	pass := &expiryPass{shard: s, Expiry: crdt.Expiry{Horizon: s.store.Horizon(s.id)}}
+// runExpiryPass returns nil if no pass is due. Otherwise finishPass must follow the release of held.
+func (s *shardState) runExpiryPass(held *heldClearings) (*expiryPass, error) {
+	pass := &expiryPass{shard: s, held: held, Expiry: crdt.Expiry{Horizon: s.store.Horizon(s.id)}}
 	if !isSweepDue(s.store.options.Now(), pass.Horizon.UnixMilli(), s.expiry.horizon) {
-		return nil
+		return nil, nil
 	}
 	if clearer := s.store.clearer.Load(); clearer != nil {
 		if isAssigned, isReady := (*clearer).GetClearingRole(s.id); isReady {
 			pass.clearer = *clearer
 		} else if isAssigned {
-			return nil
+			return nil, nil
 		}
 	}
 	known := s.store.collections.Load()
 	for _, target := range known.listWithRetention() {
 		pass.Collection, pass.CatalogVersion = target.Collection, known.catalog.Version
 		if err := pass.scanCollection(known, target); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	pass.logOps()
-	if !pass.isInterrupted {
-		s.expiry.horizon = pass.Horizon.UnixMilli()
-		s.expiry.ages.FinishPass()
+	return pass, nil
+}
+
+func (p *expiryPass) finishPass() {
+	p.logOps()
+	if !p.isInterrupted {
+		p.shard.expiry.horizon = p.Horizon.UnixMilli()
+		p.shard.expiry.ages.FinishPass()
 	}
-	return nil
 }
 
 func (p *expiryPass) scanCollection(known *collections, target collection) error {
@@ -130,19 +151,25 @@ func (p *expiryPass) visitEntity(target *entityReference, stored *crdt.Entity) e
 	case due.IsComplete():
 		p.shard.dropEntity(target, due)
 	case due.mayBeCleared:
-		for _, payload := range due.ListOps() {
-			p.payloads, p.payloadBytes = append(p.payloads, payload), p.payloadBytes+len(payload)
-			if len(p.payloads) >= maxClearingBatchOps || p.payloadBytes >= maxClearingBatchBytes {
-				p.logOps()
-			}
-		}
+		retained := &entityReference{target.collection, nil, bytes.Clone(target.key), target.hash}
+		return p.held.addClearing(heldClearing{p, retained, due.version, due.ListOps(), time.Now()})
 	}
 	return err
+}
+
+func (p *expiryPass) queueOps(payloads [][]byte) {
+	for _, payload := range payloads {
+		p.payloads, p.payloadBytes = append(p.payloads, payload), p.payloadBytes+len(payload)
+		if len(p.payloads) >= maxClearingBatchOps || p.payloadBytes >= maxClearingBatchBytes {
+			p.logOps()
+		}
+	}
 }
 
 // dueEntity is an entity that is due, as of one instant.
 type dueEntity struct {
 	*crdt.Clearing
+	version                 entityVersion
 	mayBeCleared, isWritten bool
 	active                  *changes // The shard's write buffer.
 	sets                    *setScan // Nil if the collection has no set.
@@ -161,6 +188,7 @@ func (p *expiryPass) readDueEntity(target *entityReference) (*dueEntity, error) 
 		return nil, err
 	}
 	due := &dueEntity{Clearing: p.BeginClearing(target.id, entity), isWritten: entity.Written, active: s.active}
+	due.version = entityVersion{s.generation, entity.FindLatestWrite()}
 	due.mayBeCleared = p.clearer != nil && s.expiry.ages.IsBehindHorizon(&p.Expiry, target.hash, entity, s.store.options.Now())
 	if fields := target.listSetFields(); len(fields) > 0 {
 		due.sets, err = s.openEntitySetScan(target.key, fields)

@@ -46,8 +46,9 @@ type retentionCluster struct {
 	horizon  time.Time // Every replica has all entries before it.
 	isReady  atomic.Bool
 
-	clearingCounts [testShardCount]uint64
-	clearedVectors map[string]stream.Vector // By id: the entries that the entity's last clearing has covered.
+	acknowledgedEntries []stream.Entry // They reach the first replica only when it waits for them.
+	clearingCounts      [testShardCount]uint64
+	clearedVectors      map[string]stream.Vector // By id: the entries that the entity's last clearing has covered.
 }
 
 func newRetentionCluster(t *testing.T, seed uint64) *retentionCluster {
@@ -65,6 +66,12 @@ func newRetentionCluster(t *testing.T, seed uint64) *retentionCluster {
 
 func (c *retentionCluster) GetClearingRole(shard.ID) (isAssigned, isReady bool) {
 	return true, c.isReady.Load()
+}
+
+func (c *retentionCluster) WaitUntilCurrent(shard.ID, time.Time) bool {
+	entries := c.acknowledgedEntries
+	c.acknowledgedEntries = nil
+	return len(entries) == 0 || c.store.Apply(entries) == nil
 }
 
 func (c *retentionCluster) LogClearingOps(id shard.ID, payloads [][]byte) bool {
@@ -237,6 +244,22 @@ func TestReplicasAgreeWhileExpiredEntitiesAreFreed(t *testing.T) {
 			}
 			replica.closeStore()
 		}
+	}
+}
+
+func TestClearingWaitsForAcknowledgedRenewals(t *testing.T) {
+	c := newRetentionCluster(t, 0)
+	c.store.SetClearer(c)
+	logUpload := func() stream.Entry {
+		return c.LogOp(0, newOp(0, operation.Change{Kind: operation.KindSet, Field: postedField, Bytes: schema.TimestampValue(c.Now)}))
+	}
+	c.log = append(c.log, logUpload())
+	c.advanceTime(time.Hour)
+	c.synchronizeReplicas()
+	c.acknowledgedEntries = []stream.Entry{logUpload()}
+	c.freeExpired(c.harness)
+	if len(c.clearedVectors) > 0 || c.acknowledgedEntries != nil {
+		t.Errorf("%d entities were cleared with %d acknowledged renewals unapplied, expected 0 and 0", len(c.clearedVectors), len(c.acknowledgedEntries))
 	}
 }
 

@@ -35,6 +35,14 @@ func (r *Retention) ComputeCutoff(now time.Time) (unixMicros int64) {
 	return cutoff
 }
 
+// GetChangedAt returns ChangedAt, or 0 for a nil Retention.
+func (r *Retention) GetChangedAt() int64 {
+	if r == nil {
+		return 0
+	}
+	return r.ChangedAt
+}
+
 func (r *Retention) getPreviousEnd() int64 { return r.ChangedAt + RetentionChangeDelay.Microseconds() }
 
 // IsExpired reports whether an entity whose retention field has value is hidden at cutoff.

@@ -97,6 +97,8 @@ type QueryReply struct {
 	Hits            query.Hits
 	// QueueTime is how long the request waited on the node before ExecutionTime began.
 	QueueTime, ExecutionTime time.Duration
+	// RetentionChangedAt is that of the collection in the node's catalog. It is 0 without retention, and below op format 3.
+	RetentionChangedAt int64
 }
 
 // unknownViewerLists is the encoding of IsViewerUnknown. No list of a viewer repeats a key.
@@ -110,7 +112,11 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 	}
 	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), lists)
 	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), r.Hits.Candidates)
-	return codec.AppendRaw(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Hits.Count), len(r.Hits.Data)), r.Hits.Data)
+	buffer = codec.AppendRaw(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Hits.Count), len(r.Hits.Data)), r.Hits.Data)
+	if r.RetentionChangedAt != 0 {
+		buffer = codec.AppendVarint(buffer, r.RetentionChangedAt)
+	}
+	return buffer
 }
 
 // Decode replaces the reply with the encoded one.
@@ -124,6 +130,10 @@ func (r *QueryReply) Decode(data []byte) error {
 	}
 	r.QueueTime, r.ExecutionTime = time.Duration(reader.Varint()), time.Duration(reader.Varint())
 	r.Hits = query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}
+	r.RetentionChangedAt = 0
+	if reader.Len() > 0 {
+		r.RetentionChangedAt = reader.Varint()
+	}
 	return reader.Finish()
 }
 

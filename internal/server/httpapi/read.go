@@ -37,7 +37,9 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if err := s.admitDeletedRead(e, query.Plan.IncludesDeleted); err != nil {
 		return err
 	}
-	s.hideExpired(&query.Plan, e.state.Catalog.Collection(query.Plan.Collection).Retention)
+	retention := e.state.Catalog.Collection(query.Plan.Collection).Retention
+	s.hideExpired(&query.Plan, retention)
+	query.RetentionChangedAt = retention.GetChangedAt()
 	release, err := s.Router.AdmitBulkQuery(query, caller)
 	if err != nil {
 		return err
@@ -120,7 +122,7 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
 		return err
 	}
-	answer := s.Router.ReadEntity(read, deadline, caller)
+	answer := s.Router.ReadEntity(read, collection.Retention, deadline, caller)
 	defer answer.Release()
 	entityShard := shard.ForEntity(id, len(e.state.Map.Shards))
 	if !answer.Missing.IsEmpty() {

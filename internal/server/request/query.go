@@ -23,6 +23,8 @@ type Query struct {
 	ViewerRequired bool
 	Explain        bool
 	HasCursor      bool
+	// RetentionChangedAt is that of the retention whose cutoff the caller has added to Plan, or 0.
+	RetentionChangedAt int64
 }
 
 // QueryParser parses queries and reuses its memory. The zero value is ready to use.

@@ -78,7 +78,8 @@ func (p *puller) pullOnce(source shardmap.NodeID) error {
 	if err := p.reply.decode(body); err != nil {
 		return err
 	}
-	if version := p.store.Catalog().Version; version < p.reply.catalogVersion {
+	// The store publishes a catalog before it has undone its evictions, and the cache only afterward.
+	if version := p.options.Meta.Current().Catalog.Version; version < p.reply.catalogVersion {
 		p.options.Meta.Refresh(source)
 		return fmt.Errorf("the source has catalog version %d, and this node has %d", p.reply.catalogVersion, version)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -88,6 +89,7 @@ func (s *Service) runQuery(state *readState, c call) error {
 		len(viewer.ID) > 0 && catalog.HasOtherCollection(viewer.Collection, state.plan.ViewerClearedVersion) {
 		return query.ErrSchemaUnknown
 	}
+	reply.RetentionChangedAt = getRetentionChangedAt(catalog, state.plan.Collection)
 	if !state.plan.HasIDs && isSparse(reply.Coverage.Serving, state.requestedShards) {
 		defer s.sparseSearchCount.Add(-1)
 		if int(s.sparseSearchCount.Add(1)) > cap(s.reads.longTurns) {
@@ -109,6 +111,14 @@ func (s *Service) runQuery(state *readState, c call) error {
 		return nil
 	}
 	return s.GetStore().Search(&state.plan, scope, &reply.Hits)
+}
+
+// getRetentionChangedAt returns 0 while a router may run a version that cannot decode it.
+func getRetentionChangedAt(catalog *schema.Catalog, id schema.CollectionID) int64 {
+	if collection := catalog.Collection(id); collection != nil && catalog.HasOpFormat3() {
+		return collection.Retention.GetChangedAt()
+	}
+	return 0
 }
 
 // isSparse reports whether the node is catching up on at least half of the requested shards. A search of the others passes over
@@ -149,6 +159,7 @@ func (s *Service) handleEntity(c call, yield yieldFunc) {
 		if s.GetStore().Catalog().HasOtherCollection(entity.Collection, entity.ClearedVersion) {
 			return query.ErrSchemaUnknown
 		}
+		state.reply.RetentionChangedAt = getRetentionChangedAt(s.GetStore().Catalog(), entity.Collection)
 		fieldsJSON, found, err := s.GetStore().AppendEntity(state.buffer[:0], &entity.EntityRead, func() error {
 			if !yield() || time.Since(request.Received) >= entity.TimeLeft {
 				return query.ErrDeadlineExceeded
