@@ -18,7 +18,7 @@ Each response to `/readyz` has a `Feeddb-Change-Id`, which holds the router's me
 
 - A recorded id gets its recorded result.
 - A change is refused if its collection or node has a record above the id's version, or if such a record may have been dropped. The client then starts again with a new id, unless an earlier attempt may have applied.
-- A change with an id is recorded even if it modifies nothing. Otherwise an abandoned DELETE could follow its sender's PUT of the same schema.
+- A change with an id is recorded even if it modifies nothing. Otherwise an abandoned DELETE could follow its sender's PUT of the same schema. So is a DELETE that gets 404: an independent tester of this fix (a model) saw an abandoned PUT create the collection after one.
 
 An expiry alone was rejected: a proposed entry can commit at any later time, and a resend within the expiry would still reach a successor. Routers do refuse an id after a minute, and a node refuses a `trust-disk` whose id is older than its process.
 

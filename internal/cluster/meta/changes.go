@@ -70,6 +70,11 @@ type changeRecord struct {
 // changeHistory holds the latest changes, oldest first. It is immutable.
 type changeHistory []changeRecord
 
+func (h changeHistory) addRecord(record changeRecord) *changeHistory {
+	kept := h[max(0, len(h)+1-maxRecordedChanges):]
+	return new(append(slices.Clip(kept), record))
+}
+
 // isSuperseded reports whether a target of change may have been changed after its id was issued.
 func (h changeHistory) isSuperseded(change Change) bool {
 	if len(h) == maxRecordedChanges && h[0].StateVersion > change.ID.StateVersion {
@@ -98,6 +103,9 @@ func (s *State) applyOnce(change Change, modify func(*State) (result uint64, err
 	next := *s
 	result, err = modify(&next)
 	if err != nil {
+		if hasID && ToAPIError(err).Code == api.CodeCollectionNotFound { // Its sender now expects the collection to stay absent.
+			s.Changes = history.addRecord(changeRecord{Change{Targets: change.Targets}, s.Version + 1, 0})
+		}
 		return 0, err
 	}
 	isModified := next != *s
@@ -105,8 +113,7 @@ func (s *State) applyOnce(change Change, modify func(*State) (result uint64, err
 		return 0, api.Errorf(api.CodeTimeout, "the request was not applied, because %q may have changed since its %s was issued", change.Targets, api.HeaderChangeID)
 	}
 	if len(change.Targets) > 0 && (isModified || hasID) && s.Catalog.HasOpFormat3() {
-		kept := history[max(0, len(history)+1-maxRecordedChanges):]
-		next.Changes = new(append(slices.Clip(kept), changeRecord{change, s.Version + 1, result}))
+		next.Changes = history.addRecord(changeRecord{change, s.Version + 1, result})
 	}
 	*s = next
 	return result, nil

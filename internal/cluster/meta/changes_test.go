@@ -38,7 +38,7 @@ func (r *commandRunner) expectCode(sent command, expected api.Code) (result any)
 	r.Helper()
 	next := *r.state
 	result, err := sent.apply(&next)
-	if err == nil && expected != "" || err != nil && (ToAPIError(err).Code != expected || next != *r.state) {
+	if err == nil && expected != "" || err != nil && (ToAPIError(err).Code != expected || next.Catalog != r.state.Catalog) {
 		r.Fatalf("error = %v, expected the code %q, and no modification with an error", err, expected)
 	}
 	next.Version++
@@ -158,4 +158,12 @@ func FuzzParseChangeID(f *testing.F) {
 			t.Errorf("ParseChangeID(%q) = %v with error %v", text, id, err)
 		}
 	})
+}
+
+func TestLatePutFollowsNoDeleteOfTheAbsentCollection(t *testing.T) {
+	r := newCommandRunner(t)
+	abandoned, deletion := r.newPut("videos", 1), r.newDelete("videos")
+	r.expectCode(deletion, api.CodeCollectionNotFound)
+	r.expectCode(deletion, api.CodeCollectionNotFound)
+	r.expectCode(abandoned, api.CodeTimeout)
 }

@@ -15,7 +15,7 @@ const maxPendingRequests = 4096
 
 // proposal is one change that waits on the leader.
 type proposal struct {
-	// change replaces fields of its argument. After an error it has replaced none.
+	// change replaces fields of its argument. After an error it has replaced at most Changes.
 	change func(*State) error
 	done   func(error)
 	// failure is the error of change. It may depend on earlier changes of the batch, so it is
