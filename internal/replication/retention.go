@@ -61,6 +61,17 @@ func (s *streamState) getDisposable() uint64 {
 	return max(s.floor, disposable)
 }
 
+// HasAbsentPeer reports whether the log grows because a replica that needs its entries has been unreachable for a while.
+func (m *Machine) HasAbsentPeer() bool {
+	isAbsent := func(link *link) bool { return link.isRetained && link.peer.unreachableTicks >= packingDelayTicks }
+	for _, replica := range m.replicas {
+		if slices.ContainsFunc(replica.links, isAbsent) {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
 	oldest := m.lastLocation
 	for index := range m.pipelines {

@@ -55,7 +55,7 @@ func (c *capacity) checkImpact(impact store.Impact, shortages []shortage) api.Co
 		return api.CodeLimitExceeded
 	}
 	for index := range shortages {
-		if current := &shortages[index]; impact.Growth >= current.RefusedGrowth && current.shards.Contains(impact.Shard) {
+		if current := &shortages[index]; current.refusesImpact(impact) && current.shards.Contains(impact.Shard) {
 			return current.Code
 		}
 	}

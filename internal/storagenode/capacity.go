@@ -26,6 +26,8 @@ const (
 	signalLimitPercent = 90
 	// maxDiskReserveBytes of free space do not count as usable, or an eighth of a small disk.
 	maxDiskReserveBytes = 256 << 20
+	// While a peer is absent, mergeSpaceFactor times the log and the packs stays free. Two other sides of a split may each have written as much.
+	mergeSpaceFactor = 2
 
 	capacityInterval = 500 * time.Millisecond
 	// shortageLifetime is how long a node's shortage holds after its last notice.
@@ -41,6 +43,10 @@ type resource struct {
 	code api.Code
 	// reusableBytes is the part of Used that deletes have freed for new entities.
 	reusableBytes int64
+	// mergeBytes is the disk space that the merge with absent peers may take.
+	mergeBytes int64
+	// isInReserve is set if the file system has at most its reserve left.
+	isInReserve bool
 }
 
 func (r *resource) getDataLimit() int64 { return r.Usable / 100 * dataLimitPercent }
@@ -52,12 +58,23 @@ type shortage struct {
 	Code api.Code `json:"code"` // Empty if there is no shortage.
 	// RefusedGrowth is the lowest class that is refused.
 	RefusedGrowth store.Growth `json:"refused_growth"`
+	// RefusesRemovals extends the refusal of store.GrowthNone to deletes and purges.
+	RefusesRemovals bool `json:"refuses_removals,omitempty"`
 
 	shards    shard.Set
 	expiresAt time.Time
 }
 
+func (s *shortage) refusesImpact(impact store.Impact) bool {
+	return impact.Growth >= s.RefusedGrowth && (!impact.IsRemoval || s.RefusesRemovals)
+}
+
 func findShortage(resources []resource) (worst shortage) {
+	for _, r := range resources { // Every op takes room in the log, whatever it adds to the data.
+		if lacksMergeSpace := r.mergeBytes > 0 && r.mergeBytes >= r.Usable-r.Used; lacksMergeSpace || r.isInReserve {
+			return shortage{Code: r.code, RefusedGrowth: store.GrowthNone, RefusesRemovals: lacksMergeSpace}
+		}
+	}
 	for _, r := range resources {
 		if r.Used >= r.Usable/100*signalLimitPercent {
 			return shortage{Code: r.code, RefusedGrowth: store.GrowthSignal}
@@ -75,6 +92,7 @@ type capacity struct {
 	resources atomic.Pointer[[]resource] // Memory first.
 	// reservedBytes is the memory that the indexes may still take for admitted ops.
 	reservedBytes atomic.Int64
+	hasAbsentPeer atomic.Bool // As of the last tick.
 
 	mutex     sync.Mutex
 	shortages map[shardmap.NodeID]shortage // Guarded by mutex.
@@ -121,14 +139,19 @@ func (n *Node) measureResources() []resource {
 	if n.options.ReadMemory != nil {
 		memory = n.options.ReadMemory()
 	}
-	disk.Used = storeBytes + n.storage.LogSize() + n.storage.Packs().Size()
+	logBytes, mergeBytes, isInReserve := n.storage.LogSize()+n.storage.Packs().Size(), int64(0), false
+	disk.Used = storeBytes + logBytes
+	if n.capacity.hasAbsentPeer.Load() {
+		mergeBytes = mergeSpaceFactor * logBytes
+	}
 	if space, err := n.options.FS.GetDiskUsage(n.options.Directory); err == nil && space.TotalBytes > 0 { // A file system in memory has no size.
 		disk.Limit = int64(space.TotalBytes)
 		disk.Usable = disk.Used + max(int64(space.AvailBytes)-min(maxDiskReserveBytes, disk.Limit/8), 0)
+		isInReserve = disk.Usable == disk.Used
 	}
 	resources := []resource{
-		{memory, "memory", api.CodeMemoryFull, min(reusableBytes, memory.Used)},
-		{disk.Restrict(n.options.DiskLimitBytes), "disk", api.CodeDiskFull, 0},
+		{memory, "memory", api.CodeMemoryFull, min(reusableBytes, memory.Used), 0, false},
+		{disk.Restrict(n.options.DiskLimitBytes), "disk", api.CodeDiskFull, 0, mergeBytes, isInReserve},
 	}
 	n.capacity.resources.Store(&resources)
 	return resources

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/resourceusage"
 	"github.com/feeddb/feeddb/internal/model/operation"
@@ -32,4 +34,41 @@ func TestOriginRefusesGrowthForAFullPeer(t *testing.T) {
 		})
 		c.waitUntilConverged()
 	}
+}
+
+// sizedFS reports a disk of 8 MiB, of which 1 MiB is the reserve.
+type sizedFS struct {
+	vfs.FS
+	availableBytes atomic.Uint64
+}
+
+func (f *sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 8 << 20, AvailBytes: f.availableBytes.Load()}, nil
+}
+
+func TestSignalsAreRefusedBeforeTheLogFillsTheDisk(t *testing.T) {
+	c, disk := startTestCluster(t, 1), &sizedFS{FS: vfs.Default}
+	disk.availableBytes.Store(1 << 40)
+	c.stopNode(0)
+	c.startNode(0, Options{FS: disk})
+	c.write(0, [][]byte{c.newIncrement(0)})
+	deletion := (&operation.Op{CatalogVersion: 1, ID: []byte("v1"), Lifecycle: operation.LifecycleDelete}).AppendTo(nil)
+	refusals := []storageapi.WriteFailure{{Index: 0, Code: api.CodeDiskFull}, {Index: 1, Code: api.CodeDiskFull}}
+	waitForRefusals := func(description string, count int) {
+		for origin := range 2 {
+			c.waitUntil(description, func() bool {
+				reply, err := c.tryWrite(origin, [][]byte{c.newIncrement(0), deletion})
+				return err == nil && slices.Equal(reply.Failures, refusals[:count])
+			})
+		}
+	}
+	disk.availableBytes.Store(1 << 20)
+	waitForRefusals("only deletes use the reserve", 1)
+	disk.availableBytes.Store(1<<20 + 1)
+	waitForRefusals("signals go on above the reserve", 0)
+	c.stopNode(2)
+	waitForRefusals("room is kept for the merge with an absent peer", 2)
+	c.startNode(2, Options{})
+	waitForRefusals("writes resume", 0)
+	c.waitUntilConverged()
 }

@@ -40,6 +40,7 @@ func (n *Node) tick() (skippedCount int) {
 		n.throttle.endInterval(n.machine.TakeDeferredCount(), func() uint64 { return n.machine.Status().BacklogEntries })
 		n.machine.SetMergeWidth(n.throttle.getWorkerCount())
 		n.publishClock()
+		n.capacity.hasAbsentPeer.Store(n.machine.HasAbsentPeer())
 		skippedCount = n.machine.SkipIdleTicks()
 		n.isSkippingTicks = skippedCount > 0
 	})

@@ -38,6 +38,7 @@ type Impact struct {
 	IndexBytes int
 	// ExceedsLimit refers to api.MaxEntityBytes and api.MaxEntitySetBytes.
 	ExceedsLimit bool
+	IsRemoval    bool // The op is a delete or a purge.
 }
 
 // Assessment holds the impacts of the ops of one write. The zero value is ready for use.
@@ -107,10 +108,13 @@ func (a *Assessment) sampleOp(s *Store, payload []byte) {
 
 func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 	state, target := a.decodeOp(s, payload)
-	if state == nil || a.op.Lifecycle == operation.LifecycleDelete || a.op.Lifecycle == operation.LifecyclePurge {
+	if state == nil {
 		return impact
 	}
-	impact.Shard = state.id
+	impact.Shard, impact.IsRemoval = state.id, a.op.Lifecycle == operation.LifecycleDelete || a.op.Lifecycle == operation.LifecyclePurge
+	if impact.IsRemoval {
+		return impact
+	}
 	var sizes [schema.MaxFields]int32
 	isVisible, exists, isPurged := state.measureRegisters(&target, &sizes)
 	if isPurged {
