@@ -45,6 +45,7 @@ func (m *Machine) configureClock() {
 }
 
 func (m *Machine) updateClock() {
+	m.estimator.SetLowerBound(m.savedTime, m.isSavedTimeConfirmed)
 	m.estimator.Update(m.now, m.options.WallClock())
 	if reading := m.ReadClock(m.now); reading.Level != hlc.LevelUnknown {
 		m.clock.Advance(m.now, reading.Time)
@@ -116,13 +117,41 @@ func (m *Machine) getReplyTimestamp(write *Write) hlc.Timestamp {
 
 // recordSavedTime raises savedTime to the time at which the cluster had issued timestamp and promised rejectBefore.
 func (m *Machine) recordSavedTime(timestamp hlc.Timestamp) {
-	if m.rejectBefore == 0 {
+	reachedAt := timestamp.UnixMilli()
+	if m.rejectBefore != 0 {
+		reachedAt = max(reachedAt, m.rejectBefore+(m.options.RetryWindow+hlc.MaxSkew).Milliseconds())
+	}
+	if safeTime, isConfirmed := m.estimator.Read(m.now).GetSafeTime(); isConfirmed {
+		reachedAt = min(reachedAt, safeTime.UnixMilli())
+	} else if m.isSavedTimeConfirmed {
 		return
 	}
-	promisedAt := m.rejectBefore + (m.options.RetryWindow + hlc.MaxSkew).Milliseconds()
-	if saved := time.UnixMilli(max(promisedAt, timestamp.UnixMilli())).Add(-m.now); saved.After(m.savedTime) {
+	if saved := time.UnixMilli(reachedAt).Add(-m.now); reachedAt != 0 && saved.After(m.savedTime) {
 		m.savedTime = saved
 	}
+}
+
+// RecoverSavedTime takes the last result of GetTimeToSave. It follows Recover, whose timestamps may come from wrong clocks.
+func (m *Machine) RecoverSavedTime(saved time.Time) {
+	m.savedTime, m.isSavedTimeConfirmed = saved, true
+}
+
+// GetTimeToSave returns the cluster's time without any jump or gap that is still in doubt. It is zero until the time is confirmed.
+func (m *Machine) GetTimeToSave(now time.Duration) time.Time {
+	reading := m.ReadClock(now)
+	if reading.Level != hlc.LevelConfirmed {
+		return time.Time{}
+	}
+	return m.limitGap(reading.Time.Add(-reading.Jump), 2*now)
+}
+
+// limitGap returns at most maxGap after savedTime. After a restart of all nodes, no monotonic clock
+// tells downtime from a jump, so the gap is closed gradually.
+func (m *Machine) limitGap(clusterTime time.Time, maxGap time.Duration) time.Time {
+	if limit := m.savedTime.Add(maxGap); !m.savedTime.IsZero() && limit.Before(clusterTime) {
+		return limit
+	}
+	return clusterTime
 }
 
 // computeRejectTarget returns the highest rejectBefore that the time allows, or 0. That promise cannot be withdrawn.
@@ -132,11 +161,7 @@ func (m *Machine) computeRejectTarget() int64 {
 		return 0
 	}
 	step := min(max(m.options.RetryWindow/8, minRejectStep), maxRejectStep)
-	// After a restart of all nodes, no monotonic clock tells downtime from a jump. So the gap is closed gradually.
-	if limit := m.savedTime.Add(step + 2*m.now); !m.savedTime.IsZero() && limit.Before(safeTime) {
-		safeTime = limit
-	}
-	return safeTime.Add(-m.options.RetryWindow - hlc.MaxSkew).Truncate(step).UnixMilli()
+	return m.limitGap(safeTime, step+2*m.now).Add(-m.options.RetryWindow - hlc.MaxSkew).Truncate(step).UnixMilli()
 }
 
 // recoverPromise repeats a promise that the disk may have lost, and on which the member at source may have reclaimed identities.

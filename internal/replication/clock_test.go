@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/model/hlc"
@@ -18,8 +20,14 @@ type clockedNodes struct {
 	clockErrors [2]time.Duration
 }
 
-// startClockedNodes gives each node the log record at its index, if there is one.
 func startClockedNodes(t *testing.T, clockErrors [2]time.Duration, records ...[]byte) *clockedNodes {
+	nodes := newClockedNodes(t, clockErrors, records...)
+	nodes.runTicks(30)
+	return nodes
+}
+
+// newClockedNodes gives each node the log record at its index, if there is one.
+func newClockedNodes(t *testing.T, clockErrors [2]time.Duration, records ...[]byte) *clockedNodes {
 	nodes := &clockedNodes{twoNodes{machines: [2]*Machine{newTestMachine("a"), newTestMachine("b")}}, clockErrors}
 	for index, machine := range nodes.machines {
 		machine.options.WallClock = func() time.Time { return nodes.getTime(nodes.clockErrors[index]) }
@@ -30,7 +38,6 @@ func startClockedNodes(t *testing.T, clockErrors [2]time.Duration, records ...[]
 		}
 		machine.Configure(twoNodeMap, 0)
 	}
-	nodes.runTicks(30)
 	return nodes
 }
 
@@ -151,4 +158,32 @@ func TestOpIDBelowARestoredHorizonIsExpired(t *testing.T) {
 	nodes := startClockedNodes(t, [2]time.Duration{})
 	nodes.machines[0].RecordHorizon(nodes.getTime(time.Millisecond))
 	nodes.checkWrite(t, &Write{}, api.CodeOpIDExpired)
+}
+
+func TestRestartAfterAWriteUnderFastClocksExpiresNoOpID(t *testing.T) {
+	const jump = 48 * time.Hour
+	record := appendNodeItem(nil, hlc.FromTime(clockTestStart.Add(jump)), clockTestStart.Add(-time.Hour).UnixMilli())
+	nodes := newClockedNodes(t, [2]time.Duration{jump, jump}, record, record)
+	for _, machine := range nodes.machines {
+		machine.RecoverSavedTime(clockTestStart)
+	}
+	nodes.runTicks(100)
+	if saved := nodes.machines[0].GetTimeToSave(nodes.now); saved.Sub(clockTestStart).Abs() > time.Minute {
+		t.Errorf("GetTimeToSave = %v, expected about %v", saved, clockTestStart)
+	}
+	nodes.clockErrors = [2]time.Duration{}
+	nodes.runTicks(20)
+	nodes.checkWrite(t, &Write{}, "")
+}
+
+func TestKnownIssueClusterCreatedWithFastClocksRefusesOpIDs(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{48 * time.Hour, 48 * time.Hour})
+	nodes.runTicks(100)
+	nodes.clockErrors = [2]time.Duration{}
+	nodes.runTicks(20)
+	var violation error
+	if lead := time.UnixMilli(nodes.machines[0].rejectBefore).Sub(nodes.getTime(0)); lead > 0 {
+		violation = fmt.Errorf("rejectBefore is %v ahead of the corrected time", lead)
+	}
+	assertion.ExpectFailure(t, violation)
 }

@@ -93,7 +93,8 @@ type Machine struct {
 
 	estimator hlc.Estimator
 	// savedTime is a time that the cluster had reached when this incarnation started, or zero.
-	savedTime time.Time
+	savedTime            time.Time
+	isSavedTimeConfirmed bool // It is from RecoverSavedTime.
 
 	replicas     []*replica // Sorted by slot.
 	replicaTable []*replica // Indexed by slot.

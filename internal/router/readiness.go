@@ -18,12 +18,12 @@ const (
 	regionGracePeriod = 2 * time.Minute
 )
 
-// Ready returns nil once the router has the shard map and the cluster's time, and its region serves every shard or a grace period has passed.
+// Ready returns nil once the router has the shard map and a storage node's time, and its region serves every shard or a grace period has passed.
 func (r *Router) Ready() error {
 	if _, err := r.GetState(); err != nil {
 		return errors.New(err.Message)
 	}
-	if err := r.CheckClock(); err != nil {
+	if err := r.CheckClock(); err != nil && !r.HasClockSample() {
 		return errors.New(err.Message)
 	}
 	if !r.isReady.Load() {
@@ -41,11 +41,11 @@ func (r *Router) ListAvoidedNodes() []shardmap.NodeID { return r.tracker.ListAvo
 
 // updateReadiness never withdraws readiness: a router that serves degraded answers is better than none.
 func (r *Router) updateReadiness(uptime time.Duration) {
-	if r.isReady.Load() || uptime < minReadyUptime || r.CheckClock() != nil {
+	if r.isReady.Load() || uptime < minReadyUptime || !r.HasClockSample() {
 		return
 	}
 	switch avoidedCount := len(r.ListAvoidedNodes()); {
-	case avoidedCount == 1 || !r.tracker.FindUnservedShards().IsEmpty():
+	case avoidedCount == 1 || r.CheckClock() != nil || !r.tracker.FindUnservedShards().IsEmpty():
 		r.isReady.Store(uptime >= startupGracePeriod)
 	default:
 		r.isReady.Store(avoidedCount == 0 || uptime >= regionGracePeriod)

@@ -129,6 +129,7 @@ func Open(options Options) (*Node, error) {
 	if err := n.openStorage(state); err != nil {
 		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
 	}
+	n.loadSavedTime()
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.freshness.Store(&replication.Freshness{})
 	n.startCapacityChecks()
@@ -150,7 +151,7 @@ func Open(options Options) (*Node, error) {
 		n.goroutines.Go(pipeline.runLogStage)
 		n.goroutines.Go(pipeline.runApplyStage)
 	}
-	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking, n.runErasures} {
+	for _, loop := range []func(){n.runTicks, n.runCheckpoints, n.runTruncations, n.runPacking, n.runErasures, n.runTimeSaves} {
 		n.goroutines.Go(loop)
 	}
 	return n, nil
@@ -341,6 +342,7 @@ func (n *Node) Close() (err error) {
 		wasRunning := n.stop(errClosed)
 		n.goroutines.Wait()
 		if wasRunning {
+			n.saveTime(n.machine.GetTimeToSave(n.uptime.Elapsed()))
 			_, err = n.store.Checkpoint()
 		}
 		n.metrics.unregister()

@@ -14,11 +14,11 @@ The router published its own clock as `Feeddb-Time`, and dated values by it unti
 
 ## Fix
 
-Until storage machines have agreed on the time, a router sends no `Feeddb-Time`, refuses writes and fails `/readyz`. Each probe updates the estimate. The Python client creates no `op_id` after such an answer.
+Until storage machines have agreed on the time, a router sends no `Feeddb-Time`, refuses writes and fails the `/readyz` of clients. Failing that of load balancers too would take a lone machine, which can still serve stale reads, out of service. Each probe updates the estimate. The Python client creates no `op_id` after such an answer.
 
 ## Cost
 
-A router that starts with fewer than two storage machines in reach, none of which knows the time, stays unready.
+A router that starts with no storage node in reach stays unready.
 
 ## Test
 

@@ -14,12 +14,12 @@ The restarted node heard one peer and took the slower of the two raw clocks, alt
 
 ## Fix
 
-Messages also carry the estimate and its level. A starting node copies a confirmed peer.
+Messages also carry the estimate and its level. A starting node copies a confirmed peer. If both machines restart, their saved time breaks the tie. Refusing writes in a tie was tried first, and failed the availability check of the simulation.
 
 ## Cost
 
-If both machines of a cut-off region restart and their clocks differ by over 2 s, the region takes no writes. Nothing shows which one is right: a clock that stood still during the outage looks like a short outage.
+Each storage node writes a small file every 10 s. One case stays open: a clock that stood still during the outage looks like a short outage, and wins the tie.
 
 ## Test
 
-`TestStartingNodeCopiesAConfirmedPeer` and `TestTwoClocksThatDifferDateNoOp`.
+`TestStartingNodeCopiesAConfirmedPeer`, `TestLowerBoundBreaksATieOfTwoClocks` and `TestTwoClocksThatDifferDateNoOp`. `TestKnownIssueClockThatStoppedDuringDowntimeWinsATie` shows the open case.

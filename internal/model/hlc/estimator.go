@@ -52,6 +52,10 @@ type Estimator struct {
 	// anchor is what start.Time was at anchoredAt, before any jump that is still held.
 	anchor     time.Time
 	anchoredAt time.Duration
+	// isAnchorLowerBound is set while anchor is lowerBound, because the clocks have been behind it since the start.
+	isAnchorLowerBound    bool
+	lowerBound            time.Time
+	isLowerBoundConfirmed bool
 }
 
 // SetMachines replaces the machines that vote. A storage node passes its own as ownMachine, and a router passes "".
@@ -62,6 +66,11 @@ func (e *Estimator) SetMachines(ownMachine string, peerMachines []string) {
 	for _, machine := range peerMachines {
 		e.votes[machine] = previous[machine]
 	}
+}
+
+// SetLowerBound gives a time that the cluster had reached at now = 0. isConfirmed is false if a wrong clock may have produced it.
+func (e *Estimator) SetLowerBound(lowerBound time.Time, isConfirmed bool) {
+	e.lowerBound, e.isLowerBoundConfirmed = lowerBound, isConfirmed
 }
 
 // RecordSample replaces the vote of machine. ownWall is the local wall clock.
@@ -91,7 +100,7 @@ func (e *Estimator) Read(now time.Duration) Reading { return e.start.Add(now) }
 
 // Update counts the votes. At LevelUnknown the time is the earliest that any clock shows, which hides the least.
 func (e *Estimator) Update(now time.Duration, ownWall time.Time) {
-	ownWall = ownWall.Round(0).Add(-now)
+	ownWall, wasConfirmed := ownWall.Round(0).Add(-now), e.start.Level == LevelConfirmed
 	if e.ownMachine != "" && len(e.votes) > 0 {
 		e.votes[e.ownMachine] = &vote{wall: ownWall, reading: Reading{Time: ownWall}, receivedAt: now}
 	}
@@ -122,9 +131,13 @@ func (e *Estimator) Update(now time.Duration, ownWall time.Time) {
 	} else if agreed, isAgreed := findLocalAgreement(walls, e.anchor); isAgreed && e.start.Time.Sub(e.anchor).Abs() > minJump && agreed.Sub(e.anchor).Abs() <= MaxSkew {
 		e.start.Time = agreed // The clocks in reach have undone their jump during a split.
 	}
-	if e.start.Level == LevelConfirmed {
-		e.updateJump(now)
+	if e.start.Level != LevelConfirmed {
+		return
 	}
+	if !wasConfirmed && e.isLowerBoundConfirmed && e.lowerBound.Sub(e.start.Time) > minJump {
+		e.anchor, e.anchoredAt, e.isAnchorLowerBound = e.lowerBound, now, true
+	}
+	e.updateJump(now)
 }
 
 // getAgreedTime returns start.Time, or the zero time if no vote has set it.
@@ -136,11 +149,16 @@ func (e *Estimator) getAgreedTime() time.Time {
 }
 
 func (e *Estimator) updateUnconfirmed(now time.Duration, ownWall time.Time, walls, localTimes, unknownTimes []time.Time) {
+	hasWaited := now-e.firstSampleAt >= localLevelDelay
+	possibleWalls := slices.DeleteFunc(slices.Clone(walls), func(wall time.Time) bool { return e.lowerBound.Sub(wall) > minJump })
 	switch agreed, isAgreed := findLocalAgreement(walls, e.getAgreedTime()); {
-	case isAgreed && now-e.firstSampleAt >= localLevelDelay:
+	case isAgreed && hasWaited:
 		e.start = Reading{Time: agreed, Level: LevelLocal}
 	case len(localTimes) > 0 && (e.start.Level == LevelUnknown || e.ownMachine == ""):
 		e.start = Reading{Time: findMedian(localTimes), Level: LevelLocal}
+	case e.start.Level == LevelUnknown && hasWaited && len(walls) >= 2 && !e.lowerBound.IsZero() && len(possibleWalls) > 0:
+		// The lower bound breaks a tie, so that a region with one wrong clock of two takes writes.
+		e.start = Reading{Time: slices.MinFunc(possibleWalls, time.Time.Compare), Level: LevelLocal}
 	case e.start.Level == LevelUnknown:
 		e.start.Time = slices.MinFunc(append(unknownTimes, ownWall), time.Time.Compare)
 	}
@@ -152,8 +170,8 @@ func (e *Estimator) updateJump(now time.Duration) {
 		maxHold = maxBackwardJumpHold
 	}
 	e.start.Jump = 0
-	if now-e.anchoredAt >= jumpHoldFactor*min(jump.Abs(), maxHold/jumpHoldFactor) {
-		e.anchor, e.anchoredAt = e.start.Time, now
+	if now-e.anchoredAt >= jumpHoldFactor*min(jump.Abs(), maxHold/jumpHoldFactor) || e.isAnchorLowerBound && jump >= -minJump {
+		e.anchor, e.anchoredAt, e.isAnchorLowerBound = e.start.Time, now, false
 	} else if jump.Abs() > minJump {
 		e.start.Jump = jump
 	}

@@ -130,3 +130,21 @@ func TestSafeTimeIgnoresAJumpOfAllClocks(t *testing.T) {
 	setClocks(maxForwardJumpHold, jump)
 	node.checkReading(LevelConfirmed, jump, jump)
 }
+
+func TestLowerBoundBreaksATieOfTwoClocks(t *testing.T) {
+	for _, ownError := range []time.Duration{-time.Hour, time.Hour} {
+		node := newTestNode(t, "own", 5, ownError)
+		node.SetLowerBound(trueTime.Add(-time.Minute), true)
+		node.receiveWalls(0, 0)
+		node.receiveWalls(localLevelDelay, 0)
+		node.checkReading(LevelLocal, 0, 0)
+	}
+}
+
+func TestCorrectionAfterAStartWithSlowClocksIsNoJump(t *testing.T) {
+	node := newTestNode(t, "own", 2, -time.Hour)
+	node.SetLowerBound(trueTime.Add(-time.Minute), true)
+	node.receiveWalls(0, -time.Hour, -time.Hour)
+	node.receiveWalls(time.Minute, 0, 0)
+	node.checkReading(LevelConfirmed, 0, 0)
+}

@@ -12,7 +12,8 @@ type Level byte
 const (
 	// LevelUnknown means that no two machines have agreed on the time. The node dates no op.
 	LevelUnknown Level = iota
-	// LevelLocal means that most of the machines in reach have agreed. The node dates ops, but does nothing irreversible.
+	// LevelLocal means that most of the machines in reach have agreed, or that a saved time has broken their tie.
+	// The node dates ops, but does nothing irreversible.
 	LevelLocal
 	// LevelConfirmed means that most of all storage machines have agreed.
 	LevelConfirmed

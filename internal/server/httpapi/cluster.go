@@ -120,5 +120,9 @@ func (s *Server) handleReadiness(e exchange) *api.Error {
 	if err := s.Ready(); err != nil {
 		return api.Errorf(api.CodeNotReady, "%v", err)
 	}
+	// A load balancer may send reads here, but a client would take 200 without a time as permission to use its own clock.
+	if s.Router != nil && e.isFromClient() && s.Router.CheckClock() != nil {
+		return s.Router.CheckClock()
+	}
 	return s.handleHealth(e)
 }

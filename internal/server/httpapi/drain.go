@@ -38,9 +38,14 @@ func (d *drainState) isComplete(start, now, drainTime time.Duration) bool {
 	return now-lastRequest >= drainIdleTime || now-start >= maxDrainTime
 }
 
-// recordHealthCheck ignores feeddb's clients, whose requests have a Content-Type. They fail over by themselves.
+// isFromClient tells feeddb's clients, whose requests have a Content-Type, from a load balancer.
+func (e exchange) isFromClient() bool {
+	return string(e.Request.Header.ContentType()) == jsonContentType
+}
+
+// recordHealthCheck ignores feeddb's clients. They fail over by themselves.
 func (d *drainState) recordHealthCheck(e exchange) {
-	if string(e.Request.Header.ContentType()) != jsonContentType {
+	if !e.isFromClient() {
 		d.lastHealthCheck.Store(int64(time.Since(processStart)))
 	}
 }

@@ -78,10 +78,8 @@ func (p *puller) pullOnce(source shardmap.NodeID) error {
 	if err := p.reply.decode(body); err != nil {
 		return err
 	}
-	// The store publishes a catalog before it has undone its evictions, and the cache only afterward.
-	if version := p.options.Meta.Current().Catalog.Version; version < p.reply.catalogVersion {
-		p.options.Meta.Refresh(source)
-		return fmt.Errorf("the source has catalog version %d, and this node has %d", p.reply.catalogVersion, version)
+	if err := p.checkCatalog(source, p.reply.catalogVersion); err != nil {
+		return err
 	}
 	if request.waitTime == 0 {
 		p.nextProofAt = requestedAt + proofInterval
@@ -90,6 +88,15 @@ func (p *puller) pullOnce(source shardmap.NodeID) error {
 	}
 	p.cursor = p.reply.next
 	return p.applyReply(&p.reply, requestedAt)
+}
+
+// checkCatalog asks the cache, because the store publishes a catalog before it has undone its evictions.
+func (f *Follower) checkCatalog(source shardmap.NodeID, sourceVersion uint64) error {
+	if version := f.options.Meta.Current().Catalog.Version; version < sourceVersion {
+		f.options.Meta.Refresh(source)
+		return fmt.Errorf("the source has catalog version %d, and this node has %d", sourceVersion, version)
+	}
+	return nil
 }
 
 // adoptTime ignores a source that serves no shard, since it may have just started with a wrong clock.

@@ -1,0 +1,25 @@
+# A step of all clocks in a split reorders writes
+
+## Found by
+
+An independent tester (a model).
+
+## Symptom
+
+All clocks stepped 60 s ahead during a split. A write of the cut-off region lost to one that was 12 s older, and a resend on the other side undid a later write.
+
+## Cause
+
+Only the side with a majority of the machines follows the step. Write order assumes that the times of the sides differ by at most 4 s.
+
+## Fix
+
+Open. The cut-off region cannot tell a step of all clocks from a fault of its own. Following its clocks would trade this case for that more common one. Slew clocks instead of stepping them, or step them after the heal.
+
+## Cost
+
+None.
+
+## Test
+
+`TestKnownIssueClockStepInASplitSeparatesTheSides`.
