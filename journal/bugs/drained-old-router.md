@@ -17,6 +17,8 @@ Only `node add` checked a node's op format. Storage nodes served any caller, and
 The handshake states the op format, and a node refuses every call from a peer whose format is below the catalog's. Polls and handoffs are exempt, so a drained storage node still learns of its removal and hands off its writes.
 The two releases state no format, so they count as format 2, and 0.1.0 is recognized by its queries. The origin also refuses a change whose kind does not match its field.
 
+A second tester (a model) found that a refused member still answered reports, so the status and `safe-to-stop` counted it. Its replies are now errors too (`TestRaisedOpFormatDiscardsRepliesOfLegacyPeers`).
+
 ## Cost
 
 A few comparisons for each frame and each change. The old router's own `/readyz` still answers 200, but its writes get 503 and it gives no complete answer.

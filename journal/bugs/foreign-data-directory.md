@@ -17,6 +17,12 @@ No file and no connection identified its cluster, apart from a name that comes f
 The cluster id is a hash of the catalog's secret, which the directories of 0.1.0 and 0.2.0 already hold. It is checked among the parts of a data directory, in each handshake, and wherever a state or a
 store's header is adopted. Each part of a directory also records its node. A starting node surveys its peers' ids, and exits if it is outvoted. docs/formats/meta.md has the rules.
 
+A second tester (a model) broke the first version in three ways:
+
+- A voter on the directory of a cluster that never had a collection counted as empty, and its longer Raft log replaced the others'. The handshake now also compares the versions of the states (`TestVoterOnDirectoryOfAClusterWithoutCollectionsStops`).
+- Two routers with old directories outvoted each storage node as it started. Only storage and voter machines count now, and only a majority of all of them stops a node (`TestRoutersOfAnotherClusterStopNoStorageNode`).
+- A storage node that restarted alone in a split refused its region's empty router. Such a router now follows it from memory (`TestEmptyRouterFollowsTheOnlyReachableStorageNodeFromMemory`).
+
 Designs that were rejected:
 
 - A random id in the State. A leader of an old version drops unknown keys, and an old directory would have to accept whichever id it saw first.

@@ -14,7 +14,7 @@ The other replicas reported themselves current, but were so only through that no
 
 ## Fix
 
-The check makes the members of each remaining pair call each other, and the remaining voters too.
+The check makes the members of each remaining pair call each other, and the remaining voters too. A second tester (a model) added the region's routers, which must reach the other full replicas.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"syscall"
@@ -32,6 +33,15 @@ func TestStopCheckSeesACutLinkAndAStoppingRouter(t *testing.T) {
 	waitForReason("a-storage-1", "")
 	assertion.RequireNoError(t, cluster.AddPartition(fault.Partition{From: "b-storage-1", To: "c-storage-1"}))
 	waitForReason("a-storage-1", "b-storage-1 cannot reach [c-storage-1]")
+
+	for expected, partition := range map[string]fault.Partition{
+		"b-router-0 cannot reach [c-storage-1]": {From: "b-router-0", To: "c-storage-1"},
+		"the router b-router-0 runs":            {From: "b-router-0", To: "a"},
+	} {
+		assertion.RequireNoError(t, errors.Join(cluster.Heal(), cluster.AddPartition(partition)))
+		waitForReason("b-storage-1", expected)
+	}
+	assertion.RequireNoError(t, cluster.Heal())
 
 	waitForReason("c-router-1", "")
 	stopping, _ := cluster.FindNode("c-router-0")

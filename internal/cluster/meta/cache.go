@@ -55,6 +55,8 @@ type Cache struct {
 	newerCaller     atomic.Pointer[shardmap.Node] // The last node whose poll showed a newer State.
 	identity        atomic.Pointer[transport.Identity]
 	confirmed       chan struct{} // Closed once identity is confirmed.
+	// isProvisional is set while a router follows, without saving it, a first State whose sender may be unconfirmed.
+	isProvisional atomic.Bool
 
 	mutex       sync.Mutex // Serializes installations and changes of identity, and guards the fields below.
 	subscribers []func(*State)
@@ -164,6 +166,12 @@ func (c *Cache) installEncoded(state *encodedState) error {
 	if err := c.checkClusterID(state.State); err != nil {
 		return err
 	}
+	if c.isProvisional.Load() || c.identity.Load().AcceptsUndisputed && state.Catalog.ComputeClusterID() != "" {
+		c.isProvisional.Store(true)
+		c.isUnsaved.Store(true)
+		c.publish(state)
+		return nil
+	}
 	err := writeFile(c.getPath(stateFileName), state.data)
 	if err != nil && !c.options.IsSavingOptional {
 		return err
@@ -178,7 +186,7 @@ func (c *Cache) installEncoded(state *encodedState) error {
 
 // retrySave saves a State that was published from memory.
 func (c *Cache) retrySave() {
-	if c.isUnsaved.Load() {
+	if c.isUnsaved.Load() && !c.isProvisional.Load() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.isUnsaved.Store(writeFile(c.getPath(stateFileName), c.durable.Load().data) != nil)

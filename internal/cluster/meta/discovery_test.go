@@ -89,3 +89,18 @@ func TestSoleFounderWaitsForTheNodesThatMayHaveBecomeVoters(t *testing.T) {
 	nodes[1].startService(t, topology)
 	assertion.WaitUntil(t, time.Minute, "the founder leads", founder.IsLeader)
 }
+
+func TestSoleVoterWithARecordWaitsForAMajorityOfStorageNodes(t *testing.T) {
+	t.Parallel()
+	sole, witness, absent := newUnstartedNode(t, "a-1", shardmap.RoleMeta), newUnstartedNode(t, "b-1"), newUnstartedNode(t, "c-1")
+	topology := []shardmap.Node{sole.Node, witness.Node, absent.Node}
+	witness.startService(t, topology)
+	service := sole.startService(t, topology)
+	assertion.WaitUntil(t, time.Minute, "a-1 leads", service.IsLeader)
+	assertion.RequireNoError(t, errors.Join(service.Close(), witness.network.Close(), absent.network.Close()))
+	service = sole.startService(t, topology)
+	assertion.WaitUntil(t, time.Minute, "the voter has read its record", func() bool { return service.VoterStatus().Term > 0 })
+	if status := service.VoterStatus(); !status.IsFenced || len(status.AwaitedVoters) != 2 {
+		t.Errorf("status = %+v, expected a fenced voter that awaits b-1 and c-1", status)
+	}
+}

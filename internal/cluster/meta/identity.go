@@ -15,18 +15,25 @@ func (c *Cache) NewTransport(options transport.Options) (*transport.Transport, e
 	if err != nil {
 		return nil, err
 	}
+	identity := *c.identity.Load()
+	identity.AcceptsUndisputed = identity.ClusterID == "" && c.Current() == nil && !options.Self.ServesReads() && !hasPersistentDisk(options.Self)
+	c.identity.Store(&identity)
 	options.GetIdentity = c.identity.Load
-	options.LegacyQuery = transport.LegacyQuery{Method: methodPoll, Body: body, ParseClusterID: parsePolledClusterID}
+	options.LegacyQuery = transport.LegacyQuery{Method: methodPoll, Body: body, ParseReply: parsePolledIdentity}
 	options.UnrestrictedMethods = append(options.UnrestrictedMethods, methodPoll)
 	return transport.New(options)
 }
 
-func parsePolledClusterID(body []byte) (string, error) {
+func parsePolledIdentity(body []byte) (clusterID string, stateVersion uint64, _ error) {
 	var reply pollReply
-	if err := json.Unmarshal(body, &reply); err != nil {
-		return "", err
+	if err := json.Unmarshal(body, &reply); err != nil || reply.State == nil {
+		return "", 0, err
 	}
-	return decodeClusterID(reply.State)
+	state, err := decodeState(reply.State)
+	if err != nil {
+		return "", 0, err
+	}
+	return state.Catalog.ComputeClusterID(), state.Version, nil
 }
 
 // decodeClusterID returns the cluster id of an encoded State, which may be empty.
@@ -57,6 +64,7 @@ func (c *Cache) checkClusterID(state *State) error {
 
 // confirmClusterID reports whether it changed an unconfirmed id into a confirmed one.
 func (c *Cache) confirmClusterID() bool {
+	defer c.retrySave()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.identity.Load()
@@ -64,18 +72,32 @@ func (c *Cache) confirmClusterID() bool {
 		return false
 	}
 	next.IsConfirmed = true
+	c.isProvisional.Store(false)
 	c.identity.Store(&next)
 	close(c.confirmed)
 	return true
 }
 
-// updateIdentity follows a State. A first id comes from a confirmed peer or from the voters, so it is confirmed.
-func (c *Cache) updateIdentity(state *State) {
+func (c *Cache) setUndisputed(isUndisputed bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	next := *c.identity.Load()
-	next.MinOpFormat = state.Catalog.OpFormat
-	if clusterID := state.Catalog.ComputeClusterID(); next.ClusterID == "" && clusterID != "" {
-		next.ClusterID, next.IsConfirmed = clusterID, true
-		defer close(c.confirmed)
+	next.IsUndisputed = isUndisputed
+	c.identity.Store(&next)
+}
+
+// updateIdentity follows a State. Unless it is provisional, a first id comes from a confirmed peer or from the voters, so it is confirmed.
+func (c *Cache) updateIdentity(state *State) {
+	next, clusterID := *c.identity.Load(), state.Catalog.ComputeClusterID()
+	next.MinOpFormat, next.AcceptsUndisputed = state.Catalog.OpFormat, false
+	if next.ClusterID == "" && clusterID != "" {
+		next.ClusterID, next.IsConfirmed, next.IsUndisputed = clusterID, !c.isProvisional.Load(), true
+		if next.IsConfirmed {
+			defer close(c.confirmed)
+		}
+	}
+	if clusterID == next.ClusterID {
+		next.StateVersion = state.Version
 	}
 	c.identity.Store(&next)
 }

@@ -115,7 +115,7 @@ func TestSurveyVerdicts(t *testing.T) {
 				answers.addAnswer(node, strings.Trim(string(letter), "-r"))
 			}
 		}
-		if isConfirmed, err := answers.evaluate("x", testCase.minMachineCount); isConfirmed != testCase.isConfirmed || (err != nil) != testCase.isRefused {
+		if isConfirmed, err := answers.evaluate("x", testCase.minMachineCount, 2); isConfirmed != testCase.isConfirmed || (err != nil) != testCase.isRefused {
 			t.Errorf("evaluate = %v, %v, expected %+v", isConfirmed, err, testCase)
 		}
 	}
@@ -135,4 +135,54 @@ func TestKnownIssueNewClusterAdoptsTwoOldDirectoriesThatStartFirst(t *testing.T)
 		violation = errors.New("an empty node polls the State of a cluster of which two directories were not erased")
 	}
 	assertion.ExpectIntermittentFailure(t, violation)
+}
+
+func TestVoterOnDirectoryOfAClusterWithoutCollectionsStops(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })
+	foreign := newTestState(1000)
+	foreign.Map = c.services["c-voter"].Cache().Current().Map
+	c.stopNode("c-voter")
+	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("c-voter")))
+	assertion.RequireNoError(t, openTestCache(t, c.getDirectory("c-voter")).Install(foreign))
+	c.startNode("c-voter")
+	if c.services["c-voter"].pollNode(t.Context(), "a-voter").isReceived {
+		t.Fatal("a-voter admitted a node whose State is newer than its own, but has no cluster id")
+	}
+	c.waitUntil("c-voter stops", func() bool { return len(c.refusals) > 0 })
+}
+
+func TestRoutersOfAnotherClusterStopNoStorageNode(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })
+	foreign := newStateWithSecret(1000, 7)
+	foreign.Map = c.services["a-voter"].Cache().Current().Map
+	c.stopAll()
+	for _, id := range []shardmap.NodeID{"a-router", "b-router"} {
+		assertion.RequireNoError(t, os.RemoveAll(c.getDirectory(id)))
+		assertion.RequireNoError(t, openTestCache(t, c.getDirectory(id)).Install(foreign))
+		c.startNode(id)
+	}
+	c.startNode("a-voter")
+	if _, err := c.services["a-voter"].runSurvey(); err != nil {
+		t.Fatalf("the survey of a-voter = %v, expected no verdict", err)
+	}
+	c.startNode("b-voter")
+	c.waitUntil("both routers stop", func() bool { return len(c.refusals) == 2 })
+}
+
+func TestEmptyRouterFollowsTheOnlyReachableStorageNodeFromMemory(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })
+	c.stopAll()
+	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("a-router")))
+	c.startNode("a-voter")
+	c.startNode("a-router")
+	c.waitUntil("a-router has the schema", func() bool { return c.hasCollection("a-router", "first") })
+	isSaved := func() bool { return openTestCache(t, c.getDirectory("a-router")).Current() != nil }
+	if isSaved() || c.services["a-router"].Cache().identity.Load().IsConfirmed {
+		t.Error("a-router saved or confirmed a cluster id that only one machine has")
+	}
+	c.startNode("b-voter")
+	c.waitUntil("a-router saves the State", isSaved)
 }

@@ -46,8 +46,8 @@ type Service struct {
 	// installations holds the States that wait for the disk and the subscribers.
 	installations chan installation
 	surveyed      chan struct{} // Closed after the first survey of cluster ids.
-	// emptyNodes holds the nodes without a cluster id if they were the majority of the last survey, and is nil otherwise.
-	emptyNodes atomic.Pointer[[]shardmap.NodeID]
+	// dissenters holds the nodes without this node's cluster id if they were the majority of the last survey, and is nil otherwise.
+	dissenters atomic.Pointer[[]shardmap.NodeID]
 
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -9,8 +9,8 @@ import (
 // listAwaitedWitnesses implements voter.Options.ListAwaitedWitnesses, and polls the nodes that it returns. A node has answered once its State is installed.
 //
 // A group of one grows only within its region, by at least two storage nodes on other machines, so those must answer.
-// A voter without a record may have missed any change of nodes, so it also needs a majority of the storage nodes.
-func (s *Service) listAwaitedWitnesses(isRecordEmpty bool) []shardmap.NodeID {
+// A voter on an empty or restored disk may have missed any change, so it also needs a majority of the storage nodes.
+func (s *Service) listAwaitedWitnesses() []shardmap.NodeID {
 	self := s.options.Self
 	var candidates, storageNodes []shardmap.NodeID
 	for _, node := range s.Cache().listNodes() {
@@ -28,7 +28,7 @@ func (s *Service) listAwaitedWitnesses(isRecordEmpty bool) []shardmap.NodeID {
 		})
 	}
 	var awaited []shardmap.NodeID
-	if silent := removeAnswered(storageNodes); isRecordEmpty && 2*len(silent) >= len(storageNodes) {
+	if silent := removeAnswered(storageNodes); 2*len(silent) >= len(storageNodes) {
 		awaited = silent
 	} else if len(candidates) >= 2 {
 		awaited = removeAnswered(candidates)

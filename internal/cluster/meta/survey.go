@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -34,9 +35,9 @@ func (s machineSet) listNodes() []shardmap.NodeID { return slices.Sorted(maps.Va
 // survey holds the machines that have answered with each cluster id, including this node's.
 type survey map[string]machineSet
 
-// addAnswer ignores a router or reader without an id, because those may have no persistent disk.
+// addAnswer ignores routers and readers, because their directories hold only copies, and may be empty at each start.
 func (s survey) addAnswer(node shardmap.Node, clusterID string) {
-	if clusterID == "" && !hasPersistentDisk(node) {
+	if !hasPersistentDisk(node) {
 		return
 	}
 	if s[clusterID] == nil {
@@ -50,20 +51,31 @@ func hasPersistentDisk(node shardmap.Node) bool {
 }
 
 // evaluate reports whether the answers confirm clusterID, which at least minMachineCount machines must have.
-// It returns an error if more machines have another id.
-func (s survey) evaluate(clusterID string, minMachineCount int) (isConfirmed bool, err error) {
+// It returns an error if more machines, and at least minRefusalCount, have another id.
+func (s survey) evaluate(clusterID string, minMachineCount, minRefusalCount int) (isConfirmed bool, err error) {
 	matchCount := len(s[clusterID])
 	isConfirmed = matchCount >= max(minMachineCount, len(s[""]))
 	for otherID, machines := range s {
 		if otherID == "" || otherID == clusterID || len(machines) < matchCount {
 			continue
 		}
-		if len(machines) > matchCount {
-			return false, fmt.Errorf("%w: it holds data of cluster %s, but the nodes %v hold data of cluster %s", transport.ErrOtherCluster, clusterID, machines.listNodes(), otherID)
+		if len(machines) > matchCount && len(machines) >= minRefusalCount {
+			return false, fmt.Errorf("%w: it holds data of cluster %s, but the nodes %v hold data of cluster %s", transport.ErrOtherCluster, cmp.Or(clusterID, "(without collections)"), machines.listNodes(), otherID)
 		}
 		isConfirmed = false
 	}
 	return isConfirmed, nil
+}
+
+// listDissenters returns one node of each machine that has answered with another id than clusterID, or with none.
+func (s survey) listDissenters(clusterID string) []shardmap.NodeID {
+	dissenters := machineSet{}
+	for otherID, machines := range s {
+		if otherID != clusterID {
+			maps.Copy(dissenters, machines)
+		}
+	}
+	return dissenters.listNodes()
 }
 
 // WaitForSurvey returns once the first survey has ended without a call to Options.OnOtherCluster.
@@ -76,11 +88,11 @@ func (s *Service) WaitForSurvey(ctx context.Context) error {
 	}
 }
 
-// CheckClusterID returns an error while this node's cluster id is unconfirmed, and most machines that answer have none.
+// CheckClusterID returns an error while this node's cluster id is unconfirmed, and most machines that answer lack it.
 func (s *Service) CheckClusterID() error {
-	if emptyNodes := s.emptyNodes.Load(); emptyNodes != nil && !s.Cache().identity.Load().IsConfirmed {
-		return fmt.Errorf("the data directory holds data of cluster %s, but the nodes %v hold none; if they are a new cluster, empty the directory, "+
-			"and if they have lost their disks, run 'feeddb node trust-disk %s' with the --url of this node", s.Cache().ClusterID(), *emptyNodes, s.options.Self.ID)
+	if dissenters := s.dissenters.Load(); dissenters != nil && !s.Cache().identity.Load().IsConfirmed {
+		return fmt.Errorf("the data directory holds data of cluster %s, but the nodes %v hold none of it; start the remaining nodes first; then, if they are a new cluster, empty the directory, "+
+			"and if they have lost their disks, run 'feeddb node trust-disk %s' with the --url of this node", s.Cache().ClusterID(), *dissenters, s.options.Self.ID)
 	}
 	return nil
 }
@@ -95,7 +107,10 @@ func (s *Service) runSurveys() {
 		if interval == minSurveyInterval {
 			close(s.surveyed)
 		}
-		if isFinished || !concurrency.Sleep(s.ctx, interval) {
+		if s.Cache().ClusterID() == "" {
+			_, err = s.Cache().Wait(s.ctx)
+		}
+		if isFinished || err != nil || !concurrency.Sleep(s.ctx, interval) {
 			return
 		}
 	}
@@ -103,24 +118,31 @@ func (s *Service) runSurveys() {
 
 func (s *Service) runSurvey() (isFinished bool, err error) {
 	cache := s.Cache()
-	own := cache.identity.Load()
-	if own.ClusterID == "" || own.IsConfirmed {
-		return true, nil
+	own := *cache.identity.Load()
+	if own.IsConfirmed || own.ClusterID == "" && own.StateVersion == 0 {
+		return !own.AcceptsUndisputed, nil
 	}
-	answers, isConfirmed := s.collectAnswers(own.ClusterID)
+	answers, isConfirmed := s.collectAnswers(own)
 	if !isConfirmed {
+		mapCount, initialCount := countPersistentMachines(cache.listNodes()), countPersistentMachines(cache.options.InitialNodes)
 		// In a cluster of two machines, one must suffice after the other has lost its disk.
-		machineCount := max(countPersistentMachines(cache.listNodes()), countPersistentMachines(cache.options.InitialNodes))
-		isConfirmed, err = answers.evaluate(own.ClusterID, min(2, machineCount-1))
+		isConfirmed, err = answers.evaluate(own.ClusterID, min(2, max(mapCount, initialCount, 2)-1), min(mapCount/2+1, initialCount/2+1, maxSurveyedNodesPerRegion))
 	}
+	if err != nil || own.ClusterID == "" {
+		return isConfirmed, err
+	}
+	dissenters := answers.listDissenters(own.ClusterID)
 	switch {
 	case isConfirmed:
 		cache.confirmClusterID()
-	case len(answers[""]) <= len(answers[own.ClusterID]):
-		s.emptyNodes.Store(nil)
-	case s.emptyNodes.Swap(new(answers[""].listNodes())) == nil:
+	case len(dissenters) <= len(answers[own.ClusterID]):
+		s.dissenters.Store(nil)
+	case cache.isProvisional.Load():
+		err = fmt.Errorf("%w: it is empty, and the router has followed cluster %s from memory, of which the nodes %v hold no data", transport.ErrOtherCluster, own.ClusterID, dissenters)
+	case s.dissenters.Swap(&dissenters) == nil:
 		s.options.Logger.Warn("the cluster id is not confirmed", "error", s.CheckClusterID())
 	}
+	cache.setUndisputed(len(dissenters) == 0 && len(answers[own.ClusterID]) > 0)
 	return isConfirmed, err
 }
 
@@ -134,15 +156,15 @@ func countPersistentMachines(nodes []shardmap.Node) int {
 	return len(machines)
 }
 
-// collectAnswers returns early if a node has clusterID and has confirmed it.
-func (s *Service) collectAnswers(clusterID string) (answers survey, isConfirmed bool) {
+// collectAnswers returns early if a node has confirmed the id in own. If own has none, it counts every node that it may adopt as agreeing.
+func (s *Service) collectAnswers(own transport.Identity) (answers survey, isConfirmed bool) {
 	type result struct {
 		node     shardmap.Node
 		identity transport.Identity
 		err      error
 	}
 	answers = survey{}
-	answers.addAnswer(s.options.Self, clusterID)
+	answers.addAnswer(s.options.Self, own.ClusterID)
 	nodes := s.selectSurveyedNodes()
 	results := make(chan result, len(nodes))
 	for remainingCount := len(nodes); remainingCount > 0; {
@@ -162,8 +184,11 @@ func (s *Service) collectAnswers(clusterID string) (answers survey, isConfirmed 
 		case received := <-results:
 			remainingCount--
 			if peer := received.identity; received.err == nil {
+				if own.ClusterID == "" && !own.HasDivergedFrom(peer) {
+					peer.ClusterID = ""
+				}
 				answers.addAnswer(received.node, peer.ClusterID)
-				if peer.ClusterID == clusterID && peer.IsConfirmed && !peer.IsLegacy() {
+				if peer.ClusterID == own.ClusterID && peer.IsConfirmed && !peer.IsLegacy() {
 					return answers, true
 				}
 			}

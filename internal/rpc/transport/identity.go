@@ -19,6 +19,12 @@ type Identity struct {
 	ClusterID string
 	// IsConfirmed is set once the node has learned from other nodes that ClusterID is that of their cluster.
 	IsConfirmed bool
+	// IsUndisputed is set if ClusterID is unconfirmed only because no other machine has answered.
+	IsUndisputed bool
+	// AcceptsUndisputed is set by a router without metadata, which can follow an undisputed id without saving it.
+	AcceptsUndisputed bool
+	// StateVersion is the version of the node's metadata, or 0 if it has none with ClusterID.
+	StateVersion uint64
 	// OpFormat is the newest format of ops that the node reads.
 	OpFormat int
 	// MinOpFormat is the OpFormat that the node requires of its callers. It is not sent.
@@ -27,16 +33,39 @@ type Identity struct {
 
 func (i Identity) encode() []byte {
 	var flags byte
-	if i.IsConfirmed {
-		flags = 1
+	for bit, isSet := range []bool{i.IsConfirmed, i.IsUndisputed, i.AcceptsUndisputed} {
+		if isSet {
+			flags |= 1 << bit
+		}
 	}
-	return codec.AppendUvarint(append(codec.AppendBytes(nil, i.ClusterID), flags), i.OpFormat)
+	return codec.AppendUvarint(codec.AppendUvarint(append(codec.AppendBytes(nil, i.ClusterID), flags), i.OpFormat), i.StateVersion)
+}
+
+// HasDivergedFrom reports whether i has no cluster id although its metadata is as new as that of other, which has one.
+// Within a cluster, every version without the id precedes every version with it.
+func (i Identity) HasDivergedFrom(other Identity) bool {
+	return i.ClusterID == "" && other.ClusterID != "" && other.StateVersion > 0 && i.StateVersion >= other.StateVersion
+}
+
+// checkAdoption returns an error unless the node without a cluster id may adopt that of holder.
+func checkAdoption(emptyID shardmap.NodeID, empty *Identity, holderID shardmap.NodeID, holder *Identity) error {
+	if empty.HasDivergedFrom(*holder) {
+		return fmt.Errorf("%w: node %s holds metadata of a cluster without collections, but node %s holds data of cluster %s", ErrOtherCluster, emptyID, holderID, holder.ClusterID)
+	}
+	if !holder.IsConfirmed && !(holder.IsUndisputed && empty.AcceptsUndisputed) {
+		return fmt.Errorf("%w: node %s has no cluster id, and other nodes have not confirmed the cluster id %s of node %s", ErrOtherCluster, emptyID, holder.ClusterID, holderID)
+	}
+	return nil
 }
 
 // decodeIdentity ignores trailing bytes, which a later version may add.
 func decodeIdentity(body []byte) (Identity, error) {
 	reader := codec.NewReader(body)
-	decoded := Identity{ClusterID: reader.Text(), IsConfirmed: reader.Byte()&1 != 0, OpFormat: int(reader.Uvarint())}
+	clusterID, flags := reader.Text(), reader.Byte()
+	decoded := Identity{
+		ClusterID: clusterID, IsConfirmed: flags&1 != 0, IsUndisputed: flags&2 != 0, AcceptsUndisputed: flags&4 != 0,
+		OpFormat: int(reader.Uvarint()), StateVersion: reader.Uvarint(),
+	}
 	return decoded, reader.Err()
 }
 
@@ -57,15 +86,14 @@ func (t *Transport) checkCluster(peerID shardmap.NodeID, peer *Identity) error {
 		return nil
 	}
 	local, selfID := t.options.GetIdentity(), t.options.Self.ID
-	const unconfirmedFormat = "%w: node %s has no cluster id, and other nodes have not confirmed the cluster id %s of node %s"
 	switch {
 	case local.ClusterID == peer.ClusterID:
 	case local.ClusterID != "" && peer.ClusterID != "":
 		return fmt.Errorf("%w: node %s holds data of cluster %s, but node %s holds data of cluster %s", ErrOtherCluster, peerID, peer.ClusterID, selfID, local.ClusterID)
-	case local.ClusterID == "" && !peer.IsConfirmed:
-		return fmt.Errorf(unconfirmedFormat, ErrOtherCluster, selfID, peer.ClusterID, peerID)
-	case peer.ClusterID == "" && !local.IsConfirmed:
-		return fmt.Errorf(unconfirmedFormat, ErrOtherCluster, peerID, local.ClusterID, selfID)
+	case local.ClusterID == "":
+		return checkAdoption(selfID, local, peerID, peer)
+	default:
+		return checkAdoption(peerID, peer, selfID, local)
 	}
 	return nil
 }
@@ -128,11 +156,27 @@ func (c *inboundConnection) checkMethod(received *frame) error {
 		opFormat = inferLegacyOpFormat(c.hello.class, received)
 	}
 	if required := options.GetIdentity().MinOpFormat; opFormat < required {
-		err := fmt.Errorf("node %s runs a version that cannot read the cluster's op format %d; upgrade it", c.hello.from, required)
+		err := newOutdatedError(c.hello.from, required)
 		c.logRefusal(err)
 		return err
 	}
 	return c.queryError
+}
+
+// checkReply returns an error if the peer's op format is too old for its reply to method to be used. Such a peer thus counts as unreachable.
+func (c *outboundConnection) checkReply(method Method) error {
+	options := &c.transport.options
+	if options.GetIdentity == nil {
+		return nil
+	}
+	if required := options.GetIdentity().MinOpFormat; max(c.peer.OpFormat, maxLegacyOpFormat) < required && !slices.Contains(options.UnrestrictedMethods, method) {
+		return newOutdatedError(c.to, required)
+	}
+	return nil
+}
+
+func newOutdatedError(id shardmap.NodeID, opFormat int) error {
+	return fmt.Errorf("node %s runs a version that cannot read the cluster's op format %d; upgrade it", id, opFormat)
 }
 
 // logRefusal logs err unless it repeats the last refusal of the same peer.

@@ -20,7 +20,7 @@ func (n *testNetwork) startIdentifiedNode(id shardmap.NodeID, identity Identity)
 	started := n.startNode(id, func(options *Options) {
 		if !identity.IsLegacy() {
 			options.GetIdentity, options.UnrestrictedMethods = current.Load, []Method{methodClusterID}
-			options.LegacyQuery = LegacyQuery{Method: methodClusterID, ParseClusterID: func(reply []byte) (string, error) { return string(reply), nil }}
+			options.LegacyQuery = LegacyQuery{Method: methodClusterID, ParseReply: func(reply []byte) (string, uint64, error) { return string(reply), 0, nil }}
 		}
 	})
 	started.Handle(methodClusterID, func(request *Request) { request.Reply([]byte(identity.ClusterID)) })
@@ -69,6 +69,17 @@ func TestOpenConnectionsCloseWhenANodeGainsAnotherClusterID(t *testing.T) {
 	if callEcho(second, "a1") == nil {
 		t.Error("call from b1 succeeded, expected a refusal")
 	}
+}
+
+func TestRaisedOpFormatDiscardsRepliesOfLegacyPeers(t *testing.T) {
+	network := newTestNetwork(t)
+	caller, _ := network.startIdentifiedNode("a1", Identity{ClusterID: "production", IsConfirmed: true, OpFormat: 3, MinOpFormat: 3})
+	network.startIdentifiedNode("b1", Identity{ClusterID: "production"})
+	if err := callEcho(caller, "b1"); err == nil || !strings.Contains(err.Error(), "op format 3") {
+		t.Errorf("error = %v, expected one that names the op format", err)
+	}
+	_, err := caller.Call(t.Context(), "b1", ClassControl, methodClusterID, nil)
+	assertion.RequireNoError(t, err)
 }
 
 func TestRaisedOpFormatRestrictsLegacyCallers(t *testing.T) {

@@ -18,15 +18,15 @@ const (
 
 // LegacyQuery is a call whose reply shows the cluster id of a legacy peer.
 type LegacyQuery struct {
-	Method         Method
-	Body           []byte
-	ParseClusterID func(reply []byte) (string, error)
+	Method     Method
+	Body       []byte
+	ParseReply func(reply []byte) (clusterID string, stateVersion uint64, err error)
 }
 
 func (q *LegacyQuery) parseIdentity(reply []byte) (Identity, error) {
 	defer Release(reply)
-	clusterID, err := q.ParseClusterID(reply)
-	return Identity{ClusterID: clusterID, IsConfirmed: true}, err
+	clusterID, stateVersion, err := q.ParseReply(reply)
+	return Identity{ClusterID: clusterID, IsConfirmed: true, StateVersion: stateVersion}, err
 }
 
 // IsLegacy reports whether the identity is that of a legacy peer, whose IsConfirmed is only an assumption.

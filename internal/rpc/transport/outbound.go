@@ -22,6 +22,7 @@ const (
 )
 
 type pendingCall struct {
+	method   Method
 	deadline time.Duration // By readClock.
 	done     func(reply []byte, err error)
 }
@@ -203,7 +204,7 @@ func (c *outboundConnection) startCall(now time.Duration, method Method, body []
 	if err := c.enqueueLocked(call); err != nil {
 		return 0, err
 	}
-	c.pending[c.lastCallID] = pendingCall{deadline: now + timeout, done: done}
+	c.pending[c.lastCallID] = pendingCall{method: method, deadline: now + timeout, done: done}
 	if c.expiryTime == 0 || now+timeout < c.expiryTime {
 		c.scheduleExpiryLocked(now, timeout)
 	}
@@ -275,7 +276,12 @@ func (c *outboundConnection) receiveFrame(received frame) error {
 	case !isPending:
 		Release(received.body)
 	case received.kind == kindReply:
-		call.done(received.body, nil)
+		if err := c.checkReply(call.method); err != nil {
+			Release(received.body)
+			call.done(nil, err)
+		} else {
+			call.done(received.body, nil)
+		}
 	case received.kind == kindError:
 		call.done(nil, &RemoteError{Message: string(received.body)})
 	default:

@@ -94,7 +94,7 @@ func (v *Voter) isOnlyVoter(voters []shardmap.NodeID) bool {
 func (v *Voter) listAwaitedVoters() []shardmap.NodeID {
 	saved := &v.recovery.record
 	if v.options.ListAwaitedWitnesses != nil && v.isOnlyVoter(computeUnion(saved.listAllVoters(), v.options.ListSeeds())) {
-		return v.options.ListAwaitedWitnesses(saved.isEmpty())
+		return v.options.ListAwaitedWitnesses()
 	}
 	return v.listSilentVoters()
 }

@@ -27,7 +27,7 @@ type Options struct {
 	Founders []shardmap.NodeID
 	// ListAwaitedWitnesses, if not nil, is called by a fenced voter that knows of no other voter. It returns the nodes
 	// that may know of one and have yet to update ListSeeds.
-	ListAwaitedWitnesses func(isRecordEmpty bool) []shardmap.NodeID
+	ListAwaitedWitnesses func() []shardmap.NodeID
 	// HasLegacyNodes, if not nil, reports whether a node may run version 0.1.0, which cannot read a joint configuration.
 	HasLegacyNodes func() bool
 	// Random must give different values in each incarnation of the node.
