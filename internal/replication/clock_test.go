@@ -71,14 +71,26 @@ func TestJumpOfAllClocksExpiresNoOpID(t *testing.T) {
 }
 
 func TestPromiseOfOnePeerIsCopiedOnlyUpToTheTime(t *testing.T) {
-	nodes := startClockedNodes(t, [2]time.Duration{})
-	nodes.machines[1].raiseRejectBefore(nodes.getTime(time.Hour).UnixMilli())
-	nodes.runTicks(10)
+	nodes := newClockedNodes(t, [2]time.Duration{}, appendNodeItem(nil, 0, 0), appendNodeItem(nil, 0, clockTestStart.Add(time.Hour).UnixMilli()))
 	for _, machine := range nodes.machines { // Node c has promised nothing.
 		machine.Configure(&shardmap.Map{Epoch: 2, Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"a", "b", "c"}, Epoch: 2}}}, 0)
 	}
 	nodes.runTicks(10)
-	nodes.checkWrite(t, &Write{}, "")
+	if actual := time.UnixMilli(nodes.machines[0].rejectBefore); actual.Before(clockTestStart) || actual.After(nodes.getTime(0)) {
+		t.Errorf("rejectBefore = %v, expected from %v to %v", actual, clockTestStart, nodes.getTime(0))
+	}
+}
+
+func TestFloorIgnoresAJumpOfAllClocks(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{})
+	machine, provenAt := nodes.machines[0], nodes.getTime(0).UnixMilli()
+	machine.publishFreshness()
+	freshness := machine.actions.Freshness
+	nodes.clockErrors = [2]time.Duration{time.Minute, time.Minute}
+	nodes.runTicks(10)
+	if floor := machine.computeFloor(&Op{IdentityTime: provenAt}, machine.CorrectedTime(nodes.now), freshness); floor > provenAt {
+		t.Errorf("the floor is %d ms after the last proof, expected one before it", floor-provenAt)
+	}
 }
 
 func TestTwoClocksThatDifferDateNoOp(t *testing.T) {

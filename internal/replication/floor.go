@@ -67,7 +67,8 @@ func computeMinCopyTime(identityTime int64) int64 {
 func (m *Machine) computeFloor(op *Op, physical time.Time, freshness *Freshness) int64 {
 	floor := max(computeMinCopyTime(op.IdentityTime), m.rejectBefore)
 	if freshness != nil && int(op.Shard) < len(freshness.completeAsOf) {
-		floor = max(floor, m.computeMinUnappliedTime(freshness.completeAsOf[op.Shard], physical))
+		safeTime := physical.Add(-max(m.estimator.Read(m.now).Jump, 0)) // A copy may have been stamped before the jump.
+		floor = max(floor, m.computeMinUnappliedTime(freshness.completeAsOf[op.Shard], safeTime))
 	}
 	return floor
 }

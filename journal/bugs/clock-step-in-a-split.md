@@ -14,12 +14,12 @@ Only the side with a majority of the machines follows the step. Write order assu
 
 ## Fix
 
-Open. The cut-off region cannot tell a step of all clocks from a fault of its own. Following its clocks would trade this case for that more common one. Slew clocks instead of stepping them, or step them after the heal.
+The resend is fixed: a floor leaves out a recent jump ahead. The other case is open. The cut-off region cannot tell a step of all clocks from a fault of its own. Following its clocks would trade this case for that more common one. Slew clocks instead of stepping them, or step them after the heal.
 
 ## Cost
 
-None.
+While a jump is in doubt, overwritten values are kept for up to 10 minutes, as in a split.
 
 ## Test
 
-`TestKnownIssueClockStepInASplitSeparatesTheSides`.
+`TestFloorIgnoresAJumpOfAllClocks` and `TestKnownIssueClockStepInASplitSeparatesTheSides`.
