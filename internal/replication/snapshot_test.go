@@ -16,8 +16,12 @@ var snapshotVector = stream.Vector{{Origin: 7, Sequence: 1}}
 // startDownloads returns two nodes of which b, which has served before, is downloading every shard from a.
 // The third member is unreachable, so b cannot prove a shard current by itself.
 func startDownloads(t *testing.T, shardCount int) *twoNodes {
+	return startDownloadsWithMembers(t, shardCount, "a", "b", "c")
+}
+
+func startDownloadsWithMembers(t *testing.T, shardCount int, members ...shardmap.NodeID) *twoNodes {
 	nodes := &twoNodes{machines: [2]*Machine{newTestMachine("a"), newTestMachine("b")}}
-	layouts := slices.Repeat([]shardmap.Replicas{{Full: []shardmap.NodeID{"a", "b", "c"}}}, shardCount)
+	layouts := slices.Repeat([]shardmap.Replicas{{Full: members}}, shardCount)
 	for _, machine := range nodes.machines {
 		machine.Configure(&shardmap.Map{Epoch: 1, Shards: layouts}, 0)
 		for _, replica := range machine.replicas {

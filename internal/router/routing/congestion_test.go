@@ -5,17 +5,20 @@ import (
 	"time"
 )
 
-// Calls overtake each other, so a queued call looks like a stalled one.
-func TestUnfairQueuesDoNotRaiseLimit(t *testing.T) {
+func TestUnfairQueuesDoNotRaiseLimit(t *testing.T) { checkUnfairQueues(t) }
+
+// checkUnfairQueues overloads nodes whose calls overtake each other, so a queued call looks like a stalled one.
+func checkUnfairQueues(t *testing.T) (completeCount, incompleteCount int) {
 	const capacity, duration = 700, 4
 	m := newModel(t, 1, threeNodes, nearRoundTrips)
 	m.read.Limit, m.serviceTime, m.hasNetworkQueue, m.hasUnfairQueue = 5, time.Second/capacity, true, true
 	m.runQueries(2*capacity, time.Second)
 	result := m.runQueries(2*capacity, duration*time.Second)
-	incompleteCount := result.queries - result.refused - result.complete
+	incompleteCount = result.queries - result.refused - result.complete
 	if result.complete < 0.9*capacity*duration || incompleteCount > result.complete/25 || result.blank > 0 {
 		t.Errorf("%v; expected 90%% of the capacity, at most 4%% incomplete and none blank", result)
 	}
+	return result.complete, incompleteCount
 }
 
 func TestSmallRegionBelowCapacityRefusesLittle(t *testing.T) {

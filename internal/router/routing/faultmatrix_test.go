@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -69,19 +70,22 @@ func (m *model) pauseRouterRepeatedly(duration time.Duration) {
 
 var faultCases = []faultCase{
 	{"kill-node", 32, 1, func(m *model) { m.nodes["a001"].isKilled = true }, 0.995, 0.999},
-	{"pause-node", 32, 1, func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(matrixDuration) }, 0.995, 0.998},
+	{"pause-node", 32, 1, func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(matrixDuration) }, 0.995, 0.999},
 	{"slow-node", 32, 1, func(m *model) { m.nodes["a001"].roundTrip = 55 * ms }, 0.98, 0.995},
 	{"pause-one-of-3", 3, 1, func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(matrixDuration) }, 0.999, 0.999},
 	{"slow-one-of-3", 3, 1, func(m *model) { m.nodes["a001"].roundTrip = 55 * ms }, 0.999, 0.999},
 	{"kill-two-of-3", 3, 1, func(m *model) { m.nodes["a000"].isKilled, m.nodes["a001"].isKilled = true, true }, 0.999, 0.999},
-	{"stalls", 64, 1, func(m *model) { m.stallProbability = 0.01 }, 0.99, 0.998},
-	{"node-stalls", 32, 1, func(m *model) { m.pauseRandomNodes(0.05, 200*ms) }, 0.94, 0.985},
+	{"stalls", 64, 1, func(m *model) { m.stallProbability = 0.01 }, 0.99, 0.999},
+	{"node-stalls", 32, 1, func(m *model) { m.pauseRandomNodes(0.05, 200*ms) }, 0.94, 0.99},
 	{"packet-loss", 32, 1, func(m *model) { m.lossProbability = 0.05 }, 0.91, 0.98},
 	{"router-pauses", 32, 1, func(m *model) { m.pauseRouterRepeatedly(45 * ms) }, 0.9, 0.9},
-	{"overload", 32, 2 / 0.7, func(*model) {}, 0.85, 0.98},
+	{"overload", 32, 2 / 0.7, func(*model) {}, 0.85, 0.99},
 	{"unprovable-flood", 32, 2.17, func(m *model) { m.feedShare = 0.4 }, 0.4, 0.99},
 	{"tier-lost", 32, 1, func(m *model) { m.withdrawnShards = m.read.Shards }, 0.15, 0.15},
 }
+
+// faultOutcomes caches the results of runPhases by name, for the tests of known issues.
+var faultOutcomes = map[string][2]outcomes{}
 
 func (c *faultCase) runPhases(t *testing.T) (during, after outcomes) {
 	m := newModel(t, 1, []int{c.nodeCount, c.nodeCount, c.nodeCount}, distantRoundTrips)
@@ -93,7 +97,16 @@ func (c *faultCase) runPhases(t *testing.T) (during, after outcomes) {
 	m.feedShare, m.withdrawnShards, m.stallProbability, m.lossProbability = matrixFeedShare, shard.Set{}, 0, 0
 	m.nodes["a000"].isKilled, m.nodes["a001"].isKilled, m.nodes["a001"].roundTrip = false, false, m.nodes["a000"].roundTrip
 	m.runQueries(matrixRate, matrixDuration/4)
-	return during, m.runQueries(matrixRate, matrixDuration/4)
+	after = m.runQueries(matrixRate, matrixDuration/4)
+	faultOutcomes[c.name] = [2]outcomes{during, after}
+	return during, after
+}
+
+func (o outcomes) checkLatency() error {
+	if o.maxLatency > queryTimeout+deadlineSlack {
+		return fmt.Errorf("an answer took %v, expected at most %v", o.maxLatency, queryTimeout+deadlineSlack)
+	}
+	return nil
 }
 
 func TestFaultsAtSeventyPercentOfCapacity(t *testing.T) {
@@ -102,6 +115,9 @@ func TestFaultsAtSeventyPercentOfCapacity(t *testing.T) {
 		t.Logf("%s: %v; %.2f%% of the feeds; then %.2f%%", testCase.name, during, 100*during.getCompleteFeedShare(), 100*after.getCompleteShare())
 		if during.getCompleteShare() < testCase.minShare || during.getCompleteFeedShare() < testCase.minFeedShare || during.blankFeeds > 0 || after.getCompleteShare() < 0.99 {
 			t.Errorf("%s: expected shares of %v and %v for feeds, no blank feed, and then 99%%", testCase.name, testCase.minShare, testCase.minFeedShare)
+		}
+		if err := during.checkLatency(); err != nil && testCase.name != lateFaultName {
+			t.Errorf("%s: %v", testCase.name, err)
 		}
 	}
 }

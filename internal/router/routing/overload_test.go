@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -22,6 +23,13 @@ func TestOverloadKeepsGoodput(t *testing.T) {
 }
 
 func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
+	if err := checkPacing(t, time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// checkPacing checks the admitted writes beside reads. It returns an error unless pacing ends within releaseTimeout of the last read.
+func checkPacing(t *testing.T, releaseTimeout time.Duration) error {
 	const batchBytes, usualRate = 10_000, 200
 	var pacer WritePacer
 	now := time.Unix(1e9, 0)
@@ -46,12 +54,15 @@ func TestWritersAreSlowedOnlyWhileReadsAreCongested(t *testing.T) {
 		{1, 100, 0, 20 * time.Second, 0.99, 1},
 		{25, 100, readTarget, 2 * time.Second, 0.9, 1.3},
 		{25, 100, 0, 3 * time.Second, 24.5, 25},
-		{500, 0, 0, time.Second, 490, 500},
 	} {
 		if admitted := offerBatches(step.factor*usualRate, step.readRate, step.delay, step.duration) / usualRate; admitted < step.minimum || admitted > step.maximum {
 			t.Errorf("step %+v admitted %.2f times the usual rate", step, admitted)
 		}
 	}
+	if admitted := offerBatches(500*usualRate, 0, 0, releaseTimeout) / usualRate; admitted < 490 || admitted > 500 {
+		return fmt.Errorf("%v without reads admitted %.2f times the usual rate, expected 490 to 500", releaseTimeout, admitted)
+	}
+	return nil
 }
 
 // Writers never stop asking, and calls wait as in a single queue that the writes fill at saturationRate.

@@ -28,6 +28,7 @@ func (q *runningQuery) checkAnswer(result *routing.Result) {
 	}
 	if result.IsRefused {
 		q.counts["refused query"]++
+		q.countIf(isAfterPause, "refused query after a pause")
 		if q.startedAt.Sub(q.pausedUntil) > maxRefusalTime { // Only the backlog of a pause is a load worth refusing.
 			q.reportViolation("availability", "the query is refused %v after a pause; calls %+v", q.startedAt.Sub(q.pausedUntil), q.gather.TraceCalls())
 		}

@@ -56,6 +56,10 @@ func TestSeeds(t *testing.T) {
 	if *seedCount >= defaultSeedCount {
 		checkCoverage(t, counts)
 	}
+	// Some other seeds refuse such queries: see TestKnownIssueSeedsViolateAvailability.
+	if count := counts["refused query after a pause"]; count > 0 && *firstSeed == 1 && *seedCount <= defaultSeedCount {
+		t.Errorf("%d queries were refused although they arrived after a pause had ended, expected none", count)
+	}
 }
 
 func checkCoverage(t *testing.T, counts map[string]int) {

@@ -1,0 +1,56 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+)
+
+func readAnonymousMiB(t *testing.T, node localcluster.Node) int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
+	assertion.RequireNoError(t, err)
+	_, value, _ := strings.Cut(string(status), "RssAnon:")
+	var sizeKiB int
+	_, err = fmt.Sscan(value, &sizeKiB)
+	assertion.RequireNoError(t, err)
+	return sizeKiB >> 10
+}
+
+// Each answer has 30 MB, and its client reads only the header, as on a slow link.
+func TestKnownIssueLargeAnswersExceedTheMemoryLimit(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("reads /proc")
+	}
+	const memoryLimitMiB, maxQueryCount, batchCount = 512, 32, 20
+	cluster := startLimitedCluster(t, api.Schema{Fields: map[string]api.Field{"body": {Type: "json"}}}, fmt.Sprint("--memory-limit-mib=", memoryLimitMiB))
+	for batchIndex := range batchCount {
+		ops := make([]api.Op, 1000/batchCount)
+		for index := range ops {
+			ops[index] = api.Op{ID: fmt.Sprint(batchIndex*len(ops) + index), Set: map[string]any{"body": strings.Repeat("x", 30_000)}}
+		}
+		assertion.WaitUntil(t, 5*time.Minute, "a batch is acknowledged", func() bool { return postOps(t, cluster, "a", ops...).Error == nil })
+	}
+	router, _ := cluster.FindNode("a-router-0")
+	var violation error
+	for count := 1; count <= maxQueryCount && violation == nil; count++ {
+		response, err := http.Post(router.URL+"/v1/query", "application/json", strings.NewReader(`{"collection": "items", "limit": 1000, "deadline_ms": 20000}`))
+		assertion.RequireNoError(t, err)
+		defer response.Body.Close()
+		if !slices.Contains([]int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}, response.StatusCode) {
+			t.Fatalf("status = %d, expected an answer or a retryable refusal", response.StatusCode)
+		}
+		if usedMiB := readAnonymousMiB(t, router); usedMiB > memoryLimitMiB {
+			violation = fmt.Errorf("%d unread answers take the router to %d MiB, beyond its limit of %d MiB", count, usedMiB, memoryLimitMiB)
+		}
+	}
+	assertion.ExpectIntermittentFailure(t, violation)
+}
