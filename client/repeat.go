@@ -35,6 +35,8 @@ type failedWrite struct {
 	isRepeated bool // A call with some of its events has succeeded.
 	// isResendOnly is set if the first such call had no acknowledged event, which the caller thereby treats as complete.
 	isResendOnly bool
+	// assignmentCount is the number of acknowledged ops if no op has an increment or the caller's id, and otherwise 0.
+	assignmentCount int
 }
 
 // repetition links a pendingOp to the failed write that it repeats.
@@ -78,6 +80,7 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 		for queue, copies := range occurrences {
 			queue.claimEvents(copies)
 		}
+		renewReusedAssignments(pending)
 	}
 	return pending, nil
 }
@@ -100,6 +103,23 @@ func (q *eventQueue) claimEvents(copies []*pendingOp) {
 		}
 	}
 	q.events = remaining
+}
+
+// renewReusedAssignments makes new events of the ops of a failed write if pending has only some of its acknowledged
+// assignments, and none of its other ops. Such a call repeats nothing.
+func renewReusedAssignments(pending []pendingOp) {
+	eventCounts, isRepeated := map[*failedWrite]int{}, map[*failedWrite]bool{}
+	for index := range pending {
+		if event := pending[index].event; event.write != nil {
+			eventCounts[event.write]++
+			isRepeated[event.write] = isRepeated[event.write] || !event.isAcknowledged || eventCounts[event.write] >= event.write.assignmentCount
+		}
+	}
+	for index := range pending {
+		if op := &pending[index]; op.event.write != nil && !isRepeated[op.event.write] {
+			op.event, op.opID, op.mayBeLogged = storedEvent{}, "", false
+		}
+	}
 }
 
 // storeEvent lets a later call repeat p. A repeated event stays in its first failed write.
@@ -125,8 +145,16 @@ func storeOpIDs(ops []api.Op, pending []pendingOp) {
 	repeatMutex.Lock()
 	copies := slices.Clone(ops)
 	repeatMutex.Unlock()
+	hasFixedID := false
 	for index, op := range copies {
 		states[index].contentHash = hashContent(op)
+		hasFixedID = hasFixedID || len(op.Increment) > 0 || pending[index].hasCallerOpID
+		if pending[index].isAcknowledged {
+			write.assignmentCount++
+		}
+	}
+	if hasFixedID {
+		write.assignmentCount = 0
 	}
 	repeatMutex.Lock()
 	defer repeatMutex.Unlock()

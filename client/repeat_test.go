@@ -98,3 +98,15 @@ func TestRepeatedWriteWithoutIncrementKeepsItsPosition(t *testing.T) {
 		t.Errorf("caption = %q and error = %v, expected the later caption", caption, err)
 	}
 }
+
+func TestAcknowledgedAssignmentAloneIsANewEvent(t *testing.T) {
+	router := newFakeRouter()
+	client := newTestClient(t, Options{}, router.ServeHTTP)
+	ops := append(slices.Repeat([]api.Op{{Collection: "videos", ID: "v1", Delete: true}}, maxBatchOps), api.Op{Collection: "absent"})
+	if client.Write(t.Context(), ops...) == nil {
+		t.Fatal("a write with an invalid op succeeded")
+	}
+	if err := client.Write(t.Context(), ops[0]); err != nil || len(router.opIDs) != maxBatchOps+1 {
+		t.Errorf("%d op ids and the error %v, expected %d", len(router.opIDs), err, maxBatchOps+1)
+	}
+}

@@ -76,3 +76,9 @@ class RepeatTest(unittest.TestCase):
         self.write_ops(generate_views(), "unknown", "unknown")
         self.write_ops(generate_views())
         self.assertEqual(len(self.op_ids), 2)
+
+    def test_acknowledged_assignment_alone_is_a_new_event(self) -> None:
+        ops: list[feeddb.Op] = [{"collection": "videos", "id": name, "delete": True} for name in "abc"]
+        self.write_ops(ops, "acknowledged", "acknowledged", "refused")
+        self.write_ops(ops[:1])
+        self.assertEqual(len(self.op_ids), 3)

@@ -19,6 +19,8 @@ class _FailedWrite:
     is_repeated: bool = False  # A call with some of its events has succeeded.
     # The first such call had no acknowledged event, which the caller thereby treats as complete.
     is_resend_only: bool = False
+    # The number of acknowledged ops if no op has an increment or the caller's id, and otherwise 0.
+    assignment_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -68,6 +70,16 @@ class WriteCall:
                     del pending.op["op_id"]
             for copies in occurrences.values():
                 self._claim_events(self._stored_ids[copies[0]], copies)
+        self._renew_reused_assignments()
+
+    def _renew_reused_assignments(self) -> None:
+        """Make new events of a call that has only some acknowledged assignments of a failed write."""
+        event_counts = Counter(event.write for event in self._claimed_events.values())
+        repeated_writes = {event.write for event in self._claimed_events.values() if not event.is_acknowledged}
+        for pending, event in list(self._claimed_events.items()):
+            if event.write not in repeated_writes and event_counts[event.write] < event.write.assignment_count:
+                pending.op_id, pending.may_be_logged = "", False
+                del self._claimed_events[pending]
 
     def _claim_events(self, stored: _StoredOpId, copies: list[PendingOp]) -> None:
         """Move events to copies. Fewer copies than a failed write had repeat only its unacknowledged events."""
@@ -90,6 +102,8 @@ class WriteCall:
         if not self._claimed_events and not any(op.may_be_logged or op.is_in_flight for op in self.pending_ops):
             return
         write = _FailedWrite()
+        if not any(pending.has_caller_op_id or pending.op.get("increment") for pending in self.pending_ops):
+            write.assignment_count = sum(pending.is_acknowledged for pending in self.pending_ops)
         with _LOCK:
             for pending in self.pending_ops:
                 if pending.has_caller_op_id or not isinstance(pending.op, MutableMapping):
