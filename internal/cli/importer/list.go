@@ -150,7 +150,7 @@ func (f *Format) checkPlainList(text string, style listStyle) error {
 	case f.ListSeparator == defaultListSeparator:
 		return nil
 	case startsLiteral && (style.hasLiteral && !style.hasSeparator || !isClosed && strings.Contains(text, ",")),
-		isClosed && otherListPattern.MatchString(text),
+		otherListPattern.MatchString(text) && (text[0] == '[' || isOneCall(text) || strings.ContainsAny(text, `'"`)),
 		style.hasLiteral && isMissingMarker(text),
 		style.hasOnlyRVectors() && rangePattern.MatchString(text):
 		return errInvalidList
@@ -159,11 +159,17 @@ func (f *Format) checkPlainList(text string, style listStyle) error {
 	case style.hasOnlyRVectors() && f.ListSeparator != "" && strings.Contains(text, f.ListSeparator):
 		return fmt.Errorf("%w of an R vector; pass --list-separator '|' to keep it whole", errAmbiguousList)
 	case isClosed && f.ListSeparator != "" && strings.Contains(text, f.ListSeparator):
-		if match := callPattern.FindStringSubmatch(text); match != nil && isEnclosed(match[1]) {
+		if isOneCall(text) {
 			return errInvalidList
 		}
 	}
 	return nil
+}
+
+// isOneCall reports whether text is a name and one pair of brackets with their content.
+func isOneCall(text string) bool {
+	match := callPattern.FindStringSubmatch(text)
+	return match != nil && isEnclosed(match[1])
 }
 
 func newAmbiguousListError(separator string) error {

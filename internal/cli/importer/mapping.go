@@ -264,6 +264,7 @@ func putEntry[T any](entries *map[string]T, key string, value T) {
 var totalsLabels = []string{"total", "totals", "total:", "grand total", "sum"}
 
 // isTotalsRow reports whether op has a label for an id, and sets only numbers.
+// A label in lower case may be a tag, so its row must also leave a register empty.
 func isTotalsRow(op *api.Op) bool {
 	if !slices.ContainsFunc(totalsLabels, func(label string) bool { return strings.EqualFold(label, op.ID) }) {
 		return false
@@ -273,5 +274,5 @@ func isTotalsRow(op *api.Op) bool {
 			return false
 		}
 	}
-	return len(op.Add) == 0
+	return len(op.Add) == 0 && (op.ID != strings.ToLower(op.ID) || slices.Contains(slices.Collect(maps.Values(op.Set)), nil))
 }

@@ -77,6 +77,7 @@ func TestListIsReadAsWrittenOrRefused(t *testing.T) {
 		{",", "", "Queue(a, b)", invalid},
 		{",", "", "[a, b, c...", invalid},
 		{"", "", "(1999)", `["(1999)"]`},
+		{"", "a|b", "list(python)|code", `["list(python)" "code"]`},
 		{"", "", "16:9", `["16:9"]`},
 		{",", "", "[HD],[Live]", `["[HD]" "[Live]"]`},
 	} {
@@ -135,5 +136,11 @@ func TestTextIsReadAsWrittenOrRefused(t *testing.T) {
 	}
 	for _, encoding := range []string{"utf-8", "shift_jis"} {
 		checkImportedValue(t, "id,caption\nv1,Zo\xeb \n", Options{Encoding: encoding}, "caption", "error: --encoding")
+	}
+}
+
+func TestLowerCaseWordWithOnlyNumbersIsNoTotalsRow(t *testing.T) {
+	if record := importText(t, "id,view_count,rating\nsum,3,4\ntotal,5,6", Options{}); record.result.ImportedRows != 2 {
+		t.Errorf("messages = %q, expected 2 imported rows", record.messages)
 	}
 }
