@@ -22,4 +22,4 @@ Lines that 0.1.0 or 0.2.0 wrote are kept. Their name may be unknown only because
 
 ## Test
 
-`TestUnmergedOpsOfADeletedCollectionAreErased`.
+`TestUnmergedOpsOfADeletedCollectionAreErased`. `TestKnownIssueUnmergedOpOfAnOldVersionOutlivesItsCollection` shows the case that stays open.

@@ -1,0 +1,60 @@
+package importer
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
+)
+
+func TestKnownIssueCounterCheckMissesIncrementsAcrossASplit(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: 2})
+	clients := map[string]*client.Client{}
+	for _, region := range []string{"a", "c"} {
+		options := cluster.GetClientOptions(region)
+		options.FallbackURLs = nil // A failover would cross the split.
+		database, err := client.New(options)
+		assertion.RequireNoError(t, err)
+		t.Cleanup(database.Close)
+		clients[region] = database
+	}
+	// importCounter retries until the import succeeds or its counter check stops it.
+	importCounter := func(region, value string) (hasConflict bool) {
+		clustertest.WaitUntilNoError(t, func() error {
+			options := Options{Collection: "videos", OnSkippedColumn: func(string) {}, OnRefusedRow: func(RefusedRow) {}}
+			result, err := Import(t.Context(), clients[region], strings.NewReader("id,caption,view_count\nv1,a,"+value), options)
+			if _, hasConflict = errors.AsType[counterConflictError](err); hasConflict || err == nil && result.ImportedRows == 1 {
+				return nil
+			}
+			return errors.Join(errors.New("the row was not imported"), err)
+		})
+		return hasConflict
+	}
+	clustertest.WaitUntilNoError(t, func() error {
+		_, err := clients["a"].PutSchema(t.Context(), "videos", testSchema)
+		return err
+	})
+	importCounter("c", "100")
+
+	assertion.RequireNoError(t, cluster.Partition("c"))
+	clustertest.WaitUntilNoError(t, func() error {
+		return clients["a"].Write(t.Context(), api.Op{Collection: "videos", ID: "v1", Increment: map[string]int64{"view_count": 50}})
+	})
+	controlValue := 1000 // Region b may have logged the increment, so region a can lack it briefly.
+	assertion.WaitUntil(t, 2*time.Minute, "the counter check stops an import in region a", func() bool {
+		controlValue++
+		return importCounter("a", strconv.Itoa(controlValue))
+	})
+	var violation error
+	if !importCounter("c", "150") {
+		violation = errors.New("an import in cut-off region c changed the initial value of a counter that has an increment in region a")
+	}
+	assertion.ExpectFailure(t, violation)
+}

@@ -1,0 +1,25 @@
+# A resend overwrites later writes until the op format is raised
+
+## Found by
+
+The manual stated it as a limit.
+
+## Symptom
+
+During an upgrade from 0.1.0, an op that is resent to another replica can overwrite a later write. One absent member, even a router, prolongs that state.
+
+## Cause
+
+Op format 1 has no provisional stamps, and 0.1.0 cannot read format 2. So the format is raised only once every member is upgraded.
+
+## Fix
+
+Open. Finish the upgrade promptly, and drain members that will not return.
+
+## Cost
+
+None.
+
+## Test
+
+`TestKnownIssueResendOverwritesLaterWriteInOpFormat1` runs the request parser and the merge code with both the latest format and format 1.
