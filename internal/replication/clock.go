@@ -15,6 +15,8 @@ const (
 	maxClockSampleDelay = time.Second
 	// maxPlausibleDowntime is how far past savedTime a wall clock that no peer supports is believed.
 	maxPlausibleDowntime = 15 * time.Minute
+	// maxPromiseLag is how far the rejectBefore of a running node can trail the start of the retry window.
+	maxPromiseLag = maxRejectStep + api.MaxOpIDAhead + maxClockDifference
 )
 
 // ReadClock returns the node's estimate of the cluster's time.
@@ -176,8 +178,13 @@ func (m *Machine) recoverPromise(source *link) {
 	if reading := m.ReadClock(m.now); reading.Level == hlc.LevelConfirmed {
 		promised = min(promised, max(lowest, reading.Time.Add(-min(reading.Jump, 0)).UnixMilli()))
 	}
-	if promised > m.rejectBefore {
+	if isEmpty := m.savedTime.IsZero(); promised > m.rejectBefore {
+		reached := m.ReadClock(m.now).Time.Add(-m.now)
 		m.raiseRejectBefore(promised)
 		m.recordSavedTime(0)
+		// A promise trails the time in any case. Taking that for downtime would stop reclamation for as long.
+		if isEmpty && reached.After(m.savedTime) && reached.Sub(m.savedTime) <= maxPromiseLag {
+			m.savedTime = reached
+		}
 	}
 }

@@ -199,3 +199,16 @@ func TestKnownIssueClusterCreatedWithFastClocksRefusesOpIDs(t *testing.T) {
 	}
 	assertion.ExpectFailure(t, violation)
 }
+
+func TestPromiseThatTrailsDoesNotDelayTheTimeOfAnEmptyNode(t *testing.T) {
+	promised := clockTestStart.Add(-time.Hour - api.MaxOpIDAhead)
+	nodes := startClockedNodes(t, [2]time.Duration{}, appendNodeItem(nil, 0, 0), appendNodeItem(nil, hlc.FromTime(clockTestStart), promised.UnixMilli()))
+	machine := nodes.machines[0]
+	machine.rejectBefore, machine.savedTime = 0, time.Time{} // The peer's status precedes the node's own first promise.
+	source := machine.replicas[0].links[0]
+	source.peer.rejectBefore = promised.UnixMilli()
+	machine.recoverPromise(source)
+	if lag := nodes.getTime(0).Sub(machine.GetTimeToSave(nodes.now)); lag.Abs() > time.Second || machine.rejectBefore != promised.UnixMilli() {
+		t.Errorf("the time to save lags by %v with rejectBefore %d, expected no lag and %d", lag, machine.rejectBefore, promised.UnixMilli())
+	}
+}
