@@ -307,7 +307,7 @@ paths:
     get:
       operationId: getReadiness
       summary: Check that the node has caught up
-      description: 'While this fails on a router, each of its responses has the header "Feeddb-Ready: false".'
+      description: 'While this fails on a router, each of its responses has the header "Feeddb-Ready: false". A router also sends Feeddb-Cluster and Feeddb-Change-Id here.'
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}

@@ -1,6 +1,7 @@
 # Design journal
 
 Each entry records one decision: the problem, the options with their numbers, and what failed. Entries describe the code of their time.
+[bugs/](bugs) has one file for each bug, fixed or open.
 
 ## Queries
 
