@@ -20,31 +20,25 @@ import (
 // maxLateOps is the size of each generation of lateOps.
 const maxLateOps = 1 << 17
 
-// lateOps holds the late ops that the node has received lately, by the Low of their identity.
+// lateOps holds the late ops that the node has refused lately, by the Low of their identity.
 type lateOps struct {
 	mutex             sync.Mutex
-	current, previous map[uint64]lateOp
+	current, previous map[uint64]bool
 }
 
-type lateOp struct {
-	createdAt  int64 // The time of its op_id, in Unix milliseconds.
-	wasRefused bool
-}
-
-// findOp returns the zero value for an unknown op.
-func (l *lateOps) findOp(hash uint64) lateOp {
+func (l *lateOps) wasRefused(op operation.Identity) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return cmp.Or(l.current[hash], l.previous[hash])
+	return l.current[op.Low] || l.previous[op.Low]
 }
 
-func (l *lateOps) recordOp(op operation.Identity, wasRefused bool) {
+func (l *lateOps) recordRefusal(op operation.Identity) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.current == nil || len(l.current) >= maxLateOps {
-		l.previous, l.current = l.current, map[uint64]lateOp{}
+		l.previous, l.current = l.current, map[uint64]bool{}
 	}
-	l.current[op.Low] = lateOp{op.UnixMilli(), wasRefused}
+	l.current[op.Low] = true
 }
 
 // NeedsResend reports whether this attempt of an encoded late op must be refused. Its client has seen the writes
@@ -56,7 +50,7 @@ func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline ti
 	defer s.endCall()
 	mayRead := time.Now().Before(deadline)
 	var op operation.Op
-	if op.DecodeAbridged(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge || s.lateOps.findOp(op.Identity.Low).wasRefused {
+	if op.DecodeAbridged(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge || s.lateOps.wasRefused(op.Identity) {
 		return false
 	}
 	state, target, err := s.resolveEntity(op.Collection, op.ID)
@@ -68,7 +62,9 @@ func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline ti
 	if s.recordFailure(search.searchEntity()) != nil {
 		return false
 	}
-	s.lateOps.recordOp(op.Identity, search.isFound)
+	if search.isFound {
+		s.lateOps.recordRefusal(op.Identity)
+	}
 	return search.isFound
 }
 
@@ -83,10 +79,7 @@ type newerWriteSearch struct {
 }
 
 func (w *newerWriteSearch) checkStamp(stamp crdt.Stamp) {
-	if !w.isFound && stamp.Timestamp > w.sentAfter {
-		createdAt := cmp.Or(w.shard.store.lateOps.findOp(uint64(stamp.Origin)).createdAt, stamp.Timestamp.UnixMilli())
-		w.isFound = createdAt > w.op.Identity.UnixMilli()
-	}
+	w.isFound = w.isFound || stamp.Timestamp > w.sentAfter && stamp.Timestamp.UnixMilli() > w.op.Identity.UnixMilli()
 }
 
 func (w *newerWriteSearch) searchEntity() error {
@@ -123,6 +116,8 @@ func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
 		for _, change := range w.op.Changes[position:min(position+2, len(w.op.Changes))] { // A counter may also be incremented.
 			if change.Field == field.ID && !change.Kind.IsIncrement() {
 				w.checkStamp(field.Stamp)
+				// A set cancels increments, which have no stamp and may sum to 0.
+				w.isFound = w.isFound || change.Kind == operation.KindSetCounter
 			}
 		}
 	}
@@ -140,7 +135,7 @@ func (w *newerWriteSearch) mayConflictInSet(field schema.FieldID) bool {
 	hasChange := func(kind operation.Kind) bool {
 		return slices.ContainsFunc(w.op.Changes, func(change operation.Change) bool { return change.Field == field && change.Kind == kind })
 	}
-	latestRemove := w.shard.store.removeTimes.getBound(w.target.hash, field)
+	latestRemove := w.shard.store.removeTimes.getBound(w.target.hash, field, w.shard.store.options.Now())
 	return hasChange(operation.KindRemove) || hasChange(operation.KindAdd) && (w.op.EncodedSets != nil || latestRemove.UnixMilli() > w.op.Identity.UnixMilli())
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -33,7 +34,8 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 		"other element":          {late: *newOp(0, newAdd(crdttest.FieldFollows, "b")), stored: remove},
 		"same add":               {late: add, stored: add},
 		"token of that write":    {late: caption, stored: caption, hasToken: true},
-		"lagging consumer":       {late: remove, stored: add, isStoredOlder: true},
+		"lagging consumer":       {late: remove, stored: add, isStoredOlder: true, expected: true},
+		"set after an increment": {late: *newOp(0, operation.Change{Kind: operation.KindSetCounter}), stored: *newOp(0, increment), expected: true},
 		"duplicate":              {late: caption, stored: caption, isApplied: true},
 	} {
 		h, deadline := newHarness(t, 1, Options{}), time.Now().Add(time.Hour)
@@ -56,7 +58,9 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 		assertion.RequireNoError(t, h.store.Apply(entries))
 		h.runCheckpoint()
 		if testCase.isRestarted {
+			h.clock.Add(-time.Minute.Milliseconds()) // The clock is slow until the peers correct it.
 			assertion.RequireNoError(t, h.reopenStore(h.store.options.FS))
+			h.clock.Add(time.Minute.Milliseconds())
 		}
 		sentAfter := entries[0].Timestamp
 		if !testCase.hasToken {
@@ -71,4 +75,21 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueAbandonedAttemptAppliesAtItsSecondDelivery(t *testing.T) {
+	h, deadline := newHarness(t, 1, Options{}), time.Now().Add(time.Hour)
+	abandoned := newOp(0, newCaptionChange("abandoned"))
+	abandoned.WindowMillis = 1
+	h.AssignIdentity(abandoned)
+	h.Now = h.Now.Add(time.Second)
+	assertion.RequireNoError(t, h.store.Apply(h.logLater(0, newOp(0, newCaptionChange("newer")))))
+	if !h.store.NeedsResend(abandoned.AppendTo(nil), 1, deadline) {
+		t.Fatal("the first delivery is admitted")
+	}
+	var violation error
+	if !h.store.NeedsResend(abandoned.AppendTo(nil), 1, deadline) {
+		violation = errors.New("the second delivery of an abandoned attempt is admitted, and overwrites a newer write")
+	}
+	assertion.ExpectFailure(t, violation)
 }

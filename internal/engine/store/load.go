@@ -63,7 +63,7 @@ func (s *shardState) loadStoredState(workerCount int) error {
 	saved.evictedAsOf = s.store.admitEvictionTime(saved.evictedAsOf)
 	s.resetState(saved)
 	if len(encoded) > 0 {
-		s.store.removeTimes.recordLoad(s.store.options.Now())
+		s.store.removeTimes.recordLoad()
 	}
 	if err := s.loadMarker(); err != nil {
 		return err

@@ -43,8 +43,9 @@ func (w writeTimes) getBound(entity crdt.KeyHash) hlc.Timestamp {
 // removeTimes bounds the timestamp of the last remove from each set.
 type removeTimes struct {
 	bySet writeTimes
-	// loadedBound is an hlc.Timestamp after the removes of all shards that were loaded from tables.
-	loadedBound atomic.Uint64
+	// loadedAt is when a shard was last loaded from tables, or nil. Only its monotonic reading
+	// is used, because the wall clock may be wrong until the peers have corrected it.
+	loadedAt atomic.Pointer[time.Time]
 }
 
 func hashSet(entity crdt.KeyHash, field schema.FieldID) crdt.KeyHash {
@@ -53,15 +54,18 @@ func hashSet(entity crdt.KeyHash, field schema.FieldID) crdt.KeyHash {
 	return entity
 }
 
-func (r *removeTimes) recordLoad(now time.Time) {
-	const maxClockLead = time.Second
-	r.loadedBound.Store(uint64(hlc.FromTime(now.Add(maxClockLead))))
-}
+func (r *removeTimes) recordLoad() { r.loadedAt.Store(new(time.Now())) }
 
 func (r *removeTimes) recordRemove(entity crdt.KeyHash, field schema.FieldID, timestamp hlc.Timestamp) {
 	r.bySet.recordWrite(hashSet(entity, field), timestamp)
 }
 
-func (r *removeTimes) getBound(entity crdt.KeyHash, field schema.FieldID) hlc.Timestamp {
-	return max(r.bySet.getBound(hashSet(entity, field)), hlc.Timestamp(r.loadedBound.Load()))
+// getBound takes the cluster's time as now.
+func (r *removeTimes) getBound(entity crdt.KeyHash, field schema.FieldID, now time.Time) hlc.Timestamp {
+	const maxClockLead = time.Second
+	bound := r.bySet.getBound(hashSet(entity, field))
+	if loadedAt := r.loadedAt.Load(); loadedAt != nil {
+		bound = max(bound, hlc.FromTime(now.Add(maxClockLead-time.Since(*loadedAt))))
+	}
+	return bound
 }
