@@ -22,9 +22,8 @@ What remains merges like no state, so each replica drops it whenever it likes. T
 - The *written* mark has no stamp and cannot be cleared. With retention it does not affect visibility, so the digest leaves it out.
 - A cancelled decayed sum keeps its top position, which truncates smaller increments. The record stays until an increment of 1 reaches that position.
 
-Two races remain. A counter's `set` that is concurrent with the clearing op subtracts the old increments again. So does a second clearing op, if the first was on a
-node that returns after its drain. Replicas still agree, and an invisible remainder is cleared in turn. A `set` from a drained node that returns after the retry window
-can also lose on a replica that still has the cleared record, and win on one that has dropped it. The simulation has produced neither of the last two.
+A counter's `set` and a clearing op [no longer subtract the same increments](bugs/counter-set-subtracts-twice.md). One race remains:
+[a register of a drained node that returns after the retry window](bugs/drained-register-meets-dropped-entity.md).
 
 ## Keeping queries cheap
 

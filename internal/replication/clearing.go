@@ -5,6 +5,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -34,6 +35,7 @@ func (m *Machine) AppendClearingOps(now time.Duration, id shard.ID, payloads [][
 	replica, physical := m.findReplica(newSlot(id, shardmap.KindFull)), hlc.FromTime(m.CorrectedTime(now))
 	for _, payload := range payloads {
 		m.entryBuffer = appendEntry(m.entryBuffer[:0], m.clock.Next(physical), payload)
+		operation.SetClearingTimestamp(m.entryBuffer[len(m.entryBuffer)-len(payload):], m.clock.Last())
 		stream := m.appendOwnEntry(replica)
 		replica.reclaim.clearingStream, replica.reclaim.clearingEnd = stream, stream.appended
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 const (
@@ -23,6 +24,9 @@ type reclaimState struct {
 	candidate      int64
 	roundCount     int
 	roundStartedAt time.Duration
+	// spreading is what the replica had committed after the first round. Every active full replica must have it before
+	// the second, since one that lacks a clearing op logs counter sets that need the record of that op.
+	spreading stream.Vector
 	// The epochs of the shard's layout when the proofs of horizon and candidate began.
 	horizonEpoch, candidateEpoch uint64
 	// The last clearing op of this process is entry clearingEnd of clearingStream, unless that is nil.
@@ -49,6 +53,10 @@ func (m *Machine) advanceReclamation() {
 	}
 }
 
+func (r *replica) isMissingElsewhere(vector stream.Vector) bool {
+	return slices.ContainsFunc(r.links, func(link *link) bool { return link.isActiveFull && !link.hasCommitted(vector) })
+}
+
 func (m *Machine) advanceHorizon(replica *replica) {
 	state := &replica.reclaim
 	if len(m.shardMap.Shards[replica.slot.shard()].Former) > 0 { // replica.layout does not follow Former.
@@ -60,15 +68,18 @@ func (m *Machine) advanceHorizon(replica *replica) {
 			promised = min(promised, link.peer.rejectBefore)
 		}
 		if promised > state.horizon {
-			state.candidate, state.roundCount, state.roundStartedAt = promised, 0, m.now
+			state.candidate, state.roundCount, state.roundStartedAt, state.spreading = promised, 0, m.now, nil
 			state.candidateEpoch = m.shardMap.Shards[replica.slot.shard()].Epoch
 		}
 		return
 	}
+	if state.roundCount > 0 && replica.isMissingElsewhere(state.spreading) {
+		state.roundStartedAt = m.now + ticksPerRetention*TickInterval
+	}
 	if slices.ContainsFunc(replica.links, func(link *link) bool { return link.synchronizedAsOf < state.roundStartedAt }) {
 		return
 	}
-	state.roundStartedAt = m.now
+	state.roundStartedAt, state.spreading = m.now, replica.getCommitted()
 	state.roundCount++
 	if state.roundCount == reclaimRounds {
 		state.horizon, state.horizonEpoch, state.candidate = state.candidate, state.candidateEpoch, 0

@@ -31,11 +31,13 @@ type salvageState struct {
 }
 
 // canMerge decodes entry into op, and reports whether its merge needs no identity or tombstone that precedes horizon.
+// Once there is a horizon, the increments that a clearing op or a counter set has subtracted may be cleared or unmerged.
 func canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
 	return op.Decode(entry.Payload) == nil &&
 		(op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon) &&
 		(op.WindowMillis == 0 || entry.Timestamp.SubtractMillis(op.WindowMillis).UnixMilli() >= horizon) &&
-		(entry.Timestamp.UnixMilli() >= horizon || !op.HasChange(operation.KindAdd) && op.ClearedThrough == 0)
+		(entry.Timestamp.UnixMilli() >= horizon || !op.HasChange(operation.KindAdd)) &&
+		(horizon == 0 || op.ClearedThrough == 0 && !op.HasChange(operation.KindSetCounter))
 }
 
 // adaptToHorizon raises the floor of op, which is stamped at the Unix millisecond stampedAt, to horizon. If op precedes

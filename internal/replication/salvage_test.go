@@ -6,6 +6,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 func TestSalvageMergesWhatNeedsNoReclaimedState(t *testing.T) {
@@ -21,6 +22,7 @@ func TestSalvageMergesWhatNeedsNoReclaimedState(t *testing.T) {
 		{operation.KindAdd, old, old, false},
 		{operation.KindRemove, old, old, true},
 		{operation.KindSet, old, old, true},
+		{operation.KindSetCounter, recent, recent, false},
 	} {
 		op := operation.Op{Identity: operation.Identity{High: uint64(testCase.createdAt) << 16}, Changes: []operation.Change{{Kind: testCase.kind}}}
 		timestamp := hlc.FromTime(time.UnixMilli(testCase.loggedAt))
@@ -31,5 +33,12 @@ func TestSalvageMergesWhatNeedsNoReclaimedState(t *testing.T) {
 		} else if len(unmerged) == 0 && salvage.mergeable.Pop().Timestamp != timestamp {
 			t.Errorf("%+v: the entry has a new timestamp", testCase)
 		}
+	}
+}
+
+func TestRecentClearingOpOfDrainedNodeIsNotMerged(t *testing.T) {
+	clearing := operation.Op{ClearedThrough: 1, Changes: []operation.Change{{Kind: operation.KindIncrement, Integer: -1}}}
+	if canMerge(new(operation.Op), &stream.Entry{Timestamp: hlc.FromTime(time.UnixMilli(2)), Payload: clearing.AppendTo(nil)}, 1) {
+		t.Error("canMerge = true, although the members may have cleared the entity too")
 	}
 }

@@ -25,6 +25,9 @@ type Op struct {
 	Payload []byte
 	// IdentityTime is the time of the op_id in Unix milliseconds, or 0 if the op has none.
 	IdentityTime int64
+	// PrerequisiteTime, if not 0, is the lowest IdentityTime of the write's increments that a counter set has subtracted,
+	// in this op or an earlier one of its entity. If that increment has expired, the op must be sent again without it.
+	PrerequisiteTime int64
 	// IsDuplicate is set if the store had applied a copy of the op before Submit was called.
 	IsDuplicate bool
 	// HasWindow is set if the payload has a WindowMillis, which Submit replaces in the logged copy.
@@ -131,6 +134,8 @@ func (m *Machine) checkOp(replica *replica, op *Op, batchRefusal api.Code) api.C
 		return api.CodeNotReady
 	case op.IdentityTime != 0 && op.IdentityTime < max(m.rejectBefore, m.minIdentityTime):
 		return api.CodeOpIDExpired
+	case op.PrerequisiteTime != 0 && op.PrerequisiteTime < max(m.rejectBefore, m.minIdentityTime):
+		return api.CodeResendRequired
 	case !m.hasReachablePair(replica):
 		return api.CodeReplicasUnavailable
 	case batchRefusal == "" && m.shouldDivertWrites(replica):

@@ -3,7 +3,6 @@ package crdt
 import (
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/operation"
-	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // DecayedCounter returns the state of a decayed counter.
@@ -12,11 +11,16 @@ func (f *Field) DecayedCounter() decay.Counter {
 	if f.DecayedSum != nil {
 		counter.Increments = *f.DecayedSum
 	}
+	if f.isSubtractedTwice() {
+		counter.Increments.Merge(f.Clearing.decayedSum)
+	}
 	return counter
 }
 
 func (f *Field) addDecayedSum(added decay.Sum) {
-	added.Merge(f.DecayedCounter().Increments)
+	if f.DecayedSum != nil {
+		added.Merge(*f.DecayedSum)
+	}
 	if added != (decay.Sum{}) {
 		f.DecayedSum = &added
 	}
@@ -33,7 +37,16 @@ func (f *Field) AddIncrement(change *operation.Change) {
 	f.addDecayedSum(added)
 }
 
-func (f *Field) computeWideTotal() Int128 { return f.Sum.Add(Widen(f.Initial)) }
+func (f *Field) computeWideTotal() Int128 {
+	total := f.Sum.Add(Widen(f.Initial))
+	if isSetBasis(f.Value) {
+		total = total.Add(f.getSetBasis().excess)
+	}
+	if f.isSubtractedTwice() {
+		total = total.Add(f.Clearing.sum)
+	}
+	return total
+}
 
 // Total returns a counter's value, clamped to the range of int64. That of a decayed counter is a decay.Amount.
 func (f *Field) Total() int64 {
@@ -54,15 +67,6 @@ func (f *Field) ComputeInitial(total int64) int64 {
 		return int64(decay.Amount(total).Add(-f.DecayedSum.Round()))
 	}
 	return Widen(total).Subtract(f.Sum).Clamp()
-}
-
-// CollectSums returns the increments of each field.
-func (e *Entity) CollectSums() map[schema.FieldID]Field {
-	sums := map[schema.FieldID]Field{}
-	for index := range e.Fields {
-		sums[e.Fields[index].ID] = e.Fields[index].ExtractIncrements()
-	}
-	return sums
 }
 
 // AddIncrementsOf adds the increments of other.

@@ -97,7 +97,7 @@ func (d *SetDigester) AddSet(entity KeyHash, field schema.FieldID, set Set, ttl 
 
 // DigestRegister returns the term of a register with the given value.
 func (k KeyHash) DigestRegister(field schema.FieldID, value schema.Value) Int128 {
-	if value.IsAbsent() {
+	if value.IsAbsent() || isSetBasis(value) {
 		return Int128{}
 	}
 	return k.hashContent(field, value)
@@ -115,7 +115,7 @@ func (k KeyHash) DigestEntity(entity *Entity) (digest Int128) {
 			digest = digest.Add(k.DigestCounter(field.ID, total))
 		}
 		if field.DecayedSum != nil {
-			digest = digest.Add(k.DigestDecayedSum(field.ID, *field.DecayedSum))
+			digest = digest.Add(k.DigestDecayedSum(field.ID, field.DecayedCounter().Increments))
 		}
 	}
 	return digest

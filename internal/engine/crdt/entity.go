@@ -1,7 +1,6 @@
 package crdt
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/model/decay"
@@ -15,11 +14,12 @@ type Field struct {
 	ID schema.FieldID
 	// Stamp belongs to the write of Value for a register, and of Initial for a counter.
 	Stamp   Stamp
-	Value   schema.Value // Empty after a null.
+	Value   schema.Value // Empty after a null. That of a counter is empty or a setBasis.
 	Initial int64
 	Sum     Int128 // Of the counter's distinct increments.
 	// DecayedSum takes the place of Sum in a decayed counter. It is nil or not empty, and its target is immutable.
 	DecayedSum *decay.Sum
+	Clearing   *ClearingRecord // Nil or immutable.
 }
 
 // Entity is the state of one entity, except for its sets. The zero value has never been written.
@@ -87,10 +87,11 @@ func (e *Entity) MergeField(update *Field) {
 		return
 	}
 	field := e.addField(update.ID)
-	if cmp.Or(update.Stamp.Compare(field.Stamp), cmp.Compare(update.Initial, field.Initial)) > 0 {
+	if write, winner := update.getWrite(), field.getWrite(); write.isAfter(&winner) {
 		field.Stamp, field.Value, field.Initial = update.Stamp, update.Value, update.Initial
 	}
 	field.AddIncrementsOf(update)
+	field.mergeClearing(update.Clearing)
 }
 
 // Merge combines two states. It is commutative and associative. It adds sums, so each increment
@@ -140,7 +141,10 @@ func (e *Entity) Apply(op *operation.Op, stamp Stamp, history History) (err erro
 		change := &op.Changes[index]
 		e.Written = e.Written || change.Kind.MakesVisible()
 		switch change.Kind {
-		case operation.KindSet, operation.KindInitial, operation.KindSetCounter:
+		case operation.KindInitial:
+			applyWrite(registerWrite{change.Field, writeStamp.ForChange(change), nil, change.Integer})
+			e.addField(change.Field).mergeClearing(decodeClearingRecord(change.Bytes))
+		case operation.KindSet, operation.KindSetCounter:
 			applyWrite(registerWrite{change.Field, writeStamp.ForChange(change), change.Bytes, change.Integer})
 		case operation.KindIncrement, operation.KindDecayedIncrement:
 			e.addField(change.Field).AddIncrement(change)

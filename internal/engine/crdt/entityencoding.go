@@ -3,6 +3,7 @@ package crdt
 import (
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/decay"
+	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -21,6 +22,7 @@ const (
 	hasWideSumFlag
 	unstampedFlag
 	hasDecayedSumFlag
+	hasClearingFlag
 )
 
 func selectFlag(condition bool, flag uint64) uint64 {
@@ -47,7 +49,7 @@ func (e *Entity) AppendTo(buffer []byte) []byte {
 func (f *Field) appendTo(buffer []byte, previous *Stamp) []byte {
 	header := selectFlag(!f.Value.IsAbsent(), hasValueFlag) | selectFlag(f.Initial != 0, hasInitialFlag) |
 		selectFlag(f.Sum.Low != 0 && f.Sum.fitsInt64(), hasNarrowSumFlag) | selectFlag(!f.Sum.fitsInt64(), hasWideSumFlag) |
-		selectFlag(f.DecayedSum != nil, hasDecayedSumFlag)
+		selectFlag(f.DecayedSum != nil, hasDecayedSumFlag) | selectFlag(f.Clearing != nil, hasClearingFlag)
 	buffer = append(buffer, byte(f.ID))
 	if f.Stamp == (Stamp{}) {
 		buffer = previous.appendWithHeader(buffer, header|unstampedFlag, *previous)
@@ -69,6 +71,9 @@ func (f *Field) appendTo(buffer []byte, previous *Stamp) []byte {
 	}
 	if header&hasDecayedSumFlag != 0 {
 		buffer = f.DecayedSum.AppendTo(buffer)
+	}
+	if header&hasClearingFlag != 0 {
+		buffer = f.Clearing.appendTo(buffer)
 	}
 	return buffer
 }
@@ -119,5 +124,8 @@ func (f *Field) readFrom(reader *codec.Reader, data []byte, previous *Stamp) {
 		if encoded := reader.Raw(decay.SumSize); len(encoded) == decay.SumSize {
 			f.addDecayedSum(decay.DecodeSum(encoded))
 		}
+	}
+	if header&hasClearingFlag != 0 {
+		f.mergeClearing(decodeClearingRecord(reader.Raw(operation.ClearingRecordSize)))
 	}
 }

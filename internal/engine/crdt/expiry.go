@@ -31,6 +31,8 @@ type Expiry struct {
 	Collection     *schema.Collection // It has a Retention.
 	CatalogVersion uint64
 	Horizon        time.Time
+	// RecordsClearing, which requires op format 3, gives each counter whose increments are subtracted a ClearingRecord.
+	RecordsClearing bool
 }
 
 // IsDue reports whether an entity had expired before the horizon, and has had no register written since.
@@ -55,27 +57,39 @@ func (x *Expiry) BeginClearing(id []byte, entity *Entity) *Clearing {
 		c.op.Lifecycle = operation.LifecycleRestore
 	}
 	for _, field := range entity.Fields {
-		if !field.Value.IsAbsent() {
+		if !field.Value.IsAbsent() && !isSetBasis(field.Value) {
 			c.addChange(operation.Change{Kind: operation.KindSet, Field: field.ID})
 		}
-		if field.Initial != 0 {
-			c.addChange(operation.Change{Kind: operation.KindInitial, Field: field.ID})
-		}
-		for remainder, count := field.Sum, 0; remainder != (Int128{}) && count < maxClearingIncrements; count++ {
-			amount := Int128{}.Subtract(remainder).Clamp()
-			remainder = remainder.Add(Widen(amount))
-			c.addChange(operation.Change{Kind: operation.KindIncrement, Field: field.ID, Integer: amount})
-		}
-		switch sum := field.DecayedSum; {
-		case sum == nil:
-		case !sum.IsCancelled():
-			c.addChange(operation.Change{Kind: operation.KindDecayedSum, Field: field.ID, Bytes: sum.Negate().AppendTo(nil)})
-		case sum.MayTruncate(decay.NewFactor(x.Horizon.UnixMilli(), x.Collection.Fields[field.ID].HalfLife).ToAmount(1)):
+		reset := operation.Change{Kind: operation.KindInitial, Field: field.ID}
+		if field.Clearing.getTimestamp() > c.op.ClearedThrough { // A set that has not seen that clearing may still arrive.
 			c.affectsIncrements = true
+		} else if record := c.subtractIncrements(x, &field); record != (ClearingRecord{}) && x.RecordsClearing {
+			reset.Bytes = record.appendTo(nil)
+		}
+		if field.Initial != 0 || isSetBasis(field.Value) || reset.Bytes != nil {
+			c.addChange(reset)
 		}
 	}
 	c.finishOp()
 	return c
+}
+
+// subtractIncrements returns the record of the changes that it adds, without a timestamp.
+func (c *Clearing) subtractIncrements(x *Expiry, field *Field) (record ClearingRecord) {
+	for count := 0; record.sum != field.Sum && count < maxClearingIncrements; count++ {
+		amount := record.sum.Subtract(field.Sum).Clamp()
+		record.sum = record.sum.Subtract(Widen(amount))
+		c.addChange(operation.Change{Kind: operation.KindIncrement, Field: field.ID, Integer: amount})
+	}
+	switch sum := field.DecayedSum; {
+	case sum == nil:
+	case !sum.IsCancelled():
+		record.decayedSum = *sum
+		c.addChange(operation.Change{Kind: operation.KindDecayedSum, Field: field.ID, Bytes: sum.Negate().AppendTo(nil)})
+	case sum.MayTruncate(decay.NewFactor(x.Horizon.UnixMilli(), x.Collection.Fields[field.ID].HalfLife).ToAmount(1)):
+		c.affectsIncrements = true
+	}
+	return record
 }
 
 func (c *Clearing) addChange(change operation.Change) { c.op.Changes = append(c.op.Changes, change) }

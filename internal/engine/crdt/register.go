@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -41,8 +42,11 @@ const (
 
 // isAfter agrees with compareVersions.
 func (w *registerWrite) isAfter(other *registerWrite) bool {
-	return cmp.Or(w.stamp.Compare(other.stamp), cmp.Compare(w.integer, other.integer)) > 0
+	order := cmp.Or(w.stamp.Compare(other.stamp), cmp.Compare(w.integer, other.integer))
+	return order > 0 || order == 0 && isSetBasis(w.value) && bytes.Compare(w.value, other.value) > 0
 }
+
+func (f *Field) getWrite() registerWrite { return registerWrite{f.ID, f.Stamp, f.Value, f.Initial} }
 
 // locateVersions returns the Set in which a History holds the versions of a register, and the flags of its writes.
 func locateVersions(register schema.FieldID) (field schema.FieldID, flags versionFlags) {
@@ -77,7 +81,7 @@ func (e *Entity) getWinner(register schema.FieldID) registerWrite {
 		return registerWrite{register, e.LifecycleStamp, nil, int64(selectFlag(e.Deleted, 1))}
 	}
 	field := e.Field(register)
-	return registerWrite{register, field.Stamp, field.Value, field.Initial}
+	return field.getWrite()
 }
 
 func (e *Entity) setWinner(write *registerWrite) {

@@ -50,6 +50,7 @@ type State struct {
 	applied    stream.Vector
 	identities *identity.Table
 	entities   map[string]*entityState // By AppendKey.
+	horizon    int64                   // The highest argument of Reclaim, in Unix milliseconds.
 }
 
 // NewState returns the state of an empty shard.
@@ -174,6 +175,7 @@ func (s *State) Digest(catalog *schema.Catalog, asOf time.Time) [16]byte {
 // Reclaim drops the identities, removed elements and expired elements that precede horizon.
 // The caller guarantees that no op whose op_id time or stamp precedes horizon can still arrive.
 func (s *State) Reclaim(catalog *schema.Catalog, horizon time.Time) {
+	s.horizon = max(s.horizon, horizon.UnixMilli())
 	s.identities.DropBefore(identity.BucketAt(horizon))
 	for key, entity := range s.entities {
 		for field, set := range entity.sets {
@@ -184,10 +186,13 @@ func (s *State) Reclaim(catalog *schema.Catalog, horizon time.Time) {
 	}
 }
 
+// Horizon returns the highest argument of Reclaim.
+func (s *State) Horizon() time.Time { return time.UnixMilli(s.horizon) }
+
 // Clone returns an independent copy.
 func (s *State) Clone() *State {
 	clone := NewState()
-	clone.applied = s.Applied()
+	clone.applied, clone.horizon = s.Applied(), s.horizon
 	for _, run := range s.identities.ActiveRuns() {
 		assertNoError(clone.identities.InsertRun(run))
 	}
@@ -202,7 +207,7 @@ func (s *State) Clone() *State {
 // AppendTo encodes the state deterministically, for a simulated network or disk.
 func (s *State) AppendTo(buffer []byte) []byte {
 	runs := s.identities.ActiveRuns()
-	buffer = codec.AppendUvarint(s.applied.AppendTo(buffer), len(runs))
+	buffer = codec.AppendUvarint(codec.AppendVarint(s.applied.AppendTo(buffer), s.horizon), len(runs))
 	for _, run := range runs {
 		buffer = codec.AppendBytes(codec.AppendUvarint(buffer, run.Bucket), run.Records)
 	}
@@ -220,7 +225,7 @@ func (s *State) AppendTo(buffer []byte) []byte {
 // DecodeState decodes the output of AppendTo. The result aliases data.
 func DecodeState(data []byte) (*State, error) {
 	state, reader := NewState(), codec.NewReader(data)
-	state.applied = stream.ReadVector(reader)
+	state.applied, state.horizon = stream.ReadVector(reader), reader.Varint()
 	var err error
 	for range reader.Count(2) {
 		err = cmp.Or(err, state.identities.InsertRun(identity.Run{Bucket: identity.Bucket(reader.Uvarint()), Records: reader.Bytes()}))

@@ -1,15 +1,49 @@
 package store
 
 import (
+	"slices"
+	"time"
+
 	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// SumIncrements returns the sum of the applied increments of each counter of an entity, visible or not.
-func (s *Store) SumIncrements(collectionID schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Field, error) {
-	sums := map[schema.FieldID]crdt.Field{}
-	return sums, s.VisitIncrementedCounters(collectionID, id, func(counter *crdt.Field) { sums[counter.ID] = counter.ExtractIncrements() })
+// ReadCounters returns the applied increments of an entity, visible or not. At the same
+// instant it sets IsFound of those lookups that have an identity, which are of ops on that entity.
+func (s *Store) ReadCounters(collectionID schema.CollectionID, id []byte, lookups []identity.Lookup) (crdt.Counters, error) {
+	entity := &crdt.Entity{}
+	target, err := s.findCollection(collectionID)
+	if err != nil && s.collections.Load().deletions.IsDeletedSince(collectionID, 0) {
+		return entity.CollectCounters(time.Time{}), nil
+	}
+	if err != nil {
+		return crdt.Counters{}, err
+	}
+	state, err := s.beginShardCall(shard.ForEntity(id, len(s.shards)))
+	if err != nil {
+		return crdt.Counters{}, err
+	}
+	defer s.endCall()
+	key := crdt.AppendKey(nil, collectionID, id)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if state.partialPackEnd != 0 && slices.ContainsFunc(lookups, func(lookup identity.Lookup) bool { return state.mayBeInPartialPack(lookup.Identity) }) {
+		state.waitForPacks()
+	}
+	for index := 0; index < len(lookups) && err == nil; index++ {
+		if !lookups[index].Identity.IsZero() {
+			lookups[index].IsFound, err = state.identities.Contains(lookups[index].Identity)
+		}
+	}
+	if _, isUnindexed := state.unindexed[crdt.ComputeSeededHash(key)]; err == nil && (isUnindexed || target.index.Contains(id)) {
+		entity, err = state.readOutline(key)
+	}
+	if err != nil {
+		return crdt.Counters{}, s.recordFailure(err)
+	}
+	return entity.CollectCounters(time.UnixMilli(state.horizon)), nil
 }
 
 // VisitIncrementedCounters calls visit for each counter of an entity, visible or not, whose increments do not

@@ -69,7 +69,7 @@ func TestHashedSetsAreBuiltForExistingSets(t *testing.T) {
 	assertion.RequireNoError(t, h.store.sweepShards())
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "c"))
 	h.requireFollows(false, "a", "b", "c")
-	h.requireStoredVersion(hashedFormatVersion)
+	h.requireStoredVersion(counterFormatVersion)
 
 	id := shard.ForEntity(crdttest.FormatID(0), testShardCount)
 	snapshot := h.writeSnapshot(id)
@@ -104,7 +104,7 @@ func TestHashedSetsStayCurrentAfterACatalogWithoutOpFormat(t *testing.T) {
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "c"))
 	h.runCheckpoint()
 	h.requireFollows(false, "a", "b", "c")
-	h.requireStoredVersion(hashedFormatVersion)
+	h.requireStoredVersion(counterFormatVersion)
 }
 
 func TestUndecidedHashedSetIsReplacedByASweepAndDeletedByAPurge(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	FormatVersion = 1
 	// hashedFormatVersion is that of a store that may have keyspaceHashedSet.
 	hashedFormatVersion = 2
+	// counterFormatVersion is that of a store or snapshot whose counters may have a set basis or a clearing record.
+	counterFormatVersion = 3
 )
 
 // header describes a store or a snapshot. It has the catalog, since the records cannot be
@@ -41,7 +43,9 @@ func (s *Store) saveCatalog() error {
 		return nil
 	}
 	formatVersion := FormatVersion
-	if writesHashedSets(catalog) {
+	if catalog.HasOpFormat3() {
+		formatVersion = counterFormatVersion
+	} else if writesHashedSets(catalog) {
 		formatVersion = hashedFormatVersion
 	}
 	encoded, err := s.encodeHeader(formatVersion, catalog)
@@ -62,8 +66,8 @@ func decodeHeader(encoded []byte) (decoded header, err error) {
 	switch err := json.Unmarshal(encoded, &decoded); {
 	case err != nil:
 		return header{}, newMalformedError("header: %v", err)
-	case decoded.FormatVersion < FormatVersion || decoded.FormatVersion > hashedFormatVersion:
-		return header{}, fmt.Errorf("the data has format version %d, but this binary reads versions %d to %d", decoded.FormatVersion, FormatVersion, hashedFormatVersion)
+	case decoded.FormatVersion < FormatVersion || decoded.FormatVersion > counterFormatVersion:
+		return header{}, fmt.Errorf("the data has format version %d, but this binary reads versions %d to %d", decoded.FormatVersion, FormatVersion, counterFormatVersion)
 	case decoded.ShardCount < 1 || decoded.Catalog == nil || slices.Contains(decoded.Catalog.Collections, nil):
 		return header{}, newMalformedError("header %.80q lacks a shard count or a catalog", encoded)
 	}
@@ -149,8 +153,11 @@ func decodeMetadata(data []byte) (decoded metadata, err error) {
 	return decoded, reader.Finish()
 }
 
-// selectSnapshotVersion makes version 0.1.0 refuse a backup with a schema that it would misread.
+// selectSnapshotVersion makes an earlier version refuse a backup that it would misread.
 func selectSnapshotVersion(catalog *schema.Catalog) int {
+	if catalog.HasOpFormat3() {
+		return counterFormatVersion
+	}
 	var legacy schema.Catalog
 	for _, definition := range catalog.Collections {
 		if definition.ClearedVersion != 0 || legacy.CheckFeatures(definition.Definition()) != nil {

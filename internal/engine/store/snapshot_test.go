@@ -139,7 +139,9 @@ func FuzzInstallSnapshot(f *testing.F) {
 func TestSnapshotHasVersion1UnlessItsSchemaNeedsMore(t *testing.T) {
 	plain, collection := *crdttest.Catalog, *crdttest.Catalog.Collections[0]
 	collection.Fields, plain.Collections = collection.Fields[:crdttest.FieldHeat], []*schema.Collection{&collection}
-	for expected, catalog := range map[int]*schema.Catalog{1: &plain, 2: crdttest.Catalog} {
+	decayed := *crdttest.Catalog
+	plain.OpFormat, decayed.OpFormat = 2, 2
+	for expected, catalog := range map[int]*schema.Catalog{1: &plain, 2: &decayed, 3: crdttest.Catalog} {
 		opened, err := Open(Options{Directory: "store", FS: vfs.NewMem(), ShardCount: 1, Catalog: catalog})
 		assertion.RequireNoError(t, err)
 		var snapshot bytes.Buffer

@@ -100,3 +100,11 @@ func TestResendWithoutTokenKeepsOrder(t *testing.T) {
 		w.submitAndRequireAcknowledgement(isolated, 0, second, w.createOp(w.history.entities[0], 0))
 	})
 }
+
+func TestExtendedWorkload(t *testing.T) {
+	var seeds []uint64
+	for offset := range uint64(100) {
+		seeds = append(seeds, firstExtendedSeed+offset)
+	}
+	runSeeds(t, seeds)
+}

@@ -121,7 +121,9 @@ func (w *world) recordExpiringEntry(entry *stream.Entry) bool {
 	}) {
 		return true
 	}
-	added := expiringEntry{loggedCopy: loggedCopy{Entry: *entry}, clearedVector: w.retention.clearedVectors[string(entry.Payload)]}
+	unstamped := bytes.Clone(entry.Payload)
+	operation.SetClearingTimestamp(unstamped, 0)
+	added := expiringEntry{loggedCopy: loggedCopy{Entry: *entry}, clearedVector: w.retention.clearedVectors[string(unstamped)]}
 	if err := added.op.Decode(bytes.Clone(entry.Payload)); err != nil {
 		w.failf("protocol", "%v", err)
 	}

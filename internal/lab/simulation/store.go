@@ -22,6 +22,8 @@ type store struct {
 	process   *process
 	directory string
 	shards    []storedShard
+	// afterLookup, if not nil, runs at the end of FindIdentities.
+	afterLookup func()
 }
 
 type storedShard struct {
@@ -73,11 +75,18 @@ func (s *store) FindIdentities(lookups []identity.Lookup) error {
 	for index, lookup := range lookups {
 		lookups[index].IsFound = s.shards[lookup.Shard].HasIdentity(lookup.Identity)
 	}
+	if s.afterLookup != nil {
+		s.afterLookup()
+	}
 	return nil
 }
 
-func (s *store) SumIncrements(collection schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Field, error) {
-	return s.shards[shard.ForEntity(id, len(s.shards))].Entity(collection, id).CollectSums(), nil
+func (s *store) ReadCounters(collection schema.CollectionID, id []byte, lookups []identity.Lookup) (crdt.Counters, error) {
+	stored := &s.shards[shard.ForEntity(id, len(s.shards))]
+	for index, lookup := range lookups {
+		lookups[index].IsFound = !lookup.Identity.IsZero() && stored.HasIdentity(lookup.Identity)
+	}
+	return stored.Entity(collection, id).CollectCounters(stored.Horizon()), nil
 }
 
 func (s *store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {

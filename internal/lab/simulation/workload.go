@@ -31,7 +31,7 @@ const (
 )
 
 var (
-	catalog = &schema.Catalog{Collections: []*schema.Collection{{Fields: []schema.Field{
+	catalog = &schema.Catalog{OpFormat: schema.LatestOpFormat, Collections: []*schema.Collection{{Fields: []schema.Field{
 		counterField: {Name: "counter", Type: schema.TypeCounter}, registerField: {Type: schema.TypeKeyword}, setField: {Type: schema.TypeSet},
 		decayedField: {Name: "decayed", Type: schema.TypeCounter, HalfLife: halfLife},
 	}}, expiringCollection}}

@@ -40,8 +40,16 @@ const (
 	// KindDecayedSum has as its Bytes a decay.Sum to add. Only a clearing op has it.
 	KindDecayedSum
 
-	maxKind = KindDecayedSum
+	// In op format 3, these encode a KindSetCounter and a KindInitial that also have Bytes: the
+	// basis of the set, and the record of a clearing op, which starts with the timestamp of its entry.
+	encodedSetWithBasis
+	encodedInitialWithRecord
+
+	maxKind = encodedInitialWithRecord
 )
+
+// ClearingRecordSize is the size of the Bytes of a KindInitial that has any.
+const ClearingRecordSize = 24 + decay.SumSize
 
 // IsIncrement reports whether a change of this kind adds to a counter, and so must count once.
 func (k Kind) IsIncrement() bool { return k == KindIncrement || k == KindDecayedIncrement }
@@ -147,6 +155,10 @@ func (o *Op) AppendChanges(buffer []byte) []byte {
 			buffer = codec.AppendRaw(buffer, o.expandChange(index))
 			continue
 		}
+		if len(change.Bytes) > 0 && (change.Kind == KindSetCounter || change.Kind == KindInitial) {
+			buffer = change.appendWithIntegerAndBytes(buffer)
+			continue
+		}
 		buffer = append(buffer, byte(change.Kind), byte(change.Field))
 		if change.Kind.hasInteger() {
 			buffer = codec.AppendVarint(buffer, change.Integer)
@@ -155,6 +167,14 @@ func (o *Op) AppendChanges(buffer []byte) []byte {
 		}
 	}
 	return buffer
+}
+
+func (c *Change) appendWithIntegerAndBytes(buffer []byte) []byte {
+	encodedKind := encodedSetWithBasis
+	if c.Kind == KindInitial {
+		encodedKind = encodedInitialWithRecord
+	}
+	return append(codec.AppendVarint(append(buffer, byte(encodedKind), byte(c.Field)), c.Integer), c.Bytes...)
 }
 
 // Decode replaces the op with the one in payload. It reuses Changes, and the result aliases payload.
@@ -173,12 +193,17 @@ func (o *Op) Decode(payload []byte) error {
 
 func (c *Change) readFrom(reader *codec.Reader) {
 	c.Kind, c.Field = Kind(reader.Bounded(int(maxKind))), schema.FieldID(reader.Byte())
-	if c.Kind.hasInteger() {
+	switch {
+	case c.Kind.hasInteger():
 		c.Integer = reader.Varint()
-	} else {
+	case c.Kind == encodedSetWithBasis:
+		c.Kind, c.Integer, c.Bytes = KindSetCounter, reader.Varint(), reader.Raw(schema.SetBasisSize)
+	case c.Kind == encodedInitialWithRecord:
+		c.Kind, c.Integer, c.Bytes = KindInitial, reader.Varint(), reader.Raw(ClearingRecordSize)
+	default:
 		c.Bytes = reader.Bytes()
 	}
-	if c.Kind == KindSet && !schema.Value(c.Bytes).IsWellFormed() || c.Kind == KindDecayedSum && len(c.Bytes) != decay.SumSize {
+	if (c.Kind == KindSet || c.Kind == KindSetCounter) && !schema.Value(c.Bytes).IsWellFormed() || c.Kind == KindDecayedSum && len(c.Bytes) != decay.SumSize {
 		reader.Failf("invalid value for field %d", c.Field)
 	}
 }
@@ -188,12 +213,7 @@ const maxUncountedBytes = 64 << 10
 
 func countChanges(reader codec.Reader) (changeCount int) {
 	for ; reader.Len() > 0; changeCount++ {
-		kind, _ := Kind(reader.Bounded(int(maxKind))), reader.Byte()
-		if kind.hasInteger() {
-			reader.Varint()
-		} else {
-			reader.Bytes()
-		}
+		new(Change).readFrom(&reader)
 	}
 	return changeCount
 }
@@ -226,6 +246,19 @@ func (o *Op) readHeader(reader *codec.Reader) {
 func CatalogVersion(payload []byte) uint64 {
 	version, _ := binary.Uvarint(payload)
 	return version
+}
+
+// SetClearingTimestamp writes the timestamp of its entry into each record of an encoded clearing op.
+func SetClearingTimestamp(payload []byte, timestamp hlc.Timestamp) {
+	var op Op
+	if op.Decode(payload) != nil {
+		return
+	}
+	for _, change := range op.Changes {
+		if change.Kind == KindInitial && len(change.Bytes) > 0 {
+			binary.LittleEndian.PutUint64(change.Bytes, uint64(timestamp))
+		}
+	}
 }
 
 // SetWindow replaces the WindowMillis of an encoded op that has one.

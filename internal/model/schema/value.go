@@ -40,6 +40,9 @@ func newFixedValue(valueType Type, bits uint64) Value {
 	return binary.LittleEndian.AppendUint64(append(make(Value, 0, fixedValueBytes), byte(valueType)), bits)
 }
 
+// SetBasisSize is the size of the Value that a set of a counter stores with the initial value. No index holds one.
+const SetBasisSize = 25
+
 // CounterValue returns a counter's total.
 func CounterValue(total int64) Value { return newFixedValue(TypeCounter, uint64(total)) }
 
@@ -99,7 +102,9 @@ func (v Value) IsWellFormed() bool {
 	switch v.Type() {
 	case TypeKeyword, TypeKeywords, TypeText, TypeJSON:
 		return true
-	case TypeCounter, TypeNumber, TypeBoolean, TypeTimestamp:
+	case TypeCounter:
+		return len(v) == fixedValueBytes || len(v) == SetBasisSize
+	case TypeNumber, TypeBoolean, TypeTimestamp:
 		return len(v) == fixedValueBytes
 	default:
 		return false

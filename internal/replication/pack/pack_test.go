@@ -57,7 +57,7 @@ func TestCompactedPartsHoldTheOriginalEntries(t *testing.T) {
 // that can no longer win are dropped depends on the order of the merge.
 func describeState(t *testing.T, state *crdt.State) string {
 	reader := codec.NewReader(state.AppendTo(nil))
-	text := stream.ReadVector(reader).AppendTo(nil)
+	text := codec.AppendVarint(stream.ReadVector(reader).AppendTo(nil), reader.Varint())
 	for range reader.Uvarint() { // The runs of identities.
 		text = codec.AppendBytes(codec.AppendUvarint(text, reader.Uvarint()), reader.Bytes())
 	}

@@ -1,55 +1,78 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication"
 )
 
-type counterKey struct {
-	entity string // crdt.AppendKey.
-	field  schema.FieldID
-}
-
 // resolveCounterSets replaces the total in each set of a counter with the initial value that gives that total
 // after the increments that the store has applied and those of the batch's earlier ops. It overwrites decoded.
-func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op) error {
-	appliedSums, batchSums := map[string]map[schema.FieldID]crdt.Field{}, map[counterKey]crdt.Field{}
-	isInBatch := map[operation.Identity]bool{}
+func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op, catalog *schema.Catalog) error {
+	opsByEntity := map[string][]*replication.Op{}
+	var entitiesWithSet []string
 	for index := range ops {
-		op := &ops[index]
-		if op.IsDuplicate {
-			continue
-		}
-		if err := decoded.Decode(op.Payload); err != nil {
+		if err := decoded.DecodeAbridged(ops[index].Payload); err != nil {
 			return fmt.Errorf("decode op %d: %w", index, err)
 		}
 		entity := string(crdt.AppendKey(nil, decoded.Collection, decoded.ID))
-		if decoded.HasChange(operation.KindSetCounter) {
-			if appliedSums[entity] == nil {
-				sums, err := s.store.SumIncrements(decoded.Collection, decoded.ID)
-				if err != nil {
-					return fmt.Errorf("read the counters of op %d: %w", index, err)
-				}
-				appliedSums[entity] = sums
+		if !ops[index].IsDuplicate {
+			opsByEntity[entity] = append(opsByEntity[entity], &ops[index])
+			if decoded.HasChange(operation.KindSetCounter) {
+				entitiesWithSet = append(entitiesWithSet, entity)
 			}
-			for position, change := range decoded.Changes {
-				if change.Kind == operation.KindSetCounter {
-					counter, batchSum := appliedSums[entity][change.Field], batchSums[counterKey{entity, change.Field}]
-					counter.AddIncrementsOf(&batchSum)
-					decoded.Changes[position].Integer = counter.ComputeInitial(change.Integer)
-				}
-			}
-			op.Payload = decoded.AppendTo(nil)
 		}
+	}
+	for _, entity := range entitiesWithSet {
+		if entityOps := opsByEntity[entity]; entityOps != nil {
+			if err := s.resolveEntitySets(entityOps, decoded, catalog); err != nil {
+				return fmt.Errorf("resolve the counter sets of entity %q: %w", decoded.ID, err)
+			}
+			delete(opsByEntity, entity)
+		}
+	}
+	return nil
+}
+
+// resolveEntitySets finds the duplicates among ops again, at the instant at which it reads their entity's sums.
+func (s *Storage) resolveEntitySets(ops []*replication.Op, decoded *operation.Op, catalog *schema.Catalog) error {
+	lookups := make([]identity.Lookup, len(ops))
+	for index, op := range ops {
+		decoded.DecodeHeader(op.Payload)
+		lookups[index] = identity.Lookup{Identity: decoded.Identity, Shard: op.Shard}
+	}
+	counters, err := s.store.ReadCounters(decoded.Collection, decoded.ID, lookups)
+	if err != nil {
+		return err
+	}
+	isInBatch := map[operation.Identity]bool{}
+	var oldestIncrementTime, oldestSubtractedTime int64
+	for index, op := range ops {
+		if op.IsDuplicate = lookups[index].IsFound; op.IsDuplicate {
+			continue
+		}
+		if err := decoded.DecodeAbridged(op.Payload); err != nil {
+			return err
+		}
+		if decoded.HasChange(operation.KindSetCounter) {
+			for position := range decoded.Changes {
+				if change := &decoded.Changes[position]; change.Kind == operation.KindSetCounter {
+					counters.ResolveSet(change, catalog.HasOpFormat3())
+				}
+			}
+			op.Payload, oldestSubtractedTime = decoded.AppendTo(nil), oldestIncrementTime
+		}
+		op.PrerequisiteTime = oldestSubtractedTime
 		for _, change := range decoded.Changes {
-			if key := (counterKey{entity, change.Field}); change.Kind.IsIncrement() && !isInBatch[decoded.Identity] {
-				batchSum := batchSums[key]
-				batchSum.AddIncrement(&change)
-				batchSums[key] = batchSum
+			if change.Kind.IsIncrement() && !isInBatch[decoded.Identity] {
+				counter := counters.Fields[change.Field]
+				counter.AddIncrement(&change)
+				counters.Fields[change.Field], oldestIncrementTime = counter, min(cmp.Or(oldestIncrementTime, op.IdentityTime), op.IdentityTime)
 			}
 		}
 		isInBatch[decoded.Identity] = true

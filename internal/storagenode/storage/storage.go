@@ -32,7 +32,7 @@ type Store interface {
 	ApplyPacks(sources []pack.Pack, yield func()) error
 	Applied(shard.ID) stream.Vector
 	FindIdentities([]identity.Lookup) error
-	SumIncrements(collection schema.CollectionID, id []byte) (map[schema.FieldID]crdt.Field, error)
+	ReadCounters(collection schema.CollectionID, id []byte, lookups []identity.Lookup) (crdt.Counters, error)
 	InstallSnapshot(shard.ID, io.Reader) (stream.Vector, error)
 	DropShard(shard.ID) error
 	Reclaim(id shard.ID, horizon time.Time) error

@@ -56,7 +56,7 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 		}
 	}
 	if setsCounter {
-		return s.resolveCounterSets(write.Ops, decoded)
+		return s.resolveCounterSets(write.Ops, decoded, catalog)
 	}
 	return nil
 }
