@@ -65,7 +65,7 @@ func checkDecayedCounters(t tester) {
 
 	t.sendOps(formatTimedIncrement("recent", "flash", 1, now.Add(9*time.Minute))).expectError(503, api.CodeOpIDEarly)
 	// These are 83 million half-lives apart, and neither present value fits a float64.
-	for id, at := range map[string]time.Time{"old": now.Add(-23 * time.Hour), "recent": now.Add(-time.Minute)} {
+	for id, at := range map[string]time.Time{"old": now.Add(-23 * time.Hour), "recent": time.Now().Add(1500 * time.Millisecond)} {
 		t.applyOps(formatTimedIncrement(id, "flash", math.MaxInt64, at), formatTimedIncrement(id, "flash", math.MaxInt64, at))
 		if score := t.getHit(id, "flash").Score; score != float64(at.UnixMilli()+64) {
 			t.Errorf("score of %s = %v, expected %d", id, score, at.UnixMilli()+64)
