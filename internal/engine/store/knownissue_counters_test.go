@@ -1,0 +1,65 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
+)
+
+func TestKnownIssueIncrementsOmitAClearedAmount(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	applyOp := func(op *operation.Op) { assertion.RequireNoError(t, h.store.Apply(h.logLater(0, op))) }
+	newChange := func(kind operation.Kind, amount int64) *operation.Op {
+		op := newOp(0, operation.Change{Kind: kind, Field: crdttest.FieldViews, Integer: amount})
+		h.AssignIdentity(op)
+		return op
+	}
+	increment, set := newChange(operation.KindIncrement, 1000), newChange(operation.KindSetCounter, 5)
+	applyOp(increment)
+	var expired crdt.Entity
+	expired.ResetToOp(increment, crdt.Stamp{})
+	horizon := h.Now.Add(-time.Minute)
+	counters := expired.CollectCounters(horizon)
+	counters.ResolveSet(&set.Changes[0], true)
+	expiry := crdt.Expiry{Collection: crdttest.Catalog.Collections[0], CatalogVersion: crdttest.Catalog.Version, Horizon: horizon, RecordsClearing: true}
+	payload := expiry.BeginClearing(set.ID, &expired).ListOps()[0]
+	operation.SetClearingTimestamp(payload, hlc.FromTime(h.Now))
+	var clearing operation.Op
+	assertion.RequireNoError(t, clearing.Decode(payload))
+	for _, op := range []*operation.Op{&clearing, set, newChange(operation.KindIncrement, 1)} {
+		applyOp(op)
+	}
+	var total, reportedTotal int64
+	err := h.store.VisitIncrementedCounters(0, set.ID, func(counter *crdt.Field) {
+		increments := counter.ExtractIncrements()
+		total, reportedTotal = counter.Total(), counter.Initial+increments.Total()
+	})
+	if err != nil || total != 6 {
+		t.Fatalf("the counter reads %d with error %v, expected 6", total, err)
+	}
+	var violation error
+	if reportedTotal != total {
+		violation = fmt.Errorf("the parts that /v1/increments reports sum to %d, but the counter reads %d", reportedTotal, total)
+	}
+	assertion.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueLateOpRefusesAPunctualCounterSet(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	assertion.RequireNoError(t, h.store.Apply(h.logLater(0, newOp(0, operation.Change{Kind: operation.KindInitial, Field: crdttest.FieldViews, Integer: 1}))))
+	set := newOp(0, operation.Change{Kind: operation.KindSetCounter, Field: crdttest.FieldViews})
+	set.WindowMillis = 1
+	h.AssignIdentity(set)
+	var violation error
+	if lateOpTime := hlc.FromTime(h.Now.Add(-time.Minute)); h.store.NeedsResend(set.AppendTo(nil), lateOpTime, time.Now().Add(time.Hour)) {
+		violation = errors.New("a set with a new op_id is refused because another op of its batch is late")
+	}
+	assertion.ExpectFailure(t, violation)
+}
