@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/model/hlc"
 )
 
 // An op takes effect at the lowest timestamp of its copies. A copy that is logged after the acknowledgement must not
@@ -17,15 +19,28 @@ func (p *peer) recordTime(now time.Duration, peerTime time.Time, maxAge time.Dur
 	p.timeAtStart = peerTime.Add(age - now)
 }
 
+// estimateUncertainty returns how far the node's time can be behind or ahead of that of the peers that it has not heard since its start.
+func (m *Machine) estimateUncertainty() (maxLag, maxLead time.Duration) {
+	isUnheard := func(peer *peer) bool { return peer.incarnation == 0 && peer.id != m.options.Self }
+	if m.estimator.Read(m.now).Level == hlc.LevelUnknown || !slices.ContainsFunc(m.peers, isUnheard) {
+		return 0, 0
+	}
+	return m.estimator.EstimateUncertainty(m.now)
+}
+
 // computeReplyTime returns when each peer's timestamps exceed those of write. It ignores
 // a peer that cannot get there before the write times out.
 func (m *Machine) computeReplyTime(write *Write) (replyAt time.Duration) {
 	maxReplyAt := write.SentAt + write.TimeLeft*9/10
 	for _, peer := range m.peers {
-		if peer.clock >= write.Reply.Timestamp || peer.timeAtStart.IsZero() {
+		if peer.clock >= write.Reply.Timestamp || peer.id == m.options.Self {
 			continue
 		}
-		if reachedAt := write.Reply.Timestamp.Time().Sub(peer.timeAtStart); reachedAt < maxReplyAt || m.isReachable(peer) {
+		timeAtStart := peer.timeAtStart
+		if timeAtStart.IsZero() {
+			timeAtStart = write.minTimeAtStart
+		}
+		if reachedAt := write.Reply.Timestamp.Time().Sub(timeAtStart); reachedAt < maxReplyAt || m.isReachable(peer) {
 			replyAt = max(replyAt, min(reachedAt, maxReplyAt)+time.Millisecond)
 		}
 	}

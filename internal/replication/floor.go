@@ -74,11 +74,20 @@ func (m *Machine) computeFloor(op *Op, physical time.Time, freshness *Freshness)
 }
 
 // computeMaxRejectBefore returns the highest rejectBefore that raises no floor of an op that minIdentityTime admits.
+// A peer that restarts copies the result, so it is also limited by the proofs of the other full replicas.
 func (m *Machine) computeMaxRejectBefore() int64 {
+	if m.options.RetryWindow/8 >= maxRejectStep { // The bound that needs no proof delays reclamation by only one step.
+		return computeMinCopyTime(m.minIdentityTime)
+	}
 	proven, physical := m.minIdentityTime, m.CorrectedTime(m.now)
 	for _, replica := range m.replicas {
 		if replica.isActive && !replica.isDropping {
 			proven = min(proven, m.computeMinUnappliedTime(replica.completeAsOf, physical))
+		}
+		for _, link := range replica.links {
+			if link.isActiveFull && !replica.isDropping {
+				proven = min(proven, m.computeMinUnappliedTime(link.status.currentAsOf, physical))
+			}
 		}
 	}
 	return max(proven, computeMinCopyTime(m.minIdentityTime))

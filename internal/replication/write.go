@@ -55,6 +55,8 @@ type Write struct {
 	metCount   int         // The length of the prefix of conditions that has been met.
 	// hasProvisionalStamp is set if an op that is not refused has a window.
 	hasProvisionalStamp bool
+	// minTimeAtStart replaces the timeAtStart of a peer that has reported none.
+	minTimeAtStart time.Time
 }
 
 // condition is met once this replica has applied, and a pair partner has committed, a stream up to sequence.
@@ -86,7 +88,14 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
 	write.Reply.Failures, write.hasProvisionalStamp = write.Reply.Failures[:0], false
 	m.prefetchReplicas(write.Ops)
-	batchRefusal, physical := m.checkBatch(write), m.CorrectedTime(now)
+	physical := m.CorrectedTime(now)
+	maxLag, maxLead := m.estimateUncertainty()
+	write.minTimeAtStart = physical.Add(-maxLead - now)
+	if maxLag > 0 && slices.ContainsFunc(write.Ops, func(op Op) bool { return op.HasWindow }) {
+		// Unheard peers acknowledge by the time of this node's previous process.
+		m.clock.Observe(hlc.FromTime(physical.Add(maxLag)))
+	}
+	batchRefusal := m.checkBatch(write)
 	timestamp := max(hlc.FromTime(physical), write.After+1)
 	for index := range write.Ops {
 		op := &write.Ops[index]

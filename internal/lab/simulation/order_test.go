@@ -24,7 +24,7 @@ func runScript(t *testing.T, script func(w *world)) {
 // submitAndWait returns once origin has acknowledged the last of ops, or after writeTimeout.
 func (w *world) submitAndWait(origin *node, after hlc.Timestamp, ops ...*op) {
 	origin.process.run(func() { origin.process.submitAttempt(ops, after, w.now) })
-	for deadline := w.now + writeTimeout; ops[len(ops)-1].token == 0 && w.now < deadline; {
+	for deadline := w.now + writeTimeout + w.extraWriteTimeout; ops[len(ops)-1].token == 0 && w.now < deadline; {
 		w.runUntil(w.now + time.Millisecond)
 	}
 }
@@ -98,6 +98,64 @@ func TestResendWithoutTokenKeepsOrder(t *testing.T) {
 		token := hlc.FromTime(origin.process.machine.CorrectedTime(origin.process.getUptime()).Add(500 * time.Millisecond))
 		w.submitAndRequireAcknowledgement(origin, token, first, second)
 		w.submitAndRequireAcknowledgement(isolated, 0, second, w.createOp(w.history.entities[0], 0))
+	})
+}
+
+func TestRestartedOriginWaitsForUnheardPeers(t *testing.T) {
+	runScript(t, func(w *world) {
+		isolated, _, _, _ := w.startOneShard(time.Hour)
+		w.runUntil(settlingTime)
+		w.isolateRegion(isolated.region)
+		origin := w.findNode("b0")
+		w.restartOnDisk(origin, origin.disk)
+		w.extraWriteTimeout = 2 * time.Second
+		w.runUntil(w.now + 10*time.Second)
+		first, second := w.createOrderedOps()
+		token := hlc.FromTime(origin.process.machine.CorrectedTime(origin.process.getUptime()).Add(700 * time.Millisecond))
+		w.submitAndRequireAcknowledgement(origin, token, first, second)
+		w.submitAndRequireAcknowledgement(isolated, 0, second, w.createOp(w.history.entities[0], 0))
+	})
+}
+
+func TestRestartedRegionWithSkewKeepsOrder(t *testing.T) {
+	for _, skew := range []time.Duration{-500 * time.Millisecond, 500 * time.Millisecond} {
+		runScript(t, func(w *world) {
+			isolated, partner, _, _ := w.startOneShard(time.Hour)
+			w.extraWriteTimeout = 2 * time.Second
+			for _, node := range w.nodes {
+				node.clockOffset = 0
+			}
+			w.runUntil(settlingTime)
+			w.isolateRegion(isolated.region)
+			for _, node := range []*node{isolated, partner} {
+				node.clockOffset = skew
+				w.restartOnDisk(node, node.disk)
+			}
+			w.runUntil(w.now + 10*time.Second)
+			fast, slow := w.findNode("b0"), isolated
+			if skew > 0 {
+				fast, slow = slow, fast
+			}
+			first, second := w.createOrderedOps()
+			w.submitAndRequireAcknowledgement(fast, 0, first, second)
+			w.submitAndRequireAcknowledgement(slow, 0, second, w.createOp(w.history.entities[0], 0))
+		})
+	}
+}
+
+func TestResendAfterRestartInLongSplitKeepsOrder(t *testing.T) {
+	runScript(t, func(w *world) {
+		isolated, _, _, _ := w.startOneShard(5 * time.Second)
+		w.runUntil(settlingTime)
+		w.isolateRegion(isolated.region)
+		first, second := w.createOrderedOps()
+		first.clockOffset = time.Minute
+		w.submitAndRequireAcknowledgement(w.findNode("b0"), 0, first, second)
+		w.runUntil(w.now + 20*time.Second)
+		w.restartOnDisk(isolated, isolated.disk)
+		w.runUntil(w.now + 10*time.Second)
+		w.hasReconfigured = false // Otherwise the order check exempts a late copy.
+		w.submitAndRequireAcknowledgement(isolated, 0, first, w.createOp(w.history.entities[0], 0))
 	})
 }
 

@@ -77,6 +77,8 @@ type world struct {
 	isHealed   bool
 	// hasReconfigured is set once a node has restarted or the shard map has changed.
 	hasReconfigured bool
+	// extraWriteTimeout is added to writeTimeout, which is shorter than a router's.
+	extraWriteTimeout time.Duration
 	// hasExtendedWorkload adds resends with other batch boundaries.
 	hasExtendedWorkload bool
 	// recovering is the node whose disk lost data that it has not regained. The guarantees cover one at a time.

@@ -162,7 +162,7 @@ func (p *process) submitOps(ops []*op, sentAt time.Duration) {
 }
 
 func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Duration) {
-	request := storageapi.WriteRequest{TimeLeft: writeTimeout, After: after, ExpiresAt: ops[0].expiresAt}
+	request := storageapi.WriteRequest{TimeLeft: writeTimeout + p.world.extraWriteTimeout, After: after, ExpiresAt: ops[0].expiresAt}
 	for _, op := range ops {
 		request.Ops = append(request.Ops, op.encode(p.disk.metadata.catalogVersion))
 		op.admittedCount++
