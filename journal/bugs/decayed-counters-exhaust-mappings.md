@@ -10,16 +10,16 @@ With about 32,500 decayed counters in all schemas, storage nodes crash, and can 
 
 ## Cause
 
-Each such counter takes two memory mappings, even in an empty collection. Linux allows 65,530 by default, and no admission counts them.
+Each such counter took two memory mappings, even in an empty collection. Linux allows 65,530 by default.
 
 ## Fix
 
-Open. Tables could be mapped on first use, and a schema's fixed cost checked before it is accepted.
+The counters that one schema change adds share their tables. Huge pages are advised, which splits a mapping, only once a table has outgrown its small pages. A new collection is checked against the memory limit, as a changed one is.
 
 ## Cost
 
-None so far.
+Zone maps are read with a stride. A node beyond 75% of its memory refuses a new collection.
 
 ## Test
 
-`TestKnownIssueDecayedCountersExhaustMemoryMappings` counts the mappings of four collections.
+`TestLargestSchemasFitTheMemoryMappings`.

@@ -32,14 +32,13 @@ func (r *Region) Grow(sizeBytes int) {
 		r.populatedEnd = r.smallEnd
 	}
 	for start := len(r.Chunks) * r.ChunkBytes; start < end; start += r.ChunkBytes {
-		chunk := Map(r.ChunkBytes)
-		r.Chunks = append(r.Chunks, chunk)
-		if start+len(chunk) > r.smallEnd {
-			AdviseHugePages(chunk[max(r.smallEnd-start, 0):])
-		}
+		r.Chunks = append(r.Chunks, Map(r.ChunkBytes))
 	}
 	for ; r.populatedEnd < end; r.populatedEnd += hugePageBytes {
 		rest := r.Chunks[r.populatedEnd/r.ChunkBytes][r.populatedEnd%r.ChunkBytes:]
+		if r.populatedEnd == r.smallEnd || len(rest) == r.ChunkBytes {
+			AdviseHugePages(rest) // No earlier, because it splits a mapping, and vm.max_map_count limits those.
+		}
 		go populatePages(rest[:min(hugePageBytes, len(rest))])
 	}
 }

@@ -1,6 +1,7 @@
 package entity
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/model/decay"
@@ -10,9 +11,25 @@ import (
 // A row holds the rounded total of a decayed counter. Adding to that would depend on the order of the increments,
 // so each slot also has the exact state, in a table that searches do not read.
 
+const (
+	exactStateWords = decay.CounterSize / 8
+	// exactStatesPerTable makes a table, and so its mappings, no wider than that of the rows can be.
+	exactStatesPerTable = schema.MaxFields / exactStateWords
+)
+
+// addExactStates gives new decayed counters their columns in shared tables.
+func (s *Store) addExactStates(added []*Field) {
+	for fields := range slices.Chunk(added, exactStatesPerTable) {
+		table := s.addTable(len(fields)*exactStateWords, 1)
+		for index, field := range fields {
+			field.exactStates = Column{table, index * exactStateWords}
+		}
+	}
+}
+
 // ExactState returns the state of a decayed counter in slot. The caller holds the entity's lock.
 func (f *Field) ExactState(slot Slot) *decay.Counter {
-	return (*decay.Counter)(unsafe.Pointer(f.exactStates.Word(slot, 0)))
+	return (*decay.Counter)(unsafe.Pointer(f.exactStates.Word(slot)))
 }
 
 // StoreExactStates completes Encode. A total without a state becomes an initial value.

@@ -41,7 +41,7 @@ type Field struct {
 	zoneMap  // Counters only.
 	// Decayed counters only: the half-life, and each slot's decay.Counter. The row holds its total.
 	HalfLife    time.Duration
-	exactStates *offheap.Table
+	exactStates Column // The first word of each state.
 	// Timestamps only: the position of the score time in the record, and the memory of the records.
 	scoreTime *Field
 	arena     *arena

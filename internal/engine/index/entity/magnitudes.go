@@ -4,9 +4,6 @@ import (
 	"iter"
 	"math/bits"
 	"sync/atomic"
-	"unsafe"
-
-	"github.com/feeddb/feeddb/internal/base/offheap"
 )
 
 const (
@@ -35,9 +32,23 @@ func NewMagnitudes(minimum, maximum int64) Magnitudes {
 // zoneMap records the magnitudes that a counter has ever had in each zone, and in each group of zones.
 // Counters change too often for posting lists. This finds the few entities with an extreme value.
 type zoneMap struct {
-	zones, groups *offheap.Table
+	zones, groups Column
 	// unrecorded may occur in any zone. It holds 0 if entities existed before the field did.
 	unrecorded Magnitudes
+}
+
+// addZoneMaps gives new counters their columns in shared tables.
+func (s *Store) addZoneMaps(added []*Field) {
+	if len(added) == 0 {
+		return
+	}
+	zones, groups := s.addTable(len(added), ZoneSlots), s.addTable(len(added), ZoneSlots*zonesPerGroup)
+	for index, field := range added {
+		field.zoneMap = zoneMap{zones: Column{zones, index}, groups: Column{groups, index}}
+		if s.Layout() != nil {
+			field.unrecorded = NewMagnitudes(0, 0)
+		}
+	}
 }
 
 func (z *zoneMap) mayContain(summary *uint64, magnitudes Magnitudes) bool {
@@ -47,7 +58,7 @@ func (z *zoneMap) mayContain(summary *uint64, magnitudes Magnitudes) bool {
 // recordCounter must precede the write of a counter whose magnitude may be new for its slot.
 func (f *Field) recordCounter(slot Slot, word uint64) {
 	magnitude := uint64(1) << findMagnitude(int64(word))
-	for _, summary := range [...]*uint64{f.zones.Word(slot/ZoneSlots, 0), f.groups.Word(slot/(ZoneSlots*zonesPerGroup), 0)} {
+	for _, summary := range [...]*uint64{f.zones.Word(slot / ZoneSlots), f.groups.Word(slot / (ZoneSlots * zonesPerGroup))} {
 		if atomic.LoadUint64(summary)&magnitude == 0 {
 			atomic.OrUint64(summary, magnitude)
 		}
@@ -60,12 +71,11 @@ func (f *Field) FindZones(magnitudes Magnitudes, slotCount Slot) iter.Seq[Slot] 
 	return func(yield func(Slot) bool) {
 		zoneCount := slotCount / ZoneSlots
 		for start := Slot(0); start < zoneCount; start += zonesPerGroup {
-			if !f.mayContain(f.groups.Word(start/zonesPerGroup, 0), magnitudes) {
+			if !f.mayContain(f.groups.Word(start/zonesPerGroup), magnitudes) {
 				continue
 			}
-			summaries := (*[zonesPerGroup]uint64)(unsafe.Pointer(f.zones.Word(start, 0))) // A group is within one chunk.
 			for offset := range min(zonesPerGroup, zoneCount-start) {
-				if f.mayContain(&summaries[offset], magnitudes) && !yield((start+offset)*ZoneSlots) {
+				if f.mayContain(f.zones.Word(start+offset), magnitudes) && !yield((start+offset)*ZoneSlots) {
 					return
 				}
 			}

@@ -6,6 +6,7 @@
 package entity
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
-	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -87,22 +87,17 @@ func (s *Store) SetFields(fields []schema.Field) {
 func (s *Store) publishLayout(layout *Layout) {
 	layout.counters, layout.decayedCounters = nil, nil
 	for index := range layout.Fields {
-		if field := &layout.Fields[index]; field.Type == schema.TypeCounter {
-			if field.zones == nil {
-				field.zoneMap = zoneMap{zones: s.addTable(1, ZoneSlots), groups: s.addTable(1, ZoneSlots*zonesPerGroup)}
-				if s.Layout() != nil {
-					field.unrecorded = NewMagnitudes(0, 0)
-				}
-			}
+		field := &layout.Fields[index]
+		if field.Type == schema.TypeCounter {
 			layout.counters = append(layout.counters, field)
 		}
-		if field := &layout.Fields[index]; field.HalfLife > 0 {
-			if field.exactStates == nil {
-				field.exactStates = s.addTable(decay.CounterSize/8, 1)
-			}
+		if field.HalfLife > 0 {
 			layout.decayedCounters = append(layout.decayedCounters, field)
 		}
 	}
+	previous := cmp.Or(s.Layout(), &Layout{})
+	s.addZoneMaps(layout.counters[len(previous.counters):])
+	s.addExactStates(layout.decayedCounters[len(previous.decayedCounters):])
 	s.layout.Store(layout)
 }
 
@@ -273,7 +268,7 @@ func (h *Handle) PrefetchInsertion() {
 		slot, layout := free[len(free)-1], h.store.Layout()
 		layout.PrefetchRow(slot)
 		for _, counter := range layout.counters {
-			prefetch.Line(counter.zones.Word(slot/ZoneSlots, 0))
+			prefetch.Line(counter.zones.Word(slot / ZoneSlots))
 		}
 	}
 	if block := h.stripe.records.block; block.next < block.end {
