@@ -10,16 +10,16 @@ With 200,000 deleted entities and 100 restores a second, each such query timed o
 
 ## Cause
 
-`searchWithDeleted` starts again whenever any entity of the collection has been restored meanwhile.
+`searchWithDeleted` started again whenever any entity of the collection had been restored meanwhile.
 
 ## Fix
 
-Open. It would suffice to check the entities that moved.
+The index logs the ids of restored entities. After its two scans, a search looks up only those ids, and removes repeated hits.
 
 ## Cost
 
-None so far.
+One small allocation for each restore. A query with caps still starts again if one of its candidates moves and changes its score meanwhile.
 
 ## Test
 
-`TestKnownIssueEachRestoreRestartsASearchWithDeletedEntities`.
+`TestRestoresDoNotRestartASearchWithDeletedEntities`.

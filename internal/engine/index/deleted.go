@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,28 +50,38 @@ func (x *Index) listEntityStores() []*entity.Store {
 func (x *Index) RemoveDeleted(id []byte) {
 	if deleted := x.deleted.Load(); deleted != nil {
 		if x.Contains(id) {
-			x.restoreCount.Add(1)
+			x.restores.appendID(id)
 		}
 		deleted.Remove(id)
 	}
 }
 
 // searchWithDeleted requires that a writer adds an entity to one index before it removes it from the other.
-// It starts again if an entity that has moved meanwhile is in both results, or may be in neither.
 func (x *Index) searchWithDeleted(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
-	for scope.Deadline.IsZero() || time.Now().Before(scope.Deadline) {
+	var matches []query.Hit
+	for remaining := *plan; scope.Deadline.IsZero() || time.Now().Before(scope.Deadline); {
 		var visible, deleted query.Hits
-		restoreCount := x.restoreCount.Load()
-		if err := x.searchVisible(plan, scope, &visible); err != nil {
-			return err
+		logStart := x.restores.getEnd()
+		err := x.searchVisible(&remaining, scope, &visible)
+		if err == nil {
+			err = x.searchDeleted(&remaining, scope, &deleted)
 		}
-		searchErr := x.searchDeleted(plan, scope, &deleted)
 		hits.Candidates += visible.Candidates + deleted.Candidates
-		matches, isDisjoint, err := combineHits(&visible, &deleted)
-		if err := cmp.Or(searchErr, err); err != nil {
+		if err == nil {
+			matches, err = appendMatches(matches, &visible, &deleted)
+		}
+		if err != nil {
 			return err
 		}
-		if !isDisjoint || x.restoreCount.Load() != restoreCount {
+		// Only an entity that was restored meanwhile can have been missed by both searches.
+		restrictToIDs(&remaining, x.restores.collectIDs(logStart))
+		if len(remaining.IDs) > 0 {
+			continue
+		}
+		var isConsistent bool
+		matches, isConsistent = sortDistinctHits(matches, &plan.Caps)
+		if !isConsistent {
+			remaining = *plan
 			continue
 		}
 		if !plan.Caps.IsSet() { // Otherwise they are the router's candidates, whose tags say what each search has left out.
@@ -87,20 +98,47 @@ func (x *Index) searchWithDeleted(plan *query.Plan, scope *query.Scope, hits *qu
 	return query.ErrDeadlineExceeded
 }
 
-// combineHits marks the hits of deleted, and returns all in the order of an answer.
-func combineHits(visible, deleted *query.Hits) (matches []query.Hit, isDisjoint bool, _ error) {
-	matches, deletedErr := deleted.Decode(nil)
-	for position := range matches {
+// restrictToIDs makes plan match only those of its candidates that are in ids.
+func restrictToIDs(plan *query.Plan, ids map[string][]byte) {
+	if plan.HasIDs {
+		plan.IDs = slices.DeleteFunc(slices.Clone(plan.IDs), func(id []byte) bool { return ids[string(id)] == nil })
+	} else {
+		plan.IDs, plan.HasIDs = slices.Collect(maps.Values(ids)), true
+	}
+}
+
+// appendMatches appends the hits of both results, and marks those of deleted.
+func appendMatches(matches []query.Hit, visible, deleted *query.Hits) ([]query.Hit, error) {
+	start := len(matches)
+	matches, deletedErr := deleted.Decode(matches)
+	for position := start; position < len(matches); position++ {
 		unclosed := bytes.TrimSuffix(matches[position].JSON, []byte("}"))
 		matches[position].JSON = append(slices.Clip(unclosed), query.DeletedMember+"}"...)
 	}
 	matches, visibleErr := visible.Decode(matches)
-	ids := make(map[string]bool, len(matches))
-	for _, match := range matches {
-		ids[string(match.ID)] = true
-	}
+	return matches, cmp.Or(deletedErr, visibleErr)
+}
+
+// sortDistinctHits returns the best hit of each id, in the order of an answer. With caps, that takes over the omissions of
+// the others. If it cannot, because the entity's score or tag has changed between two searches, the result is nil and false.
+func sortDistinctHits(matches []query.Hit, caps *query.Caps) (distinct []query.Hit, isConsistent bool) {
 	slices.SortFunc(matches, func(a, b query.Hit) int { return a.Compare(&b) })
-	return matches, len(ids) == len(matches), cmp.Or(deletedErr, visibleErr)
+	bestByID := make(map[string]query.Hit, len(matches))
+	for _, match := range matches {
+		best, isRepeat := bestByID[string(match.ID)]
+		if !isRepeat {
+			bestByID[string(match.ID)], distinct = match, append(distinct, match)
+		} else if caps.IsSet() {
+			bestTag, _, _ := caps.CutTag(best.JSON)
+			tag, _, _ := caps.CutTag(match.JSON)
+			if match.Score != best.Score || tag.Group != bestTag.Group || tag.ValueKey != bestTag.ValueKey {
+				return nil, false
+			}
+			bestTag.Omissions |= tag.Omissions
+			bestTag.AppendTo(best.JSON[:0])
+		}
+	}
+	return distinct, true
 }
 
 func (x *Index) searchDeleted(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {

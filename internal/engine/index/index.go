@@ -54,8 +54,8 @@ type Index struct {
 
 	shardRemovalCount atomic.Uint64
 
-	deleted      atomic.Pointer[Index] // Stored under mutex.
-	restoreCount atomic.Uint64         // Of the entities that have moved back from deleted.
+	deleted  atomic.Pointer[Index] // Stored under mutex.
+	restores restoreLog
 
 	// mutex guards the fields below, and stores to profiles and isClosed.
 	mutex       sync.Mutex
