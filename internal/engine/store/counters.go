@@ -67,7 +67,7 @@ func (s *Store) VisitIncrementedCounters(collectionID schema.CollectionID, id []
 	if _, isUnindexed := state.unindexed[crdt.ComputeSeededHash(key)]; !isUnindexed && !target.index.Contains(id) {
 		return nil
 	}
-	entity, err := state.readEntity(key)
+	entity, err := state.readOutline(key)
 	if err != nil {
 		return s.recordFailure(err)
 	}

@@ -1,0 +1,24 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/operation"
+)
+
+func TestIncrementsOfALargeEntityNeedNoReadOfItsValues(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	h.applyOp(*newOp(0, newCaptionChange(strings.Repeat("cat plays ", 1000))))
+	h.applyOp(*newOp(0, operation.Change{Kind: operation.KindIncrement, Field: crdttest.FieldViews, Integer: 7}))
+	previousReadCount, total := h.store.metrics.entityReadCount.Load(), int64(0)
+	err := h.store.VisitIncrementedCounters(0, crdttest.FormatID(0), func(counter *crdt.Field) {
+		increments := counter.ExtractIncrements()
+		total += increments.Total()
+	})
+	if readCount := h.store.metrics.entityReadCount.Load() - previousReadCount; err != nil || total != 7 || readCount != 0 {
+		t.Errorf("total = %d after %d reads with error %v, expected 7 after none", total, readCount, err)
+	}
+}
