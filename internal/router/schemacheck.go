@@ -30,7 +30,7 @@ const (
 func (r *Router) CheckSchema(name string, definition api.Schema) (pending []schema.DefinitionID, refusal *api.Error) {
 	state := r.Meta.Current()
 	evolved, err := state.Catalog.Evolve(name, definition, nil)
-	if err != nil || evolved.Version == state.Catalog.Version || state.Catalog.FindCollection(name) == nil {
+	if err != nil || evolved.Version == state.Catalog.Version {
 		return nil, nil
 	}
 	replies, silentNodeCount := r.collectSchemaChecks(evolved.FindCollection(name))
@@ -41,7 +41,10 @@ func (r *Router) CheckSchema(name string, definition api.Schema) (pending []sche
 			indexedNodeCounts[id]++
 		}
 	}
-	return state.Catalog.FindCollection(name).ListPendingDefinitions(indexedNodeCounts, silentNodeCount), refusal
+	if current := state.Catalog.FindCollection(name); current != nil {
+		pending = current.ListPendingDefinitions(indexedNodeCounts, silentNodeCount)
+	}
+	return pending, refusal
 }
 
 // collectSchemaChecks returns the replies of the reachable storage nodes, and the number that timed out.

@@ -59,7 +59,7 @@ func (c *capacity) checkImpact(impact store.Impact, shortages []shortage) api.Co
 			return current.Code
 		}
 	}
-	if impact.IndexBytes > 0 && !c.reserveMemory(int64(impact.IndexBytes)) {
+	if impact.IndexBytes > 0 && !c.reserveMemory(int64(impact.IndexBytes), int64(impact.BuildBytes)) {
 		return api.CodeMemoryFull
 	}
 	return ""

@@ -123,9 +123,10 @@ func (c *capacity) listShortages() (current []shortage) {
 
 func (c *capacity) getMemory() *resource { return &(*c.resources.Load())[0] }
 
-// reserveMemory reports whether sizeBytes fit below the data limit.
-func (c *capacity) reserveMemory(sizeBytes int64) bool {
-	if c.reservedBytes.Add(sizeBytes) <= c.getMemory().getHeadroom() {
+// reserveMemory reserves sizeBytes if they fit below the data limit together with temporaryBytes. Those are
+// not reserved, because index builds take turns.
+func (c *capacity) reserveMemory(sizeBytes, temporaryBytes int64) bool {
+	if c.reservedBytes.Add(sizeBytes)+temporaryBytes <= c.getMemory().getHeadroom() {
 		return true
 	}
 	c.reservedBytes.Add(-sizeBytes)

@@ -10,16 +10,19 @@ An op with 15 texts of 1 MiB stopped the writes of all collections for 3 CPU sec
 
 ## Cause
 
-`StoreBlob` analyzes each text while the op is applied. `EstimateIndexBytes` assumes 4 bytes for each byte of text, but a build holds all terms of an entity at once, at about 35.
+`StoreBlob` analyzed each text while the op was applied. `EstimateIndexBytes` assumed 4 bytes for each byte of text, but a build held all terms of an entity at once, at about 35.
 
 ## Fix
 
-Open. The blob's filter could be built in the background, and an entity's terms indexed in bounded parts.
+- `StoreBlob` builds filters for 100 ms of each second. The others are built by the index build, or by the first search that needs them.
+- Builds and searches analyze a large entity one value at a time, and a search yields in between.
+- Admission estimates a text's distinct terms from its bytes, and includes the memory of the build.
+- Long text of unspaced scripts counts up to four times toward the size of a segment.
 
 ## Cost
 
-None so far.
+A node with 512 MiB refuses 15 MiB of Chinese text in one op with `memory_full`. After a flood of long texts, a search that meets one before the index build does pays for its analysis.
 
 ## Test
 
-`TestKnownIssueLargeTextIsAnalyzedOnTheApplyPath` and `TestKnownIssueIndexingHanTextExceedsItsMemoryEstimate`.
+`TestLargeTextIsNotAnalyzedOnTheApplyPath`, `TestIndexingHanTextStaysWithinItsMemoryEstimate` and `TestSearchStopsBetweenTheValuesOfALargeEntity`.

@@ -10,16 +10,16 @@ An independent tester (a model).
 
 ## Cause
 
-`CountSourcesPerKey` sorts one copy of the list for each source, and `isShadowed` looks up each key for each source. Neither yields.
+`CountSourcesPerKey` sorted one copy of the list for each source, and `isShadowed` looked up each key for each source. Neither yields. Heads, level tables, skipped terms, filters and the top tier's proof also read the list once for each use.
 
 ## Fix
 
-Open. Sources that share a list could be compared by its index.
+Sources that share a list are compared by its index. Other long lists are assumed to overlap, which loosens only the bounds. A search enumerates at most 2²⁰ keys in one step, and otherwise tests its candidates. A router leaves a query with over 2¹⁸ keys to the storage nodes.
 
 ## Cost
 
-None so far.
+Queries beyond those numbers use no top tier, head or posting lists for their sources. None is refused.
 
 ## Test
 
-`TestKnownIssueViewerListIsSortedForEachSource` counts the sorted keys. It does not cover `isShadowed`.
+`TestViewerListIsNotSortedForEachSource` and `TestManyConditionsOnLargeViewerListsTakeLittleMemory`.

@@ -4,16 +4,32 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-// indexBytesPerTextByte is what one ranking takes for a text in which no word repeats.
-const indexBytesPerTextByte = 4
+const (
+	// indexBytesPerTextByte is what one ranking takes for a text in which no word repeats.
+	indexBytesPerTextByte = 4
+	// A distinct term takes indexBytesPerTerm in a dictionary, and up to buildBytesPerTerm more while that is built.
+	indexBytesPerTerm = 20
+	buildBytesPerTerm = 64
+	// emptyRankingBytes is the size of a memtable, and emptyStoreBytes that of the tables of a collection.
+	emptyRankingBytes = 512 << 10
+	emptyStoreBytes   = 1 << 20
+)
 
-// EstimateIndexBytes estimates from above the memory that the rankings of collection take for textBytes of text and keywords.
-func EstimateIndexBytes(collection *schema.Collection, textBytes int) int {
-	return indexBytesPerTextByte * textBytes * len(listDefinitions(collection))
+// EstimateIndexBytes estimates from above the memory that the rankings of collection keep for a text or keywords,
+// and what a build takes in addition until it ends.
+func EstimateIndexBytes(collection *schema.Collection, value schema.Value) (indexBytes, buildBytes int) {
+	termCount := text.EstimateDistinctTerms(value)
+	return max(indexBytesPerTextByte*len(value), indexBytesPerTerm*termCount) * len(listDefinitions(collection)), buildBytesPerTerm * termCount
+}
+
+// EstimateEmptyBytes returns about the memory of an index of collection without entities.
+func EstimateEmptyBytes(collection *schema.Collection) int {
+	return emptyStoreBytes + emptyRankingBytes*len(listDefinitions(collection))
 }
 
 // ComputeMaxSegmentEntities returns the Options.MaxSegmentEntities at which the largest compaction, of entities that

@@ -36,6 +36,8 @@ type Impact struct {
 	Growth Growth
 	// IndexBytes estimates from above the memory that the indexes take later on. It is 0 for a small op.
 	IndexBytes int
+	// BuildBytes is the further memory that indexing the op's values takes for a few seconds.
+	BuildBytes int
 	// ExceedsLimit refers to api.MaxEntityBytes and api.MaxEntitySetBytes.
 	ExceedsLimit bool
 	IsRemoval    bool // The op is a delete or a purge.
@@ -120,19 +122,20 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 	if isPurged {
 		return impact
 	}
-	isLarge, addedBytes, indexedBytes := len(payload) > maxSmallOpBytes, 0, 0
+	isLarge, addedBytes, indexBytes, buildBytes := len(payload) > maxSmallOpBytes, 0, 0, 0
 	for _, change := range a.op.Changes {
 		if value := schema.Value(change.Bytes); change.Kind == operation.KindSet {
 			addedBytes += int(measureValue(value) - sizes[change.Field])
 			if isLarge && !value.IsAbsent() && value.Type() != schema.TypeJSON {
-				indexedBytes += len(value)
+				valueIndexBytes, valueBuildBytes := index.EstimateIndexBytes(target.Collection, value)
+				indexBytes, buildBytes = indexBytes+valueIndexBytes, buildBytes+valueBuildBytes
 			}
 		}
 	}
 	sets, adds, removes := a.op.HasChange(operation.KindSet) || a.op.HasChange(operation.KindSetCounter), a.op.HasChange(operation.KindAdd), a.op.HasChange(operation.KindRemove)
 	switch {
 	case addedBytes > 0 || isLarge && adds || !isVisible && (sets || a.op.Lifecycle == operation.LifecycleRestore):
-		impact.Growth, impact.IndexBytes = GrowthData, index.EstimateIndexBytes(target.Collection, indexedBytes)
+		impact.Growth, impact.IndexBytes, impact.BuildBytes = GrowthData, indexBytes, buildBytes
 	case !exists:
 		impact.Growth = GrowthSignal
 	}
@@ -252,7 +255,7 @@ func (s *Store) EstimateSchemaGrowth(next *schema.Collection) int64 {
 	defer s.endCall()
 	current, err := s.findCollection(next.ID)
 	if err != nil {
-		return 0
+		return int64(index.EstimateEmptyBytes(next))
 	}
 	return int64(current.index.EstimateGrowth(next))
 }

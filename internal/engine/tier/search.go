@@ -19,6 +19,8 @@ const (
 	yieldInterval = 250 * time.Microsecond
 	maxHitsBytes  = 4 << 20
 	maxAttempts   = 3
+	// maxProvenKeys bounds the keys of a query's conditions. A proof looks up each of them without yielding.
+	maxProvenKeys = 1 << 18
 	// minBoundedNodes is the number of nodes from which minimum scores save them more than a search of the copy costs.
 	minBoundedNodes = 24
 )
@@ -109,7 +111,8 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 		s.scope.Yield = s.yieldOrStop
 	}
 	s.yieldCount = 0
-	for attempt := 0; attempt < maxAttempts && s.openView(now); attempt++ {
+	keyCount := (&query.Scope{ViewerLists: lists}).CountKeys(s.plan)
+	for attempt := 0; attempt < maxAttempts && keyCount <= maxProvenKeys && s.openView(now); attempt++ {
 		coverage := s.view.coverage
 		coverage.Serving = storageapi.SelectReadable(&coverage, s.excludeStale).Intersect(shards)
 		coverage.Stale = coverage.Stale.Intersect(coverage.Serving)

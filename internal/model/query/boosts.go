@@ -61,14 +61,27 @@ func (b *BoostBounds) Compute(plan *Plan, scope *Scope, valueCounts *ValueCounts
 	}
 }
 
-// maxShadowingSources bounds the time of isShadowed.
-const maxShadowingSources = 8
+const (
+	// maxShadowingSources bounds the time of isShadowed.
+	maxShadowingSources = 8
+	// maxComparedViewerKeys bounds the keys of viewer's lists that are compared one by one, for all sources together.
+	maxComparedViewerKeys = 1 << 16
+)
 
-// isShadowed reports whether one of the first sources lists every key of the source at position, so that no entity belongs to that.
+// mayCompareKeys reports whether the list of source is short enough to compare its keys with those of others.
+// Otherwise the bounds assume any overlap. The size of a request limits the lists that are not the viewer's.
+func mayCompareKeys(plan *Plan, scope *Scope, source *Source) bool {
+	return !source.FromViewer || scope.ViewerList(source.ViewerList).Len()*len(plan.Sources) <= maxComparedViewerKeys
+}
+
+// isShadowed reports whether an earlier source is known to list every key of the source at position, so that no entity belongs to that.
 // Such a source gives a part of a capped source a boost of its own.
 func (b *BoostBounds) isShadowed(plan *Plan, scope *Scope, position int) bool {
 	source := &plan.Sources[b.Order[position]]
-	return source.Operator == OperatorIn && slices.ContainsFunc(b.Order[:min(position, maxShadowingSources)], func(index int) bool {
+	if source.FromViewer && slices.ContainsFunc(b.Order[:position], func(index int) bool { return plan.Sources[index].SharesViewerList(&source.Condition) }) {
+		return true
+	}
+	return source.Operator == OperatorIn && mayCompareKeys(plan, scope, source) && slices.ContainsFunc(b.Order[:min(position, maxShadowingSources)], func(index int) bool {
 		earlier := &plan.Sources[index]
 		isUnlisted := func(key EncodedKey) bool { return !scope.ResolveKeys(&earlier.Condition).Contains(key.Decode()) }
 		return earlier.Operator == OperatorIn && earlier.Field == source.Field && !slices.ContainsFunc(scope.ResolveKeys(&source.Condition).Elements(), isUnlisted)
@@ -99,35 +112,42 @@ func (b *BoostBounds) findField(plan *Plan, scope *Scope, id schema.FieldID, val
 	return &b.fields[len(b.fields)-1]
 }
 
-// CountSourcesPerKey returns the highest number of sources that list one key of field, and at least 1.
+// CountSourcesPerKey returns an upper bound of the number of sources that list one key of field, and at least 1.
 func (b *BoostBounds) CountSourcesPerKey(plan *Plan, scope *Scope, field schema.FieldID) int {
-	var longest KeyList // Such as a viewer's follows, which would take long to sort.
+	isOnField := func(source *Source) bool { return source.Operator == OperatorIn && source.Field == field }
+	longest := &Condition{} // Such as a viewer's follows, which would take long to sort.
+	for index := range plan.Sources {
+		if source := &plan.Sources[index]; isOnField(source) && len(scope.ResolveKeys(&source.Condition)) > len(scope.ResolveKeys(longest)) {
+			longest = &source.Condition
+		}
+	}
+	longestCount, uncomparedCount := 0, 0
 	b.keys = b.keys[:0]
 	for index := range plan.Sources {
-		source := &plan.Sources[index]
-		if source.Operator != OperatorIn || source.Field != field {
-			continue
-		}
-		keys := scope.ResolveKeys(&source.Condition)
-		if len(keys) > len(longest) {
-			keys, longest = longest, keys
-		}
-		for position := range keys.Len() {
-			b.keys = append(b.keys, keys.At(position))
+		switch source := &plan.Sources[index]; {
+		case !isOnField(source):
+		case &source.Condition == longest || source.SharesViewerList(longest):
+			longestCount++
+		case !mayCompareKeys(plan, scope, source):
+			uncomparedCount++
+		default:
+			for _, key := range scope.ResolveKeys(&source.Condition).Elements() {
+				b.keys = append(b.keys, key.Decode())
+			}
 		}
 	}
 	slices.Sort(b.keys)
-	maxCount, count := 1, 0
+	maxCount, count := max(longestCount, 1), 0
 	for position, key := range b.keys {
 		switch {
 		case position > 0 && key == b.keys[position-1]:
 			count++
-		case longest.Contains(key):
-			count = 2
+		case scope.ResolveKeys(longest).Contains(key):
+			count = longestCount + 1
 		default:
 			count = 1
 		}
 		maxCount = max(maxCount, count)
 	}
-	return maxCount
+	return maxCount + uncomparedCount
 }

@@ -47,6 +47,11 @@ type Condition struct {
 	Minimum, Maximum uint64
 }
 
+// SharesViewerList reports whether both conditions apply one operator to one field and one list of the viewer.
+func (c *Condition) SharesViewerList(other *Condition) bool {
+	return c.FromViewer && other.FromViewer && c.ViewerList == other.ViewerList && c.Field == other.Field && c.Operator == other.Operator
+}
+
 // Source admits candidates and boosts their scores.
 type Source struct {
 	Condition
@@ -119,6 +124,17 @@ func (s *Scope) ResolveKeys(condition *Condition) KeyList {
 		return s.ViewerList(condition.ViewerList)
 	}
 	return condition.Keys
+}
+
+// CountKeys returns the total length of the lists of the plan's sources and filters. A viewer's list counts once for each use.
+func (s *Scope) CountKeys(plan *Plan) (keyCount int) {
+	for index := range plan.Sources {
+		keyCount += s.ResolveKeys(&plan.Sources[index].Condition).Len()
+	}
+	for index := range plan.Filters {
+		keyCount += s.ResolveKeys(&plan.Filters[index]).Len()
+	}
+	return keyCount
 }
 
 // IsComposed reports whether the plan has caps, summed boosts, or a source with a name or text.

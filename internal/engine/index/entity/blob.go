@@ -3,20 +3,21 @@ package entity
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
+	"iter"
+	"sync/atomic"
 	"unsafe"
 
+	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // Blob refers to a value that is stored outside the records of its entity, so that a new record shares it
-// instead of copying it. Zero means none. Its memory is a blobHeader, the value's body, padding to 8 bytes and a Bloom filter.
+// instead of copying it. Zero means none. Its memory is a blobHeader, the value's body and, for a text, padding to 8 bytes and the words of a TermFilter.
 type Blob uint64
 
 type blobHeader struct {
-	bodyBytes uint32
-	// filterWords is the length of the Bloom filter, which holds the terms of a text value. It is 0 for other types.
-	filterWords uint32
+	bodyBytes     uint32
+	isFilterBuilt atomic.Bool
 }
 
 const (
@@ -24,8 +25,6 @@ const (
 	// blobLength in place of a value's length in a Record announces the address of a blobHeader. No value is that long.
 	blobLength       = 1 << 31
 	blobAddressBytes = 8
-	// termsPerFilterWord gives false positives for about 1 in 200 terms.
-	termsPerFilterWord = 4
 )
 
 // resolveBlob returns the blob whose address is at the start of data. The address is outside the Go heap.
@@ -47,43 +46,27 @@ func (r Record) findBlob(body []byte) *blobHeader {
 	return (*blobHeader)(unsafe.Add(unsafe.Pointer(&body[0]), -blobHeaderBytes))
 }
 
-func (b *blobHeader) getFilterOffset() int { return blobHeaderBytes + (int(b.bodyBytes)+7)&^7 }
-
-func (b *blobHeader) getFilter() []uint64 {
-	return unsafe.Slice((*uint64)(unsafe.Add(unsafe.Pointer(b), b.getFilterOffset())), b.filterWords)
-}
-
 func (b *blobHeader) getBody() []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(b), blobHeaderBytes)), b.bodyBytes)
 }
 
-func (b *blobHeader) locateTerm(term uint64) (word *uint64, mask uint64) {
-	key := TermKey(TextField, term)
-	return &b.getFilter()[(key>>32)*uint64(b.filterWords)>>32], 1<<(key>>26%64) | 1<<(key>>20%64) | 1<<(key>>14%64) | 1<<(key>>8%64)
-}
-
-func (b *blobHeader) mayContainTerm(term uint64) bool {
-	word, mask := b.locateTerm(term)
-	return *word&mask == mask
-}
-
 // StoreBlob copies a keyword, keywords, text or json value of id. It overwrites scratch.
 func (s *Store) StoreBlob(id []byte, value schema.Value, scratch *Terms) Blob {
-	header := blobHeader{bodyBytes: uint32(len(value.Bytes()))}
-	scratch.Keys = scratch.Keys[:0]
-	if value.Type() == schema.TypeText {
-		scratch.Keys = scratch.analyzer.AppendTerms(scratch.Keys, value.Bytes())
-		header.filterWords = uint32(1 + len(scratch.Keys)/termsPerFilterWord)
+	body, isText := value.Bytes(), value.Type() == schema.TypeText
+	sizes := TermFilter{bodyBytes: uint32(len(body))}
+	sizeBytes := sizes.getOffset()
+	if isText {
+		sizeBytes += 8 * sizes.countWords()
 	}
 	handle := s.Lock(id)
-	reference := handle.stripe.records.allocate(&s.arena, header.getFilterOffset()+8*int(header.filterWords))
+	reference := handle.stripe.records.allocate(&s.arena, sizeBytes)
 	handle.Unlock()
 	blob := (*blobHeader)(unsafe.Pointer(&s.arena.resolve(reference)[0]))
-	*blob = header
-	copy(blob.getBody(), value.Bytes())
-	for _, term := range scratch.Keys {
-		word, mask := blob.locateTerm(term)
-		*word |= mask
+	*blob = blobHeader{bodyBytes: sizes.bodyBytes}
+	copy(blob.getBody(), body)
+	if filter := (*TermFilter)(blob); isText {
+		clear(filter.getWords())
+		writerAnalysisBudget.runIfAvailable(func() { filter.AddAllTerms(scratch.analyzer.ListTerms(body)) })
 	}
 	return Blob(reference)
 }
@@ -101,36 +84,30 @@ func (s *Store) ReleaseBlob(id []byte, blob Blob) {
 	handle.retireRecord(Reference(blob))
 }
 
-// MayContainTerms reports false only if one of the text terms is in no text value of record.
-// It reads no blob's text. It overwrites scratch.
-func (l *Layout) MayContainTerms(record Record, terms []uint64, scratch *Terms) bool {
-	blobs := make([]*blobHeader, 0, 8)
-	scratch.Keys = scratch.Keys[:0]
-	for position, body := range record.values() {
-		switch blob := record.findBlob(body); {
-		case position >= len(l.recordFields) || l.recordFields[position].Type != schema.TypeText:
-		case blob != nil:
-			blobs = append(blobs, blob)
-		default:
-			scratch.Keys = scratch.analyzer.AppendTerms(scratch.Keys, body)
+// ListTexts iterates over the text values of record, each with its filter, which is nil unless the value is a blob.
+func (l *Layout) ListTexts(record Record) iter.Seq2[[]byte, *TermFilter] {
+	return func(yield func([]byte, *TermFilter) bool) {
+		for position, body := range record.values() {
+			if position < len(l.recordFields) && l.recordFields[position].Type == schema.TypeText && !yield(body, (*TermFilter)(record.findBlob(body))) {
+				return
+			}
 		}
 	}
-	for _, term := range terms {
-		if !slices.Contains(scratch.Keys, term) && !slices.ContainsFunc(blobs, func(blob *blobHeader) bool { return blob.mayContainTerm(term) }) {
-			return false
-		}
-	}
-	return true
 }
 
+// A character of an unspaced script adds as many distinct terms as wideCharacterBytes more bytes of other text would.
+const wideCharacterBytes, sampledTextBytes = 9, 48
+
 // MeasureIndexedBytes returns about the size of the values from which ExtractTerms takes terms.
+// In a large record, text of an unspaced script counts up to four times.
 func (l *Layout) MeasureIndexedBytes(reference Reference) (sizeBytes int) {
 	if !reference.IsLarge() {
 		return reference.Size() // That saves the cache miss of reading the record.
 	}
 	for position, body := range Record(l.arena.resolve(reference)).values() {
 		if position < len(l.recordFields) && l.recordFields[position].Type != schema.TypeJSON {
-			sizeBytes += len(body)
+			sample := body[len(body)/2:][:min(len(body)/2, sampledTextBytes)]
+			sizeBytes += len(body) + len(body)*wideCharacterBytes*text.CountWideCharacters(sample)/sampledTextBytes
 		}
 	}
 	return sizeBytes

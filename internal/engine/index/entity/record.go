@@ -111,10 +111,8 @@ func (f *Field) ComputeValueKey(record Record) uint64 {
 
 // AppendText appends all text values of record, each followed by a space.
 func (l *Layout) AppendText(buffer []byte, record Record) []byte {
-	for position, body := range record.values() {
-		if position < len(l.recordFields) && l.recordFields[position].Type == schema.TypeText {
-			buffer = append(append(buffer, body...), ' ')
-		}
+	for body := range l.ListTexts(record) {
+		buffer = append(append(buffer, body...), ' ')
 	}
 	return buffer
 }
@@ -133,7 +131,10 @@ func TermKey(field schema.FieldID, key uint64) uint64 {
 
 // Terms holds the dictionary keys of one entity, and reusable memory. The zero value is ready.
 type Terms struct {
-	Keys     []uint64 // With repeats.
+	Keys []uint64 // With repeats.
+	// ConsumeBlobKeys, if set, receives the keys of each text that is a blob, instead of Keys.
+	ConsumeBlobKeys func(keys []uint64)
+
 	spans    [schema.MaxFields]struct{ start, end int32 }
 	analyzer text.Analyzer
 }
@@ -190,8 +191,16 @@ func (l *Layout) ExtractTerms(terms *Terms, words []uint64, record Record) {
 			}
 		case schema.TypeText:
 			keys = terms.analyzer.AppendTerms(keys, body)
+			filter := (*TermFilter)(record.findBlob(body))
+			if filter != nil {
+				filter.AddAllTerms(keys[start:])
+			}
 			for index := start; index < len(keys); index++ {
 				keys[index] = TermKey(TextField, keys[index])
+			}
+			if filter != nil && terms.ConsumeBlobKeys != nil {
+				terms.ConsumeBlobKeys(keys[start:])
+				keys = keys[:start]
 			}
 		}
 		terms.spans[field.ID].start, terms.spans[field.ID].end = int32(start), int32(len(keys))

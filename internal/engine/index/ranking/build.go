@@ -213,7 +213,7 @@ func (b *build) indexPart(part *buildPart) {
 	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
 	var (
 		row        entity.Row
-		terms      entity.Terms
+		terms      = entity.Terms{ConsumeBlobKeys: builder.AddKeys}
 		columnKeys []uint64
 	)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {

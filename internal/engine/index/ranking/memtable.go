@@ -18,6 +18,8 @@ const (
 	// The terms of an entity above maxAnalyzedWeight (about 1 KiB) are left to the flush, which skips outdated
 	// entries. So the cost of a write does not grow with the entity.
 	maxAnalyzedWeight = 5
+	// maxKeptTerms bounds the terms that a memtable keeps of one entry. Normalization can give a text 4 terms a byte.
+	maxKeptTerms = 1024
 )
 
 // Generation numbers the memtables of a ranking from 1.
@@ -87,7 +89,7 @@ type Memtable struct {
 	// Guarded by Ranking.mutex. In analyzedWeight an entry above maxAnalyzedWeight counts as 1.
 	weight, analyzedWeight int
 
-	terms       []uint64 // The Layout.AppendTerms of each entry up to maxAnalyzedWeight. Only a flush reads it.
+	terms       []uint64 // The Layout.AppendTerms of each entry up to maxAnalyzedWeight and maxKeptTerms. Only a flush reads it.
 	termOffsets [memtableCapacity + 1]uint32
 	generation  Generation
 	length      atomic.Int32
@@ -105,7 +107,10 @@ func (m *Memtable) appendEntry(entry MemtableEntry, change *Change) Sequence {
 	index := int(m.length.Load())
 	signature := Signature{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
 	if change.hasTerms {
-		m.terms, signature = change.Layout.AppendTerms(m.terms, &change.Terms), change.signature
+		signature = change.signature
+	}
+	if change.hasTerms && len(change.Terms.Keys) <= maxKeptTerms {
+		m.terms = change.Layout.AppendTerms(m.terms, &change.Terms)
 	}
 	m.entries[index], m.signatures[index], m.termOffsets[index+1] = entry, signature, uint32(len(m.terms))
 	if index%64 == 63 {

@@ -97,6 +97,9 @@ func (s *searcher) evaluateRows() {
 		}
 	}
 	for index, row := range rows {
+		if s.timer.hasExpired {
+			break
+		}
 		top := &s.top
 		if s.isComposed {
 			top = s.classifyRow(row)
@@ -131,7 +134,7 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 		for index := range s.recordFilters {
 			filter := &s.recordFilters[index]
 			s.keys = filter.field.AppendKeys(s.keys[:0], row.Words, record)
-			if !filter.matchesKeys(s.keys) {
+			if s.timer.chargeTime(len(s.keys)*lookupNanoseconds) || !filter.matchesKeys(s.keys) {
 				return false
 			}
 		}
@@ -139,8 +142,8 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 	if row.pending&checkText == 0 || len(s.text.Terms) == 0 {
 		return true
 	}
-	if row.pending == allChecks && row.Record.HasBlobs() && !s.layout.MayContainTerms(record, s.text.Terms, &s.recordTerms) {
-		return false
+	if row.Record.HasBlobs() {
+		return s.matchesLargeRecord(record, row.pending == allChecks)
 	}
 	s.buffer = s.layout.AppendText(s.buffer[:0], record)
 	s.timer.chargeTime(8 * len(s.buffer))

@@ -135,7 +135,7 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 		s.selectGroup(&s.groups[index])
 		s.traverseGroup()
 		s.head = openedHead // A restart bypasses the head for one group only.
-		if s.timer.chargeTime(cursorNanoseconds) {
+		if s.timer.chargeTime(cursorNanoseconds + s.sources.keyCount*postingNanoseconds*toInt(s.sources.hasLevels)) {
 			return
 		}
 	}

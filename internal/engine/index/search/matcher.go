@@ -142,7 +142,9 @@ func (s *searcher) containsText(record entity.Record, field schema.FieldID, word
 	if !present {
 		return len(words.Terms) == 0
 	}
-	return !s.timer.chargeTime(8*len(body)) && s.analyzer.Matches(words, body)
+	analyzer := s.acquireAnalyzer(len(body))
+	defer s.releaseAnalyzer(analyzer)
+	return !s.timer.hasExpired && analyzer.Matches(words, body)
 }
 
 // lowerSummedBounds lowers the bounds of candidates to the sum of the boosts that the columns of their segments allow.

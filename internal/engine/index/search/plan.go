@@ -124,7 +124,7 @@ func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {
 				return false
 			}
 		case filter.operator == query.OperatorRange:
-		case (isNegated && filter.keys.Len() > maxNegatedKeys) ||
+		case (isNegated && filter.keys.Len() > maxNegatedKeys) || plan.lookupCount+filter.keys.Len() > maxEnumeratedKeys ||
 			(filter.keys.Len() > maxHeadFilterKeys && isScanCheaper(filter.keys.Len()*lookupNanoseconds, float64(plan.rankCount))):
 			plan.pending |= checkFilters
 		default:
@@ -241,7 +241,7 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 		return s.queueTextSource(plan, source)
 	}
 	matchCount := float64(plan.rankCount) * plan.matchRate
-	if !source.field.HasTerms() || isScanCheaper(source.keys.Len()*lookupNanoseconds, matchCount) {
+	if !source.field.HasTerms() || s.sources.keyCount > maxEnumeratedKeys || isScanCheaper(source.keys.Len()*lookupNanoseconds, matchCount) {
 		return false
 	}
 	terms := s.findTerms(plan, source)

@@ -43,7 +43,7 @@ type searcher struct {
 	candidateCount int
 	rejectedCount  int // Of the candidates, by rowFilters.
 	analyzer       text.Analyzer
-	recordTerms    entity.Terms
+	unmatched      text.Query // The part of text that the values read so far of one record lack.
 	buffer         []byte
 	keys           []uint64
 	hitJSON        []byte

@@ -70,8 +70,9 @@ func (s *searcher) restartWithSkippedTerms() {
 		return
 	}
 	for position := range s.current.positions[0] {
-		if source := s.getSource(position); source.Operator == query.OperatorIn && s.layout.Fields[source.Field].HasTerms() {
-			for _, key := range s.scope.ResolveKeys(&source.Condition).Elements() {
+		source := s.getSource(position)
+		if keys := s.scope.ResolveKeys(&source.Condition); source.Operator == query.OperatorIn && s.layout.Fields[source.Field].HasTerms() && len(terms)+keys.Len() <= maxEnumeratedKeys {
+			for _, key := range keys.Elements() {
 				terms = append(terms, entity.TermKey(source.Field, key.Decode()))
 			}
 		}

@@ -62,7 +62,7 @@ type sourceCounter struct {
 }
 
 func (s *searcher) planSourceCount(plan *segmentPlan) {
-	if count := len(s.countedPositions); count >= minCountedSources && count <= maxCountedSources &&
+	if count := len(s.countedPositions); count >= minCountedSources && count <= maxCountedSources && s.matcher.keyCount <= maxEnumeratedKeys &&
 		!isScanCheaper(16*s.matcher.keyCount*lookupNanoseconds, float64(plan.rankCount)*plan.matchRate) {
 		added := s.newClause(false)
 		added.counter.searcher, added.counter.plan = s, plan

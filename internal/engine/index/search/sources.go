@@ -26,7 +26,12 @@ type sourceSet struct {
 	hasLevels bool
 }
 
-const maxLevel = math.MaxUint8
+const (
+	maxLevel = math.MaxUint8
+	// maxEnumeratedKeys bounds the keys that one step of a search copies or looks up. Many conditions can use one
+	// large list of the viewer, so beyond it a search tests candidates against the lists instead.
+	maxEnumeratedKeys = 1 << 20
+)
 
 // sourceField is a field's part of sourceSet.levels. Parts may overlap.
 type sourceField struct {
@@ -115,8 +120,21 @@ func (s *sourceSet) assignLevels() {
 	s.boosts[0] = s.catchAllBoost
 	for index := range s.conditions {
 		source, level := &s.conditions[index], uint8(min(index+1, maxLevel))
-		s.findField(source.field).setLevel(s.levels, source.keys.Elements(), level)
+		if field := s.findField(source.field); s.keyCount > maxEnumeratedKeys && source.keys.Len()*len(s.conditions) > maxEnumeratedKeys {
+			field.fillLevels(s.levels, level)
+		} else {
+			field.setLevel(s.levels, source.keys.Elements(), level)
+		}
 		s.boosts[level] = source.boost
+	}
+}
+
+// fillLevels is setLevel for a list that may have any key.
+func (f *sourceField) fillLevels(levels *[1 << 16]uint8, level uint8) {
+	part := levels[f.offset:][:int(f.mask)+1]
+	part[0] = level
+	for filledCount := 1; filledCount < len(part); filledCount *= 2 {
+		copy(part[filledCount:], part[:filledCount])
 	}
 }
 
@@ -171,12 +189,15 @@ func (s *searcher) findBoost(words []uint64, record entity.Record) float64 {
 			index := int(set.levels[field.findIndex(key)]) - 1
 			if index == maxLevel-1 {
 				index = len(set.conditions) - 1
-				s.timer.chargeTime(index * lookupNanoseconds)
 			}
+			firstIndex := index
 			for index > bestIndex && (set.conditions[index].field != field.Field || !set.conditions[index].keys.Contains(key)) {
 				index--
 			}
 			bestIndex = max(bestIndex, index)
+			if index < firstIndex && s.timer.chargeTime((firstIndex-index)*lookupNanoseconds) {
+				break
+			}
 		}
 	}
 	if bestIndex < 0 {

@@ -38,6 +38,12 @@ func (t *timer) chargeTime(nanoseconds int) bool {
 	return t.hasExpired
 }
 
+// yieldNow precedes one step that takes longer than yieldInterval.
+func (t *timer) yieldNow() {
+	t.lastYield = time.Now().Add(-yieldInterval)
+	t.readClock()
+}
+
 func (t *timer) readClock() {
 	t.lastReading = t.total
 	now := time.Now()

@@ -99,13 +99,27 @@ func (b *Builder) Add(termKeys, columnKeys []uint64) {
 	}
 }
 
+// AddKeys adds some of the term keys of the next rank, ahead of its Add.
+func (b *Builder) AddKeys(termKeys []uint64) {
+	for keys := range slices.Chunk(termKeys, 2*keysPerBatch) {
+		b.pendingKeys = append(b.pendingKeys, keys...)
+		b.storePendingKeys()
+	}
+}
+
 // reserveChunk returns the last chunk, with room for count ordinals.
 func (b *Builder) reserveChunk(count int) *offheap.Buffer[uint32] {
-	if last := len(b.chunks) - 1; last < 0 || len(b.chunks[last].Items)+count > cap(b.chunks[last].Items) {
+	if last := len(b.chunks) - 1; last >= 0 && endsWithinRank(b.chunks[last].Items) {
+		b.chunks[last].Reserve(count)
+	} else if last < 0 || len(b.chunks[last].Items) >= maxChunkLength || len(b.chunks[last].Items)+count > cap(b.chunks[last].Items) {
 		b.chunks = append(b.chunks, offheap.Buffer[uint32]{})
 		b.chunks[last+1].Reserve(max(count, b.chunkLength))
 	}
 	return &b.chunks[len(b.chunks)-1]
+}
+
+func endsWithinRank(ordinals []uint32) bool {
+	return len(ordinals) > 0 && ordinals[len(ordinals)-1] != endOfRank
 }
 
 func (b *Builder) storePendingKeys() {

@@ -102,7 +102,8 @@ func (v *inverter) assignCursors(terms []builderTerm) {
 // addRank adds rank to the lists of the terms with the distinct ordinals.
 func (v *inverter) addRank(rank uint32, ordinals []uint32) {
 	if len(v.sparse) < len(ordinals) {
-		v.sparse, v.dense = make([]uint32, 2*len(ordinals)), make([]uint32, 2*len(ordinals))
+		length := len(ordinals) + min(len(ordinals), maxChunkLength)
+		v.sparse, v.dense = make([]uint32, length), make([]uint32, min(length, len(v.openWords)+1))
 	}
 	cursors, sparse, dense, denseCount := v.cursors, v.sparse, v.dense, 0
 	for index, ordinal := range ordinals { // A branch on the kind of each term would be mispredicted.

@@ -1,14 +1,9 @@
 package query
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/feeddb/feeddb/internal/base/assertion"
-)
+import "testing"
 
 // A router's event loop calls Compute, which neither yields nor checks the deadline.
-func TestKnownIssueViewerListIsSortedForEachSource(t *testing.T) {
+func TestViewerListIsNotSortedForEachSource(t *testing.T) {
 	const sourceCount, keyCount = 150, 10_000
 	keys := make([]uint64, keyCount)
 	for index := range keys {
@@ -23,9 +18,7 @@ func TestKnownIssueViewerListIsSortedForEachSource(t *testing.T) {
 	if bound, sum := bounds.BySource[sourceCount-1], float64(sourceCount*(sourceCount+1)/2); bound < sum {
 		t.Fatalf("highest bound = %v, expected at least %v", bound, sum)
 	}
-	var violation error
 	if len(bounds.keys) > 2*keyCount {
-		violation = fmt.Errorf("%d sources on one list of %d keys copied and sorted %d keys", sourceCount, keyCount, len(bounds.keys))
+		t.Errorf("%d sources on one list of %d keys copied and sorted %d keys", sourceCount, keyCount, len(bounds.keys))
 	}
-	assertion.ExpectFailure(t, violation)
 }
