@@ -168,7 +168,7 @@ func TestRestoreOrdersWritesAfterTheBackup(t *testing.T) {
 
 func TestOpIDBelowARestoredHorizonIsExpired(t *testing.T) {
 	nodes := startClockedNodes(t, [2]time.Duration{})
-	nodes.machines[0].RecordHorizon(nodes.getTime(time.Millisecond))
+	nodes.machines[0].RecordHorizon(0, nodes.getTime(time.Millisecond))
 	nodes.checkWrite(t, &Write{}, api.CodeOpIDExpired)
 }
 

@@ -185,6 +185,7 @@ func (m *Machine) dropReplica(replica *replica) {
 	replica.isDropping, replica.isServing, replica.seals = true, false, nil
 	replica.isHandingOff = m.wasMember(replica) && !replica.isLogCovered(nil)
 	m.setLinks(replica, nil)
+	m.clearUnverified(replica)
 	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !replica.isInBatch {
 		m.discardSnapshot(snapshot)
 	}

@@ -40,7 +40,8 @@ func (m *Machine) advanceFailover(replica *replica) {
 			stream.measured = stream.awaited
 		}
 	}
-	usesLog = usesLog || replica.nearestPartner == nil
+	// A log replica that has just started knows no horizon, so unverified entries wait for the reachable full replicas.
+	usesLog = usesLog || replica.nearestPartner == nil && (replica.isServing || replica.unverifiedEntries == nil)
 	if usesLog != state.usesLog {
 		state.usesLog = usesLog
 		for _, link := range replica.links {

@@ -62,19 +62,22 @@ func (r *replica) getHandoffTarget(node shardmap.NodeID) *handoffTarget {
 }
 
 // advanceHandoff allows the drop once two active full replicas have held the whole log at the same time.
+// If the drop is what lets this node become one of them, a single holder is enough while no other answers.
 func (m *Machine) advanceHandoff(replica *replica) {
 	if replica.hasUnapplied() {
 		return
 	}
 	m.advanceSalvages(replica)
 	var targets []*handoffTarget
-	for _, node := range m.shardMap.Shards[replica.slot.shard()].Full {
+	full, hasTwoHolders := m.shardMap.Shards[replica.slot.shard()].Full, false
+	for _, node := range full {
 		target := replica.getHandoffTarget(node)
-		if slices.ContainsFunc(targets, target.hasHeldWith) {
-			replica.isHandingOff, m.pipelines[PipelineBulk].hasTasks = false, true
-			return
-		}
+		hasTwoHolders = hasTwoHolders || slices.ContainsFunc(targets, target.hasHeldWith)
 		targets = append(targets, target)
+	}
+	if hasTwoHolders || replica.isFull() && slices.Contains(full, m.options.Self) && hasSoleHolder(targets) {
+		replica.isHandingOff, m.pipelines[PipelineBulk].hasTasks = false, true
+		return
 	}
 	for _, target := range targets {
 		if !target.isCalling && m.now >= target.retryAt {
@@ -85,6 +88,12 @@ func (m *Machine) advanceHandoff(replica *replica) {
 
 func (t *handoffTarget) hasHeldWith(other *handoffTarget) bool {
 	return min(t.heldSince, other.heldSince) > 0 && max(t.heldSince, other.heldSince) <= min(t.heldAsOf, other.heldAsOf)
+}
+
+// hasSoleHolder reports whether one of targets holds the log, and the last call to each other one failed.
+func hasSoleHolder(targets []*handoffTarget) bool {
+	answering := slices.DeleteFunc(slices.Clone(targets), func(t *handoffTarget) bool { return t.retryAt > 0 && !t.hasReply })
+	return len(answering) == 1 && answering[0].heldSince > 0
 }
 
 func (m *Machine) startHandoff(target *handoffTarget) {
@@ -179,14 +188,21 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 	if isAwaited {
 		reply.rejectBefore = 0 // A salvage can merge entries of any age.
 	}
-	// rejectBefore and the shard map may be those of an old disk until the replica has heard from a peer.
-	// Serving cannot be required: if the sender has rejoined the shard, the replica may be waiting for the sender's drop.
-	mayAdmit := slices.ContainsFunc(replica.links, func(l *link) bool { return l.isActiveFull && l.synchronizedAsOf > 0 })
+	mayAdmit := replica.canAdmitHandoff(sender.Member)
 	for index := 0; index < len(runs) && mayAdmit && !m.isLivePipelineFull(); index++ {
 		runs[index].slot = replica.slot
 		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], sender.Member, isAwaited))
 	}
 	return reply.encode(), nil
+}
+
+// canAdmitHandoff reports whether the replica has heard from a peer, before which rejectBefore and the shard map may be those of an old disk.
+// Serving cannot be required: if sender has rejoined the shard, the replica may be waiting for its drop.
+// A rejoined sender may be the only other full replica, so any other member then counts as that peer.
+func (r *replica) canAdmitHandoff(sender shardmap.Member) bool {
+	hasRejoined := sender.Kind == shardmap.KindFull && slices.Contains(r.layout.Full, sender.Node)
+	hasOtherPeer := slices.ContainsFunc(r.links, func(l *link) bool { return l.member.Node != sender.Node })
+	return hasRejoined && !hasOtherPeer || slices.ContainsFunc(r.links, func(l *link) bool { return (l.isActiveFull || hasRejoined) && l.synchronizedAsOf > 0 })
 }
 
 // admitRun appends a run's new entries. Unless reclamation has waited for the sender (isAwaited), it stops at the

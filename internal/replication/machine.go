@@ -121,6 +121,9 @@ type Machine struct {
 	lateHandoff probeTarget
 	relocation  *relocation // Nil unless one is in progress.
 
+	unverified         unverifiedReplicas
+	hasDivergedReplica bool // A replica has divergedJoinEpoch and is not dropping yet.
+
 	firstSegment   uint32       // The oldest segment that is not scheduled for truncation.
 	lastRunSegment uint32       // No later segment holds an entry.
 	lastLocation   wal.Location // Of the newest committed record.
@@ -138,7 +141,7 @@ type Machine struct {
 }
 
 // New returns a Machine with no replicas. Call Recover for each record of the log, then
-// RecoverApplied for each shard, then Configure, and replay PlanRecovery before any other input.
+// RecoverApplied for each shard, then Configure, then RecordHorizon for each shard, and replay PlanRecovery before any other input.
 func New(options Options) *Machine {
 	options.FetchSize = cmp.Or(options.FetchSize, DefaultFetchSize)
 	return &Machine{options: options, incarnation: options.Random() | 1, peersByID: map[shardmap.NodeID]*peer{}}

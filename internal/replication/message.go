@@ -117,31 +117,75 @@ type statusReport struct {
 	synchronizedPairs uint64
 	proofAge          time.Duration // The sender is current as of this long before sentAt. 0 means no proof.
 	usesLog           bool
+	horizon           int64 // In Unix milliseconds. It is sent only with flagHasReading.
 }
 
-func (s *statusReport) appendTo(buffer []byte) []byte {
+func (s *statusReport) appendTo(buffer []byte, hasHorizon bool) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, s.key), s.layoutEpoch), s.synchronizedPairs)
-	return codec.AppendBool(codec.AppendUvarint(buffer, s.proofAge), s.usesLog)
+	buffer = codec.AppendBool(codec.AppendUvarint(buffer, s.proofAge), s.usesLog)
+	if hasHorizon {
+		buffer = codec.AppendVarint(buffer, s.horizon)
+	}
+	return buffer
+}
+
+func readStatusReport(reader *codec.Reader, hasHorizon bool) statusReport {
+	report := statusReport{readLinkKey(reader), reader.Uvarint(), reader.Uvarint(), readDuration(reader), reader.Bool(), 0}
+	if hasHorizon {
+		report.horizon = reader.Varint()
+	}
+	return report
+}
+
+// unverifiedReplicas lists the replicas of a node that have unverifiedEntries. It is sent only with flagHasReading.
+type unverifiedReplicas struct {
+	slots        []slot
+	rejectBefore int64 // The promise that the node recovered with those entries.
+}
+
+func (u *unverifiedReplicas) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(buffer, len(u.slots))
+	for _, slot := range u.slots {
+		buffer = codec.AppendUvarint(buffer, slot)
+	}
+	if len(u.slots) > 0 {
+		buffer = codec.AppendVarint(buffer, u.rejectBefore)
+	}
+	return buffer
+}
+
+func (u *unverifiedReplicas) read(reader *codec.Reader) {
+	for range reader.Count(1) {
+		u.slots = append(u.slots, slot(reader.Bounded(maxSlot)))
+	}
+	if len(u.slots) > 0 {
+		u.rejectBefore = reader.Varint()
+	}
 }
 
 // message is a decoded message. Its runs alias the encoded one.
 type message struct {
 	header
-	positions []interval
-	statuses  []statusReport
-	runs      []Run
+	unverified unverifiedReplicas
+	positions  []interval
+	statuses   []statusReport
+	runs       []Run
 }
 
 func (m *message) decode(body []byte) error {
 	reader := codec.NewReader(body)
 	m.header.read(reader)
-	m.positions, m.statuses, m.runs = m.positions[:0], m.statuses[:0], m.runs[:0]
+	m.positions, m.statuses, m.runs, m.unverified.slots = m.positions[:0], m.statuses[:0], m.runs[:0], m.unverified.slots[:0]
 	if m.sequence == 0 {
 		return reader.Finish()
 	}
+	hasReading := m.flags&flagHasReading != 0
+	if hasReading {
+		m.unverified.read(reader)
+	}
 	m.positions = readIntervals(m.positions, reader)
 	for range reader.Count(5) {
-		m.statuses = append(m.statuses, statusReport{readLinkKey(reader), reader.Uvarint(), reader.Uvarint(), readDuration(reader), reader.Bool()})
+		m.statuses = append(m.statuses, readStatusReport(reader, hasReading))
 	}
 	var next item
 	for next.read(reader) {

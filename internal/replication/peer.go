@@ -179,7 +179,11 @@ func (m *Machine) sendMessage(peer *peer) {
 			header.flags |= flagFullState
 			m.queueFullState(peer)
 		}
-		buffer := m.appendStatuses(m.appendPositions(header.appendTo(m.messageBuffer), peer), peer)
+		buffer := header.appendTo(m.messageBuffer)
+		if peer.acceptsReading {
+			buffer = m.unverified.appendTo(buffer)
+		}
+		buffer = m.appendStatuses(m.appendPositions(buffer, peer), peer)
 		m.queueMessage(peer.id, codec.AppendRaw(buffer, pushes))
 	} else {
 		m.queueMessage(peer.id, header.appendTo(m.messageBuffer))
@@ -250,12 +254,12 @@ func (m *Machine) appendStatuses(buffer []byte, peer *peer) []byte {
 		replica := link.replica
 		status := statusReport{
 			key: link.getKey(), layoutEpoch: replica.layout.Epoch,
-			synchronizedPairs: replica.getSynchronizedPairs(), usesLog: link.isFailoverTarget(),
+			synchronizedPairs: replica.getSynchronizedPairs(), usesLog: link.isFailoverTarget(), horizon: replica.getReportedHorizon(),
 		}
 		if replica.currentAsOf > 0 {
 			status.proofAge = max(m.now-replica.currentAsOf, 1)
 		}
-		buffer = status.appendTo(buffer)
+		buffer = status.appendTo(buffer, peer.acceptsReading)
 	}
 	return buffer
 }

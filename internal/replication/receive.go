@@ -36,6 +36,7 @@ func (m *Machine) Receive(now time.Duration, from shardmap.NodeID, body []byte) 
 		m.receiveHeader(peer, &received.header)
 		if received.sequence > peer.receivedSequence {
 			m.receiveContent(peer, received)
+			m.dropDivergedReplicas()
 		}
 	default: // The hello also tells a former member that its shard map is outdated.
 		hello := m.newHeader(received.incarnation, received.sentAt, 0, received.flags&flagAcceptsReading != 0)
@@ -124,19 +125,20 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 	peer.receivedSequence, peer.hasSlowLog = received.sequence, received.flags&flagSlowLog != 0
 	peer.prefetchLinks(received)
 	for _, position := range received.positions {
-		if link := peer.findLink(position.key, received.epoch); link != nil {
+		if link := peer.findLink(position.key, received); link != nil {
 			m.receivePosition(link, position)
 		}
 	}
 	for index := range received.statuses {
-		if link := peer.findLink(received.statuses[index].key, received.epoch); link != nil && peer.isInOrder {
-			m.receiveStatus(link, &received.statuses[index], received.echo)
+		report := &received.statuses[index]
+		if link := peer.findLink(report.key, received); link != nil && peer.isInOrder && m.verifyEntries(link, report, &received.unverified) {
+			m.receiveStatus(link, report, received.echo)
 			link.status.hasOverdueCommit = link.status.hasOverdueCommit || received.flags&flagOverdueCommit != 0
 		}
 	}
 	for index := range received.runs {
 		run := &received.runs[index]
-		if link := peer.findLink(run.getPushKey(), received.epoch); link != nil {
+		if link := peer.findLink(run.getPushKey(), received); link != nil {
 			m.receivePushedRun(link, run, received.flags&flagNeedsCommit != 0)
 		}
 	}
@@ -152,12 +154,16 @@ func (r *Run) getPushKey() linkKey {
 	return newLinkKey(newSlot(r.Shard(), shardmap.KindFull), r.slot.kind())
 }
 
-// findLink returns nil if the sender, at its map epoch, was not the member that this node knows.
-func (p *peer) findLink(key linkKey, epoch uint64) *link {
-	if int(key) < len(p.linksByKey) && p.linksByKey[key] != nil && epoch >= p.linksByKey[key].joinEpoch {
-		return p.linksByKey[key]
+// findLink returns nil if the sender, at its map epoch, was not the member that this node knows, or if its replica may have diverged.
+func (p *peer) findLink(key linkKey, received *message) *link {
+	if int(key) >= len(p.linksByKey) {
+		return nil
 	}
-	return nil
+	link := p.linksByKey[key]
+	if link == nil || received.epoch < link.joinEpoch || received.unverified.mayHaveDiverged(key.senderSlot(), link.replica) {
+		return nil
+	}
+	return link
 }
 
 func (m *Machine) receivePosition(link *link, position interval) {

@@ -60,8 +60,9 @@ func (m *Machine) RecoverApplied(id shard.ID, applied stream.Vector) {
 	}
 }
 
-// PlanRecovery selects the entries that the log holds and the store lacks.
+// PlanRecovery ends the recovery, and selects the entries that the log holds and the store lacks.
 func (m *Machine) PlanRecovery() (*ReadPlan, error) {
+	m.markReplicasUnverified()
 	plan := &ReadPlan{Size: m.options.FetchSize}
 	for _, replica := range m.replicas {
 		if !replica.isFull() || replica.isDropping {

@@ -64,6 +64,10 @@ type replica struct {
 	formerPairSeenAt              time.Duration // The last tick at which the shard had a former pair.
 
 	reclaim reclaimState
+	// The highest horizons that were loaded or installed, and that a member has reported, in Unix milliseconds.
+	loadedHorizon, remoteHorizon int64
+	// unverifiedEntries is what the replica recovered from its disk, or nil once a member has reported it.
+	unverifiedEntries stream.Vector
 
 	handoffTargets []*handoffTarget
 	salvages       []*salvageState

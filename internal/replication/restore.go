@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // The refusals of Restore.
@@ -17,7 +18,12 @@ var (
 
 // RecordHorizon takes the horizon of a shard that was loaded or installed. That of a backup can exceed rejectBefore,
 // and the shard has no identities below it.
-func (m *Machine) RecordHorizon(horizon time.Time) { m.raiseRejectBefore(horizon.UnixMilli()) }
+func (m *Machine) RecordHorizon(id shard.ID, horizon time.Time) {
+	m.raiseRejectBefore(horizon.UnixMilli())
+	if replica := m.findReplica(newSlot(id, shardmap.KindFull)); replica != nil {
+		replica.loadedHorizon = max(replica.loadedHorizon, horizon.UnixMilli())
+	}
+}
 
 // Restore fills an empty shard from another cluster's snapshot, of which the caller sets Shard,
 // Vector and Data. Unless Restore fails, the snapshot later appears in Batch.Installs or in

@@ -185,9 +185,6 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 			return n.store, err
 		},
 	})
-	for id := 0; err == nil && id < len(state.Map.Shards); id++ {
-		n.machine.RecordHorizon(n.store.Horizon(shard.ID(id)))
-	}
 	return err
 }
 

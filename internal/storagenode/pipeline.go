@@ -111,7 +111,7 @@ func (l *pipeline) finishBatch(batch *replication.Batch) {
 	}
 	for _, snapshot := range batch.Installs {
 		horizon := n.store.Horizon(snapshot.Shard)
-		n.update(func(time.Duration) { n.machine.RecordHorizon(horizon) })
+		n.update(func(time.Duration) { n.machine.RecordHorizon(snapshot.Shard, horizon) })
 	}
 	n.update(func(now time.Duration) {
 		n.machine.FinishBatch(now, batch)

@@ -14,12 +14,14 @@ The old replica has another join epoch, so it must finish a handoff before it is
 
 ## Fix
 
-Open. Two untested ideas are to accept a log replica as the second receiver, and to create the new replica while the old log is kept for the handoff.
+A full replica whose node is an active full replica again needs only one holder, if every other call has failed. That also ends the wait in three regions of which one is down.
+
+The first version still hung if the receiver had restarted, because it admitted a handoff only after catching up with another full replica. For such a sender, any other member now counts.
 
 ## Cost
 
-None.
+Entries that only the old disk held are on one full replica until the node has caught up. The old disk already counts as the one disk that may be lost.
 
 ## Test
 
-`TestKnownIssueRestoredDiskNeverServesInTwoRegions`, which also checks that a copy from after the moves recovers.
+`TestDiskFromBeforeItsShardLeftAndReturnedServesAgain`.

@@ -119,6 +119,8 @@ func (s *store) Reclaim(id shard.ID, horizon time.Time) error {
 	return nil
 }
 
+func (s *store) Horizon(id shard.ID) time.Time { return s.shards[id].Horizon() }
+
 func (s *store) checkpoint() error {
 	for id := range s.shards {
 		if stored := &s.shards[id]; stored.isDirty {

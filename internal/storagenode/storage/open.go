@@ -86,6 +86,9 @@ func (s *Storage) recover() (machine *replication.Machine, err error) {
 		machine.RecoverApplied(id, store.Applied(id))
 	}
 	machine.Configure(options.Map, options.CatalogVersion)
+	for id := range shard.ID(len(options.Map.Shards)) {
+		machine.RecordHorizon(id, store.Horizon(id))
+	}
 	plan, err := machine.PlanRecovery()
 	if err != nil {
 		return nil, err

@@ -36,6 +36,7 @@ type Store interface {
 	InstallSnapshot(shard.ID, io.Reader) (stream.Vector, error)
 	DropShard(shard.ID) error
 	Reclaim(id shard.ID, horizon time.Time) error
+	Horizon(shard.ID) time.Time
 	Close() error
 }
 

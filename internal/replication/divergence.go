@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"math"
+	"slices"
+)
+
+// A node that has run on another disk in between may hold entries that no member has, although its promises on that disk
+// have let the members reclaim. No horizon exceeds a member's promise, so a recovered promise below a horizon shows
+// such a disk, or a backup. A replica is unverified until a member has the entries that it recovered, as it has those of a backup.
+
+// divergedJoinEpoch is in no shard map, so a replica that has logged it is dropped again after a restart.
+const divergedJoinEpoch = math.MaxInt64
+
+// markReplicasUnverified follows the recovery of the log and of the store's horizons.
+func (m *Machine) markReplicasUnverified() {
+	m.unverified.rejectBefore = m.rejectBefore
+	for _, replica := range m.replicas {
+		if committed := replica.getCommitted(); !replica.isDropping && len(committed) > 0 {
+			replica.unverifiedEntries, m.unverified.slots = committed, append(m.unverified.slots, replica.slot)
+		}
+	}
+}
+
+func (m *Machine) clearUnverified(replica *replica) {
+	replica.unverifiedEntries = nil
+	m.unverified.slots = slices.DeleteFunc(m.unverified.slots, func(s slot) bool { return s == replica.slot })
+}
+
+// getReportedHorizon returns the horizon for a status. A full replica has all entries that the members held when its horizon was proved.
+func (r *replica) getReportedHorizon() int64 {
+	if r.isFull() {
+		return max(r.loadedHorizon, r.reclaim.horizon)
+	}
+	return r.remoteHorizon
+}
+
+// mayHaveDiverged reports whether the sender's replica in senderSlot may hold entries that the horizon of receiver has ruled out.
+func (u *unverifiedReplicas) mayHaveDiverged(senderSlot slot, receiver *replica) bool {
+	return slices.Contains(u.slots, senderSlot) && u.rejectBefore < max(receiver.getReportedHorizon(), receiver.remoteHorizon)
+}
+
+// verifyEntries compares an unverified replica with the positions and the horizon of a member. A diverged replica is handed
+// off, which checks the age of each entry, and is then created again. The result is false if report must be ignored.
+func (m *Machine) verifyEntries(source *link, report *statusReport, sender *unverifiedReplicas) bool {
+	replica := source.replica
+	replica.remoteHorizon = max(replica.remoteHorizon, report.horizon)
+	if replica.unverifiedEntries == nil {
+		return true
+	}
+	isBehindHorizon, isCovered := m.unverified.rejectBefore < report.horizon, source.hasCommitted(replica.unverifiedEntries)
+	isSourceVerified := !slices.Contains(sender.slots, report.key.senderSlot())
+	lacksEntries := func(l *link) bool { return l.isFull() && !l.hasCommitted(replica.unverifiedEntries) }
+	switch {
+	case isCovered && (isBehindHorizon || isSourceVerified || replica.isFull() && !slices.ContainsFunc(replica.links, lacksEntries)):
+		m.clearUnverified(replica)
+		for _, stream := range replica.streams { // The members may have ignored these positions.
+			stream.markAllDirty()
+		}
+	case isBehindHorizon && (source.isFull() || source.canAcknowledge):
+		replica.joinEpoch, m.hasDivergedReplica = divergedJoinEpoch, true
+		m.logReplica(replica, 0)
+		m.scheduleCommit(0)
+	}
+	return isCovered || !isBehindHorizon
+}
+
+// dropDivergedReplicas changes the links, so it follows the handling of a whole message.
+func (m *Machine) dropDivergedReplicas() {
+	if m.hasDivergedReplica {
+		// With a new incarnation, peers stop waiting for the positions that the replicas have reported.
+		m.hasDivergedReplica, m.incarnation = false, m.options.Random()|1
+		m.reconcileReplicas()
+	}
+}
