@@ -136,17 +136,20 @@ func (p *pendingOp) storeEvent(write *failedWrite) storedEvent {
 	return event
 }
 
+func cloneOps(ops []api.Op) []api.Op {
+	repeatMutex.Lock()
+	defer repeatMutex.Unlock()
+	return slices.Clone(ops)
+}
+
 // storeOpIDs lets the caller of a failed write repeat it, so that each op counts once and keeps its position.
 func storeOpIDs(ops []api.Op, pending []pendingOp) {
 	if !slices.ContainsFunc(pending, func(op pendingOp) bool { return op.mayBeLogged || op.event.write != nil }) {
 		return
 	}
 	states, write := make([]retryState, len(ops)), &failedWrite{}
-	repeatMutex.Lock()
-	copies := slices.Clone(ops)
-	repeatMutex.Unlock()
 	hasFixedID := false
-	for index, op := range copies {
+	for index, op := range cloneOps(ops) {
 		states[index].contentHash = hashContent(op)
 		hasFixedID = hasFixedID || len(op.Increment) > 0 || pending[index].hasCallerOpID
 		if pending[index].isAcknowledged {

@@ -45,6 +45,12 @@ func TestStoredOpIDServesOneSuccessfulCall(t *testing.T) {
 			writeOps(reliable, ops[0], ops[0])
 			writeOps(reliable, ops...)
 		}, 4},
+		"ops of the error of a call by value": {func(ops []api.Op) {
+			failure, _ := errors.AsType[*WriteError](lossy.Write(t.Context(), ops[0]))
+			failure, _ = errors.AsType[*WriteError](lossy.Write(t.Context(), failure.Ops...))
+			writeOps(reliable, ops[0])
+			writeOps(reliable, failure.Ops...)
+		}, 2},
 		"goroutines": {func(ops []api.Op) {
 			writeOps(lossy, ops...)
 			writeConcurrently(reliable, ops)

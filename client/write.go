@@ -47,6 +47,8 @@ func (p *pendingOp) getError() *OpError {
 // WriteError lists the ops of a Write that were not acknowledged. All others were.
 type WriteError struct {
 	Failures []WriteFailure // In ascending order of Index; never empty.
+	// Ops is a copy of all ops of the call, with their stored ids. Write(ctx, e.Ops...) repeats the call, however it passed them.
+	Ops []api.Op
 }
 
 // WriteFailure is the error of the op at Index in the arguments of Write.
@@ -74,7 +76,7 @@ func (e *WriteError) Unwrap() error {
 //
 // Each call is a new event: an op without an OpID gets a new one. Only if a write fails does Write store those
 // ids in ops, so that passing the same slice or its elements again counts once and keeps their position. One successful
-// call uses an id up. Write(ctx, op) cannot change op: to repeat that call, first set op.OpID to OpError.OpID.
+// call uses an id up. Write(ctx, op) cannot change op: to repeat that call, pass WriteError.Ops.
 //
 // Ops are sent in batches of at most 5,000 ops and about 8 MiB. An invalid op aborts its batch
 // and the following ones. Unless an op cannot be encoded, the error is a *WriteError.
@@ -118,7 +120,7 @@ func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResul
 	result.Ignored = api.CountIgnored(result.Hidden)
 	if failures != nil {
 		storeOpIDs(ops, pending)
-		return result, &WriteError{failures}
+		return result, &WriteError{Failures: failures, Ops: cloneOps(ops)}
 	}
 	removeOpIDs(ops, pending)
 	return result, nil

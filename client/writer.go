@@ -39,6 +39,7 @@ type Writer struct {
 	firstFailure error      // The first after the previous report.
 	// A Flush has reported the first reportedCount failures, and an op was added after the report of the first clearedCount.
 	failureCount, reportedCount, clearedCount int
+	unreported                                goroutineFailures
 }
 
 type resultCallback = func(api.EntityState, error)
@@ -58,6 +59,7 @@ type partition struct {
 // NewWriter returns a Writer, which the caller must close. Once ctx is done, all its ops fail.
 func (c *Client) NewWriter(ctx context.Context, options WriterOptions) *Writer {
 	writer := &Writer{client: c, batchSize: min(cmp.Or(max(options.BatchSize, 0), 1000), maxBatchOps), seed: maphash.MakeSeed()}
+	writer.unreported.byID = map[uint64]error{}
 	for range cmp.Or(max(options.Concurrency, 0), 4) {
 		queue := &partition{}
 		queue.changed.L = &queue.mutex
@@ -99,7 +101,14 @@ func (w *Writer) AddGroupFunc(ops []api.Op, done func(api.EntityState, error)) e
 	for index := range pending {
 		byteCount += len(pending[index].encoded)
 	}
-	if len(ops) > 1 && done != nil {
+	if done == nil {
+		goroutineID := getGoroutineID()
+		done = func(_ api.EntityState, err error) {
+			if err != nil {
+				w.recordFailure(goroutineID, err)
+			}
+		}
+	} else if len(ops) > 1 {
 		done = joinResults(len(ops), done)
 	}
 	w.mutex.Lock()
@@ -139,7 +148,7 @@ func joinResults(opCount int, done resultCallback) resultCallback {
 
 // Flush waits for the result of every op that was added before the call.
 // It returns an error if an op without a callback has failed. Every Flush reports that failure, until an op is added after
-// the first report. So goroutines that add and flush independently need AddFunc to learn the results of their own ops.
+// the first report. In any case, the next Flush or Close of the goroutine that added the op reports it.
 func (w *Writer) Flush() error {
 	w.mutex.Lock()
 	clearedCount := w.clearedCount
@@ -156,16 +165,21 @@ func (w *Writer) Flush() error {
 	return w.reportFailures(clearedCount)
 }
 
-// reportFailures returns an error for the failures after the first skippedCount. It requires w.mutex.
+// reportFailures returns an error for the failures after the first skippedCount, or else for an op of the calling goroutine.
+// It requires w.mutex.
 func (w *Writer) reportFailures(skippedCount int) error {
-	if w.failureCount == skippedCount {
+	if w.failureCount == 0 {
 		return nil
+	}
+	if ownFailure := w.unreported.takeFailure(getGoroutineID()); w.failureCount == skippedCount {
+		return ownFailure
 	}
 	w.reportedCount = w.failureCount
 	return fmt.Errorf("%w (unacknowledged ops: %d)", w.firstFailure, w.failureCount-skippedCount)
 }
 
-// Close refuses further ops, waits for the queued ones, and returns an error for the failures that no Flush has reported.
+// Close refuses further ops, waits for the queued ones, and returns an error for the failures that no Flush has reported,
+// or that no Flush of the calling goroutine has reported although it added the op.
 func (w *Writer) Close() error {
 	for _, queue := range w.partitions {
 		queue.mutex.Lock()
@@ -191,22 +205,19 @@ func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
 			if !batch[index].isAcknowledged {
 				err = batch[index].getError()
 			}
-			if done != nil {
-				done(batch[index].entityState, err)
-			} else if err != nil {
-				w.recordFailure(err)
-			}
+			done(batch[index].entityState, err)
 		}
 	}
 }
 
-func (w *Writer) recordFailure(err error) {
+func (w *Writer) recordFailure(goroutineID uint64, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.failureCount == w.reportedCount {
 		w.firstFailure = err
 	}
 	w.failureCount++
+	w.unreported.recordFailure(goroutineID, err)
 }
 
 // takeBatch records that the previous batch is complete and waits for the next.

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
@@ -33,5 +34,34 @@ func TestWriterRefusesADeeplyNestedOpAlone(t *testing.T) {
 		if err := writer.Add(api.Op{Collection: "videos", ID: "[[[", Set: map[string]any{"extra": value}}); GetCode(err) != expected {
 			t.Errorf("depth %d: error = %v, expected the code %q", depth, err, expected)
 		}
+	}
+}
+
+func TestFlushReportsAFailureToTheGoroutineThatAddedTheOp(t *testing.T) {
+	writer := newTestClient(t, Options{}, newFakeRouter().ServeHTTP).NewWriter(t.Context(), WriterOptions{})
+	for _, finish := range []func() error{writer.Flush, writer.Close} {
+		if err := errors.Join(writer.Add(newView("v1")), writer.Flush(), writer.Add(api.Op{Collection: "absent", ID: "v1"})); err != nil {
+			t.Fatal(err)
+		}
+		var other sync.WaitGroup
+		other.Go(func() {
+			if writer.Flush() == nil || errors.Join(writer.Add(newView("v1")), writer.Flush()) != nil {
+				t.Error("expected one report of the failure in the other goroutine")
+			}
+		})
+		other.Wait()
+		if err := finish(); GetCode(err) != api.CodeUnknownCollection {
+			t.Errorf("error = %v, expected unknown_collection", err)
+		}
+	}
+}
+
+func TestEvictedFailureIsReportedOnce(t *testing.T) {
+	failures := goroutineFailures{byID: map[uint64]error{}}
+	for id := range uint64(maxTrackedGoroutines + 1) {
+		failures.recordFailure(id+1, ErrBatchAborted)
+	}
+	if len(failures.byID) != 1 || failures.takeFailure(1) == nil || failures.takeFailure(1) != nil || failures.takeFailure(2*maxTrackedGoroutines) != nil {
+		t.Errorf("%d entries, expected an eviction, one report to an evicted goroutine, and none to a new one", len(failures.byID))
 	}
 }

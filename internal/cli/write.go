@@ -29,6 +29,7 @@ type writeFlags struct {
 	file, afterToken, unfinished         string
 	op                                   api.Op
 	opLines                              []int // For each op of the file, the line on which its top-level value starts.
+	isPipe                               bool
 	causes                               causeCounter
 	set, initial, increment, add, remove []string
 }
@@ -39,7 +40,8 @@ func newWriteCommand() *cobra.Command {
 		Short: "Change one entity, or send a file of ops",
 		Long: `Change one entity, or send a file of ops. The file holds the body of POST /v1/write, an array
 of ops, or one op on each line. An increment without an op id gets a new one. After a failure, run
-the command again with the same file: it reuses those op ids, so no increment counts twice.`,
+the command again with the same file: it reuses those op ids, so no increment counts twice.
+For a pipe, add --unfinished resume.`,
 		Example: `  feeddb write videos v1 --set creator=c9 --set 'topics=cats|music' --initial views=1200
   feeddb write videos v1 --increment views=1
   feeddb write users u7 --add follows=c9`,
@@ -47,7 +49,7 @@ the command again with the same file: it reuses those op ids, so no increment co
 	connection, output, options, flags := addConnectionFlags(command), addOutputFlags(command), &writeFlags{}, command.Flags()
 	flags.StringVarP(&options.file, "file", "f", "", "JSON `file` of ops; - is standard input")
 	flags.StringVar(&options.afterToken, "after", "", "order the write after the one that returned this `token`")
-	flags.StringVar(&options.unfinished, "unfinished", "", "`action` on the op ids of a failed run of the file: resume or discard (needed only if the file has changed)")
+	flags.StringVar(&options.unfinished, "unfinished", "", "`action` on the op ids of a failed run of the file: resume or discard (needed for a pipe, or if the file has changed)")
 	flags.BoolVar(&options.causes.printsAll, "all-errors", false, "print every failed op, instead of 5 for each cause")
 	flags.StringArrayVar(&options.set, "set", nil, "assign a register or a counter: `FIELD=VALUE`; | separates keywords, and an empty value clears it")
 	flags.StringArrayVar(&options.initial, "initial", nil, "assign a counter's initial value: `FIELD=NUMBER`")
@@ -113,14 +115,12 @@ func (f *writeFlags) beginRun(command *cobra.Command, connection *connectionFlag
 	if err != nil {
 		return nil, err
 	}
-	invocation := resume.Invocation{Source: resume.StandardInput, URLs: options.URLs}
+	invocation := resume.Invocation{URLs: options.URLs}
 	invocation.WorkingDirectory, _ = os.Getwd() // It only tells pipelines apart.
-	// The path of a pipe, such as /dev/stdin or /dev/fd/63, does not identify its content.
-	if info, err := os.Stat(f.file); f.file != "-" && (err != nil || info.Mode().IsRegular()) {
-		if invocation.Source, err = filepath.Abs(f.file); err != nil {
-			return nil, err
-		}
+	if invocation.Source, invocation.RedirectedPath, err = identifyInput(command, f.file); err != nil {
+		return nil, err
 	}
+	f.isPipe = invocation.IsPipe()
 	if invocation.ClusterID, invocation.StartedAt, err = cluster.IdentifyCluster(command.Context()); err != nil {
 		return nil, err
 	}
@@ -129,6 +129,29 @@ func (f *writeFlags) beginRun(command *cobra.Command, connection *connectionFlag
 		command.PrintErrf("Resuming the unfinished run of %s. The ops that it applied count once.\n", run.ResumedStart.Format(time.RFC3339))
 	}
 	return run, err
+}
+
+// identifyInput returns the Source and RedirectedPath of a resume.Invocation that reads path.
+// The path of a pipe or a descriptor, such as /dev/stdin or /dev/fd/63, does not identify its content.
+func identifyInput(command *cobra.Command, path string) (source, redirectedPath string, err error) {
+	if path == "-" {
+		file, isFile := command.InOrStdin().(*os.File)
+		if !isFile {
+			return resume.StandardInput, "", nil
+		}
+		path, source = file.Name(), resume.StandardInput
+	} else if path == "/dev/stdin" || strings.HasPrefix(path, "/dev/fd/") || strings.HasPrefix(path, "/proc/self/fd/") {
+		source = resume.StandardInput
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return resume.StandardInput, "", nil
+	}
+	if source == "" {
+		source, err = filepath.Abs(path)
+	} else if target, _ := filepath.EvalSymlinks(path); !strings.HasPrefix(target, "/dev/fd/") { // A here-document has no target.
+		redirectedPath = target
+	}
+	return source, redirectedPath, err
 }
 
 // finishRun returns the command's error for failure. It deletes the saved op ids of applied ops only if that is nil.
@@ -146,6 +169,8 @@ func (f *writeFlags) finishRun(command *cobra.Command, run *resume.Run, ops []ap
 	switch {
 	case !run.ResumedStart.IsZero() && client.GetCode(failure) == api.CodeOpIDExpired:
 		err = fmt.Errorf("%w; the unfinished run is older than the retry window, so remove the ops that it applied and pass --unfinished discard", err)
+	case isUnfinished && f.isPipe:
+		err = fmt.Errorf("%w; run the command again with the same input and --unfinished resume, and no increment counts twice", err)
 	case isUnfinished:
 		err = fmt.Errorf("%w; run the command again with the same --file, and no increment counts twice", err)
 	}

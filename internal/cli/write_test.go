@@ -7,12 +7,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/go-json-experiment/json"
 )
 
@@ -48,8 +51,12 @@ func TestWriteOfFileKeepsOpIDsUntilItSucceeds(t *testing.T) {
 	production, staging := startWriteRouter(t, "production", opIDs), startWriteRouter(t, "staging", opIDs)
 	_, closedOutput := io.Pipe()
 	closedOutput.Close()
+	path := filepath.Join(t.TempDir(), "ops.jsonl")
+	assertion.RequireNoError(t, os.WriteFile(path, []byte(`{"collection": "videos", "id": "v1", "increment": {"views": 1}}`), 0o600))
 	sendIncrement := func(url string, output io.Writer) string {
-		input := strings.NewReader(`{"collection": "videos", "id": "v1", "increment": {"views": 1}}`)
+		input, err := os.Open(path)
+		assertion.RequireNoError(t, err)
+		defer input.Close()
 		if err := runCommandWithStreams(t.Context(), input, output, "write", "--file", "-", "--json", "--url", url); (err == nil) != (output == io.Discard) {
 			t.Fatalf("error = %v, expected one only for a closed output", err)
 		}

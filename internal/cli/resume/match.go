@@ -67,7 +67,12 @@ func (r *Run) isOtherCluster(earlier record) bool {
 
 // mayBeOtherPipeline reports whether earlier read a different standard input, which has no name to tell by.
 func (r *Run) mayBeOtherPipeline(earlier record) bool {
-	return r.invocation.Source == StandardInput && (!r.hasSameLayout(earlier) || earlier.WorkingDirectory != r.invocation.WorkingDirectory)
+	return r.invocation.Source == StandardInput && (!r.hasSameLayout(earlier) || earlier.WorkingDirectory != r.invocation.WorkingDirectory ||
+		earlier.RedirectedPath != r.invocation.RedirectedPath)
+}
+
+func (r *Run) isRecent(earlier record) bool {
+	return r.invocation.StartedAt.Sub(earlier.StartedAt) < defaultRetryWindow
 }
 
 func (r *Run) sharesEntity(earlier record) bool {
@@ -97,7 +102,7 @@ func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 			sharedOps = append(sharedOps, earlier.Ops[position])
 		}
 	}
-	isRecent, start := r.invocation.StartedAt.Sub(earlier.StartedAt) < defaultRetryWindow, earlier.StartedAt.Format(time.RFC3339)
+	isRecent, start := r.isRecent(earlier), earlier.StartedAt.Format(time.RFC3339)
 	sharesFixedID := slices.ContainsFunc(sharedOps, recordedOp.hasFixedID)
 	sharedCount, recordedCount := countIncrements(sharedOps), countIncrements(earlier.Ops)
 	switch {
@@ -111,21 +116,23 @@ func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 		if !r.sharesEntity(earlier) {
 			return relationNone, ""
 		}
-		if !isRecent || len(sharedOps) < len(earlier.Ops) || r.mayBeOtherPipeline(earlier) {
+		if !isRecent || len(sharedOps) < len(earlier.Ops) || r.mayBeOtherPipeline(earlier) || r.invocation.IsPipe() && r.policy != PolicyResume {
 			return relationSuperseded, ""
 		}
-	case !sharesFixedID, earlier.IsOtherInput && r.mayBeOtherPipeline(earlier):
+	case !sharesFixedID, earlier.IsOtherInput && r.mayBeOtherPipeline(earlier), earlier.IsDiscarded && r.policy == PolicyDetect:
 		return relationNone, ""
 	case sharedCount < recordedCount || r.mayBeOtherPipeline(earlier):
 		return relationAmbiguous, fmt.Sprintf("has %d of the %d increments that its unfinished run of %s may have applied, but is not the same input", sharedCount, recordedCount, start)
 	case hasRespelledIncrement:
 		return relationAmbiguous, fmt.Sprintf("has increments of its unfinished run of %s with numbers in another spelling, which in a json field makes an op count again", start)
+	case r.invocation.IsPipe() && sharedCount > 0 && r.policy == PolicyDetect:
+		return relationAmbiguous, fmt.Sprintf("has the increments that the unfinished run of %s may have applied, which may have been another pipeline", start)
 	}
 	return relationRepeated, ""
 }
 
-// acquireRecord applies policy to the records of the source. If the run resumes one, it returns it, and sets r.path and r.lock.
-func (r *Run) acquireRecord(directory, prefix string, policy Policy) (resumed record, err error) {
+// acquireRecord applies r.policy to the records of the source. If the run resumes one, it returns it, and sets r.path and r.lock.
+func (r *Run) acquireRecord(directory, prefix string) (resumed record, err error) {
 	names, err := fs.Glob(os.DirFS(directory), prefix+"*"+recordSuffix)
 	if err != nil {
 		return record{}, err
@@ -144,7 +151,7 @@ func (r *Run) acquireRecord(directory, prefix string, policy Policy) (resumed re
 		lock := flock.New(path + lockSuffix)
 		isLocked, err := lock.TryLock()
 		if isLocked {
-			err = r.applyPolicy(path, lock, policy, &resumed)
+			err = r.applyPolicy(path, lock, &resumed)
 		}
 		if err != nil {
 			return record{}, err
@@ -154,18 +161,21 @@ func (r *Run) acquireRecord(directory, prefix string, policy Policy) (resumed re
 }
 
 // applyPolicy releases lock, unless the run takes over the record at path, which it then stores in resumed.
-func (r *Run) applyPolicy(path string, lock *flock.Flock, policy Policy, resumed *record) error {
+func (r *Run) applyPolicy(path string, lock *flock.Flock, resumed *record) error {
 	earlier, err := readRecord(path) // Its run may have finished before the lock was free.
 	kind, ambiguity := r.classifyRecord(earlier)
 	switch {
-	case err != nil || kind == relationNone || policy == PolicyDiscard && r.isOtherCluster(earlier):
-	case kind == relationSuperseded || policy == PolicyDiscard && !r.mayBeOtherPipeline(earlier):
+	case err != nil || kind == relationNone || r.policy == PolicyDiscard && r.isOtherCluster(earlier):
+	case kind == relationRepeated && r.policy == PolicyDiscard && r.invocation.IsPipe() && r.isRecent(earlier):
+		earlier.IsOtherInput, earlier.IsDiscarded = true, true
+		err = saveRecord(path, earlier)
+	case kind == relationSuperseded || r.policy == PolicyDiscard && !r.mayBeOtherPipeline(earlier):
 		return removeRecord(path, lock)
-	case policy == PolicyDiscard:
+	case r.policy == PolicyDiscard:
 		earlier.IsOtherInput = true
 		err = saveRecord(path, earlier)
 	case r.lock != nil:
-	case kind == relationAmbiguous && policy == PolicyDetect:
+	case kind == relationAmbiguous && r.policy == PolicyDetect:
 		err = fmt.Errorf("%s %s; pass --unfinished resume if they are the same events, or --unfinished discard if they are new ones", r.invocation.Source, ambiguity)
 	default:
 		r.path, r.lock, *resumed = path, lock, earlier

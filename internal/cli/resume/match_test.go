@@ -59,7 +59,14 @@ func TestRunsOfOneSource(t *testing.T) {
 		"other cluster at the same URL": {"ops", "+a", []step{
 			{ops: "+a", cluster: "preview", expected: "another cluster"}, {ops: "+a", cluster: "preview", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "0"}}},
 		"other pipeline": {StandardInput, "+a", []step{
-			{ops: "+a +b", expected: "not the same input"}, {ops: "+a +b", policy: PolicyDiscard, expected: "--"}, {ops: "+a +c", expected: "--"}, {ops: "+a", expected: "0"}}},
+			{ops: "+a +b", expected: "not the same input"}, {ops: "+a +b", policy: PolicyDiscard, expected: "--"}, {ops: "+a +c", expected: "--"},
+			{ops: "+a", expected: "another pipeline"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
+		"identical pipeline": {StandardInput, "+a", []step{
+			{ops: "+a", expected: "another pipeline"}, {ops: "+a", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
+		"identical pipeline, a day later": {StandardInput, "+a", []step{
+			{ops: "+a", age: 25 * time.Hour, policy: PolicyDiscard, expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "-"}}},
+		"identical pipeline without increment": {StandardInput, "a=1", []step{{ops: "a=1", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "a=1", expected: "-"}}},
+		"identical pipeline with op ids":       {StandardInput, "views=0 #views", []step{{ops: "views=0 #views", expected: "01"}}},
 	} {
 		directory, start := t.TempDir(), time.Unix(1e9, 0)
 		var firstOps []api.Op

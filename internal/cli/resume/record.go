@@ -29,6 +29,8 @@ type record struct {
 	Ops     []recordedOp `json:"ops"`
 	// IsOtherInput is set once --unfinished discard has said that a different standard input has other events.
 	IsOtherInput bool `json:"is_other_input,omitzero"`
+	// IsDiscarded is set once it has said so of an identical pipe. Only --unfinished resume then uses the record.
+	IsDiscarded bool `json:"is_discarded,omitzero"`
 }
 
 type recordedOp struct {

@@ -33,12 +33,16 @@ const (
 
 // Invocation says where the ops of a run come from and where they go.
 type Invocation struct {
-	Source           string    `json:"source"` // An absolute path, or StandardInput.
+	Source           string    `json:"source"`                   // An absolute path, or StandardInput.
+	RedirectedPath   string    `json:"redirected_path,omitzero"` // The regular file that StandardInput reads, if any.
 	WorkingDirectory string    `json:"working_directory"`
 	ClusterID        string    `json:"cluster_id"` // Empty if it is unknown.
 	URLs             []string  `json:"urls"`
 	StartedAt        time.Time `json:"started_at"` // By the cluster's clock.
 }
+
+// IsPipe reports whether the input has no path, by which a rerun could be told from another run with equal ops.
+func (i Invocation) IsPipe() bool { return i.Source == StandardInput && i.RedirectedPath == "" }
 
 // Run is one attempt to send the ops of a source. It holds the lock of its record until Finish.
 type Run struct {
@@ -46,6 +50,7 @@ type Run struct {
 	ResumedStart time.Time
 
 	invocation Invocation
+	policy     Policy
 	inputOps   []recordedOp // One for each op of the input.
 	saved      record
 	// resumedCount is the number of leading saved.Ops that an earlier run may have applied.
@@ -59,7 +64,8 @@ type Run struct {
 func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy) (*Run, error) {
 	prefix := "write-" + computeHash([]byte(invocation.Source)) + "-"
 	invocation.Source, invocation.WorkingDirectory = strings.ToValidUTF8(invocation.Source, "?"), strings.ToValidUTF8(invocation.WorkingDirectory, "?")
-	run := &Run{invocation: invocation, saved: record{Invocation: invocation, OpCount: len(ops)}}
+	invocation.RedirectedPath = strings.ToValidUTF8(invocation.RedirectedPath, "?")
+	run := &Run{invocation: invocation, policy: policy, saved: record{Invocation: invocation, OpCount: len(ops)}}
 	for index, op := range ops {
 		encoded, err := json.Marshal(op, json.Deterministic(true), jsontext.ReorderRawObjects(true))
 		if err != nil {
@@ -77,7 +83,7 @@ func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy)
 		}
 		run.inputOps = append(run.inputOps, recorded)
 	}
-	earlier, err := run.acquireRecord(directory, prefix, policy)
+	earlier, err := run.acquireRecord(directory, prefix)
 	if err == nil && run.lock == nil {
 		run.path = filepath.Join(directory, prefix+rand.Text()+recordSuffix)
 		run.lock = flock.New(run.path + lockSuffix)
