@@ -78,8 +78,9 @@ func (p *pendingOp) recordFailure(err error, outcome api.Outcome, isRetryable bo
 
 // renewOpID gives the op one more attempt with a new op_id, if the client dated the refused one
 // before the cluster's time was corrected, and no attempt with it can take effect.
-func (p *pendingOp) renewOpID() {
-	if !p.hasCallerOpID && !p.mayBeLogged && !p.isOpIDRenewed {
+// An assignment whose stored id has expired becomes a new event too, or it would fail every later call.
+func (p *pendingOp) renewOpID(code api.Code) {
+	if !p.hasCallerOpID && (!p.mayBeLogged || p.event.isRenewable && code == api.CodeOpIDExpired) && !p.isOpIDRenewed {
 		p.opID, p.isOpIDRenewed, p.isPermanent = "", true, false
 	}
 }

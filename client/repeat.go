@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/go-json-experiment/json"
@@ -26,17 +27,27 @@ type eventQueue struct{ events []storedEvent }
 
 // storedEvent is one occurrence of an op in a failed write.
 type storedEvent struct {
-	opID           string // Empty if no attempt can take effect.
+	opID           string
+	mayBeLogged    bool
 	isAcknowledged bool
-	write          *failedWrite
+	isRenewable    bool // See findRenewableOps.
+	// impliesResendOnly is set if the event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
+	// A caller that repeats any other first may be repeating all ops, in several calls.
+	impliesResendOnly bool
+	write             *failedWrite
 }
 
 type failedWrite struct {
-	isRepeated bool // A call with some of its events has succeeded.
-	// isResendOnly is set if the first such call had no acknowledged event, which the caller thereby treats as complete.
-	isResendOnly bool
-	// assignmentCount is the number of acknowledged ops if no op has an increment or the caller's id, and otherwise 0.
-	assignmentCount int
+	isRepeated bool // A call with an acknowledged event has succeeded.
+	// isResendOnly is set once the caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
+	isResendOnly      bool
+	acknowledgedCount int
+}
+
+// recordSuccess takes the event of an op of a successful call. The call's acknowledged events must come first.
+func (e storedEvent) recordSuccess() {
+	e.write.isRepeated = e.write.isRepeated || e.isAcknowledged
+	e.write.isResendOnly = e.write.isResendOnly || e.impliesResendOnly && !e.write.isRepeated
 }
 
 // repetition links a pendingOp to the failed write that it repeats.
@@ -77,8 +88,14 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 	if len(occurrences) > 0 {
 		repeatMutex.Lock()
 		defer repeatMutex.Unlock()
+		isUnfinished := map[*failedWrite]bool{}
+		for queue := range occurrences {
+			for _, event := range queue.events {
+				isUnfinished[event.write] = isUnfinished[event.write] || !event.isAcknowledged
+			}
+		}
 		for queue, copies := range occurrences {
-			queue.claimEvents(copies)
+			queue.claimEvents(copies, isUnfinished)
 		}
 		renewReusedAssignments(pending)
 	}
@@ -86,7 +103,8 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 }
 
 // claimEvents moves events to the copies of an op in one call. Fewer copies than a failed write had repeat only its unacknowledged events.
-func (q *eventQueue) claimEvents(copies []*pendingOp) {
+// isUnfinished has the failed writes of which the call repeats an unacknowledged event.
+func (q *eventQueue) claimEvents(copies []*pendingOp, isUnfinished map[*failedWrite]bool) {
 	copyCount, eventCounts := len(copies), map[*failedWrite]int{}
 	for _, event := range q.events {
 		eventCounts[event.write]++
@@ -94,46 +112,39 @@ func (q *eventQueue) claimEvents(copies []*pendingOp) {
 	var remaining []storedEvent
 	for _, event := range q.events {
 		switch {
-		case event.isAcknowledged && event.write.isResendOnly:
+		case event.isAcknowledged && event.write.isResendOnly && !isUnfinished[event.write]:
 		case len(copies) == 0 || event.isAcknowledged && eventCounts[event.write] > copyCount:
 			remaining = append(remaining, event)
 		default:
-			copies[0].event, copies[0].opID, copies[0].mayBeLogged = event, event.opID, event.opID != ""
+			copies[0].event, copies[0].opID, copies[0].mayBeLogged = event, event.opID, event.mayBeLogged
 			copies = copies[1:]
 		}
 	}
 	q.events = remaining
 }
 
-// renewReusedAssignments makes new events of the ops of a failed write if pending has only some of its acknowledged
-// assignments, and none of its other ops. Such a call repeats nothing.
+// renewReusedAssignments makes new events of the renewable ops of a failed write if pending has only some of its acknowledged
+// ops, and none of its other ops. Such a call repeats nothing.
 func renewReusedAssignments(pending []pendingOp) {
 	eventCounts, isRepeated := map[*failedWrite]int{}, map[*failedWrite]bool{}
 	for index := range pending {
 		if event := pending[index].event; event.write != nil {
 			eventCounts[event.write]++
-			isRepeated[event.write] = isRepeated[event.write] || !event.isAcknowledged || eventCounts[event.write] >= event.write.assignmentCount
+			isRepeated[event.write] = isRepeated[event.write] || !event.isAcknowledged || eventCounts[event.write] >= event.write.acknowledgedCount
 		}
 	}
 	for index := range pending {
-		if op := &pending[index]; op.event.write != nil && !isRepeated[op.event.write] {
+		if op := &pending[index]; op.event.isRenewable && !isRepeated[op.event.write] {
 			op.event, op.opID, op.mayBeLogged = storedEvent{}, "", false
 		}
 	}
 }
 
-// storeEvent lets a later call repeat p. A repeated event stays in its first failed write.
-func (p *pendingOp) storeEvent(write *failedWrite) storedEvent {
+// storeEvent lets a later call repeat p.
+func (p *pendingOp) storeEvent() {
 	event := p.event
-	if event.write == nil {
-		event.write = write
-	}
-	if p.mayBeLogged {
-		event.opID = p.opID
-	}
-	event.isAcknowledged = p.isAcknowledged
+	event.opID, event.mayBeLogged, event.isAcknowledged = p.opID, p.mayBeLogged, p.isAcknowledged
 	p.queue.events = append(p.queue.events, event)
-	return event
 }
 
 func cloneOps(ops []api.Op) []api.Op {
@@ -143,35 +154,42 @@ func cloneOps(ops []api.Op) []api.Op {
 }
 
 // storeOpIDs lets the caller of a failed write repeat it, so that each op counts once and keeps its position.
-func storeOpIDs(ops []api.Op, pending []pendingOp) {
+func storeOpIDs(ops []api.Op, pending []pendingOp, now time.Time) {
 	if !slices.ContainsFunc(pending, func(op pendingOp) bool { return op.mayBeLogged || op.event.write != nil }) {
 		return
 	}
 	states, write := make([]retryState, len(ops)), &failedWrite{}
-	hasFixedID := false
-	for index, op := range cloneOps(ops) {
+	copies, lastUnacknowledgedIndex := cloneOps(ops), 0
+	for index, op := range copies {
 		states[index].contentHash = hashContent(op)
-		hasFixedID = hasFixedID || len(op.Increment) > 0 || pending[index].hasCallerOpID
 		if pending[index].isAcknowledged {
-			write.assignmentCount++
+			write.acknowledgedCount++
+		} else {
+			lastUnacknowledgedIndex = index
 		}
 	}
-	if hasFixedID {
-		write.assignmentCount = 0
-	}
+	isRenewable, followsAcknowledged := findRenewableOps(copies, pending), false
 	repeatMutex.Lock()
 	defer repeatMutex.Unlock()
 	for index := range pending {
 		op, state := &pending[index], &states[index]
+		followsAcknowledged = followsAcknowledged || op.isAcknowledged
 		if op.hasCallerOpID {
 			continue
+		}
+		if op.opID == "" {
+			op.opID = newAssignedOpID(now)
+		}
+		if op.event.write == nil { // A repeated event stays in its first failed write.
+			op.event = storedEvent{write: write, isRenewable: isRenewable[index], impliesResendOnly: !op.isAcknowledged && (followsAcknowledged || index == lastUnacknowledgedIndex)}
 		}
 		if current, isStored := ops[index].RetryState.(*retryState); isStored && current != op.retryState && current.contentHash == state.contentHash {
 			op.queue = current.queue // A concurrent call with the same slice has failed too.
 		} else if op.queue == nil {
 			op.queue = &eventQueue{}
 		}
-		state.opID, state.queue = op.storeEvent(write).opID, op.queue
+		op.storeEvent()
+		state.opID, state.queue = op.opID, op.queue
 		ops[index].OpID, ops[index].RetryState = state.opID, state
 	}
 }
@@ -180,33 +198,33 @@ func storeOpIDs(ops []api.Op, pending []pendingOp) {
 func removeOpIDs(ops []api.Op, pending []pendingOp) {
 	repeatMutex.Lock()
 	defer repeatMutex.Unlock()
-	hasAcknowledgedEvent := map[*failedWrite]bool{}
 	for index := range pending {
 		op := &pending[index]
-		if write := op.event.write; write != nil && !write.isRepeated {
-			hasAcknowledgedEvent[write] = hasAcknowledgedEvent[write] || op.event.isAcknowledged
+		if op.event.isAcknowledged {
+			op.event.recordSuccess()
 		}
 		isStateUsedUp := !op.hasCallerOpID && ops[index].RetryState != nil && ops[index].RetryState == op.retryState && (op.queue == nil || len(op.queue.events) == 0)
 		if isStateUsedUp || op.hasCallerOpID && isAssignedOpID(ops[index].OpID) {
 			ops[index].OpID, ops[index].RetryState = "", nil
 		}
 	}
-	for write, isComplete := range hasAcknowledgedEvent {
-		write.isRepeated, write.isResendOnly = true, !isComplete
+	for index := range pending {
+		if event := pending[index].event; event.write != nil {
+			event.recordSuccess()
+		}
 	}
 }
 
 // settleEvent is storeOpIDs and removeOpIDs for an op of a Writer, which has no access to the caller's op.
 func (p *pendingOp) settleEvent() {
-	write := p.event.write
-	if write == nil {
+	if p.event.write == nil {
 		return
 	}
 	repeatMutex.Lock()
 	defer repeatMutex.Unlock()
 	if !p.isAcknowledged {
-		p.storeEvent(write)
-	} else if !write.isRepeated {
-		write.isRepeated, write.isResendOnly = true, !p.event.isAcknowledged
+		p.storeEvent()
+	} else {
+		p.event.recordSuccess()
 	}
 }

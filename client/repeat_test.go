@@ -2,8 +2,10 @@ package client
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -114,5 +116,73 @@ func TestAcknowledgedAssignmentAloneIsANewEvent(t *testing.T) {
 	}
 	if err := client.Write(t.Context(), ops[0]); err != nil || len(router.opIDs) != maxBatchOps+1 {
 		t.Errorf("%d op ids and the error %v, expected %d", len(router.opIDs), err, maxBatchOps+1)
+	}
+}
+
+// failWrite stores the op ids of a write of ops with one outcome for each: acknowledged, unknown or refused, by its initial.
+func failWrite(t *testing.T, ops []api.Op, outcomes string, sentAt time.Time) (opIDs []string) {
+	pending, err := prepareOps(ops)
+	if err != nil {
+		t.Fatal(err)
+	}
+	encodeAttempt("", listUnfinishedOps(pending), sentAt)
+	for index, outcome := range outcomes {
+		pending[index].isAcknowledged, pending[index].mayBeLogged = outcome == 'a', outcome != 'r'
+		opIDs = append(opIDs, pending[index].opID)
+	}
+	storeOpIDs(ops, pending, sentAt)
+	return opIDs
+}
+
+func TestCallsWithPartsOfAFailedWrite(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		outcomes string
+		calls    string // The indexes of each call's ops. Ops 0 to 2 increment, and op 3 is an assignment on the entity of op 0.
+		expected string // With "-" for an op that gets a new id.
+	}{
+		"one op at a time":            {"uau", "0 1 2 1", "0 1 2 -"},
+		"a shared op, then all":       {"auu", "1 012", "1 0-2"},
+		"listed ops, then a new call": {"uau", "0 2 012", "0 2 ---"},
+		"listed prefix":               {"uaa", "0 1", "0 -"},
+		"refused op":                  {"ar", "01", "01"},
+		"assignment alone":            {"auua", "3", "-"},
+	} {
+		router := newFakeRouter()
+		client := newTestClient(t, Options{}, router.ServeHTTP)
+		ops := []api.Op{newView("v0"), newView("v1"), newView("v2"), {Collection: "videos", ID: "v0", Delete: true}}[:len(testCase.outcomes)]
+		opIDs, actual := failWrite(t, ops, testCase.outcomes, time.Now()), ""
+		for callIndex, call := range strings.Fields(testCase.calls) {
+			var part []api.Op
+			for _, digit := range call {
+				part = append(part, ops[digit-'0'])
+			}
+			if err := client.Write(t.Context(), part...); err != nil {
+				t.Fatal(err)
+			}
+			actual += " "
+			for _, op := range router.requests[callIndex].Ops {
+				actual += string("-0123"[1+slices.Index(opIDs, op.OpID)])
+			}
+		}
+		if actual[1:] != testCase.expected {
+			t.Errorf("%s: reused op ids =%s, expected %s", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment(t *testing.T) {
+	for field, expected := range map[string]api.Code{"caption": "", "views": api.CodeOpIDExpired} {
+		ops := []api.Op{{Collection: "videos", ID: "v1", Set: map[string]any{field: 0}}, newView("v1")}
+		expiredID := failWrite(t, ops, "uu", time.Unix(1, 0))[0]
+		client := newTestClient(t, Options{}, handleWritesWith(func(writer http.ResponseWriter, request *http.Request) {
+			if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), expiredID) {
+				respondWith(400, `{"error": {"code": "op_id_expired"}, "failures": [{"index": 0, "code": "op_id_expired", "outcome": "refused"}]}`)(writer, request)
+			} else {
+				respondWith(200, `{"acknowledged": 1}`)(writer, request)
+			}
+		}))
+		if err := client.Write(t.Context(), ops[0]); GetCode(err) != expected {
+			t.Errorf("set of %s: error = %v, expected the code %q", field, err, expected)
+		}
 	}
 }

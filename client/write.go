@@ -119,7 +119,7 @@ func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResul
 	}
 	result.Ignored = api.CountIgnored(result.Hidden)
 	if failures != nil {
-		storeOpIDs(ops, pending)
+		storeOpIDs(ops, pending, c.order.estimateClusterTime())
 		return result, &WriteError{Failures: failures, Ops: cloneOps(ops)}
 	}
 	removeOpIDs(ops, pending)
@@ -262,7 +262,7 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 			case api.CodeInvalidToken: // The response has another code if other ops failed differently.
 				c.order.discardToken(afterToken)
 			case api.CodeOpIDExpired, api.CodeOpIDInFuture, api.CodeOpIDEarly:
-				op.renewOpID()
+				op.renewOpID(failure.Code)
 			}
 		} else if othersAreAcknowledged {
 			op.isAcknowledged, op.mayBeLogged = true, true

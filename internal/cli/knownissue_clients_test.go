@@ -15,15 +15,17 @@ import (
 	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
-// This test of the Go client is here because its module cannot import assertion.
+// These tests of the Go client are here because its module cannot import assertion.
 
-// connectAfterOneFailure returns a client whose first write has the outcome unknown, and the bodies of its writes.
+// connectAfterOneFailure returns a client whose first op has the outcome unknown, and the bodies of its writes.
 func connectAfterOneFailure(t *testing.T) (*client.Client, <-chan string) {
 	bodies := make(chan string, 10)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if body, _ := io.ReadAll(request.Body); len(body) > 0 {
 			if bodies <- string(body); len(bodies) == 1 {
 				writer.WriteHeader(http.StatusBadGateway)
+				fmt.Fprint(writer, `{"error": {"code": "timeout"}, "acknowledged": 1, "failures": [{"index": 0, "outcome": "unknown", "retryable": true}]}`)
+				return
 			}
 		}
 		fmt.Fprint(writer, `{"acknowledged": 1}`)
@@ -45,6 +47,21 @@ func TestKnownIssueRepeatedWriteByValueCountsTwice(t *testing.T) {
 	var violation error
 	if _, firstOps, _ := strings.Cut(<-bodies, `"ops"`); !strings.HasSuffix(<-bodies, firstOps) {
 		violation = errors.New("the repeated op has another op id")
+	}
+	assertion.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueRepeatedWriteInPartsCountsTwice(t *testing.T) {
+	database, bodies := connectAfterOneFailure(t)
+	ops := []api.Op{viewIncrement, viewIncrement}
+	if database.Write(t.Context(), ops...) == nil {
+		t.Fatal("the first write succeeded")
+	}
+	acknowledgedID := ops[1].OpID
+	assertion.RequireNoError(t, errors.Join(database.Write(t.Context(), ops[0]), database.Write(t.Context(), ops[1])))
+	var violation error
+	if strings.Count(<-bodies+<-bodies+<-bodies, acknowledgedID) != 2 {
+		violation = errors.New("the acknowledged op was repeated with another op id")
 	}
 	assertion.ExpectFailure(t, violation)
 }

@@ -10,6 +10,7 @@ from unittest import mock
 
 import feeddb
 from feeddb._batch import PendingOp, encode_attempt
+from feeddb._repeat import WriteCall
 
 
 class RepeatTest(unittest.TestCase):
@@ -82,3 +83,40 @@ class RepeatTest(unittest.TestCase):
         self.write_ops(ops, "acknowledged", "acknowledged", "refused")
         self.write_ops(ops[:1])
         self.assertEqual(len(self.op_ids), 3)
+
+    def test_assignment_alone_keeps_its_id_only_beside_an_increment_of_its_field(self) -> None:
+        for field, expected_count in (("state", 4), ("views", 3)):
+            self.setUp()
+            ops: list[feeddb.Op] = [{"collection": "videos", "id": "v1", "set": {field: 0}}, self.view, self.view]
+            self.write_ops(ops, "acknowledged", "acknowledged", "unknown")
+            self.write_ops(ops[:1])
+            self.assertEqual(len(self.op_ids), expected_count)
+
+    def test_calls_with_parts_of_a_failed_write(self) -> None:
+        for calls, expected_count in (("0 1 2", 3), ("2 012", 4), ("0 2 012", 6)):
+            self.setUp()
+            ops = [self.view.copy() for _ in range(3)]
+            self.write_ops(ops, "unknown", "acknowledged", "unknown")
+            for call in calls.split():
+                self.write_ops([ops[int(digit)] for digit in call])
+            self.assertEqual(len(self.op_ids), expected_count, calls)
+
+    def test_ops_that_are_saved_as_json_have_the_ids_that_are_sent(self) -> None:
+        ops = [self.view.copy() for _ in range(2)]
+        self.write_ops(ops, "unknown", "refused")
+        saved = json.dumps(ops)
+        self.write_ops(ops, "unknown", "acknowledged")
+        for encoded in (saved, json.dumps(ops)):
+            self.write_ops(json.loads(encoded))
+        self.assertEqual(len(self.op_ids), 2)
+
+    def test_expired_stored_id_is_renewed_only_for_an_assignment(self) -> None:
+        ops: list[feeddb.Op] = [{"collection": "videos", "id": "v1", "delete": True}, self.view]
+        self.write_ops(ops, "unknown", "unknown")
+        call = WriteCall(ops)
+        for pending in call.pending_ops:
+            pending.record_failure(feeddb.ApiError(400, "op_id_expired", ""), is_refused=True, is_retryable=False)
+            pending.encode_op(0)
+        self.assertEqual([pending.is_permanent for pending in call.pending_ops], [False, True])
+        call.store_op_ids(0)
+        self.assertEqual(ops[0]["op_id"], call.pending_ops[0].op_id)

@@ -18,7 +18,7 @@ func parseOps(text string) (ops []api.Op) {
 	for word := range strings.FieldsSeq(text) {
 		op := api.Op{Collection: "videos", ID: "v1"}
 		if field, value, isSet := strings.Cut(word, "="); isSet {
-			op.Set = map[string]any{field: value}
+			op.Set = map[string]any{field: jsontext.Value(value)}
 		} else {
 			op.Increment = map[string]int64{word[1:]: 1}
 		}
@@ -55,6 +55,7 @@ func TestRunsOfOneSource(t *testing.T) {
 		"corrected set before an increment": {"ops", "views=1 +views", []step{{ops: "views=2 +views", policy: PolicyResume, expected: "after op 1"}, {ops: "views=1 +views", expected: "01"}}},
 		"failed resumption of a part":       {"ops", "+a +b", []step{{ops: "+a", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "+a +b", expected: "01"}}},
 		"respelled number":                  {"ops", "+:1.0", []step{{ops: "+:1", expected: "another spelling"}, {ops: "+:1", policy: PolicyResume, expected: "0"}}},
+		"respelled assignment":              {"ops", "a=1.0 a=2 b=1 +views", []step{{ops: "a=1 a=2 b=1 +views", expected: "--23"}}},
 		"other cluster":                     {"ops", "+a", []step{{ops: "+a", cluster: "staging", expected: "-"}, {ops: "+a", expected: "0"}}},
 		"other cluster at the same URL": {"ops", "+a", []step{
 			{ops: "+a", cluster: "preview", expected: "another cluster"}, {ops: "+a", cluster: "preview", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "0"}}},

@@ -119,6 +119,10 @@ func (r *Run) mergeOps(earlier record, ops []api.Op) error {
 	var newOps []recordedOp
 	for index, position := range positions {
 		op := &r.inputOps[index]
+		// In a json field, another spelling of a number makes another op, which would not keep the position.
+		if position != newPosition && !op.HasIncrement && op.Hash != earlier.Ops[position].Hash {
+			earlier.Ops[position], position = recordedOp{}, newPosition
+		}
 		if precedingIndex, isReversed := order.findReversedOp(ops[index], position); isReversed {
 			if op.hasFixedID() {
 				return fmt.Errorf("%s: op %d is new, changed or moved, and would take effect after op %d on the id %.80q, which the unfinished run of %s may have applied; "+

@@ -44,6 +44,7 @@ class PendingOp:
         self.failure: ApiError | TransportError | None = None
         self.is_permanent = False
         self.is_op_id_renewed = False
+        self.is_renewable = False  # It repeats an assignment that can be applied again under a new id.
         self.last_duration_ms = 0  # Of its last attempt that a router answered.
 
     def encode_op(self, now_ms: int) -> bytes:
@@ -57,11 +58,15 @@ class PendingOp:
         self.may_be_logged |= not is_refused
         self.failure, self.is_permanent = error, not is_retryable
         if isinstance(error, ApiError) and error.code in _OP_ID_TIME_CODES:
-            self._renew_op_id()
+            self._renew_op_id(error.code)
 
-    def _renew_op_id(self) -> None:
-        """Replace, once, an op_id that the client dated before a correction of the cluster's time, if it is unused."""
-        if not (self.has_caller_op_id or self.may_be_logged or self.is_op_id_renewed):
+    def _renew_op_id(self, code: str) -> None:
+        """Replace, once, an op_id that the client dated before a correction of the cluster's time, if it is unused.
+
+        An assignment whose stored id has expired becomes a new event too, or it would fail every later call.
+        """
+        is_safe = not self.may_be_logged or (self.is_renewable and code == "op_id_expired")
+        if is_safe and not (self.has_caller_op_id or self.is_op_id_renewed):
             self.op_id, self.is_op_id_renewed, self.is_permanent = "", True, False
 
 

@@ -2,8 +2,8 @@
 
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Iterable, MutableMapping
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, MutableMapping
+from dataclasses import dataclass, replace
 from typing import Self
 
 from ._batch import PendingOp
@@ -16,20 +16,24 @@ _LOCK = threading.Lock()
 
 @dataclass(eq=False)
 class _FailedWrite:
-    is_repeated: bool = False  # A call with some of its events has succeeded.
-    # The first such call had no acknowledged event, which the caller thereby treats as complete.
+    acknowledged_count: int
+    is_repeated: bool = False  # A call with an acknowledged event has succeeded.
+    # The caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
     is_resend_only: bool = False
-    # The number of acknowledged ops if no op has an increment or the caller's id, and otherwise 0.
-    assignment_count: int = 0
 
 
 @dataclass(frozen=True)
 class _StoredEvent:
     """One occurrence of an op in a failed write."""
 
-    op_id: str  # Empty if no attempt can take effect.
-    is_acknowledged: bool
     write: _FailedWrite
+    is_renewable: bool  # See _find_renewable_ops.
+    # The event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
+    # A caller that repeats any other first may be repeating all ops, in several calls.
+    implies_resend_only: bool
+    op_id: str = ""
+    may_be_logged: bool = False
+    is_acknowledged: bool = False
 
 
 class _StoredOpId(str):
@@ -43,6 +47,30 @@ class _StoredOpId(str):
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
+
+
+def _list_changed_fields(op: Op) -> set[tuple[str, str]]:
+    """Return pairs of an entity and a field. The empty field stands for the entity's deletion. op may be invalid."""
+    fields = [field for values in dict(op).values() if isinstance(values, Mapping) for field in values]
+    if op.get("delete") or op.get("restore"):
+        fields.append("")
+    return {(_format_entity(op), field) for field in fields}
+
+
+def _format_entity(op: Op) -> str:
+    return f"{op.get('collection')}/{op.get('id')}"
+
+
+def _find_renewable_ops(ops: list[PendingOp]) -> set[PendingOp]:
+    """Return the ops that can be applied again under a new id.
+
+    That excludes an op with an increment or the caller's id, which keeps its position, and all ops
+    on an entity in which such an op shares a field with an assignment.
+    """
+    assignments = {pending for pending in ops if not (pending.has_caller_op_id or pending.op.get("increment"))}
+    fixed_fields = {key for pending in ops if pending not in assignments for key in _list_changed_fields(pending.op)}
+    fixed_entities = {key[0] for pending in assignments for key in _list_changed_fields(pending.op) & fixed_fields}
+    return {pending for pending in assignments if _format_entity(pending.op) not in fixed_entities}
 
 
 class WriteCall:
@@ -62,38 +90,46 @@ class WriteCall:
             self.pending_ops.append(pending)
             if isinstance(op_id, _StoredOpId):
                 self._stored_ids[pending] = op_id
-                occurrences[id(op_id), pending.encoded].append(pending)
+                occurrences[id(op_id.events), pending.encoded].append(pending)
         with _LOCK:
             unchanged = {id(op.op) for op, stored in self._stored_ids.items() if op.encoded in stored.events}
             for pending, stored in self._stored_ids.items():
                 if id(pending.op) not in unchanged and pending.op.get("op_id") is stored:
                     del pending.op["op_id"]
+            unfinished_writes = {
+                event.write
+                for copies in occurrences.values()
+                for event in self._stored_ids[copies[0]].events.get(copies[0].encoded, [])
+                if not event.is_acknowledged
+            }
             for copies in occurrences.values():
-                self._claim_events(self._stored_ids[copies[0]], copies)
+                self._claim_events(self._stored_ids[copies[0]], copies, unfinished_writes)
         self._renew_reused_assignments()
 
     def _renew_reused_assignments(self) -> None:
-        """Make new events of a call that has only some acknowledged assignments of a failed write."""
+        """Make new events of the renewable ops of a call that has only some acknowledged ops of a failed write."""
         event_counts = Counter(event.write for event in self._claimed_events.values())
         repeated_writes = {event.write for event in self._claimed_events.values() if not event.is_acknowledged}
         for pending, event in list(self._claimed_events.items()):
-            if event.write not in repeated_writes and event_counts[event.write] < event.write.assignment_count:
+            is_repeated = event.write in repeated_writes or event_counts[event.write] >= event.write.acknowledged_count
+            if event.is_renewable and not is_repeated:
                 pending.op_id, pending.may_be_logged = "", False
                 del self._claimed_events[pending]
 
-    def _claim_events(self, stored: _StoredOpId, copies: list[PendingOp]) -> None:
+    def _claim_events(self, stored: _StoredOpId, copies: list[PendingOp], unfinished_writes: set[_FailedWrite]) -> None:
         """Move events to copies. Fewer copies than a failed write had repeat only its unacknowledged events."""
         content = copies[0].encoded
         events, claimed_count = stored.events.pop(content, []), 0
         event_counts = Counter(event.write for event in events)
         for event in events:
-            if event.is_acknowledged and event.write.is_resend_only:
+            if event.is_acknowledged and event.write.is_resend_only and event.write not in unfinished_writes:
                 continue
             if claimed_count == len(copies) or (event.is_acknowledged and event_counts[event.write] > len(copies)):
                 stored.events.setdefault(content, []).append(event)
                 continue
             pending = copies[claimed_count]
-            pending.op_id, pending.may_be_logged = event.op_id, bool(event.op_id)
+            pending.op_id, pending.may_be_logged = event.op_id, event.may_be_logged
+            pending.is_renewable = event.is_renewable
             self._claimed_events[pending] = event
             claimed_count += 1
 
@@ -101,29 +137,37 @@ class WriteCall:
         """Let the caller repeat the failed call, so that each op counts once and keeps its position."""
         if not self._claimed_events and not any(op.may_be_logged or op.is_in_flight for op in self.pending_ops):
             return
-        write = _FailedWrite()
-        if not any(pending.has_caller_op_id or pending.op.get("increment") for pending in self.pending_ops):
-            write.assignment_count = sum(pending.is_acknowledged for pending in self.pending_ops)
+        unacknowledged_ops = [pending for pending in self.pending_ops if not pending.is_acknowledged]
+        write = _FailedWrite(len(self.pending_ops) - len(unacknowledged_ops))
+        renewable_ops, follows_acknowledged = _find_renewable_ops(self.pending_ops), False
         with _LOCK:
             for pending in self.pending_ops:
+                follows_acknowledged |= pending.is_acknowledged
                 if pending.has_caller_op_id or not isinstance(pending.op, MutableMapping):
                     continue
-                stored = pending.op.get("op_id")  # A concurrent call may have replaced it.
-                if not isinstance(stored, _StoredOpId):
-                    pending.op["op_id"] = stored = _StoredOpId(pending.op_id or generate_op_id_at(now_ms))
-                    stored.events = {}
+                is_last = pending is unacknowledged_ops[-1]
+                implies_resend_only = not pending.is_acknowledged and (follows_acknowledged or is_last)
                 claimed = self._claimed_events.get(pending)
-                op_id = pending.op_id if pending.may_be_logged or pending.is_in_flight else ""
-                event = _StoredEvent(op_id, pending.is_acknowledged, claimed.write if claimed else write)
-                stored.events.setdefault(pending.encoded, []).append(event)
+                event = replace(
+                    claimed or _StoredEvent(write, pending in renewable_ops, implies_resend_only),
+                    op_id=pending.op_id or generate_op_id_at(now_ms),
+                    may_be_logged=pending.may_be_logged or pending.is_in_flight,
+                    is_acknowledged=pending.is_acknowledged,
+                )
+                stored = pending.op.get("op_id")  # A concurrent call may have replaced it.
+                events = stored.events if isinstance(stored, _StoredOpId) else {}
+                if not events:  # The text must be the id of an event, because the caller may save it.
+                    pending.op["op_id"] = renewed = _StoredOpId(event.op_id)
+                    renewed.events = events
+                events.setdefault(pending.encoded, []).append(event)
 
     def remove_op_ids(self) -> None:
         """End the repetition after its success, so that the next call with the same ops is a new event."""
         with _LOCK:
-            writes = {event.write for event in self._claimed_events.values() if not event.write.is_repeated}
-            complete_writes = {event.write for event in self._claimed_events.values() if event.is_acknowledged}
-            for write in writes:
-                write.is_repeated, write.is_resend_only = True, write not in complete_writes
+            for event in self._claimed_events.values():
+                event.write.is_repeated |= event.is_acknowledged
+            for event in self._claimed_events.values():
+                event.write.is_resend_only |= event.implies_resend_only and not event.write.is_repeated
             for pending, stored in self._stored_ids.items():
                 if pending.op.get("op_id") is stored and not stored.events:
                     del pending.op["op_id"]
