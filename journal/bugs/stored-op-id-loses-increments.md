@@ -20,7 +20,7 @@ An op of a failed write refers to a queue of events that all its copies share (`
 and returns them if it fails. Once the unacknowledged ops alone have been resent, the acknowledged ones are complete too. Every kind of op is stored.
 At first that made a later reuse of one acknowledged assignment lose, as a second tester (a model) showed. Such a call is now a new event.
 
-A table of ids in the client was rejected: it either grows without limit or forgets ids. `Write(ctx, op)` cannot be told from an equal new event, so the manual now shows a slice.
+A table of ids in the client was rejected: it either grows without limit or forgets ids. [`Write(ctx, op)`](go-write-by-value-counts-twice.md) needs a handle.
 
 ## Cost
 
@@ -29,4 +29,3 @@ A table of ids in the client was rejected: it either grows without limit or forg
 ## Test
 
 `TestStoredOpIDServesOneSuccessfulCall` and `TestRepeatedWriteWithoutIncrementKeepsItsPosition` in `client`, and `clients/python/tests/test_repeat.py`.
-Open: `TestKnownIssueRepeatedWriteByValueCountsTwice`.

@@ -16,7 +16,7 @@ A record was identified by its path alone, with one name for all standard input.
 ## Fix
 
 A record names its cluster, by the new header `Feeddb-Cluster`. URLs would not do, since a rerun often uses another router. It keeps the ops of all its runs, and is deleted last.
-Standard input is resumed without `--unfinished` only in the same directory and with the same ops at the same indexes. Identical input there cannot be told from a rerun.
+Identical input from a pipe cannot be told from a rerun, even in the same directory, so a pipe is resumed only with `--unfinished resume`. A redirected file is identified by its path.
 
 ## Cost
 
@@ -25,4 +25,3 @@ A pipeline that shares increments with a failed one stops until `--unfinished` i
 ## Test
 
 `TestRunsOfOneSource` in `internal/cli/resume`, and `TestWriteOfFileKeepsOpIDsUntilItSucceeds` in `internal/cli`.
-Open: `TestKnownIssueIdenticalPipelineResumesAnothersRun`.
