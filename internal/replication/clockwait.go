@@ -65,7 +65,11 @@ func (m *Machine) replyToWrite(write *Write) {
 func (m *Machine) releaseDelayedWrites() {
 	m.replyDueAt = 0
 	m.delayedWrites = slices.DeleteFunc(m.delayedWrites, func(write *Write) bool {
-		if replyAt := m.computeReplyTime(write); replyAt > m.now {
+		if write.NeedsPreparation {
+			if !m.advanceBarriers(write) {
+				return false
+			}
+		} else if replyAt := m.computeReplyTime(write); replyAt > m.now {
 			m.replyDueAt.advanceTo(replyAt)
 			return false
 		}

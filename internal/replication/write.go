@@ -31,7 +31,8 @@ type Op struct {
 	// IsDuplicate is set if the store had applied a copy of the op before Submit was called.
 	IsDuplicate bool
 	// HasWindow is set if the payload has a WindowMillis, which Submit replaces in the logged copy.
-	HasWindow bool
+	HasWindow   bool
+	SetsCounter bool
 }
 
 // Write is a batch of ops for which this node is the origin. It may be reused once finished.
@@ -47,10 +48,14 @@ type Write struct {
 	// Freshness is one that the Machine had published before the search for duplicates began, or nil.
 	Freshness *Freshness
 	Reply     storageapi.WriteReply
+	// NeedsPreparation is set if the write is not finished although it is in Actions.Writes. The driver then
+	// fills Ops again and repeats Submit. It clears the field for a new write.
+	NeedsPreparation bool
 	// Caller is the driver's own reference to whoever waits for Reply.
 	Caller any
 
 	deadline   time.Duration
+	barriers   []*barrier  // Those that are not passed.
 	conditions []condition // Ordered by opIndex.
 	metCount   int         // The length of the prefix of conditions that has been met.
 	// hasProvisionalStamp is set if an op that is not refused has a window.
@@ -85,6 +90,10 @@ func (c *condition) isMet() bool {
 func (m *Machine) Submit(now time.Duration, write *Write) {
 	m.now = now
 	m.recordActivity()
+	if write.NeedsPreparation = !write.NeedsPreparation && m.beginBarriers(write); write.NeedsPreparation {
+		m.delayedWrites = append(m.delayedWrites, write)
+		return
+	}
 	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
 	write.Reply.Failures, write.hasProvisionalStamp = write.Reply.Failures[:0], false
 	m.prefetchReplicas(write.Ops)
@@ -131,7 +140,7 @@ func (m *Machine) checkBatch(write *Write) api.Code {
 	case write.ExpiresAt == 0 && m.now-write.SentAt > storageapi.MaxWriteDelay:
 		// The client may have moved on, and a timestamp issued now would overwrite its later writes.
 		return api.CodeTimeout
-	case m.isLivePipelineFull() || m.pendingOps >= maxPendingOps || isStalled:
+	case m.isLivePipelineFull() || m.pendingOps >= maxPendingOps || isStalled || len(write.barriers) > 0:
 		return api.CodeOverloaded
 	}
 	return m.checkTimestamps(write)

@@ -38,7 +38,7 @@ var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
 
 func (n *Node) handleWrite(call *transport.Request) {
 	pending := pendingWritePool.Get().(*pendingWrite)
-	pending.call, pending.write.Caller = call, pending
+	pending.call, pending.write.Caller, pending.write.NeedsPreparation = call, pending, false
 	if err := pending.request.Decode(call.Body); err != nil {
 		call.ReplyError(err)
 		return
@@ -106,6 +106,7 @@ func (n *Node) appendWrite(now time.Duration, pending *pendingWrite) {
 }
 
 func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
+	pending.write.NeedsPreparation = false
 	reply := &pending.write.Reply
 	*reply = storageapi.WriteReply{Failures: reply.Failures[:0]}
 	for index := range pending.request.Ops {
@@ -115,6 +116,10 @@ func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
 }
 
 func (n *Node) finishWrite(pending *pendingWrite) {
+	if pending.write.NeedsPreparation { // That reads the disk.
+		n.goroutines.Go(func() { n.submitWrite(pending) })
+		return
+	}
 	n.metrics.writeSeconds.Observe(time.Since(pending.call.Received).Seconds())
 	refusedCount := pending.admission.completeReply(n, &pending.write.Reply)
 	n.metrics.countOps(len(pending.request.Ops)+refusedCount, pending.write.Reply.Failures)

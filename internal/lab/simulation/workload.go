@@ -153,8 +153,9 @@ func (w *world) sendOps(ops ...*op) {
 
 // attempt is one write in progress.
 type attempt struct {
-	ops    []*op
-	active shard.Set // The origin's active shards when it received the write.
+	ops      []*op
+	active   shard.Set // The origin's active shards when it received the write.
+	resubmit func()    // Required if the write sets a counter and has a token.
 }
 
 func (p *process) submitOps(ops []*op, sentAt time.Duration) {
@@ -167,7 +168,7 @@ func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Dura
 		request.Ops = append(request.Ops, op.encode(p.disk.metadata.catalogVersion))
 		op.admittedCount++
 	}
-	write := &replication.Write{SentAt: sentAt - p.startedAt, Freshness: p.freshness, Caller: attempt{ops, p.freshness.Active}}
+	write := &replication.Write{SentAt: sentAt - p.startedAt, Freshness: p.freshness, Caller: attempt{ops: ops, active: p.freshness.Active}}
 	if err := p.storage.PrepareWrite(write, &request, catalog); err != nil {
 		p.world.failf("protocol", "%s: %v", p.ID, err)
 	}
@@ -177,6 +178,10 @@ func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Dura
 
 func (p *process) finishWrite(write *replication.Write) {
 	w, sent := p.world, write.Caller.(attempt)
+	if write.NeedsPreparation {
+		w.schedule(0, func() { p.run(sent.resubmit) })
+		return
+	}
 	isTokenPending := write.Reply.IsTokenPending(write.After) && write.After.Time().Sub(wallClockStart)-w.now > hlc.MaxTokenAdvance-maxClockError
 	if after := write.After; isTokenPending { // As a router does.
 		w.schedule(tokenPollInterval, func() {

@@ -40,7 +40,8 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 		}
 		op := &write.Ops[index]
 		*op = replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload, HasWindow: decoded.WindowMillis != 0}
-		setsCounter = setsCounter || decoded.HasChange(operation.KindSetCounter)
+		op.SetsCounter = decoded.HasChange(operation.KindSetCounter)
+		setsCounter = setsCounter || op.SetsCounter
 		if !decoded.Identity.IsZero() {
 			op.IdentityTime = max(decoded.Identity.UnixMilli(), 1)
 			lookups = append(lookups, identity.Lookup{Identity: decoded.Identity, Shard: op.Shard})

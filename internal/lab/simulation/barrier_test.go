@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -17,39 +16,36 @@ func (p *process) submitCounterReset(t *testing.T, reset *op) {
 	assertion.RequireNoError(t, decoded.Decode(reset.encode(p.disk.metadata.catalogVersion)))
 	decoded.Changes = []operation.Change{{Kind: operation.KindSetCounter, Field: counterField}}
 	request := storageapi.WriteRequest{TimeLeft: writeTimeout, After: reset.after, Ops: [][]byte{decoded.AppendTo(nil)}}
-	write := &replication.Write{SentAt: p.getUptime(), Freshness: p.freshness, Caller: attempt{[]*op{reset}, p.freshness.Active}}
-	assertion.RequireNoError(t, p.storage.PrepareWrite(write, &request, catalog))
-	p.run(func() { p.machine.Submit(p.getUptime(), write) })
+	write := &replication.Write{SentAt: p.getUptime(), Freshness: p.freshness}
+	submitWrite := func() {
+		assertion.RequireNoError(t, p.storage.PrepareWrite(write, &request, catalog))
+		p.machine.Submit(p.getUptime(), write)
+	}
+	write.Caller = attempt{[]*op{reset}, p.freshness.Active, submitWrite}
+	p.run(submitWrite)
 }
 
-func TestKnownIssueCounterSetKeepsIncrementThatPrecedesItsToken(t *testing.T) {
+func TestCounterSetCancelsIncrementThatPrecedesItsToken(t *testing.T) {
 	const latency = 75 * time.Millisecond
-	findViolation := func(delay time.Duration) (violation error) {
+	for _, isPartnerDown := range []bool{false, true} {
 		_, err := runWorld(1, nil, func(w *world) {
 			origin, _, _, _ := w.startOneShard(time.Hour)
 			w.network.latencies = [regionCount][regionCount]time.Duration{{0, 0, latency}, {0, 0, latency}, {latency, latency, 0}}
 			remote, target := w.findNode("c0"), w.history.entities[0]
 			w.runUntil(settlingTime)
+			if isPartnerDown {
+				w.stopNode(w.findNode("b0"), true, time.Hour)
+				w.runUntil(w.now + time.Second)
+			}
 			increment := w.createOp(target, 0)
 			w.submitAndRequireAcknowledgement(origin, 0, increment)
-			w.runUntil(w.now + delay)
 			reset := w.createOp(target, increment.token)
-			for attemptCount := 0; reset.token == 0; attemptCount++ {
-				if attemptCount == maxAttempts {
-					w.failf("scenario", "%s has not acknowledged the set after %d attempts", remote.ID, attemptCount)
-				}
-				remote.process.submitCounterReset(t, reset)
-				w.runUntil(w.now + promisedLag)
-			}
-			if total := origin.getTotal(target); total == increment.amount {
-				violation = fmt.Errorf("the counter is %d after a set to 0 with the token of its only increment", total)
-			} else if total != 0 {
-				w.failf("counter", "%s has total %d, expected 0", origin.ID, total)
+			remote.process.submitCounterReset(t, reset)
+			w.runUntil(w.now + promisedLag)
+			if total := origin.getTotal(target); total != 0 || reset.token == 0 {
+				w.failf("counter", "total = %d and token = %d after one attempt of a set to 0", total, reset.token)
 			}
 		})
 		assertion.RequireNoError(t, err)
-		return violation
 	}
-	assertion.RequireNoError(t, findViolation(promisedLag))
-	assertion.ExpectFailure(t, findViolation(0))
 }

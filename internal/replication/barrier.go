@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+)
+
+// A counter set subtracts the increments that its origin has applied, and its token may follow increments that are
+// still on their way. So the origin first asks the other full replicas for their positions, and applies up to those.
+
+// maxHeartbeatGap is the longest time between two messages of a peer that is connected.
+const maxHeartbeatGap = (ticksPerHeartbeat + 3) * TickInterval
+
+// barrier is passed once the local replica has applied what the member at link had committed at startedAt.
+type barrier struct {
+	link       *link
+	startedAt  time.Duration
+	hasTargets bool
+	targets    []probeTarget
+}
+
+func (m *Machine) isSilent(peer *peer) bool {
+	return !m.isReachable(peer) || m.now-peer.remoteTimeAt > maxHeartbeatGap
+}
+
+// beginBarriers reports whether write must wait for barriers, and then be prepared again.
+func (m *Machine) beginBarriers(write *Write) bool {
+	write.barriers = nil
+	for index := range write.Ops {
+		op := &write.Ops[index]
+		if !op.SetsCounter || op.IsDuplicate {
+			continue
+		}
+		replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull))
+		// A stale replica may need as long as a split and its merge last.
+		if !replica.canAppend() || m.now-replica.currentAsOf > StaleAfter ||
+			write.After.UnixMilli() <= m.computeMinUnappliedTime(replica.currentAsOf, m.CorrectedTime(m.now)) {
+			continue
+		}
+		for _, link := range replica.links {
+			if link.isFull() && !slices.ContainsFunc(write.barriers, func(other *barrier) bool { return other.link == link }) {
+				write.barriers = append(write.barriers, &barrier{link: link, startedAt: m.now})
+				link.peer.requestPositions()
+			}
+		}
+	}
+	return len(write.barriers) > 0
+}
+
+// advanceBarriers removes the barriers that write has passed, and reports whether its wait is over.
+func (m *Machine) advanceBarriers(write *Write) bool {
+	write.barriers = slices.DeleteFunc(write.barriers, m.advanceBarrier)
+	return len(write.barriers) == 0 || m.now-write.SentAt > write.TimeLeft/3
+}
+
+func (m *Machine) advanceBarrier(barrier *barrier) (isPassed bool) {
+	// A new layout replaces the links.
+	links := barrier.link.replica.links
+	index := slices.IndexFunc(links, func(current *link) bool { return current.member == barrier.link.member })
+	if index < 0 {
+		return true
+	}
+	link := links[index]
+	if !barrier.hasTargets && link.peer.isInOrder && link.peer.echo >= barrier.startedAt {
+		barrier.hasTargets = true
+		for _, stream := range link.replica.streams {
+			barrier.targets = append(barrier.targets, probeTarget{stream, stream.remotes[link.index].committed})
+		}
+	}
+	barrier.targets = slices.DeleteFunc(barrier.targets, func(target probeTarget) bool { return target.stream.applied >= target.sequence })
+	return barrier.hasTargets && len(barrier.targets) == 0 || m.isSilent(link.peer)
+}
