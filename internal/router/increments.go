@@ -20,7 +20,7 @@ const incrementsCallTimeout = 3 * time.Second
 // FindIncrements returns the counters of ids that have increments. It asks one full replica of each
 // shard, first that of this region, and fails unless every shard answers. It blocks the calling goroutine.
 func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) ([]api.IncrementedCounter, *api.Error) {
-	shardMap := r.Meta.Current().Map
+	shardMap, hasOpFormat3 := r.Meta.Current().Map, r.Meta.Current().Catalog.HasOpFormat3()
 	pendingIDs := map[shard.ID][][]byte{}
 	for _, id := range ids {
 		shardID := shard.ForEntity(id, len(shardMap.Shards))
@@ -42,7 +42,7 @@ func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) ([]
 		var calls sync.WaitGroup
 		for node, nodeIDs := range idsByNode {
 			calls.Go(func() {
-				reply := r.callIncrements(node, &storageapi.IncrementsRequest{Collection: collection.ID, IDs: nodeIDs})
+				reply := r.callIncrements(node, &storageapi.IncrementsRequest{Collection: collection.ID, IDs: nodeIDs, HasClearedVersion: hasOpFormat3, ClearedVersion: collection.ClearedVersion})
 				mutex.Lock()
 				defer mutex.Unlock()
 				isServed := make([]bool, len(nodeIDs))

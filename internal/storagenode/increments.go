@@ -35,6 +35,9 @@ func (n *Node) newIncrementsHandler() func(*transport.Request) {
 func (n *Node) findIncrements(body []byte) (reply storageapi.IncrementsReply, err error) {
 	var request storageapi.IncrementsRequest
 	err = request.Decode(body)
+	if err == nil && request.HasClearedVersion && n.store.Catalog().HasOtherCollection(request.Collection, request.ClearedVersion) {
+		return reply, api.Errorf(api.CodeNotReady, "collection %d was deleted, or the node still has its predecessor", request.Collection)
+	}
 	servingBefore := n.Coverage().Serving
 	for index := 0; index < len(request.IDs) && err == nil; index++ {
 		if index%idsPerYield == idsPerYield-1 {
@@ -42,7 +45,7 @@ func (n *Node) findIncrements(body []byte) (reply storageapi.IncrementsReply, er
 		}
 		err = n.store.VisitIncrementedCounters(request.Collection, request.IDs[index], func(counter *crdt.Field) {
 			increments := counter.ExtractIncrements()
-			reply.Counters = append(reply.Counters, storageapi.IncrementedCounter{Index: index, Field: counter.ID, Initial: counter.Initial, Increments: increments.Total()})
+			reply.Counters = append(reply.Counters, storageapi.IncrementedCounter{Index: index, Field: counter.ID, Initial: counter.ComputeEffectiveInitial(), Increments: increments.Total()})
 		})
 	}
 	reply.Serving = servingBefore.Intersect(n.Coverage().Serving)

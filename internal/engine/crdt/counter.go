@@ -61,6 +61,17 @@ func (f *Field) ExtractIncrements() Field {
 	return Field{ID: f.ID, Sum: f.Sum, DecayedSum: f.DecayedSum}
 }
 
+// ComputeEffectiveInitial returns the part of Total that ExtractIncrements omits.
+func (f *Field) ComputeEffectiveInitial() int64 {
+	switch {
+	case f.DecayedSum == nil:
+		return f.computeWideTotal().Subtract(f.Sum).Clamp()
+	case f.isSubtractedTwice():
+		return int64(decay.Amount(f.Initial).Add(f.Clearing.decayedSum.Round()))
+	}
+	return f.Initial
+}
+
 // ComputeInitial returns the initial value with which the counter has the given Total.
 func (f *Field) ComputeInitial(total int64) int64 {
 	if f.DecayedSum != nil {

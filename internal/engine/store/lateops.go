@@ -12,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // An op is late if it arrives long after its op_id's time, and has no expiry. Its client has either abandoned it, or
@@ -82,6 +83,11 @@ func (w *newerWriteSearch) checkStamp(stamp crdt.Stamp) {
 	w.isFound = w.isFound || stamp.Timestamp > w.sentAfter && stamp.Timestamp.UnixMilli() > w.op.Identity.UnixMilli()
 }
 
+// isOpLate is false if only other ops of the batch are late.
+func (w *newerWriteSearch) isOpLate() bool {
+	return w.shard.store.options.Now().UnixMilli()-w.op.Identity.UnixMilli() > storageapi.MaxWriteDelay.Milliseconds()
+}
+
 func (w *newerWriteSearch) searchEntity() error {
 	scan, err := w.searchRegisters()
 	if scan == nil || err != nil {
@@ -117,7 +123,7 @@ func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
 			if change.Field == field.ID && !change.Kind.IsIncrement() {
 				w.checkStamp(field.Stamp)
 				// A set cancels increments, which have no stamp and may sum to 0.
-				w.isFound = w.isFound || change.Kind == operation.KindSetCounter
+				w.isFound = w.isFound || change.Kind == operation.KindSetCounter && w.isOpLate()
 			}
 		}
 	}

@@ -15,6 +15,9 @@ const MethodIncrements = 20
 type IncrementsRequest struct {
 	Collection schema.CollectionID
 	IDs        [][]byte
+	// HasClearedVersion requires op format 3, because earlier versions reject the field.
+	HasClearedVersion bool
+	ClearedVersion    uint64 // Of the collection.
 }
 
 // AppendTo encodes the request.
@@ -22,6 +25,9 @@ func (r *IncrementsRequest) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Collection), len(r.IDs))
 	for _, id := range r.IDs {
 		buffer = codec.AppendBytes(buffer, id)
+	}
+	if r.HasClearedVersion {
+		buffer = codec.AppendUvarint(buffer, r.ClearedVersion)
 	}
 	return buffer
 }
@@ -32,6 +38,9 @@ func (r *IncrementsRequest) Decode(data []byte) error {
 	r.Collection, r.IDs = schema.CollectionID(reader.Bounded(schema.MaxCollections-1)), r.IDs[:0]
 	for range reader.Count(1) {
 		r.IDs = append(r.IDs, reader.Bytes())
+	}
+	if r.HasClearedVersion, r.ClearedVersion = reader.Len() > 0, 0; r.HasClearedVersion {
+		r.ClearedVersion = reader.Uvarint()
 	}
 	return reader.Finish()
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 )
 
-func TestKnownIssueIncrementsOmitAClearedAmount(t *testing.T) {
+func TestCounterPartsIncludeAClearedAmount(t *testing.T) {
 	h := newHarness(t, 1, Options{})
 	applyOp := func(op *operation.Op) { assertion.RequireNoError(t, h.store.Apply(h.logLater(0, op))) }
 	newChange := func(kind operation.Kind, amount int64) *operation.Op {
@@ -39,27 +37,23 @@ func TestKnownIssueIncrementsOmitAClearedAmount(t *testing.T) {
 	var total, reportedTotal int64
 	err := h.store.VisitIncrementedCounters(0, set.ID, func(counter *crdt.Field) {
 		increments := counter.ExtractIncrements()
-		total, reportedTotal = counter.Total(), counter.Initial+increments.Total()
+		total, reportedTotal = counter.Total(), counter.ComputeEffectiveInitial()+increments.Total()
 	})
 	if err != nil || total != 6 {
 		t.Fatalf("the counter reads %d with error %v, expected 6", total, err)
 	}
-	var violation error
 	if reportedTotal != total {
-		violation = fmt.Errorf("the parts that /v1/increments reports sum to %d, but the counter reads %d", reportedTotal, total)
+		t.Errorf("the parts that /v1/increments reports sum to %d, but the counter reads %d", reportedTotal, total)
 	}
-	assertion.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueLateOpRefusesAPunctualCounterSet(t *testing.T) {
+func TestLateOpDoesNotRefuseAPunctualCounterSet(t *testing.T) {
 	h := newHarness(t, 1, Options{})
 	assertion.RequireNoError(t, h.store.Apply(h.logLater(0, newOp(0, operation.Change{Kind: operation.KindInitial, Field: crdttest.FieldViews, Integer: 1}))))
 	set := newOp(0, operation.Change{Kind: operation.KindSetCounter, Field: crdttest.FieldViews})
 	set.WindowMillis = 1
 	h.AssignIdentity(set)
-	var violation error
 	if lateOpTime := hlc.FromTime(h.Now.Add(-time.Minute)); h.store.NeedsResend(set.AppendTo(nil), lateOpTime, time.Now().Add(time.Hour)) {
-		violation = errors.New("a set with a new op_id is refused because another op of its batch is late")
+		t.Error("a set with a new op_id is refused because another op of its batch is late")
 	}
-	assertion.ExpectFailure(t, violation)
 }
