@@ -141,8 +141,10 @@ func (m *Machine) advanceServing(replica *replica) {
 // Freshness is an immutable record of the shards in service and their proofs.
 type Freshness struct {
 	// Active holds the shards for which the shard map directs queries to this node.
-	Active  shard.Set
-	serving shard.Set
+	Active shard.Set
+	// Disconnected holds the shards of which some pair may be acknowledging writes that this node does not receive.
+	Disconnected shard.Set
+	serving      shard.Set
 	// blocked holds the shards whose first proof waits for a dead node. That can last until an operator
 	// acts, so they must not make the remaining nodes of a region unready.
 	blocked shard.Set
@@ -194,11 +196,22 @@ func (m *Machine) publishFreshness() {
 		if replica.isServing && replica.canAppend() {
 			freshness.AddProof(replica.slot.shard(), m.getPublishedProof(replica))
 			freshness.completeAsOf[replica.slot.shard()] = replica.completeAsOf
+			if m.hasSilentPair(replica) {
+				freshness.Disconnected.Add(replica.slot.shard())
+			}
 		} else if m.isAwaitingOnlyDeadMembers(replica) {
 			freshness.blocked.Add(replica.slot.shard())
 		}
 	}
 	m.actions.Freshness = freshness
+}
+
+func (m *Machine) hasSilentPair(replica *replica) bool {
+	isSilent := func(member shardmap.Member) bool {
+		peer := m.peersByID[member.Node]
+		return member.Node != m.options.Self && (peer == nil || m.isSilent(peer))
+	}
+	return slices.ContainsFunc(replica.pairs, func(state pairState) bool { return isSilent(state.pair[0]) && isSilent(state.pair[1]) })
 }
 
 // Evaluate returns the coverage at now. Proofs age by themselves, so the result is right

@@ -36,7 +36,7 @@ func (a *admission) admitOps(n *Node, request *storageapi.WriteRequest) [][]byte
 	var order refusalOrder
 	for index, impact := range a.assessment.Impacts {
 		code := n.capacity.checkImpact(impact, shortages)
-		if code == "" && request.SentAfter != 0 && n.store.NeedsResend(payloads[index], request.SentAfter, deadline) {
+		if code == "" && request.SentAfter != 0 && n.store.NeedsResend(payloads[index], request.SentAfter, deadline, n.freshness.Load().Disconnected.Contains(impact.Shard)) {
 			code = api.CodeResendRequired
 		}
 		code = order.recordOp(payloads[index], code)
@@ -53,6 +53,9 @@ func (a *admission) admitOps(n *Node, request *storageapi.WriteRequest) [][]byte
 func (c *capacity) checkImpact(impact store.Impact, shortages []shortage) api.Code {
 	if impact.ExceedsLimit {
 		return api.CodeLimitExceeded
+	}
+	if impact.ExceedsStoredSize {
+		return api.CodeOverloaded
 	}
 	for index := range shortages {
 		if current := &shortages[index]; current.refusesImpact(impact) && current.shards.Contains(impact.Shard) {

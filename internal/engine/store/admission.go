@@ -40,7 +40,9 @@ type Impact struct {
 	BuildBytes int
 	// ExceedsLimit refers to api.MaxEntityBytes and api.MaxEntitySetBytes.
 	ExceedsLimit bool
-	IsRemoval    bool // The op is a delete or a purge.
+	// ExceedsStoredSize is set if the op changes sets whose hidden versions must be reclaimed first.
+	ExceedsStoredSize bool
+	IsRemoval         bool // The op is a delete or a purge.
 }
 
 // Assessment holds the impacts of the ops of one write. The zero value is ready for use.
@@ -141,8 +143,10 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 	}
 	entity := crdt.ComputeSeededHash(target.key)
 	// A remove is stored until it is reclaimed, so removes have a limit too.
-	if size := s.setSizes.getSize(entity); adds && size >= api.MaxEntitySetBytes || removes && size >= api.MaxEntitySetBytes*3/2 {
+	if size := s.setSizes.getSizes(entity); adds && size.countedBytes >= api.MaxEntitySetBytes || removes && size.countedBytes >= api.MaxEntitySetBytes*3/2 {
 		impact.ExceedsLimit, a.sampled = true, append(a.sampled, target)
+	} else if (adds || removes) && size.storedBytes >= maxStoredSetBytes {
+		impact.ExceedsStoredSize, a.sampled = true, append(a.sampled, target)
 	} else if sets {
 		impact.ExceedsLimit = !a.reserveRegisters(&s.reservations, entity, sizes[:len(target.Fields)], isLarge || addedBytes < -maxSmallOpBytes)
 	}

@@ -53,7 +53,7 @@ func TestLateOpDoesNotRefuseAPunctualCounterSet(t *testing.T) {
 	set := newOp(0, operation.Change{Kind: operation.KindSetCounter, Field: crdttest.FieldViews})
 	set.WindowMillis = 1
 	h.AssignIdentity(set)
-	if lateOpTime := hlc.FromTime(h.Now.Add(-time.Minute)); h.store.NeedsResend(set.AppendTo(nil), lateOpTime, time.Now().Add(time.Hour)) {
+	if lateOpTime := hlc.FromTime(h.Now.Add(-time.Minute)); h.store.NeedsResend(set.AppendTo(nil), lateOpTime, time.Now().Add(time.Hour), false) {
 		t.Error("a set with a new op_id is refused because another op of its batch is late")
 	}
 }

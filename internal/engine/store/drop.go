@@ -89,7 +89,7 @@ func (s *shardState) forgetEntity(entity crdt.SeededHash) {
 	delete(s.unindexed, entity)
 	s.store.lists.Remove(entity)
 	if s.store.setSizes.hasLargeSets() {
-		s.store.setSizes.recordSize(entity, 0)
+		s.store.setSizes.recordSize(entity, setSize{})
 	}
 }
 

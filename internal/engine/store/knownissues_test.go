@@ -17,7 +17,7 @@ func TestKnownIssueSetOf96MiBRefusesRemoves(t *testing.T) {
 	isRemoveRefused := func(number, measuredBytes int) bool {
 		add := newAddOp(number, 0, 1)
 		h.applyWithoutModel(add)
-		h.store.setSizes.recordSize(crdt.ComputeSeededHash(crdt.AppendKey(nil, 0, add.ID)), measuredBytes)
+		h.store.setSizes.recordSize(crdt.ComputeSeededHash(crdt.AppendKey(nil, 0, add.ID)), setSize{measuredBytes, measuredBytes})
 		return h.assessOp(newOp(number, operation.Change{Kind: operation.KindRemove, Field: crdttest.FieldFollows, Bytes: add.Changes[0].Bytes})).ExceedsLimit
 	}
 	if isRemoveRefused(0, 95<<20) {

@@ -44,7 +44,8 @@ func (l *lateOps) recordRefusal(op operation.Identity) {
 
 // NeedsResend reports whether this attempt of an encoded late op must be refused. Its client has seen the writes
 // up to sentAfter. From deadline on, it assumes a newer write instead of reading the disk. A resend needs no read.
-func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline time.Time) bool {
+// isDisconnected means that a newer write may exist on the other side of a split.
+func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline time.Time, isDisconnected bool) bool {
 	if s.beginCall() != nil {
 		return false
 	}
@@ -60,7 +61,8 @@ func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline ti
 		return false
 	}
 	search := newerWriteSearch{shard: state, target: &target, op: &op, sentAfter: sentAfter, mayRead: mayRead}
-	if s.recordFailure(search.searchEntity()) != nil {
+	search.isFound = isDisconnected && search.isOpLate()
+	if !search.isFound && s.recordFailure(search.searchEntity()) != nil {
 		return false
 	}
 	if search.isFound {

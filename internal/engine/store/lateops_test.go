@@ -18,9 +18,9 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 	deletion, restoration := *newOp(0), *newOp(0)
 	deletion.Lifecycle, restoration.Lifecycle = operation.LifecycleDelete, operation.LifecycleRestore
 	for name, testCase := range map[string]struct {
-		late, stored                                                operation.Op
-		hasToken, isStoredOlder, isApplied, isTimedOut, isRestarted bool
-		expected                                                    bool
+		late, stored                                                                operation.Op
+		hasToken, isStoredOlder, isApplied, isTimedOut, isRestarted, isDisconnected bool
+		expected                                                                    bool
 	}{
 		"register":               {late: caption, stored: caption, expected: true},
 		"counter":                {late: *newOp(0, increment, operation.Change{Kind: operation.KindSetCounter}), stored: initial, expected: true},
@@ -36,6 +36,8 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 		"token of that write":    {late: caption, stored: caption, hasToken: true},
 		"lagging consumer":       {late: remove, stored: add, isStoredOlder: true, expected: true},
 		"set after an increment": {late: *newOp(0, operation.Change{Kind: operation.KindSetCounter}), stored: *newOp(0, increment), expected: true},
+		"in a split":             {late: caption, stored: add, isDisconnected: true, expected: true},
+		"duplicate in a split":   {late: caption, stored: add, isDisconnected: true, isApplied: true},
 		"duplicate":              {late: caption, stored: caption, isApplied: true},
 	} {
 		h, deadline := newHarness(t, 1, Options{}), time.Now().Add(time.Hour)
@@ -51,7 +53,7 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 		if testCase.isApplied {
 			assertion.RequireNoError(t, h.store.Apply(h.logLater(0, &testCase.late)))
 		}
-		if testCase.isStoredOlder && h.store.NeedsResend(testCase.stored.AppendTo(nil), 1, deadline) {
+		if testCase.isStoredOlder && h.store.NeedsResend(testCase.stored.AppendTo(nil), 1, deadline, false) {
 			t.Errorf("%s: the first op of an entity needs a resend", name)
 		}
 		entries := h.logLater(0, &testCase.stored)
@@ -70,7 +72,7 @@ func TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite(t *testing.T) {
 			deadline = time.Time{}
 		}
 		for attempt, expected := range []bool{testCase.expected, false} {
-			if actual := h.store.NeedsResend(testCase.late.AppendTo(nil), sentAfter, deadline); actual != expected {
+			if actual := h.store.NeedsResend(testCase.late.AppendTo(nil), sentAfter, deadline, testCase.isDisconnected); actual != expected {
 				t.Errorf("%s, attempt %d: NeedsResend = %t, expected %t", name, attempt, actual, expected)
 			}
 		}
@@ -84,11 +86,11 @@ func TestKnownIssueAbandonedAttemptAppliesAtItsSecondDelivery(t *testing.T) {
 	h.AssignIdentity(abandoned)
 	h.Now = h.Now.Add(time.Second)
 	assertion.RequireNoError(t, h.store.Apply(h.logLater(0, newOp(0, newCaptionChange("newer")))))
-	if !h.store.NeedsResend(abandoned.AppendTo(nil), 1, deadline) {
+	if !h.store.NeedsResend(abandoned.AppendTo(nil), 1, deadline, false) {
 		t.Fatal("the first delivery is admitted")
 	}
 	var violation error
-	if !h.store.NeedsResend(abandoned.AppendTo(nil), 1, deadline) {
+	if !h.store.NeedsResend(abandoned.AppendTo(nil), 1, deadline, false) {
 		violation = errors.New("the second delivery of an abandoned attempt is admitted, and overwrites a newer write")
 	}
 	assertion.ExpectFailure(t, violation)

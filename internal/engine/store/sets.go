@@ -79,7 +79,7 @@ func (s *setScan) visitSets(visit func(suffix []byte, set crdt.Set) error) error
 }
 
 func (s *setScan) visitSet(suffix []byte, stored crdt.Set, visit func(suffix []byte, set crdt.Set) error) (err error) {
-	s.store.setSizes.observeSet(suffix, len(stored))
+	s.store.setSizes.observeSet(suffix, stored)
 	buffered, found := s.buffered[string(suffix)]
 	if !found {
 		return visit(suffix, stored)
@@ -91,7 +91,7 @@ func (s *setScan) visitSet(suffix []byte, stored crdt.Set, visit func(suffix []b
 	if err != nil {
 		return err
 	}
-	s.store.setSizes.observeSet(suffix, len(merged))
+	s.store.setSizes.observeSet(suffix, merged)
 	return visit(suffix, merged)
 }
 

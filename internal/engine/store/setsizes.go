@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -17,6 +18,8 @@ const (
 	setSampleBytes = 512 << 10
 	// The sets of an entity are large from minLargeSetBytes. Reading them takes several times that much memory.
 	minLargeSetBytes = 4 << 20
+	// maxStoredSetBytes bounds the sets of an entity together with their hidden versions.
+	maxStoredSetBytes = 2 * api.MaxEntitySetBytes
 	// maxReadingBytes bounds the large sets that are read at once, unless there is a single read.
 	maxReadingBytes   = 80 << 20
 	maxPendingTargets = 64
@@ -27,6 +30,13 @@ const (
 // ErrTooManyLargeReads means that the sets of an entity are large, and other large sets are being read.
 var ErrTooManyLargeReads = errors.New("too many reads of large sets are in progress")
 
+// setSize is the size of the sets of one entity.
+type setSize struct {
+	storedBytes int
+	// countedBytes is what api.MaxEntitySetBytes applies to. It omits hidden versions, of which clients have no control.
+	countedBytes int
+}
+
 // setSizes holds the stored size of the sets of each entity whose sets were large when they were last measured.
 type setSizes struct {
 	signal       chan struct{}
@@ -34,34 +44,36 @@ type setSizes struct {
 	largeCount   atomic.Int32 // The length of large.
 
 	mutex   sync.Mutex // Guards the fields below.
-	large   map[crdt.SeededHash]int
+	large   map[crdt.SeededHash]setSize
 	pending map[crdt.SeededHash]entityReference
 }
 
 func newSetSizes() *setSizes {
 	return &setSizes{
 		signal: make(chan struct{}, 1),
-		large:  map[crdt.SeededHash]int{}, pending: map[crdt.SeededHash]entityReference{},
+		large:  map[crdt.SeededHash]setSize{}, pending: map[crdt.SeededHash]entityReference{},
 	}
 }
 
 func (s *setSizes) hasLargeSets() bool { return s.largeCount.Load() > 0 }
 
 // getSize returns 0 unless the entity's sets are known to be large.
-func (s *setSizes) getSize(entity crdt.SeededHash) int {
+func (s *setSizes) getSize(entity crdt.SeededHash) int { return s.getSizes(entity).storedBytes }
+
+func (s *setSizes) getSizes(entity crdt.SeededHash) setSize {
 	if !s.hasLargeSets() {
-		return 0
+		return setSize{}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.large[entity]
 }
 
-func (s *setSizes) recordSize(entity crdt.SeededHash, sizeBytes int) {
+func (s *setSizes) recordSize(entity crdt.SeededHash, size setSize) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if sizeBytes >= minLargeSetBytes {
-		s.large[entity] = sizeBytes
+	if size.storedBytes >= minLargeSetBytes {
+		s.large[entity] = size
 	} else {
 		delete(s.large, entity)
 	}
@@ -69,10 +81,16 @@ func (s *setSizes) recordSize(entity crdt.SeededHash, sizeBytes int) {
 }
 
 // observeSet records the size of one set that some scan has read, as a lower bound for its entity.
-func (s *setSizes) observeSet(suffix []byte, sizeBytes int) {
-	if sizeBytes >= minLargeSetBytes {
-		entity := crdt.ComputeSeededHash(suffix[:len(suffix)-1])
-		s.recordSize(entity, max(sizeBytes, s.getSize(entity)))
+func (s *setSizes) observeSet(suffix []byte, set crdt.Set) {
+	if len(set) < minLargeSetBytes {
+		return
+	}
+	entity := crdt.ComputeSeededHash(suffix[:len(suffix)-1])
+	if known := s.getSizes(entity); len(set) > known.storedBytes {
+		if len(set) >= api.MaxEntitySetBytes { // A smaller set cannot reach the limit, so its reads skip this pass.
+			known.countedBytes = max(known.countedBytes, len(set)-set.CountHiddenBytes())
+		}
+		s.recordSize(entity, setSize{len(set), known.countedBytes})
 	}
 }
 
@@ -118,11 +136,11 @@ func (c collection) listSetFields() (fields []schema.FieldID) {
 func (s *Store) measurePendingSets() error {
 	for entity, target := range s.setSizes.takePending() {
 		start := time.Now()
-		sizeBytes, err := s.shards[shard.ForEntity(target.id, len(s.shards))].measureSets(&target)
+		size, err := s.shards[shard.ForEntity(target.id, len(s.shards))].measureSets(&target)
 		if err != nil {
 			return s.recordFailure(err)
 		}
-		s.setSizes.recordSize(entity, sizeBytes)
+		s.setSizes.recordSize(entity, size)
 		if !concurrency.Sleep(s.backgroundContext, measurementPauseFactor*time.Since(start)) {
 			break
 		}
@@ -130,20 +148,21 @@ func (s *Store) measurePendingSets() error {
 	return nil
 }
 
-func (s *shardState) measureSets(target *entityReference) (sizeBytes int, err error) {
+func (s *shardState) measureSets(target *entityReference) (size setSize, err error) {
 	fields := target.listSetFields()
 	if len(fields) == 0 {
-		return 0, nil
+		return size, nil
 	}
 	s.mutex.Lock()
 	scan, err := s.openEntitySetScan(target.key, fields)
 	s.mutex.Unlock()
 	if err != nil {
-		return 0, err
+		return size, err
 	}
 	err = scan.visitSets(func(_ []byte, set crdt.Set) error {
-		sizeBytes += len(set)
+		size.storedBytes += len(set)
+		size.countedBytes += len(set) - set.CountHiddenBytes()
 		return nil
 	})
-	return sizeBytes, err
+	return size, err
 }

@@ -49,3 +49,22 @@ func TestCounterSetCancelsIncrementThatPrecedesItsToken(t *testing.T) {
 		assertion.RequireNoError(t, err)
 	}
 }
+
+func TestShardIsDisconnectedOnlyInASplit(t *testing.T) {
+	runScript(t, func(w *world) {
+		isolated, _, _, _ := w.startOneShard(time.Hour)
+		w.runUntil(settlingTime)
+		requireDisconnected := func(expected bool) {
+			w.runUntil(w.now + 1100*time.Millisecond)
+			for _, node := range []*node{isolated, w.findNode("b0")} {
+				if actual := node.process.freshness.Disconnected.Contains(0); actual != expected {
+					w.failf("freshness", "%s has Disconnected = %t, expected %t", node.ID, actual, expected)
+				}
+			}
+		}
+		w.isolateNode(w.findNode("c0"))
+		requireDisconnected(false)
+		w.isolateRegion(isolated.region)
+		requireDisconnected(true)
+	})
+}

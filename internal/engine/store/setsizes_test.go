@@ -1,17 +1,17 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/model/operation"
 )
 
-func TestKnownIssueRepeatedAddsCountTowardTheSetLimit(t *testing.T) {
+func TestRepeatedAddsDoNotCountTowardTheSetLimit(t *testing.T) {
 	const addCount = 20
 	h := newHarness(t, 1, Options{})
 	var add *operation.Op
@@ -24,13 +24,12 @@ func TestKnownIssueRepeatedAddsCountTowardTheSetLimit(t *testing.T) {
 	}
 	state, target, err := h.store.resolveEntity(add.Collection, add.ID)
 	assertion.RequireNoError(t, err)
-	sizeBytes, err := state.measureSets(&target)
-	if err != nil || sizeBytes < api.MaxKeywordBytes {
-		t.Fatalf("the sets have %d bytes with error %v, expected one element", sizeBytes, err)
+	size, err := state.measureSets(&target)
+	if err != nil || size.countedBytes/api.MaxKeywordBytes != 1 || size.storedBytes/api.MaxKeywordBytes != addCount {
+		t.Fatalf("size = %+v with error %v, expected one counted element and %d stored ones", size, err, addCount)
 	}
-	var violation error
-	if sizeBytes > addCount/2*api.MaxKeywordBytes {
-		violation = fmt.Errorf("a set of one element of %d bytes counts as %d bytes", api.MaxKeywordBytes, sizeBytes)
+	h.store.setSizes.recordSize(crdt.ComputeSeededHash(target.key), setSize{maxStoredSetBytes, size.countedBytes})
+	if impact := h.assessOp(add); impact.ExceedsLimit || !impact.ExceedsStoredSize {
+		t.Errorf("impact = %+v at maxStoredSetBytes, expected only ExceedsStoredSize", impact)
 	}
-	assertion.ExpectFailure(t, violation)
 }
