@@ -12,12 +12,15 @@ Each case gives the node the same bytes at the same times as a history in which 
 consumer that resends after `resend_required`, and a lagging consumer in a split.
 
 ## Fix
-None. Versions 0.1.0 and 0.2.0 promise that an unchanged resend applies, so a node must accept some k-th delivery, and a proxy can deliver k times.
-Requiring the header, or a value from the refusal, would break those clients. Refusing every first attempt would cover a single delivery, at twice the requests; it was not built.
-The shipped clients send the header.
+
+The split is fixed: a node that has heard neither member of some pair for 800 ms refuses every late op once.
+
+The other cases stay open. Versions 0.1.0 and 0.2.0 promise that an unchanged resend applies, so a node must accept some k-th delivery, and a proxy can deliver k times.
+Requiring the header, or a value from the refusal, would break those clients. An attempt under 400 ms old, or one that overtakes the replication of the newer write, could be refused once.
+That was not built, because it would refuse concurrent writers and lagging consumers in a healthy cluster. The shipped clients send the header.
 
 ## Cost
-None.
+In a split, a late op without the header needs two requests.
 
 ## Test
-`TestKnownIssueAbandonedAttemptAppliesAtItsSecondDelivery`, which is expected to fail.
+`TestKnownIssueAbandonedAttemptAppliesAtItsSecondDelivery`, which is expected to fail. For the split, `TestShardIsDisconnectedOnlyInASplit` and `TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite`.

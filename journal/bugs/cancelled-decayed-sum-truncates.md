@@ -14,7 +14,9 @@ A sum keeps only the four highest positions that any amount has reached.
 
 ## Fix
 
-Open, and not attempted. Lowering the top position after a cancellation would make the sum depend on the order of arrival.
+None exists in constant space. Replicas must agree in every order of arrival. Take n amounts of widely different magnitudes, and then the negations of all but one.
+An exact result needs whichever one remains, so the state must hold all n, and the magnitudes grow without bound over time.
+Lowering the top position after a cancellation would make replicas differ. The loss stays within the documented 2⁻⁵⁴ of the largest amount.
 
 ## Cost
 

@@ -14,13 +14,14 @@ One region acknowledges an increment of 5. A `set` to 0 with its token reaches a
 
 ## Fix
 
-Open. A `set` could wait until the freshness proof covers its token, but in a split that wait has no end. Sending both ops to one region avoids the bug.
-The tester's second case, [an abandoned increment](abandoned-increment-has-no-expiry.md), is fixed.
+Unless its freshness proof covers the token, the origin asks the other full replicas for their positions, applies up to those, and then computes the `set`.
+It skips a replica that is silent for 800 ms, and does not wait while the shard is stale: both sides of a split must take writes, and neither has the other's increments.
+The tester's second case, [an abandoned increment](abandoned-increment-has-no-expiry.md), has its own fix.
 
 ## Cost
 
-None.
+A `set` with a token under about 5 s old takes one more round trip to the farthest replica. It is refused retryably after 1 s, or 400 ms without `Feeddb-Expires`.
 
 ## Test
 
-`TestKnownIssueCounterSetKeepsIncrementThatPrecedesItsToken`, which also checks that the same `set` works 5 s later.
+`TestCounterSetCancelsIncrementThatPrecedesItsToken`.

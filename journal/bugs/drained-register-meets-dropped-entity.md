@@ -11,7 +11,10 @@ A node that was drained while unreachable returns after the retry window with a 
 It loses to the clearing op on a replica that still has the cleared record, and wins on one that has dropped it.
 
 ## Fix
-None yet, and none was tried. Such ops should go to `unmerged/` if their collection has retention, but the receiver of a handoff does not know the catalog.
+
+Open. Two fixes were rejected on paper. Sending all such ops of a collection with retention to `unmerged/` would also set aside acknowledged uploads and deletes of live entities, which merge correctly today.
+Letting a cleared field lose to any op that arrives afterwards would make the result depend on the order of arrival.
+Untried: the receiver of the handoff looks up each entity, and refuses only the ops of absent or cleared ones.
 
 ## Cost
 None.

@@ -14,12 +14,12 @@ The endpoint reports the stored initial value, without the cleared amount that a
 
 ## Fix
 
-Open. Untried: add that amount to `initial`.
+`initial` includes that amount, and the part of a `set` beyond 64 bits. The call also names the collection's `cleared_version`, so a node does not answer from a deleted collection with the same id.
 
 ## Cost
 
-None so far.
+The call has one more field from op format 3.
 
 ## Test
 
-`TestKnownIssueIncrementsOmitAClearedAmount` in `internal/engine/store`.
+`TestCounterPartsIncludeAClearedAmount` and `TestIncrementsOfAnotherCollectionAreRefused`.

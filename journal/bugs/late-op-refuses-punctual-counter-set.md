@@ -14,12 +14,12 @@ The new rule for late counter sets looks at the lateness of the batch, not at th
 
 ## Fix
 
-Open. Untried: apply the rule only to an op that is late itself.
+The rule applies only to an op whose own `op_id` is over 400 ms old.
 
 ## Cost
 
-None so far.
+None.
 
 ## Test
 
-`TestKnownIssueLateOpRefusesAPunctualCounterSet` in `internal/engine/store`.
+`TestLateOpDoesNotRefuseAPunctualCounterSet`.

@@ -14,12 +14,12 @@ The [fix of rebatched resends](rebatched-resend-reverses-ops.md) keeps overwritt
 
 ## Fix
 
-Open. That fix stays, because it prevents lost writes and this is a refusal. Untried: a retryable code if only hidden versions exceed the limit.
+Overwritten versions no longer count toward the limit. A set is read whole, so its changes get the retryable `overloaded` once it stores 128 MiB with them.
 
 ## Cost
 
-None so far.
+While a replica is away, a set can take twice its limit.
 
 ## Test
 
-`TestKnownIssueRepeatedAddsCountTowardTheSetLimit` in `internal/engine/store`.
+`TestRepeatedAddsDoNotCountTowardTheSetLimit`.

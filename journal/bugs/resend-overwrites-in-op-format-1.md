@@ -14,7 +14,9 @@ Op format 1 has no provisional stamps, and 0.1.0 cannot read format 2. So the fo
 
 ## Fix
 
-Open. Finish the upgrade promptly, and drain members that will not return.
+Open. A replica of 0.1.0 applies each logged copy at its own timestamp, so a newer one must too, or they would differ. That leaves the origin, which in a split cannot tell a resend from a first attempt.
+It would have to refuse every such op until the heal, or stamp it by the client's clock, and an origin of 0.1.0 would do neither.
+Finish the upgrade promptly, and drain members that will not return.
 
 ## Cost
 

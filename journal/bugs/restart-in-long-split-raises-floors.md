@@ -14,12 +14,14 @@ The restarted node copies a neighbour's `reject_before`, which rests on proofs o
 
 ## Fix
 
-Open. Untried: refuse such an op retryably while a copied promise exceeds its proven floor.
+With a retry window of 80 minutes or more, `reject_before` always trails by the most that an `op_id` may be ahead, so no copy of it raises a floor.
+With a shorter one, it also waits for the proofs of the other full replicas of the node's shards. A node that starts on an old disk, or copies a promise that its neighbour has copied, can still get too high a value there.
+Refusing ops under a copied promise was rejected: with a short window it would refuse every ordered op after a restart in a split.
 
 ## Cost
 
-None so far.
+With the default window, reclamation is 10 minutes later.
 
 ## Test
 
-`TestKnownIssueRestartInALongSplitRaisesFloors` in `internal/lab/simulation`.
+`TestResendAfterRestartInLongSplitKeepsOrder` and `TestPromiseOfDefaultRetryWindowPrecedesEveryAdmittedCopy`.

@@ -14,12 +14,15 @@ The origin delays its reply until its peers' clocks have passed the stamp. It sk
 
 ## Fix
 
-Open. Untried: wait for the own time plus a margin if a peer has no estimate, and use the earlier of an unreachable peer's corrected and raw clocks.
+A node with an unheard peer bounds how far its time can be from that peer's. It adds the possible lag to its stamps, and waits for its own time less the possible lead.
+Each bound is at most 550 ms, so a region that restarts in a split with a larger skew is not covered.
+Waiting for an unreachable peer's raw clock was rejected: it would delay writes in every split with skew, and miss a clock that changed during the split.
 
 ## Cost
 
-None so far.
+Until the heal, an ordered op with an `op_id` takes 1.1 s in a region that has restarted in a split, and 550 ms on a single restarted node of a minority.
+On the majority's side it takes longer only if the clocks in reach differ.
 
 ## Test
 
-`TestKnownIssueRestartInASplitSkipsTheClockWait` in `internal/lab/simulation`.
+`TestRestartedOriginWaitsForUnheardPeers` and `TestRestartedRegionWithSkewKeepsOrder`.
