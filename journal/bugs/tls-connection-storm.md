@@ -10,26 +10,28 @@ After the loss of a region or a restart of the routers, some runs had under 1% g
 
 ## Cause
 
-Clients dial again when answers are late. Handshakes wait without a limit for a quarter of the processors, and are computed even if the client has gone.
+The bottleneck is the client's thread, not the router. A handshake costs the client about ten requests. A router answered every ClientHello at once, so the client's responses waited behind
+hundreds of handshakes. It then found no idle connection, and dialed for each new request. Routers also computed handshakes for clients that had gone.
 
 ## Fix
 
-Open. [Simpler control](../simpler-control.md#connection-storms) lists the remedies that failed.
+Flow control for each client host: its next handshake is answered when it has completed the previous one (`handshakeWindow`). The window grows with TCP's round-trip time. A closed connection's handshake is dropped.
 
-Two more were tried on 32 cores, with `feeddb bench --items 1000000 --nodes-per-region 3 --rate 5000 --duration 8s`. Answers of about 40,000 that were late or never sent during the fault:
+Restarts after which answers recovered, in `feeddb bench --items 1000000 --nodes-per-region 3 --rate 5000 --scenario restart-routers` on 32 cores, with the load generator unchanged:
 
-| Routers | `lose-region` | `restart-routers` |
-|---|---|---|
-| Unchanged | 39,864 and 39,803 | 39,157 |
-| No throttle on handshakes | 39,538 and 39,836 | 39,064 |
-| No post-quantum key exchange | 1,072 | 39,264 |
+| Window | Recovered |
+|---|---|
+| Unlimited, 16 or 8 | 0 of 5 |
+| 4 | 3 of 7 |
+| 2 | 8 of 8. One dipped below 99% again at 2.9 s |
+| 1 | 16 of 16, within 0.2 to 0.7 s |
 
-So the throttle is not the cause. The one good run proves little, since the unchanged code also survives some. In the unchanged restart, the routers used 3.4 cores and the load generator 1.3, while 25 were idle.
+Removing the routers' throttle changed nothing, nor did dropping the post-quantum key exchange. [Simpler control](../simpler-control.md#connection-storms) lists other remedies that failed.
 
 ## Cost
 
-None so far.
+A host opens about 1,000 connections a second to one router. A TCP proxy hides the distance of its clients, so a burst of distant or stalled ones can add up to 1 s to a new connection.
 
 ## Test
 
-`TestKnownIssueHandshakesOfClosedConnectionsStayQueued` shows the queue. The storm itself needs `feeddb bench --scenario restart-routers` on a large machine.
+`TestBusyHostGetsOneHandshakeAtATime`, `TestHandshakeWindowBoundsTheWait` and `TestHandshakesOfClosedConnectionsAreNotComputed`. The storm itself needs the command above.

@@ -23,6 +23,8 @@ type Conn interface {
 	// GetReceiveTime returns the time of the latest read, minus the longest time that any data read
 	// since the latest write had waited in the kernel. It is known only on a loop.
 	GetReceiveTime() (receivedAt time.Time, isKnown bool)
+	// GetRoundTripTime returns the shortest round trip that TCP has measured. It is known only on a loop.
+	GetRoundTripTime() (roundTripTime time.Duration, isKnown bool)
 	// IsClosedByPeer reports whether the peer has closed its sending side or reset the connection, even behind unread data.
 	IsClosedByPeer() bool
 }
@@ -60,6 +62,8 @@ func (c *plainConnection) SetNonblocking(bool)               {}
 func (c *plainConnection) Flush() error                      { return nil }
 func (c *plainConnection) CloseWrite() error                 { return c.socket.CloseWrite() }
 func (c *plainConnection) GetReceiveTime() (time.Time, bool) { return time.Time{}, false }
+
+func (c *plainConnection) GetRoundTripTime() (time.Duration, bool) { return 0, false }
 
 func (c *plainConnection) IsClosedByPeer() (isClosed bool) {
 	_ = controlSocket(c.socket, func(descriptor uintptr) { isClosed = hasPeerClosed(int(descriptor)) })

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"cmp"
 	"io"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -250,6 +251,16 @@ func (c *connection) IsClosedByPeer() bool {
 
 func (c *connection) GetReceiveTime() (time.Time, bool) {
 	return c.lastRead.Add(-c.maxDelay), !c.lastRead.IsZero()
+}
+
+func (c *connection) GetRoundTripTime() (time.Duration, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	info, err := unix.GetsockoptTCPInfo(c.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, false
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond, info.Min_rtt > 0 && info.Min_rtt < math.MaxUint32
 }
 
 func (c *connection) SetDeadline(deadline time.Time) error {

@@ -38,6 +38,8 @@ type connection struct {
 	server   *Server
 	socket   eventloop.Conn
 	task     *eventloop.Task
+	// leaveWindow is set once a TLS handshake has begun.
+	leaveWindow func()
 
 	// prefix is the start of a request that fasthttp has not read. prefixBuffer backs it, and is nil while it is empty.
 	prefix                        []byte
@@ -94,10 +96,11 @@ func (c *connection) completeHandshake() (isOpen bool) {
 	if _, isEncrypted := c.Conn.(*tls.Conn); isEncrypted || c.server.TLS == nil {
 		return true
 	}
-	socket := &handshakeSocket{Conn: c.socket, throttle: c.server.handshakes}
+	socket := &handshakeSocket{Conn: c.socket, throttle: c.server.handshakes, isClosedByPeer: c.socket.IsClosedByPeer}
+	socket.window, c.leaveWindow = c.server.hostWindows.addConnection(c.socket)
 	encrypted, err := tls.Server(socket, c.server.TLS), c.SetDeadline(c.idleDeadline)
 	c.task.RunBlocking(func() {
-		defer socket.endThrottling()
+		defer socket.endHandshake()
 		err = cmp.Or(err, encrypted.Handshake())
 	})
 	if err == nil {
@@ -200,6 +203,9 @@ func (c *connection) Close() error { return nil }
 // that is still sending an oversized body would never see the 413. Errors only end that early.
 func (c *connection) closeSocket() {
 	defer c.server.connections.Delete(c)
+	if c.leaveWindow != nil {
+		defer c.leaveWindow()
+	}
 	if c.hasUnreadInput {
 		_ = c.SetDeadline(time.Now().Add(lingerTimeout))
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()

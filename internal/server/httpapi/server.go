@@ -52,6 +52,7 @@ type Server struct {
 	parkedWrites   *parkedWrites
 	drain          drainState
 	handshakes     *concurrency.Throttle
+	hostWindows    handshakeWindows
 	bodyBudget     bodyBudget
 	valueLimiter   valueLimiter
 	retentionClock retentionClock
@@ -72,6 +73,7 @@ func New(options Options) *Server {
 	}
 	s.bodyBudget = bodyBudget{limitBytes: maxReservedBytes, incomplete: map[*upload]struct{}{}}
 	s.handshakes = concurrency.NewThrottle()
+	s.hostWindows.byHost = map[string]*handshakeWindow{}
 	s.serving, s.stopServing = context.WithCancel(context.Background())
 	s.server = fasthttp.Server{
 		Handler: s.handleRequest, ErrorHandler: s.handleMalformedRequest, HeaderReceived: s.screenBody, ExpectHandler: handleExpectation, ConnState: recordState,
