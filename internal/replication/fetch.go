@@ -61,6 +61,10 @@ func (r *replica) markOverdue() {
 // A full reply holds about one, so a batch collects that many.
 func (m *Machine) SetMergeWidth(width int) { m.pipelines[PipelineBulk].width = width }
 
+// SetCopyLimit sets the number of snapshots in progress at which a replica that has never been complete stops copying.
+// At 0 it fetches no entries either.
+func (m *Machine) SetCopyLimit(limit int) { m.copyLimit = limit }
+
 func (m *Machine) hasBulkCapacity() bool {
 	pipeline := &m.pipelines[PipelineBulk]
 	if len(pipeline.next.Record) < m.options.FetchSize {
@@ -103,7 +107,7 @@ func (m *Machine) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard
 		case !replica.canAppend() || !replica.isLogged || !isSelected(replica.slot.shard()):
 		case !replica.isFull():
 			m.planLogFetches(replica)
-		case hasBulkCapacity && replica.snapshot == nil:
+		case hasBulkCapacity && replica.snapshot == nil && (replica.isInitialized || m.downloadCount < m.copyLimit):
 			m.planFullFetches(replica, rotation)
 		}
 	}

@@ -9,6 +9,7 @@ package replication
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
@@ -109,6 +110,7 @@ type Machine struct {
 	hedgedAt      time.Duration
 	reorderBuffer reorderBuffer
 	downloadCount int
+	copyLimit     int // The argument of SetCopyLimit.
 	hasSlowLog    bool
 
 	// No op whose op_id precedes rejectBefore, in Unix milliseconds, is admitted.
@@ -144,7 +146,7 @@ type Machine struct {
 // RecoverApplied for each shard, then Configure, then RecordHorizon for each shard, and replay PlanRecovery before any other input.
 func New(options Options) *Machine {
 	options.FetchSize = cmp.Or(options.FetchSize, DefaultFetchSize)
-	return &Machine{options: options, incarnation: options.Random() | 1, peersByID: map[shardmap.NodeID]*peer{}}
+	return &Machine{options: options, copyLimit: math.MaxInt, incarnation: options.Random() | 1, peersByID: map[shardmap.NodeID]*peer{}}
 }
 
 // Tick advances timers, proofs, catch-up, seals and retention.

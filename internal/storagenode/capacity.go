@@ -45,11 +45,15 @@ type resource struct {
 	reusableBytes int64
 	// mergeBytes is the disk space that the merge with absent peers may take.
 	mergeBytes int64
+	// logBytes is the part of Used that the log and its packs take.
+	logBytes int64
 	// isInReserve is set if the file system has at most its reserve left.
 	isInReserve bool
 }
 
 func (r *resource) getDataLimit() int64 { return r.Usable / 100 * dataLimitPercent }
+
+func (r *resource) getSignalLimit() int64 { return r.Usable / 100 * signalLimitPercent }
 
 func (r *resource) getHeadroom() int64 { return r.getDataLimit() - (r.Used - r.reusableBytes) }
 
@@ -76,7 +80,7 @@ func findShortage(resources []resource) (worst shortage) {
 		}
 	}
 	for _, r := range resources {
-		if r.Used >= r.Usable/100*signalLimitPercent {
+		if r.Used >= r.getSignalLimit() {
 			return shortage{Code: r.code, RefusedGrowth: store.GrowthSignal}
 		}
 		if r.getHeadroom() <= 0 {
@@ -151,8 +155,8 @@ func (n *Node) measureResources() []resource {
 		isInReserve = disk.Usable == disk.Used
 	}
 	resources := []resource{
-		{memory, "memory", api.CodeMemoryFull, min(reusableBytes, memory.Used), 0, false},
-		{disk.Restrict(n.options.DiskLimitBytes), "disk", api.CodeDiskFull, 0, mergeBytes, isInReserve},
+		{memory, "memory", api.CodeMemoryFull, min(reusableBytes, memory.Used), 0, 0, false},
+		{disk.Restrict(n.options.DiskLimitBytes), "disk", api.CodeDiskFull, 0, mergeBytes, logBytes, isInReserve},
 	}
 	n.capacity.resources.Store(&resources)
 	return resources

@@ -309,7 +309,11 @@ func (n *Node) Ready() error {
 	if n.ctx.Err() != nil {
 		return errClosed
 	}
-	return n.freshness.Load().CheckServing()
+	err := n.freshness.Load().CheckServing()
+	if err != nil && computeCopyLimit(*n.capacity.resources.Load()) == 0 {
+		return fmt.Errorf("%w; the node copies no new shard, because its memory or disk is %d%% full", err, signalLimitPercent)
+	}
+	return err
 }
 
 // Lags yields each shard in Coverage with the age of its freshness proof.

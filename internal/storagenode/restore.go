@@ -31,6 +31,9 @@ func (n *Node) RestoreShard(id shard.ID, source io.Reader) error {
 	if applied := n.store.Applied(id); err == nil && !snapshot.Vector.Covers(applied) {
 		err = replication.ErrShardNotEmpty
 	} else if err == nil && !applied.Covers(snapshot.Vector) {
+		if err := n.capacity.checkRestore(id); err != nil {
+			return errors.Join(err, file.Close())
+		}
 		err = errClosed
 		n.update(func(now time.Duration) { err = n.machine.Restore(now, snapshot, progress.LatestWrite) })
 		if err == nil {

@@ -10,16 +10,18 @@ A node takes more shards although it has no room, so nodes that are 70% full can
 
 ## Cause
 
-Only writes and schema changes are checked against a node's resources. The planner and the copying of a shard are not.
+Only writes and schema changes were checked against a node's resources.
 
 ## Fix
 
-Open. The planner would need each shard's size and each node's free space.
+From 75% of its memory or disk, a node copies one snapshot of a new shard at a time. From 90% it copies nothing for new shards until it has room, and a restore is refused. The log does not count for copies, because only the end of a rebuild frees it.
+
+The planner still assigns shards by their number, so a move waits for its full target even if another node has room. One shard of over a tenth of a node can still exceed its limit.
 
 ## Cost
 
-None so far.
+A drain or rebuild can wait for an operator, and peers keep their logs meanwhile.
 
 ## Test
 
-`TestKnownIssueFullNodeCopiesShards` shows the copying. It covers neither the planner nor restores.
+`TestFullNodeCopiesNoShardUntilItHasRoom`.

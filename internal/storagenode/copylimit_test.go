@@ -1,8 +1,9 @@
 package storagenode
 
 import (
-	"fmt"
+	"errors"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,11 +15,12 @@ import (
 )
 
 // The target of a rebuild or a drain copies a shard as a node with an empty disk does.
-func TestKnownIssueFullNodeCopiesShards(t *testing.T) {
+func TestFullNodeCopiesNoShardUntilItHasRoom(t *testing.T) {
+	var addedBytes atomic.Int64
 	for code, options := range map[api.Code]Options{
 		api.CodeDiskFull: {DiskLimitBytes: 1},
 		api.CodeMemoryFull: {ReadMemory: func() resourceusage.Usage {
-			return resourceusage.Usage{Used: 100 << 20, Limit: 100 << 20, Usable: 100 << 20}
+			return resourceusage.Usage{Used: 100 << 20, Limit: 200 << 20, Usable: 100<<20 + addedBytes.Load()}
 		}},
 	} {
 		t.Run(string(code), func(t *testing.T) {
@@ -32,13 +34,22 @@ func TestKnownIssueFullNodeCopiesShards(t *testing.T) {
 			if actual := findShortage(c.nodes[2].measureResources()).Code; actual != code || len(written) == 0 {
 				t.Fatalf("shortage = %q and vector = %v, expected %q and one stream", actual, written, code)
 			}
-			var violation error
-			for deadline := time.Now().Add(10 * time.Second); violation == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-				if c.nodes[2].Store().Applied(0).Covers(written) {
-					violation = fmt.Errorf("a node that reports %s has copied a shard", code)
-				}
+			c.waitUntil("a peer refuses a restore", func() bool {
+				refusal, isRefused := errors.AsType[*api.Error](c.nodes[0].capacity.checkRestore(0))
+				return isRefused && refusal.Code == code
+			})
+			time.Sleep(time.Second) // A copy starts within a few ticks.
+			if c.nodes[2].Store().Applied(0).Covers(written) {
+				t.Errorf("a node that reports %s has copied a shard", code)
 			}
-			assertion.ExpectIntermittentFailure(t, violation)
+			c.write(0, [][]byte{c.newIncrement(0)})
+			if code == api.CodeDiskFull {
+				c.stopNode(2)
+				c.startNode(2, Options{})
+			} else {
+				addedBytes.Store(100 << 20)
+			}
+			c.waitUntilConverged()
 		})
 	}
 }
