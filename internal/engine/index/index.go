@@ -53,6 +53,7 @@ type Index struct {
 	isRetired atomic.Bool
 
 	shardRemovalCount atomic.Uint64
+	longScanCount     atomic.Int32
 
 	deleted  atomic.Pointer[Index] // Stored under mutex.
 	restores restoreLog
@@ -152,7 +153,7 @@ func (x *Index) searchVisible(plan *query.Plan, scope *query.Scope, hits *query.
 		return search.Run(x.store, profile.Ranking, &profile.heads, plan, scope, hits)
 	}
 	if !plan.HasIDs && !x.shouldScan(&plan.Profile) {
-		return query.ErrProfileNotReady
+		return x.attemptLongScan(plan, scope, hits)
 	}
 	return search.Run(x.store, nil, nil, plan, scope, hits)
 }

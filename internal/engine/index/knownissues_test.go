@@ -2,30 +2,19 @@ package index
 
 import (
 	"errors"
-	"fmt"
 	"testing"
+	"time"
 
-	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/model/query"
-	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-func TestKnownIssueNewProfileOfALargeCollectionHasNoHits(t *testing.T) {
-	definition := api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}}}
-	f := newFixture(t, definition, Options{ShardCount: 1})
-	f.index.BeginLoad() // No ranking is built, so the new profile stays as it is during its build.
-	for number := range maxScannedEntities {
-		f.index.Put(fmt.Append(nil, number), []schema.Value{schema.CounterValue(int64(number))})
-	}
-	definition.RankProfiles = map[string]api.RankProfile{"top": {Weights: map[string]float64{"views": 1}}}
-	f.setSchema(definition)
-	plan := &query.Plan{Profile: *f.collection.FindProfile("top")}
-	if hits, err := searchIndex(f.index, plan, f.newScope(10)); err != nil || len(hits) != 10 {
-		t.Fatalf("%d entities: %d hits and error %v, expected 10 hits", f.index.Len(), len(hits), err)
-	}
-	f.index.Put([]byte("last"), []schema.Value{schema.CounterValue(1)})
-	_, violation := searchIndex(f.index, plan, f.newScope(10))
+// The PUT that adds the profile is answered after 10 s even if the build takes longer.
+func TestKnownIssueUnindexedProfileHasNoHitsAtAShortDeadline(t *testing.T) {
+	f, plan := newUnindexedProfileFixture(t)
+	scope := f.newScope(10)
+	scope.Deadline = time.Now().Add(5 * time.Millisecond) // As the default deadline is for 2 million entities.
+	_, violation := searchIndex(f.index, plan, scope)
 	if !errors.Is(violation, query.ErrProfileNotReady) {
 		assertion.RequireNoError(t, violation)
 	}

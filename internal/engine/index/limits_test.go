@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
@@ -71,6 +72,34 @@ func TestRestoresDoNotRestartASearchWithDeletedEntities(t *testing.T) {
 		plan := &query.Plan{Profile: *f.collection.FindProfile("top"), Text: []byte("cat"), IncludesDeleted: true, Caps: caps}
 		if err := f.index.Search(plan, scope, &hits); err != nil || hits.Count != 2*matchCount || hits.Candidates >= 2*deletedCount {
 			t.Errorf("%d hits, %d candidates and error %v, expected %d hits from one scan of %d entities", hits.Count, hits.Candidates, err, 2*matchCount, deletedCount)
+		}
+	}
+}
+
+// newUnindexedProfileFixture returns over maxScannedEntities entities, and a plan for a new profile.
+func newUnindexedProfileFixture(t *testing.T) (*fixture, *query.Plan) {
+	definition := api.Schema{Fields: map[string]api.Field{"views": {Type: "counter"}}}
+	f := newFixture(t, definition, Options{ShardCount: 1})
+	f.index.BeginLoad() // No ranking is built, so the new profile stays as it is during its build.
+	for number := range maxScannedEntities {
+		f.index.Put(fmt.Append(nil, number), []schema.Value{schema.CounterValue(int64(number))})
+	}
+	definition.RankProfiles = map[string]api.RankProfile{"top": {Weights: map[string]float64{"views": 1}}}
+	f.setSchema(definition)
+	plan := &query.Plan{Profile: *f.collection.FindProfile("top")}
+	if hits, err := searchIndex(f.index, plan, f.newScope(10)); err != nil || len(hits) != 10 {
+		t.Fatalf("%d entities: %d hits and error %v, expected 10 hits", f.index.Len(), len(hits), err)
+	}
+	f.index.Put([]byte("last"), []schema.Value{schema.CounterValue(1)})
+	return f, plan
+}
+
+func TestNewProfileOfALargeCollectionIsScannedIfTheDeadlineAllows(t *testing.T) {
+	f, plan := newUnindexedProfileFixture(t)
+	scope := f.newScope(10)
+	for _, scope.Deadline = range []time.Time{{}, time.Now().Add(api.MaxDeadline)} {
+		if hits, err := searchIndex(f.index, plan, scope); err != nil || len(hits) != 10 || string(hits[0].ID) != fmt.Sprint(maxScannedEntities-1) {
+			t.Errorf("%d hits and error %v, expected the best 10", len(hits), err)
 		}
 	}
 }

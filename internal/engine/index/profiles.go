@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index/head"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/engine/index/search"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -19,6 +21,9 @@ const (
 	// maxReplacedEntities if the router can fall back on another definition of the profile.
 	maxScannedEntities  = 200_000
 	maxReplacedEntities = 20_000
+	// Without a fallback, up to maxLongScans searches at a time attempt to scan more, if they have minScanTimePerEntity.
+	maxLongScans         = 2
+	minScanTimePerEntity = 20 * time.Nanosecond
 	// profileRetention is how long a definition that the schema no longer has stays indexed after its
 	// last use. Routers ask for it until every node has indexed its replacement.
 	profileRetention = time.Minute
@@ -68,12 +73,38 @@ func (x *Index) ListIndexedDefinitions() (indexed []schema.DefinitionID) {
 	return indexed
 }
 
-func (x *Index) shouldScan(definition *schema.RankProfile) bool {
+// hasFallback reports whether a router can ask for another definition of the profile.
+func (x *Index) hasFallback(definition *schema.RankProfile) bool {
 	// A router that asks for a replaced definition has no further choice.
 	isPrevious := slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool {
 		return other.Profile.Name == definition.Name && other.Profile.Version > definition.Version
 	})
-	if !isPrevious && slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == definition.Name && other.IsReady() }) {
+	return !isPrevious && slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == definition.Name && other.IsReady() })
+}
+
+// attemptLongScan uses at most half of the remaining time, so that the router can still ask for a replaced default profile.
+func (x *Index) attemptLongScan(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
+	defer x.longScanCount.Add(-1)
+	if x.longScanCount.Add(1) > maxLongScans || x.hasFallback(&plan.Profile) {
+		return query.ErrProfileNotReady
+	}
+	if deadline := scope.Deadline; !deadline.IsZero() {
+		scanTime := time.Until(deadline) / 2
+		if scanTime < time.Duration(x.Len())*minScanTimePerEntity {
+			return query.ErrProfileNotReady
+		}
+		scope.Deadline = deadline.Add(-scanTime)
+		defer func() { scope.Deadline = deadline }()
+	}
+	err := search.Run(x.store, nil, nil, plan, scope, hits)
+	if errors.Is(err, query.ErrDeadlineExceeded) {
+		return query.ErrProfileNotReady
+	}
+	return err
+}
+
+func (x *Index) shouldScan(definition *schema.RankProfile) bool {
+	if x.hasFallback(definition) {
 		return x.Len() <= maxReplacedEntities
 	}
 	return x.Len() <= maxScannedEntities
