@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/memorybudget"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -18,6 +19,8 @@ import (
 const (
 	// maxRenderTime is the part of a deadline that is reserved for merging and writing the answer.
 	maxRenderTime = 2 * time.Millisecond
+	// maxPooledReplyBytes bounds the replies that an Answer in the pool still refers to.
+	maxPooledReplyBytes = 4 << 20
 )
 
 var errReadOverload = api.Errorf(api.CodeOverloaded, "the region has more queries in progress than it can answer in time")
@@ -25,11 +28,16 @@ var errReadOverload = api.Errorf(api.CodeOverloaded, "the region has more querie
 // Answer is the result of a read, and holds the memory that its hits alias.
 type Answer struct {
 	*routing.Result
+	// Refusal is set if the router had no memory for the replies. Result is then invalid.
+	Refusal *api.Error
 
 	router  *Router
 	gather  routing.Gather
 	mailbox mailbox[*readCall]
 	calls   []*readCall // Those whose outcome gather has received.
+
+	replyBytes  int // Of calls.
+	reservation memorybudget.Reservation
 
 	query      *request.Query // Nil for an entity read.
 	queryID    uint64
@@ -74,7 +82,7 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	answer.router, answer.mailbox.task, answer.query = r, caller.Task, query
 	answer.retentionChangedAt = query.RetentionChangedAt
 	// Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
-	current, previous := &query.Plan.Profile, query.Plan.Profile.Previous
+	current, previous := &query.Plan.Profile, r.replacedDefaults.findFallback(query, arrival)
 	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
 		answer.runProfile(&read, current, false)
 	}
@@ -131,7 +139,11 @@ func (a *Answer) driveGather(hasAlternative, isOnLoop bool) bool {
 		for _, call := range a.mailbox.wait(wakeAt) {
 			a.calls = append(a.calls, call)
 			hasLargeReply = hasLargeReply || len(call.body) > largeReplyBytes
-			switch {
+			a.replyBytes += len(call.body)
+			switch budget := a.router.answerBudget; {
+			case !budget.TryReserve(&a.reservation, a.replyBytes):
+				a.Refusal = api.Errorf(api.CodeOverloaded, `the large answers in progress have reached this router's limit of %d MiB, which follows from its memory limit; retry, lower "limit" or name fewer "fields"`, budget.ShareBytes>>20)
+				return true
 			case call.failure != 0:
 				a.gather.HandleFailure(call.Index, call.failure, call.finishedAt)
 			case hasAlternative && call.reply.Refusal == storageapi.RefusalProfileNotReady:
@@ -153,7 +165,7 @@ func (a *Answer) driveGather(hasAlternative, isOnLoop bool) bool {
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
 	a.Result, took = a.gather.Finish(now), now.Sub(arrival)
-	if a.IsRefused {
+	if a.IsRefused || a.Refusal != nil {
 		return took
 	}
 	a.router.metrics.recordAnswer(a.Result, a.getKind(), took)
@@ -180,11 +192,20 @@ func (a *Answer) TraceCalls() []api.CallTrace {
 	return traces
 }
 
+// TakeReservation passes the answer's part of the memory budget to the caller, who releases it once the response is written.
+func (a *Answer) TakeReservation() (taken memorybudget.Reservation) {
+	taken, a.reservation = a.reservation, memorybudget.Reservation{}
+	return taken
+}
+
 // Release recycles the answer and its hits.
 func (a *Answer) Release() {
 	for _, call := range a.calls {
 		call.release()
 	}
-	a.calls, a.query, a.entity.ID = a.calls[:0], nil, nil
-	answers.Put(a)
+	a.reservation.Release()
+	if a.replyBytes <= maxPooledReplyBytes {
+		a.calls, a.query, a.entity.ID, a.replyBytes, a.Refusal = a.calls[:0], nil, nil, 0, nil
+		answers.Put(a)
+	}
 }

@@ -104,6 +104,9 @@ func (c *readCall) handleOutcome(body []byte, err error) {
 }
 
 func (c *readCall) release() {
+	if len(c.body) > largeReplyBytes {
+		c.reply = storageapi.QueryReply{}
+	}
 	transport.Release(c.body)
 	c.body = nil
 	readCalls.Put(c)

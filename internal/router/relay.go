@@ -64,6 +64,8 @@ func (r *Router) runRelay(call *transport.Request) error {
 	switch answer.Result = answer.gather.Finish(time.Now()); {
 	case !hasProfile:
 		refuseRelay(call, storageapi.RefusalProfileNotReady)
+	case answer.Refusal != nil:
+		refuseRelay(call, storageapi.RefusalOverloaded)
 	case answer.IsTooLarge:
 		refuseRelay(call, storageapi.RefusalTooLarge)
 	case answer.IsViewerMissing:

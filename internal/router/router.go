@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/memorybudget"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/hlc"
@@ -34,6 +35,7 @@ type Options struct {
 	SlowQueryThreshold time.Duration    // 0 disables the slow-query log.
 	TopTierBytes       int              // tier.CopyOptions.SizeBytes. 0 disables the top tier.
 	ScratchDirectory   string           // tier.CopyOptions.ScratchDirectory.
+	MemoryLimitBytes   int64            // Of the node. 0 means none.
 	NoBatching         bool             // Selects routing.Policy.NoBatching.
 	Now                func() time.Time // The node's wall clock.
 	// HasPolicy reports whether fault injection selects the named naive policy. It may be nil.
@@ -48,6 +50,8 @@ type Router struct {
 	tracker           *routing.Tracker
 	metrics           *metrics
 	bulk              *bulkLimiter
+	answerBudget      *memorybudget.Budget
+	replacedDefaults  replacedDefaults
 	slowQueries       slowQueryLog
 	clock             *clusterClock
 	topTier           atomic.Pointer[topTier] // Nil until the shard map is known, and if TopTierBytes is 0.
@@ -68,11 +72,13 @@ func New(options Options) *Router {
 	r := &Router{Options: options, bulk: newBulkLimiter(), pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
 	r.metrics = newMetrics(options.Registry, r.tracker)
 	registerControlGauges(r)
+	r.answerBudget = memorybudget.New(options.MemoryLimitBytes)
 	r.pauses.origin = time.Now()
 	r.clock = newClusterClock(options.Now)
 	r.Meta.Subscribe(func(state *meta.State) {
 		r.clock.setMap(state.Map)
 		r.tracker.SetMap(state.Map)
+		r.replacedDefaults.recordCatalog(state.Catalog, time.Now())
 	})
 	r.Transport.Handle(storageapi.MethodTraffic, r.handleTraffic)
 	r.Transport.Handle(storageapi.MethodRelay, r.handleRelay)

@@ -75,16 +75,18 @@ func (r *Router) collectSchemaChecks(collection *schema.Collection) (replies []s
 // WaitForAddedProfiles returns once the reachable storage nodes have indexed the profiles that collection has
 // and replaced lacks, or after maxIndexWait. replaced is nil for a new collection.
 func (r *Router) WaitForAddedProfiles(replaced, collection *schema.Collection) {
-	isAdded := func(profile schema.RankProfile) bool {
-		return replaced != nil && replaced.FindProfile(profile.Name) == nil
+	if replaced == nil {
+		return
 	}
-	if !slices.ContainsFunc(collection.Profiles, isAdded) {
+	added := slices.DeleteFunc(slices.Clone(collection.Profiles), func(profile schema.RankProfile) bool { return replaced.FindProfile(profile.Name) != nil })
+	if len(collection.Profiles) == 0 && len(replaced.Profiles) > 0 {
+		added = append(added, *findImplicitProfile(collection))
+	}
+	if len(added) == 0 {
 		return
 	}
 	isIndexing := func(reply storageapi.CheckSchemaReply) bool {
-		return slices.ContainsFunc(collection.Profiles, func(profile schema.RankProfile) bool {
-			return isAdded(profile) && !slices.Contains(reply.Indexed, profile.ID())
-		})
+		return slices.ContainsFunc(added, func(profile schema.RankProfile) bool { return !slices.Contains(reply.Indexed, profile.ID()) })
 	}
 	for start := time.Now(); time.Since(start) < maxIndexWait; time.Sleep(indexPollInterval) {
 		if replies, silentNodeCount := r.collectSchemaChecks(collection); silentNodeCount == 0 && !slices.ContainsFunc(replies, isIndexing) {

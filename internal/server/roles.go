@@ -31,7 +31,7 @@ func (n *node) startRouter(context.Context) error {
 		Self: n.config.Self, Transport: n.transport, Meta: n.meta.Cache(), MetaClient: n.meta.Client(),
 		SlowQueryThreshold: n.config.SlowQueryThreshold, NoBatching: n.config.BatchInterval == 0,
 		TopTierBytes: n.config.TopTierMiB << 20, ScratchDirectory: filepath.Join(n.config.DataDirectory, "top-tier"),
-		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
+		MemoryLimitBytes: n.readMemory().Limit, RetryWindow: n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
 	})
 	n.addCloser(func() error { n.router.Close(); return nil })
 	return nil
@@ -63,7 +63,7 @@ func (n *node) startStorage(ctx context.Context) error {
 	n.addCloser(storage.Close)
 	options := readservice.Options{
 		Transport: n.transport, Replica: storage, GetStore: func() readservice.Store { return storage.Store() },
-		ShardCount: len(state.Map.Shards), Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
+		ShardCount: len(state.Map.Shards), MemoryLimitBytes: n.readMemory().Limit, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	}
 	if replicas, isStorageNode := storage.(*storagenode.Node); isStorageNode {
 		options.ReadClock = replicas.ReadClock

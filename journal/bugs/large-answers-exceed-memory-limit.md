@@ -10,16 +10,16 @@ An independent tester (a model).
 
 ## Cause
 
-Only the size of one answer is limited. A router holds each until its client has read it.
+Only the size of one answer was limited. A router held each until its client had read it.
 
 ## Fix
 
-Open. Answers need a budget like that of request bodies.
+Each node has a budget for answers over 256 KiB. A storage node reserves a reply's size before it renders the hits, and keeps that until the reply is sent. Without room the read waits, holding no worker, and runs again. A router keeps its reservation until the response is written, and otherwise answers 429. Pools no longer keep large responses or replies.
 
 ## Cost
 
-None so far.
+A read that waits searches twice. Clients that do not read their large answers can make a router refuse others of that size for 60 s. Answers of up to 256 KiB do not count, nor do viewers' sets on a storage node.
 
 ## Test
 
-`TestKnownIssueLargeAnswersExceedTheMemoryLimit` measures the router only.
+`TestLargeAnswersStayWithinTheMemoryLimit` for the router, and `TestLargeRepliesWaitForMemory`.

@@ -108,6 +108,8 @@ type Scope struct {
 	// Yield, if not nil, is called by a long search about every 250 µs, with no lock held,
 	// so that the caller can run short searches first.
 	Yield func()
+	// ReserveBytes, if not nil, receives the expected size of large hits before they are rendered. Its error ends the search.
+	ReserveBytes func(sizeBytes int) error
 }
 
 // ViewerList returns the viewer's list at index. A list that was not supplied is empty.

@@ -36,6 +36,7 @@ type frame struct {
 	sendTime time.Duration
 	body     []byte
 	buffer   []byte // If not nil, the frame owns it. It has room for the header, and then holds body.
+	onSent   func() // If not nil, it is called once buffer is written.
 }
 
 // copyLargeBody makes the frame own a large body, so that no mutex is held while that is copied.

@@ -48,12 +48,15 @@ func (r *Request) ReleaseReader() {
 
 // Reply answers the call with a copy of body, which may alias Body. Any goroutine may call it.
 // It does nothing for a one-way message or a call that has been answered.
-func (r *Request) Reply(body []byte) {
+func (r *Request) Reply(body []byte) { r.ReplyAndNotify(body, nil) }
+
+// ReplyAndNotify is Reply. For a body of over 256 KiB it calls onSent once that is written, which may never happen.
+func (r *Request) ReplyAndNotify(body []byte, onSent func()) {
 	if err := checkBodySize(body); err != nil {
 		r.ReplyError(fmt.Errorf("reply: %w", err))
 		return
 	}
-	r.sendReply(kindReply, body)
+	r.sendFrame(frame{kind: kindReply, body: body, onSent: onSent})
 }
 
 // ReplyError is Reply for a failure. The caller receives a *RemoteError with the text of err.

@@ -25,6 +25,7 @@ type batch struct {
 	// due is the readClock time before which an injected delay holds the batch.
 	due          time.Duration
 	isLargeReply bool
+	onSent       func()
 }
 
 // sender is the writing half of a connection.
@@ -75,7 +76,7 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 func (s *sender) appendFrame(outgoing *frame, due time.Duration) *batch {
 	if outgoing.buffer != nil {
 		outgoing.appendHeader(outgoing.buffer[:0])
-		s.batches = append(s.batches, batch{data: outgoing.buffer, due: due})
+		s.batches = append(s.batches, batch{data: outgoing.buffer, due: due, onSent: outgoing.onSent})
 		return &s.batches[len(s.batches)-1]
 	}
 	last := s.reserveSpace(outgoing.size(), due)
@@ -115,22 +116,22 @@ func (s *sender) reserveSpace(size int, due time.Duration) *batch {
 }
 
 // takeBatch removes the first batch if it is due. Otherwise it returns its due time, if there is one.
-func (s *sender) takeBatch() (data []byte, dueTime time.Time) {
+func (s *sender) takeBatch() (_ batch, dueTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.batches) == 0 {
-		return nil, time.Time{}
+		return batch{}, time.Time{}
 	}
 	first := s.batches[0]
 	if first.due > readClock() {
-		return nil, processStart.Add(first.due)
+		return batch{}, processStart.Add(first.due)
 	}
 	s.batches = slices.Delete(s.batches, 0, 1)
 	s.queuedBytes, s.lastSize = s.queuedBytes-len(first.data), len(first.data)
 	if first.isLargeReply {
 		s.largeReplyBytes -= len(first.data)
 	}
-	return first.data, time.Time{}
+	return first, time.Time{}
 }
 
 // writeBatches drains the queue until ctx ends or a write fails.
@@ -157,12 +158,15 @@ func (s *sender) writeDueBatches(ctx context.Context) (dueTime time.Time, err er
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	for err == nil {
-		var data []byte
-		data, dueTime = s.takeBatch()
-		if data == nil {
+		var taken batch
+		taken, dueTime = s.takeBatch()
+		if taken.data == nil {
 			break
 		}
-		err = s.writeBatch(ctx, data)
+		err = s.writeBatch(ctx, taken.data)
+		if taken.onSent != nil {
+			taken.onSent()
+		}
 	}
 	return dueTime, err
 }

@@ -9,9 +9,11 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/memorybudget"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/server/request"
 )
@@ -47,6 +49,9 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	defer release()
 	answer := s.Router.Query(query, caller)
 	defer answer.Release()
+	if err := e.adoptAnswer(answer); err != nil {
+		return err
+	}
 	if answer.Missing.IsEmpty() { // Otherwise the deadline may be near.
 		caller.Task.YieldToFlushes()
 	}
@@ -75,6 +80,22 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	}
 	body = append(strconv.AppendBool(append(body, `"viewer_missing":`...), answer.IsViewerMissing), ',')
 	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, caller.ReceivedAt))
+	return nil
+}
+
+// adoptAnswer keeps the memory of answer reserved until the response is written, and returns its refusal.
+func (e exchange) adoptAnswer(answer *router.Answer) *api.Error {
+	if reservation := answer.TakeReservation(); reservation != (memorybudget.Reservation{}) {
+		e.SetUserValue("answer", &answerMemory{reservation})
+	}
+	return answer.Refusal
+}
+
+// answerMemory is a user value, which fasthttp closes after it has written the response or failed to.
+type answerMemory struct{ memorybudget.Reservation }
+
+func (m *answerMemory) Close() error {
+	m.Release()
 	return nil
 }
 
@@ -124,6 +145,9 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 	}
 	answer := s.Router.ReadEntity(read, collection.Retention, deadline, caller)
 	defer answer.Release()
+	if err := e.adoptAnswer(answer); err != nil {
+		return err
+	}
 	entityShard := shard.ForEntity(id, len(e.state.Map.Shards))
 	if !answer.Missing.IsEmpty() {
 		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds entity %q, is missing", entityShard, id)

@@ -33,7 +33,12 @@ func writeBody(ctx *fasthttp.RequestCtx, err *api.Error, body []byte) {
 		}
 	}
 	ctx.SetContentType(jsonContentType)
-	ctx.Response.SwapBody(append(body, '\n'))
+	body = append(body, '\n')
+	if len(body) > maxPooledBodyBytes {
+		ctx.Response.SetBodyRaw(body)
+	} else {
+		ctx.Response.SwapBody(body)
+	}
 }
 
 func writeJSON(ctx *fasthttp.RequestCtx, value any) {

@@ -23,6 +23,8 @@ type Query struct {
 	ViewerRequired bool
 	Explain        bool
 	HasCursor      bool
+	// UsesDefaultProfile is set if the query names no rank profile.
+	UsesDefaultProfile bool
 	// RetentionChangedAt is that of the retention whose cutoff the caller has added to Plan, or 0.
 	RetentionChangedAt int64
 }
@@ -113,6 +115,7 @@ func (p *QueryParser) resetQuery() {
 
 func (p *QueryParser) readProfile(value jsontree.Value) {
 	profile := p.collection.FindDefaultProfile()
+	p.query.UsesDefaultProfile = !value.IsPresent()
 	if value.IsPresent() {
 		profile = p.collection.FindProfile(string(p.readKeyword(value)))
 	}

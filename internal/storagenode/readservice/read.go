@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/memorybudget"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
-	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
 // maxListLoads bounds the goroutines that have left a connection to wait for the disk.
@@ -31,9 +31,12 @@ type readState struct {
 	plan    query.Plan
 	reply   storageapi.QueryReply
 	buffer  []byte
-	isLong  bool // The search has yielded.
+	isLong  bool // The search has yielded, or has waited for memory.
 
 	requestedShards shard.Set // runQuery narrows those of request.
+
+	reservation memorybudget.Reservation
+	neededBytes int // Of the last reservation that failed.
 }
 
 func (r *readState) decodeQuery(body []byte) error {
@@ -60,7 +63,8 @@ func (s *Service) handleQuery(c call, yield yieldFunc) {
 	}
 	scope := &state.request.Scope
 	scope.Deadline, scope.MaxBytes = request.Received.Add(state.request.TimeLeft), api.MaxAnswerBytes
-	state.isLong, state.requestedShards = false, scope.Shards
+	state.isLong, state.requestedShards = !c.startedAt.IsZero(), scope.Shards
+	scope.ReserveBytes = func(sizeBytes int) error { return s.reserveReply(state, sizeBytes) }
 	scope.Yield = func() {
 		if !state.isLong {
 			state.isLong = true
@@ -70,8 +74,10 @@ func (s *Service) handleQuery(c call, yield yieldFunc) {
 			scope.Deadline = request.Received
 		}
 	}
-	s.serveRead(request, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state, c) })
-	if state.isLong {
+	if !s.serveRead(&c, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state, c) }) {
+		s.longQueries.Store(state.request.QueryID, nil)
+		go s.resumeWithMemory(s.reads, c, state.neededBytes, state.request.TimeLeft)
+	} else if state.isLong {
 		s.longQueries.Delete(state.request.QueryID)
 	}
 }
@@ -155,7 +161,7 @@ func (s *Service) handleEntity(c call, yield yieldFunc) {
 	}
 	state := readStates.Get().(*readState)
 	defer readStates.Put(state)
-	s.serveRead(request, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
+	isAnswered := s.serveRead(&c, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
 		if s.GetStore().Catalog().HasOtherCollection(entity.Collection, entity.ClearedVersion) {
 			return query.ErrSchemaUnknown
 		}
@@ -171,13 +177,21 @@ func (s *Service) handleEntity(c call, yield yieldFunc) {
 		}
 		return err
 	})
+	if !isAnswered {
+		go s.resumeWithMemory(s.entityReads, c, state.neededBytes, entity.TimeLeft)
+	}
 }
 
 // serveRead answers request with the node's coverage of the requested shards and with what read adds to state.reply.
-func (s *Service) serveRead(request *transport.Request, state *readState, timeLeft time.Duration, requested shard.Set, read func() error) {
-	reply, start := &state.reply, time.Now()
-	queueTime := start.Sub(request.Received)
-	err := s.admitRead(start, queueTime, timeLeft)
+// If there is no memory for that, it instead prepares c for resumeWithMemory.
+func (s *Service) serveRead(c *call, state *readState, timeLeft time.Duration, requested shard.Set, read func() error) (isAnswered bool) {
+	request, reply, err := c.request, &state.reply, c.refusal
+	if c.startedAt.IsZero() { // The wait for memory counts as execution, because queue time makes routers refuse other reads.
+		c.startedAt = time.Now()
+		err = s.admitRead(c.startedAt, c.startedAt.Sub(request.Received), timeLeft)
+	}
+	state.reservation, c.reservation = c.reservation, memorybudget.Reservation{}
+	defer state.reservation.Release()
 	for err == nil {
 		state.resetReply()
 		reply.Coverage = s.getCoverage(requested)
@@ -189,19 +203,29 @@ func (s *Service) serveRead(request *transport.Request, state *readState, timeLe
 			break
 		}
 	}
+	if err == nil {
+		err = s.reserveReply(state, len(reply.Hits.Data))
+	}
+	if err != nil && cap(reply.Hits.Data) > maxPooledHitsBytes {
+		reply.Hits = query.Hits{}
+	}
+	if errors.Is(err, errNoReplyMemory) {
+		c.isInline = false
+		return false
+	}
 	if err != nil {
 		state.resetReply()
 		reply.Refusal = s.recordRefusal(err)
 	}
-	reply.QueueTime, reply.ExecutionTime = queueTime, time.Since(start)
+	reply.QueueTime, reply.ExecutionTime = c.startedAt.Sub(request.Received), time.Since(c.startedAt)
 	if len(reply.Hits.Data) > maxPooledHitsBytes { // Copying them would keep a worker, or the turn of a long task.
-		large := *reply
-		*reply = storageapi.QueryReply{}
-		go func() { request.Reply(large.AppendTo(nil)) }()
-		return
+		go sendLargeReply(request, *reply, state.reservation)
+		*reply, state.reservation = storageapi.QueryReply{}, memorybudget.Reservation{}
+		return true
 	}
 	state.buffer = reply.AppendTo(state.buffer[:0])
 	request.Reply(state.buffer)
+	return true
 }
 
 // admitRead records the time that a request was queued, and fails if it has expired or must be shed.

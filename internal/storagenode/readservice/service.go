@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/memorybudget"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -57,9 +58,10 @@ type Options struct {
 	ShardCount int
 	Now        func() time.Time // The node's wall clock.
 	// ReadClock returns a storage node's estimate of the cluster's time. It is nil on a reader.
-	ReadClock func() hlc.Reading
-	Logger    *slog.Logger
-	Registry  prometheus.Registerer
+	ReadClock        func() hlc.Reading
+	MemoryLimitBytes int64 // Of the node. 0 means none.
+	Logger           *slog.Logger
+	Registry         prometheus.Registerer
 }
 
 // Service serves read calls until it is closed.
@@ -69,6 +71,8 @@ type Service struct {
 	entityReads       *scheduler[call] // They merge sets without yielding, so no query may wait for their turn.
 	inspections       *scheduler[call] // Digests and status, which never take a worker from reads.
 	longQueries       sync.Map         // Has the QueryID of each running search that has yielded.
+	replyBudget       *memorybudget.Budget
+	waitingReadCount  atomic.Int32 // Of the reads that wait for replyBudget.
 	listLoadCount     atomic.Int32
 	sparseSearchCount atomic.Int32
 	isClosed          atomic.Bool
@@ -83,6 +87,11 @@ type call struct {
 	request  *transport.Request
 	handle   handlerFunc
 	isInline bool // It runs within the transport's handler, and so may release the reader.
+
+	// The remaining fields are set if the call has waited for Service.replyBudget.
+	startedAt   time.Time
+	reservation memorybudget.Reservation
+	refusal     error
 }
 
 func runCall(c call, yield yieldFunc) { c.handle(c, yield) }
@@ -92,6 +101,7 @@ func Start(options Options) *Service {
 	metrics := promauto.With(options.Registry)
 	s := &Service{
 		Options:     options,
+		replyBudget: memorybudget.New(options.MemoryLimitBytes),
 		reads:       newScheduler(runtime.GOMAXPROCS(0), runCall),
 		entityReads: newScheduler(runtime.GOMAXPROCS(0), runCall),
 		inspections: newScheduler(4, runCall),
@@ -131,7 +141,7 @@ func (s *Service) handleRead(method transport.Method, reads *scheduler[call], ha
 	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
 	s.Transport.Handle(method, func(request *transport.Request) {
 		switch {
-		case request.ReaderDelay < inlineDelay && reads.runInline(call{request, handle, true}, request.ReleaseReader):
+		case request.ReaderDelay < inlineDelay && reads.runInline(call{request: request, handle: handle, isInline: true}, request.ReleaseReader):
 		case reads.submit(call{request: request, handle: handle}):
 		case s.isClosed.Load():
 			request.Reply(new(storageapi.QueryReply).AppendTo(nil))

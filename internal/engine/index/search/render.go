@@ -1,6 +1,7 @@
 package search
 
 import (
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/index/jsonformat"
 	"github.com/feeddb/feeddb/internal/model/query"
 )
@@ -10,8 +11,8 @@ const measuredHitsBytes = 256 << 10
 
 func (s *searcher) renderHits(hits *query.Hits) error {
 	s.counterFormats = s.layout.AppendCounterFormats(s.counterFormats[:0], s.plan.Fields, s.plan.DecayTime)
-	rendered, minSizeBytes := query.Hit{JSON: s.hitJSON}, 0
-	for _, hit := range s.top.hits {
+	rendered, minSizeBytes, reservedBytes := query.Hit{JSON: s.hitJSON}, 0, 0
+	for index, hit := range s.top.hits {
 		row := hit.row
 		template := row.template
 		if template == nil {
@@ -35,6 +36,13 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 		}
 		if s.scope.MaxBytes > 0 && max(minSizeBytes, len(hits.Data)) > s.scope.MaxBytes {
 			return query.ErrAnswerTooLarge
+		}
+		if len(hits.Data) > reservedBytes && s.scope.ReserveBytes != nil {
+			reservedBytes = min(max(minSizeBytes, len(hits.Data)/(index+1)*len(s.top.hits))*9/8, s.scope.MaxBytes)
+			if err := s.scope.ReserveBytes(reservedBytes); err != nil {
+				return err
+			}
+			hits.Data = codec.Grow(hits.Data, minSizeBytes*17/16-len(hits.Data))
 		}
 		s.timer.chargeTime(2 * len(rendered.JSON))
 		if s.timer.hasExpired {

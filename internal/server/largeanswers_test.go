@@ -26,7 +26,7 @@ func readAnonymousMiB(t *testing.T, node localcluster.Node) int {
 }
 
 // Each answer has 30 MB, and its client reads only the header, as on a slow link.
-func TestKnownIssueLargeAnswersExceedTheMemoryLimit(t *testing.T) {
+func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("reads /proc")
 	}
@@ -40,17 +40,32 @@ func TestKnownIssueLargeAnswersExceedTheMemoryLimit(t *testing.T) {
 		assertion.WaitUntil(t, 5*time.Minute, "a batch is acknowledged", func() bool { return postOps(t, cluster, "a", ops...).Error == nil })
 	}
 	router, _ := cluster.FindNode("a-router-0")
-	var violation error
-	for count := 1; count <= maxQueryCount && violation == nil; count++ {
-		response, err := http.Post(router.URL+"/v1/query", "application/json", strings.NewReader(`{"collection": "items", "limit": 1000, "deadline_ms": 20000}`))
+	sendQuery := func(limit int) *http.Response {
+		response, err := http.Post(router.URL+"/v1/query", "application/json", strings.NewReader(fmt.Sprintf(`{"collection": "items", "limit": %d, "deadline_ms": 20000}`, limit)))
 		assertion.RequireNoError(t, err)
-		defer response.Body.Close()
+		t.Cleanup(func() { response.Body.Close() })
+		return response
+	}
+	var responses []*http.Response
+	for count := 1; count <= maxQueryCount; count++ {
+		response := sendQuery(1000)
+		responses = append(responses, response)
 		if !slices.Contains([]int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}, response.StatusCode) {
 			t.Fatalf("status = %d, expected an answer or a retryable refusal", response.StatusCode)
 		}
 		if usedMiB := readAnonymousMiB(t, router); usedMiB > memoryLimitMiB {
-			violation = fmt.Errorf("%d unread answers take the router to %d MiB, beyond its limit of %d MiB", count, usedMiB, memoryLimitMiB)
+			t.Fatalf("%d unread answers take the router to %d MiB, beyond its limit of %d MiB", count, usedMiB, memoryLimitMiB)
 		}
 	}
-	assertion.ExpectIntermittentFailure(t, violation)
+	if response := sendQuery(30); response.StatusCode != http.StatusOK {
+		t.Errorf("status of a smaller answer = %d, expected 200", response.StatusCode)
+	}
+	for _, response := range responses {
+		response.Body.Close()
+	}
+	assertion.WaitUntil(t, time.Minute, "a large answer is served again", func() bool {
+		response := sendQuery(1000)
+		defer response.Body.Close()
+		return response.ContentLength > 30_000_000
+	})
 }
