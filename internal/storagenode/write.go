@@ -48,6 +48,8 @@ func (n *Node) handleWrite(call *transport.Request) {
 		catalogVersion = max(catalogVersion, operation.CatalogVersion(payload))
 	}
 	switch {
+	case n.options.Meta.IsUnconfirmedCopy():
+		n.refuseWrite(pending, api.CodeNotReady)
 	case n.hasCatalog(catalogVersion) && pending.request.SentAfter == 0: // Admitting a late op reads the disk.
 		n.admitWrite(pending)
 	case concurrency.TrySend(n.waitingWrites):

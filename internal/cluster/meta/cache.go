@@ -56,7 +56,8 @@ type Cache struct {
 	identity        atomic.Pointer[transport.Identity]
 	confirmed       chan struct{} // Closed once identity is confirmed.
 	// isProvisional is set while a router follows, without saving it, a first State whose sender may be unconfirmed.
-	isProvisional atomic.Bool
+	isProvisional     atomic.Bool
+	isUnconfirmedCopy atomic.Bool
 
 	mutex       sync.Mutex // Serializes installations and changes of identity, and guards the fields below.
 	subscribers []func(*State)
@@ -87,6 +88,10 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 		}
 		cache.identity.Store(newUnconfirmedIdentity(cmp.Or(state.Catalog.ComputeClusterID(), options.ClusterID)))
 		cache.publish(&encodedState{state, data})
+		if isCopiedFile(path) {
+			cache.isUnconfirmedCopy.Store(true)
+			options.Logger.Info("the shard map is restored from a copy; a storage node refuses writes until another node confirms it", "path", path)
+		}
 	}
 	return cache, nil
 }
@@ -172,7 +177,7 @@ func (c *Cache) installEncoded(state *encodedState) error {
 		c.publish(state)
 		return nil
 	}
-	err := writeFile(c.getPath(stateFileName), state.data)
+	err := c.saveState(state.data)
 	if err != nil && !c.options.IsSavingOptional {
 		return err
 	}
@@ -189,7 +194,7 @@ func (c *Cache) retrySave() {
 	if c.isUnsaved.Load() && !c.isProvisional.Load() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.isUnsaved.Store(writeFile(c.getPath(stateFileName), c.durable.Load().data) != nil)
+		c.isUnsaved.Store(c.saveState(c.durable.Load().data) != nil)
 	}
 }
 

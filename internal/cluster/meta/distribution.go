@@ -46,6 +46,8 @@ type pollRequest struct {
 type pollReply struct {
 	Leader shardmap.NodeID `json:"leader,omitempty"` // Known only to voters.
 	State  []byte          `json:"state,omitempty"`  // Set if it is newer than pollRequest.Version.
+	// IsUnconfirmed is set if the node has no State, or satisfies Cache.IsUnconfirmedCopy.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 
 	isReceived bool
 }
@@ -133,6 +135,9 @@ func (s *Service) getStablePollInterval() time.Duration {
 func (s *Service) runPolls() {
 	var leader shardmap.NodeID
 	for successCount := 0; s.ctx.Err() == nil; {
+		if s.Cache().IsUnconfirmedCopy() {
+			s.pollCopyWitnesses()
+		}
 		if leader == "" {
 			leader = s.discoverLeader()
 		}
@@ -212,6 +217,9 @@ func (s *Service) pollNode(ctx context.Context, target shardmap.NodeID) pollRepl
 		if err == nil {
 			s.polledNodes.Store(target, nil)
 		}
+		if err == nil && s.Cache().IsUnconfirmedCopy() {
+			s.recordCopyWitness(target, !reply.IsUnconfirmed)
+		}
 	}
 	if reply.State != nil {
 		s.enqueueInstallation(reply.State, recordAnswer)
@@ -229,7 +237,7 @@ func (s *Service) handlePoll(request *transport.Request) {
 	}
 	poll.Node.ID = request.From
 	s.contacts.recordContact(poll)
-	reply := pollReply{Leader: s.VoterStatus().Leader}
+	reply := pollReply{Leader: s.VoterStatus().Leader, IsUnconfirmed: s.Cache().Current() == nil || s.Cache().IsUnconfirmedCopy()}
 	if local := s.Cache().durable.Load(); local.getVersion() > poll.Version {
 		reply.State = local.data
 	} else if local.getVersion() < poll.Version {

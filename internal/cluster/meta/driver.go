@@ -52,13 +52,13 @@ func (s *Service) VoterStatus() voter.Status { return *s.driver.status.Load() }
 // IsLeader reports whether this node believes that it is the schema leader.
 func (s *Service) IsLeader() bool { return s.VoterStatus().Leader == s.options.Self.ID }
 
-// TrustDisk unfences this node's voter, as voter.Voter.TrustDisk describes, and confirms the node's cluster id. It has no effect after ctx has ended.
+// TrustDisk unfences this node's voter, as voter.Voter.TrustDisk describes, and confirms the node's cluster id and shard map. It has no effect after ctx has ended.
 func (s *Service) TrustDisk(ctx context.Context) error {
 	results := make(chan bool, 1)
 	s.driver.post(func() {
 		if ctx.Err() == nil {
-			isConfirmed := s.Cache().confirmClusterID()
-			results <- s.driver.voter != nil && s.driver.voter.TrustDisk() || isConfirmed
+			isIDConfirmed, isCopyConfirmed := s.Cache().confirmClusterID(), s.Cache().confirmCopy()
+			results <- s.driver.voter != nil && s.driver.voter.TrustDisk() || isIDConfirmed || isCopyConfirmed
 		}
 	})
 	select {

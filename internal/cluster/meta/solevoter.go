@@ -22,10 +22,7 @@ func (s *Service) listAwaitedWitnesses() []shardmap.NodeID {
 		}
 	}
 	removeAnswered := func(ids []shardmap.NodeID) []shardmap.NodeID {
-		return slices.DeleteFunc(slices.Clone(ids), func(id shardmap.NodeID) bool {
-			_, isPolled := s.polledNodes.Load(id)
-			return isPolled || id == self.ID
-		})
+		return slices.DeleteFunc(slices.Clone(ids), s.hasAnswered)
 	}
 	var awaited []shardmap.NodeID
 	if silent := removeAnswered(storageNodes); 2*len(silent) >= len(storageNodes) {
