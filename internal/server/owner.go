@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -16,11 +18,14 @@ import (
 
 const (
 	metaDirectoryName   = "meta"
+	logDirectoryName    = "log"
+	storeDirectoryName  = "store"
 	readerDirectoryName = "reader"
 )
 
 // ownedDirectoryNames lists the parts of a data directory that record their meta.Owner. Each may be a volume of its own.
-var ownedDirectoryNames = []string{metaDirectoryName, "log", "store", readerDirectoryName}
+// They are marked in this order, so a marked store has a marked log.
+var ownedDirectoryNames = []string{metaDirectoryName, logDirectoryName, storeDirectoryName, readerDirectoryName}
 
 // readClusterID returns the cluster id of a data directory, or "" if it has none. It fails
 // if a part of it belongs to another node than self, or two parts to different clusters. It changes nothing.
@@ -53,6 +58,19 @@ func readClusterID(dataDirectory string, self shardmap.NodeID) (string, error) {
 	return clusterID, nil
 }
 
+// checkLogMatchesStore refuses a log without an owner beside a store with one. A log holds no cluster id, and versions 0.1.0 and 0.2.0 marked none.
+// If the log is empty, it unmarks the store, because the node is about to write a new one.
+func checkLogMatchesStore(dataDirectory string) error {
+	logPath, storePath := filepath.Join(dataDirectory, logDirectoryName), filepath.Join(dataDirectory, storeDirectoryName)
+	if !meta.HasOwnerFile(storePath) || meta.HasOwnerFile(logPath) {
+		return nil
+	}
+	if segments, err := fs.Glob(os.DirFS(logPath), "*.log"); len(segments) == 0 {
+		return errors.Join(err, meta.RemoveOwner(storePath))
+	}
+	return newWrongDirectoryError(dataDirectory, fmt.Errorf("%s has no owner file and %s has one, so they are from different data directories", logPath, storePath))
+}
+
 func newWrongDirectoryError(dataDirectory string, cause error) error {
 	return fmt.Errorf("refused the data directory %s: %w; start the node on its own data directory, or on an empty one", dataDirectory, cause)
 }
@@ -79,6 +97,7 @@ func (n *node) recordOwner() {
 		}
 		if err := meta.WriteOwner(path, meta.Owner{ClusterID: n.meta.Cache().ClusterID(), NodeID: n.config.Self.ID}); err != nil {
 			n.logger.Warn("cannot record the owner of a directory; the next start tries again", "path", path, "error", err)
+			return
 		}
 	}
 }

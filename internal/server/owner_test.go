@@ -9,10 +9,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -86,12 +89,21 @@ func TestDirectoryWithAnotherOwnerIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOldDirectoryOfAnotherNodeIsAccepted(t *testing.T) {
-	directory := createDataDirectory(t, "store", ownCatalog)
-	_, firstErr := readClusterID(directory, "a-1")
-	var violation error
-	if _, err := readClusterID(directory, "b-1"); firstErr == nil && err == nil {
-		violation = errors.New("both a-1 and b-1 accept one data directory of an old version")
+func TestLogOfAnOldVersionBesideAMarkedStoreIsRefused(t *testing.T) {
+	directory := createDataDirectory(t, storeDirectoryName, ownCatalog)
+	logPath, storePath := filepath.Join(directory, logDirectoryName), filepath.Join(directory, storeDirectoryName)
+	createLog := func() {
+		log, err := wal.Open(wal.Options{FS: vfs.Default, Directory: logPath}, nil)
+		assertion.RequireNoError(t, err)
+		assertion.RequireNoError(t, log.Close())
 	}
-	assertion.ExpectFailure(t, violation)
+	createLog()
+	assertion.RequireNoError(t, checkLogMatchesStore(directory))
+	assertion.RequireNoError(t, meta.WriteOwner(storePath, meta.Owner{ClusterID: ownCatalog.ComputeClusterID(), NodeID: "a-1"}))
+	expectErrorWithNames(t, checkLogMatchesStore(directory), logPath, storePath)
+
+	// The node starts without a log, and restarts before it has marked the new one.
+	assertion.RequireNoError(t, errors.Join(os.RemoveAll(logPath), checkLogMatchesStore(directory)))
+	createLog()
+	assertion.RequireNoError(t, checkLogMatchesStore(directory))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/rpc/fault"
@@ -69,6 +70,9 @@ func Run(ctx context.Context, settings config.Node, extraRoutes ...endpoint.Rout
 
 	for _, start := range []func(context.Context) error{n.startCredentials, n.prepareHeap, n.startGarbageLimit, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership, n.startOwnerRecording} {
 		if err := start(nodeContext); err != nil {
+			if errors.Is(err, replication.ErrLogOfAnotherNode) {
+				err = newWrongDirectoryError(settings.DataDirectory, err)
+			}
 			fail(err)
 			break
 		}
@@ -157,6 +161,9 @@ func (n *node) startMeta(ctx context.Context) (err error) {
 	}
 	clusterID, err := readClusterID(n.config.DataDirectory, n.config.Self.ID)
 	if err != nil {
+		return err
+	}
+	if err := checkLogMatchesStore(n.config.DataDirectory); err != nil {
 		return err
 	}
 	cache, err := meta.OpenCache(meta.CacheOptions{

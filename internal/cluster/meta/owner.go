@@ -2,10 +2,15 @@ package meta
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/meta/voter"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
@@ -37,6 +42,17 @@ func WriteOwner(directory string, owner Owner) error {
 		return err
 	}
 	return writeFile(filepath.Join(directory, ownerFileName), data)
+}
+
+// HasOwnerFile reports whether WriteOwner was called for directory, even if the file has since been damaged.
+func HasOwnerFile(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, ownerFileName))
+	return err == nil
+}
+
+// RemoveOwner durably undoes WriteOwner.
+func RemoveOwner(directory string) error {
+	return errors.Join(os.Remove(filepath.Join(directory, ownerFileName)), durable.SyncDirectory(vfs.Default, directory))
 }
 
 // ReadClusterIDs returns the cluster ids in the State and in the voter's record of a CacheOptions.Directory, by path. It changes nothing.

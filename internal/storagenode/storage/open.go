@@ -73,6 +73,9 @@ func (s *Storage) recover() (machine *replication.Machine, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := machine.CheckLogOwner(options.Map); err != nil {
+		return nil, err
+	}
 	store, err := options.OpenStore(s.getPath(storeDirectory))
 	if err != nil {
 		return nil, err

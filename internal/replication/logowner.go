@@ -1,0 +1,38 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+// ErrLogOfAnotherNode means that a node was started on another node's log.
+var ErrLogOfAnotherNode = errors.New("the log belongs to another node")
+
+// CheckLogOwner follows Recover. It fails if the log has all replicas that shardMap gives to another node, and lacks one that this node's
+// own log would have at any age: one that it has had since before the newest logged replica joined.
+func (m *Machine) CheckLogOwner(shardMap *shardmap.Map) error {
+	var loggedEpoch uint64
+	for _, replica := range m.replicas {
+		if replica.isLogged && replica.joinEpoch != divergedJoinEpoch {
+			loggedEpoch = max(loggedEpoch, replica.joinEpoch)
+		}
+	}
+	lacksOwnReplica, hasAllReplicas := false, map[shardmap.NodeID]bool{}
+	for id, layout := range shardMap.Shards {
+		for _, member := range layout.Members() {
+			replica, joinEpoch := m.findReplica(newSlot(shard.ID(id), member.Kind)), layout.JoinEpoch(member)
+			hasEarlierReplicas, found := hasAllReplicas[member.Node]
+			hasAllReplicas[member.Node] = (hasEarlierReplicas || !found) && replica != nil && replica.isLogged && replica.joinEpoch == joinEpoch
+			lacksOwnReplica = lacksOwnReplica || member.Node == m.options.Self && replica == nil && joinEpoch <= loggedEpoch
+		}
+	}
+	for _, node := range shardMap.Nodes {
+		if lacksOwnReplica && hasAllReplicas[node.ID] {
+			return fmt.Errorf("%w: it has the replicas of node %s, but this is node %s", ErrLogOfAnotherNode, node.ID, m.options.Self)
+		}
+	}
+	return nil
+}
