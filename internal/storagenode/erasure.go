@@ -33,6 +33,9 @@ func (n *Node) runErasures() {
 }
 
 func (n *Node) eraseOperatorCopies(uptime time.Duration) error {
+	if n.options.Meta.IsUnconfirmedCopy() { // The catalog may be older than the collection of an op.
+		return nil
+	}
 	err := n.storage.EraseUnmergedOps(n.options.Meta.Current().Catalog, n.findPurged)
 	if uptime >= quarantineRetention && n.isSynchronized() {
 		err = errors.Join(err, n.storage.RemoveQuarantinedData())

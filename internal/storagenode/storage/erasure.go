@@ -49,6 +49,8 @@ func (s *Storage) filterUnmergedFile(path string, id shard.ID, catalog *schema.C
 		isDeleted[index] = entry.CatalogVersion != 0 && catalog.IsDeletedSince(entry.CollectionID, entry.CatalogVersion)
 		if collection := catalog.FindCollection(entry.Op.Collection); collection != nil {
 			keys[index] = crdt.AppendKey(nil, collection.ID, []byte(entry.Op.ID))
+		} else if entry.CatalogVersion == 0 { // Versions 0.1.0 and 0.2.0 wrote only a name that their catalog had.
+			isDeleted[index] = catalog.FindLastDeletion() != 0
 		}
 	}
 	isPurged, err := findPurged(id, keys)

@@ -32,3 +32,17 @@ func TestUnmergedOpsOfADeletedCollectionAreErased(t *testing.T) {
 		t.Errorf("the file holds %q (error %v), expected %q", text, err, lines[1])
 	}
 }
+
+func TestUnmergedOpOfAnOldVersionIsErasedWithItsCollection(t *testing.T) {
+	const path = "unmerged/shard-0-01-1-2.jsonl"
+	// Versions 0.1.0 and 0.2.0 write no collection_id and no catalog_version.
+	const erasedLine = `{"logged_at":"2027-01-01T00:00:00Z","op":{"collection":"users","id":"u1","add":{"seen":["v1"]}}}` + "\n"
+	const keptLine = `{"logged_at":"2027-01-01T00:00:00Z","op":{"collection":"videos","id":"v1","increment":{"views":1}}}` + "\n"
+	s := &Storage{options: Options{FS: vfs.NewMem(), Map: &shardmap.Map{Shards: make([]shardmap.Replicas, 1)}}}
+	assertion.RequireNoError(t, s.writeUnmerged(path, []byte(erasedLine+keptLine)))
+	afterDeletion := &schema.Catalog{Version: 3, Collections: []*schema.Collection{{ClearedVersion: 3}, {ID: 1, Name: "videos"}}}
+	assertion.RequireNoError(t, s.EraseUnmergedOps(afterDeletion, func(_ shard.ID, keys [][]byte) ([]bool, error) { return make([]bool, len(keys)), nil }))
+	if text, err := s.readUnmerged(path); string(text) != keptLine {
+		t.Errorf("the file holds %q (error %v), expected %q", text, err, keptLine)
+	}
+}
