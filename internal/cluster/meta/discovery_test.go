@@ -52,7 +52,8 @@ func TestEmptyNodesFindAClusterWithoutItsInitialNodes(t *testing.T) {
 	assertion.RequireNoError(t, leader.cache.Install(state))
 	member.network.Start() // It refuses the polls by which the others look for a leader.
 	other.startService(t, current)
-	assertion.WaitUntil(t, time.Minute, "a-2 leads", leader.startService(t, current).IsLeader)
+	soleVoter := leader.startService(t, current) // It has no record, so it would wait for member.
+	assertion.WaitUntil(t, time.Minute, "a-2 leads", func() bool { return soleVoter.TrustDisk(t.Context()) == nil && soleVoter.IsLeader() })
 	member.startService(t, replaced)
 	joiner.startService(t, replaced, other.Node)
 	for _, node := range []*unstartedNode{member, joiner} {
@@ -102,5 +103,20 @@ func TestSoleVoterWithARecordWaitsForAMajorityOfStorageNodes(t *testing.T) {
 	assertion.WaitUntil(t, time.Minute, "the voter has read its record", func() bool { return service.VoterStatus().Term > 0 })
 	if status := service.VoterStatus(); !status.IsFenced || len(status.AwaitedVoters) != 2 {
 		t.Errorf("status = %+v, expected a fenced voter that awaits b-1 and c-1", status)
+	}
+}
+
+// The absent node may be the only one that knows of a change of voters.
+func TestSoleVoterWithoutItsRecordWaitsForAllStorageNodes(t *testing.T) {
+	t.Parallel()
+	sole, witness, absent := newUnstartedNode(t, "a-1", shardmap.RoleMeta), newUnstartedNode(t, "b-1"), newUnstartedNode(t, "c-1")
+	outdated := newTestState(1)
+	outdated.Map.Nodes = []shardmap.Node{sole.Node, witness.Node, absent.Node}
+	assertion.RequireNoError(t, errors.Join(witness.cache.Install(outdated), absent.network.Close()))
+	service := sole.startService(t, outdated.Map.Nodes)
+	witness.startService(t, outdated.Map.Nodes)
+	assertion.WaitUntil(t, time.Minute, "b-1 has answered", func() bool { return service.hasAnswered(witness.ID) })
+	if awaited := service.listAwaitedWitnesses(); !slices.Equal(awaited, []shardmap.NodeID{absent.ID}) {
+		t.Errorf("awaited nodes = %v, expected only c-1", awaited)
 	}
 }

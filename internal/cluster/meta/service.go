@@ -41,8 +41,10 @@ type Service struct {
 	contacts contactTable
 	// polledNodes is the set of nodes that have answered a poll, and whose State was not newer or has been installed.
 	polledNodes sync.Map
-	incarnation uint64
-	openedAt    atomic.Pointer[time.Time]
+	// hasOriginalRecord is set if the voter file existed at the start, and was not restored from a copy.
+	hasOriginalRecord bool
+	incarnation       uint64
+	openedAt          atomic.Pointer[time.Time]
 	// installations holds the States that wait for the disk and the subscribers.
 	installations chan installation
 	surveyed      chan struct{} // Closed after the first survey of cluster ids.
@@ -70,7 +72,7 @@ func Start(options Options) (*Service, error) {
 		return nil, errors.New("initial topology: no node has the meta role")
 	}
 	s := &Service{options: options, installations: make(chan installation, maxQueuedInstallations), surveyed: make(chan struct{})}
-	s.incarnation = rand.Uint64() | 1
+	s.incarnation, s.hasOriginalRecord = rand.Uint64()|1, isOriginalFile(options.Cache.getPath(voterFileName))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.client = &Client{cache: options.Cache, transport: options.Transport}
 	s.driver = newDriver(s, &State{Catalog: &schema.Catalog{OpFormat: schema.LatestOpFormat}, Map: initialMap})

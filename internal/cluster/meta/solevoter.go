@@ -1,15 +1,22 @@
 package meta
 
 import (
+	"os"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
+func isOriginalFile(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil && !isCopiedFile(path)
+}
+
 // listAwaitedWitnesses implements voter.Options.ListAwaitedWitnesses, and polls the nodes that it returns. A node has answered once its State is installed.
 //
 // A group of one grows only within its region, by at least two storage nodes on other machines, so those must answer.
-// A voter on an empty or restored disk may have missed any change, so it also needs a majority of the storage nodes.
+// A voter on an empty or restored disk may have missed any change, so it also needs a majority of the storage nodes,
+// and all of them if the cluster exists and its record is known to be lost or restored.
 func (s *Service) listAwaitedWitnesses() []shardmap.NodeID {
 	self := s.options.Self
 	var candidates, storageNodes []shardmap.NodeID
@@ -25,7 +32,7 @@ func (s *Service) listAwaitedWitnesses() []shardmap.NodeID {
 		return slices.DeleteFunc(slices.Clone(ids), s.hasAnswered)
 	}
 	var awaited []shardmap.NodeID
-	if silent := removeAnswered(storageNodes); 2*len(silent) >= len(storageNodes) {
+	if silent := removeAnswered(storageNodes); 2*len(silent) >= len(storageNodes) || !s.hasOriginalRecord && s.Cache().Current() != nil {
 		awaited = silent
 	} else if len(candidates) >= 2 {
 		awaited = removeAnswered(candidates)
