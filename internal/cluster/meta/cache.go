@@ -2,7 +2,6 @@ package meta
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -45,11 +44,11 @@ type encodedState struct {
 
 // Cache holds the newest committed State that this node has seen. It is safe for concurrent use.
 type Cache struct {
-	options CacheOptions
+	publisher // Publishes a State once it is on disk, unless CacheOptions.IsSavingOptional is set.
+	received  publisher
+	options   CacheOptions
 	// Invariant: current.Version <= durable.Version; they differ only while subscribers run.
 	durable         atomic.Pointer[encodedState]
-	current         atomic.Pointer[State]
-	known           chan struct{} // Closed once current is not nil.
 	refreshRequests chan shardmap.NodeID
 	refreshSources  sync.Map                      // The nodes with a queued or running refresh.
 	newerCaller     atomic.Pointer[shardmap.Node] // The last node whose poll showed a newer State.
@@ -59,9 +58,8 @@ type Cache struct {
 	isProvisional     atomic.Bool
 	isUnconfirmedCopy atomic.Bool
 
-	mutex       sync.Mutex // Serializes installations and changes of identity, and guards the fields below.
-	subscribers []func(*State)
-	isUnsaved   atomic.Bool // The file is older than durable. It may be read without the mutex.
+	mutex     sync.Mutex  // Serializes installations and changes of identity, and guards the fields below.
+	isUnsaved atomic.Bool // The file is older than durable. It may be read without the mutex.
 }
 
 // OpenCache loads the State on disk, if there is one. Start makes the Cache follow the voters.
@@ -72,9 +70,9 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 	if err := durable.CreateDirectory(vfs.Default, options.Directory); err != nil {
 		return nil, fmt.Errorf("create metadata directory: %w", err)
 	}
-	cache := &Cache{options: options, known: make(chan struct{}), refreshRequests: make(chan shardmap.NodeID, maxQueuedRefreshes)}
+	cache := &Cache{options: options, refreshRequests: make(chan shardmap.NodeID, maxQueuedRefreshes)}
 	cache.durable.Store(&encodedState{})
-	cache.confirmed = make(chan struct{})
+	cache.known, cache.received.known, cache.confirmed = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	cache.identity.Store(newUnconfirmedIdentity(options.ClusterID))
 	path := cache.getPath(stateFileName)
 	data, err := readFile(path, options.Logger)
@@ -94,31 +92,6 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 		}
 	}
 	return cache, nil
-}
-
-// Current returns the newest State without locking. It is nil until a node with an empty disk
-// has heard from the cluster.
-func (c *Cache) Current() *State { return c.current.Load() }
-
-// Wait returns Current once it is not nil.
-func (c *Cache) Wait(ctx context.Context) (*State, error) {
-	select {
-	case <-c.known:
-		return c.Current(), nil
-	case <-ctx.Done():
-		return nil, fmt.Errorf("wait for the cluster's metadata: %w", context.Cause(ctx))
-	}
-}
-
-// Subscribe calls callback with the current State, if there is one, and then with each newer one,
-// in order. Each call happens after the State is on disk, unless CacheOptions.IsSavingOptional is set, and before Current returns it.
-func (c *Cache) Subscribe(callback func(*State)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.subscribers = append(c.subscribers, callback)
-	if state := c.Current(); state != nil {
-		callback(state)
-	}
 }
 
 // Refresh fetches the State of a node that has shown a newer catalog version or map epoch.
@@ -179,6 +152,7 @@ func (c *Cache) installEncoded(state *encodedState) error {
 	}
 	err := c.saveState(state.data)
 	if err != nil && !c.options.IsSavingOptional {
+		c.received.publishIfNewer(state.State)
 		return err
 	}
 	if err != nil {
@@ -201,12 +175,8 @@ func (c *Cache) retrySave() {
 func (c *Cache) publish(state *encodedState) {
 	c.updateIdentity(state.State)
 	c.durable.Store(state)
-	for _, callback := range c.subscribers {
-		callback(state.State)
-	}
-	if c.current.Swap(state.State) == nil {
-		close(c.known)
-	}
+	c.received.publishIfNewer(state.State)
+	c.publishIfNewer(state.State)
 }
 
 func (c *Cache) getPath(fileName string) string { return filepath.Join(c.options.Directory, fileName) }

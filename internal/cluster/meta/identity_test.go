@@ -39,6 +39,9 @@ func TestCachePublishesUnsavedStateOnlyIfSavingIsOptional(t *testing.T) {
 		if err := cache.Install(newTestState(1)); (err == nil) != isSavingOptional || (cache.Current() != nil) != isSavingOptional {
 			t.Errorf("IsSavingOptional %v: Install = %v, Current = %v", isSavingOptional, err, cache.Current())
 		}
+		if cache.GetReceivedSource().Current() == nil {
+			t.Errorf("IsSavingOptional %v: the router's Source lacks the unsaved State", isSavingOptional)
+		}
 		assertion.RequireNoError(t, os.Mkdir(directory, 0o700))
 		cache.retrySave()
 		if saved := openTestCache(t, directory).Current(); (saved != nil) != isSavingOptional {
