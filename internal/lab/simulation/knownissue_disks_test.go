@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
 func TestKnownIssueCurrentReplicaLacksWriteOfRemovedPair(t *testing.T) {
@@ -50,6 +52,29 @@ func TestKnownIssueDivergedDiskRepeatsIncrementAfterTwoRestartsInASplit(t *testi
 		w.runUntil(w.now + convergenceTimeout)
 		if total := w.findNode("b0").getTotal(increment.entity); total != increment.amount {
 			violation = fmt.Errorf("b0 has the total %d after one increment of %d", total, increment.amount)
+		}
+	})
+	assertion.RequireNoError(t, err)
+	assertion.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueRestartOfAPartnerBlocksARebuild(t *testing.T) {
+	var violation error
+	_, err := runWorld(1, nil, func(w *world) {
+		dead, log, nextFull, nextLog := w.startOneShard(time.Hour)
+		w.writeOps(dead)
+		w.stopNode(dead, true, time.Hour)
+		w.restartOnDisk(log, log.disk)
+		next := *w.controller.shardMap
+		next.Epoch, next.Nodes = next.Epoch+1, slices.Clone(next.Nodes)
+		next.Nodes[dead.index].IsDead = true
+		w.commitMap(&next)
+		w.beginMove(nextFull, nextLog)
+		w.advanceMapUntil(func(layout *shardmap.Map) bool { return layout.Shards[0].Next == nil })
+		deadline := w.now + 2*promisedLag
+		w.advanceMapUntil(func(*shardmap.Map) bool { return w.now > deadline })
+		if retired := w.controller.shardMap.Shards[0].Retired; len(retired) > 0 {
+			violation = fmt.Errorf("the rebuild of %s still waits for the pairs %v", dead.ID, retired)
 		}
 	})
 	assertion.RequireNoError(t, err)
