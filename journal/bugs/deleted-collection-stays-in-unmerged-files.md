@@ -15,11 +15,12 @@ A line named its collection only by name, and an unknown name was kept.
 ## Fix
 
 A line also holds the collection's id and the op's catalog version, and is erased once that collection is deleted.
+A line of 0.1.0 or 0.2.0 is erased once the catalog has a deletion and lacks its name. A node whose metadata is an unconfirmed copy erases nothing.
 
 ## Cost
 
-Lines that 0.1.0 or 0.2.0 wrote are kept. Their name may be unknown only because the node's metadata is old, and they may be an op's only copy.
+A line of 0.1.0 or 0.2.0 is kept if its name is in use again at the node's next check. No catalog says when a collection was created, and the line may be an op's only copy.
 
 ## Test
 
-`TestUnmergedOpsOfADeletedCollectionAreErased`. `TestKnownIssueUnmergedOpOfAnOldVersionOutlivesItsCollection` shows the case that stays open.
+`TestUnmergedOpsOfADeletedCollectionAreErased` and `TestUnmergedOpOfAnOldVersionIsErasedWithItsCollection`. `TestKnownIssueUnmergedOpOfAnOldVersionOutlivesARecreatedCollection` shows the case that stays open.

@@ -22,6 +22,7 @@ A second tester (a model) found that a refused member still answered reports, so
 ## Cost
 
 A few comparisons for each frame and each change. The old router's own `/readyz` still answers 200, but its writes get 503 and it gives no complete answer.
+No peer can change that for a running router: the released code never withdraws readiness.
 
 ## Test
 

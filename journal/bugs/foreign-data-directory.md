@@ -36,7 +36,7 @@ A start takes one more handshake, or up to about 2 s if no node with a confirmed
 
 A single restarted node among empty ones looks like an old directory in a new cluster, so it now needs `trust-disk` before they copy its data.
 
-These remain undetectable: a cluster cloned from disk images; another node's directory, or a foreign `log/` alone, that was last used by 0.1.0 or 0.2.0; a foreign directory under an old binary that is no member;
+These remain undetectable: a cluster cloned from disk images; [some logs of 0.1.0 and 0.2.0](old-directory-names-no-node.md); a foreign directory under an old binary that is no member;
 and a new cluster in which two machines with old directories start before the empty ones outnumber them.
 
 ## Test
@@ -45,3 +45,5 @@ and a new cluster in which two machines with old directories start before the em
 `TestNodesOfDifferentClustersRefuseEachOther`, `TestOpenConnectionsCloseWhenANodeGainsAnotherClusterID`, `TestStoreOfAnotherClusterIsRefusedUnchanged` and `TestDirectoryWithAnotherOwnerIsRefused`.
 
 `TestKnownIssueNewClusterAdoptsTwoOldDirectoriesThatStartFirst` shows the last of the undetectable cases, which looks exactly like a cluster whose other nodes lost their disks.
+Two fixes for it were rejected without being built. Requiring a majority of all machines does not help a cluster of three, and keeps an empty node out of a region that restarts in a split.
+An id in the configuration would refuse every directory after that configuration is generated anew, and older versions refuse the key.

@@ -1,4 +1,4 @@
-# Open: a directory of an old version does not name its node
+# A directory of an old version does not name its node
 
 ## Found by
 
@@ -14,12 +14,17 @@ Those versions record the cluster's secret, but no node id.
 
 ## Fix
 
-None. The shards in the store and the vote in the voter's record were considered as evidence, but a node's own old disk can differ in both. Directories are protected from their first start with this version.
+Partial. A log lists its replicas with their join epochs. It is refused if it has all replicas of another node, and lacks one that this node has had since before the log's newest epoch.
+No earlier state of the node's own log can lack that one. The shards in the store and the voter's vote were rejected as evidence, because a node's own old disk can differ in both.
+
+A log without an `owner` file is also refused beside a store that has one, which covers an old version's `log/` alone once the node has run this version.
+
+At the first start after an upgrade, a log with the node's own replicas is still accepted: nothing in it names a node or a cluster. Within one cluster, it acts like a restored disk.
 
 ## Cost
 
-None.
+A node refuses its own `log/` of an old version beside a store that this version has marked.
 
 ## Test
 
-`TestKnownIssueOldDirectoryOfAnotherNodeIsAccepted`, which is expected to fail.
+`TestLogOwnerFollowsFromItsReplicas` and `TestLogOfAnOldVersionBesideAMarkedStoreIsRefused`. `TestKnownIssueOldLogWithTheSameReplicasIsAccepted` shows the case that stays open.
