@@ -10,16 +10,16 @@ The set cannot be shrunk by removing elements.
 
 ## Cause
 
-A remove is stored until it is reclaimed, so `assessOp` limits removes too. It does not read whether the element is present.
+A remove is stored until it is reclaimed, so `assessOp` limited removes too. It did not know whether the element was present.
 
 ## Fix
 
-Open. The remove of a present element could be admitted, at the cost of a read.
+The background measurement of sets from 64 MiB also builds a Bloom filter of their elements. An op without adds is admitted at any size if half of its elements are in the filter.
 
 ## Cost
 
-None so far.
+Such an entity is read twice for a measurement, and takes one bit of memory for each byte of its sets. Until it is measured, its removes from 96 MiB get `overloaded`.
 
 ## Test
 
-`TestKnownIssueSetOf96MiBRefusesRemoves` sets the measured size instead of writing that much.
+`TestSetOf96MiBAdmitsRemovesOfItsElements`.

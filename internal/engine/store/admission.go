@@ -40,7 +40,7 @@ type Impact struct {
 	BuildBytes int
 	// ExceedsLimit refers to api.MaxEntityBytes and api.MaxEntitySetBytes.
 	ExceedsLimit bool
-	// ExceedsStoredSize is set if the op changes sets whose hidden versions must be reclaimed first.
+	// ExceedsStoredSize is set if the op changes sets whose hidden versions must be reclaimed first, or that must be measured.
 	ExceedsStoredSize bool
 	IsRemoval         bool // The op is a delete or a purge.
 }
@@ -143,10 +143,12 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 	}
 	entity := crdt.ComputeSeededHash(target.key)
 	// A remove is stored until it is reclaimed, so removes have a limit too.
-	if size := s.setSizes.getSizes(entity); adds && size.countedBytes >= api.MaxEntitySetBytes || removes && size.countedBytes >= api.MaxEntitySetBytes*3/2 {
-		impact.ExceedsLimit, a.sampled = true, append(a.sampled, target)
-	} else if (adds || removes) && size.storedBytes >= maxStoredSetBytes {
-		impact.ExceedsStoredSize, a.sampled = true, append(a.sampled, target)
+	size := s.setSizes.getSizes(entity)
+	exceedsLimit := adds && size.countedBytes >= api.MaxEntitySetBytes || removes && size.countedBytes >= api.MaxEntitySetBytes*3/2
+	isTooLarge := exceedsLimit || (adds || removes) && size.storedBytes >= maxStoredSetBytes
+	if isTooLarge && (adds || !size.filters.removesPresentElements(&a.op)) {
+		impact.ExceedsLimit = exceedsLimit && (adds || size.filters != nil)
+		impact.ExceedsStoredSize, a.sampled = !impact.ExceedsLimit, append(a.sampled, target)
 	} else if sets {
 		impact.ExceedsLimit = !a.reserveRegisters(&s.reservations, entity, sizes[:len(target.Fields)], isLarge || addedBytes < -maxSmallOpBytes)
 	}

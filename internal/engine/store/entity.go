@@ -89,15 +89,35 @@ func (s *shardState) appendScalarFields(object *jsonObject, target *entityRefere
 	if holder != target.index {
 		object.suffix = query.DeletedMember
 	}
-	if s.findOutline(target.key) == nil {
+	if current := s.findOutline(target.key); current == nil {
 		found = s.appendIndexedValues(object, target, read, holder, &s.scratch.values)
-	} else {
-		s.runUnlocked(target, func() { found = s.appendIndexedValues(object, target, read, holder, new(index.Values)) })
+	} else if err = s.scratch.outlined.Decode(current.encoded); err == nil {
+		sizeBytes := estimateRenderedBytes(&s.scratch.outlined, read)
+		if read.ReserveBytes != nil {
+			object.yieldErr = read.ReserveBytes(sizeBytes)
+		}
+		if object.yieldErr != nil {
+			return nil, false, nil
+		}
+		s.runUnlocked(target, func() {
+			object.text = codec.Grow(object.text, sizeBytes)
+			found = s.appendIndexedValues(object, target, read, holder, new(index.Values))
+		})
 	}
 	if found && len(setFields) > 0 {
 		scan, err = s.openEntitySetScan(target.key, setFields)
 	}
 	return scan, found, err
+}
+
+// estimateRenderedBytes returns about the size of the JSON of the long values that read selects.
+func estimateRenderedBytes(outlined *crdt.Entity, read *query.EntityRead) (sizeBytes int) {
+	for position := range outlined.Fields {
+		if field := &outlined.Fields[position]; isStub(field.Value) && read.HasField(field.ID) {
+			sizeBytes += stub(field.Value).getValueSize()
+		}
+	}
+	return sizeBytes * 9 / 8
 }
 
 func (s *shardState) appendIndexedValues(object *jsonObject, target *entityReference, read *query.EntityRead, holder *index.Index, values *index.Values) (found bool) {

@@ -35,6 +35,8 @@ type setSize struct {
 	storedBytes int
 	// countedBytes is what api.MaxEntitySetBytes applies to. It omits hidden versions, of which clients have no control.
 	countedBytes int
+	// filters is nil unless a measurement has found at least api.MaxEntitySetBytes.
+	filters elementFilters
 }
 
 // setSizes holds the stored size of the sets of each entity whose sets were large when they were last measured.
@@ -90,7 +92,7 @@ func (s *setSizes) observeSet(suffix []byte, set crdt.Set) {
 		if len(set) >= api.MaxEntitySetBytes { // A smaller set cannot reach the limit, so its reads skip this pass.
 			known.countedBytes = max(known.countedBytes, len(set)-set.CountHiddenBytes())
 		}
-		s.recordSize(entity, setSize{len(set), known.countedBytes})
+		s.recordSize(entity, setSize{len(set), known.countedBytes, known.filters})
 	}
 }
 
@@ -149,20 +151,32 @@ func (s *Store) measurePendingSets() error {
 }
 
 func (s *shardState) measureSets(target *entityReference) (size setSize, err error) {
+	err = s.visitEntitySets(target, func(_ []byte, set crdt.Set) error {
+		size.storedBytes += len(set)
+		size.countedBytes += len(set) - set.CountHiddenBytes()
+		return nil
+	})
+	if err != nil || size.storedBytes < api.MaxEntitySetBytes {
+		return size, err
+	}
+	size.filters = elementFilters{}
+	err = s.visitEntitySets(target, func(suffix []byte, set crdt.Set) (err error) {
+		size.filters[schema.FieldID(suffix[len(suffix)-1])], err = newElementFilter(set)
+		return err
+	})
+	return size, err
+}
+
+func (s *shardState) visitEntitySets(target *entityReference, visit func(suffix []byte, set crdt.Set) error) error {
 	fields := target.listSetFields()
 	if len(fields) == 0 {
-		return size, nil
+		return nil
 	}
 	s.mutex.Lock()
 	scan, err := s.openEntitySetScan(target.key, fields)
 	s.mutex.Unlock()
 	if err != nil {
-		return size, err
+		return err
 	}
-	err = scan.visitSets(func(_ []byte, set crdt.Set) error {
-		size.storedBytes += len(set)
-		size.countedBytes += len(set) - set.CountHiddenBytes()
-		return nil
-	})
-	return size, err
+	return scan.visitSets(visit)
 }

@@ -28,7 +28,7 @@ func TestRepeatedAddsDoNotCountTowardTheSetLimit(t *testing.T) {
 	if err != nil || size.countedBytes/api.MaxKeywordBytes != 1 || size.storedBytes/api.MaxKeywordBytes != addCount {
 		t.Fatalf("size = %+v with error %v, expected one counted element and %d stored ones", size, err, addCount)
 	}
-	h.store.setSizes.recordSize(crdt.ComputeSeededHash(target.key), setSize{maxStoredSetBytes, size.countedBytes})
+	h.store.setSizes.recordSize(crdt.ComputeSeededHash(target.key), setSize{storedBytes: maxStoredSetBytes, countedBytes: size.countedBytes})
 	if impact := h.assessOp(add); impact.ExceedsLimit || !impact.ExceedsStoredSize {
 		t.Errorf("impact = %+v at maxStoredSetBytes, expected only ExceedsStoredSize", impact)
 	}

@@ -22,6 +22,8 @@ type EntityRead struct {
 	// Cutoff is that of the collection's retention, if HasCutoff is set. Otherwise the node uses its own clock.
 	Cutoff    int64
 	HasCutoff bool
+	// ReserveBytes is like that of a Scope. It is not encoded.
+	ReserveBytes func(sizeBytes int) error
 }
 
 // HasField reports whether the read covers a field.

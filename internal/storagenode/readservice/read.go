@@ -161,6 +161,7 @@ func (s *Service) handleEntity(c call, yield yieldFunc) {
 	}
 	state := readStates.Get().(*readState)
 	defer readStates.Put(state)
+	entity.ReserveBytes = func(sizeBytes int) error { return s.reserveReply(state, sizeBytes) }
 	isAnswered := s.serveRead(&c, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
 		if s.GetStore().Catalog().HasOtherCollection(entity.Collection, entity.ClearedVersion) {
 			return query.ErrSchemaUnknown
