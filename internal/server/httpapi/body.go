@@ -27,7 +27,6 @@ const (
 
 var (
 	errBodyTooLarge   = api.Errorf(api.CodeBodyTooLarge, "the body exceeds the limit of %d bytes", api.MaxBodyBytes)
-	errBodyOverload   = api.Errorf(api.CodeOverloaded, "the bodies of the requests in progress exceed %d MiB", maxReservedBytes>>20)
 	errRequestTimeout = api.Errorf(api.CodeRequestTimeout, "the request did not arrive in full within %v", ioTimeout)
 	errBodyEvicted    = api.Errorf(api.CodeRequestTimeout, "less than %d KiB of the body arrived in %v, and other requests need its memory", minProgressBytes>>10, stallTimeout)
 )
@@ -100,7 +99,7 @@ func (s *Server) readBody(e exchange) *api.Error {
 	for size, isComplete := unreservedBytes, false; !isComplete; size *= 2 {
 		size = min(size, expectedSize)
 		if !s.bodyBudget.reserveMemory(&c.upload, size) {
-			return errBodyOverload
+			return api.Errorf(api.CodeOverloaded, "the bodies of the requests in progress exceed the limit of %d MiB", s.bodyBudget.limitBytes>>20)
 		}
 		err := c.extendBody(stream, size)
 		isComplete = len(*c.body) == expectedSize || isChunked && err == io.EOF

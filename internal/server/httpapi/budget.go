@@ -5,11 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/feeddb/feeddb/api"
 )
 
 const (
 	// maxReservedBytes bounds the large bodies of all requests in progress, which are read before any other admission.
 	maxReservedBytes = 512 << 20
+	// A small router reserves one part in memoryLimitDivisor of its memory, since a write takes about four times its body.
+	memoryLimitDivisor = 8
+	minReservedBytes   = 2 * api.MaxBodyBytes
 	// A body of up to unreservedBytes does not count, so that large requests cannot exclude usual ones.
 	unreservedBytes = 64 << 10
 	// An upload is stalled once minProgressBytes have taken longer than stallTimeout.
@@ -47,6 +52,14 @@ type bodyBudget struct {
 	mutex         sync.Mutex
 	reservedBytes int
 	incomplete    map[*upload]struct{}
+}
+
+// computeBodyLimit returns the limitBytes for a node with memoryLimitBytes. 0 means no limit.
+func computeBodyLimit(memoryLimitBytes int64) int {
+	if memoryLimitBytes == 0 {
+		return maxReservedBytes
+	}
+	return int(min(max(memoryLimitBytes/memoryLimitDivisor, minReservedBytes), maxReservedBytes))
 }
 
 // reserveMemory raises the reservation of u to size bytes, and reports whether that was possible.

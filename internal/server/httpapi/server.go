@@ -68,10 +68,11 @@ func New(options Options) *Server {
 	s := &Server{Options: options, valueLimiter: newValueLimiter(valueWaitTimeout)}
 	s.routes.Store(&builtInRoutes)
 	s.AddRoutes(listDiagnosticRoutes(options.Registry)...)
+	s.bodyBudget = bodyBudget{limitBytes: maxReservedBytes, incomplete: map[*upload]struct{}{}}
 	if options.Router != nil {
+		s.bodyBudget.limitBytes = computeBodyLimit(options.Router.MemoryLimitBytes)
 		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
 	}
-	s.bodyBudget = bodyBudget{limitBytes: maxReservedBytes, incomplete: map[*upload]struct{}{}}
 	s.handshakes = concurrency.NewThrottle()
 	s.hostWindows.byHost = map[string]*handshakeWindow{}
 	s.serving, s.stopServing = context.WithCancel(context.Background())
