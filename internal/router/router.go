@@ -29,7 +29,7 @@ const probeTimeout = time.Second
 type Options struct {
 	Self               shardmap.Node
 	Transport          *transport.Transport
-	Meta               *meta.Cache
+	Meta               meta.Source
 	MetaClient         *meta.Client
 	RetryWindow        time.Duration
 	SlowQueryThreshold time.Duration    // 0 disables the slow-query log.

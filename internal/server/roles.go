@@ -28,7 +28,7 @@ func (n *node) startRouter(context.Context) error {
 		return nil
 	}
 	n.router = router.New(router.Options{
-		Self: n.config.Self, Transport: n.transport, Meta: n.meta.Cache(), MetaClient: n.meta.Client(),
+		Self: n.config.Self, Transport: n.transport, Meta: n.meta.Cache().GetReceivedSource(), MetaClient: n.meta.Client(),
 		SlowQueryThreshold: n.config.SlowQueryThreshold, NoBatching: n.config.BatchInterval == 0,
 		TopTierBytes: n.config.TopTierMiB << 20, ScratchDirectory: filepath.Join(n.config.DataDirectory, "top-tier"),
 		MemoryLimitBytes: n.readMemory().Limit, RetryWindow: n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,

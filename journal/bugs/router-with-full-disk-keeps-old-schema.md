@@ -14,7 +14,8 @@ The metadata cache published a state only after saving it.
 
 ## Fix
 
-A node without the storage role publishes the state from memory, and tries to save it again after each poll. A storage node cannot do so, because it reports the map as stored.
+A node without the storage role publishes the state from memory, and tries to save it again after each poll. A storage node cannot do so, because it reports the map as stored,
+but its router role follows the unsaved state too.
 Making the router unready was rejected: disks that fill together would stop all routers at the next change.
 
 ## Cost
