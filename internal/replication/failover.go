@@ -3,6 +3,9 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 const (
@@ -21,6 +24,16 @@ type failoverState struct {
 
 func (l *link) isFailoverTarget() bool {
 	return l.replica.failover.usesLog && l.canAcknowledge && !l.isFull()
+}
+
+// ListFailoverShards returns the shards whose entries this node now sends to a log replica on logNode.
+func (m *Machine) ListFailoverShards(logNode shardmap.NodeID) (shards shard.Set) {
+	for _, replica := range m.replicas {
+		if slices.ContainsFunc(replica.links, func(l *link) bool { return l.member.Node == logNode && l.isFailoverTarget() }) {
+			shards.Add(replica.slot.shard())
+		}
+	}
+	return shards
 }
 
 // advanceFailover uses the log replica from when a sample is late until one is confirmed in time.

@@ -102,8 +102,8 @@ type capacity struct {
 	shortages map[shardmap.NodeID]shortage // Guarded by mutex.
 }
 
-func (c *capacity) recordShortage(node shardmap.NodeID, recorded shortage, shardMap *shardmap.Map) {
-	recorded.shards, recorded.expiresAt = shardMap.ListReadableShards(node), time.Now().Add(shortageLifetime)
+func (c *capacity) recordShortage(node shardmap.NodeID, recorded shortage, shards shard.Set) {
+	recorded.shards, recorded.expiresAt = shards, time.Now().Add(shortageLifetime)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.shortages == nil {
@@ -176,12 +176,12 @@ func (n *Node) checkCapacity(previous shortage) shortage {
 		n.options.Logger.Error("refusing new data", "code", current.Code, "memory_bytes", resources[0].Usage, "disk_bytes", resources[1].Usage)
 	}
 	self, shardMap := n.options.Self.ID, n.options.Meta.Current().Map
-	n.capacity.recordShortage(self, current, shardMap)
+	n.capacity.recordShortage(self, current, shardMap.ListReadableShards(self))
 	body, _ := json.Marshal(current) // It holds only a string and a number.
 	isNotified := map[shardmap.NodeID]bool{self: true}
-	for id := range shardMap.ListReadableShards(self).All() {
-		for _, peer := range shardMap.Shards[id].Full {
-			if !isNotified[peer] {
+	for _, layout := range shardMap.Shards {
+		for _, peer := range layout.Full {
+			if !isNotified[peer] && layout.HasNode(self) {
 				isNotified[peer] = true
 				_ = n.options.Transport.Send(peer, transport.ClassControl, methodShortage, body) // The next interval repeats it.
 			}
@@ -206,7 +206,11 @@ func (n *Node) handleShortage(request *transport.Request) {
 		n.options.Logger.Warn("ignored a shortage notice", "from", request.From, "error", err)
 		return
 	}
-	n.capacity.recordShortage(request.From, received, n.options.Meta.Current().Map)
+	shards := n.options.Meta.Current().Map.ListReadableShards(request.From)
+	if received.RefusedGrowth == store.GrowthNone { // The sender has no room for its log.
+		n.update(func(time.Duration) { shards = shards.Union(n.machine.ListFailoverShards(request.From)) })
+	}
+	n.capacity.recordShortage(request.From, received, shards)
 }
 
 // checkSchema assesses the next version of a collection.

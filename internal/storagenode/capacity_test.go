@@ -9,6 +9,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/resourceusage"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -71,4 +72,20 @@ func TestSignalsAreRefusedBeforeTheLogFillsTheDisk(t *testing.T) {
 	c.startNode(2, Options{})
 	waitForRefusals("writes resume", 0)
 	c.waitUntilConverged()
+}
+
+func TestOriginRefusesWritesForAFullLogReplicaOnlyWhileItIsInUse(t *testing.T) {
+	t.Parallel()
+	c, disk := startTestNodes(t, 1, [...]string{"a1", "a2", "b1"}), &sizedFS{FS: vfs.Default}
+	logIndex := slices.IndexFunc(c.state.Map.Nodes, func(node shardmap.Node) bool { return node.ID == c.state.Map.Shards[0].Log[0] })
+	originIndex := 1 - logIndex
+	c.stopNode(logIndex)
+	c.startNode(logIndex, Options{FS: disk})
+	c.stopNode(2)
+	c.waitUntil("the cut-off origin refuses a write", func() bool {
+		reply, err := c.tryWrite(originIndex, [][]byte{c.newIncrement(0)})
+		return err == nil && slices.Equal(reply.Failures, []storageapi.WriteFailure{{Code: api.CodeDiskFull}})
+	})
+	c.startNode(2, Options{})
+	c.write(originIndex, [][]byte{c.newIncrement(0)})
 }

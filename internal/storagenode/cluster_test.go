@@ -39,10 +39,15 @@ type testCluster struct {
 }
 
 func startTestCluster(t testing.TB, shardCount int) *testCluster {
+	return startTestNodes(t, shardCount, [...]string{"a", "b", "c"})
+}
+
+// startTestNodes puts each node of ids in the region named by its first letter.
+func startTestNodes(t testing.TB, shardCount int, ids [3]string) *testCluster {
 	c := &testCluster{TB: t, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2))}
 	var members []shardmap.Node
-	for _, region := range []string{"a", "b", "c"} {
-		members = append(members, shardmap.Node{ID: shardmap.NodeID(region), Region: region, Roles: []shardmap.Role{shardmap.RoleStorage}})
+	for _, id := range ids {
+		members = append(members, shardmap.Node{ID: shardmap.NodeID(id), Region: id[:1], Machine: id, Roles: []shardmap.Role{shardmap.RoleStorage}})
 	}
 	shardMap, err := placement.NewMap(members, shardCount)
 	assertion.RequireNoError(c, err)
