@@ -34,7 +34,8 @@ type storedEvent struct {
 	// impliesResendOnly is set if the event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
 	// A caller that repeats any other first may be repeating all ops, in several calls.
 	impliesResendOnly bool
-	write             *failedWrite
+	// write is the first failed call with the event, and lastCall the latest.
+	write, lastCall *failedWrite
 }
 
 type failedWrite struct {
@@ -102,18 +103,25 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 	return pending, nil
 }
 
-// claimEvents moves events to the copies of an op in one call. Fewer copies than a failed write had repeat only its unacknowledged events.
+// claimEvents moves events to the copies of an op in one call. Fewer copies than a failed write had repeat only its unacknowledged events,
+// unless the latest failed call had as many.
 // isUnfinished has the failed writes of which the call repeats an unacknowledged event.
 func (q *eventQueue) claimEvents(copies []*pendingOp, isUnfinished map[*failedWrite]bool) {
 	copyCount, eventCounts := len(copies), map[*failedWrite]int{}
+	lastCallCounts := map[*failedWrite]int{}
 	for _, event := range q.events {
 		eventCounts[event.write]++
+		lastCallCounts[event.lastCall]++
 	}
 	var remaining []storedEvent
 	for _, event := range q.events {
+		isRepeated := max(eventCounts[event.write], lastCallCounts[event.lastCall]) <= copyCount
+		if latestCall := q.events[len(q.events)-1].lastCall; lastCallCounts[latestCall] == copyCount {
+			isRepeated = event.lastCall == latestCall
+		}
 		switch {
 		case event.isAcknowledged && event.write.isResendOnly && !isUnfinished[event.write]:
-		case len(copies) == 0 || event.isAcknowledged && eventCounts[event.write] > copyCount:
+		case len(copies) == 0 || event.isAcknowledged && !isRepeated:
 			remaining = append(remaining, event)
 		default:
 			copies[0].event, copies[0].opID, copies[0].mayBeLogged = event, event.opID, event.mayBeLogged
@@ -188,6 +196,7 @@ func storeOpIDs(ops []api.Op, pending []pendingOp, now time.Time) {
 		} else if op.queue == nil {
 			op.queue = &eventQueue{}
 		}
+		op.event.lastCall = write
 		op.storeEvent()
 		state.opID, state.queue = op.opID, op.queue
 		ops[index].OpID, ops[index].RetryState = state.opID, state

@@ -186,3 +186,13 @@ func TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment(t *testing.T) 
 		}
 	}
 }
+
+func TestFailedResendOfCopiesIsRepeatedWhole(t *testing.T) {
+	view := []api.Op{newView("v1")}
+	failWrite(t, view, "u", time.Now())
+	failWrite(t, slices.Repeat(view, 3), "auu", time.Now())
+	expected := failWrite(t, slices.Repeat(view, 2), "au", time.Now())
+	if actual := failWrite(t, slices.Repeat(view, 2), "uu", time.Now()); !slices.Equal(actual, expected) {
+		t.Errorf("op ids = %q, expected %q", actual, expected)
+	}
+}

@@ -8,7 +8,7 @@ An independent tester (a model).
 
 In both clients, 24 increments of a failed write counted 39 times when they were repeated one at a time, or whole after another caller had sent one of them.
 A later reuse of an acknowledged assignment had no effect if the failed write had any increment. A constant assignment failed every call once its stored id had expired.
-Python ops that were saved as JSON held ids that were never sent, and counted twice.
+Python ops that were saved as JSON held ids that were never sent, and counted twice. So did copies of one op if the resend of the listed ones failed and was repeated.
 
 ## Cause
 
@@ -18,7 +18,7 @@ and a refused op got a new id at its repetition.
 ## Fix
 
 Acknowledged events end only if the caller skips one, or repeats the last unacknowledged op first. They never end in a call that repeats an unacknowledged op.
-An assignment keeps its id only where its order against an increment matters. Every op is sent with the id that it shows.
+An assignment keeps its id only where its order against an increment matters. Every op is sent with the id that it shows. Copies are also compared with the latest failed call.
 
 Two sequences have no fix, because both readings make the same calls. If the unacknowledged ops come first, sending the ops one at a time equals resending
 the listed ones and then reusing the others for new events. The client takes the second reading, which loses nothing. A call with exactly the acknowledged ops
@@ -30,5 +30,5 @@ A failed call indexes the fields of its ops. An assignment that is repeated afte
 
 ## Test
 
-`TestCallsWithPartsOfAFailedWrite`, `TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment` and `clients/python/tests/test_repeat.py`.
+`TestCallsWithPartsOfAFailedWrite`, `TestFailedResendOfCopiesIsRepeatedWhole`, `TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment` and `clients/python/tests/test_repeat.py`.
 Open: `TestKnownIssueRepeatedWriteInPartsCountsTwice`.

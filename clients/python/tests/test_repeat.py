@@ -120,3 +120,15 @@ class RepeatTest(unittest.TestCase):
         self.assertEqual([pending.is_permanent for pending in call.pending_ops], [False, True])
         call.store_op_ids(0)
         self.assertEqual(ops[0]["op_id"], call.pending_ops[0].op_id)
+
+    def test_failed_resend_of_copies_is_repeated_whole(self) -> None:
+        self.write_ops([self.view] * 3, "acknowledged", "refused", "refused")
+        self.write_ops([self.view] * 2, "acknowledged", "refused")
+        self.write_ops([self.view] * 2)
+        self.assertEqual(len(self.op_ids), 3)
+
+    def test_failed_repetition_lists_acknowledged_ops_again(self) -> None:
+        self.write_ops([self.view] * 3, "acknowledged", "refused", "refused")
+        self.write_ops([self.view] * 3, "refused", "acknowledged", "refused")
+        self.write_ops([self.view] * 2)
+        self.assertEqual(len(self.op_ids), 3)

@@ -92,6 +92,25 @@ func countIncrements(ops []recordedOp) (count int) {
 	return count
 }
 
+// keepsIncrements reports whether the input has the increments of earlier in their order, with no further copy
+// between them, and no fewer copies than before. Otherwise its equal increments may be other events.
+func (r *Run) keepsIncrements(earlier record) bool {
+	remaining := slices.DeleteFunc(slices.Clone(earlier.Ops), func(op recordedOp) bool { return !op.isCountedBySavedID() })
+	isRecorded := map[string]bool{}
+	for _, op := range remaining {
+		isRecorded[op.Hash] = true
+	}
+	for _, op := range r.inputOps {
+		if len(remaining) > 0 && isRecorded[op.Hash] {
+			if op.Hash != remaining[0].Hash || op.CopyCount < remaining[0].CopyCount {
+				return false
+			}
+			remaining = remaining[1:]
+		}
+	}
+	return true
+}
+
 // classifyRecord also describes an ambiguous relation.
 func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 	var sharedOps []recordedOp
@@ -119,12 +138,14 @@ func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 		if !isRecent || len(sharedOps) < len(earlier.Ops) || r.mayBeOtherPipeline(earlier) || r.invocation.IsPipe() && r.policy != PolicyResume {
 			return relationSuperseded, ""
 		}
-	case !sharesFixedID, earlier.IsOtherInput && r.mayBeOtherPipeline(earlier), earlier.IsDiscarded && r.policy == PolicyDetect:
+	case !sharesFixedID, earlier.IsOtherInput && r.mayBeOtherPipeline(earlier) && r.policy != PolicyResume, earlier.IsDiscarded && r.policy == PolicyDetect:
 		return relationNone, ""
 	case sharedCount < recordedCount || r.mayBeOtherPipeline(earlier):
 		return relationAmbiguous, fmt.Sprintf("has %d of the %d increments that its unfinished run of %s may have applied, but is not the same input", sharedCount, recordedCount, start)
 	case hasRespelledIncrement:
 		return relationAmbiguous, fmt.Sprintf("has increments of its unfinished run of %s with numbers in another spelling, which in a json field makes an op count again", start)
+	case !r.hasSameLayout(earlier) && !r.keepsIncrements(earlier):
+		return relationAmbiguous, fmt.Sprintf("has the increments that its unfinished run of %s may have applied, but in another order or number", start)
 	case r.invocation.IsPipe() && sharedCount > 0 && r.policy == PolicyDetect:
 		return relationAmbiguous, fmt.Sprintf("has the increments that the unfinished run of %s may have applied, which may have been another pipeline", start)
 	}
@@ -145,7 +166,11 @@ func (r *Run) acquireRecord(directory, prefix string) (resumed record, err error
 			return record{}, err
 		}
 		kind, _ := r.classifyRecord(earlier)
-		pathsByRelation[kind] = append(pathsByRelation[kind], filepath.Join(directory, name))
+		index := 0
+		if earlier.IsOtherInput { // The pipeline that has discarded it resumes its own record first.
+			index = len(pathsByRelation[kind])
+		}
+		pathsByRelation[kind] = slices.Insert(pathsByRelation[kind], index, filepath.Join(directory, name))
 	}
 	for _, path := range slices.Concat(pathsByRelation[relationRepeated], pathsByRelation[relationAmbiguous], pathsByRelation[relationSuperseded]) {
 		lock := flock.New(path + lockSuffix)

@@ -14,8 +14,9 @@ import (
 )
 
 // parseOps reads ops on one entity: FIELD=VALUE sets, +FIELD increments, +:NUMBER does both, and #FIELD increments with an op id.
+// A leading ! marks an op that its run refuses.
 func parseOps(text string) (ops []api.Op) {
-	for word := range strings.FieldsSeq(text) {
+	for word := range strings.FieldsSeq(strings.ReplaceAll(text, "!", "")) {
 		op := api.Op{Collection: "videos", ID: "v1"}
 		if field, value, isSet := strings.Cut(word, "="); isSet {
 			op.Set = map[string]any{field: jsontext.Value(value)}
@@ -46,17 +47,21 @@ func TestRunsOfOneSource(t *testing.T) {
 		source, failedOps string
 		steps             []step
 	}{
-		"only the increments have op ids":   {"ops", "views=0 #views", []step{{ops: "views=0 #views", expected: "01"}}},
-		"no increment":                      {"ops", "views=0", []step{{ops: "views=0", expected: "0"}, {ops: "views=0", expected: "-"}}},
-		"no increment, a day later":         {"ops", "a=1", []step{{ops: "a=1", age: 25 * time.Hour, expected: "-"}}},
-		"no increment, overwritten":         {"ops", "a=1", []step{{ops: "a=2", expected: "-"}, {ops: "a=1", expected: "-"}}},
-		"corrected set before a set":        {"ops", "a=1 a=2 b=1 +views", []step{{ops: "a=3 a=2 b=1 +views", expected: "--23"}}},
-		"swapped sets":                      {"ops", "a=1 a=2 +views", []step{{ops: "a=2 a=1 +views", expected: "1-2"}}},
-		"corrected set before an increment": {"ops", "views=1 +views", []step{{ops: "views=2 +views", policy: PolicyResume, expected: "after op 1"}, {ops: "views=1 +views", expected: "01"}}},
-		"failed resumption of a part":       {"ops", "+a +b", []step{{ops: "+a", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "+a +b", expected: "01"}}},
-		"respelled number":                  {"ops", "+:1.0", []step{{ops: "+:1", expected: "another spelling"}, {ops: "+:1", policy: PolicyResume, expected: "0"}}},
-		"respelled assignment":              {"ops", "a=1.0 a=2 b=1 +views", []step{{ops: "a=1 a=2 b=1 +views", expected: "--23"}}},
-		"other cluster":                     {"ops", "+a", []step{{ops: "+a", cluster: "staging", expected: "-"}, {ops: "+a", expected: "0"}}},
+		"only the increments have op ids":    {"ops", "views=0 #views", []step{{ops: "views=0 #views", expected: "01"}}},
+		"no increment":                       {"ops", "views=0", []step{{ops: "views=0", expected: "0"}, {ops: "views=0", expected: "-"}}},
+		"no increment, a day later":          {"ops", "a=1", []step{{ops: "a=1", age: 25 * time.Hour, expected: "-"}}},
+		"no increment, overwritten":          {"ops", "a=1", []step{{ops: "a=2", expected: "-"}, {ops: "a=1", expected: "-"}}},
+		"corrected set before a set":         {"ops", "a=1 a=2 b=1 +views", []step{{ops: "a=3 a=2 b=1 +views", expected: "--23"}}},
+		"swapped sets":                       {"ops", "a=1 a=2 +views", []step{{ops: "a=2 a=1 +views", expected: "1-2"}}},
+		"corrected set before an increment":  {"ops", "views=1 +views", []step{{ops: "views=2 +views", policy: PolicyResume, expected: "after op 1"}, {ops: "views=1 +views", expected: "01"}}},
+		"failed resumption of a part":        {"ops", "+a +b", []step{{ops: "+a", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "+a +b", expected: "01"}}},
+		"respelled number":                   {"ops", "+:1.0", []step{{ops: "+:1", expected: "another spelling"}, {ops: "+:1", policy: PolicyResume, expected: "0"}}},
+		"respelled assignment":               {"ops", "a=1.0 a=2 b=1 +views", []step{{ops: "a=1 a=2 b=1 +views", expected: "--23"}}},
+		"applied lines removed":              {"ops", "+a +b !+a !+b !+c", []step{{ops: "+a +b", expected: "another order or number"}, {ops: "+a +b +a +b +a", expected: "01---"}}},
+		"other events at the same path":      {"ops", "+a +b", []step{{ops: "+b +a", expected: "another order or number"}, {ops: "+a +a +b", expected: "another order or number"}}},
+		"reverted correction":                {"ops", "a=1 +views", []step{{ops: "a=2 +views", hasFailed: true, expected: "-1"}, {ops: "a=1 +views", expected: "-1"}}},
+		"corrected pipeline after a discard": {StandardInput, "+a !+c", []step{{ops: "+b +a", policy: PolicyDiscard, expected: "--"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
+		"other cluster":                      {"ops", "+a", []step{{ops: "+a", cluster: "staging", expected: "-"}, {ops: "+a", expected: "0"}}},
 		"other cluster at the same URL": {"ops", "+a", []step{
 			{ops: "+a", cluster: "preview", expected: "another cluster"}, {ops: "+a", cluster: "preview", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "0"}}},
 		"other pipeline": {StandardInput, "+a", []step{
@@ -91,6 +96,12 @@ func TestRunsOfOneSource(t *testing.T) {
 			}
 			if step.hasFailed {
 				err = context.Canceled
+			}
+			refusal := &client.WriteError{}
+			for opIndex, word := range strings.Fields(step.ops) {
+				if word[0] == '!' {
+					err, refusal.Failures = refusal, append(refusal.Failures, client.WriteFailure{Index: opIndex, OpError: &client.OpError{Outcome: api.OutcomeRefused}})
+				}
 			}
 			_, err = run.Finish(err)
 			assertion.RequireNoError(t, err)

@@ -37,7 +37,8 @@ type recordedOp struct {
 	Hash          string `json:"hash"`
 	CanonicalHash string `json:"canonical_hash,omitzero"` // With 1.0 spelled as 1, if that differs from Hash.
 	EntityHash    string `json:"entity_hash"`
-	Index         int    `json:"index"` // In the input, or -1 if the last run lacked the op.
+	Index         int    `json:"index"`               // In the input, or -1 if the last run lacked the op.
+	CopyCount     int    `json:"copy_count,omitzero"` // Of other equal ops in that input.
 	OpID          string `json:"op_id"`
 	HasIncrement  bool   `json:"has_increment,omitzero"`
 	HasCallerOpID bool   `json:"has_caller_op_id,omitzero"`

@@ -66,6 +66,7 @@ func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy)
 	invocation.Source, invocation.WorkingDirectory = strings.ToValidUTF8(invocation.Source, "?"), strings.ToValidUTF8(invocation.WorkingDirectory, "?")
 	invocation.RedirectedPath = strings.ToValidUTF8(invocation.RedirectedPath, "?")
 	run := &Run{invocation: invocation, policy: policy, saved: record{Invocation: invocation, OpCount: len(ops)}}
+	opCounts := map[string]int{}
 	for index, op := range ops {
 		encoded, err := json.Marshal(op, json.Deterministic(true), jsontext.ReorderRawObjects(true))
 		if err != nil {
@@ -82,6 +83,10 @@ func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy)
 			recorded.OpID = client.DeriveOpID(invocation.StartedAt, rand.Text())
 		}
 		run.inputOps = append(run.inputOps, recorded)
+		opCounts[recorded.getCanonicalHash()]++
+	}
+	for index, op := range run.inputOps {
+		run.inputOps[index].CopyCount = opCounts[op.getCanonicalHash()] - 1
 	}
 	earlier, err := run.acquireRecord(directory, prefix)
 	if err == nil && run.lock == nil {
@@ -113,6 +118,7 @@ func (r *Run) mergeOps(earlier record, ops []api.Op) error {
 		r.ResumedStart, r.saved.StartedAt = earlier.StartedAt, earlier.StartedAt
 	}
 	positions, order := r.matchOps(earlier), orderCheck{}
+	isOverwritten := findOverwrittenOps(earlier, positions)
 	for position := range earlier.Ops {
 		earlier.Ops[position].Index = -1
 	}
@@ -120,7 +126,7 @@ func (r *Run) mergeOps(earlier record, ops []api.Op) error {
 	for index, position := range positions {
 		op := &r.inputOps[index]
 		// In a json field, another spelling of a number makes another op, which would not keep the position.
-		if position != newPosition && !op.HasIncrement && op.Hash != earlier.Ops[position].Hash {
+		if isOverwritten[position] || position != newPosition && !op.HasIncrement && op.Hash != earlier.Ops[position].Hash {
 			earlier.Ops[position], position = recordedOp{}, newPosition
 		}
 		if precedingIndex, isReversed := order.findReversedOp(ops[index], position); isReversed {
@@ -142,6 +148,20 @@ func (r *Run) mergeOps(earlier record, ops []api.Op) error {
 	resumedOps := slices.DeleteFunc(earlier.Ops, func(op recordedOp) bool { return op == recordedOp{} })
 	r.resumedCount, r.saved.Ops = len(resumedOps), append(resumedOps, newOps...)
 	return nil
+}
+
+// findOverwrittenOps returns the positions of the assignments that the last run of earlier lacked, and that
+// a later op on their entity may have overwritten, which the input lacks. positions is the result of matchOps.
+func findOverwrittenOps(earlier record, positions []int) map[int]bool {
+	isInInput, hasLaterOp, isOverwritten := map[int]bool{}, map[string]bool{}, map[int]bool{}
+	for _, position := range positions {
+		isInInput[position] = true
+	}
+	for position, op := range slices.Backward(earlier.Ops) {
+		isOverwritten[position] = op.Index < 0 && !op.hasFixedID() && hasLaterOp[op.EntityHash]
+		hasLaterOp[op.EntityHash] = hasLaterOp[op.EntityHash] || !isInInput[position]
+	}
+	return isOverwritten
 }
 
 // Finish ends the run with the command's result. After a failure, it keeps the ids of the ops that may have

@@ -26,11 +26,12 @@ class _FailedWrite:
 class _StoredEvent:
     """One occurrence of an op in a failed write."""
 
-    write: _FailedWrite
+    write: _FailedWrite  # The first failed call with the event.
     is_renewable: bool  # See _find_renewable_ops.
     # The event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
     # A caller that repeats any other first may be repeating all ops, in several calls.
     implies_resend_only: bool
+    last_call: _FailedWrite | None = None
     op_id: str = ""
     may_be_logged: bool = False
     is_acknowledged: bool = False
@@ -121,10 +122,14 @@ class WriteCall:
         content = copies[0].encoded
         events, claimed_count = stored.events.pop(content, []), 0
         event_counts = Counter(event.write for event in events)
+        call_counts = Counter(event.last_call for event in events)
         for event in events:
             if event.is_acknowledged and event.write.is_resend_only and event.write not in unfinished_writes:
                 continue
-            if claimed_count == len(copies) or (event.is_acknowledged and event_counts[event.write] > len(copies)):
+            is_repeated = max(event_counts[event.write], call_counts[event.last_call]) <= len(copies)
+            if call_counts[events[-1].last_call] == len(copies):
+                is_repeated = event.last_call is events[-1].last_call
+            if claimed_count == len(copies) or (event.is_acknowledged and not is_repeated):
                 stored.events.setdefault(content, []).append(event)
                 continue
             pending = copies[claimed_count]
@@ -150,6 +155,7 @@ class WriteCall:
                 claimed = self._claimed_events.get(pending)
                 event = replace(
                     claimed or _StoredEvent(write, pending in renewable_ops, implies_resend_only),
+                    last_call=write,
                     op_id=pending.op_id or generate_op_id_at(now_ms),
                     may_be_logged=pending.may_be_logged or pending.is_in_flight,
                     is_acknowledged=pending.is_acknowledged,
