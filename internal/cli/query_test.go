@@ -31,6 +31,9 @@ func TestQueryIsNotChangedSilently(t *testing.T) {
 	if filter, err := parseFilter("topics!==cats", getSchema); err != nil || filter.NotIn[0] != "cats" {
 		t.Errorf("topics!==cats: %+v with the error %v, expected the operand cats", filter, err)
 	}
+	if filter, err := parseFilter("views=08,09", getSchema); err != nil || len(filter.In) != 2 {
+		t.Errorf("views=08,09: %+v with the error %v, expected two operands", filter, err)
+	}
 	if filter, err := parseFilter("views=1,000", getSchema); err == nil {
 		t.Errorf("views=1,000: %+v, expected an error", filter)
 	}

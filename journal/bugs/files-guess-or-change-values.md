@@ -19,9 +19,9 @@ Quoted cells are taken from the raw record. The ambiguous or invalid values are 
 
 ## Cost
 
-A CSV cell whose lines look like rows needs `--quotes escaped`, even in a file with other quoted cells.
+A CSV cell whose lines look like rows needs `--quotes escaped`, even in a file with other quoted cells. A comma and a space at first exempted a cell as prose,
+which still joined rows. It now does so only if another record needs its quotes, or if the lines as rows would have a word in a column of numbers.
 
 ## Test
 
 `TestTextIsReadAsWrittenOrRefused`, `TestLocalTimeAtAClockChange` and `TestFileOfOpsRefusesValuesThatDecodingWouldChange`.
-Open: `TestKnownIssueUnescapedQuotesInProseJoinRows`. Refusing that input would also refuse valid captions of several lines.

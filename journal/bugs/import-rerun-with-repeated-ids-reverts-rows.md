@@ -14,13 +14,13 @@ The counter check compared a value that a later row supersedes.
 
 ## Fix
 
-At a conflict, the importer reads the rest of the file and checks the last value of each counter. It still stops if over 256 MiB of rows follow.
+At a conflict, the importer reads the rest of the file and checks the last value of each counter. The rows wait in a temporary file, after a first version stopped at 256 MiB of memory.
 Going on and reporting at the end was rejected, because the import must stop before it writes a conflicting batch.
 
 ## Cost
 
-That memory, and a later stop, only after a conflict.
+Only after a conflict: that file, memory for each counter with increments, a second lookup of each batch, and a later stop.
 
 ## Test
 
-`TestSupersededCounterValueIsNoConflict`. Open: `TestKnownIssueSupersededCounterStopsALargeImport`.
+`TestSupersededCounterValueIsNoConflict` and `TestSupersededCounterValueIsNoConflictInALargeFile`.

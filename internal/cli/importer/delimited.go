@@ -89,6 +89,7 @@ type delimitedReader struct {
 	quoteEvidence
 	idName             string   // The normalized name of the id column.
 	columnNames        []string // Those of all columns.
+	fieldNames         []string // Those of the collection's fields, if they are known.
 	headerCellCount    int      // Of the latest header, with the empty cells at its end.
 	areLineEndsSwapped bool     // The input is a carriageReturnReader.
 	hasSpacedHeader    bool     // A space follows a delimiter in the header.
@@ -197,7 +198,8 @@ func (r *delimitedReader) isSkipped(record []string) bool {
 	return (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0
 }
 
-// compareWithHeader recognizes the header of a concatenated file: it names the id column, and most of its cells name columns.
+// compareWithHeader recognizes the header of a concatenated file: it names the id column, and most of its cells name columns
+// or fields, or else all are spelled like the header's.
 func (r *delimitedReader) compareWithHeader(record []string) (isHeader, isEqual bool) {
 	const maxDecorationBytes = 8 // Such as a byte order mark and quotes.
 	if !slices.ContainsFunc(record, func(text string) bool {
@@ -206,13 +208,35 @@ func (r *delimitedReader) compareWithHeader(record []string) (isHeader, isEqual 
 		return false, false
 	}
 	names := normalizeNames(trimCells(record))
+	if slices.Equal(names, r.columnNames) && strings.ContainsFunc(strings.Join(record, ""), func(character rune) bool {
+		return unicode.In(character, unicode.P, unicode.S) && !strings.ContainsRune(`_-."`+strings.Join(r.header.columns, ""), character)
+	}) {
+		return false, false // Its punctuation does not separate the words of a name.
+	}
 	knownCount := 0
-	for _, name := range r.columnNames {
-		if name != "" && slices.Contains(names, name) {
+	for index, name := range names {
+		if name != "" && slices.Index(names, name) == index && (slices.Contains(r.columnNames, name) || slices.Contains(r.fieldNames, name)) {
 			knownCount++
 		}
 	}
-	return knownCount > 1 && 2*knownCount > len(names), slices.Equal(names, r.columnNames)
+	return knownCount > 1 && 2*knownCount > len(names) || r.hasHeaderSpelling(trimCells(record)), slices.Equal(names, r.columnNames)
+}
+
+// hasHeaderSpelling reports whether the id of cells is the id column's name, and the others can be names too.
+// They start with a letter, and have upper case or spaces only if the header does.
+func (r *delimitedReader) hasHeaderSpelling(cells []string) bool {
+	idIndex := slices.Index(r.columnNames, r.idName)
+	if len(cells) <= max(idIndex, 1) {
+		return false
+	}
+	cells[0] = strings.TrimPrefix(cells[0], "\ufeff")
+	header, text := strings.Join(r.header.columns, ""), strings.Join(cells, "")
+	for _, isInClass := range []func(rune) bool{unicode.IsUpper, unicode.IsSpace} {
+		if strings.ContainsFunc(text, isInClass) && !strings.ContainsFunc(header, isInClass) {
+			return false
+		}
+	}
+	return cells[idIndex] == r.header.columns[idIndex] && !slices.ContainsFunc(cells, func(name string) bool { return strings.IndexFunc(name, unicode.IsLetter) != 0 })
 }
 
 func normalizeNames(columns []string) (names []string) {

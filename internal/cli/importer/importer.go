@@ -96,6 +96,9 @@ func Import(ctx context.Context, cluster *client.Client, input io.Reader, option
 	if err != nil {
 		return Result{}, err
 	}
+	if reader, isDelimited := file.rowReader.(*delimitedReader); isDelimited {
+		reader.fieldNames = normalizeNames(mapper.listFields())
+	}
 	retention, err := newRetentionRule(definition.Retention)
 	if err != nil {
 		return Result{}, err
@@ -148,7 +151,7 @@ func (j *importJob) writeRows(ctx context.Context, file *source) error {
 		}
 		pending = append(pending, batch)
 		for len(pending) > 0 && (readError != nil || len(pending) > maxPendingLookups || pending[0].isReady()) {
-			err := j.writeBatch(pending[0], workers)
+			err := j.writeBatch(ctx, pending[0], workers)
 			if _, isConflict := errors.AsType[counterConflictError](err); isConflict {
 				return j.writeAfterConflict(ctx, file, pending, readError, workers, err)
 			} else if err != nil {
@@ -163,7 +166,7 @@ func (j *importJob) writeRows(ctx context.Context, file *source) error {
 	return nil
 }
 
-func (j *importJob) writeBatch(batch rowBatch, workers *rowWorkers) error {
+func (j *importJob) writeBatch(ctx context.Context, batch rowBatch, workers *rowWorkers) error {
 	if err := j.checkCounters(batch); err != nil {
 		return err
 	}

@@ -131,6 +131,13 @@ func TestTextIsReadAsWrittenOrRefused(t *testing.T) {
 		{"id, caption, rating\nv1, \"Night, 2\nv3, 27\", 4\n", "error: --quotes"},
 		{"id,caption\nv1,\"Night\nv2,27\"\n", "error: --quotes"},
 		{"id,caption,rating\nv1,\"Hi, you\nBye, you\",4\n", "Hi, you\nBye, you"},
+		{"id,caption,rating\nv1,\"Night, 2\nv2,27\",4\n", "error: --quotes"},
+		{"id,caption\nv1,\"Night\nv2,a\nv3,b, c\nv4,27\"\n", "error: --quotes"},
+		{"id,caption\nv1,\"a\nb, c\"\nv1,\"d, e\"\nv1,\"a\nb, c\"\n", "a\nb, c"},
+		{"id,caption\nv0,a\nid,notes\nv1,b\n", "error: is a header"},
+		{"id,caption\nv0,a\nTopics,ID\nb,v1\n", "error: is a header"},
+		{"id,caption\nid,Indonesian\nv1,a\n", "a"},
+		{"id,caption\nv1,id\n", "id"},
 	} {
 		checkImportedValue(t, testCase[0], Options{}, "caption", testCase[1])
 	}
@@ -142,5 +149,17 @@ func TestTextIsReadAsWrittenOrRefused(t *testing.T) {
 func TestLowerCaseWordWithOnlyNumbersIsNoTotalsRow(t *testing.T) {
 	if record := importText(t, "id,view_count,rating\nsum,3,4\ntotal,5,6", Options{}); record.result.ImportedRows != 2 {
 		t.Errorf("messages = %q, expected 2 imported rows", record.messages)
+	}
+}
+
+func TestRowThatResemblesTheHeaderIsImported(t *testing.T) {
+	if record := importText(t, "id,caption\nID,Caption!\nID,Caption\n", Options{}); record.result.ImportedRows != 1 || record.err != nil {
+		t.Errorf("result %+v and error %v, expected 1 imported row", record.result, record.err)
+	}
+}
+
+func TestDecimalCommaIsObservedInEverySpelling(t *testing.T) {
+	for _, number := range []string{"\u22122,5", "1,5E+03", "1\u00a0234,5"} {
+		checkImportedValue(t, formatColumn("rating", number, "1.234"), Options{}, "rating", "error: --decimal-separator")
 	}
 }

@@ -20,7 +20,7 @@ var (
 	errRepeatedSeparator = errors.New("expected a number with one decimal separator; if the repeated character marks thousands, pass the other as --decimal-separator")
 
 	// decimalCommaPattern matches the numbers that have no reading with a decimal point.
-	decimalCommaPattern    = regexp.MustCompile(`^[+-]?(?:[\d. ]+,(?:\d\d?|\d{4,})|(?:0|\d{4,}),\d+|\d+\.\d{3}[.,][\d.,]+)$`)
+	decimalCommaPattern    = regexp.MustCompile(`^[+\x{2212}-]?(?:[\d.\pZ]+,(?:\d\d?|\d{4,})|(?:0|\d{4,}),\d+|\d+\.\d{3}[.,][\d.,]+)(?:[eE][+-]?\d+)?$`)
 	plainNumberPattern     = regexp.MustCompile(`^[+-]?(\d+(\.\d*)?|\.\d+)([eE][+-]?\d{1,3})?$`)
 	ambiguousNumberPattern = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
 	groupedIntegerPattern  = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}((,\d{3})+|(\.\d{3})+|([ '’_]\d{3})+)$`)

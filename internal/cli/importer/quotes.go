@@ -16,8 +16,9 @@ const (
 
 // quoteEvidence is what the records so far show about the program that wrote the file.
 type quoteEvidence struct {
-	hasEscaped bool // A record is valid only if quotes enclose cells.
-	hasLiteral bool // A TSV record is valid only if quotes are text.
+	hasEscaped         bool // A record is valid only if quotes enclose cells.
+	hasEnclosingQuotes bool // The header is quoted, or a record's first line fits it only if quotes enclose cells.
+	hasLiteral         bool // A TSV record is valid only if quotes are text.
 	// hasExactRow is set if a row has no more cells than the header, so a surplus delimiter may be part of a value.
 	hasExactRow bool
 }
@@ -54,6 +55,7 @@ func (r *delimitedReader) resolveQuotes(record quotedRecord) (cells []string, is
 		return nil, false, record.newAmbiguityError()
 	case record.err == nil:
 		r.hasEscaped = r.hasEscaped || !isTSV || isMultiline || r.line == r.header.line || slices.ContainsFunc(record.cells, hasQuote)
+		r.hasEnclosingQuotes = r.hasEnclosingQuotes || r.hasHeaderWidth(record.cells) && (r.line == r.header.line || !r.hasHeaderWidth(literalCells()))
 		return record.cells, false, nil
 	case errors.Is(record.err, errRowTooLong):
 		return nil, false, record.err
@@ -103,8 +105,24 @@ func (r *delimitedReader) areLinesRows(lines []string) bool {
 
 // mayBeUnescapedCSV excludes the records whose lines have the header's width by chance: those with an
 // escaped quote, and prose, in which a space follows the delimiter although none does in the header.
+// Rows can hold prose too, so that needs a second sign: hasEnclosingQuotes, or a word in a column of numbers.
 func (r *delimitedReader) mayBeUnescapedCSV(record quotedRecord) bool {
-	return !slices.ContainsFunc(record.cells, func(text string) bool {
-		return hasQuote(text) || !r.hasSpacedHeader && strings.Contains(text, string(r.header.delimiter)+" ")
-	})
+	isProse := !r.hasSpacedHeader && slices.ContainsFunc(record.cells, func(text string) bool { return strings.Contains(text, string(r.header.delimiter)+" ") })
+	isOneRow := isProse && (r.hasEnclosingQuotes || r.hasWordForNumber(record))
+	return !isOneRow && !slices.ContainsFunc(record.cells, hasQuote)
+}
+
+// hasWordForNumber reports whether the first or last line, as a row, has a word in a column in which the record has a number or a time.
+func (r *delimitedReader) hasWordForNumber(record quotedRecord) bool {
+	const digits = "0123456789"
+	for _, line := range []string{record.lines[0], record.lines[len(record.lines)-1]} {
+		texts := strings.Split(line, string(r.header.delimiter))
+		for index, value := range record.cells[:min(len(texts), len(record.cells))] {
+			isNumber, text := strings.ContainsAny(value, digits) && strings.Trim(value, digits+"+-.,:/ TZ") == "", strings.TrimSpace(texts[index])
+			if isNumber && text != "" && text != nullMarker && !isMissingMarker(text) && !strings.ContainsAny(text, digits) {
+				return true
+			}
+		}
+	}
+	return false
 }

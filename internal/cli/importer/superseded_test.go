@@ -11,3 +11,13 @@ func TestSupersededCounterValueIsNoConflict(t *testing.T) {
 		t.Errorf("result %+v and error %v, expected every row, and only the initial value 100", record.result, record.err)
 	}
 }
+
+func TestSupersededCounterValueIsNoConflictInALargeFile(t *testing.T) {
+	const columnCount, memoryBytes = 1000, 288 << 20
+	lineEnd := strings.Repeat(",", columnCount) + "\n"
+	filler := strings.Repeat("v1,1"+lineEnd, memoryBytes/(columnCount*cellOverheadBytes))
+	text := "id,view_count" + strings.Repeat(",notes", columnCount) + "\nincremented,70" + lineEnd + filler + "short\nincremented,100" + lineEnd
+	if record := importText(t, text, Options{}); record.err != nil || record.result.RefusedRows != 1 || record.ops[0].Initial["view_count"] != 100 {
+		t.Errorf("result %+v and error %v, expected one refused row, and the initial value 100", record.result, record.err)
+	}
+}

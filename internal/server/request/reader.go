@@ -192,6 +192,9 @@ func (r *reader) readInteger(value jsontree.Value, minimum, maximum int64) int64
 	if !isExact {
 		number := r.readNumber(value)
 		integer, isExact = int64(number), number == math.Trunc(number) && math.Abs(number) < 1<<53
+		// The float may have rounded a fraction away, so the significant digits must be equal too.
+		mantissa, _, _ := strings.Cut(strings.ToLower(string(value.Raw())), "e")
+		isExact = isExact && strings.Trim(strings.ReplaceAll(mantissa, ".", ""), "-0") == strings.Trim(strconv.FormatInt(integer, 10), "-0")
 	}
 	if !isExact || integer < minimum || integer > maximum {
 		r.rejectf(api.CodeInvalidValue, value, "expected an integer from %d to %d", minimum, maximum)
