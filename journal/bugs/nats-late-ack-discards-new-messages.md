@@ -16,13 +16,16 @@ JetStream matches an acknowledgement by stream name, consumer name and sequence,
 
 Acknowledgements are sent in batches, each after a check of the stream's creation time, and none is buffered for a reconnection.
 A process that stalls between that check and the send, for as long as it takes to create the stream again and consume from it, can still acknowledge one batch wrongly.
-Only a consumer name for each creation excludes that, but a new name would replay every existing stream.
+So a second check follows each batch. If the stream is new, the process resets its consumer, and the replay counts once.
+
+That restores nothing in a stream that removes acknowledged messages, or if the stalled process dies before the second check.
+Only a consumer name for each creation excludes both. It was rejected because NATS permissions and monitoring refer to the name `feeddb`.
 
 ## Cost
 
-One request to NATS for each batch, which needs the permission to read the stream's information.
+Three round trips to NATS for each batch. The checks need the permission to read the stream's information, and the repair that to reset or delete the consumer.
 
 ## Test
 
-`TestMessageOfADeletedStreamIsNotAcknowledged`.
-Open: `TestKnownIssueStalledConsumerAcknowledgesInTheNextStream`.
+`TestMessageOfADeletedStreamIsNotAcknowledged` and `TestStalledAcknowledgementDiscardsNoMessageOfTheNextStream`.
+Open: `TestKnownIssueStalledConsumerAcknowledgesInTheNextWorkQueue`.
