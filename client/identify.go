@@ -11,7 +11,8 @@ import (
 )
 
 // IdentifyCluster returns the cluster's id and its time, for a caller that saves op ids before it sends them.
-// The id is empty before the first collection, and from a router older than 0.3.0. It retries as Write does.
+// The id is empty before the first collection, from a router older than 0.3.0, and if a proxy hides /readyz.
+// It retries as Write does.
 func (c *Client) IdentifyCluster(ctx context.Context) (id string, now time.Time, err error) {
 	deadline := time.Now().Add(c.options.RetryTimeout)
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
@@ -21,6 +22,9 @@ func (c *Client) IdentifyCluster(ctx context.Context) (id string, now time.Time,
 			return id, c.order.estimateClusterTime(), nil
 		}
 		if _, isRetryable := c.classifyRequestFailure(err); !isRetryable || ctx.Err() != nil || time.Now().After(deadline) {
+			if incoming.status == http.StatusForbidden || incoming.status == http.StatusNotFound {
+				return "", c.order.estimateClusterTime(), nil
+			}
 			return "", time.Time{}, errors.Join(ctx.Err(), err)
 		}
 		sleepUnlessDone(ctx, rand.N(backoff))

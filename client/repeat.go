@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/sha256"
+	"encoding/gob"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,13 @@ type retryState struct {
 	queue       *eventQueue
 }
 
+// The registration lets a program save failed ops with encoding/gob. As with JSON, only the OpID is kept.
+func init() { gob.Register(&retryState{}) }
+
+func (*retryState) GobEncode() ([]byte, error) { return nil, nil }
+
+func (*retryState) GobDecode([]byte) error { return nil }
+
 // eventQueue holds the events of one op that await their repetition. All copies of the op share it,
 // and a call removes the events that it repeats, so that no two successful calls use one id.
 type eventQueue struct{ events []storedEvent }
@@ -39,15 +47,14 @@ type storedEvent struct {
 }
 
 type failedWrite struct {
-	isRepeated bool // A call with an acknowledged event has succeeded.
+	isRepeated bool // A call has claimed an acknowledged event.
 	// isResendOnly is set once the caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
 	isResendOnly      bool
 	acknowledgedCount int
 }
 
-// recordSuccess takes the event of an op of a successful call. The call's acknowledged events must come first.
+// recordSuccess takes the event of an op of a successful call.
 func (e storedEvent) recordSuccess() {
-	e.write.isRepeated = e.write.isRepeated || e.isAcknowledged
 	e.write.isResendOnly = e.write.isResendOnly || e.impliesResendOnly && !e.write.isRepeated
 }
 
@@ -144,6 +151,8 @@ func renewReusedAssignments(pending []pendingOp) {
 	for index := range pending {
 		if op := &pending[index]; op.event.isRenewable && !isRepeated[op.event.write] {
 			op.event, op.opID, op.mayBeLogged = storedEvent{}, "", false
+		} else if op.event.isAcknowledged {
+			op.event.write.isRepeated = true
 		}
 	}
 }
@@ -209,17 +218,12 @@ func removeOpIDs(ops []api.Op, pending []pendingOp) {
 	defer repeatMutex.Unlock()
 	for index := range pending {
 		op := &pending[index]
-		if op.event.isAcknowledged {
+		if op.event.write != nil {
 			op.event.recordSuccess()
 		}
 		isStateUsedUp := !op.hasCallerOpID && ops[index].RetryState != nil && ops[index].RetryState == op.retryState && (op.queue == nil || len(op.queue.events) == 0)
 		if isStateUsedUp || op.hasCallerOpID && isAssignedOpID(ops[index].OpID) {
 			ops[index].OpID, ops[index].RetryState = "", nil
-		}
-	}
-	for index := range pending {
-		if event := pending[index].event; event.write != nil {
-			event.recordSuccess()
 		}
 	}
 }

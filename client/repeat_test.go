@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"encoding/gob"
 	"errors"
 	"io"
 	"net/http"
@@ -53,6 +55,15 @@ func TestStoredOpIDServesOneSuccessfulCall(t *testing.T) {
 			writeOps(reliable, ops[0])
 			writeOps(reliable, failure.Ops...)
 		}, 2},
+		"saved with gob": {func(ops []api.Op) {
+			writeOps(lossy, ops...)
+			var buffer bytes.Buffer
+			var saved []api.Op
+			if err := errors.Join(gob.NewEncoder(&buffer).Encode(ops), gob.NewDecoder(&buffer).Decode(&saved)); err != nil {
+				t.Fatal(err)
+			}
+			writeOps(reliable, saved...)
+		}, 1},
 		"goroutines": {func(ops []api.Op) {
 			writeOps(lossy, ops...)
 			writeConcurrently(reliable, ops)
@@ -194,5 +205,19 @@ func TestFailedResendOfCopiesIsRepeatedWhole(t *testing.T) {
 	expected := failWrite(t, slices.Repeat(view, 2), "au", time.Now())
 	if actual := failWrite(t, slices.Repeat(view, 2), "uu", time.Now()); !slices.Equal(actual, expected) {
 		t.Errorf("op ids = %q, expected %q", actual, expected)
+	}
+}
+
+func TestWriterRepeatsAFailedSliceInAnyOrderOfResults(t *testing.T) {
+	ops := []api.Op{newView("v0"), newView("v1"), newView("v2")}
+	for index, expected := range failWrite(t, ops, "aua", time.Now()) {
+		pending, _ := prepareOps(ops[index : index+1])
+		if pending[0].opID != expected {
+			t.Errorf("op %d has the id %q, expected %q", index, pending[0].opID, expected)
+		}
+		if index > 0 { // Op 0 is still in flight.
+			pending[0].isAcknowledged = true
+			pending[0].settleEvent()
+		}
 	}
 }

@@ -9,6 +9,7 @@ An independent tester (a model).
 In both clients, 24 increments of a failed write counted 39 times when they were repeated one at a time, or whole after another caller had sent one of them.
 A later reuse of an acknowledged assignment had no effect if the failed write had any increment. A constant assignment failed every call once its stored id had expired.
 Python ops that were saved as JSON held ids that were never sent, and counted twice. So did copies of one op if the resend of the listed ones failed and was repeated.
+Go's `encoding/gob` refused failed ops, until the type of `RetryState` was registered.
 
 ## Cause
 
@@ -30,5 +31,5 @@ A failed call indexes the fields of its ops. An assignment that is repeated afte
 
 ## Test
 
-`TestCallsWithPartsOfAFailedWrite`, `TestFailedResendOfCopiesIsRepeatedWhole`, `TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment` and `clients/python/tests/test_repeat.py`.
+`TestCallsWithPartsOfAFailedWrite`, `TestWriterRepeatsAFailedSliceInAnyOrderOfResults`, `TestFailedResendOfCopiesIsRepeatedWhole`, `TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment` and `clients/python/tests/test_repeat.py`.
 Open: `TestKnownIssueRepeatedWriteInPartsCountsTwice`.

@@ -21,6 +21,7 @@ Identical input from a pipe cannot be told from a rerun, even in the same direct
 ## Cost
 
 A pipeline that shares increments with a failed one stops until `--unfinished` is passed once. Routers of earlier versions name no cluster, and match any.
+So does a proxy that hides `/readyz`, which at first failed the command (`TestClusterHasNoIDBehindAProxyThatHidesReadyz`).
 
 ## Test
 

@@ -8,6 +8,7 @@ An independent tester (a model).
 
 A file from which the acknowledged lines had been removed was resumed, so 5,000 equal increments counted nothing. An assignment that was changed for the second run and
 changed back for the third had no effect. After another pipeline's `--unfinished discard`, `--unfinished resume` was ignored.
+With a record of version 1, which lacks the ops that have their own id, such an op counted as new, and a later `set` was applied again.
 
 ## Cause
 
@@ -24,4 +25,4 @@ A failed file that was sorted needs `--unfinished resume`.
 
 ## Test
 
-`TestRunsOfOneSource`.
+`TestRunsOfOneSource` and `TestRecordOfVersion1KeepsASetAfterAnOpWithItsOwnID`.

@@ -2,6 +2,8 @@ package resume
 
 import (
 	"context"
+	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -109,5 +112,17 @@ func TestRunsOfOneSource(t *testing.T) {
 		if prefix := client.DeriveOpID(start, "")[:13]; !strings.HasPrefix(firstOps[0].OpID, prefix) {
 			t.Errorf("%s: op id = %s, expected the cluster's time %s", name, firstOps[0].OpID, prefix)
 		}
+	}
+}
+
+func TestRecordOfVersion1KeepsASetAfterAnOpWithItsOwnID(t *testing.T) {
+	directory, invocation := t.TempDir(), Invocation{Source: "ops", StartedAt: time.Now()}
+	firstOps, secondOps := parseOps("#views views=0 +views"), parseOps("#views views=0 +views")
+	run, err := Begin(directory, invocation, firstOps, PolicyDetect)
+	assertion.RequireNoError(t, err)
+	encoded, err := json.Marshal(record{Version: 1, Invocation: invocation, Ops: run.saved.Ops[1:]})
+	assertion.RequireNoError(t, errors.Join(err, os.WriteFile(run.path, encoded, 0o600), run.lock.Unlock()))
+	if _, err = Begin(directory, invocation, secondOps, PolicyDetect); err != nil || secondOps[1].OpID != firstOps[1].OpID {
+		t.Errorf("op id = %q and error = %v, expected %q", secondOps[1].OpID, err, firstOps[1].OpID)
 	}
 }

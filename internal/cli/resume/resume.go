@@ -137,7 +137,9 @@ func (r *Run) mergeOps(earlier record, ops []api.Op) error {
 			}
 			earlier.Ops[position], position = recordedOp{}, newPosition // The op is applied again, after the preceding one.
 		}
-		order.addOp(ops[index], index, position)
+		if earlier.Version != 1 || !op.HasCallerOpID { // Version 1 lacks these ops, so they need not be new.
+			order.addOp(ops[index], index, position)
+		}
 		if position == newPosition {
 			newOps = append(newOps, *op)
 		} else {
