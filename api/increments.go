@@ -14,6 +14,8 @@ type IncrementsRequest struct {
 // IncrementsResponse lists the counters of the requested entities whose increments do not sum to 0, by id and field.
 type IncrementsResponse struct {
 	Counters []IncrementedCounter `json:"counters"`
+	// RetentionCutoff is the earliest time of a visible entity. It is zero without retention, and from routers before 0.3.0.
+	RetentionCutoff time.Time `json:"retention_cutoff,omitzero"`
 }
 
 // IncrementedCounter gives the two parts of a counter's value. Its entity need not be visible.

@@ -509,6 +509,7 @@ components:
       additionalProperties: false
       required: [counters]
       properties:
+        retention_cutoff: {type: string, format: date-time}
         counters:
           type: array
           items:

@@ -14,12 +14,14 @@ An import without `--counters` changes the initial value of a counter that has i
 
 ## Fix
 
-Open. Import counters while all regions are connected.
+Each lookup is followed by a query of its ids. If a shard is stale, a row that changes a counter of a visible entity waits for up to 30 s, and then stops the import and names `--counters`.
+
+Increments are still missed for an entity that this side does not show, and in the first 5 s of a split. Stopping for unknown entities was rejected, because no new entity could then be imported in a split.
 
 ## Cost
 
-None.
+One query for each batch. In a split, changing a counter needs `--counters`.
 
 ## Test
 
-`TestKnownIssueCounterCheckMissesIncrementsAcrossASplit`, which also checks that the import stops on the side that has the increment.
+`TestCounterCheckStopsOnBothSidesOfASplit`. Open: `TestKnownIssueCounterCheckMissesIncrementsAcrossASplit`.

@@ -15,13 +15,13 @@ The importer sent a counter `set`, which makes an entity visible.
 ## Fix
 
 For such a row it looks up the increments, and sends the difference as `initial`.
-`expired_rows` still follows `max_age` alone, so it is too low after that was raised: no response has the real cutoff.
+`expired_rows` followed the row and `max_age` alone. It now uses the cutoff that `/v1/increments` reports, and queries the entities of rows without the time column.
+Such a row counts as expired if that query fails or lacks its shard.
 
 ## Cost
 
-One lookup for each batch of such rows.
+One lookup for each batch of such rows, and one query for each 1,000 rows without the time column.
 
 ## Test
 
-`TestCellsWithTwoReadingsFollowTheFlagOrTheColumn`.
-Open: `TestKnownIssueExpiredRowsIgnoresTheStoredState`.
+`TestCellsWithTwoReadingsFollowTheFlagOrTheColumn` and `TestImportConsidersTheStoredState`.

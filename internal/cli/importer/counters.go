@@ -44,9 +44,13 @@ func (j *importJob) startLookup(ctx context.Context, rows []row) chan increments
 	}
 	result := make(chan incrementsResult, 1)
 	go func() {
-		for deadline := time.Now().Add(lookupRetryTimeout); ; concurrency.Sleep(ctx, lookupRetryInterval) {
+		for start := time.Now(); ; concurrency.Sleep(ctx, lookupRetryInterval) {
 			counters, err := j.cluster.GetIncrements(ctx, j.options.Collection, ids)
-			if err == nil || ctx.Err() != nil || !client.GetCode(err).IsRetryable() || time.Now().After(deadline) {
+			canRetry := client.GetCode(err).IsRetryable() && time.Since(start) < lookupRetryTimeout
+			if err == nil && j.options.Counters == "" {
+				err, canRetry = j.findStaleChange(ctx, rows, ids, counters), time.Since(start) < staleTimeout
+			}
+			if err == nil || ctx.Err() != nil || !canRetry {
 				result <- incrementsResult{counters, err}
 				return
 			}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/feeddb/feeddb/api"
@@ -58,7 +59,7 @@ type Result struct {
 	DeletedRows int `json:"deleted_rows"`
 	// CounterOnlyRows are imported rows with no register or set element. They make no entity visible.
 	CounterOnlyRows int `json:"counter_only_rows"`
-	// ExpiredRows are imported rows with no time within the collection's retention.
+	// ExpiredRows are imported rows whose entity has no time within the collection's retention.
 	ExpiredRows int `json:"expired_rows,omitzero"`
 }
 
@@ -99,7 +100,7 @@ func Import(ctx context.Context, cluster *client.Client, input io.Reader, option
 	if reader, isDelimited := file.rowReader.(*delimitedReader); isDelimited {
 		reader.fieldNames = normalizeNames(mapper.listFields())
 	}
-	retention, err := newRetentionRule(definition.Retention)
+	retention, err := loadRetentionRule(ctx, cluster, options.Collection, definition.Retention)
 	if err != nil {
 		return Result{}, err
 	}
@@ -107,6 +108,7 @@ func Import(ctx context.Context, cluster *client.Client, input io.Reader, option
 	defer cancel(nil)
 	job := &importJob{options: &options, cluster: cluster, mapper: mapper, retention: retention, writer: cluster.NewWriter(ctx, options.Writer), cancel: cancel}
 	err = errors.Join(job.writeRows(ctx, file), job.writer.Close())
+	job.countUndatedRows(ctx)
 	return job.result, cmp.Or(context.Cause(ctx), err)
 }
 
@@ -118,8 +120,9 @@ type importJob struct {
 	writer    *client.Writer
 	cancel    context.CancelCauseFunc
 
-	mutex  sync.Mutex // Guards result and serializes options.OnRefusedRow.
-	result Result
+	mutex      sync.Mutex // Guards result and undatedIDs, and serializes options.OnRefusedRow.
+	result     Result
+	undatedIDs []string // Of the imported rows that await countUndatedRows.
 }
 
 var (
@@ -138,7 +141,7 @@ func (j *importJob) writeRows(ctx context.Context, file *source) error {
 		return err
 	}
 	j.mapper.observeNotations(rows)
-	workers := startRowWorkers(j.writeRow)
+	workers := startRowWorkers(func(input row) { j.writeRow(ctx, input) })
 	defer workers.waitForRows()
 	var pending []rowBatch
 	for ; ctx.Err() == nil; rows, readError = file.readBatch() {
@@ -172,7 +175,7 @@ func (j *importJob) writeBatch(ctx context.Context, batch rowBatch, workers *row
 	}
 	for _, input := range batch.rows {
 		if input.line <= sequentialLineCount {
-			j.writeRow(input)
+			j.writeRow(ctx, input)
 		} else {
 			workers.addRow(input)
 		}
@@ -180,7 +183,7 @@ func (j *importJob) writeBatch(ctx context.Context, batch rowBatch, workers *row
 	return nil
 }
 
-func (j *importJob) writeRow(input row) {
+func (j *importJob) writeRow(ctx context.Context, input row) {
 	op, err := j.mapper.convertRow(input)
 	makesVisible, isMarkedVisible := len(op.Set)+len(op.Add) > 0, input.isMarkedVisible()
 	if j.options.Counters == CountersTotal && (makesVisible || isMarkedVisible) {
@@ -189,8 +192,10 @@ func (j *importJob) writeRow(input row) {
 	} else if j.options.Counters == CountersTotal && err == nil {
 		err = j.mapper.subtractIncrements(&op, input.increments)
 	}
-	line, id, isCounterOnly, isExpired := input.line, op.ID, !makesVisible && !isMarkedVisible, makesVisible && j.retention.excludesOp(&op)
-	done := func(state api.EntityState, err error) { j.recordWrite(line, id, isCounterOnly, isExpired, state, err) }
+	line, id, isCounterOnly, expiry := input.line, op.ID, !makesVisible && !isMarkedVisible, j.retention.classifyOp(&op)
+	done := func(state api.EntityState, err error) {
+		j.recordWrite(ctx, line, id, isCounterOnly, expiry, state, err)
+	}
 	switch {
 	case err != nil:
 	case !makesVisible && isMarkedVisible:
@@ -198,11 +203,11 @@ func (j *importJob) writeRow(input row) {
 	case !makesVisible && !hasCounters(&op):
 		err = errNoValues
 	case hasTooManyElements(&op):
-		err = j.writeLargeRow(op, done)
+		err = j.writeLargeRow(ctx, op, done)
 	default:
 		err = j.writer.AddResultFunc(op, done)
 		if err != nil && client.GetCode(err) == api.CodeLimitExceeded {
-			err = j.writeLargeRow(op, done)
+			err = j.writeLargeRow(ctx, op, done)
 		}
 	}
 	if err != nil {
@@ -211,13 +216,14 @@ func (j *importJob) writeRow(input row) {
 }
 
 // writeLargeRow sends each part of op once the previous one is acknowledged. If it fails, it has written nothing and does not call done.
-func (j *importJob) writeLargeRow(op api.Op, done func(api.EntityState, error)) error {
-	if err := checkLimits(&op, j.mapper.fields); err != nil {
+func (j *importJob) writeLargeRow(ctx context.Context, op api.Op, done func(api.EntityState, error)) error {
+	growth, err := computeGrowth(&op, j.mapper.fields, j.measureStoredValues(ctx, op.ID))
+	if err = cmp.Or(checkLimits(&op, j.mapper.fields), err); err != nil {
 		return err
 	}
 	var state api.EntityState
 	results := make(chan error, 1)
-	for index, part := range splitOp(op) {
+	for index, part := range splitOp(op, growth) {
 		err := j.writer.AddResultFunc(part, func(partState api.EntityState, err error) {
 			state = partState
 			results <- err
@@ -237,7 +243,7 @@ func (j *importJob) writeLargeRow(op api.Op, done func(api.EntityState, error)) 
 	return nil
 }
 
-func (j *importJob) recordWrite(line int, id string, isCounterOnly, isExpired bool, state api.EntityState, err error) {
+func (j *importJob) recordWrite(ctx context.Context, line int, id string, isCounterOnly bool, expiry rowExpiry, state api.EntityState, err error) {
 	failure, isOpError := errors.AsType[*client.OpError](err)
 	mayBeWritten := isOpError && failure.Outcome != api.OutcomeRefused
 	switch cause, isAPIError := errors.AsType[*api.Error](err); {
@@ -256,8 +262,12 @@ func (j *importJob) recordWrite(line int, id string, isCounterOnly, isExpired bo
 		if isCounterOnly {
 			j.result.CounterOnlyRows++
 		}
-		if isExpired {
+		if expiry == rowExpired {
 			j.result.ExpiredRows++
+		} else if expiry == rowUndated {
+			if j.undatedIDs = append(j.undatedIDs, strings.Clone(id)); len(j.undatedIDs) == api.MaxLimit {
+				j.countUndatedRows(ctx)
+			}
 		}
 	}
 }

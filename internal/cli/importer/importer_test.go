@@ -39,6 +39,10 @@ func (r *importRecord) serveRequest(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	var batch api.WriteRequest
+	if request.URL.Path == "/v1/query" {
+		fmt.Fprint(writer, "{}")
+		return
+	}
 	if json.NewDecoder(request.Body).Decode(&batch) != nil {
 		json.NewEncoder(writer).Encode(testSchema)
 		return

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,7 +15,9 @@ import (
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 )
 
-func TestKnownIssueCounterCheckMissesIncrementsAcrossASplit(t *testing.T) {
+func TestCounterCheckStopsOnBothSidesOfASplit(t *testing.T) {
+	staleTimeout = 0
+	defer func() { staleTimeout = lookupRetryTimeout }()
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: 2})
 	clients := map[string]*client.Client{}
 	for _, region := range []string{"a", "c"} {
@@ -30,7 +33,8 @@ func TestKnownIssueCounterCheckMissesIncrementsAcrossASplit(t *testing.T) {
 		clustertest.WaitUntilNoError(t, func() error {
 			options := Options{Collection: "videos", OnSkippedColumn: func(string) {}, OnRefusedRow: func(RefusedRow) {}}
 			result, err := Import(t.Context(), clients[region], strings.NewReader("id,caption,view_count\nv1,a,"+value), options)
-			if _, hasConflict = errors.AsType[counterConflictError](err); hasConflict || err == nil && result.ImportedRows == 1 {
+			_, hasConflict = errors.AsType[counterConflictError](err)
+			if hasConflict = hasConflict || region == "c" && strings.Contains(fmt.Sprint(err), "a shard is stale"); hasConflict || err == nil && result.ImportedRows == 1 {
 				return nil
 			}
 			return errors.Join(errors.New("the row was not imported"), err)
@@ -42,6 +46,12 @@ func TestKnownIssueCounterCheckMissesIncrementsAcrossASplit(t *testing.T) {
 		return err
 	})
 	importCounter("c", "100")
+	for region, database := range clients {
+		assertion.WaitUntil(t, time.Minute, "region "+region+" has the entity", func() bool {
+			answer, err := database.GetEntity(t.Context(), "videos", "v1", 0)
+			return err == nil && answer.Fields != nil
+		})
+	}
 
 	assertion.RequireNoError(t, cluster.Partition("c"))
 	clustertest.WaitUntilNoError(t, func() error {
@@ -52,9 +62,11 @@ func TestKnownIssueCounterCheckMissesIncrementsAcrossASplit(t *testing.T) {
 		controlValue++
 		return importCounter("a", strconv.Itoa(controlValue))
 	})
-	var violation error
-	if !importCounter("c", "150") {
-		violation = errors.New("an import in cut-off region c changed the initial value of a counter that has an increment in region a")
+	assertion.WaitUntil(t, 2*time.Minute, "region c is stale and has the entity", func() bool {
+		answer, _ := clients["c"].Query(t.Context(), api.QueryRequest{Collection: "videos", IDs: []string{"v1"}})
+		return answer != nil && len(answer.StaleShards) > 0 && len(answer.Hits) == 1
+	})
+	if importCounter("c", "100") || !importCounter("c", "150") {
+		t.Error("expected cut-off region c to import the unchanged counter, and to stop at the changed one")
 	}
-	assertion.ExpectFailure(t, violation)
 }

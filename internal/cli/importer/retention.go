@@ -1,19 +1,23 @@
 package importer
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
 )
 
 // retentionRule is a parsed api.Retention. The zero value excludes nothing.
 type retentionRule struct {
 	api.Retention
 	maxAge time.Duration
+	cutoff time.Time // The cluster's at the start. It is later than maxAge gives if max_age has been raised.
 }
 
-func newRetentionRule(retention *api.Retention) (retentionRule, error) {
+func loadRetentionRule(ctx context.Context, cluster *client.Client, collection string, retention *api.Retention) (retentionRule, error) {
 	if retention == nil {
 		return retentionRule{}, nil
 	}
@@ -21,15 +25,42 @@ func newRetentionRule(retention *api.Retention) (retentionRule, error) {
 	if err != nil {
 		return retentionRule{}, fmt.Errorf("retention.max_age of the collection: %w", err)
 	}
-	return retentionRule{*retention, maxAge}, nil
+	var answer api.IncrementsResponse // After a failure, maxAge alone decides.
+	_ = cluster.Call(ctx, http.MethodPost, "/v1/increments", &api.IncrementsRequest{Collection: collection, IDs: []string{}}, &answer)
+	return retentionRule{*retention, maxAge, answer.RetentionCutoff}, nil
 }
 
-// excludesOp reports whether a converted row lacks a time within the retention, by the local clock.
-func (r *retentionRule) excludesOp(op *api.Op) bool {
-	if r.Field == "" {
-		return false
+// rowExpiry is what a row alone says about its entity's expiry.
+type rowExpiry int
+
+const (
+	rowRetained rowExpiry = iota
+	rowExpired
+	rowUndated // The row does not assign the retention's field, so the stored time decides.
+)
+
+func (r *retentionRule) classifyOp(op *api.Op) rowExpiry {
+	if r.Field == "" || len(op.Set)+len(op.Add) == 0 {
+		return rowRetained
 	}
-	text, _ := op.Set[r.Field].(string)
-	value, err := time.Parse(time.RFC3339, text)
-	return err != nil || time.Since(value) > r.maxAge
+	assigned, isAssigned := op.Set[r.Field]
+	if !isAssigned {
+		return rowUndated
+	}
+	text, _ := assigned.(string)
+	if value, err := time.Parse(time.RFC3339, text); err != nil || time.Since(value) > r.maxAge || value.Before(r.cutoff) {
+		return rowExpired
+	}
+	return rowRetained
+}
+
+// countUndatedRows adds the rows of j.undatedIDs whose entity a query does not find to the expired ones. It requires j.mutex.
+func (j *importJob) countUndatedRows(ctx context.Context) {
+	entities, _ := j.queryEntities(ctx, j.undatedIDs, []string{})
+	for _, id := range j.undatedIDs {
+		if _, isVisible := entities[id]; !isVisible {
+			j.result.ExpiredRows++
+		}
+	}
+	j.undatedIDs = j.undatedIDs[:0]
 }

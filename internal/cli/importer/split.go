@@ -3,6 +3,7 @@ package importer
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/jsontree"
@@ -38,16 +39,15 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 		}
 		return length
 	}
-	valueBytes := 0
 	for field, value := range op.Set {
 		switch text, _ := value.(string); fields[field].Type {
 		case "keyword":
-			valueBytes += checkLength(field, len(text), api.MaxKeywordBytes)
+			checkLength(field, len(text), api.MaxKeywordBytes)
 		case "text":
-			valueBytes += checkLength(field, len(text), api.MaxTextBytes)
+			checkLength(field, len(text), api.MaxTextBytes)
 		case "json":
 			encoded, _ := json.Marshal(value) // parseJSON has validated it.
-			valueBytes += checkLength(field, len(encoded), api.MaxJSONBytes)
+			checkLength(field, len(encoded), api.MaxJSONBytes)
 			if _, cause := new(jsontree.Document).Parse(encoded, maxValueDepth); cause != nil {
 				return api.Errorf(api.CodeLimitExceeded, "the field %q: %v", field, cause)
 			}
@@ -55,7 +55,7 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 			elements, _ := value.([]string)
 			checkLength(field, len(elements), api.MaxKeywords)
 			for _, element := range elements {
-				valueBytes += checkLength(field, len(element), api.MaxKeywordBytes)
+				checkLength(field, len(element), api.MaxKeywordBytes)
 			}
 		}
 	}
@@ -64,24 +64,59 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 			checkLength(field, len(element), api.MaxKeywordBytes)
 		}
 	}
-	if valueBytes > api.MaxEntityBytes {
-		return api.Errorf(api.CodeLimitExceeded, "the row's values have %d bytes; the limit is %d", valueBytes, api.MaxEntityBytes)
-	}
 	return err
 }
 
+// measureValue returns the bytes of a JSON value that count toward api.MaxEntityBytes, without its framing.
+func measureValue(fieldType string, encoded []byte) int {
+	switch values := (api.Fields{"": encoded}); fieldType {
+	case "json":
+		return len(encoded)
+	case "keywords":
+		return len(strings.Join(values.Strings(""), ""))
+	case "keyword", "text":
+		return len(values.String(""))
+	}
+	return 0
+}
+
+// computeGrowth returns the bytes by which op lengthens each value of an entity, or an error if the cluster would refuse their sum.
+func computeGrowth(op *api.Op, fields map[string]api.Field, storedSizes map[string]int) (map[string]int, error) {
+	growth, storedBytes, addedBytes := map[string]int{}, 0, 0
+	for _, size := range storedSizes {
+		storedBytes += size
+	}
+	for field, value := range op.Set {
+		encoded, _ := json.Marshal(value) // Sending the op reports an error.
+		growth[field] = measureValue(fields[field].Type, encoded) - storedSizes[field]
+		addedBytes += growth[field]
+	}
+	if addedBytes > 0 && storedBytes+addedBytes > api.MaxEntityBytes {
+		return nil, api.Errorf(api.CodeLimitExceeded, "with the row, the entity's values would have %d bytes; the limit is %d", storedBytes+addedBytes, api.MaxEntityBytes)
+	}
+	return growth, nil
+}
+
 // splitOp divides an op that is too large. The first part has the counters, the short values, and long ones up to maxFirstPartBytes.
-func splitOp(op api.Op) (parts []api.Op) {
+// Only parts that shorten a value precede it. growth is the result of computeGrowth.
+func splitOp(op api.Op, growth map[string]int) (parts []api.Op) {
 	longValueBytes := 0
+	var shorteningParts []api.Op
+	firstElements := map[string][]string{}
 	for field, value := range op.Set {
 		if encoded, _ := json.Marshal(value); len(encoded) > maxSharedValueBytes { // Sending the op reports an error.
 			if longValueBytes += len(encoded); longValueBytes > maxFirstPartBytes {
-				parts = append(parts, api.Op{Collection: op.Collection, ID: op.ID, Set: map[string]any{field: value}})
+				if part := (api.Op{Collection: op.Collection, ID: op.ID, Set: map[string]any{field: value}}); growth[field] < 0 {
+					shorteningParts = append(shorteningParts, part)
+				} else {
+					parts = append(parts, part)
+				}
 				delete(op.Set, field)
 			}
 		}
 	}
 	for field, elements := range op.Add {
+		firstElements[field] = elements[:1]
 		for len(elements) > 0 {
 			count := 0
 			for sizeBytes := 0; count < min(len(elements), api.MaxSetElements) && sizeBytes < maxAddedBytes; count++ {
@@ -91,11 +126,11 @@ func splitOp(op api.Op) (parts []api.Op) {
 			elements = elements[count:]
 		}
 	}
-	op.Add = nil
-	if len(op.Set) > 0 || hasCounters(&op) {
+	op.Add = firstElements // If the entity's sets are full, this part is refused.
+	if len(op.Set)+len(op.Add) > 0 || hasCounters(&op) {
 		parts = slices.Insert(parts, 0, op)
 	}
-	return parts
+	return append(shorteningParts, parts...)
 }
 
 // listVisibilityOps returns ops that make the entity of op visible and leave it with no other value than op's counters.

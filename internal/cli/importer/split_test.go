@@ -71,3 +71,10 @@ func TestVisibilityOpsLeaveCountersUnchanged(t *testing.T) {
 		t.Errorf("ops = %+v, expected one that sets only title", ops)
 	}
 }
+
+func TestFirstPartOfALargeRowMeetsTheLimitOfSets(t *testing.T) {
+	requests, _, err := importWithStatuses(t, `{"id": "v1", "caption": "a", "viewers": [`+strings.Repeat(`"a",`, api.MaxSetElements)+`"b"]}`)
+	if err != nil || len(requests[0][0].Add["viewers"]) == 0 {
+		t.Errorf("first part %+v and error %v, expected an added element", requests[0][0], err)
+	}
+}

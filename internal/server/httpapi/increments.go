@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"time"
+
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/server/request"
 )
@@ -12,7 +14,11 @@ func (s *Server) handleIncrements(e exchange) *api.Error {
 	}
 	counters, err := s.Router.FindIncrements(collection, ids)
 	if err == nil {
-		writeJSON(e.RequestCtx, api.IncrementsResponse{Counters: counters})
+		answer := api.IncrementsResponse{Counters: counters}
+		if collection.Retention != nil {
+			answer.RetentionCutoff = time.UnixMicro(collection.Retention.ComputeCutoff(s.Router.GetClusterTime())).UTC()
+		}
+		writeJSON(e.RequestCtx, answer)
 	}
 	return err
 }

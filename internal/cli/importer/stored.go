@@ -1,0 +1,79 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/client"
+)
+
+const readDeadline = 5 * time.Second
+
+// staleTimeout is how long a changed counter waits for its shard to become current. Tests shorten it.
+var staleTimeout = lookupRetryTimeout
+
+// queryEntities returns the fields of the visible entities among ids.
+func (j *importJob) queryEntities(ctx context.Context, ids, fields []string) (entities map[string]api.Hit, err error) {
+	entities = map[string]api.Hit{}
+	for chunk := range slices.Chunk(ids, api.MaxLimit) {
+		answer, err := j.queryIDs(ctx, chunk, fields, len(chunk))
+		if err != nil {
+			return nil, err
+		}
+		for _, hit := range answer.Hits {
+			entities[hit.ID] = hit
+		}
+	}
+	return entities, nil
+}
+
+// queryIDs accepts a degraded answer.
+func (j *importJob) queryIDs(ctx context.Context, ids, fields []string, limit int) (*api.QueryResponse, error) {
+	answer, err := j.cluster.Query(ctx, api.QueryRequest{Collection: j.options.Collection, IDs: ids, Fields: fields, Limit: limit, DeadlineMS: int(readDeadline.Milliseconds())})
+	if _, isDegraded := errors.AsType[*client.DegradedError](err); isDegraded {
+		return answer, nil
+	}
+	return answer, err
+}
+
+// findStaleChange returns an error for a row that changes a counter of a visible entity, although a stale shard may lack its increments.
+// A refused query, as under overload, does not stop the import.
+func (j *importJob) findStaleChange(ctx context.Context, rows []row, ids []string, incremented []api.IncrementedCounter) error {
+	if answer, err := j.queryIDs(ctx, ids, []string{}, 1); err != nil || len(answer.StaleShards) == 0 {
+		return nil
+	}
+	fields := slices.DeleteFunc(j.mapper.listFields(), func(name string) bool { return j.mapper.fields[name].Type != "counter" })
+	entities, err := j.queryEntities(ctx, ids, fields)
+	isChecked := map[[2]string]bool{} // By checkCounters.
+	for _, counter := range incremented {
+		isChecked[[2]string{counter.ID, counter.Field}] = true
+	}
+	for _, input := range rows {
+		j.mapper.visitCounterCells(input, func(key [2]string, value *cell) {
+			entity, isVisible := entities[key[0]]
+			if err != nil || !isVisible || isChecked[key] {
+				return
+			}
+			if number, _ := j.options.parseCell("counter", *value); value.isDecayed || number != entity.Fields.Int64(value.field) {
+				err = fmt.Errorf("line %d (id %.80q) changes the counter %q, but a shard is stale and may lack increments of another region", input.line, key[0], value.field)
+			}
+		})
+	}
+	return err
+}
+
+// measureStoredValues returns the measureValue of each register of an entity. It is empty if the entity cannot be read.
+func (j *importJob) measureStoredValues(ctx context.Context, id string) map[string]int {
+	fields := slices.DeleteFunc(j.mapper.listFields(), func(name string) bool { return j.mapper.fields[name].Type == "set" })
+	sizes := map[string]int{}
+	if answer, _ := j.cluster.ReadEntity(ctx, j.options.Collection, id, client.EntityOptions{Deadline: readDeadline, Fields: fields, IncludeDeleted: true}); answer != nil {
+		for name, value := range answer.Fields {
+			sizes[name] = measureValue(j.mapper.fields[name].Type, value)
+		}
+	}
+	return sizes
+}
