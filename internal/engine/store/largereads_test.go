@@ -27,6 +27,7 @@ func TestIncrementsOfALargeEntityNeedNoReadOfItsValues(t *testing.T) {
 	h := newHarness(t, 1, Options{})
 	h.applyOp(*newOp(0, newCaptionChange(strings.Repeat("cat plays ", 1000))))
 	h.applyOp(*newOp(0, operation.Change{Kind: operation.KindIncrement, Field: crdttest.FieldViews, Integer: 7}))
+	h.runCheckpoint()
 	previousReadCount, total := h.store.metrics.entityReadCount.Load(), int64(0)
 	err := h.store.VisitIncrementedCounters(0, crdttest.FormatID(0), func(counter *crdt.Field) {
 		increments := counter.ExtractIncrements()
