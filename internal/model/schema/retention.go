@@ -90,6 +90,12 @@ func (c *Collection) HasRetention(definition *api.Retention) bool {
 	return next.setRetention(definition, c) == nil && next.Retention == c.Retention
 }
 
+// IsMaxAgeRaised reports whether definition is valid, and has a higher max_age than the retention of c.
+func (c *Collection) IsMaxAgeRaised(definition *api.Retention) bool {
+	next := *c
+	return c.Retention != nil && next.setRetention(definition, c) == nil && next.Retention.MaxAge > c.Retention.MaxAge
+}
+
 // DateRetention modifies c, which Evolve has just derived from replaced, so that a changed retention
 // continues from the cutoff that replaced has at now. replaced is nil for a new collection.
 func (c *Collection) DateRetention(replaced *Collection, now time.Time) error {
