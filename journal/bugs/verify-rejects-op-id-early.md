@@ -6,20 +6,20 @@ Four runs of `feeddb verify --duration 150s`, on eight cores each.
 
 ## Symptom
 
-Each had 69 to 95 such violations in 5,165 to 6,351 checked writes. All 32 that were printed name `op_id_early`. No safety check failed.
+Each had 69 to 95 such violations in 5,165 to 6,351 checked writes. No safety check failed, so the tests passed.
 
 ## Cause
 
-The verifier dates some op ids 5 minutes ahead. Since [the fix of early op ids](early-op-id-inflates-decayed-counter.md), a decayed increment with such an id is refused until its time, which version 0.2.0 acknowledged.
+The verifier dates some op ids 5 minutes ahead, and each of its ops incremented a counter with a half-life of 5 s. Version 0.2.0 counted those 2⁶⁰ times, which the verifier expected. [Now they are refused](early-op-id-inflates-decayed-counter.md).
 
 ## Fix
 
-Open. Either such an op must be acknowledged with the right weight, or the check must exempt exactly those ops.
+Those ops no longer increment the decayed counter. They must still be acknowledged and ordered, so no check has an exemption. The new safety check `refusal_cause` fails for any such refusal, however busy the machine is.
 
 ## Cost
 
-None so far.
+None.
 
 ## Test
 
-None yet.
+`TestGuaranteesHoldUnderFaults`, and the case "a valid op is refused as early" of `TestEachHistoryViolatesExactlyItsCheck`.

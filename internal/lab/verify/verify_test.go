@@ -51,6 +51,12 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 	options := newTestOptions(t, clustertest.BuildBinary(t), "split-three-way", "unreplicated-disk", "old-voter", "kill-all")
 	report := runVerifier(t, options)
 	requireSafety(t, report)
+	// A busy machine violates these in bursts. It does not explain an outage during a quarter of the run.
+	for _, check := range []audit.Check{audit.WriteAvailability, audit.FalseMissing, audit.FalseStale} {
+		if result := report.Results[check]; 4*result.ViolationCount >= result.CaseCount {
+			t.Errorf("check %s has %d violations in %d cases", check, result.ViolationCount, result.CaseCount)
+		}
+	}
 	if report.TopTierProofs == 0 || report.TopTierPartialProofs == 0 {
 		t.Errorf("the top tier proved %d whole answers and %d in part, expected some of each", report.TopTierProofs, report.TopTierPartialProofs)
 	}

@@ -290,9 +290,28 @@ var testCases = []struct {
 		f.addCondition(history.Expectation{Writable: fixtureRegions})
 		f.addResendRefusal(newUpdate(1))
 	}},
-	{"every resend is refused", WriteAvailability, func(f *fixture) {
+	{"a valid op is refused as early", RefusalCause, func(f *fixture) {
+		f.addExchange(history.KindWrite, api.WriteRequest{Ops: []api.Op{newUpdate(1)}}, http.StatusServiceUnavailable,
+			api.WriteResponse{Failures: []api.WriteFailure{{Outcome: api.OutcomeRefused, Code: api.CodeOpIDEarly}}})
+	}},
+	{"a valid batch is refused as invalid", RefusalCause, func(f *fixture) {
+		f.addExchange(history.KindWrite, api.WriteRequest{Ops: []api.Op{newUpdate(1)}}, http.StatusBadRequest,
+			api.WriteResponse{Error: &api.Error{Code: api.CodeInvalidToken}})
+	}},
+	{"another region refuses the resend", noViolation, func(f *fixture) {
 		f.addCondition(history.Expectation{Writable: fixtureRegions})
+		f.addResendRefusal(newUpdate(1))
+		f.addResendRefusal(newUpdate(1)).Exchange.Region = fixtureRegions[1]
+	}},
+	{"every resend is refused while the faults change", WriteAvailability, func(f *fixture) {
 		for range maxResendRefusals + 1 {
+			f.addCondition(history.Expectation{Writable: fixtureRegions})
+			f.addResendRefusal(newUpdate(1))
+		}
+	}},
+	{"the resend is refused too", WriteAvailability, func(f *fixture) {
+		f.addCondition(history.Expectation{Writable: fixtureRegions})
+		for range 2 {
 			f.addResendRefusal(newUpdate(1))
 		}
 	}},

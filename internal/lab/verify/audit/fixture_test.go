@@ -70,7 +70,7 @@ func (f *fixture) addWrite(after string, ops ...api.Op) string {
 
 func (f *fixture) addFailedWrite(outcome api.Outcome, sent api.Op) {
 	f.addExchange(history.KindWrite, api.WriteRequest{Ops: []api.Op{sent}}, http.StatusServiceUnavailable,
-		api.WriteResponse{Failures: []api.WriteFailure{{Outcome: outcome}}})
+		api.WriteResponse{Failures: []api.WriteFailure{{Outcome: outcome, Code: api.CodeTimeout}}})
 }
 
 func (f *fixture) addResendRefusal(sent api.Op) *history.Event {

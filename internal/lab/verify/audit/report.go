@@ -18,6 +18,7 @@ const (
 	LagBound           Check = "lag_bound"
 	ExactlyOnce        Check = "exactly_once"
 	RefusedOps         Check = "refused_ops"
+	RefusalCause       Check = "refusal_cause"
 	Atomicity          Check = "atomicity"
 	WriteOrder         Check = "write_order"
 	Deletion           Check = "deletion"
@@ -49,7 +50,7 @@ const (
 
 // SafetyChecks and TimingChecks together list every Check.
 var (
-	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, Atomicity, WriteOrder, Deletion,
+	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, RefusalCause, Atomicity, WriteOrder, Deletion,
 		Expiry, Retention, CollectionDeletion, MissingHits, AnswerFormat, Ranking, Agreement, SchemaFork, SchemaRefusal, Recovery}
 	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, CatchUp, WriteAvailability, ReadYourWrites, ConvergenceTime,
 		SchemaRefusalTime, SchemaVisibility, OutdatedProfile}

@@ -24,6 +24,10 @@ const (
 	maxResendRefusals = 6
 )
 
+// faultCodes are the errors that a fault or a delay can give a valid write.
+var faultCodes = []api.Code{api.CodeTimeout, api.CodeRequestTimeout, api.CodeOutcomeUnknown, api.CodeReplicasUnavailable, api.CodeNotReady,
+	api.CodeOverloaded, api.CodeMemoryFull, api.CodeDiskFull, api.CodeResendRequired, api.CodeOpIDExpired}
+
 // A cell is a last-writer-wins value of an entity: the register, the deletion flag or one set element.
 // The empty value is that of a cell that is unwritten, cleared, restored or removed.
 const (
@@ -50,7 +54,7 @@ type op struct {
 	attempts     []attempt // In the order sent. Never empty.
 	isLateWinner bool
 
-	resendRefusalCount int
+	resendRefusals []*history.Event
 }
 
 type attempt struct {
@@ -134,27 +138,40 @@ func (a *auditor) addWrite(event *history.Event) {
 	a.report.AcknowledgedAttempts += acknowledgedCount
 	a.assert(AnswerFormat, response.Acknowledged == acknowledgedCount && (acknowledgedCount == 0 || response.Token != ""), event,
 		"expected a token and \"acknowledged\": %d in %s", acknowledgedCount, exchange.Response)
+	a.checkRefusalCause(event, &response)
 
 	expectation := a.getExpectation(event.Start-detectionTime, min(event.End, event.Start+writeTimeLimit))
 	mayHaveExpired := isResend && slices.ContainsFunc(response.Failures, func(failure api.WriteFailure) bool { return failure.Code == api.CodeOpIDExpired })
 	isPastExpiry := exchange.ExpiresAt != 0 && status == http.StatusServiceUnavailable
-	needsOnlyResend := a.recordResendRefusals(request.Ops, response.Failures)
+	needsOnlyResend := a.recordResendRefusals(event, request.Ops, response.Failures)
 	if slices.Contains(expectation.Writable, exchange.Region) && !mayHaveExpired && !isPastExpiry {
 		a.assert(WriteAvailability, (status == http.StatusOK || needsOnlyResend) && event.End-event.Start <= writeTimeLimit, event,
 			"expected an acknowledgement within %s; status %d %.400s%s", writeTimeLimit, status, exchange.Response, exchange.Error)
 	}
 }
 
-// recordResendRefusals reports whether there are failures, and each is a resend_required within its op's maxResendRefusals.
-func (a *auditor) recordResendRefusals(sent []api.Op, failures []api.WriteFailure) bool {
+func (a *auditor) checkRefusalCause(event *history.Event, response *api.WriteResponse) {
+	hasCause := response.Error == nil || slices.Contains(faultCodes, response.Error.Code)
+	for _, failure := range response.Failures {
+		hasCause = hasCause && slices.Contains(faultCodes, failure.Code)
+	}
+	a.assert(RefusalCause, hasCause, event, "no fault explains the response %.400s", event.Exchange.Response)
+}
+
+// recordResendRefusals reports whether there are failures, and each is the first resend_required that its op's origin can have given.
+func (a *auditor) recordResendRefusals(event *history.Event, sent []api.Op, failures []api.WriteFailure) bool {
 	permittedCount := 0
 	for _, failure := range failures {
 		if failure.Code != api.CodeResendRequired || failure.Index < 0 || failure.Index >= len(sent) {
 			continue
 		}
 		refused := a.getOp(sent[failure.Index])
-		refused.resendRefusalCount++
-		if refused.resendRefusalCount <= maxResendRefusals {
+		isRepeated := slices.ContainsFunc(refused.resendRefusals, func(earlier *history.Event) bool {
+			return earlier.End <= event.Start && earlier.Exchange.Region == event.Exchange.Region &&
+				slices.Contains(a.getExpectation(earlier.Start-detectionTime, event.End).Writable, event.Exchange.Region)
+		})
+		refused.resendRefusals = append(refused.resendRefusals, event)
+		if !isRepeated && len(refused.resendRefusals) <= maxResendRefusals {
 			permittedCount++
 		}
 	}

@@ -33,3 +33,20 @@ func (c *Clients) scrollComposedPages(ctx context.Context, random *rand.Rand, ta
 		request.Cursor = &page.NextCursor
 	}
 }
+
+// readDiversePage asks for one entity of each group, and prefers one label. Its hits use up the groups of the
+// catch-all source's best candidates, so the page needs matches that the first replies omit.
+func (c *Clients) readDiversePage(ctx context.Context, random *rand.Rand, target router) {
+	if !c.entities.hasRanking {
+		return
+	}
+	number := c.entities.pickNumber(random)
+	request := newGroupQuery(number, longDeadlineMS)
+	request.RankProfile, request.Limit = history.ProfileNewest, PickElement(random, []int{30, 100})
+	request.Diversity = &api.Diversity{Field: history.FieldGroup, MaxHits: 1}
+	request.Sources = []api.Source{
+		{Name: "label", Field: history.FieldLabel, Text: history.FormatLabel(int64(number)), Boost: 20, MaxHits: new(4 + random.IntN(shortLimit))},
+		{MaxHits: new(1)},
+	}
+	c.sendQuery(ctx, target, request, false)
+}

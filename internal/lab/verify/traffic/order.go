@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/lab/verify/history"
 )
 
 // attemptLifetime is short, because each abandoned attempt moves the cluster's timestamps ahead by that much.
@@ -21,7 +22,11 @@ func (c *Clients) writeRedelivery(ctx context.Context, random *rand.Rand, target
 	number := c.entities.allocateNumber()
 	ops := []api.Op{c.entities.newAssignment(number, 0), c.entities.newAssignment(number, 1)}
 	for index := range ops {
-		ops[index].OpID = client.DeriveOpID(time.Now().Add(PickElement(random, clientClockOffsets)), ops[index].OpID)
+		offset := PickElement(random, clientClockOffsets)
+		ops[index].OpID = client.DeriveOpID(time.Now().Add(offset), ops[index].OpID)
+		if offset > 0 {
+			delete(ops[index].Increment, history.FieldHeat) // A decayed increment is refused until the time of its op id.
+		}
 	}
 	var token string
 	for _, op := range append(ops, ops[0]) {

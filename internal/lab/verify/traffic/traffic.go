@@ -94,6 +94,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, newestInterval, c.readNewestEntities)
 	startClients(1, readInterval, c.readRankedEntities)
 	startClients(1, 2*readInterval, c.scrollComposedPages)
+	startClients(1, 6*readInterval, c.readDiversePage)
 	startClients(1, resendInterval, c.resendOps)
 	startClients(1, conflictInterval, c.writeConflict)
 	startClients(1, redeliveryInterval, c.writeRedelivery)
