@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
@@ -15,8 +16,9 @@ import (
 // no state at all, and each replica drops it when its own horizon allows. journal/retention.md has the alternatives.
 
 const (
-	// maxClearingOpBytes bounds the set elements of one clearing op.
-	maxClearingOpBytes = 64 << 10
+	// maxClearingOpBytes bounds the set elements of one clearing op, to the size that a client's op can have.
+	// An entity is cleared by a single op if possible, because a crash or a split can separate two.
+	maxClearingOpBytes = api.MaxBodyBytes
 	// A sum that exceeds maxClearingIncrements times the range of int64 takes several passes.
 	maxClearingIncrements = 64
 )
@@ -45,6 +47,7 @@ func (x *Expiry) IsDue(entity *Entity) bool {
 // Clearing builds the clearing ops of one entity.
 type Clearing struct {
 	op       operation.Op
+	removes  []byte // The encoded changes that follow those of op.
 	payloads [][]byte
 	// hasRecentElement is set if a set was written since the horizon, and affectsIncrements if dropping the entity would change a later sum.
 	hasRecentElement, affectsIncrements bool
@@ -70,7 +73,6 @@ func (x *Expiry) BeginClearing(id []byte, entity *Entity) *Clearing {
 			c.addChange(reset)
 		}
 	}
-	c.finishOp()
 	return c
 }
 
@@ -94,29 +96,30 @@ func (c *Clearing) subtractIncrements(x *Expiry, field *Field) (record ClearingR
 
 func (c *Clearing) addChange(change operation.Change) { c.op.Changes = append(c.op.Changes, change) }
 
+func (c *Clearing) hasUnfinishedOp() bool {
+	return len(c.op.Changes)+len(c.removes) > 0 || c.op.Lifecycle != operation.LifecycleNone
+}
+
 func (c *Clearing) finishOp() {
-	if len(c.op.Changes) > 0 || c.op.Lifecycle != operation.LifecycleNone {
-		c.payloads = append(c.payloads, c.op.AppendTo(nil))
+	if c.hasUnfinishedOp() {
+		c.payloads = append(c.payloads, append(c.op.AppendTo(nil), c.removes...))
 	}
-	c.op.Changes, c.op.Lifecycle = c.op.Changes[:0], operation.LifecycleNone
+	c.op.Changes, c.op.Lifecycle, c.removes = c.op.Changes[:0], operation.LifecycleNone, c.removes[:0]
 }
 
 // AddSet removes the elements of one set field.
 func (c *Clearing) AddSet(field schema.FieldID, set Set) error {
-	const changeOverheadBytes = 4
-	cursor, sizeBytes := set.NewCursor(), 0
+	cursor, removal := set.NewCursor(), operation.Op{Changes: []operation.Change{{Kind: operation.KindRemove, Field: field}}}
 	for cursor.Next() && !c.hasRecentElement {
 		c.hasRecentElement = cursor.Stamp.Timestamp > c.op.ClearedThrough
 		if !cursor.Removed {
-			c.addChange(operation.Change{Kind: operation.KindRemove, Field: field, Bytes: cursor.Value})
-			sizeBytes += changeOverheadBytes + len(cursor.Value)
+			removal.Changes[0].Bytes = cursor.Value
+			c.removes = removal.AppendChanges(c.removes)
 		}
-		if sizeBytes >= maxClearingOpBytes {
+		if len(c.removes) >= maxClearingOpBytes {
 			c.finishOp()
-			sizeBytes = 0
 		}
 	}
-	c.finishOp()
 	return cursor.Err()
 }
 
@@ -125,12 +128,13 @@ func (c *Clearing) ListOps() [][]byte {
 	if c.hasRecentElement {
 		return nil
 	}
+	c.finishOp()
 	return c.payloads
 }
 
 // IsComplete reports whether every op that can still arrive has the same effect on the entity as on one without state.
 func (c *Clearing) IsComplete() bool {
-	return len(c.payloads) == 0 && !c.hasRecentElement && !c.affectsIncrements
+	return len(c.payloads) == 0 && !c.hasUnfinishedOp() && !c.hasRecentElement && !c.affectsIncrements
 }
 
 // IncrementAges bounds the age of increments, which have no stamp, by the time since a pass first saw their sum.
