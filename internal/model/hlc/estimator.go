@@ -52,6 +52,8 @@ type Estimator struct {
 	// anchor is what start.Time was at anchoredAt, before any jump that is still held.
 	anchor     time.Time
 	anchoredAt time.Duration
+	// jumpedMachines holds those whose wall clocks have made the jump that is held.
+	jumpedMachines map[string]bool
 	// isAnchorLowerBound is set while anchor is lowerBound, because the clocks have been behind it since the start.
 	isAnchorLowerBound    bool
 	lowerBound            time.Time
@@ -128,7 +130,7 @@ func (e *Estimator) Update(now time.Duration, ownWall time.Time) {
 		e.start = Reading{Time: agreed, Level: LevelConfirmed}
 	} else if e.start.Level != LevelConfirmed {
 		e.updateUnconfirmed(now, ownWall, walls, timesByLevel[LevelLocal], timesByLevel[LevelUnknown])
-	} else if agreed, isAgreed := findLocalAgreement(walls, e.anchor); isAgreed && e.start.Time.Sub(e.anchor).Abs() > minJump && agreed.Sub(e.anchor).Abs() <= MaxSkew {
+	} else if agreed, isAgreed := findLocalAgreement(walls, e.anchor); isAgreed && e.start.Time.Sub(e.anchor).Abs() > minJump && agreed.Sub(e.anchor).Abs() <= MaxSkew && e.hasReturnedClock() {
 		e.start.Time = agreed // The clocks in reach have undone their jump during a split.
 	}
 	if e.start.Level != LevelConfirmed {
@@ -138,6 +140,32 @@ func (e *Estimator) Update(now time.Duration, ownWall time.Time) {
 		e.anchor, e.anchoredAt, e.isAnchorLowerBound = e.lowerBound, now, true
 	}
 	e.updateJump(now)
+	e.recordJumpedMachines()
+}
+
+func (e *Estimator) recordJumpedMachines() {
+	if e.start.Jump == 0 {
+		e.jumpedMachines = nil
+		return
+	}
+	if e.jumpedMachines == nil {
+		e.jumpedMachines = map[string]bool{}
+	}
+	for machine, counted := range e.votes {
+		if counted != nil && counted.wall.Sub(e.start.Time).Abs() <= MaxSkew {
+			e.jumpedMachines[machine] = true
+		}
+	}
+}
+
+// hasReturnedClock reports whether a wall clock has undone the jump. One that never made it may be the wrong one.
+func (e *Estimator) hasReturnedClock() bool {
+	for machine := range e.jumpedMachines {
+		if counted := e.votes[machine]; counted != nil && counted.wall.Sub(e.anchor).Abs() <= MaxSkew {
+			return true
+		}
+	}
+	return false
 }
 
 // getAgreedTime returns start.Time, or the zero time if no vote has set it.

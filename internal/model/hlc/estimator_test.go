@@ -148,3 +148,11 @@ func TestCorrectionAfterAStartWithSlowClocksIsNoJump(t *testing.T) {
 	node.receiveWalls(time.Minute, 0, 0)
 	node.checkReading(LevelConfirmed, 0, 0)
 }
+
+func TestSplitDoesNotUndoACorrectionOfMostClocks(t *testing.T) {
+	node := newTestNode(t, "own", 4, -time.Hour)
+	node.receiveWalls(0, -time.Hour, -time.Hour, -time.Hour, -time.Hour)
+	node.receiveWalls(time.Second, -time.Hour, 0, 0, 0)
+	node.receiveWalls(time.Minute, -time.Hour)
+	node.checkReading(LevelConfirmed, 0, -time.Hour)
+}
