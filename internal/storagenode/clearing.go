@@ -18,6 +18,8 @@ func (n *Node) GetClearingRole(id shard.ID) (isAssigned, isReady bool) {
 	if n.options.Meta.Current().Map.Shards[id].Full[0] == n.options.Self.ID {
 		n.update(func(time.Duration) { isAssigned, isReady = n.machine.GetClearingRole(id) })
 	}
+	// The rerun of an interrupted restore refuses a shard that has other entries than its snapshot.
+	isReady = isReady && n.options.Meta.Current().CheckRestore() == nil
 	coverage := n.Coverage()
 	return isAssigned, isReady && !coverage.Stale.Contains(id) // The other side of a split may have renewed an entity.
 }

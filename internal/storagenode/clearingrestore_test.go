@@ -1,0 +1,30 @@
+package storagenode
+
+import (
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/cluster/meta"
+)
+
+func TestNoClearingOpIsLoggedDuringARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	node := c.nodes[0]
+	canClear := func() bool {
+		_, isReady := node.GetClearingRole(0)
+		return isReady
+	}
+	installStage := func(stage meta.RestoreStage) {
+		next := *node.options.Meta.Current()
+		next.Version, next.RestoreStage = next.Version+1, stage
+		assertion.RequireNoError(t, node.options.Meta.Install(&next))
+	}
+	c.waitUntil("node a can clear entities", canClear)
+	installStage(meta.RestoreStarted)
+	if canClear() {
+		t.Error("node a can clear entities during a restore")
+	}
+	installStage(meta.RestoreFinished)
+	c.waitUntil("node a can clear entities after the restore", canClear)
+}
