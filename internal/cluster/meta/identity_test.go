@@ -189,3 +189,18 @@ func TestEmptyRouterFollowsTheOnlyReachableStorageNodeFromMemory(t *testing.T) {
 	c.startNode("b-voter")
 	c.waitUntil("a-router saves the State", isSaved)
 }
+
+func TestKnownIssueRestartedNodeRefusesItsOnlyReachablePeerOnAnEmptyDisk(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("a-voter has the schema", func() bool { return c.hasCollection("a-voter", "first") })
+	c.stopAll()
+	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("b-voter")))
+	c.startNode("b-voter")
+	c.startNode("a-voter")
+	assertion.RequireNoError(t, c.services["a-voter"].WaitForSurvey(t.Context()))
+	var violation error
+	if !c.services["b-voter"].pollNode(t.Context(), "a-voter").isReceived {
+		violation = errors.New("a member on an empty disk gets no State from the only node that it reaches")
+	}
+	assertion.ExpectFailure(t, violation)
+}

@@ -91,10 +91,14 @@ func (s *Service) WaitForSurvey(ctx context.Context) error {
 // CheckClusterID returns an error while this node's cluster id is unconfirmed, and most machines that answer lack it.
 func (s *Service) CheckClusterID() error {
 	if dissenters := s.dissenters.Load(); dissenters != nil && !s.Cache().identity.Load().IsConfirmed {
-		return fmt.Errorf("the data directory holds data of cluster %s, but the nodes %v hold none of it; start the remaining nodes first; then, if they are a new cluster, empty the directory, "+
-			"and if they have lost their disks, run 'feeddb node trust-disk %s' with the --url of this node", s.Cache().ClusterID(), *dissenters, s.options.Self.ID)
+		return s.newUnconfirmedError(*dissenters)
 	}
 	return nil
+}
+
+func (s *Service) newUnconfirmedError(dissenters []shardmap.NodeID) error {
+	return fmt.Errorf("the data directory holds data of cluster %s, but the nodes %v hold none of it; start the remaining nodes first; then, if they are a new cluster, empty the directory, "+
+		"and if they have lost their disks, run 'feeddb node trust-disk %s' with the --url of this node", s.Cache().ClusterID(), dissenters, s.options.Self.ID)
 }
 
 func (s *Service) runSurveys() {
@@ -137,6 +141,9 @@ func (s *Service) runSurvey() (isFinished bool, err error) {
 		cache.confirmClusterID()
 	case len(dissenters) <= len(answers[own.ClusterID]):
 		s.dissenters.Store(nil)
+		if len(dissenters) > 0 && !s.hasLoggedTie.Swap(true) {
+			s.options.Logger.Warn("the cluster id is not confirmed", "error", s.newUnconfirmedError(dissenters))
+		}
 	case cache.isProvisional.Load():
 		err = fmt.Errorf("%w: it is empty, and the router has followed cluster %s from memory, of which the nodes %v hold no data", transport.ErrOtherCluster, own.ClusterID, dissenters)
 	case s.dissenters.Swap(&dissenters) == nil:

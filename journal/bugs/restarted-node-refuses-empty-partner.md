@@ -1,0 +1,26 @@
+# In a split, a restarted node refuses its partner on an empty disk
+
+## Found by
+
+An independent tester (a model).
+
+## Symptom
+
+A region of two machines is cut off. One loses its disk and the other restarts. The region refuses writes until the heal or `trust-disk`.
+
+## Cause
+
+One machine with data and one without do not confirm a [cluster id](foreign-data-directory.md).
+
+## Fix
+
+Open. Both nodes have the same inputs as the first two of a new cluster, of which one starts on an old directory. Adopting the id would spread the old data there.
+A provisional adoption would acknowledge writes that are erased once the other machines outvote the two, so it was not built. The node now logs the remedy in this case too.
+
+## Cost
+
+None.
+
+## Test
+
+`TestKnownIssueRestartedNodeRefusesItsOnlyReachablePeerOnAnEmptyDisk`.
