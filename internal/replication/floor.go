@@ -54,7 +54,7 @@ func (m *Machine) computeMinUnappliedTime(completeAsOf time.Duration, physical t
 	if completeAsOf <= 0 {
 		return 0
 	}
-	return physical.Add(completeAsOf - m.now - maxClockDifference).UnixMilli()
+	return physical.Add(completeAsOf - m.now - maxClockDifference - m.estimator.MeasureStepSince(completeAsOf)).UnixMilli()
 }
 
 // computeMinCopyTime returns a Unix millisecond that precedes the timestamp of every op whose op_id has identityTime or a later one.

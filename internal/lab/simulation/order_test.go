@@ -159,6 +159,25 @@ func TestResendAfterRestartInLongSplitKeepsOrder(t *testing.T) {
 	})
 }
 
+func TestResendAfterUndoneClockStepKeepsOrder(t *testing.T) {
+	runScript(t, func(w *world) {
+		isolated, _, _, _ := w.startOneShard(time.Hour)
+		setClocks := func(offset, duration time.Duration) {
+			for _, node := range w.nodes {
+				node.clockOffset = offset
+			}
+			w.runUntil(w.now + duration)
+		}
+		setClocks(0, settlingTime)
+		setClocks(-time.Minute, 25*time.Second)
+		w.isolateRegion(isolated.region)
+		first, second := w.createOrderedOps()
+		w.submitAndRequireAcknowledgement(isolated, 0, first, second)
+		setClocks(0, 15*time.Second)
+		w.submitAndRequireAcknowledgement(w.findNode("b0"), 0, first, w.createOp(w.history.entities[0], 0))
+	})
+}
+
 func TestExtendedWorkload(t *testing.T) {
 	var seeds []uint64
 	for offset := range uint64(100) {

@@ -52,6 +52,9 @@ type Estimator struct {
 	// anchor is what start.Time was at anchoredAt, before any jump that is still held.
 	anchor     time.Time
 	anchoredAt time.Duration
+	// minStartTime is the lowest start.Time that a step forward has replaced, or zero. The last step was at steppedAt.
+	minStartTime time.Time
+	steppedAt    time.Duration
 	// jumpedMachines holds those whose wall clocks have made the jump that is held.
 	jumpedMachines map[string]bool
 	// isAnchorLowerBound is set while anchor is lowerBound, because the clocks have been behind it since the start.
@@ -103,6 +106,9 @@ func (e *Estimator) Read(now time.Duration) Reading { return e.start.Add(now) }
 // Update counts the votes. At LevelUnknown the time is the earliest that any clock shows, which hides the least.
 func (e *Estimator) Update(now time.Duration, ownWall time.Time) {
 	ownWall, wasConfirmed := ownWall.Round(0).Add(-now), e.start.Level == LevelConfirmed
+	if e.start.Level != LevelUnknown {
+		defer e.recordStep(now, e.start.Time)
+	}
 	if e.ownMachine != "" && len(e.votes) > 0 {
 		e.votes[e.ownMachine] = &vote{wall: ownWall, reading: Reading{Time: ownWall}, receivedAt: now}
 	}

@@ -26,3 +26,21 @@ func (e *Estimator) EstimateUncertainty(now time.Duration) (maxLag, maxLead time
 	slices.Sort(offsets)
 	return min(max(offsets[quorum-1], 0), maxUncertainty), min(max(-offsets[len(offsets)-quorum], 0), maxUncertainty)
 }
+
+func (e *Estimator) recordStep(now time.Duration, previousStartTime time.Time) {
+	if e.start.Time.Sub(previousStartTime) <= MaxSkew {
+		return
+	}
+	if e.minStartTime.IsZero() || previousStartTime.Before(e.minStartTime) {
+		e.minStartTime = previousStartTime
+	}
+	e.steppedAt = now
+}
+
+// MeasureStepSince bounds how far the time has stepped forward since asOf, on this node or on a peer that followed later.
+func (e *Estimator) MeasureStepSince(asOf time.Duration) time.Duration {
+	if e.minStartTime.IsZero() || asOf > e.steppedAt+MaxSkew {
+		return 0
+	}
+	return max(e.start.Time.Sub(e.minStartTime), 0)
+}
