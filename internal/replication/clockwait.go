@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // An op takes effect at the lowest timestamp of its copies. A copy that is logged after the acknowledgement must not
@@ -72,8 +75,21 @@ func (m *Machine) releaseDelayedWrites() {
 		} else if replyAt := m.computeReplyTime(write); replyAt > m.now {
 			m.replyDueAt.advanceTo(replyAt)
 			return false
+		} else {
+			m.failOpsOfRemovedReplicas(write)
 		}
 		m.actions.Writes = append(m.actions.Writes, write)
 		return true
 	})
+}
+
+// failOpsOfRemovedReplicas covers a node that has learned during the delay that no proof counts its pair.
+func (m *Machine) failOpsOfRemovedReplicas(write *Write) {
+	for index := range write.Ops {
+		replica := m.findReplica(newSlot(write.Ops[index].Shard, shardmap.KindFull))
+		hasFailed := func(failure storageapi.WriteFailure) bool { return failure.Index == index }
+		if (replica == nil || replica.isDropping) && !slices.ContainsFunc(write.Reply.Failures, hasFailed) {
+			write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Unknown: true, Code: api.CodeOutcomeUnknown})
+		}
+	}
 }

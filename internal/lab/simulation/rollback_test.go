@@ -59,6 +59,7 @@ func TestDrainedPairKeepsWhatItCannotMerge(t *testing.T) {
 			expiredCount := len(w.history.unprovable)
 			w.runUntil(w.now + 2*retryWindow)
 			w.writeOps(full)
+			w.runUntil(w.now + writeTimeout) // A restarted node delays its acknowledgements.
 			w.healAndConverge()
 			applied := w.findNode(next.Shards[0].Full[0]).process.store.Applied(0)
 			for index, op := range w.history.unprovable[:2*expiredCount] {
@@ -72,6 +73,13 @@ func TestDrainedPairKeepsWhatItCannotMerge(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func TestRemovedReplicaReleasesNoDelayedAcknowledgement(t *testing.T) {
+	runScript(t, func(w *world) {
+		full, _ := w.reactivatePair(true, time.Hour)
+		w.writeOps(full)
+	})
 }
 
 // TestDeadNodeIsReplacedAfterItsPartnerRestarts moves a shard that has no freshness proof until the move ends.
@@ -148,6 +156,7 @@ func (w *world) reactivatePair(restoresFullReplica bool, retryWindow time.Durati
 	w.runUntil(reconnectAt)
 	restored.start()
 	w.writeOps(full)
+	w.runUntil(w.now + writeTimeout) // A restarted node delays its acknowledgements.
 	if len(w.history.unprovable) == 0 {
 		w.failf("scenario", "the removed pair acknowledged no op")
 	}
