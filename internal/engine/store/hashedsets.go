@@ -84,8 +84,8 @@ func (w *setWriter) writeHashedSet(key []byte, set crdt.Set, isReplacement bool)
 	return w.hashedSets.err
 }
 
-func (w *setWriter) writeMarker(id shard.ID) {
-	w.hashedSets.writeRecord(buildMarkerKey(id), w.sets.store.computeMarker(), true)
+func (w *setWriter) writeMarker(id shard.ID, marker []byte) {
+	w.hashedSets.writeRecord(buildMarkerKey(id), marker, true)
 }
 
 // markEmptyShard writes the marker of a shard that has no stored set, which spares it a sweep. It precedes the shard's sets.
@@ -97,7 +97,7 @@ func (w *setWriter) markEmptyShard(id shard.ID) (isMarked bool, err error) {
 	hasSets, err := store.hasRecords(keyspaceSet.computeBounds(id))
 	isMarked = !hasSets
 	if isMarked {
-		w.writeMarker(id)
+		w.writeMarker(id, store.computeMarker())
 	}
 	return isMarked, err
 }

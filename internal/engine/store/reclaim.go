@@ -100,6 +100,10 @@ func isSweepDue(now time.Time, horizon, sweptHorizon int64) bool {
 
 func (p *sweep) sweepShard() error {
 	id := p.shard.id
+	var marker []byte
+	if p.buildsHashedSets {
+		marker = p.store.computeMarker() // A secret that changes during the sweep must not match it.
+	}
 	err := p.runStep(func(writer *setWriter) error {
 		writer.sets.beginReplacement(keyspaceIdentity.appendKey(nil, id, nil))
 		writer.sets.endReplacement(appendIdentityKey(nil, id, identity.BucketAt(time.UnixMilli(p.saved.horizon))))
@@ -113,7 +117,7 @@ func (p *sweep) sweepShard() error {
 	}
 	if err == nil && p.buildsHashedSets {
 		err = p.runStep(func(writer *setWriter) error {
-			writer.writeMarker(id)
+			writer.writeMarker(id, marker)
 			return nil
 		})
 	}
