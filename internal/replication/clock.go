@@ -50,6 +50,10 @@ func (m *Machine) updateClock() {
 	m.estimator.SetLowerBound(m.savedTime, m.isSavedTimeConfirmed)
 	m.estimator.Update(m.now, m.options.WallClock())
 	if reading := m.ReadClock(m.now); reading.Level != hlc.LevelUnknown {
+		if remaining := m.leadEnd.Sub(reading.Time); remaining > 0 {
+			m.clock.Observe(hlc.FromTime(reading.Time.Add(remaining / 2)))
+		}
+		m.leadEnd = time.Time{}
 		m.clock.Advance(m.now, reading.Time)
 	}
 }
@@ -147,6 +151,18 @@ func (m *Machine) GetTimeToSave(now time.Duration) time.Time {
 	return m.limitGap(reading.Time.Add(-reading.Jump), 2*now)
 }
 
+// GetLeadEnd returns when the time will reach timestamps that a corrected clock has left ahead, or the zero time.
+func (m *Machine) GetLeadEnd(now time.Duration) time.Time {
+	reading := m.ReadClock(now)
+	if lead := m.clock.Last().Time().Sub(reading.Time); lead > maxClockDifference && reading.Jump == 0 {
+		return reading.Time.Add(2 * lead)
+	}
+	return time.Time{}
+}
+
+// RecoverLeadEnd takes the last result of GetLeadEnd. The timestamps then continue from where those of running nodes are.
+func (m *Machine) RecoverLeadEnd(leadEnd time.Time) { m.leadEnd = leadEnd }
+
 // limitGap returns at most maxGap after savedTime. After a restart of all nodes, no monotonic clock
 // tells downtime from a jump, so the gap is closed gradually.
 func (m *Machine) limitGap(clusterTime time.Time, maxGap time.Duration) time.Time {
@@ -159,7 +175,8 @@ func (m *Machine) limitGap(clusterTime time.Time, maxGap time.Duration) time.Tim
 // computeRejectTarget returns the highest rejectBefore that the time allows, or 0. That promise cannot be withdrawn.
 func (m *Machine) computeRejectTarget() int64 {
 	safeTime, isConfirmed := m.ReadClock(m.now).GetSafeTime()
-	if !isConfirmed {
+	// A new cluster has no earlier time that could refute its clocks, and nothing to reclaim yet.
+	if isNew := m.rejectBefore == 0 && m.now < m.options.RetryWindow; isNew || !isConfirmed {
 		return 0
 	}
 	step := min(max(m.options.RetryWindow/8, minRejectStep), maxRejectStep)

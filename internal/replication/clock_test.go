@@ -1,12 +1,10 @@
 package replication
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/model/hlc"
@@ -188,16 +186,28 @@ func TestRestartAfterAWriteUnderFastClocksExpiresNoOpID(t *testing.T) {
 	nodes.checkWrite(t, &Write{}, "")
 }
 
-func TestKnownIssueClusterCreatedWithFastClocksRefusesOpIDs(t *testing.T) {
+func TestClusterCreatedWithFastClocksAcceptsOpIDs(t *testing.T) {
 	nodes := startClockedNodes(t, [2]time.Duration{48 * time.Hour, 48 * time.Hour})
 	nodes.runTicks(100)
 	nodes.clockErrors = [2]time.Duration{}
 	nodes.runTicks(20)
-	var violation error
 	if lead := time.UnixMilli(nodes.machines[0].rejectBefore).Sub(nodes.getTime(0)); lead > 0 {
-		violation = fmt.Errorf("rejectBefore is %v ahead of the corrected time", lead)
+		t.Errorf("rejectBefore is %v ahead of the corrected time", lead)
 	}
-	assertion.ExpectFailure(t, violation)
+	nodes.checkWrite(t, &Write{}, "")
+}
+
+func TestTimestampsThatAreAheadAdvanceDuringDowntime(t *testing.T) {
+	const downtime = 10 * time.Minute
+	running := startClockedNodes(t, [2]time.Duration{})
+	running.machines[0].clock.Observe(hlc.FromTime(running.getTime(time.Hour)))
+	elapsed := running.now + downtime
+	restarted := newClockedNodes(t, [2]time.Duration{elapsed, elapsed})
+	restarted.machines[0].RecoverLeadEnd(running.machines[0].GetLeadEnd(running.now))
+	restarted.runTicks(30)
+	if lag := running.getTime(time.Hour + (downtime+restarted.now)/2).Sub(restarted.machines[0].clock.Last().Time()); lag.Abs() > time.Second {
+		t.Errorf("the timestamps lag those of a running node by %v", lag)
+	}
 }
 
 func TestPromiseThatTrailsDoesNotDelayTheTimeOfAnEmptyNode(t *testing.T) {

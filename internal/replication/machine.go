@@ -96,6 +96,8 @@ type Machine struct {
 	// savedTime is a time that the cluster had reached when this incarnation started, or zero.
 	savedTime            time.Time
 	isSavedTimeConfirmed bool // It is from RecoverSavedTime.
+	// leadEnd is the argument of RecoverLeadEnd, until the time is known.
+	leadEnd time.Time
 
 	replicas     []*replica // Sorted by slot.
 	replicaTable []*replica // Indexed by slot.

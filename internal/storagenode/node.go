@@ -343,7 +343,7 @@ func (n *Node) Close() (err error) {
 		wasRunning := n.stop(errClosed)
 		n.goroutines.Wait()
 		if wasRunning {
-			n.saveTime(n.machine.GetTimeToSave(n.uptime.Elapsed()))
+			n.saveTime(n.getTimeToSave(n.uptime.Elapsed()))
 			_, err = n.store.Checkpoint()
 		}
 		n.metrics.unregister()

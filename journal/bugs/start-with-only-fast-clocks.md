@@ -14,12 +14,14 @@ A new cluster has no earlier time to compare with. After a restart of all nodes,
 
 ## Fix
 
-Open. Check the clocks before the first start, and before a change of retention that follows a restart of all nodes.
+A new cluster promises nothing until a node has run for one retry window, so a correction within that time is harmless. An error that lasts longer equals a true date in every input.
+
+The change of retention is open. It could be refused until the gap has closed, but that would block it for a weekend after every cluster's weekend of downtime.
 
 ## Cost
 
-None.
+A new cluster reclaims up to one retry window later, or more if every node restarts within it.
 
 ## Test
 
-`TestKnownIssueClusterCreatedWithFastClocksRefusesOpIDs`.
+`TestClusterCreatedWithFastClocksAcceptsOpIDs` and `TestKnownIssueClusterWithLastingFastClocksRefusesOpIDs`.

@@ -14,7 +14,9 @@ A timestamp cannot go back without making later writes lose. A restarted node co
 
 ## Fix
 
-Open. Adding half of the downtime at a start was rejected: a clock that is corrected during that downtime would create a new lead.
+The lost write is fixed. Once the clocks are corrected, a node saves the time at which the lead will end, and a start continues from where the running nodes are. Adding half of every downtime was rejected: a clock that is corrected during that downtime would create a new lead.
+
+The rest is open. A client of 0.2.0 needs a stamp below its expiry and above the earlier writes, and none is both. An exact `ttl` needs each element to store its origin's lead, which is a new format that has not been tried.
 
 ## Cost
 
@@ -22,4 +24,4 @@ None.
 
 ## Test
 
-`TestKnownIssueTimestampsStayAheadAfterACorrection`.
+`TestTimestampsThatAreAheadAdvanceDuringDowntime` and `TestKnownIssueTimestampsStayAheadAfterACorrection`.
