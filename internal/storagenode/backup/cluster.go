@@ -56,14 +56,24 @@ func (o *Options) runForEachShard(ctx context.Context, phase string, shardCount 
 func (o *Options) retryStep(ctx context.Context, step func() error) error {
 	const initialDelay, maximumDelay = 50 * time.Millisecond, 2 * time.Second
 	err := step()
-	deadline := time.Now().Add(o.Timeout)
-	for delay := initialDelay; isRetryable(err) && time.Now().Before(deadline); delay = min(2*delay, maximumDelay) {
+	start := time.Now()
+	for delay := initialDelay; isRetryable(err) && time.Since(start) < o.getRetryTimeout(err); delay = min(2*delay, maximumDelay) {
 		if !concurrency.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
 		err = step()
 	}
 	return err
+}
+
+// shortageRetryTimeout lets a full node finish its index builds and collect its garbage. After that it needs an operator.
+const shortageRetryTimeout = 15 * time.Second
+
+func (o *Options) getRetryTimeout(err error) time.Duration {
+	if code := client.GetCode(err); code == api.CodeMemoryFull || code == api.CodeDiskFull {
+		return min(o.Timeout, shortageRetryTimeout)
+	}
+	return o.Timeout
 }
 
 // nodeError is the failure of a call, as opposed to that of a local file.
