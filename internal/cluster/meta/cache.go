@@ -86,10 +86,13 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 		}
 		cache.identity.Store(newUnconfirmedIdentity(cmp.Or(state.Catalog.ComputeClusterID(), options.ClusterID)))
 		cache.publish(&encodedState{state, data})
-		if isCopiedFile(path) {
+		if isCopiedFile(path) || cache.hasChangedMarker() {
 			cache.isUnconfirmedCopy.Store(true)
 			options.Logger.Info("the shard map is restored from a copy; a storage node refuses writes until another node confirms it", "path", path)
 		}
+	}
+	if !cache.IsUnconfirmedCopy() {
+		cache.resetMarker()
 	}
 	return cache, nil
 }

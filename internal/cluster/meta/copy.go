@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"errors"
 	"os"
 	"time"
 
@@ -9,6 +10,32 @@ import (
 
 // The shard map of a restored directory may list pairs that have since been removed, and whose writes no freshness proof covers.
 // Its content cannot show that, but its file can: a backup tool creates the file anew and keeps its modification time.
+// A tool that resets modification times changes that of the marker file instead.
+
+const markerFileName = "marker"
+
+var markerTime = time.Unix(1_000_000_000, 0)
+
+func (c *Cache) hasChangedMarker() bool {
+	info, err := os.Stat(c.getPath(markerFileName))
+	return err == nil && !info.ModTime().Equal(markerTime)
+}
+
+// resetMarker leaves no file unless the file system has stored markerTime. A node works without one.
+func (c *Cache) resetMarker() {
+	path := c.getPath(markerFileName)
+	if info, err := os.Stat(path); err == nil && info.ModTime().Equal(markerTime) {
+		return
+	}
+	temporaryPath := path + ".tmp"
+	err := errors.Join(os.WriteFile(temporaryPath, nil, 0o600), os.Chtimes(temporaryPath, time.Time{}, markerTime), os.Rename(temporaryPath, path))
+	if c.hasChangedMarker() {
+		err = errors.Join(err, os.Remove(path))
+	}
+	if err != nil {
+		c.options.Logger.Warn("cannot write the marker file", "path", path, "error", err)
+	}
+}
 
 // minCopyDelay exceeds the rounding of a file's times.
 const minCopyDelay = time.Second
@@ -38,6 +65,7 @@ func (c *Cache) confirmCopy() bool {
 	defer c.mutex.Unlock()
 	wasUnconfirmed := c.isUnconfirmedCopy.Swap(false)
 	if wasUnconfirmed {
+		c.resetMarker()
 		c.isUnsaved.Store(true)
 		c.options.Logger.Info("the restored shard map is confirmed")
 	}

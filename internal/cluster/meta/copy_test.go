@@ -77,3 +77,15 @@ func TestOneStorageNodeConfirmsACopyUnlessItIsRestoredToo(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyWithNewModificationTimesIsUnconfirmed(t *testing.T) {
+	original, copied := t.TempDir(), t.TempDir()
+	assertion.RequireNoError(t, openTestCache(t, original).Install(newTestState(1)))
+	assertion.RequireNoError(t, os.CopyFS(copied, os.DirFS(original)))
+	if !openTestCache(t, copied).confirmCopy() {
+		t.Error("the copy needed no confirmation")
+	}
+	if openTestCache(t, copied).IsUnconfirmedCopy() {
+		t.Error("the copy is unconfirmed after its confirmation and a restart")
+	}
+}

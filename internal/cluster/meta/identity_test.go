@@ -35,7 +35,7 @@ func TestCachePublishesUnsavedStateOnlyIfSavingIsOptional(t *testing.T) {
 	for _, isSavingOptional := range []bool{false, true} {
 		directory := t.TempDir()
 		cache, err := OpenCache(CacheOptions{Directory: directory, IsSavingOptional: isSavingOptional})
-		assertion.RequireNoError(t, errors.Join(err, os.Remove(directory)))
+		assertion.RequireNoError(t, errors.Join(err, os.RemoveAll(directory)))
 		if err := cache.Install(newTestState(1)); (err == nil) != isSavingOptional || (cache.Current() != nil) != isSavingOptional {
 			t.Errorf("IsSavingOptional %v: Install = %v, Current = %v", isSavingOptional, err, cache.Current())
 		}

@@ -73,7 +73,7 @@ func Start(options Options) (*Service, error) {
 		return nil, errors.New("initial topology: no node has the meta role")
 	}
 	s := &Service{options: options, installations: make(chan installation, maxQueuedInstallations), surveyed: make(chan struct{})}
-	s.incarnation, s.hasOriginalRecord = rand.Uint64()|1, isOriginalFile(options.Cache.getPath(voterFileName))
+	s.incarnation, s.hasOriginalRecord = rand.Uint64()|1, isOriginalFile(options.Cache.getPath(voterFileName)) && !options.Cache.IsUnconfirmedCopy()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.client = &Client{cache: options.Cache, transport: options.Transport}
 	s.driver = newDriver(s, &State{Catalog: &schema.Catalog{OpFormat: schema.LatestOpFormat}, Map: initialMap})
