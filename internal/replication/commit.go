@@ -133,7 +133,8 @@ func (m *Machine) logReplica(replica *replica, flags byte) {
 
 func (m *Machine) logNode() {
 	batch := &m.pipelines[PipelineLive].next
-	batch.Record, batch.rejectBefore = appendNodeItem(batch.Record, m.clock.Last(), m.rejectBefore), m.rejectBefore
+	batch.rejectBefore = m.getPromiseToLog()
+	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), batch.rejectBefore)
 }
 
 func (l *pipeline) canTakeBatch() bool {

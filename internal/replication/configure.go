@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // Configure makes the node follow a shard map and a catalog version. Both must be durable,
@@ -186,10 +188,24 @@ func (m *Machine) dropReplica(replica *replica) {
 	replica.isHandingOff = m.wasMember(replica) && !replica.isLogCovered(nil)
 	m.setLinks(replica, nil)
 	m.clearUnverified(replica)
+	m.withdrawAcknowledgements(replica)
 	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !replica.isInBatch {
 		m.discardSnapshot(snapshot)
 	}
 	m.pipelines[PipelineBulk].hasTasks = true
+}
+
+// withdrawAcknowledgements makes the outcome of a dropped replica's ops unknown in the replies that still wait for the clocks of peers.
+// Its pair may have been removed long before, so that no freshness proof covers them.
+func (m *Machine) withdrawAcknowledgements(replica *replica) {
+	for _, write := range m.delayedWrites {
+		for index := 0; index < len(write.Ops) && replica.isFull() && !write.NeedsPreparation; index++ {
+			isSameOp := func(failure storageapi.WriteFailure) bool { return failure.Index == index }
+			if write.Ops[index].Shard == replica.slot.shard() && !slices.ContainsFunc(write.Reply.Failures, isSameOp) {
+				write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Unknown: true, Code: api.CodeOutcomeUnknown})
+			}
+		}
+	}
 }
 
 func (m *Machine) removeReplicas(dropped []*replica) {

@@ -25,6 +25,17 @@ func (m *Machine) markReplicasUnverified() {
 func (m *Machine) clearUnverified(replica *replica) {
 	replica.unverifiedEntries = nil
 	m.unverified.slots = slices.DeleteFunc(m.unverified.slots, func(s slot) bool { return s == replica.slot })
+	if m.getPromiseToLog() > m.durableRejectBefore {
+		m.logNode()
+	}
+}
+
+// getPromiseToLog keeps the recovered promise while a replica is unverified, so that another restart finds it too.
+func (m *Machine) getPromiseToLog() int64 {
+	if len(m.unverified.slots) > 0 {
+		return m.unverified.rejectBefore
+	}
+	return m.rejectBefore
 }
 
 // getReportedHorizon returns the horizon for a status. A full replica has all entries that the members held when its horizon was proved.

@@ -20,6 +20,7 @@ A line of 0.1.0 or 0.2.0 is erased once the catalog has a deletion and lacks its
 ## Cost
 
 A line of 0.1.0 or 0.2.0 is kept if its name is in use again at the node's next check. No catalog says when a collection was created, and the line may be an op's only copy.
+An untried improvement is to add the collection's id to such lines at the first start, which would cover later recreations.
 
 ## Test
 

@@ -47,3 +47,4 @@ and a new cluster in which two machines with old directories start before the em
 `TestKnownIssueNewClusterAdoptsTwoOldDirectoriesThatStartFirst` shows the last of the undetectable cases, which looks exactly like a cluster whose other nodes lost their disks.
 Two fixes for it were rejected without being built. Requiring a majority of all machines does not help a cluster of three, and keeps an empty node out of a region that restarts in a split.
 An id in the configuration would refuse every directory after that configuration is generated anew, and older versions refuse the key.
+A variant is left to try: keep that id in a file of its own, and let a mismatch only require the answers of all storage machines.

@@ -20,6 +20,7 @@ No earlier state of the node's own log can lack that one. The shards in the stor
 A log without an `owner` file is also refused beside a store that has one, which covers an old version's `log/` alone once the node has run this version.
 
 At the first start after an upgrade, a log with the node's own replicas is still accepted: nothing in it names a node or a cluster. Within one cluster, it acts like a restored disk.
+Refusing a log that shares no stream with the store was rejected: a store that was filled from snapshots shares none with its own log until the next checkpoint.
 
 ## Cost
 

@@ -14,11 +14,13 @@ Two replaced storage nodes and a router start from disk images that predate the 
 
 ## Fix
 
-Partial. The content of an old directory cannot show its age, but a restored file was created after it was last modified. A storage node that starts from such a `meta/state` refuses writes until
+Partial. The content of an old directory cannot show its age, but a restored file was created after it was last modified. A copy that resets modification times changes that of a marker file. A storage node that starts from such a `meta/state` refuses writes until
 a node with an original directory, a majority of the storage nodes, or the operator confirms its map. A plain restart needs no confirmation.
 
-It stays open for block-level images, for copies that reset modification times, for file systems that keep no true creation time, and for a partner that missed the move on its original disk.
+It stays open for block-level images, for copies with file times on a file system that keeps no true creation time, and for a partner that missed the move on its original disk.
 For images no fix exists: every input of the pair equals that of a region that restarts in a split, which must take writes, and the others cannot tell the pair from dead nodes.
+
+A reply that waited for peers' clocks could also acknowledge an op after its replica had learned of its removal. Its outcome is now unknown (`TestDrainedPairKeepsWhatItCannotMerge`).
 
 Rejected: a limit on downtime, which would stop a cut-off region after a long power failure, and start counters that partners compare, which miss images that were taken together.
 
@@ -28,5 +30,5 @@ A restored node takes writes one poll later. A cut-off region whose storage node
 
 ## Test
 
-`TestNodeWithAnUnconfirmedCopyOfTheMapRefusesWrites`, `TestCopyStaysUnconfirmedAcrossRestarts`, `TestCopyIsConfirmedByAMajorityOrByTrustDisk` and `TestOneStorageNodeConfirmsACopyUnlessItIsRestoredToo`.
+`TestNodeWithAnUnconfirmedCopyOfTheMapRefusesWrites`, `TestCopyStaysUnconfirmedAcrossRestarts`, `TestCopyWithNewModificationTimesIsUnconfirmed`, `TestCopyIsConfirmedByAMajorityOrByTrustDisk` and `TestOneStorageNodeConfirmsACopyUnlessItIsRestoredToo`.
 `TestKnownIssueCurrentReplicaLacksWriteOfRemovedPair` shows the case of images, and checks that the write arrives after the heal.

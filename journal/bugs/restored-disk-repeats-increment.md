@@ -18,6 +18,8 @@ The promises of the process on the empty directory let its peers reclaim the op'
 No horizon exceeds a member's promise, so a recovered promise below a peer's horizon proves that the disk is not the node's latest. Messages now carry both values, and peers ignore such a replica until a member has all entries that it recovered.
 That holds at once for an ordinary backup. Otherwise the replica hands off, which merges what is safe and writes the rest to `unmerged/`, and is created again.
 
+The first version lost its evidence if the node logged a newer promise and restarted again. A node now logs no newer promise until a member has the entries of all its replicas.
+
 Rejected designs:
 
 - Skipping old entries in a fetch. Replicas with different horizons would skip different ones, and the sender has applied them.
@@ -27,9 +29,10 @@ Rejected designs:
 ## Cost
 
 One byte in each message, and about six in each status. A diverged replica copies its shard again, and does not serve in a split.
+If all nodes restart and one stays down, the members of its shards delay the reclamation of their other shards too.
 
-A member that knows no horizon still takes the entries: one of 0.1.0 or 0.2.0, or one that has lost the horizon and reaches no other full replica. So do all members if the node restarts once more, with a newer promise, before it has heard of the horizon.
+A member that knows no horizon still takes the entries: one of 0.1.0 or 0.2.0, or one that has lost the horizon and reaches no other full replica.
 
 ## Test
 
-`TestDivergedDiskRepeatsNoIncrement` and `TestBackupBehindTheHorizonTakesWritesInASplit`. `TestKnownIssueDivergedDiskRepeatsIncrementAfterTwoRestartsInASplit` shows a case that stays open.
+`TestDivergedDiskRepeatsNoIncrement` and `TestBackupBehindTheHorizonTakesWritesInASplit`.

@@ -39,25 +39,6 @@ func TestKnownIssueCurrentReplicaLacksWriteOfRemovedPair(t *testing.T) {
 	assertion.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueDivergedDiskRepeatsIncrementAfterTwoRestartsInASplit(t *testing.T) {
-	var violation error
-	_, err := runWorld(1, nil, func(w *world) {
-		pair, _ := w.startLayout(3, true, shortRetryWindow)
-		diverged, increment := w.createDivergedDisk(pair[0])
-		w.block(2*settlingTime, crossesRegion0)
-		w.restartOnDisk(pair[0], diverged)
-		w.restartOnDisk(pair[1], pair[1].disk)
-		w.runUntil(w.now + settlingTime)
-		w.restartOnDisk(pair[0], pair[0].disk)
-		w.runUntil(w.now + convergenceTimeout)
-		if total := w.findNode("b0").getTotal(increment.entity); total != increment.amount {
-			violation = fmt.Errorf("b0 has the total %d after one increment of %d", total, increment.amount)
-		}
-	})
-	assertion.RequireNoError(t, err)
-	assertion.ExpectFailure(t, violation)
-}
-
 func TestKnownIssueRestartOfAPartnerBlocksARebuild(t *testing.T) {
 	var violation error
 	_, err := runWorld(1, nil, func(w *world) {

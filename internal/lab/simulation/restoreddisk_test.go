@@ -79,9 +79,11 @@ func TestDivergedDiskRepeatsNoIncrement(t *testing.T) {
 			w.runUntil(w.now + settlingTime)
 			w.restartOnDisk(full, full.disk)
 		},
-		"log replica restarts in a split": func(w *world, _, log *node) {
+		"log replica restarts in a split, then the full replica": func(w *world, full, log *node) {
 			w.block(2*settlingTime, crossesRegion0)
 			w.restartOnDisk(log, log.disk)
+			w.runUntil(w.now + settlingTime)
+			w.restartOnDisk(full, full.disk)
 		},
 		"restart during the handoff": func(w *world, full, _ *node) {
 			full.callsStalledUntil = w.now + settlingTime
