@@ -96,6 +96,7 @@ type Node struct {
 	truncationSignal chan struct{}
 	activitySignal   chan struct{} // Ends the wait of an idle node for its next tick.
 	readSlots        chan struct{} // Bounds the fetches being served.
+	restoreTurn      chan struct{} // Holds an element while a shard of a backup is being installed.
 	waitingWrites    chan struct{} // Bounds the writes that wait for a catalog.
 	failed           chan error
 
@@ -121,7 +122,7 @@ func Open(options Options) (*Node, error) {
 	options.applyDefaults()
 	n := &Node{
 		options: options, uptime: uptime.Start(), failed: make(chan error, 1), uploads: uploads{byID: map[uint64]*upload{}},
-		truncationSignal: make(chan struct{}, 1), activitySignal: make(chan struct{}, 1),
+		truncationSignal: make(chan struct{}, 1), activitySignal: make(chan struct{}, 1), restoreTurn: make(chan struct{}, 1),
 		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
 	n.drainTask = options.Loop.NewTask()

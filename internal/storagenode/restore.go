@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/engine/store"
@@ -31,8 +32,10 @@ func (n *Node) RestoreShard(id shard.ID, source io.Reader) error {
 	if applied := n.store.Applied(id); err == nil && !snapshot.Vector.Covers(applied) {
 		err = replication.ErrShardNotEmpty
 	} else if err == nil && !applied.Covers(snapshot.Vector) {
+		snapshot.Data = n.waitForRestoreTurn(file)
+		n.capacity.recordShortage(n.options.Self.ID, findShortage(n.measureResources()), n.options.Meta.Current().Map.ListReadableShards(n.options.Self.ID))
 		if err := n.capacity.checkRestore(id); err != nil {
-			return errors.Join(err, file.Close())
+			return errors.Join(err, snapshot.Data.Close())
 		}
 		err = errClosed
 		n.update(func(now time.Duration) { err = n.machine.Restore(now, snapshot, progress.LatestWrite) })
@@ -40,5 +43,30 @@ func (n *Node) RestoreShard(id shard.ID, source io.Reader) error {
 			return nil // The machine owns the file.
 		}
 	}
-	return errors.Join(err, file.Close())
+	return errors.Join(err, snapshot.Data.Close())
+}
+
+// restoreTurnTimeout is well below the timeout of an upload's call.
+const restoreTurnTimeout = 20 * time.Second
+
+// waitForRestoreTurn waits until the previous shard is installed, so that the node's resources include it.
+// Closing the result closes file and ends the turn.
+func (n *Node) waitForRestoreTurn(file *os.File) io.ReadCloser {
+	select {
+	case n.restoreTurn <- struct{}{}:
+		return restoredFile{file, sync.OnceFunc(func() { <-n.restoreTurn })}
+	case <-time.After(restoreTurnTimeout):
+	case <-n.ctx.Done():
+	}
+	return file
+}
+
+type restoredFile struct {
+	*os.File
+	endTurn func()
+}
+
+func (f restoredFile) Close() error {
+	defer f.endTurn()
+	return f.File.Close()
 }
