@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,9 @@ type Options struct {
 	Timeout time.Duration
 	// ReportProgress, if set, is called, also concurrently, after a phase has finished with a shard.
 	ReportProgress func(phase string, shardCount int)
+
+	// beforeRetry, if set, ends the retries of a step by returning an error.
+	beforeRetry func(context.Context) error
 }
 
 func (o *Options) runForEachShard(ctx context.Context, phase string, shardCount int, run func(context.Context, shard.ID) error) error {
@@ -60,6 +64,11 @@ func (o *Options) retryStep(ctx context.Context, step func() error) error {
 	for delay := initialDelay; isRetryable(err) && time.Since(start) < o.getRetryTimeout(err); delay = min(2*delay, maximumDelay) {
 		if !concurrency.Sleep(ctx, delay) {
 			return ctx.Err()
+		}
+		if o.beforeRetry != nil {
+			if err := o.beforeRetry(ctx); err != nil {
+				return err
+			}
 		}
 		err = step()
 	}
@@ -112,7 +121,8 @@ type cluster struct {
 	router *client.Client
 	nodes  map[string]storageNode
 	// replicas lists the full replicas of each shard, that of the router's region first.
-	replicas [][]storageNode
+	replicas  [][]storageNode
+	placement []api.Shard // The list from which replicas was built.
 }
 
 func connectCluster(ctx context.Context, options *Options) (*cluster, error) {
@@ -147,6 +157,7 @@ func (c *cluster) discoverNodes(ctx context.Context, options *Options) error {
 		c.nodes[node.ID] = storageNode{node.ID, nodeClient, new(atomic.Bool)}
 		c.nodes[node.ID].isSilent.Store(!node.Reachable)
 	}
+	c.placement = shards.Shards
 	for _, listed := range shards.Shards {
 		var local, remote []storageNode
 		for _, replica := range listed.Replicas {
@@ -162,6 +173,17 @@ func (c *cluster) discoverNodes(ctx context.Context, options *Options) error {
 			return fmt.Errorf("shard %d has no full replica", listed.Shard)
 		}
 		c.replicas = append(c.replicas, append(local, remote...))
+	}
+	return nil
+}
+
+var errPlacementChanged = errors.New("the shards have moved")
+
+// checkPlacement returns errPlacementChanged if the router lists other replicas than it did for discoverNodes.
+func (c *cluster) checkPlacement(ctx context.Context) error {
+	hasSameReplicas := func(a, b api.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }
+	if current, err := c.router.GetShards(ctx); err == nil && !slices.EqualFunc(current.Shards, c.placement, hasSameReplicas) {
+		return errPlacementChanged
 	}
 	return nil
 }

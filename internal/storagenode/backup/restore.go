@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -24,11 +25,21 @@ import (
 // count and no data. It returns once every full replica has the digest of its shard's file.
 // An interrupted restore can be run again. A cluster with other schemas or data is refused before any change.
 func Restore(ctx context.Context, options Options) (*Manifest, error) {
+	for {
+		if manifest, err := restoreToPlacement(ctx, options); !errors.Is(err, errPlacementChanged) {
+			return manifest, err
+		}
+	}
+}
+
+// restoreToPlacement returns errPlacementChanged if a step fails after shards have moved.
+func restoreToPlacement(ctx context.Context, options Options) (*Manifest, error) {
 	target, err := connectCluster(ctx, &options)
 	if err != nil {
 		return nil, err
 	}
 	defer target.closeClients()
+	options.beforeRetry = target.checkPlacement
 	newestState, err := target.fetchNewestState(ctx, &options)
 	if err != nil {
 		return nil, err
