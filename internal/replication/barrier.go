@@ -27,7 +27,7 @@ func (m *Machine) isSilent(peer *peer) bool {
 
 // beginBarriers reports whether write must wait for barriers, and then be prepared again.
 func (m *Machine) beginBarriers(write *Write) bool {
-	write.barriers = nil
+	write.barriers, write.deadline = nil, write.SentAt+write.TimeLeft/3
 	for index := range write.Ops {
 		op := &write.Ops[index]
 		if !op.SetsCounter || op.IsDuplicate {
@@ -39,20 +39,41 @@ func (m *Machine) beginBarriers(write *Write) bool {
 			write.After.UnixMilli() <= m.computeMinUnappliedTime(replica.currentAsOf, m.CorrectedTime(m.now)) {
 			continue
 		}
-		for _, link := range replica.links {
-			if link.isFull() && !slices.ContainsFunc(write.barriers, func(other *barrier) bool { return other.link == link }) {
-				write.barriers = append(write.barriers, &barrier{link: link, startedAt: m.now})
-				link.peer.requestPositions()
-			}
-		}
+		m.addBarriers(write, replica)
 	}
 	return len(write.barriers) > 0
 }
 
+func (m *Machine) addBarriers(write *Write, replica *replica) {
+	for _, link := range replica.links {
+		if link.isFull() && !slices.ContainsFunc(write.barriers, func(other *barrier) bool { return other.link == link }) {
+			write.barriers = append(write.barriers, &barrier{link: link, startedAt: m.now})
+			link.peer.requestPositions()
+		}
+	}
+}
+
+// AwaitAcknowledgedWrites logs nothing. write appears in Actions.Writes, with NeedsPreparation, once the shards of its
+// ordered ops have what the connected replicas had acknowledged at now, or at deadline. Submit may follow.
+func (m *Machine) AwaitAcknowledgedWrites(now time.Duration, write *Write, deadline time.Duration) {
+	m.now = now
+	m.recordActivity()
+	write.barriers, write.deadline, write.NeedsPreparation = nil, deadline, true
+	for _, op := range write.Ops {
+		if replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull)); (op.HasWindow || op.SetsCounter) && !op.IsDuplicate && replica.canAppend() {
+			m.addBarriers(write, replica)
+		}
+	}
+	m.delayedWrites = append(m.delayedWrites, write)
+}
+
+// HasPassedBarriers reports whether the wait of AwaitAcknowledgedWrites has ended before its deadline.
+func (w *Write) HasPassedBarriers() bool { return len(w.barriers) == 0 }
+
 // advanceBarriers removes the barriers that write has passed, and reports whether its wait is over.
 func (m *Machine) advanceBarriers(write *Write) bool {
 	write.barriers = slices.DeleteFunc(write.barriers, m.advanceBarrier)
-	return len(write.barriers) == 0 || m.now-write.SentAt > write.TimeLeft/3
+	return len(write.barriers) == 0 || m.now >= write.deadline
 }
 
 func (m *Machine) advanceBarrier(barrier *barrier) (isPassed bool) {

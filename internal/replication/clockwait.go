@@ -70,6 +70,7 @@ func (m *Machine) releaseDelayedWrites() {
 	m.delayedWrites = slices.DeleteFunc(m.delayedWrites, func(write *Write) bool {
 		if write.NeedsPreparation {
 			if !m.advanceBarriers(write) {
+				m.replyDueAt.advanceTo(write.deadline)
 				return false
 			}
 		} else if replyAt := m.computeReplyTime(write); replyAt > m.now {

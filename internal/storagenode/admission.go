@@ -21,12 +21,13 @@ type admission struct {
 
 // admitWrite submits those ops of a write that are within the limits.
 func (n *Node) admitWrite(pending *pendingWrite) {
-	pending.request.Ops = pending.admission.admitOps(n, &pending.request)
+	isBehind := pending.request.SentAfter != 0 && !n.waitForAcknowledgedWrites(pending)
+	pending.request.Ops = pending.admission.admitOps(n, &pending.request, isBehind)
 	n.submitWrite(pending)
 }
 
 // admitOps returns the admitted ops, in the memory of request.Ops. completeReply must follow.
-func (a *admission) admitOps(n *Node, request *storageapi.WriteRequest) [][]byte {
+func (a *admission) admitOps(n *Node, request *storageapi.WriteRequest, isBehind bool) [][]byte {
 	payloads, shortages := request.Ops, n.capacity.listShortages()
 	n.store.AssessOps(&a.assessment, payloads, len(shortages) > 0 || request.SentAfter != 0)
 	if len(a.assessment.Impacts) == 0 {
@@ -36,7 +37,7 @@ func (a *admission) admitOps(n *Node, request *storageapi.WriteRequest) [][]byte
 	var order refusalOrder
 	for index, impact := range a.assessment.Impacts {
 		code := n.capacity.checkImpact(impact, shortages)
-		if code == "" && request.SentAfter != 0 && n.store.NeedsResend(payloads[index], request.SentAfter, deadline, n.freshness.Load().Disconnected.Contains(impact.Shard)) {
+		if code == "" && request.SentAfter != 0 && n.store.NeedsResend(payloads[index], request.SentAfter, deadline, isBehind || n.freshness.Load().Disconnected.Contains(impact.Shard)) {
 			code = api.CodeResendRequired
 		}
 		code = order.recordOp(payloads[index], code)

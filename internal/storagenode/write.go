@@ -27,8 +27,9 @@ type pendingWrite struct {
 	write   replication.Write
 	encoded []byte
 
-	admission   admission
-	application *application // Nil unless the write depends only on the entries of one live batch.
+	barriersDone chan struct{} // Nil except in waitForAcknowledgedWrites.
+	admission    admission
+	application  *application // Nil unless the write depends only on the entries of one live batch.
 }
 
 // application records when the store had applied a live batch. It is guarded by Node.mutex.
@@ -118,6 +119,10 @@ func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
 }
 
 func (n *Node) finishWrite(pending *pendingWrite) {
+	if pending.barriersDone != nil {
+		close(pending.barriersDone)
+		return
+	}
 	if pending.write.NeedsPreparation { // That reads the disk.
 		n.goroutines.Go(func() { n.submitWrite(pending) })
 		return

@@ -68,3 +68,22 @@ func TestShardIsDisconnectedOnlyInASplit(t *testing.T) {
 		requireDisconnected(true)
 	})
 }
+
+func TestLateOpAwaitsAWriteOfAnotherRegion(t *testing.T) {
+	runScript(t, func(w *world) {
+		origin, _, _, _ := w.startOneShard(time.Hour)
+		const latency = 75 * time.Millisecond
+		w.network.latencies = [regionCount][regionCount]time.Duration{{0, 0, latency}, {0, 0, latency}, {latency, latency, 0}}
+		w.runUntil(settlingTime)
+		remote, newer, isApplied := w.findNode("c0").process, w.createOp(w.history.entities[0], 0), false
+		w.submitAndRequireAcknowledgement(origin, 0, newer)
+		write := &replication.Write{Ops: []replication.Op{{HasWindow: true}}}
+		write.Caller = attempt{resubmit: func() { isApplied = write.HasPassedBarriers() && newer.isIn(remote.store.Applied(0)) }}
+		remote.run(func() {
+			remote.machine.AwaitAcknowledgedWrites(remote.getUptime(), write, remote.getUptime()+4*latency)
+		})
+		if w.runUntil(w.now + time.Second); !isApplied {
+			w.failf("write order", "the wait of %s has ended without op %d", remote.ID, newer.index)
+		}
+	})
+}
