@@ -220,8 +220,8 @@ func (m *Machine) admitRun(stream *streamState, run Run, sender shardmap.Member,
 		if err != nil {
 			return refusalNone
 		}
-		if entry.Sequence > stream.appended && !canMerge(&op, &entry, m.rejectBefore) {
-			if isAwaited && canMerge(&op, &entry, 0) {
+		if entry.Sequence > stream.appended && !m.options.canMerge(&op, &entry, m.rejectBefore) {
+			if isAwaited && m.options.canMerge(&op, &entry, 0) {
 				isLate = true
 			} else if entry.Sequence-1 == stream.appended && isAtEnd {
 				return refusalExpired

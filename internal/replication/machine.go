@@ -15,6 +15,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -45,6 +46,8 @@ type Options struct {
 	Random func() uint64
 	// WallClock returns the node's wall clock, which may be wrong and may jump.
 	WallClock func() time.Time
+	// HasRetention, if not nil, reports whether the entities of a collection expire. It is safe for concurrent use.
+	HasRetention func(schema.CollectionID) bool
 }
 
 // Message is a one-way message for a peer's Receive. It may be lost, duplicated or reordered.

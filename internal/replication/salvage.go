@@ -14,6 +14,7 @@ import (
 type Salvage struct {
 	Plan ReadPlan
 
+	options   Options
 	state     *salvageState
 	readCount uint64
 	mergeable Run
@@ -32,12 +33,19 @@ type salvageState struct {
 
 // canMerge decodes entry into op, and reports whether its merge needs no identity or tombstone that precedes horizon.
 // Once there is a horizon, the increments that a clearing op or a counter set has subtracted may be cleared or unmerged.
-func canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
+// An older register would lose to a clearing op only on the replicas that have not dropped the cleared entity.
+func (o *Options) canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
 	return op.Decode(entry.Payload) == nil &&
 		(op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon) &&
 		(op.WindowMillis == 0 || entry.Timestamp.SubtractMillis(op.WindowMillis).UnixMilli() >= horizon) &&
-		(entry.Timestamp.UnixMilli() >= horizon || !op.HasChange(operation.KindAdd)) &&
+		(entry.Timestamp.UnixMilli() >= horizon || !op.HasChange(operation.KindAdd) && !o.writesExpiringRegister(op)) &&
 		(horizon == 0 || op.ClearedThrough == 0 && !op.HasChange(operation.KindSetCounter))
+}
+
+func (o *Options) writesExpiringRegister(op *operation.Op) bool {
+	writesRegister := op.HasChange(operation.KindSet) || op.HasChange(operation.KindInitial) ||
+		op.Lifecycle == operation.LifecycleDelete || op.Lifecycle == operation.LifecycleRestore
+	return writesRegister && o.HasRetention != nil && o.HasRetention(op.Collection)
 }
 
 // adaptToHorizon raises the floor of op, which is stamped at the Unix millisecond stampedAt, to horizon. If op precedes
@@ -66,7 +74,7 @@ func (s *Salvage) Split(runs []Run) (unmerged []stream.Entry, _ error) {
 				adaptToHorizon(&op, entry.Timestamp.UnixMilli(), s.state.rejectBefore)
 				entry.Payload = op.AppendTo(nil)
 			}
-			if s.state.isRelocation || canMerge(&op, &entry, s.state.rejectBefore) {
+			if s.state.isRelocation || s.options.canMerge(&op, &entry, s.state.rejectBefore) {
 				s.mergeable.data = appendEntry(s.mergeable.data, entry.Timestamp, entry.Payload)
 				s.mergeable.count++
 			} else {
@@ -113,7 +121,7 @@ func (m *Machine) advanceSalvages(replica *replica) {
 // startSalvage asks the driver to read the next entries, unless there are none or it is reading.
 func (m *Machine) startSalvage(state *salvageState) {
 	if !state.isRunning && state.through < state.source.committed {
-		salvage := &Salvage{Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, state: state}
+		salvage := &Salvage{Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, options: m.options, state: state}
 		salvage.Plan.add(state.source, state.source.slot, state.through, state.source.committed)
 		state.isRunning, m.actions.Salvages = true, append(m.actions.Salvages, salvage)
 	}

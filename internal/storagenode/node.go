@@ -28,6 +28,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -173,7 +174,7 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 	options := n.options
 	n.storage, n.machine, err = storage.Open(storage.Options{
 		FS: options.FS, Directory: options.Directory, Logger: options.Logger,
-		Machine: replication.Options{Self: options.Self.ID, RetryWindow: options.RetryWindow, Random: rand.Uint64, WallClock: options.Now},
+		Machine: replication.Options{Self: options.Self.ID, RetryWindow: options.RetryWindow, Random: rand.Uint64, WallClock: options.Now, HasRetention: n.hasRetention},
 		Map:     state.Map, CatalogVersion: state.Catalog.Version,
 		Apply: newApplier(nil).apply, Yield: concurrency.Yield, ErrStoreCorrupt: store.ErrCorrupt,
 		OpenStore: func(directory string) (opened storage.Store, err error) {
@@ -351,4 +352,9 @@ func (n *Node) Close() (err error) {
 		err = errors.Join(err, n.storage.Close())
 	})
 	return err
+}
+
+func (n *Node) hasRetention(id schema.CollectionID) bool {
+	collection := n.options.Meta.Current().Catalog.Collection(id)
+	return collection != nil && collection.Retention != nil
 }

@@ -1,18 +1,13 @@
 package simulation
 
 import (
-	"errors"
 	"math"
 	"testing"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/base/assertion"
-	"github.com/feeddb/feeddb/internal/engine/crdt"
-	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication"
-	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
@@ -117,24 +112,4 @@ func TestCounterSetSubtractsEachIncrementOnce(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A salvage merges a register of any age, although a replica may have dropped the cleared entity by then.
-func TestKnownIssueDrainedRegisterMeetsDroppedEntity(t *testing.T) {
-	newEntry := func(origin stream.Origin, offset time.Duration, payload []byte) stream.Entry {
-		return stream.Entry{Origin: origin, Sequence: 1, Timestamp: hlc.FromTime(wallClockStart.Add(offset)), Payload: payload}
-	}
-	upload := operation.Op{Collection: expiringCollection.ID, ID: []byte("v"), Changes: []operation.Change{newPostedChange(0)}}
-	keeper, horizon := crdt.NewState(), wallClockStart.Add(time.Hour)
-	assertion.RequireNoError(t, keeper.Apply(newEntry(1, 0, upload.AppendTo(nil))))
-	assertion.RequireNoError(t, keeper.Apply(newEntry(2, time.Hour, keeper.FreeExpired(catalog, horizon, horizon, &crdt.IncrementAges{})[0])))
-	dropper := keeper.Clone()
-	dropper.FreeExpired(catalog, horizon.Add(time.Hour), horizon.Add(time.Hour), &crdt.IncrementAges{})
-	salvaged := newEntry(3, time.Minute, upload.AppendTo(nil))
-	assertion.RequireNoError(t, errors.Join(keeper.Apply(salvaged), dropper.Apply(salvaged)))
-	var violation error
-	if keeper.Digest(catalog, horizon) != dropper.Digest(catalog, horizon) {
-		violation = errors.New("two replicas with the same entries have different digests")
-	}
-	assertion.ExpectFailure(t, violation)
 }
