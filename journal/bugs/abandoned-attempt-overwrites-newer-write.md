@@ -14,13 +14,14 @@ consumer that resends after `resend_required`, and a lagging consumer in a split
 ## Fix
 
 The split is fixed: a node that has heard neither member of some pair for 800 ms refuses every late op once.
+Otherwise it first applies what the other full replicas have committed, and refuses the op once if that takes over 300 ms.
 
 The other cases stay open. Versions 0.1.0 and 0.2.0 promise that an unchanged resend applies, so a node must accept some k-th delivery, and a proxy can deliver k times.
-Requiring the header, or a value from the refusal, would break those clients. An attempt under 400 ms old, or one that overtakes the replication of the newer write, could be refused once.
-That was not built, because it would refuse concurrent writers and lagging consumers in a healthy cluster. The shipped clients send the header.
+Requiring the header, or a value from the refusal, would break those clients. An attempt under 400 ms old could be refused once.
+That was not built, because it would refuse concurrent writers in a healthy cluster. The shipped clients send the header.
 
 ## Cost
-In a split, a late op without the header needs two requests.
+In a split, a late op without the header needs two requests. Otherwise it takes one more round trip to the farthest replica.
 
 ## Test
-`TestKnownIssueAbandonedAttemptAppliesAtItsSecondDelivery`, which is expected to fail. For the split, `TestShardIsDisconnectedOnlyInASplit` and `TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite`.
+`TestKnownIssueAbandonedAttemptAppliesAtItsSecondDelivery`, which is expected to fail. For the fixed cases, `TestLateOpAwaitsAWriteOfAnotherRegion`, `TestShardIsDisconnectedOnlyInASplit` and `TestLateOpIsRefusedOnceIfItWouldOverwriteANewerWrite`.

@@ -1,4 +1,4 @@
-# A drained node's old register wins only where a cleared entity was dropped (open)
+# A drained node's old register wins only where a cleared entity was dropped
 
 ## Found by
 A developer (a model), by reading. It has not been shown on running processes.
@@ -12,12 +12,13 @@ It loses to the clearing op on a replica that still has the cleared record, and 
 
 ## Fix
 
-Open. Two fixes were rejected on paper. Sending all such ops of a collection with retention to `unmerged/` would also set aside acknowledged uploads and deletes of live entities, which merge correctly today.
-Letting a cleared field lose to any op that arrives afterwards would make the result depend on the order of arrival.
-Untried: the receiver of the handoff looks up each entity, and refuses only the ops of absent or cleared ones.
+Such ops go to `unmerged/` if their collection has retention. A purge still merges.
+A lookup of the entity would not do: one that was cleared and renewed exists everywhere, but only some replicas have the clearing's stamps.
 
 ## Cost
-None.
+
+The operator must resend such ops for live entities too.
 
 ## Test
-`TestKnownIssueDrainedRegisterMeetsDroppedEntity`, which is expected to fail.
+
+`TestSalvageMergesNoRegisterThatAClearingMayCover`.

@@ -17,6 +17,7 @@ The origin delays its reply until its peers' clocks have passed the stamp. It sk
 A node with an unheard peer bounds how far its time can be from that peer's. It adds the possible lag to its stamps, and waits for its own time less the possible lead.
 Each bound is at most 550 ms, so a region that restarts in a split with a larger skew is not covered.
 Waiting for an unreachable peer's raw clock was rejected: it would delay writes in every split with skew, and miss a clock that changed during the split.
+The longer wait let a removed pair acknowledge after it had learned of its removal, so such an op now has the outcome `unknown` (`TestRemovedReplicaReleasesNoDelayedAcknowledgement`).
 
 ## Cost
 
