@@ -42,6 +42,8 @@ type storedEvent struct {
 	// impliesResendOnly is set if the event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
 	// A caller that repeats any other first may be repeating all ops, in several calls.
 	impliesResendOnly bool
+	// followsListedPrefix is set for the first acknowledged event if all unacknowledged ones precede it.
+	followsListedPrefix bool
 	// write is the first failed call with the event, and lastCall the latest.
 	write, lastCall *failedWrite
 }
@@ -50,6 +52,7 @@ type failedWrite struct {
 	isRepeated bool // A call has claimed an acknowledged event.
 	// isResendOnly is set once the caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
 	isResendOnly      bool
+	isAmbiguous       bool // See mayContinueRepetition.
 	acknowledgedCount int
 }
 
@@ -96,6 +99,9 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 	if len(occurrences) > 0 {
 		repeatMutex.Lock()
 		defer repeatMutex.Unlock()
+		if first := &pending[0]; first.queue != nil && first.queue.mayContinueRepetition() {
+			return nil, api.Errorf(api.CodeInvalidRequest, "the op on id %.80q was acknowledged in a failed write whose other ops have been resent; leave it out, or clear its OpID for a new event", first.id)
+		}
 		isUnfinished := map[*failedWrite]bool{}
 		for queue := range occurrences {
 			for _, event := range queue.events {
@@ -108,6 +114,17 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 		renewReusedAssignments(pending)
 	}
 	return pending, nil
+}
+
+// mayContinueRepetition reports whether a call that starts with this op can be either a new event, or the next part of
+// a failed write that is repeated in order. The two give different counts. The write's other acknowledged ops then are ambiguous too.
+func (q *eventQueue) mayContinueRepetition() bool {
+	if len(q.events) == 0 {
+		return false
+	}
+	event := q.events[0]
+	event.write.isAmbiguous = event.write.isAmbiguous || event.write.isResendOnly && event.followsListedPrefix
+	return event.write.isAmbiguous && event.isAcknowledged && !event.isRenewable
 }
 
 // claimEvents moves events to the copies of an op in one call. Fewer copies than a failed write had repeat only its unacknowledged events,
@@ -199,6 +216,7 @@ func storeOpIDs(ops []api.Op, pending []pendingOp, now time.Time) {
 		}
 		if op.event.write == nil { // A repeated event stays in its first failed write.
 			op.event = storedEvent{write: write, isRenewable: isRenewable[index], impliesResendOnly: !op.isAcknowledged && (followsAcknowledged || index == lastUnacknowledgedIndex)}
+			op.event.followsListedPrefix = index == lastUnacknowledgedIndex+1 && index+write.acknowledgedCount == len(ops)
 		}
 		if current, isStored := ops[index].RetryState.(*retryState); isStored && current != op.retryState && current.contentHash == state.contentHash {
 			op.queue = current.queue // A concurrent call with the same slice has failed too.

@@ -154,7 +154,7 @@ func TestCallsWithPartsOfAFailedWrite(t *testing.T) {
 		"one op at a time":            {"uau", "0 1 2 1", "0 1 2 -"},
 		"a shared op, then all":       {"auu", "1 012", "1 0-2"},
 		"listed ops, then a new call": {"uau", "0 2 012", "0 2 ---"},
-		"listed prefix":               {"uaa", "0 1", "0 -"},
+		"listed prefix":               {"uaa", "0 012", "0 ---"},
 		"refused op":                  {"ar", "01", "01"},
 		"assignment alone":            {"auua", "3", "-"},
 	} {
@@ -218,6 +218,18 @@ func TestWriterRepeatsAFailedSliceInAnyOrderOfResults(t *testing.T) {
 		if index > 0 { // Op 0 is still in flight.
 			pending[0].isAcknowledged = true
 			pending[0].settleEvent()
+		}
+	}
+}
+
+func TestCallThatMayContinueARepetitionIsRefused(t *testing.T) {
+	router := newFakeRouter()
+	client := newTestClient(t, Options{}, router.ServeHTTP)
+	ops := []api.Op{newView("v0"), newView("v1"), newView("v2")}
+	failWrite(t, ops, "uaa", time.Now())
+	for index, op := range append(ops, newView("v1")) {
+		if err := client.Write(t.Context(), op); (err != nil) != (index == 1 || index == 2) {
+			t.Errorf("op %d: error = %v, expected one only for an acknowledged op", index, err)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
-// These tests of the Go client are here because its module cannot import assertion.
+// This test of the Go client is here because its module cannot import assertion.
 
 // connectAfterOneFailure returns a client whose first op has the outcome unknown, and the bodies of its writes.
 func connectAfterOneFailure(t *testing.T) (*client.Client, <-chan string) {
@@ -47,21 +47,6 @@ func TestKnownIssueRepeatedWriteByValueCountsTwice(t *testing.T) {
 	var violation error
 	if _, firstOps, _ := strings.Cut(<-bodies, `"ops"`); !strings.HasSuffix(<-bodies, firstOps) {
 		violation = errors.New("the repeated op has another op id")
-	}
-	assertion.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueRepeatedWriteInPartsCountsTwice(t *testing.T) {
-	database, bodies := connectAfterOneFailure(t)
-	ops := []api.Op{viewIncrement, viewIncrement}
-	if database.Write(t.Context(), ops...) == nil {
-		t.Fatal("the first write succeeded")
-	}
-	acknowledgedID := ops[1].OpID
-	assertion.RequireNoError(t, errors.Join(database.Write(t.Context(), ops[0]), database.Write(t.Context(), ops[1])))
-	var violation error
-	if strings.Count(<-bodies+<-bodies+<-bodies, acknowledgedID) != 2 {
-		violation = errors.New("the acknowledged op was repeated with another op id")
 	}
 	assertion.ExpectFailure(t, violation)
 }

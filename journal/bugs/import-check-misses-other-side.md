@@ -14,14 +14,14 @@ An import without `--counters` changes the initial value of a counter that has i
 
 ## Fix
 
-Each lookup is followed by a query of its ids. If a shard is stale, a row that changes a counter of a visible entity waits for up to 30 s, and then stops the import and names `--counters`.
+Each lookup follows a query of its ids, which must be complete, with a `max_lag_ms` that covers the import's start. Otherwise a row that changes a counter waits for up to 30 s, and then stops the import and names `--counters`.
 
-Increments are still missed for an entity that this side does not show, and in the first 5 s of a split. Stopping for unknown entities was rejected, because no new entity could then be imported in a split.
+A first version exempted unknown entities and relied on the stale flag, which misses the first 5 s of a split. The lookup can still reach another replica than the query, if one of them fails over.
 
 ## Cost
 
-One query for each batch. In a split, changing a counter needs `--counters`.
+One query for each batch, and a wait for the next freshness proof at the start. In a split, importing counters needs `--counters`, also for new entities.
 
 ## Test
 
-`TestCounterCheckStopsOnBothSidesOfASplit`. Open: `TestKnownIssueCounterCheckMissesIncrementsAcrossASplit`.
+`TestCounterCheckStopsOnBothSidesOfASplit` and `TestCounterCheckRequiresAnAnswerThatCoversTheStartOfTheImport`.

@@ -15,7 +15,7 @@ The parts of a large row failed separately, and the importer ignored `OpError.Ou
 ## Fix
 
 The importer checks a large row against the limits first, and sends each part after the previous one's acknowledgement. If a row may be written in part, the import stops and says so.
-The check includes the entity's stored values. Parts that shorten a value go first, and the main part adds one element to each set, so that full sets refuse it.
+The check includes the entity's stored values and the size of the row's sets. Parts that shorten a value go first, and the main part adds one element to each set, so that full sets refuse it.
 
 ## Cost
 
@@ -23,6 +23,6 @@ One round trip for each part of a large row, and one read of its entity.
 
 ## Test
 
-`TestNothingOfARefusedRowIsWritten`, `TestImportConsidersTheStoredState` and `TestFirstPartOfALargeRowMeetsTheLimitOfSets`.
+`TestNothingOfARefusedRowIsWritten`, `TestRowWhoseSetsExceedTheLimitIsRefused`, `TestImportConsidersTheStoredState` and `TestFirstPartOfALargeRowMeetsTheLimitOfSets`.
 Open: `TestKnownIssueLargeRowIsPartlyWrittenAtTheEntityLimit`. Sets can fill between two parts, and their size includes removed elements, which no read shows.
 Undoing the earlier parts would remove elements that other writers have added too.

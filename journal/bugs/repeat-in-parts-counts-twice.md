@@ -21,8 +21,8 @@ and a refused op got a new id at its repetition.
 Acknowledged events end only if the caller skips one, or repeats the last unacknowledged op first. They never end in a call that repeats an unacknowledged op.
 An assignment keeps its id only where its order against an increment matters. Every op is sent with the id that it shows. Copies are also compared with the latest failed call.
 
-Two sequences have no fix, because both readings make the same calls. If the unacknowledged ops come first, sending the ops one at a time equals resending
-the listed ones and then reusing the others for new events. The client takes the second reading, which loses nothing. A call with exactly the acknowledged ops
+Two sequences have two readings with the same calls. If the unacknowledged ops come first, sending the ops one at a time equals resending
+the listed ones and then reusing the others for new events. Guessing counted twice, so the client refuses such an increment. A call with exactly the acknowledged ops
 equals a repetition without the invalid ones, and is taken for that.
 
 ## Cost
@@ -31,5 +31,4 @@ A failed call indexes the fields of its ops. An assignment that is repeated afte
 
 ## Test
 
-`TestCallsWithPartsOfAFailedWrite`, `TestWriterRepeatsAFailedSliceInAnyOrderOfResults`, `TestFailedResendOfCopiesIsRepeatedWhole`, `TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment` and `clients/python/tests/test_repeat.py`.
-Open: `TestKnownIssueRepeatedWriteInPartsCountsTwice`.
+`TestCallsWithPartsOfAFailedWrite`, `TestCallThatMayContinueARepetitionIsRefused`, `TestWriterRepeatsAFailedSliceInAnyOrderOfResults`, `TestFailedResendOfCopiesIsRepeatedWhole`, `TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment` and `clients/python/tests/test_repeat.py`.

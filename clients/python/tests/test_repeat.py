@@ -132,3 +132,12 @@ class RepeatTest(unittest.TestCase):
         self.write_ops([self.view] * 3, "refused", "acknowledged", "refused")
         self.write_ops([self.view] * 2)
         self.assertEqual(len(self.op_ids), 3)
+
+    def test_call_that_may_continue_a_repetition_is_refused(self) -> None:
+        ops = [self.view.copy() for _ in range(3)]
+        self.write_ops(ops, "unknown", "acknowledged", "acknowledged")
+        self.write_ops(ops[:1])
+        for op in ops[1:]:
+            self.assertRaisesRegex(ValueError, "acknowledged", self.write_ops, [op])
+        self.write_ops(ops)
+        self.assertEqual(len(self.op_ids), 6)

@@ -45,9 +45,10 @@ func (j *importJob) startLookup(ctx context.Context, rows []row) chan increments
 	result := make(chan incrementsResult, 1)
 	go func() {
 		for start := time.Now(); ; concurrency.Sleep(ctx, lookupRetryInterval) {
+			isCurrent := j.options.Counters != "" || j.checkFreshness(ctx, ids)
 			counters, err := j.cluster.GetIncrements(ctx, j.options.Collection, ids)
 			canRetry := client.GetCode(err).IsRetryable() && time.Since(start) < lookupRetryTimeout
-			if err == nil && j.options.Counters == "" {
+			if err == nil && !isCurrent {
 				err, canRetry = j.findStaleChange(ctx, rows, ids, counters), time.Since(start) < staleTimeout
 			}
 			if err == nil || ctx.Err() != nil || !canRetry {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
@@ -106,19 +107,26 @@ func Import(ctx context.Context, cluster *client.Client, input io.Reader, option
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	job := &importJob{options: &options, cluster: cluster, mapper: mapper, retention: retention, writer: cluster.NewWriter(ctx, options.Writer), cancel: cancel}
+	job := &importJob{options: &options, cluster: cluster, mapper: mapper, retention: retention, writer: cluster.NewWriter(ctx, options.Writer), cancel: cancel, startedAt: time.Now()}
+	if definition.DefaultRankProfile == "" {
+		for job.rankProfile = range definition.RankProfiles {
+			break
+		}
+	}
 	err = errors.Join(job.writeRows(ctx, file), job.writer.Close())
 	job.countUndatedRows(ctx)
 	return job.result, cmp.Or(context.Cause(ctx), err)
 }
 
 type importJob struct {
-	options   *Options
-	cluster   *client.Client
-	mapper    *columnMapper
-	retention retentionRule
-	writer    *client.Writer
-	cancel    context.CancelCauseFunc
+	options     *Options
+	cluster     *client.Client
+	mapper      *columnMapper
+	retention   retentionRule
+	writer      *client.Writer
+	cancel      context.CancelCauseFunc
+	startedAt   time.Time
+	rankProfile string // Any one, for queries of a collection that has no default.
 
 	mutex      sync.Mutex // Guards result and undatedIDs, and serializes options.OnRefusedRow.
 	result     Result

@@ -3,6 +3,8 @@ package importer
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,8 +18,6 @@ import (
 )
 
 func TestCounterCheckStopsOnBothSidesOfASplit(t *testing.T) {
-	staleTimeout = 0
-	defer func() { staleTimeout = lookupRetryTimeout }()
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: 2})
 	clients := map[string]*client.Client{}
 	for _, region := range []string{"a", "c"} {
@@ -57,6 +57,8 @@ func TestCounterCheckStopsOnBothSidesOfASplit(t *testing.T) {
 	clustertest.WaitUntilNoError(t, func() error {
 		return clients["a"].Write(t.Context(), api.Op{Collection: "videos", ID: "v1", Increment: map[string]int64{"view_count": 50}})
 	})
+	staleTimeout = 0
+	defer func() { staleTimeout = lookupRetryTimeout }()
 	controlValue := 1000 // Region b may have logged the increment, so region a can lack it briefly.
 	assertion.WaitUntil(t, 2*time.Minute, "the counter check stops an import in region a", func() bool {
 		controlValue++
@@ -68,5 +70,29 @@ func TestCounterCheckStopsOnBothSidesOfASplit(t *testing.T) {
 	})
 	if importCounter("c", "100") || !importCounter("c", "150") {
 		t.Error("expected cut-off region c to import the unchanged counter, and to stop at the changed one")
+	}
+}
+
+func TestCounterCheckRequiresAnAnswerThatCoversTheStartOfTheImport(t *testing.T) {
+	staleTimeout = 0
+	defer func() { staleTimeout = lookupRetryTimeout }()
+	for answer, status := range map[string]int{
+		`{"degraded": true, "stale_shards": [0]}`: 200, `{"degraded": true, "missing_shards": [0]}`: 200, `{"max_lag_ms": 3600000}`: 200, `{"error": {"code": "shard_missing"}}`: 503,
+	} {
+		record := &importRecord{}
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/v1/query" {
+				record.serveRequest(writer, request)
+				return
+			}
+			writer.WriteHeader(status)
+			fmt.Fprint(writer, answer)
+		}))
+		defer server.Close()
+		cluster, err := client.New(client.Options{URLs: []string{server.URL}})
+		assertion.RequireNoError(t, err)
+		if _, err := Import(t.Context(), cluster, strings.NewReader("id,view_count\nv1,150"), Options{Collection: "videos"}); !strings.Contains(fmt.Sprint(err), "--counters") {
+			t.Errorf("%s: error = %v, expected one that names --counters", answer, err)
+		}
 	}
 }

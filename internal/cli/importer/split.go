@@ -59,10 +59,14 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 			}
 		}
 	}
+	setBytes := 0
 	for field, elements := range op.Add {
-		for _, element := range elements {
-			checkLength(field, len(element), api.MaxKeywordBytes)
+		for _, element := range slices.Compact(slices.Sorted(slices.Values(elements))) {
+			setBytes += checkLength(field, len(element), api.MaxKeywordBytes) + 1
 		}
+	}
+	if setBytes > api.MaxEntitySetBytes {
+		return api.Errorf(api.CodeLimitExceeded, "the row's sets have at least %d bytes; the limit is %d", setBytes, api.MaxEntitySetBytes)
 	}
 	return err
 }

@@ -78,3 +78,13 @@ func TestFirstPartOfALargeRowMeetsTheLimitOfSets(t *testing.T) {
 		t.Errorf("first part %+v and error %v, expected an added element", requests[0][0], err)
 	}
 }
+
+func TestRowWhoseSetsExceedTheLimitIsRefused(t *testing.T) {
+	elements := make([]string, api.MaxEntitySetBytes/api.MaxKeywordBytes)
+	for index := range elements {
+		elements[index] = fmt.Sprintf("%*d", api.MaxKeywordBytes, index)
+	}
+	if err := checkLimits(&api.Op{Add: map[string][]string{"viewers": elements}}, testSchema.Fields); client.GetCode(err) != api.CodeLimitExceeded {
+		t.Errorf("error = %v, expected limit_exceeded", err)
+	}
+}

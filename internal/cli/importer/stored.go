@@ -33,19 +33,23 @@ func (j *importJob) queryEntities(ctx context.Context, ids, fields []string) (en
 
 // queryIDs accepts a degraded answer.
 func (j *importJob) queryIDs(ctx context.Context, ids, fields []string, limit int) (*api.QueryResponse, error) {
-	answer, err := j.cluster.Query(ctx, api.QueryRequest{Collection: j.options.Collection, IDs: ids, Fields: fields, Limit: limit, DeadlineMS: int(readDeadline.Milliseconds())})
+	answer, err := j.cluster.Query(ctx, api.QueryRequest{Collection: j.options.Collection, RankProfile: j.rankProfile, IDs: ids, Fields: fields, Limit: limit, DeadlineMS: int(readDeadline.Milliseconds())})
 	if _, isDegraded := errors.AsType[*client.DegradedError](err); isDegraded {
 		return answer, nil
 	}
 	return answer, err
 }
 
-// findStaleChange returns an error for a row that changes a counter of a visible entity, although a stale shard may lack its increments.
-// A refused query, as under overload, does not stop the import.
+// checkFreshness reports whether the shards of ids are current, and have every write that preceded the import.
+func (j *importJob) checkFreshness(ctx context.Context, ids []string) bool {
+	elapsed := time.Since(j.startedAt)
+	answer, err := j.queryIDs(ctx, ids, []string{}, 1)
+	return err == nil && !answer.Degraded && answer.MaxLagMS <= elapsed.Milliseconds()
+}
+
+// findStaleChange returns an error for a row that changes a counter, whose increments a stale shard may lack.
+// The counters of an entity that is not visible are taken to be 0.
 func (j *importJob) findStaleChange(ctx context.Context, rows []row, ids []string, incremented []api.IncrementedCounter) error {
-	if answer, err := j.queryIDs(ctx, ids, []string{}, 1); err != nil || len(answer.StaleShards) == 0 {
-		return nil
-	}
 	fields := slices.DeleteFunc(j.mapper.listFields(), func(name string) bool { return j.mapper.fields[name].Type != "counter" })
 	entities, err := j.queryEntities(ctx, ids, fields)
 	isChecked := map[[2]string]bool{} // By checkCounters.
@@ -54,8 +58,8 @@ func (j *importJob) findStaleChange(ctx context.Context, rows []row, ids []strin
 	}
 	for _, input := range rows {
 		j.mapper.visitCounterCells(input, func(key [2]string, value *cell) {
-			entity, isVisible := entities[key[0]]
-			if err != nil || !isVisible || isChecked[key] {
+			entity := entities[key[0]]
+			if err != nil || isChecked[key] {
 				return
 			}
 			if number, _ := j.options.parseCell("counter", *value); value.isDecayed || number != entity.Fields.Int64(value.field) {

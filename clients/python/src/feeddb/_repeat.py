@@ -20,6 +20,7 @@ class _FailedWrite:
     is_repeated: bool = False  # A call with an acknowledged event has succeeded.
     # The caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
     is_resend_only: bool = False
+    is_ambiguous: bool = False  # See _check_first_op.
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,7 @@ class _StoredEvent:
     # The event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
     # A caller that repeats any other first may be repeating all ops, in several calls.
     implies_resend_only: bool
+    follows_listed_prefix: bool  # It is the first acknowledged event, and all unacknowledged ones precede it.
     last_call: _FailedWrite | None = None
     op_id: str = ""
     may_be_logged: bool = False
@@ -93,6 +95,7 @@ class WriteCall:
                 self._stored_ids[pending] = op_id
                 occurrences[id(op_id.events), pending.encoded].append(pending)
         with _LOCK:
+            self._check_first_op()
             unchanged = {id(op.op) for op, stored in self._stored_ids.items() if op.encoded in stored.events}
             for pending, stored in self._stored_ids.items():
                 if id(pending.op) not in unchanged and pending.op.get("op_id") is stored:
@@ -106,6 +109,19 @@ class WriteCall:
             for copies in occurrences.values():
                 self._claim_events(self._stored_ids[copies[0]], copies, unfinished_writes)
         self._renew_reused_assignments()
+
+    def _check_first_op(self) -> None:
+        """Refuse a call that can be a new event, or the next part of a failed write that is repeated in order."""
+        stored = self._stored_ids.get(self.pending_ops[0]) if self.pending_ops else None
+        if stored is None or not (events := stored.events.get(self.pending_ops[0].encoded)):
+            return
+        event = events[0]
+        event.write.is_ambiguous |= event.write.is_resend_only and event.follows_listed_prefix
+        if event.write.is_ambiguous and event.is_acknowledged and not event.is_renewable:
+            raise ValueError(
+                "ops[0] was acknowledged in a failed write whose other ops have been resent; "
+                "leave it out, or delete its op_id for a new event"
+            )
 
     def _renew_reused_assignments(self) -> None:
         """Make new events of the renewable ops of a call that has only some acknowledged ops of a failed write."""
@@ -146,7 +162,8 @@ class WriteCall:
         write = _FailedWrite(len(self.pending_ops) - len(unacknowledged_ops))
         renewable_ops, follows_acknowledged = _find_renewable_ops(self.pending_ops), False
         with _LOCK:
-            for pending in self.pending_ops:
+            for index, pending in enumerate(self.pending_ops):
+                ends_prefix = index == len(unacknowledged_ops) and not follows_acknowledged
                 follows_acknowledged |= pending.is_acknowledged
                 if pending.has_caller_op_id or not isinstance(pending.op, MutableMapping):
                     continue
@@ -154,7 +171,7 @@ class WriteCall:
                 implies_resend_only = not pending.is_acknowledged and (follows_acknowledged or is_last)
                 claimed = self._claimed_events.get(pending)
                 event = replace(
-                    claimed or _StoredEvent(write, pending in renewable_ops, implies_resend_only),
+                    claimed or _StoredEvent(write, pending in renewable_ops, implies_resend_only, ends_prefix),
                     last_call=write,
                     op_id=pending.op_id or generate_op_id_at(now_ms),
                     may_be_logged=pending.may_be_logged or pending.is_in_flight,
