@@ -2,6 +2,7 @@ package storagenode
 
 import (
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
@@ -10,6 +11,10 @@ import (
 func TestNoClearingOpIsLoggedDuringARestore(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
+	for index := range c.nodes { // A new cluster clears nothing in its first retry window.
+		c.stopNode(index)
+		c.startNode(index, Options{RetryWindow: time.Millisecond})
+	}
 	node := c.nodes[0]
 	canClear := func() bool {
 		_, isReady := node.GetClearingRole(0)
