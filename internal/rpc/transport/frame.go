@@ -36,7 +36,14 @@ type frame struct {
 	sendTime time.Duration
 	body     []byte
 	buffer   []byte // If not nil, the frame owns it. It has room for the header, and then holds body.
-	onSent   func() // If not nil, it is called once buffer is written.
+	onSent   func() // If not nil, it is called once buffer is written or discarded.
+}
+
+// notifyDiscarded must be called for a frame that is never queued.
+func (f frame) notifyDiscarded() {
+	if f.onSent != nil {
+		f.onSent()
+	}
 }
 
 // copyLargeBody makes the frame own a large body, so that no mutex is held while that is copied.

@@ -50,13 +50,16 @@ func (r *Request) ReleaseReader() {
 // It does nothing for a one-way message or a call that has been answered.
 func (r *Request) Reply(body []byte) { r.ReplyAndNotify(body, nil) }
 
-// ReplyAndNotify is Reply. For a body of over 256 KiB it calls onSent once that is written, which may never happen.
+// ReplyAndNotify is Reply. For a body of over 256 KiB it calls onSent once that is written or discarded,
+// unless the connection stalls or closes with the body in its queue.
 func (r *Request) ReplyAndNotify(body []byte, onSent func()) {
+	reply := frame{kind: kindReply, body: body, onSent: onSent}
 	if err := checkBodySize(body); err != nil {
+		reply.notifyDiscarded()
 		r.ReplyError(fmt.Errorf("reply: %w", err))
 		return
 	}
-	r.sendFrame(frame{kind: kindReply, body: body, onSent: onSent})
+	r.sendFrame(reply)
 }
 
 // ReplyError is Reply for a failure. The caller receives a *RemoteError with the text of err.
@@ -66,6 +69,7 @@ func (r *Request) sendReply(kind frameKind, body []byte) { r.sendFrame(frame{kin
 
 func (r *Request) sendFrame(reply frame) {
 	if r.connection == nil {
+		reply.notifyDiscarded()
 		return
 	}
 	reply.callID = r.callID
@@ -134,7 +138,11 @@ func (c *inboundConnection) sendFrame(outgoing frame) {
 	}
 	c.needsHeartbeat.Store(false)
 	err := c.sender.enqueueFrame(outgoing)
-	if err != nil && c.sender.isLargeReply(&outgoing) {
+	if err == nil {
+		return
+	}
+	outgoing.notifyDiscarded()
+	if c.sender.isLargeReply(&outgoing) {
 		err = c.sender.enqueueFrame(frame{kind: kindError, callID: outgoing.callID, body: []byte(err.Error())})
 	}
 	if err != nil {

@@ -43,6 +43,7 @@ func (h *heldReplies) replaceWithTicket(reply frame) frame {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.sizeBytes >= maxLargeReplyBytes {
+		reply.notifyDiscarded()
 		return frame{kind: kindError, callID: reply.callID, body: []byte(ErrQueueFull.Error())}
 	}
 	if h.byTicket == nil {
@@ -51,7 +52,10 @@ func (h *heldReplies) replaceWithTicket(reply frame) frame {
 	ticket := binary.LittleEndian.AppendUint64(nil, rand.Uint64())
 	h.byTicket[string(ticket)] = reply
 	h.sizeBytes += len(reply.body)
-	time.AfterFunc(ticketLifetime, func() { h.takeReply(ticket) })
+	time.AfterFunc(ticketLifetime, func() {
+		expired, _ := h.takeReply(ticket)
+		expired.notifyDiscarded()
+	})
 	return frame{kind: kindTicket, callID: reply.callID, body: ticket}
 }
 

@@ -70,3 +70,19 @@ func TestLargeQueryBodiesDelayNoOtherQuery(t *testing.T) {
 		}
 	}
 }
+
+func TestReplyToATimedOutCallNotifiesItsSender(t *testing.T) {
+	network := newTestNetwork(t)
+	caller, callee := network.startNode("a"), network.startNode("b")
+	assertion.RequireNoError(t, callEcho(caller, "b"))
+	requests, results, notified := make(chan *Request, 1), make(chan error, 1), make(chan struct{})
+	callee.Handle(methodCustom, func(request *Request) { requests <- request })
+	caller.Go("b", ClassQuery, methodCustom, nil, 20*time.Millisecond, func(_ []byte, err error) { results <- err })
+	<-results
+	(<-requests).ReplyAndNotify(make([]byte, 2*maxInlineBodySize), func() { close(notified) })
+	select {
+	case <-notified:
+	case <-time.After(ticketLifetime / 4):
+		t.Error("onSent was not called for a reply that the caller has freed")
+	}
+}
