@@ -30,8 +30,10 @@ Removing the routers' throttle changed nothing, nor did dropping the post-quantu
 
 ## Cost
 
-A host opens about 1,000 connections a second to one router. A TCP proxy hides the distance of its clients, so a burst of distant or stalled ones can add up to 1 s to a new connection.
+A host opens about 1,000 connections a second to one router. A TCP proxy hides the distance of its clients, so a burst of distant or stalled ones can add up to 0.5 s to a new connection.
+
+That bound was 1 s at first, the clients' whole timeout. An independent tester (a model) found that 30% of the queries then failed at 50 connections a second from 75 ms away. It is still 1 s for a host whose handshakes take under 10 ms each. The table predates this change.
 
 ## Test
 
-`TestBusyHostGetsOneHandshakeAtATime`, `TestHandshakeWindowBoundsTheWait` and `TestHandshakesOfClosedConnectionsAreNotComputed`. The storm itself needs the command above.
+`TestBusyHostGetsOneHandshakeAtATime`, `TestHandshakeWindowBoundsTheWait`, `TestDistantClientsOfAProxyCompleteHandshakesWithinTheirTimeout` and `TestHandshakesOfClosedConnectionsAreNotComputed`. The storm itself needs the command above.

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
@@ -12,7 +13,10 @@ import (
 // A TCP proxy or a NAT is one host for many clients. These timeouts bound the delay that its slow clients cause for the others.
 const (
 	handshakeSlotTimeout = 50 * time.Millisecond
-	handshakeWaitTimeout = time.Second
+	// handshakeWaitTimeout is half of the clients' timeout of a read. It is doubled if each slot has had
+	// minProgressCount handshakes meanwhile, which takes a client whose round trip is under 10 ms.
+	handshakeWaitTimeout = 500 * time.Millisecond
+	minProgressCount     = 50
 )
 
 // handshakeWindow is flow control for the TLS handshakes of one client host.
@@ -22,17 +26,14 @@ const (
 type handshakeWindow struct {
 	slots           chan struct{} // Has an element for each handshake that the host has yet to complete.
 	closures        chan struct{} // Admits a waiting handshake that replaces a closed connection.
+	startedCount    atomic.Int64  // The handshakes that have had a slot.
 	connectionCount int           // Guarded by handshakeWindows.mutex.
 }
 
 // acquireSlot waits until the host may start a handshake. The caller must call release when that has ended.
 func (w *handshakeWindow) acquireSlot() (release func()) {
-	select {
-	case <-w.closures:
+	if !w.waitForSlot() {
 		return func() {}
-	case <-time.After(handshakeWaitTimeout):
-		return func() {}
-	case w.slots <- struct{}{}:
 	}
 	timer := time.AfterFunc(handshakeSlotTimeout, func() { <-w.slots })
 	return func() {
@@ -40,6 +41,25 @@ func (w *handshakeWindow) acquireSlot() (release func()) {
 			<-w.slots
 		}
 	}
+}
+
+// waitForSlot reports whether the handshake has a slot. Otherwise it starts without one.
+func (w *handshakeWindow) waitForSlot() bool {
+	minCount, isSlow := w.startedCount.Load()+int64(minProgressCount*cap(w.slots)), make(chan struct{})
+	defer time.AfterFunc(handshakeWaitTimeout, func() {
+		if w.startedCount.Load() < minCount {
+			close(isSlow)
+		}
+	}).Stop()
+	select {
+	case w.slots <- struct{}{}:
+		w.startedCount.Add(1)
+		return true
+	case <-w.closures:
+	case <-isSlow:
+	case <-time.After(2 * handshakeWaitTimeout):
+	}
+	return false
 }
 
 // handshakeWindows holds the window of each host that has a connection. It is safe for concurrent use.

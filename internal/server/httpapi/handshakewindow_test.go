@@ -118,3 +118,24 @@ func TestBusyHostGetsOneHandshakeAtATime(t *testing.T) {
 		t.Errorf("%d incomplete handshakes were answered in %s with a window of %d, expected at least %s", clientCount, elapsed, size, expected)
 	}
 }
+
+func TestDistantClientsOfAProxyCompleteHandshakesWithinTheirTimeout(t *testing.T) {
+	const roundTripTime, clientTimeout = 75 * time.Millisecond, time.Second
+	synctest.Test(t, func(t *testing.T) {
+		windows := handshakeWindows{byHost: map[string]*handshakeWindow{}}
+		var clients sync.WaitGroup
+		for index := range 100 {
+			window, _ := windows.addConnection(hostSocket{})
+			clients.Go(func() {
+				start := time.Now()
+				defer window.acquireSlot()()
+				time.Sleep(roundTripTime)
+				if elapsed := time.Since(start) + 2*roundTripTime; elapsed > clientTimeout { // With TCP's handshake and the request.
+					t.Errorf("client %d is answered after %s, expected at most %s", index, elapsed, clientTimeout)
+				}
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+		clients.Wait()
+	})
+}
