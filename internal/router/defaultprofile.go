@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,11 @@ type replacedDefault struct {
 	profile   *schema.RankProfile
 	successor schema.DefinitionID
 	expiresAt time.Time
+}
+
+// isInEffect reports whether r, which may be nil, is still the fallback of successor.
+func (r *replacedDefault) isInEffect(successor *schema.RankProfile, now time.Time) bool {
+	return r != nil && r.successor == successor.ID() && now.Before(r.expiresAt)
 }
 
 // replacedDefaults holds the last replaced default profile of each collection. Calls of recordCatalog must not overlap.
@@ -52,8 +58,22 @@ func (d *replacedDefaults) recordCatalog(catalog *schema.Catalog, now time.Time)
 // findFallback returns the definition that ranks query while a node has not indexed its own, or nil.
 func (d *replacedDefaults) findFallback(query *request.Query, now time.Time) *schema.RankProfile {
 	profile, replaced := &query.Plan.Profile, d.byCollection[query.Plan.Collection].Load()
-	if query.UsesDefaultProfile && replaced != nil && replaced.successor == profile.ID() && now.Before(replaced.expiresAt) {
+	if query.UsesDefaultProfile && replaced.isInEffect(profile, now) {
 		return replaced.profile
 	}
 	return profile.Previous
+}
+
+// listAddedProfiles returns the profiles that collection has and replaced lacks. It includes a default
+// whose own change may be in progress, because no change may be acknowledged while queries use the replaced default.
+func (d *replacedDefaults) listAddedProfiles(replaced, collection *schema.Collection, now time.Time) []schema.RankProfile {
+	added := slices.DeleteFunc(slices.Clone(collection.Profiles), func(profile schema.RankProfile) bool { return replaced.FindProfile(profile.Name) != nil })
+	if len(collection.Profiles) == 0 && len(replaced.Profiles) > 0 {
+		added = append(added, *findImplicitProfile(collection))
+	}
+	profile, pending := findImplicitProfile(collection), d.byCollection[collection.ID].Load()
+	if profile != nil && pending.isInEffect(profile, now) {
+		added = append(added, *profile)
+	}
+	return added
 }

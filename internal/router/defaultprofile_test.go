@@ -45,6 +45,12 @@ func TestReplacedDefaultServesOnlyWhileItsChangeIsInProgress(t *testing.T) {
 	checkFallback("", maxIndexWait/2, "first")
 	checkFallback("", maxIndexWait, "none")
 	checkFallback(`, "rank_profile": "second"`, 0, "none")
+	collection := catalog.FindCollection("items")
+	for delay, expectedCount := range map[time.Duration]int{maxIndexWait / 2: 1, maxIndexWait: 0} {
+		if added := defaults.listAddedProfiles(collection, collection, now.Add(delay)); len(added) != expectedCount {
+			t.Errorf("a change that is repeated after %v waits for %d profiles, expected %d", delay, len(added), expectedCount)
+		}
+	}
 	putProfiles("second", "first") // It adds no profile, so it is answered at once.
 	checkFallback("", 0, "none")
 }

@@ -72,16 +72,13 @@ func (r *Router) collectSchemaChecks(collection *schema.Collection) (replies []s
 	return replies, silentNodeCount
 }
 
-// WaitForAddedProfiles returns once the reachable storage nodes have indexed the profiles that collection has
-// and replaced lacks, or after maxIndexWait. replaced is nil for a new collection.
+// WaitForAddedProfiles returns once the reachable storage nodes have indexed the profiles of
+// listAddedProfiles, or after maxIndexWait. replaced is nil for a new collection.
 func (r *Router) WaitForAddedProfiles(replaced, collection *schema.Collection) {
 	if replaced == nil {
 		return
 	}
-	added := slices.DeleteFunc(slices.Clone(collection.Profiles), func(profile schema.RankProfile) bool { return replaced.FindProfile(profile.Name) != nil })
-	if len(collection.Profiles) == 0 && len(replaced.Profiles) > 0 {
-		added = append(added, *findImplicitProfile(collection))
-	}
+	added := r.replacedDefaults.listAddedProfiles(replaced, collection, time.Now())
 	if len(added) == 0 {
 		return
 	}

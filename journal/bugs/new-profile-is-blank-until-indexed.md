@@ -14,7 +14,7 @@ A new profile has no earlier definition to fall back on, and a scan of more enti
 
 ## Fix
 
-- While the `PUT` that adds a new default is in progress, queries that name no profile fall back on the replaced default.
+- While the `PUT` that adds a new default is in progress, queries that name no profile fall back on the replaced default. Any other `PUT` of the collection waits too: a tester found that a repeated one was acknowledged 4 s before its default took effect.
 - A node scans any number of entities for two queries at a time, within half of their deadlines.
 
 Open for a build that outlasts the 10 s of its `PUT`, if queries are too many or their deadlines too short for a scan. Using the replaced default for longer would give scores that contradict an acknowledged schema. Publishing the best entries first is untried.
