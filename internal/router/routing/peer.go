@@ -114,6 +114,11 @@ func (p *Peer) recordReply(sentAt, now time.Time, executionTime time.Duration) (
 
 func (p *Peer) hasReplied() bool { return !p.newestAnswered.IsZero() }
 
+// hasRepliedSince reports whether any reply has arrived since a call was sent at sentAt.
+func (p *Peer) hasRepliedSince(sentAt time.Time) bool {
+	return p.unansweredCount == 0 || p.firstUnanswered.After(sentAt)
+}
+
 // isSilent reports whether several calls have been unanswered for longer than timeout.
 func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
 	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout

@@ -303,7 +303,7 @@ func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	}
 	delay := now.Sub(call.SentAt) - call.RoundTrip
 	call.Peer.breaker.recordCall(delay > slowCallDelay)
-	if call.RoundTrip == 0 && !call.Peer.isSilent(now, minLongSilence) {
+	if call.RoundTrip == 0 && call.Peer.hasRepliedSince(call.SentAt) && !call.Peer.isSilent(now, minLongSilence) {
 		t.queueDelay.recordCall(delay)
 	}
 }
