@@ -134,6 +134,9 @@ func (p *Publisher) Advance(now time.Time) (wakeAt time.Time) {
 		if !dueAt.After(now) {
 			dueAt = now.Add(leaseMargin)
 		}
+		if !s.stale.IsEmpty() {
+			dueAt = selectEarlier(dueAt, now.Add(staleCheckInterval))
+		}
 		wakeAt = selectEarlier(wakeAt, dueAt)
 	}
 	return selectEarlier(wakeAt, p.gate.releaseReplies(now))

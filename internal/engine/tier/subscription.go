@@ -16,6 +16,8 @@ const (
 	// Writes wait while the copy applies them.
 	regionLoadBytes = 256 << 10
 	minLoadBytes    = 4 << 10
+	// staleCheckInterval bounds how long a node takes to tell a copy that a stale shard has become current.
+	staleCheckInterval = 25 * time.Millisecond
 )
 
 var (
@@ -37,6 +39,7 @@ type subscription struct {
 	// The updates that were sent have every write that was applied before sentAsOf, or have withdrawn all shards.
 	sentAsOf time.Time
 	serving  shard.Set // The shards of the last update.
+	stale    shard.Set // Part of serving.
 
 	call     Call // The poll that awaits its update, or nil.
 	polledAt time.Time
@@ -92,12 +95,14 @@ func (s *subscription) scaleToShards(sizeBytes int) int {
 	return sizeBytes * s.shards.Len() / s.publisher.ShardCount
 }
 
-// advance answers the waiting poll if a write waits for the copy, a rule is loading, or the hold time has passed.
+// advance answers the waiting poll if a write waits for the copy, a rule is loading,
+// a stale shard has become current, or the hold time has passed.
 func (s *subscription) advance(now time.Time) error {
 	gate, isDue := &s.publisher.gate, !now.Before(s.getDueTime())
 	if s.call == nil && now.Sub(s.repliedAt) > subscriptionTimeout {
 		return errExpired
 	}
+	isDue = isDue || s.call != nil && s.hasRecoveredShard()
 	if s.call == nil || !(isDue || s.hasWork() || gate.isAwaited(s.lease)) {
 		return nil
 	}
@@ -117,8 +122,13 @@ func (s *subscription) advance(now time.Time) error {
 	}
 	s.encoded = u.appendTo(s.encoded[:0])
 	s.call.Reply(s.encoded)
-	s.call, s.sequence, s.repliedAt, s.serving = nil, s.sequence+1, now, serving
+	s.call, s.sequence, s.repliedAt, s.serving, s.stale = nil, s.sequence+1, now, serving, u.stale
 	return nil
+}
+
+// hasRecoveredShard reports whether a shard that the last update named stale is current.
+func (s *subscription) hasRecoveredShard() bool {
+	return !s.stale.IsEmpty() && !s.readFreshness().current.Intersect(s.stale).IsEmpty()
 }
 
 // buildUpdate reads the proofs before the changes, so the copy becomes at least as current as they say.

@@ -56,9 +56,17 @@ func TestSeeds(t *testing.T) {
 	if *seedCount >= defaultSeedCount {
 		checkCoverage(t, counts)
 	}
-	// Some other seeds refuse such queries: see TestKnownIssueSeedsViolateAvailability.
+	// Some other seeds refuse such queries within maxRefusalTime.
 	if count := counts["refused query after a pause"]; count > 0 && *firstSeed == 1 && *seedCount <= defaultSeedCount {
 		t.Errorf("%d queries were refused although they arrived after a pause had ended, expected none", count)
+	}
+}
+
+func TestSeedsWithAStoppedNodeRefuseNoQuery(t *testing.T) {
+	for _, seed := range []uint64{370, 463, 718} {
+		if _, err := Run(seed); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
