@@ -37,6 +37,8 @@ type Member struct {
 	AwaitedVoters []string `json:"awaited_voters,omitempty"`
 	// BlockedBy holds the unreachable nodes that must return or be replaced before this node's replicas finish moving.
 	BlockedBy []string `json:"blocked_by,omitempty"`
+	// FullTargets holds the nodes that need more memory or disk before this node's replicas finish moving.
+	FullTargets []string `json:"full_targets,omitempty"`
 }
 
 // DrainRequest is the optional body of POST /v1/nodes/{id}/drain.

@@ -851,6 +851,7 @@ components:
         joining_shards: {type: integer}
         awaited_voters: {$ref: "#/components/schemas/Strings"}
         blocked_by: {$ref: "#/components/schemas/Strings"}
+        full_targets: {$ref: "#/components/schemas/Strings"}
     DrainRequest:
       type: object
       additionalProperties: false

@@ -21,7 +21,7 @@ import (
 
 const (
 	nodePollInterval = 500 * time.Millisecond
-	// blockedTimeout is how long a command waits for an unreachable node that blocks its change. It allows for a restart.
+	// blockedTimeout is how long a command waits for an unreachable or full node that blocks its change. It allows for a restart.
 	blockedTimeout = 10 * time.Second
 )
 
@@ -105,6 +105,9 @@ func formatMemberNotes(node api.Member, leader string) string {
 	if len(node.BlockedBy) > 0 {
 		notes = append(notes, "blocked by "+strings.Join(node.BlockedBy, ","))
 	}
+	if len(node.FullTargets) > 0 {
+		notes = append(notes, "needs memory or disk on "+strings.Join(node.FullTargets, ","))
+	}
 	return strings.Join(notes, "; ")
 }
 
@@ -133,7 +136,7 @@ func (n *nodeCommands) changeMembership(command *cobra.Command, cluster *client.
 	return n.runList(command, cluster, nil)
 }
 
-// waitUntilSettled waits for the change of node id that was committed at epoch. It fails if unreachable nodes block
+// waitUntilSettled waits for the change of node id that was committed at epoch. It fails if unreachable or full nodes block
 // that change or a later one undoes it, and does not wait for other changes that they block.
 func waitUntilSettled(command *cobra.Command, cluster *client.Client, id string, isDrain bool, epoch uint64) error {
 	reportedCount, unblockedAt := 0, time.Now()
@@ -159,25 +162,34 @@ func waitUntilSettled(command *cobra.Command, cluster *client.Client, id string,
 		case list.Nodes[index].State != expectedState:
 			return false, fmt.Errorf("%w: %s is %s", errChangeUndone, id, list.Nodes[index].State)
 		}
-		blockers := list.Nodes[index].BlockedBy
+		awaited := list.Nodes[index]
 		// Another blocked change keeps the cluster from settling, and may hold the shards that an added node is still to get.
-		if other := slices.IndexFunc(list.Nodes, isBlocked); other >= 0 && !isDrain && len(blockers) == 0 && list.Nodes[index].JoiningShards == 0 {
+		if other := slices.IndexFunc(list.Nodes, isBlocked); other >= 0 && !isDrain && !isBlocked(awaited) && list.Nodes[index].JoiningShards == 0 {
 			if hasFullShare(list, list.Nodes[index]) {
 				return true, nil
 			}
-			blockers = list.Nodes[other].BlockedBy
+			awaited = list.Nodes[other]
 		}
-		if len(blockers) == 0 {
+		if !isBlocked(awaited) {
 			unblockedAt = time.Now()
 		} else if time.Since(unblockedAt) > blockedTimeout {
-			return false, fmt.Errorf("it is blocked by the unreachable %s; start each, or drain or replace it with --force to give up the writes that only it holds",
-				strings.Join(blockers, ", "))
+			return false, describeBlockers(awaited)
 		}
 		return list.Settled, nil
 	})
 }
 
-func isBlocked(member api.Member) bool { return len(member.BlockedBy) > 0 }
+func isBlocked(member api.Member) bool {
+	return len(member.BlockedBy)+len(member.FullTargets) > 0
+}
+
+func describeBlockers(member api.Member) error {
+	if len(member.BlockedBy) == 0 {
+		return fmt.Errorf("it is blocked by the full memory or disk of %s; raise that limit, or purge data", strings.Join(member.FullTargets, ", "))
+	}
+	return fmt.Errorf("it is blocked by the unreachable %s; start each, or drain or replace it with --force to give up the writes that only it holds",
+		strings.Join(member.BlockedBy, ", "))
+}
 
 // hasFullShare reports whether added holds its share of its region's full replicas, which is none without the storage role.
 func hasFullShare(list api.NodeList, added api.Member) bool {

@@ -42,6 +42,9 @@ func TestFullNodeCopiesNoShardUntilItHasRoom(t *testing.T) {
 			if c.nodes[2].Store().Applied(0).Covers(written) {
 				t.Errorf("a node that reports %s has copied a shard", code)
 			}
+			if !c.nodes[2].Progress().LacksCapacity || c.nodes[0].Progress().LacksCapacity {
+				t.Error("expected LacksCapacity only for the full node")
+			}
 			c.write(0, [][]byte{c.newIncrement(0)})
 			if code == api.CodeDiskFull {
 				c.stopNode(2)

@@ -333,6 +333,7 @@ func (n *Node) Status() (status storageapi.ReplicationStatus) {
 // Progress returns the node's report for the membership controller.
 func (n *Node) Progress() (progress shardmap.Progress) {
 	n.update(func(time.Duration) { progress = n.machine.Progress() })
+	progress.LacksCapacity = computeCopyLimit(*n.capacity.resources.Load()) == 0
 	return progress
 }
 

@@ -91,6 +91,7 @@ func buildNodeList(layout *shardmap.Map, reports map[shardmap.NodeID]report) api
 		member := describeMember(layout, node)
 		member.Reachable, member.AwaitedVoters = isReachable, toStrings(received.AwaitedVoters)
 		member.BlockedBy = toStrings(planner.ListBlockers(layout, node, progress))
+		member.FullTargets = toStrings(listFullTargets(layout, node, progress))
 		list.Nodes = append(list.Nodes, member)
 		if received.Leader != node.ID {
 			continue
@@ -108,6 +109,24 @@ func buildNodeList(layout *shardmap.Map, reports map[shardmap.NodeID]report) api
 		list.Nodes = append(list.Nodes, member)
 	}
 	return list
+}
+
+// listFullTargets returns the nodes that lack the capacity to copy one of node's moving shards.
+func listFullTargets(layout *shardmap.Map, node shardmap.Node, progress map[shardmap.NodeID]shardmap.Progress) (targets []shardmap.NodeID) {
+	for _, target := range layout.Nodes {
+		reported := progress[target.ID]
+		if !reported.LacksCapacity {
+			continue
+		}
+		for id, replicas := range layout.Shards {
+			isJoining := replicas.Next != nil && slices.Contains(replicas.Next.Full, target.ID) && !slices.Contains(replicas.Full, target.ID)
+			if isJoining && replicas.HasNode(node.ID) && !slices.Contains(reported.Ready, shard.ID(id)) {
+				targets = append(targets, target.ID)
+				break
+			}
+		}
+	}
+	return targets
 }
 
 func describeMember(layout *shardmap.Map, node shardmap.Node) api.Member {

@@ -26,6 +26,8 @@ type Progress struct {
 	Unsynchronized bool `json:"unsynchronized,omitempty"`
 	// UnsynchronizedPartners holds the other nodes of the pairs, active or not, for which the node is not synchronized.
 	UnsynchronizedPartners []NodeID `json:"unvouched_partners,omitempty"`
+	// LacksCapacity is set while the node copies no new shard, because its memory or disk is full.
+	LacksCapacity bool `json:"lacks_capacity,omitempty"`
 }
 
 // Seal states that a member of a retired pair has stopped confirming for it,
