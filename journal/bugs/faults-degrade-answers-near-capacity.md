@@ -11,7 +11,13 @@ An overload with unfair queues leaves 2.9% incomplete. Writers are still paced 1
 
 ## Cause
 
-Not traced for each case. The pacer follows a moving average of the read rate. [Simpler control](../simpler-control.md#what-remains) has what is known of real processes.
+- With a dead or paused node, the call to another region leaves after up to 9 ms, or 18 as a hedge. Its round trip of 24 ms and the queues take the rest of the deadline.
+- With a slow node, most incomplete answers fall into 50 ms during which reads have returned to that node.
+- The three late queries are 13 to 18 ms old when the pause of 45 ms begins. Only giving up every query at 13 ms would meet the bound.
+- The pacer follows a moving average of the read rate. Ending it after 100 ms without reads would release a backlog of writes in 5% of the gaps at 30 queries/s.
+- Packet loss, stalling nodes and unfair queues are not traced.
+
+[Simpler control](../simpler-control.md#what-remains) has what is known of real processes.
 
 ## Fix
 

@@ -21,7 +21,7 @@ An op with 15 texts of 1 MiB stopped the writes of all collections for 3 CPU sec
 
 ## Cost
 
-A node with 512 MiB refuses 15 MiB of Chinese text in one op with `memory_full`. After a flood of long texts, a search that meets one before the index build does pays for its analysis.
+A node with 512 MiB refuses 15 MiB of Chinese text in one op with `memory_full`. The estimate assumes that all terms are distinct, so a tester saw a node with 1 GiB refuse 15 MB of CSV that would have fit. After a flood of long texts, a search that meets one before the index build does pays for its analysis.
 
 ## Test
 
