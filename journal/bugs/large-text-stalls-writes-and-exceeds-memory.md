@@ -25,4 +25,4 @@ A node with 512 MiB refuses 15 MiB of Chinese text in one op with `memory_full`.
 
 ## Test
 
-`TestLargeTextIsNotAnalyzedOnTheApplyPath`, `TestIndexingHanTextStaysWithinItsMemoryEstimate` and `TestSearchStopsBetweenTheValuesOfALargeEntity`.
+`TestLargeTextIsNotAnalyzedOnTheApplyPath`, `TestIndexingHanTextStaysWithinItsMemoryEstimate` and `TestSearchStopsBetweenTheValuesOfALargeEntity`. `TestKnownIssuePunctuatedTextIsOverestimated` shows the needless refusal. An estimate from a sample is untried, because text that differs from its sample could exceed the limit again.
