@@ -20,6 +20,8 @@ func (n *Node) GetClearingRole(id shard.ID) (isAssigned, isReady bool) {
 	}
 	// The rerun of an interrupted restore refuses a shard that has other entries than its snapshot.
 	isReady = isReady && n.options.Meta.Current().CheckRestore() == nil
+	// In earlier formats, a clearing and a concurrent counter set would both subtract the increments.
+	isReady = isReady && n.store.Catalog().HasOpFormat3()
 	coverage := n.Coverage()
 	return isAssigned, isReady && !coverage.Stale.Contains(id) // The other side of a split may have renewed an entity.
 }

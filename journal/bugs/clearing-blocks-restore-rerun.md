@@ -22,4 +22,4 @@ Expired entities keep their memory until then.
 
 ## Test
 
-`TestNoClearingOpIsLoggedDuringARestore`.
+`TestNoClearingOpIsLoggedDuringARestoreOrAnUpgrade`.

@@ -1,0 +1,25 @@
+# During an upgrade, a counter `set` still races with a clearing
+
+## Found by
+
+An independent tester's checker (written by a model), in 2 of 3 rolling upgrades from 0.2.0 with partitions.
+
+## Symptom
+
+An expired entity with increments of 241 was renewed with a `set` to 235, and read -6. Nine runs without an upgrade had no such case.
+
+## Cause
+
+By reading: [the fix](counter-set-subtracts-twice.md) needs op format 3. Before it, upgraded nodes cleared in the old format.
+
+## Fix
+
+An upgraded node clears nothing until the format is 3. A node of 0.2.0 still clears, which no later version can change.
+
+## Cost
+
+Expired entities stay on disk until the upgrade is complete.
+
+## Test
+
+`TestNoClearingOpIsLoggedDuringARestoreOrAnUpgrade`.
