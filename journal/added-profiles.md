@@ -12,3 +12,5 @@ until the index was built. That also hit feeds that name no profile, when a `PUT
 | Wait up to 10 s, and rank by the earlier default only meanwhile | Chosen. The change is not acknowledged yet, so both defaults are valid |
 
 A feed that uses a new profile before its index exists is blank unless [a scan](bugs/new-profile-is-blank-until-indexed.md) meets its deadline, and says which shards it lacks.
+
+On version 0.3.0, `feeddb bench --items 3000000 --nodes-per-region 3 --rate 2000 --scenario eight-profiles,new-profile,profile-change` had no wrong or blank answer in one run.

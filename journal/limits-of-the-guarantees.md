@@ -76,3 +76,10 @@ No promise requires these two.
 |---|---|
 | A cut-off region of three or more machines refuses writes while a shard's log replica is down, and increments while its full replica is | A second log replica, and log replicas that originate increments. Each added pair is another restart that makes a shard stale beside a dead partner |
 | Each process that writes adds about 10 bytes to a shard's version vector for good | An agreement that a stream has ended, and another way to recognize its entries on an old disk, such as their timestamps |
+
+## Independent review
+
+A reviewer (a model) tried to refute each argument, by reading. Those above stand, with one exception that has not been built.
+
+A restart beside a dead partner, and the fencing of a restarted voter, assume that a process leaves only its disk. Without a reboot it can leave a record in shared memory,
+updated after each fsync, which proves that the disk was not rolled back. That needs a new assumption: the node has not run on another machine in between. After a reboot, or in a new container, the argument stands.

@@ -190,7 +190,7 @@ on a 32-core virtual machine, each pinned to four cores with `taskset`.
 - Four violated only `deadline`: a read with a deadline of 10 ms took 20 to 58 ms. In three of them the hypervisor took 20 to 60 ms from the
   machine's cores meanwhile, and in one nothing. At least three came within 0.6 s of the start.
 - Two ended because the process of a router had exited (seeds 522188383 and 3239134555). The cause is not known. Seven of the 14 runs repeat
-  these two seeds, and no process exited in them.
+  these two seeds, and no process exited in them. Nor did one in a run of each with `--duration 0` on version 0.3.0.
 
 ## Runs with four and six cores
 

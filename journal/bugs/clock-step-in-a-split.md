@@ -14,7 +14,7 @@ Only the side with a majority of the machines follows the step. Write order assu
 
 ## Fix
 
-The resend is fixed: a floor leaves out a recent jump ahead. The other case is open. The cut-off region cannot tell a step of all clocks from a fault of its own. Following its clocks would trade this case for that more common one. Slew clocks instead of stepping them, or step them after the heal.
+The resend is fixed: a floor leaves out a recent jump ahead. The other case is open. The cut-off region cannot tell a step of all clocks from a fault of its own. Following its clocks would trade this case for that more common one. A reviewer (a model) proposed that the majority defers the step too. That is untried: a correction would wait for the heal, and a side that restarts after the step would then be the one that differs. Slew clocks instead of stepping them, or step them after the heal.
 
 ## Cost
 

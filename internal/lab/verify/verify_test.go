@@ -2,9 +2,11 @@ package verify
 
 import (
 	"flag"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 	"github.com/feeddb/feeddb/internal/lab/mutation"
@@ -47,9 +49,26 @@ func requireSafety(t *testing.T, report *audit.Report) {
 	}
 }
 
+var faultReport *audit.Report
+
+// getFaultReport runs the verifier under faults, once for all tests.
+func getFaultReport(t *testing.T) *audit.Report {
+	if faultReport == nil {
+		faultReport = runVerifier(t, newTestOptions(t, clustertest.BuildBinary(t), "split-three-way", "unreplicated-disk", "old-voter", "kill-all"))
+	}
+	return faultReport
+}
+
+func TestKnownIssueAnswersAreLateOnFewCores(t *testing.T) {
+	var violation error
+	if result := getFaultReport(t).Results[audit.Deadline]; result.ViolationCount > 0 {
+		violation = fmt.Errorf("%d of %d answers are late; the first is %s", result.ViolationCount, result.CaseCount, result.Examples[0])
+	}
+	assertion.ExpectIntermittentFailure(t, violation)
+}
+
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
-	options := newTestOptions(t, clustertest.BuildBinary(t), "split-three-way", "unreplicated-disk", "old-voter", "kill-all")
-	report := runVerifier(t, options)
+	report := getFaultReport(t)
 	requireSafety(t, report)
 	// A busy machine violates these in bursts. It does not explain an outage during a quarter of the run.
 	for _, check := range []audit.Check{audit.WriteAvailability, audit.FalseMissing, audit.FalseStale} {
