@@ -8,7 +8,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 )
 
-// findRenewableOps reports for each op whether it can be applied again under a new id. That excludes an op with an increment
+// findRenewableOps reports for each op whether it can be applied again under a new id once its own has expired. That excludes an op with an increment
 // or the caller's id, which keeps its position, and all ops on an entity in which such an op shares a field with an assignment.
 func findRenewableOps(ops []api.Op, pending []pendingOp) []bool {
 	isRenewable, isFixedField, isFixedEntity := make([]bool, len(ops)), map[[3]string]bool{}, map[[2]string]bool{}

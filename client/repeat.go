@@ -44,16 +44,18 @@ type storedEvent struct {
 	impliesResendOnly bool
 	// followsListedPrefix is set for the first acknowledged event if all unacknowledged ones precede it.
 	followsListedPrefix bool
-	// write is the first failed call with the event, and lastCall the latest.
+	// write is the first failed call with the event, or its last whole repetition. lastCall is the latest failed call with the event.
 	write, lastCall *failedWrite
 }
 
 type failedWrite struct {
 	isRepeated bool // A call has claimed an acknowledged event.
 	// isResendOnly is set once the caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
-	isResendOnly      bool
-	isAmbiguous       bool // See mayContinueRepetition.
-	acknowledgedCount int
+	isResendOnly bool
+	isAmbiguous  bool // See mayContinueRepetition.
+	hasFixedID   bool // An op has an increment or the caller's id.
+	isDiscarded  bool // All its ops are new events. It requires that hasFixedID is false.
+	eventCount   int
 }
 
 // recordSuccess takes the event of an op of a successful call.
@@ -111,7 +113,6 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 		for queue, copies := range occurrences {
 			queue.claimEvents(copies, isUnfinished)
 		}
-		renewReusedAssignments(pending)
 	}
 	return pending, nil
 }
@@ -124,7 +125,7 @@ func (q *eventQueue) mayContinueRepetition() bool {
 	}
 	event := q.events[0]
 	event.write.isAmbiguous = event.write.isAmbiguous || event.write.isResendOnly && event.followsListedPrefix
-	return event.write.isAmbiguous && event.isAcknowledged && !event.isRenewable
+	return event.write.isAmbiguous && event.isAcknowledged && event.write.hasFixedID
 }
 
 // claimEvents moves events to the copies of an op in one call. Fewer copies than a failed write had repeat only its unacknowledged events,
@@ -143,35 +144,20 @@ func (q *eventQueue) claimEvents(copies []*pendingOp, isUnfinished map[*failedWr
 		if latestCall := q.events[len(q.events)-1].lastCall; lastCallCounts[latestCall] == copyCount {
 			isRepeated = event.lastCall == latestCall
 		}
+		lacksListedOp := event.isAcknowledged && !isUnfinished[event.write]
 		switch {
-		case event.isAcknowledged && event.write.isResendOnly && !isUnfinished[event.write]:
+		case event.write.isDiscarded, lacksListedOp && event.write.isResendOnly:
+		case lacksListedOp && !event.write.hasFixedID && !event.write.isRepeated:
+			event.write.isDiscarded = true // The later ops need new ids too, to follow this one.
 		case len(copies) == 0 || event.isAcknowledged && !isRepeated:
 			remaining = append(remaining, event)
 		default:
 			copies[0].event, copies[0].opID, copies[0].mayBeLogged = event, event.opID, event.mayBeLogged
 			copies = copies[1:]
+			event.write.isRepeated = event.write.isRepeated || event.isAcknowledged
 		}
 	}
 	q.events = remaining
-}
-
-// renewReusedAssignments makes new events of the renewable ops of a failed write if pending has only some of its acknowledged
-// ops, and none of its other ops. Such a call repeats nothing.
-func renewReusedAssignments(pending []pendingOp) {
-	eventCounts, isRepeated := map[*failedWrite]int{}, map[*failedWrite]bool{}
-	for index := range pending {
-		if event := pending[index].event; event.write != nil {
-			eventCounts[event.write]++
-			isRepeated[event.write] = isRepeated[event.write] || !event.isAcknowledged || eventCounts[event.write] >= event.write.acknowledgedCount
-		}
-	}
-	for index := range pending {
-		if op := &pending[index]; op.event.isRenewable && !isRepeated[op.event.write] {
-			op.event, op.opID, op.mayBeLogged = storedEvent{}, "", false
-		} else if op.event.isAcknowledged {
-			op.event.write.isRepeated = true
-		}
-	}
 }
 
 // storeEvent lets a later call repeat p.
@@ -193,30 +179,33 @@ func storeOpIDs(ops []api.Op, pending []pendingOp, now time.Time) {
 		return
 	}
 	states, write := make([]retryState, len(ops)), &failedWrite{}
-	copies, lastUnacknowledgedIndex := cloneOps(ops), 0
+	copies, lastUnacknowledgedIndex, claimedCounts := cloneOps(ops), 0, map[*failedWrite]int{}
 	for index, op := range copies {
 		states[index].contentHash = hashContent(op)
-		if pending[index].isAcknowledged {
-			write.acknowledgedCount++
-		} else {
+		claimedCounts[pending[index].event.write]++
+		if !pending[index].isAcknowledged {
 			lastUnacknowledgedIndex = index
 		}
 	}
-	isRenewable, followsAcknowledged := findRenewableOps(copies, pending), false
+	isRenewable, firstAcknowledgedIndex := findRenewableOps(copies, pending), len(ops)
+	write.hasFixedID = slices.Contains(isRenewable, false)
 	repeatMutex.Lock()
 	defer repeatMutex.Unlock()
 	for index := range pending {
 		op, state := &pending[index], &states[index]
-		followsAcknowledged = followsAcknowledged || op.isAcknowledged
+		if op.isAcknowledged {
+			firstAcknowledgedIndex = min(firstAcknowledgedIndex, index)
+		}
 		if op.hasCallerOpID {
 			continue
 		}
 		if op.opID == "" {
 			op.opID = newAssignedOpID(now)
 		}
-		if op.event.write == nil { // A repeated event stays in its first failed write.
-			op.event = storedEvent{write: write, isRenewable: isRenewable[index], impliesResendOnly: !op.isAcknowledged && (followsAcknowledged || index == lastUnacknowledgedIndex)}
-			op.event.followsListedPrefix = index == lastUnacknowledgedIndex+1 && index+write.acknowledgedCount == len(ops)
+		if earlier := op.event.write; earlier == nil || claimedCounts[earlier] == earlier.eventCount { // A part of a failed write stays in it.
+			write.eventCount++
+			op.event = storedEvent{write: write, isRenewable: isRenewable[index], impliesResendOnly: !op.isAcknowledged && (index > firstAcknowledgedIndex || index == lastUnacknowledgedIndex)}
+			op.event.followsListedPrefix = index == lastUnacknowledgedIndex+1 && index == firstAcknowledgedIndex
 		}
 		if current, isStored := ops[index].RetryState.(*retryState); isStored && current != op.retryState && current.contentHash == state.contentHash {
 			op.queue = current.queue // A concurrent call with the same slice has failed too.

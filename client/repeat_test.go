@@ -156,7 +156,7 @@ func TestCallsWithPartsOfAFailedWrite(t *testing.T) {
 		"listed ops, then a new call": {"uau", "0 2 012", "0 2 ---"},
 		"listed prefix":               {"uaa", "0 012", "0 ---"},
 		"refused op":                  {"ar", "01", "01"},
-		"assignment alone":            {"auua", "3", "-"},
+		"assignment alone":            {"auua", "3 3", "3 -"},
 	} {
 		router := newFakeRouter()
 		client := newTestClient(t, Options{}, router.ServeHTTP)

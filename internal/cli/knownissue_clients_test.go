@@ -50,3 +50,17 @@ func TestKnownIssueRepeatedWriteByValueCountsTwice(t *testing.T) {
 	}
 	assertion.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueReusedAssignmentIsTakenForARepetition(t *testing.T) {
+	database, bodies := connectAfterOneFailure(t)
+	ops := []api.Op{viewIncrement, {Collection: "videos", ID: "v2", Set: map[string]any{"state": "blocked"}}}
+	if database.Write(t.Context(), ops...) == nil {
+		t.Fatal("the first write succeeded")
+	}
+	assertion.RequireNoError(t, database.Write(t.Context(), ops[1]))
+	var violation error
+	if <-bodies; strings.Contains(<-bodies, ops[1].OpID) {
+		violation = errors.New("the reused assignment has its acknowledged op id")
+	}
+	assertion.ExpectFailure(t, violation)
+}

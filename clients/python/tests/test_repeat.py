@@ -84,13 +84,16 @@ class RepeatTest(unittest.TestCase):
         self.write_ops(ops[:1])
         self.assertEqual(len(self.op_ids), 3)
 
-    def test_assignment_alone_keeps_its_id_only_beside_an_increment_of_its_field(self) -> None:
-        for field, expected_count in (("state", 4), ("views", 3)):
-            self.setUp()
-            ops: list[feeddb.Op] = [{"collection": "videos", "id": "v1", "set": {field: 0}}, self.view, self.view]
-            self.write_ops(ops, "acknowledged", "acknowledged", "unknown")
-            self.write_ops(ops[:1])
-            self.assertEqual(len(self.op_ids), expected_count)
+    def resend_assignment_alone(self, field: str) -> None:
+        self.setUp()
+        ops: list[feeddb.Op] = [{"collection": "videos", "id": "v1", "set": {field: 0}}, self.view, self.view]
+        self.write_ops(ops, "acknowledged", "acknowledged", "unknown")
+        self.write_ops(ops[:1])
+
+    def test_assignment_alone_keeps_its_id_beside_an_increment(self) -> None:
+        for field in ("state", "views"):
+            self.resend_assignment_alone(field)
+            self.assertEqual(len(self.op_ids), 3)
 
     def test_calls_with_parts_of_a_failed_write(self) -> None:
         for calls, expected_count in (("0 1 2", 3), ("2 012", 4), ("0 2 012", 6)):

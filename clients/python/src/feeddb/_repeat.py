@@ -16,8 +16,10 @@ _LOCK = threading.Lock()
 
 @dataclass(eq=False)
 class _FailedWrite:
-    acknowledged_count: int
-    is_repeated: bool = False  # A call with an acknowledged event has succeeded.
+    has_fixed_id: bool  # An op has an increment or the caller's id.
+    event_count: int = 0
+    is_discarded: bool = False  # All its ops are new events. It requires that has_fixed_id is false.
+    is_repeated: bool = False  # A call has claimed an acknowledged event.
     # The caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
     is_resend_only: bool = False
     is_ambiguous: bool = False  # See _check_first_op.
@@ -27,7 +29,7 @@ class _FailedWrite:
 class _StoredEvent:
     """One occurrence of an op in a failed write."""
 
-    write: _FailedWrite  # The first failed call with the event.
+    write: _FailedWrite  # The first failed call with the event, or its last whole repetition.
     is_renewable: bool  # See _find_renewable_ops.
     # The event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
     # A caller that repeats any other first may be repeating all ops, in several calls.
@@ -65,7 +67,7 @@ def _format_entity(op: Op) -> str:
 
 
 def _find_renewable_ops(ops: list[PendingOp]) -> set[PendingOp]:
-    """Return the ops that can be applied again under a new id.
+    """Return the ops that can be applied again under a new id once their own has expired.
 
     That excludes an op with an increment or the caller's id, which keeps its position, and all ops
     on an entity in which such an op shares a field with an assignment.
@@ -108,7 +110,6 @@ class WriteCall:
             }
             for copies in occurrences.values():
                 self._claim_events(self._stored_ids[copies[0]], copies, unfinished_writes)
-        self._renew_reused_assignments()
 
     def _check_first_op(self) -> None:
         """Refuse a call that can be a new event, or the next part of a failed write that is repeated in order."""
@@ -117,21 +118,11 @@ class WriteCall:
             return
         event = events[0]
         event.write.is_ambiguous |= event.write.is_resend_only and event.follows_listed_prefix
-        if event.write.is_ambiguous and event.is_acknowledged and not event.is_renewable:
+        if event.write.is_ambiguous and event.is_acknowledged and event.write.has_fixed_id:
             raise ValueError(
                 "ops[0] was acknowledged in a failed write whose other ops have been resent; "
                 "leave it out, or delete its op_id for a new event"
             )
-
-    def _renew_reused_assignments(self) -> None:
-        """Make new events of the renewable ops of a call that has only some acknowledged ops of a failed write."""
-        event_counts = Counter(event.write for event in self._claimed_events.values())
-        repeated_writes = {event.write for event in self._claimed_events.values() if not event.is_acknowledged}
-        for pending, event in list(self._claimed_events.items()):
-            is_repeated = event.write in repeated_writes or event_counts[event.write] >= event.write.acknowledged_count
-            if event.is_renewable and not is_repeated:
-                pending.op_id, pending.may_be_logged = "", False
-                del self._claimed_events[pending]
 
     def _claim_events(self, stored: _StoredOpId, copies: list[PendingOp], unfinished_writes: set[_FailedWrite]) -> None:
         """Move events to copies. Fewer copies than a failed write had repeat only its unacknowledged events."""
@@ -140,7 +131,13 @@ class WriteCall:
         event_counts = Counter(event.write for event in events)
         call_counts = Counter(event.last_call for event in events)
         for event in events:
-            if event.is_acknowledged and event.write.is_resend_only and event.write not in unfinished_writes:
+            write = event.write
+            if event.is_acknowledged and write not in unfinished_writes:
+                if write.is_resend_only:
+                    continue
+                # If this op gets a new id, the later ones need new ids too, to follow it.
+                write.is_discarded |= not (write.has_fixed_id or write.is_repeated)
+            if write.is_discarded:
                 continue
             is_repeated = max(event_counts[event.write], call_counts[event.last_call]) <= len(copies)
             if call_counts[events[-1].last_call] == len(copies):
@@ -152,6 +149,7 @@ class WriteCall:
             pending.op_id, pending.may_be_logged = event.op_id, event.may_be_logged
             pending.is_renewable = event.is_renewable
             self._claimed_events[pending] = event
+            write.is_repeated |= event.is_acknowledged
             claimed_count += 1
 
     def store_op_ids(self, now_ms: int) -> None:
@@ -159,8 +157,9 @@ class WriteCall:
         if not self._claimed_events and not any(op.may_be_logged or op.is_in_flight for op in self.pending_ops):
             return
         unacknowledged_ops = [pending for pending in self.pending_ops if not pending.is_acknowledged]
-        write = _FailedWrite(len(self.pending_ops) - len(unacknowledged_ops))
         renewable_ops, follows_acknowledged = _find_renewable_ops(self.pending_ops), False
+        write = _FailedWrite(has_fixed_id=len(renewable_ops) < len(self.pending_ops))
+        claimed_counts = Counter(event.write for event in self._claimed_events.values())
         with _LOCK:
             for index, pending in enumerate(self.pending_ops):
                 ends_prefix = index == len(unacknowledged_ops) and not follows_acknowledged
@@ -170,6 +169,9 @@ class WriteCall:
                 is_last = pending is unacknowledged_ops[-1]
                 implies_resend_only = not pending.is_acknowledged and (follows_acknowledged or is_last)
                 claimed = self._claimed_events.get(pending)
+                if claimed is None or claimed_counts[claimed.write] == claimed.write.event_count:
+                    claimed = None  # Only a part of a failed write stays in it.
+                    write.event_count += 1
                 event = replace(
                     claimed or _StoredEvent(write, pending in renewable_ops, implies_resend_only, ends_prefix),
                     last_call=write,
@@ -187,8 +189,6 @@ class WriteCall:
     def remove_op_ids(self) -> None:
         """End the repetition after its success, so that the next call with the same ops is a new event."""
         with _LOCK:
-            for event in self._claimed_events.values():
-                event.write.is_repeated |= event.is_acknowledged
             for event in self._claimed_events.values():
                 event.write.is_resend_only |= event.implies_resend_only and not event.write.is_repeated
             for pending, stored in self._stored_ids.items():

@@ -1,0 +1,89 @@
+"""An exhaustive test, without a server, of the repetitions of a failed write of up to four ops."""
+
+import unittest
+from collections.abc import Iterator, Sequence
+from itertools import product
+
+import feeddb
+from feeddb._repeat import WriteCall
+
+
+def generate_splits(indexes: list[int]) -> Iterator[list[list[int]]]:
+    """Yield all divisions of indexes into consecutive chunks."""
+    yield [indexes]
+    for size in range(1, len(indexes)):
+        for rest in generate_splits(indexes[size:]):
+            yield [indexes[:size], *rest]
+
+
+class RepeatModel:
+    """A caller's ops, and a cluster that applies each op id once, at its first arrival.
+
+    kinds has "i" for an increment and "s" for a set. outcomes has the initials of acknowledged, unknown and refused.
+    """
+
+    def __init__(self, kinds: str, outcomes: str, failure_count: int) -> None:
+        self.kinds, self.outcomes = kinds, outcomes
+        self.ops: list[feeddb.Op] = [
+            {"collection": "videos", "id": "v1", "increment": {"views": 1}}
+            if kind == "i"
+            else {"collection": "videos", "id": "v1", "set": {"state": index}}
+            for index, kind in enumerate(kinds)
+        ]
+        self.applied_indexes: dict[str, int] = {}
+        for _ in range(failure_count):
+            self.write_ops(range(len(kinds)), outcomes)
+
+    def write_ops(self, indexes: Sequence[int], outcomes: str = "") -> None:
+        call = WriteCall(self.ops[index] for index in indexes)
+        for index, pending, outcome in zip(indexes, call.pending_ops, outcomes or "a" * len(indexes), strict=True):
+            pending.encode_op(0)
+            if outcome != "r":
+                self.applied_indexes.setdefault(pending.op_id, index)
+                pending.may_be_logged, pending.is_acknowledged = True, outcome == "a"
+        if outcomes:
+            call.store_op_ids(0)
+        else:
+            call.remove_op_ids()
+
+
+class RepeatModelTest(unittest.TestCase):
+    def check_repetition(self, model: RepeatModel, chunks: list[list[int]], reused_indexes: list[int]) -> None:
+        kinds, outcomes = model.kinds, model.outcomes
+        # Both kinds of repetition make the same calls if the listed ops come first, and the next call starts
+        # with the op after them. Without an increment, a new event satisfies both.
+        ambiguous_index = outcomes.find("a") if "i" in kinds and "a" not in outcomes.rstrip("a") else -1
+        for chunk in chunks:
+            if chunk[0] == ambiguous_index:
+                self.assertRaisesRegex(ValueError, "acknowledged", model.write_ops, chunk)
+                return
+            model.write_ops(chunk)
+        applied, is_whole = list(model.applied_indexes.values()), sum(map(len, chunks)) == len(kinds)
+        for index, kind in enumerate(kinds):
+            self.assertTrue(applied.count(index) == 1 if kind == "i" else index in applied, applied)
+        sets = [index for index, kind in enumerate(kinds) if kind == "s"]
+        # A failed call that applied the last set and refused an earlier one has reversed them itself.
+        if is_whole and sets and (outcomes[sets[-1]] == "r" or all(outcomes[index] != "r" for index in sets)):
+            self.assertEqual([index for index in applied if index in sets][-1], sets[-1])
+        for index in reused_indexes:
+            if not is_whole and index == ambiguous_index:
+                self.assertRaisesRegex(ValueError, "acknowledged", model.write_ops, [index])
+            else:
+                model.write_ops([index])
+                applied.append(index)
+            self.assertEqual(list(model.applied_indexes.values()), applied)
+
+    def check_failed_write(self, kinds: str, outcomes: str, failure_count: int) -> None:
+        indexes = list(range(len(kinds)))
+        listed = [index for index in indexes if outcomes[index] != "a"]
+        cases = [(chunks, indexes) for chunks in generate_splits(indexes)]
+        cases += [(chunks, [index]) for chunks in generate_splits(listed) for index in indexes]
+        for chunks, reused in cases:
+            with self.subTest(kinds=kinds, outcomes=outcomes, failures=failure_count, chunks=chunks, reused=reused):
+                self.check_repetition(RepeatModel(kinds, outcomes, failure_count), chunks, reused)
+
+    def test_every_repetition_of_up_to_four_ops(self) -> None:
+        for op_count, failure_count in [*product((1, 2, 3), (1, 2)), (4, 1)]:
+            for kinds, outcomes in product(product("is", repeat=op_count), product("aur", repeat=op_count)):
+                if set(outcomes) != {"a"}:
+                    self.check_failed_write("".join(kinds), "".join(outcomes), failure_count)
