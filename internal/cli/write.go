@@ -127,6 +127,8 @@ func (f *writeFlags) beginRun(command *cobra.Command, connection *connectionFlag
 	run, err := resume.Begin(directory, invocation, ops, policy)
 	if err == nil && !run.ResumedStart.IsZero() {
 		command.PrintErrf("Resuming the unfinished run of %s. The ops that it applied count once.\n", run.ResumedStart.Format(time.RFC3339))
+	} else if err == nil && policy == resume.PolicyResume {
+		command.PrintErrln("No unfinished run matches this input. Its ops are new events.")
 	}
 	return run, err
 }

@@ -1,11 +1,11 @@
 package resume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -67,7 +67,7 @@ func (r *Run) isOtherCluster(earlier record) bool {
 
 // mayBeOtherPipeline reports whether earlier read a different standard input, which has no name to tell by.
 func (r *Run) mayBeOtherPipeline(earlier record) bool {
-	return r.invocation.Source == StandardInput && (!r.hasSameLayout(earlier) || earlier.WorkingDirectory != r.invocation.WorkingDirectory ||
+	return r.invocation.Source == StandardInput && !filepath.IsAbs(earlier.Source) && (!r.hasSameLayout(earlier) || earlier.WorkingDirectory != r.invocation.WorkingDirectory ||
 		earlier.RedirectedPath != r.invocation.RedirectedPath)
 }
 
@@ -111,6 +111,22 @@ func (r *Run) keepsIncrements(earlier record) bool {
 	return true
 }
 
+func (r *Run) countSharedIncrements(earlier record) (count int) {
+	for _, position := range r.matchOps(earlier) {
+		if position != newPosition && earlier.Ops[position].isCountedBySavedID() {
+			count++
+		}
+	}
+	return count
+}
+
+// isDeclaredOtherInput reports whether an earlier --unfinished discard covers this input, which has sharedCount increments of earlier.
+// An input with all of them may be the rerun of earlier.
+func (r *Run) isDeclaredOtherInput(earlier record, sharedCount int) bool {
+	mayBeRerun := sharedCount == countIncrements(earlier.Ops) && (r.policy == PolicyResume || earlier.IsDiscarded)
+	return earlier.IsOtherInput && r.mayBeOtherPipeline(earlier) && sharedCount <= earlier.DiscardedCount && !mayBeRerun
+}
+
 // classifyRecord also describes an ambiguous relation.
 func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 	var sharedOps []recordedOp
@@ -138,7 +154,7 @@ func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 		if !isRecent || len(sharedOps) < len(earlier.Ops) || r.mayBeOtherPipeline(earlier) || r.invocation.IsPipe() && r.policy != PolicyResume {
 			return relationSuperseded, ""
 		}
-	case !sharesFixedID, earlier.IsOtherInput && r.mayBeOtherPipeline(earlier) && r.policy != PolicyResume, earlier.IsDiscarded && r.policy == PolicyDetect:
+	case !sharesFixedID, r.isDeclaredOtherInput(earlier, sharedCount), earlier.IsDiscarded && !isRecent && r.policy == PolicyDetect:
 		return relationNone, ""
 	case sharedCount < recordedCount || r.mayBeOtherPipeline(earlier):
 		return relationAmbiguous, fmt.Sprintf("has %d of the %d increments that its unfinished run of %s may have applied, but is not the same input", sharedCount, recordedCount, start)
@@ -152,25 +168,27 @@ func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 	return relationRepeated, ""
 }
 
+// sortPathsByMatch puts the record first that shares the most increments with the input, and among equals the one with the fewest others.
+// After that, a pipeline prefers its own record to one that it has discarded.
+func (r *Run) sortPathsByMatch(records map[string]record) []string {
+	keys := map[string][]int{}
+	for path, earlier := range records {
+		keys[path] = []int{-r.countSharedIncrements(earlier), countIncrements(earlier.Ops), earlier.DiscardedCount}
+	}
+	return slices.SortedFunc(maps.Keys(records), func(a, b string) int { return cmp.Or(slices.Compare(keys[a], keys[b]), cmp.Compare(a, b)) })
+}
+
 // acquireRecord applies r.policy to the records of the source. If the run resumes one, it returns it, and sets r.path and r.lock.
 func (r *Run) acquireRecord(directory, prefix string) (resumed record, err error) {
-	names, err := fs.Glob(os.DirFS(directory), prefix+"*"+recordSuffix)
+	records, err := r.readSourceRecords(directory, prefix)
 	if err != nil {
 		return record{}, err
 	}
 	// An unrelated record is not locked, because the run that resumes it would take it for one in progress.
 	pathsByRelation := map[relation][]string{}
-	for _, name := range names {
-		earlier, err := readRecord(filepath.Join(directory, name))
-		if err != nil {
-			return record{}, err
-		}
-		kind, _ := r.classifyRecord(earlier)
-		index := 0
-		if earlier.IsOtherInput { // The pipeline that has discarded it resumes its own record first.
-			index = len(pathsByRelation[kind])
-		}
-		pathsByRelation[kind] = slices.Insert(pathsByRelation[kind], index, filepath.Join(directory, name))
+	for _, path := range r.sortPathsByMatch(records) {
+		kind, _ := r.classifyRecord(records[path])
+		pathsByRelation[kind] = append(pathsByRelation[kind], path)
 	}
 	for _, path := range slices.Concat(pathsByRelation[relationRepeated], pathsByRelation[relationAmbiguous], pathsByRelation[relationSuperseded]) {
 		lock := flock.New(path + lockSuffix)
@@ -192,12 +210,12 @@ func (r *Run) applyPolicy(path string, lock *flock.Flock, resumed *record) error
 	switch {
 	case err != nil || kind == relationNone || r.policy == PolicyDiscard && r.isOtherCluster(earlier):
 	case kind == relationRepeated && r.policy == PolicyDiscard && r.invocation.IsPipe() && r.isRecent(earlier):
-		earlier.IsOtherInput, earlier.IsDiscarded = true, true
+		earlier.IsOtherInput, earlier.IsDiscarded, earlier.DiscardedCount = true, true, countIncrements(earlier.Ops)
 		err = saveRecord(path, earlier)
 	case kind == relationSuperseded || r.policy == PolicyDiscard && !r.mayBeOtherPipeline(earlier):
 		return removeRecord(path, lock)
 	case r.policy == PolicyDiscard:
-		earlier.IsOtherInput = true
+		earlier.IsOtherInput, earlier.DiscardedCount = true, max(earlier.DiscardedCount, r.countSharedIncrements(earlier))
 		err = saveRecord(path, earlier)
 	case r.lock != nil:
 	case kind == relationAmbiguous && r.policy == PolicyDetect:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -71,7 +72,15 @@ func TestRunsOfOneSource(t *testing.T) {
 			{ops: "+a +b", expected: "not the same input"}, {ops: "+a +b", policy: PolicyDiscard, expected: "--"}, {ops: "+a +c", expected: "--"},
 			{ops: "+a", expected: "another pipeline"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
 		"identical pipeline": {StandardInput, "+a", []step{
-			{ops: "+a", expected: "another pipeline"}, {ops: "+a", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
+			{ops: "+a", expected: "another pipeline"}, {ops: "+a", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "another pipeline"},
+			{ops: "+a", age: 25 * time.Hour, expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
+		"part of a discarded pipeline": {StandardInput, "+a +a !+c", []step{
+			{ops: "+a +a +c", policy: PolicyDiscard, expected: "---"}, {ops: "+a", policy: PolicyResume, expected: "-"},
+			{ops: "+a +a", expected: "not the same input"}, {ops: "+a +a", policy: PolicyResume, expected: "01"}}},
+		"two failed pipelines": {StandardInput, "+a +b !+c", []step{
+			{ops: "+a +d !+c", policy: PolicyDiscard, expected: "---"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
+		"other pipeline without a record": {StandardInput, "+a +b !+c", []step{
+			{ops: "!+a !+c", policy: PolicyDiscard, expected: "--"}, {ops: "+a", policy: PolicyResume, expected: "-"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"identical pipeline, a day later": {StandardInput, "+a", []step{
 			{ops: "+a", age: 25 * time.Hour, policy: PolicyDiscard, expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "-"}}},
 		"identical pipeline without increment": {StandardInput, "a=1", []step{{ops: "a=1", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "a=1", expected: "-"}}},
@@ -111,6 +120,28 @@ func TestRunsOfOneSource(t *testing.T) {
 		}
 		if prefix := client.DeriveOpID(start, "")[:13]; !strings.HasPrefix(firstOps[0].OpID, prefix) {
 			t.Errorf("%s: op id = %s, expected the cluster's time %s", name, firstOps[0].OpID, prefix)
+		}
+	}
+}
+
+func TestRedirectedFileIsTheSourceOfItsPath(t *testing.T) {
+	directory, err := filepath.EvalSymlinks(t.TempDir())
+	path, linkPath := filepath.Join(directory, "ops"), filepath.Join(directory, "link")
+	assertion.RequireNoError(t, errors.Join(err, os.WriteFile(path, nil, 0o600), os.Symlink(path, linkPath)))
+	redirected, linked := Invocation{Source: StandardInput, RedirectedPath: path}, Invocation{Source: linkPath}
+	for _, invocations := range [][]Invocation{{{Source: path}, redirected, {Source: path}}, {redirected, linked, redirected}} {
+		directory, firstID := t.TempDir(), ""
+		for index, invocation := range append(invocations, Invocation{Source: path + "2"}) {
+			ops := parseOps("+a")
+			run, err := Begin(directory, invocation, ops, PolicyDetect)
+			assertion.RequireNoError(t, err)
+			assertion.RequireNoError(t, run.lock.Unlock())
+			if index == 0 {
+				firstID = ops[0].OpID
+			}
+			if isResumed := ops[0].OpID == firstID; isResumed != (index < len(invocations)) {
+				t.Errorf("run %d of %+v: reuses the op id = %v", index, invocation, isResumed)
+			}
 		}
 	}
 }

@@ -62,7 +62,7 @@ type Run struct {
 // Begin gives an op id to each element of ops that has none, and saves the ids in directory. An op gets the id
 // that an equal op had in an unfinished run of the same source and cluster. Runs in progress are not resumed.
 func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy) (*Run, error) {
-	prefix := "write-" + computeHash([]byte(invocation.Source)) + "-"
+	prefix := formatPrefix(invocation.Source)
 	invocation.Source, invocation.WorkingDirectory = strings.ToValidUTF8(invocation.Source, "?"), strings.ToValidUTF8(invocation.WorkingDirectory, "?")
 	invocation.RedirectedPath = strings.ToValidUTF8(invocation.RedirectedPath, "?")
 	run := &Run{invocation: invocation, policy: policy, saved: record{Invocation: invocation, OpCount: len(ops)}}
