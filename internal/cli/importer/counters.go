@@ -45,11 +45,17 @@ func (j *importJob) startLookup(ctx context.Context, rows []row) chan increments
 	result := make(chan incrementsResult, 1)
 	go func() {
 		for start := time.Now(); ; concurrency.Sleep(ctx, lookupRetryInterval) {
-			isCurrent := j.options.Counters != "" || j.checkFreshness(ctx, ids)
+			isCurrent, isRegionDown := true, false
+			if j.options.Counters == "" {
+				isCurrent, isRegionDown = j.checkFreshness(ctx, ids)
+			}
 			counters, err := j.cluster.GetIncrements(ctx, j.options.Collection, ids)
 			canRetry := client.GetCode(err).IsRetryable() && time.Since(start) < lookupRetryTimeout
 			if err == nil && !isCurrent {
 				err, canRetry = j.findStaleChange(ctx, rows, ids, counters), time.Since(start) < staleTimeout
+				if err != nil && isRegionDown {
+					err, canRetry = fmt.Errorf("%w, which is unreachable", err), false
+				}
 			}
 			if err == nil || ctx.Err() != nil || !canRetry {
 				result <- incrementsResult{counters, err}

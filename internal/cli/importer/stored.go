@@ -41,10 +41,15 @@ func (j *importJob) queryIDs(ctx context.Context, ids, fields []string, limit in
 }
 
 // checkFreshness reports whether the shards of ids are current, and have every write that preceded the import.
-func (j *importJob) checkFreshness(ctx context.Context, ids []string) bool {
+// isRegionDown is set if they are stale, since before the import, while a region is unreachable.
+func (j *importJob) checkFreshness(ctx context.Context, ids []string) (isCurrent, isRegionDown bool) {
 	elapsed := time.Since(j.startedAt)
 	answer, err := j.queryIDs(ctx, ids, []string{}, 1)
-	return err == nil && !answer.Degraded && answer.MaxLagMS <= elapsed.Milliseconds()
+	if err != nil {
+		return false, false
+	}
+	coversStart := answer.MaxLagMS <= elapsed.Milliseconds()
+	return !answer.Degraded && coversStart, answer.Degraded && !coversStart && slices.Contains(answer.Reasons, api.ReasonRegionUnreachable)
 }
 
 // findStaleChange returns an error for a row that changes a counter, whose increments a stale shard may lack.
