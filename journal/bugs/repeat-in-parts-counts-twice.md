@@ -19,11 +19,11 @@ and a refused op got a new id at its repetition.
 ## Fix
 
 Acknowledged events end only if the caller skips one, or repeats the last unacknowledged op first. They never end in a call that repeats an unacknowledged op.
-An assignment keeps its id only where its order against an increment matters. Every op is sent with the id that it shows. Copies are also compared with the latest failed call.
+Renewing single assignments was [undone](repeat-in-chunks-counts-twice.md), except for expired ids. Every op is sent with the id that it shows. Copies are also compared with the latest failed call.
 
 Two sequences have two readings with the same calls. If the unacknowledged ops come first, sending the ops one at a time equals resending
-the listed ones and then reusing the others for new events. Guessing counted twice, so the client refuses such an increment. A call with exactly the acknowledged ops
-equals a repetition without the invalid ones, and is taken for that.
+the listed ones and then reusing the others for new events. Guessing counted twice, so the client refuses such a call. A call with exactly the acknowledged ops
+equals a repetition without the invalid ones, and is taken for that if the write has an increment.
 
 ## Cost
 

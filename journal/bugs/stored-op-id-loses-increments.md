@@ -18,7 +18,7 @@ was in use, used up or already acknowledged. Ids were stored only if the write h
 
 An op of a failed write refers to a queue of events that all its copies share (`client/repeat.go`, `_repeat.py`). A call removes the events that it repeats,
 and returns them if it fails. Once the unacknowledged ops alone have been resent, the acknowledged ones are complete too. Every kind of op is stored.
-At first that made a later reuse of one acknowledged assignment lose, as a second tester (a model) showed. Such a call is now a new event.
+At first that made a later reuse of one acknowledged assignment lose, as a second tester (a model) showed. Such a call is now a new event, unless the failed write had an increment.
 
 A table of ids in the client was rejected: it either grows without limit or forgets ids. [`Write(ctx, op)`](go-write-by-value-counts-twice.md) needs a handle.
 
