@@ -46,6 +46,16 @@ func (r *replica) getReportedHorizon() int64 {
 	return r.remoteHorizon
 }
 
+// raiseRemoteHorizon logs the horizon of a log replica, which has no store to recover one from.
+func (m *Machine) raiseRemoteHorizon(replica *replica, horizon int64) {
+	if horizon > replica.remoteHorizon {
+		replica.remoteHorizon = horizon
+		if !replica.isFull() {
+			m.logReplica(replica, 0)
+		}
+	}
+}
+
 // mayHaveDiverged reports whether the sender's replica in senderSlot may hold entries that the horizon of receiver has ruled out.
 func (u *unverifiedReplicas) mayHaveDiverged(senderSlot slot, receiver *replica) bool {
 	return slices.Contains(u.slots, senderSlot) && u.rejectBefore < max(receiver.getReportedHorizon(), receiver.remoteHorizon)
@@ -55,7 +65,7 @@ func (u *unverifiedReplicas) mayHaveDiverged(senderSlot slot, receiver *replica)
 // off, which checks the age of each entry, and is then created again. The result is false if report must be ignored.
 func (m *Machine) verifyEntries(source *link, report *statusReport, sender *unverifiedReplicas) bool {
 	replica := source.replica
-	replica.remoteHorizon = max(replica.remoteHorizon, report.horizon)
+	m.raiseRemoteHorizon(replica, report.horizon)
 	if replica.unverifiedEntries == nil {
 		return true
 	}

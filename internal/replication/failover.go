@@ -53,7 +53,7 @@ func (m *Machine) advanceFailover(replica *replica) {
 			stream.measured = stream.awaited
 		}
 	}
-	// A log replica that has just started knows no horizon, so unverified entries wait for the reachable full replicas.
+	// A log replica on an empty or old disk lacks the horizon, so unverified entries wait for the reachable full replicas.
 	usesLog = usesLog || replica.nearestPartner == nil && (replica.isServing || replica.unverifiedEntries == nil)
 	if usesLog != state.usesLog {
 		state.usesLog = usesLog

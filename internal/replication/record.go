@@ -22,6 +22,9 @@ const (
 const (
 	replicaCreated = 1 << iota // Earlier items of the slot belong to an earlier membership.
 	replicaInitialized
+	// replicaHorizon marks an item that has a log replica's remoteHorizon in place of the join epoch.
+	// Versions before 0.3.0 ignore the flag, and the slot's ordinary item, which follows, overwrites what they have read.
+	replicaHorizon
 )
 
 const (
@@ -220,7 +223,14 @@ func appendReplicaItem(buffer []byte, replica *replica, flags byte) []byte {
 	if replica.isInitialized {
 		flags |= replicaInitialized
 	}
-	return append(codec.AppendUvarint(codec.AppendUvarint(append(buffer, itemReplica), replica.slot), replica.joinEpoch), flags)
+	appendItem := func(value uint64, flags byte) {
+		buffer = append(codec.AppendUvarint(codec.AppendUvarint(append(buffer, itemReplica), replica.slot), value), flags)
+	}
+	if !replica.isFull() && replica.remoteHorizon > 0 {
+		appendItem(uint64(replica.remoteHorizon), replicaHorizon)
+	}
+	appendItem(replica.joinEpoch, flags)
+	return buffer
 }
 
 func appendNodeItem(buffer []byte, clock hlc.Timestamp, rejectBefore int64) []byte {

@@ -36,8 +36,12 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 			}
 		case itemReplica:
 			replica := m.getReplica(next.slot)
+			if next.flags&replicaHorizon != 0 {
+				replica.remoteHorizon = max(replica.remoteHorizon, int64(next.joinEpoch))
+				continue
+			}
 			if next.flags&replicaCreated != 0 {
-				replica.streams, replica.origins = nil, nil
+				replica.streams, replica.origins, replica.remoteHorizon = nil, nil, 0
 			}
 			replica.isLogged, replica.joinEpoch, replica.isInitialized = true, next.joinEpoch, next.flags&replicaInitialized != 0
 		case itemNode:

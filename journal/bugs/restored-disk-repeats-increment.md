@@ -20,6 +20,8 @@ That holds at once for an ordinary backup. Otherwise the replica hands off, whic
 
 The first version lost its evidence if the node logged a newer promise and restarted again. A node now logs no newer promise until a member has the entries of all its replicas.
 
+A second tester (a model) started the log replica 4 s after the diverged node, in a split. It had forgotten the horizon and fetched the entry. A log replica now logs each new horizon.
+
 Rejected designs:
 
 - Skipping old entries in a fetch. Replicas with different horizons would skip different ones, and the sender has applied them.
@@ -28,10 +30,10 @@ Rejected designs:
 
 ## Cost
 
-One byte in each message, and about six in each status. A diverged replica copies its shard again, and does not serve in a split.
+One byte in each message, and about six in each status. A log replica logs about 13 bytes for each horizon. A diverged replica copies its shard again, and does not serve in a split.
 If all nodes restart and one stays down, the members of its shards delay the reclamation of their other shards too.
 
-A member that knows no horizon still takes the entries: one of 0.1.0 or 0.2.0, or one that has lost the horizon and reaches no other full replica.
+A member that knows no horizon still takes the entries: one of 0.1.0 or 0.2.0, or one on an empty or old disk that reaches no other full replica.
 
 ## Test
 

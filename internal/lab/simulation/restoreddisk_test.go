@@ -85,6 +85,12 @@ func TestDivergedDiskRepeatsNoIncrement(t *testing.T) {
 			w.runUntil(w.now + settlingTime)
 			w.restartOnDisk(full, full.disk)
 		},
+		"log replica starts late in a split": func(w *world, full, log *node) {
+			w.block(4*settlingTime, crossesRegion0)
+			w.stopNode(log, true, settlingTime)
+			w.runUntil(w.now + 3*settlingTime)
+			w.submitAndWait(full, 0, w.createOp(w.history.entities[0], 0))
+		},
 		"restart during the handoff": func(w *world, full, _ *node) {
 			full.callsStalledUntil = w.now + settlingTime
 			w.runUntil(full.callsStalledUntil)
