@@ -19,6 +19,8 @@ type barrier struct {
 	startedAt  time.Duration
 	hasTargets bool
 	targets    []probeTarget
+	// endsOnSlowLog is set if the write is refused, for another replica to take, as soon as the local log is slow or stalled.
+	endsOnSlowLog bool
 }
 
 func (m *Machine) isSilent(peer *peer) bool {
@@ -40,6 +42,9 @@ func (m *Machine) beginBarriers(write *Write) bool {
 			continue
 		}
 		m.addBarriers(write, replica)
+	}
+	for _, barrier := range write.barriers {
+		barrier.endsOnSlowLog = true
 	}
 	return len(write.barriers) > 0
 }
@@ -73,7 +78,10 @@ func (w *Write) HasPassedBarriers() bool { return len(w.barriers) == 0 }
 // advanceBarriers removes the barriers that write has passed, and reports whether its wait is over.
 func (m *Machine) advanceBarriers(write *Write) bool {
 	write.barriers = slices.DeleteFunc(write.barriers, m.advanceBarrier)
-	return len(write.barriers) == 0 || m.now >= write.deadline
+	isDiverted := func(b *barrier) bool {
+		return b.endsOnSlowLog && (m.isOverloaded(write) || m.shouldDivertWrites(b.link.replica))
+	}
+	return len(write.barriers) == 0 || m.now >= write.deadline || slices.ContainsFunc(write.barriers, isDiverted)
 }
 
 func (m *Machine) advanceBarrier(barrier *barrier) (isPassed bool) {

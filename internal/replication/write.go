@@ -132,15 +132,19 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 	}
 }
 
-func (m *Machine) checkBatch(write *Write) api.Code {
+func (m *Machine) isOverloaded(write *Write) bool {
 	// Behind a stalled commit the write would time out as unknown. Refused, it can go to another replica.
 	taken := m.pipelines[PipelineLive].taken
 	isStalled := len(taken) > 0 && m.now-taken[0].takenAt > write.TimeLeft/3
+	return m.isLivePipelineFull() || m.pendingOps >= maxPendingOps || isStalled
+}
+
+func (m *Machine) checkBatch(write *Write) api.Code {
 	switch {
 	case write.ExpiresAt == 0 && m.now-write.SentAt > storageapi.MaxWriteDelay:
 		// The client may have moved on, and a timestamp issued now would overwrite its later writes.
 		return api.CodeTimeout
-	case m.isLivePipelineFull() || m.pendingOps >= maxPendingOps || isStalled || len(write.barriers) > 0:
+	case m.isOverloaded(write) || len(write.barriers) > 0:
 		return api.CodeOverloaded
 	}
 	return m.checkTimestamps(write)
