@@ -249,12 +249,15 @@ func CatalogVersion(payload []byte) uint64 {
 }
 
 // SetClearingTimestamp writes the timestamp of its entry into each record of an encoded clearing op.
+// The records precede the set elements, which it does not read, because other writes wait for it.
 func SetClearingTimestamp(payload []byte, timestamp hlc.Timestamp) {
 	var op Op
-	if op.Decode(payload) != nil {
-		return
-	}
-	for _, change := range op.Changes {
+	reader := codec.NewReader(payload)
+	for op.readHeader(reader); reader.Len() > 0; {
+		var change Change
+		if change.readFrom(reader); reader.Err() != nil || change.Kind.IsSetChange() {
+			return
+		}
 		if change.Kind == KindInitial && len(change.Bytes) > 0 {
 			binary.LittleEndian.PutUint64(change.Bytes, uint64(timestamp))
 		}
