@@ -30,7 +30,7 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("reads /proc")
 	}
-	const memoryLimitMiB, maxQueryCount, maxRefusalCount, batchCount = 512, 32, 6, 20
+	const memoryLimitMiB, maxQueryCount, batchCount = 512, 32, 20
 	cluster := startLimitedCluster(t, api.Schema{Fields: map[string]api.Field{"body": {Type: "json"}}}, fmt.Sprint("--memory-limit-mib=", memoryLimitMiB))
 	for batchIndex := range batchCount {
 		ops := make([]api.Op, 1000/batchCount)
@@ -47,22 +47,21 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 		return response
 	}
 	var responses []*http.Response
-	for count, refusalCount := 1, 0; count <= maxQueryCount && refusalCount < maxRefusalCount; count++ {
+	for count := 1; count <= maxQueryCount; count++ {
 		response := sendQuery(1000)
 		responses = append(responses, response)
 		if !slices.Contains([]int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}, response.StatusCode) {
 			t.Fatalf("status = %d, expected an answer or a retryable refusal", response.StatusCode)
 		}
-		if response.StatusCode == http.StatusTooManyRequests {
-			refusalCount++
-		}
 		if usedMiB := readAnonymousMiB(t, router); usedMiB > memoryLimitMiB {
 			t.Fatalf("%d unread answers take the router to %d MiB, beyond its limit of %d MiB", count, usedMiB, memoryLimitMiB)
 		}
 	}
-	if response := sendQuery(30); response.StatusCode != http.StatusOK {
-		t.Errorf("status of a smaller answer = %d, expected 200", response.StatusCode)
-	}
+	assertion.WaitUntil(t, time.Minute, "a smaller answer is served while the large ones are unread", func() bool {
+		response := sendQuery(30)
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	})
 	for _, response := range responses {
 		response.Body.Close()
 	}

@@ -16,6 +16,7 @@ import (
 
 // The target of a rebuild or a drain copies a shard as a node with an empty disk does.
 func TestFullNodeCopiesNoShardUntilItHasRoom(t *testing.T) {
+	t.Parallel()
 	var addedBytes atomic.Int64
 	for code, options := range map[api.Code]Options{
 		api.CodeDiskFull: {DiskLimitBytes: 1},
@@ -24,6 +25,7 @@ func TestFullNodeCopiesNoShardUntilItHasRoom(t *testing.T) {
 		}},
 	} {
 		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
 			c := startTestCluster(t, 1)
 			c.write(0, [][]byte{c.newIncrement(0, operation.Change{Kind: operation.KindSet, Field: 1, Bytes: schema.StringValue(schema.TypeKeyword, "title")})})
 			c.waitUntilConverged()
@@ -38,9 +40,10 @@ func TestFullNodeCopiesNoShardUntilItHasRoom(t *testing.T) {
 				refusal, isRefused := errors.AsType[*api.Error](c.nodes[0].capacity.checkRestore(0))
 				return isRefused && refusal.Code == code
 			})
-			time.Sleep(time.Second) // A copy starts within a few ticks.
-			if c.nodes[2].Store().Applied(0).Covers(written) {
-				t.Errorf("a node that reports %s has copied a shard", code)
+			for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+				if c.nodes[2].Store().Applied(0).Covers(written) {
+					t.Fatalf("a node that reports %s has copied a shard", code)
+				}
 			}
 			if !c.nodes[2].Progress().LacksCapacity || c.nodes[0].Progress().LacksCapacity {
 				t.Error("expected LacksCapacity only for the full node")

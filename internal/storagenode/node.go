@@ -170,11 +170,15 @@ func (o *Options) applyDefaults() {
 	}
 }
 
+func (n *Node) buildMachineOptions() replication.Options {
+	return replication.Options{Self: n.options.Self.ID, RetryWindow: n.options.RetryWindow, Random: rand.Uint64, WallClock: n.options.Now, HasRetention: n.hasRetention}
+}
+
 func (n *Node) openStorage(state *meta.State) (err error) {
 	options := n.options
 	n.storage, n.machine, err = storage.Open(storage.Options{
 		FS: options.FS, Directory: options.Directory, Logger: options.Logger,
-		Machine: replication.Options{Self: options.Self.ID, RetryWindow: options.RetryWindow, Random: rand.Uint64, WallClock: options.Now, HasRetention: n.hasRetention},
+		Machine: n.buildMachineOptions(),
 		Map:     state.Map, CatalogVersion: state.Catalog.Version,
 		Apply: newApplier(nil).apply, Yield: concurrency.Yield, ErrStoreCorrupt: store.ErrCorrupt,
 		OpenStore: func(directory string) (opened storage.Store, err error) {

@@ -27,3 +27,4 @@ On the majority's side it takes longer only if the clocks in reach differ.
 ## Test
 
 `TestRestartedOriginWaitsForUnheardPeers` and `TestRestartedRegionWithSkewKeepsOrder`.
+Both use a router's write timeout of 3 s instead of the simulation's 1 s, because the wait that the fix adds, with the lead of the test's token or clock, can exceed 1 s.

@@ -44,6 +44,7 @@ func TestSecondRunReusesOnlyTheOpIDsOfAnUnfinishedRun(t *testing.T) {
 		"after a kill":      {kill, "ops", "aabc", PolicyDetect, "0123"},
 		"corrected file":    {refuseLast, "ops", "xaabad", PolicyDetect, "-012--"},
 		"reordered file":    {refuseLast, "ops", "xabaad", PolicyResume, "-021--"},
+		"ambiguous order":   {refuseLast, "ops", "xabaad", PolicyDetect, "another order or number"},
 		"in progress":       {func(*Run) error { return nil }, "ops", "aabc", PolicyDetect, "----"},
 		"other file":        {refuseLast, "other", "aabc", PolicyDetect, "----"},
 		"other ops":         {refuseLast, "ops", "xyc", PolicyDetect, "---"},

@@ -53,7 +53,8 @@ func TestEmptyNodesFindAClusterWithoutItsInitialNodes(t *testing.T) {
 	member.network.Start() // It refuses the polls by which the others look for a leader.
 	other.startService(t, current)
 	soleVoter := leader.startService(t, current) // It has no record, so it would wait for member.
-	assertion.WaitUntil(t, time.Minute, "a-2 leads", func() bool { return soleVoter.TrustDisk(t.Context()) == nil && soleVoter.IsLeader() })
+	assertion.WaitUntil(t, time.Minute, "a-2 trusts its disk", func() bool { return soleVoter.TrustDisk(t.Context()) == nil })
+	assertion.WaitUntil(t, time.Minute, "a-2 leads", soleVoter.IsLeader)
 	member.startService(t, replaced)
 	joiner.startService(t, replaced, other.Node)
 	for _, node := range []*unstartedNode{member, joiner} {

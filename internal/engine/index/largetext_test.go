@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/resourceusage"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -38,22 +39,42 @@ func (f *fixture) putTexts(id string, texts ...string) {
 	f.entities[id] = values
 }
 
+func (f *fixture) requireUnbuiltFilter(t *testing.T, id string) {
+	t.Helper()
+	w := f.index.beginWrite([]byte(id))
+	defer w.finish()
+	for _, filter := range w.change.Layout.ListTexts(f.index.store.Record(w.previous.Record)) {
+		if filter != nil && !filter.IsBuilt() {
+			return
+		}
+	}
+	t.Fatalf("entity %q has no unbuilt filter", id)
+}
+
 func TestLargeTextIsNotAnalyzedOnTheApplyPath(t *testing.T) {
-	const valueCount, maxCPUTime = 15, time.Second
+	const valueCount = 15
 	large, f := newTextFixture(t, valueCount), newTextFixture(t, 2)
 	large.index.BeginLoad() // No flush adds to the CPU time.
 	startCPUTime := resourceusage.ReadCPUTime()
 	large.putTexts("document", slices.Repeat([]string{strings.Repeat("\ufdfa", 1<<20/3)}, valueCount)...) // NFKC expands U+FDFA to 18 characters.
 	cpuTime := resourceusage.ReadCPUTime() - startCPUTime
-	new(text.Analyzer).AppendTerms(nil, large.entities["document"][0].Bytes())
-	valueCPUTime := resourceusage.ReadCPUTime() - startCPUTime - cpuTime // The race detector multiplies both.
-	if cpuTime > max(maxCPUTime, 4*valueCPUTime) {
-		t.Errorf("%d values took %v of CPU time, and the analysis of one takes %v", valueCount, cpuTime, valueCPUTime)
+	maxCPUTime := time.Second
+	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		new(text.Analyzer).AppendTerms(nil, large.entities["document"][0].Bytes())
+		valueCPUTime := resourceusage.ReadCPUTime() - startCPUTime - cpuTime // The race detector multiplies both.
+		maxCPUTime = max(maxCPUTime, 4*valueCPUTime)
+	}
+	if cpuTime > maxCPUTime {
+		t.Errorf("%d values took %v of CPU time, expected at most %v", valueCount, cpuTime, maxCPUTime)
 	}
 
-	f.index.BeginLoad() // The time for analysis is used up, so searches build the filters of "a" and "b", and the index build those of "c".
+	entity.ExhaustAnalysisBudget(time.Hour)
+	defer entity.ExhaustAnalysisBudget(0)
+	f.index.BeginLoad() // Searches build the filters of "a" and "b", and the index build those of "c".
 	f.putTexts("a", "red owl 東京大学", strings.Repeat("word ", 1000)+"blue 학교에서")
 	f.putTexts("b", "red 東京 京大", "大学 green")
+	f.requireUnbuiltFilter(t, "a")
+	f.requireUnbuiltFilter(t, "b")
 	checkSearches := func() {
 		for _, words := range []string{"red", "red blue", "owl green", "東京大学", "東京大学 blue", "학교에서 owl", "absent", "yellow word"} {
 			f.checkSearch(&query.Plan{Text: []byte(words)}, f.newScope(10))
@@ -61,6 +82,7 @@ func TestLargeTextIsNotAnalyzedOnTheApplyPath(t *testing.T) {
 	}
 	checkSearches()
 	f.putTexts("c", strings.Repeat("word ", 1000), "yellow red")
+	f.requireUnbuiltFilter(t, "c")
 	f.index.FinishLoad()
 	checkSearches()
 	f.index.BeginLoad()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,7 +52,12 @@ func TestRestoresDoNotRestartASearchWithDeletedEntities(t *testing.T) {
 	for _, caps := range []query.Caps{{}, {GroupHits: []int{4 * matchCount}}} {
 		f := newFixture(t, newTestSchema(), Options{ShardCount: 1})
 		other := f.newValues(map[string]schema.Value{"caption": schema.StringValue(schema.TypeText, "a dog of the show")})
-		match := f.newValues(map[string]schema.Value{"caption": schema.StringValue(schema.TypeText, "cat")})
+		match := f.newValues(map[string]schema.Value{"caption": schema.StringValue(schema.TypeText, "cat 東京大学")})
+		longMatch := f.newValues(map[string]schema.Value{"caption": schema.StringValue(schema.TypeText, strings.Repeat("cat 東京大学 ", 4000))})
+		blobs := make([]Blob, len(longMatch))
+		captionIndex := slices.IndexFunc(longMatch, func(value schema.Value) bool { return !value.IsAbsent() && value.Type() == schema.TypeText })
+		blobs[captionIndex] = f.index.StoreBlob([]byte("long"), longMatch[captionIndex])
+		f.index.EnsureDeletedIndex().Put([]byte("long"), longMatch, blobs...) // A search always yields before it verifies a phrase in a long blob.
 		for number := range deletedCount {
 			f.index.EnsureDeletedIndex().Put(fmt.Append(nil, number), other)
 		}
@@ -69,9 +76,12 @@ func TestRestoresDoNotRestartASearchWithDeletedEntities(t *testing.T) {
 			}
 		}
 		var hits query.Hits
-		plan := &query.Plan{Profile: *f.collection.FindProfile("top"), Text: []byte("cat"), IncludesDeleted: true, Caps: caps}
-		if err := f.index.Search(plan, scope, &hits); err != nil || hits.Count != 2*matchCount || hits.Candidates >= 2*deletedCount {
-			t.Errorf("%d hits, %d candidates and error %v, expected %d hits from one scan of %d entities", hits.Count, hits.Candidates, err, 2*matchCount, deletedCount)
+		plan := &query.Plan{Profile: *f.collection.FindProfile("top"), Text: []byte("cat 東京大学"), IncludesDeleted: true, Caps: caps}
+		if err := f.index.Search(plan, scope, &hits); err != nil || hits.Count != 2*matchCount+1 || hits.Candidates >= 2*deletedCount {
+			t.Errorf("%d hits, %d candidates and error %v, expected %d hits from one scan of %d entities", hits.Count, hits.Candidates, err, 2*matchCount+1, deletedCount)
+		}
+		if number == 0 {
+			t.Error("no entity was restored during the search")
 		}
 	}
 }

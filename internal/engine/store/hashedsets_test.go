@@ -2,8 +2,11 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
@@ -48,9 +51,24 @@ func (h *harness) requireStoredVersion(expected int) {
 	}
 }
 
+// runForHashedOpFormats calls test with an empty store for each op format that has hashed sets.
+func runForHashedOpFormats(t *testing.T, test func(t *testing.T, h *harness, catalog schema.Catalog, expectedVersion int)) {
+	for opFormat, expectedVersion := range map[int]int{2: hashedFormatVersion, 3: counterFormatVersion} {
+		t.Run(fmt.Sprint("op format ", opFormat), func(t *testing.T) {
+			h, catalog := newHarness(t, 1, Options{ListCacheBytes: 1}), *crdttest.Catalog
+			catalog.OpFormat, h.options.Catalog = opFormat, &catalog
+			assertion.RequireNoError(t, h.reopenStore(vfs.NewCrashableMem()))
+			test(t, h, catalog, expectedVersion)
+		})
+	}
+}
+
 func TestHashedSetsAreBuiltForExistingSets(t *testing.T) {
-	h := newHarness(t, 1, Options{ListCacheBytes: 1})
-	released, raised, rekeyed := *crdttest.Catalog, *crdttest.Catalog, *crdttest.Catalog
+	runForHashedOpFormats(t, checkHashedSetsAreBuilt)
+}
+
+func checkHashedSetsAreBuilt(t *testing.T, h *harness, catalog schema.Catalog, expectedVersion int) {
+	released, raised, rekeyed := catalog, catalog, catalog
 	released.OpFormat, raised.Version, rekeyed.Version, rekeyed.Secret = 0, released.Version+1, released.Version+2, shard.Secret{3, 4}
 	h.options.Catalog = &released
 	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
@@ -69,7 +87,7 @@ func TestHashedSetsAreBuiltForExistingSets(t *testing.T) {
 	assertion.RequireNoError(t, h.store.sweepShards())
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "c"))
 	h.requireFollows(false, "a", "b", "c")
-	h.requireStoredVersion(counterFormatVersion)
+	h.requireStoredVersion(expectedVersion)
 
 	id := shard.ForEntity(crdttest.FormatID(0), testShardCount)
 	snapshot := h.writeSnapshot(id)
@@ -89,10 +107,13 @@ func TestHashedSetsAreBuiltForExistingSets(t *testing.T) {
 
 // A metadata leader of version 0.1.0 omits OpFormat from the catalogs that it commits.
 func TestHashedSetsStayCurrentAfterACatalogWithoutOpFormat(t *testing.T) {
-	h := newHarness(t, 1, Options{ListCacheBytes: 1})
+	runForHashedOpFormats(t, checkHashedSetsStayCurrent)
+}
+
+func checkHashedSetsStayCurrent(t *testing.T, h *harness, catalog schema.Catalog, expectedVersion int) {
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "a"))
 	h.runCheckpoint()
-	lowered := *crdttest.Catalog
+	lowered := catalog
 	lowered.Version, lowered.OpFormat = lowered.Version+1, 0
 	h.store.SetCatalog(&lowered)
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "b"))
@@ -104,7 +125,7 @@ func TestHashedSetsStayCurrentAfterACatalogWithoutOpFormat(t *testing.T) {
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "c"))
 	h.runCheckpoint()
 	h.requireFollows(false, "a", "b", "c")
-	h.requireStoredVersion(counterFormatVersion)
+	h.requireStoredVersion(expectedVersion)
 }
 
 func TestUndecidedHashedSetIsReplacedByASweepAndDeletedByAPurge(t *testing.T) {

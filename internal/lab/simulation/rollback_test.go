@@ -61,6 +61,9 @@ func TestDrainedPairKeepsWhatItCannotMerge(t *testing.T) {
 			w.writeOps(full)
 			w.runUntil(w.now + writeTimeout) // A restarted node delays its acknowledgements.
 			w.healAndConverge()
+			if totalCount := len(w.history.unprovable); expiredCount != 10 || totalCount < 20 {
+				w.failf("scenario", "the removed pair acknowledged %d expired ops and %d in total, expected 10 and at least 20", expiredCount, totalCount)
+			}
 			applied := w.findNode(next.Shards[0].Full[0]).process.store.Applied(0)
 			for index, op := range w.history.unprovable[:2*expiredCount] {
 				isExpired, isResent := index < expiredCount, index == expiredCount-1
@@ -77,8 +80,11 @@ func TestDrainedPairKeepsWhatItCannotMerge(t *testing.T) {
 
 func TestRemovedReplicaReleasesNoDelayedAcknowledgement(t *testing.T) {
 	runScript(t, func(w *world) {
-		full, _ := w.reactivatePair(true, time.Hour)
+		full, log := w.reactivatePair(true, time.Hour)
 		w.writeOps(full)
+		if last := w.history.ops[len(w.history.ops)-1]; last.token != 0 || last.durableNodes != 1<<full.index|1<<log.index {
+			w.failf("scenario", "op %d has token %d and durableNodes %b at the heal, expected a pending acknowledgement", last.index, last.token, last.durableNodes)
+		}
 	})
 }
 

@@ -64,6 +64,13 @@ type analysisBudget struct {
 
 var writerAnalysisBudget analysisBudget
 
+// ExhaustAnalysisBudget makes StoreBlob build no filter for duration, which replaces the current interval. It is for tests.
+func ExhaustAnalysisBudget(duration time.Duration) {
+	writerAnalysisBudget.mutex.Lock()
+	defer writerAnalysisBudget.mutex.Unlock()
+	writerAnalysisBudget.usedTime, writerAnalysisBudget.intervalEnd = maxAnalysisTime, time.Now().Add(duration)
+}
+
 // runIfAvailable calls analyze unless the current interval's time is used up.
 func (b *analysisBudget) runIfAvailable(analyze func()) {
 	start := time.Now()
