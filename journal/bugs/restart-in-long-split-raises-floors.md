@@ -25,3 +25,4 @@ With the default window, reclamation is 10 minutes later.
 ## Test
 
 `TestResendAfterRestartInLongSplitKeepsOrder` and `TestPromiseOfDefaultRetryWindowPrecedesEveryAdmittedCopy`.
+`TestKnownIssueOldDiskRaisesFloorsWithAShortRetryWindow` shows the open case: both nodes of a region start on old disks, copy a promise, and are cut off before they catch up.

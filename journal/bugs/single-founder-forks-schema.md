@@ -27,3 +27,4 @@ Its inputs then equal those of a plain restart.
 ## Test
 
 `TestSoleFounderWaitsForTheNodesThatMayHaveBecomeVoters` and `TestVoterRolledBackToAGroupOfOneAwaitsItsSeeds`.
+`TestKnownIssueSoleVoterTrustsStaleWitnesses` shows the open case.
