@@ -26,6 +26,13 @@ Restarts after which answers recovered, in `feeddb bench --items 1000000 --nodes
 | 2 | 8 of 8. One dipped below 99% again at 2.9 s |
 | 1 | 16 of 16, within 0.2 to 0.7 s |
 
+The final design, in five consecutive runs of each scenario with about 40,000 queries. None was left unsent:
+
+| Scenario | Late answers | Seconds to recovery |
+|---|---|---|
+| `restart-routers` | 624, 877, 118, 986, 108 | 0.3, 0.4, 0.3, 0.4, 0.3, until 99% stay good |
+| `lose-region` | 145, 74, 1,651, 122, 70 | 0.1, 0.1, 0.4, 0.1, 0.1, until the last late one |
+
 Removing the routers' throttle changed nothing, nor did dropping the post-quantum key exchange. [Simpler control](../simpler-control.md#connection-storms) lists other remedies that failed.
 
 ## Cost
