@@ -10,11 +10,13 @@ When an entity with 2.4 million set elements expired, a write of another entity 
 
 ## Cause
 
-A clearing op can now have 16 MiB. `SetClearingTimestamp` decoded all its elements under the node's mutex.
+A clearing op can now have 16 MiB. `SetClearingTimestamp` decoded all its elements under the node's mutex. Later writes also wait while each replica applies the op.
 
 ## Fix
 
-It stops at the first set element, since the records that it stamps come before them.
+Partial. `SetClearingTimestamp` stops at the first set element, since the records that it stamps come before them.
+The slowest write then took 0.6 and 1.2 s in two runs, with three replicas on two busy cores. A profile shows about 0.25 s of CPU time for applying the op on one replica.
+Smaller ops were rejected, because a crash between two leaves a part of the set, which is worse. Untried: a change kind that removes all elements up to a timestamp.
 
 ## Cost
 
@@ -22,4 +24,4 @@ None.
 
 ## Test
 
-`TestSetClearingTimestampDecodesNoSetElements`.
+`TestSetClearingTimestampDecodesNoSetElements`, and `TestKnownIssueClearingOfALargeSetStallsWrites` for the open part.
