@@ -204,6 +204,8 @@ func storeOpIDs(ops []api.Op, pending []pendingOp, now time.Time) {
 		}
 		if earlier := op.event.write; earlier == nil || claimedCounts[earlier] == earlier.eventCount { // A part of a failed write stays in it.
 			write.eventCount++
+			write.hasFixedID = write.hasFixedID || earlier != nil && earlier.hasFixedID
+			isRenewable[index] = isRenewable[index] && (earlier == nil || op.event.isRenewable)
 			op.event = storedEvent{write: write, isRenewable: isRenewable[index], impliesResendOnly: !op.isAcknowledged && (index > firstAcknowledgedIndex || index == lastUnacknowledgedIndex)}
 			op.event.followsListedPrefix = index == lastUnacknowledgedIndex+1 && index == firstAcknowledgedIndex
 		}

@@ -233,3 +233,14 @@ func TestCallThatMayContinueARepetitionIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestPartThatFailsAgainKeepsItsPositionBeforeAnOpWithTheCallersID(t *testing.T) {
+	reset := api.Op{Collection: "videos", ID: "v0", Set: map[string]any{"views": 0}}
+	ops := []api.Op{reset, {Collection: "videos", ID: "v1", Delete: true}, newView("v0")}
+	ops[2].OpID = DeriveOpID(time.Now(), "view")
+	opIDs := failWrite(t, ops, "aua", time.Now())
+	failWrite(t, ops[:2], "au", time.Now())
+	if pending, err := prepareOps(ops[:1]); err != nil || pending[0].opID != opIDs[0] {
+		t.Errorf("the counter's set does not keep its op id; error %v", err)
+	}
+}

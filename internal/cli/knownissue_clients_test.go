@@ -64,3 +64,17 @@ func TestKnownIssueReusedAssignmentIsTakenForARepetition(t *testing.T) {
 	}
 	assertion.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueRepeatedAssignmentIsTakenForANewEvent(t *testing.T) {
+	database, bodies := connectAfterOneFailure(t)
+	ops := []api.Op{{Collection: "videos", ID: "v1", Delete: true}, {Collection: "videos", ID: "v2", Delete: true}}
+	if database.Write(t.Context(), ops...) == nil {
+		t.Fatal("the first write succeeded")
+	}
+	assertion.RequireNoError(t, database.Write(t.Context(), ops[1]))
+	var violation error
+	if <-bodies; !strings.Contains(<-bodies, ops[1].OpID) {
+		violation = errors.New("the repeated assignment has a new op id")
+	}
+	assertion.ExpectFailure(t, violation)
+}

@@ -47,6 +47,7 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 		return response
 	}
 	var responses []*http.Response
+	var followsSmallAnswer, hasSmallAnswer bool
 	for count := 1; count <= maxQueryCount; count++ {
 		response := sendQuery(1000)
 		responses = append(responses, response)
@@ -56,12 +57,13 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 		if usedMiB := readAnonymousMiB(t, router); usedMiB > memoryLimitMiB {
 			t.Fatalf("%d unread answers take the router to %d MiB, beyond its limit of %d MiB", count, usedMiB, memoryLimitMiB)
 		}
+		isRefused := response.StatusCode == http.StatusTooManyRequests
+		hasSmallAnswer = hasSmallAnswer || isRefused && followsSmallAnswer
+		followsSmallAnswer = isRefused && !hasSmallAnswer && sendQuery(30).StatusCode == http.StatusOK
 	}
-	assertion.WaitUntil(t, time.Minute, "a smaller answer is served while the large ones are unread", func() bool {
-		response := sendQuery(30)
-		defer response.Body.Close()
-		return response.StatusCode == http.StatusOK
-	})
+	if !hasSmallAnswer {
+		t.Error("no smaller answer was served between two refusals of large ones")
+	}
 	for _, response := range responses {
 		response.Body.Close()
 	}

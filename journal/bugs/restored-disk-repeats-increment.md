@@ -37,4 +37,4 @@ A member that knows no horizon still takes the entries: one of 0.1.0 or 0.2.0, o
 
 ## Test
 
-`TestDivergedDiskRepeatsNoIncrement` and `TestBackupBehindTheHorizonTakesWritesInASplit`.
+`TestDivergedDiskRepeatsNoIncrement` and `TestBackupBehindTheHorizonTakesWritesInASplit`. `TestKnownIssueEmptyLogReplicaTakesADivergedEntry` shows the open case.

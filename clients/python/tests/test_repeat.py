@@ -95,6 +95,14 @@ class RepeatTest(unittest.TestCase):
             self.resend_assignment_alone(field)
             self.assertEqual(len(self.op_ids), 3)
 
+    def test_part_that_fails_again_keeps_its_position_before_an_op_with_the_callers_id(self) -> None:
+        ops: list[feeddb.Op] = [{"collection": "videos", "id": id_, "set": {"views": 0}} for id_ in ("v1", "v2")]
+        ops.append({**self.view, "op_id": "01a2faa6-90a3-7000-b67d-a067626fc6c8"})
+        self.write_ops(ops, "acknowledged", "unknown", "acknowledged")
+        self.write_ops(ops[:2], "acknowledged", "unknown")
+        self.write_ops(ops[:1])
+        self.assertEqual(len(self.op_ids), 3)
+
     def test_calls_with_parts_of_a_failed_write(self) -> None:
         for calls, expected_count in (("0 1 2", 3), ("2 012", 4), ("0 2 012", 6)):
             self.setUp()

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,5 +60,24 @@ func TestKnownIssueRestartOfAPartnerBlocksARebuild(t *testing.T) {
 		}
 	})
 	assertion.RequireNoError(t, err)
+	assertion.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueEmptyLogReplicaTakesADivergedEntry(t *testing.T) {
+	_, violation := runWorld(1, nil, func(w *world) {
+		pair, _ := w.startLayout(3, true, shortRetryWindow)
+		diverged, _ := w.createDivergedDisk(pair[0])
+		w.block(4*settlingTime, crossesRegion0)
+		w.restartOnDisk(pair[0], diverged)
+		w.stopNode(pair[1], true, settlingTime)
+		pair[1].disk = newDisk(pair[1])
+		w.runUntil(w.now + 3*settlingTime)
+		w.submitAndWait(pair[0], 0, w.createOp(w.history.entities[0], 0))
+		w.runUntil(w.now + convergenceTimeout)
+		w.awaitConvergence()
+	})
+	if violation != nil && !strings.Contains(violation.Error(), "counter violated") {
+		t.Fatal(violation)
+	}
 	assertion.ExpectFailure(t, violation)
 }

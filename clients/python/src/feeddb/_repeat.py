@@ -170,6 +170,9 @@ class WriteCall:
                 implies_resend_only = not pending.is_acknowledged and (follows_acknowledged or is_last)
                 claimed = self._claimed_events.get(pending)
                 if claimed is None or claimed_counts[claimed.write] == claimed.write.event_count:
+                    write.has_fixed_id |= claimed is not None and claimed.write.has_fixed_id
+                    if claimed is not None and not claimed.is_renewable:
+                        renewable_ops.discard(pending)
                     claimed = None  # Only a part of a failed write stays in it.
                     write.event_count += 1
                 event = replace(
