@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
@@ -15,13 +14,8 @@ import (
 // replica logs clearing ops, which overwrite that state just below its horizon and subtract its increments. What remains merges like
 // no state at all, and each replica drops it when its own horizon allows. journal/retention.md has the alternatives.
 
-const (
-	// maxClearingOpBytes bounds the set elements of one clearing op, to the size that a client's op can have.
-	// An entity is cleared by a single op if possible, because a crash or a split can separate two.
-	maxClearingOpBytes = api.MaxBodyBytes
-	// A sum that exceeds maxClearingIncrements times the range of int64 takes several passes.
-	maxClearingIncrements = 64
-)
+// A sum that exceeds maxClearingIncrements times the range of int64 takes several passes.
+const maxClearingIncrements = 64
 
 // IsExpired reports whether retention hides the entity at cutoff.
 func (e *Entity) IsExpired(retention *schema.Retention, cutoff int64) bool {
@@ -44,11 +38,9 @@ func (x *Expiry) IsDue(entity *Entity) bool {
 		entity.FindLatestWrite() < hlc.FromTime(x.Horizon) && entity.IsExpired(retention, retention.ComputeCutoff(x.Horizon))
 }
 
-// Clearing builds the clearing ops of one entity.
+// Clearing builds the clearing op of one entity. It is a single op, because a crash or a split could separate two.
 type Clearing struct {
-	op       operation.Op
-	removes  []byte // The encoded changes that follow those of op.
-	payloads [][]byte
+	op operation.Op
 	// hasRecentElement is set if a set was written since the horizon, and affectsIncrements if dropping the entity would change a later sum.
 	hasRecentElement, affectsIncrements bool
 }
@@ -96,45 +88,33 @@ func (c *Clearing) subtractIncrements(x *Expiry, field *Field) (record ClearingR
 
 func (c *Clearing) addChange(change operation.Change) { c.op.Changes = append(c.op.Changes, change) }
 
-func (c *Clearing) hasUnfinishedOp() bool {
-	return len(c.op.Changes)+len(c.removes) > 0 || c.op.Lifecycle != operation.LifecycleNone
+func (c *Clearing) hasOp() bool {
+	return len(c.op.Changes) > 0 || c.op.Lifecycle != operation.LifecycleNone
 }
 
-func (c *Clearing) finishOp() {
-	if c.hasUnfinishedOp() {
-		c.payloads = append(c.payloads, append(c.op.AppendTo(nil), c.removes...))
-	}
-	c.op.Changes, c.op.Lifecycle, c.removes = c.op.Changes[:0], operation.LifecycleNone, c.removes[:0]
-}
-
-// AddSet removes the elements of one set field.
+// AddSet removes the elements of one set field with a set tombstone, which requires op format 3.
 func (c *Clearing) AddSet(field schema.FieldID, set Set) error {
-	cursor, removal := set.NewCursor(), operation.Op{Changes: []operation.Change{{Kind: operation.KindRemove, Field: field}}}
+	cursor, hasAdd := set.NewCursor(), false
 	for cursor.Next() && !c.hasRecentElement {
-		c.hasRecentElement = cursor.Stamp.Timestamp > c.op.ClearedThrough
-		if !cursor.Removed {
-			removal.Changes[0].Bytes = cursor.Value
-			c.removes = removal.AppendChanges(c.removes)
-		}
-		if len(c.removes) >= maxClearingOpBytes {
-			c.finishOp()
-		}
+		c.hasRecentElement, hasAdd = cursor.Stamp.Timestamp > c.op.ClearedThrough, hasAdd || !cursor.Removed
+	}
+	if hasAdd {
+		c.addChange(operation.Change{Kind: operation.KindRemove, Field: field, Bytes: setTombstone})
 	}
 	return cursor.Err()
 }
 
-// ListOps returns the encoded clearing ops. There are none while a set is still written.
+// ListOps returns the encoded clearing op, if any. There is none while a set is still written.
 func (c *Clearing) ListOps() [][]byte {
-	if c.hasRecentElement {
+	if c.hasRecentElement || !c.hasOp() {
 		return nil
 	}
-	c.finishOp()
-	return c.payloads
+	return [][]byte{c.op.AppendTo(nil)}
 }
 
 // IsComplete reports whether every op that can still arrive has the same effect on the entity as on one without state.
 func (c *Clearing) IsComplete() bool {
-	return len(c.payloads) == 0 && !c.hasUnfinishedOp() && !c.hasRecentElement && !c.affectsIncrements
+	return !c.hasOp() && !c.hasRecentElement && !c.affectsIncrements
 }
 
 // IncrementAges bounds the age of increments, which have no stamp, by the time since a pass first saw their sum.

@@ -218,6 +218,8 @@ func (b *hashedSetBuilder) decodeEntries(set Set, stamp *Stamp) (size int) {
 			latest := convertToTick(stamp.Timestamp)
 			b.entries = append(b.entries, hashedEntry{0, min(convertToTick(stamp.LowerBound().Timestamp), latest), latest, byte(write.flags)})
 			b.spans = append(b.spans, shard.Span{Start: uint32(size - len(write.content)), Length: uint32(len(write.content))})
+		} else if write.flags == versionOfSet { // No entry can cancel those of other operands, so maxTick leaves the decision to the Set.
+			b.entries, b.spans = append(b.entries, hashedEntry{0, maxTick, maxTick, 1}), append(b.spans, shard.Span{})
 		}
 	}
 	return size

@@ -47,7 +47,7 @@ func (s Set) MergeElements(buffer []byte, elements []Element) (Set, error) {
 		group, rest = radixsort.CutGroup(rest)
 		m.mergeGroup(elements, group)
 	}
-	return m.appendRemainder()
+	return applyTombstone(m.appendRemainder())
 }
 
 // appendRemainder returns the merged set, completed by the unread part of the base.

@@ -54,5 +54,5 @@ func MergeSets(sets []Set, afterKey func()) (_ Set, err error) {
 		m.mergeKey(&first)
 		afterKey()
 	}
-	return m.set, err
+	return applyTombstone(m.set, err)
 }

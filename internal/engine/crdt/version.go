@@ -26,6 +26,8 @@ const (
 	// The content of these is a register's value instead of a key.
 	versionOfRegister
 	versionOfLifecycle
+	// versionOfSet marks setTombstone, which has no content.
+	versionOfSet
 )
 
 var registerKey, lifecycleKey = []byte{hiddenMarker, byte(versionOfRegister)}, []byte{hiddenMarker, byte(versionOfLifecycle)}
@@ -44,11 +46,18 @@ func extractKey(value []byte) []byte {
 		return registerKey
 	case versionFlags(value[1])&versionOfLifecycle != 0:
 		return lifecycleKey
+	case isSetTombstone(value):
+		return setTombstone
 	}
 	return value[hiddenPrefixSize:]
 }
 
-func fingerprintKey(value []byte) uint64 { return shard.Fingerprint(extractKey(value)) }
+func fingerprintKey(value []byte) uint64 {
+	if isSetTombstone(value) {
+		return 0
+	}
+	return shard.Fingerprint(extractKey(value))
+}
 
 // version is one write to one key of a Set.
 type version struct {

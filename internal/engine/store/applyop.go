@@ -180,6 +180,9 @@ func (s *shardState) writeElements(changes []operation.Change, target *entityRef
 			if element.Removed {
 				s.store.removeTimes.recordRemove(target.hash, first.Field, shared.Timestamp)
 			}
+			if element.IsSetTombstone() { // The cache follows only single elements.
+				s.store.lists.Remove(crdt.ComputeSeededHash(target.key))
+			}
 			writes = append(writes, listcache.NewWrite(target.index.Hasher(), first.Field, target.Fields[first.Field].TTL, &element))
 		}
 		rest = rest[length:]

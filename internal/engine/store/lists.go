@@ -197,6 +197,9 @@ func (l *listLoad) fillCache() {
 				return
 			}
 			for _, element := range appendOperandElements(nil, operand) {
+				if element.IsSetTombstone() {
+					return
+				}
 				missedWrites = append(missedWrites, listcache.NewWrite(l.target.index.Hasher(), field, l.target.Fields[field].TTL, &element))
 			}
 		}
