@@ -56,6 +56,7 @@ func (s *Service) planStep(leaderPlanner *planner.Planner, now time.Duration) {
 	current := s.getMap()
 	observation := planner.Observation{Now: now, Live: s.options.Meta.ListLiveNodes(), HasLegacyNodes: s.options.Meta.Cache().Current().HasLegacyNodes()}
 	observation.Processes, observation.LivenessTimeout = s.options.Meta.ListProcesses(), s.options.Meta.LivenessTimeout()
+	observation.HasOutdatedWitness = s.options.Meta.HasOutdatedWitness()
 	reporters := slices.DeleteFunc(planner.ListMovingNodes(current), func(node shardmap.Node) bool { return observation.Live[node.ID].ID == "" })
 	observation.Progress = selectProgress(s.collectReports(s.ctx, reporters))
 	next := leaderPlanner.PlanNextMap(current, observation)

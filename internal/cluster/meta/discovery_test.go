@@ -121,3 +121,17 @@ func TestSoleVoterWithoutItsRecordWaitsForAllStorageNodes(t *testing.T) {
 		t.Errorf("awaited nodes = %v, expected only c-1", awaited)
 	}
 }
+
+func TestWitnessIsOutdatedUntilItPollsWithTheCurrentState(t *testing.T) {
+	t.Parallel()
+	sole, witness := newUnstartedNode(t, "a-1", shardmap.RoleMeta), newUnstartedNode(t, "b-1")
+	topology := []shardmap.Node{sole.Node, witness.Node}
+	witnessService, service := witness.startService(t, topology), sole.startService(t, topology)
+	assertion.WaitUntil(t, time.Minute, "b-1 is current", func() bool { return sole.cache.Current() != nil && !service.HasOutdatedWitness() })
+	next := *sole.cache.Current()
+	next.Version++
+	assertion.RequireNoError(t, errors.Join(witnessService.Close(), sole.cache.Install(&next)))
+	if !service.HasOutdatedWitness() {
+		t.Errorf("HasOutdatedWitness = false, although b-1 lacks version %d", next.Version)
+	}
+}

@@ -65,10 +65,11 @@ type contactTable struct {
 }
 
 type contact struct {
-	node     shardmap.Node
-	opFormat int
-	process  shardmap.Process
-	time     time.Time
+	node         shardmap.Node
+	opFormat     int
+	stateVersion uint64
+	process      shardmap.Process
+	time         time.Time
 }
 
 // CheckOpFormat returns an *api.Error if the last poll from node id shows that it cannot read the catalog's op format.
@@ -121,7 +122,7 @@ func (t *contactTable) recordContact(poll pollRequest) {
 	if t.contacts == nil {
 		t.contacts = map[shardmap.NodeID]contact{}
 	}
-	t.contacts[poll.Node.ID] = contact{poll.Node, poll.OpFormat, poll.Process, time.Now()}
+	t.contacts[poll.Node.ID] = contact{poll.Node, poll.OpFormat, poll.Version, poll.Process, time.Now()}
 }
 
 func (s *Service) getPollInterval() time.Duration {

@@ -42,3 +42,13 @@ func (s *Service) listAwaitedWitnesses() []shardmap.NodeID {
 	}
 	return awaited
 }
+
+// HasOutdatedWitness reports whether a storage node of the map has not shown the current State in a poll of this node.
+func (s *Service) HasOutdatedWitness() bool {
+	state := s.Cache().Current()
+	s.contacts.mutex.Lock()
+	defer s.contacts.mutex.Unlock()
+	return slices.ContainsFunc(state.Map.Nodes, func(node shardmap.Node) bool {
+		return node.HasRole(shardmap.RoleStorage) && node.ID != s.options.Self.ID && s.contacts.contacts[node.ID].stateVersion < state.Version
+	})
+}

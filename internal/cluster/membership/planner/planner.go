@@ -26,6 +26,8 @@ type Observation struct {
 	Progress map[shardmap.NodeID]shardmap.Progress
 	// HasLegacyNodes is set while a node may run version 0.1.0.
 	HasLegacyNodes bool
+	// HasOutdatedWitness is set while a storage node may not have saved the current map.
+	HasOutdatedWitness bool
 }
 
 // Options configures a Planner.

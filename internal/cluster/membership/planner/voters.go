@@ -17,6 +17,10 @@ func addVoters(next *shardmap.Map, observation Observation) bool {
 	if observation.HasLegacyNodes || slices.ContainsFunc(voters, func(voter shardmap.Node) bool { return !voter.IsActive() || !observation.isLive(voter.ID) }) {
 		return false
 	}
+	// After the loss of its disk, a sole voter learns only from the storage nodes which nodes can have become voters.
+	if len(voters) == 1 && observation.HasOutdatedWitness {
+		return false
+	}
 	grown, counts := slices.Clone(voters), countByRegion(voters)
 	for _, node := range next.Nodes {
 		count := counts[node.Region]

@@ -58,3 +58,17 @@ func TestVotersAreAddedOnlyAfterTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestSoleVoterAddsVotersOnlyOnceAllStorageNodesKnowThem(t *testing.T) {
+	m := newModel(t, 3)
+	for hasOutdatedWitness, expected := range map[bool]int{true: 1, false: 3} {
+		layout, observation := placementtest.NewMap(t, 60, 3, 3, 3), m.observe()
+		for _, voter := range listVoters(layout)[1:] {
+			revokeVote(layout, voter)
+		}
+		observation.HasOutdatedWitness = hasOutdatedWitness
+		if voters := listVoters(m.planner.PlanNextMap(layout, observation)); len(voters) != expected {
+			t.Errorf("HasOutdatedWitness = %t: %d voters, expected %d", hasOutdatedWitness, len(voters), expected)
+		}
+	}
+}
