@@ -3,9 +3,12 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // ErrLogOfAnotherNode means that a node was started on another node's log.
@@ -35,4 +38,25 @@ func (m *Machine) CheckLogOwner(shardMap *shardmap.Map) error {
 		}
 	}
 	return nil
+}
+
+// CheckLogMatchesStore follows Recover and precedes RecoverApplied. applied holds the store's version vectors, which keep every
+// origin for good. It fails if the log has entries, shares no origin with them, and ends before the store's latestWrite.
+// A store that was filled from snapshots also shares none with its own log until a checkpoint, but that log has the later clock.
+func (m *Machine) CheckLogMatchesStore(applied []stream.Vector, latestWrite hlc.Timestamp) error {
+	loggedOrigins := map[stream.Origin]bool{}
+	for _, replica := range m.replicas {
+		for _, logged := range replica.streams {
+			loggedOrigins[logged.origin] = true
+		}
+	}
+	for _, position := range slices.Concat(applied...) {
+		if loggedOrigins[position.Origin] {
+			return nil
+		}
+	}
+	if len(loggedOrigins) == 0 || m.clock.Last() >= latestWrite {
+		return nil
+	}
+	return fmt.Errorf("%w: it shares no stream with the store, and ends at %v, before the store's write at %v", ErrLogOfAnotherNode, m.clock.Last().Time().UTC(), latestWrite.Time().UTC())
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 func TestLogOwnerFollowsFromItsReplicas(t *testing.T) {
@@ -33,6 +35,27 @@ func TestLogOwnerFollowsFromItsReplicas(t *testing.T) {
 		assertion.RequireNoError(t, machine.Recover(1, testCase.record))
 		if err := machine.CheckLogOwner(testCase.shardMap); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: CheckLogOwner = %v, expected %v", name, err, testCase.expected)
+		}
+	}
+}
+
+func TestLogIsRefusedOnlyIfItSharesNoOriginWithALaterStore(t *testing.T) {
+	const loggedOrigin, loggedClock = 7, 100
+	run := Run{slot: newSlot(0, shardmap.KindFull), origin: loggedOrigin, count: 1, data: appendEntry(nil, loggedClock, []byte("payload"))}
+	machine := newTestMachine("a")
+	assertion.RequireNoError(t, machine.Recover(1, appendNodeItem(run.appendItem(nil, new(stream.Origin)), loggedClock, 0)))
+	for name, testCase := range map[string]struct {
+		storedOrigin stream.Origin
+		latestWrite  hlc.Timestamp
+		expected     error
+	}{
+		"own restored log":       {loggedOrigin, loggedClock + 1, nil},
+		"store from snapshots":   {loggedOrigin + 1, loggedClock, nil},
+		"log of another cluster": {loggedOrigin + 1, loggedClock + 1, ErrLogOfAnotherNode},
+	} {
+		applied := []stream.Vector{nil, {{Origin: testCase.storedOrigin, Sequence: 1}}}
+		if err := machine.CheckLogMatchesStore(applied, testCase.latestWrite); !errors.Is(err, testCase.expected) {
+			t.Errorf("%s: CheckLogMatchesStore = %v, expected %v", name, err, testCase.expected)
 		}
 	}
 }

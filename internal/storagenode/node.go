@@ -180,7 +180,7 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 		FS: options.FS, Directory: options.Directory, Logger: options.Logger,
 		Machine: n.buildMachineOptions(),
 		Map:     state.Map, CatalogVersion: state.Catalog.Version,
-		Apply: newApplier(nil).apply, Yield: concurrency.Yield, ErrStoreCorrupt: store.ErrCorrupt,
+		Apply: newApplier(nil).apply, Yield: concurrency.Yield, ErrStoreCorrupt: store.ErrCorrupt, CheckLog: n.checkUnmarkedLog,
 		OpenStore: func(directory string) (opened storage.Store, err error) {
 			storeOptions := options.StoreOptions
 			storeOptions.Directory, storeOptions.FS, storeOptions.Now = directory, options.FS, n.Now

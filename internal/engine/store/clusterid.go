@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/feeddb/feeddb/internal/model/hlc"
 )
 
 // ReadClusterID returns the cluster id in the header of the store in directory, without changing the store.
@@ -33,4 +35,14 @@ func (s *Store) checkClusterID(source header) error {
 		return fmt.Errorf("the data belongs to cluster %s, but this node belongs to cluster %s", received, own)
 	}
 	return nil
+}
+
+// FindLatestLoadedWrite returns the highest stamp of a register that the store has loaded from its disk or from a snapshot.
+func (s *Store) FindLatestLoadedWrite() (latest hlc.Timestamp) {
+	for _, state := range s.shards {
+		state.mutex.Lock()
+		latest = max(latest, state.latestLoadedWrite)
+		state.mutex.Unlock()
+	}
+	return latest
 }

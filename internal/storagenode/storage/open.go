@@ -35,6 +35,8 @@ type Options struct {
 	Map            *shardmap.Map
 	CatalogVersion uint64
 	OpenStore      func(directory string) (Store, error)
+	// CheckLog, if not nil, can refuse the log after OpenStore, before the Machine has any input but the log.
+	CheckLog func(directory string, machine *replication.Machine) error
 	// ErrStoreCorrupt is the error by which the store reports damaged data.
 	ErrStoreCorrupt error
 	// Apply replays the log.
@@ -81,6 +83,11 @@ func (s *Storage) recover() (machine *replication.Machine, err error) {
 		return nil, err
 	}
 	s.store = store
+	if options.CheckLog != nil {
+		if err := options.CheckLog(s.getPath(logDirectory), machine); err != nil {
+			return nil, err
+		}
+	}
 	s.packs, err = packcache.Open(options.FS, s.getPath(packDirectory))
 	if err != nil {
 		return nil, err
