@@ -168,7 +168,7 @@ func (n *node) startMeta(ctx context.Context) (err error) {
 	}
 	cache, err := meta.OpenCache(meta.CacheOptions{
 		Directory: filepath.Join(n.config.DataDirectory, metaDirectoryName), InitialNodes: n.config.Topology.Nodes, Logger: n.logger,
-		Seeds: n.config.Seeds, ClusterID: clusterID, IsSavingOptional: !n.config.Self.HasRole(shardmap.RoleStorage),
+		Seeds: n.config.Seeds, ClusterID: clusterID, DeploymentID: n.config.DeploymentID, IsSavingOptional: !n.config.Self.HasRole(shardmap.RoleStorage),
 	})
 	if err != nil {
 		return err

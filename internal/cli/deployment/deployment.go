@@ -3,6 +3,7 @@ package deployment
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -69,12 +70,15 @@ func (d Deployment) Generate(topology config.Topology) (generated []shardmap.Nod
 }
 
 // loadInitialTopology returns the stored topology, which requested may only extend or shorten.
-// In a new deployment it creates the secrets and stores requested.
+// In a new deployment it creates the secrets and the id, and stores requested.
 func (d Deployment) loadInitialTopology(requested config.Topology) (config.Topology, error) {
 	storedPath := filepath.Join(d.Directory, topologyFileName)
 	initial, err := config.ReadTopology(storedPath, true)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := d.Issuer().CreateSecrets(requested.Cluster); err != nil {
+			return requested, err
+		}
+		if err := config.WriteDeploymentID(d.Directory, rand.Text()); err != nil {
 			return requested, err
 		}
 		return requested, config.WriteTopology(storedPath, requested)
@@ -113,6 +117,10 @@ func (d Deployment) writeNodeFiles(node shardmap.Node, initial, current config.T
 		return err
 	}
 	if err := config.WriteTopology(filepath.Join(outputDirectory, topologyFileName), initial); err != nil {
+		return err
+	}
+	deploymentID, err := config.ReadDeploymentID(d.Directory)
+	if err := errors.Join(err, config.WriteDeploymentID(outputDirectory, deploymentID)); err != nil {
 		return err
 	}
 	paths["data-dir"] = dataDirectory

@@ -194,6 +194,19 @@ func TestLaterNodeHasTheCurrentNodesAsSeeds(t *testing.T) {
 	}
 }
 
+func TestNodesOfOneDeploymentShareARandomID(t *testing.T) {
+	first, second := Deployment{Directory: t.TempDir()}, Deployment{Directory: t.TempDir()}
+	for _, d := range []Deployment{first, second} {
+		_, initialErr := d.Generate(buildTopology(t, 7100, "a-1", "b-1"))
+		_, extendedErr := d.Generate(buildTopology(t, 7100, "a-1", "b-1", "b-2"))
+		assertion.RequireNoError(t, errors.Join(initialErr, extendedErr))
+	}
+	initialID, laterID, otherID := loadGeneratedNode(t, first, "a-1").DeploymentID, loadGeneratedNode(t, first, "b-2").DeploymentID, loadGeneratedNode(t, second, "a-1").DeploymentID
+	if initialID != laterID || initialID == otherID {
+		t.Errorf("ids = %q and %q in one deployment and %q in another, expected only the first two to be equal", initialID, laterID, otherID)
+	}
+}
+
 func TestInitialNodeCanChangeItsAddress(t *testing.T) {
 	d := Deployment{Directory: t.TempDir()}
 	for _, basePort := range []int{7100, 7200, 7100} {

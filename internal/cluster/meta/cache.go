@@ -31,6 +31,8 @@ type CacheOptions struct {
 	Seeds []shardmap.Node
 	// ClusterID is that of the node's other files, or "". The Cache installs no State with another.
 	ClusterID string
+	// DeploymentID is the random id of the node's generated configuration, or "".
+	DeploymentID string
 	// IsSavingOptional lets the Cache publish a State that it cannot save. A storage node must not set it, because it reports the map as stored.
 	IsSavingOptional bool
 	Logger           *slog.Logger
@@ -57,6 +59,8 @@ type Cache struct {
 	// isProvisional is set while a router follows, without saving it, a first State whose sender may be unconfirmed.
 	isProvisional     atomic.Bool
 	isUnconfirmedCopy atomic.Bool
+	// hasOtherDeployment is set while the cluster id has never been confirmed under CacheOptions.DeploymentID.
+	hasOtherDeployment atomic.Bool
 
 	mutex     sync.Mutex  // Serializes installations and changes of identity, and guards the fields below.
 	isUnsaved atomic.Bool // The file is older than durable. It may be read without the mutex.
@@ -94,7 +98,7 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 	if !cache.IsUnconfirmedCopy() {
 		cache.resetMarker()
 	}
-	return cache, nil
+	return cache, cache.loadDeploymentID()
 }
 
 // Refresh fetches the State of a node that has shown a newer catalog version or map epoch.

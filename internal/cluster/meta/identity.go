@@ -72,6 +72,7 @@ func (c *Cache) confirmClusterID() bool {
 		return false
 	}
 	next.IsConfirmed = true
+	c.recordDeploymentID()
 	c.isProvisional.Store(false)
 	c.identity.Store(&next)
 	close(c.confirmed)

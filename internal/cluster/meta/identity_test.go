@@ -124,20 +124,43 @@ func TestSurveyVerdicts(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNewClusterAdoptsTwoOldDirectoriesThatStartFirst(t *testing.T) {
+func TestNewClusterRefusesTwoOldDirectoriesThatStartFirst(t *testing.T) {
 	c := startTestCluster(t)
 	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })
 	c.stopAll()
+	c.deploymentID = "new"
 	c.startNode("a-voter")
 	c.startNode("b-voter")
-	assertion.RequireNoError(t, c.services["b-voter"].WaitForSurvey(t.Context()))
-	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("c-voter")))
-	c.startNode("c-voter")
-	var violation error
-	if c.services["c-voter"].pollNode(t.Context(), "b-voter").isReceived {
-		violation = errors.New("an empty node polls the State of a cluster of which two directories were not erased")
+	_, err := c.services["b-voter"].runSurvey()
+	assertion.RequireNoError(t, err)
+	for _, id := range []shardmap.NodeID{"c-router", "c-voter"} {
+		assertion.RequireNoError(t, os.RemoveAll(c.getDirectory(id)))
+		c.startNode(id)
+		if c.services[id].pollNode(t.Context(), "b-voter").isReceived {
+			t.Fatalf("the empty node %s polled the State of a cluster of which two directories were not erased", id)
+		}
 	}
-	assertion.ExpectIntermittentFailure(t, violation)
+	c.waitUntil("b-voter reports the empty node", func() bool { return c.services["b-voter"].CheckClusterID() != nil })
+	assertion.RequireNoError(t, c.services["b-voter"].TrustDisk(t.Context()))
+	c.waitUntil("the empty nodes have the schema", func() bool { return c.countHolders("first") == len(c.services) })
+}
+
+func TestRegeneratedConfigurationNeedsAllMachinesOnce(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })
+	expectConfirmation := func(ids ...shardmap.NodeID) {
+		c.stopAll()
+		for _, id := range ids {
+			c.startNode(id)
+		}
+		for _, id := range ids {
+			c.waitUntil(string(id)+" confirms its cluster id", func() bool { return c.services[id].Cache().identity.Load().IsConfirmed })
+		}
+	}
+	expectConfirmation("a-voter", "b-voter")
+	c.deploymentID = "regenerated"
+	expectConfirmation("a-voter", "b-voter", "c-voter")
+	expectConfirmation("a-voter", "b-voter")
 }
 
 func TestVoterOnDirectoryOfAClusterWithoutCollectionsStops(t *testing.T) {

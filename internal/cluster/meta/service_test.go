@@ -24,11 +24,13 @@ type testCluster struct {
 	addresses sync.Map
 	services  map[shardmap.NodeID]*Service
 	refusals  chan error // Receives the calls of Options.OnOtherCluster.
+
+	deploymentID string
 }
 
 func startTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	c := &testCluster{t: t, directory: t.TempDir(), services: map[shardmap.NodeID]*Service{}, refusals: make(chan error, 8)}
+	c := &testCluster{t: t, directory: t.TempDir(), services: map[shardmap.NodeID]*Service{}, refusals: make(chan error, 8), deploymentID: "original"}
 	for _, region := range []string{"a", "b", "c"} {
 		c.nodes = append(c.nodes,
 			shardmap.Node{ID: shardmap.NodeID(region + "-voter"), Region: region, Roles: []shardmap.Role{shardmap.RoleStorage, shardmap.RoleMeta}},
@@ -52,7 +54,7 @@ func (c *testCluster) setPartitions(partitions ...fault.Partition) {
 }
 
 func (c *testCluster) startNode(id shardmap.NodeID) {
-	cache, err := OpenCache(CacheOptions{Directory: c.getDirectory(id), InitialNodes: c.nodes})
+	cache, err := OpenCache(CacheOptions{Directory: c.getDirectory(id), InitialNodes: c.nodes, DeploymentID: c.deploymentID})
 	assertion.RequireNoError(c.t, err)
 	self, _ := cache.ResolveNode(id)
 	faults, err := fault.Open(c.directory, self)

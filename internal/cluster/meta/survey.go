@@ -30,6 +30,11 @@ type machineSet map[[2]string]shardmap.NodeID
 
 func (s machineSet) addNode(node shardmap.Node) { s[[2]string{node.Region, node.Machine}] = node.ID }
 
+func (s machineSet) containsMachine(node shardmap.Node) bool {
+	_, found := s[[2]string{node.Region, node.Machine}]
+	return found
+}
+
 func (s machineSet) listNodes() []shardmap.NodeID { return slices.Sorted(maps.Values(s)) }
 
 // survey holds the machines that have answered with each cluster id, including this node's.
@@ -89,6 +94,7 @@ func (s *Service) WaitForSurvey(ctx context.Context) error {
 }
 
 // CheckClusterID returns an error while this node's cluster id is unconfirmed, and most machines that answer lack it.
+// One such machine suffices if the data directory is of another deployment.
 func (s *Service) CheckClusterID() error {
 	if dissenters := s.dissenters.Load(); dissenters != nil && !s.Cache().identity.Load().IsConfirmed {
 		return s.newUnconfirmedError(*dissenters)
@@ -126,11 +132,14 @@ func (s *Service) runSurvey() (isFinished bool, err error) {
 	if own.IsConfirmed || own.ClusterID == "" && own.StateVersion == 0 {
 		return !own.AcceptsUndisputed, nil
 	}
-	answers, isConfirmed := s.collectAnswers(own)
+	surveyed := s.selectSurveyedNodes()
+	answers, isConfirmed := s.collectAnswers(own, surveyed)
+	mayBeInNewCluster := cache.mayBeInNewCluster(surveyed, answers[own.ClusterID])
 	if !isConfirmed {
 		mapCount, initialCount := countPersistentMachines(cache.listNodes()), countPersistentMachines(cache.options.InitialNodes)
 		// In a cluster of two machines, one must suffice after the other has lost its disk.
 		isConfirmed, err = answers.evaluate(own.ClusterID, min(2, max(mapCount, initialCount, 2)-1), min(mapCount/2+1, initialCount/2+1, maxSurveyedNodesPerRegion))
+		isConfirmed = isConfirmed && !mayBeInNewCluster
 	}
 	if err != nil || own.ClusterID == "" {
 		return isConfirmed, err
@@ -139,7 +148,7 @@ func (s *Service) runSurvey() (isFinished bool, err error) {
 	switch {
 	case isConfirmed:
 		cache.confirmClusterID()
-	case len(dissenters) <= len(answers[own.ClusterID]):
+	case len(dissenters) == 0 || len(dissenters) <= len(answers[own.ClusterID]) && !mayBeInNewCluster:
 		s.dissenters.Store(nil)
 		if len(dissenters) > 0 && !s.hasLoggedTie.Swap(true) {
 			s.options.Logger.Warn("the cluster id is not confirmed", "error", s.newUnconfirmedError(dissenters))
@@ -149,7 +158,7 @@ func (s *Service) runSurvey() (isFinished bool, err error) {
 	case s.dissenters.Swap(&dissenters) == nil:
 		s.options.Logger.Warn("the cluster id is not confirmed", "error", s.CheckClusterID())
 	}
-	cache.setUndisputed(len(dissenters) == 0 && len(answers[own.ClusterID]) > 0)
+	cache.setUndisputed(len(dissenters) == 0 && len(answers[own.ClusterID]) > 0 && !mayBeInNewCluster)
 	return isConfirmed, err
 }
 
@@ -164,7 +173,7 @@ func countPersistentMachines(nodes []shardmap.Node) int {
 }
 
 // collectAnswers returns early if a node has confirmed the id in own. If own has none, it counts every node that it may adopt as agreeing.
-func (s *Service) collectAnswers(own transport.Identity) (answers survey, isConfirmed bool) {
+func (s *Service) collectAnswers(own transport.Identity, nodes []shardmap.Node) (answers survey, isConfirmed bool) {
 	type result struct {
 		node     shardmap.Node
 		identity transport.Identity
@@ -172,7 +181,6 @@ func (s *Service) collectAnswers(own transport.Identity) (answers survey, isConf
 	}
 	answers = survey{}
 	answers.addAnswer(s.options.Self, own.ClusterID)
-	nodes := s.selectSurveyedNodes()
 	results := make(chan result, len(nodes))
 	for remainingCount := len(nodes); remainingCount > 0; {
 		var nextQuery <-chan time.Time

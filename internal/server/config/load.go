@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -37,6 +38,10 @@ func (n *Node) Load(flags *pflag.FlagSet) (err error) {
 			"'feeddb init TOPOLOGY' writes a file for --config for each node of a deployment", missing)
 	}
 	n.Topology, err = ReadTopology(n.topologyFile, n.Security.IsEnabled())
+	if err != nil {
+		return err
+	}
+	n.DeploymentID, err = ReadDeploymentID(filepath.Dir(n.topologyFile))
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,8 @@ type Node struct {
 	Self shardmap.Node
 	// Topology is the cluster's initial layout. A node that is absent from it joins through its meta nodes.
 	Topology Topology
+	// DeploymentID is the random id that 'feeddb init' wrote beside the topology file, or "".
+	DeploymentID string
 	// Seeds are further nodes from which a node without current metadata can learn it.
 	Seeds         []shardmap.Node
 	DataDirectory string
