@@ -25,6 +25,12 @@ const (
 )
 
 func (n *Node) runErasures() {
+	// A collection may have been recreated while the node was down, so the current catalog could name its successor.
+	if catalog := n.options.Meta.GetCatalogAtStart(); catalog != nil {
+		if err := n.storage.IdentifyUnmergedOps(catalog); err != nil {
+			n.options.Logger.Warn("adding collection ids to unmerged ops failed; the node will try again", "error", err)
+		}
+	}
 	for concurrency.Sleep(n.ctx, erasureInterval) {
 		if err := n.eraseOperatorCopies(n.uptime.Elapsed()); err != nil {
 			n.options.Logger.Warn("erasing purged content failed; the node will try again", "error", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
@@ -46,9 +47,10 @@ type encodedState struct {
 
 // Cache holds the newest committed State that this node has seen. It is safe for concurrent use.
 type Cache struct {
-	publisher // Publishes a State once it is on disk, unless CacheOptions.IsSavingOptional is set.
-	received  publisher
-	options   CacheOptions
+	publisher      // Publishes a State once it is on disk, unless CacheOptions.IsSavingOptional is set.
+	received       publisher
+	options        CacheOptions
+	catalogAtStart *schema.Catalog
 	// Invariant: current.Version <= durable.Version; they differ only while subscribers run.
 	durable         atomic.Pointer[encodedState]
 	refreshRequests chan shardmap.NodeID
@@ -93,6 +95,8 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 		if isCopiedFile(path) || cache.hasChangedMarker() {
 			cache.isUnconfirmedCopy.Store(true)
 			options.Logger.Info("the shard map is restored from a copy; a storage node refuses writes until another node confirms it", "path", path)
+		} else {
+			cache.catalogAtStart = state.Catalog
 		}
 	}
 	if !cache.IsUnconfirmedCopy() {
@@ -100,6 +104,9 @@ func OpenCache(options CacheOptions) (*Cache, error) {
 	}
 	return cache, cache.loadDeploymentID()
 }
+
+// GetCatalogAtStart returns the catalog that OpenCache loaded, or nil if the file was absent or restored from a copy.
+func (c *Cache) GetCatalogAtStart() *schema.Catalog { return c.catalogAtStart }
 
 // Refresh fetches the State of a node that has shown a newer catalog version or map epoch.
 // It does not block, and drops the request if one to the same node is in progress.

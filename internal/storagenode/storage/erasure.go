@@ -33,6 +33,19 @@ func (s *Storage) EraseUnmergedOps(catalog *schema.Catalog, findPurged FindPurge
 	return err
 }
 
+// IdentifyUnmergedOps adds to each line of version 0.1.0 or 0.2.0 the id of the collection that has its name in catalog.
+// Unlike EraseUnmergedOps, which does so too, it needs no other node.
+func (s *Storage) IdentifyUnmergedOps(catalog *schema.Catalog) error {
+	return s.EraseUnmergedOps(catalog, findNoPurged)
+}
+
+func findNoPurged(_ shard.ID, keys [][]byte) ([]bool, error) { return make([]bool, len(keys)), nil }
+
+// addCollectionID does not decode the line's op, whose integers could lose precision.
+func addCollectionID(line []byte, id schema.CollectionID, catalogVersion uint64) []byte {
+	return fmt.Appendf(nil, `%s,"collection_id":%d,"catalog_version":%d}`+"\n", line[:bytes.LastIndexByte(line, '}')], id, catalogVersion)
+}
+
 func (s *Storage) filterUnmergedFile(path string, id shard.ID, catalog *schema.Catalog, findPurged FindPurgedFunc) error {
 	text, err := s.readUnmerged(path)
 	if err != nil {
@@ -49,12 +62,15 @@ func (s *Storage) filterUnmergedFile(path string, id shard.ID, catalog *schema.C
 		isDeleted[index] = entry.CatalogVersion != 0 && catalog.IsDeletedSince(entry.CollectionID, entry.CatalogVersion)
 		if collection := catalog.FindCollection(entry.Op.Collection); collection != nil {
 			keys[index] = crdt.AppendKey(nil, collection.ID, []byte(entry.Op.ID))
+			if entry.CatalogVersion == 0 {
+				lines[index] = addCollectionID(line, collection.ID, catalog.Version)
+			}
 		} else if entry.CatalogVersion == 0 { // Versions 0.1.0 and 0.2.0 wrote only a name that their catalog had.
 			isDeleted[index] = catalog.FindLastDeletion() != 0
 		}
 	}
 	isPurged, err := findPurged(id, keys)
-	if err != nil || !slices.Contains(isPurged, true) && !slices.Contains(isDeleted, true) {
+	if err != nil {
 		return err
 	}
 	var remaining []byte
@@ -62,6 +78,9 @@ func (s *Storage) filterUnmergedFile(path string, id shard.ID, catalog *schema.C
 		if !isPurged[index] && !isDeleted[index] {
 			remaining = append(remaining, line...)
 		}
+	}
+	if bytes.Equal(remaining, text) {
+		return nil
 	}
 	return s.replaceUnmerged(path, remaining)
 }
