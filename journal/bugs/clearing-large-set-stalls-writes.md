@@ -10,18 +10,19 @@ When an entity with 2.4 million set elements expired, a write of another entity 
 
 ## Cause
 
-A clearing op can now have 16 MiB. `SetClearingTimestamp` decoded all its elements under the node's mutex. Later writes also wait while each replica applies the op.
+A clearing op listed up to 16 MiB of elements. `SetClearingTimestamp` decoded them under the node's mutex, and later writes waited while each replica applied them.
 
 ## Fix
 
-Partial. `SetClearingTimestamp` stops at the first set element, since the records that it stamps come before them.
-The slowest write then took 0.6 and 1.2 s in two runs, with three replicas on two busy cores. A profile shows about 0.25 s of CPU time for applying the op on one replica.
-Smaller ops were rejected, because a crash between two leaves a part of the set, which is worse. Untried: a change kind that removes all elements up to a timestamp.
+The op has one [set tombstone](interrupted-clearing-leaves-part-of-a-set.md) for each set, so its size no longer depends on the elements.
+
+Only skipping the elements in `SetClearingTimestamp` was not enough: the slowest write still took 0.6 and 1.2 s in two runs, with three replicas on two busy cores.
+Smaller ops were rejected, because a crash between two leaves a part of the set.
 
 ## Cost
 
-None.
+That of the tombstone.
 
 ## Test
 
-`TestSetClearingTimestampDecodesNoSetElements`, and `TestKnownIssueClearingOfALargeSetStallsWrites` for the open part.
+`TestEntityIsClearedByOneSmallOp`.

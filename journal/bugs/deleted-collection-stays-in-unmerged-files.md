@@ -15,13 +15,13 @@ A line named its collection only by name, and an unknown name was kept.
 ## Fix
 
 A line also holds the collection's id and the op's catalog version, and is erased once that collection is deleted.
-A line of 0.1.0 or 0.2.0 is erased once the catalog has a deletion and lacks its name. A node whose metadata is an unconfirmed copy erases nothing.
+A line of 0.1.0 or 0.2.0 gets both at the node's start, from the catalog on its own disk, and is erased if the catalog has a deletion and lacks its name.
+A node whose metadata is an unconfirmed copy changes nothing.
 
 ## Cost
 
-A line of 0.1.0 or 0.2.0 is kept if its name is in use again at the node's next check. No catalog says when a collection was created, and the line may be an op's only copy.
-An untried improvement is to add the collection's id to such lines at the first start, which would cover later recreations.
+Such a line is kept if the node had learned of the recreation before its upgrade. It then equals a line of the new collection: no catalog says when a collection was created, and the line may be an op's only copy.
 
 ## Test
 
-`TestUnmergedOpsOfADeletedCollectionAreErased` and `TestUnmergedOpOfAnOldVersionIsErasedWithItsCollection`. `TestKnownIssueUnmergedOpOfAnOldVersionOutlivesARecreatedCollection` shows the case that stays open.
+`TestUnmergedOpsOfADeletedCollectionAreErased`, `TestUnmergedOpOfAnOldVersionIsErasedWithItsCollection` and `TestUnmergedOpOfAnOldVersionIsErasedWithARecreatedCollection`.

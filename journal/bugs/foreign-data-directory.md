@@ -23,8 +23,13 @@ A second tester (a model) broke the first version in three ways:
 - Two routers with old directories outvoted each storage node as it started. Only storage and voter machines count now, and only a majority of all of them stops a node (`TestRoutersOfAnotherClusterStopNoStorageNode`).
 - A storage node that restarted alone in a split refused its region's empty router. Such a router now follows it from memory (`TestEmptyRouterFollowsTheOnlyReachableStorageNodeFromMemory`).
 
+Two old directories that started first in a new cluster confirmed each other, and the empty nodes copied them. `feeddb init` now writes a random deployment id, which a directory records.
+Under another id, a directory is confirmed only once all machines of the topology have its cluster id.
+
 Designs that were rejected:
 
+- Requiring a majority of all machines. It does not help a cluster of three, and keeps an empty node out of a region that restarts in a split.
+- Refusing a directory with another deployment id. That would stop a cluster whose configuration was generated anew.
 - A random id in the State. A leader of an old version drops unknown keys, and an old directory would have to accept whichever id it saw first.
 - An id in the hello. Both releases refuse a longer hello, but they ignore the body of the reply to it.
 - Keeping the store closed until a majority agrees. A node could then not restart in a split. The check of each connection gives the same protection.
@@ -37,14 +42,13 @@ A start takes one more handshake, or up to about 2 s if no node with a confirmed
 A single restarted node among empty ones looks like an old directory in a new cluster, so it now needs `trust-disk` before they copy its data.
 
 These remain undetectable: a cluster cloned from disk images; [some logs of 0.1.0 and 0.2.0](old-directory-names-no-node.md); a foreign directory under an old binary that is no member;
-and a new cluster in which two machines with old directories start before the empty ones outnumber them.
+and two old directories that start first in a new cluster with the old deployment id, or with none. That has the same files as a cluster whose other nodes lost their disks.
+
+If a whole cluster restarts with a configuration that was generated anew, an empty node can join only once all machines have answered, or after `trust-disk`.
 
 ## Test
 
 `TestNodeOnDirectoryOfAnotherClusterStopsAndChangesNothing`, `TestEmptyNodesAdoptASingleOldDirectoryOnlyAfterTrustDisk`, `TestCacheRefusesStateOfAnotherCluster`, `TestSurveyVerdicts`,
 `TestNodesOfDifferentClustersRefuseEachOther`, `TestOpenConnectionsCloseWhenANodeGainsAnotherClusterID`, `TestStoreOfAnotherClusterIsRefusedUnchanged` and `TestDirectoryWithAnotherOwnerIsRefused`.
 
-`TestKnownIssueNewClusterAdoptsTwoOldDirectoriesThatStartFirst` shows the last of the undetectable cases, which looks exactly like a cluster whose other nodes lost their disks.
-Two fixes for it were rejected without being built. Requiring a majority of all machines does not help a cluster of three, and keeps an empty node out of a region that restarts in a split.
-An id in the configuration would refuse every directory after that configuration is generated anew, and older versions refuse the key.
-A variant is left to try: keep that id in a file of its own, and let a mismatch only require the answers of all storage machines.
+For the deployment id: `TestNewClusterRefusesTwoOldDirectoriesThatStartFirst`, `TestRegeneratedConfigurationNeedsAllMachinesOnce` and `TestNodesOfOneDeploymentShareARandomID`.

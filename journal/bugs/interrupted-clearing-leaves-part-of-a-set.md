@@ -14,12 +14,15 @@ Registers and each 64 KiB of a set were cleared by separate ops.
 
 ## Fix
 
-One op clears the whole entity. Sets of over 16 MiB still take several, because a message must hold a whole op; that case is open. Untried: a new change kind that removes all elements up to a timestamp.
+One op clears the whole entity. For each set it has a *set tombstone*, which acts as a remove of every string at the op's stamp.
+The tombstone stays in the set until the horizon has passed it, because a replica that catches up can apply it before the adds that it covers.
+
+A first fix listed all elements in one op. Sets of over 16 MiB still took several, and a large op [stalled other writes](clearing-large-set-stalls-writes.md).
 
 ## Cost
 
-A clearing op can be as large as a client's largest op.
+A new flag in op and store format 3. Until the next sweep, each merge of a cleared set takes a second pass, and a miss of the list cache reads the set instead of its hashed set.
 
 ## Test
 
-`TestEntityIsClearedByOneOp`, and `TestKnownIssueClearingOfHugeSetsIsNotAtomic` for the open case.
+`TestEntityIsClearedByOneSmallOp`, `TestSetTombstoneEqualsARemoveOfEveryElementInAnyMergeOrder` and `TestSetTombstoneAppliesToCachedListsHashedSetsAndLateAdds`.

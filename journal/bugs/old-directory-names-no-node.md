@@ -19,8 +19,11 @@ No earlier state of the node's own log can lack that one. The shards in the stor
 
 A log without an `owner` file is also refused beside a store that has one, which covers an old version's `log/` alone once the node has run this version.
 
-At the first start after an upgrade, a log with the node's own replicas is still accepted: nothing in it names a node or a cluster. Within one cluster, it acts like a restored disk.
-Refusing a log that shares no stream with the store was rejected: a store that was filled from snapshots shares none with its own log until the next checkpoint.
+At the first start after an upgrade, a log of another cluster is refused if it shares no stream origin with the store and ends before the store's latest write.
+The first condition alone was rejected: a store that was filled from snapshots shares none with its own log until the next checkpoint.
+A foreign log that is newer than the store looks the same. It is replayed unless it was ever truncated, which counts as corruption.
+
+No fix exists for another node's log or directory with the same replicas. No record says which node an origin was, and replicas log the same streams, so it could be the node's own restored disk, and acts like one.
 
 ## Cost
 
@@ -28,4 +31,4 @@ A node refuses its own `log/` of an old version beside a store that this version
 
 ## Test
 
-`TestLogOwnerFollowsFromItsReplicas` and `TestLogOfAnOldVersionBesideAMarkedStoreIsRefused`. `TestKnownIssueOldLogWithTheSameReplicasIsAccepted` shows the case that stays open.
+`TestLogOwnerFollowsFromItsReplicas`, `TestUnmarkedLogOfAnEarlierClusterIsRefused`, `TestLogIsRefusedOnlyIfItSharesNoOriginWithALaterStore` and `TestLogOfAnOldVersionBesideAMarkedStoreIsRefused`. `TestKnownIssueOldLogWithTheSameReplicasIsAccepted` shows the case that stays open.
