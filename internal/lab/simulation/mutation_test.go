@@ -53,7 +53,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("raise a floor without a proof", "replication/floor.go", "completeAsOf - m.now - maxClockDifference", "0"), "write order"},
 	{mutation.NewBug("let every replica clear entities", "replication/clearing.go", "layout.Full[0] != m.options.Self || ", ""), "retention"},
 	{mutation.NewBug("clear at the time of the entry", "engine/crdt/stamp.go", "cmp.Or(op.ClearedThrough, timestamp)", "timestamp"), "retention"},
-	{mutation.NewBug("free entities without clearing them", "engine/crdt/expiry.go", "len(c.payloads) == 0 && ", ""), "retention"},
+	{mutation.NewBug("free entities without clearing them", "engine/crdt/expiry.go", "return !c.hasOp() && ", "return "), "retention"},
 	{mutation.NoDeduplicationInPacks, "counter"},
 	{mutation.RoundEachDecayedSum, "decayed counter"},
 	{mutation.NewBug("count each copy of a decayed increment", "engine/crdt/entity.go", "return change.Kind.IsIncrement()", "return change.Kind == operation.KindIncrement"), "decayed counter"},
