@@ -3,6 +3,10 @@ package replication
 import (
 	"math"
 	"slices"
+
+	"github.com/feeddb/feeddb/internal/model/hlc"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // A node that has run on another disk in between may hold entries that no member has, although its promises on that disk
@@ -22,6 +26,23 @@ func (m *Machine) markReplicasUnverified() {
 	}
 }
 
+// inheritUnverified makes an empty log replica unverified like its partner at source, which has recovered rejectBefore.
+// It knows no horizon, so it must neither verify the partner's entries by copying them, nor relay them.
+func (m *Machine) inheritUnverified(source *link, rejectBefore int64) {
+	replica := source.replica
+	hasEntries := slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.committed > 0 })
+	hasOtherPromise := len(m.unverified.slots) > 0 && m.unverified.rejectBefore != rejectBefore
+	if replica.isFull() || !source.canAcknowledge || replica.remoteHorizon != 0 || replica.unverifiedEntries != nil || hasEntries || hasOtherPromise {
+		return
+	}
+	for _, stream := range replica.streams {
+		replica.unverifiedEntries.Advance(stream.origin, stream.remotes[source.index].committed)
+	}
+	if replica.unverifiedEntries != nil {
+		m.unverified.rejectBefore, m.unverified.slots = rejectBefore, append(m.unverified.slots, replica.slot)
+	}
+}
+
 func (m *Machine) clearUnverified(replica *replica) {
 	replica.unverifiedEntries = nil
 	m.unverified.slots = slices.DeleteFunc(m.unverified.slots, func(s slot) bool { return s == replica.slot })
@@ -33,9 +54,38 @@ func (m *Machine) clearUnverified(replica *replica) {
 // getPromiseToLog keeps the recovered promise while a replica is unverified, so that another restart finds it too.
 func (m *Machine) getPromiseToLog() int64 {
 	if len(m.unverified.slots) > 0 {
-		return m.unverified.rejectBefore
+		return min(m.unverified.rejectBefore, m.rejectBefore)
 	}
 	return m.rejectBefore
+}
+
+// advancePromise raises rejectBefore once the entries that may precede the new value are replicated.
+// Otherwise the disk of a cut-off node could hold both an entry below a later horizon and a promise that is not.
+func (m *Machine) advancePromise() {
+	if m.nextRejectBefore <= m.rejectBefore {
+		if m.nextRejectBefore = m.computeMaxRejectBefore(); m.nextRejectBefore <= m.rejectBefore {
+			return
+		}
+		for _, replica := range m.replicas {
+			replica.reclaim.entriesBeforePromise = replica.reclaim.entriesBeforePromise[:0]
+			for _, stream := range replica.streams {
+				replica.reclaim.entriesBeforePromise.Advance(stream.origin, stream.appended)
+			}
+		}
+	}
+	if !slices.ContainsFunc(m.replicas, (*replica).delaysPromise) {
+		m.raiseRejectBefore(m.nextRejectBefore)
+	}
+}
+
+// delaysPromise reports whether fewer than two full replicas are known to hold an entry of entriesBeforePromise.
+func (r *replica) delaysPromise() bool {
+	if r.isDropping || len(r.layout.Full) < 2 {
+		return false
+	}
+	return slices.ContainsFunc(r.reclaim.entriesBeforePromise, func(position stream.Position) bool {
+		return r.getStream(position.Origin).getReplicated() < position.Sequence
+	})
 }
 
 // getReportedHorizon returns the horizon for a status. A full replica has all entries that the members held when its horizon was proved.
@@ -45,6 +95,8 @@ func (r *replica) getReportedHorizon() int64 {
 	}
 	return r.remoteHorizon
 }
+
+func (r *replica) getHighestHorizon() int64 { return max(r.getReportedHorizon(), r.remoteHorizon) }
 
 // raiseRemoteHorizon logs the horizon of a log replica, which has no store to recover one from.
 func (m *Machine) raiseRemoteHorizon(replica *replica, horizon int64) {
@@ -58,19 +110,22 @@ func (m *Machine) raiseRemoteHorizon(replica *replica, horizon int64) {
 
 // mayHaveDiverged reports whether the sender's replica in senderSlot may hold entries that the horizon of receiver has ruled out.
 func (u *unverifiedReplicas) mayHaveDiverged(senderSlot slot, receiver *replica) bool {
-	return slices.Contains(u.slots, senderSlot) && u.rejectBefore < max(receiver.getReportedHorizon(), receiver.remoteHorizon)
+	return slices.Contains(u.slots, senderSlot) && u.rejectBefore < receiver.getHighestHorizon()
 }
 
 // verifyEntries compares an unverified replica with the positions and the horizon of a member. A diverged replica is handed
 // off, which checks the age of each entry, and is then created again. The result is false if report must be ignored.
 func (m *Machine) verifyEntries(source *link, report *statusReport, sender *unverifiedReplicas) bool {
 	replica := source.replica
+	isSourceVerified := !slices.Contains(sender.slots, report.key.senderSlot())
+	if !isSourceVerified {
+		m.inheritUnverified(source, sender.rejectBefore)
+	}
 	m.raiseRemoteHorizon(replica, report.horizon)
 	if replica.unverifiedEntries == nil {
 		return true
 	}
 	isBehindHorizon, isCovered := m.unverified.rejectBefore < report.horizon, source.hasCommitted(replica.unverifiedEntries)
-	isSourceVerified := !slices.Contains(sender.slots, report.key.senderSlot())
 	lacksEntries := func(l *link) bool { return l.isFull() && !l.hasCommitted(replica.unverifiedEntries) }
 	switch {
 	case isCovered && (isBehindHorizon || isSourceVerified || replica.isFull() && !slices.ContainsFunc(replica.links, lacksEntries)):
@@ -84,6 +139,14 @@ func (m *Machine) verifyEntries(source *link, report *statusReport, sender *unve
 		m.scheduleCommit(0)
 	}
 	return isCovered || !isBehindHorizon
+}
+
+// followsLastPromise reports whether op was stamped after the promises on which the horizon of receiver rests. That holds for
+// every op that a diverged replica has acknowledged since it returned, and the horizon cannot rise before its handoff ends.
+func (m *Machine) followsLastPromise(receiver *replica, op *operation.Op, timestamp hlc.Timestamp) bool {
+	horizon := receiver.getHighestHorizon()
+	return horizon > 0 && timestamp.UnixMilli() >= horizon+m.options.RetryWindow.Milliseconds() &&
+		op.ClearedThrough == 0 && (op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon)
 }
 
 // dropDivergedReplicas changes the links, so it follows the handling of a whole message.

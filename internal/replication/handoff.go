@@ -191,7 +191,7 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 	mayAdmit := replica.canAdmitHandoff(sender.Member)
 	for index := 0; index < len(runs) && mayAdmit && !m.isLivePipelineFull(); index++ {
 		runs[index].slot = replica.slot
-		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], sender.Member, isAwaited))
+		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], sender, isAwaited))
 	}
 	return reply.encode(), nil
 }
@@ -207,9 +207,9 @@ func (r *replica) canAdmitHandoff(sender shardmap.Member) bool {
 
 // admitRun appends a run's new entries. Unless reclamation has waited for the sender (isAwaited), it stops at the
 // first that needs an identity or tombstone below rejectBefore. It returns the reason if the stream has ended for good.
-func (m *Machine) admitRun(stream *streamState, run Run, sender shardmap.Member, isAwaited bool) (refusal uint64) {
+func (m *Machine) admitRun(stream *streamState, run Run, sender shardmap.Join, isAwaited bool) (refusal uint64) {
 	isAtEnd := max(stream.appended, stream.getHighestRemote()) == stream.committed
-	if hasGap := run.after > stream.appended; hasGap && isAtEnd && m.hasAllEntries(stream.replica, sender) {
+	if hasGap := run.after > stream.appended; hasGap && isAtEnd && m.hasAllEntries(stream.replica, sender.Member) {
 		return refusalGap
 	} else if hasGap {
 		return refusalNone
@@ -221,7 +221,8 @@ func (m *Machine) admitRun(stream *streamState, run Run, sender shardmap.Member,
 			return refusalNone
 		}
 		if entry.Sequence > stream.appended && !m.options.canMerge(&op, &entry, m.rejectBefore) {
-			if isAwaited && m.options.canMerge(&op, &entry, 0) {
+			isRecent := sender.Epoch == divergedJoinEpoch && m.followsLastPromise(stream.replica, &op, entry.Timestamp)
+			if (isAwaited || isRecent) && m.options.canMerge(&op, &entry, 0) {
 				isLate = true
 			} else if entry.Sequence-1 == stream.appended && isAtEnd {
 				return refusalExpired

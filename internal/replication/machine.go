@@ -124,6 +124,8 @@ type Machine struct {
 	durableRejectBefore int64
 	// minIdentityTime is the time of the oldest op_id in the retry window. rejectBefore trails it while a full replica is away.
 	minIdentityTime int64
+	// nextRejectBefore waits until the entriesBeforePromise of every replica are replicated.
+	nextRejectBefore int64
 	// lateHandoff is the end of the last handoff that was admitted despite rejectBefore.
 	lateHandoff probeTarget
 	relocation  *relocation // Nil unless one is in progress.

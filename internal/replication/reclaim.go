@@ -27,6 +27,8 @@ type reclaimState struct {
 	// spreading is what the replica had committed after the first round. Every active full replica must have it before
 	// the second, since one that lacks a clearing op logs counter sets that need the record of that op.
 	spreading stream.Vector
+	// entriesBeforePromise is what a full or log replica had appended when Machine.nextRejectBefore was chosen.
+	entriesBeforePromise stream.Vector
 	// The epochs of the shard's layout when the proofs of horizon and candidate began.
 	horizonEpoch, candidateEpoch uint64
 	// The last clearing op of this process is entry clearingEnd of clearingStream, unless that is nil.
@@ -45,7 +47,7 @@ func (m *Machine) raiseRejectBefore(unixMilli int64) {
 
 func (m *Machine) advanceReclamation() {
 	m.minIdentityTime = max(m.minIdentityTime, m.computeRejectTarget())
-	m.raiseRejectBefore(m.computeMaxRejectBefore())
+	m.advancePromise()
 	for _, replica := range m.replicas {
 		if replica.isServing && replica.canAppend() {
 			m.advanceHorizon(replica)

@@ -22,6 +22,9 @@ The first version lost its evidence if the node logged a newer promise and resta
 
 A second tester (a model) started the log replica 4 s after the diverged node, in a split. It had forgotten the horizon and fetched the entry. A log replica now logs each new horizon.
 
+A log replica on an empty disk knew no horizon either. In a split it copied the entry, which counted as verification. It is now unverified with its partner, and both hand off at the heal.
+That alone sent the writes that the two had acknowledged in a long split to `unmerged/`. So a handoff of a diverged replica admits every entry stamped a retry window or more after the horizon.
+
 Rejected designs:
 
 - Skipping old entries in a fetch. Replicas with different horizons would skip different ones, and the sender has applied them.
@@ -33,8 +36,9 @@ Rejected designs:
 One byte in each message, and about six in each status. A log replica logs about 13 bytes for each horizon. A diverged replica copies its shard again, and does not serve in a split.
 If all nodes restart and one stays down, the members of its shards delay the reclamation of their other shards too.
 
-A member that knows no horizon still takes the entries: one of 0.1.0 or 0.2.0, or one on an empty or old disk that reaches no other full replica.
+A member that knows no horizon still takes the entries: one of 0.1.0 or 0.2.0, or one that reaches no other full replica and is on an old disk, or has restarted again on a new one.
 
 ## Test
 
-`TestDivergedDiskRepeatsNoIncrement` and `TestBackupBehindTheHorizonTakesWritesInASplit`. `TestKnownIssueEmptyLogReplicaTakesADivergedEntry` shows the open case.
+`TestDivergedDiskRepeatsNoIncrement`, `TestEmptyLogReplicaRelaysNoDivergedEntry`, `TestRestartBesideAnEmptyLogReplicaCausesNoHandoff` and `TestBackupBehindTheHorizonTakesWritesInASplit`.
+`TestKnownIssueLogReplicaOnAnOldDiskTakesADivergedEntry` shows the open case.

@@ -63,14 +63,15 @@ func TestKnownIssueRestartOfAPartnerBlocksARebuild(t *testing.T) {
 	assertion.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueEmptyLogReplicaTakesADivergedEntry(t *testing.T) {
+func TestKnownIssueLogReplicaOnAnOldDiskTakesADivergedEntry(t *testing.T) {
 	_, violation := runWorld(1, nil, func(w *world) {
 		pair, _ := w.startLayout(3, true, shortRetryWindow)
+		logBackup := pair[1].disk.clone()
+		w.runUntil(w.now + diskAbsence)
 		diverged, _ := w.createDivergedDisk(pair[0])
 		w.block(4*settlingTime, crossesRegion0)
 		w.restartOnDisk(pair[0], diverged)
-		w.stopNode(pair[1], true, settlingTime)
-		pair[1].disk = newDisk(pair[1])
+		w.restartOnDisk(pair[1], logBackup)
 		w.runUntil(w.now + 3*settlingTime)
 		w.submitAndWait(pair[0], 0, w.createOp(w.history.entities[0], 0))
 		w.runUntil(w.now + convergenceTimeout)

@@ -165,3 +165,67 @@ func TestDiskFromBeforeItsShardLeftAndReturnedServesAgain(t *testing.T) {
 		})
 	}
 }
+
+// The op_id leaves the retry window while origin is cut off, so the horizon need not exceed the promise that its clock allows.
+func TestDiskOfACutOffNodeRepeatsNoIncrement(t *testing.T) {
+	const retryWindow, rejectStep = 80 * time.Minute, 10 * time.Minute
+	runScript(t, func(w *world) {
+		pair, _ := w.startLayout(2, true, retryWindow)
+		origin := pair[0]
+		w.runUntil(retryWindow + rejectStep - time.Minute)
+		const isolation = rejectStep + 2*time.Minute
+		healsAt := w.now + isolation
+		w.block(isolation, func(from, to endpoint) bool { return from == origin.endpoint || to == origin.endpoint })
+		increment := w.createOp(w.history.addEntity(), 0)
+		increment.clockOffset = time.Minute/2 - retryWindow
+		w.submitAndWait(origin, 0, increment)
+		w.submitAndRequireAcknowledgement(w.findNode("b0"), 0, increment)
+		w.runUntil(healsAt - time.Second)
+		diverged := w.restartOnDisk(origin, newDisk(origin))
+		w.runUntil(w.now + diskAbsence)
+		w.restartOnDisk(origin, diverged)
+		w.runUntil(w.now + convergenceTimeout)
+		w.awaitConvergence()
+	})
+}
+
+func TestEmptyLogReplicaRelaysNoDivergedEntry(t *testing.T) {
+	const splitExtension = 11 * time.Minute
+	runScript(t, func(w *world) {
+		pair, _ := w.startLayout(3, true, shortRetryWindow)
+		diverged, _ := w.createDivergedDisk(pair[0])
+		w.block(4*settlingTime+splitExtension, crossesRegion0) // The op_id of written expires before the heal.
+		w.restartOnDisk(pair[0], diverged)
+		w.stopNode(pair[1], true, settlingTime)
+		pair[1].disk = newDisk(pair[1])
+		w.runUntil(w.now + 3*settlingTime)
+		written := w.createOp(w.history.entities[0], 0)
+		w.submitAndRequireAcknowledgement(pair[0], 0, written)
+		w.runUntil(w.now + splitExtension + convergenceTimeout)
+		w.awaitConvergence()
+		if written.isUnmerged {
+			w.failf("durability", "op %d was acknowledged in the split, and is only in a file", written.index)
+		}
+	})
+}
+
+func TestRestartBesideAnEmptyLogReplicaCausesNoHandoff(t *testing.T) {
+	runScript(t, func(w *world) {
+		pair, _ := w.startLayout(3, true, shortRetryWindow)
+		w.runUntil(w.now + diskAbsence)
+		w.block(4*settlingTime, crossesRegion0)
+		w.restartOnDisk(pair[0], pair[0].disk)
+		w.restartOnDisk(pair[1], newDisk(pair[1]))
+		w.runUntil(w.now + 3*settlingTime)
+		w.submitAndRequireAcknowledgement(pair[0], 0, w.createOp(w.history.entities[0], 0))
+		writtenAt := wallClockStart.Add(w.now)
+		for deadline := w.now + diskAbsence; w.now < deadline; w.runUntil(w.now + 10*time.Millisecond) {
+			if coverage := pair[0].process.getCoverage(); !coverage.Serving.Contains(0) {
+				w.failf("availability", "%s has dropped its replica", pair[0].ID)
+			}
+		}
+		if horizon := pair[0].process.store.Horizon(0); horizon.Before(writtenAt) {
+			w.failf("reclamation", "the horizon is %v, expected at least %v", horizon, writtenAt)
+		}
+	})
+}
