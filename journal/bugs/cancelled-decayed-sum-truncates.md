@@ -18,6 +18,9 @@ None exists in constant space. Replicas must agree in every order of arrival. Ta
 An exact result needs whichever one remains, so the state must hold all n, and the magnitudes grow without bound over time.
 Lowering the top position after a cancellation would make replicas differ. The loss stays within the documented 2⁻⁵⁴ of the largest amount.
 
+Seven positions would shrink the loss, but not remove it. Version 0.2.0 keeps four, so a replica upgraded after an op would lack digits that one upgraded before has, for good.
+Only a second sum for the ops of a newer format would converge, at 64 more bytes a counter in memory. That was not built.
+
 ## Cost
 
 None.

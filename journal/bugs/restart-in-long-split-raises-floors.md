@@ -18,6 +18,10 @@ With a retry window of 80 minutes or more, `reject_before` always trails by the 
 With a shorter one, it also waits for the proofs of the other full replicas of the node's shards. A node that starts on an old disk, or copies a promise that its neighbour has copied, can still get too high a value there.
 Refusing ops under a copied promise was rejected: with a short window it would refuse every ordered op after a restart in a split.
 
+Not raising the floor to `reject_before` was tried. It passes the open case and 200 seeds, but makes replicas differ for good: a duplicate writes at its floor,
+so a resent `add` revived its element on a replica that had reclaimed the later `remove`, and not on one that had not.
+A cut-off node can only raise the floor, leave it, or refuse the op. What remains is to trail by 10 minutes with every window, which is the delay that a short window is chosen to avoid.
+
 ## Cost
 
 With the default window, reclamation is 10 minutes later.

@@ -16,6 +16,7 @@ One machine with data and one without do not confirm a [cluster id](foreign-data
 
 Open. Both nodes have the same inputs as the first two of a new cluster, of which one starts on an old directory. Adopting the id would spread the old data there.
 A provisional adoption would acknowledge writes that are erased once the other machines outvote the two, so it was not built. The node now logs the remedy in this case too.
+An id in the configuration would not separate the two either: a new cluster can be started from the same configuration on emptied directories.
 
 ## Cost
 
