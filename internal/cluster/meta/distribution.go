@@ -116,13 +116,15 @@ func (s *Service) LivenessTimeout() time.Duration {
 	return s.getStablePollInterval() + 2*s.getPollInterval() + pollTimeout
 }
 
-func (t *contactTable) recordContact(poll pollRequest) {
+func (t *contactTable) recordContact(poll pollRequest) (isFirst bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.contacts == nil {
 		t.contacts = map[shardmap.NodeID]contact{}
 	}
+	_, found := t.contacts[poll.Node.ID]
 	t.contacts[poll.Node.ID] = contact{poll.Node, poll.OpFormat, poll.Version, poll.Process, time.Now()}
+	return !found
 }
 
 func (s *Service) getPollInterval() time.Duration {
@@ -237,9 +239,15 @@ func (s *Service) handlePoll(request *transport.Request) {
 		return
 	}
 	poll.Node.ID = request.From
-	s.contacts.recordContact(poll)
+	isFirstContact := s.contacts.recordContact(poll)
 	reply := pollReply{Leader: s.VoterStatus().Leader, IsUnconfirmed: s.Cache().Current() == nil || s.Cache().IsUnconfirmedCopy()}
-	if local := s.Cache().durable.Load(); local.getVersion() > poll.Version {
+	local := s.Cache().durable.Load()
+	// A router of version 0.1.0 or 0.2.0 passes /readyz once it has any State, although all its calls are refused.
+	if err := s.checkOpFormat(local.State, request.From); err != nil && poll.Version == 0 {
+		if isFirstContact {
+			s.options.Logger.Warn("refused a peer", "peer", request.From, "error", err)
+		}
+	} else if local.getVersion() > poll.Version {
 		reply.State = local.data
 	} else if local.getVersion() < poll.Version {
 		s.Cache().newerCaller.Store(&poll.Node)

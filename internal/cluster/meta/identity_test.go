@@ -8,6 +8,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
@@ -176,6 +177,28 @@ func TestVoterOnDirectoryOfAClusterWithoutCollectionsStops(t *testing.T) {
 		t.Fatal("a-voter admitted a node whose State is newer than its own, but has no cluster id")
 	}
 	c.waitUntil("c-voter stops", func() bool { return len(c.refusals) > 0 })
+}
+
+func TestOutdatedNodeGetsNoFirstState(t *testing.T) {
+	t.Parallel()
+	member, caller, state := newUnstartedNode(t, "a-1", shardmap.RoleMeta), newUnstartedNode(t, "b-1"), newTestState(5)
+	state.Map.Nodes, state.Catalog.OpFormat = []shardmap.Node{member.Node, caller.Node}, schema.LatestOpFormat
+	assertion.RequireNoError(t, errors.Join(member.cache.Install(state), caller.cache.Install(state)))
+	member.startService(t, state.Map.Nodes)
+	for _, testCase := range []struct {
+		poll     pollRequest
+		hasState bool
+	}{
+		{pollRequest{OpFormat: schema.LatestOpFormat - 1}, false},
+		{pollRequest{OpFormat: schema.LatestOpFormat - 1, Version: 1}, true}, // A drained node must learn of its removal.
+		{pollRequest{OpFormat: schema.LatestOpFormat}, true},
+	} {
+		var reply pollReply
+		assertion.RequireNoError(t, CallJSON(t.Context(), caller.network, member.ID, methodPoll, testCase.poll, &reply))
+		if hasState := reply.State != nil; hasState != testCase.hasState {
+			t.Errorf("poll %+v: hasState = %t, expected %t", testCase.poll, hasState, testCase.hasState)
+		}
+	}
 }
 
 func TestRoutersOfAnotherClusterStopNoStorageNode(t *testing.T) {
