@@ -20,7 +20,7 @@ func TestUnmergedOpsOfPurgedEntitiesAreErased(t *testing.T) {
 	c.waitUntilConverged()
 	c.stopNode(0)
 	const purgedLine = `{"op":{"collection":"videos","id":"purged","set":{"title":"secret"}}}` + "\n"
-	const keptLines = `{"op":{"collection":"videos","id":"deleted"}}` + "\n" + `{"op":{"collection":"other","id":"purged"}}` + "\n" + `{"payload":"AA=="}` + "\nnot JSON"
+	const keptLines = `{"op":{"collection":"videos","id":"deleted"},"collection_id":0,"catalog_version":1}` + "\n" + `{"op":{"collection":"other","id":"purged"}}` + "\n" + `{"payload":"AA=="}` + "\nnot JSON"
 	directory := filepath.Join(c.getDirectory(2), "unmerged")
 	mixedPath, purgedPath := filepath.Join(directory, "shard-0-01-1-5.jsonl"), filepath.Join(directory, "shard-0-02-1-1.jsonl")
 	assertion.RequireNoError(t, errors.Join(os.Mkdir(directory, 0o700), os.WriteFile(mixedPath, []byte(purgedLine+keptLines), 0o600), os.WriteFile(purgedPath, []byte(purgedLine), 0o600)))
