@@ -17,12 +17,7 @@ One run each of three nodes with 24 shards under steady writes. One node starts 
 | Before | 15.3 s | 20 | 23 after 14 s, most of them stale |
 | **One unfinished installation, and service only on a proof from after it** | 3.3 s | 0 | 15 after 3 s, 23 after 20 s |
 
-Each installation now also waits for the fsync of its batch's fetched entries, which makes the whole slower on such a disk.
-A third lane for installations would avoid both waits. It was not built, because it adds a goroutine pair and an ordering rule between lanes.
+Fetched entries still waited for one installation, and each installation for the fsync of its batch. A [third pipeline](bugs/needless-stale-shards.md) later removed both waits; it was not measured.
 
 The first version also made joining replicas wait for the later proof. In 20 of about 32,000 simulation seeds, one became active before it served.
 The wait now applies only to replicas that are active already.
-
-## What remains
-
-Fetched entries still wait for one installation, however long that takes, and for all drops of shards in one batch.

@@ -158,7 +158,7 @@ func TestRestoreOrdersWritesAfterTheBackup(t *testing.T) {
 	if err := nodes.machines[0].Restore(nodes.now, &Snapshot{Vector: snapshotVector}, latestWrite); err != nil {
 		t.Fatal(err)
 	}
-	batch, restarted := nodes.machines[0].TakeBatch(PipelineBulk), newTestMachine("a")
+	batch, restarted := nodes.machines[0].TakeBatch(PipelineMaintenance), newTestMachine("a")
 	if err := restarted.Recover(wal.Location(1<<32), batch.Record); err != nil || len(batch.Installs) != 1 || restarted.clock.Last() < latestWrite {
 		t.Errorf("the batch with %d installations logs the clock %x, expected 1 and %x; error = %v", len(batch.Installs), restarted.clock.Last(), latestWrite, err)
 	}

@@ -10,14 +10,15 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
-// Pipeline is one of two sequences of batches. The pipelines share the log but are applied
-// independently, so that a backlog does not delay live writes.
+// Pipeline is one of three sequences of batches. The pipelines share the log but are applied
+// independently, so that a backlog does not delay live writes, and a slow installation does not delay a backlog.
 type Pipeline uint8
 
 // The pipelines.
 const (
-	PipelineLive Pipeline = iota // New writes, entries pushed by their origin, and all entries of log replicas.
-	PipelineBulk                 // Fetched entries, snapshots, reclamation and the removal of shards.
+	PipelineLive        Pipeline = iota // New writes, entries pushed by their origin, and all entries of log replicas.
+	PipelineBulk                        // Fetched entries.
+	PipelineMaintenance                 // Snapshots, reclamation and the removal of shards, which must not overlap in one shard.
 	pipelineCount
 )
 
@@ -74,7 +75,7 @@ type appendedRun struct {
 
 type pipeline struct {
 	next                    Batch
-	dueAt                   deadline      // When next is taken. The bulk pipeline does not wait.
+	dueAt                   deadline      // When next is taken. Only the live pipeline waits.
 	takenAt                 time.Duration // Of the newest batch.
 	committedAt, commitTime time.Duration // The end and the duration of the last commit.
 	taken                   []*Batch      // Not finished, oldest first.
@@ -210,7 +211,7 @@ func (b *Batch) prefetchStreams() {
 }
 
 // collectTasks adds the drops and installations whose replica has no unapplied entry. At most one
-// installation is unfinished, because the fetched entries of serving shards wait for its fsyncs.
+// installation is unfinished, because a shard stays out of service until its whole batch has finished.
 func (m *Machine) collectTasks(batch *Batch) {
 	canInstall := !slices.ContainsFunc(m.pipelines[batch.pipeline].taken, func(taken *Batch) bool { return len(taken.Installs) > 0 })
 	for _, replica := range m.replicas {
@@ -267,7 +268,7 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 			m.appliedCount += appended.through - appended.after
 		}
 		if !stream.replica.canAppend() {
-			m.pipelines[PipelineBulk].hasTasks = true
+			m.pipelines[PipelineMaintenance].hasTasks = true
 		} else if len(stream.outOfOrderRuns) > 0 {
 			m.drainReorderBuffer(stream)
 		}

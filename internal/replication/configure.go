@@ -192,7 +192,7 @@ func (m *Machine) dropReplica(replica *replica) {
 	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !replica.isInBatch {
 		m.discardSnapshot(snapshot)
 	}
-	m.pipelines[PipelineBulk].hasTasks = true
+	m.pipelines[PipelineMaintenance].hasTasks = true
 }
 
 // withdrawAcknowledgements makes the outcome of a dropped replica's ops unknown in the replies that still wait for the clocks of peers.

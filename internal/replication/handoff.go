@@ -76,7 +76,7 @@ func (m *Machine) advanceHandoff(replica *replica) {
 		targets = append(targets, target)
 	}
 	if hasTwoHolders || replica.isFull() && slices.Contains(full, m.options.Self) && hasSoleHolder(targets) {
-		replica.isHandingOff, m.pipelines[PipelineBulk].hasTasks = false, true
+		replica.isHandingOff, m.pipelines[PipelineMaintenance].hasTasks = false, true
 		return
 	}
 	for _, target := range targets {

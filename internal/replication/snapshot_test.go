@@ -46,31 +46,64 @@ func (n *twoNodes) finishDownloads() {
 	}
 }
 
-func TestFetchedEntriesWaitForAtMostOneInstallation(t *testing.T) {
+func TestSnapshotsAreInstalledOneAtATime(t *testing.T) {
 	nodes := startDownloads(t, maxSnapshots)
 	nodes.finishDownloads()
 	machine := nodes.machines[1]
-	installation := machine.TakeBatch(PipelineBulk)
 	for index := range maxSnapshots {
+		installation := machine.TakeBatch(PipelineMaintenance)
 		if installation == nil || len(installation.Installs) != 1 {
 			t.Fatalf("batch %d = %+v, expected one installation", index, installation)
 		}
 		machine.Commit(nodes.now, installation)
-		var runs []Run
-		if index > 0 { // Shard 0 is installed.
-			runs = []Run{{origin: snapshotVector[0].Origin, after: uint64(index), count: 1, data: appendEntry(nil, 1, []byte("payload"))}}
+		machine.pipelines[PipelineMaintenance].hasTasks = true // As after another download.
+		next := machine.TakeBatch(PipelineMaintenance)
+		if len(next.Installs) != 0 {
+			t.Fatalf("batch during installation %d = %+v, expected no installation", index, next)
 		}
-		machine.FinishFetch(nodes.now, &Fetch{Pipeline: PipelineBulk, peer: machine.peers[0], epoch: 1}, runs)
-		machine.pipelines[PipelineBulk].hasTasks = true // As after another download.
-		fetched := machine.TakeBatch(PipelineBulk)
-		if len(fetched.Runs) != len(runs) || len(fetched.Installs) != 0 {
-			t.Fatalf("batch during installation %d = %+v, expected %d runs and no installation", index, fetched, len(runs))
-		}
-		machine.Commit(nodes.now, fetched)
+		machine.Commit(nodes.now, next)
 		machine.FinishBatch(nodes.now, installation)
-		machine.FinishBatch(nodes.now, fetched)
-		installation = machine.TakeBatch(PipelineBulk)
+		machine.FinishBatch(nodes.now, next)
 	}
+}
+
+func TestServingShardStaysCurrentDuringAnInstallation(t *testing.T) {
+	const installationTicks = int(2 * StaleAfter / TickInterval)
+	nodes := startDownloadsWithMembers(t, 2, "a", "b")
+	machine, downloads := nodes.machines[1], nodes.downloads
+	serving := machine.replicas[downloads[0].Shard]
+	requireCurrent := func(phase string, tickCount int) {
+		nodes.runTicks(tickCount)
+		if lag := nodes.now - serving.currentAsOf; !serving.isServing || lag > StaleAfter {
+			t.Fatalf("%s the installation: isServing = %t with a lag of %v, expected a current shard", phase, serving.isServing, lag)
+		}
+	}
+	nodes.downloads = downloads[:1]
+	nodes.finishDownloads()
+	requireCurrent("before", 3*ticksPerHeartbeat)
+
+	nodes.downloads = downloads[1:]
+	nodes.finishDownloads()
+	installation := machine.TakeBatch(PipelineMaintenance)
+	if installation == nil || len(installation.Installs) != 1 {
+		t.Fatalf("batch = %+v, expected one installation", installation)
+	}
+	machine.Commit(nodes.now, installation)
+	for _, receiver := range nodes.machines {
+		runs := []Run{{origin: snapshotVector[0].Origin, after: 1, count: 1, data: appendEntry(nil, 1, []byte("payload"))}}
+		receiver.FinishFetch(nodes.now, &Fetch{Pipeline: PipelineBulk, peer: receiver.peers[0], epoch: 1}, runs)
+	}
+	fetched := machine.TakeBatch(PipelineBulk)
+	if fetched == nil || len(fetched.Runs) != 1 {
+		t.Fatalf("batch = %+v, expected one run", fetched)
+	}
+	machine.Commit(nodes.now, fetched)
+	if fetched.pipeline != installation.pipeline { // A driver finishes the batches of one pipeline in order.
+		machine.FinishBatch(nodes.now, fetched)
+	}
+	requireCurrent("during", installationTicks)
+	machine.FinishBatch(nodes.now, installation)
+	requireCurrent("after", 3*ticksPerHeartbeat)
 }
 
 func TestStartingReplicaServesOnlyWithProofAfterInstallation(t *testing.T) {
@@ -83,7 +116,7 @@ func TestStartingReplicaServesOnlyWithProofAfterInstallation(t *testing.T) {
 		if testCase.hasMissingWrite { // Node b discards the pushed entry, and nothing serves its fetch.
 			nodes.machines[0].Submit(nodes.now, &Write{Ops: []Op{{Payload: []byte("payload")}}, SentAt: nodes.now, TimeLeft: StaleAfter})
 		}
-		pipeline, replica := &nodes.machines[1].pipelines[PipelineBulk], nodes.machines[1].replicas[0]
+		pipeline, replica := &nodes.machines[1].pipelines[PipelineMaintenance], nodes.machines[1].replicas[0]
 		pipeline.isLogging, replica.currentAsOf = true, nodes.now // The snapshot holds every write up to now.
 		nodes.runTicks(testCase.queuedTicks)
 		pipeline.isLogging = false

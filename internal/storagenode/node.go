@@ -92,7 +92,7 @@ type Node struct {
 	clockAtStart   atomic.Pointer[hlc.Reading]
 	truncateBefore atomic.Uint64 // A wal.Location.
 
-	pipelines        [2]*pipeline    // Indexed by replication.Pipeline.
+	pipelines        [3]*pipeline    // Indexed by replication.Pipeline.
 	drainTask        *eventloop.Task // Drains the Machine after queueInput, and at its deadlines.
 	truncationSignal chan struct{}
 	activitySignal   chan struct{} // Ends the wait of an idle node for its next tick.
@@ -127,7 +127,7 @@ func Open(options Options) (*Node, error) {
 		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
 	}
 	n.drainTask = options.Loop.NewTask()
-	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, nil), newPipeline(n, replication.PipelineBulk, &n.throttle)}
+	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, nil), newPipeline(n, replication.PipelineBulk, &n.throttle), newPipeline(n, replication.PipelineMaintenance, &n.throttle)}
 	if err := n.openStorage(state); err != nil {
 		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
 	}

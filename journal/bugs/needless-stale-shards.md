@@ -1,4 +1,4 @@
-# Shards are stale behind a snapshot, or named stale when they are current
+# Shards were stale behind a snapshot, or named stale when they were current
 
 ## Found by
 
@@ -6,22 +6,22 @@
 
 ## Symptom
 
-A serving shard becomes stale while another is installed on a slow disk. A router named a shard stale for up to 810 ms after it had caught up.
+A serving shard became stale while another was installed on a slow disk. A router named a shard stale for up to 810 ms after it had caught up.
 
 ## Cause
 
-Fetched entries wait in the pipeline of the [installation](../snapshot-installation.md). A node sent no update to the top tier merely because a shard had become current.
+Fetched entries waited in the pipeline of the [installation](../snapshot-installation.md). A node sent no update to the top tier merely because a shard had become current.
 
 ## Fix
 
 A node now checks every 25 ms whether a shard that it reported stale is current, and then sends an update.
 
-The first symptom is open. It needs a third pipeline, which is untried.
+Installations have a third pipeline. Reclamation and the removal of shards moved with them, so no new rule has to order those three.
 
 ## Cost
 
-40 wakeups a second on a node with stale shards.
+40 wakeups a second on a node with stale shards, and two goroutines.
 
 ## Test
 
-`TestKnownIssueServingShardBecomesStaleBehindAnInstallation` and `TestCopyLearnsPromptlyThatShardsAreCurrent`.
+`TestServingShardStaysCurrentDuringAnInstallation` and `TestCopyLearnsPromptlyThatShardsAreCurrent`.

@@ -51,8 +51,8 @@ type process struct {
 	storage        *storage.Storage
 	store          *store
 	freshness      *replication.Freshness
-	isPipelineBusy [2]bool
-	committed      [2][]*replication.Batch
+	isPipelineBusy [3]bool
+	committed      [3][]*replication.Batch
 	// isFinishingHandoff marks the streams that the Machine creates as those of a salvage.
 	isFinishingHandoff bool
 }
