@@ -15,6 +15,8 @@ By reading: [the fix](counter-set-subtracts-twice.md) needs op format 3. Before 
 ## Fix
 
 An upgraded node clears nothing until the format is 3. A node of 0.2.0 still clears, which no later version can change.
+Its replicas apply both subtractions, so the upgraded ones must too, and the origin of the `set` cannot know of a clearing op that has not reached it.
+Withholding the promises that advance the old node's horizon was rejected without being built: it misses shards whose members are all old, and stops all reclamation during an upgrade.
 
 ## Cost
 
@@ -22,4 +24,4 @@ Expired entities stay on disk until the upgrade is complete.
 
 ## Test
 
-`TestNoClearingOpIsLoggedDuringARestoreOrAnUpgrade`.
+`TestNoClearingOpIsLoggedDuringARestoreOrAnUpgrade`. `TestKnownIssueCounterSetRacesWithClearingInOpFormat2` shows the case that stays open.

@@ -21,8 +21,9 @@ A second tester (a model) found that a refused member still answered reports, so
 
 ## Cost
 
-A few comparisons for each frame and each change. The old router's own `/readyz` still answers 200, but its writes get 503 and it gives no complete answer.
-No peer can change that for a running router: the released code never withdraws readiness.
+A few comparisons for each frame and each change. A node that is too old gets no first state, so a router on an empty directory never becomes ready (`TestOutdatedNodeGetsNoFirstState`).
+With a saved state, the old router's own `/readyz` still answers 200, but its writes get 503 and it gives no complete answer.
+No peer can change that: the released code becomes ready after 5 s even if no peer answers, and never withdraws readiness. No test shows it, because CI has only the data of the releases, not their binaries.
 
 ## Test
 

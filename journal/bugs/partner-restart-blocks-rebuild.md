@@ -14,8 +14,9 @@ A restarted replica is not synchronized for its pair with the dead node, so that
 
 ## Fix
 
-Open, and no safe fix exists. The two may have acknowledged a write while cut off, and the partner may then have restarted on an image from before it. Every survivor's state equals that after a plain restart.
+Open, and no safe fix exists from the disks alone. The two may have acknowledged a write while cut off, and the partner may then have restarted on an image from before it. Every survivor's state equals that after a plain restart.
 Version 0.1.0 sealed the pair anyway, and [lost acknowledged writes](../accepted-loss.md). File times reveal some restores, but their absence proves nothing.
+That argument covers a reboot or a new container. Within one boot, a record of the log's end on tmpfs could tell the two apart; that is untried.
 
 ## Cost
 
