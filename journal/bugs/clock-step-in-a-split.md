@@ -14,12 +14,23 @@ Only the side with a majority of the machines follows the step. Write order assu
 
 ## Fix
 
-The resend is fixed: a floor leaves out a recent jump ahead. The other case is open. The cut-off region cannot tell a step of all clocks from a fault of its own. Following its clocks would trade this case for that more common one. A reviewer (a model) proposed that the majority defers the step too. That is untried: a correction would wait for the heal, and a side that restarts after the step would then be the one that differs. Slew clocks instead of stepping them, or step them after the heal.
+A floor leaves out a recent jump ahead, which fixes the resend.
+
+The cut-off region cannot tell a step of all clocks from a fault of its own, so the majority now defers the step too. A node follows once it has heard
+all machines but one since the step, or once a peer has followed. Peers of 0.1.0 and 0.2.0 always follow.
+
+These cases stay open:
+
+- A step of over 9 minutes is followed at once. Deferring it would refuse the op ids of clients with corrected clocks for as long as a region is down.
+- A side whose nodes all restart after the step has only the stepped clocks. This worked before the fix. The majority cannot see that restart, so it is wrong either with it or without it.
+- The split begins in the heartbeat between the two sides' moves.
 
 ## Cost
 
+While two machines are unreachable, a correction of the clocks waits. With a retry window shorter than a step back, op ids from stepped clocks are refused meanwhile.
 While a jump is in doubt, overwritten values are kept for up to 10 minutes, as in a split.
 
 ## Test
 
-`TestFloorIgnoresAJumpOfAllClocks` and `TestKnownIssueClockStepInASplitSeparatesTheSides`.
+`TestBothSidesOfASplitFollowAStepAtTheHeal`, `TestStartingNodeAndRouterDeferAStepLikeTheirPeers` and `TestFloorIgnoresAJumpOfAllClocks`.
+`TestKnownIssueClockStepInASplitSeparatesTheSides` and `TestKnownIssueSideThatRestartsFollowsADeferredStep` show the first two open cases.

@@ -35,6 +35,7 @@ type vote struct {
 	wall       time.Time
 	reading    Reading
 	receivedAt time.Duration
+	isLegacy   bool // The node runs version 0.1.0 or 0.2.0, whose time follows the wall clocks.
 }
 
 // Estimator derives the cluster's time from the wall clocks of the storage machines, each of which has one vote.
@@ -55,6 +56,9 @@ type Estimator struct {
 	// minStartTime is the lowest start.Time that a step forward has replaced, or zero. The last step was at steppedAt.
 	minStartTime time.Time
 	steppedAt    time.Duration
+	// deferredTime, unless zero, is the start.Time on which most wall clocks have agreed since deferredAt.
+	deferredTime time.Time
+	deferredAt   time.Duration
 	// jumpedMachines holds those whose wall clocks have made the jump that is held.
 	jumpedMachines map[string]bool
 	// isAnchorLowerBound is set while anchor is lowerBound, because the clocks have been behind it since the start.
@@ -96,7 +100,7 @@ func (e *Estimator) RecordSample(machine string, now time.Duration, ownWall time
 	age := min(max(recorded.wall.Add(now).Sub(wall), 0), sample.MaxAge)
 	*recorded = vote{wall: wall.Add(age - now), reading: sample.Reading.Add(age - now), receivedAt: now}
 	if sample.Reading.Time.IsZero() {
-		recorded.reading.Time = recorded.wall
+		recorded.reading.Time, recorded.isLegacy = recorded.wall, true
 	}
 }
 
@@ -133,7 +137,9 @@ func (e *Estimator) Update(now time.Duration, ownWall time.Time) {
 		if e.start.Level != LevelConfirmed {
 			e.anchor = agreed
 		}
-		e.start = Reading{Time: agreed, Level: LevelConfirmed}
+		if !e.deferStep(now, agreed) {
+			e.start, e.deferredTime = Reading{Time: agreed, Level: LevelConfirmed}, time.Time{}
+		}
 	} else if e.start.Level != LevelConfirmed {
 		e.updateUnconfirmed(now, ownWall, walls, timesByLevel[LevelLocal], timesByLevel[LevelUnknown])
 	} else if agreed, isAgreed := findLocalAgreement(walls, e.anchor); isAgreed && e.start.Time.Sub(e.anchor).Abs() > minJump && agreed.Sub(e.anchor).Abs() <= MaxSkew && e.hasReturnedClock() {

@@ -19,11 +19,20 @@ func TestKnownIssueClockStepInASplitSeparatesTheSides(t *testing.T) {
 	majority, minority := newTestNode(t, "own", 5, 0), newTestNode(t, "own", 5, 0)
 	for _, node := range []*testNode{majority, minority} {
 		node.receiveWalls(0, 0, 0, 0, 0, 0)
-		node.ownError = time.Minute
+		node.ownError = time.Hour
 	}
-	majority.receiveWalls(time.Minute, time.Minute, time.Minute, time.Minute)
-	minority.receiveWalls(time.Minute, time.Minute)
+	majority.receiveWalls(time.Minute, time.Hour, time.Hour, time.Hour)
+	minority.receiveWalls(time.Minute, time.Hour)
 	assertion.ExpectFailure(t, checkTimesAgree(minority.Read(minority.now).Time, majority.Read(majority.now).Time))
+}
+
+func TestKnownIssueSideThatRestartsFollowsADeferredStep(t *testing.T) {
+	majority, restarted := newTestNode(t, "own", 5, 0), newTestNode(t, "own", 5, time.Minute)
+	majority.receiveReadings(5, 0, 0)
+	majority.receiveReadings(3, time.Minute, 0)
+	restarted.receiveWalls(0, time.Minute)
+	restarted.receiveWalls(majority.now, time.Minute)
+	assertion.ExpectFailure(t, checkTimesAgree(restarted.Read(restarted.now).Time, majority.Read(majority.now).Time))
 }
 
 func TestKnownIssueClockThatStoppedDuringDowntimeWinsATie(t *testing.T) {

@@ -1,0 +1,60 @@
+package hlc
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// receiveReadings advances the time by a second, sets all wall clocks to wallError, and records
+// a confirmed time with timeError for each of the first peerCount peers.
+func (n *testNode) receiveReadings(peerCount int, wallError, timeError time.Duration) {
+	n.now, n.ownError = n.now+time.Second, wallError
+	for index := range peerCount {
+		n.receiveSample(fmt.Sprint(index), Sample{Wall: n.getTime(wallError), Reading: Reading{n.getTime(timeError), LevelConfirmed, timeError}})
+	}
+}
+
+func TestBothSidesOfASplitFollowAStepAtTheHeal(t *testing.T) {
+	for _, step := range []time.Duration{time.Minute, -time.Minute} {
+		for _, reachableCount := range []int{1, 3} {
+			node := newTestNode(t, "own", 5, 0)
+			node.receiveReadings(5, 0, 0)
+			for range 20 {
+				node.receiveReadings(reachableCount, step, 0)
+				node.checkReading(LevelConfirmed, 0, 0)
+			}
+			node.receiveReadings(5, step, 0)
+			node.receiveReadings(5, step, 0)
+			node.checkReading(LevelConfirmed, step, min(step, 0))
+		}
+	}
+}
+
+func TestStartingNodeAndRouterDeferAStepLikeTheirPeers(t *testing.T) {
+	for ownMachine, reachableCount := range map[string]int{"own": 3, "": 5} {
+		node := newTestNode(t, ownMachine, 5, 0)
+		node.receiveReadings(reachableCount, time.Minute, 0)
+		node.checkReading(LevelConfirmed, 0, 0)
+		node.receiveReadings(1, time.Minute, time.Minute)
+		node.checkReading(LevelConfirmed, time.Minute, 0)
+	}
+}
+
+func TestStepIsFollowedWithOneSilentMachineAndUndoneInASplit(t *testing.T) {
+	node := newTestNode(t, "own", 5, 0)
+	node.receiveReadings(5, 0, 0)
+	node.receiveReadings(4, time.Minute, 0)
+	node.checkReading(LevelConfirmed, time.Minute, 0)
+	node.now += sampleLifetime
+	node.receiveReadings(3, 0, time.Minute)
+	node.checkReading(LevelConfirmed, 0, 0)
+}
+
+func TestStepIsFollowedBesidePeersOfAnEarlierVersion(t *testing.T) {
+	node := newTestNode(t, "own", 5, 0)
+	node.receiveWalls(0, 0, 0, 0, 0, 0)
+	node.ownError = time.Minute
+	node.receiveWalls(time.Second, time.Minute, time.Minute, time.Minute)
+	node.checkReading(LevelConfirmed, time.Minute, 0)
+}
