@@ -6,13 +6,17 @@ import (
 	"log"
 	"time"
 
+	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 )
 
 const (
 	maxQueuedAcknowledgements = 10_000
-	confirmationTimeout       = 5 * time.Second
+	acknowledgementBody       = "+ACK"
 )
+
+// confirmationTimeout bounds the wait for a reply, which the server omits for an acknowledgement that it ignores. Tests shorten it.
+var confirmationTimeout = 5 * time.Second
 
 var errStreamRecreated = errors.New("the stream was deleted and created again")
 
@@ -20,7 +24,8 @@ var errStreamRecreated = errors.New("the stream was deleted and created again")
 //
 // JetStream matches an acknowledgement by names and a sequence number, so one that arrives after the stream was
 // created again would discard a new message. Each batch therefore follows a check of the stream's creation time.
-// The process can stall after that check, so another one follows the batch, and undoes it if the stream is new.
+// The process can stall after that check, so it subscribes to the fence subject, which delays a new stream's deliveries.
+// Earlier versions ignore the fence, so another check follows the batch, and undoes it if the stream is new.
 // A lost acknowledgement is harmless: the message is delivered again and counts once.
 func acknowledgeMessages(streams jetstream.JetStream, createdAt time.Time, queue <-chan jetstream.Msg, stop context.CancelCauseFunc) {
 	hasUncheckedBatch := false
@@ -36,13 +41,25 @@ func acknowledgeMessages(streams jetstream.JetStream, createdAt time.Time, queue
 		}
 		return isSame
 	}
+	var connection *nats.Conn
+	defer func() { connection.Close() }()
 	for first := range queue {
 		batch := []jetstream.Msg{first}
 		for range len(queue) {
 			batch = append(batch, <-queue)
 		}
-		if checkStream() {
-			acknowledgeBatch(batch)
+		var err error
+		if connection == nil || connection.IsClosed() {
+			connection, err = connectWithoutReconnection(streams.Conn())
+		}
+		isSent := false
+		if err == nil {
+			isSent, err = acknowledgeBatch(connection, batch, checkStream)
+		}
+		if err != nil {
+			log.Printf("messages may stay unacknowledged: %v", err)
+		}
+		if isSent {
 			hasUncheckedBatch = true
 			checkStream()
 		}
@@ -52,21 +69,29 @@ func acknowledgeMessages(streams jetstream.JetStream, createdAt time.Time, queue
 	}
 }
 
-// acknowledgeBatch waits until the server has processed the acknowledgements, so that none follows a reset.
-func acknowledgeBatch(batch []jetstream.Msg) {
-	for _, message := range batch[:len(batch)-1] {
-		_ = message.Ack()
+// acknowledgeBatch acknowledges batch if checkStream passes, and is subscribed to the fence subject for both steps.
+// It waits until the server has processed the acknowledgements, so that none follows a reset.
+func acknowledgeBatch(connection *nats.Conn, batch []jetstream.Msg, checkStream func() bool) (isSent bool, err error) {
+	fence, err := connection.SubscribeSync(getFenceSubject())
+	if err != nil {
+		return false, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
-	defer cancel()
-	_ = batch[len(batch)-1].DoubleAck(ctx)
+	defer func() { _ = fence.Unsubscribe() }() // It fails only on a closed connection.
+	if err := connection.Flush(); err != nil || !checkStream() {
+		return false, err
+	}
+	for _, message := range batch[:len(batch)-1] {
+		_ = connection.Publish(message.Reply(), []byte(acknowledgementBody)) // The request below reports a closed connection.
+	}
+	_, err = connection.Request(batch[len(batch)-1].Reply(), []byte(acknowledgementBody), confirmationTimeout)
+	return true, err
 }
 
 // resetConsumer has all messages of stream delivered again. If the server cannot reset the consumer, it is deleted,
 // which ends its processes. Their next start creates it again.
 func resetConsumer(stream jetstream.Stream) error {
-	_, err := stream.Consumer(context.Background(), consumerName)
-	if errors.Is(err, jetstream.ErrConsumerNotFound) {
+	consumer, err := stream.Consumer(context.Background(), consumerName)
+	if errors.Is(err, jetstream.ErrConsumerNotFound) || err == nil && consumer.CachedInfo().Delivered.Consumer == 0 {
 		return nil
 	}
 	if _, err = stream.ResetConsumerToSequence(context.Background(), consumerName, 1); err != nil {

@@ -2,9 +2,9 @@ package main
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/nats-io/nats.go/jetstream"
@@ -16,44 +16,59 @@ type stalledMessage struct {
 	beforeAcknowledgement func()
 }
 
-func (m stalledMessage) Ack() error { return m.DoubleAck(context.Background()) }
-
-func (m stalledMessage) DoubleAck(context.Context) error {
+func (m stalledMessage) Reply() string {
 	m.beforeAcknowledgement()
-	return m.Msg.DoubleAck(context.Background())
+	return m.Msg.Reply()
 }
 
-// checkStalledAcknowledgement creates the stream again with retention during a stall. It returns an error if the new stream's message is discarded.
-func checkStalledAcknowledgement(t *testing.T, retention jetstream.RetentionPolicy) error {
+// checkStalledAcknowledgement creates the stream again with retention during a stall, and expects that its message is kept.
+// The new stream's process waits for the fence if usesFence is true.
+func checkStalledAcknowledgement(t *testing.T, retention jetstream.RetentionPolicy, usesFence bool) {
+	if defaultTimeout := confirmationTimeout; usesFence {
+		confirmationTimeout = 100 * time.Millisecond
+		defer func() { confirmationTimeout = defaultTimeout }()
+	}
 	_, streams := startJetStream(t)
 	stream, err := streams.Stream(t.Context(), "signals")
 	assertion.RequireNoError(t, err)
-	var consumer jetstream.Consumer
+	consumer, err := createConsumer(t.Context(), stream)
+	assertion.RequireNoError(t, err)
 	receiveMessage := func() jetstream.Msg {
-		publishMessage(t, streams, validSignal)
-		consumer, err = createConsumer(t.Context(), stream)
-		assertion.RequireNoError(t, err)
 		message, err := consumer.Next()
 		assertion.RequireNoError(t, err)
 		return message
 	}
+	publishMessage(t, streams, validSignal)
 	queue := make(chan jetstream.Msg, 1)
 	queue <- stalledMessage{receiveMessage(), sync.OnceFunc(func() {
 		assertion.RequireNoError(t, streams.DeleteStream(t.Context(), "signals"))
 		_, err := streams.CreateStream(t.Context(), jetstream.StreamConfig{Name: "signals", Retention: retention})
 		assertion.RequireNoError(t, err)
-		receiveMessage()
+		consumer, err = createConsumer(t.Context(), stream)
+		assertion.RequireNoError(t, err)
+		publishMessage(t, streams, validSignal)
+		stall, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if !usesFence || waitForEarlierAcknowledgements(stall, streams.Conn(), consumer) == nil {
+			if receiveMessage(); usesFence {
+				t.Error("a message was delivered during the stall")
+			}
+		}
 	})}
 	close(queue)
 	acknowledgeMessages(streams, stream.CachedInfo().Created, queue, func(error) {})
+	assertion.RequireNoError(t, waitForEarlierAcknowledgements(t.Context(), streams.Conn(), consumer))
 	info, err := consumer.Info(t.Context())
 	assertion.RequireNoError(t, err)
 	if info.NumAckPending == 0 && info.NumPending == 0 {
-		return errors.New("the new stream's unsettled message will not be delivered again")
+		t.Fatal("the new stream's unsettled message will not be delivered again")
 	}
-	return nil
+	receiveMessage()
 }
 
 func TestStalledAcknowledgementDiscardsNoMessageOfTheNextStream(t *testing.T) {
-	assertion.RequireNoError(t, checkStalledAcknowledgement(t, jetstream.LimitsPolicy))
+	for _, retention := range []jetstream.RetentionPolicy{jetstream.LimitsPolicy, jetstream.WorkQueuePolicy, jetstream.InterestPolicy} {
+		t.Run(retention.String(), func(t *testing.T) { checkStalledAcknowledgement(t, retention, true) })
+	}
+	t.Run("WithoutFence", func(t *testing.T) { checkStalledAcknowledgement(t, jetstream.LimitsPolicy, false) })
 }

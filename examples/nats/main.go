@@ -60,7 +60,7 @@ func consumeSignals(ctx context.Context) error {
 		return err
 	}
 	defer database.Close()
-	connection, err := nats.Connect(*natsURL, nats.ReconnectBufSize(-1)) // A buffered acknowledgement could reach a later stream.
+	connection, err := nats.Connect(*natsURL, nats.ReconnectBufSize(-1)) // A buffered pull request could reach a later stream.
 	if err != nil {
 		return err
 	}
@@ -75,6 +75,9 @@ func consumeSignals(ctx context.Context) error {
 	}
 	consumer, err := createConsumer(ctx, stream)
 	if err != nil {
+		return err
+	}
+	if err := waitForEarlierAcknowledgements(ctx, connection, consumer); err != nil {
 		return err
 	}
 	lastLegacySequence := getLastLegacySequence(consumer)
