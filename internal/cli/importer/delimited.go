@@ -91,6 +91,7 @@ type delimitedReader struct {
 	columnNames        []string // Those of all columns.
 	fieldNames         []string // Those of the collection's fields, if they are known.
 	headerCellCount    int      // Of the latest header, with the empty cells at its end.
+	headerLine         int      // Of the latest header.
 	areLineEndsSwapped bool     // The input is a carriageReturnReader.
 	hasSpacedHeader    bool     // A space follows a delimiter in the header.
 	cells              []cell
@@ -160,7 +161,7 @@ func (r *delimitedReader) readRow() (row, error) {
 			r.restartParser()
 		}
 		if r.line <= r.header.line {
-			r.headerCellCount = len(record)
+			r.headerCellCount, r.headerLine = len(record), r.line
 			r.hasSpacedHeader = bytes.Contains(rawRecord, []byte(string(r.header.delimiter)+" "))
 			continue
 		}
@@ -171,7 +172,7 @@ func (r *delimitedReader) readRow() (row, error) {
 			continue
 		}
 		if isHeader, isEqual := r.compareWithHeader(record); isEqual {
-			r.headerCellCount = len(record)
+			r.headerCellCount, r.headerLine = len(record), r.line
 			continue
 		} else if isHeader {
 			return row{}, fmt.Errorf("line %d is a header with the columns %.40q, but the first has %.40q; import the files separately", r.line, record, r.header.columns)
@@ -180,6 +181,9 @@ func (r *delimitedReader) readRow() (row, error) {
 		if !r.hasHeaderWidth(record) || r.hasExactRow && len(record) > max(r.headerCellCount, len(r.cells)) {
 			return row{line: r.line, syntaxError: fmt.Errorf("the row starting with %.40q has a cell count of %d; the header has %d; add the missing cells, or quote a cell that holds %q",
 				record[0], len(record), len(r.cells), r.header.delimiter)}, nil
+		}
+		if err := r.checkDecoration(record, rawRecord); err != nil {
+			return row{line: r.line, syntaxError: err}, nil
 		}
 		r.fillCells(record, rawRecord)
 		return row{line: r.line, cells: r.cells}, nil
@@ -192,10 +196,11 @@ func splitLines(text []byte) []string {
 	return strings.Split(strings.ReplaceAll(string(bytes.TrimRight(text, "\r\n")), "\r\n", "\n"), "\n")
 }
 
-// isSkipped recognizes an empty row and a code fence.
+// isSkipped recognizes an empty row, a code fence, and the row under the header of a Markdown table.
 func (r *delimitedReader) isSkipped(record []string) bool {
 	first := strings.TrimSpace(record[0])
-	return (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0
+	return (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0 ||
+		r.header.delimiter == '|' && r.line == r.headerLine+1 && isSeparatorRow(record)
 }
 
 // compareWithHeader recognizes the header of a concatenated file: it names the id column, and most of its cells name columns

@@ -104,6 +104,8 @@ func openSource(input io.Reader, options *Options) (*source, error) {
 	areLineEndsSwapped := hasCRLineEnds(content)
 	if areLineEndsSwapped {
 		text, sample = carriageReturnReader{buffered}, swapLineEnds(bytes.Clone(sample))
+	} else if containsUnquoted(sample, "\r\r\n") {
+		text, sample = textModeReader{buffered}, reverseTextMode(sample[:max(bytes.LastIndexByte(sample, '\n')+1, len(sample)%sampleBytes)])
 	}
 	switch {
 	case len(content) == 0:
@@ -123,17 +125,22 @@ func IsCommentLine(line []byte) bool {
 	return bytes.HasPrefix(line, []byte("#")) || bytes.HasPrefix(line, []byte("//")) || bytes.HasPrefix(line, []byte(codeFence)) && !bytes.ContainsAny(line, "{[")
 }
 
-// hasCRLineEnds reports whether the first line of content ends in CR, and every LF is between quotes.
-func hasCRLineEnds(content []byte) bool {
+// containsUnquoted reports whether content has text outside of quotes.
+func containsUnquoted(content []byte, text string) bool {
 	isQuoted := false
 	for part := range bytes.SplitSeq(content, []byte(`"`)) {
-		if !isQuoted && bytes.Contains(part, newline) {
-			return false
+		if !isQuoted && bytes.Contains(part, []byte(text)) {
+			return true
 		}
 		isQuoted = !isQuoted
 	}
+	return false
+}
+
+// hasCRLineEnds reports whether the first line of content ends in CR, and every LF is between quotes.
+func hasCRLineEnds(content []byte) bool {
 	index := bytes.IndexAny(content, "\r\n")
-	return index >= 0 && content[index] == '\r' && !bytes.HasPrefix(content[index+1:], newline)
+	return index >= 0 && content[index] == '\r' && !bytes.HasPrefix(content[index+1:], newline) && !containsUnquoted(content, "\n")
 }
 
 // swapLineEnds exchanges CR and LF in place.

@@ -1,0 +1,41 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestDecorationRowIsNoEntity(t *testing.T) {
+	for _, testCase := range [][3]string{ // The file, its imported ids and the cause of its refusal.
+		{"id,caption\nv1,a\n'id','caption'\nv2,b\n", "v1 v2", "repeated header"},
+		{"id,caption\nv1,a\n#id,caption\n", "v1", "repeated header"},
+		{"id,caption\nv1,a\nid,caption*\n", "v1", "repeated header"},
+		{"| id | caption |\n|:--|---:|\n| v1 | a |\n", "v1", ""},
+		{"id|caption\n-|-\nv1|a\n\nid|caption\n---|---\nv2|---\n", "v1 v2", ""},
+		{"id,caption\n--,-------\nv1,a\n", "v1", "separator"},
+		{"id|caption\nv1|a\n===|===\n", "v1", "separator"},
+		{"id,caption\n# exported today, by a job\nv1,a\n", "v1", "comment"},
+		{"caption,id\na,v1\n// see below,later\n", "v1", "comment"},
+		{"id,caption\n#cats,a\n\"# 1\",b\n\"--\",--\n-,-\n", "#cats # 1 -- -", ""},
+	} {
+		record := importText(t, testCase[0], Options{})
+		var ids []string
+		for _, op := range record.ops {
+			ids = append(ids, op.ID)
+		}
+		if strings.Join(ids, " ") != testCase[1] || record.err != nil || (record.result.RefusedRows == 0) != (testCase[2] == "") || !strings.Contains(fmt.Sprint(record.messages), testCase[2]) {
+			t.Errorf("%q: ids %q, messages %q and error %v, expected %q", testCase[0], ids, record.messages, record.err, testCase[1:])
+		}
+	}
+}
+
+func TestLineEndsOfTextModeAreReversed(t *testing.T) {
+	for _, caption := range []string{"a", "a, b", "a\nb", "a\r\nb\rc"} {
+		text := "id,caption\r\n" + strings.Repeat("v0,\"a, b\"\r\n", 1000) + "v1,\"" + caption + "\"\r\n"
+		record := importText(t, strings.ReplaceAll(text, "\n", "\r\n"), Options{})
+		if record.result != (Result{ImportedRows: 1001}) || record.ops[len(record.ops)-1].Set["caption"] != caption {
+			t.Errorf("result %+v and error %v, expected 1001 rows that end with the caption %q", record.result, record.err, caption)
+		}
+	}
+}

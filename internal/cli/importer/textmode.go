@@ -1,0 +1,23 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+)
+
+// textModeReader reverses the replacement of LF by CRLF that text mode makes on Windows.
+// That turns the line ends of Python's csv module into CR CR LF.
+type textModeReader struct{ input *bufio.Reader }
+
+func (r textModeReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	if err == nil && count > 0 && buffer[count-1] == '\r' {
+		var next []byte
+		if next, err = r.input.Peek(1); bytes.Equal(next, newline) {
+			count--
+		}
+	}
+	return copy(buffer, reverseTextMode(buffer[:count])), err
+}
+
+func reverseTextMode(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\r\n"), newline) }

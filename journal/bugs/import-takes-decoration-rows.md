@@ -1,0 +1,27 @@
+# Import stored comments, separators and headers as entities
+
+## Found by
+
+An independent tester (a model).
+
+## Symptom
+
+`# exported today, by a job`, `|---|---|` and a second header `'id','title'` each became an entity, with exit code 0.
+With the line ends CR CR LF, which Python's csv module writes in text mode on Windows, every row that ended in a quoted cell was refused.
+
+## Cause
+
+Any record with the header's width was a row. The CSV parser took the first CR for text after the closing quote.
+
+## Fix
+
+The row under the header of a Markdown table is skipped. The others are refused, unless their first cell is quoted. The translation of text mode is reversed, also inside cells.
+`#cats,a` and `ID,Title!` under `id,title` remain data.
+
+## Cost
+
+An id such as `# 1` or `--` needs quotes.
+
+## Test
+
+`TestDecorationRowIsNoEntity` and `TestLineEndsOfTextModeAreReversed`.
