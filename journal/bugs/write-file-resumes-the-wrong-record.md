@@ -18,8 +18,6 @@ Records were not ranked by their shared ops. A discard did not record which inpu
 The record with the most shared increments is resumed. A discard stores how many its input shared, and covers only inputs that share no more.
 An identical pipe stops for 24 hours even after a discard. A file finds its records with or without a redirection. `--unfinished resume` says so if it finds no record.
 
-That flag still takes a record that nobody has discarded on one equal increment, and its success deletes the record: a rerun without its applied lines looks the same.
-
 ## Cost
 
 The record has the new key `discarded_count`. After a failure that is never resumed, identical pipes need `--unfinished discard` for 24 hours. A redirected file reads all records.

@@ -18,6 +18,8 @@ const (
 	newPosition = math.MaxInt
 	// defaultRetryWindow limits how long a record applies if it is another cluster's, or if it protects no increment.
 	defaultRetryWindow = 24 * time.Hour
+	// maxDiscardedAge is how long a record that a later run has discarded or resumed in part awaits its own pipeline.
+	maxDiscardedAge = 30 * defaultRetryWindow
 )
 
 // relation is what the record of an unfinished run means for a new run.
@@ -27,7 +29,7 @@ const (
 	relationNone       relation = iota
 	relationRepeated            // The new run repeats it.
 	relationAmbiguous           // Only --unfinished can tell.
-	relationSuperseded          // The new run overwrites it, and no op of it can count twice.
+	relationSuperseded          // The new run overwrites it, and no op of it can count twice. Or it has expired.
 )
 
 // hasSameLayout reports whether the input differs from that of earlier only in ops that took no effect.
@@ -120,6 +122,30 @@ func (r *Run) countSharedIncrements(earlier record) (count int) {
 	return count
 }
 
+// isUnrelatedPipeline reports whether the input lacks increments of earlier, and has more new ones than its refused ops explain.
+func (r *Run) isUnrelatedPipeline(earlier record) bool {
+	sharedCount, refusedCount := r.countSharedIncrements(earlier), earlier.OpCount
+	for _, op := range earlier.Ops {
+		if op.Index < 0 {
+			return false // OpCount is that of a part of the input.
+		}
+		refusedCount--
+	}
+	return r.invocation.IsPipe() && earlier.Version > 1 && sharedCount > 0 && sharedCount < countIncrements(earlier.Ops) && countIncrements(r.inputOps)-sharedCount > refusedCount
+}
+
+// joinsRuns reports whether the ops of the input that resumed lacks include all increments of other.
+func (r *Run) joinsRuns(resumed, other record) bool {
+	var remainder Run
+	for index, position := range r.matchOps(resumed) {
+		if position == newPosition {
+			remainder.inputOps = append(remainder.inputOps, r.inputOps[index])
+		}
+	}
+	sharedCount := remainder.countSharedIncrements(other)
+	return !r.hasSameLayout(resumed) && !other.IsDiscarded && !r.isOtherCluster(other) && sharedCount > 0 && sharedCount == countIncrements(other.Ops)
+}
+
 // isDeclaredOtherInput reports whether an earlier --unfinished discard covers this input, which has sharedCount increments of earlier.
 // An input with all of them may be the rerun of earlier.
 func (r *Run) isDeclaredOtherInput(earlier record, sharedCount int) bool {
@@ -141,6 +167,8 @@ func (r *Run) classifyRecord(earlier record) (_ relation, ambiguity string) {
 	sharesFixedID := slices.ContainsFunc(sharedOps, recordedOp.hasFixedID)
 	sharedCount, recordedCount := countIncrements(sharedOps), countIncrements(earlier.Ops)
 	switch {
+	case (earlier.IsOtherInput || earlier.IsDiscarded) && r.invocation.StartedAt.Sub(earlier.StartedAt) > maxDiscardedAge:
+		return relationSuperseded, ""
 	case r.isOtherCluster(earlier):
 		// A cluster that is restored from a backup has a new id, and knows the op ids of the old one.
 		if sharesFixedID && isRecent && slices.ContainsFunc(earlier.URLs, func(url string) bool { return slices.Contains(r.invocation.URLs, url) }) {
@@ -218,6 +246,13 @@ func (r *Run) applyPolicy(path string, lock *flock.Flock, resumed *record) error
 		earlier.IsOtherInput, earlier.DiscardedCount = true, max(earlier.DiscardedCount, r.countSharedIncrements(earlier))
 		err = saveRecord(path, earlier)
 	case r.lock != nil:
+		if r.joinsRuns(*resumed, earlier) {
+			err = fmt.Errorf("%s has the increments of two unfinished runs, of %s and %s; send the input of each run separately",
+				r.invocation.Source, resumed.StartedAt.Format(time.RFC3339), earlier.StartedAt.Format(time.RFC3339))
+		}
+	case r.policy == PolicyResume && r.isUnrelatedPipeline(earlier):
+		err = fmt.Errorf("%s shares increments with the unfinished run of %s, but is neither a part nor an extension of its input; "+
+			"send the ops of that run separately, or pass --unfinished discard if all are new events", r.invocation.Source, earlier.StartedAt.Format(time.RFC3339))
 	case kind == relationAmbiguous && r.policy == PolicyDetect:
 		err = fmt.Errorf("%s %s; pass --unfinished resume if they are the same events, or --unfinished discard if they are new ones", r.invocation.Source, ambiguity)
 	default:

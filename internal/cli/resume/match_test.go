@@ -81,6 +81,19 @@ func TestRunsOfOneSource(t *testing.T) {
 			{ops: "+a +d !+c", policy: PolicyDiscard, expected: "---"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"other pipeline without a record": {StandardInput, "+a +b !+c", []step{
 			{ops: "!+a !+c", policy: PolicyDiscard, expected: "--"}, {ops: "+a", policy: PolicyResume, expected: "-"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
+		"unrelated pipeline with one equal increment": {StandardInput, "+a +b", []step{
+			{ops: "+a +d", policy: PolicyResume, expected: "neither a part"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
+		"pipeline resumed in parts": {StandardInput, "+a +b", []step{
+			{ops: "+a", policy: PolicyResume, expected: "0"}, {ops: "+b", policy: PolicyResume, expected: "1"}, {ops: "+a +b", expected: "--"}}},
+		"one-op pipeline before the rerun": {StandardInput, "+a +b +c", []step{
+			{ops: "+a", policy: PolicyResume, expected: "0"}, {ops: "+a +b +c", policy: PolicyResume, expected: "-12"}}},
+		"joined pipelines": {StandardInput, "+a +b", []step{
+			{ops: "+c", hasFailed: true, expected: "-"}, {ops: "+a +b +c", policy: PolicyResume, expected: "each run separately"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
+		"refused op that another pipeline has": {StandardInput, "+a +b !+c", []step{
+			{ops: "+c", hasFailed: true, expected: "-"}, {ops: "+a +b +c", policy: PolicyResume, expected: "01-"}}},
+		"expired discarded record": {StandardInput, "+a", []step{
+			{ops: "+a", policy: PolicyDiscard, expected: "-"}, {ops: "+b", age: 31 * 24 * time.Hour, expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "-"}}},
+		"old record that nobody has discarded": {StandardInput, "+a", []step{{ops: "+a", age: 31 * 24 * time.Hour, policy: PolicyResume, expected: "0"}}},
 		"identical pipeline, a day later": {StandardInput, "+a", []step{
 			{ops: "+a", age: 25 * time.Hour, policy: PolicyDiscard, expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "-"}}},
 		"identical pipeline without increment": {StandardInput, "a=1", []step{{ops: "a=1", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "a=1", expected: "-"}}},
@@ -129,7 +142,7 @@ func TestRedirectedFileIsTheSourceOfItsPath(t *testing.T) {
 	path, linkPath := filepath.Join(directory, "ops"), filepath.Join(directory, "link")
 	assertion.RequireNoError(t, errors.Join(err, os.WriteFile(path, nil, 0o600), os.Symlink(path, linkPath)))
 	redirected, linked := Invocation{Source: StandardInput, RedirectedPath: path}, Invocation{Source: linkPath}
-	for _, invocations := range [][]Invocation{{{Source: path}, redirected, {Source: path}}, {redirected, linked, redirected}} {
+	for _, invocations := range [][]Invocation{{{Source: path}, redirected, {Source: path}}, {redirected, linked, redirected}, {{Source: path}, linked, {Source: path}}} {
 		directory, firstID := t.TempDir(), ""
 		for index, invocation := range append(invocations, Invocation{Source: path + "2"}) {
 			ops := parseOps("+a")

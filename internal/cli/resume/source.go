@@ -22,15 +22,12 @@ func (i Invocation) resolvePath() string {
 	return cmp.Or(target, i.Source)
 }
 
-// readSourceRecords returns, by their paths, the records of the run's source, and those of its file with or without a redirection.
+// readSourceRecords returns, by their paths, the records of the run's source, and those of its file under any path or redirection.
 func (r *Run) readSourceRecords(directory, prefix string) (map[string]record, error) {
 	names, err := fs.Glob(os.DirFS(directory), recordPrefix+"*"+recordSuffix)
 	records, inputPath := map[string]record{}, r.invocation.resolvePath()
 	for _, name := range names {
 		path, hasPrefix := filepath.Join(directory, name), strings.HasPrefix(name, prefix)
-		if !hasPrefix && r.invocation.RedirectedPath == "" && !strings.HasPrefix(name, formatPrefix(StandardInput)) {
-			continue
-		}
 		earlier, err := readRecord(path)
 		if err != nil && hasPrefix { // A damaged record of another source does not stop this one.
 			return nil, err
