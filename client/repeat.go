@@ -18,6 +18,7 @@ var repeatMutex sync.Mutex
 // retryState is the api.Op.RetryState of an op of a failed write. It is ignored once the caller changes the op or its OpID.
 type retryState struct {
 	opID        string
+	isCallerID  bool // The caller chose opID. The state only shows how the write's other ops are repeated.
 	contentHash [sha256.Size]byte
 	queue       *eventQueue
 }
@@ -38,29 +39,16 @@ type storedEvent struct {
 	opID           string
 	mayBeLogged    bool
 	isAcknowledged bool
-	isRenewable    bool // See findRenewableOps.
-	// impliesResendOnly is set if the event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
-	// A caller that repeats any other first may be repeating all ops, in several calls.
-	impliesResendOnly bool
-	// followsListedPrefix is set for the first acknowledged event if all unacknowledged ones precede it.
-	followsListedPrefix bool
-	// write is the first failed call with the event, or its last whole repetition. lastCall is the latest failed call with the event.
-	write, lastCall *failedWrite
+	isRenewable    bool         // See findRenewableOps.
+	write          *failedWrite // The first failed call with the event, or its last whole repetition.
+	result         *callResult  // In the latest failed call with the event.
 }
 
 type failedWrite struct {
-	isRepeated bool // A call has claimed an acknowledged event.
-	// isResendOnly is set once the caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
-	isResendOnly bool
-	isAmbiguous  bool // See mayContinueRepetition.
-	hasFixedID   bool // An op has an increment or the caller's id.
-	isDiscarded  bool // All its ops are new events. It requires that hasFixedID is false.
-	eventCount   int
-}
-
-// recordSuccess takes the event of an op of a successful call.
-func (e storedEvent) recordSuccess() {
-	e.write.isResendOnly = e.write.isResendOnly || e.impliesResendOnly && !e.write.isRepeated
+	isRepeated  bool // A call has claimed an acknowledged event.
+	hasFixedID  bool // An op has an increment or the caller's id.
+	isDiscarded bool // All its ops are new events. It requires that hasFixedID is false.
+	eventCount  int
 }
 
 // repetition links a pendingOp to the failed write that it repeats.
@@ -85,7 +73,7 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 		op := ops[index]
 		repeatMutex.Unlock()
 		state, isStored := op.RetryState.(*retryState)
-		if isStored = isStored && state.opID == op.OpID; isStored {
+		if isStored = isStored && state.opID == op.OpID; isStored && !state.isCallerID {
 			op.OpID = ""
 		}
 		var err error
@@ -101,8 +89,8 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 	if len(occurrences) > 0 {
 		repeatMutex.Lock()
 		defer repeatMutex.Unlock()
-		if first := &pending[0]; first.queue != nil && first.queue.mayContinueRepetition() {
-			return nil, api.Errorf(api.CodeInvalidRequest, "the op on id %.80q was acknowledged in a failed write whose other ops have been resent; leave it out, or clear its OpID for a new event", first.id)
+		if err := checkFirstOp(pending); err != nil {
+			return nil, err
 		}
 		isUnfinished := map[*failedWrite]bool{}
 		for queue := range occurrences {
@@ -117,15 +105,17 @@ func prepareOps(ops []api.Op) ([]pendingOp, error) {
 	return pending, nil
 }
 
-// mayContinueRepetition reports whether a call that starts with this op can be either a new event, or the next part of
-// a failed write that is repeated in order. The two give different counts. The write's other acknowledged ops then are ambiguous too.
-func (q *eventQueue) mayContinueRepetition() bool {
-	if len(q.events) == 0 {
-		return false
+// checkFirstOp refuses a call for which mayContinueRepetition holds. An op with the caller's id counts once either way, so the next one decides.
+func checkFirstOp(pending []pendingOp) error {
+	for _, op := range pending {
+		if op.queue == nil || len(op.queue.events) == 0 || !op.queue.events[0].result.mayContinueRepetition() || !op.queue.events[0].write.hasFixedID {
+			break
+		}
+		if !op.hasCallerOpID {
+			return api.Errorf(api.CodeInvalidRequest, "the op on id %.80q was acknowledged in a failed write whose other ops have been resent; leave it out, or clear its OpID for a new event", op.id)
+		}
 	}
-	event := q.events[0]
-	event.write.isAmbiguous = event.write.isAmbiguous || event.write.isResendOnly && event.followsListedPrefix
-	return event.write.isAmbiguous && event.isAcknowledged && event.write.hasFixedID
+	return nil
 }
 
 // claimEvents moves events to the copies of an op in one call. Fewer copies than a failed write had repeat only its unacknowledged events,
@@ -133,20 +123,20 @@ func (q *eventQueue) mayContinueRepetition() bool {
 // isUnfinished has the failed writes of which the call repeats an unacknowledged event.
 func (q *eventQueue) claimEvents(copies []*pendingOp, isUnfinished map[*failedWrite]bool) {
 	copyCount, eventCounts := len(copies), map[*failedWrite]int{}
-	lastCallCounts := map[*failedWrite]int{}
+	lastCallCounts := map[*failedCall]int{}
 	for _, event := range q.events {
 		eventCounts[event.write]++
-		lastCallCounts[event.lastCall]++
+		lastCallCounts[event.result.call]++
 	}
 	var remaining []storedEvent
 	for _, event := range q.events {
-		isRepeated := max(eventCounts[event.write], lastCallCounts[event.lastCall]) <= copyCount
-		if latestCall := q.events[len(q.events)-1].lastCall; lastCallCounts[latestCall] == copyCount {
-			isRepeated = event.lastCall == latestCall
+		isRepeated := max(eventCounts[event.write], lastCallCounts[event.result.call]) <= copyCount
+		if latestCall := q.events[len(q.events)-1].result.call; lastCallCounts[latestCall] == copyCount {
+			isRepeated = event.result.call == latestCall
 		}
 		lacksListedOp := event.isAcknowledged && !isUnfinished[event.write]
 		switch {
-		case event.write.isDiscarded, lacksListedOp && event.write.isResendOnly:
+		case event.write.isDiscarded, lacksListedOp && event.result.call.isResendOnly:
 		case lacksListedOp && !event.write.hasFixedID && !event.write.isRepeated:
 			event.write.isDiscarded = true // The later ops need new ids too, to follow this one.
 		case len(copies) == 0 || event.isAcknowledged && !isRepeated:
@@ -155,6 +145,7 @@ func (q *eventQueue) claimEvents(copies []*pendingOp, isUnfinished map[*failedWr
 			copies[0].event, copies[0].opID, copies[0].mayBeLogged = event, event.opID, event.mayBeLogged
 			copies = copies[1:]
 			event.write.isRepeated = event.write.isRepeated || event.isAcknowledged
+			event.result.call.isRepeated = event.result.call.isRepeated || event.isAcknowledged
 		}
 	}
 	q.events = remaining
@@ -178,27 +169,21 @@ func storeOpIDs(ops []api.Op, pending []pendingOp, now time.Time) {
 	if !slices.ContainsFunc(pending, func(op pendingOp) bool { return op.mayBeLogged || op.event.write != nil }) {
 		return
 	}
+	if !slices.ContainsFunc(pending, func(op pendingOp) bool { return !op.hasCallerOpID || op.event.write != nil }) {
+		return
+	}
 	states, write := make([]retryState, len(ops)), &failedWrite{}
-	copies, lastUnacknowledgedIndex, claimedCounts := cloneOps(ops), 0, map[*failedWrite]int{}
+	copies, call, claimedCounts := cloneOps(ops), newFailedCall(pending), map[*failedWrite]int{}
 	for index, op := range copies {
 		states[index].contentHash = hashContent(op)
 		claimedCounts[pending[index].event.write]++
-		if !pending[index].isAcknowledged {
-			lastUnacknowledgedIndex = index
-		}
 	}
-	isRenewable, firstAcknowledgedIndex := findRenewableOps(copies, pending), len(ops)
+	isRenewable := findRenewableOps(copies, pending)
 	write.hasFixedID = slices.Contains(isRenewable, false)
 	repeatMutex.Lock()
 	defer repeatMutex.Unlock()
 	for index := range pending {
 		op, state := &pending[index], &states[index]
-		if op.isAcknowledged {
-			firstAcknowledgedIndex = min(firstAcknowledgedIndex, index)
-		}
-		if op.hasCallerOpID {
-			continue
-		}
 		if op.opID == "" {
 			op.opID = newAssignedOpID(now)
 		}
@@ -206,17 +191,17 @@ func storeOpIDs(ops []api.Op, pending []pendingOp, now time.Time) {
 			write.eventCount++
 			write.hasFixedID = write.hasFixedID || earlier != nil && earlier.hasFixedID
 			isRenewable[index] = isRenewable[index] && (earlier == nil || op.event.isRenewable)
-			op.event = storedEvent{write: write, isRenewable: isRenewable[index], impliesResendOnly: !op.isAcknowledged && (index > firstAcknowledgedIndex || index == lastUnacknowledgedIndex)}
-			op.event.followsListedPrefix = index == lastUnacknowledgedIndex+1 && index == firstAcknowledgedIndex
+			op.event = storedEvent{write: write, isRenewable: isRenewable[index]}
+			call.results[index].parent = nil
 		}
 		if current, isStored := ops[index].RetryState.(*retryState); isStored && current != op.retryState && current.contentHash == state.contentHash {
 			op.queue = current.queue // A concurrent call with the same slice has failed too.
 		} else if op.queue == nil {
 			op.queue = &eventQueue{}
 		}
-		op.event.lastCall = write
+		op.event.result = &call.results[index]
 		op.storeEvent()
-		state.opID, state.queue = op.opID, op.queue
+		state.opID, state.isCallerID, state.queue = op.opID, op.hasCallerOpID, op.queue
 		ops[index].OpID, ops[index].RetryState = state.opID, state
 	}
 }
@@ -227,12 +212,12 @@ func removeOpIDs(ops []api.Op, pending []pendingOp) {
 	defer repeatMutex.Unlock()
 	for index := range pending {
 		op := &pending[index]
-		if op.event.write != nil {
-			op.event.recordSuccess()
-		}
-		isStateUsedUp := !op.hasCallerOpID && ops[index].RetryState != nil && ops[index].RetryState == op.retryState && (op.queue == nil || len(op.queue.events) == 0)
-		if isStateUsedUp || op.hasCallerOpID && isAssignedOpID(ops[index].OpID) {
+		op.event.result.recordSuccess()
+		isStateUsedUp := ops[index].RetryState != nil && ops[index].RetryState == op.retryState && (op.queue == nil || len(op.queue.events) == 0)
+		if isStateUsedUp && !op.hasCallerOpID || op.hasCallerOpID && isAssignedOpID(ops[index].OpID) {
 			ops[index].OpID, ops[index].RetryState = "", nil
+		} else if isStateUsedUp {
+			ops[index].RetryState = nil
 		}
 	}
 }
@@ -247,6 +232,6 @@ func (p *pendingOp) settleEvent() {
 	if !p.isAcknowledged {
 		p.storeEvent()
 	} else {
-		p.event.recordSuccess()
+		p.event.result.recordSuccess()
 	}
 }

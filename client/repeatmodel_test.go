@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -138,6 +139,59 @@ func TestEveryRepetitionOfUpToFourOps(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+// completeOps writes the ops at indexes, with up to failureCount nested failures. After each, it repeats all ops or the listed ones, in random chunks.
+func (m *repeatModel) completeOps(random *rand.Rand, indexes []int, failureCount int, maySplit bool) error {
+	words := listWords("au", len(indexes))
+	outcomes := words[random.IntN(len(words))]
+	if failureCount == 0 || !strings.Contains(outcomes, "u") {
+		return m.writeOps(indexes, "")
+	}
+	if err := m.writeOps(indexes, outcomes); err != nil {
+		return err
+	}
+	repeated := indexes
+	if random.IntN(2) == 0 {
+		repeated = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return outcomes[slices.Index(indexes, index)] == 'a' })
+	}
+	chunks := [][]int{repeated}
+	if splits := listSplits(repeated); maySplit {
+		chunks = splits[random.IntN(len(splits))]
+	}
+	for _, chunk := range chunks {
+		if err := m.completeOps(random, chunk, failureCount-1, maySplit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestNestedRepetitionsCountOnce(t *testing.T) {
+	indexes := []int{0, 1, 2, 3}
+	for seed := range uint64(6000) {
+		random, model, maySplit := rand.New(rand.NewPCG(seed, 0)), repeatModel{}, seed%2 == 0
+		var expected []int
+		for index := range indexes {
+			if model.ops = append(model.ops, newView("v1")); random.IntN(5) == 0 {
+				model.ops[index].OpID = DeriveOpID(time.Now(), fmt.Sprint(index))
+			} else {
+				expected = append(expected, index)
+			}
+		}
+		err := model.completeOps(random, indexes, 3, maySplit)
+		applied := slices.Sorted(slices.Values(model.appliedIndexes))
+		if err != nil && maySplit && len(slices.Compact(slices.Clone(applied))) == len(applied) {
+			continue // An ambiguous chunk was refused.
+		}
+		if err != nil || !slices.Equal(applied, indexes) {
+			t.Fatalf("seed %d: applied %v, with the error %v", seed, applied, err)
+		}
+		model.appliedIndexes = nil
+		if err := model.writeOps(indexes, ""); err != nil || !slices.Equal(model.appliedIndexes, expected) {
+			t.Fatalf("seed %d: the reuse applied %v with the error %v, expected %v", seed, model.appliedIndexes, err, expected)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 """An exhaustive test, without a server, of the repetitions of a failed write of up to four ops."""
 
+import json
 import unittest
 from collections.abc import Iterator, Sequence
 from itertools import product
+from random import Random
 
 import feeddb
 from feeddb._repeat import WriteCall
@@ -46,6 +48,18 @@ class RepeatModel:
         else:
             call.remove_op_ids()
 
+    def complete_ops(self, random: Random, indexes: list[int], failure_count: int, may_split: bool) -> None:
+        """Write ops, with up to failure_count nested failures. After each, repeat all ops or the listed ones."""
+        outcomes = "".join(random.choice("au") for _ in indexes)
+        if failure_count == 0 or "u" not in outcomes:
+            self.write_ops(indexes)
+            return
+        self.write_ops(indexes, outcomes)
+        listed = [index for index, outcome in zip(indexes, outcomes, strict=True) if outcome == "u"]
+        repeated = random.choice([indexes, listed])
+        for chunk in random.choice(list(generate_splits(repeated))) if may_split else [repeated]:
+            self.complete_ops(random, chunk, failure_count - 1, may_split)
+
 
 class RepeatModelTest(unittest.TestCase):
     def check_repetition(self, model: RepeatModel, chunks: list[list[int]], reused_indexes: list[int]) -> None:
@@ -87,3 +101,31 @@ class RepeatModelTest(unittest.TestCase):
             for kinds, outcomes in product(product("is", repeat=op_count), product("aur", repeat=op_count)):
                 if set(outcomes) != {"a"}:
                     self.check_failed_write("".join(kinds), "".join(outcomes), failure_count)
+
+    def test_nested_repetitions_count_once(self) -> None:
+        indexes = [0, 1, 2, 3]
+        for seed in range(3000):
+            random, model, may_split = Random(seed), RepeatModel("iiii", "", 0), seed % 2 == 0
+            caller_ids = {index: f"caller-{index}" for index in indexes if random.randrange(5) == 0}
+            for index, op_id in caller_ids.items():
+                model.ops[index]["op_id"] = op_id
+            try:
+                model.complete_ops(random, indexes, 3, may_split)
+            except ValueError:  # An ambiguous chunk was refused.
+                self.assertTrue(may_split, seed)
+                self.assertEqual(len(set(model.applied_indexes.values())), len(model.applied_indexes), seed)
+                continue
+            self.assertCountEqual(model.applied_indexes.values(), indexes, seed)
+            model.write_ops(indexes)
+            expected = [index for index in indexes if index not in caller_ids]
+            self.assertEqual(list(model.applied_indexes.values())[4:], expected, seed)
+            self.assertEqual({index: op["op_id"] for index, op in enumerate(model.ops) if "op_id" in op}, caller_ids)
+
+    def test_known_issue_saved_copies_count_once(self) -> None:
+        model = RepeatModel("i", "", 0)
+        model.ops *= 3
+        model.write_ops(range(3), "urr")
+        model.ops = json.loads(json.dumps(model.ops))
+        model.write_ops(range(3))
+        self.assertEqual(len(model.applied_indexes), 1, "the known issue is gone if 3 ops are applied")
+        self.skipTest("known issue: 1 op is applied, expected 3")

@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from typing import Self
 
 from ._batch import PendingOp
+from ._failed_call import CallResult, FailedCall
 from ._op_id import generate_op_id_at
 from ._requests import Op
 
@@ -20,9 +21,6 @@ class _FailedWrite:
     event_count: int = 0
     is_discarded: bool = False  # All its ops are new events. It requires that has_fixed_id is false.
     is_repeated: bool = False  # A call has claimed an acknowledged event.
-    # The caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
-    is_resend_only: bool = False
-    is_ambiguous: bool = False  # See _check_first_op.
 
 
 @dataclass(frozen=True)
@@ -31,11 +29,7 @@ class _StoredEvent:
 
     write: _FailedWrite  # The first failed call with the event, or its last whole repetition.
     is_renewable: bool  # See _find_renewable_ops.
-    # The event is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
-    # A caller that repeats any other first may be repeating all ops, in several calls.
-    implies_resend_only: bool
-    follows_listed_prefix: bool  # It is the first acknowledged event, and all unacknowledged ones precede it.
-    last_call: _FailedWrite | None = None
+    result: CallResult  # In the latest failed call with the event.
     op_id: str = ""
     may_be_logged: bool = False
     is_acknowledged: bool = False
@@ -52,6 +46,12 @@ class _StoredOpId(str):
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
+
+
+class _CallerOpId(_StoredOpId):
+    """The caller's op_id. Its events only show how the failed write's other ops are repeated."""
+
+    __slots__ = ()
 
 
 def _list_changed_fields(op: Op) -> set[tuple[str, str]]:
@@ -78,6 +78,14 @@ def _find_renewable_ops(ops: list[PendingOp]) -> set[PendingOp]:
     return {pending for pending in assignments if _format_entity(pending.op) not in fixed_entities}
 
 
+def _remove_stored_id(op: Op, stored: _StoredOpId) -> None:
+    if op.get("op_id") is stored:
+        if isinstance(stored, _CallerOpId):
+            op["op_id"] = str(stored)
+        else:
+            del op["op_id"]
+
+
 class WriteCall:
     """The ops of one call of Client.write, and the stored events that they repeat.
 
@@ -91,7 +99,7 @@ class WriteCall:
         occurrences: defaultdict[tuple[int, bytes], list[PendingOp]] = defaultdict(list)
         for op in ops:
             op_id = op.get("op_id") or ""
-            pending = PendingOp(op, "" if isinstance(op_id, _StoredOpId) else op_id)
+            pending = PendingOp(op, "" if type(op_id) is _StoredOpId else op_id)
             self.pending_ops.append(pending)
             if isinstance(op_id, _StoredOpId):
                 self._stored_ids[pending] = op_id
@@ -100,8 +108,8 @@ class WriteCall:
             self._check_first_op()
             unchanged = {id(op.op) for op, stored in self._stored_ids.items() if op.encoded in stored.events}
             for pending, stored in self._stored_ids.items():
-                if id(pending.op) not in unchanged and pending.op.get("op_id") is stored:
-                    del pending.op["op_id"]
+                if id(pending.op) not in unchanged:
+                    _remove_stored_id(pending.op, stored)
             unfinished_writes = {
                 event.write
                 for copies in occurrences.values()
@@ -113,35 +121,35 @@ class WriteCall:
 
     def _check_first_op(self) -> None:
         """Refuse a call that can be a new event, or the next part of a failed write that is repeated in order."""
-        stored = self._stored_ids.get(self.pending_ops[0]) if self.pending_ops else None
-        if stored is None or not (events := stored.events.get(self.pending_ops[0].encoded)):
-            return
-        event = events[0]
-        event.write.is_ambiguous |= event.write.is_resend_only and event.follows_listed_prefix
-        if event.write.is_ambiguous and event.is_acknowledged and event.write.has_fixed_id:
-            raise ValueError(
-                "ops[0] was acknowledged in a failed write whose other ops have been resent; "
-                "leave it out, or delete its op_id for a new event"
-            )
+        for index, pending in enumerate(self.pending_ops):
+            stored = self._stored_ids.get(pending)
+            events = stored.events.get(pending.encoded) if stored else None
+            if not (events and events[0].result.may_continue_repetition() and events[0].write.has_fixed_id):
+                return
+            if not pending.has_caller_op_id:  # Such an op counts once either way, so the next one decides.
+                raise ValueError(
+                    f"ops[{index}] was acknowledged in a failed write whose other ops have been resent; "
+                    "leave it out, or delete its op_id for a new event"
+                )
 
     def _claim_events(self, stored: _StoredOpId, copies: list[PendingOp], unfinished_writes: set[_FailedWrite]) -> None:
         """Move events to copies. Fewer copies than a failed write had repeat only its unacknowledged events."""
         content = copies[0].encoded
         events, claimed_count = stored.events.pop(content, []), 0
         event_counts = Counter(event.write for event in events)
-        call_counts = Counter(event.last_call for event in events)
+        call_counts = Counter(event.result.call for event in events)
         for event in events:
             write = event.write
             if event.is_acknowledged and write not in unfinished_writes:
-                if write.is_resend_only:
+                if event.result.call.is_resend_only:
                     continue
                 # If this op gets a new id, the later ones need new ids too, to follow it.
                 write.is_discarded |= not (write.has_fixed_id or write.is_repeated)
             if write.is_discarded:
                 continue
-            is_repeated = max(event_counts[event.write], call_counts[event.last_call]) <= len(copies)
-            if call_counts[events[-1].last_call] == len(copies):
-                is_repeated = event.last_call is events[-1].last_call
+            is_repeated = max(event_counts[event.write], call_counts[event.result.call]) <= len(copies)
+            if call_counts[events[-1].result.call] == len(copies):
+                is_repeated = event.result.call is events[-1].result.call
             if claimed_count == len(copies) or (event.is_acknowledged and not is_repeated):
                 stored.events.setdefault(content, []).append(event)
                 continue
@@ -150,24 +158,26 @@ class WriteCall:
             pending.is_renewable = event.is_renewable
             self._claimed_events[pending] = event
             write.is_repeated |= event.is_acknowledged
+            event.result.call.is_repeated |= event.is_acknowledged
             claimed_count += 1
 
     def store_op_ids(self, now_ms: int) -> None:
         """Let the caller repeat the failed call, so that each op counts once and keeps its position."""
         if not self._claimed_events and not any(op.may_be_logged or op.is_in_flight for op in self.pending_ops):
             return
-        unacknowledged_ops = [pending for pending in self.pending_ops if not pending.is_acknowledged]
-        renewable_ops, follows_acknowledged = _find_renewable_ops(self.pending_ops), False
+        if not self._claimed_events and all(pending.has_caller_op_id for pending in self.pending_ops):
+            return
+        renewable_ops = _find_renewable_ops(self.pending_ops)
+        call = FailedCall(
+            [pending.is_acknowledged for pending in self.pending_ops],
+            [event.result if event else None for event in map(self._claimed_events.get, self.pending_ops)],
+        )
         write = _FailedWrite(has_fixed_id=len(renewable_ops) < len(self.pending_ops))
         claimed_counts = Counter(event.write for event in self._claimed_events.values())
         with _LOCK:
-            for index, pending in enumerate(self.pending_ops):
-                ends_prefix = index == len(unacknowledged_ops) and not follows_acknowledged
-                follows_acknowledged |= pending.is_acknowledged
-                if pending.has_caller_op_id or not isinstance(pending.op, MutableMapping):
+            for pending, result in zip(self.pending_ops, call.results, strict=True):
+                if not (isinstance(pending.op, MutableMapping) and isinstance(pending.op_id, str)):
                     continue
-                is_last = pending is unacknowledged_ops[-1]
-                implies_resend_only = not pending.is_acknowledged and (follows_acknowledged or is_last)
                 claimed = self._claimed_events.get(pending)
                 if claimed is None or claimed_counts[claimed.write] == claimed.write.event_count:
                     write.has_fixed_id |= claimed is not None and claimed.write.has_fixed_id
@@ -176,8 +186,8 @@ class WriteCall:
                     claimed = None  # Only a part of a failed write stays in it.
                     write.event_count += 1
                 event = replace(
-                    claimed or _StoredEvent(write, pending in renewable_ops, implies_resend_only, ends_prefix),
-                    last_call=write,
+                    claimed or _StoredEvent(write, pending in renewable_ops, result),
+                    result=result,
                     op_id=pending.op_id or generate_op_id_at(now_ms),
                     may_be_logged=pending.may_be_logged or pending.is_in_flight,
                     is_acknowledged=pending.is_acknowledged,
@@ -185,15 +195,15 @@ class WriteCall:
                 stored = pending.op.get("op_id")  # A concurrent call may have replaced it.
                 events = stored.events if isinstance(stored, _StoredOpId) else {}
                 if not events:  # The text must be the id of an event, because the caller may save it.
-                    pending.op["op_id"] = renewed = _StoredOpId(event.op_id)
-                    renewed.events = events
+                    renewed = (_CallerOpId if pending.has_caller_op_id else _StoredOpId)(event.op_id)
+                    renewed.events, pending.op["op_id"] = events, renewed
                 events.setdefault(pending.encoded, []).append(event)
 
     def remove_op_ids(self) -> None:
         """End the repetition after its success, so that the next call with the same ops is a new event."""
         with _LOCK:
             for event in self._claimed_events.values():
-                event.write.is_resend_only |= event.implies_resend_only and not event.write.is_repeated
+                event.result.record_success()
             for pending, stored in self._stored_ids.items():
-                if pending.op.get("op_id") is stored and not stored.events:
-                    del pending.op["op_id"]
+                if not stored.events:
+                    _remove_stored_id(pending.op, stored)
