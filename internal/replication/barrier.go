@@ -9,6 +9,8 @@ import (
 
 // A counter set subtracts the increments that its origin has applied, and its token may follow increments that are
 // still on their way. So the origin first asks the other full replicas for their positions, and applies up to those.
+// The token may also be the expiry of an abandoned increment. The request carries the token in its clock, so the peer
+// refuses that attempt from then on. If the peer has stamped it earlier, it has pushed it by its answer, committed or not.
 
 // maxHeartbeatGap is the longest time between two messages of a peer that is connected.
 const maxHeartbeatGap = (ticksPerHeartbeat + 3) * TickInterval
@@ -29,7 +31,7 @@ func (m *Machine) isSilent(peer *peer) bool {
 
 // beginBarriers reports whether write must wait for barriers, and then be prepared again.
 func (m *Machine) beginBarriers(write *Write) bool {
-	write.barriers, write.deadline = nil, write.SentAt+write.TimeLeft/3
+	write.barriers, write.deadline, write.awaitsUncommitted = nil, write.SentAt+write.TimeLeft/3, true
 	for index := range write.Ops {
 		op := &write.Ops[index]
 		if !op.SetsCounter || op.IsDuplicate {
@@ -41,6 +43,9 @@ func (m *Machine) beginBarriers(write *Write) bool {
 			write.After.UnixMilli() <= m.computeMinUnappliedTime(replica.currentAsOf, m.CorrectedTime(m.now)) {
 			continue
 		}
+		if !m.observeToken(write) {
+			return false // Submit refuses the write.
+		}
 		m.addBarriers(write, replica)
 	}
 	for _, barrier := range write.barriers {
@@ -49,10 +54,23 @@ func (m *Machine) beginBarriers(write *Write) bool {
 	return len(write.barriers) > 0
 }
 
+// observeToken advances the clock to write.After, unless write cannot be stamped now. It reports whether it has done so.
+func (m *Machine) observeToken(write *Write) bool {
+	if m.checkTimestamps(write) != "" {
+		return false
+	}
+	m.clock.Observe(write.After)
+	return true
+}
+
 func (m *Machine) addBarriers(write *Write, replica *replica) {
 	for _, link := range replica.links {
 		if link.isFull() && !slices.ContainsFunc(write.barriers, func(other *barrier) bool { return other.link == link }) {
-			write.barriers = append(write.barriers, &barrier{link: link, startedAt: m.now})
+			added := &barrier{link: link, startedAt: m.now}
+			if write.awaitsUncommitted && replica.ownStream != nil {
+				added.targets = []probeTarget{{replica.ownStream, replica.ownStream.appended}}
+			}
+			write.barriers = append(write.barriers, added)
 			link.peer.requestPositions()
 		}
 	}
@@ -64,6 +82,8 @@ func (m *Machine) AwaitAcknowledgedWrites(now time.Duration, write *Write, deadl
 	m.now = now
 	m.recordActivity()
 	write.barriers, write.deadline, write.NeedsPreparation = nil, deadline, true
+	setsCounter := func(op Op) bool { return op.SetsCounter && !op.IsDuplicate }
+	write.awaitsUncommitted = write.After != 0 && slices.ContainsFunc(write.Ops, setsCounter) && m.observeToken(write)
 	for _, op := range write.Ops {
 		if replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull)); (op.HasWindow || op.SetsCounter) && !op.IsDuplicate && replica.canAppend() {
 			m.addBarriers(write, replica)
@@ -77,14 +97,14 @@ func (w *Write) HasPassedBarriers() bool { return len(w.barriers) == 0 }
 
 // advanceBarriers removes the barriers that write has passed, and reports whether its wait is over.
 func (m *Machine) advanceBarriers(write *Write) bool {
-	write.barriers = slices.DeleteFunc(write.barriers, m.advanceBarrier)
+	write.barriers = slices.DeleteFunc(write.barriers, func(b *barrier) bool { return m.advanceBarrier(b, write.awaitsUncommitted) })
 	isDiverted := func(b *barrier) bool {
 		return b.endsOnSlowLog && (m.isOverloaded(write) || m.shouldDivertWrites(b.link.replica))
 	}
 	return len(write.barriers) == 0 || m.now >= write.deadline || slices.ContainsFunc(write.barriers, isDiverted)
 }
 
-func (m *Machine) advanceBarrier(barrier *barrier) (isPassed bool) {
+func (m *Machine) advanceBarrier(barrier *barrier, awaitsUncommitted bool) (isPassed bool) {
 	// A new layout replaces the links.
 	links := barrier.link.replica.links
 	index := slices.IndexFunc(links, func(current *link) bool { return current.member == barrier.link.member })
@@ -95,9 +115,23 @@ func (m *Machine) advanceBarrier(barrier *barrier) (isPassed bool) {
 	if !barrier.hasTargets && link.peer.isInOrder && link.peer.echo >= barrier.startedAt {
 		barrier.hasTargets = true
 		for _, stream := range link.replica.streams {
-			barrier.targets = append(barrier.targets, probeTarget{stream, stream.remotes[link.index].committed})
+			sequence := stream.remotes[link.index].committed
+			if awaitsUncommitted && stream == link.pushedStream {
+				sequence = max(sequence, stream.getLastReceived())
+			}
+			barrier.targets = append(barrier.targets, probeTarget{stream, sequence})
 		}
 	}
+	isSilent := m.isSilent(link.peer)
 	barrier.targets = slices.DeleteFunc(barrier.targets, func(target probeTarget) bool { return target.stream.applied >= target.sequence })
-	return barrier.hasTargets && len(barrier.targets) == 0 || m.isSilent(link.peer)
+	isAwaited := func(target probeTarget) bool { return !isSilent || target.stream == link.replica.ownStream }
+	return (barrier.hasTargets || isSilent) && !slices.ContainsFunc(barrier.targets, isAwaited)
+}
+
+// getLastReceived returns the sequence of the last entry that is appended or in the reorder buffer.
+func (s *streamState) getLastReceived() uint64 {
+	if count := len(s.outOfOrderRuns); count > 0 {
+		return max(s.appended, s.outOfOrderRuns[count-1].lastSequence())
+	}
+	return s.appended
 }

@@ -45,3 +45,28 @@ func TestStalledCommitEndsTheBarrierOfACounterSet(t *testing.T) {
 		t.Errorf("advanceBarriers = %t and HasPassedBarriers = %t, expected true and false", hasEnded, write.HasPassedBarriers())
 	}
 }
+
+func TestAnswerToABarrierCarriesEveryPush(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{})
+	origin, remote := nodes.machines[0], nodes.machines[1]
+	deliverMessages := func(sender, receiver *Machine) {
+		sender.Drain(nodes.now, func(actions *Actions) {
+			for _, message := range actions.Messages {
+				if err := receiver.Receive(nodes.now, sender.options.Self, message.Body); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+	for range 2 { // The second write is within pushInterval of the first.
+		remote.Submit(nodes.now, &Write{Ops: []Op{{Payload: []byte("op")}}, SentAt: nodes.now, TimeLeft: time.Second})
+		remote.peers[0].isMessageDue = true
+		deliverMessages(remote, origin)
+	}
+	origin.Submit(nodes.now, &Write{Ops: []Op{{SetsCounter: true}}, After: hlc.FromTime(nodes.getTime(0)), SentAt: nodes.now, TimeLeft: 3 * time.Second})
+	deliverMessages(origin, remote)
+	deliverMessages(remote, origin)
+	if actual := origin.replicas[0].links[0].pushedStream.getLastReceived(); actual != 2 {
+		t.Errorf("getLastReceived = %d after the answer, expected 2", actual)
+	}
+}

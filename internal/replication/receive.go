@@ -111,6 +111,9 @@ func (m *Machine) receiveHeader(peer *peer, header *header) {
 	if wasSilent || header.flags&flagNeedsPositions != 0 || m.isReachable(peer) && (!wasReachable || peer.isFullStateDue) {
 		peer.isMessageDue = true
 	}
+	if header.flags&flagNeedsPositions != 0 {
+		peer.awaitedPushAt = 0 // A barrier needs every push in the answer.
+	}
 	peer.rejectBefore = max(peer.rejectBefore, header.rejectBefore)
 	m.receiveClocks(peer, header)
 }

@@ -58,6 +58,8 @@ type Write struct {
 	barriers   []*barrier  // Those that are not passed.
 	conditions []condition // Ordered by opIndex.
 	metCount   int         // The length of the prefix of conditions that has been met.
+	// awaitsUncommitted is set if barriers also cover the entries that their origins have stamped and not committed.
+	awaitsUncommitted bool
 	// hasProvisionalStamp is set if an op that is not refused has a window.
 	hasProvisionalStamp bool
 	// minTimeAtStart replaces the timeAtStart of a peer that has reported none.
@@ -90,13 +92,6 @@ func (c *condition) isMet() bool {
 func (m *Machine) Submit(now time.Duration, write *Write) {
 	m.now = now
 	m.recordActivity()
-	if write.NeedsPreparation = !write.NeedsPreparation && m.beginBarriers(write); write.NeedsPreparation {
-		m.delayedWrites = append(m.delayedWrites, write)
-		return
-	}
-	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
-	write.Reply.Failures, write.hasProvisionalStamp = write.Reply.Failures[:0], false
-	m.prefetchReplicas(write.Ops)
 	physical := m.CorrectedTime(now)
 	maxLag, maxLead := m.estimateUncertainty()
 	write.minTimeAtStart = physical.Add(-maxLead - now)
@@ -104,6 +99,13 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 		// Unheard peers acknowledge by the time of this node's previous process.
 		m.clock.Observe(hlc.FromTime(physical.Add(maxLag)))
 	}
+	if write.NeedsPreparation = !write.NeedsPreparation && m.beginBarriers(write); write.NeedsPreparation {
+		m.delayedWrites = append(m.delayedWrites, write)
+		return
+	}
+	write.deadline, write.conditions, write.metCount = write.SentAt+write.TimeLeft, write.conditions[:0], 0
+	write.Reply.Failures, write.hasProvisionalStamp = write.Reply.Failures[:0], false
+	m.prefetchReplicas(write.Ops)
 	batchRefusal := m.checkBatch(write)
 	timestamp := max(hlc.FromTime(physical), write.After+1)
 	for index := range write.Ops {

@@ -183,7 +183,7 @@ func (p *process) finishWrite(write *replication.Write) {
 		return
 	}
 	isTokenPending := write.Reply.IsTokenPending(write.After) && write.After.Time().Sub(wallClockStart)-w.now > hlc.MaxTokenAdvance-maxClockError
-	if after := write.After; isTokenPending { // As a router does.
+	if after := write.After; isTokenPending && sent.resubmit == nil { // As a router does. deliverAttempt sends no counter set.
 		w.schedule(tokenPollInterval, func() {
 			if !w.isHealed {
 				w.deliverAttempt(sent.ops, after)

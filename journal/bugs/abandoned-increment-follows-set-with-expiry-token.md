@@ -1,0 +1,33 @@
+# An abandoned increment survived a counter `set` that had its expiry as `after`
+
+## Found by
+
+An independent tester (a model).
+
+## Symptom
+
+A plain HTTP client gave up on an increment of 5, and set the counter to 0 in another region, with the attempt's expiry as `after`.
+If the attempt arrived at about the same time, the counter ended at 5. It took no fault.
+
+## Cause
+
+The origin of a `set` asks the other full replicas for their positions, and applies up to those. That left three gaps:
+
+- The origin observed the token only when it stamped the `set`, so a peer that had answered still admitted the attempt.
+- The wait could start before the token was due.
+- Positions omit entries that are stamped and not yet committed, at a peer or at the origin itself.
+
+## Fix
+
+The origin observes the token before it asks, so the request's clock expires the attempt at the peer. A write whose token is not due
+is refused at once, and the router repeats it. The answer carries all of the peer's pending pushes. The origin applies those, and its own earlier entries.
+Observing the token alone would have left the third gap. No format changes.
+
+## Cost
+
+A `set` can wait for one more local commit. A request for positions can send a push up to 2 ms early.
+A peer of an earlier version may still hold back the pushes of those 2 ms. An entry is also missed if its push is lost and it is still uncommitted when the session has recovered.
+
+## Test
+
+`TestCounterSetCancelsAbandonedIncrementThatExpiresAtItsToken` and `TestAnswerToABarrierCarriesEveryPush`.
