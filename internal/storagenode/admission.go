@@ -40,7 +40,10 @@ func (a *admission) admitOps(n *Node, request *storageapi.WriteRequest, isBehind
 		if code == "" && request.SentAfter != 0 && n.store.NeedsResend(payloads[index], request.SentAfter, deadline, isBehind || n.freshness.Load().Disconnected.Contains(impact.Shard)) {
 			code = api.CodeResendRequired
 		}
-		code = order.recordOp(payloads[index], code)
+		ownCode := code
+		if code = order.recordOp(payloads[index], ownCode); code == api.CodeResendRequired && ownCode == "" {
+			n.store.RecordResendRequest(payloads[index])
+		}
 		if code != "" {
 			a.refusals = append(a.refusals, storageapi.WriteFailure{Index: index, Code: code})
 		} else {

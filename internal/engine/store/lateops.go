@@ -71,6 +71,14 @@ func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline ti
 	return search.isFound
 }
 
+// RecordResendRequest makes NeedsResend admit an encoded op that was refused because an earlier op of its batch needs a resend.
+func (s *Store) RecordResendRequest(payload []byte) {
+	var op operation.Op
+	if op.DecodeAbridged(payload) == nil && op.WindowMillis != 0 {
+		s.lateOps.recordRefusal(op.Identity)
+	}
+}
+
 // newerWriteSearch looks for a write that op would overwrite, and that may have begun after op was abandoned.
 type newerWriteSearch struct {
 	shard     *shardState
