@@ -14,6 +14,11 @@ type IncrementsRequest struct {
 // IncrementsResponse lists the counters of the requested entities whose increments do not sum to 0, by id and field.
 type IncrementsResponse struct {
 	Counters []IncrementedCounter `json:"counters"`
+	// MaxLagMS bounds the age of the acknowledged writes that the response may lack. It is nil until every node runs 0.3.0.
+	MaxLagMS *int64 `json:"max_lag_ms,omitzero"`
+	// IsStale is set if a stale replica answered. UnincrementedCounters then has the other stored counters, as the same replicas hold them.
+	IsStale               bool                 `json:"stale,omitzero"`
+	UnincrementedCounters []IncrementedCounter `json:"unincremented_counters,omitzero"`
 	// RetentionCutoff is the earliest time of a visible entity. It is zero without retention, and from routers before 0.3.0.
 	RetentionCutoff time.Time `json:"retention_cutoff,omitzero"`
 }

@@ -510,6 +510,9 @@ components:
       required: [counters]
       properties:
         retention_cutoff: {type: string, format: date-time}
+        max_lag_ms: {type: integer, format: int64, description: Absent until every node runs 0.3.0.}
+        stale: {type: boolean}
+        unincremented_counters: {$ref: "#/components/schemas/IncrementsResponse/properties/counters"}
         counters:
           type: array
           items:

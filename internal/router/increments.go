@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
@@ -19,14 +20,14 @@ const incrementsCallTimeout = 3 * time.Second
 
 // FindIncrements returns the counters of ids that have increments. It asks one full replica of each
 // shard, first that of this region, and fails unless every shard answers. It blocks the calling goroutine.
-func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) ([]api.IncrementedCounter, *api.Error) {
+func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) (*api.IncrementsResponse, *api.Error) {
 	shardMap, hasOpFormat3 := r.Meta.Current().Map, r.Meta.Current().Catalog.HasOpFormat3()
 	pendingIDs := map[shard.ID][][]byte{}
 	for _, id := range ids {
 		shardID := shard.ForEntity(id, len(shardMap.Shards))
 		pendingIDs[shardID] = append(pendingIDs[shardID], id)
 	}
-	counters := []api.IncrementedCounter{}
+	answer, hasLag, maxLag := &api.IncrementsResponse{Counters: []api.IncrementedCounter{}}, true, time.Duration(0)
 	for attempt := 0; len(pendingIDs) > 0; attempt++ {
 		idsByNode := map[shardmap.NodeID][][]byte{}
 		for shardID, shardIDs := range pendingIDs {
@@ -38,7 +39,7 @@ func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) ([]
 			node := shardmap.NodeID(replicas[(homeIndex+attempt)%len(replicas)].Node)
 			idsByNode[node] = append(idsByNode[node], shardIDs...)
 		}
-		var mutex sync.Mutex // Guards pendingIDs and counters.
+		var mutex sync.Mutex // Guards pendingIDs, answer, hasLag and maxLag.
 		var calls sync.WaitGroup
 		for node, nodeIDs := range idsByNode {
 			calls.Go(func() {
@@ -48,24 +49,40 @@ func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) ([]
 				isServed := make([]bool, len(nodeIDs))
 				for index, id := range nodeIDs {
 					if shardID := shard.ForEntity(id, len(shardMap.Shards)); reply.Serving.Contains(shardID) {
-						isServed[index] = true
+						isServed[index], hasLag, maxLag = true, hasLag && reply.HasLag, max(maxLag, reply.MaxLag)
 						delete(pendingIDs, shardID)
 					}
 				}
 				for _, counter := range reply.Counters {
 					// The node may have a newer schema.
 					if counter.Index < len(nodeIDs) && isServed[counter.Index] && int(counter.Field) < len(collection.Fields) {
-						counters = append(counters, r.describeCounter(nodeIDs[counter.Index], &collection.Fields[counter.Field], counter))
+						counters := &answer.Counters
+						if reply.HasLag && counter.Increments == 0 {
+							counters = &answer.UnincrementedCounters
+						}
+						*counters = append(*counters, r.describeCounter(nodeIDs[counter.Index], &collection.Fields[counter.Field], counter))
 					}
 				}
 			})
 		}
 		calls.Wait()
 	}
+	if hasLag {
+		answer.MaxLagMS = new((maxLag + time.Millisecond - 1).Milliseconds())
+	}
+	if answer.IsStale = hasLag && maxLag > stream.StaleAfter; !answer.IsStale {
+		answer.UnincrementedCounters = nil
+	}
+	answer.Counters, answer.UnincrementedCounters = sortCounters(answer.Counters), sortCounters(answer.UnincrementedCounters)
+	return answer, nil
+}
+
+// sortCounters orders counters by id and field, and removes those of repeated ids.
+func sortCounters(counters []api.IncrementedCounter) []api.IncrementedCounter {
 	slices.SortFunc(counters, func(a, b api.IncrementedCounter) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Field, b.Field))
 	})
-	return slices.CompactFunc(counters, func(a, b api.IncrementedCounter) bool { return a.ID == b.ID && a.Field == b.Field }), nil
+	return slices.CompactFunc(counters, func(a, b api.IncrementedCounter) bool { return a.ID == b.ID && a.Field == b.Field })
 }
 
 // callIncrements returns a reply that serves no shard if the call fails.

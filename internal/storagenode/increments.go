@@ -4,6 +4,9 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
@@ -38,16 +41,23 @@ func (n *Node) findIncrements(body []byte) (reply storageapi.IncrementsReply, er
 	if err == nil && request.HasClearedVersion && n.store.Catalog().HasOtherCollection(request.Collection, request.ClearedVersion) {
 		return reply, api.Errorf(api.CodeNotReady, "collection %d was deleted, or the node still has its predecessor", request.Collection)
 	}
-	servingBefore := n.Coverage().Serving
+	coverage, shardCount := n.Coverage(), len(n.options.Meta.Current().Map.Shards)
+	reply.HasLag, reply.MaxLag = request.HasClearedVersion, min(coverage.MaxLag, stream.StaleAfter)
 	for index := 0; index < len(request.IDs) && err == nil; index++ {
 		if index%idsPerYield == idsPerYield-1 {
 			concurrency.Yield()
 		}
-		err = n.store.VisitIncrementedCounters(request.Collection, request.IDs[index], func(counter *crdt.Field) {
+		if coverage.Stale.Contains(shard.ForEntity(request.IDs[index], shardCount)) {
+			reply.MaxLag = coverage.MaxLag
+		}
+		err = n.store.VisitCounters(request.Collection, request.IDs[index], func(counter *crdt.Field) {
+			if !reply.HasLag && !store.HasIncrements(counter) {
+				return
+			}
 			increments := counter.ExtractIncrements()
 			reply.Counters = append(reply.Counters, storageapi.IncrementedCounter{Index: index, Field: counter.ID, Initial: counter.ComputeEffectiveInitial(), Increments: increments.Total()})
 		})
 	}
-	reply.Serving = servingBefore.Intersect(n.Coverage().Serving)
+	reply.Serving = coverage.Serving.Intersect(n.Coverage().Serving)
 	return reply, err
 }

@@ -16,12 +16,16 @@ An import without `--counters` changes the initial value of a counter that has i
 
 Each lookup follows a query of its ids, which must be complete, with a `max_lag_ms` that covers the import's start. Otherwise a row that changes a counter waits for up to 30 s, and then stops the import and names `--counters`.
 
-A first version exempted unknown entities and relied on the stale flag, which misses the first 5 s of a split. The lookup can still reach another replica than the query, if one of them fails over.
+A first version exempted unknown entities and relied on the stale flag, which misses the first 5 s of a split.
+
+A tester then showed that the lookup can reach another replica than the query, as behind a slow disk, so a counter read 200 for 150.
+From op format 3, the lookup reports its own lag, and when stale also the values of the unincremented counters. `--counters total` waits for it too, unless a region is unreachable.
+Only during an upgrade does the query still decide.
 
 ## Cost
 
-One query for each batch, and a wait for the next freshness proof at the start. In a split, importing counters needs `--counters`, also for new entities.
+One query for each batch, and a wait for the next freshness proof at the start. In a split, importing counters needs `--counters`, also for new entities. Storage nodes return every counter of the requested entities.
 
 ## Test
 
-`TestCounterCheckStopsOnBothSidesOfASplit` and `TestCounterCheckRequiresAnAnswerThatCoversTheStartOfTheImport`.
+`TestCounterCheckStopsOnBothSidesOfASplit`, `TestCounterCheckUsesTheLagOfTheLookup` and `TestCounterCheckRequiresAnAnswerThatCoversTheStartOfTheImport`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -49,16 +50,22 @@ func (j *importJob) startLookup(ctx context.Context, rows []row) chan increments
 			if j.options.Counters == "" {
 				isCurrent, isRegionDown = j.checkFreshness(ctx, ids)
 			}
-			counters, err := j.cluster.GetIncrements(ctx, j.options.Collection, ids)
+			var answer api.IncrementsResponse
+			elapsed := time.Since(j.startedAt)
+			err := j.cluster.Call(ctx, http.MethodPost, "/v1/increments", &api.IncrementsRequest{Collection: j.options.Collection, IDs: ids}, &answer)
 			canRetry := client.GetCode(err).IsRetryable() && time.Since(start) < lookupRetryTimeout
+			if answer.MaxLagMS != nil { // The query may have reached other replicas.
+				// In a split, a total includes only the increments of its side, as the assignment of a counter does.
+				isCurrent = *answer.MaxLagMS <= elapsed.Milliseconds() || j.options.Counters == CountersTotal && answer.IsStale && j.isRegionDown(ctx, ids)
+			}
 			if err == nil && !isCurrent {
-				err, canRetry = j.findStaleChange(ctx, rows, ids, counters), time.Since(start) < staleTimeout
+				err, canRetry = j.findStaleChange(ctx, rows, ids, answer), time.Since(start) < staleTimeout
 				if err != nil && isRegionDown {
 					err, canRetry = fmt.Errorf("%w, which is unreachable", err), false
 				}
 			}
 			if err == nil || ctx.Err() != nil || !canRetry {
-				result <- incrementsResult{counters, err}
+				result <- incrementsResult{answer.Counters, err}
 				return
 			}
 		}

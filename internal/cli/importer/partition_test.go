@@ -96,3 +96,31 @@ func TestCounterCheckRequiresAnAnswerThatCoversTheStartOfTheImport(t *testing.T)
 		}
 	}
 }
+
+func TestCounterCheckUsesTheLagOfTheLookup(t *testing.T) {
+	staleTimeout = 0
+	defer func() { staleTimeout = lookupRetryTimeout }()
+	const stale = `{"max_lag_ms": 3600000, "stale": true, "unincremented_counters": [{"id": "v1", "field": "view_count", "initial": 100}]}`
+	for _, testCase := range []struct {
+		answer, value, counters string
+		isImported              bool
+	}{
+		{stale, "150", "", false}, {stale, "0", "", false}, {stale, "100", "", true}, {stale, "100", CountersTotal, false}, {`{"max_lag_ms": 0}`, "150", "", true},
+	} {
+		record := &importRecord{}
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/increments" {
+				fmt.Fprint(writer, testCase.answer)
+			} else {
+				record.serveRequest(writer, request)
+			}
+		}))
+		defer server.Close()
+		cluster, err := client.New(client.Options{URLs: []string{server.URL}})
+		assertion.RequireNoError(t, err)
+		_, err = Import(t.Context(), cluster, strings.NewReader("id,view_count\nv1,"+testCase.value), Options{Collection: "videos", Counters: testCase.counters})
+		if (err == nil) != testCase.isImported {
+			t.Errorf("%+v: error = %v", testCase, err)
+		}
+	}
+}

@@ -52,22 +52,47 @@ func (j *importJob) checkFreshness(ctx context.Context, ids []string) (isCurrent
 	return !answer.Degraded && coversStart, answer.Degraded && !coversStart && slices.Contains(answer.Reasons, api.ReasonRegionUnreachable)
 }
 
-// findStaleChange returns an error for a row that changes a counter, whose increments a stale shard may lack.
-// The counters of an entity that is not visible are taken to be 0.
-func (j *importJob) findStaleChange(ctx context.Context, rows []row, ids []string, incremented []api.IncrementedCounter) error {
+func (j *importJob) isRegionDown(ctx context.Context, ids []string) bool {
+	_, isDown := j.checkFreshness(ctx, ids)
+	return isDown
+}
+
+// readUnincrementedValues returns, by id and field, the counters that lookup does not list as incremented.
+// A cluster with nodes before 0.3.0 shows only those of visible entities.
+func (j *importJob) readUnincrementedValues(ctx context.Context, ids []string, lookup api.IncrementsResponse) (map[[2]string]int64, error) {
+	values := map[[2]string]int64{}
+	for _, counter := range lookup.UnincrementedCounters {
+		values[[2]string{counter.ID, counter.Field}] = counter.Initial
+	}
+	if lookup.MaxLagMS != nil {
+		return values, nil
+	}
 	fields := slices.DeleteFunc(j.mapper.listFields(), func(name string) bool { return j.mapper.fields[name].Type != "counter" })
 	entities, err := j.queryEntities(ctx, ids, fields)
+	for id, entity := range entities {
+		for _, field := range fields {
+			values[[2]string{id, field}] = entity.Fields.Int64(field)
+		}
+	}
+	return values, err
+}
+
+// findStaleChange returns an error for a row that changes a counter, whose increments lookup may lack. An absent counter is 0.
+func (j *importJob) findStaleChange(ctx context.Context, rows []row, ids []string, lookup api.IncrementsResponse) error {
+	if lookup.MaxLagMS != nil && (!lookup.IsStale || j.options.Counters == CountersTotal) {
+		return fmt.Errorf("a shard is stale by %d ms and may lack increments of another region", *lookup.MaxLagMS)
+	}
+	values, err := j.readUnincrementedValues(ctx, ids, lookup)
 	isChecked := map[[2]string]bool{} // By checkCounters.
-	for _, counter := range incremented {
+	for _, counter := range lookup.Counters {
 		isChecked[[2]string{counter.ID, counter.Field}] = true
 	}
 	for _, input := range rows {
 		j.mapper.visitCounterCells(input, func(key [2]string, value *cell) {
-			entity := entities[key[0]]
 			if err != nil || isChecked[key] {
 				return
 			}
-			if number, _ := j.options.parseCell("counter", *value); value.isDecayed || number != entity.Fields.Int64(value.field) {
+			if number, _ := j.options.parseCell("counter", *value); value.isDecayed || number != values[key] {
 				err = fmt.Errorf("line %d (id %.80q) changes the counter %q, but a shard is stale and may lack increments of another region", input.line, key[0], value.field)
 			}
 		})

@@ -46,9 +46,14 @@ func (s *Store) ReadCounters(collectionID schema.CollectionID, id []byte, lookup
 	return entity.CollectCounters(time.UnixMilli(state.horizon)), nil
 }
 
-// VisitIncrementedCounters calls visit for each counter of an entity, visible or not, whose increments do not
-// sum to 0. visit runs under the shard's mutex. An entity that has never been written costs no disk read.
-func (s *Store) VisitIncrementedCounters(collectionID schema.CollectionID, id []byte, visit func(*crdt.Field)) error {
+// HasIncrements reports whether the increments of counter do not sum to 0.
+func HasIncrements(counter *crdt.Field) bool {
+	return counter.Sum != (crdt.Int128{}) || counter.DecayedSum != nil && counter.DecayedSum.Round() != 0
+}
+
+// VisitCounters calls visit for each stored counter of an entity, visible or not.
+// visit runs under the shard's mutex. An entity that has never been written costs no disk read.
+func (s *Store) VisitCounters(collectionID schema.CollectionID, id []byte, visit func(*crdt.Field)) error {
 	target, err := s.findCollection(collectionID)
 	if err != nil && s.collections.Load().deletions.IsDeletedSince(collectionID, 0) {
 		return nil // The router does not know of the deletion yet.
@@ -72,7 +77,7 @@ func (s *Store) VisitIncrementedCounters(collectionID schema.CollectionID, id []
 		return s.recordFailure(err)
 	}
 	for index := range entity.Fields {
-		if field := &entity.Fields[index]; field.Sum != (crdt.Int128{}) || field.DecayedSum != nil && field.DecayedSum.Round() != 0 {
+		if field := &entity.Fields[index]; int(field.ID) < len(target.Fields) && target.Fields[field.ID].Type == schema.TypeCounter {
 			visit(field)
 		}
 	}

@@ -35,7 +35,7 @@ func TestCounterPartsIncludeAClearedAmount(t *testing.T) {
 		applyOp(op)
 	}
 	var total, reportedTotal int64
-	err := h.store.VisitIncrementedCounters(0, set.ID, func(counter *crdt.Field) {
+	err := h.store.VisitCounters(0, set.ID, func(counter *crdt.Field) {
 		increments := counter.ExtractIncrements()
 		total, reportedTotal = counter.Total(), counter.ComputeEffectiveInitial()+increments.Total()
 	})

@@ -29,7 +29,7 @@ func TestIncrementsOfALargeEntityNeedNoReadOfItsValues(t *testing.T) {
 	h.applyOp(*newOp(0, operation.Change{Kind: operation.KindIncrement, Field: crdttest.FieldViews, Integer: 7}))
 	h.runCheckpoint()
 	previousReadCount, total := h.store.metrics.entityReadCount.Load(), int64(0)
-	err := h.store.VisitIncrementedCounters(0, crdttest.FormatID(0), func(counter *crdt.Field) {
+	err := h.store.VisitCounters(0, crdttest.FormatID(0), func(counter *crdt.Field) {
 		increments := counter.ExtractIncrements()
 		total += increments.Total()
 	})

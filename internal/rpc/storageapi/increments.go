@@ -2,6 +2,7 @@ package storageapi
 
 import (
 	"math"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -56,6 +57,9 @@ type IncrementedCounter struct {
 type IncrementsReply struct {
 	Serving  shard.Set
 	Counters []IncrementedCounter
+	// HasLag is the request's HasClearedVersion. Counters then also has those without increments.
+	HasLag bool
+	MaxLag time.Duration // The reply includes every write that was acknowledged this long before the call.
 }
 
 // AppendTo encodes the reply.
@@ -64,6 +68,9 @@ func (r *IncrementsReply) AppendTo(buffer []byte) []byte {
 	for _, counter := range r.Counters {
 		buffer = append(codec.AppendUvarint(buffer, counter.Index), byte(counter.Field))
 		buffer = codec.AppendVarint(codec.AppendVarint(buffer, counter.Initial), counter.Increments)
+	}
+	if r.HasLag {
+		buffer = codec.AppendVarint(buffer, r.MaxLag)
 	}
 	return buffer
 }
@@ -74,6 +81,9 @@ func (r *IncrementsReply) Decode(data []byte) error {
 	r.Serving, r.Counters = shard.ReadSet(reader), r.Counters[:0]
 	for range reader.Count(4) {
 		r.Counters = append(r.Counters, IncrementedCounter{reader.Bounded(math.MaxInt32), schema.FieldID(reader.Byte()), reader.Varint(), reader.Varint()})
+	}
+	if r.HasLag, r.MaxLag = reader.Len() > 0, 0; r.HasLag {
+		r.MaxLag = time.Duration(reader.Varint())
 	}
 	return reader.Finish()
 }

@@ -12,9 +12,8 @@ func (s *Server) handleIncrements(e exchange) *api.Error {
 	if err != nil {
 		return err
 	}
-	counters, err := s.Router.FindIncrements(collection, ids)
+	answer, err := s.Router.FindIncrements(collection, ids)
 	if err == nil {
-		answer := api.IncrementsResponse{Counters: counters}
 		if collection.Retention != nil {
 			answer.RetentionCutoff = time.UnixMicro(collection.Retention.ComputeCutoff(s.Router.GetClusterTime())).UTC()
 		}
