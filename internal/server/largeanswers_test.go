@@ -46,11 +46,9 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 		t.Cleanup(func() { response.Body.Close() })
 		return response
 	}
-	var responses []*http.Response
 	var followsSmallAnswer, hasSmallAnswer bool
 	for count := 1; count <= maxQueryCount; count++ {
 		response := sendQuery(1000)
-		responses = append(responses, response)
 		if !slices.Contains([]int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}, response.StatusCode) {
 			t.Fatalf("status = %d, expected an answer or a retryable refusal", response.StatusCode)
 		}
@@ -64,10 +62,7 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 	if !hasSmallAnswer {
 		t.Error("no smaller answer was served between two refusals of large ones")
 	}
-	for _, response := range responses {
-		response.Body.Close()
-	}
-	assertion.WaitUntil(t, time.Minute, "a large answer is served again", func() bool {
+	assertion.WaitUntil(t, 40*time.Second, "a large answer is served before the write timeout of the unread ones", func() bool {
 		response := sendQuery(1000)
 		defer response.Body.Close()
 		return response.ContentLength > 30_000_000

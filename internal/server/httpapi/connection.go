@@ -54,6 +54,7 @@ type connection struct {
 	body       *[]byte   // From bodyBuffers, while a handler runs.
 	bodyReadAt time.Time // When the last body that fasthttp had not prefetched was complete.
 	upload     upload
+	answer     *answerMemory // Of the response in progress, if that has a reservation.
 }
 
 func (s *Server) acceptConnection(listener eventloop.Listener) error {
@@ -167,6 +168,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if c.upload.isEvicted.Load() { // The call above may have replaced the eviction's deadline.
 		return 0, os.ErrDeadlineExceeded
 	}
+	if c.body == nil {
+		return c.server.incompleteRequests.readInput(c, buffer, int(c.server.maxIncompleteRequests.Load()))
+	}
 	return c.Conn.Read(buffer)
 }
 
@@ -179,6 +183,9 @@ func (c *connection) SetReadDeadline(deadline time.Time) error {
 func (c *connection) Write(data []byte) (count int, err error) {
 	if len(data) > maxInlineResponseBytes {
 		return c.writeLarge(data)
+	}
+	if c.answer != nil {
+		c.answer.progressAt.Store(int64(time.Since(processStart)))
 	}
 	count, err = c.Conn.Write(data)
 	if err == nil {

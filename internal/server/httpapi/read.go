@@ -85,18 +85,16 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 
 // adoptAnswer keeps the memory of answer reserved until the response is written, and returns its refusal.
 func (e exchange) adoptAnswer(answer *router.Answer) *api.Error {
+	c := e.getConnection()
 	if reservation := answer.TakeReservation(); reservation != (memorybudget.Reservation{}) {
-		e.SetUserValue("answer", &answerMemory{reservation})
+		c.answer = &answerMemory{Reservation: reservation, connection: c}
+		c.server.answers.Store(c.answer, nil)
+		e.SetUserValue("answer", c.answer)
+	}
+	if answer.Refusal != nil && answer.Refusal.Code == api.CodeOverloaded {
+		c.server.evictStalledAnswers(answerStallTimeout)
 	}
 	return answer.Refusal
-}
-
-// answerMemory is a user value, which fasthttp closes after it has written the response or failed to.
-type answerMemory struct{ memorybudget.Reservation }
-
-func (m *answerMemory) Close() error {
-	m.Release()
-	return nil
 }
 
 // appendHits appends each hit and a comma.

@@ -61,6 +61,10 @@ type Server struct {
 	serving     context.Context
 	stopServing context.CancelFunc
 	connections sync.Map // Its keys are the open *connection values.
+	answers     sync.Map // Its keys are the *answerMemory values of the responses in progress.
+
+	incompleteRequests    incompleteRequests
+	maxIncompleteRequests atomic.Int64
 }
 
 // New returns a Server that is ready for Serve.
@@ -73,6 +77,7 @@ func New(options Options) *Server {
 		s.bodyBudget.limitBytes = computeBodyLimit(options.Router.MemoryLimitBytes)
 		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
 	}
+	s.maxIncompleteRequests.Store(int64(s.bodyBudget.limitBytes / incompleteRequestBytes))
 	s.handshakes = concurrency.NewThrottle()
 	s.hostWindows.byHost = map[string]*handshakeWindow{}
 	s.serving, s.stopServing = context.WithCancel(context.Background())
