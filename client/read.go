@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -42,6 +43,12 @@ func addCoverage(err error, coverage api.Coverage) error {
 // Query runs a feed or search query. Unless Options.AllowDegraded is set, a degraded answer is
 // returned together with a *DegradedError. With any other error the answer is nil.
 func (c *Client) Query(ctx context.Context, query api.QueryRequest) (*api.QueryResponse, error) {
+	for index, source := range query.Sources {
+		if source.Field != "" && source.In == nil && source.InViewer == "" && source.Text == "" {
+			query.Sources = slices.Clone(query.Sources)
+			query.Sources[index].Text = " " // It is blank too, and the encoder does not omit it.
+		}
+	}
 	var answer api.QueryResponse
 	timeout := c.getReadTimeout(time.Duration(query.DeadlineMS) * time.Millisecond)
 	if err := c.call(ctx, request{method: http.MethodPost, path: "/v1/query", timeout: timeout}, &query, &answer); err != nil {

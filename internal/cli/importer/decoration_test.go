@@ -39,3 +39,7 @@ func TestLineEndsOfTextModeAreReversed(t *testing.T) {
 		}
 	}
 }
+
+func TestJSONArrayMayStartWithASpace(t *testing.T) {
+	checkImportedValue(t, formatColumn("topics", "", `[ "\ud83d\ude00", "a\/b" ]`), Options{}, "topics", `["😀" "a/b"]`)
+}

@@ -47,7 +47,7 @@ var (
 
 // parseList accepts an array in the notation of a programming language, or elements between list separators.
 func (f *Format) parseList(input cell) ([]string, error) {
-	if input.kind == cellJSONValue || strings.HasPrefix(input.text, `["`) {
+	if input.kind == cellJSONValue || strings.HasPrefix(input.text, "[") && strings.HasPrefix(strings.TrimSpace(input.text[1:]), `"`) {
 		document := documentPool.Get().(*jsontree.Document)
 		defer documentPool.Put(document)
 		if array, err := document.Parse([]byte(input.text), maxJSONDepth); err == nil && array.Kind() == jsontext.KindBeginArray {

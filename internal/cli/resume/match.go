@@ -149,7 +149,7 @@ func (r *Run) joinsRuns(resumed, other record) bool {
 // isDeclaredOtherInput reports whether an earlier --unfinished discard covers this input, which has sharedCount increments of earlier.
 // An input with all of them may be the rerun of earlier.
 func (r *Run) isDeclaredOtherInput(earlier record, sharedCount int) bool {
-	mayBeRerun := sharedCount == countIncrements(earlier.Ops) && (r.policy == PolicyResume || earlier.IsDiscarded)
+	mayBeRerun := sharedCount == countIncrements(earlier.Ops) && (r.policy == PolicyResume || earlier.IsDiscarded || len(r.inputOps) < earlier.OpCount)
 	return earlier.IsOtherInput && r.mayBeOtherPipeline(earlier) && sharedCount <= earlier.DiscardedCount && !mayBeRerun
 }
 

@@ -87,6 +87,8 @@ func TestRunsOfOneSource(t *testing.T) {
 			{ops: "+a", policy: PolicyResume, expected: "0"}, {ops: "+b", policy: PolicyResume, expected: "1"}, {ops: "+a +b", expected: "--"}}},
 		"one-op pipeline before the rerun": {StandardInput, "+a +b +c", []step{
 			{ops: "+a", policy: PolicyResume, expected: "0"}, {ops: "+a +b +c", policy: PolicyResume, expected: "-12"}}},
+		"shortened pipeline after a discard": {StandardInput, "+a !+c", []step{
+			{ops: "+b +a", policy: PolicyDiscard, expected: "--"}, {ops: "+a", expected: "not the same input"}}},
 		"joined pipelines": {StandardInput, "+a +b", []step{
 			{ops: "+c", hasFailed: true, expected: "-"}, {ops: "+a +b +c", policy: PolicyResume, expected: "each run separately"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"refused op that another pipeline has": {StandardInput, "+a +b !+c", []step{
