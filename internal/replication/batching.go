@@ -78,6 +78,17 @@ func (m *Machine) schedulePush(peer *peer, delay time.Duration) {
 	}
 }
 
+// flushPushes makes all pending pushes due. A barrier needs those for its node in the answer,
+// and the other peers should receive an increment before the counter set that subtracts it.
+func (m *Machine) flushPushes() {
+	for _, peer := range m.peers {
+		if len(peer.pushes.data) > 0 {
+			peer.awaitedPushAt = 0
+			peer.messageDueAt.advanceTo(m.now)
+		}
+	}
+}
+
 func (m *Machine) shouldSendMessage(peer *peer) bool {
 	return peer.isMessageDue || peer.messageDueAt.hasPassed(m.now) || !peer.isPushAwaited && peer.messageDueAt.hasPassed(m.now+lazyMessageAdvance)
 }

@@ -112,7 +112,7 @@ func (m *Machine) receiveHeader(peer *peer, header *header) {
 		peer.isMessageDue = true
 	}
 	if header.flags&flagNeedsPositions != 0 {
-		peer.awaitedPushAt = 0 // A barrier needs every push in the answer.
+		m.flushPushes()
 	}
 	peer.rejectBefore = max(peer.rejectBefore, header.rejectBefore)
 	m.receiveClocks(peer, header)
