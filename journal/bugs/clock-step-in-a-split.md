@@ -23,6 +23,7 @@ These cases stay open:
 
 - A step of over 9 minutes is followed at once. Deferring it would refuse the op ids of clients with corrected clocks for as long as a region is down.
 - A side whose nodes all restart after the step has only the stepped clocks. This worked before the fix. The majority cannot see that restart, so it is wrong either with it or without it.
+- A side that restarted before the step follows it too, as another tester (a model) found. This also worked before the fix. It has the inputs of a region that booted with wrong clocks and corrected them, which must follow, and is more common.
 - The split begins in the heartbeat between the two sides' moves.
 
 ## Cost

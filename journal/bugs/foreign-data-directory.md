@@ -25,6 +25,7 @@ A second tester (a model) broke the first version in three ways:
 
 Two old directories that started first in a new cluster confirmed each other, and the empty nodes copied them. `feeddb init` now writes a random deployment id, which a directory records.
 Under another id, a directory is confirmed only once all machines of the topology have its cluster id.
+A third tester (a model) found that a drained node, which the topology file still lists, then prevented that for good. Silent nodes that the map lacks are now ignored.
 
 Designs that were rejected:
 
@@ -42,7 +43,7 @@ A start takes one more handshake, or up to about 2 s if no node with a confirmed
 A single restarted node among empty ones looks like an old directory in a new cluster, so it now needs `trust-disk` before they copy its data.
 
 These remain undetectable: a cluster cloned from disk images; [some logs of 0.1.0 and 0.2.0](old-directory-names-no-node.md); a foreign directory under an old binary that is no member;
-and two old directories that start first in a new cluster with the old deployment id, or with none. That has the same files as a cluster whose other nodes lost their disks.
+and two old directories that start first in a new cluster with the old deployment id, with none, or whose other nodes all have new names. That has the same files as a cluster whose other nodes lost their disks.
 
 If a whole cluster restarts with a configuration that was generated anew, an empty node can join only once all machines have answered, or after `trust-disk`.
 
@@ -51,4 +52,4 @@ If a whole cluster restarts with a configuration that was generated anew, an emp
 `TestNodeOnDirectoryOfAnotherClusterStopsAndChangesNothing`, `TestEmptyNodesAdoptASingleOldDirectoryOnlyAfterTrustDisk`, `TestCacheRefusesStateOfAnotherCluster`, `TestSurveyVerdicts`,
 `TestNodesOfDifferentClustersRefuseEachOther`, `TestOpenConnectionsCloseWhenANodeGainsAnotherClusterID`, `TestStoreOfAnotherClusterIsRefusedUnchanged` and `TestDirectoryWithAnotherOwnerIsRefused`.
 
-For the deployment id: `TestNewClusterRefusesTwoOldDirectoriesThatStartFirst`, `TestRegeneratedConfigurationNeedsAllMachinesOnce` and `TestNodesOfOneDeploymentShareARandomID`.
+For the deployment id: `TestNewClusterRefusesTwoOldDirectoriesThatStartFirst`, `TestRegeneratedConfigurationNeedsAllMachinesOnce`, `TestRegeneratedConfigurationNeedsNoRemovedNode` and `TestNodesOfOneDeploymentShareARandomID`.

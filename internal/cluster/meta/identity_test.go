@@ -250,3 +250,15 @@ func TestKnownIssueRestartedNodeRefusesItsOnlyReachablePeerOnAnEmptyDisk(t *test
 	}
 	assertion.ExpectFailure(t, violation)
 }
+
+func TestRegeneratedConfigurationNeedsNoRemovedNode(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })
+	c.stopAll()
+	c.deploymentID = "regenerated"
+	c.nodes = append(c.nodes, shardmap.Node{ID: "c-removed", Region: "c", Machine: "removed", Roles: []shardmap.Role{shardmap.RoleStorage}})
+	for _, id := range []shardmap.NodeID{"a-voter", "b-voter", "c-voter"} {
+		c.startNode(id)
+	}
+	c.waitUntil("a-voter confirms its cluster id", func() bool { return c.services["a-voter"].Cache().identity.Load().IsConfirmed })
+}
