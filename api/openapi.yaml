@@ -664,7 +664,7 @@ components:
         reasons: {$ref: "#/components/schemas/Reasons"}
         took_ms: {type: number}
         viewer_missing: {type: boolean, description: The query ran with empty lists.}
-        viewer_found: {type: boolean, description: "Present if the query has a viewer. False if that is unknown or purged, or its shard is missing."}
+        viewer_found: {type: boolean, description: "Present if the query has a viewer. False if that is unknown or purged, or its shard is missing. Absent instead of true until an upgrade from 0.1.0 is complete."}
         next_cursor: {type: string, description: Present if the query has a cursor.}
         explain: {type: array, items: {$ref: "#/components/schemas/CallTrace"}}
     Hit:
