@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log"
@@ -23,6 +25,11 @@ func getFenceSubject() string { return nats.InboxPrefix + "feeddb.acknowledging.
 func connectWithoutReconnection(template *nats.Conn) (*nats.Conn, error) {
 	options := template.Opts
 	options.Url, options.AllowReconnect = template.ConnectedUrl(), false
+	// The URL of a discovered server has an IP address, but its certificate is checked against the configured server's name.
+	if state, err := template.TLSConnectionState(); err == nil && state.ServerName != "" {
+		options.Secure, options.TLSConfig = true, cmp.Or(options.TLSConfig.Clone(), &tls.Config{})
+		options.TLSConfig.ServerName = state.ServerName
+	}
 	return options.Connect()
 }
 

@@ -15,7 +15,7 @@ Any record with the header's width was a row. The CSV parser took the first CR f
 
 ## Fix
 
-The row under the header of a Markdown table is skipped. The others are refused, unless their first cell is quoted. The translation of text mode is reversed, also inside cells.
+The row under the header of a Markdown table is skipped. The others are refused, unless their first cell is quoted. If the header ends in CR CR LF, the translation of text mode is reversed, also inside cells. A first version decided on any row, and so changed cells of CRLF files.
 `#cats,a` and `ID,Title!` under `id,title` remain data.
 
 ## Cost

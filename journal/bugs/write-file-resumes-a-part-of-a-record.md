@@ -19,13 +19,15 @@ One shared increment was a match, a success deleted the whole record, further ma
 
 A pipe that is neither a part nor an extension of the failed input stops, and so does an input that joins two runs. Every file is looked up by its resolved path.
 
-A pipe with only some of the record's increments equals a rerun without its applied lines, so the flag decides. Its success now keeps the other ids.
-If it was another pipeline, the rerun gives the shared increment a new id, and the total is exact. Such remainders and discarded records are deleted after 30 days.
+Discarded records are deleted after 30 days.
+
+Open: a pipe with only some of a record's increments still takes and deletes it. Another pipeline and a rerun without its applied lines have the same input and flags, and need different op ids.
+Keeping the other ids after its success was tried and undone. A job's next input then took them and lost 1,000 increments, and a resumption in three parts restored an older assignment.
 
 ## Cost
 
-Every run reads all records. For 24 hours after a partial resumption, a pipe with one of the remaining increments needs `--unfinished`.
+Every run reads all records.
 
 ## Test
 
-`TestRunsOfOneSource` and `TestRedirectedFileIsTheSourceOfItsPath`.
+`TestRunsOfOneSource` and `TestRedirectedFileIsTheSourceOfItsPath`. Open: `TestKnownIssueResumedPipeTakesAnotherPipelinesRecord`.

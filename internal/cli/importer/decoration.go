@@ -22,11 +22,11 @@ func isSeparatorRow(record []string) bool {
 }
 
 // checkDecoration refuses a record that can be a row, but also a comment, a separator or a repeated header.
-// A quoted first cell makes it a row.
+// A quoted first cell makes it a row, and so does QuotesLiteral.
 func (r *delimitedReader) checkDecoration(record []string, rawRecord []byte) error {
 	var description string
 	switch {
-	case bytes.HasPrefix(bytes.TrimSpace(rawRecord), []byte(`"`)):
+	case r.quotes == QuotesLiteral, bytes.HasPrefix(bytes.TrimSpace(rawRecord), []byte(`"`)):
 		return nil
 	case commentPattern.MatchString(record[0]):
 		description = "comment"

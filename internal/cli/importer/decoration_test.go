@@ -13,6 +13,7 @@ func TestDecorationRowIsNoEntity(t *testing.T) {
 		{"id,caption\nv1,a\nid,caption*\n", "v1", "repeated header"},
 		{"| id | caption |\n|:--|---:|\n| v1 | a |\n", "v1", ""},
 		{"id|caption\n-|-\nv1|a\n\nid|caption\n---|---\nv2|---\n", "v1 v2", ""},
+		{"id|caption\n\"--\"|\"-\"\nv1|a\n", "-- v1", ""},
 		{"id,caption\n--,-------\nv1,a\n", "v1", "separator"},
 		{"id|caption\nv1|a\n===|===\n", "v1", "separator"},
 		{"id,caption\n# exported today, by a job\nv1,a\n", "v1", "comment"},
@@ -31,6 +32,8 @@ func TestDecorationRowIsNoEntity(t *testing.T) {
 }
 
 func TestLineEndsOfTextModeAreReversed(t *testing.T) {
+	checkImportedValue(t, "id,caption\r\nv1,\"a\r\nb\"\r\nv2,x\r\r\n", Options{}, "caption", "a\r\nb")
+	checkImportedValue(t, "Title\r\n\"id\",\"caption\"\r\r\nv1,\"a\r\nb\"\r\r\n", Options{}, "caption", "a\nb")
 	for _, caption := range []string{"a", "a, b", "a\nb", "a\r\nb\rc"} {
 		text := "id,caption\r\n" + strings.Repeat("v0,\"a, b\"\r\n", 1000) + "v1,\"" + caption + "\"\r\n"
 		record := importText(t, strings.ReplaceAll(text, "\n", "\r\n"), Options{})
@@ -42,4 +45,8 @@ func TestLineEndsOfTextModeAreReversed(t *testing.T) {
 
 func TestJSONArrayMayStartWithASpace(t *testing.T) {
 	checkImportedValue(t, formatColumn("topics", "", `[ "\ud83d\ude00", "a\/b" ]`), Options{}, "topics", `["😀" "a/b"]`)
+}
+
+func TestLiteralQuotesMakeEveryLineARow(t *testing.T) {
+	checkImportedValue(t, "caption,id\n# 1 hit,v1\n", Options{Quotes: QuotesLiteral}, "caption", "# 1 hit")
 }

@@ -168,7 +168,7 @@ func (r *delimitedReader) readRow() (row, error) {
 		if err != nil {
 			return row{line: r.line, syntaxError: err}, nil
 		}
-		if r.isSkipped(record) {
+		if r.isSkipped(record, rawRecord) {
 			continue
 		}
 		if isHeader, isEqual := r.compareWithHeader(record); isEqual {
@@ -197,10 +197,10 @@ func splitLines(text []byte) []string {
 }
 
 // isSkipped recognizes an empty row, a code fence, and the row under the header of a Markdown table.
-func (r *delimitedReader) isSkipped(record []string) bool {
+func (r *delimitedReader) isSkipped(record []string, rawRecord []byte) bool {
 	first := strings.TrimSpace(record[0])
 	return (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0 ||
-		r.header.delimiter == '|' && r.line == r.headerLine+1 && isSeparatorRow(record)
+		r.header.delimiter == '|' && r.line == r.headerLine+1 && isSeparatorRow(record) && !bytes.ContainsRune(rawRecord, '"')
 }
 
 // compareWithHeader recognizes the header of a concatenated file: it names the id column, and most of its cells name columns

@@ -104,8 +104,8 @@ func openSource(input io.Reader, options *Options) (*source, error) {
 	areLineEndsSwapped := hasCRLineEnds(content)
 	if areLineEndsSwapped {
 		text, sample = carriageReturnReader{buffered}, swapLineEnds(bytes.Clone(sample))
-	} else if containsUnquoted(sample, "\r\r\n") {
-		text, sample = textModeReader{buffered}, reverseTextMode(sample[:max(bytes.LastIndexByte(sample, '\n')+1, len(sample)%sampleBytes)])
+	} else if reversed, isTextMode := detectTextMode(sample, options); isTextMode {
+		text, sample = textModeReader{buffered}, reversed
 	}
 	switch {
 	case len(content) == 0:

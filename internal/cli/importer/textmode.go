@@ -21,3 +21,13 @@ func (r textModeReader) Read(buffer []byte) (int, error) {
 }
 
 func reverseTextMode(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\r\n"), newline) }
+
+// detectTextMode reports whether the header's line ends in CR CR LF, and returns sample with reverseTextMode applied.
+func detectTextMode(sample []byte, options *Options) (reversed []byte, isTextMode bool) {
+	if !bytes.Contains(sample, []byte("\r\r\n")) {
+		return nil, false
+	}
+	reversed = reverseTextMode(sample[:max(bytes.LastIndexByte(sample, '\n')+1, len(sample)%sampleBytes)])
+	header, err := findHeader(reversed, options)
+	return reversed, err == nil && bytes.HasSuffix(bytes.Split(sample, newline)[header.line-1], []byte("\r\r"))
+}

@@ -18,7 +18,7 @@ const (
 	newPosition = math.MaxInt
 	// defaultRetryWindow limits how long a record applies if it is another cluster's, or if it protects no increment.
 	defaultRetryWindow = 24 * time.Hour
-	// maxDiscardedAge is how long a record that a later run has discarded or resumed in part awaits its own pipeline.
+	// maxDiscardedAge is how long a record that a later run has discarded awaits its own pipeline.
 	maxDiscardedAge = 30 * defaultRetryWindow
 )
 

@@ -83,10 +83,8 @@ func TestRunsOfOneSource(t *testing.T) {
 			{ops: "!+a !+c", policy: PolicyDiscard, expected: "--"}, {ops: "+a", policy: PolicyResume, expected: "-"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"unrelated pipeline with one equal increment": {StandardInput, "+a +b", []step{
 			{ops: "+a +d", policy: PolicyResume, expected: "neither a part"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
-		"pipeline resumed in parts": {StandardInput, "+a +b", []step{
-			{ops: "+a", policy: PolicyResume, expected: "0"}, {ops: "+b", policy: PolicyResume, expected: "1"}, {ops: "+a +b", expected: "--"}}},
-		"one-op pipeline before the rerun": {StandardInput, "+a +b +c", []step{
-			{ops: "+a", policy: PolicyResume, expected: "0"}, {ops: "+a +b +c", policy: PolicyResume, expected: "-12"}}},
+		"new events after a resumed part": {StandardInput, "+a +b", []step{
+			{ops: "+b", policy: PolicyResume, expected: "1"}, {ops: "+a +c", policy: PolicyResume, expected: "--"}}},
 		"shortened pipeline after a discard": {StandardInput, "+a !+c", []step{
 			{ops: "+b +a", policy: PolicyDiscard, expected: "--"}, {ops: "+a", expected: "not the same input"}}},
 		"joined pipelines": {StandardInput, "+a +b", []step{

@@ -29,7 +29,7 @@ type record struct {
 	Ops     []recordedOp `json:"ops"`
 	// IsOtherInput is set once --unfinished discard has said that a different standard input has other events.
 	IsOtherInput bool `json:"is_other_input,omitzero"`
-	// IsDiscarded is set once it has said so of an identical pipe, or a pipe has resumed only a part of the record.
+	// IsDiscarded is set once it has said so of an identical pipe.
 	IsDiscarded bool `json:"is_discarded,omitzero"`
 	// DiscardedCount is the highest number of the record's increments that such an input had.
 	DiscardedCount int `json:"discarded_count,omitzero"`

@@ -185,13 +185,6 @@ func (r *Run) Finish(failure error) (isUnfinished bool, err error) {
 	}
 	newOps := slices.DeleteFunc(r.saved.Ops[r.resumedCount:], func(op recordedOp) bool { return isRefused[op.Index] })
 	r.saved.Ops = r.saved.Ops[:r.resumedCount+len(newOps)]
-	if failure == nil && r.invocation.IsPipe() {
-		// The input may be a part of the failed pipeline's, or another pipeline's. The increments that it lacks await their rerun.
-		r.saved.Ops = slices.DeleteFunc(r.saved.Ops, func(op recordedOp) bool { return op.Index >= 0 })
-		if r.saved.IsDiscarded = true; countIncrements(r.saved.Ops) > 0 {
-			return false, errors.Join(saveRecord(r.path, r.saved), r.lock.Unlock())
-		}
-	}
 	if failure == nil || !slices.ContainsFunc(r.saved.Ops, func(op recordedOp) bool { return !op.HasCallerOpID }) {
 		return false, removeRecord(r.path, r.lock)
 	}
