@@ -61,7 +61,7 @@ func (r *replica) markOverdue() {
 // A full reply holds about one, so a batch collects that many.
 func (m *Machine) SetMergeWidth(width int) { m.pipelines[PipelineBulk].width = width }
 
-// SetCopyLimit sets the number of snapshots in progress at which a replica that has never been complete stops copying.
+// SetCopyLimit sets the number of snapshots in progress at which a replica that has never been complete requests none.
 // At 0 it fetches no entries either.
 func (m *Machine) SetCopyLimit(limit int) { m.copyLimit = limit }
 
@@ -107,7 +107,7 @@ func (m *Machine) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard
 		case !replica.canAppend() || !replica.isLogged || !isSelected(replica.slot.shard()):
 		case !replica.isFull():
 			m.planLogFetches(replica)
-		case hasBulkCapacity && replica.snapshot == nil && (replica.isInitialized || m.downloadCount < m.copyLimit):
+		case hasBulkCapacity && replica.snapshot == nil && (replica.isInitialized || m.copyLimit > 0):
 			m.planFullFetches(replica, rotation)
 		}
 	}
@@ -140,7 +140,7 @@ func (m *Machine) planFullFetches(replica *replica, rotation int) {
 		if source := m.chooseSource(stream, previous); source != nil {
 			previous = source
 			m.addToFetch(source, stream, PipelineBulk)
-		} else if m.requestSnapshot(stream, rotation) {
+		} else if (replica.isInitialized || m.downloadCount < m.copyLimit) && m.requestSnapshot(stream, rotation) {
 			return
 		}
 	}

@@ -116,6 +116,7 @@ type Machine struct {
 	reorderBuffer reorderBuffer
 	downloadCount int
 	copyLimit     int // The argument of SetCopyLimit.
+	blockedPeers  []shardmap.NodeID
 	hasSlowLog    bool
 
 	// No op whose op_id precedes rejectBefore, in Unix milliseconds, is admitted.

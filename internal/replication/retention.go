@@ -41,7 +41,8 @@ func (m *Machine) FinishCheckpoint() {
 //
 // A full replica keeps entries for an absent peer without limit. Dropping them would leave the peer
 // to install a snapshot, and two replicas that each lack the other's truncated entries could never merge.
-func (s *streamState) getDisposable() uint64 {
+// It keeps none for a joining replica that cannot copy: that has no entries of its own, and installs a snapshot later.
+func (m *Machine) getDisposable(s *streamState) uint64 {
 	replica := s.replica
 	if replica.isHandingOff {
 		return s.floor
@@ -51,7 +52,7 @@ func (s *streamState) getDisposable() uint64 {
 	}
 	disposable := s.checkpointed
 	for index, link := range replica.links {
-		if link.isRetained {
+		if link.isRetained && (link.isActiveFull || !m.isCopyBlocked(link)) {
 			disposable = min(disposable, s.remotes[index].committed)
 		}
 	}
@@ -61,9 +62,12 @@ func (s *streamState) getDisposable() uint64 {
 	return max(s.floor, disposable)
 }
 
-// HasAbsentPeer reports whether the log grows because a replica that needs its entries has been unreachable for a while.
+// HasAbsentPeer reports whether the log grows because a replica that needs its entries has been unreachable for a while,
+// or has no room to copy its shard.
 func (m *Machine) HasAbsentPeer() bool {
-	isAbsent := func(link *link) bool { return link.isRetained && link.peer.unreachableTicks >= packingDelayTicks }
+	isAbsent := func(link *link) bool {
+		return link.isRetained && link.peer.unreachableTicks >= packingDelayTicks || link.isActiveFull && m.isCopyBlocked(link)
+	}
 	for _, replica := range m.replicas {
 		if slices.ContainsFunc(replica.links, isAbsent) {
 			return true
@@ -81,7 +85,7 @@ func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
 	}
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
-			if disposable := stream.getDisposable(); disposable < stream.committed && (includesHandoffs || !replica.isHandingOff) {
+			if disposable := m.getDisposable(stream); disposable < stream.committed && (includesHandoffs || !replica.isHandingOff) {
 				oldest = min(oldest, stream.locate(disposable))
 			}
 		}

@@ -49,6 +49,10 @@ type resource struct {
 	logBytes int64
 	// isInReserve is set if the file system has at most its reserve left.
 	isInReserve bool
+	// lacksSnapshotSpace is set if the file system has at most capacity.snapshotSpaceBytes left beside its reserve.
+	lacksSnapshotSpace bool
+	// peakBytes is the highest Used without headroom since Used was last below the data limit.
+	peakBytes int64
 }
 
 func (r *resource) getDataLimit() int64 { return r.Usable / 100 * dataLimitPercent }
@@ -57,6 +61,21 @@ func (r *resource) getSignalLimit() int64 { return r.Usable / 100 * signalLimitP
 
 func (r *resource) getHeadroom() int64 { return r.getDataLimit() - (r.Used - r.reusableBytes) }
 
+// isAtSignalLimit counts reusableBytes as used, since new entities of another size cannot reuse them. The process never
+// returns them to the system, so a node that has regained headroom may stay above the limit, up to its former peak.
+func (r *resource) isAtSignalLimit() bool {
+	return r.Used >= r.getSignalLimit() && (r.Used-r.reusableBytes >= r.getSignalLimit() || r.Used >= min(r.peakBytes, r.Usable))
+}
+
+// updatePeak sets peakBytes from that of the previous measurement.
+func (r *resource) updatePeak(previousBytes int64) {
+	if r.getHeadroom() <= 0 {
+		r.peakBytes = max(previousBytes, r.Used)
+	} else if r.Used >= r.getDataLimit() {
+		r.peakBytes = previousBytes
+	}
+}
+
 // shortage says what a node cannot take. It is the body of methodShortage, as JSON.
 type shortage struct {
 	Code api.Code `json:"code"` // Empty if there is no shortage.
@@ -64,6 +83,8 @@ type shortage struct {
 	RefusedGrowth store.Growth `json:"refused_growth"`
 	// RefusesRemovals extends the refusal of store.GrowthNone to deletes and purges.
 	RefusesRemovals bool `json:"refuses_removals,omitempty"`
+	// BlocksCopies is set, with or without Code, if the node copies no new shard.
+	BlocksCopies bool `json:"blocks_copies,omitempty"`
 
 	shards    shard.Set
 	expiresAt time.Time
@@ -80,7 +101,7 @@ func findShortage(resources []resource) (worst shortage) {
 		}
 	}
 	for _, r := range resources {
-		if r.Used >= r.getSignalLimit() {
+		if r.isAtSignalLimit() {
 			return shortage{Code: r.code, RefusedGrowth: store.GrowthSignal}
 		}
 		if r.getHeadroom() <= 0 {
@@ -97,6 +118,9 @@ type capacity struct {
 	// reservedBytes is the memory that the indexes may still take for admitted ops.
 	reservedBytes atomic.Int64
 	hasAbsentPeer atomic.Bool // As of the last tick.
+	// snapshotSpaceBytes is the free disk space that an aborted download needs, until the next download starts.
+	snapshotSpaceBytes atomic.Int64
+	measurementMutex   sync.Mutex // Orders the stores to resources.
 
 	mutex     sync.Mutex
 	shortages map[shardmap.NodeID]shortage // Guarded by mutex.
@@ -116,13 +140,24 @@ func (c *capacity) listShortages() (current []shortage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for node, recorded := range c.shortages {
-		if recorded.Code != "" && time.Now().Before(recorded.expiresAt) {
-			current = append(current, recorded)
-		} else {
+		if !time.Now().Before(recorded.expiresAt) {
 			delete(c.shortages, node)
+		} else if recorded.Code != "" {
+			current = append(current, recorded)
 		}
 	}
 	return current
+}
+
+func (c *capacity) listBlockedNodes() (nodes []shardmap.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for node, recorded := range c.shortages {
+		if recorded.BlocksCopies && time.Now().Before(recorded.expiresAt) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 func (c *capacity) getMemory() *resource { return &(*c.resources.Load())[0] }
@@ -137,26 +172,40 @@ func (c *capacity) reserveMemory(sizeBytes, temporaryBytes int64) bool {
 	return false
 }
 
+// readDiskSpace returns the size of the file system and its free space without the reserve. isKnown is false for one in memory.
+func (n *Node) readDiskSpace() (totalBytes, freeBytes int64, isKnown bool) {
+	space, err := n.options.FS.GetDiskUsage(n.options.Directory)
+	totalBytes = int64(space.TotalBytes)
+	return totalBytes, max(int64(space.AvailBytes)-min(maxDiskReserveBytes, totalBytes/8), 0), err == nil && totalBytes > 0
+}
+
 func (n *Node) measureResources() []resource {
+	n.capacity.measurementMutex.Lock()
+	defer n.capacity.measurementMutex.Unlock()
 	reusableBytes, storeBytes := n.store.MeasureSpace()
 	unlimited := resourceusage.Usage{Limit: math.MaxInt64, Usable: math.MaxInt64}
 	memory, disk := unlimited, unlimited
 	if n.options.ReadMemory != nil {
 		memory = n.options.ReadMemory()
 	}
-	logBytes, mergeBytes, isInReserve := n.storage.LogSize()+n.storage.Packs().Size(), int64(0), false
+	logBytes, mergeBytes := n.storage.LogSize()+n.storage.Packs().Size(), int64(0)
 	disk.Used = storeBytes + logBytes
 	if n.capacity.hasAbsentPeer.Load() {
 		mergeBytes = mergeSpaceFactor * logBytes
 	}
-	if space, err := n.options.FS.GetDiskUsage(n.options.Directory); err == nil && space.TotalBytes > 0 { // A file system in memory has no size.
-		disk.Limit = int64(space.TotalBytes)
-		disk.Usable = disk.Used + max(int64(space.AvailBytes)-min(maxDiskReserveBytes, disk.Limit/8), 0)
-		isInReserve = disk.Usable == disk.Used
+	totalBytes, freeBytes, isKnown := n.readDiskSpace()
+	if isKnown {
+		disk.Limit, disk.Usable = totalBytes, disk.Used+freeBytes
 	}
 	resources := []resource{
-		{memory, "memory", api.CodeMemoryFull, min(reusableBytes, memory.Used), 0, 0, false},
-		{disk.Restrict(n.options.DiskLimitBytes), "disk", api.CodeDiskFull, 0, mergeBytes, logBytes, isInReserve},
+		{Usage: memory, name: "memory", code: api.CodeMemoryFull, reusableBytes: min(reusableBytes, memory.Used)},
+		{
+			Usage: disk.Restrict(n.options.DiskLimitBytes), name: "disk", code: api.CodeDiskFull, mergeBytes: mergeBytes, logBytes: logBytes,
+			isInReserve: isKnown && freeBytes == 0, lacksSnapshotSpace: isKnown && freeBytes <= n.capacity.snapshotSpaceBytes.Load(),
+		},
+	}
+	if previous := n.capacity.resources.Load(); previous != nil {
+		resources[0].updatePeak((*previous)[0].peakBytes)
 	}
 	n.capacity.resources.Store(&resources)
 	return resources
@@ -167,10 +216,12 @@ func (n *Node) checkCapacity(previous shortage) shortage {
 	resources := n.measureResources()
 	n.capacity.reservedBytes.Add(-n.capacity.reservedBytes.Load() / reservationDecayDivisor)
 	current := findShortage(resources)
-	if current.Code == "" && previous.Code == "" {
+	current.BlocksCopies = areCopiesBlocked(resources)
+	if current == (shortage{}) && previous == current {
 		return current
 	}
-	if current.Code == "" {
+	previous.BlocksCopies = current.BlocksCopies // Only refusals are logged.
+	if current != previous && current.Code == "" {
 		n.options.Logger.Info("accepting new data again")
 	} else if current != previous {
 		n.options.Logger.Error("refusing new data", "code", current.Code, "memory_bytes", resources[0].Usage, "disk_bytes", resources[1].Usage)
@@ -180,8 +231,11 @@ func (n *Node) checkCapacity(previous shortage) shortage {
 	body, _ := json.Marshal(current) // It holds only a string and a number.
 	isNotified := map[shardmap.NodeID]bool{self: true}
 	for _, layout := range shardMap.Shards {
-		for _, peer := range layout.Full {
-			if !isNotified[peer] && layout.HasNode(self) {
+		if !layout.HasNode(self) {
+			continue
+		}
+		for _, member := range layout.Members() {
+			if peer := member.Node; member.Kind == shardmap.KindFull && !isNotified[peer] {
 				isNotified[peer] = true
 				_ = n.options.Transport.Send(peer, transport.ClassControl, methodShortage, body) // The next interval repeats it.
 			}

@@ -1,26 +1,66 @@
 package storagenode
 
 import (
+	"fmt"
+	"io"
 	"math"
+	"slices"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// computeCopyLimit returns the number of new shards that the node may copy at a time.
-// The log does not count, because it may be kept for a dead node until the copies are complete.
-func computeCopyLimit(resources []resource) int {
-	limit := math.MaxInt
-	for _, r := range resources {
-		switch dataBytes := r.Used - r.reusableBytes - r.logBytes; {
-		case dataBytes >= r.getSignalLimit():
-			return 0
-		case dataBytes >= r.getDataLimit():
-			limit = 1
-		}
+// snapshotSpaceFactor is the peak use of a shard's copy, as a multiple of its size: the disk holds the
+// snapshot and the tables that are built from it, and memory holds the buffers of the index build.
+const snapshotSpaceFactor = 2
+
+// getDataBytes omits the log, because that may be kept for a dead node until the copies are complete.
+func (r *resource) getDataBytes() int64 { return r.Used - r.reusableBytes - r.logBytes }
+
+// areCopiesBlocked reports whether the node lacks the room for a new shard.
+func areCopiesBlocked(resources []resource) bool {
+	return slices.ContainsFunc(resources, func(r resource) bool { return r.lacksSnapshotSpace || r.getDataBytes() >= r.getSignalLimit() })
+}
+
+// computeCopyLimit returns the number of new shards that a node with storedShardCount shards may copy at a time: as many of
+// their mean size as fit below signalLimitPercent. That mean includes caches and buffers, so it never lowers the limit below 1.
+func computeCopyLimit(resources []resource, storedShardCount int) int {
+	if areCopiesBlocked(resources) {
+		return 0
 	}
-	return limit
+	limit := int64(math.MaxInt)
+	for _, r := range resources {
+		if storedShardCount == 0 || r.getDataBytes() >= r.getDataLimit() {
+			return 1
+		}
+		copyBytes := snapshotSpaceFactor * max(r.getDataBytes()/int64(storedShardCount), 1)
+		limit = min(limit, (r.getSignalLimit()-r.Used)/copyBytes)
+	}
+	return int(max(limit, 1))
+}
+
+// updateCopyLimit passes the last measurement to the Machine. The caller is in Node.update.
+func (n *Node) updateCopyLimit() {
+	n.machine.SetCopyLimit(computeCopyLimit(*n.capacity.resources.Load(), n.machine.CountStoredShards()))
+}
+
+// spaceCheckingWriter fails a download once the disk could not hold the tables of the snapshot too.
+// A failed installation, unlike a failed download, stops the node.
+type spaceCheckingWriter struct {
+	node      *Node
+	file      io.Writer
+	sizeBytes int64
+}
+
+func (w *spaceCheckingWriter) Write(chunk []byte) (int, error) {
+	requiredBytes := snapshotSpaceFactor * (w.sizeBytes + int64(len(chunk)))
+	if _, freeBytes, isKnown := w.node.readDiskSpace(); isKnown && freeBytes+w.sizeBytes <= requiredBytes {
+		w.node.capacity.snapshotSpaceBytes.Store(requiredBytes)
+		return 0, fmt.Errorf("the snapshot and its tables need at least %d bytes of disk space, but only %d are free", requiredBytes, freeBytes+w.sizeBytes)
+	}
+	w.sizeBytes += int64(len(chunk))
+	return w.file.Write(chunk)
 }
 
 // checkRestore refuses a shard of a backup if one of its replicas has reached signalLimitPercent.

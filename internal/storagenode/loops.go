@@ -36,7 +36,8 @@ func (n *Node) tick() (skippedCount int) {
 		n.fail(err)
 	}
 	n.update(func(now time.Duration) {
-		n.machine.SetCopyLimit(computeCopyLimit(*n.capacity.resources.Load()))
+		n.updateCopyLimit()
+		n.machine.SetBlockedPeers(n.capacity.listBlockedNodes())
 		n.machine.Tick(now)
 		n.throttle.endInterval(n.machine.TakeDeferredCount(), func() uint64 { return n.machine.Status().BacklogEntries })
 		n.machine.SetMergeWidth(n.throttle.getWorkerCount())

@@ -316,7 +316,7 @@ func (n *Node) Ready() error {
 		return errClosed
 	}
 	err := n.freshness.Load().CheckServing()
-	if err != nil && computeCopyLimit(*n.capacity.resources.Load()) == 0 {
+	if err != nil && areCopiesBlocked(*n.capacity.resources.Load()) {
 		return fmt.Errorf("%w; the node copies no new shard, because its memory or disk is %d%% full", err, signalLimitPercent)
 	}
 	return err
@@ -337,7 +337,7 @@ func (n *Node) Status() (status storageapi.ReplicationStatus) {
 // Progress returns the node's report for the membership controller.
 func (n *Node) Progress() (progress shardmap.Progress) {
 	n.update(func(time.Duration) { progress = n.machine.Progress() })
-	progress.LacksCapacity = computeCopyLimit(*n.capacity.resources.Load()) == 0
+	progress.LacksCapacity = areCopiesBlocked(*n.capacity.resources.Load())
 	return progress
 }
 

@@ -111,7 +111,11 @@ func (l *pipeline) finishBatch(batch *replication.Batch) {
 	}
 	for _, snapshot := range batch.Installs {
 		horizon := n.store.Horizon(snapshot.Shard)
-		n.update(func(time.Duration) { n.machine.RecordHorizon(snapshot.Shard, horizon) })
+		n.measureResources() // The next copy may start before the next capacity check.
+		n.update(func(time.Duration) {
+			n.machine.RecordHorizon(snapshot.Shard, horizon)
+			n.updateCopyLimit()
+		})
 	}
 	n.update(func(now time.Duration) {
 		n.machine.FinishBatch(now, batch)

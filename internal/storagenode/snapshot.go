@@ -58,7 +58,8 @@ func (n *Node) runDownload(snapshot *replication.Snapshot) {
 }
 
 func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (err error) {
-	snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, file)
+	n.capacity.snapshotSpaceBytes.Store(0)
+	snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, &spaceCheckingWriter{node: n, file: file})
 	if err == nil {
 		_, err = file.Seek(0, io.SeekStart)
 	}
