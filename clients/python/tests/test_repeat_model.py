@@ -1,6 +1,7 @@
 """An exhaustive test, without a server, of the repetitions of a failed write of up to four ops."""
 
 import json
+import pickle
 import unittest
 from collections.abc import Iterator, Sequence
 from itertools import product
@@ -129,3 +130,8 @@ class RepeatModelTest(unittest.TestCase):
         model.write_ops(range(3))
         self.assertEqual(len(model.applied_indexes), 1, "the known issue is gone if 3 ops are applied")
         self.skipTest("known issue: 1 op is applied, expected 3")
+
+    def test_pickled_op_does_not_hold_the_other_ops_of_its_write(self) -> None:
+        model = RepeatModel("i" * 1000, "a" + "u" * 999, 1)
+        model.write_ops(range(1, 1000), "a" * 998 + "u")
+        self.assertLess(len(pickle.dumps(model.ops[-1])), 2000)

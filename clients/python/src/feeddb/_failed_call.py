@@ -19,16 +19,24 @@ class CallResult:
     implies_resend_only: bool
     follows_listed_prefix: bool  # It is the first acknowledged op, and all unacknowledged ones precede it.
 
+    def list_implied_calls(self) -> list["FailedCall"]:
+        """Return the calls for which the op's completion implies that only their unacknowledged ops are repeated."""
+        calls = []
+        result: CallResult | None = self
+        while result:
+            if result.implies_resend_only:
+                calls.append(result.call)
+            result = result.parent
+        return calls
+
     def record_success(self) -> None:
         """Mark the op as complete."""
-        completed: list[CallResult | None] = [self]
-        while completed:
-            if (result := completed.pop()) is None:
-                continue
-            completed.append(result.parent)
-            if result.implies_resend_only and not (result.call.is_repeated or result.call.is_resend_only):
-                result.call.is_resend_only = True
-                completed += [other.parent for other in result.call.results if other.is_acknowledged]
+        calls = self.list_implied_calls()
+        while calls:
+            call = calls.pop()
+            if not (call.is_repeated or call.is_resend_only):
+                call.is_resend_only = True
+                calls += call.dependent_calls
 
     def may_continue_repetition(self) -> bool:
         """Report whether a call that starts with the op can be a new event, or the next part of a repetition."""
@@ -37,14 +45,19 @@ class CallResult:
 
 
 class FailedCall:
-    """A failed call. For each op, earlier_results has its result in the failed call that it repeated, or None."""
+    """A failed call. It does not refer to its ops, because a caller may pickle each of them separately."""
 
-    def __init__(self, acknowledgments: list[bool], earlier_results: list[CallResult | None]) -> None:
+    def __init__(self) -> None:
         self.is_repeated = False  # A later call has claimed an acknowledged event.
         # The caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
         self.is_resend_only = False
         self.is_ambiguous = False
-        self.results: list[CallResult] = []
+        self.op_count = 0
+        self.dependent_calls: set[FailedCall] = set()  # The implied calls of its acknowledged ops.
+
+    def record_results(self, acknowledgments: list[bool], earlier_results: list[CallResult | None]) -> list[CallResult]:
+        """Return each op's result. earlier_results has its result in the failed call that it repeated, or None."""
+        self.op_count, results = len(acknowledgments), []
         listed = [index for index, is_acknowledged in enumerate(acknowledgments) if not is_acknowledged]
         claimed_counts = Counter(earlier.call for earlier in earlier_results if earlier)
         follows_acknowledged = False
@@ -53,6 +66,9 @@ class FailedCall:
             follows_acknowledged |= is_acknowledged
             implies_resend_only = not is_acknowledged and (follows_acknowledged or index == listed[-1])
             parent = earlier
-            if earlier and claimed_counts[earlier.call] == len(earlier.call.results):
+            if earlier and claimed_counts[earlier.call] == earlier.call.op_count:
                 parent = earlier.parent  # A whole repetition replaces the call that it repeats.
-            self.results.append(CallResult(self, parent, is_acknowledged, implies_resend_only, ends_prefix))
+            results.append(CallResult(self, parent, is_acknowledged, implies_resend_only, ends_prefix))
+            if is_acknowledged:
+                self.dependent_calls.update(results[-1].list_implied_calls())
+        return results

@@ -168,14 +168,14 @@ class WriteCall:
         if not self._claimed_events and all(pending.has_caller_op_id for pending in self.pending_ops):
             return
         renewable_ops = _find_renewable_ops(self.pending_ops)
-        call = FailedCall(
+        results = FailedCall().record_results(
             [pending.is_acknowledged for pending in self.pending_ops],
             [event.result if event else None for event in map(self._claimed_events.get, self.pending_ops)],
         )
         write = _FailedWrite(has_fixed_id=len(renewable_ops) < len(self.pending_ops))
         claimed_counts = Counter(event.write for event in self._claimed_events.values())
         with _LOCK:
-            for pending, result in zip(self.pending_ops, call.results, strict=True):
+            for pending, result in zip(self.pending_ops, results, strict=True):
                 if not (isinstance(pending.op, MutableMapping) and isinstance(pending.op_id, str)):
                     continue
                 claimed = self._claimed_events.get(pending)
