@@ -86,6 +86,18 @@ func (s *Service) checkOpFormat(state *State, id shardmap.NodeID) error {
 	return nil
 }
 
+// checkFirstState is checkOpFormat for a node without a State.
+// A router of version 0.1.0 or 0.2.0 passes /readyz once it has any State, although all its calls are refused.
+func (s *Service) checkFirstState(state *State, id shardmap.NodeID) error {
+	s.contacts.mutex.Lock()
+	hasState := s.contacts.contacts[id].stateVersion > 0
+	s.contacts.mutex.Unlock()
+	if hasState {
+		return nil
+	}
+	return s.checkOpFormat(state, id)
+}
+
 // ListLiveNodes returns the nodes that have polled this node recently, as they describe themselves,
 // whether or not they are in the map. Only the leader is polled by all.
 func (s *Service) ListLiveNodes() map[shardmap.NodeID]shardmap.Node {
@@ -242,8 +254,7 @@ func (s *Service) handlePoll(request *transport.Request) {
 	isFirstContact := s.contacts.recordContact(poll)
 	reply := pollReply{Leader: s.VoterStatus().Leader, IsUnconfirmed: s.Cache().Current() == nil || s.Cache().IsUnconfirmedCopy()}
 	local := s.Cache().durable.Load()
-	// A router of version 0.1.0 or 0.2.0 passes /readyz once it has any State, although all its calls are refused.
-	if err := s.checkOpFormat(local.State, request.From); err != nil && poll.Version == 0 {
+	if err := s.checkFirstState(local.State, request.From); err != nil {
 		if isFirstContact {
 			s.options.Logger.Warn("refused a peer", "peer", request.From, "error", err)
 		}
@@ -277,6 +288,10 @@ func (s *Service) pushState(state *encodedState) {
 	timeout := basePushTimeout + s.getPollInterval()
 	finished := make(chan struct{}, len(state.Map.Nodes))
 	for _, node := range state.Map.Nodes {
+		if s.checkFirstState(state.State, node.ID) != nil {
+			finished <- struct{}{}
+			continue
+		}
 		s.options.Transport.Go(node.ID, transport.ClassControl, methodInstall, state.data, timeout, func([]byte, error) { finished <- struct{}{} })
 	}
 	for range state.Map.Nodes {

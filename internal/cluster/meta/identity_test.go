@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
@@ -184,7 +185,13 @@ func TestOutdatedNodeGetsNoFirstState(t *testing.T) {
 	member, caller, state := newUnstartedNode(t, "a-1", shardmap.RoleMeta), newUnstartedNode(t, "b-1"), newTestState(5)
 	state.Map.Nodes, state.Catalog.OpFormat = []shardmap.Node{member.Node, caller.Node}, schema.LatestOpFormat
 	assertion.RequireNoError(t, errors.Join(member.cache.Install(state), caller.cache.Install(state)))
-	member.startService(t, state.Map.Nodes)
+	var isPushed atomic.Bool
+	caller.network.Handle(methodInstall, func(request *transport.Request) {
+		isPushed.Store(true)
+		request.Reply(nil)
+	})
+	caller.network.Start()
+	service := member.startService(t, state.Map.Nodes)
 	for _, testCase := range []struct {
 		poll     pollRequest
 		hasState bool
@@ -197,6 +204,11 @@ func TestOutdatedNodeGetsNoFirstState(t *testing.T) {
 		assertion.RequireNoError(t, CallJSON(t.Context(), caller.network, member.ID, methodPoll, testCase.poll, &reply))
 		if hasState := reply.State != nil; hasState != testCase.hasState {
 			t.Errorf("poll %+v: hasState = %t, expected %t", testCase.poll, hasState, testCase.hasState)
+		}
+		if !testCase.hasState {
+			if service.pushState(member.cache.durable.Load()); isPushed.Load() {
+				t.Errorf("poll %+v: the State was pushed", testCase.poll)
+			}
 		}
 	}
 }
