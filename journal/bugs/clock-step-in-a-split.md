@@ -29,6 +29,7 @@ These cases stay open:
 ## Cost
 
 While two machines are unreachable, a correction of the clocks waits. With a retry window shorter than a step back, op ids from stepped clocks are refused meanwhile.
+After a step forward, decayed increments with such ids are refused retryably, as a tester (a model) showed (`TestKnownIssueCorrectionWaitsForTwoDeadMachines`). The fix stays, because a lost write is worse.
 While a jump is in doubt, overwritten values are kept for up to 10 minutes, as in a split.
 
 ## Test

@@ -52,3 +52,12 @@ func TestKnownIssueTimestampsStayAheadAfterACorrection(t *testing.T) {
 	clock.Advance(time.Minute, now)
 	assertion.ExpectFailure(t, checkTimesAgree(clock.Next(FromTime(now)).Time(), now))
 }
+
+func TestKnownIssueCorrectionWaitsForTwoDeadMachines(t *testing.T) {
+	node := newTestNode(t, "own", 5, 0)
+	node.receiveReadings(5, 0, 0)
+	for range 20 {
+		node.receiveReadings(3, time.Minute, 0)
+	}
+	assertion.ExpectFailure(t, checkTimesAgree(node.Read(node.now).Time, node.getTime(time.Minute)))
+}
