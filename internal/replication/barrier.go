@@ -130,8 +130,9 @@ func (m *Machine) advanceBarrier(barrier *barrier, awaitsUncommitted bool) (isPa
 
 // getLastReceived returns the sequence of the last entry that is appended or in the reorder buffer.
 func (s *streamState) getLastReceived() uint64 {
-	if count := len(s.outOfOrderRuns); count > 0 {
-		return max(s.appended, s.outOfOrderRuns[count-1].lastSequence())
+	sequence := s.appended
+	for index := range s.outOfOrderRuns { // A relayed run can arrive after a later one from the origin.
+		sequence = max(sequence, s.outOfOrderRuns[index].lastSequence())
 	}
-	return s.appended
+	return sequence
 }

@@ -120,6 +120,7 @@ func (m *Machine) tryAppendRun(stream *streamState, run *Run, pipelineID Pipelin
 	}
 	run.trim(stream.appended, run.lastSequence())
 	m.appendRun(stream, run, pipelineID)
+	m.recordRelayableRun(stream, run)
 	return true
 }
 

@@ -114,6 +114,7 @@ type Machine struct {
 	replyDueAt    deadline // Of the first of delayedWrites to end.
 	hedgedAt      time.Duration
 	reorderBuffer reorderBuffer
+	relayableSize int // In bytes, of the relayableRun of all streams.
 	downloadCount int
 	copyLimit     int // The argument of SetCopyLimit.
 	blockedPeers  []shardmap.NodeID
@@ -189,6 +190,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.reportLogSpeed()
 	m.expireWrites()
 	m.reorderBuffer.expire(now)
+	m.trimRelayableRuns()
 	m.needsFetchPlan = true
 	m.publishFreshness()
 }

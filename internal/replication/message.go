@@ -169,7 +169,12 @@ type message struct {
 	unverified unverifiedReplicas
 	positions  []interval
 	statuses   []statusReport
-	runs       []Run
+	runs       []pushedRun
+}
+
+type pushedRun struct {
+	Run
+	isRelayed bool // The sender is not the origin.
 }
 
 func (m *message) decode(body []byte) error {
@@ -187,12 +192,12 @@ func (m *message) decode(body []byte) error {
 	for range reader.Count(5) {
 		m.statuses = append(m.statuses, readStatusReport(reader, hasReading))
 	}
-	var next item
+	next := item{isInMessage: true}
 	for next.read(reader) {
-		if next.kind != itemRun || next.run.count == 0 || !next.run.isWellFormed() {
+		if next.kind != itemRun && next.kind != itemRelayedRun || next.run.count == 0 || !next.run.isWellFormed() {
 			reader.Failf("item of kind %d is not a run of %d entries", next.kind, next.run.count)
 		}
-		m.runs = append(m.runs, next.run)
+		m.runs = append(m.runs, pushedRun{next.run, next.kind == itemRelayedRun})
 	}
 	return reader.Err()
 }

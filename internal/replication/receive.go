@@ -208,18 +208,20 @@ func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Dura
 	}
 }
 
-func (m *Machine) receivePushedRun(link *link, run *Run, isAwaited bool) {
+func (m *Machine) receivePushedRun(link *link, run *pushedRun, isAwaited bool) {
 	replica := link.replica
 	if !replica.canAppend() || m.isLivePipelineFull() {
 		return
 	}
-	if link.pushedStream == nil || link.pushedStream.origin != run.origin {
-		link.pushedStream = replica.getStream(run.origin)
-	}
 	stream := link.pushedStream
-	stream.originPeer, stream.isAwaitedByOrigin = link.peer, isAwaited
-	if !m.tryAppendRun(stream, run, PipelineLive) {
-		m.reorderBuffer.add(m.now, stream, *run)
+	if stream == nil || stream.origin != run.origin {
+		stream = replica.getStream(run.origin)
+	}
+	if !run.isRelayed {
+		link.pushedStream, stream.originPeer, stream.isAwaitedByOrigin = stream, link.peer, isAwaited
+	}
+	if !m.tryAppendRun(stream, &run.Run, PipelineLive) {
+		m.reorderBuffer.add(m.now, stream, run.Run)
 	} else if len(stream.outOfOrderRuns) > 0 {
 		m.drainReorderBuffer(stream)
 	}

@@ -15,7 +15,8 @@ const (
 	itemRun = iota + 1
 	itemReplica
 	itemNode
-	itemEntry // A short form of itemRun, which item.read expands.
+	itemEntry      // A short form of itemRun, which item.read expands.
+	itemRelayedRun // An itemRun of a message whose sender is not the origin. It is invalid in the log.
 )
 
 // The flags of an itemReplica.
@@ -208,6 +209,8 @@ func (r *Run) readEntry(reader *codec.Reader) {
 // item is one decoded item of a log record or a push. Its kind selects the valid fields.
 // One item reads a whole record, because an itemEntry depends on the previous run.
 type item struct {
+	isInMessage bool // Set by the caller of read.
+
 	kind byte
 	run  Run
 
@@ -243,6 +246,11 @@ func (i *item) read(reader *codec.Reader) bool {
 		return false
 	}
 	switch i.kind = reader.Byte(); i.kind {
+	case itemRelayedRun:
+		if !i.isInMessage {
+			reader.Failf("log item kind %d is valid only in a message", i.kind)
+		}
+		fallthrough
 	case itemRun:
 		i.run.read(reader)
 	case itemEntry:

@@ -130,6 +130,8 @@ type remotePosition struct {
 	committed uint64
 	// base is the member's floor or, if the local replica is a log replica, its watermark.
 	base uint64
+	// relayed is the last position that relayEntries has queued for the member.
+	relayed uint64
 }
 
 // indexWindowBits sets the granularity of a stream's index: one point for each 1 MiB of the log.
@@ -164,6 +166,7 @@ type streamState struct {
 	isAwaitedByOrigin    bool // The last push had flagNeedsCommit.
 	isConfirmationQueued bool // The stream is in originPeer.confirmations.
 	outOfOrderRuns       []Run
+	relayableRun         Run    // A copy of the newest entries of another origin, until the peers report them.
 	awaited              uint64 // The highest sequence number for which a write has waited.
 
 	// Invariant on a full replica: floor <= checkpointed <= applied.

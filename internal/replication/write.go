@@ -120,6 +120,9 @@ func (m *Machine) Submit(now time.Duration, write *Write) {
 			write.awaitOriginal(replica, index)
 			m.scheduleCommit(0)
 		default:
+			if op.SetsCounter {
+				m.relayEntries(replica)
+			}
 			m.encodeEntry(op, m.clock.Next(timestamp), physical, write.Freshness)
 			write.addCondition(m.appendOwnEntry(replica), index)
 		}

@@ -1,6 +1,6 @@
 # A counter reads too low while a replica has a `set` and lacks the increments that it cancels
 
-Partly fixed. The rest is open.
+Fixed, except on a replica that is catching up.
 
 ## Found by
 
@@ -18,20 +18,27 @@ Region c pushed the increment to b up to 80 ms late, whereas a pushed the `set` 
 
 ## Fix
 
-A node that is asked for its positions, as by the origin of a `set`, sends its pending pushes to all peers. The increments that precede
-the token then arrive first, unless the direct route is slower than the one through the origin. The tester's script now reads no negative value in 6,147.
+First, a node that is asked for its positions, as by the origin of a `set`, sends its pending pushes to all peers.
+That covered neither a `set` without a recent token, nor concurrent increments, nor a cut link.
 
-That attempt does not cover a cut or slow link, a replica that is catching up, a `set` without a recent token (1,131 of 3,459 reads), or increments
-that are concurrent with the `set`. Two complete fixes are untried:
+Now a full replica also keeps the entries of other origins in memory until its reachable peers report them, and pushes the unreported ones ahead of a `set`.
+Without tokens, the tester's script read 2,533 negative values in 5,175 before. It now reads none in 3,654, and none in 4,278 with the link from b to c cut.
 
-- The `set` names the positions that it depends on, and replicas apply it after those. That changes the log's format, and one missing entry would stall another stream.
-- The origin logs the `set` only once every peer has what it subtracts. That adds a second round trip, which can exceed the 400 ms of a write
-  without `Feeddb-Expires` between distant regions, and lets any slow or unreachable replica block every `set`.
+Open: a replica that must fetch entries, as after an outage, lost messages or a long delay, can still apply the `set` first.
+A cut link leaves a short window too, because relayed entries queue behind fetched ones that are not applied yet. Nodes of 0.2.0 take no part in relaying.
+
+Two other fixes were rejected without being built:
+
+- The `set` names the positions that it depends on, and replicas apply it after those. That would be complete, but changes the log's format, and one stream's backlog would stall the live writes of another.
+- The origin logs the `set` only once every peer has what it subtracts. That adds a round trip, which can exceed the 400 ms of a write
+  without `Feeddb-Expires`, and it must still skip a replica that is unreachable or catching up.
 
 ## Cost
 
-Each request for positions can cause one early message to each other peer.
+A node copies each entry of another origin once more, and holds up to 16 MiB of them. In a shard with `set`s, a peer can receive an entry from each full replica.
+Messages have a new kind of item. Each request for positions can cause one early message to each other peer.
 
 ## Test
 
-`TestCounterSetReachesAThirdRegionAfterTheIncrementOfItsToken`, and `TestKnownIssueCounterSetArrivesBeforeItsIncrements` for the open part.
+`TestCounterSetWithoutTokenFollowsConcurrentIncrements`, `TestCounterSetFollowsIncrementsDespiteACutLink` and `TestCounterSetReachesAThirdRegionAfterTheIncrementOfItsToken`.
+`TestKnownIssueCounterSetPrecedesBacklog` shows the open part.
