@@ -170,7 +170,7 @@ func (m *repeatModel) completeOps(random *rand.Rand, indexes []int, failureCount
 }
 
 func TestNestedRepetitionsCountOnce(t *testing.T) {
-	indexes := []int{0, 1, 2, 3}
+	indexes, refusedCount := []int{0, 1, 2, 3}, 0
 	for seed := range uint64(6000) {
 		random, model, maySplit := rand.New(rand.NewPCG(seed, 0)), repeatModel{}, seed%2 == 0
 		var expected []int
@@ -183,7 +183,8 @@ func TestNestedRepetitionsCountOnce(t *testing.T) {
 		}
 		err := model.completeOps(random, indexes, 3, maySplit)
 		applied := slices.Sorted(slices.Values(model.appliedIndexes))
-		if err != nil && maySplit && len(slices.Compact(slices.Clone(applied))) == len(applied) {
+		if err != nil && maySplit && strings.Contains(err.Error(), "was acknowledged in a failed write") && len(slices.Compact(slices.Clone(applied))) == len(applied) {
+			refusedCount++
 			continue // An ambiguous chunk was refused.
 		}
 		if err != nil || !slices.Equal(applied, indexes) {
@@ -193,5 +194,8 @@ func TestNestedRepetitionsCountOnce(t *testing.T) {
 		if err := model.writeOps(indexes, ""); err != nil || !slices.Equal(model.appliedIndexes, expected) {
 			t.Fatalf("seed %d: the reuse applied %v with the error %v, expected %v", seed, model.appliedIndexes, err, expected)
 		}
+	}
+	if refusedCount > 600 {
+		t.Errorf("%d of 3,000 callers with chunks were refused, expected at most 600", refusedCount)
 	}
 }

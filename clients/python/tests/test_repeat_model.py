@@ -104,7 +104,7 @@ class RepeatModelTest(unittest.TestCase):
                     self.check_failed_write("".join(kinds), "".join(outcomes), failure_count)
 
     def test_nested_repetitions_count_once(self) -> None:
-        indexes = [0, 1, 2, 3]
+        indexes, refused_count = [0, 1, 2, 3], 0
         for seed in range(3000):
             random, model, may_split = Random(seed), RepeatModel("iiii", "", 0), seed % 2 == 0
             caller_ids = {index: f"caller-{index}" for index in indexes if random.randrange(5) == 0}
@@ -112,7 +112,9 @@ class RepeatModelTest(unittest.TestCase):
                 model.ops[index]["op_id"] = op_id
             try:
                 model.complete_ops(random, indexes, 3, may_split)
-            except ValueError:  # An ambiguous chunk was refused.
+            except ValueError as error:  # An ambiguous chunk was refused.
+                refused_count += 1
+                self.assertIn("was acknowledged in a failed write", str(error))
                 self.assertTrue(may_split, seed)
                 self.assertEqual(len(set(model.applied_indexes.values())), len(model.applied_indexes), seed)
                 continue
@@ -121,6 +123,7 @@ class RepeatModelTest(unittest.TestCase):
             expected = [index for index in indexes if index not in caller_ids]
             self.assertEqual(list(model.applied_indexes.values())[4:], expected, seed)
             self.assertEqual({index: op["op_id"] for index, op in enumerate(model.ops) if "op_id" in op}, caller_ids)
+        self.assertLessEqual(refused_count, 300)
 
     def test_known_issue_saved_copies_count_once(self) -> None:
         model = RepeatModel("i", "", 0)
