@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
 func TestEmptyTextOfASourceIsSent(t *testing.T) {
@@ -21,7 +20,9 @@ func TestEmptyTextOfASourceIsSent(t *testing.T) {
 	}))
 	defer server.Close()
 	database, err := New(Options{URLs: []string{server.URL}})
-	assertion.RequireNoError(t, err)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer database.Close()
 	sources := []api.Source{{Field: "title"}, {Field: "topics", In: []any{}}, {Field: "creator", InViewer: "follows"}, {}}
 	if _, err = database.Query(t.Context(), api.QueryRequest{Collection: "videos", Sources: sources, DeadlineMS: 20_000}); err != nil || sources[0].Text != "" {
