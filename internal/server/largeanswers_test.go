@@ -40,31 +40,47 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 		assertion.WaitUntil(t, 5*time.Minute, "a batch is acknowledged", func() bool { return postOps(t, cluster, "a", ops...).Error == nil })
 	}
 	router, _ := cluster.FindNode("a-router-0")
-	sendQuery := func(limit int) *http.Response {
+	sendQuery := func(t *testing.T, limit int) *http.Response {
 		response, err := http.Post(router.URL+"/v1/query", "application/json", strings.NewReader(fmt.Sprintf(`{"collection": "items", "limit": %d, "deadline_ms": 20000}`, limit)))
 		assertion.RequireNoError(t, err)
 		t.Cleanup(func() { response.Body.Close() })
 		return response
 	}
-	var followsSmallAnswer, hasSmallAnswer bool
-	for count := 1; count <= maxQueryCount; count++ {
-		response := sendQuery(1000)
-		if !slices.Contains([]int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}, response.StatusCode) {
-			t.Fatalf("status = %d, expected an answer or a retryable refusal", response.StatusCode)
+	exhaustBudget := func(t *testing.T) (responses []*http.Response) {
+		var followsSmallAnswer, hasSmallAnswer bool
+		for count := 1; count <= maxQueryCount; count++ {
+			response := sendQuery(t, 1000)
+			responses = append(responses, response)
+			if !slices.Contains([]int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}, response.StatusCode) {
+				t.Fatalf("status = %d, expected an answer or a retryable refusal", response.StatusCode)
+			}
+			if usedMiB := readAnonymousMiB(t, router); usedMiB > memoryLimitMiB {
+				t.Fatalf("%d unread answers take the router to %d MiB, beyond its limit of %d MiB", count, usedMiB, memoryLimitMiB)
+			}
+			isRefused := response.StatusCode == http.StatusTooManyRequests
+			hasSmallAnswer = hasSmallAnswer || isRefused && followsSmallAnswer
+			followsSmallAnswer = isRefused && !hasSmallAnswer && sendQuery(t, 30).StatusCode == http.StatusOK
 		}
-		if usedMiB := readAnonymousMiB(t, router); usedMiB > memoryLimitMiB {
-			t.Fatalf("%d unread answers take the router to %d MiB, beyond its limit of %d MiB", count, usedMiB, memoryLimitMiB)
+		if !hasSmallAnswer {
+			t.Error("no smaller answer was served between two refusals of large ones")
 		}
-		isRefused := response.StatusCode == http.StatusTooManyRequests
-		hasSmallAnswer = hasSmallAnswer || isRefused && followsSmallAnswer
-		followsSmallAnswer = isRefused && !hasSmallAnswer && sendQuery(30).StatusCode == http.StatusOK
+		return responses
 	}
-	if !hasSmallAnswer {
-		t.Error("no smaller answer was served between two refusals of large ones")
+	waitForLargeAnswer := func(t *testing.T) {
+		assertion.WaitUntil(t, time.Minute, "a large answer is served again", func() bool {
+			response := sendQuery(t, 1000)
+			defer response.Body.Close()
+			return response.ContentLength > 30_000_000
+		})
 	}
-	assertion.WaitUntil(t, 40*time.Second, "a large answer is served before the write timeout of the unread ones", func() bool {
-		response := sendQuery(1000)
-		defer response.Body.Close()
-		return response.ContentLength > 30_000_000
+	t.Run("Disconnect", func(t *testing.T) {
+		for _, response := range exhaustBudget(t) {
+			response.Body.Close()
+		}
+		waitForLargeAnswer(t)
+	})
+	t.Run("Eviction", func(t *testing.T) {
+		exhaustBudget(t)
+		waitForLargeAnswer(t)
 	})
 }

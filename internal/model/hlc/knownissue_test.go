@@ -35,6 +35,35 @@ func TestKnownIssueSideThatRestartsFollowsADeferredStep(t *testing.T) {
 	assertion.ExpectFailure(t, checkTimesAgree(restarted.Read(restarted.now).Time, majority.Read(majority.now).Time))
 }
 
+func TestKnownIssueSideThatRestartedBeforeAStepFollowsIt(t *testing.T) {
+	majority, restarted := newTestNode(t, "own", 5, 0), newTestNode(t, "own", 5, 0)
+	majority.receiveReadings(5, 0, 0)
+	for _, wallError := range []time.Duration{0, time.Minute} {
+		for range 20 {
+			majority.receiveReadings(3, wallError, 0)
+			restarted.ownError = wallError
+			restarted.receiveWalls(majority.now-restarted.now, wallError)
+		}
+		if wallError == 0 {
+			assertion.RequireNoError(t, checkTimesAgree(restarted.Read(restarted.now).Time, majority.Read(majority.now).Time))
+		}
+	}
+	assertion.ExpectFailure(t, checkTimesAgree(restarted.Read(restarted.now).Time, majority.Read(majority.now).Time))
+}
+
+func TestKnownIssueSplitBeginsAfterOneSideFollowedAStep(t *testing.T) {
+	majority, minority := newTestNode(t, "own", 5, 0), newTestNode(t, "own", 5, 0)
+	majority.receiveReadings(5, 0, 0)
+	minority.receiveReadings(5, 0, 0)
+	majority.receiveReadings(5, time.Minute, 0) // The last heartbeats reach only the majority.
+	minority.receiveReadings(1, time.Minute, 0)
+	for range 20 {
+		majority.receiveReadings(3, time.Minute, time.Minute)
+		minority.receiveReadings(1, time.Minute, 0)
+	}
+	assertion.ExpectFailure(t, checkTimesAgree(minority.Read(minority.now).Time, majority.Read(majority.now).Time))
+}
+
 func TestKnownIssueClockThatStoppedDuringDowntimeWinsATie(t *testing.T) {
 	const downtime = time.Hour
 	node := newTestNode(t, "own", 5, 0)

@@ -41,6 +41,7 @@ type fakeStorage struct {
 	shards           shard.Set
 	unindexedVersion atomic.Uint64
 	writeFailure     atomic.Pointer[storageapi.WriteFailure]
+	paddingBytes     atomic.Int64 // Spaces that precede the fields of an entity.
 }
 
 var hasher = shard.Hasher{ShardCount: shardCount}
@@ -68,6 +69,7 @@ func (f *fakeStorage) ReadLists(_ schema.CollectionID, _ []byte, _ []schema.Fiel
 }
 
 func (f *fakeStorage) AppendEntity(buffer []byte, read *query.EntityRead, _ func() error) ([]byte, bool, error) {
+	buffer = append(buffer, strings.Repeat(" ", int(f.paddingBytes.Load()))...)
 	return append(buffer, `{"views":1}`...), string(read.ID) != "absent", nil
 }
 

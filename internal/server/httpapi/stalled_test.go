@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
 func TestIncompleteRequestsBeyondTheLimitAreEvicted(t *testing.T) {
@@ -39,4 +41,24 @@ func TestIncompleteRequestsBeyondTheLimitAreEvicted(t *testing.T) {
 			t.Errorf("a complete request has %d hits, expected 2", hitCount)
 		}
 	}
+}
+
+func TestDisconnectReleasesAnUnreadAnswer(t *testing.T) {
+	c := startCluster(t)
+	for _, storage := range c.storage {
+		storage.paddingBytes.Store(24 << 20) // Exceeds the socket buffers.
+	}
+	countAnswers := func() (count int) {
+		for range c.server.answers.Range {
+			count++
+		}
+		return count
+	}
+	client := c.dialRouter()
+	requireSuccess(io.WriteString(client, "GET /v1/collections/videos/entities/v1?deadline_ms=20000 HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	if status := requireSuccess(client.reader.ReadString('\n')); countAnswers() != 1 {
+		t.Fatalf("%d answers hold memory after the status line %q, expected 1", countAnswers(), status)
+	}
+	assertion.RequireNoError(t, client.Close())
+	assertion.WaitUntil(t, ioTimeout*3/4, "Server.answers is empty before the write timeout", func() bool { return countAnswers() == 0 })
 }
