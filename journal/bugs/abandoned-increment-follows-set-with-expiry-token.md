@@ -31,3 +31,4 @@ A peer of an earlier version may still hold back the pushes of those 2 ms. An en
 ## Test
 
 `TestCounterSetCancelsAbandonedIncrementThatExpiresAtItsToken` and `TestAnswerToABarrierCarriesEveryPush`.
+`TestKnownIssueCounterSetMissesAnUncommittedEntryWhosePushIsLost` shows the lost push. The older peer has no test, because that needs the older binary.

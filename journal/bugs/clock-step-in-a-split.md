@@ -36,3 +36,4 @@ While a jump is in doubt, overwritten values are kept for up to 10 minutes, as i
 
 `TestBothSidesOfASplitFollowAStepAtTheHeal`, `TestStartingNodeAndRouterDeferAStepLikeTheirPeers` and `TestFloorIgnoresAJumpOfAllClocks`.
 `TestKnownIssueClockStepInASplitSeparatesTheSides` and `TestKnownIssueSideThatRestartsFollowsADeferredStep` show the first two open cases.
+`TestKnownIssueSideThatRestartedBeforeAStepFollowsIt` and `TestKnownIssueSplitBeginsAfterOneSideFollowedAStep` show the other two.

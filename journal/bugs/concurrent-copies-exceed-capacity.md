@@ -25,3 +25,4 @@ Nodes that are more than about half full copy fewer shards at a time. A move nee
 ## Test
 
 `TestConcurrentCopiesFitBelowTheSignalLimit` and `TestDownloadFailsWithoutSpaceForItsInstallation`.
+`TestKnownIssueCopyOfALargeShardExceedsTheMemoryLimit` shows that the copy of a large shard is permitted.

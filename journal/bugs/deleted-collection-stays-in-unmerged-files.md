@@ -25,3 +25,4 @@ Such a line is kept if the node had learned of the recreation before its upgrade
 ## Test
 
 `TestUnmergedOpsOfADeletedCollectionAreErased`, `TestUnmergedOpOfAnOldVersionIsErasedWithItsCollection` and `TestUnmergedOpOfAnOldVersionIsErasedWithARecreatedCollection`.
+`TestKnownIssueUnmergedOpOfAnOldVersionOutlivesARecreatedCollection` shows the case that stays open.

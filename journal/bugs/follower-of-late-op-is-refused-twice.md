@@ -20,8 +20,9 @@ The node also remembers the ops to which it has extended the refusal.
 
 ## Cost
 
-Those ops take entries in the bounded table of refusals.
+Those ops take entries in the bounded table of refusals. Each node has its own table, so a second origin refuses the resend once too.
 
 ## Test
 
 `TestOpThatFollowsARefusedLateOpIsRefusedOnce`.
+`TestKnownIssueSecondOriginRefusesAResendAgain` shows the refusal by another node.

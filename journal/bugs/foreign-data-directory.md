@@ -53,3 +53,4 @@ If a whole cluster restarts with a configuration that was generated anew, an emp
 `TestNodesOfDifferentClustersRefuseEachOther`, `TestOpenConnectionsCloseWhenANodeGainsAnotherClusterID`, `TestStoreOfAnotherClusterIsRefusedUnchanged` and `TestDirectoryWithAnotherOwnerIsRefused`.
 
 For the deployment id: `TestNewClusterRefusesTwoOldDirectoriesThatStartFirst`, `TestRegeneratedConfigurationNeedsAllMachinesOnce`, `TestRegeneratedConfigurationNeedsNoRemovedNode` and `TestNodesOfOneDeploymentShareARandomID`.
+`TestKnownIssueNewClusterAdoptsTwoOldDirectoriesThatStartFirst` shows the open case with the old deployment id.

@@ -29,3 +29,4 @@ One query for each batch, and a wait for the next freshness proof at the start. 
 ## Test
 
 `TestCounterCheckStopsOnBothSidesOfASplit`, `TestCounterCheckUsesTheLagOfTheLookup` and `TestCounterCheckRequiresAnAnswerThatCoversTheStartOfTheImport`.
+`TestKnownIssueCounterCheckTrustsAStaleLookupInOpFormat2` shows the case of an upgrade, against a mock server.

@@ -25,3 +25,4 @@ Such a node takes writes while more than 90% of its memory is resident. If new e
 ## Test
 
 `TestNodeAcceptsDataBelowItsPeakAfterShardsHaveLeft`.
+`TestKnownIssueNodeRefusesDataAtItsFormerPeak` shows the refusal that remains.

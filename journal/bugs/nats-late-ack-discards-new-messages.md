@@ -35,3 +35,4 @@ The checks need the permission to read the stream's information, and the repair 
 ## Test
 
 `TestMessageOfADeletedStreamIsNotAcknowledged` and `TestStalledAcknowledgementDiscardsNoMessageOfTheNextStream`.
+`TestKnownIssueStalledConsumerAcknowledgesInTheNextWorkQueue` shows the loss with a wildcard subscriber.
