@@ -25,7 +25,7 @@ A second tester (a model) broke the first version in three ways:
 
 Two old directories that started first in a new cluster confirmed each other, and the empty nodes copied them. `feeddb init` now writes a random deployment id, which a directory records.
 Under another id, a directory is confirmed only once all machines of the topology have its cluster id.
-A third tester (a model) found that a drained node, which the topology file still lists, then prevented that for good. Silent nodes that the map lacks are now ignored.
+A third tester (a model) found that a drained node, which the topology file still lists, then prevented that for good. Nodes that the map lacks are now ignored, even if they answer: a fourth tester (a model) started such a node on an erased disk, which made all members unready.
 
 Designs that were rejected:
 

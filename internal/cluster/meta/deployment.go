@@ -33,12 +33,10 @@ func (c *Cache) recordDeploymentID() {
 
 // mayBeInNewCluster reports whether the configuration was generated after the data directory was written, and one of its
 // surveyed storage or voter nodes is not among the holders of this node's cluster id. No number of holders then confirms that id.
-// A silent node that the map lacks does not count, because the topology file keeps removed nodes.
-func (c *Cache) mayBeInNewCluster(surveyed []shardmap.Node, answers survey, clusterID string) bool {
-	dissenters := answers.listDissenters(clusterID)
+// A node that the map lacks does not count, because the topology file keeps removed nodes.
+func (c *Cache) mayBeInNewCluster(surveyed []shardmap.Node, holders machineSet) bool {
 	return c.hasOtherDeployment.Load() && slices.ContainsFunc(surveyed, func(node shardmap.Node) bool {
 		hasNodeID := func(listed shardmap.Node) bool { return listed.ID == node.ID }
-		isPresent := slices.ContainsFunc(c.listNodes(), hasNodeID) || slices.Contains(dissenters, node.ID)
-		return isPresent && slices.ContainsFunc(c.options.InitialNodes, hasNodeID) && hasPersistentDisk(node) && !answers[clusterID].containsMachine(node)
+		return slices.ContainsFunc(c.listNodes(), hasNodeID) && slices.ContainsFunc(c.options.InitialNodes, hasNodeID) && hasPersistentDisk(node) && !holders.containsMachine(node)
 	})
 }

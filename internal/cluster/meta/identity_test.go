@@ -269,6 +269,10 @@ func TestRegeneratedConfigurationNeedsNoRemovedNode(t *testing.T) {
 	c.stopAll()
 	c.deploymentID = "regenerated"
 	c.nodes = append(c.nodes, shardmap.Node{ID: "c-removed", Region: "c", Machine: "removed", Roles: []shardmap.Role{shardmap.RoleStorage}})
+	c.nodes = append(c.nodes, shardmap.Node{ID: "c-erased", Region: "c", Machine: "erased", Roles: []shardmap.Role{shardmap.RoleStorage}})
+	c.startNode("c-erased")
+	c.nodes = slices.Clone(c.nodes) // The running node reads the original.
+	c.nodes[len(c.nodes)-1].Address = c.services["c-erased"].options.Transport.Address()
 	for _, id := range []shardmap.NodeID{"a-voter", "b-voter", "c-voter"} {
 		c.startNode(id)
 	}

@@ -134,7 +134,7 @@ func (s *Service) runSurvey() (isFinished bool, err error) {
 	}
 	surveyed := s.selectSurveyedNodes()
 	answers, isConfirmed := s.collectAnswers(own, surveyed)
-	mayBeInNewCluster := cache.mayBeInNewCluster(surveyed, answers, own.ClusterID)
+	mayBeInNewCluster := cache.mayBeInNewCluster(surveyed, answers[own.ClusterID])
 	if !isConfirmed {
 		mapCount, initialCount := countPersistentMachines(cache.listNodes()), countPersistentMachines(cache.options.InitialNodes)
 		// In a cluster of two machines, one must suffice after the other has lost its disk.
