@@ -22,6 +22,8 @@ A tester then showed that the lookup can reach another replica than the query, a
 From op format 3, the lookup reports its own lag, and when stale also the values of the unincremented counters. `--counters total` waits for it too, unless a region is unreachable.
 Only during an upgrade does the query still decide.
 
+Another tester (a model) found that `--counters total` then stopped for a shard that stayed stale with no region down. It now continues after the 30 s, as it does at once in a split.
+
 ## Cost
 
 One query for each batch, and a wait for the next freshness proof at the start. In a split, importing counters needs `--counters`, also for new entities. Storage nodes return every counter of the requested entities.

@@ -54,12 +54,13 @@ func (j *importJob) startLookup(ctx context.Context, rows []row) chan increments
 			elapsed := time.Since(j.startedAt)
 			err := j.cluster.Call(ctx, http.MethodPost, "/v1/increments", &api.IncrementsRequest{Collection: j.options.Collection, IDs: ids}, &answer)
 			canRetry := client.GetCode(err).IsRetryable() && time.Since(start) < lookupRetryTimeout
+			hasTimedOut := time.Since(start) >= staleTimeout
 			if answer.MaxLagMS != nil { // The query may have reached other replicas.
 				// In a split, a total includes only the increments of its side, as the assignment of a counter does.
-				isCurrent = *answer.MaxLagMS <= elapsed.Milliseconds() || j.options.Counters == CountersTotal && answer.IsStale && j.isRegionDown(ctx, ids)
+				isCurrent = *answer.MaxLagMS <= elapsed.Milliseconds() || j.options.Counters == CountersTotal && answer.IsStale && (hasTimedOut || j.isRegionDown(ctx, ids))
 			}
 			if err == nil && !isCurrent {
-				err, canRetry = j.findStaleChange(ctx, rows, ids, answer), time.Since(start) < staleTimeout
+				err, canRetry = j.findStaleChange(ctx, rows, ids, answer), !hasTimedOut
 				if err != nil && isRegionDown {
 					err, canRetry = fmt.Errorf("%w, which is unreachable", err), false
 				}

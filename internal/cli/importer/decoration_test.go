@@ -34,6 +34,7 @@ func TestDecorationRowIsNoEntity(t *testing.T) {
 func TestLineEndsOfTextModeAreReversed(t *testing.T) {
 	checkImportedValue(t, "id,caption\r\nv1,\"a\r\nb\"\r\nv2,x\r\r\n", Options{}, "caption", "a\r\nb")
 	checkImportedValue(t, "Title\r\n\"id\",\"caption\"\r\r\nv1,\"a\r\nb\"\r\r\n", Options{}, "caption", "a\nb")
+	checkImportedValue(t, "id\tcaption\r\nv1\t\"say \"\"hi\"\"\"\r\r\n", Options{}, "caption", "say \"hi\"")
 	for _, caption := range []string{"a", "a, b", "a\nb", "a\r\nb\rc"} {
 		text := "id,caption\r\n" + strings.Repeat("v0,\"a, b\"\r\n", 1000) + "v1,\"" + caption + "\"\r\n"
 		record := importText(t, strings.ReplaceAll(text, "\n", "\r\n"), Options{})

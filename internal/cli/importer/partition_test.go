@@ -105,7 +105,8 @@ func TestCounterCheckUsesTheLagOfTheLookup(t *testing.T) {
 		answer, value, counters string
 		isImported              bool
 	}{
-		{stale, "150", "", false}, {stale, "0", "", false}, {stale, "100", "", true}, {stale, "100", CountersTotal, false}, {`{"max_lag_ms": 0}`, "150", "", true},
+		{stale, "150", "", false}, {stale, "0", "", false}, {stale, "100", "", true}, {stale, "100", CountersTotal, true}, {`{"max_lag_ms": 0}`, "150", "", true},
+		{`{"max_lag_ms": 3600000}`, "100", CountersTotal, false},
 	} {
 		record := &importRecord{}
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
