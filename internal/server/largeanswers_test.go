@@ -66,8 +66,8 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 		}
 		return responses
 	}
-	waitForLargeAnswer := func(t *testing.T) {
-		assertion.WaitUntil(t, time.Minute, "a large answer is served again", func() bool {
+	waitForLargeAnswer := func(t *testing.T, timeout time.Duration) {
+		assertion.WaitUntil(t, timeout, "a large answer is served again", func() bool {
 			response := sendQuery(t, 1000)
 			defer response.Body.Close()
 			return response.ContentLength > 30_000_000
@@ -77,10 +77,10 @@ func TestLargeAnswersStayWithinTheMemoryLimit(t *testing.T) {
 		for _, response := range exhaustBudget(t) {
 			response.Body.Close()
 		}
-		waitForLargeAnswer(t)
+		waitForLargeAnswer(t, time.Minute)
 	})
 	t.Run("Eviction", func(t *testing.T) {
 		exhaustBudget(t)
-		waitForLargeAnswer(t)
+		waitForLargeAnswer(t, 45*time.Second) // Below the write timeout, which would also free the answers.
 	})
 }

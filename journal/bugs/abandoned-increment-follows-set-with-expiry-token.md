@@ -23,6 +23,8 @@ The origin observes the token before it asks, so the request's clock expires the
 is refused at once, and the router repeats it. The answer carries all of the peer's pending pushes. The origin applies those, and its own earlier entries.
 Observing the token alone would have left the third gap. No format changes.
 
+Another tester (a model) showed that the increment also survives if the link between the two origins is cut, because the barrier skips a silent peer. That is open.
+
 ## Cost
 
 A `set` can wait for one more local commit. A request for positions can send a push up to 2 ms early.

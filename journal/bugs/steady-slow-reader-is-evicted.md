@@ -1,0 +1,25 @@
+# A slow reader of a large answer loses its connection
+
+## Found by
+
+An independent tester of recent fixes (a model).
+
+## Symptom
+
+A client that read an answer of 8 MB at 192 KiB/s got 5.5 MB, while other queries got 429. This is a regression of the [eviction of stalled readers](stalled-clients-hold-router-memory.md).
+
+## Cause
+
+Progress is measured by completed writes, and Linux wakes a writer only when about a third of its send buffer is free.
+
+## Fix
+
+Open. Reading the socket's unsent bytes is untried.
+
+## Cost
+
+None so far.
+
+## Test
+
+None yet.
