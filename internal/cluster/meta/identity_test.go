@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"slices"
 	"sync/atomic"
 	"testing"
 
