@@ -22,4 +22,4 @@ None so far.
 
 ## Test
 
-None yet.
+`TestKnownIssueSteadySlowReaderIsEvicted`.
