@@ -3,8 +3,8 @@ package meta
 import (
 	"errors"
 	"os"
-	"strings"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
