@@ -17,17 +17,17 @@ One shared increment was a match, a success deleted the whole record, further ma
 
 ## Fix
 
-A pipe that is neither a part nor an extension of the failed input stops, and so does an input that joins two runs. Every file is looked up by its resolved path.
+A pipe that has only some of the failed input's increments stops, and so does an input that joins two runs. Every file is looked up by its resolved path.
 
 Discarded records are deleted after 30 days.
 
-Open: a pipe with only some of a record's increments still takes and deletes it. Another pipeline and a rerun without its applied lines have the same input and flags, and need different op ids.
+Such a pipe cannot be resumed. Another pipeline and a rerun without its applied lines have the same input and flags, and need different op ids.
 Keeping the other ids after its success was tried and undone. A job's next input then took them and lost 1,000 increments, and a resumption in three parts restored an older assignment.
 
 ## Cost
 
-Every run reads all records.
+Every run reads all records. A part of a pipeline's input must be resumed as `--file - < FILE`; 0.2.0 also accepted a pipe.
 
 ## Test
 
-`TestRunsOfOneSource` and `TestRedirectedFileIsTheSourceOfItsPath`. Open: `TestKnownIssueResumedPipeTakesAnotherPipelinesRecord`.
+`TestRunsOfOneSource` and `TestRedirectedFileIsTheSourceOfItsPath`.

@@ -122,16 +122,11 @@ func (r *Run) countSharedIncrements(earlier record) (count int) {
 	return count
 }
 
-// isUnrelatedPipeline reports whether the input lacks increments of earlier, and has more new ones than its refused ops explain.
-func (r *Run) isUnrelatedPipeline(earlier record) bool {
-	sharedCount, refusedCount := r.countSharedIncrements(earlier), earlier.OpCount
-	for _, op := range earlier.Ops {
-		if op.Index < 0 {
-			return false // OpCount is that of a part of the input.
-		}
-		refusedCount--
-	}
-	return r.invocation.IsPipe() && earlier.Version > 1 && sharedCount > 0 && sharedCount < countIncrements(earlier.Ops) && countIncrements(r.inputOps)-sharedCount > refusedCount
+// isPartialPipe reports whether the input is a pipe with only some increments of earlier. It may be another pipeline,
+// whose success would lose those increments and delete the op ids of the others.
+func (r *Run) isPartialPipe(earlier record) bool {
+	sharedCount := r.countSharedIncrements(earlier)
+	return r.invocation.IsPipe() && earlier.Version > 1 && sharedCount > 0 && sharedCount < countIncrements(earlier.Ops)
 }
 
 // joinsRuns reports whether the ops of the input that resumed lacks include all increments of other.
@@ -250,9 +245,9 @@ func (r *Run) applyPolicy(path string, lock *flock.Flock, resumed *record) error
 			err = fmt.Errorf("%s has the increments of two unfinished runs, of %s and %s; send the input of each run separately",
 				r.invocation.Source, resumed.StartedAt.Format(time.RFC3339), earlier.StartedAt.Format(time.RFC3339))
 		}
-	case r.policy == PolicyResume && r.isUnrelatedPipeline(earlier):
-		err = fmt.Errorf("%s shares increments with the unfinished run of %s, but is neither a part nor an extension of its input; "+
-			"send the ops of that run separately, or pass --unfinished discard if all are new events", r.invocation.Source, earlier.StartedAt.Format(time.RFC3339))
+	case r.isPartialPipe(earlier):
+		err = fmt.Errorf("%s %s, and a pipe cannot resume a part of a run; pass --unfinished discard if they are new events, "+
+			"or else --unfinished resume with that run's whole input, or with this part as --file - < FILE", r.invocation.Source, ambiguity)
 	case kind == relationAmbiguous && r.policy == PolicyDetect:
 		err = fmt.Errorf("%s %s; pass --unfinished resume if they are the same events, or --unfinished discard if they are new ones", r.invocation.Source, ambiguity)
 	default:

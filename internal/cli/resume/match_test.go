@@ -46,6 +46,8 @@ func TestRunsOfOneSource(t *testing.T) {
 		hasFailed bool
 		cluster   string // Its first character stands for the URL.
 		age       time.Duration
+
+		redirectedPath string
 	}
 	for name, testCase := range map[string]struct {
 		source, failedOps string
@@ -82,9 +84,11 @@ func TestRunsOfOneSource(t *testing.T) {
 		"other pipeline without a record": {StandardInput, "+a +b !+c", []step{
 			{ops: "!+a !+c", policy: PolicyDiscard, expected: "--"}, {ops: "+a", policy: PolicyResume, expected: "-"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"unrelated pipeline with one equal increment": {StandardInput, "+a +b", []step{
-			{ops: "+a +d", policy: PolicyResume, expected: "neither a part"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
+			{ops: "+a +d", policy: PolicyResume, expected: "cannot resume a part"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
+		"other pipeline with only some increments": {StandardInput, "+a +b", []step{
+			{ops: "+a", policy: PolicyResume, expected: "cannot resume a part"}, {ops: "+a", policy: PolicyDiscard, expected: "-"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"new events after a resumed part": {StandardInput, "+a +b", []step{
-			{ops: "+b", policy: PolicyResume, expected: "1"}, {ops: "+a +c", policy: PolicyResume, expected: "--"}}},
+			{ops: "+b", redirectedPath: "/part", policy: PolicyResume, expected: "1"}, {ops: "+a +c", policy: PolicyResume, expected: "--"}}},
 		"shortened pipeline after a discard": {StandardInput, "+a !+c", []step{
 			{ops: "+b +a", policy: PolicyDiscard, expected: "--"}, {ops: "+a", expected: "not the same input"}}},
 		"joined pipelines": {StandardInput, "+a +b", []step{
@@ -103,7 +107,7 @@ func TestRunsOfOneSource(t *testing.T) {
 		var firstOps []api.Op
 		for index, step := range append([]step{{ops: testCase.failedOps, hasFailed: true}}, testCase.steps...) {
 			ops, cluster := parseOps(step.ops), step.cluster+"production"
-			run, err := Begin(directory, Invocation{Source: testCase.source, ClusterID: cluster, URLs: []string{cluster[:1]}, StartedAt: start.Add(step.age)}, ops, step.policy)
+			run, err := Begin(directory, Invocation{Source: testCase.source, RedirectedPath: step.redirectedPath, ClusterID: cluster, URLs: []string{cluster[:1]}, StartedAt: start.Add(step.age)}, ops, step.policy)
 			if err != nil {
 				if !strings.Contains(step.expected, " ") || !strings.Contains(err.Error(), step.expected) {
 					t.Errorf("%s, run %d: error = %v, expected %q", name, index, err, step.expected)
