@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -75,6 +76,28 @@ func TestKnownIssueRepeatedAssignmentIsTakenForANewEvent(t *testing.T) {
 	var violation error
 	if <-bodies; !strings.Contains(<-bodies, ops[1].OpID) {
 		violation = errors.New("the repeated assignment has a new op id")
+	}
+	assertion.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueDecodedOpLosesItsIDAfterASuccess(t *testing.T) {
+	database, bodies := connectAfterOneFailure(t)
+	ops := []api.Op{viewIncrement, viewIncrement}
+	if database.Write(t.Context(), ops...) == nil {
+		t.Fatal("the first write succeeded")
+	}
+	var decoded []api.Op
+	encoded, err := json.Marshal(ops)
+	assertion.RequireNoError(t, errors.Join(err, json.Unmarshal(encoded, &decoded)))
+	for range 2 {
+		assertion.RequireNoError(t, database.Write(t.Context(), decoded[:1]...))
+	}
+	if <-bodies; !strings.Contains(<-bodies, ops[0].OpID) {
+		t.Fatal("the first repetition lacks the saved op id")
+	}
+	var violation error
+	if !strings.Contains(<-bodies, ops[0].OpID) {
+		violation = errors.New("the second repetition has a new op id")
 	}
 	assertion.ExpectFailure(t, violation)
 }

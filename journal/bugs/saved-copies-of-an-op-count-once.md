@@ -18,6 +18,7 @@ Open. One object has one encoding, and three equal encoded ops must count once, 
 Replacing the list's elements by copies would change the caller's container, and cannot work for a tuple or a generator. Storing no id would count a repetition twice.
 
 The tester also found that the manual misdescribed saved ids in Go. As in 0.2.0, a success removes the ids that the same process assigned, so that two successful calls count twice.
+That is open too: a decoded op equals a copy with `OpError.OpID`, and keeping its id would drop the next event of a program that reuses the slice.
 
 ## Cost
 
@@ -25,4 +26,4 @@ None.
 
 ## Test
 
-`test_known_issue_saved_copies_count_once`.
+`test_known_issue_saved_copies_count_once` and `TestKnownIssueDecodedOpLosesItsIDAfterASuccess`.
