@@ -26,3 +26,8 @@ One round trip for each part of a large row, and one read of its entity.
 `TestNothingOfARefusedRowIsWritten`, `TestRowWhoseSetsExceedTheLimitIsRefused`, `TestImportConsidersTheStoredState` and `TestFirstPartOfALargeRowMeetsTheLimitOfSets`.
 Open: `TestKnownIssueLargeRowIsPartlyWrittenAtTheEntityLimit`. Sets can fill between two parts, and their size includes removed elements, which no read shows.
 Undoing the earlier parts would remove elements that other writers have added too.
+
+Reading the entity's sets first, and refusing a row whose union with them exceeds the limit, was tried and undone. It passed against a mock router.
+On a busy local cluster it did not refuse 50 MB of elements for an entity with 45 MB, possibly because the read timed out. Without the check, that row is stored whole,
+because the limit applies only after a background measurement, so the check would also refuse rows that succeed.
+A row can exceed a request's 16 MiB, and the cluster admits each op separately, so a complete fix needs a transaction or a reservation in the storage nodes.
