@@ -44,6 +44,7 @@ Skipped columns and refused rows are named. The exit code is 0 only if every row
 	flags.StringVar(&options.ListSeparator, "list-separator", "", "`separator` between the elements of keywords and sets (default |)")
 	flags.StringVar(&options.Counters, "counters", "", "`initial|total`: whether increments are added to the file's counters or included in them (needed only if there are increments)")
 	flags.StringVar(&options.Quotes, "quotes", "", "`escaped|literal`: whether quotes enclose cells or are text (needed only for ambiguous rows)")
+	flags.StringVar(&options.Backslashes, "backslashes", "", "`escaped|literal`: whether backslashes in TSV are escapes of PostgreSQL's COPY or text (needed only for ambiguous rows)")
 	flags.BoolVar(&options.causes.printsAll, "all-errors", false, "print every refused row, instead of 5 for each cause")
 	flags.StringToStringVar(&options.Renames, "rename", nil, "load a column into a field of another name: `COLUMN=FIELD`")
 	flags.StringVar(&options.delimiter, "delimiter", "", "`character` between cells (default comma, tab, semicolon or |, as in the header)")

@@ -18,8 +18,8 @@ Any record with the header's width was a row. The CSV parser took the first CR f
 The row under the header of a Markdown table is skipped. The others are refused, unless their first cell is quoted. If the header ends in CR CR LF, the translation of text mode is reversed, also inside cells. A first version decided on any row, and so changed cells of CRLF files.
 `#cats,a` and `ID,Title!` under `id,title` remain data.
 
-A tester (a model) wrote the header separately, so that only the rows ended in CR CR LF, and quoted last cells kept their quotes. Half of the rows now suffice too.
-Fewer are open (`TestKnownIssueAppendedTextModeRowKeepsItsQuotes`). Dropping the extra CR in the record parser is untried.
+A tester (a model) wrote the header separately, so that only the rows ended in CR CR LF, and quoted last cells kept their quotes. A rule by the majority of rows missed a few appended ones.
+So each record that ends in CR CR LF is parsed again with the translation reversed.
 
 ## Cost
 
@@ -27,4 +27,4 @@ An id such as `# 1` or `--` needs quotes.
 
 ## Test
 
-`TestDecorationRowIsNoEntity` and `TestLineEndsOfTextModeAreReversed`.
+`TestDecorationRowIsNoEntity`, `TestTextModeIsReversedForEachRow` and `TestLineEndsOfTextModeAreReversed`.

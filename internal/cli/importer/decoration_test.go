@@ -51,3 +51,21 @@ func TestJSONArrayMayStartWithASpace(t *testing.T) {
 func TestLiteralQuotesMakeEveryLineARow(t *testing.T) {
 	checkImportedValue(t, "caption,id\n# 1 hit,v1\n", Options{Quotes: QuotesLiteral}, "caption", "# 1 hit")
 }
+
+func TestTextModeIsReversedForEachRow(t *testing.T) {
+	for _, delimiter := range []string{",", "\t"} {
+		for _, lineEnd := range []string{"\r\n", "\r\r\n"} {
+			text := "id,caption\r\nv1,\"say \"\"hi\"\"\"\r\r\nv2,\"a\r\nb\"\r\r\nv3,\"a\r\nb\"\r\nv4\r\r\n" + strings.Repeat("v5,c"+lineEnd, 10)
+			record := importText(t, strings.ReplaceAll(text, ",", delimiter), Options{})
+			if len(record.ops) != 13 || len(record.messages) != 1 || !strings.HasPrefix(record.messages[0], "line 7:") {
+				t.Fatalf("%q: %d ops and the messages %q, expected 13 and a refusal of line 7", delimiter+lineEnd, len(record.ops), record.messages)
+			}
+			expected := map[string]string{"v1": `say "hi"`, "v2": "a\nb", "v3": "a\r\nb", "v5": "c"}
+			for _, op := range record.ops {
+				if op.Set["caption"] != expected[op.ID] {
+					t.Errorf("%q: caption of %s = %q, expected %q", delimiter+lineEnd, op.ID, op.Set["caption"], expected[op.ID])
+				}
+			}
+		}
+	}
+}

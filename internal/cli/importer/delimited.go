@@ -87,6 +87,8 @@ type delimitedReader struct {
 	header headerCandidate
 	quotes string // Options.Quotes.
 	quoteEvidence
+	backslashEvidence
+	backslashes        string   // Options.Backslashes.
 	idName             string   // The normalized name of the id column.
 	columnNames        []string // Those of all columns.
 	fieldNames         []string // Those of the collection's fields, if they are known.
@@ -104,6 +106,9 @@ func openDelimited(input io.Reader, sample []byte, areLineEndsSwapped bool, opti
 	if err != nil {
 		return nil, err
 	}
+	if options.Backslashes == BackslashesEscaped && header.delimiter != '\t' {
+		return nil, fmt.Errorf("the delimiter is %q; expected a tab with --backslashes escaped", header.delimiter)
+	}
 	columns := slices.Clone(header.columns)
 	cells := make([]cell, len(columns))
 	for index := range columns {
@@ -113,7 +118,7 @@ func openDelimited(input io.Reader, sample []byte, areLineEndsSwapped bool, opti
 		cells[index].column = columns[index]
 	}
 	newReader := func(input io.Reader, evidence quoteEvidence) *delimitedReader {
-		reader := &delimitedReader{input: &recordingReader{input: input}, header: header, quotes: options.Quotes, quoteEvidence: evidence, cells: cells, areLineEndsSwapped: areLineEndsSwapped}
+		reader := &delimitedReader{input: &recordingReader{input: input}, header: header, quotes: options.Quotes, backslashes: options.Backslashes, quoteEvidence: evidence, cells: cells, areLineEndsSwapped: areLineEndsSwapped}
 		reader.idName, reader.columnNames = normalizeName(options.IDColumn), normalizeNames(header.columns)
 		reader.restartParser()
 		return reader
@@ -123,7 +128,9 @@ func openDelimited(input io.Reader, sample []byte, areLineEndsSwapped bool, opti
 	for err == nil {
 		_, err = sampleReader.readRow()
 	}
-	return &source{rowReader: newReader(input, sampleReader.quoteEvidence), header: columns, delimiter: header.delimiter}, nil
+	reader := newReader(input, sampleReader.quoteEvidence)
+	reader.backslashEvidence = sampleReader.backslashEvidence
+	return &source{rowReader: reader, header: columns, delimiter: header.delimiter}, nil
 }
 
 // restartParser continues at the first byte that has not been taken from the input.
@@ -144,6 +151,11 @@ func (r *delimitedReader) readRow() (row, error) {
 		start := len(rawRecord) - len(text)
 		r.line = r.lineCount + 1 + bytes.Count(rawRecord[:start], newline)
 		firstLineEnd := bytes.IndexByte(text, '\n')
+		isTextMode := !r.areLineEndsSwapped && !errors.Is(err, errRowTooLong) && bytes.HasSuffix(text, []byte("\r\r\n"))
+		if isTextMode { // The parser has taken the first CR for a part of the last cell.
+			text = reverseTextMode(text)
+			record, err = newCSVReader(bytes.NewReader(text), r.header.delimiter).Read()
+		}
 		if bytes.IndexByte(text, '"') >= 0 && (firstLineEnd >= 0 || !errors.Is(err, errRowTooLong)) {
 			record, isOneLine, err = r.resolveQuotes(quotedRecord{splitLines(text), record, err})
 			isOneLine = isOneLine || r.line < r.header.line && err != nil // A title's quote does not absorb the header.
@@ -185,7 +197,11 @@ func (r *delimitedReader) readRow() (row, error) {
 		if err := r.checkDecoration(record, rawRecord); err != nil {
 			return row{line: r.line, syntaxError: err}, nil
 		}
+		if isTextMode {
+			rawRecord = reverseTextMode(rawRecord)
+		}
 		r.fillCells(record, rawRecord)
+		r.resolveBackslashes(record)
 		return row{line: r.line, cells: r.cells}, nil
 	}
 }
@@ -269,7 +285,7 @@ func (r *delimitedReader) fillCells(record []string, rawRecord []byte) {
 		value := &r.cells[index]
 		rest = strings.TrimLeftFunc(rest, func(character rune) bool { return character != r.header.delimiter && unicode.IsSpace(character) })
 		quoted, length := decodeQuotedCell(rest)
-		value.text, value.kind = strings.TrimSpace(record[index]), cellText
+		value.text, value.kind, value.backslashes = strings.TrimSpace(record[index]), cellText, backslashesResolved
 		value.isQuoted = length > 0 && strings.ReplaceAll(quoted, "\r\n", "\n") == record[index]
 		if value.isQuoted {
 			value.text, rest = quoted, rest[length:]

@@ -27,13 +27,14 @@ const maxPendingLookups = 4
 
 // Options describes a file and its destination.
 type Options struct {
-	Collection string
-	IDColumn   string            // The default is "id".
-	Renames    map[string]string // The field of each column that is named differently.
-	Delimiter  rune              // 0 detects a comma, tab, semicolon or vertical bar.
-	Encoding   string            // Of a file without a byte order mark. The default is UTF-8.
-	Quotes     string            // QuotesEscaped, QuotesLiteral, or "" to decide by the content.
-	Counters   string            // CountersInitial, CountersTotal, or "" to stop where they differ.
+	Collection  string
+	IDColumn    string            // The default is "id".
+	Renames     map[string]string // The field of each column that is named differently.
+	Delimiter   rune              // 0 detects a comma, tab, semicolon or vertical bar.
+	Encoding    string            // Of a file without a byte order mark. The default is UTF-8.
+	Quotes      string            // QuotesEscaped, QuotesLiteral, or "" to decide by the content.
+	Counters    string            // CountersInitial, CountersTotal, or "" to stop where they differ.
+	Backslashes string            // BackslashesEscaped, BackslashesLiteral, or "" to refuse the TSV rows that can be either.
 	Format
 	Writer client.WriterOptions
 
@@ -75,6 +76,12 @@ func (o *Options) open(input io.Reader) (*source, error) {
 	}
 	if !slices.Contains([]string{"", CountersInitial, CountersTotal}, o.Counters) {
 		return nil, fmt.Errorf("--counters is %q; expected initial or total", o.Counters)
+	}
+	if !slices.Contains([]string{"", BackslashesEscaped, BackslashesLiteral}, o.Backslashes) {
+		return nil, fmt.Errorf("--backslashes is %q; expected escaped or literal", o.Backslashes)
+	}
+	if o.Backslashes == BackslashesEscaped {
+		o.Quotes = cmp.Or(o.Quotes, QuotesLiteral)
 	}
 	file, err := openSource(input, o)
 	if err == nil {

@@ -215,6 +215,9 @@ func (m *columnMapper) convertRow(input row) (api.Op, error) {
 }
 
 func (m *columnMapper) addCell(op *api.Op, input cell) error {
+	if err := input.checkBackslashes(); err != nil {
+		return err
+	}
 	use := input.binding
 	if use.isID {
 		if _, err := m.options.parseCell("keyword", input); err != nil {

@@ -33,11 +33,12 @@ const (
 )
 
 type cell struct {
-	column   string
-	text     string
-	kind     cellKind
-	isQuoted bool // The cell of a delimited file is enclosed in quotes.
-	binding       // Set by columnMapper.bindColumns.
+	column      string
+	text        string
+	kind        cellKind
+	backslashes backslashState
+	isQuoted    bool // The cell of a delimited file is enclosed in quotes, or decodeEscapes has set it.
+	binding          // Set by columnMapper.bindColumns.
 }
 
 type row struct {

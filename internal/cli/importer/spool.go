@@ -27,6 +27,7 @@ type spooledCell struct {
 	Column, Text string
 	Kind         cellKind
 	IsQuoted     bool
+	Backslashes  backslashState
 }
 
 // createRowSpool unlinks the file at once, so that no exit leaves it behind.
@@ -48,7 +49,7 @@ func (s *rowSpool) writeBatch(rows []row) error {
 		}
 		for _, value := range input.cells {
 			if value.isID || value.field != "" || value.column == api.ExportVisibleKey {
-				batch[index].Cells = append(batch[index].Cells, spooledCell{value.column, value.text, value.kind, value.isQuoted})
+				batch[index].Cells = append(batch[index].Cells, spooledCell{value.column, value.text, value.kind, value.isQuoted, value.backslashes})
 			}
 		}
 	}
@@ -65,7 +66,7 @@ func (s *rowSpool) readBatch() ([]row, error) {
 			rows[index].syntaxError = errors.New(input.SyntaxError)
 		}
 		for _, value := range input.Cells {
-			rows[index].cells = append(rows[index].cells, cell{column: value.Column, text: value.Text, kind: value.Kind, isQuoted: value.IsQuoted})
+			rows[index].cells = append(rows[index].cells, cell{column: value.Column, text: value.Text, kind: value.Kind, isQuoted: value.IsQuoted, backslashes: value.Backslashes})
 		}
 	}
 	return rows, err

@@ -22,7 +22,7 @@ func (r textModeReader) Read(buffer []byte) (int, error) {
 
 func reverseTextMode(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\r\n"), newline) }
 
-// detectTextMode reports whether the header's line, or half of the lines below it, end in CR CR LF, and returns sample with reverseTextMode applied.
+// detectTextMode reports whether the header's line ends in CR CR LF, and returns sample with reverseTextMode applied.
 func detectTextMode(sample []byte, options *Options) (reversed []byte, isTextMode bool) {
 	if !bytes.Contains(sample, []byte("\r\r\n")) {
 		return nil, false
@@ -32,6 +32,5 @@ func detectTextMode(sample []byte, options *Options) (reversed []byte, isTextMod
 	if err != nil {
 		return nil, false
 	}
-	hasTextModeRows := 2*bytes.Count(sample, []byte("\r\r\n")) >= bytes.Count(sample, newline)-header.line
-	return reversed, hasTextModeRows || bytes.HasSuffix(bytes.Split(sample, newline)[header.line-1], []byte("\r\r"))
+	return reversed, bytes.HasSuffix(bytes.Split(sample, newline)[header.line-1], []byte("\r\r"))
 }

@@ -1,0 +1,40 @@
+package importer
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+)
+
+func TestBackslashesAreReadAsWrittenOrRefused(t *testing.T) {
+	for _, testCase := range [][4]string{ // The flag, the caption, a skipped cell of the next row, and the expected value.
+		{"", `a\tb\nc`, "", "error: --backslashes"},
+		{"", `C:\\temp`, `\N`, "error: --backslashes"},
+		{"", `Q:\nwhy`, `a\nb`, "error: --backslashes"},
+		{"", `C:\temp\new.txt`, "", `C:\temp\new.txt`},
+		{"", `\\server\share`, "", `\\server\share`},
+		{"", `videos\new.mp4`, `videos\old.mp4`, `videos\new.mp4`},
+		{"", `"say ""a\n"""`, "", `say "a\n"`},
+		{BackslashesLiteral, `a\tb`, "", `a\tb`},
+		{BackslashesEscaped, ` a\tb\\n\r\n`, "", " a\tb\\n\r\n"},
+		{BackslashesEscaped, `"a"`, "", `"a"`},
+		{BackslashesEscaped, `\\N`, "", `\N`},
+		{BackslashesEscaped, `C:\Users`, "", "error: expected only the escapes"},
+	} {
+		text := fmt.Sprintf("id\tcaption\tnotes\nv1\t%s\tx\nv2\tb\t%s\n", testCase[1], testCase[2])
+		checkImportedValue(t, text, Options{Backslashes: testCase[0]}, "caption", testCase[3])
+	}
+	checkImportedValue(t, "id,caption\nv1,a\\nb\n", Options{}, "caption", `a\nb`)
+	checkImportedValue(t, "id\tcaption\tnotes\textra\nv1\ta\tb\\nc\t[\"d\\ne\"]\n", Options{}, "caption", "a")
+}
+
+func TestKnownIssueEscapeAfterADriveLetterIsText(t *testing.T) {
+	record := importText(t, "id\tcaption\nv1\tQ:\\nwhy\n", Options{})
+	assertion.RequireNoError(t, record.err)
+	var violation error
+	if len(record.ops) > 0 && record.ops[0].Set["caption"] != "Q:\nwhy" {
+		violation = fmt.Errorf("caption = %q, expected a line break or a refusal", record.ops[0].Set["caption"])
+	}
+	assertion.ExpectFailure(t, violation)
+}

@@ -1,0 +1,28 @@
+# Import stored the escapes of PostgreSQL's COPY as text
+
+## Found by
+
+An independent tester (a model).
+
+## Symptom
+
+A tab, line break or backslash in a file of `COPY ... TO` was stored as `\t`, `\n` or `\\`, with exit code 0.
+
+## Cause
+
+The importer knew only the `\N` of that format.
+
+## Fix
+
+A TSV row is refused if an imported cell has backslashes that all are escapes of `COPY`, and `--backslashes` chooses the reading.
+A backslash or quoting that `COPY` does not write shows that the file is not in that format.
+
+Open: `C:\temp` has both readings, and must stay a path. So `Q:\nwhy` stays text too, unless the sample or an earlier row has another escape.
+
+## Cost
+
+A TSV file whose only backslashes are like those of `videos\new.mp4` or `\\nas\videos` needs `--backslashes literal`.
+
+## Test
+
+`TestBackslashesAreReadAsWrittenOrRefused`. Open: `TestKnownIssueEscapeAfterADriveLetterIsText`.
