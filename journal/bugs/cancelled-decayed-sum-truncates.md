@@ -21,6 +21,8 @@ Lowering the top position after a cancellation would make replicas differ. The l
 Seven positions would shrink the loss, but not remove it. Version 0.2.0 keeps four, so a replica upgraded after an op would lack digits that one upgraded before has, for good.
 Only a second sum for the ops of a newer format would converge, at 64 more bytes a counter in memory. That was not built.
 
+Emptying a cancelled sum was tried. The order 2^62, -2^62, 2^-20 then gave 2^-20, but the order 2^62, 2^-20, -2^62 gave 0, so replicas would diverge.
+
 ## Cost
 
 None.

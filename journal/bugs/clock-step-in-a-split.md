@@ -26,6 +26,28 @@ These cases stay open:
 - A side that restarted before the step follows it too, as another tester (a model) found. This also worked before the fix. It has the inputs of a region that booted with wrong clocks and corrected them, which must follow, and is more common.
 - The split begins in the heartbeat between the two sides' moves.
 
+No rule covers every step while both sides take writes:
+
+1. Only the minority's clocks step. The majority sees nothing, so the minority must keep its time.
+2. All clocks step. The minority has the inputs of 1, so the majority must keep its time too.
+3. All clocks step, and the minority's machines reboot. The majority has the inputs of 2, and keeps its time. The minority has those of a different downtime
+   (a reboot after the step) or of a boot with wrong clocks (a reboot before it), and must follow.
+
+Two dead machines give the majority the inputs of 2, so a correction must wait for them. A split can also drop the last message of any exchange by which the sides agree to follow, so one side can always move alone.
+
+Five other rules were tried on six estimators, split four to two, with a step of 60 s. Each left the sides 60 s apart in a case in which they now agree:
+
+| Rule | Fixes | Breaks |
+|---|---|---|
+| Never defer | A restart of the minority; two dead machines | A step without a restart; a step of only the majority's clocks |
+| Defer for at most 15 s | The same, after 15 s | The same |
+| Never defer, and a minority follows if all clocks in reach step | Every restart; two dead machines | A step of only one side's clocks |
+| Defer at the level local too | Every restart before the step | A region that boots with slow clocks and corrects them |
+| A restarted process continues its confirmed time, as a saved reading of the boot clock would allow | Every restart without a reboot | One side reboots after the step, and the other restarts its processes |
+
+The argument does not cover a restart without a reboot, and the last rule breaks a rarer case than it fixes. It was tried only in the estimator.
+With it, restarting the nodes would no longer end a deferral for dead machines.
+
 ## Cost
 
 While two machines are unreachable, a correction of the clocks waits. With a retry window shorter than a step back, op ids from stepped clocks are refused meanwhile.
@@ -37,3 +59,4 @@ While a jump is in doubt, overwritten values are kept for up to 10 minutes, as i
 `TestBothSidesOfASplitFollowAStepAtTheHeal`, `TestStartingNodeAndRouterDeferAStepLikeTheirPeers` and `TestFloorIgnoresAJumpOfAllClocks`.
 `TestKnownIssueClockStepInASplitSeparatesTheSides` and `TestKnownIssueSideThatRestartsFollowsADeferredStep` show the first two open cases.
 `TestKnownIssueSideThatRestartedBeforeAStepFollowsIt` and `TestKnownIssueSplitBeginsAfterOneSideFollowedAStep` show the other two.
+`TestCutOffRegionFollowsACorrectionAfterAStartWithSlowClocks` shows the case in which a restarted side must follow.

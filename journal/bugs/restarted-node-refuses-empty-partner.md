@@ -18,6 +18,9 @@ Open. Both nodes have the same inputs as the first two of a new cluster, of whic
 A provisional adoption would acknowledge writes that are erased once the other machines outvote the two, so it was not built. The node now logs the remedy in this case too.
 An id in the configuration would not separate the two either: a new cluster can be started from the same configuration on emptied directories.
 
+That was tried: one machine confirmed its id beside one empty machine if its directory had the configuration's deployment id.
+The partner then got the State, but so did the empty nodes of a new cluster with one old directory. The change was dropped, because wrong data is worse than refused writes.
+
 ## Cost
 
 None.
@@ -25,3 +28,4 @@ None.
 ## Test
 
 `TestKnownIssueRestartedNodeRefusesItsOnlyReachablePeerOnAnEmptyDisk`.
+`TestNewClusterRefusesAnOldDirectoryThatStartsWithOneEmptyNode` gives the first two nodes the same inputs, and needs the opposite result.

@@ -18,6 +18,11 @@ The lost write is fixed. Once the clocks are corrected, a node saves the time at
 
 The rest is open. A client of 0.2.0 needs a stamp below its expiry and above the earlier writes, and none is both. An exact `ttl` needs each element to store its origin's lead, which is a new format that has not been tried.
 
+Resetting timestamps that are over 10 s ahead was tried. It ends the lead, but stamps later writes below earlier ones, and fails `TestTimestampsThatAreAheadAdvanceAtHalfRate`.
+
+A region that was down during the correction and restarts in a split cannot compute the others' timestamps. They have advanced at the full rate until the correction
+and at half of it since, and the region has the same files and clocks whenever the correction happened.
+
 ## Cost
 
 None.

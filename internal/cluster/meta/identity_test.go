@@ -279,3 +279,19 @@ func TestRegeneratedConfigurationNeedsNoRemovedNode(t *testing.T) {
 	}
 	c.waitUntil("a-voter confirms its cluster id", func() bool { return c.services["a-voter"].Cache().identity.Load().IsConfirmed })
 }
+
+func TestNewClusterRefusesAnOldDirectoryThatStartsWithOneEmptyNode(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitUntil("a-voter has the schema", func() bool { return c.hasCollection("a-voter", "first") })
+	c.stopAll()
+	for _, node := range c.nodes[1:] {
+		assertion.RequireNoError(t, os.RemoveAll(c.getDirectory(node.ID)))
+	}
+	c.startNode("b-voter")
+	c.startNode("a-voter")
+	assertion.RequireNoError(t, c.services["a-voter"].WaitForSurvey(t.Context()))
+	c.startNode("c-voter")
+	if c.services["c-voter"].pollNode(t.Context(), "a-voter").isReceived {
+		t.Error("c-voter polled the State of a cluster of which one directory was not erased")
+	}
+}

@@ -58,3 +58,14 @@ func TestStepIsFollowedBesidePeersOfAnEarlierVersion(t *testing.T) {
 	node.receiveWalls(time.Second, time.Minute, time.Minute, time.Minute)
 	node.checkReading(LevelConfirmed, time.Minute, 0)
 }
+
+func TestCutOffRegionFollowsACorrectionAfterAStartWithSlowClocks(t *testing.T) {
+	node := newTestNode(t, "own", 5, -time.Minute)
+	node.SetLowerBound(trueTime.Add(-time.Minute), true)
+	node.receiveWalls(0, -time.Minute)
+	node.receiveWalls(localLevelDelay, -time.Minute)
+	node.checkReading(LevelLocal, -time.Minute, -time.Minute)
+	node.ownError = 0
+	node.receiveWalls(time.Second, 0)
+	node.checkReading(LevelLocal, 0, 0)
+}
