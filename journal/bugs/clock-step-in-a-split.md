@@ -48,6 +48,9 @@ Five other rules were tried on six estimators, split four to two, with a step of
 The argument does not cover a restart without a reboot, and the last rule breaks a rarer case than it fixes. It was tried only in the estimator.
 With it, restarting the nodes would no longer end a deferral for dead machines.
 
+Removing the limit of 9 minutes was tried too. `TestKnownIssueClockStepInASplitSeparatesTheSides` still failed, but its peers send the samples of 0.2.0, beside which no step is deferred.
+The limit stays because `op_id_in_future` is not retryable: with two machines down, every op id from a corrected clock would get it.
+
 ## Cost
 
 While two machines are unreachable, a correction of the clocks waits. With a retry window shorter than a step back, op ids from stepped clocks are refused meanwhile.
