@@ -69,3 +69,36 @@ func TestCutOffRegionFollowsACorrectionAfterAStartWithSlowClocks(t *testing.T) {
 	node.receiveWalls(time.Second, 0)
 	node.checkReading(LevelLocal, 0, 0)
 }
+
+func TestSmallStepsDoNotAccumulateInASplit(t *testing.T) {
+	for _, step := range []time.Duration{1800 * time.Millisecond, -1800 * time.Millisecond} {
+		for _, stepCount := range []time.Duration{2, 4} {
+			node := newTestNode(t, "own", 5, 0)
+			node.receiveReadings(5, 0, 0)
+			for index := range stepCount {
+				for range 200 {
+					node.receiveReadings(3, (index+1)*step, step)
+					node.checkTimeError(step)
+				}
+			}
+			node.receiveReadings(5, stepCount*step, stepCount*step)
+			node.checkTimeError(stepCount * step)
+		}
+	}
+}
+
+func TestDriftIsFollowedWithTwoSilentMachines(t *testing.T) {
+	node := newTestNode(t, "own", 5, 0)
+	node.receiveReadings(5, 0, 0)
+	for drift := time.Duration(0); drift < 3*MaxSkew; drift += 200 * time.Microsecond {
+		node.receiveReadings(3, drift, drift)
+		node.checkTimeError(drift)
+	}
+}
+
+func (n *testNode) checkTimeError(expected time.Duration) {
+	n.t.Helper()
+	if actual := n.Read(n.now).Time.Sub(n.getTime(0)); actual != expected {
+		n.t.Fatalf("the time's error is %v at %v, expected %v", actual, n.now, expected)
+	}
+}

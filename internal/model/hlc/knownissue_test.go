@@ -90,3 +90,13 @@ func TestKnownIssueCorrectionWaitsForTwoDeadMachines(t *testing.T) {
 	}
 	assertion.ExpectFailure(t, checkTimesAgree(node.Read(node.now).Time, node.getTime(time.Minute)))
 }
+
+func TestKnownIssueSmallStepsAccumulateInALongSplit(t *testing.T) {
+	majority := newTestNode(t, "own", 5, 0)
+	majority.receiveReadings(5, 0, 0)
+	majority.now += 3 * time.Hour
+	for wallError := time.Second; wallError <= 5*time.Second; wallError += time.Second {
+		majority.receiveReadings(3, wallError, wallError-time.Second)
+	}
+	assertion.ExpectFailure(t, checkTimesAgree(majority.Read(majority.now).Time, majority.getTime(0)))
+}
