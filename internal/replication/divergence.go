@@ -88,7 +88,7 @@ func (r *replica) delaysPromise() bool {
 	})
 }
 
-// getReportedHorizon returns the horizon for a status. A full replica has all entries that the members held when its horizon was proved.
+// getReportedHorizon returns the least horizon for a status. A full replica has all entries that the members held when its horizon was proved.
 func (r *replica) getReportedHorizon() int64 {
 	if r.isFull() {
 		return max(r.loadedHorizon, r.reclaim.horizon)
@@ -97,6 +97,18 @@ func (r *replica) getReportedHorizon() int64 {
 }
 
 func (r *replica) getHighestHorizon() int64 { return max(r.getReportedHorizon(), r.remoteHorizon) }
+
+// getStatusHorizon includes the members' horizons once the replica has caught up with all full replicas but target, and at least one.
+// Otherwise a horizon whose owner has lost its disk would exclude an unverified target, which would never start its handoff.
+func (m *Machine) getStatusHorizon(target *link) int64 {
+	replica := target.replica
+	isOtherFull := func(link *link) bool { return link != target && link.isFull() }
+	isAhead := func(link *link) bool { return isOtherFull(link) && !m.isSynchronized(link) }
+	if replica.isInitialized && slices.ContainsFunc(replica.links, isOtherFull) && !slices.ContainsFunc(replica.links, isAhead) {
+		return replica.getHighestHorizon()
+	}
+	return replica.getReportedHorizon()
+}
 
 // raiseRemoteHorizon logs the horizon of a log replica, which has no store to recover one from.
 func (m *Machine) raiseRemoteHorizon(replica *replica, horizon int64) {

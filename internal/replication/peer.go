@@ -254,7 +254,7 @@ func (m *Machine) appendStatuses(buffer []byte, peer *peer) []byte {
 		replica := link.replica
 		status := statusReport{
 			key: link.getKey(), layoutEpoch: replica.layout.Epoch,
-			synchronizedPairs: replica.getSynchronizedPairs(), usesLog: link.isFailoverTarget(), horizon: replica.getReportedHorizon(),
+			synchronizedPairs: replica.getSynchronizedPairs(), usesLog: link.isFailoverTarget(), horizon: m.getStatusHorizon(link),
 		}
 		if replica.currentAsOf > 0 {
 			status.proofAge = max(m.now-replica.currentAsOf, 1)
