@@ -136,3 +136,31 @@ func (s *streamState) getLastReceived() uint64 {
 	}
 	return sequence
 }
+
+// repeatUncommittedPushes queues this node's own uncommitted entries for the message that has its full state.
+// peer may have lost their pushes, and positions omit them, so its barriers would not wait for them.
+func (m *Machine) repeatUncommittedPushes(peer *peer) {
+	isRepeated := map[*streamState]bool{}
+	for _, link := range peer.links {
+		if own := link.replica.ownStream; link.isFull() && link.replica.canAppend() && own != nil && own.appended > own.committed {
+			isRepeated[own], peer.awaitedPushAt = true, 0
+			for _, stream := range link.replica.streams { // An entry may be a counter set, whose relayed entries were lost with it.
+				stream.remotes[link.index].relayed = 0
+			}
+			m.relayEntriesTo(link)
+		}
+	}
+	repeatRuns := func(batch *Batch) {
+		for index := range batch.appends {
+			if appended := &batch.appends[index]; isRepeated[appended.stream] && appended.isForStore() {
+				run := batch.getRun(appended)
+				peer.pushes.addRun(&run)
+			}
+		}
+	}
+	pipeline := &m.pipelines[PipelineLive]
+	if pipeline.isLogging {
+		repeatRuns(pipeline.taken[len(pipeline.taken)-1])
+	}
+	repeatRuns(&pipeline.next)
+}

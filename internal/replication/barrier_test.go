@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 )
 
@@ -68,5 +69,43 @@ func TestAnswerToABarrierCarriesEveryPush(t *testing.T) {
 	deliverMessages(remote, origin)
 	if actual := origin.replicas[0].links[0].pushedStream.getLastReceived(); actual != 2 {
 		t.Errorf("getLastReceived = %d after the answer, expected 2", actual)
+	}
+}
+
+func TestCounterSetAwaitsAnUncommittedEntryWhosePushIsLost(t *testing.T) {
+	nodes := startClockedNodes(t, [2]time.Duration{})
+	origin, remote := nodes.machines[0], nodes.machines[1]
+	for range 2 { // The first entry is in the batch that is being logged, and the second in the next one.
+		remote.Submit(nodes.now, &Write{Ops: []Op{{Payload: []byte("op")}}, SentAt: nodes.now, TimeLeft: time.Second})
+		remote.peers[0].isMessageDue = true
+		remote.Drain(nodes.now, func(*Actions) {}) // Drops the push, and commits nothing.
+		nodes.now += lazyCommitInterval
+		remote.TakeBatch(PipelineLive)
+	}
+	write := &Write{Ops: []Op{{SetsCounter: true}}, After: hlc.FromTime(nodes.getTime(0)), SentAt: nodes.now, TimeLeft: time.Minute}
+	origin.Submit(nodes.now, write)
+	if write.HasPassedBarriers() || remote.replicas[0].ownStream.appended != 2 || !remote.pipelines[PipelineLive].isLogging {
+		t.Fatal("expected a barrier at the origin, and 2 entries and a commit in progress at its peer")
+	}
+	for range 100 {
+		nodes.now += TickInterval
+		for index, sender := range nodes.machines {
+			sender.Tick(nodes.now)
+			sender.Drain(nodes.now, func(actions *Actions) {
+				for _, message := range actions.Messages {
+					assertion.RequireNoError(t, nodes.machines[1-index].Receive(nodes.now, sender.options.Self, message.Body))
+				}
+			})
+		}
+	}
+	if write.HasPassedBarriers() {
+		t.Fatal("the set passed its barrier before the origin applied the peer's earlier entries")
+	}
+	batch := origin.TakeBatch(PipelineLive)
+	origin.Commit(nodes.now, batch)
+	origin.FinishBatch(nodes.now, batch)
+	origin.Drain(nodes.now, func(*Actions) {})
+	if applied := origin.replicas[0].getStream(remote.replicas[0].origin).applied; applied != 2 || !write.HasPassedBarriers() {
+		t.Errorf("applied = %d and HasPassedBarriers = %t after the origin's commit, expected 2 and true", applied, write.HasPassedBarriers())
 	}
 }

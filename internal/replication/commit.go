@@ -195,10 +195,14 @@ func (m *Machine) collectRuns(batch *Batch) {
 	m.slotPositions, batch.Runs = positions, slices.Grow(batch.Runs, runCount)[:runCount]
 	for index := range batch.appends {
 		if a := &batch.appends[index]; a.isForStore() {
-			batch.Runs[positions[a.slot]] = Run{a.slot, a.origin, a.after, a.through - a.after, batch.Record[a.dataStart:a.dataEnd], a.isPacked}
+			batch.Runs[positions[a.slot]] = batch.getRun(a)
 			positions[a.slot]++
 		}
 	}
+}
+
+func (b *Batch) getRun(a *appendedRun) Run {
+	return Run{a.slot, a.origin, a.after, a.through - a.after, b.Record[a.dataStart:a.dataEnd], a.isPacked}
 }
 
 func (a *appendedRun) isForStore() bool {

@@ -171,6 +171,9 @@ func (m *Machine) sendMessage(peer *peer) {
 	if peer.needsPositions {
 		header.flags, peer.needsPositions = header.flags|flagNeedsPositions, false
 	}
+	if peer.isFullStateDue && m.isReachable(peer) {
+		m.repeatUncommittedPushes(peer)
+	}
 	pushes := m.takePushes(peer, &header)
 	if m.isReachable(peer) {
 		peer.sentSequence++

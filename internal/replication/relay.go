@@ -58,15 +58,19 @@ func (m *Machine) canRelay(link *link, stream *streamState) bool {
 
 // relayEntries queues for each peer the committed entries of other origins that it has neither reported nor been relayed.
 func (m *Machine) relayEntries(replica *replica) {
-	for _, stream := range replica.streams {
-		through := min(stream.relayableRun.lastSequence(), stream.committed)
-		for index, link := range replica.links {
-			run, remote := stream.relayableRun, &stream.remotes[index]
-			if after := max(run.after, remote.committed, remote.relayed); after < through && m.canRelay(link, stream) {
-				run.trim(after, through)
-				link.peer.pushes.addRelayedRun(&run)
-				remote.relayed = through
-			}
+	for _, link := range replica.links {
+		m.relayEntriesTo(link)
+	}
+}
+
+func (m *Machine) relayEntriesTo(link *link) {
+	for _, stream := range link.replica.streams {
+		run, remote := stream.relayableRun, &stream.remotes[link.index]
+		through := min(run.lastSequence(), stream.committed)
+		if after := max(run.after, remote.committed, remote.relayed); after < through && m.canRelay(link, stream) {
+			run.trim(after, through)
+			link.peer.pushes.addRelayedRun(&run)
+			remote.relayed = through
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -73,5 +74,19 @@ func TestRelayedRunKeepsTheOriginAndLastReceivedPosition(t *testing.T) {
 	}
 	if actual := stream.getLastReceived(); actual != 5 {
 		t.Errorf("getLastReceived = %d, expected 5", actual)
+	}
+}
+
+func TestRepeatedPushFollowsTheRelayedEntries(t *testing.T) {
+	machine, stream := createRelayingMachine()
+	local, target := stream.replica, stream.replica.links[1].peer
+	machine.receivePushedRun(local.links[0], createPushedRun(stream, 0, 1, false), false)
+	stream.committed, local.origin, machine.entryBuffer = 1, 2, appendEntry(nil, 2, []byte("set"))
+	machine.relayEntries(local)
+	machine.appendOwnEntry(local)
+	expected := target.pushes.data
+	target.pushes, target.links = pushBuffer{}, local.links[1:]
+	if machine.repeatUncommittedPushes(target); !bytes.Equal(target.pushes.data, expected) {
+		t.Errorf("pushes = %x, expected the lost pushes %x", target.pushes.data, expected)
 	}
 }

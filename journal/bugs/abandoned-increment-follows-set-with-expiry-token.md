@@ -23,14 +23,19 @@ The origin observes the token before it asks, so the request's clock expires the
 is refused at once, and the router repeats it. The answer carries all of the peer's pending pushes. The origin applies those, and its own earlier entries.
 Observing the token alone would have left the third gap. No format changes.
 
+A push could also be lost while its entry stayed uncommitted. The message that recovers the session now repeats the sender's uncommitted entries, after
+the entries that it relays. Sending only their positions was rejected: they cannot be fetched, so a stalled disk would block the `set`s of other regions.
+
 Another tester (a model) showed that the increment also survives if the link between the two origins is cut, because the barrier skips a silent peer. That is open.
 
 ## Cost
 
 A `set` can wait for one more local commit. A request for positions can send a push up to 2 ms early.
-A peer of an earlier version may still hold back the pushes of those 2 ms. An entry is also missed if its push is lost and it is still uncommitted when the session has recovered.
+A peer of an earlier version may still hold back the pushes of those 2 ms. By reading, an uncommitted entry is also missed if the origin has discarded its push, as when the reorder buffer expires.
+After a lost message, a node sends its uncommitted entries, at most two batches, once more.
 
 ## Test
 
 `TestCounterSetCancelsAbandonedIncrementThatExpiresAtItsToken` and `TestAnswerToABarrierCarriesEveryPush`.
-`TestKnownIssueCounterSetMissesAnUncommittedEntryWhosePushIsLost` shows the lost push. The older peer has no test, because that needs the older binary.
+For the lost push, `TestCounterSetAwaitsAnUncommittedEntryWhosePushIsLost` and `TestRepeatedPushFollowsTheRelayedEntries`.
+`TestKnownIssueCounterSetMissesAnEntryBehindACutLink` shows the cut link. The older peer has no test, because that needs the older binary.

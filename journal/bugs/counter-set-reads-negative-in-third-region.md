@@ -27,8 +27,10 @@ Without tokens, the tester's script read 2,533 negative values in 5,175 before. 
 Open: a replica that must fetch entries, as after an outage, lost messages or a long delay, can still apply the `set` first.
 A cut link leaves a short window too, because relayed entries queue behind fetched ones that are not applied yet. Nodes of 0.2.0 take no part in relaying.
 
-Two other fixes were rejected without being built:
+Three other fixes were rejected without being built:
 
+- A read subtracts no more of a stream than the replica has. A counter has one sum for all streams, and increments can be negative: a replica that lacks a cancelled +5
+  has the same state as one that has it and a later -5. The store also adds increments to the indexed total without reading the counter, which needs a linear total.
 - The `set` names the positions that it depends on, and replicas apply it after those. That would be complete, but changes the log's format, and one stream's backlog would stall the live writes of another.
 - The origin logs the `set` only once every peer has what it subtracts. That adds a round trip, which can exceed the 400 ms of a write
   without `Feeddb-Expires`, and it must still skip a replica that is unreachable or catching up.
