@@ -14,12 +14,12 @@ Progress is measured by completed writes, and Linux wakes a writer only when abo
 
 ## Fix
 
-Open. Reading the socket's unsent bytes is untried.
+While an answer with a reservation is written, a timer wakes the connection's task every 100 ms, and `Flush` tries the socket again. `TCP_NOTSENT_LOWAT` was rejected: the kernel would buffer less, so slow readers could reach the write timeout.
 
 ## Cost
 
-None so far.
+Ten timers and system calls a second for each large answer that waits for its client.
 
 ## Test
 
-`TestKnownIssueSteadySlowReaderIsEvicted`.
+`TestSteadySlowReaderIsNotEvicted`.

@@ -185,7 +185,7 @@ func (c *connection) Write(data []byte) (count int, err error) {
 		return c.writeLarge(data)
 	}
 	if c.answer != nil {
-		c.answer.progressAt.Store(int64(time.Since(processStart)))
+		c.answer.recordProgress()
 	}
 	count, err = c.Conn.Write(data)
 	if err == nil {

@@ -12,8 +12,11 @@ import (
 const (
 	// incompleteRequestBytes is about the memory of a request that waits for its headers: a buffer and a stack.
 	incompleteRequestBytes = 2 * bufferBytes
-	// answerStallTimeout exceeds stallTimeout, because the kernel reports a reader's progress in steps of up to megabytes.
+	// answerStallTimeout exceeds stallTimeout, because a reader's progress shows in steps of at least maxInlineResponseBytes.
 	answerStallTimeout = 5 * time.Second
+	// sendRetryInterval is the time between attempts to send an answer to a full socket. Linux reports a socket as
+	// writable only once a third of its send buffer is free, which can take a steady reader longer than answerStallTimeout.
+	sendRetryInterval = 100 * time.Millisecond
 )
 
 // incompleteRequests holds the connections that wait for the headers or the short body of a request, which needs no token.
@@ -45,9 +48,26 @@ type answerMemory struct {
 	memorybudget.Reservation
 	connection *connection
 	progressAt atomic.Int64 // A time.Duration since processStart, or 0 before the first write.
+	isClosed   atomic.Bool
+}
+
+// recordProgress precedes each write. The first call starts the send retries.
+func (m *answerMemory) recordProgress() {
+	if m.progressAt.Swap(int64(time.Since(processStart))) == 0 {
+		time.AfterFunc(sendRetryInterval, m.retrySend)
+	}
+}
+
+// retrySend makes a waiting Flush try the socket again, in each sendRetryInterval until Close.
+func (m *answerMemory) retrySend() {
+	if !m.isClosed.Load() {
+		m.connection.task.Wake()
+		time.AfterFunc(sendRetryInterval, m.retrySend)
+	}
 }
 
 func (m *answerMemory) Close() error {
+	m.isClosed.Store(true)
 	m.connection.server.answers.Delete(m)
 	m.connection.answer = nil
 	m.Release()

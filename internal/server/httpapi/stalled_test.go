@@ -62,3 +62,28 @@ func TestDisconnectReleasesAnUnreadAnswer(t *testing.T) {
 	assertion.RequireNoError(t, client.Close())
 	assertion.WaitUntil(t, ioTimeout*3/4, "Server.answers is empty before the write timeout", func() bool { return countAnswers() == 0 })
 }
+
+func TestSteadySlowReaderIsNotEvicted(t *testing.T) {
+	const readInterval, answerBytes, chunkBytes, chunkCount = 250 * time.Millisecond, 24 << 20, 512 << 10, 3
+	c := startCluster(t)
+	for _, storage := range c.storage {
+		storage.paddingBytes.Store(answerBytes)
+	}
+	client := c.dialRouter()
+	defer client.Close()
+	requireSuccess(io.WriteString(client, "GET /v1/collections/videos/entities/v1?deadline_ms=20000 HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	requireSuccess(client.reader.Peek(1))
+	for range chunkCount {
+		time.Sleep(readInterval) // The socket buffers fill.
+		readAt := time.Since(processStart)
+		requireSuccess(client.reader.Discard(chunkBytes))
+		assertion.WaitUntil(t, ioTimeout/4, "progressAt advances after a read of chunkBytes", func() bool {
+			for answer := range c.server.answers.Range {
+				return time.Duration(answer.(*answerMemory).progressAt.Load()) > readAt
+			}
+			return false
+		})
+		c.server.evictStalledAnswers(answerStallTimeout)
+	}
+	requireSuccess(client.reader.Discard(answerBytes - chunkCount*chunkBytes))
+}
