@@ -59,7 +59,11 @@ func (n *Node) runDownload(snapshot *replication.Snapshot) {
 
 func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (err error) {
 	n.capacity.snapshotSpaceBytes.Store(0)
-	snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, &spaceCheckingWriter{node: n, file: file})
+	writer := &spaceCheckingWriter{node: n, file: file}
+	snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, writer)
+	if err == nil {
+		err = n.checkTableSpace(io.NewSectionReader(file, 0, writer.sizeBytes))
+	}
 	if err == nil {
 		_, err = file.Seek(0, io.SeekStart)
 	}

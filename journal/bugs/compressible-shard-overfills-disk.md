@@ -14,12 +14,14 @@ By reading: a download requires twice its compressed size, but the tables are no
 
 ## Fix
 
-Open. Using the uncompressed size is untried.
+After a download, `checkTableSpace` sums the decoded records, less the prefixes that their keys share. If they do not fit beside the disk's reserve, the download fails, and copies wait for free space of the snapshot plus that sum.
+
+The check reserves nothing. Only `computeCopyLimit`, which assumes shards of the mean size, bounds concurrent copies.
 
 ## Cost
 
-None so far.
+Each snapshot is read and decompressed once more before its installation. A copy whose tables fit only by using the reserve waits.
 
 ## Test
 
-`TestKnownIssueCompressibleShardExceedsItsRequiredSpace`.
+`TestCompressibleShardRequiresSpaceForItsTables`.
