@@ -18,6 +18,8 @@ After a download, `checkTableSpace` sums the decoded records, less the prefixes 
 
 The check reserves nothing. Only `computeCopyLimit`, which assumes shards of the mean size, bounds concurrent copies.
 
+It does not cover catching up from the peers' logs. A node that restarted on an empty disk of 87 MiB, 3 s after 94 MiB were written, stopped with `no space left on device` in its log, with and without this fix.
+
 ## Cost
 
 Each snapshot is read and decompressed once more before its installation. A copy whose tables fit only by using the reserve waits.
