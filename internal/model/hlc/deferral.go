@@ -13,7 +13,7 @@ const driftDivisor = 2000
 func (e *Estimator) deferStep(now time.Duration, agreed time.Time) bool {
 	step := agreed.Sub(e.start.Time).Abs()
 	if e.start.Level == LevelConfirmed && step <= MaxSkew {
-		return e.countSeparatedMachines(now, agreed) >= 2
+		return e.deferSmallStep(now, agreed)
 	}
 	undoesJump := agreed.Sub(e.anchor).Abs() <= MaxSkew // A minority follows that too.
 	if e.start.Level != LevelConfirmed || step > maxDeferredStep || undoesJump {
@@ -34,19 +34,26 @@ func (e *Estimator) deferStep(now time.Duration, agreed time.Time) bool {
 	return silentCount >= 2 || e.ownMachine == "" // A router may hear both sides of a split.
 }
 
-// countSeparatedMachines counts those whose last confirmed time agrees with the present time, but not with agreed.
-// That limits the sum of the small steps that a silent machine has missed.
-func (e *Estimator) countSeparatedMachines(now time.Duration, agreed time.Time) (count int) {
+// deferSmallStep limits the sum of the steps of up to MaxSkew that two silent machines have missed.
+// A node follows a peer in reach that has made the step, and a router waits for one.
+func (e *Estimator) deferSmallStep(now time.Duration, agreed time.Time) bool {
+	separatedCount, hasConfirmedPeer := 0, false
 	for _, counted := range e.votes {
 		if counted == nil || counted.reading.Level != LevelConfirmed {
 			continue
 		}
-		tolerance := MaxSkew + (now-counted.receivedAt)/driftDivisor
-		if counted.reading.Time.Sub(e.start.Time).Abs() <= tolerance && counted.reading.Time.Sub(agreed).Abs() > tolerance {
-			count++
+		skewBefore, skewAfter := counted.reading.Time.Sub(e.start.Time).Abs(), counted.reading.Time.Sub(agreed).Abs()
+		if now-counted.receivedAt <= sampleLifetime {
+			if 2*skewAfter < skewBefore {
+				return false
+			}
+			hasConfirmedPeer = true
+		}
+		if tolerance := MaxSkew + (now-counted.receivedAt)/driftDivisor; skewBefore <= tolerance && skewAfter > tolerance {
+			separatedCount++
 		}
 	}
-	return count
+	return separatedCount >= 2 || hasConfirmedPeer && e.ownMachine == ""
 }
 
 func (v *vote) hasFollowed(agreed time.Time) bool {

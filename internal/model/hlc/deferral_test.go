@@ -102,3 +102,21 @@ func (n *testNode) checkTimeError(expected time.Duration) {
 		n.t.Fatalf("the time's error is %v at %v, expected %v", actual, n.now, expected)
 	}
 }
+
+func TestSmallStepIsFollowedOnceAPeerHasFollowedIt(t *testing.T) {
+	const step = 1500 * time.Millisecond
+	node := newTestNode(t, "own", 5, 0)
+	node.receiveReadings(5, 0, 0)
+	node.receiveReadings(3, step, step)
+	node.receiveReadings(3, 2*step, 2*step)
+	node.checkTimeError(2 * step)
+}
+
+func TestStartingRouterDefersASmallStepLikeItsPeers(t *testing.T) {
+	const step = -1500 * time.Millisecond
+	router := newTestNode(t, "", 6, 0)
+	router.receiveReadings(4, 2*step, step)
+	router.checkTimeError(step)
+	router.receiveReadings(4, 2*step, 2*step)
+	router.checkTimeError(2 * step)
+}
