@@ -129,8 +129,9 @@ type Machine struct {
 	// nextRejectBefore waits until the entriesBeforePromise of every replica are replicated.
 	nextRejectBefore int64
 	// lateHandoff is the end of the last handoff that was admitted despite rejectBefore.
-	lateHandoff probeTarget
-	relocation  *relocation // Nil unless one is in progress.
+	lateHandoff  probeTarget
+	relocation   *relocation // Nil unless one is in progress.
+	salvageReads []salvageRead
 
 	unverified         unverifiedReplicas
 	hasDivergedReplica bool // A replica has divergedJoinEpoch and is not dropping yet.

@@ -101,6 +101,9 @@ func (m *Machine) planTruncation() {
 	}
 	m.beginRelocation()
 	keep := m.findOldestNeeded(true)
+	for _, read := range m.salvageReads {
+		keep = min(keep, read.location)
+	}
 	if keep.Segment() <= m.firstSegment {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -18,6 +19,12 @@ type Salvage struct {
 	state     *salvageState
 	readCount uint64
 	mergeable Run
+}
+
+// salvageRead keeps the log from location on until salvage has finished, since its stream may be relocated or dropped meanwhile.
+type salvageRead struct {
+	salvage  *Salvage
+	location wal.Location
 }
 
 // salvageState tracks the salvage of the entries of source that follow after.
@@ -123,6 +130,7 @@ func (m *Machine) startSalvage(state *salvageState) {
 	if !state.isRunning && state.through < state.source.committed {
 		salvage := &Salvage{Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, options: m.options, state: state}
 		salvage.Plan.add(state.source, state.source.slot, state.through, state.source.committed)
+		m.salvageReads = append(m.salvageReads, salvageRead{salvage, salvage.Plan.From})
 		state.isRunning, m.actions.Salvages = true, append(m.actions.Salvages, salvage)
 	}
 }
@@ -130,6 +138,7 @@ func (m *Machine) startSalvage(state *salvageState) {
 // FinishSalvage records that the entries that Split returned are durable outside the log.
 func (m *Machine) FinishSalvage(now time.Duration, salvage *Salvage) {
 	m.now = now
+	m.salvageReads = slices.DeleteFunc(m.salvageReads, func(read salvageRead) bool { return read.salvage == salvage })
 	state, run := salvage.state, &salvage.mergeable
 	switch replica := state.source.replica; {
 	case run.count == 0 || !replica.isHandingOff:
