@@ -469,6 +469,12 @@ components:
       required: [ops]
       properties:
         after: {type: string, description: The token of a write that this batch is ordered after.}
+        visibility:
+          type: string
+          enum: [immediate, eventual]
+          description: >-
+            With immediate, the default, the region's next query sees the acknowledged ops. With eventual, the router may hold
+            the batch for up to 100 ms, and queries normally see it within 1 s. Both are acknowledged once they are in two logs.
         ops: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Op"}}
     Op:
       description: Any of set, initial, increment, add and remove, or one of delete, restore and purge.

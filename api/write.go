@@ -4,8 +4,22 @@ package api
 type WriteRequest struct {
 	// After is the Token of an earlier response. It orders this batch after that write.
 	After string `json:"after,omitzero"`
-	Ops   []Op   `json:"ops"`
+	// Visibility defaults to VisibilityImmediate. It is no part of an op's identity.
+	Visibility Visibility `json:"visibility,omitzero"`
+	Ops        []Op       `json:"ops"`
 }
+
+// Visibility says whether the acknowledgement of a write waits until queries see it. Both classes are equally durable.
+type Visibility string
+
+// The classes of write.
+const (
+	// VisibilityImmediate acknowledges a write once it is in two logs and the region's next query sees it.
+	VisibilityImmediate Visibility = "immediate"
+	// VisibilityEventual acknowledges a write once it is in two logs. The router may first hold it for up to 100 ms,
+	// to combine it with others. Queries normally see it within 1 s.
+	VisibilityEventual Visibility = "eventual"
+)
 
 // Op is an atomic change to one entity.
 type Op struct {

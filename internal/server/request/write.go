@@ -37,6 +37,8 @@ type Batch struct {
 	ExpiresAt int64 // In Unix milliseconds, or 0.
 	// SentAfter is 0 unless the client may have abandoned the batch. It is then the latest time known to precede its sending.
 	SentAfter hlc.Timestamp
+	// IsEventual is set for api.VisibilityEventual.
+	IsEventual bool
 }
 
 // InvalidOp describes an op that failed validation.
@@ -69,12 +71,12 @@ type WriteParser struct {
 // Parse validates body. The batch is valid until the next call.
 // If any op is invalid, Parse returns all such ops and the error of the first.
 func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp, *api.Error) {
-	var ops, after jsontree.Value
-	if !p.parseBody(body) || !p.bindObject(p.root, required("ops", &ops), optional("after", &after)) {
+	var ops, after, visibility jsontree.Value
+	if !p.parseBody(body) || !p.bindObject(p.root, required("ops", &ops), optional("after", &after), optional("visibility", &visibility)) {
 		return nil, nil, p.err
 	}
 	p.rules, p.payloads = rules, codec.Grow(p.payloads[:0], len(body))
-	p.batch = Batch{After: p.readToken(after), Ops: p.batch.Ops[:0]}
+	p.batch = Batch{After: p.readToken(after), IsEventual: p.readVisibility(visibility) == api.VisibilityEventual, Ops: p.batch.Ops[:0]}
 	if !p.hasElements(ops, api.MaxBatchOps) {
 		return nil, nil, p.err
 	}
@@ -129,6 +131,20 @@ func (p *WriteParser) readToken(value jsontree.Value) hlc.Timestamp {
 		p.rejectf(api.CodeInvalidToken, value, "expected the token of an earlier write")
 	}
 	return hlc.Timestamp(timestamp)
+}
+
+func (p *WriteParser) readVisibility(value jsontree.Value) api.Visibility {
+	if !value.IsPresent() {
+		return api.VisibilityImmediate
+	}
+	switch string(p.readKeyword(value)) {
+	case string(api.VisibilityEventual):
+		return api.VisibilityEventual
+	case string(api.VisibilityImmediate):
+	default:
+		p.rejectf(api.CodeInvalidValue, value, "expected %q or %q", api.VisibilityImmediate, api.VisibilityEventual)
+	}
+	return api.VisibilityImmediate
 }
 
 func (p *WriteParser) readOp(value jsontree.Value) {
