@@ -9,7 +9,7 @@ import (
 )
 
 // version is the newest release in CHANGELOG.md. packaging/release.sh names its files after it.
-const version = "0.3.0"
+const version = "0.4.0"
 
 func init() { register(newVersionCommand) }
 

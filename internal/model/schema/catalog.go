@@ -168,7 +168,7 @@ type Catalog struct {
 }
 
 // LatestOpFormat is the newest format of ops that this binary reads. docs/formats/operation.md describes it.
-const LatestOpFormat = 3
+const LatestOpFormat = 4
 
 // HasProvisionalStamps reports whether ops may use format 2, which adds provisional stamps and the set of a counter.
 func (c *Catalog) HasProvisionalStamps() bool { return c.OpFormat >= 2 }

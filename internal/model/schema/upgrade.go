@@ -10,6 +10,10 @@ import (
 // HasOpFormat3 reports whether every member runs version 0.3.0 or later.
 func (c *Catalog) HasOpFormat3() bool { return c.OpFormat >= 3 }
 
+// HasOpFormat4 reports whether every member runs version 0.4.0 or later. It never becomes false again: from then on
+// the transport refuses nodes of version 0.3.0. A message or op that such a node cannot decode may be sent only if it is true.
+func (c *Catalog) HasOpFormat4() bool { return c.OpFormat >= 4 }
+
 // RequireUpgradedNodes returns an *api.Error that names feature while some node may run version 0.1.0.
 // Such a node ignores the keys of a schema that it does not know, also as the leader. None can join once this returns nil.
 func (c *Catalog) RequireUpgradedNodes(feature string) error {
