@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"io"
 	"os"
 	"runtime"
@@ -28,22 +29,47 @@ func (f asyncFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, 
 	if err != nil || category != segmentCategory || runtime.GOMAXPROCS(0) > 1 || !setDirect(file, true) || getAsyncQueue() == nil {
 		return file, err
 	}
-	return asyncSegment{file}, nil
+	return asyncSegment{file, getAsyncQueue()}, nil
 }
 
-// asyncSegment is written only by WriteAt, which returns once its data is durable.
-type asyncSegment struct{ vfs.File }
+// asyncSegment is written only by WriteAt. A request that the kernel does not accept is repeated as the blocking call,
+// which either works or reports the cause.
+type asyncSegment struct {
+	vfs.File
+	queue *asyncQueue
+}
 
 func (s asyncSegment) WriteAt(data []byte, offset int64) (int, error) {
-	return getAsyncQueue().writeDurably(s.Fd(), data, offset)
+	var pinner runtime.Pinner
+	pinner.Pin(unsafe.SliceData(data))
+	defer pinner.Unpin()
+	size, err := s.queue.runRequest(controlBlock{
+		operation: operationWrite, descriptor: uint32(s.Fd()),
+		buffer: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))), size: uint64(len(data)), offset: uint64(offset),
+	})
+	switch {
+	case errors.Is(err, errNotSubmitted):
+		return s.File.WriteAt(data, offset)
+	case err == nil && size < len(data):
+		return size, io.ErrShortWrite
+	}
+	return size, err
 }
 
-func (asyncSegment) SyncData() error { return nil }
+// SyncData is a request of its own. RWF_DSYNC on the write would save a wakeup, but gVisor accepts that flag and ignores it.
+func (s asyncSegment) SyncData() error {
+	_, err := s.queue.runRequest(controlBlock{operation: operationSyncData, descriptor: uint32(s.Fd())})
+	if errors.Is(err, errNotSubmitted) {
+		return s.File.SyncData()
+	}
+	return err
+}
+
+var errNotSubmitted = errors.New("the kernel did not accept the asynchronous request")
 
 // controlBlock is the kernel's struct iocb on a little-endian machine.
 type controlBlock struct {
-	_                       uint64
-	_, writeFlags           uint32
+	_, _                    uint64
 	operation, _            uint16
 	descriptor              uint32
 	buffer, size, offset, _ uint64
@@ -54,23 +80,27 @@ type controlBlock struct {
 type completionEvent struct{ _, _, result, _ int64 }
 
 const (
-	operationWrite  = 1 // IOCB_CMD_PWRITE
-	flagSignalEvent = 1 // IOCB_FLAG_RESFD
+	operationWrite    = 1 // IOCB_CMD_PWRITE
+	operationSyncData = 3 // IOCB_CMD_FDSYNC
+	flagSignalEvent   = 1 // IOCB_FLAG_RESFD
 )
 
-// asyncQueue runs one write at a time, and waits for it in the runtime's poller.
+// asyncQueue runs one request at a time, and waits for it in the runtime's poller.
 type asyncQueue struct {
 	context         uintptr
 	eventDescriptor int
 	events          syscall.RawConn
+	submitRequest   func(context uintptr, block *controlBlock) syscall.Errno
 
 	mutex sync.Mutex
 	block controlBlock
 }
 
 // getAsyncQueue returns nil if the kernel refuses asynchronous I/O.
-var getAsyncQueue = sync.OnceValue(func() *asyncQueue {
-	q := new(asyncQueue)
+var getAsyncQueue = sync.OnceValue(newAsyncQueue)
+
+func newAsyncQueue() *asyncQueue {
+	q := &asyncQueue{submitRequest: submitRequest}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 || cpu.IsBigEndian {
 		return nil
 	}
@@ -83,44 +113,45 @@ var getAsyncQueue = sync.OnceValue(func() *asyncQueue {
 		return nil
 	}
 	return q
-})
+}
 
-// writeDurably equals pwrite followed by fdatasync. Its system calls are raw, so they do not wake the runtime's monitor.
-func (q *asyncQueue) writeDurably(descriptor uintptr, data []byte, offset int64) (int, error) {
+func submitRequest(context uintptr, block *controlBlock) syscall.Errno {
+	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&block)))
+	return errno
+}
+
+// runRequest returns the result of a request. Its system calls are raw, so they do not wake the runtime's monitor.
+func (q *asyncQueue) runRequest(block controlBlock) (int, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	var pinner runtime.Pinner
-	pinner.Pin(unsafe.SliceData(data))
-	defer pinner.Unpin()
-	q.block = controlBlock{
-		operation: operationWrite, writeFlags: unix.RWF_DSYNC, descriptor: uint32(descriptor), flags: flagSignalEvent, eventDescriptor: uint32(q.eventDescriptor),
-		buffer: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))), size: uint64(len(data)), offset: uint64(offset),
-	}
+	q.block = block
+	q.block.flags, q.block.eventDescriptor = flagSignalEvent, uint32(q.eventDescriptor)
 	var event completionEvent
 	var errno syscall.Errno
 	isSubmitted := false
-	// Read forgets the signals that precede it, so the write is submitted from within it.
+	// Read forgets the signals that precede it, so the request is submitted from within it.
 	err := q.events.Read(func(uintptr) (isDone bool) {
+		if !isSubmitted {
+			isSubmitted = q.submitRequest(q.context, &q.block) == 0
+			return !isSubmitted
+		}
+		var noWait unix.Timespec
 		var eventCount uintptr
-		if isSubmitted {
-			var noWait unix.Timespec
-			eventCount, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
-		} else {
-			block := &q.block
-			_, _, errno = unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&block)))
-			isSubmitted = true
+		eventCount, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
+		if errno == unix.EINTR { // There is no event yet, and a signal is pending.
+			return false
 		}
 		return errno != 0 || eventCount == 1
 	})
 	switch {
 	case err != nil:
 		return 0, err
+	case !isSubmitted:
+		return 0, errNotSubmitted
 	case errno != 0:
 		return 0, errno
 	case event.result < 0:
 		return 0, syscall.Errno(-event.result)
-	case event.result < int64(len(data)):
-		return int(event.result), io.ErrShortWrite
 	}
-	return len(data), nil
+	return int(event.result), nil
 }
