@@ -1,6 +1,7 @@
 package resourceusage
 
 import (
+	"cmp"
 	"io/fs"
 	"math"
 	"path"
@@ -32,8 +33,9 @@ type MemoryReader struct {
 }
 
 type cgroup struct {
-	directory, limitFile string
-	usedKeys             [2]string // In memory.stat.
+	directory  string
+	limitFiles []string
+	usedKeys   [2]string // In memory.stat.
 }
 
 // NewMemoryReader returns a reader of the files under proc and sys in root.
@@ -43,9 +45,9 @@ func NewMemoryReader(root fs.FS) *MemoryReader {
 		switch parts := strings.SplitN(strings.TrimSpace(line), ":", 3); {
 		case len(parts) < 3:
 		case parts[1] == "":
-			r.addCgroups(cgroup{"sys/fs/cgroup", "memory.max", [...]string{"anon", "shmem"}}, parts[2])
+			r.addCgroups(cgroup{"sys/fs/cgroup", []string{"memory.max", "memory.high"}, [...]string{"anon", "shmem"}}, parts[2])
 		case slices.Contains(strings.Split(parts[1], ","), "memory"):
-			r.addCgroups(cgroup{"sys/fs/cgroup/memory", "memory.limit_in_bytes", [...]string{"total_rss", "total_shmem"}}, parts[2])
+			r.addCgroups(cgroup{"sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"}, [...]string{"total_rss", "total_shmem"}}, parts[2])
 		}
 	}
 	return r
@@ -55,7 +57,7 @@ func NewMemoryReader(root fs.FS) *MemoryReader {
 func (r *MemoryReader) addCgroups(mount cgroup, name string) {
 	group, name := mount, path.Join("/", name)
 	group.directory = path.Join(mount.directory, name)
-	if r.readFile(group.directory, group.limitFile) != "" {
+	if slices.ContainsFunc(group.limitFiles, func(file string) bool { return r.readFile(group.directory, file) != "" }) {
 		r.cgroups = append(r.cgroups, group)
 	}
 	if name != "/" {
@@ -82,25 +84,48 @@ func findNumber(content, key string) (number int64) {
 	return number
 }
 
+// reserveDivisor gives the part of a machine or a shared cgroup that no process plans to use.
+const reserveDivisor = 20
+
 // ReadUsage returns the process's usage under the lowest limit among its cgroups and its machine.
 func (r *MemoryReader) ReadUsage() Usage {
-	const machineReserveDivisor = 20
-	machine := r.readFile("proc/meminfo")
-	usage := Usage{Used: findNumber(r.readFile("proc/self/status"), "RssAnon:") << 10, Limit: findNumber(machine, "MemTotal:") << 10}
+	machine, status := r.readFile("proc/meminfo"), r.readFile("proc/self/status")
+	// gVisor has no RssAnon. VmRSS also counts mapped files, of which a node has few.
+	usage := Usage{Used: cmp.Or(findNumber(status, "RssAnon:"), findNumber(status, "VmRSS:")) << 10, Limit: findNumber(machine, "MemTotal:") << 10}
 	if usage.Limit == 0 || usage.Used == 0 {
 		return Usage{Limit: math.MaxInt64, Usable: math.MaxInt64} // Only Linux has these files.
 	}
-	usage.Usable = min(usage.Used+max(findNumber(machine, "MemAvailable:")<<10-usage.Limit/machineReserveDivisor, 0), usage.Limit)
+	machineBytes := usage.Limit
+	usage.Usable = min(usage.Used+max(findNumber(machine, "MemAvailable:")<<10-machineBytes/reserveDivisor, 0), machineBytes)
 	for _, group := range r.cgroups {
-		limit, err := strconv.ParseInt(strings.TrimSpace(r.readFile(group.directory, group.limitFile)), 10, 64)
-		if err != nil || limit >= findNumber(machine, "MemTotal:")<<10 { // "max" means no limit.
-			continue
-		}
-		// The processes of a cgroup share its limit in proportion to their use.
 		statistics := r.readFile(group.directory, "memory.stat")
-		groupUsed := max(findNumber(statistics, group.usedKeys[0])+findNumber(statistics, group.usedKeys[1]), usage.Used, 1)
-		usage = usage.Restrict(limit)
-		usage.Usable = min(usage.Usable, int64(float64(limit)*float64(usage.Used)/float64(groupUsed)))
+		if limit := r.readLimit(group, statistics); limit < machineBytes {
+			groupUsed := max(findNumber(statistics, group.usedKeys[0])+findNumber(statistics, group.usedKeys[1]), usage.Used)
+			usage = usage.Restrict(limit)
+			usage.Usable = min(usage.Usable, computeUsableBytes(limit, usage.Used, groupUsed))
+		}
 	}
 	return usage
+}
+
+// readLimit returns the lowest limit of group, or math.MaxInt64 if it has none.
+func (r *MemoryReader) readLimit(group cgroup, statistics string) int64 {
+	// In version 1, a container sees the limits of its ancestors only through this key.
+	lowest := cmp.Or(max(findNumber(statistics, "hierarchical_memory_limit"), 0), math.MaxInt64)
+	for _, file := range group.limitFiles {
+		limit, err := strconv.ParseInt(strings.TrimSpace(r.readFile(group.directory, file)), 10, 64)
+		if err == nil && limit > 0 { // "max" means no limit.
+			lowest = min(lowest, limit)
+		}
+	}
+	return lowest
+}
+
+// computeUsableBytes returns what the other processes of a cgroup leave of its limit. Several nodes in one cgroup
+// each count the same free memory, so once that is down to the reserve, each has only its share by use.
+func computeUsableBytes(limit, processUsed, groupUsed int64) int64 {
+	if freeBytes := limit - groupUsed; freeBytes > limit/reserveDivisor {
+		return processUsed + freeBytes
+	}
+	return int64(float64(limit) * float64(processUsed) / float64(groupUsed))
 }
