@@ -15,7 +15,7 @@ var writeScript = redis.NewScript(0, writeSource)
 
 // WriteOps applies a batch on the primary in one script call. With replicas, it returns once
 // the primary and one replica have fsynced it.
-func (c *connection) WriteOps(ops []workload.Op) error {
+func (c *connection) WriteOps(ops []workload.Op, _ workload.Visibility) error {
 	primary, err := c.connectTo(0)
 	if err != nil {
 		return err

@@ -23,8 +23,10 @@ type modelSystem struct {
 	divergentShards int
 	changeAnswer    func(query *workload.Query, answer *checker.Answer)
 	// writeOps, if set, handles the batches that follow the load.
-	writeOps func(model *checkertest.Model, ops []workload.Op) error
-	isLoaded atomic.Bool
+	writeOps     func(model *checkertest.Model, ops []workload.Op) error
+	observeWrite func(ops []workload.Op, visibility workload.Visibility)
+	writeDelays  [workload.VisibilityCount]time.Duration
+	isLoaded     atomic.Bool
 }
 
 func (m *modelSystem) Describe(context.Context) (Topology, error) {
@@ -66,8 +68,11 @@ func (c *modelConnection) DecodeAnswer(_ *workload.Query, answer *checker.Answer
 	return nil
 }
 
-func (c *modelConnection) WriteOps(ops []workload.Op) error {
-	time.Sleep(time.Millisecond)
+func (c *modelConnection) WriteOps(ops []workload.Op, visibility workload.Visibility) error {
+	time.Sleep(time.Millisecond + c.system.writeDelays[visibility])
+	if c.system.observeWrite != nil && c.system.isLoaded.Load() {
+		c.system.observeWrite(ops, visibility)
+	}
 	if c.system.writeOps != nil && c.system.isLoaded.Load() {
 		return c.system.writeOps(c.system.Model, slices.Clone(ops))
 	}
@@ -79,11 +84,11 @@ func (c *modelConnection) Close() {}
 
 const testRate = 200
 
-// runInVirtualTime runs the standard workload, and returns the report and the names of its failed gates.
-func runInVirtualTime(t *testing.T, system *modelSystem, output io.Writer) (report *Report, failedGates []string) {
+// runInVirtualTime runs scenarios or else the standard workload, and returns the report and the names of its failed gates.
+func runInVirtualTime(t *testing.T, system *modelSystem, output io.Writer, scenarios ...string) (report *Report, failedGates []string) {
 	synctest.Test(t, func(t *testing.T) {
 		var err error
-		report, err = Run(t.Context(), system, Options{Seed: 1, ItemCount: 2000, Rates: []float64{testRate}, Duration: 8 * time.Second, Output: output, Progress: io.Discard})
+		report, err = Run(t.Context(), system, Options{Seed: 1, ItemCount: 2000, Rates: []float64{testRate}, Scenarios: scenarios, Duration: 8 * time.Second, Output: output, Progress: io.Discard})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -150,11 +155,8 @@ func TestEachGateCanFail(t *testing.T) {
 				answer.Hits = answer.Hits[:len(answer.Hits)-1]
 			}
 		}},
-		"write_latency": {writeOps: func(model *checkertest.Model, ops []workload.Op) error {
-			time.Sleep(20 * time.Millisecond)
-			model.ApplyOps(ops)
-			return nil
-		}},
+		"immediate_writes": {writeDelays: [...]time.Duration{workload.Immediate: 20 * time.Millisecond, workload.Eventual: 0}},
+		"eventual_writes":  {writeDelays: [...]time.Duration{workload.Eventual: 150 * time.Millisecond}},
 		"visibility": {writeOps: func(model *checkertest.Model, ops []workload.Op) error {
 			time.AfterFunc(1100*time.Millisecond, func() { model.ApplyOps(ops) })
 			return nil

@@ -96,7 +96,21 @@ func (c *Cluster) Describe(ctx context.Context) (Topology, error) {
 			return Topology{}, fmt.Errorf("router %s: %w", routerURL, err)
 		}
 	}
-	return c.topology, nil
+	err = c.detectVisibilitySupport()
+	return c.topology, err
+}
+
+func (c *Cluster) detectVisibilitySupport() error {
+	for endpoint, routerURL := range c.routerURLs {
+		connection := c.connectWith(dialBlockingSocket, nil, endpoint)
+		isRefused, err := connection.refusesVisibility()
+		connection.Close()
+		if err != nil {
+			return fmt.Errorf("router %s: %w", routerURL, err)
+		}
+		c.topology.LacksVisibility = c.topology.LacksVisibility || isRefused
+	}
+	return nil
 }
 
 // routerState is what all connections know about a router.

@@ -291,8 +291,17 @@ func decodeEntity(body []byte, answer *checker.Answer) error {
 	return nil
 }
 
-func (c *httpConnection) WriteOps(ops []workload.Op) error {
-	if err := c.sendRequest("POST /v1/write", func(body []byte) []byte { return c.workload.AppendWriteJSON(body, ops, c.afterToken) }); err != nil {
+// refusesVisibility sends an empty batch, to learn whether the router is of a version before 0.4.0.
+func (c *httpConnection) refusesVisibility() (bool, error) {
+	err := c.sendRequest("POST /v1/write", func(body []byte) []byte { return append(body, `{"visibility":"eventual","ops":[]}`...) })
+	return err == nil && bytes.Contains(c.response.Body(), []byte(api.CodeUnknownField)), err
+}
+
+func (c *httpConnection) WriteOps(ops []workload.Op, visibility workload.Visibility) error {
+	if c.cluster.topology.LacksVisibility {
+		visibility = workload.Immediate
+	}
+	if err := c.sendRequest("POST /v1/write", func(body []byte) []byte { return c.workload.AppendWriteJSON(body, ops, visibility, c.afterToken) }); err != nil {
 		return err
 	}
 	if err := c.checkStatus(); err != nil {

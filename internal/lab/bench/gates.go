@@ -1,9 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 // Gate is one condition that a run must meet.
@@ -44,7 +48,7 @@ var (
 	// correctnessGates apply to every phase.
 	correctnessGates = []gateFunc{checkWrongAnswers, checkAcknowledgements}
 	// standardGates apply when there is no fault.
-	standardGates = []gateFunc{checkGoodShare, checkLateAnswers, checkBlankFeeds, checkWriteLatency, checkVisibility}
+	standardGates = []gateFunc{checkGoodShare, checkLateAnswers, checkBlankFeeds, checkImmediateWrites, checkEventualWrites, checkOwnWrites, checkVisibility}
 )
 
 const minGoodPercent = 99.9
@@ -75,15 +79,26 @@ func checkBlankFeeds(r *PhaseResult) Gate {
 	return newGate("blank_feeds", r.Queries.Blank == 0, "%d", r.Queries.Blank)
 }
 
-func checkWriteLatency(r *PhaseResult) Gate {
-	const allowanceMs = 20
+// writeAllowances is what the p99 of each class may exceed the round trip to the nearest other region by.
+var writeAllowances = [workload.VisibilityCount]time.Duration{workload.Immediate: 20 * time.Millisecond, workload.Eventual: 150 * time.Millisecond}
+
+func checkImmediateWrites(r *PhaseResult) Gate { return checkWriteLatency(r, workload.Immediate) }
+
+func checkEventualWrites(r *PhaseResult) Gate { return checkWriteLatency(r, workload.Eventual) }
+
+func checkWriteLatency(r *PhaseResult, visibility workload.Visibility) Gate {
 	passed, details := r.Writes.Unsent == 0, []string{}
-	for _, region := range r.WriteLatency {
-		limit := region.NearestRoundTripMs + allowanceMs
+	for _, region := range r.listWrites(visibility) {
+		limit := region.NearestRoundTripMs + convertToMs(writeAllowances[visibility])
 		passed = passed && region.P99 <= limit
 		details = append(details, fmt.Sprintf("%s %.1f ms (limit %.0f)", region.Region, region.P99, limit))
 	}
-	return newGate("write_latency", passed, "p99 %s; %d ops unsent", strings.Join(details, ", "), r.Writes.Unsent)
+	return newGate(visibility.String()+"_writes", passed, "p99 %s; %d ops unsent", cmp.Or(strings.Join(details, ", "), "of no request"), r.Writes.Unsent)
+}
+
+// checkOwnWrites is not a correctness gate, because a router that finds a node slow may read its shards in another region.
+func checkOwnWrites(r *PhaseResult) Gate {
+	return newGate("own_writes", r.Writes.NotReadBack == 0, "%d of %d single hides and follows were absent from the viewer's next feed", r.Writes.NotReadBack, r.Writes.ReadBack)
 }
 
 func checkVisibility(r *PhaseResult) Gate {

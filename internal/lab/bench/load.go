@@ -91,7 +91,7 @@ func (s *session) loadEntities(ctx context.Context, name string, from, to, batch
 		s.history.RecordSettled(ops)
 		ctx, cancel := context.WithTimeout(ctx, offlineTimeout)
 		defer cancel()
-		return writeUntilAcknowledged(newContextSleep(ctx), connection, ops, func(err error) {
+		return writeUntilAcknowledged(newContextSleep(ctx), connection, ops, workload.Immediate, func(err error) {
 			if isReportDue() {
 				s.logProgress("  %d%%, resending after: %v", 100*(int(start)-from)/(to-from), err)
 			}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 const (
@@ -54,6 +56,9 @@ type WriteCounts struct {
 	Unacknowledged int64 `json:"unacknowledged"`
 	Unsent         int64 `json:"unsent"`
 	ResentBatches  int64 `json:"resent_batches"`
+	// ReadBack counts the single hides and follows that their viewer's next feed was checked for, and NotReadBack those that it lacked.
+	ReadBack    int64 `json:"read_back"`
+	NotReadBack int64 `json:"not_read_back"`
 }
 
 // TimelinePoint describes the requests that were scheduled in one TimelineInterval.
@@ -83,8 +88,8 @@ type measurements struct {
 	SendDelay            histogram
 	VisibilityLag        histogram
 	IdlePauses           histogram
-	// WriteLatency is indexed by endpoint.
-	WriteLatency    []histogram
+	// WriteLatency is indexed by endpoint and class.
+	WriteLatency    [][workload.VisibilityCount]histogram
 	OmissionSamples int64
 	// Causes counts the reasons of degraded answers, and where late answers were delayed.
 	Causes      map[string]int64
@@ -100,7 +105,7 @@ type measurements struct {
 }
 
 func newMeasurements(endpointCount int) measurements {
-	return measurements{WriteLatency: make([]histogram, endpointCount), Causes: map[string]int64{}}
+	return measurements{WriteLatency: make([][workload.VisibilityCount]histogram, endpointCount), Causes: map[string]int64{}}
 }
 
 func (m *measurements) getTimelinePoint(offset time.Duration) *TimelinePoint {
@@ -134,12 +139,16 @@ func (m *measurements) addFrom(other *measurements) {
 	m.Writes.Unacknowledged += other.Writes.Unacknowledged
 	m.Writes.Unsent += other.Writes.Unsent
 	m.Writes.ResentBatches += other.Writes.ResentBatches
+	m.Writes.ReadBack += other.Writes.ReadBack
+	m.Writes.NotReadBack += other.Writes.NotReadBack
 	m.QueryLatency.addFrom(&other.QueryLatency)
 	m.SendDelay.addFrom(&other.SendDelay)
 	m.VisibilityLag.addFrom(&other.VisibilityLag)
 	m.IdlePauses.addFrom(&other.IdlePauses)
 	for endpoint := range min(len(m.WriteLatency), len(other.WriteLatency)) {
-		m.WriteLatency[endpoint].addFrom(&other.WriteLatency[endpoint])
+		for visibility := range workload.VisibilityCount {
+			m.WriteLatency[endpoint][visibility].addFrom(&other.WriteLatency[endpoint][visibility])
+		}
 	}
 	m.OmissionSamples += other.OmissionSamples
 	for cause, count := range other.Causes {

@@ -17,8 +17,8 @@ type request struct {
 	phase     *phaseRun
 	scheduled time.Time
 	random    workload.Random
-	// duplicateOps is set for the second copy of a batch.
-	duplicateOps []workload.Op
+	// duplicate is set for the second copy of a batch.
+	duplicate *batch
 }
 
 // worker is a task that owns one connection, and the request that it is sending.
@@ -154,7 +154,7 @@ func (c offloadedConnection) SendQuery(query *workload.Query) (err error) {
 	return err
 }
 
-func (c offloadedConnection) WriteOps(ops []workload.Op) (err error) {
-	c.task.RunBlocking(func() { err = c.Connection.WriteOps(ops) })
+func (c offloadedConnection) WriteOps(ops []workload.Op, visibility workload.Visibility) (err error) {
+	c.task.RunBlocking(func() { err = c.Connection.WriteOps(ops, visibility) })
 	return err
 }

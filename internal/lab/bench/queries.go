@@ -70,7 +70,7 @@ func estimateQueryCost(phases []phase) time.Duration {
 func (t *trial) newQueryTraffic(phases []phase) traffic {
 	return traffic{
 		getRate:     func(p *phase) float64 { return p.queryRate },
-		requestCost: estimateQueryCost(phases), maxConnections: 3072,
+		requestCost: estimateQueryCost(phases), maxLatency: workload.Deadline + deadlineSlack, maxConnections: 3072,
 		sendRequest: t.runQuery, recordUnsent: (*measurements).recordUnsentQuery,
 	}
 }
@@ -85,7 +85,13 @@ func (t *trial) runQuery(w *worker) {
 	} else {
 		attempt.query = next.phase.drawQuery(&next.random)
 	}
-	if t.sendAndCheck(w.connection, attempt) && t.sampleRequested.Load() && t.sampleRequested.Swap(false) {
+	var isCorrect bool
+	if !isSide && next.phase.hasStandardQueries && attempt.query.Kind == workload.QueryFeed {
+		isCorrect = t.sendStandardFeed(w, attempt)
+	} else {
+		isCorrect = t.sendAndCheck(w.connection, attempt)
+	}
+	if isCorrect && t.sampleRequested.Load() && t.sampleRequested.Swap(false) {
 		t.samples <- timedSample{t.history.NewSample(&attempt.query, &attempt.answer), attempt.sent, next.phase}
 	}
 	counts := attempt.classifyOutcome(next.scheduled)

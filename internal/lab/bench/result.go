@@ -3,6 +3,8 @@ package bench
 import (
 	"slices"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 // Report is the result of a benchmark run. Its JSON form is the output of --json.
@@ -69,9 +71,10 @@ type PhaseResult struct {
 	Gates    []Gate               `json:"gates"`
 }
 
-// RegionWrites is the latency of the batches sent to one region.
+// RegionWrites is the latency of the write requests of one class that were sent to one region.
 type RegionWrites struct {
 	Region             string  `json:"region"`
+	Visibility         string  `json:"visibility"`
 	NearestRoundTripMs float64 `json:"nearest_round_trip_ms"`
 	Percentiles
 }
@@ -97,20 +100,42 @@ func (s *session) buildPhaseResult(run *phaseRun, m *measurements) *PhaseResult 
 	if !result.Servers.Unmeasured {
 		result.GoodPerCore = divide(result.GoodRate, result.Servers.Cores)
 	}
-	for _, regionEndpoint := range s.topology.listRegionEndpoints() {
-		first := s.topology.Endpoints[regionEndpoint]
-		var latency histogram
-		for index, endpoint := range s.topology.Endpoints {
-			if endpoint.Region == first.Region {
-				latency.addFrom(&m.WriteLatency[index])
-			}
-		}
-		result.WriteLatency = append(result.WriteLatency, RegionWrites{first.Region, convertToMs(first.NearestRoundTrip), latency.computePercentiles()})
+	for visibility := range workload.VisibilityCount {
+		result.WriteLatency = append(result.WriteLatency, s.summarizeWrites(m, visibility)...)
 	}
 	for _, evaluate := range slices.Concat(run.gates, correctnessGates) {
 		result.Gates = append(result.Gates, evaluate(result))
 	}
 	return result
+}
+
+func (s *session) summarizeWrites(m *measurements, visibility workload.Visibility) (regions []RegionWrites) {
+	for _, regionEndpoint := range s.topology.listRegionEndpoints() {
+		first := s.topology.Endpoints[regionEndpoint]
+		var latency histogram
+		for index, endpoint := range s.topology.Endpoints {
+			if endpoint.Region == first.Region {
+				latency.addFrom(&m.WriteLatency[index][visibility])
+			}
+		}
+		regions = append(regions, RegionWrites{first.Region, visibility.String(), convertToMs(first.NearestRoundTrip), latency.computePercentiles()})
+	}
+	return regions
+}
+
+// listWrites returns the regions that received writes of a class.
+func (r *PhaseResult) listWrites(visibility workload.Visibility) []RegionWrites {
+	return slices.DeleteFunc(slices.Clone(r.WriteLatency), func(region RegionWrites) bool {
+		return region.Visibility != visibility.String() || region.Count == 0
+	})
+}
+
+// findWorstWriteP99 returns the highest p99 of a class over the regions, in milliseconds.
+func (r *PhaseResult) findWorstWriteP99(visibility workload.Visibility) (p99Ms float64) {
+	for _, region := range r.listWrites(visibility) {
+		p99Ms = max(p99Ms, region.P99)
+	}
+	return p99Ms
 }
 
 func (t *TrialResult) listGates() (gates []Gate) {

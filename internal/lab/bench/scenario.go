@@ -50,6 +50,13 @@ func (s scenario) withExtraFields(fields workload.ExtraFields) scenario {
 func listScenarios() []scenario {
 	return slices.Concat([]scenario{
 		newScenario(StandardScenario, "feeds, searches and five ops per query", (*session).buildStandardPhases).withSweepSupport(),
+		newScenario("immediate-writes", "the standard workload with every batch immediate, and no op sent alone", func(s *session, rate float64) []phase {
+			phases := s.buildStandardPhases(rate)
+			for index := range phases {
+				phases[index].hasImmediateBatches = true
+			}
+			return phases
+		}),
 		newScenario("parts", "no load, then only the queries, then only the writes", (*session).buildPartPhases),
 		newScenario("overload", "twice --rate, which should be the capacity", (*session).buildOverloadPhases),
 		newScenario("query-overload", "overload, with the writes at their usual rate", func(s *session, rate float64) []phase {
@@ -188,7 +195,7 @@ func (s *session) newWarmup(rate float64) phase { return newPhase(warmupPhaseNam
 func (s *session) getReferenceDuration() time.Duration { return min(s.Duration/2, 10*time.Second) }
 
 func (s *session) buildStandardPhases(rate float64) []phase {
-	return []phase{s.newWarmup(rate), newPhase("steady", rate, s.Duration, standardGates...)}
+	return []phase{s.newWarmup(rate), newPhase(steadyPhaseName, rate, s.Duration, standardGates...)}
 }
 
 func (s *session) buildPartPhases(rate float64) []phase {
@@ -196,7 +203,7 @@ func (s *session) buildPartPhases(rate float64) []phase {
 		newPhase("idle", 0, s.Duration),
 		s.newWarmup(rate).withOpRate(0),
 		newPhase("queries", rate, s.Duration, queryGates...).withOpRate(0),
-		newPhase("writes", 0, s.Duration, checkWriteLatency).withOpRate(rate * workload.OpsPerQuery),
+		newPhase("writes", 0, s.Duration, checkImmediateWrites, checkEventualWrites).withOpRate(rate * workload.OpsPerQuery),
 	}
 }
 

@@ -1,6 +1,10 @@
 package bench
 
-import "time"
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/lab/workload"
+)
 
 var (
 	// queryGates apply to a phase in which every answer should be good.
@@ -42,10 +46,7 @@ func checkWriteRecovery(r *PhaseResult) Gate {
 }
 
 func checkOverloadWrites(r *PhaseResult) Gate {
-	p99Ms := 0.0
-	for _, region := range r.WriteLatency {
-		p99Ms = max(p99Ms, region.P99)
-	}
+	p99Ms := max(r.findWorstWriteP99(workload.Immediate), r.findWorstWriteP99(workload.Eventual))
 	return newGate("overload_writes", p99Ms < 1000 && r.Writes.Unsent == 0, "p99 %.0f ms (limit 1000), %d ops unsent", p99Ms, r.Writes.Unsent)
 }
 

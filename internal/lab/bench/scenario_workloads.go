@@ -262,7 +262,9 @@ func listWriteScenarios() []scenario {
 			}
 		}),
 		newWriteScenario("lagging-queue", "op ids whose times are spread over the last 6 hours", 1, func(s *session, changed *phase) { changed.drawOp = s.workload.DrawLaggingOp }),
-		newWriteScenario("single-ops", "one op per request, at a tenth of the ops", 0.1, func(_ *session, changed *phase) { changed.batchSize = 1 }),
+		newWriteScenario("single-ops", "one op per immediate request, at a tenth of the ops", 0.1, func(_ *session, changed *phase) {
+			changed.batchSize, changed.hasImmediateBatches = 1, true
+		}),
 		newScenario("write-burst", "25 times the ops for one second", func(s *session, rate float64) []phase {
 			return []phase{
 				s.newWarmup(rate),

@@ -21,6 +21,8 @@ type traffic struct {
 	getRate func(*phase) float64
 	// requestCost is the approximate CPU time of one request in the load generator.
 	requestCost time.Duration
+	// maxLatency is the time that a request is promised to take at most.
+	maxLatency time.Duration
 	// maxConnections is the mean over the endpoints. Past it requests wait, and the wait counts as latency.
 	maxConnections int
 	sendRequest    func(*worker)
@@ -70,7 +72,7 @@ func (t *trial) addSenders(threads []*sendThread, kind traffic, phases []phase) 
 	shared.spareConnections.Store(int64(budget))
 	for _, thread := range threads {
 		added := &sender{traffic: kind, trial: t, schedule: shared, recorderIndex: thread.recorderIndex, loop: thread.loop}
-		initialSize := min(max(2, budget/len(threads)/len(t.topology.Endpoints)), 2+int(poolRate*(workload.Deadline+deadlineSlack).Seconds()))
+		initialSize := min(max(2, budget/len(threads)/len(t.topology.Endpoints)), 2+int(poolRate*kind.maxLatency.Seconds()))
 		if thread.isSpare() {
 			initialSize /= 2
 		} else {

@@ -23,7 +23,7 @@ func TestSpareThreadKeepsTheSchedule(t *testing.T) {
 		var mutex sync.Mutex
 		var stall sync.Once
 		isSent := map[time.Time]bool{}
-		kind := traffic{getRate: func(*phase) float64 { return rate }, maxConnections: 100, sendRequest: func(w *worker) {
+		kind := traffic{getRate: func(*phase) float64 { return rate }, maxLatency: 60 * time.Millisecond, maxConnections: 100, sendRequest: func(w *worker) {
 			mutex.Lock()
 			if delay := time.Since(w.request.scheduled); isSent[w.request.scheduled] || delay < 0 || delay > 2*time.Millisecond {
 				t.Errorf("a request is sent after %v; repeated is %t", delay, isSent[w.request.scheduled])

@@ -20,6 +20,7 @@ const (
 // batch is a pooled buffer of ops.
 type batch struct {
 	ops          []workload.Op
+	visibility   workload.Visibility
 	acknowledged time.Time
 	next         *batch
 }

@@ -35,7 +35,7 @@ type Connection interface {
 	DecodeAnswer(query *workload.Query, answer *checker.Answer) error
 	// WriteOps returns nil if every op is acknowledged. Otherwise the same ops are sent again,
 	// unless the error wraps ErrInvalidRequest.
-	WriteOps(ops []workload.Op) error
+	WriteOps(ops []workload.Op, visibility workload.Visibility) error
 	Close()
 }
 
@@ -68,6 +68,8 @@ type Topology struct {
 	// StorageNodesPerRegion is the mean over the regions, or 0 for a system that is not a feeddb cluster.
 	StorageNodesPerRegion float64 `json:"storage_nodes_per_region,omitempty"`
 	TLS                   bool    `json:"tls"`
+	// LacksVisibility is true if a router refuses the key "visibility". Requests then omit it, so all writes are immediate.
+	LacksVisibility bool `json:"lacks_visibility,omitempty"`
 }
 
 // Endpoint is a server that takes an equal share of the traffic.

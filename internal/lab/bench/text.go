@@ -1,11 +1,14 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
 const gibibyte = 1 << 30
@@ -25,7 +28,7 @@ func writeTrial(output io.Writer, trial *TrialResult) {
 }
 
 func writeRow(output io.Writer, label, format string, arguments ...any) {
-	fmt.Fprintf(output, "  %-20s %s\n", label, fmt.Sprintf(format, arguments...))
+	fmt.Fprintf(output, "  %-21s %s\n", label, fmt.Sprintf(format, arguments...))
 }
 
 func (c QueryCounts) String() string {
@@ -54,7 +57,7 @@ func writePhase(output io.Writer, r *PhaseResult) {
 	}
 	for _, region := range r.WriteLatency {
 		if region.Count > 0 {
-			writeRow(output, "write latency "+region.Region, "%v", region.Percentiles)
+			writeRow(output, region.Visibility+" writes "+region.Region, "%v", region.Percentiles)
 		}
 	}
 	writeUsage(output, r)
@@ -118,11 +121,29 @@ func describeConditions(topology *Topology) string {
 	if topology.StorageNodesPerRegion == 0 {
 		return ""
 	}
-	encryption := "plaintext"
+	conditions := "plaintext"
 	if topology.TLS {
-		encryption = "TLS"
+		conditions = "TLS"
 	}
-	return fmt.Sprintf("%.4g storage nodes a region, %s, ", topology.StorageNodesPerRegion, encryption)
+	if topology.LacksVisibility {
+		conditions += ", no eventual writes"
+	}
+	return fmt.Sprintf("%.4g storage nodes a region, %s, ", topology.StorageNodesPerRegion, conditions)
+}
+
+// writeSummaries prints one line for each steady phase, with the figures by which runs are compared.
+func writeSummaries(output io.Writer, trials []*TrialResult) {
+	for _, trial := range trials {
+		r := trial.Phases[len(trial.Phases)-1]
+		if r.Name != steadyPhaseName {
+			continue
+		}
+		fmt.Fprintf(output, "\nsummary %s %.0f/s: good %.3f%%, p50 %.1f p99 %.1f ms, late %d, refused %d; write p99 immediate %.0f eventual %.0f ms; "+
+			"cores %s, generator %.2f, idle %.2f; %.0f good/s per core; failed: %s",
+			trial.Scenario, r.QueryRate, computePercent(r.Queries.Good, r.Queries.Offered), r.QueryLatency.P50, r.QueryLatency.P99, r.Queries.Late+r.Queries.Unsent, r.Queries.Failed,
+			r.findWorstWriteP99(workload.Immediate), r.findWorstWriteP99(workload.Eventual),
+			formatMap(sumCoresByRole(r.Nodes), "%.2f"), r.GeneratorCores, r.Machine.IdleCores, r.GoodPerCore, cmp.Or(strings.Join(listFailedGates(r.Gates), " "), "none"))
+	}
 }
 
 // writeConclusion prints the final checks, and the headline as the last line.
@@ -131,6 +152,8 @@ func writeConclusion(output io.Writer, report *Report, failedGates []string) {
 	writeGates(output, report.Verification.Gates, report.Verification.Errors)
 	if report.Sweep != nil {
 		writeSweep(output, report.Sweep)
+	} else {
+		writeSummaries(output, report.Trials)
 	}
 	verdict := "all gates passed"
 	if !report.Passed {

@@ -28,6 +28,10 @@ type phase struct {
 	batchSize int
 	drawQuery func(*workload.Random) workload.Query
 	drawOp    func(*workload.Random, time.Time) workload.Op
+	// hasStandardQueries is set by applyDefaults if drawQuery is nil.
+	hasStandardQueries bool
+	// hasImmediateBatches sends every batch as workload.Immediate with op ids only where drawOp assigns them, and no op alone.
+	hasImmediateBatches bool
 	// drawSideQuery supplies sideShare of the queries. They are checked, but are counted apart
 	// and have no latency gate.
 	drawSideQuery func(*workload.Random) workload.Query
@@ -40,7 +44,7 @@ type phase struct {
 	gates []gateFunc
 }
 
-const warmupPhaseName = "warmup"
+const warmupPhaseName, steadyPhaseName = "warmup", "steady"
 
 // getProfileDuration leaves a gap before the next phase, because a node records one CPU profile at a time.
 func (p phase) getProfileDuration() time.Duration {
@@ -96,6 +100,7 @@ type trial struct {
 	current   atomic.Pointer[phaseRun]
 	threads   []*sendThread
 	schedules []*schedule
+	reactions []*regionReactions // Indexed by endpoint.
 	// sampleRequested asks the next answer to be sent to samples.
 	sampleRequested atomic.Bool
 	samples         chan timedSample
@@ -108,7 +113,7 @@ func (t *trial) applyDefaults(next *phase) {
 		next.batchSize = min(max(int(opsPerRegion), 1), workload.MaxBatchSize)
 	}
 	if next.drawQuery == nil {
-		next.drawQuery = t.drawStandardQuery
+		next.drawQuery, next.hasStandardQueries = t.drawStandardQuery, true
 	}
 	if next.drawOp == nil {
 		next.drawOp = t.workload.DrawOp
@@ -186,7 +191,7 @@ func suspendGarbageCollection() (resume func()) {
 func (s *session) runTrial(ctx context.Context, scenario string, rate float64, phases []phase) (*TrialResult, error) {
 	defer suspendGarbageCollection()()
 	s.logProgress("running %s at %.0f queries/s", scenario, rate)
-	t := &trial{session: s, samples: make(chan timedSample, 1)}
+	t := &trial{session: s, reactions: newReactions(&s.topology), samples: make(chan timedSample, 1)}
 	runs, readings, err := t.runPhases(ctx, fmt.Sprintf("%s-%.0f", scenario, rate), phases)
 	if err != nil {
 		return nil, err

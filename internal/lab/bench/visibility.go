@@ -53,6 +53,7 @@ func (t *trial) probeVisibility(ctx, resendCtx context.Context, endpoint int) {
 				return
 			}
 			run, sent := t.current.Load(), &batch{ops: []workload.Op{probe.op}}
+			run.prepareBatch(sent, &random, time.Now())
 			t.history.RecordSent(sent.ops)
 			if !t.writeBatch(newContextSleep(resendCtx), sharedRecorder, connections[endpoint], run, sent) {
 				return

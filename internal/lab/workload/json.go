@@ -36,8 +36,11 @@ func appendIDMember(buffer []byte, name string, prefix byte, indexes ...uint32) 
 }
 
 // AppendWriteJSON appends the body of POST /v1/write. after is a token or empty.
-func (w *Workload) AppendWriteJSON(buffer []byte, ops []Op, after []byte) []byte {
+func (w *Workload) AppendWriteJSON(buffer []byte, ops []Op, visibility Visibility, after []byte) []byte {
 	buffer = append(buffer, '{')
+	if visibility != Immediate {
+		buffer = appendStrings(buffer, `"visibility":"`, visibility.String(), `",`)
+	}
 	if len(after) > 0 {
 		buffer = append(append(append(buffer, `"after":"`...), after...), `",`...)
 	}

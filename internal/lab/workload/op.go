@@ -11,11 +11,27 @@ const (
 	MaxBatchSize = 100
 	// DuplicateShare is the share of batches that are also sent to another region.
 	DuplicateShare = 0.01
+	// SingleOpShare is the share of ops that are a viewer's hide or follow, sent alone as Immediate.
+	SingleOpShare = 1.0 / 200
 
 	// The items of the first trendingRankCount popularity ranks are replaced every trendingPeriod.
 	trendingRankCount = 1000
 	trendingPeriod    = 10 * time.Second
 )
+
+// Visibility is the class of a write request.
+type Visibility uint8
+
+// The classes of write.
+const (
+	// Immediate writes show in the region's next query. Requests omit the key, because it is the default.
+	Immediate Visibility = iota
+	// Eventual writes may wait in the router to be combined with others.
+	Eventual
+	VisibilityCount
+)
+
+func (v Visibility) String() string { return [VisibilityCount]string{"immediate", "eventual"}[v] }
 
 // OpKind is the type of a write.
 type OpKind uint8
@@ -62,6 +78,13 @@ type Op struct {
 // HasID reports whether the op has an op id.
 func (o *Op) HasID() bool { return o.ID != [16]byte{} }
 
+// AssignID gives the op an op id unless it has one, as the clients do.
+func (o *Op) AssignID(random *Random, now time.Time) {
+	if !o.HasID() {
+		o.ID = drawOpID(random, now)
+	}
+}
+
 // NewCreateViewerOp returns the op that stores a viewer's initial sets.
 func (w *Workload) NewCreateViewerOp(viewer uint32) Op {
 	return Op{Kind: OpCreateViewer, Entity: viewer, Lists: w.GenerateViewerLists(viewer)}
@@ -103,12 +126,27 @@ func (w *Workload) DrawOp(random *Random, now time.Time) Op {
 	}
 }
 
-// drawFollowChange returns a follow or an unfollow. The direction is a function of the viewer
-// and the creator, so no two ops conflict.
+// DrawReaction returns a hide of an item that the viewer was shown, or a follow of its creator.
+func (w *Workload) DrawReaction(random *Random, viewer, item uint32) Op {
+	if change := w.newFollowChange(viewer, w.Item(item).Creator); change.Kind == OpFollow && random.Uint32N(100) < 100*50/followPercent {
+		return change
+	}
+	return Op{Kind: OpAddHidden, Entity: viewer, Element: item}
+}
+
 func (w *Workload) drawFollowChange(random *Random) Op {
-	op := Op{Kind: OpFollow, Entity: w.DrawViewer(random, Partition{}), Element: w.creators.drawRank(random)}
+	return w.newFollowChange(w.DrawViewer(random, Partition{}), w.creators.drawRank(random))
+}
+
+// followPercent is the share of follows among the changes to viewers' follows.
+const followPercent = 70
+
+// newFollowChange returns a follow or an unfollow. The direction is a function of the viewer
+// and the creator, so no two ops conflict.
+func (w *Workload) newFollowChange(viewer, creator uint32) Op {
+	op := Op{Kind: OpFollow, Entity: viewer, Element: creator}
 	direction := w.deriveRandom(purposeFollowDirection, uint64(op.Entity)<<28^uint64(op.Element))
-	if direction.Uint32N(10) < 3 {
+	if direction.Uint32N(100) < 100-followPercent {
 		op.Kind = OpUnfollow
 	}
 	return op

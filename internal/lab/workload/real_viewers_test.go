@@ -23,7 +23,7 @@ func TestRealViewersHave2500SeenItems(t *testing.T) {
 	requireNear(t, "the mean of seen items", seenCount/viewerCount, 2500, 0.15)
 
 	var request struct{ Ops []api.Op }
-	if err := json.Unmarshal(w.AppendWriteJSON(nil, w.AppendLoadOps(nil, w.NewCreateViewerOp(0)), nil), &request); err != nil {
+	if err := json.Unmarshal(w.AppendWriteJSON(nil, w.AppendLoadOps(nil, w.NewCreateViewerOp(0)), Immediate, nil), &request); err != nil {
 		t.Fatal(err)
 	}
 	var loaded []string

@@ -141,7 +141,7 @@ func TestRequestsAreValidAndStable(t *testing.T) {
 		for range MaxBatchSize {
 			ops = append(ops, w.DrawOp(random, w.Epoch))
 		}
-		writeBody, queryBody := w.AppendWriteJSON(nil, ops, []byte("00ff")), w.AppendQueryJSON(nil, new(w.DrawQuery(random, Partition{})))
+		writeBody, queryBody := w.AppendWriteJSON(nil, ops, Immediate, []byte("00ff")), w.AppendQueryJSON(nil, new(w.DrawQuery(random, Partition{})))
 		var write api.WriteRequest
 		decodeStrictly(t, writeBody, &write)
 		decodeStrictly(t, queryBody, new(api.QueryRequest))

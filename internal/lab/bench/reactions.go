@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/lab/checker"
+	"github.com/feeddb/feeddb/internal/lab/workload"
+)
+
+// regionReactions connects one region's feeds with the hides and follows that are sent alone.
+//
+// Such a write must show in its viewer's next query. A random viewer's next query would come seconds
+// later, and would rarely contain a random item, so it would prove nothing. Therefore the write reacts
+// to a hit of a recent feed, and once it is acknowledged the region's next scheduled feed is that
+// viewer's. The rate of queries does not change, and their viewers stay uniform.
+type regionReactions struct {
+	// shown is viewer<<32 | item for a recent feed to which no write has reacted, or noShownItem.
+	shown atomic.Uint64
+	// acknowledged holds the writes that no feed has checked yet.
+	acknowledged chan workload.Op
+}
+
+const noShownItem = math.MaxUint64
+
+// newReactions returns the state of each endpoint's region.
+func newReactions(topology *Topology) []*regionReactions {
+	const maxUncheckedCount = 4096
+	byRegion, byEndpoint := map[string]*regionReactions{}, []*regionReactions{}
+	for _, endpoint := range topology.Endpoints {
+		if byRegion[endpoint.Region] == nil {
+			byRegion[endpoint.Region] = &regionReactions{acknowledged: make(chan workload.Op, maxUncheckedCount)}
+			byRegion[endpoint.Region].shown.Store(noShownItem)
+		}
+		byEndpoint = append(byEndpoint, byRegion[endpoint.Region])
+	}
+	return byEndpoint
+}
+
+// offerFeed selects the first hit of a creator whom the viewer does not follow, so that either reaction changes the feed.
+func (r *regionReactions) offerFeed(history *checker.History, query *workload.Query, hits []checker.Hit) {
+	for position := 0; position < len(hits) && r.shown.Load() == noShownItem; position++ {
+		if !history.HasFollowBoost(query, &hits[position]) {
+			r.shown.Store(uint64(query.Viewer)<<32 | uint64(hits[position].Item))
+		}
+	}
+}
+
+// addAcknowledged drops op if the queue is full, as in a phase without standard feeds.
+func (r *regionReactions) addAcknowledged(op workload.Op) {
+	select {
+	case r.acknowledged <- op:
+	default:
+	}
+}
+
+func (r *regionReactions) takeAcknowledged() (op workload.Op, ok bool) {
+	select {
+	case op = <-r.acknowledged:
+		return op, true
+	default:
+		return op, false
+	}
+}
+
+// drawReaction falls back to a random viewer and a popular item if no feed has been answered since the last call.
+func (t *trial) drawReaction(endpoint int, next *request) workload.Op {
+	if shown := t.reactions[endpoint].shown.Swap(noShownItem); shown != noShownItem {
+		return t.workload.DrawReaction(&next.random, uint32(shown>>32), uint32(shown))
+	}
+	return t.workload.DrawReaction(&next.random, t.workload.DrawViewer(&next.random, t.Partition), t.workload.DrawPopularItem(&next.random, next.scheduled))
+}
+
+// sendStandardFeed is sendAndCheck for a feed that may be replaced by that of a viewer who has just written.
+func (t *trial) sendStandardFeed(w *worker, attempt *queryAttempt) (isCorrect bool) {
+	region := t.reactions[w.endpoint]
+	op, followsWrite := region.takeAcknowledged()
+	if followsWrite {
+		attempt.query = t.workload.NewFeedQuery(op.Entity)
+	}
+	isCorrect = t.sendAndCheck(w.connection, attempt)
+	switch {
+	case isCorrect && followsWrite:
+		isChecked, err := t.history.CheckOwnWrite(&attempt.query, &attempt.answer, &op)
+		w.request.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
+			m.Writes.ReadBack += countIf(isChecked)
+			if err != nil {
+				m.Writes.NotReadBack++
+				m.OtherErrors = appendExamples(m.OtherErrors, t.topology.Endpoints[w.endpoint].Name+": "+err.Error())
+			}
+		})
+	case isCorrect:
+		region.offerFeed(t.history, &attempt.query, attempt.answer.Hits)
+	}
+	return isCorrect
+}
