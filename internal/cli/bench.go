@@ -147,7 +147,7 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 		f.applySweepDefaults(flags)
 	}
 	if isLocal {
-		f.local.ReservedCores, f.local.AppliesSchedulingPolicy = bench.ChooseReservedCores(), f.local.Binary != ""
+		f.local.ReservedCores = bench.ChooseReservedCores()
 		f.options.ReservedCores = f.local.ReservedCores
 	} else {
 		f.options.CollectionSuffix = fmt.Sprintf("_%d", f.options.Seed)

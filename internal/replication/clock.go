@@ -61,10 +61,9 @@ func (m *Machine) updateClock() {
 func (m *Machine) receiveClocks(peer *peer, header *header) {
 	m.clock.Observe(header.clock)
 	peer.clock = max(peer.clock, header.clock)
-	peer.acceptsReading = header.flags&flagAcceptsReading != 0
 	// The peer has held the echo for echoDelay by its own clock, and has truncated wallClock.
 	maxAge := m.now - header.echo - header.echoDelay + header.echoDelay/clockDriftDivisor + time.Millisecond
-	if peer.id == m.options.Self || maxAge >= maxClockSampleDelay {
+	if peer.id == m.options.Self || header.flags&flagHasReading == 0 || maxAge >= maxClockSampleDelay {
 		return
 	}
 	sample := hlc.Sample{Wall: time.UnixMilli(header.wallClock), Reading: header.reading, MaxAge: max(maxAge, 0)}

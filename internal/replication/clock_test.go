@@ -135,23 +135,6 @@ func TestExpiryFromARefusalWorksWhileTimestampsAreAhead(t *testing.T) {
 	nodes.checkWrite(t, &Write{After: hlc.FromTime(expiry)}, "")
 }
 
-func TestPeerOfAnEarlierVersionGetsNoReading(t *testing.T) {
-	machine := newTestMachine("a")
-	machine.Configure(twoNodeMap, 0)
-	for _, flags := range []byte{0, flagAcceptsReading} {
-		hello := header{flags: flags, incarnation: 1, epoch: 1}
-		if err := machine.Receive(1, "b", hello.appendTo(nil)); err != nil {
-			t.Fatal(err)
-		}
-		machine.Drain(1, func(actions *Actions) {
-			var reply message
-			if err := reply.decode(actions.Messages[0].Body); err != nil || reply.reading.Time.IsZero() != (flags == 0) {
-				t.Errorf("the reply to flags %d has the reading %+v and the error %v", flags, reply.reading, err)
-			}
-		})
-	}
-}
-
 func TestRestoreOrdersWritesAfterTheBackup(t *testing.T) {
 	nodes := startClockedNodes(t, [2]time.Duration{})
 	latestWrite := hlc.FromTime(nodes.getTime(time.Hour))

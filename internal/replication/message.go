@@ -20,7 +20,7 @@ const (
 	flagNeedsPositions             // The sender is waiting for the positions that have changed.
 	flagNeedsCommit                // Writes are waiting for the receiver to commit the runs.
 	flagSlowLog                    // The sender's commits take over slowCommitTime.
-	flagAcceptsReading             // The sender decodes flagHasReading, which versions 0.1.0 and 0.2.0 do not.
+	flagAcceptsReading             // Always set. A node of 0.3.0 omits flagHasReading until it has received this one.
 	flagHasReading                 // The header ends with reading.
 	flagOverdueCommit              // The positions omit an entry that the sender appended over maxCommitDelay ago.
 )
@@ -120,13 +120,10 @@ type statusReport struct {
 	horizon           int64 // In Unix milliseconds. It is sent only with flagHasReading.
 }
 
-func (s *statusReport) appendTo(buffer []byte, hasHorizon bool) []byte {
+func (s *statusReport) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, s.key), s.layoutEpoch), s.synchronizedPairs)
 	buffer = codec.AppendBool(codec.AppendUvarint(buffer, s.proofAge), s.usesLog)
-	if hasHorizon {
-		buffer = codec.AppendVarint(buffer, s.horizon)
-	}
-	return buffer
+	return codec.AppendVarint(buffer, s.horizon)
 }
 
 func readStatusReport(reader *codec.Reader, hasHorizon bool) statusReport {

@@ -32,7 +32,6 @@ type peer struct {
 	rejectBefore     int64
 	unreachableTicks int
 	hasSlowLog       bool
-	acceptsReading   bool // Its last message had flagAcceptsReading.
 	mayHavePacks     bool // It was unreachable for long enough to prepare some, and has sent nothing else since.
 
 	receivedSequence uint64
@@ -135,13 +134,9 @@ func (m *Machine) tickPeer(peer *peer) {
 	}
 }
 
-func (m *Machine) newHeader(receiverIncarnation uint64, echo, echoDelay time.Duration, hasReading bool) header {
-	flags := byte(flagAcceptsReading)
-	if hasReading {
-		flags |= flagHasReading
-	}
+func (m *Machine) newHeader(receiverIncarnation uint64, echo, echoDelay time.Duration) header {
 	return header{
-		flags: flags, reading: m.ReadClock(m.now),
+		flags: flagAcceptsReading | flagHasReading, reading: m.ReadClock(m.now),
 		incarnation: m.incarnation, receiverIncarnation: receiverIncarnation,
 		epoch: m.shardMap.Epoch, catalogVersion: m.catalogVersion,
 		sentAt: m.now, echo: echo, echoDelay: echoDelay,
@@ -158,7 +153,7 @@ func (m *Machine) queueMessage(to shardmap.NodeID, buffer []byte) {
 
 // sendMessage sends a peer all that is queued for it and due. An unreachable peer gets only a hello.
 func (m *Machine) sendMessage(peer *peer) {
-	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt, peer.acceptsReading)
+	header := m.newHeader(peer.incarnation, peer.remoteTime, m.now-peer.remoteTimeAt)
 	if !peer.isInOrder {
 		header.flags |= flagNeedsFullState
 	}
@@ -182,10 +177,7 @@ func (m *Machine) sendMessage(peer *peer) {
 			header.flags |= flagFullState
 			m.queueFullState(peer)
 		}
-		buffer := header.appendTo(m.messageBuffer)
-		if peer.acceptsReading {
-			buffer = m.unverified.appendTo(buffer)
-		}
+		buffer := m.unverified.appendTo(header.appendTo(m.messageBuffer))
 		buffer = m.appendStatuses(m.appendPositions(buffer, peer), peer)
 		m.queueMessage(peer.id, codec.AppendRaw(buffer, pushes))
 	} else {
@@ -262,7 +254,7 @@ func (m *Machine) appendStatuses(buffer []byte, peer *peer) []byte {
 		if replica.currentAsOf > 0 {
 			status.proofAge = max(m.now-replica.currentAsOf, 1)
 		}
-		buffer = status.appendTo(buffer, peer.acceptsReading)
+		buffer = status.appendTo(buffer)
 	}
 	return buffer
 }

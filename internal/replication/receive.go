@@ -39,7 +39,7 @@ func (m *Machine) Receive(now time.Duration, from shardmap.NodeID, body []byte) 
 			m.dropDivergedReplicas()
 		}
 	default: // The hello also tells a former member that its shard map is outdated.
-		hello := m.newHeader(received.incarnation, received.sentAt, 0, received.flags&flagAcceptsReading != 0)
+		hello := m.newHeader(received.incarnation, received.sentAt, 0)
 		m.queueMessage(from, hello.appendTo(m.messageBuffer))
 	}
 	return nil

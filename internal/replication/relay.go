@@ -51,9 +51,9 @@ func (m *Machine) trimRelayableRuns() {
 	}
 }
 
-// canRelay reports whether link is to a reachable full replica that decodes itemRelayedRun and is not the origin of stream.
+// canRelay reports whether link is to a reachable full replica that is not the origin of stream.
 func (m *Machine) canRelay(link *link, stream *streamState) bool {
-	return link.isFull() && link.pushedStream != stream && link.peer.acceptsReading && m.isReachable(link.peer)
+	return link.isFull() && link.pushedStream != stream && m.isReachable(link.peer)
 }
 
 // relayEntries queues for each peer the committed entries of other origins that it has neither reported nor been relayed.

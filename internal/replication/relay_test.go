@@ -13,7 +13,7 @@ func createRelayingMachine() (*Machine, *streamState) {
 	local := &replica{slot: newSlot(0, shardmap.KindFull)}
 	machine := &Machine{now: time.Second, replicas: []*replica{local}}
 	for index := range 2 {
-		remote := &peer{echo: machine.now, acceptsReading: true}
+		remote := &peer{echo: machine.now}
 		local.fullPeers = append(local.fullPeers, remote)
 		local.links = append(local.links, &link{replica: local, index: index, peer: remote, member: shardmap.Member{Kind: shardmap.KindFull}})
 	}
@@ -25,7 +25,7 @@ func createPushedRun(stream *streamState, after uint64, payloadSize int, isRelay
 	return &pushedRun{Run{slot: stream.slot, origin: stream.origin, after: after, count: 1, data: appendEntry(nil, 1, make([]byte, payloadSize))}, isRelayed}
 }
 
-func TestCommittedEntryIsRelayedOnceToAPeerThatDecodesIt(t *testing.T) {
+func TestCommittedEntryIsRelayedOnce(t *testing.T) {
 	machine, stream := createRelayingMachine()
 	origin, target := stream.replica.links[0], stream.replica.links[1].peer
 	requireRelay := func(state string, expected bool) {
@@ -37,9 +37,7 @@ func TestCommittedEntryIsRelayedOnceToAPeerThatDecodesIt(t *testing.T) {
 	}
 	machine.receivePushedRun(origin, createPushedRun(stream, 0, 1, false), false)
 	requireRelay("uncommitted", false)
-	stream.committed, target.acceptsReading = 1, false
-	requireRelay("peer of version 0.2.0", false)
-	target.acceptsReading = true
+	stream.committed = 1
 	requireRelay("committed", true)
 	requireRelay("already relayed", false)
 }

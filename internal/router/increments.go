@@ -21,13 +21,13 @@ const incrementsCallTimeout = 3 * time.Second
 // FindIncrements returns the counters of ids that have increments. It asks one full replica of each
 // shard, first that of this region, and fails unless every shard answers. It blocks the calling goroutine.
 func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) (*api.IncrementsResponse, *api.Error) {
-	shardMap, hasOpFormat3 := r.Meta.Current().Map, r.Meta.Current().Catalog.HasOpFormat3()
+	shardMap := r.Meta.Current().Map
 	pendingIDs := map[shard.ID][][]byte{}
 	for _, id := range ids {
 		shardID := shard.ForEntity(id, len(shardMap.Shards))
 		pendingIDs[shardID] = append(pendingIDs[shardID], id)
 	}
-	answer, hasLag, maxLag := &api.IncrementsResponse{Counters: []api.IncrementedCounter{}}, true, time.Duration(0)
+	answer, maxLag := &api.IncrementsResponse{Counters: []api.IncrementedCounter{}}, time.Duration(0)
 	for attempt := 0; len(pendingIDs) > 0; attempt++ {
 		idsByNode := map[shardmap.NodeID][][]byte{}
 		for shardID, shardIDs := range pendingIDs {
@@ -39,17 +39,17 @@ func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) (*a
 			node := shardmap.NodeID(replicas[(homeIndex+attempt)%len(replicas)].Node)
 			idsByNode[node] = append(idsByNode[node], shardIDs...)
 		}
-		var mutex sync.Mutex // Guards pendingIDs, answer, hasLag and maxLag.
+		var mutex sync.Mutex // Guards pendingIDs, answer and maxLag.
 		var calls sync.WaitGroup
 		for node, nodeIDs := range idsByNode {
 			calls.Go(func() {
-				reply := r.callIncrements(node, &storageapi.IncrementsRequest{Collection: collection.ID, IDs: nodeIDs, HasClearedVersion: hasOpFormat3, ClearedVersion: collection.ClearedVersion})
+				reply := r.callIncrements(node, &storageapi.IncrementsRequest{Collection: collection.ID, IDs: nodeIDs, HasClearedVersion: true, ClearedVersion: collection.ClearedVersion})
 				mutex.Lock()
 				defer mutex.Unlock()
 				isServed := make([]bool, len(nodeIDs))
 				for index, id := range nodeIDs {
 					if shardID := shard.ForEntity(id, len(shardMap.Shards)); reply.Serving.Contains(shardID) {
-						isServed[index], hasLag, maxLag = true, hasLag && reply.HasLag, max(maxLag, reply.MaxLag)
+						isServed[index], maxLag = true, max(maxLag, reply.MaxLag)
 						delete(pendingIDs, shardID)
 					}
 				}
@@ -57,7 +57,7 @@ func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) (*a
 					// The node may have a newer schema.
 					if counter.Index < len(nodeIDs) && isServed[counter.Index] && int(counter.Field) < len(collection.Fields) {
 						counters := &answer.Counters
-						if reply.HasLag && counter.Increments == 0 {
+						if counter.Increments == 0 {
 							counters = &answer.UnincrementedCounters
 						}
 						*counters = append(*counters, r.describeCounter(nodeIDs[counter.Index], &collection.Fields[counter.Field], counter))
@@ -67,10 +67,8 @@ func (r *Router) FindIncrements(collection *schema.Collection, ids [][]byte) (*a
 		}
 		calls.Wait()
 	}
-	if hasLag {
-		answer.MaxLagMS = new((maxLag + time.Millisecond - 1).Milliseconds())
-	}
-	if answer.IsStale = hasLag && maxLag > stream.StaleAfter; !answer.IsStale {
+	answer.MaxLagMS = new((maxLag + time.Millisecond - 1).Milliseconds())
+	if answer.IsStale = maxLag > stream.StaleAfter; !answer.IsStale {
 		answer.UnincrementedCounters = nil
 	}
 	answer.Counters, answer.UnincrementedCounters = sortCounters(answer.Counters), sortCounters(answer.UnincrementedCounters)

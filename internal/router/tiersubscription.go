@@ -16,7 +16,7 @@ import (
 
 const (
 	pollTimeout = 3 * time.Second
-	// resubscribeDelay separates a failed subscription from the next one to the same source. A node of version 0.1.0 refuses each one.
+	// resubscribeDelay separates a failed subscription from the next one to the same source.
 	resubscribeDelay     = 500 * time.Millisecond
 	catalogRetryInterval = 5 * time.Millisecond
 	// An update of up to inlineRoundBytes times its part of the shards, within these limits, is applied on the event loop.

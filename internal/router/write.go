@@ -132,7 +132,7 @@ func (r *Router) checkWriteCaller(batch *request.Batch, caller Caller, now time.
 
 // sendWrite dates the call at checkedAt, which precedes CheckCaller, so the origin refuses it after a pause in between.
 func (r *Router) sendWrite(state *writeState, batch *request.Batch, call *routing.WriteCall, checkedAt time.Time) {
-	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, ReportsHidden: true, IsInRound: call.IsInRound, After: state.write.After(), ExpiresAt: batch.ExpiresAt, SentAfter: batch.SentAfter, Ops: state.request.Ops[:0]}
+	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, IsInRound: call.IsInRound, After: state.write.After(), ExpiresAt: batch.ExpiresAt, SentAfter: batch.SentAfter, Ops: state.request.Ops[:0]}
 	for _, index := range call.OpIndexes {
 		state.request.Ops = append(state.request.Ops, batch.Ops[index].Payload)
 	}

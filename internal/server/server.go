@@ -191,8 +191,8 @@ func (n *node) startMeta(ctx context.Context) (err error) {
 	n.addCloser(n.transport.Close)
 	n.meta, err = meta.Start(meta.Options{
 		Self: n.config.Self, Cache: cache, Transport: n.transport, ShardCount: n.config.Topology.ShardCount,
-		OnOtherCluster: func(err error) { n.fail(newWrongDirectoryError(n.config.DataDirectory, err)) },
-		Logger:         n.logger, Registry: n.registry,
+		OnOtherCluster:       func(err error) { n.fail(newWrongDirectoryError(n.config.DataDirectory, err)) },
+		OnUnsupportedVersion: n.fail, Logger: n.logger, Registry: n.registry,
 	})
 	if err != nil {
 		return err

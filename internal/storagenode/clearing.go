@@ -20,7 +20,7 @@ func (n *Node) GetClearingRole(id shard.ID) (isAssigned, isReady bool) {
 	}
 	// The rerun of an interrupted restore refuses a shard that has other entries than its snapshot.
 	isReady = isReady && n.options.Meta.Current().CheckRestore() == nil
-	// In earlier formats, a clearing and a concurrent counter set would both subtract the increments.
+	// Below op format 3, a node of 0.3.0 logs a counter set without its basis, which would subtract the cleared increments again.
 	isReady = isReady && n.store.Catalog().HasOpFormat3()
 	coverage := n.Coverage()
 	return isAssigned, isReady && !coverage.Stale.Contains(id) // The other side of a split may have renewed an entity.

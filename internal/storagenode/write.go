@@ -81,7 +81,7 @@ func (n *Node) submitWrite(pending *pendingWrite) {
 	err := n.storage.PrepareWrite(&pending.write, &pending.request, n.options.Meta.Current().Catalog)
 	reply := &pending.write.Reply
 	reply.Hidden = reply.Hidden[:0]
-	if err == nil && pending.request.ReportsHidden {
+	if err == nil {
 		reply.Hidden = n.appendHiddenOps(reply.Hidden, pending.write.Ops)
 	}
 	if errors.Is(err, storage.ErrCollectionDeleted) {

@@ -54,7 +54,7 @@ func (s *Service) runController() {
 
 func (s *Service) planStep(leaderPlanner *planner.Planner, now time.Duration) {
 	current := s.getMap()
-	observation := planner.Observation{Now: now, Live: s.options.Meta.ListLiveNodes(), HasLegacyNodes: s.options.Meta.Cache().Current().HasLegacyNodes()}
+	observation := planner.Observation{Now: now, Live: s.options.Meta.ListLiveNodes()}
 	observation.Processes, observation.LivenessTimeout = s.options.Meta.ListProcesses(), s.options.Meta.LivenessTimeout()
 	observation.HasOutdatedWitness = s.options.Meta.HasOutdatedWitness()
 	reporters := slices.DeleteFunc(planner.ListMovingNodes(current), func(node shardmap.Node) bool { return observation.Live[node.ID].ID == "" })

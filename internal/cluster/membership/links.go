@@ -10,7 +10,6 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/membership/planner"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
@@ -85,8 +84,8 @@ func (s *Service) checkLinks(ctx context.Context, layout *shardmap.Map, stopping
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for id, peers := range listRequiredLinks(layout, stopping) {
-		if known := (schema.Catalog{OpFormat: reports[id].OpFormat}); !known.HasOpFormat3() {
-			continue // It is a silent router, or lacks the method. Its upgraded peers check the same links.
+		if !hasReport(reports, id) {
+			continue // checkSilentRouters covers it.
 		}
 		calls.Go(func() {
 			var unreachable []shardmap.NodeID

@@ -32,11 +32,11 @@ func (s *Service) runOpFormatUpgrade() {
 	}
 }
 
-// findCommonOpFormat returns 0 if a node is unreachable or runs version 0.1.0.
+// findCommonOpFormat returns schema.MinOpFormat if a node is unreachable.
 func (s *Service) findCommonOpFormat(nodes []shardmap.Node) int {
 	reports, opFormat := s.collectReports(s.ctx, nodes), schema.LatestOpFormat
 	for _, node := range nodes {
 		opFormat = min(opFormat, reports[node.ID].OpFormat)
 	}
-	return opFormat
+	return max(opFormat, schema.MinOpFormat)
 }

@@ -24,7 +24,7 @@ type ChangeID struct {
 	Nonce        uint64 `json:"nonce"`
 }
 
-// NewChangeID returns the zero value while the leader may be of a version that ignores ids. state may be nil.
+// NewChangeID returns the zero value while the leader may record no ids, as one of 0.3.0 does not below op format 3. state may be nil.
 func NewChangeID(state *State, now time.Time) ChangeID {
 	if state != nil && !state.Catalog.HasOpFormat3() {
 		return ChangeID{}
@@ -112,7 +112,7 @@ func (s *State) applyOnce(change Change, modify func(*State) (result uint64, err
 	if isModified && hasID && (change.ID.StateVersion > s.Version || history.isSuperseded(change)) {
 		return 0, api.Errorf(api.CodeTimeout, "the request was not applied, because %q may have changed since its %s was issued", change.Targets, api.HeaderChangeID)
 	}
-	if len(change.Targets) > 0 && (isModified || hasID) && s.Catalog.HasOpFormat3() {
+	if len(change.Targets) > 0 && (isModified || hasID) {
 		next.Changes = history.addRecord(changeRecord{change, s.Version + 1, result})
 	}
 	*s = next

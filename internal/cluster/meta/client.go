@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -31,9 +30,6 @@ type Client struct {
 // When it succeeds, every reachable node has the new schema. Errors are *api.Error.
 // If a change with this id has succeeded before, and the collection has changed since, the result has only a Version.
 func (c *Client) PutCollection(ctx context.Context, id ChangeID, name string, definition api.Schema, options PutOptions, getClusterTime func() time.Time) (*schema.Collection, error) {
-	if err := cmp.Or(c.getCatalog().CheckFeatures(definition), c.getCatalog().CheckDefaultProfile(name, definition)); err != nil {
-		return nil, err
-	}
 	var collection *schema.Collection
 	err := c.sendToLeader(ctx, methodPropose, &collection, func() any {
 		return command{ID: id, PutCollection: &putCollectionCommand{name, definition, options, getClusterTime()}}
@@ -43,9 +39,6 @@ func (c *Client) PutCollection(ctx context.Context, id ChangeID, name string, de
 
 // DeleteCollection deletes a collection, as schema.Catalog.DeleteCollection defines it. It succeeds and fails like PutCollection.
 func (c *Client) DeleteCollection(ctx context.Context, id ChangeID, name string, ifVersion *uint64) error {
-	if err := c.getCatalog().RequireUpgradedNodes("deleting a collection"); err != nil {
-		return err
-	}
 	return c.CallLeader(ctx, methodPropose, command{ID: id, DeleteCollection: &deleteCollectionCommand{name, ifVersion}}, nil)
 }
 

@@ -87,7 +87,7 @@ func (s *Service) checkOpFormat(state *State, id shardmap.NodeID) error {
 }
 
 // checkFirstState is checkOpFormat for a node without a State.
-// A router of version 0.1.0 or 0.2.0 passes /readyz once it has any State, although all its calls are refused.
+// A router of version 0.3.0 passes /readyz once it has any State, although all its calls are refused.
 func (s *Service) checkFirstState(state *State, id shardmap.NodeID) error {
 	s.contacts.mutex.Lock()
 	hasState := s.contacts.contacts[id].stateVersion > 0

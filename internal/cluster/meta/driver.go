@@ -139,7 +139,6 @@ func (d *driver) openVoter() error {
 		ListSeeds:            d.service.Cache().listVoters,
 		Founders:             selectVoters(d.initialState.Map.Nodes),
 		ListAwaitedWitnesses: d.service.listAwaitedWitnesses,
-		HasLegacyNodes:       func() bool { return d.getNewestState().HasLegacyNodes() },
 		Random:               rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	if err != nil {

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -10,30 +9,12 @@ import (
 
 // NewTransport returns a transport that refuses the nodes of other clusters, and those that cannot read the catalog's op format.
 func (c *Cache) NewTransport(options transport.Options) (*transport.Transport, error) {
-	// With version 0 the peer sends its State, and does not fetch this node's.
-	body, err := json.Marshal(pollRequest{Node: options.Self, OpFormat: schema.LatestOpFormat})
-	if err != nil {
-		return nil, err
-	}
 	identity := *c.identity.Load()
 	identity.AcceptsUndisputed = identity.ClusterID == "" && c.Current() == nil && !options.Self.ServesReads() && !hasPersistentDisk(options.Self)
 	c.identity.Store(&identity)
 	options.GetIdentity = c.identity.Load
-	options.LegacyQuery = transport.LegacyQuery{Method: methodPoll, Body: body, ParseReply: parsePolledIdentity}
 	options.UnrestrictedMethods = append(options.UnrestrictedMethods, methodPoll)
 	return transport.New(options)
-}
-
-func parsePolledIdentity(body []byte) (clusterID string, stateVersion uint64, _ error) {
-	var reply pollReply
-	if err := json.Unmarshal(body, &reply); err != nil || reply.State == nil {
-		return "", 0, err
-	}
-	state, err := decodeState(reply.State)
-	if err != nil {
-		return "", 0, err
-	}
-	return state.Catalog.ComputeClusterID(), state.Version, nil
 }
 
 // decodeClusterID returns the cluster id of an encoded State, which may be empty.

@@ -89,8 +89,8 @@ func (c *putCollectionCommand) modifyState(state *State) (version uint64, err er
 	collection, replaced := catalog.FindCollection(c.Name), state.Catalog.FindCollection(c.Name)
 	if replaced != nil {
 		collection.SkipPendingDefinitions(replaced, replaced.AppendUncheckedDefinitions(c.Pending, c.CheckedVersion))
-	} else if err := catalog.AssignIdentitySalt(collection, c.IdentitySalt); err != nil {
-		return 0, err
+	} else {
+		collection.AssignIdentitySalt(c.IdentitySalt)
 	}
 	state.Catalog = catalog
 	return collection.Version, collection.DateRetention(replaced, c.SentAt)

@@ -24,10 +24,7 @@ func (s *State) CheckRestore() *api.Error {
 	return nil
 }
 
-// AdvanceRestore commits stage if it follows the current one. It does nothing while the leader may be of a version that would drop the stage.
+// AdvanceRestore commits stage if it follows the current one.
 func (c *Client) AdvanceRestore(ctx context.Context, stage RestoreStage) error {
-	if !c.getCatalog().HasOpFormat3() {
-		return nil
-	}
 	return c.CallLeader(ctx, methodPropose, command{AdvanceRestore: &stage}, nil)
 }

@@ -28,8 +28,10 @@ type Options struct {
 	ShardCount int
 	// OnOtherCluster, if set, is called when other nodes show that this node's data is of another cluster. It should stop the node.
 	OnOtherCluster func(error)
-	Logger         *slog.Logger          // Optional.
-	Registry       prometheus.Registerer // Optional.
+	// OnUnsupportedVersion, if set, is called if the node must not start, because a member runs a version below the minimum.
+	OnUnsupportedVersion func(error)
+	Logger               *slog.Logger          // Optional.
+	Registry             prometheus.Registerer // Optional.
 }
 
 // Service runs on every node. It keeps the node's Cache current, serves it to other nodes, and
@@ -64,6 +66,9 @@ func Start(options Options) (*Service, error) {
 	}
 	if options.OnOtherCluster == nil {
 		options.OnOtherCluster = func(error) {}
+	}
+	if options.OnUnsupportedVersion == nil {
+		options.OnUnsupportedVersion = func(error) {}
 	}
 	initialMap, err := placement.NewMap(options.Cache.options.InitialNodes, options.ShardCount)
 	if err != nil {

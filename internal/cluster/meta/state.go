@@ -28,7 +28,7 @@ type State struct {
 	Version uint64          `json:"version"`
 	Catalog *schema.Catalog `json:"catalog"`
 	Map     *shardmap.Map   `json:"map"`
-	Changes *changeHistory  `json:"changes,omitempty"` // Nil below op format 3.
+	Changes *changeHistory  `json:"changes,omitempty"`
 
 	RestoreStage RestoreStage `json:"restore_stage,omitempty"`
 }
@@ -69,6 +69,3 @@ func decodeState(data []byte) (*State, error) {
 	}
 	return &state, nil
 }
-
-// HasLegacyNodes reports whether a node may still run version 0.1.0. The op format is raised once none does. s may be nil.
-func (s *State) HasLegacyNodes() bool { return s != nil && !s.Catalog.HasProvisionalStamps() }

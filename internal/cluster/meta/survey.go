@@ -108,6 +108,10 @@ func (s *Service) newUnconfirmedError(dissenters []shardmap.NodeID) error {
 }
 
 func (s *Service) runSurveys() {
+	if err := s.checkMemberVersions(); err != nil {
+		s.options.OnUnsupportedVersion(err)
+		return
+	}
 	for interval := minSurveyInterval; ; interval = min(2*interval, maxSurveyInterval) {
 		isFinished, err := s.runSurvey()
 		if err != nil {
@@ -203,7 +207,7 @@ func (s *Service) collectAnswers(own transport.Identity, nodes []shardmap.Node) 
 					peer.ClusterID = ""
 				}
 				answers.addAnswer(received.node, peer.ClusterID)
-				if peer.ClusterID == own.ClusterID && peer.IsConfirmed && !peer.IsLegacy() {
+				if peer.ClusterID == own.ClusterID && peer.IsConfirmed {
 					return answers, true
 				}
 			}

@@ -43,8 +43,8 @@ func TestEntityIsClearedByOneSmallOp(t *testing.T) {
 		var op operation.Op
 		assertion.RequireNoError(t, op.Decode(payloads[0]))
 		expired.applyOp(&op, StampOf(&op, 0, 1))
-		if remainingCount := len(listPresentValues(t, expired.sets[0])); len(payloads) != 1 || len(op.Changes) != 2 || remainingCount != 0 || expired.Total(1) != 0 {
-			t.Errorf("%d elements: the first of %d ops has %d changes, and leaves %d elements and a total of %d; expected one op with 2 changes that leaves nothing",
+		if remainingCount := len(listPresentValues(t, expired.sets[0])); len(payloads) != 1 || len(op.Changes) != 3 || remainingCount != 0 || expired.Total(1) != 0 {
+			t.Errorf("%d elements: the first of %d ops has %d changes, and leaves %d elements and a total of %d; expected one op with 3 changes (tombstone, subtraction, clearing record) that leaves nothing",
 				elementCount, len(payloads), len(op.Changes), remainingCount, expired.Total(1))
 		}
 	}

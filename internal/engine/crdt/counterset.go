@@ -91,8 +91,7 @@ func (e *Entity) CollectCounters(horizon time.Time) Counters {
 }
 
 // ResolveSet replaces the total in change, a KindSetCounter, with the initial value that gives it.
-// Without mayHaveBasis, which requires op format 3, that value is clamped.
-func (c *Counters) ResolveSet(change *operation.Change, mayHaveBasis bool) {
+func (c *Counters) ResolveSet(change *operation.Change) {
 	counter, total := c.Fields[change.Field], change.Integer
 	change.Integer = counter.ComputeInitial(total)
 	// A replica drops a ClearingRecord only once its horizon has passed it.
@@ -100,7 +99,5 @@ func (c *Counters) ResolveSet(change *operation.Change, mayHaveBasis bool) {
 	if counter.DecayedSum == nil {
 		basis.excess = Widen(total).Subtract(counter.Sum).Subtract(Widen(change.Integer))
 	}
-	if mayHaveBasis {
-		change.Bytes = basis.encode()
-	}
+	change.Bytes = basis.encode()
 }

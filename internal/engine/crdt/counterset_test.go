@@ -17,13 +17,13 @@ func TestDecayedSetAndClearingCommute(t *testing.T) {
 	increment := operation.Op{Changes: []operation.Change{{Kind: operation.KindDecayedIncrement, Integer: int64(factor.ToAmount(1000))}}}
 	var expired Entity
 	expired.ResetToOp(&increment, Stamp{})
-	expiry := Expiry{Collection: &schema.Collection{}, Horizon: horizon, RecordsClearing: true}
+	expiry := Expiry{Collection: &schema.Collection{}, Horizon: horizon}
 	payload := expiry.BeginClearing(nil, &expired).ListOps()[0]
 	operation.SetClearingTimestamp(payload, loggedAt)
 	var clearing operation.Op
 	assertion.RequireNoError(t, clearing.Decode(payload))
 	set, counters := operation.Op{Changes: []operation.Change{{Kind: operation.KindSetCounter}}}, expired.CollectCounters(horizon)
-	counters.ResolveSet(&set.Changes[0], true)
+	counters.ResolveSet(&set.Changes[0])
 	for index, ops := range [][]*operation.Op{{&increment, &set, &clearing}, {&increment, &clearing, &set}, {&clearing, &set, &increment}} {
 		var entity Entity
 		for _, op := range ops {

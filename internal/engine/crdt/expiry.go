@@ -27,8 +27,6 @@ type Expiry struct {
 	Collection     *schema.Collection // It has a Retention.
 	CatalogVersion uint64
 	Horizon        time.Time
-	// RecordsClearing, which requires op format 3, gives each counter whose increments are subtracted a ClearingRecord.
-	RecordsClearing bool
 }
 
 // IsDue reports whether an entity had expired before the horizon, and has had no register written since.
@@ -58,7 +56,7 @@ func (x *Expiry) BeginClearing(id []byte, entity *Entity) *Clearing {
 		reset := operation.Change{Kind: operation.KindInitial, Field: field.ID}
 		if field.Clearing.getTimestamp() > c.op.ClearedThrough { // A set that has not seen that clearing may still arrive.
 			c.affectsIncrements = true
-		} else if record := c.subtractIncrements(x, &field); record != (ClearingRecord{}) && x.RecordsClearing {
+		} else if record := c.subtractIncrements(x, &field); record != (ClearingRecord{}) {
 			reset.Bytes = record.appendTo(nil)
 		}
 		if field.Initial != 0 || isSetBasis(field.Value) || reset.Bytes != nil {
@@ -92,7 +90,7 @@ func (c *Clearing) hasOp() bool {
 	return len(c.op.Changes) > 0 || c.op.Lifecycle != operation.LifecycleNone
 }
 
-// AddSet removes the elements of one set field with a set tombstone, which requires op format 3.
+// AddSet removes the elements of one set field with a set tombstone.
 func (c *Clearing) AddSet(field schema.FieldID, set Set) error {
 	cursor, hasAdd := set.NewCursor(), false
 	for cursor.Next() && !c.hasRecentElement {

@@ -15,7 +15,7 @@ func (s *State) FreeExpired(catalog *schema.Catalog, horizon, now time.Time, age
 	defer ages.FinishPass()
 	for _, key := range slices.Sorted(maps.Keys(s.entities)) {
 		collection, id := ReadKey(codec.NewReader([]byte(key)))
-		expiry, entity := &Expiry{catalog.Collection(collection), catalog.Version, horizon, catalog.HasOpFormat3()}, s.entities[key]
+		expiry, entity := &Expiry{catalog.Collection(collection), catalog.Version, horizon}, s.entities[key]
 		if expiry.Collection.Retention == nil || !expiry.IsDue(&entity.Entity) {
 			continue
 		}

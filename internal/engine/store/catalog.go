@@ -97,7 +97,7 @@ func (s *Store) adoptCatalog(catalog *schema.Catalog) error {
 	if catalog == nil || catalog.Version <= current.catalog.Version {
 		return nil
 	}
-	// A leader of version 0.1.0 omits OpFormat. Lowering it would leave the stored hashed sets behind their sets.
+	// Metadata that a leader of version 0.1.0 has saved lacks OpFormat. Lowering it would leave the stored hashed sets behind their sets.
 	if catalog.OpFormat < current.catalog.OpFormat {
 		raised := *catalog
 		raised.OpFormat = current.catalog.OpFormat

@@ -25,8 +25,8 @@ func TestCounterPartsIncludeAClearedAmount(t *testing.T) {
 	expired.ResetToOp(increment, crdt.Stamp{})
 	horizon := h.Now.Add(-time.Minute)
 	counters := expired.CollectCounters(horizon)
-	counters.ResolveSet(&set.Changes[0], true)
-	expiry := crdt.Expiry{Collection: crdttest.Catalog.Collections[0], CatalogVersion: crdttest.Catalog.Version, Horizon: horizon, RecordsClearing: true}
+	counters.ResolveSet(&set.Changes[0])
+	expiry := crdt.Expiry{Collection: crdttest.Catalog.Collections[0], CatalogVersion: crdttest.Catalog.Version, Horizon: horizon}
 	payload := expiry.BeginClearing(set.ID, &expired).ListOps()[0]
 	operation.SetClearingTimestamp(payload, hlc.FromTime(h.Now))
 	var clearing operation.Op

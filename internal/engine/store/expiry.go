@@ -95,7 +95,7 @@ func (s *shardState) runExpiryPass(held *heldClearings) (*expiryPass, error) {
 	}
 	known := s.store.collections.Load()
 	for _, target := range known.listWithRetention() {
-		pass.Collection, pass.CatalogVersion, pass.RecordsClearing = target.Collection, known.catalog.Version, known.catalog.HasOpFormat3()
+		pass.Collection, pass.CatalogVersion = target.Collection, known.catalog.Version
 		if err := pass.scanCollection(known, target); err != nil {
 			return nil, err
 		}

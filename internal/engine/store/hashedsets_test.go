@@ -42,23 +42,14 @@ func (h *harness) requireFollows(readsSet bool, elements ...string) {
 	}
 }
 
-func (h *harness) requireStoredVersion(expected int) {
-	h.t.Helper()
-	encoded, err := appendStoredValue(nil, h.store.database, keyspaceHeader.appendKey(nil, 0, nil))
-	assertion.RequireNoError(h.t, err)
-	if saved, err := decodeHeader(encoded); saved.FormatVersion != expected {
-		h.t.Fatalf("format version = %d with error %v, expected %d", saved.FormatVersion, err, expected)
-	}
-}
-
 // runForHashedOpFormats calls test with an empty store for each op format that has hashed sets.
-func runForHashedOpFormats(t *testing.T, test func(t *testing.T, h *harness, catalog schema.Catalog, expectedVersion int)) {
-	for opFormat, expectedVersion := range map[int]int{2: hashedFormatVersion, 3: counterFormatVersion} {
+func runForHashedOpFormats(t *testing.T, test func(t *testing.T, h *harness, catalog schema.Catalog)) {
+	for _, opFormat := range []int{2, 3} {
 		t.Run(fmt.Sprint("op format ", opFormat), func(t *testing.T) {
 			h, catalog := newHarness(t, 1, Options{ListCacheBytes: 1}), *crdttest.Catalog
 			catalog.OpFormat, h.options.Catalog = opFormat, &catalog
 			assertion.RequireNoError(t, h.reopenStore(vfs.NewCrashableMem()))
-			test(t, h, catalog, expectedVersion)
+			test(t, h, catalog)
 		})
 	}
 }
@@ -67,7 +58,7 @@ func TestHashedSetsAreBuiltForExistingSets(t *testing.T) {
 	runForHashedOpFormats(t, checkHashedSetsAreBuilt)
 }
 
-func checkHashedSetsAreBuilt(t *testing.T, h *harness, catalog schema.Catalog, expectedVersion int) {
+func checkHashedSetsAreBuilt(t *testing.T, h *harness, catalog schema.Catalog) {
 	released, raised, rekeyed := catalog, catalog, catalog
 	released.OpFormat, raised.Version, rekeyed.Version, rekeyed.Secret = 0, released.Version+1, released.Version+2, shard.Secret{3, 4}
 	h.options.Catalog = &released
@@ -76,9 +67,8 @@ func checkHashedSetsAreBuilt(t *testing.T, h *harness, catalog schema.Catalog, e
 	h.runCheckpoint()
 	assertion.RequireNoError(t, h.store.sweepShards())
 	h.requireFollows(true, "a")
-	h.requireStoredVersion(FormatVersion)
 	if count := h.countHashedSets(); count != 0 {
-		t.Fatalf("a store of version %d has %d hashed sets", FormatVersion, count)
+		t.Fatalf("a store of op format 1 has %d hashed sets", count)
 	}
 
 	h.store.SetCatalog(&raised)
@@ -87,7 +77,6 @@ func checkHashedSetsAreBuilt(t *testing.T, h *harness, catalog schema.Catalog, e
 	assertion.RequireNoError(t, h.store.sweepShards())
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "c"))
 	h.requireFollows(false, "a", "b", "c")
-	h.requireStoredVersion(expectedVersion)
 
 	id := shard.ForEntity(crdttest.FormatID(0), testShardCount)
 	snapshot := h.writeSnapshot(id)
@@ -110,7 +99,7 @@ func TestHashedSetsStayCurrentAfterACatalogWithoutOpFormat(t *testing.T) {
 	runForHashedOpFormats(t, checkHashedSetsStayCurrent)
 }
 
-func checkHashedSetsStayCurrent(t *testing.T, h *harness, catalog schema.Catalog, expectedVersion int) {
+func checkHashedSetsStayCurrent(t *testing.T, h *harness, catalog schema.Catalog) {
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "a"))
 	h.runCheckpoint()
 	lowered := catalog
@@ -125,7 +114,6 @@ func checkHashedSetsStayCurrent(t *testing.T, h *harness, catalog schema.Catalog
 	h.applyChanges(0, newAdd(crdttest.FieldFollows, "c"))
 	h.runCheckpoint()
 	h.requireFollows(false, "a", "b", "c")
-	h.requireStoredVersion(expectedVersion)
 }
 
 func TestUndecidedHashedSetIsReplacedByASweepAndDeletedByAPurge(t *testing.T) {

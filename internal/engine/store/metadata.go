@@ -14,14 +14,8 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
-const (
-	// FormatVersion is the version of a snapshot that version 0.1.0 can read, and of a store without hashed sets.
-	FormatVersion = 1
-	// hashedFormatVersion is that of a store that may have keyspaceHashedSet.
-	hashedFormatVersion = 2
-	// counterFormatVersion is that of a store or snapshot whose counters may have a set basis or a clearing record.
-	counterFormatVersion = 3
-)
+// FormatVersion is that of the stores and snapshots that this binary writes. It reads all earlier ones (docs/formats/store.md).
+const FormatVersion = 3
 
 // header describes a store or a snapshot. It has the catalog, since the records cannot be
 // indexed without one that is at least as new as they are.
@@ -31,8 +25,8 @@ type header struct {
 	Catalog       *schema.Catalog `json:"catalog"`
 }
 
-func (s *Store) encodeHeader(formatVersion int, catalog *schema.Catalog) ([]byte, error) {
-	return json.Marshal(header{FormatVersion: formatVersion, ShardCount: s.options.ShardCount, Catalog: catalog})
+func (s *Store) encodeHeader(catalog *schema.Catalog) ([]byte, error) {
+	return json.Marshal(header{FormatVersion: FormatVersion, ShardCount: s.options.ShardCount, Catalog: catalog})
 }
 
 // saveCatalog makes the current catalog durable. It precedes the ingestion of records that may need
@@ -42,13 +36,7 @@ func (s *Store) saveCatalog() error {
 	if catalog == s.savedCatalog {
 		return nil
 	}
-	formatVersion := FormatVersion
-	if catalog.HasOpFormat3() {
-		formatVersion = counterFormatVersion
-	} else if writesHashedSets(catalog) {
-		formatVersion = hashedFormatVersion
-	}
-	encoded, err := s.encodeHeader(formatVersion, catalog)
+	encoded, err := s.encodeHeader(catalog)
 	if err != nil {
 		return err
 	}
@@ -66,8 +54,8 @@ func decodeHeader(encoded []byte) (decoded header, err error) {
 	switch err := json.Unmarshal(encoded, &decoded); {
 	case err != nil:
 		return header{}, newMalformedError("header: %v", err)
-	case decoded.FormatVersion < FormatVersion || decoded.FormatVersion > counterFormatVersion:
-		return header{}, fmt.Errorf("the data has format version %d, but this binary reads versions %d to %d", decoded.FormatVersion, FormatVersion, counterFormatVersion)
+	case decoded.FormatVersion < FormatVersion || decoded.FormatVersion > FormatVersion:
+		return header{}, fmt.Errorf("the data has format version %d, but this binary reads versions %d to %d", decoded.FormatVersion, FormatVersion, FormatVersion)
 	case decoded.ShardCount < 1 || decoded.Catalog == nil || slices.Contains(decoded.Catalog.Collections, nil):
 		return header{}, newMalformedError("header %.80q lacks a shard count or a catalog", encoded)
 	}
@@ -130,9 +118,6 @@ func (m *metadata) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(m.applied.AppendTo(buffer), m.entityDigest.Low), m.entityDigest.High)
 	buffer = codec.AppendVarint(codec.AppendVarint(codec.AppendUvarint(buffer, m.identityEnd), m.horizon), m.sweptHorizon)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, m.purgeCount), m.erasedPurgeCount)
-	if m.clearedVersion == 0 && m.evictedAsOf == 0 { // Version 0.1.0 reads no more.
-		return buffer
-	}
 	return codec.AppendVarint(codec.AppendUvarint(buffer, m.clearedVersion), m.evictedAsOf)
 }
 
@@ -151,18 +136,4 @@ func decodeMetadata(data []byte) (decoded metadata, err error) {
 		decoded.clearedVersion, decoded.evictedAsOf = reader.Uvarint(), reader.Varint()
 	}
 	return decoded, reader.Finish()
-}
-
-// selectSnapshotVersion makes an earlier version refuse a backup that it would misread.
-func selectSnapshotVersion(catalog *schema.Catalog) int {
-	if catalog.HasOpFormat3() {
-		return counterFormatVersion
-	}
-	var legacy schema.Catalog
-	for _, definition := range catalog.Collections {
-		if definition.ClearedVersion != 0 || legacy.CheckFeatures(definition.Definition()) != nil {
-			return hashedFormatVersion
-		}
-	}
-	return FormatVersion
 }

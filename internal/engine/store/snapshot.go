@@ -60,7 +60,7 @@ func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, *s
 
 // writeSnapshotRecords writes a header with catalog and the records that readKeyspace supplies.
 func (s *Store) writeSnapshotRecords(id shard.ID, catalog *schema.Catalog, destination io.Writer, readKeyspace func(keyspace, recordVisitor) error) error {
-	encoded, err := s.encodeHeader(selectSnapshotVersion(catalog), catalog)
+	encoded, err := s.encodeHeader(catalog)
 	if err != nil {
 		return err
 	}

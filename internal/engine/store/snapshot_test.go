@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -119,7 +118,7 @@ func FuzzInstallSnapshot(f *testing.F) {
 		records = codec.AppendBytes(codec.AppendBytes(records, reader.key), reader.value)
 	}
 	f.Add(records)
-	header, err := source.store.encodeHeader(FormatVersion, crdttest.Catalog)
+	header, err := source.store.encodeHeader(crdttest.Catalog)
 	assertion.RequireNoError(f, err)
 	f.Fuzz(func(t *testing.T, records []byte) {
 		var snapshot bytes.Buffer
@@ -134,23 +133,6 @@ func FuzzInstallSnapshot(f *testing.F) {
 		_, _ = source.store.Digest(0, source.Now)
 		assertion.RequireNoError(t, source.store.Err()) // A snapshot is either refused or usable.
 	})
-}
-
-func TestSnapshotHasVersion1UnlessItsSchemaNeedsMore(t *testing.T) {
-	plain, collection := *crdttest.Catalog, *crdttest.Catalog.Collections[0]
-	collection.Fields, plain.Collections = collection.Fields[:crdttest.FieldHeat], []*schema.Collection{&collection}
-	decayed := *crdttest.Catalog
-	plain.OpFormat, decayed.OpFormat = 2, 2
-	for expected, catalog := range map[int]*schema.Catalog{1: &plain, 2: &decayed, 3: crdttest.Catalog} {
-		opened, err := Open(Options{Directory: "store", FS: vfs.NewMem(), ShardCount: 1, Catalog: catalog})
-		assertion.RequireNoError(t, err)
-		var snapshot bytes.Buffer
-		_, err = opened.WriteSnapshot(0, &snapshot)
-		assertion.RequireNoError(t, errors.Join(err, opened.Close()))
-		if decoder, err := openSnapshot(0, &snapshot); err != nil || decoder.header.FormatVersion != expected {
-			t.Errorf("the snapshot does not have version %d: error %v", expected, err)
-		}
-	}
 }
 
 func TestSnapshotDigestFollowsALaterRetention(t *testing.T) {

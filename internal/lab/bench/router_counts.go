@@ -14,7 +14,6 @@ type ReadCounts struct {
 }
 
 // RouterCounts holds the metrics of one router, or their sums over several.
-// Version 0.1.0 reports only Calls and Hedges.
 type RouterCounts struct {
 	// Calls counts the calls to storage nodes, and Hedges the hedges among them.
 	Calls       float64               `json:"calls"`

@@ -11,7 +11,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/rpc/fault"
 	"github.com/feeddb/feeddb/internal/server/config"
-	"github.com/feeddb/feeddb/internal/server/security"
 )
 
 // launcher is the parent of every node process, and the only writer of cluster.json.
@@ -129,9 +128,7 @@ func (l *launcher) pickPorts(count int) (first int, err error) {
 // prepareDirectory writes the files that nodes read. The faults of an earlier run are dropped.
 func (l *launcher) prepareDirectory(topology config.Topology) error {
 	if l.options.TLS {
-		// The nodes get no metrics token, because Options.Binary may be version 0.1.0, which refuses its hash.
-		issuer := l.directory.getIssuer()
-		if err := errors.Join(issuer.CreateSecrets(topology.Cluster), os.Remove(issuer.GetTokenPath(security.PermissionMetrics))); err != nil {
+		if err := l.directory.getIssuer().CreateSecrets(topology.Cluster); err != nil {
 			return err
 		}
 	}

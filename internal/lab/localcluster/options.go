@@ -47,9 +47,6 @@ type Options struct {
 	Environment []string
 	// ReservedCores are cores that the nodes do not use, from ListCores. Only Linux has this setting.
 	ReservedCores []int
-	// AppliesSchedulingPolicy starts each node with the scheduling.Policy that this version's server
-	// would apply itself. Version 0.1.0 applies none, and needs it for a comparison under equal settings.
-	AppliesSchedulingPolicy bool
 	// Logger receives unexpected exits of nodes. It is optional.
 	Logger *slog.Logger
 }

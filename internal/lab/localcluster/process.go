@@ -49,7 +49,7 @@ func startProcess(command *exec.Cmd, logPath string, assignment coreAssignment, 
 		// The thread keeps the node's assignment, and therefore ends with the goroutine.
 		runtime.LockOSThread()
 		defer close(started.exited)
-		assignment.applyToThread()
+		setThreadAffinity(assignment.cores) // The process inherits it.
 		err := command.Start()
 		startResult <- err
 		if err != nil {

@@ -3,7 +3,6 @@ package localcluster
 import (
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
@@ -17,8 +16,6 @@ var initialProcessorCount = runtime.GOMAXPROCS(0)
 type coreAssignment struct {
 	share scheduling.CoreShare
 	cores []int // Empty where affinity is not supported.
-	// inheritedPolicy is nil unless Options.AppliesSchedulingPolicy is set.
-	inheritedPolicy *scheduling.Policy
 }
 
 func (l *launcher) assignCores(m *member) coreAssignment {
@@ -29,14 +26,10 @@ func (l *launcher) assignCores(m *member) coreAssignment {
 		}
 	}
 	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(l.options.ReservedCores, core) })
-	assignment := coreAssignment{
+	return coreAssignment{
 		share: scheduling.CoreShare{CoreCount: initialProcessorCount, NodeCount: l.layout.countInitialNodes()},
 		cores: l.layout.selectCores(isRouter, nodeIndex, cores),
 	}
-	if l.options.AppliesSchedulingPolicy {
-		assignment.inheritedPolicy = new(scheduling.ChoosePolicy(isRouter, assignment.share))
-	}
-	return assignment
 }
 
 // A node that stays on a few cores keeps its processor caches, as on a machine of its own. journal/top-tier.md has the measurements.
@@ -71,19 +64,7 @@ func selectGroup(cores []int, groupCount, nodeIndex int) []int {
 
 // listVariables returns "NAME=value" pairs for the node's environment.
 func (a coreAssignment) listVariables() []string {
-	variables := []string{scheduling.CoreShareVariable + "=" + a.share.String()}
-	if a.inheritedPolicy != nil {
-		variables = append(variables, "GOMAXPROCS="+strconv.Itoa(a.inheritedPolicy.ProcessorCount))
-	}
-	return variables
-}
-
-// applyToThread changes the calling thread, whose settings the processes that it starts inherit.
-func (a coreAssignment) applyToThread() {
-	setThreadAffinity(a.cores)
-	if a.inheritedPolicy != nil {
-		a.inheritedPolicy.ApplyToThread()
-	}
+	return []string{scheduling.CoreShareVariable + "=" + a.share.String()}
 }
 
 var priorityRequests struct {

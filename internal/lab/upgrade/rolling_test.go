@@ -83,15 +83,11 @@ func newRegionLoad(t *testing.T, cluster *localcluster.Cluster, region string) *
 }
 
 func TestRollingUpgradeLosesNoWrite(t *testing.T) {
-	for _, commit := range releaseCommits {
-		t.Run(commit, func(t *testing.T) {
-			current, link := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "feeddb")
-			assertion.RequireNoError(t, os.Symlink(buildRelease(t, commit), link))
-			cluster := clustertest.Start(t, localcluster.Options{Binary: link, NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: shardCount, Network: "none"})
-			assertion.RequireNoError(t, errors.Join(os.Remove(link), os.Symlink(current, link)))
-			checkRollingRestart(t, cluster)
-		})
-	}
+	current, link := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "feeddb")
+	assertion.RequireNoError(t, os.Symlink(buildRelease(t, previousRelease), link))
+	cluster := clustertest.Start(t, localcluster.Options{Binary: link, NodesPerRegion: 2, RoutersPerRegion: 1, ShardCount: shardCount, Network: "none"})
+	assertion.RequireNoError(t, errors.Join(os.Remove(link), os.Symlink(current, link)))
+	checkRollingRestart(t, cluster)
 }
 
 func checkRollingRestart(t *testing.T, cluster *localcluster.Cluster) {

@@ -23,6 +23,9 @@ import (
 	"github.com/feeddb/feeddb/internal/storagenode/backup"
 )
 
+// previousRelease is the commit of 0.3.0, the oldest version that can run in one cluster with this one.
+const previousRelease = "88cf0e3"
+
 var releaseCommits = []string{"9d24a50", "5e376a5"}
 
 func TestDataDirectoriesOfReleasesOpen(t *testing.T) {

@@ -57,5 +57,5 @@ func (e *Estimator) deferSmallStep(now time.Duration, agreed time.Time) bool {
 }
 
 func (v *vote) hasFollowed(agreed time.Time) bool {
-	return (v.isLegacy || v.reading.Level == LevelConfirmed) && v.reading.Time.Sub(agreed).Abs() <= MaxSkew
+	return v.reading.Level == LevelConfirmed && v.reading.Time.Sub(agreed).Abs() <= MaxSkew
 }

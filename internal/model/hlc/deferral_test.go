@@ -51,14 +51,6 @@ func TestStepIsFollowedWithOneSilentMachineAndUndoneInASplit(t *testing.T) {
 	node.checkReading(LevelConfirmed, 0, 0)
 }
 
-func TestStepIsFollowedBesidePeersOfAnEarlierVersion(t *testing.T) {
-	node := newTestNode(t, "own", 5, 0)
-	node.receiveWalls(0, 0, 0, 0, 0, 0)
-	node.ownError = time.Minute
-	node.receiveWalls(time.Second, time.Minute, time.Minute, time.Minute)
-	node.checkReading(LevelConfirmed, time.Minute, 0)
-}
-
 func TestCutOffRegionFollowsACorrectionAfterAStartWithSlowClocks(t *testing.T) {
 	node := newTestNode(t, "own", 5, -time.Minute)
 	node.SetLowerBound(trueTime.Add(-time.Minute), true)

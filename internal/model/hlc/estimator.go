@@ -24,7 +24,7 @@ const (
 // Sample is what a storage node has reported about its clocks at one instant.
 type Sample struct {
 	Wall time.Time // Uncorrected.
-	// Reading is zero if the node runs version 0.1.0 or 0.2.0.
+	// Reading is zero if the node has no estimate.
 	Reading Reading
 	// MaxAge bounds the time from that instant to the sample's arrival.
 	MaxAge time.Duration
@@ -35,7 +35,6 @@ type vote struct {
 	wall       time.Time
 	reading    Reading
 	receivedAt time.Duration
-	isLegacy   bool // The node runs version 0.1.0 or 0.2.0, whose time follows the wall clocks.
 }
 
 // Estimator derives the cluster's time from the wall clocks of the storage machines, each of which has one vote.
@@ -100,7 +99,7 @@ func (e *Estimator) RecordSample(machine string, now time.Duration, ownWall time
 	age := min(max(recorded.wall.Add(now).Sub(wall), 0), sample.MaxAge)
 	*recorded = vote{wall: wall.Add(age - now), reading: sample.Reading.Add(age - now), receivedAt: now}
 	if sample.Reading.Time.IsZero() {
-		recorded.reading.Time, recorded.isLegacy = recorded.wall, true
+		recorded.reading.Time = recorded.wall
 	}
 }
 

@@ -31,7 +31,7 @@ func (r *EntityRead) HasField(id schema.FieldID) bool {
 	return !r.HasFields || slices.Contains(r.Fields, id)
 }
 
-// AppendTo encodes the read. An empty id announces options and precedes the real one; version 0.1.0 refuses that.
+// AppendTo encodes the read. An empty id announces options and precedes the real one.
 func (r *EntityRead) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.Collection))
 	if r.HasFields || r.IncludesDeleted || r.HasCutoff || r.ClearedVersion != 0 || len(r.ID) == 0 {

@@ -7,7 +7,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-// appendRanking encodes Profile and DecayTime. The members that version 0.1.0 lacks are present
+// appendRanking encodes Profile and DecayTime. The members for decay and rates are present
 // only if one is set, which the complement of the half-life marks.
 func (p *Plan) appendRanking(buffer []byte) []byte {
 	profile := &p.Profile

@@ -167,12 +167,6 @@ type Catalog struct {
 	OpFormat int `json:"op_format,omitempty"`
 }
 
-// LatestOpFormat is the newest format of ops that this binary reads. docs/formats/operation.md describes it.
-const LatestOpFormat = 4
-
-// HasProvisionalStamps reports whether ops may use format 2, which adds provisional stamps and the set of a counter.
-func (c *Catalog) HasProvisionalStamps() bool { return c.OpFormat >= 2 }
-
 // WithoutSecret returns a copy that may leave the cluster.
 func (c *Catalog) WithoutSecret() *Catalog {
 	copied := *c

@@ -43,18 +43,15 @@ func (c *Catalog) allocateCollection(name string) *Collection {
 	return &Collection{ID: earliest.ID, Name: name, ClearedVersion: earliest.ClearedVersion}
 }
 
-// AssignIdentitySalt modifies created, a collection that Evolve has just added to c. A restore requests the
+// AssignIdentitySalt modifies a collection that Evolve has just added. A restore requests the
 // salt that the collection has in its backup. Otherwise requested is 0, and only a collection that reuses an id gets one.
-func (c *Catalog) AssignIdentitySalt(created *Collection, requested uint64) error {
+func (c *Collection) AssignIdentitySalt(requested uint64) {
 	switch {
-	case requested != 0 && !c.HasOpFormat3(): // An older router would derive other identities.
-		return api.Errorf(api.CodeSchemaConflict, "identity_salt is available only once every node of the cluster is upgraded to 0.3.0; nothing was changed")
 	case requested != 0:
-		created.IdentitySalt = requested
-	case created.ClearedVersion != 0 && c.HasOpFormat3():
-		created.IdentitySalt = rand.Uint64() | 1
+		c.IdentitySalt = requested
+	case c.ClearedVersion != 0:
+		c.IdentitySalt = rand.Uint64() | 1
 	}
-	return nil
 }
 
 // ListCollections returns the collections that are not deleted, in the order of their ids.

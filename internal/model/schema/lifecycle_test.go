@@ -67,11 +67,3 @@ func TestDeletedCollectionsDoNotCountTowardTheLimit(t *testing.T) {
 		catalog = next
 	}
 }
-
-func TestRetentionWaitsForUpgradedNodes(t *testing.T) {
-	for opFormat, isRefused := range map[int]bool{0: true, LatestOpFormat: false} {
-		if err := (&Catalog{OpFormat: opFormat}).CheckFeatures(api.Schema{Retention: &api.Retention{}}); (err != nil) != isRefused {
-			t.Errorf("op format %d gives the error %v, expected a refusal: %t", opFormat, err, isRefused)
-		}
-	}
-}

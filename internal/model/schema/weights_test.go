@@ -76,18 +76,3 @@ func TestDivisorIsPartOfTheDefinition(t *testing.T) {
 		}
 	}
 }
-
-func TestRankingFeaturesRequireUpgradedNodes(t *testing.T) {
-	for key, definition := range map[string]api.Schema{
-		"fields.heat.half_life":     {Fields: map[string]api.Field{"heat": {Type: "counter", HalfLife: "1h"}}},
-		"rank_profiles.p.divide_by": {RankProfiles: map[string]api.RankProfile{"p": {DivideBy: &api.Divisor{}}}},
-	} {
-		expectErrorCode(t, new(Catalog).CheckFeatures(definition), api.CodeSchemaConflict, key)
-		if err := (&Catalog{OpFormat: LatestOpFormat}).CheckFeatures(definition); err != nil {
-			t.Errorf("%s after the upgrade: %v", key, err)
-		}
-	}
-	if err := new(Catalog).CheckFeatures(newVideoCatalog(t).Collections[0].Definition()); err != nil {
-		t.Errorf("a schema of version 0.1.0: %v", err)
-	}
-}

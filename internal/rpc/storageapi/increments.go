@@ -16,7 +16,7 @@ const MethodIncrements = 20
 type IncrementsRequest struct {
 	Collection schema.CollectionID
 	IDs        [][]byte
-	// HasClearedVersion requires op format 3, because earlier versions reject the field.
+	// HasClearedVersion is unset only by a router of 0.3.0 whose catalog is below op format 3.
 	HasClearedVersion bool
 	ClearedVersion    uint64 // Of the collection.
 }

@@ -97,7 +97,7 @@ type QueryReply struct {
 	Hits            query.Hits
 	// QueueTime is how long the request waited on the node before ExecutionTime began.
 	QueueTime, ExecutionTime time.Duration
-	// RetentionChangedAt is that of the collection in the node's catalog. It is 0 without retention, and below op format 3.
+	// RetentionChangedAt is that of the collection in the node's catalog. It is 0 without retention.
 	RetentionChangedAt int64
 }
 

@@ -16,7 +16,7 @@ const (
 	MethodQuery    = 1  // QueryRequest, QueryReply
 	MethodEntity   = 2  // EntityRequest, QueryReply
 	MethodWrite    = 3  // WriteRequest, WriteReply
-	MethodHealth   = 4  // Empty request or HealthRequest; HealthReply
+	MethodHealth   = 4  // HealthRequest; HealthReply
 	MethodDigest   = 5  // DigestRequest, DigestReply, both as JSON
 	MethodStatus   = 6  // Empty request; StatusReply as JSON
 	MethodTraffic  = 7  // To another router. Empty request; api.Traffic as JSON
@@ -60,7 +60,7 @@ func SelectReadable(coverage *stream.Coverage, excludeStale bool) shard.Set {
 	return coverage.Serving
 }
 
-// HealthRequest asks for HealthReply.Reading. Versions 0.1.0 and 0.2.0 send an empty request, and ignore this one.
+// HealthRequest is the body of a probe. A node of 0.3.0 omits HealthReply.Reading for an empty one.
 var HealthRequest = []byte{1}
 
 // HealthReply answers a router's probe.

@@ -46,7 +46,7 @@ func newExampleMessages() []message {
 		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
 		&EntityRequest{TimeLeft: 5, EntityRead: query.EntityRead{Collection: 1, ID: []byte("v1")}},
 		&EntityRequest{EntityRead: query.EntityRead{ID: []byte("v1"), Fields: []schema.FieldID{3}, HasFields: true, IncludesDeleted: true, Cutoff: -7, HasCutoff: true}},
-		&WriteRequest{TimeLeft: time.Second, ReportsHidden: true, IsInRound: true, After: 6, SentAfter: 5, Ops: [][]byte{{1}, {2, 3}}},
+		&WriteRequest{TimeLeft: time.Second, IsInRound: true, After: 6, SentAfter: 5, Ops: [][]byte{{1}, {2, 3}}},
 		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}, Hidden: []api.HiddenOp{{Index: 2, Entity: api.EntityPurged}}},
 	}
 }

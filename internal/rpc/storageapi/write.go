@@ -12,7 +12,7 @@ import (
 
 // MaxWriteDelay is how long a WriteRequest may have been queued, beyond the network's latency, when its
 // ops are stamped. A node refuses an older one, and a router waits longer before it gives up on a
-// silent node. That limits the delay of an abandoned write that has no ExpiresAt, such as one of a 0.1.0 client.
+// silent node. That limits the delay of an abandoned write that has no ExpiresAt.
 const MaxWriteDelay = 400 * time.Millisecond
 
 // MaxWriteRoundInterval bounds the period of the wall clock at which a region's busy routers all send their writes
@@ -23,30 +23,28 @@ const MaxWriteRoundInterval = 9 * time.Millisecond
 type WriteRequest struct {
 	// TimeLeft is how long the node may wait for a second log before it replies.
 	TimeLeft time.Duration
-	// ReportsHidden asks for WriteReply.Hidden, which a 0.1.0 router cannot decode. It is encoded as the
-	// lowest bit of TimeLeft, which such a router never sets and a 0.1.0 node reads as one nanosecond.
-	ReportsHidden bool
 	// IsInRound is set if the request waited for a round, in which those of other routers are likely to arrive too.
 	IsInRound bool
 	// After is a lower bound (exclusive) on the ops' timestamps.
 	After hlc.Timestamp
 	Ops   [][]byte // Encoded operation.Op values.
-	// ExpiresAt, if not 0, is the Unix millisecond before which the ops must be stamped. It needs op format 2.
+	// ExpiresAt, if not 0, is the Unix millisecond before which the ops must be stamped.
 	ExpiresAt int64
-	// SentAfter, if not 0, says that the client sent the ops after this time, and may have abandoned them. It needs op format 2.
+	// SentAfter, if not 0, says that the client sent the ops after this time, and may have abandoned them.
 	SentAfter hlc.Timestamp
 }
 
 // Flags in the encoded TimeLeft.
 const (
-	hasExpiryFlag = 2 // ExpiresAt follows the ops.
-	isInRoundFlag = 4
-	isLateFlag    = 8 // SentAfter comes last.
+	reportsHiddenFlag = 1 // Always set, because a node of 0.3.0 omits WriteReply.Hidden without it.
+	hasExpiryFlag     = 2 // ExpiresAt follows the ops.
+	isInRoundFlag     = 4
+	isLateFlag        = 8 // SentAfter comes last.
 )
 
 // AppendTo encodes the request.
 func (r *WriteRequest) AppendTo(buffer []byte) []byte {
-	timeLeft := r.TimeLeft &^ (1 | hasExpiryFlag | isInRoundFlag | isLateFlag)
+	timeLeft := r.TimeLeft&^(hasExpiryFlag|isInRoundFlag|isLateFlag) | reportsHiddenFlag
 	if r.SentAfter != 0 {
 		timeLeft |= isLateFlag
 	}
@@ -55,9 +53,6 @@ func (r *WriteRequest) AppendTo(buffer []byte) []byte {
 	}
 	if r.ExpiresAt != 0 {
 		timeLeft |= hasExpiryFlag
-	}
-	if r.ReportsHidden {
-		timeLeft |= 1
 	}
 	buffer = codec.AppendUvarint(codec.AppendUint64(codec.AppendVarint(buffer, timeLeft), r.After), len(r.Ops))
 	for _, op := range r.Ops {
@@ -76,7 +71,7 @@ func (r *WriteRequest) AppendTo(buffer []byte) []byte {
 func (r *WriteRequest) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	r.TimeLeft, r.After, r.Ops = time.Duration(reader.Varint()), hlc.Timestamp(reader.Uint64()), r.Ops[:0]
-	r.TimeLeft, r.ReportsHidden = r.TimeLeft&^1, r.TimeLeft&1 != 0
+	r.TimeLeft &^= reportsHiddenFlag
 	r.TimeLeft, r.IsInRound = r.TimeLeft&^isInRoundFlag, r.TimeLeft&isInRoundFlag != 0
 	for range reader.Count(1) {
 		r.Ops = append(r.Ops, reader.Bytes())

@@ -71,7 +71,6 @@ type session struct {
 	hello                  hello
 	link                   *fault.Link
 	peer                   Identity
-	isLegacy               bool // One end sent no Identity.
 }
 
 // newSession takes ownership of socket, and closes it when ctx ends. loop may be nil.
@@ -182,7 +181,7 @@ func (t *Transport) exchangeHello(ctx context.Context, s *session) error {
 	if answer.kind != kindReply {
 		return fmt.Errorf("refused: %s", answer.body)
 	}
-	return t.identifyListener(ctx, s, answer.body)
+	return t.identifyListener(s, answer.body)
 }
 
 // acceptSession answers a peer's handshake. The socket closes when ctx ends, also after an error.
@@ -205,7 +204,7 @@ func (t *Transport) acceptSession(ctx context.Context, socket net.Conn) (*sessio
 	accepted.link = t.options.Faults.NewLink(shardmap.Node{ID: accepted.hello.from, Region: accepted.hello.fromRegion})
 	reply := frame{kind: kindReply}
 	if t.options.GetIdentity != nil {
-		reply.body = t.options.GetIdentity().encode() // A legacy dialer ignores it.
+		reply.body = t.options.GetIdentity().encode()
 	}
 	if err := accepted.writeHandshakeFrame(ctx, reply); err != nil {
 		return nil, err

@@ -13,6 +13,9 @@ import (
 // ErrOtherCluster is wrapped when a peer's data is not known to be of this node's cluster.
 var ErrOtherCluster = errors.New("cluster ids differ")
 
+// ErrUnsupportedVersion is wrapped when a peer states no Identity, which versions before 0.3.0 do not.
+var ErrUnsupportedVersion = errors.New("peers must run 0.3.0 or later")
+
 // Identity is what a node states about itself in a handshake.
 type Identity struct {
 	// ClusterID is that of the node's data, or "" if it has none.
@@ -99,19 +102,21 @@ func (t *Transport) checkCluster(peerID shardmap.NodeID, peer *Identity) error {
 }
 
 // identifyListener sets dialed.peer from the listener's reply to the hello.
-func (t *Transport) identifyListener(ctx context.Context, dialed *session, reply []byte) (err error) {
-	dialed.isLegacy = t.options.GetIdentity == nil || len(reply) == 0
-	if !dialed.isLegacy {
+func (t *Transport) identifyListener(dialed *session, reply []byte) (err error) {
+	switch {
+	case t.options.GetIdentity == nil:
+	case len(reply) == 0:
+		err = newUnsupportedVersionError(dialed.hello.to)
+		t.logRefusal(dialed.hello.to, err)
+	default:
 		dialed.peer, err = decodeIdentity(reply)
-	} else if t.options.GetIdentity != nil {
-		dialed.peer, err = t.queryLegacyListener(ctx, dialed)
 	}
 	return err
 }
 
 // newOpeningFrame returns the frame that follows the handshake. Its send time is the reference for the age of the backlog.
-func (t *Transport) newOpeningFrame(dialed *session) frame {
-	if dialed.isLegacy {
+func (t *Transport) newOpeningFrame() frame {
+	if t.options.GetIdentity == nil {
 		return frame{kind: kindHeartbeat, sendTime: readClock()}
 	}
 	return frame{kind: kindHello, sendTime: readClock(), body: t.options.GetIdentity().encode()}
@@ -119,12 +124,10 @@ func (t *Transport) newOpeningFrame(dialed *session) frame {
 
 // identifyDialer sets c.peer from the result of newOpeningFrame.
 func (c *inboundConnection) identifyDialer(opening frame) (err error) {
-	c.isLegacy = opening.kind != kindHello
-	if c.isLegacy {
-		c.readerTask.RunBlocking(func() { err = c.queryLegacyDialer() })
-	} else {
-		c.peer, err = decodeIdentity(opening.body)
+	if opening.kind != kindHello {
+		return newUnsupportedVersionError(c.hello.from)
 	}
+	c.peer, err = decodeIdentity(opening.body)
 	return err
 }
 
@@ -140,7 +143,7 @@ func (c *inboundConnection) admitFrame(received frame) (err error) {
 		err = c.transport.checkCluster(c.hello.from, &c.peer)
 	}
 	if err != nil {
-		c.logRefusal(err)
+		c.transport.logRefusal(c.hello.from, err)
 	}
 	return err
 }
@@ -151,16 +154,12 @@ func (c *inboundConnection) checkMethod(received *frame) error {
 	if options.GetIdentity == nil || slices.Contains(options.UnrestrictedMethods, received.method) {
 		return nil
 	}
-	opFormat := c.peer.OpFormat
-	if c.isLegacy {
-		opFormat = inferLegacyOpFormat(c.hello.class, received)
-	}
-	if required := options.GetIdentity().MinOpFormat; opFormat < required {
+	if required := options.GetIdentity().MinOpFormat; c.peer.OpFormat < required {
 		err := newOutdatedError(c.hello.from, required)
-		c.logRefusal(err)
+		c.transport.logRefusal(c.hello.from, err)
 		return err
 	}
-	return c.queryError
+	return nil
 }
 
 // checkReply returns an error if the peer's op format is too old for its reply to method to be used. Such a peer thus counts as unreachable.
@@ -169,10 +168,14 @@ func (c *outboundConnection) checkReply(method Method) error {
 	if options.GetIdentity == nil {
 		return nil
 	}
-	if required := options.GetIdentity().MinOpFormat; max(c.peer.OpFormat, maxLegacyOpFormat) < required && !slices.Contains(options.UnrestrictedMethods, method) {
+	if required := options.GetIdentity().MinOpFormat; c.peer.OpFormat < required && !slices.Contains(options.UnrestrictedMethods, method) {
 		return newOutdatedError(c.to, required)
 	}
 	return nil
+}
+
+func newUnsupportedVersionError(id shardmap.NodeID) error {
+	return fmt.Errorf("%w: node %s runs 0.1.0 or 0.2.0; upgrade every node to 0.3.0 first, or stop all nodes and then start them with this version", ErrUnsupportedVersion, id)
 }
 
 func newOutdatedError(id shardmap.NodeID, opFormat int) error {
@@ -180,8 +183,8 @@ func newOutdatedError(id shardmap.NodeID, opFormat int) error {
 }
 
 // logRefusal logs err unless it repeats the last refusal of the same peer.
-func (c *inboundConnection) logRefusal(err error) {
-	if previous, _ := c.transport.refusals.Swap(c.hello.from, err.Error()); previous != err.Error() {
-		c.transport.options.Logger.Warn("refused a peer", "peer", c.hello.from, "error", err)
+func (t *Transport) logRefusal(peer shardmap.NodeID, err error) {
+	if previous, _ := t.refusals.Swap(peer, err.Error()); previous != err.Error() {
+		t.options.Logger.Warn("refused a peer", "peer", peer, "error", err)
 	}
 }

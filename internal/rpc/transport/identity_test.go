@@ -10,18 +10,14 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
-// methodClusterID is the LegacyQuery of the tests, and their unrestricted method.
+// methodClusterID is the unrestricted method of the tests.
 const methodClusterID = 200
 
-// startIdentifiedNode starts a legacy peer if identity.IsLegacy.
 func (n *testNetwork) startIdentifiedNode(id shardmap.NodeID, identity Identity) (*Transport, *atomic.Pointer[Identity]) {
 	current := new(atomic.Pointer[Identity])
 	current.Store(&identity)
 	started := n.startNode(id, func(options *Options) {
-		if !identity.IsLegacy() {
-			options.GetIdentity, options.UnrestrictedMethods = current.Load, []Method{methodClusterID}
-			options.LegacyQuery = LegacyQuery{Method: methodClusterID, ParseReply: func(reply []byte) (string, uint64, error) { return string(reply), 0, nil }}
-		}
+		options.GetIdentity, options.UnrestrictedMethods = current.Load, []Method{methodClusterID}
 	})
 	started.Handle(methodClusterID, func(request *Request) { request.Reply([]byte(identity.ClusterID)) })
 	return started, current
@@ -38,10 +34,6 @@ func TestNodesOfDifferentClustersRefuseEachOther(t *testing.T) {
 		{"different ids", confirmed, Identity{ClusterID: "staging", IsConfirmed: true, OpFormat: 3}, false},
 		{"confirmed id and none", confirmed, Identity{OpFormat: 3}, true},
 		{"unconfirmed id and none", unconfirmed, Identity{OpFormat: 3}, false},
-		{"legacy peer with an equal id", unconfirmed, Identity{ClusterID: "production"}, true},
-		{"legacy peer with a different id", confirmed, Identity{ClusterID: "staging"}, false},
-		{"confirmed id and empty legacy peer", confirmed, Identity{}, true},
-		{"unconfirmed id and empty legacy peer", unconfirmed, Identity{}, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			network := newTestNetwork(t)
@@ -71,34 +63,41 @@ func TestOpenConnectionsCloseWhenANodeGainsAnotherClusterID(t *testing.T) {
 	}
 }
 
-func TestRaisedOpFormatDiscardsRepliesOfLegacyPeers(t *testing.T) {
+func TestPeerWithoutAnIdentityIsRefusedWithTheUpgradeStep(t *testing.T) {
 	network := newTestNetwork(t)
-	caller, _ := network.startIdentifiedNode("a1", Identity{ClusterID: "production", IsConfirmed: true, OpFormat: 3, MinOpFormat: 3})
-	network.startIdentifiedNode("b1", Identity{ClusterID: "production"})
-	if err := callEcho(caller, "b1"); err == nil || !strings.Contains(err.Error(), "op format 3") {
+	current, _ := network.startIdentifiedNode("a1", Identity{OpFormat: 4})
+	outdated := network.startNode("b1", func(*Options) {})
+	if err := callEcho(current, "b1"); !errors.Is(err, ErrUnsupportedVersion) || !strings.Contains(err.Error(), "upgrade every node to 0.3.0 first") {
+		t.Errorf("call to b1: error = %v, expected %v with the upgrade step", err, ErrUnsupportedVersion)
+	}
+	if _, err := outdated.Call(t.Context(), "a1", ClassControl, methodClusterID, nil); err == nil {
+		t.Error("call from b1 succeeded, expected a refusal even of an unrestricted method")
+	}
+}
+
+func TestRaisedOpFormatDiscardsRepliesOfOutdatedPeers(t *testing.T) {
+	network := newTestNetwork(t)
+	caller, _ := network.startIdentifiedNode("a1", Identity{ClusterID: "production", IsConfirmed: true, OpFormat: 4, MinOpFormat: 4})
+	network.startIdentifiedNode("b1", Identity{ClusterID: "production", OpFormat: 3})
+	if err := callEcho(caller, "b1"); err == nil || !strings.Contains(err.Error(), "op format 4") {
 		t.Errorf("error = %v, expected one that names the op format", err)
 	}
 	_, err := caller.Call(t.Context(), "b1", ClassControl, methodClusterID, nil)
 	assertion.RequireNoError(t, err)
 }
 
-func TestRaisedOpFormatRestrictsLegacyCallers(t *testing.T) {
+func TestRaisedOpFormatRestrictsOutdatedCallers(t *testing.T) {
 	network := newTestNetwork(t)
-	raised := Identity{ClusterID: "production", IsConfirmed: true, OpFormat: 3, MinOpFormat: 2}
-	_, identity := network.startIdentifiedNode("a1", raised)
-	caller, _ := network.startIdentifiedNode("b1", Identity{ClusterID: "production"})
+	raised := Identity{ClusterID: "production", IsConfirmed: true, OpFormat: 4, MinOpFormat: 4}
+	_, identity := network.startIdentifiedNode("a1", Identity{ClusterID: "production", IsConfirmed: true, OpFormat: 4, MinOpFormat: 3})
+	caller, _ := network.startIdentifiedNode("b1", Identity{ClusterID: "production", OpFormat: 3})
 	network.nodes.Delete(shardmap.NodeID("b1")) // It has been drained.
 	assertion.RequireNoError(t, callEcho(caller, "a1"))
-	// Like every query of version 0.1.0, a call on this connection accepts no ticket.
-	if _, err := caller.Call(t.Context(), "a1", classLargeQuery, methodEcho, nil); !errors.Is(err, ErrNotSent) {
-		t.Errorf("query of version 0.1.0 at op format 2: error = %v, expected %v", err, ErrNotSent)
-	}
 
-	raised.MinOpFormat = 3
 	identity.Store(&raised)
 	for class := range classCount {
 		if _, err := caller.Call(t.Context(), "a1", class, methodEcho, nil); !errors.Is(err, ErrNotSent) {
-			t.Errorf("%v call at op format 3: error = %v, expected %v", class, err, ErrNotSent)
+			t.Errorf("%v call at op format 4: error = %v, expected %v", class, err, ErrNotSent)
 		}
 		_, err := caller.Call(t.Context(), "a1", class, methodClusterID, nil)
 		assertion.RequireNoError(t, err)

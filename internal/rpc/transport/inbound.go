@@ -87,7 +87,6 @@ type inboundConnection struct {
 	hasBacklog   bool // More input was buffered behind the previous frame.
 	backlogStart time.Time
 	isIdentified bool
-	queryError   error // Why the cluster id of a legacy dialer is unknown.
 
 	// needsHeartbeat is set if a frame has arrived since the last one was sent.
 	needsHeartbeat atomic.Bool

@@ -93,7 +93,7 @@ func (c *outboundConnection) run() {
 	}
 	sender := c.transport.newSender(dialed)
 	c.peer = dialed.peer
-	c.flushBacklog(sender, c.transport.newOpeningFrame(dialed))
+	c.flushBacklog(sender, c.transport.newOpeningFrame())
 	sender.metrics.connections.Inc()
 	replies := &receiver{session: dialed, sender: sender, ctx: c.ctx, cancel: c.cancel, receive: c.receiveFrame}
 	if dialed.hello.class == ClassQuery {

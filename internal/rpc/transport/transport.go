@@ -79,10 +79,8 @@ type Options struct {
 	// Cluster is the cluster's name. Nodes with different names refuse each other's connections.
 	Cluster string
 	// GetIdentity returns this node's current Identity, which is immutable. It is called for each frame.
-	// If it is nil, the transport checks no Identity and sends none, like a legacy peer.
+	// If it is nil, the transport checks no Identity and sends none.
 	GetIdentity func() *Identity
-	// LegacyQuery is required with GetIdentity.
-	LegacyQuery LegacyQuery
 	// UnrestrictedMethods are served even to a caller whose op format is below Identity.MinOpFormat.
 	UnrestrictedMethods []Method
 	// ListenAddress defaults to Self.Address.

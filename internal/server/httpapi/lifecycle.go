@@ -19,7 +19,7 @@ func (s *Server) admitDeletedRead(e exchange, includesDeleted bool) *api.Error {
 	if err := s.authorize(&e.Request.Header, security.PermissionWrite); err != nil {
 		return api.Errorf(err.Code, "include_deleted is true: %s", err.Message)
 	}
-	return request.CheckFeature(e.state.Catalog, "include_deleted")
+	return nil
 }
 
 // describeEntityRead applies the URL parameters "fields" and "include_deleted", and the collection's retention.
@@ -30,7 +30,7 @@ func (s *Server) describeEntityRead(e exchange, collection *schema.Collection, i
 	}
 	read.IncludesDeleted, err = e.readBooleanParameter("include_deleted")
 	if err == nil && e.QueryArgs().Has("fields") {
-		err = cmp.Or(request.SelectEntityFields(&read, collection, e.QueryArgs().Peek("fields")), request.CheckFeature(e.state.Catalog, "fields"))
+		err = request.SelectEntityFields(&read, collection, e.QueryArgs().Peek("fields"))
 	}
 	return read, cmp.Or(err, s.admitDeletedRead(e, read.IncludesDeleted))
 }

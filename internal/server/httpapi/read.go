@@ -72,8 +72,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if err == nil && query.HasCursor {
 		body = append(parser.AppendNextCursor(append(body, `"next_cursor":"`...), answer.Hits), `",`...)
 	}
-	// A storage node of 0.1.0 reports an unknown viewer as one with empty lists.
-	if err == nil && len(query.Viewer.ID) > 0 && (!answer.IsViewerFound || e.state.Catalog.HasProvisionalStamps()) {
+	if err == nil && len(query.Viewer.ID) > 0 {
 		body = append(strconv.AppendBool(append(body, `"viewer_found":`...), answer.IsViewerFound), ',')
 	}
 	if query.Explain {

@@ -46,9 +46,6 @@ func (p *WriteParser) readCounterChange(kind operation.Kind, field schema.FieldI
 	}
 	if kind == operation.KindSet {
 		change.Kind = operation.KindSetCounter
-		if !p.rules.Catalog.HasProvisionalStamps() {
-			p.failf(api.CodeInvalidValue, value, `names a counter, which takes "set" only once every node of the cluster is upgraded from 0.1.0`)
-		}
 	}
 	p.op.Changes = append(p.op.Changes, change)
 }

@@ -13,6 +13,7 @@ import (
 )
 
 // Version 2 is encrypted, because a position may hold the id of a hidden entity. Version 1 has only a checksum.
+// It is still read, because a router of 0.3.0 writes it below op format 3.
 const (
 	exportCursorVersion          = 1
 	encryptedExportCursorVersion = 2
@@ -22,11 +23,8 @@ func newExportCursorCipher(catalog *schema.Catalog, collection *schema.Collectio
 	return newCursorCipher("export cursor", encryptedExportCursorVersion, catalog.Secret, collection)
 }
 
-// FormatExportCursor encodes the position at which the export of a collection continues, in a version that every router reads.
+// FormatExportCursor encodes the position at which the export of a collection continues.
 func FormatExportCursor(catalog *schema.Catalog, collection *schema.Collection, position query.ExportPosition) string {
-	if !catalog.HasOpFormat3() {
-		return formatPlainExportCursor(collection, position)
-	}
 	return string(newExportCursorCipher(catalog, collection).appendCursor(nil, position.AppendTo(nil)))
 }
 

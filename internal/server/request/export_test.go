@@ -33,7 +33,7 @@ func FuzzParseExportCursor(f *testing.F) {
 func TestExportCursorHidesItsID(t *testing.T) {
 	videos, position := &schema.Collection{Name: "videos"}, query.ExportPosition{ID: []byte("deleted-video")}
 	upgraded := &schema.Catalog{OpFormat: schema.LatestOpFormat, Secret: shard.Secret{1, 2}}
-	encrypted, plain := FormatExportCursor(upgraded, videos, position), FormatExportCursor(&schema.Catalog{OpFormat: 2}, videos, position)
+	encrypted, plain := FormatExportCursor(upgraded, videos, position), formatPlainExportCursor(videos, position)
 	if data, err := base64.RawURLEncoding.DecodeString(encrypted); err != nil || bytes.Contains(data, position.ID) {
 		t.Errorf("the cursor decodes to %q with error %v, expected no id in it", data, err)
 	}

@@ -28,6 +28,6 @@ func TestOpHasAnotherIdentityInEachSuccessorOfItsCollection(t *testing.T) {
 		assertion.RequireNoError(t, err)
 		rules.Catalog, err = deleted.Evolve("videos", definition, nil)
 		assertion.RequireNoError(t, err)
-		assertion.RequireNoError(t, rules.Catalog.AssignIdentitySalt(rules.Catalog.FindCollection("videos"), 0))
+		rules.Catalog.FindCollection("videos").AssignIdentitySalt(0)
 	}
 }

@@ -2,7 +2,6 @@ package request
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/jsontree"
@@ -18,12 +17,6 @@ func (r *reader) readRetention(value jsontree.Value) *api.Retention {
 		retention.MinCutoff = r.readTimestamp(minCutoff).UTC()
 	}
 	return retention
-}
-
-// CheckFeature is schema.Catalog.RequireUpgradedNodes for a part of a request that a node of version 0.1.0 cannot decode.
-func CheckFeature(catalog *schema.Catalog, feature string) *api.Error {
-	refusal, _ := errors.AsType[*api.Error](catalog.RequireUpgradedNodes(feature))
-	return refusal
 }
 
 // SelectEntityFields restricts read to the comma-separated names of its URL parameter "fields".

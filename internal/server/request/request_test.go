@@ -205,14 +205,6 @@ func TestInvalidOps(t *testing.T) {
 	}
 }
 
-func TestCounterSetIsRefusedDuringUpgrade(t *testing.T) {
-	rules := newRules(t)
-	rules.Catalog.OpFormat = 0
-	testCase := errorCase{`{"ops":[{"collection":"videos","id":"v1","set":{"views":1}}]}`, api.CodeInvalidValue, "upgraded from 0.1.0"}
-	_, _, err := new(WriteParser).Parse([]byte(testCase.input), rules)
-	testCase.check(t, err)
-}
-
 func TestInvalidBatches(t *testing.T) {
 	const valid = `{"collection":"videos","id":"v1","delete":true}`
 	for _, testCase := range []errorCase{

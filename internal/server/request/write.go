@@ -110,9 +110,7 @@ func (p *WriteParser) readExpiry() *api.Error {
 	if err != nil || expiresAt <= 0 {
 		return api.Errorf(api.CodeInvalidValue, "the header %s is %.80q; expected a positive number of Unix milliseconds", api.HeaderExpires, p.rules.Expires)
 	}
-	if p.rules.Catalog.HasProvisionalStamps() {
-		p.batch.ExpiresAt = expiresAt
-	}
+	p.batch.ExpiresAt = expiresAt
 	return nil
 }
 
@@ -192,7 +190,7 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		p.failf(api.CodeOpIDRequired, value, `has "increment", which requires a UUIDv7 to count once; add "op_id": %q`, generateOpID(p.rules.Now))
 	}
 	p.scaleDecayedChanges(collection)
-	if !p.op.Identity.IsZero() && !p.op.Commutes() && p.rules.Catalog.HasProvisionalStamps() {
+	if !p.op.Identity.IsZero() && !p.op.Commutes() {
 		p.op.WindowMillis = 1
 		p.recordLateOp()
 	}

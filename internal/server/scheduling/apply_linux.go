@@ -53,10 +53,3 @@ func (p Policy) ApplyToProcess() {
 		}
 	}
 }
-
-// ApplyToThread is ApplyToProcess for the calling thread, and so for the processes that it starts.
-// Only a privileged thread could undo it.
-func (p Policy) ApplyToThread() {
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(p.TimerSlack), 0, 0, 0)
-	p.setAttributes(0)
-}

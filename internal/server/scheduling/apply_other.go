@@ -8,6 +8,3 @@ func countMachineCores() int { return runtime.NumCPU() }
 
 // ApplyToProcess does nothing: only Linux has these settings.
 func (Policy) ApplyToProcess() {}
-
-// ApplyToThread does nothing: only Linux has these settings.
-func (Policy) ApplyToThread() {}

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/feeddb/feeddb/api"
-	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/engine/store"
@@ -97,13 +95,7 @@ func (b *verifiedBackup) findNewestCatalog() *schema.Catalog {
 }
 
 func (n storageNode) fetchState(ctx context.Context, options *Options, call request) (state stateReply, _ error) {
-	err := options.retryStep(ctx, func() error {
-		err := n.callEndpoint(ctx, statePath, &call, &state)
-		if client.GetCode(err) == api.CodeNotFound {
-			return fmt.Errorf("node %s runs a version before 0.3.0; restore with the feeddb command of that version", n.id)
-		}
-		return err
-	})
+	err := options.retryStep(ctx, func() error { return n.callEndpoint(ctx, statePath, &call, &state) })
 	return state, err
 }
 

@@ -119,9 +119,8 @@ func (s *Service) runQuery(state *readState, c call) error {
 	return s.GetStore().Search(&state.plan, scope, &reply.Hits)
 }
 
-// getRetentionChangedAt returns 0 while a router may run a version that cannot decode it.
 func getRetentionChangedAt(catalog *schema.Catalog, id schema.CollectionID) int64 {
-	if collection := catalog.Collection(id); collection != nil && catalog.HasOpFormat3() {
+	if collection := catalog.Collection(id); collection != nil {
 		return collection.Retention.GetChangedAt()
 	}
 	return 0

@@ -119,7 +119,7 @@ func Start(options Options) *Service {
 	s.handleInspection(storageapi.MethodStatus, s.getStatus)
 	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {
 		reply := storageapi.HealthReply{Coverage: s.getCoverage(shard.FullSet(s.ShardCount)), Now: s.Now()}
-		if len(request.Body) > 0 && s.ReadClock != nil {
+		if s.ReadClock != nil {
 			reply.Reading = s.ReadClock()
 		}
 		request.Reply(reply.AppendTo(make([]byte, 0, 128)))

@@ -62,7 +62,7 @@ func (s *Storage) resolveEntitySets(ops []*replication.Op, decoded *operation.Op
 		if decoded.HasChange(operation.KindSetCounter) {
 			for position := range decoded.Changes {
 				if change := &decoded.Changes[position]; change.Kind == operation.KindSetCounter {
-					counters.ResolveSet(change, catalog.HasOpFormat3())
+					counters.ResolveSet(change)
 				}
 			}
 			op.Payload, oldestSubtractedTime = decoded.AppendTo(nil), oldestIncrementTime

@@ -24,8 +24,6 @@ type Observation struct {
 	Processes map[shardmap.NodeID]shardmap.Process
 	// Progress holds the reports of reachable nodes. PlanNextMap needs only those of ListMovingNodes.
 	Progress map[shardmap.NodeID]shardmap.Progress
-	// HasLegacyNodes is set while a node may run version 0.1.0.
-	HasLegacyNodes bool
 	// HasOutdatedWitness is set while a storage node may not have saved the current map.
 	HasOutdatedWitness bool
 }

@@ -11,10 +11,9 @@ import (
 const minVoterCount = 5
 
 // addVoters gives the meta role to further storage nodes of the regions that have a voter, and reports whether it did.
-// It waits for the end of an upgrade from 0.1.0, which cannot add several voters in one step.
 func addVoters(next *shardmap.Map, observation Observation) bool {
 	voters := listVoters(next)
-	if observation.HasLegacyNodes || slices.ContainsFunc(voters, func(voter shardmap.Node) bool { return !voter.IsActive() || !observation.isLive(voter.ID) }) {
+	if slices.ContainsFunc(voters, func(voter shardmap.Node) bool { return !voter.IsActive() || !observation.isLive(voter.ID) }) {
 		return false
 	}
 	// After the loss of its disk, a sole voter learns only from the storage nodes which nodes can have become voters.

@@ -48,14 +48,10 @@ func TestNoMachineGetsASecondVoter(t *testing.T) {
 	}
 }
 
-func TestVotersAreAddedOnlyAfterTheUpgrade(t *testing.T) {
+func TestVotersAreAddedInOneStep(t *testing.T) {
 	m := newModel(t, 2)
-	for hasLegacyNodes, expected := range map[bool]int{true: 3, false: 6} {
-		observation := m.observe()
-		observation.HasLegacyNodes = hasLegacyNodes
-		if voters := listVoters(m.planner.PlanNextMap(placementtest.NewMap(t, 60, 2, 2, 2), observation)); len(voters) != expected {
-			t.Errorf("HasLegacyNodes = %t: %d voters, expected %d", hasLegacyNodes, len(voters), expected)
-		}
+	if voters := listVoters(m.planner.PlanNextMap(placementtest.NewMap(t, 60, 2, 2, 2), m.observe())); len(voters) != 6 {
+		t.Errorf("%d voters, expected 6", len(voters))
 	}
 }
 

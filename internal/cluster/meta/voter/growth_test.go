@@ -113,18 +113,15 @@ func TestGroupGrowsBesideADeadRegion(t *testing.T) {
 	}
 }
 
-func TestJointConfigurationIsSavedUnlessLegacyNodesExist(t *testing.T) {
-	for _, hasLegacyNodes := range []bool{false, true} {
-		g := startGrowingGroup(t, "abcdef", 3, 1)
-		g.voters["a"].options.HasLegacyNodes = func() bool { return hasLegacyNodes }
-		wasJoint := false
-		for stepCount := 0; stepCount < 1000 && g.runStep(); stepCount++ {
-			saved := must(decodeRecord(g.voters["a"].getRecord().encode()))
-			wasJoint = wasJoint || slices.Equal(saved.applied.outgoingVoters, g.ids[:3])
-		}
-		if voters := g.voters["a"].Status().Voters; wasJoint == hasLegacyNodes || !slices.Equal(voters, g.ids) {
-			t.Errorf("hasLegacyNodes = %t: wasJoint = %t, voters = %v", hasLegacyNodes, wasJoint, voters)
-		}
+func TestJointConfigurationIsSaved(t *testing.T) {
+	g := startGrowingGroup(t, "abcdef", 3, 1)
+	wasJoint := false
+	for stepCount := 0; stepCount < 1000 && g.runStep(); stepCount++ {
+		saved := must(decodeRecord(g.voters["a"].getRecord().encode()))
+		wasJoint = wasJoint || slices.Equal(saved.applied.outgoingVoters, g.ids[:3])
+	}
+	if voters := g.voters["a"].Status().Voters; !wasJoint || !slices.Equal(voters, g.ids) {
+		t.Errorf("wasJoint = %t, voters = %v, expected a joint configuration and then %v", wasJoint, voters, g.ids)
 	}
 }
 

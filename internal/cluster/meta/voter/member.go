@@ -186,7 +186,7 @@ func (m *member) canPropose() bool {
 // proposeVoterChange takes one step toward the target voters, and reports whether it took one.
 // A group of three removes before it adds, because the voter that leaves may be dead and the one
 // that joins must hear from all others.
-func (m *member) proposeVoterChange(canUseJoint bool) bool {
+func (m *member) proposeVoterChange() bool {
 	next := m.snapshot.applied
 	leaving := slices.DeleteFunc(slices.Clone(next.voters), func(id shardmap.NodeID) bool { return slices.Contains(next.targetVoters, id) })
 	joining := next.listJoiningVoters()
@@ -200,7 +200,7 @@ func (m *member) proposeVoterChange(canUseJoint bool) bool {
 	case len(leaving) > 0 && (len(next.voters) >= 3 || len(joining) == 0):
 		change.Type, change.NodeId = raftpb.ConfChangeRemoveNode.Enum(), new(toRaftID(leaving[0]))
 		next.voters = slices.DeleteFunc(slices.Clone(next.voters), func(id shardmap.NodeID) bool { return id == leaving[0] })
-	case len(joining) > 1 && canUseJoint:
+	case len(joining) > 1:
 		return m.enterJointConfiguration(joining)
 	case len(joining) > 0:
 		change.Type, change.NodeId = raftpb.ConfChangeAddNode.Enum(), new(toRaftID(joining[0]))
@@ -230,9 +230,9 @@ func (m *member) areStayingVotersCurrent() bool {
 
 // flush runs Raft until it has nothing to do. Raft is told that entries are stable before they
 // are, which is safe because nothing in output takes effect before output.Record is durable.
-func (m *member) flush(output *Output, canUseJoint bool, send func(to shardmap.NodeID, payload []byte)) {
+func (m *member) flush(output *Output, send func(to shardmap.NodeID, payload []byte)) {
 	isChanged := false
-	for m.node.HasReady() || (m.canPropose() && m.proposeVoterChange(canUseJoint)) {
+	for m.node.HasReady() || (m.canPropose() && m.proposeVoterChange()) {
 		ready := m.node.Ready()
 		isChanged = m.storeReady(ready, output) || isChanged
 		m.applyEntries(ready.CommittedEntries, output)

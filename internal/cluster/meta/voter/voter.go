@@ -28,8 +28,6 @@ type Options struct {
 	// ListAwaitedWitnesses, if not nil, is called by a fenced voter that knows of no other voter. It returns the nodes
 	// that may know of one and have yet to update ListSeeds.
 	ListAwaitedWitnesses func() []shardmap.NodeID
-	// HasLegacyNodes, if not nil, reports whether a node may run version 0.1.0, which cannot read a joint configuration.
-	HasLegacyNodes func() bool
 	// Random must give different values in each incarnation of the node.
 	Random *rand.Rand
 }
@@ -143,8 +141,7 @@ func (v *Voter) Propose(data []byte, targetVoters []shardmap.NodeID) {
 // Flush returns the actions that have accumulated since its last call.
 func (v *Voter) Flush() Output {
 	if v.member != nil {
-		canUseJoint := v.options.HasLegacyNodes == nil || !v.options.HasLegacyNodes()
-		v.member.flush(&v.output, canUseJoint, func(to shardmap.NodeID, payload []byte) { v.sendMessage(to, kindRaft, payload) })
+		v.member.flush(&v.output, func(to shardmap.NodeID, payload []byte) { v.sendMessage(to, kindRaft, payload) })
 	}
 	output := v.output
 	v.output = Output{}

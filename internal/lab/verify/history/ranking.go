@@ -2,7 +2,7 @@ package history
 
 import "time"
 
-// Counters that every op which increments FieldTotal also increments, by 0 or more. A cluster with a node of version 0.1.0 lacks them.
+// Counters that every op which increments FieldTotal also increments, by 0 or more.
 const (
 	FieldHeat  = "heat" // Decays with HeatHalfLife.
 	FieldLikes = "likes"

@@ -11,9 +11,6 @@ import (
 
 // scrollComposedPages reads two pages of a query with named, capped and text sources. An entity's source and group never change.
 func (c *Clients) scrollComposedPages(ctx context.Context, random *rand.Rand, target router) {
-	if !c.entities.hasRanking { // Nodes of version 0.1.0 refuse the query.
-		return
-	}
 	number := c.entities.pickNumber(random)
 	request := c.addQueryOptions(random, newGroupQuery(number, PickElement(random, deadlinesMS)))
 	request.Collection, request.RankProfile, request.Limit, request.Cursor = c.collection, history.ProfileNewest, PickElement(random, []int{shortLimit, 10}), new("")
@@ -37,9 +34,6 @@ func (c *Clients) scrollComposedPages(ctx context.Context, random *rand.Rand, ta
 // readDiversePage asks for one entity of each group, and prefers one label. Its hits use up the groups of the
 // catch-all source's best candidates, so the page needs matches that the first replies omit.
 func (c *Clients) readDiversePage(ctx context.Context, random *rand.Rand, target router) {
-	if !c.entities.hasRanking {
-		return
-	}
 	number := c.entities.pickNumber(random)
 	request := newGroupQuery(number, longDeadlineMS)
 	request.RankProfile, request.Limit = history.ProfileNewest, PickElement(random, []int{30, 100})

@@ -22,7 +22,6 @@ var setElements = []string{"x", "y", "z"}
 // It is safe for concurrent use.
 type entityPool struct {
 	collection string
-	hasRanking bool // The collection has the fields of addRanking.
 
 	mutex       sync.Mutex // Guards the fields below.
 	active      [activeEntityCount]activeEntity

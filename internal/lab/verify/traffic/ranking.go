@@ -1,29 +1,16 @@
 package traffic
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/lab/verify/history"
 )
 
-// supportsRanking reports whether the cluster has no node of version 0.1.0. Its request changes nothing, because of its if_version.
-func (c *Connection) supportsRanking(ctx context.Context, collection string) bool {
-	exchange := &history.Exchange{Method: http.MethodPut, Path: collectionsPath + collection, Query: "if_version=1",
-		Request: []byte(`{"fields": {"a": {"type": "counter", "half_life": "1h"}}}`)}
-	_ = c.send(ctx, c.routers[0], exchange) // The creation of the collection reports a failure.
-	return !bytes.Contains(exchange.Response, []byte("half_life"))
-}
-
-// addRanking adds the decayed counter, the rate and their profiles to definition, if the cluster supports them.
+// addRanking adds the decayed counter, the rate and their profiles to definition.
 func (p *entityPool) addRanking(definition api.Schema) {
-	if !p.hasRanking {
-		return
-	}
 	maps.Copy(definition.Fields, map[string]api.Field{
 		history.FieldHeat: {Type: "counter", HalfLife: history.HeatHalfLife.String()}, history.FieldLikes: {Type: "counter"}, history.FieldViews: {Type: "counter"},
 	})
@@ -35,18 +22,13 @@ func (p *entityPool) addRanking(definition api.Schema) {
 
 // addRankingIncrements makes each op of an entity either raise or lower its rate.
 func (p *entityPool) addRankingIncrements(op *api.Op, number, digit int) {
-	if p.hasRanking {
-		random := rand.New(rand.NewPCG(uint64(number), uint64(digit)))
-		op.Increment[history.FieldHeat] = 1 + random.Int64N(20)
-		op.Increment[PickElement(random, []string{history.FieldLikes, history.FieldViews})] = 1 << random.IntN(4+digit)
-	}
+	random := rand.New(rand.NewPCG(uint64(number), uint64(digit)))
+	op.Increment[history.FieldHeat] = 1 + random.Int64N(20)
+	op.Increment[PickElement(random, []string{history.FieldLikes, history.FieldViews})] = 1 << random.IntN(4+digit)
 }
 
 // readRankedEntities asks for the best entities of three groups by the decayed counter or the rate.
 func (c *Clients) readRankedEntities(ctx context.Context, random *rand.Rand, target router) {
-	if !c.entities.hasRanking {
-		return
-	}
 	number := c.entities.pickNumber(random)
 	request := newGroupQuery(number, PickElement(random, deadlinesMS))
 	request.Sources[0].In = api.Values(formatGroup(number), formatGroup(number+groupSize), formatGroup(number+2*groupSize))

@@ -62,7 +62,6 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 			history.FieldRecent: {Type: "set", TTL: history.RecentTTL.String()}},
 		RankProfiles: newRankProfiles(1), DefaultRankProfile: history.ProfileTop,
 	}
-	c.entities.hasRanking = connection.supportsRanking(ctx, collection)
 	c.entities.addRanking(definition)
 	for _, target := range connection.routers {
 		err := PollUntilSuccess(ctx, requestTimeout, func() error { return c.putSchema(ctx, target, collection, "", definition) })
