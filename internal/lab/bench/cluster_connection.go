@@ -33,6 +33,8 @@ const (
 	redialInterval = time.Millisecond
 	// responseTimeout exceeds offlineDeadline and the time after which a router abandons a write.
 	responseTimeout = 20 * time.Second
+	// attemptLifetime is how long after it is sent an attempt to write expires, as in the clients.
+	attemptLifetime = time.Second
 	// failbackInterval is how often a connection to another router checks whether its own is ready again.
 	failbackInterval = time.Second
 )
@@ -56,6 +58,10 @@ type httpConnection struct {
 	isFailover  bool
 	lostAt      time.Time // When a router last closed or reset the socket.
 	afterToken  []byte
+	// clockOffset is the cluster's time minus this machine's, by the last response to a write.
+	clockOffset time.Duration
+	// hasExpiry adds api.HeaderExpires to the request in progress.
+	hasExpiry bool
 }
 
 type requestBuffers struct{ body, message []byte }
@@ -199,8 +205,11 @@ func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]
 	buffers := requestBufferPool.Get().(*requestBuffers)
 	buffers.body = appendBody(buffers.body[:0])
 	message := append(append(buffers.message[:0], methodAndPath...), c.header...)
-	message = append(strconv.AppendInt(message, int64(len(buffers.body)), 10), "\r\n\r\n"...)
-	buffers.message = append(message, buffers.body...)
+	message = strconv.AppendInt(message, int64(len(buffers.body)), 10)
+	if c.hasExpiry {
+		message = strconv.AppendInt(append(message, "\r\n"+api.HeaderExpires+": "...), time.Now().Add(c.clockOffset+attemptLifetime).UnixMilli(), 10)
+	}
+	buffers.message = append(append(message, "\r\n\r\n"...), buffers.body...)
 	_, err := c.socket.Write(buffers.message)
 	requestBufferPool.Put(buffers)
 	if err != nil {
@@ -301,8 +310,15 @@ func (c *httpConnection) WriteOps(ops []workload.Op, visibility workload.Visibil
 	if c.cluster.topology.LacksVisibility {
 		visibility = workload.Immediate
 	}
-	if err := c.sendRequest("POST /v1/write", func(body []byte) []byte { return c.workload.AppendWriteJSON(body, ops, visibility, c.afterToken) }); err != nil {
+	// A batch with an op id on each op stands for one from the clients, which also send an expiry.
+	c.hasExpiry = !slices.ContainsFunc(ops, func(op workload.Op) bool { return !op.HasID() })
+	err := c.sendRequest("POST /v1/write", func(body []byte) []byte { return c.workload.AppendWriteJSON(body, ops, visibility, c.afterToken) })
+	c.hasExpiry = false
+	if err != nil {
 		return err
+	}
+	if clusterMs, err := fasthttp.ParseUint(c.response.Header.Peek(api.HeaderTime)); err == nil {
+		c.clockOffset = time.Until(time.UnixMilli(int64(clusterMs)))
 	}
 	if err := c.checkStatus(); err != nil {
 		return err
