@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/rpc/rawsocket"
+	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/server/httpapi"
 	"github.com/feeddb/feeddb/internal/server/statuspage"
 )
@@ -31,10 +31,10 @@ func (n *node) waitForStorageConnections() {
 
 func (n *node) startHTTP(context.Context) error {
 	if n.router != nil {
-		rawsocket.ReserveDescriptors(routerDescriptorCount)
+		descriptors.GrowTable(routerDescriptorCount)
 		n.waitForStorageConnections()
 	} else {
-		rawsocket.ReserveDescriptors(storageDescriptorCount)
+		descriptors.GrowTable(storageDescriptorCount)
 	}
 	// Requests wait from here on, so every slow step precedes it. A client that is refused tries another router.
 	listener, err := net.Listen("tcp", n.config.HTTPListen)

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/lab/checker"
 	"github.com/feeddb/feeddb/internal/lab/workload"
-	"github.com/feeddb/feeddb/internal/rpc/rawsocket"
 )
 
 const (
@@ -99,7 +99,7 @@ func Run(ctx context.Context, system System, options Options) (*Report, error) {
 	if err := options.Validate(cluster != nil && cluster.local != nil); err != nil {
 		return nil, err
 	}
-	rawsocket.ReserveDescriptors(1 << 16)
+	descriptors.GrowTable(1 << 16)
 	s, err := openSession(ctx, system, options)
 	if err != nil {
 		return nil, err

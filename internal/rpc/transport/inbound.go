@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
@@ -94,6 +95,7 @@ type inboundConnection struct {
 }
 
 func (t *Transport) acceptConnections() {
+	gate := descriptors.Gate{Reserve: descriptors.ReserveForFiles, Logger: t.options.Logger}
 	for {
 		socket, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -102,6 +104,10 @@ func (t *Transport) acceptConnections() {
 		if err != nil {
 			t.options.Logger.Warn("accept failed", "error", err)
 			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		if !gate.AdmitConnection() {
+			_ = socket.Close()
 			continue
 		}
 		t.startGoroutine(func() { t.serveConnection(socket) })

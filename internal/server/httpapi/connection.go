@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/server/security"
@@ -57,11 +58,14 @@ type connection struct {
 	answer     *answerMemory // Of the response in progress, if that has a reservation.
 }
 
-func (s *Server) acceptConnection(listener eventloop.Listener) error {
+func (s *Server) acceptConnection(listener eventloop.Listener, gate *descriptors.Gate) error {
 	task := s.Loop.NewTask()
 	socket, err := listener.Accept(task)
 	if err != nil {
 		return err
+	}
+	if !gate.AdmitConnection() {
+		return socket.Close()
 	}
 	c := &connection{Conn: socket, server: s, socket: socket, task: task, upload: upload{socket: socket}, idleDeadline: time.Now().Add(s.server.ReadTimeout)}
 	s.connections.Store(c, nil)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/server/security"
@@ -27,7 +28,8 @@ const (
 	acceptRetryInterval  = 100 * time.Millisecond
 	shutdownPollInterval = 10 * time.Millisecond
 	ioTimeout            = time.Minute
-	idleTimeout          = 10 * time.Minute
+	// idleTimeout exceeds that of load balancers, of which Google Cloud's has the longest fixed one, 600 s.
+	idleTimeout = 11 * time.Minute
 	// maxPooledBodyBytes is the largest body whose buffer and parser are reused, so that pools do not retain large buffers.
 	maxPooledBodyBytes = 1 << 20
 )
@@ -100,13 +102,14 @@ func (s *Server) Serve(socket net.Listener) error {
 		return err
 	}
 	context.AfterFunc(s.serving, func() { _ = listener.Close() })
+	gate := &descriptors.Gate{Reserve: descriptors.ReserveForPeersAndFiles, Logger: s.Logger}
 	task.Run(func() {
 		for !errors.Is(err, net.ErrClosed) {
 			if err != nil {
 				s.Logger.Warn("accept failed", "error", err)
 				task.RunBlocking(func() { time.Sleep(acceptRetryInterval) })
 			}
-			err = s.acceptConnection(listener)
+			err = s.acceptConnection(listener, gate)
 		}
 	})
 	return nil
