@@ -11,8 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/base/durable"
 )
+
+// maxOpenTables is Pebble's default.
+const maxOpenTables = 1000
 
 func newMalformedError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", codec.ErrMalformed, fmt.Sprintf(format, arguments...))
@@ -34,13 +38,14 @@ func (s *Store) selectScratchDirectory() string {
 func (s *Store) newDatabaseConfig() *pebble.Options {
 	logger := pebbleLogger{s.options.Logger}
 	config := &pebble.Options{
-		FS:                 fileSystem{s.options.FS, s},
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true,
-		MemTableSize:       256 << 10, // Nothing is written to it.
-		CacheSize:          s.options.BlockCacheBytes,
-		Merger:             &pebble.Merger{Name: "feeddb", Merge: newValueMerger},
-		Logger:             logger,
+		FS:                  fileSystem{s.options.FS, s},
+		FormatMajorVersion:  pebble.FormatValueSeparation,
+		DisableWAL:          true,
+		MemTableSize:        256 << 10, // Nothing is written to it.
+		CacheSize:           s.options.BlockCacheBytes,
+		Merger:              &pebble.Merger{Name: "feeddb", Merge: newValueMerger},
+		Logger:              logger,
+		MaxManifestFileSize: 1, // See replaceManifest.
 		// Every checkpoint overlaps the whole base level, so each compaction out of L0 rewrites
 		// that level. This threshold lets four checkpoints share one rewrite.
 		L0CompactionThreshold:      8,
@@ -51,9 +56,11 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = s.recordFailure(newMalformedError("%s: %v", info.Path, info.Details))
 			},
+			ManifestCreated: s.removeEarlierManifests,
 			BackgroundError: func(err error) { logger.Errorf("background error: %v", err) },
 		},
 	}
+	config.MaxOpenFiles = min(maxOpenTables, descriptors.CountAvailableForTables())
 	config.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
 	config.BlockPropertyCollectors = append(config.BlockPropertyCollectors, newFirstKeyCollector)
 	config.TargetFileSizes[0] = s.options.WriteBufferBytes / 4

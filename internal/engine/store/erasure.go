@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,7 @@ type erasureState struct {
 	snapshots offheap.Epochs
 	// generationSum is the sum of the shards' generations at the last erasure.
 	generationSum uint64
+	manifestCount atomic.Uint64 // Of those that Pebble has created since Open.
 }
 
 func listContentKeyspaces() []keyspace {
@@ -97,7 +99,10 @@ func (s *Store) findRangeDeletions() (found shard.Set, _ error) {
 
 // eraseShards rewrites the shards of passes, which are sorted by id.
 func (s *Store) eraseShards(passes []sweep) error {
-	for epoch := s.erasure.snapshots.Current(); len(passes) > 0 && !s.erasure.snapshots.HasDrained(epoch); {
+	if len(passes) == 0 {
+		return nil
+	}
+	for epoch := s.erasure.snapshots.Current(); !s.erasure.snapshots.HasDrained(epoch); {
 		if !concurrency.Sleep(s.backgroundContext, snapshotPollInterval) {
 			return ErrClosed
 		}
@@ -110,6 +115,9 @@ func (s *Store) eraseShards(passes []sweep) error {
 			}
 			rest = rest[count:]
 		}
+	}
+	if err := s.replaceManifest(); err != nil {
+		return err
 	}
 	for _, pass := range passes {
 		pass.updateMetadata(func(updated *metadata) { updated.erasedPurgeCount = pass.saved.purgeCount })

@@ -83,3 +83,28 @@ func TestShadowedContentIsErasedFromDisk(t *testing.T) {
 		})
 	}
 }
+
+// The manifest holds the first and the last key of each table, and a key holds an entity's id.
+func TestErasureRemovesIDsFromTheManifest(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	const id = "secret-id"
+	h.applyOp(operation.Op{ID: []byte(id), Changes: []operation.Change{newAdd(crdttest.FieldFollows, "element")}})
+	h.runCheckpoint()
+	countManifests := func() (count int) {
+		for name, content := range readFiles(t, h.options.FS) {
+			if isManifestName(name) && bytes.Contains(content, []byte(id)) {
+				count++
+			}
+		}
+		return count
+	}
+	if countManifests() == 0 {
+		t.Fatalf("no manifest holds %q at first", id)
+	}
+	assertion.RequireNoError(t, h.store.DropShard(shard.ForEntity([]byte(id), testShardCount)))
+	assertion.RequireNoError(t, h.store.eraseShadowedRecords())
+	if count := countManifests(); count != 0 {
+		t.Errorf("%d manifests hold %q after the erasure, expected none", count, id)
+	}
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+}

@@ -31,6 +31,9 @@ type fileSystem struct {
 func (f fileSystem) Unwrap() vfs.FS { return f.FS }
 
 func (f fileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isManifestName(f.PathBase(path)) {
+		return f.createManifestFile(path, category)
+	}
 	file, err := f.FS.Create(path, category)
 	switch {
 	case err != nil:
@@ -38,8 +41,6 @@ func (f fileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	case strings.HasSuffix(path, ".sst"):
 		isStaged := f.PathBase(f.PathDir(path)) == stagingDirectory
 		return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), store: f.store, isCompaction: !isStaged, sliceStart: time.Since(processStart)}, nil
-	case strings.HasPrefix(f.PathBase(path), "MANIFEST"):
-		return manifestFile{file, f.store}, nil
 	}
 	return file, nil
 }
@@ -72,26 +73,6 @@ func delayIfDiskFull(err error) error {
 		time.Sleep(diskFullDelay)
 	}
 	return err
-}
-
-// manifestFile waits for space, because Pebble ends the process when it cannot write its manifest.
-// Reads continue meanwhile. Only writes are repeated: a failed sync may have lost data.
-type manifestFile struct {
-	vfs.File
-	store *Store
-}
-
-func (f manifestFile) Write(data []byte) (written int, err error) {
-	for attempt := 0; ; attempt++ {
-		count, err := f.File.Write(data[written:])
-		written += count
-		if !errors.Is(delayIfDiskFull(err), syscall.ENOSPC) || f.store.backgroundContext.Err() != nil {
-			return written, err
-		}
-		if attempt == 0 {
-			f.store.options.Logger.Error("checkpoints are waiting for disk space", "error", err)
-		}
-	}
 }
 
 // tableFile combines the blocks of a table into large writes. It also applies the throttle,

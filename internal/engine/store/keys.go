@@ -25,6 +25,8 @@ const (
 	keyspaceIdentity                  // The suffix is the bucket.
 	keyspaceHashedSet                 // The suffix is that of keyspaceSet, or that of buildMarkerKey.
 	keyspaceArchive                   // The suffix is that of keyspaceSet, and the key of a crdt.ArchiveChange.
+
+	keyspaceUnused keyspace = 0xff // Holds no record, only the deletions that replaceManifest writes.
 )
 
 // shardKeyspaces lists the keyspaces of the snapshot of a shard, in order.
