@@ -488,7 +488,11 @@ components:
         set: {type: object, additionalProperties: true, description: Assigns registers and the totals of counters. null clears one.}
         initial: {type: object, additionalProperties: true, description: "A 64-bit integer for each counter, or a number or DecayedValue for a decayed one. null is 0."}
         initial_decayed: {type: object, additionalProperties: {$ref: "#/components/schemas/DecayedValue"}, description: A typed form of initial for decayed counters.}
-        increment: {type: object, additionalProperties: {type: integer, format: int64}}
+        increment:
+          type: object
+          description: A 64-bit integer for each counter, or a DecayedValue with a past time for a decayed one.
+          additionalProperties: {oneOf: [{type: integer, format: int64}, {$ref: "#/components/schemas/DecayedValue"}]}
+        increment_decayed: {type: object, additionalProperties: {$ref: "#/components/schemas/DecayedValue"}, description: A typed form of increment for decayed counters.}
         add: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
         remove: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
         delete: {type: boolean, description: Hides the entity until a restore.}
@@ -579,7 +583,7 @@ components:
       properties:
         collection: {type: string}
         rank_profile: {type: string, description: Required if the collection has several and no default.}
-        limit: {type: integer, minimum: 1, maximum: 1000, default: 20}
+        limit: {type: integer, minimum: 1, maximum: 1000, description: "The default is 20, or the number of ids if that is more. Over 1,000 ids need a limit."}
         deadline_ms: {$ref: "#/components/schemas/Deadline"}
         viewer: {$ref: "#/components/schemas/Viewer"}
         sources: {type: array, items: {$ref: "#/components/schemas/Source"}, description: A hit matches at least one. An empty list matches nothing.}

@@ -34,6 +34,8 @@ type Op struct {
 	// InitialDecayed is Initial for decayed counters, whose values need not be integers.
 	InitialDecayed map[string]DecayedValue `json:"initial_decayed,omitempty"`
 	Increment      map[string]int64        `json:"increment,omitempty"`
+	// IncrementDecayed is Increment for decayed counters, from a past time. {Value: -1, At: likedAt} withdraws what is left of a like.
+	IncrementDecayed map[string]DecayedValue `json:"increment_decayed,omitempty"`
 	// Add and Remove change the elements of sets.
 	Add    map[string][]string `json:"add,omitempty"`
 	Remove map[string][]string `json:"remove,omitempty"`

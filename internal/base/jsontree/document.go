@@ -14,6 +14,16 @@ import (
 // ErrTooDeep is wrapped by the error for a text that exceeds the nesting limit.
 var ErrTooDeep = errors.New("nesting depth exceeds the limit")
 
+// ValueError is an error of Parse that lies within one value.
+type ValueError struct {
+	Pointer jsontext.Pointer
+	Err     error
+}
+
+func (e *ValueError) Error() string { return e.Err.Error() }
+
+func (e *ValueError) Unwrap() error { return e.Err }
+
 // minPresizedBytes is the size of a text from which growing its nodes could take milliseconds, in a copy that the runtime cannot preempt.
 const minPresizedBytes = 1 << 20
 
@@ -74,7 +84,7 @@ func (d *Document) tokenizeText(maxDepth int) error {
 		end := uint32(d.decoder.InputOffset())
 		d.addToken(offset, end)
 		if len(d.open) > maxDepth {
-			return fmt.Errorf("%w of %d at byte %d", ErrTooDeep, maxDepth, offset)
+			return &ValueError{d.decoder.StackPointer(), fmt.Errorf("%w of %d at byte %d", ErrTooDeep, maxDepth, offset)}
 		}
 		offset = end
 		if len(d.open) > 0 {
@@ -113,8 +123,13 @@ func describeSyntaxError(err error) error {
 	if err == io.EOF {
 		return errors.New("the text is empty")
 	}
-	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return fmt.Errorf("%w at byte %d, path %.200q", syntax.Err, syntax.ByteOffset, syntax.JSONPointer)
+	syntax, isSyntactic := errors.AsType[*jsontext.SyntacticError](err)
+	if !isSyntactic {
+		return err
 	}
-	return err
+	err = fmt.Errorf("%w at byte %d, path %.200q", syntax.Err, syntax.ByteOffset, syntax.JSONPointer)
+	if errors.Is(err, io.ErrUnexpectedEOF) { // The text was cut off, which is no fault of its last value.
+		return err
+	}
+	return &ValueError{syntax.JSONPointer, err}
 }

@@ -100,7 +100,7 @@ var refusalMessages = map[api.Code]string{
 	api.CodeLimitExceeded:  fmt.Sprintf("the entity would exceed its limit of %d MiB of field values, or has reached that of %d MiB of sets", api.MaxEntityBytes>>20, api.MaxEntitySetBytes>>20),
 	api.CodeMemoryFull:     "a replica of the entity's shard is near its memory limit, and takes no new data; purge entities or add memory",
 	api.CodeResendRequired: "the op arrived late, and may overwrite a write that is newer than its op_id; send it again unchanged to apply it",
-	api.CodeOpIDEarly:      "this op, or an earlier one on its entity, increments a decayed counter under an op_id that is ahead of the cluster's time; send it again later",
+	api.CodeOpIDEarly:      "this op, or an earlier one on its entity, increments a decayed counter under an op_id or \"at\" that is ahead of the cluster's time; send it again later",
 	api.CodeDiskFull:       "a replica of the entity's shard is near its disk limit, and takes no new data; add disk space, bring back or remove any unreachable replica, or purge entities",
 }
 

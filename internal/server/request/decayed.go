@@ -21,33 +21,52 @@ import (
 type unscaledChange struct {
 	kind  operation.Kind
 	field schema.FieldID
+	// isDated marks an increment with "at". Its Integer is already an amount.
+	isDated  bool
+	atMillis int64
 }
 
 func (p *WriteParser) readDecayedChange(kind operation.Kind, field schema.FieldID, halfLife time.Duration, value jsontree.Value) {
-	var number float64
 	var at jsontree.Value
-	switch {
-	case kind == operation.KindIncrement:
-		kind, number = operation.KindDecayedIncrement, float64(p.readInteger(value, math.MinInt64, math.MaxInt64))
-	case !value.IsPresent(): // A null is the default, 0.
-	case value.Kind() != jsontext.KindBeginObject:
-		number = p.readNumber(value)
-	default:
+	if value.IsPresent() && value.Kind() == jsontext.KindBeginObject {
 		var member jsontree.Value
-		if p.bindObject(value, required("value", &member), optional("at", &at)) {
-			number = p.readNumber(member)
+		if !p.bindObject(value, required("value", &member), optional("at", &at)) {
+			return
 		}
+		value = member
 	}
-	if kind == operation.KindSet {
-		kind = operation.KindSetCounter
+	var number float64
+	switch {
+	case kind != operation.KindIncrement && value.IsPresent(): // A null is the default, 0.
+		number = p.readNumber(value)
+	case kind == operation.KindIncrement && at.IsPresent():
+		if number = p.readNumber(value); math.Abs(number) > math.MaxInt64 {
+			p.rejectf(api.CodeInvalidValue, value, "expected a number within the range of a 64-bit integer")
+		}
+	case kind == operation.KindIncrement:
+		number = float64(p.readInteger(value, math.MinInt64, math.MaxInt64))
 	}
-	change := operation.Change{Kind: kind, Field: field, Integer: int64(math.Float64bits(number))}
-	if at.IsPresent() {
-		change.Integer = int64(decay.NewFactor(p.readDecayStart(at), halfLife).ToAmount(number))
-	} else {
-		p.unscaled = append(p.unscaled, unscaledChange{kind, field})
+	change := operation.Change{Kind: getDecayedKind(kind), Field: field, Integer: int64(math.Float64bits(number))}
+	unscaled := unscaledChange{kind: change.Kind, field: field, isDated: at.IsPresent()}
+	if unscaled.isDated {
+		unscaled.atMillis = p.readDecayStart(at)
+		change.Integer = int64(decay.NewFactor(unscaled.atMillis, halfLife).ToAmount(number))
+	}
+	if !unscaled.isDated || kind == operation.KindIncrement {
+		p.unscaled = append(p.unscaled, unscaled)
 	}
 	p.op.Changes = append(p.op.Changes, change)
+}
+
+// getDecayedKind returns the kind of change that a key of an op makes to a decayed counter.
+func getDecayedKind(key operation.Kind) operation.Kind {
+	switch key {
+	case operation.KindIncrement:
+		return operation.KindDecayedIncrement
+	case operation.KindSet:
+		return operation.KindSetCounter
+	}
+	return key
 }
 
 func (p *WriteParser) readDecayStart(value jsontree.Value) (unixMillis int64) {
@@ -58,12 +77,12 @@ func (p *WriteParser) readDecayStart(value jsontree.Value) (unixMillis int64) {
 	return start.UnixMilli()
 }
 
-// readDecayedInitialValues reads "initial_decayed", after the op's other changes.
-func (p *WriteParser) readDecayedInitialValues(object jsontree.Value, collection *schema.Collection) {
-	var hasInitialValue [schema.MaxFields]bool
+// readTypedDecayedChanges reads "initial_decayed" or "increment_decayed", after the op's other changes.
+func (p *WriteParser) readTypedDecayedChanges(kind operation.Kind, object jsontree.Value, collection *schema.Collection) {
+	var hasChange [schema.MaxFields]bool
 	for index := range p.op.Changes {
-		if change := &p.op.Changes[index]; change.Kind == operation.KindInitial {
-			hasInitialValue[change.Field] = true
+		if change := &p.op.Changes[index]; change.Kind == getDecayedKind(kind) {
+			hasChange[change.Field] = true
 		}
 	}
 	for name, value := range object.Members {
@@ -72,10 +91,12 @@ func (p *WriteParser) readDecayedInitialValues(object jsontree.Value, collection
 			return
 		case !collection.Fields[field].IsDecayed():
 			p.failf(api.CodeInvalidValue, value, "names a field that is not a counter with a half_life")
-		case hasInitialValue[field]:
+		case hasChange[field] && kind == operation.KindInitial:
 			p.failf(api.CodeInvalidValue, value, `names a counter that is also in "initial"`)
+		case hasChange[field]:
+			p.failf(api.CodeInvalidValue, value, `names a counter that is also in "increment"`)
 		default:
-			p.readDecayedChange(operation.KindInitial, field, collection.Fields[field].HalfLife, value)
+			p.readDecayedChange(kind, field, collection.Fields[field].HalfLife, value)
 		}
 	}
 }
@@ -91,16 +112,33 @@ func (p *WriteParser) scaleDecayedChanges(collection *schema.Collection) {
 			unixMillis = p.op.Identity.UnixMilli()
 		}
 		factor := decay.NewFactor(unixMillis, collection.Fields[change.Field].HalfLife)
-		change.Integer = int64(factor.ToAmount(math.Float64frombits(uint64(change.Integer))))
+		if unscaled.isDated {
+			p.anchorDatedIncrement(index, factor)
+		} else {
+			change.Integer = int64(factor.ToAmount(math.Float64frombits(uint64(change.Integer))))
+		}
 	}
 }
 
-// hasEarlyIncrement reports whether the op_id is ahead by more than clocks may differ, and would inflate a decayed increment by over 1.1%.
+// anchorDatedIncrement makes an old increment set a sum's precision as an increment of 1 at the time of its op_id does.
+// Each replica drops a cancelled sum at a time of its own, which is safe only if no later op has a lower precision
+// (see decay.Sum.MayTruncate). So the op also adds and subtracts that 1, which is exact.
+func (p *WriteParser) anchorDatedIncrement(index int, opIDFactor decay.Factor) {
+	var anchor decay.Sum
+	anchor.Add(opIDFactor.ToAmount(1))
+	if change := p.op.Changes[index]; anchor.MayTruncate(decay.Amount(change.Integer)) {
+		added, subtracted := change, change
+		added.Integer, subtracted.Integer = int64(opIDFactor.ToAmount(1)), int64(opIDFactor.ToAmount(-1))
+		p.op.Changes = slices.Insert(p.op.Changes, index+1, added, subtracted)
+	}
+}
+
+// hasEarlyIncrement reports whether a decayed increment is dated ahead by more than clocks may differ, which would inflate it by over 1.1%.
 func (p *WriteParser) hasEarlyIncrement(collection *schema.Collection) bool {
 	const halfLifeDivisor = 64
-	lead := time.UnixMilli(p.op.Identity.UnixMilli()).Sub(p.rules.Now)
-	return lead > hlc.MaxSkew && slices.ContainsFunc(p.unscaled, func(change unscaledChange) bool {
-		return change.kind.IsIncrement() && lead > collection.Fields[change.field].HalfLife/halfLifeDivisor
+	return slices.ContainsFunc(p.unscaled, func(change unscaledChange) bool {
+		lead := time.UnixMilli(max(p.op.Identity.UnixMilli(), change.atMillis)).Sub(p.rules.Now)
+		return change.kind.IsIncrement() && lead > max(hlc.MaxSkew, collection.Fields[change.field].HalfLife/halfLifeDivisor)
 	})
 }
 

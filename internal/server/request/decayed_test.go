@@ -74,6 +74,10 @@ func TestInvalidUsesOfDecayedCounters(t *testing.T) {
 	for _, testCase := range []errorCase{
 		{`"increment":{"heat":1}`, api.CodeOpIDRequired, "op_id"},
 		{`"increment":{"heat":0.5}`, api.CodeInvalidValue, "increment.heat is 0.5"},
+		{`"increment":{"heat":{"value":1e19,"at":"2027-01-07T00:00:00Z"}}`, api.CodeInvalidValue, "64-bit"},
+		{`"increment":{"heat":{"value":null,"at":"2027-01-07T00:00:00Z"}}`, api.CodeMissingKey, `"value"`},
+		{`"increment":{"views":{"value":1,"at":"2027-01-07T00:00:00Z"}}`, api.CodeInvalidValue, "increment.views"},
+		{`"increment":{"heat":1},"increment_decayed":{"heat":{"value":1}}`, api.CodeInvalidValue, `also in "increment"`},
 		{`"set":{"heat":"1"}`, api.CodeInvalidValue, "expected a number"},
 		{`"set":{"heat":{}}`, api.CodeMissingKey, `"value"`},
 		{`"set":{"heat":{"value":1,"at":"2027-01-08T00:11:00Z"}}`, api.CodeInvalidValue, "set.heat.at"},
@@ -129,4 +133,37 @@ func FuzzParseDecayed(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDatedIncrementsCountFromTheirTimeAtThePrecisionOfTheirOpID(t *testing.T) {
+	rules := newTrendRules(t)
+	now := decay.NewFactor(rules.Now.UnixMilli(), time.Hour)
+	for _, key := range []string{"increment", "increment_decayed"} {
+		for _, ageHours := range []int{0, 4, 30, 60, 500} {
+			at := rules.Now.Add(-time.Duration(ageHours) * time.Hour).Format(time.RFC3339)
+			op, err := parseTrendOp(t, rules, fmt.Sprintf(`%q:{"heat":{"value":-1.5,"at":%q}},"op_id":%q`, key, at, generateOpID(rules.Now)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			var empty, cancelled decay.Sum // Of a replica that has dropped an earlier sum, and of one that has not.
+			cancelled.Add(now.ToAmount(1))
+			cancelled.Add(now.ToAmount(-1))
+			for _, change := range op.Changes {
+				empty.Add(decay.Amount(change.Integer))
+				cancelled.Add(decay.Amount(change.Integer))
+			}
+			value, expected := now.ToValue(empty.Round()), math.Ldexp(-1.5, -ageHours)
+			if empty != cancelled || math.Abs(value-expected) > max(-expected/1000, 0x1p-50) {
+				t.Errorf("%s at %s: value = %v with sums %v and %v, expected %v with equal sums", key, at, value, empty, cancelled, expected)
+			}
+		}
+	}
+}
+
+func TestIncrementDatedAheadIsEarly(t *testing.T) {
+	rules := newTrendRules(t)
+	body := fmt.Appendf(nil, `{"ops":[{"collection":"trends","id":"v1","op_id":%q,"increment":{"heat":{"value":1,"at":"2027-01-08T00:05:00Z"}}}]}`, generateOpID(rules.Now))
+	if batch, _, err := new(WriteParser).Parse(body, rules); err != nil || !batch.Ops[0].IsEarly {
+		t.Errorf("batch = %+v and error = %v, expected an early op", batch, err)
+	}
 }

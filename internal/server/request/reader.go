@@ -22,10 +22,11 @@ const maxQuotedBytes = 80
 // reader converts JSON values to Go values. It keeps the first error, and a failed
 // conversion returns a zero value, so callers check err only where they depend on a result.
 type reader struct {
-	document jsontree.Document
-	root     jsontree.Value // Paths in error messages start here.
-	opIndex  int            // The index of root in "ops", or -1 if root is the body.
-	err      *api.Error
+	malformedAt jsontext.Pointer // The value at which parseBody failed, if any.
+	document    jsontree.Document
+	root        jsontree.Value // Paths in error messages start here.
+	opIndex     int            // The index of root in "ops", or -1 if root is the body.
+	err         *api.Error
 }
 
 // parseBody resets the reader, and reports whether body is valid JSON.
@@ -36,6 +37,10 @@ func (r *reader) parseBody(body []byte) bool {
 		r.err = api.Errorf(api.CodeLimitExceeded, "the body's %v", err)
 	} else if err != nil {
 		r.err = api.Errorf(api.CodeInvalidJSON, "the body is not valid JSON: %v", err)
+	}
+	r.malformedAt = ""
+	if invalid, isInValue := errors.AsType[*jsontree.ValueError](err); isInValue {
+		r.malformedAt = invalid.Pointer
 	}
 	return err == nil
 }

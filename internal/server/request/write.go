@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"time"
 
@@ -72,7 +73,10 @@ type WriteParser struct {
 // If any op is invalid, Parse returns all such ops and the error of the first.
 func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp, *api.Error) {
 	var ops, after, visibility jsontree.Value
-	if !p.parseBody(body) || !p.bindObject(p.root, required("ops", &ops), optional("after", &after), optional("visibility", &visibility)) {
+	if !p.parseBody(body) {
+		return nil, p.listMalformedOp(), p.err
+	}
+	if !p.bindObject(p.root, required("ops", &ops), optional("after", &after), optional("visibility", &visibility)) {
 		return nil, nil, p.err
 	}
 	p.rules, p.payloads = rules, codec.Grow(p.payloads[:0], len(body))
@@ -100,6 +104,19 @@ func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp,
 		p.batch.Ops[index].Commutes = false // A set cancels the increments that overtake it.
 	}
 	return &p.batch, nil, nil
+}
+
+// listMalformedOp returns the op at which parseBody failed, if any. The ops after it have not been read.
+func (p *WriteParser) listMalformedOp() []InvalidOp {
+	tokens := slices.Collect(p.malformedAt.Tokens())
+	if len(tokens) < 2 || tokens[0] != "ops" {
+		return nil
+	}
+	index, err := strconv.Atoi(tokens[1])
+	if err != nil {
+		return nil
+	}
+	return []InvalidOp{{Index: index, Err: p.err}}
 }
 
 func (p *WriteParser) readExpiry() *api.Error {
@@ -146,14 +163,15 @@ func (p *WriteParser) readVisibility(value jsontree.Value) api.Visibility {
 }
 
 func (p *WriteParser) readOp(value jsontree.Value) {
-	var collectionName, id, opID, initialDecayed jsontree.Value
+	var collectionName, id, opID, initialDecayed, incrementDecayed jsontree.Value
 	var changes [operation.KindRemove + 1]jsontree.Value
 	var flags [operation.LifecyclePurge + 1]jsontree.Value
 	if !p.bindObject(value, required("collection", &collectionName), required("id", &id), optional("op_id", &opID),
 		optional("increment", &changes[operation.KindIncrement]), optional("set", &changes[operation.KindSet]),
 		optional("initial", &changes[operation.KindInitial]), optional("add", &changes[operation.KindAdd]),
 		optional("remove", &changes[operation.KindRemove]), optional("delete", &flags[operation.LifecycleDelete]),
-		optional("restore", &flags[operation.LifecycleRestore]), optional("purge", &flags[operation.LifecyclePurge]), optional("initial_decayed", &initialDecayed)) {
+		optional("restore", &flags[operation.LifecycleRestore]), optional("purge", &flags[operation.LifecyclePurge]),
+		optional("initial_decayed", &initialDecayed), optional("increment_decayed", &incrementDecayed)) {
 		return
 	}
 	var parsedOpID uuid.UUID
@@ -174,7 +192,11 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		}
 	}
 	if p.hasMembers(initialDecayed) {
-		p.readDecayedInitialValues(initialDecayed, collection)
+		p.readTypedDecayedChanges(operation.KindInitial, initialDecayed, collection)
+		hasChanges = true
+	}
+	if p.hasMembers(incrementDecayed) {
+		p.readTypedDecayedChanges(operation.KindIncrement, incrementDecayed, collection)
 		hasChanges = true
 	}
 	p.readLifecycle(flags[:], hasChanges)

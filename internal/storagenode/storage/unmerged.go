@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -109,8 +108,8 @@ func describeEntry(entry stream.Entry, catalog *schema.Catalog) unmergedEntry {
 func describeOp(op *operation.Op, collection *schema.Collection, loggedAt int64) *api.Op {
 	described := &api.Op{
 		Collection: collection.Name, ID: string(op.ID),
-		InitialDecayed: map[string]api.DecayedValue{},
-		Initial:        map[string]int64{}, Increment: map[string]int64{}, Add: map[string][]string{}, Remove: map[string][]string{},
+		InitialDecayed: map[string]api.DecayedValue{}, IncrementDecayed: map[string]api.DecayedValue{},
+		Initial: map[string]int64{}, Increment: map[string]int64{}, Add: map[string][]string{}, Remove: map[string][]string{},
 		Delete: op.Lifecycle == operation.LifecycleDelete, Restore: op.Lifecycle == operation.LifecycleRestore, Purge: op.Lifecycle == operation.LifecyclePurge,
 	}
 	for _, change := range op.Changes {
@@ -144,8 +143,11 @@ func describeOp(op *operation.Op, collection *schema.Collection, loggedAt int64)
 func describeDecayedChange(described *api.Op, field *schema.Field, change operation.Change, createdAt, loggedAt int64) {
 	amount := decay.Amount(change.Integer)
 	if change.Kind.IsIncrement() {
-		value := math.Round(decay.NewFactor(createdAt, field.HalfLife).ToValue(amount))
-		described.Increment[field.Name] = int64(min(max(value, math.MinInt64), math.Nextafter(math.MaxInt64, 0)))
+		// A dated increment may be followed by two that cancel each other.
+		if _, isDescribed := described.IncrementDecayed[field.Name]; !isDescribed {
+			value, unixMillis := amount.ToTimedValue(createdAt, field.HalfLife)
+			described.IncrementDecayed[field.Name] = api.DecayedValue{Value: value, At: time.UnixMilli(unixMillis).UTC()}
+		}
 		return
 	}
 	value, unixMillis := amount.ToTimedValue(loggedAt, field.HalfLife)
