@@ -25,7 +25,7 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 		current = c.allocateCollection(name)
 	}
 	if current == nil {
-		return nil, newSchemaError("collection %q exceeds the limit of %d collections", name, MaxCollections)
+		return nil, api.Errorf(api.CodeLimitExceeded, "collection %q exceeds the limit of %d collections", name, MaxCollections)
 	}
 	if err := current.checkVersion(ifVersion); err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func (c *Collection) addFields(definitions map[string]api.Field) error {
 		id, exists := c.FindField(name)
 		switch {
 		case !exists && len(c.Fields) == MaxFields:
-			return newSchemaError("field %q exceeds the limit of %d fields", name, MaxFields)
+			return api.Errorf(api.CodeLimitExceeded, "field %q exceeds the limit of %d fields", name, MaxFields)
 		case !exists:
 			c.Fields = append(c.Fields, field)
 		case c.Fields[id].Type != field.Type:
@@ -150,7 +150,7 @@ func (c *Collection) addProfiles(definitions map[string]api.RankProfile, current
 			c.Name, current.ListProfileNames())
 	}
 	if len(definitions) > MaxProfiles {
-		return newSchemaError("rank_profiles has %d profiles; the limit is %d", len(definitions), MaxProfiles)
+		return api.Errorf(api.CodeLimitExceeded, "rank_profiles has %d profiles; the limit is %d", len(definitions), MaxProfiles)
 	}
 	for _, name := range slices.Sorted(maps.Keys(definitions)) {
 		profile, err := c.parseProfile(name, definitions[name])

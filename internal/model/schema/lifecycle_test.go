@@ -61,7 +61,7 @@ func TestDeletedCollectionsDoNotCountTowardTheLimit(t *testing.T) {
 	}
 	for number := range MaxCollections + 1 {
 		next, err := catalog.Evolve(fmt.Sprint("c", number), definition, nil)
-		if (err != nil) != (number == MaxCollections) {
+		if refusal, _ := err.(*api.Error); (err != nil) != (number == MaxCollections) || err != nil && refusal.Code != api.CodeLimitExceeded {
 			t.Fatalf("creating collection %d gives the error %v, expected one only beyond %d", number+1, err, MaxCollections)
 		}
 		catalog = next

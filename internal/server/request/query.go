@@ -86,6 +86,9 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	}
 	p.readExclude(exclude)
 	p.readIDs(ids)
+	if !limit.IsPresent() {
+		p.raiseLimitToIDs(ids)
+	}
 	if plan := &p.query.Plan; sources.IsPresent() && len(plan.Sources) == 0 {
 		plan.HasIDs, plan.IDs = true, plan.IDs[:0] // Matches nothing, and needs no shard.
 	}
@@ -111,6 +114,15 @@ func (p *QueryParser) resetQuery() {
 		Viewer:   storageapi.ViewerLookup{Fields: p.query.Viewer.Fields[:0]},
 	}
 	p.viewerCollection, p.listValueCount, p.sourceTextBytes, p.keyLists = nil, 0, 0, p.keyLists[:0]
+}
+
+// raiseLimitToIDs sets the default limit of a query with ids, which would otherwise drop hits without a sign.
+func (p *QueryParser) raiseLimitToIDs(ids jsontree.Value) {
+	idCount := len(p.query.Plan.IDs)
+	if idCount > api.MaxLimit {
+		p.failf(api.CodeLimitExceeded, ids, `has %d ids, and an answer has at most %d hits; split them, or pass "limit" to get the best`, idCount, api.MaxLimit)
+	}
+	p.query.Limit = max(p.query.Limit, idCount)
 }
 
 func (p *QueryParser) readProfile(value jsontree.Value) {
