@@ -1,7 +1,7 @@
 // Package client is the Go client of feeddb's HTTP interface.
 //
 // A Client fails over between routers, orders each write after its earlier ones, and resends
-// unacknowledged ops so that every increment counts once. A Writer batches single ops.
+// unacknowledged ops so that every increment counts once. A Batch can be sent again or saved. A Writer joins single ops into requests.
 // Errors that come from a router can be inspected with errors.As and *api.Error.
 package client
 
@@ -55,6 +55,7 @@ type Client struct {
 	routers    *routerPool
 	transport  *http.Transport
 	order      writeOrder
+	byValue    byValueGuard
 	lookupHost func(ctx context.Context, host string) ([]string, error)
 }
 

@@ -11,14 +11,17 @@ import (
 	"github.com/google/uuid"
 )
 
+// opIDSuffixBytes is the size of an op id without its time.
+const opIDSuffixBytes = 10
+
 // NewOpID returns a random UUIDv7 with the current time.
 func NewOpID() string {
-	var random [10]byte
+	var random [opIDSuffixBytes]byte
 	rand.Read(random[:])
 	return formatOpID(time.Now(), random[:])
 }
 
-// assignedSuffix ends every op id that this process has assigned itself, as opposed to one that a caller chose.
+// assignedSuffix ends every op id that a Write or a Writer of this process has assigned, as opposed to one of a caller or a Batch.
 // assignedStart plus assignedCount makes them distinct.
 var (
 	assignedSuffix = mathrand.Uint32()
@@ -28,7 +31,7 @@ var (
 
 func newAssignedOpID(now time.Time) string {
 	number := assignedStart + assignedCount.Add(1)
-	suffix := [10]byte{byte(number >> 38), byte(number >> 30)} // formatOpID keeps the low 42 bits of number.
+	suffix := [opIDSuffixBytes]byte{byte(number >> 38), byte(number >> 30)} // formatOpID keeps the low 42 bits of number.
 	binary.BigEndian.PutUint32(suffix[2:], uint32(number))
 	binary.BigEndian.PutUint32(suffix[6:], assignedSuffix)
 	return formatOpID(now, suffix[:])
@@ -42,7 +45,7 @@ func isAssignedOpID(opID string) bool {
 // DeriveOpID returns the UUIDv7 of an event, so that a replay of the event counts once.
 // The key identifies the event, for example "views/3/1042" for a topic, partition and offset.
 // The eventTime must be stored with the event, not read from the clock on delivery.
-// The Python client derives the same id.
+// The other clients derive the same id.
 func DeriveOpID(eventTime time.Time, key string) string {
 	digest := sha256.Sum256([]byte(key))
 	return formatOpID(eventTime, digest[:])

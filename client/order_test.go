@@ -107,7 +107,7 @@ func TestFastWritesDoNotShortenTheExpiryOfASlowBatch(t *testing.T) {
 	op, _ := newPendingOp(&deletion)
 	for range 2 {
 		c.order.recordResponse(response{clusterTime: time.Now()}, 0) // That of a fast write.
-		c.attemptWrite(t.Context(), c.routers.selectRouter(nil), []*pendingOp{&op}, &lastDuration)
+		c.attemptWrite(t.Context(), c.routers.selectRouter(nil), []*pendingOp{&op}, "", &lastDuration)
 	}
 	if actual, expected := time.Duration(lifetime.Load()), minAttemptLifetime+2*uploadTime; actual < expected {
 		t.Errorf("the second attempt expires after %v, expected at least %v", actual, expected)

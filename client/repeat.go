@@ -1,237 +1,280 @@
 package client
 
 import (
-	"crypto/sha256"
-	"encoding/gob"
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
-	"github.com/go-json-experiment/json"
 )
 
-// repeatMutex guards every eventQueue and failedWrite, and the OpID and RetryState in the callers' slices.
-// It is global because another Client may repeat a failed write.
-var repeatMutex sync.Mutex
+// ErrAmbiguousReuse refuses a call, before it sends anything, that can be either the repetition of a failed write or a new event.
+// A Batch is never ambiguous. The error also has the code api.CodeInvalidRequest.
+var ErrAmbiguousReuse = errors.New("ambiguous reuse of an op")
 
-// retryState is the api.Op.RetryState of an op of a failed write. It is ignored once the caller changes the op or its OpID.
-type retryState struct {
-	opID        string
-	isCallerID  bool // The caller chose opID. The state only shows how the write's other ops are repeated.
-	contentHash [sha256.Size]byte
-	queue       *eventQueue
+func newAmbiguousReuseError(index int, entityID, explanation string) error {
+	return fmt.Errorf("%w: %w", ErrAmbiguousReuse, api.Errorf(api.CodeInvalidRequest, "ops[%d] on id %.80q %s", index, entityID, explanation))
 }
 
-// The registration lets a program save failed ops with encoding/gob. As with JSON, only the OpID is kept.
-func init() { gob.Register(&retryState{}) }
-
-func (*retryState) GobEncode() ([]byte, error) { return nil, nil }
-
-func (*retryState) GobDecode([]byte) error { return nil }
-
-// eventQueue holds the events of one op that await their repetition. All copies of the op share it,
-// and a call removes the events that it repeats, so that no two successful calls use one id.
-type eventQueue struct{ events []storedEvent }
-
-// storedEvent is one occurrence of an op in a failed write.
-type storedEvent struct {
-	opID           string
-	mayBeLogged    bool
-	isAcknowledged bool
-	isRenewable    bool         // See findRenewableOps.
-	write          *failedWrite // The first failed call with the event, or its last whole repetition.
-	result         *callResult  // In the latest failed call with the event.
-}
-
-type failedWrite struct {
-	isRepeated  bool // A call has claimed an acknowledged event.
-	hasFixedID  bool // An op has an increment or the caller's id.
-	isDiscarded bool // All its ops are new events. It requires that hasFixedID is false.
-	eventCount  int
-}
-
-// repetition links a pendingOp to the failed write that it repeats.
+// repetition links a pendingOp to the failed call that it repeats.
 type repetition struct {
-	retryState any         // The op's RetryState at the start of the call.
-	queue      *eventQueue // Nil unless the op has a valid retryState.
-	event      storedEvent // Zero if the op is a new event.
+	mark      *failureMark // That of the caller's op at the start of the call, or nil.
+	isChanged bool         // The op's content differs from the mark's, so it is a new event.
+	event     *storedEvent // Nil for a new event.
 }
 
-func hashContent(op api.Op) [sha256.Size]byte {
-	op.OpID = ""
-	encoded, _ := json.Marshal(&op, json.Deterministic(true)) // newPendingOp reports the error.
-	return sha256.Sum256(encoded)
-}
-
-// prepareOps encodes ops, and claims the stored events that they repeat. With an error, it returns the ops before the invalid one.
+// prepareOps encodes ops, and claims the stored events that they repeat. No other goroutine may have access to ops.
 func prepareOps(ops []api.Op) ([]pendingOp, error) {
-	pending := make([]pendingOp, len(ops))
-	occurrences := map[*eventQueue][]*pendingOp{}
-	for index := range ops {
-		repeatMutex.Lock()
-		op := ops[index]
-		repeatMutex.Unlock()
-		state, isStored := op.RetryState.(*retryState)
-		if isStored = isStored && state.opID == op.OpID; isStored && !state.isCallerID {
+	pending, hasMarks := make([]pendingOp, len(ops)), false
+	for index, op := range ops {
+		mark := getFailureMark(op)
+		if mark != nil && !mark.isCallerID {
 			op.OpID = ""
 		}
 		var err error
 		if pending[index], err = newPendingOp(&op); err != nil {
-			return pending[:index], err
+			return nil, fmt.Errorf("ops[%d]: %w", index, err)
 		}
-		pending[index].retryState = op.RetryState
-		if isStored && state.contentHash == hashContent(op) {
-			pending[index].queue = state.queue
-			occurrences[state.queue] = append(occurrences[state.queue], &pending[index])
+		if mark != nil {
+			pending[index].mark, pending[index].isChanged, hasMarks = mark, mark.contentHash != hashContent(op), true
 		}
 	}
-	if len(occurrences) > 0 {
-		repeatMutex.Lock()
-		defer repeatMutex.Unlock()
-		if err := checkFirstOp(pending); err != nil {
-			return nil, err
-		}
-		isUnfinished := map[*failedWrite]bool{}
-		for queue := range occurrences {
-			for _, event := range queue.events {
-				isUnfinished[event.write] = isUnfinished[event.write] || !event.isAcknowledged
-			}
-		}
-		for queue, copies := range occurrences {
-			queue.claimEvents(copies, isUnfinished)
-		}
+	if !hasMarks {
+		return pending, nil
 	}
-	return pending, nil
+	return pending, claimEvents(pending)
 }
 
-// checkFirstOp refuses a call for which mayContinueRepetition holds. An op with the caller's id counts once either way, so the next one decides.
-func checkFirstOp(pending []pendingOp) error {
-	for _, op := range pending {
-		if op.queue == nil || len(op.queue.events) == 0 || !op.queue.events[0].result.mayContinueRepetition() || !op.queue.events[0].write.hasFixedID {
-			break
+// eventMatch assigns stored events to the marked ops of one call, by the rules of failedCall. It requires failedCallMutex.
+type eventMatch struct {
+	unmatchedOps map[*eventQueue][]*pendingOp // The copies of each op, in the order of the call.
+	isMatched    map[*storedEvent]bool
+	isComplete   map[*failedCall]bool // A cache of failedCall.isComplete.
+}
+
+// claimEvents claims no event if it returns an error.
+func claimEvents(pending []pendingOp) error {
+	failedCallMutex.Lock()
+	defer failedCallMutex.Unlock()
+	match := eventMatch{unmatchedOps: map[*eventQueue][]*pendingOp{}, isMatched: map[*storedEvent]bool{}, isComplete: map[*failedCall]bool{}}
+	var queues []*eventQueue
+	for index := range pending {
+		op := &pending[index]
+		if op.mark == nil {
+			continue
 		}
-		if !op.hasCallerOpID {
-			return api.Errorf(api.CodeInvalidRequest, "the op on id %.80q was acknowledged in a failed write whose other ops have been resent; leave it out, or clear its OpID for a new event", op.id)
+		if queue := op.mark.queue; queue != nil {
+			if match.unmatchedOps[queue] == nil {
+				queues = append(queues, queue)
+			}
+			match.unmatchedOps[queue] = append(match.unmatchedOps[queue], op)
+		} else if !op.isChanged {
+			return newAmbiguousReuseError(index, op.id, "has the saved id of a failed Write, and has since been acknowledged. Leave it out, or clear its OpID for a new event")
+		}
+	}
+	for _, call := range listFailedCalls(queues) {
+		if match.hasAllOps(call) {
+			for queue, events := range call.eventsByQueue {
+				match.assignEvents(queue, events, (*storedEvent).isClaimable)
+			}
+		}
+	}
+	for _, queue := range queues {
+		match.assignEvents(queue, queue.events, func(event *storedEvent) bool { return event.state == eventListed })
+	}
+	released, err := match.listReleasedEvents(pending)
+	if err != nil {
+		return err
+	}
+	for _, event := range released {
+		event.state = eventFinished
+	}
+	for index := range pending {
+		if op := &pending[index]; op.event != nil {
+			op.event.state, op.opID, op.mayBeLogged = eventClaimed, op.event.opID, op.event.mayBeLogged
 		}
 	}
 	return nil
 }
 
-// claimEvents moves events to the copies of an op in one call. Fewer copies than a failed write had repeat only its unacknowledged events,
-// unless the latest failed call had as many.
-// isUnfinished has the failed writes of which the call repeats an unacknowledged event.
-func (q *eventQueue) claimEvents(copies []*pendingOp, isUnfinished map[*failedWrite]bool) {
-	copyCount, eventCounts := len(copies), map[*failedWrite]int{}
-	lastCallCounts := map[*failedCall]int{}
-	for _, event := range q.events {
-		eventCounts[event.write]++
-		lastCallCounts[event.result.call]++
-	}
-	var remaining []storedEvent
-	for _, event := range q.events {
-		isRepeated := max(eventCounts[event.write], lastCallCounts[event.result.call]) <= copyCount
-		if latestCall := q.events[len(q.events)-1].result.call; lastCallCounts[latestCall] == copyCount {
-			isRepeated = event.result.call == latestCall
+// listFailedCalls returns the calls that have events in queues. A call precedes the resends of its parts.
+func listFailedCalls(queues []*eventQueue) (calls []*failedCall) {
+	isListed := map[*failedCall]bool{}
+	for _, queue := range queues {
+		for _, event := range queue.events {
+			for _, call := range event.calls {
+				if !isListed[call] {
+					isListed[call], calls = true, append(calls, call)
+				}
+			}
 		}
-		lacksListedOp := event.isAcknowledged && !isUnfinished[event.write]
-		switch {
-		case event.write.isDiscarded, lacksListedOp && event.result.call.isResendOnly:
-		case lacksListedOp && !event.write.hasFixedID && !event.write.isRepeated:
-			event.write.isDiscarded = true // The later ops need new ids too, to follow this one.
-		case len(copies) == 0 || event.isAcknowledged && !isRepeated:
-			remaining = append(remaining, event)
-		default:
-			copies[0].event, copies[0].opID, copies[0].mayBeLogged = event, event.opID, event.mayBeLogged
+	}
+	slices.SortStableFunc(calls, func(a, b *failedCall) int { return cmp.Compare(b.eventCount, a.eventCount) })
+	return calls
+}
+
+// hasAllOps is the condition of rule 1.
+func (m *eventMatch) hasAllOps(call *failedCall) bool {
+	hasListedOp := false
+	for queue, events := range call.eventsByQueue {
+		copyCount, mayBeLogged := len(m.unmatchedOps[queue]), false
+		for _, event := range events {
+			if !event.isClaimable() {
+				return false
+			}
+			if m.isMatched[event] { // It is in an overlapping failed call too.
+				copyCount++
+			}
+			mayBeLogged = mayBeLogged || event.mayBeLogged
+		}
+		if mayBeLogged && copyCount < len(events) {
+			return false
+		}
+		hasListedOp = hasListedOp || copyCount > 0 && call.listedQueues[queue]
+	}
+	return hasListedOp && !m.checkComplete(call)
+}
+
+// assignEvents gives the eligible events to the next unmatched copies of queue's op. A changed copy takes none.
+func (m *eventMatch) assignEvents(queue *eventQueue, events []*storedEvent, isEligible func(*storedEvent) bool) {
+	copies := m.unmatchedOps[queue]
+	for _, event := range events {
+		for len(copies) > 0 && copies[0].isChanged {
 			copies = copies[1:]
-			event.write.isRepeated = event.write.isRepeated || event.isAcknowledged
-			event.result.call.isRepeated = event.result.call.isRepeated || event.isAcknowledged
+		}
+		if len(copies) > 0 && !m.isMatched[event] && isEligible(event) {
+			copies[0].event, m.isMatched[event], copies = event, true, copies[1:]
 		}
 	}
-	q.events = remaining
+	m.unmatchedOps[queue] = copies
 }
 
-// storeEvent lets a later call repeat p.
-func (p *pendingOp) storeEvent() {
-	event := p.event
-	event.opID, event.mayBeLogged, event.isAcknowledged = p.opID, p.mayBeLogged, p.isAcknowledged
-	p.queue.events = append(p.queue.events, event)
+func (m *eventMatch) checkComplete(call *failedCall) bool {
+	if _, isKnown := m.isComplete[call]; !isKnown {
+		m.isComplete[call] = call.isComplete()
+	}
+	return m.isComplete[call]
 }
 
-func cloneOps(ops []api.Op) []api.Op {
-	repeatMutex.Lock()
-	defer repeatMutex.Unlock()
-	return slices.Clone(ops)
-}
-
-// storeOpIDs lets the caller of a failed write repeat it, so that each op counts once and keeps its position.
-func storeOpIDs(ops []api.Op, pending []pendingOp, now time.Time) {
-	if !slices.ContainsFunc(pending, func(op pendingOp) bool { return op.mayBeLogged || op.event.write != nil }) {
-		return
-	}
-	if !slices.ContainsFunc(pending, func(op pendingOp) bool { return !op.hasCallerOpID || op.event.write != nil }) {
-		return
-	}
-	states, write := make([]retryState, len(ops)), &failedWrite{}
-	copies, call, claimedCounts := cloneOps(ops), newFailedCall(pending), map[*failedWrite]int{}
-	for index, op := range copies {
-		states[index].contentHash = hashContent(op)
-		claimedCounts[pending[index].event.write]++
-	}
-	isRenewable := findRenewableOps(copies, pending)
-	write.hasFixedID = slices.Contains(isRenewable, false)
-	repeatMutex.Lock()
-	defer repeatMutex.Unlock()
+// listReleasedEvents applies rules 3 and 4 to the marked ops that have no event.
+func (m *eventMatch) listReleasedEvents(pending []pendingOp) (released []*storedEvent, err error) {
+	// An acknowledged op with the caller's id counts once in any call, so the next op decides.
+	firstIndex := slices.IndexFunc(pending, func(op pendingOp) bool {
+		return !op.hasCallerOpID || op.mark == nil || !slices.ContainsFunc(op.mark.queue.events, func(event *storedEvent) bool { return event.state == eventAcknowledged })
+	})
+	isChecked := map[*eventQueue]bool{}
 	for index := range pending {
-		op, state := &pending[index], &states[index]
+		op := &pending[index]
+		if op.mark == nil || op.isChanged || op.event != nil || op.hasCallerOpID || isChecked[op.mark.queue] {
+			continue
+		}
+		isChecked[op.mark.queue] = true
+		for _, event := range op.mark.queue.events {
+			if event.state != eventAcknowledged || m.isMatched[event] {
+				continue
+			}
+			isAmbiguous := func(call *failedCall) bool {
+				return call.wasRefused || !m.checkComplete(call) || index == firstIndex && event == call.continuation
+			}
+			if !slices.ContainsFunc(event.calls, isAmbiguous) {
+				released = append(released, event)
+				continue
+			}
+			for _, call := range event.calls {
+				call.wasRefused = true
+			}
+			err = cmp.Or(err, newAmbiguousReuseError(index, op.id, "was acknowledged in a failed Write, which this call does not repeat whole. "+
+				"Leave it out, or clear its OpID for a new event. A Batch can be sent any number of times"))
+		}
+	}
+	return released, err
+}
+
+// storeOpIDs marks the ops of a failed call, so that the caller can repeat it. It returns nil if they need no marks.
+// sentOps are the copies of ops from the start of the call.
+func storeOpIDs(ops, sentOps []api.Op, pending []pendingOp, now time.Time) *failedCall {
+	isRepetition := slices.ContainsFunc(pending, func(op pendingOp) bool { return op.event != nil })
+	mayBeLogged := slices.ContainsFunc(pending, func(op pendingOp) bool { return op.mayBeLogged })
+	hasAssignedID := slices.ContainsFunc(pending, func(op pendingOp) bool { return !op.hasCallerOpID })
+	if !isRepetition && !(mayBeLogged && hasAssignedID) {
+		return nil
+	}
+	marks := make([]failureMark, len(ops))
+	for index, op := range sentOps {
+		marks[index].contentHash = hashContent(op)
+	}
+	failedCallMutex.Lock()
+	defer failedCallMutex.Unlock()
+	for index := range pending {
+		op, mark := &pending[index], &marks[index]
 		if op.opID == "" {
 			op.opID = newAssignedOpID(now)
 		}
-		if earlier := op.event.write; earlier == nil || claimedCounts[earlier] == earlier.eventCount { // A part of a failed write stays in it.
-			write.eventCount++
-			write.hasFixedID = write.hasFixedID || earlier != nil && earlier.hasFixedID
-			isRenewable[index] = isRenewable[index] && (earlier == nil || op.event.isRenewable)
-			op.event = storedEvent{write: write, isRenewable: isRenewable[index]}
-			call.results[index].parent = nil
+		if op.event == nil {
+			op.event = &storedEvent{queue: &eventQueue{}}
+			// Copies share a queue, and so do concurrent calls with one slice.
+			if current := getFailureMark(ops[index]); current != nil && current.queue != nil && current.contentHash == mark.contentHash {
+				op.event.queue = current.queue
+			}
+			op.event.queue.events = append(op.event.queue.events, op.event)
 		}
-		if current, isStored := ops[index].RetryState.(*retryState); isStored && current != op.retryState && current.contentHash == state.contentHash {
-			op.queue = current.queue // A concurrent call with the same slice has failed too.
-		} else if op.queue == nil {
-			op.queue = &eventQueue{}
+		mark.opID, mark.isCallerID, mark.queue = op.opID, op.hasCallerOpID, op.event.queue
+		ops[index].OpID, ops[index].RetryState = mark.opID, mark
+	}
+	return newFailedCall(pending)
+}
+
+// removeOpIDs follows a successful call, so that the next one with ops is a new event.
+func removeOpIDs(ops []api.Op, pending []pendingOp) {
+	if !slices.ContainsFunc(pending, func(op pendingOp) bool { return op.mark != nil || op.hasDecodedOpID() }) {
+		return
+	}
+	failedCallMutex.Lock()
+	defer failedCallMutex.Unlock()
+	usedQueues := map[*eventQueue]bool{}
+	for index := range pending {
+		op := &pending[index]
+		if op.event != nil {
+			op.event.state = eventFinished
 		}
-		op.event.result = &call.results[index]
-		op.storeEvent()
-		state.opID, state.isCallerID, state.queue = op.opID, op.hasCallerOpID, op.queue
-		ops[index].OpID, ops[index].RetryState = state.opID, state
+		if op.mark != nil && op.mark.queue != nil {
+			usedQueues[op.mark.queue] = true
+		}
+	}
+	for queue := range usedQueues {
+		queue.removeFinishedEvents()
+	}
+	for index := range pending {
+		op, mark := &pending[index], pending[index].mark
+		switch {
+		case op.hasDecodedOpID():
+			// Sent again, the op may be another repetition, or a new event as after any other success.
+			ops[index].RetryState = &failureMark{opID: op.opID, contentHash: hashContent(ops[index])}
+		case mark == nil || ops[index].RetryState != any(mark): // A concurrent call has failed since.
+		case !op.isChanged && len(mark.queue.events) > 0:
+		case mark.isCallerID:
+			ops[index].RetryState = nil
+		default:
+			ops[index].OpID, ops[index].RetryState = "", nil
+		}
 	}
 }
 
-// removeOpIDs ends the repetition of a failed write after its success, so that the next call with ops is a new event.
-func removeOpIDs(ops []api.Op, pending []pendingOp) {
-	repeatMutex.Lock()
-	defer repeatMutex.Unlock()
-	for index := range pending {
-		op := &pending[index]
-		op.event.result.recordSuccess()
-		isStateUsedUp := ops[index].RetryState != nil && ops[index].RetryState == op.retryState && (op.queue == nil || len(op.queue.events) == 0)
-		if isStateUsedUp && !op.hasCallerOpID || op.hasCallerOpID && isAssignedOpID(ops[index].OpID) {
-			ops[index].OpID, ops[index].RetryState = "", nil
-		} else if isStateUsedUp {
-			ops[index].RetryState = nil
-		}
-	}
-}
+// hasDecodedOpID reports whether a failed Write of this process has stored the op's id, and the caller has saved and loaded it.
+func (p *pendingOp) hasDecodedOpID() bool { return p.hasCallerOpID && isAssignedOpID(p.opID) }
 
 // settleEvent is storeOpIDs and removeOpIDs for an op of a Writer, which has no access to the caller's op.
 func (p *pendingOp) settleEvent() {
-	if p.event.write == nil {
+	if p.event == nil {
 		return
 	}
-	repeatMutex.Lock()
-	defer repeatMutex.Unlock()
-	if !p.isAcknowledged {
-		p.storeEvent()
-	} else {
-		p.event.result.recordSuccess()
+	failedCallMutex.Lock()
+	defer failedCallMutex.Unlock()
+	p.event.opID, p.event.mayBeLogged, p.event.state = p.opID, p.mayBeLogged, eventListed
+	if p.isAcknowledged {
+		p.event.state = eventFinished
+		p.event.queue.removeFinishedEvents()
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -52,7 +53,7 @@ func TestStoredOpIDServesOneSuccessfulCall(t *testing.T) {
 		"ops of the error of a call by value": {func(ops []api.Op) {
 			failure, _ := errors.AsType[*WriteError](lossy.Write(t.Context(), ops[0]))
 			failure, _ = errors.AsType[*WriteError](lossy.Write(t.Context(), failure.Ops...))
-			writeOps(reliable, ops[0])
+			writeOps(reliable, ops[0]) // The guard belongs to the other client.
 			writeOps(reliable, failure.Ops...)
 		}, 2},
 		"saved with gob": {func(ops []api.Op) {
@@ -118,15 +119,78 @@ func TestRepeatedWriteWithoutIncrementKeepsItsPosition(t *testing.T) {
 	}
 }
 
-func TestAcknowledgedAssignmentAloneIsANewEvent(t *testing.T) {
-	router := newFakeRouter()
-	client := newTestClient(t, Options{}, router.ServeHTTP)
-	ops := append(slices.Repeat([]api.Op{{Collection: "videos", ID: "v1", Delete: true}}, maxBatchOps), api.Op{Collection: "absent"})
-	if client.Write(t.Context(), ops...) == nil {
-		t.Fatal("a write with an invalid op succeeded")
+func TestRepeatedWriteByValueIsRefused(t *testing.T) {
+	router, isResponseLost := newFakeRouter(), true
+	client := newTestClient(t, Options{RetryTimeout: time.Nanosecond}, handleWritesWith(func(writer http.ResponseWriter, request *http.Request) {
+		router.mutex.Lock()
+		shouldAbort := isResponseLost
+		isResponseLost = false
+		router.mutex.Unlock()
+		if router.ServeHTTP(writer, request); shouldAbort {
+			abortConnection(writer, request)
+		}
+	}))
+	view := newView("v1")
+	failure, _ := errors.AsType[*WriteError](client.Write(t.Context(), view))
+	for range 2 {
+		if err := client.Write(t.Context(), view); !errors.Is(err, ErrAmbiguousReuse) {
+			t.Errorf("error = %v, expected ErrAmbiguousReuse", err)
+		}
 	}
-	if err := client.Write(t.Context(), ops[0]); err != nil || len(router.opIDs) != maxBatchOps+1 {
-		t.Errorf("%d op ids and the error %v, expected %d", len(router.opIDs), err, maxBatchOps+1)
+	other := view
+	other.ID = "v2"
+	for _, ops := range [][]api.Op{{newView("v1")}, {other}, failure.Ops, {view}} {
+		if err := client.Write(t.Context(), ops...); err != nil {
+			t.Error(err)
+		}
+	}
+	if views := router.entities["v1"].views; views != 3 {
+		t.Errorf("views = %d, expected 3: the failed call, the new op, and the reuse after the repetition", views)
+	}
+}
+
+func TestAcknowledgedOpWithoutAListedOneIsRefused(t *testing.T) {
+	assignment := api.Op{Collection: "videos", ID: "v2", Set: map[string]any{"caption": "blocked"}}
+	for _, outcomes := range []string{"ua", "ra"} {
+		for _, ops := range [][]api.Op{{newView("v1"), assignment}, {deletion, assignment}, {deletion, newView("v1")}} {
+			router := newFakeRouter()
+			client := newTestClient(t, Options{}, router.ServeHTTP)
+			opIDs := failWrite(t, ops, outcomes, time.Now())
+			_, batchError := client.NewBatch(t.Context(), ops[1])
+			if err := client.Write(t.Context(), ops[1]); !errors.Is(err, ErrAmbiguousReuse) || !errors.Is(batchError, ErrAmbiguousReuse) || len(router.requests) > 0 {
+				t.Fatalf("errors %v and %v after %d requests, expected ErrAmbiguousReuse and none", err, batchError, len(router.requests))
+			}
+			ops[1].OpID = ""
+			if err := client.Write(t.Context(), ops[1]); err != nil || router.opIDs[opIDs[1]] {
+				t.Errorf("error = %v and op ids %v, expected a new event after OpID is cleared", err, router.opIDs)
+			}
+		}
+	}
+}
+
+func TestDecodedOpIsRefusedAfterASuccess(t *testing.T) {
+	router := newFakeRouter()
+	client, ops := newTestClient(t, Options{}, router.ServeHTTP), []api.Op{newView("v1")}
+	if newLossyClient(t, router).Write(t.Context(), ops...) == nil {
+		t.Fatal("a write succeeded without a response")
+	}
+	var decoded []api.Op
+	encoded, err := json.Marshal(ops)
+	if err = errors.Join(err, json.Unmarshal(encoded, &decoded), client.Write(t.Context(), decoded...)); err != nil {
+		t.Fatal(err)
+	}
+	if err := client.Write(t.Context(), decoded...); !errors.Is(err, ErrAmbiguousReuse) || decoded[0].OpID != ops[0].OpID || router.entities["v1"].views != 1 {
+		t.Errorf("error = %v with the op id %q and %d views, expected ErrAmbiguousReuse, %q and 1", err, decoded[0].OpID, router.entities["v1"].views, ops[0].OpID)
+	}
+}
+
+func TestCorrectedCallThatFailsAgainCanBeRepeatedWhole(t *testing.T) {
+	ops := []api.Op{newView("v0"), newView("v1"), newView("v2")}
+	failWrite(t, ops, "aur", time.Now())
+	ops[2].ID = "corrected"
+	expected := failWrite(t, ops, "aua", time.Now())
+	if actual := failWrite(t, ops, "uuu", time.Now()); !slices.Equal(actual, expected) {
+		t.Errorf("op ids = %q, expected %q", actual, expected)
 	}
 }
 
@@ -136,12 +200,12 @@ func failWrite(t *testing.T, ops []api.Op, outcomes string, sentAt time.Time) (o
 	if err != nil {
 		t.Fatal(err)
 	}
-	encodeAttempt("", listUnfinishedOps(pending), sentAt)
+	encodeAttempt("", "", listUnfinishedOps(pending), sentAt)
 	for index, outcome := range outcomes {
 		pending[index].isAcknowledged, pending[index].mayBeLogged = outcome == 'a', outcome != 'r'
 		opIDs = append(opIDs, pending[index].opID)
 	}
-	storeOpIDs(ops, pending, sentAt)
+	storeOpIDs(ops, slices.Clone(ops), pending, sentAt)
 	return opIDs
 }
 
@@ -149,29 +213,32 @@ func TestCallsWithPartsOfAFailedWrite(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		outcomes string
 		calls    string // The indexes of each call's ops. Ops 0 to 2 increment, and op 3 is an assignment on the entity of op 0.
-		expected string // With "-" for an op that gets a new id.
+		expected string // With "-" for an op that gets a new id, and "!" for a refused call.
 	}{
-		"one op at a time":            {"uau", "0 1 2 1", "0 1 2 -"},
-		"a shared op, then all":       {"auu", "1 012", "1 0-2"},
+		"one op at a time":            {"uau", "0 1 2 1", "0 ! 2 !"},
+		"a shared op, then all":       {"auu", "1 012", "1 !"},
 		"listed ops, then a new call": {"uau", "0 2 012", "0 2 ---"},
 		"listed prefix":               {"uaa", "0 012", "0 ---"},
 		"refused op":                  {"ar", "01", "01"},
-		"assignment alone":            {"auua", "3 3", "3 -"},
+		"assignment alone":            {"auua", "3 3 0123", "! ! 0123"},
 	} {
 		router := newFakeRouter()
 		client := newTestClient(t, Options{}, router.ServeHTTP)
 		ops := []api.Op{newView("v0"), newView("v1"), newView("v2"), {Collection: "videos", ID: "v0", Delete: true}}[:len(testCase.outcomes)]
 		opIDs, actual := failWrite(t, ops, testCase.outcomes, time.Now()), ""
-		for callIndex, call := range strings.Fields(testCase.calls) {
+		for _, call := range strings.Fields(testCase.calls) {
 			var part []api.Op
 			for _, digit := range call {
 				part = append(part, ops[digit-'0'])
 			}
-			if err := client.Write(t.Context(), part...); err != nil {
+			actual += " "
+			if err := client.Write(t.Context(), part...); errors.Is(err, ErrAmbiguousReuse) {
+				actual += "!"
+				continue
+			} else if err != nil {
 				t.Fatal(err)
 			}
-			actual += " "
-			for _, op := range router.requests[callIndex].Ops {
+			for _, op := range router.requests[len(router.requests)-1].Ops {
 				actual += string("-0123"[1+slices.Index(opIDs, op.OpID)])
 			}
 		}
@@ -181,10 +248,10 @@ func TestCallsWithPartsOfAFailedWrite(t *testing.T) {
 	}
 }
 
-func TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment(t *testing.T) {
-	for field, expected := range map[string]api.Code{"caption": "", "views": api.CodeOpIDExpired} {
-		ops := []api.Op{{Collection: "videos", ID: "v1", Set: map[string]any{field: 0}}, newView("v1")}
-		expiredID := failWrite(t, ops, "uu", time.Unix(1, 0))[0]
+func TestExpiredStoredOpIDIsRenewedOnlyIfItIsUnused(t *testing.T) {
+	for outcomes, expected := range map[string]api.Code{"ru": "", "uu": api.CodeOpIDExpired} {
+		ops := []api.Op{{Collection: "videos", ID: "v1", Set: map[string]any{"caption": 0}}, newView("v1")}
+		expiredID := failWrite(t, ops, outcomes, time.Unix(1, 0))[0]
 		client := newTestClient(t, Options{}, handleWritesWith(func(writer http.ResponseWriter, request *http.Request) {
 			if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), expiredID) {
 				respondWith(400, `{"error": {"code": "op_id_expired"}, "failures": [{"index": 0, "code": "op_id_expired", "outcome": "refused"}]}`)(writer, request)
@@ -193,7 +260,7 @@ func TestExpiredStoredOpIDIsRenewedOnlyForAnIndependentAssignment(t *testing.T) 
 			}
 		}))
 		if err := client.Write(t.Context(), ops[0]); GetCode(err) != expected {
-			t.Errorf("set of %s: error = %v, expected the code %q", field, err, expected)
+			t.Errorf("outcomes %s: error = %v, expected the code %q", outcomes, err, expected)
 		}
 	}
 }
@@ -208,17 +275,16 @@ func TestFailedResendOfCopiesIsRepeatedWhole(t *testing.T) {
 	}
 }
 
-func TestWriterRepeatsAFailedSliceInAnyOrderOfResults(t *testing.T) {
-	ops := []api.Op{newView("v0"), newView("v1"), newView("v2")}
-	for index, expected := range failWrite(t, ops, "aua", time.Now()) {
-		pending, _ := prepareOps(ops[index : index+1])
-		if pending[0].opID != expected {
-			t.Errorf("op %d has the id %q, expected %q", index, pending[0].opID, expected)
+func TestWriterResendsOnlyTheListedOpsOfAFailedWrite(t *testing.T) {
+	router, ops := newFakeRouter(), []api.Op{newView("v0"), newView("v1"), newView("v2")}
+	writer, opIDs := newTestClient(t, Options{}, router.ServeHTTP).NewWriter(t.Context(), WriterOptions{}), failWrite(t, ops, "aua", time.Now())
+	for index, op := range ops {
+		if err := errors.Join(writer.Add(op), writer.Flush()); errors.Is(err, ErrAmbiguousReuse) != (index != 1) {
+			t.Errorf("op %d: error = %v, expected ErrAmbiguousReuse only for an acknowledged op", index, err)
 		}
-		if index > 0 { // Op 0 is still in flight.
-			pending[0].isAcknowledged = true
-			pending[0].settleEvent()
-		}
+	}
+	if err := writer.Close(); err != nil || len(router.opIDs) != 1 || !router.opIDs[opIDs[1]] {
+		t.Errorf("error = %v and op ids %v, expected only %s", err, router.opIDs, opIDs[1])
 	}
 }
 
@@ -239,8 +305,8 @@ func TestPartThatFailsAgainKeepsItsPositionBeforeAnOpWithTheCallersID(t *testing
 	ops := []api.Op{reset, {Collection: "videos", ID: "v1", Delete: true}, newView("v0")}
 	ops[2].OpID = DeriveOpID(time.Now(), "view")
 	opIDs := failWrite(t, ops, "aua", time.Now())
-	failWrite(t, ops[:2], "au", time.Now())
-	if pending, err := prepareOps(ops[:1]); err != nil || pending[0].opID != opIDs[0] {
+	failWrite(t, ops[1:2], "u", time.Now())
+	if pending, err := prepareOps(ops); err != nil || pending[0].opID != opIDs[0] {
 		t.Errorf("the counter's set does not keep its op id; error %v", err)
 	}
 }

@@ -48,6 +48,11 @@ func (p *routerPool) selectRouter(excluded []*router) *router {
 	return p.selectAmong(func(r *router) bool { return !slices.Contains(excluded, r) })
 }
 
+// selectAvailable is selectRouter without the unavailable routers.
+func (p *routerPool) selectAvailable(excluded []*router) *router {
+	return p.selectAmong(func(r *router) bool { return r.nextProbe.IsZero() && !slices.Contains(excluded, r) })
+}
+
 // selectAlternative returns an available router that is not in excluded, of another region if possible, or else nil.
 func (p *routerPool) selectAlternative(excluded []*router) *router {
 	isUsable := func(r *router) bool { return r.nextProbe.IsZero() && !slices.Contains(excluded, r) }

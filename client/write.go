@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -23,6 +24,10 @@ const (
 // ErrBatchAborted is the cause for a valid op that was not applied because another op failed.
 var ErrBatchAborted = errors.New("another op of the batch failed")
 
+// ErrVisibilityUnsupported is the cause for an op that a router before version 0.4.0 refused because its request has a visibility.
+// The op is valid, and is resent until Options.RetryTimeout. A queue consumer keeps its message and sends it again later.
+var ErrVisibilityUnsupported = errors.New("the router does not support visibility; upgrade it to 0.4.0 or later, or omit visibility")
+
 // OpError describes an op that was not acknowledged.
 type OpError struct {
 	Collection, ID string
@@ -30,7 +35,7 @@ type OpError struct {
 	OpID string
 	// Outcome covers all attempts: it is refused only if none of them can take effect.
 	Outcome api.Outcome
-	// Cause is an *api.Error, a network or context error, or ErrBatchAborted.
+	// Cause is an *api.Error, a network or context error, ErrVisibilityUnsupported or ErrBatchAborted.
 	Cause error
 }
 
@@ -44,14 +49,15 @@ func (p *pendingOp) getError() *OpError {
 	return &OpError{Collection: p.collection, ID: p.id, OpID: p.opID, Outcome: p.getOutcome(), Cause: cmp.Or(p.failure, ErrBatchAborted)}
 }
 
-// WriteError lists the ops of a Write that were not acknowledged. All others were.
+// WriteError lists the ops of a call that were not acknowledged. All others were.
 type WriteError struct {
 	Failures []WriteFailure // In ascending order of Index; never empty.
-	// Ops is a copy of all ops of the call, with their stored ids. Write(ctx, e.Ops...) repeats the call, however it passed them.
+	// Ops is a copy of all ops of a Write, with their stored ids. Write(ctx, e.Ops...) repeats the call, however it passed them.
+	// It is nil for WriteBatch.
 	Ops []api.Op
 }
 
-// WriteFailure is the error of the op at Index in the arguments of Write.
+// WriteFailure is the error of the op at Index in the arguments of Write or NewBatch.
 type WriteFailure struct {
 	Index int
 	*OpError
@@ -74,12 +80,12 @@ func (e *WriteError) Unwrap() error {
 // Write applies ops after every write that this client has completed, and resends them until they
 // are acknowledged or Options.RetryTimeout has passed. Ops on one entity take effect in order.
 //
-// Each call is a new event: an op without an OpID gets a new one. Only if a write fails does Write store those
-// ids in ops, so that passing the same slice or its elements again counts once and keeps their position. One successful
-// call uses an id up. Write(ctx, op) cannot change op: to repeat that call, pass WriteError.Ops.
+// Each call is a new event: an op without an OpID gets a new one. To send ops again after an error, or to save them, use a Batch.
+// A failed Write can be repeated too: it stores its ids in ops, so that passing all of them again, or those that the error lists,
+// counts once. One successful call uses an id up. A call that may or may not be a repetition fails with ErrAmbiguousReuse.
 //
-// Ops are sent in batches of at most 5,000 ops and about 8 MiB. An invalid op aborts its batch
-// and the following ones. Unless an op cannot be encoded, the error is a *WriteError.
+// Ops are sent in requests of at most 5,000 ops and about 8 MiB. An invalid op aborts its request
+// and the following ones. The error is a *WriteError, unless the call is refused before it sends anything.
 func (c *Client) Write(ctx context.Context, ops ...api.Op) error {
 	_, err := c.WriteWithResult(ctx, ops...)
 	return err
@@ -93,23 +99,50 @@ type WriteResult struct {
 
 // WriteWithResult is Write, and also reports the ops on purged and deleted entities. The result is valid with a *WriteError too.
 func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResult, error) {
-	var result WriteResult
-	pending, err := prepareOps(ops)
-	if err != nil {
-		return result, fmt.Errorf("ops[%d]: %w", len(pending), err)
+	return c.WriteWithOptions(ctx, WriteOptions{}, ops...)
+}
+
+// WriteOptions are the parameters of WriteWithOptions.
+type WriteOptions struct {
+	// Visibility is sent unless it is empty.
+	Visibility api.Visibility
+}
+
+// WriteWithOptions is WriteWithResult with options.
+func (c *Client) WriteWithOptions(ctx context.Context, options WriteOptions, ops ...api.Op) (WriteResult, error) {
+	start := time.Now()
+	sentOps := cloneOps(ops)
+	if err := c.byValue.checkCall(sentOps, start); err != nil {
+		return WriteResult{}, err
 	}
+	pending, err := prepareOps(sentOps)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	result, failures := c.deliverOps(ctx, pending, options.Visibility)
+	if failures == nil {
+		removeOpIDs(ops, pending)
+		return result, nil
+	}
+	if call := storeOpIDs(ops, sentOps, pending, c.order.estimateClusterTime()); call != nil {
+		c.byValue.recordFailure(sentOps, pending, call)
+	}
+	return result, &WriteError{Failures: failures, Ops: cloneOps(ops)}
+}
+
+// deliverOps sends pending in consecutive requests, until one fails.
+func (c *Client) deliverOps(ctx context.Context, pending []pendingOp, visibility api.Visibility) (result WriteResult, failures []WriteFailure) {
 	for remaining := pending; len(remaining) > 0; {
 		opCount, byteCount := 0, 0
 		for opCount < min(len(remaining), maxBatchOps) && byteCount+len(remaining[opCount].encoded) <= maxBatchBytes {
 			byteCount += len(remaining[opCount].encoded)
 			opCount++
 		}
-		if !c.deliverBatch(ctx, remaining[:opCount], abortOnInvalidOp) {
+		if !c.deliverBatch(ctx, remaining[:opCount], visibility, abortOnInvalidOp) {
 			break
 		}
 		remaining = remaining[opCount:]
 	}
-	var failures []WriteFailure
 	for index := range pending {
 		if !pending[index].isAcknowledged {
 			failures = append(failures, WriteFailure{index, pending[index].getError()})
@@ -118,12 +151,7 @@ func (c *Client) WriteWithResult(ctx context.Context, ops ...api.Op) (WriteResul
 		}
 	}
 	result.Ignored = api.CountIgnored(result.Hidden)
-	if failures != nil {
-		storeOpIDs(ops, pending, c.order.estimateClusterTime())
-		return result, &WriteError{Failures: failures, Ops: cloneOps(ops)}
-	}
-	removeOpIDs(ops, pending)
-	return result, nil
+	return result, failures
 }
 
 type invalidOpPolicy bool
@@ -134,7 +162,7 @@ const (
 )
 
 // deliverBatch sends batch until no op needs another attempt, and reports whether it got that far.
-func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy invalidOpPolicy) bool {
+func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, visibility api.Visibility, policy invalidOpPolicy) bool {
 	defer c.recordAbandonedOps(batch)
 	deadline := time.Now().Add(c.options.RetryTimeout)
 	ops := listUnfinishedOps(batch)
@@ -159,7 +187,7 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, policy inv
 		if target == nil {
 			target, failedRouters = c.routers.selectRouter(nil), nil
 		}
-		incoming := c.attemptWrite(ctx, target, ops, &lastDuration)
+		incoming := c.attemptWrite(ctx, target, ops, visibility, &lastDuration)
 		if incoming.isRegionFailure || len(failedRouters) > 0 {
 			failedRouters = append(failedRouters, target)
 		}
@@ -211,7 +239,7 @@ func (c *Client) ensureClockSample(ctx context.Context, target *router) (err err
 }
 
 // attemptWrite sends one request, and records the result of each op. It updates lastDuration if a router answers.
-func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendingOp, lastDuration *time.Duration) response {
+func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendingOp, visibility api.Visibility, lastDuration *time.Duration) response {
 	if err := c.ensureClockSample(ctx, target); err != nil {
 		_, isRetryable := c.classifyRequestFailure(err)
 		for _, op := range ops {
@@ -220,7 +248,7 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 		return response{}
 	}
 	afterToken, expiry := c.order.planAttempt(*lastDuration)
-	body := encodeAttempt(afterToken, ops, c.order.estimateClusterTime())
+	body := encodeAttempt(afterToken, visibility, ops, c.order.estimateClusterTime())
 	outgoing := request{method: http.MethodPost, path: "/v1/write", body: body, timeout: c.options.RequestTimeout, expiry: expiry}
 	start := time.Now()
 	incoming, err := c.sendAndSampleClock(ctx, target, outgoing)
@@ -229,6 +257,9 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 	}
 	if GetCode(err) == api.CodeInvalidToken {
 		c.order.discardToken(afterToken)
+	}
+	if isVisibilityRefusal(err) {
+		err = fmt.Errorf("%s: %w", target.baseURL, ErrVisibilityUnsupported)
 	}
 	var answer api.WriteResponse
 	isDecoded := json.Unmarshal(incoming.body, &answer) == nil
@@ -262,7 +293,7 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 			case api.CodeInvalidToken: // The response has another code if other ops failed differently.
 				c.order.discardToken(afterToken)
 			case api.CodeOpIDExpired, api.CodeOpIDInFuture, api.CodeOpIDEarly:
-				op.renewOpID(failure.Code)
+				op.renewOpID()
 			}
 		} else if othersAreAcknowledged {
 			op.isAcknowledged, op.mayBeLogged = true, true
@@ -272,13 +303,19 @@ func (c *Client) attemptWrite(ctx context.Context, target *router, ops []*pendin
 	return incoming
 }
 
+// isVisibilityRefusal recognizes the response of a router before 0.4.0, which has no code of its own. The message of an op's error starts with "ops[".
+func isVisibilityRefusal(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code == api.CodeUnknownField && strings.HasPrefix(refusal.Message, "visibility is an unknown key")
+}
+
 // classifyRequestFailure interprets an error that names no individual ops.
 func (c *Client) classifyRequestFailure(err error) (outcome api.Outcome, isRetryable bool) {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	switch code := GetCode(err); {
 	case isUntrusted, errors.Is(err, errNotARouter):
 		return api.OutcomeRefused, c.routers.selectAlternative(nil) != nil
-	case isDialFailure(err), code == api.CodeNotReady:
+	case isDialFailure(err), code == api.CodeNotReady, errors.Is(err, ErrVisibilityUnsupported):
 		return api.OutcomeRefused, true
 	case code.HTTPStatus() < http.StatusInternalServerError:
 		return api.OutcomeRefused, code.IsRetryable()

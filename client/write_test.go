@@ -71,7 +71,7 @@ func TestFailedWriteOfSeveralBatchesCanBeRepeated(t *testing.T) {
 		t.Fatalf("error = %v, expected unknown_collection", err)
 	}
 	ops[len(ops)-1].Collection = "videos"
-	if err := client.Write(t.Context(), ops[17:]...); err != nil {
+	if err := client.Write(t.Context(), ops...); err != nil {
 		t.Fatal(err)
 	}
 	if views := router.entities["v1"].views; views != int64(len(ops)) {
@@ -183,10 +183,10 @@ func TestWriterFailsOnlyTheInvalidOp(t *testing.T) {
 	if views := router.entities["v1"].views; views != 101 || len(router.requests) > 3 {
 		t.Errorf("%d views in %d requests, expected 101 in at most 3", views, len(router.requests))
 	}
-	if err := writer.Close(); err != nil {
-		t.Errorf("Close = %v, expected no second report of the failure", err)
+	if err := writer.Close(); GetCode(err) != api.CodeUnknownCollection {
+		t.Errorf("Close = %v, expected unknown_collection", err)
 	}
-	if err := writer.Add(newView("v1")); !errors.Is(err, ErrWriterClosed) {
+	if err := writer.NewProducer().Add(newView("v1")); !errors.Is(err, ErrWriterClosed) {
 		t.Errorf("Add after Close = %v, expected ErrWriterClosed", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/feeddb/feeddb/api"
 )
@@ -15,12 +16,18 @@ import (
 // ErrWriterClosed is returned for an op that is added to a closed Writer.
 var ErrWriterClosed = errors.New("the writer is closed")
 
+// ErrWriterFailed is returned by Writer.Add once Writer.Flush has reported a failure. Every later Flush reports that
+// failure too, so it could not tell whether the op was acknowledged. A Producer and a callback are not affected.
+var ErrWriterFailed = errors.New("the writer has reported a failure; continue with a Producer, a callback or a new Writer")
+
 // WriterOptions configures a Writer. The zero value selects the defaults.
 type WriterOptions struct {
 	// BatchSize is the most ops in one request. The default is 1,000 and the maximum 5,000.
 	BatchSize int
 	// Concurrency is the most requests in flight. The default is 4.
 	Concurrency int
+	// Visibility is sent unless it is empty.
+	Visibility api.Visibility
 }
 
 // Writer batches ops and sends them in the background, with the resends of Client.Write.
@@ -31,15 +38,14 @@ type WriterOptions struct {
 type Writer struct {
 	client     *Client
 	batchSize  int
+	visibility api.Visibility
 	seed       maphash.Seed
 	partitions []*partition
 	senders    sync.WaitGroup
 
-	mutex        sync.Mutex // Guards the failures of ops without a callback.
-	firstFailure error      // The first after the previous report.
-	// A Flush has reported the first reportedCount failures, and an op was added after the report of the first clearedCount.
-	failureCount, reportedCount, clearedCount int
-	unreported                                goroutineFailures
+	// failures is never reset: the Writer cannot tell its callers apart, so a reset could hide a failure from the one that added the op.
+	failures           failureTally
+	hasReportedFailure atomic.Bool
 }
 
 type resultCallback = func(api.EntityState, error)
@@ -58,8 +64,7 @@ type partition struct {
 
 // NewWriter returns a Writer, which the caller must close. Once ctx is done, all its ops fail.
 func (c *Client) NewWriter(ctx context.Context, options WriterOptions) *Writer {
-	writer := &Writer{client: c, batchSize: min(cmp.Or(max(options.BatchSize, 0), 1000), maxBatchOps), seed: maphash.MakeSeed()}
-	writer.unreported.byID = map[uint64]error{}
+	writer := &Writer{client: c, batchSize: min(cmp.Or(max(options.BatchSize, 0), 1000), maxBatchOps), visibility: options.Visibility, seed: maphash.MakeSeed()}
 	for range cmp.Or(max(options.Concurrency, 0), 4) {
 		queue := &partition{}
 		queue.changed.L = &queue.mutex
@@ -70,6 +75,7 @@ func (c *Client) NewWriter(ctx context.Context, options WriterOptions) *Writer {
 }
 
 // Add queues a copy of op, and blocks while the queue is full. Flush and Close report its failure.
+// After Flush has reported any failure, Add returns ErrWriterFailed. To continue after failures, use a Producer.
 func (w *Writer) Add(op api.Op) error { return w.AddFunc(op, nil) }
 
 // AddFunc is Add with a callback that receives the op's result instead of Flush: nil once it is
@@ -93,7 +99,10 @@ func (w *Writer) AddGroupFunc(ops []api.Op, done func(api.EntityState, error)) e
 	if len(ops) == 0 || slices.ContainsFunc(ops, func(op api.Op) bool { return op.ID != ops[0].ID }) {
 		return errors.New("a group requires at least one op, and the same ID in all")
 	}
-	pending, err := prepareOps(ops)
+	if done == nil && w.hasReportedFailure.Load() {
+		return fmt.Errorf("%w: %v", ErrWriterFailed, w.failures.getError(false))
+	}
+	pending, err := prepareOps(cloneOps(ops))
 	if err != nil {
 		return err
 	}
@@ -102,18 +111,10 @@ func (w *Writer) AddGroupFunc(ops []api.Op, done func(api.EntityState, error)) e
 		byteCount += len(pending[index].encoded)
 	}
 	if done == nil {
-		goroutineID := getGoroutineID()
-		done = func(_ api.EntityState, err error) {
-			if err != nil {
-				w.recordFailure(goroutineID, err)
-			}
-		}
+		done = w.failures.recordResult
 	} else if len(ops) > 1 {
 		done = joinResults(len(ops), done)
 	}
-	w.mutex.Lock()
-	w.clearedCount = w.reportedCount
-	w.mutex.Unlock()
 	queue := w.partitions[maphash.String(w.seed, ops[0].ID)%uint64(len(w.partitions))]
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -147,12 +148,17 @@ func joinResults(opCount int, done resultCallback) resultCallback {
 }
 
 // Flush waits for the result of every op that was added before the call.
-// It returns an error if an op without a callback has failed. Every Flush reports that failure, until an op is added after
-// the first report. In any case, the next Flush or Close of the goroutine that added the op reports it.
+// It returns an error if any op of Add has ever failed, so one goroutine's Flush hides no failure from another.
 func (w *Writer) Flush() error {
-	w.mutex.Lock()
-	clearedCount := w.clearedCount
-	w.mutex.Unlock()
+	w.waitForAddedOps()
+	err := w.failures.getError(false)
+	if err != nil {
+		w.hasReportedFailure.Store(true)
+	}
+	return err
+}
+
+func (w *Writer) waitForAddedOps() {
 	for _, queue := range w.partitions {
 		queue.mutex.Lock()
 		for target := queue.addedCount; queue.completedCount < target; {
@@ -160,26 +166,9 @@ func (w *Writer) Flush() error {
 		}
 		queue.mutex.Unlock()
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.reportFailures(clearedCount)
 }
 
-// reportFailures returns an error for the failures after the first skippedCount, or else for an op of the calling goroutine.
-// It requires w.mutex.
-func (w *Writer) reportFailures(skippedCount int) error {
-	if w.failureCount == 0 {
-		return nil
-	}
-	if ownFailure := w.unreported.takeFailure(getGoroutineID()); w.failureCount == skippedCount {
-		return ownFailure
-	}
-	w.reportedCount = w.failureCount
-	return fmt.Errorf("%w (unacknowledged ops: %d)", w.firstFailure, w.failureCount-skippedCount)
-}
-
-// Close refuses further ops, waits for the queued ones, and returns an error for the failures that no Flush has reported,
-// or that no Flush of the calling goroutine has reported although it added the op.
+// Close refuses further ops, waits for the queued ones, and returns the error that Flush would.
 func (w *Writer) Close() error {
 	for _, queue := range w.partitions {
 		queue.mutex.Lock()
@@ -187,18 +176,13 @@ func (w *Writer) Close() error {
 		queue.changed.Broadcast()
 		queue.mutex.Unlock()
 	}
-	w.mutex.Lock()
-	reportedCount := w.reportedCount
-	w.mutex.Unlock()
 	w.senders.Wait()
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.reportFailures(reportedCount)
+	return w.failures.getError(false)
 }
 
 func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
 	for batch, callbacks := queue.takeBatch(0); len(batch) > 0; batch, callbacks = queue.takeBatch(len(batch)) {
-		w.client.deliverBatch(ctx, batch, skipInvalidOps)
+		w.client.deliverBatch(ctx, batch, w.visibility, skipInvalidOps)
 		for index, done := range callbacks {
 			batch[index].settleEvent()
 			var err error
@@ -208,16 +192,6 @@ func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
 			done(batch[index].entityState, err)
 		}
 	}
-}
-
-func (w *Writer) recordFailure(goroutineID uint64, err error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.failureCount == w.reportedCount {
-		w.firstFailure = err
-	}
-	w.failureCount++
-	w.unreported.recordFailure(goroutineID, err)
 }
 
 // takeBatch records that the previous batch is complete and waits for the next.

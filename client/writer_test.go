@@ -10,7 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-func TestEveryFlushReportsAFailureUntilTheNextAdd(t *testing.T) {
+func TestEveryFlushReportsAFailureAndAddThenRefuses(t *testing.T) {
 	writer := newTestClient(t, Options{}, newFakeRouter().ServeHTTP).NewWriter(t.Context(), WriterOptions{})
 	invalid := api.Op{Collection: "absent", ID: "v1"}
 	if err := errors.Join(writer.Add(invalid), writer.Add(invalid)); err != nil {
@@ -21,8 +21,12 @@ func TestEveryFlushReportsAFailureUntilTheNextAdd(t *testing.T) {
 			t.Errorf("Flush %d = %v, expected unknown_collection", index, err)
 		}
 	}
-	if err := errors.Join(writer.Add(newView("v1")), writer.Flush(), writer.Close()); err != nil {
-		t.Errorf("error after a valid op = %v, expected none", err)
+	// A caller that adds an op again after each failed Flush must not count it each time.
+	if err := writer.Add(newView("v1")); !errors.Is(err, ErrWriterFailed) {
+		t.Errorf("Add after a reported failure = %v, expected ErrWriterFailed", err)
+	}
+	if err := writer.Close(); GetCode(err) != api.CodeUnknownCollection {
+		t.Errorf("Close = %v, expected unknown_collection", err)
 	}
 }
 
@@ -37,31 +41,36 @@ func TestWriterRefusesADeeplyNestedOpAlone(t *testing.T) {
 	}
 }
 
-func TestFlushReportsAFailureToTheGoroutineThatAddedTheOp(t *testing.T) {
+func TestFlushOfAnotherGoroutineHidesNoFailure(t *testing.T) {
 	writer := newTestClient(t, Options{}, newFakeRouter().ServeHTTP).NewWriter(t.Context(), WriterOptions{})
-	for _, finish := range []func() error{writer.Flush, writer.Close} {
-		if err := errors.Join(writer.Add(newView("v1")), writer.Flush(), writer.Add(api.Op{Collection: "absent", ID: "v1"})); err != nil {
-			t.Fatal(err)
+	if err := errors.Join(writer.Add(newView("v1")), writer.Flush(), writer.Add(api.Op{Collection: "absent", ID: "v1"})); err != nil {
+		t.Fatal(err)
+	}
+	var other sync.WaitGroup
+	other.Go(func() {
+		if writer.Flush() == nil || writer.Add(newView("v1")) == nil || writer.Flush() == nil {
+			t.Error("expected the failure in each call of the other goroutine")
 		}
-		var other sync.WaitGroup
-		other.Go(func() {
-			if writer.Flush() == nil || errors.Join(writer.Add(newView("v1")), writer.Flush()) != nil {
-				t.Error("expected one report of the failure in the other goroutine")
-			}
-		})
-		other.Wait()
+	})
+	other.Wait()
+	for _, finish := range []func() error{writer.Flush, writer.Close} {
 		if err := finish(); GetCode(err) != api.CodeUnknownCollection {
 			t.Errorf("error = %v, expected unknown_collection", err)
 		}
 	}
 }
 
-func TestEvictedFailureIsReportedOnce(t *testing.T) {
-	failures := goroutineFailures{byID: map[uint64]error{}}
-	for id := range uint64(maxTrackedGoroutines + 1) {
-		failures.recordFailure(id+1, ErrBatchAborted)
+func TestProducerReportsOnlyItsOwnFailuresOnce(t *testing.T) {
+	router := newFakeRouter()
+	writer := newTestClient(t, Options{}, router.ServeHTTP).NewWriter(t.Context(), WriterOptions{})
+	failing, other := writer.NewProducer(), writer.NewProducer()
+	if err := errors.Join(failing.Add(api.Op{Collection: "absent", ID: "v1"}), other.Flush(), other.Add(newView("v1")), other.Flush(), writer.Flush()); err != nil {
+		t.Fatalf("error of the other callers = %v, expected none", err)
 	}
-	if len(failures.byID) != 1 || failures.takeFailure(1) == nil || failures.takeFailure(1) != nil || failures.takeFailure(2*maxTrackedGoroutines) != nil {
-		t.Errorf("%d entries, expected an eviction, one report to an evicted goroutine, and none to a new one", len(failures.byID))
+	if err := failing.Flush(); GetCode(err) != api.CodeUnknownCollection {
+		t.Errorf("Flush = %v, expected unknown_collection", err)
+	}
+	if err := errors.Join(failing.Add(newView("v1")), failing.Flush(), writer.Close()); err != nil || router.entities["v1"].views != 2 {
+		t.Errorf("error = %v with %d views, expected none and 2", err, router.entities["v1"].views)
 	}
 }
