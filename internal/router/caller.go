@@ -19,6 +19,7 @@ type Caller struct {
 	Task       *eventloop.Task // Runs the request.
 	Socket     eventloop.Conn
 	ReceivedAt time.Time // When the request reached this machine.
+	RequestID  []byte    // Optional. Valid until the response.
 }
 
 // CheckCaller returns an error if the client may have given up on its request by now.

@@ -86,7 +86,7 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
 		answer.runProfile(&read, current, false)
 	}
-	r.logIfSlow(answer, answer.finish(arrival))
+	r.logIfSlow(answer, answer.finish(arrival), caller.RequestID)
 	return answer
 }
 

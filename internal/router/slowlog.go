@@ -35,7 +35,7 @@ func (l *slowQueryLog) allowRecord(now time.Time) (suppressedCount int, isAllowe
 }
 
 // logIfSlow logs the shape of a slow query and its slowest calls. It omits ids, keywords and search text.
-func (r *Router) logIfSlow(answer *Answer, took time.Duration) {
+func (r *Router) logIfSlow(answer *Answer, took time.Duration, requestID []byte) {
 	if r.SlowQueryThreshold == 0 || took < r.SlowQueryThreshold {
 		return
 	}
@@ -49,7 +49,7 @@ func (r *Router) logIfSlow(answer *Answer, took time.Duration) {
 	})
 	query := answer.query
 	// A blocked log must not delay the answer.
-	go r.Logger.Warn("slow query",
+	go r.Logger.Warn("slow query", "request_id", string(requestID),
 		"collection", r.Meta.Current().Catalog.Collections[query.Plan.Collection].Name, "rank_profile", query.Plan.Profile.Name,
 		"took_ms", tookMS, "deadline_ms", query.Deadline.Milliseconds(), "limit", query.Limit,
 		"sources", len(query.Plan.Sources), "filters", len(query.Plan.Filters), "text_bytes", len(query.Plan.Text),

@@ -241,5 +241,5 @@ func (e exchange) getCaller() router.Caller {
 	if !isKnown {
 		receivedAt = e.Time()
 	}
-	return router.Caller{Task: c.task, Socket: c.socket, ReceivedAt: receivedAt}
+	return router.Caller{Task: c.task, Socket: c.socket, ReceivedAt: receivedAt, RequestID: findRequestID(&e.Request.Header)}
 }

@@ -143,6 +143,9 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	if err := s.dispatchRequest(ctx); err != nil {
 		writeError(ctx, err)
 	}
+	if id := findRequestID(&ctx.Request.Header); id != nil {
+		ctx.Response.Header.SetBytesV(api.HeaderRequestID, id)
+	}
 	if s.drain.closesConnections.Load() {
 		ctx.SetConnectionClose()
 	}
