@@ -18,6 +18,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,7 @@ const probeTimeout = time.Second
 type Options struct {
 	Self               shardmap.Node
 	Transport          *transport.Transport
+	Loop               *eventloop.Loop // The Loop of Transport.
 	Meta               meta.Source
 	MetaClient         *meta.Client
 	RetryWindow        time.Duration
@@ -60,8 +62,10 @@ type Router struct {
 	pauses            pauseDetector
 	pacerTurn         chan struct{} // Holds an element while a batch is first in line for the write pacer.
 	waitingWriteCount atomic.Int64
-	activeWriteCount  atomic.Int64 // The calls of Write in progress.
 	writeBytes        atomic.Int64 // The admitted size of the batches in progress.
+	writeRounds       writeRounds
+	// The calls of Write in progress.
+	immediateWriteCount, eventualWriteCount atomic.Int64
 
 	stop       context.CancelFunc
 	background sync.WaitGroup

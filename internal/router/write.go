@@ -1,23 +1,15 @@
 package router
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/router/routing"
-	"github.com/feeddb/feeddb/internal/rpc/storageapi"
-	"github.com/feeddb/feeddb/internal/rpc/transport"
 	"github.com/feeddb/feeddb/internal/server/request"
 )
 
 const (
-	// durabilityTimeout is how long an origin may wait for a second log. The call's own timeout is
-	// longer, so that the origin's reply, which gives each op's outcome, arrives first.
-	durabilityTimeout = 3 * time.Second
-	writeCallTimeout  = durabilityTimeout + time.Second
-
 	// maxWriteBytes bounds the batches in progress, each counted as its body plus batchOverheadBytes.
 	maxWriteBytes      = 256 << 20
 	batchOverheadBytes = 16 << 10
@@ -29,16 +21,44 @@ var errWriteOverload = api.Errorf(api.CodeOverloaded, "the router's queue of wri
 // writeState is the reusable memory of one batch.
 type writeState struct {
 	write   routing.Write
-	mailbox mailbox[writeOutcome]
-	request storageapi.WriteRequest
-	reply   storageapi.WriteReply
-	encoded []byte
+	mailbox mailbox[routing.WriteOutcome]
 }
 
-type writeOutcome struct {
-	index int
-	body  []byte
-	err   error
+// writeOwner implements routing.WriteOwner for one batch. A frame can refer to it after the batch has ended.
+type writeOwner struct {
+	router     *Router
+	caller     Caller
+	hasExpiry  bool
+	mailbox    *mailbox[routing.WriteOutcome]
+	generation uint64
+
+	// The result of the last IsAbandoned, which the frames of one round share. They are guarded by mailbox.mutex.
+	checkedAt   time.Time
+	isAbandoned bool
+}
+
+// checkCaller is CheckCaller for a batch without an expiry. One with an expiry is ordered however late it arrives.
+func (o *writeOwner) checkCaller(now time.Time) *api.Error {
+	if o.hasExpiry {
+		return nil
+	}
+	return o.router.CheckCaller(o.caller, now)
+}
+
+func (o *writeOwner) IsAbandoned(now time.Time) bool {
+	if o.hasExpiry {
+		return false
+	}
+	o.mailbox.mutex.Lock() // The batch cannot end, and so its socket is not closed, until the check is over.
+	defer o.mailbox.mutex.Unlock()
+	if !now.Equal(o.checkedAt) {
+		o.checkedAt, o.isAbandoned = now, o.generation != o.mailbox.generation || o.checkCaller(now) != nil
+	}
+	return o.isAbandoned
+}
+
+func (o *writeOwner) DeliverOutcome(outcome routing.WriteOutcome) {
+	o.mailbox.deliver(o.generation, outcome, outcome.HasFailure())
 }
 
 var writeStates = sync.Pool{New: func() any { return new(writeState) }}
@@ -83,37 +103,40 @@ func (r *Router) waitForPacer(bodyBytes int, receivedAt time.Time) bool {
 // EndWrite frees the room that AdmitWrite reserved.
 func (r *Router) EndWrite(bodyBytes int) { r.writeBytes.Add(-int64(bodyBytes + batchOverheadBytes)) }
 
-// Write sends a batch to the origins of its ops and waits for their outcomes. It sends no call
-// once checkWriteCaller fails. If that happens before the first call, it returns the error.
+// Write sends a batch to the origins of its ops and waits for their outcomes. It sends no call once the
+// client may have given up on a batch without an expiry. If that is so from the start, it returns the error.
 func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult, *api.Error) {
-	now := time.Now()
-	if err := r.checkWriteCaller(batch, caller, now); err != nil {
-		return routing.WriteResult{}, err
-	}
-	state := writeStates.Get().(*writeState)
+	now, state := time.Now(), writeStates.Get().(*writeState)
 	defer writeStates.Put(state)
 	defer state.mailbox.reset()
 	state.mailbox.task = caller.Task
+	owner := &writeOwner{router: r, caller: caller, hasExpiry: batch.ExpiresAt != 0, mailbox: &state.mailbox, generation: state.mailbox.generation}
+	if err := owner.checkCaller(now); err != nil {
+		return routing.WriteResult{}, err
+	}
+	batch.IsEventual = batch.IsEventual && r.acceptsWriteFrames()
+	activeCount := &r.immediateWriteCount
+	if batch.IsEventual {
+		activeCount = &r.eventualWriteCount
+	}
 	state.write.Begin(r.tracker, batch, now)
-	state.write.JoinRounds(r.activeWriteCount.Add(1) > 1)
-	defer r.activeWriteCount.Add(-1)
+	state.write.JoinRounds(activeCount.Add(1) > 1)
+	defer activeCount.Add(-1)
 	for isFirstPass := true; ; isFirstPass = false {
-		calls, wakeAt, isDone := state.write.Advance(now)
+		calls, wakeAt, isDone := state.write.Advance(now) // now precedes checkCaller, so the origin refuses a call after a pause in between.
 		if isDone {
 			break
 		}
-		if len(calls) > 0 && !isFirstPass && r.checkWriteCaller(batch, caller, now) != nil {
+		if len(calls) > 0 && !isFirstPass && owner.checkCaller(now) != nil {
 			state.write.CancelCalls(calls)
 			continue
 		}
 		state.mailbox.expect(len(calls))
-		for index := range calls {
-			r.sendWrite(state, batch, &calls[index], now)
-		}
+		r.startCalls(&state.write, calls, owner)
 		outcomes := state.mailbox.wait(wakeAt)
 		now = time.Now()
-		for _, outcome := range outcomes {
-			state.handleOutcome(outcome, now)
+		for index := range outcomes {
+			state.write.HandleOutcome(&outcomes[index], now)
 		}
 	}
 	result := state.write.Finish()
@@ -122,38 +145,12 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 	return result, nil
 }
 
-// checkWriteCaller is CheckCaller for a batch without an expiry. One with an expiry is ordered however late it arrives.
-func (r *Router) checkWriteCaller(batch *request.Batch, caller Caller, now time.Time) *api.Error {
-	if batch.ExpiresAt != 0 {
-		return nil
+func (r *Router) startCalls(write *routing.Write, calls []routing.WriteCall, owner routing.WriteOwner) {
+	if len(calls) > 0 && calls[0].IsInRound {
+		r.holdCalls(write, calls, owner)
+		return
 	}
-	return r.CheckCaller(caller, now)
-}
-
-// sendWrite dates the call at checkedAt, which precedes CheckCaller, so the origin refuses it after a pause in between.
-func (r *Router) sendWrite(state *writeState, batch *request.Batch, call *routing.WriteCall, checkedAt time.Time) {
-	state.request = storageapi.WriteRequest{TimeLeft: durabilityTimeout, IsInRound: call.IsInRound, After: state.write.After(), ExpiresAt: batch.ExpiresAt, SentAfter: batch.SentAfter, Ops: state.request.Ops[:0]}
-	for _, index := range call.OpIndexes {
-		state.request.Ops = append(state.request.Ops, batch.Ops[index].Payload)
-	}
-	state.encoded = state.request.AppendTo(state.encoded[:0])
-	index, peer, generation := call.Index, call.Peer, state.mailbox.generation
-	r.Transport.GoAt(checkedAt, peer.ID, transport.ClassWrite, storageapi.MethodWrite, state.encoded, writeCallTimeout, func(body []byte, err error) {
-		if isDisconnect(err) {
-			r.tracker.ObserveDisconnect(peer, time.Now())
-		}
-		state.mailbox.deliver(generation, writeOutcome{index, body, err}, true)
-	})
-}
-
-func (s *writeState) handleOutcome(outcome writeOutcome, now time.Time) {
-	defer transport.Release(outcome.body)
-	switch {
-	case errors.Is(outcome.err, transport.ErrNotSent):
-		s.write.HandleFailure(outcome.index, storageapi.WriteFailure{Code: api.CodeReplicasUnavailable}, now)
-	case outcome.err != nil || s.reply.Decode(outcome.body) != nil:
-		s.write.HandleFailure(outcome.index, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown}, now)
-	default:
-		s.write.HandleReply(outcome.index, &s.reply, now)
+	for index := range calls {
+		r.sendFrame(routing.NewWriteFrame(write, &calls[index], owner))
 	}
 }

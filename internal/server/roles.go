@@ -12,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/engine/wal"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/server/httpapi"
 	"github.com/feeddb/feeddb/internal/server/scheduling"
@@ -28,7 +29,7 @@ func (n *node) startRouter(context.Context) error {
 		return nil
 	}
 	n.router = router.New(router.Options{
-		Self: n.config.Self, Transport: n.transport, Meta: n.meta.Cache().GetReceivedSource(), MetaClient: n.meta.Client(),
+		Self: n.config.Self, Transport: n.transport, Loop: n.loop, Meta: n.meta.Cache().GetReceivedSource(), MetaClient: n.meta.Client(),
 		SlowQueryThreshold: n.config.SlowQueryThreshold, NoBatching: n.config.BatchInterval == 0,
 		TopTierBytes: n.config.TopTierMiB << 20, ScratchDirectory: filepath.Join(n.config.DataDirectory, "top-tier"),
 		MemoryLimitBytes: n.readMemory().Limit, RetryWindow: n.config.RetryWindow, Now: n.faults.Now, HasPolicy: n.faults.HasPolicy, Logger: n.logger, Registry: n.registry,
@@ -102,7 +103,9 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	outbox := follower.NewOutbox(self.ID, cache)
 	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = outbox.Append, outbox.AppendPack
 	tiers := readservice.NewTierService(n.storageLoop, len(cache.Current().Map.Shards), processStart)
-	holdReply := func(appliedAt time.Time, send func()) { outbox.HoldReply(func() { tiers.HoldReply(appliedAt, send) }) }
+	holdReply := func(collections schema.CollectionSet, appliedAt time.Time, send func()) {
+		outbox.HoldReply(func() { tiers.HoldReply(collections, appliedAt, send) })
+	}
 	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(wal.WithAsyncWrites(vfs.Default)),
 		Transport: n.transport, Loop: n.storageLoop, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply,

@@ -22,7 +22,7 @@ type admission struct {
 // admitWrite submits those ops of a write that are within the limits.
 func (n *Node) admitWrite(pending *pendingWrite) {
 	isBehind := pending.request.SentAfter != 0 && !n.waitForAcknowledgedWrites(pending)
-	pending.request.Ops = pending.admission.admitOps(n, &pending.request, isBehind)
+	pending.request.Ops = pending.admission.admitOps(n, pending.request, isBehind)
 	n.submitWrite(pending)
 }
 

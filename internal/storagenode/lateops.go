@@ -12,7 +12,7 @@ const maxLateOpWait = storageapi.MaxWriteDelay - maxLateOpSearchTime
 // waitForAcknowledgedWrites reports whether the store has the writes that other replicas had acknowledged when a late batch arrived.
 func (n *Node) waitForAcknowledgedWrites(pending *pendingWrite) bool {
 	write := &pending.write
-	if n.storage.PrepareWrite(write, &pending.request, n.options.Meta.Current().Catalog) != nil {
+	if n.storage.PrepareWrite(write, pending.request, n.options.Meta.Current().Catalog) != nil {
 		return true // submitWrite reports the error.
 	}
 	pending.barriersDone = make(chan struct{})

@@ -68,9 +68,9 @@ type Options struct {
 	ReadMemory func() resourceusage.Usage
 	// DiskLimitBytes, if not 0, limits the node's files to less than the file system has.
 	DiskLimitBytes int64
-	// BeforeWriteReply, if set, may delay the reply to a finished write. It must not block. It is also called
-	// with an empty reply as soon as writes are applied, so that its delay overlaps their wait for a second log.
-	BeforeWriteReply func(appliedAt time.Time, reply func())
+	// BeforeWriteReply, if set, may delay the reply to a finished immediate write on collections. It must not block. It is also
+	// called with an empty reply as soon as such writes are applied, so that its delay overlaps their wait for a second log.
+	BeforeWriteReply func(collections schema.CollectionSet, appliedAt time.Time, reply func())
 	FS               vfs.FS
 	Now              func() time.Time // The wall clock.
 	Logger           *slog.Logger
@@ -106,12 +106,12 @@ type Node struct {
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
 
-	mutex           sync.Mutex // Guards the fields below, and orders goroutines.Go before goroutines.Wait.
-	machine         *replication.Machine
-	stopCause       error
-	isSkippingTicks bool
-	writeRound      writeRound
-	drainAt         time.Duration // drainTask runs by this time. 0 means that it waits without a deadline.
+	mutex                         sync.Mutex // Guards the fields below, and orders goroutines.Go before goroutines.Wait.
+	machine                       *replication.Machine
+	stopCause                     error
+	isSkippingTicks               bool
+	immediateRound, eventualRound writeRound
+	drainAt                       time.Duration // drainTask runs by this time. 0 means that it waits without a deadline.
 }
 
 // Open recovers the node's log and store, and starts replicating. Its shards enter Coverage as they catch up.
@@ -125,6 +125,8 @@ func Open(options Options) (*Node, error) {
 		options: options, uptime: uptime.Start(), failed: make(chan error, 1), uploads: uploads{byID: map[uint64]*upload{}},
 		truncationSignal: make(chan struct{}, 1), activitySignal: make(chan struct{}, 1), restoreTurn: make(chan struct{}, 1),
 		readSlots: make(chan struct{}, maxConcurrentReads), waitingWrites: make(chan struct{}, maxWaitingWrites),
+		immediateRound: writeRound{maxInterval: storageapi.MaxImmediateRoundInterval, maxSkew: maxImmediateRoundSkew},
+		eventualRound:  writeRound{maxInterval: storageapi.MaxEventualRoundInterval, maxSkew: maxEventualRoundSkew},
 	}
 	n.drainTask = options.Loop.NewTask()
 	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, nil), newPipeline(n, replication.PipelineBulk, &n.throttle), newPipeline(n, replication.PipelineMaintenance, &n.throttle)}
@@ -146,7 +148,8 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(methodPurgeLookup, n.handlePurgeLookup)
 	options.Transport.Handle(methodShortage, n.handleShortage)
 	options.Transport.Handle(storageapi.MethodCheckSchema, func(request *transport.Request) { n.serveInBackground(request, n.checkSchema) })
-	options.Transport.Handle(storageapi.MethodWrite, n.handleWrite)
+	options.Transport.Handle(storageapi.MethodWrite, n.newWriteHandler((*storageapi.WriteFrame).DecodeSingleRequest))
+	options.Transport.Handle(storageapi.MethodWriteFrame, n.newWriteHandler((*storageapi.WriteFrame).Decode))
 	n.store.SetClearer(n)
 	n.startTask(n.drainTask, n.runDrains)
 	for _, pipeline := range n.pipelines {

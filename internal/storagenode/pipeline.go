@@ -28,7 +28,7 @@ type pipeline struct {
 	applier     *applier
 
 	// applications has an element for each unfinished batch and one for the next. That of a batch
-	// without writes of this node is nil. It is guarded by Node.mutex.
+	// without immediate writes of this node is nil. It is guarded by Node.mutex.
 	applications []*application
 }
 
@@ -135,7 +135,7 @@ func (l *pipeline) getNextApplication() *application {
 func (l *pipeline) recordApplication() {
 	if oldest, holdReply := l.applications[0], l.node.options.BeforeWriteReply; oldest != nil && holdReply != nil {
 		oldest.finishedAt = time.Now()
-		holdReply(oldest.finishedAt, func() {})
+		holdReply(oldest.collections, oldest.finishedAt, func() {})
 	}
 	l.applications = slices.Delete(l.applications, 0, 1)
 }

@@ -3,12 +3,12 @@ package storagenode
 import (
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
@@ -20,30 +20,27 @@ const (
 	catalogPollInterval = 5 * time.Millisecond
 )
 
-// pendingWrite holds the buffers of one call of storageapi.MethodWrite.
+// pendingWrite holds the buffers of one request of a frame.
 type pendingWrite struct {
+	frame   *pendingFrame
 	call    *transport.Request
-	request storageapi.WriteRequest
+	request *storageapi.WriteRequest
 	write   replication.Write
-	encoded []byte
+	err     error // Why the request could not be prepared.
 
 	barriersDone chan struct{} // Nil except in waitForAcknowledgedWrites.
 	admission    admission
-	application  *application // Nil unless the write depends only on the entries of one live batch.
+
+	// The reply to an immediate write waits for the copies of collections, until they have what was applied by appliedAt.
+	collections schema.CollectionSet
+	appliedAt   time.Time
+	application *application // Nil unless the write depends only on the entries of one live batch.
 }
 
-// application records when the store had applied a live batch. It is guarded by Node.mutex.
-type application struct{ finishedAt time.Time }
-
-var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
-
-func (n *Node) handleWrite(call *transport.Request) {
-	pending := pendingWritePool.Get().(*pendingWrite)
-	pending.call, pending.write.Caller, pending.write.NeedsPreparation = call, pending, false
-	if err := pending.request.Decode(call.Body); err != nil {
-		call.ReplyError(err)
-		return
-	}
+// startWrite leads to one call of advanceFrame, after which pending.write.Reply is final.
+func (n *Node) startWrite(pending *pendingWrite, request *storageapi.WriteRequest) {
+	pending.call, pending.request, pending.collections, pending.application = pending.frame.call, request, schema.CollectionSet{}, nil
+	pending.write.Caller, pending.write.NeedsPreparation, pending.err = pending, false, nil
 	var catalogVersion uint64
 	for _, payload := range pending.request.Ops {
 		catalogVersion = max(catalogVersion, operation.CatalogVersion(payload))
@@ -78,42 +75,62 @@ func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) 
 
 func (n *Node) submitWrite(pending *pendingWrite) {
 	pending.write.SentAt, pending.write.Freshness = n.uptime.ElapsedAt(pending.call.Received), n.freshness.Load()
-	err := n.storage.PrepareWrite(&pending.write, &pending.request, n.options.Meta.Current().Catalog)
+	err := n.storage.PrepareWrite(&pending.write, pending.request, n.options.Meta.Current().Catalog)
 	reply := &pending.write.Reply
 	reply.Hidden = reply.Hidden[:0]
 	if err == nil {
 		reply.Hidden = n.appendHiddenOps(reply.Hidden, pending.write.Ops)
+	}
+	if err == nil && !pending.frame.IsEventual {
+		pending.collections = collectCollections(pending.write.Ops)
 	}
 	if errors.Is(err, storage.ErrCollectionDeleted) {
 		// With any other retryable code, the router would try a replica that may not know of the deletion yet.
 		n.options.Meta.Refresh(pending.call.From)
 		n.refuseWrite(pending, api.CodeResendRequired)
 	} else if err != nil && n.store.Err() == nil {
-		pending.call.ReplyError(err)
+		n.options.Logger.Warn("could not prepare a write", "router", pending.call.From, "error", err)
+		pending.err = err
+		n.failWrite(pending, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown})
 	} else if err != nil || !n.queueInput(func(now time.Duration) { n.appendWrite(now, pending) }) {
 		n.refuseWrite(pending, api.CodeNotReady)
 	}
+}
+
+func collectCollections(ops []replication.Op) (collections schema.CollectionSet) {
+	var header operation.Op
+	for index := range ops {
+		header.DecodeHeader(ops[index].Payload)
+		collections.Add(header.Collection)
+	}
+	return collections
 }
 
 // appendWrite gives a prepared write to the Machine. The caller holds the mutex.
 func (n *Node) appendWrite(now time.Duration, pending *pendingWrite) {
 	pending.write.PushDelay = 0
 	if pending.request.IsInRound {
-		pending.write.PushDelay = n.writeRound.recordArrival(pending.call.From, now)
+		pending.write.PushDelay = n.getWriteRound(pending.frame.IsEventual).recordArrival(pending.call.From, now)
 	}
 	// The original of a duplicate may be in any batch.
-	if !slices.ContainsFunc(pending.write.Ops, func(op replication.Op) bool { return op.IsDuplicate }) {
+	if !pending.frame.IsEventual && !slices.ContainsFunc(pending.write.Ops, func(op replication.Op) bool { return op.IsDuplicate }) {
 		pending.application = n.pipelines[replication.PipelineLive].getNextApplication()
+		pending.application.collections = pending.application.collections.Union(pending.collections)
 	}
 	n.machine.Submit(now, &pending.write)
 }
 
 func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
-	pending.write.NeedsPreparation = false
+	n.failWrite(pending, storageapi.WriteFailure{Code: code})
+}
+
+// failWrite reports failure for every op of a write that the Machine does not have.
+func (n *Node) failWrite(pending *pendingWrite, failure storageapi.WriteFailure) {
+	pending.write.NeedsPreparation, pending.application = false, nil
 	reply := &pending.write.Reply
 	*reply = storageapi.WriteReply{Failures: reply.Failures[:0]}
-	for index := range pending.request.Ops {
-		reply.Failures = append(reply.Failures, storageapi.WriteFailure{Index: index, Code: code})
+	for failure.Index = range pending.request.Ops {
+		reply.Failures = append(reply.Failures, failure)
 	}
 	n.finishWrite(pending)
 }
@@ -134,11 +151,10 @@ func (n *Node) finishWrite(pending *pendingWrite) {
 		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.
 		n.options.Meta.Refresh(pending.call.From)
 	}
-	if n.options.BeforeWriteReply != nil {
-		n.options.BeforeWriteReply(pending.getAppliedTime(), pending.reply)
-	} else {
-		pending.reply()
+	if !pending.frame.IsEventual {
+		pending.appliedAt = pending.getAppliedTime()
 	}
+	n.advanceFrame(pending.frame)
 }
 
 // getAppliedTime returns a time by which every acknowledged op of a finished write had been applied.
@@ -147,11 +163,4 @@ func (p *pendingWrite) getAppliedTime() time.Time {
 		return time.Now()
 	}
 	return p.application.finishedAt
-}
-
-func (p *pendingWrite) reply() {
-	p.encoded = p.write.Reply.AppendTo(p.encoded[:0])
-	p.call.Reply(p.encoded)
-	p.call, p.application = nil, nil
-	pendingWritePool.Put(p)
 }

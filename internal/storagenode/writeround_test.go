@@ -7,11 +7,14 @@ import (
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 func TestPushWaitsOnlyForTheRoutersOfThePreviousRound(t *testing.T) {
-	var round writeRound
+	const maxRoundSkew = maxImmediateRoundSkew
+	round := writeRound{maxInterval: storageapi.MaxImmediateRoundInterval, maxSkew: maxRoundSkew}
 	for _, step := range []struct {
 		router        shardmap.NodeID
 		arrivalMs     int
@@ -34,7 +37,7 @@ func TestReplyIsHeldForATimeAfterItsWriteWasApplied(t *testing.T) {
 	c.stopNode(0)
 	c.startNode(0, Options{
 		StoreOptions: store.Options{BeforeApply: func([]stream.Entry) { lastApplyStart.Store(new(time.Now())) }},
-		BeforeWriteReply: func(appliedAt time.Time, reply func()) {
+		BeforeWriteReply: func(_ schema.CollectionSet, appliedAt time.Time, reply func()) {
 			lastHeldFor.Store(&appliedAt)
 			reply()
 		},

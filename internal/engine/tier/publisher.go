@@ -54,7 +54,7 @@ type Publisher struct {
 
 // NewPublisher returns a Publisher for a process that started at startedAt. It honours the leases of the previous process.
 func NewPublisher(options PublisherOptions, startedAt time.Time) *Publisher {
-	return &Publisher{PublisherOptions: options, gate: writeGate{leases: []*lease{{expiry: startedAt.Add(maxHoldTime + leaseMargin)}}}}
+	return &Publisher{PublisherOptions: options, gate: writeGate{leases: []*lease{{collections: schema.AllCollections(), expiry: startedAt.Add(maxHoldTime + leaseMargin)}}}}
 }
 
 // HandlePoll answers call now or in a later Advance.
@@ -113,10 +113,10 @@ func (p *Publisher) removeSubscription(s *subscription, cause error, now time.Ti
 	p.subscriptions = slices.DeleteFunc(p.subscriptions, func(other *subscription) bool { return other == s })
 }
 
-// HoldReply calls send, which must not block, once every copy in this region has the writes that were applied
-// by appliedAt or has stopped serving. The next query in the region then sees them.
-func (p *Publisher) HoldReply(appliedAt time.Time, send func(), now time.Time) {
-	if needsUpdate := p.gate.holdReply(appliedAt, send, now); needsUpdate {
+// HoldReply calls send, which must not block, once every copy in this region has the writes to collections that were applied
+// by appliedAt, has stopped serving, or holds nothing of those collections. The next query in the region then sees them.
+func (p *Publisher) HoldReply(collections schema.CollectionSet, appliedAt time.Time, send func(), now time.Time) {
+	if needsUpdate := p.gate.holdReply(heldReply{collections: collections, appliedAt: appliedAt, send: send}, now); needsUpdate {
 		p.Wake()
 	}
 }

@@ -27,12 +27,13 @@ var (
 
 // subscription is a Publisher's state for one copy and one set of shards.
 type subscription struct {
-	publisher  *Publisher
-	id         uint64
-	shards     shard.Set
-	holdTime   time.Duration
-	lease      *lease // Nil if the copy holds no writes.
-	selections []*selection
+	publisher   *Publisher
+	id          uint64
+	shards      shard.Set
+	holdTime    time.Duration
+	lease       *lease // Nil if the copy holds no writes.
+	selections  []*selection
+	collections schema.CollectionSet // Those of selections, from which none is ever removed.
 
 	sequence  uint64    // The number of updates that were sent.
 	repliedAt time.Time // Of the last update, or of the first poll.
@@ -78,6 +79,7 @@ func (s *subscription) setRules(definitions []ruleDefinition) error {
 		rules[collection] = append(rules[collection], rule)
 		if !slices.ContainsFunc(s.selections, func(other *selection) bool { return other.collection == collection }) {
 			s.selections = append(s.selections, &selection{subscription: s, collection: collection, members: map[uint64]member{}})
+			s.collections.Add(collection)
 		}
 	}
 	for _, selection := range s.selections {
@@ -106,7 +108,7 @@ func (s *subscription) advance(now time.Time) error {
 	if s.call == nil || !(isDue || s.hasWork() || gate.isAwaited(s.lease)) {
 		return nil
 	}
-	gate.beginUpdate(s.lease, now.Add(s.holdTime+leaseMargin+clockMargin), now)
+	gate.beginUpdate(s.lease, s.collections, now.Add(s.holdTime+leaseMargin+clockMargin), now)
 	if err := s.buildUpdate(now); err != nil {
 		return err
 	}

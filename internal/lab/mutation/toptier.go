@@ -10,5 +10,5 @@ var (
 	NeverAgeProof = NewBug("never age a copy's proof", "engine/tier/view.go",
 		"s := &follower.published", "s := new(follower.published); s.asOf, s.leaseExpiry = now, now.Add(leaseMargin)")
 	ReplyBeforeCopyHasWrite = NewBug("reply before the copy has the write", "engine/tier/writegate.go",
-		"if !g.isBlocked(appliedAt, now) {", "if true {")
+		"if !g.isBlocked(&reply, now) {", "if true {")
 )

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// DurabilityTimeout is how long an origin may wait for a second log.
+	DurabilityTimeout = 3 * time.Second
 	// writeFailoverWindow is the age of a batch after which its failed ops are not sent to another replica.
 	writeFailoverWindow = 2 * time.Second
 	// handoverWindow is the age of a batch up to which an op with no replica left to try is routed again. The old
@@ -25,13 +27,13 @@ type WriteCall struct {
 	Index     int // Identifies the call within its Write.
 	Peer      *Peer
 	OpIndexes []int // Ascending indexes in the batch.
-	IsInRound bool  // As in storageapi.WriteRequest.
+	// IsInRound is set if the call waits in a WriteQueue until SendAt. Otherwise SendAt is the time of the Advance that returned it.
+	IsInRound bool
+	SendAt    time.Time
 
-	roundDelay time.Duration // From the start of the batch to the earliest time of sending.
-	parent     int           // The index of the failed call that this one repeats, or -1.
-	isPending  bool
-	sentAt     time.Time
-	roundTrip  time.Duration
+	parent    int // The index of the failed call that this one repeats, or -1.
+	isPending bool
+	roundTrip time.Duration
 }
 
 // WriteResult is the outcome of a batch. Every op that is not in Failures is acknowledged.
@@ -50,10 +52,12 @@ type WriteResult struct {
 // bound on its timestamp. Otherwise its first copy could overwrite a write that was acknowledged later.
 type Write struct {
 	tracker      *Tracker
+	batch        *request.Batch
 	ops          []request.Op
 	token        hlc.Timestamp // The batch's After.
 	receivedAt   time.Time
-	start        time.Time // receivedAt, or the end of the wait for token.
+	holdTime     time.Duration // From receivedAt to the last round that a call waits for.
+	start        time.Time     // The end of holdTime, or of the wait for token. The windows for failovers begin then.
 	calls        []WriteCall
 	sentCount    int
 	pendingCount int
@@ -61,13 +65,14 @@ type Write struct {
 	deferredOps  []int  // Indexes of the ops to route again at retryAt.
 	retryAt      time.Time
 	result       WriteResult
+	request      storageapi.WriteRequest // Reused by buildRequest.
 }
 
 // Begin starts a batch.
 func (w *Write) Begin(tracker *Tracker, batch *request.Batch, now time.Time) {
 	*w = Write{
-		tracker: tracker, ops: batch.Ops, token: batch.After, receivedAt: now, start: now, calls: w.calls[:0],
-		mayBeLogged: append(w.mayBeLogged[:0], make([]bool, len(batch.Ops))...),
+		tracker: tracker, batch: batch, ops: batch.Ops, token: batch.After, receivedAt: now, start: now, calls: w.calls[:0],
+		mayBeLogged: append(w.mayBeLogged[:0], make([]bool, len(batch.Ops))...), request: w.request,
 	}
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
@@ -85,27 +90,46 @@ func (w *Write) Begin(tracker *Tracker, batch *request.Batch, now time.Time) {
 // After returns the lower bound on the timestamps of the calls that are sent now.
 func (w *Write) After() hlc.Timestamp { return max(w.token, w.result.Timestamp) }
 
-// Advance returns the calls to send now, and the time at which to call Advance again if no
-// outcome arrives earlier. The driver bounds each call with a timeout.
+// buildRequest returns the request of call, which is valid until the next buildRequest.
+func (w *Write) buildRequest(call *WriteCall) *storageapi.WriteRequest {
+	w.request = storageapi.WriteRequest{
+		TimeLeft: DurabilityTimeout, IsInRound: call.IsInRound, After: w.After(),
+		ExpiresAt: w.batch.ExpiresAt, SentAfter: w.batch.GetSentAfter(w.holdTime), Ops: w.request.Ops[:0],
+	}
+	for _, index := range call.OpIndexes {
+		w.request.Ops = append(w.request.Ops, w.ops[index].Payload)
+	}
+	return &w.request
+}
+
+// mayWaitAtOrigin reports whether an origin first waits for the other replicas' writes.
+func (w *Write) mayWaitAtOrigin() bool {
+	return w.batch.SetsCounter || w.batch.GetSentAfter(w.holdTime) != 0
+}
+
+// Advance returns the new calls, and the time at which to call Advance again if no outcome arrives
+// earlier. Either all of those calls have IsInRound or none has. The driver bounds each call with a timeout.
 func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isDone bool) {
-	age := now.Sub(w.start)
-	for index := 0; index < w.sentCount && age >= urgentProbeInterval; index++ {
+	firstProbeAt := w.receivedAt.Add(urgentProbeInterval)
+	for index := 0; index < w.sentCount && !now.Before(firstProbeAt); index++ {
 		if call := &w.calls[index]; call.isPending && w.checkOrigin(call, now) {
-			w.HandleFailure(index, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown}, now)
+			w.HandleFailure(index, FailureUnknown, now)
 		}
 	}
 	if len(w.deferredOps) > 0 && !now.Before(w.retryAt) {
 		w.routeDeferredOps()
 	}
-	firstIndex := w.sentCount
-	for ; w.sentCount < len(w.calls) && w.calls[w.sentCount].roundDelay <= age; w.sentCount++ {
-		w.calls[w.sentCount].sentAt = now
+	calls, w.sentCount = w.calls[w.sentCount:], len(w.calls)
+	for index := range calls {
+		if !calls[index].IsInRound {
+			calls[index].SendAt = now
+		}
 	}
 	wakeAt = now.Add(pollInterval)
-	if w.sentCount < len(w.calls) {
-		wakeAt = w.start.Add(w.calls[w.sentCount].roundDelay)
+	if len(w.deferredOps) == 0 {
+		wakeAt = selectLater(wakeAt, firstProbeAt)
 	}
-	return w.calls[firstIndex:w.sentCount], wakeAt, w.pendingCount == 0 && len(w.deferredOps) == 0
+	return calls, wakeAt, w.pendingCount == 0 && len(w.deferredOps) == 0
 }
 
 func (w *Write) routeDeferredOps() {
@@ -124,7 +148,7 @@ func (w *Write) routeDeferredOps() {
 // checkOrigin reports whether a pending call must be given up. It brings forward
 // the next probe of a slow origin, so that a silent one is found soon even without reads.
 func (w *Write) checkOrigin(call *WriteCall, now time.Time) (isLost bool) {
-	delay := now.Sub(call.sentAt) - call.roundTrip
+	delay := now.Sub(call.SendAt) - call.roundTrip
 	if delay < urgentProbeInterval {
 		return false
 	}
@@ -144,6 +168,15 @@ func (w *Write) CancelCalls(calls []WriteCall) {
 		for _, opIndex := range calls[index].OpIndexes {
 			w.recordFailure(opIndex, api.CodeTimeout)
 		}
+	}
+}
+
+// HandleOutcome records the outcome that a WriteFrame has delivered.
+func (w *Write) HandleOutcome(outcome *WriteOutcome, now time.Time) {
+	if outcome.Failure.Code != "" {
+		w.HandleFailure(outcome.CallIndex, outcome.Failure, now)
+	} else {
+		w.HandleReply(outcome.CallIndex, &outcome.Reply, now)
 	}
 }
 

@@ -122,8 +122,8 @@ func TestWritesLeavePausedOriginWithinOneSecond(t *testing.T) {
 }
 
 // listSendTimes returns when each node is called for a batch with one op in each shard.
-func listSendTimes(t *testing.T, m *model, now time.Time, overlaps bool) map[shardmap.NodeID]time.Time {
-	var batch request.Batch
+func listSendTimes(t *testing.T, m *model, now time.Time, overlaps, isEventual bool) map[shardmap.NodeID]time.Time {
+	batch := request.Batch{IsEventual: isEventual}
 	for id := range uint64(shardCount) {
 		batch.Ops = append(batch.Ops, request.Op{Fingerprint: id})
 	}
@@ -133,7 +133,7 @@ func listSendTimes(t *testing.T, m *model, now time.Time, overlaps bool) map[sha
 	sendTimes, opCount := map[shardmap.NodeID]time.Time{}, 0
 	for calls, wakeAt, isDone := write.Advance(now); !isDone; calls, wakeAt, isDone = write.Advance(now) {
 		for _, call := range calls {
-			sendTimes[call.Peer.ID], opCount = now, opCount+len(call.OpIndexes)
+			sendTimes[call.Peer.ID], opCount = call.SendAt, opCount+len(call.OpIndexes)
 			write.HandleReply(call.Index, &storageapi.WriteReply{Timestamp: 1}, now)
 		}
 		now = wakeAt
@@ -145,15 +145,19 @@ func listSendTimes(t *testing.T, m *model, now time.Time, overlaps bool) map[sha
 }
 
 func TestRoutersShareRoundsOfWrites(t *testing.T) {
-	const interval = storageapi.MaxWriteRoundInterval
+	checkSharedRounds(t, storageapi.MaxImmediateRoundInterval, false)
+	checkSharedRounds(t, storageapi.MaxEventualRoundInterval, true)
+}
+
+func checkSharedRounds(t *testing.T, interval time.Duration, isEventual bool) {
 	nodeCounts := []int{32, 3, 3}
 	firstTimes := map[shardmap.NodeID]time.Time{}
 	for _, spacing := range []time.Duration{700 * time.Microsecond, 1300 * time.Microsecond} {
 		m := newModel(t, 1, nodeCounts, nearRoundTrips)
-		now := runBatches(t, m, spacing, true)
+		now := runBatches(t, m, spacing, true, isEventual)
 		for range 40 {
 			now = now.Add(spacing)
-			for id, sentAt := range listSendTimes(t, m, now, true) {
+			for id, sentAt := range listSendTimes(t, m, now, true, isEventual) {
 				firstTimes[id] = cmp.Or(firstTimes[id], sentAt)
 				if offset := sentAt.Sub(firstTimes[id]); offset%interval != 0 || sentAt.Sub(now) > interval {
 					t.Fatalf("%s is called after %v, and %v after its first call; expected at most %v, and a multiple of it", id, sentAt.Sub(now), offset, interval)
@@ -164,27 +168,29 @@ func TestRoutersShareRoundsOfWrites(t *testing.T) {
 }
 
 // runBatches returns the start of the last batch.
-func runBatches(t *testing.T, m *model, spacing time.Duration, overlaps bool) time.Time {
+func runBatches(t *testing.T, m *model, spacing time.Duration, overlaps, isEventual bool) time.Time {
 	now := m.now
 	for range 200 {
 		now = now.Add(spacing)
-		listSendTimes(t, m, now, overlaps)
+		listSendTimes(t, m, now, overlaps, isEventual)
 	}
 	return now
 }
 
 func TestWritesThatWouldShareNoRoundDoNotWait(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		spacing, idleTime time.Duration
-		overlaps          bool
+		spacing, idleTime    time.Duration
+		overlaps, isEventual bool
 	}{
-		"a sequential client":        {time.Millisecond, time.Millisecond, false},
-		"a low rate":                 {20 * time.Millisecond, 20 * time.Millisecond, true},
-		"a lone write after a burst": {time.Millisecond, time.Second, true},
+		"a sequential client":          {time.Millisecond, time.Millisecond, false, false},
+		"a low rate":                   {20 * time.Millisecond, 20 * time.Millisecond, true, false},
+		"a lone write after a burst":   {time.Millisecond, time.Second, true, false},
+		"a sequential eventual client": {time.Millisecond, time.Millisecond, false, true},
+		"a low eventual rate":          {50 * time.Millisecond, 50 * time.Millisecond, true, true},
 	} {
 		m := newModel(t, 1, []int{32, 3, 3}, nearRoundTrips)
-		now := runBatches(t, m, testCase.spacing, testCase.overlaps).Add(testCase.idleTime)
-		for id, sentAt := range listSendTimes(t, m, now, false) {
+		now := runBatches(t, m, testCase.spacing, testCase.overlaps, testCase.isEventual).Add(testCase.idleTime)
+		for id, sentAt := range listSendTimes(t, m, now, false, testCase.isEventual) {
 			if !sentAt.Equal(now) {
 				t.Fatalf("%s: the call to %s waits %v, expected 0", name, id, sentAt.Sub(now))
 			}

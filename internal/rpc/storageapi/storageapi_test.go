@@ -47,6 +47,8 @@ func newExampleMessages() []message {
 		&EntityRequest{TimeLeft: 5, EntityRead: query.EntityRead{Collection: 1, ID: []byte("v1")}},
 		&EntityRequest{EntityRead: query.EntityRead{ID: []byte("v1"), Fields: []schema.FieldID{3}, HasFields: true, IncludesDeleted: true, Cutoff: -7, HasCutoff: true}},
 		&WriteRequest{TimeLeft: time.Second, IsInRound: true, After: 6, SentAfter: 5, Ops: [][]byte{{1}, {2, 3}}},
+		&WriteFrame{IsEventual: true, Requests: []WriteRequest{{TimeLeft: time.Second, After: 6, ExpiresAt: 7, Ops: [][]byte{{1}}}}},
+		&WriteFrameReply{Replies: []WriteReply{{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Code: api.CodeTimeout}}}}},
 		&WriteReply{Timestamp: 8, Failures: []WriteFailure{{Index: 1, Unknown: true, Code: api.CodeTimeout}}, Hidden: []api.HiddenOp{{Index: 2, Entity: api.EntityPurged}}},
 	}
 }

@@ -15,10 +15,6 @@ import (
 // silent node. That limits the delay of an abandoned write that has no ExpiresAt.
 const MaxWriteDelay = 400 * time.Millisecond
 
-// MaxWriteRoundInterval bounds the period of the wall clock at which a region's busy routers all send their writes
-// to a node. It then pushes and commits once for all of them. Clocks that differ cost only CPU and latency.
-const MaxWriteRoundInterval = 9 * time.Millisecond
-
 // WriteRequest asks a node to be the origin of some ops. It stamps them in order.
 type WriteRequest struct {
 	// TimeLeft is how long the node may wait for a second log before it replies.
@@ -70,6 +66,11 @@ func (r *WriteRequest) AppendTo(buffer []byte) []byte {
 // Decode replaces the request with the encoded one.
 func (r *WriteRequest) Decode(data []byte) error {
 	reader := codec.NewReader(data)
+	r.read(reader)
+	return reader.Finish()
+}
+
+func (r *WriteRequest) read(reader *codec.Reader) {
 	r.TimeLeft, r.After, r.Ops = time.Duration(reader.Varint()), hlc.Timestamp(reader.Uint64()), r.Ops[:0]
 	r.TimeLeft &^= reportsHiddenFlag
 	r.TimeLeft, r.IsInRound = r.TimeLeft&^isInRoundFlag, r.TimeLeft&isInRoundFlag != 0
@@ -83,7 +84,6 @@ func (r *WriteRequest) Decode(data []byte) error {
 	if r.TimeLeft&isLateFlag != 0 {
 		r.TimeLeft, r.SentAfter = r.TimeLeft&^isLateFlag, hlc.Timestamp(reader.Uint64())
 	}
-	return reader.Finish()
 }
 
 // WriteFailure describes an op that was not acknowledged.
@@ -126,6 +126,11 @@ func (r *WriteReply) AppendTo(buffer []byte) []byte {
 // Decode replaces the reply with the encoded one.
 func (r *WriteReply) Decode(data []byte) error {
 	reader := codec.NewReader(data)
+	r.read(reader)
+	return reader.Finish()
+}
+
+func (r *WriteReply) read(reader *codec.Reader) {
 	r.Timestamp, r.Failures, r.Hidden = hlc.Timestamp(reader.Uint64()), r.Failures[:0], r.Hidden[:0]
 	for range reader.Count(3) {
 		index, kind, text := reader.Bounded(math.MaxInt32), reader.Bounded(hiddenOpKind), reader.Text()
@@ -135,5 +140,4 @@ func (r *WriteReply) Decode(data []byte) error {
 			r.Failures = append(r.Failures, WriteFailure{Index: index, Unknown: kind != 0, Code: api.Code(text)})
 		}
 	}
-	return reader.Finish()
 }

@@ -36,10 +36,22 @@ type Batch struct {
 	After     hlc.Timestamp
 	Ops       []Op
 	ExpiresAt int64 // In Unix milliseconds, or 0.
-	// SentAfter is 0 unless the client may have abandoned the batch. It is then the latest time known to precede its sending.
-	SentAfter hlc.Timestamp
 	// IsEventual is set for api.VisibilityEventual.
-	IsEventual bool
+	IsEventual  bool
+	SetsCounter bool
+
+	// sentAfter is the latest time known to precede the sending of the oldest ordered op with an op_id, or 0 if there is none.
+	sentAfter hlc.Timestamp
+	parsedAt  time.Time // By the cluster's clock.
+}
+
+// GetSentAfter returns the storageapi.WriteRequest.SentAfter of a batch that leaves the router holdTime after it was parsed.
+// It is 0 unless an op may by then have been on its way for longer than a client has to wait, so that the client may have abandoned it.
+func (b *Batch) GetSentAfter(holdTime time.Duration) hlc.Timestamp {
+	if b.ExpiresAt != 0 || b.parsedAt.Add(holdTime).UnixMilli()-b.sentAfter.UnixMilli() <= storageapi.MaxWriteDelay.Milliseconds() {
+		return 0
+	}
+	return b.sentAfter
 }
 
 // InvalidOp describes an op that failed validation.
@@ -80,7 +92,7 @@ func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp,
 		return nil, nil, p.err
 	}
 	p.rules, p.payloads = rules, codec.Grow(p.payloads[:0], len(body))
-	p.batch = Batch{After: p.readToken(after), IsEventual: p.readVisibility(visibility) == api.VisibilityEventual, Ops: p.batch.Ops[:0]}
+	p.batch = Batch{After: p.readToken(after), IsEventual: p.readVisibility(visibility) == api.VisibilityEventual, Ops: p.batch.Ops[:0], parsedAt: rules.Now}
 	if !p.hasElements(ops, api.MaxBatchOps) {
 		return nil, nil, p.err
 	}
@@ -88,19 +100,18 @@ func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp,
 		return nil, nil, err
 	}
 	var invalidOps []InvalidOp
-	setsCounter := false
 	for index, op := range ops.Elements {
 		p.root, p.opIndex, p.err = op, index, nil
 		p.readOp(op)
 		if p.err != nil {
 			invalidOps = append(invalidOps, InvalidOp{Index: index, Err: p.err})
 		}
-		setsCounter = setsCounter || p.op.HasChange(operation.KindSetCounter)
+		p.batch.SetsCounter = p.batch.SetsCounter || p.op.HasChange(operation.KindSetCounter)
 	}
 	if len(invalidOps) > 0 {
 		return nil, invalidOps, invalidOps[0].Err
 	}
-	for index := 0; setsCounter && index < len(p.batch.Ops); index++ {
+	for index := 0; p.batch.SetsCounter && index < len(p.batch.Ops); index++ {
 		p.batch.Ops[index].Commutes = false // A set cancels the increments that overtake it.
 	}
 	return &p.batch, nil, nil
@@ -214,7 +225,8 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 	p.scaleDecayedChanges(collection)
 	if !p.op.Identity.IsZero() && !p.op.Commutes() {
 		p.op.WindowMillis = 1
-		p.recordLateOp()
+		sentAfter := max(p.batch.After, hlc.FromTime(time.UnixMilli(p.op.Identity.UnixMilli())))
+		p.batch.sentAfter = min(cmp.Or(p.batch.sentAfter, sentAfter), sentAfter)
 	}
 	start := len(p.payloads)
 	p.payloads = p.op.AppendTo(p.payloads)
@@ -225,14 +237,6 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		HasIdentity: !p.op.Identity.IsZero(),
 		IsEarly:     p.hasEarlyIncrement(collection),
 	})
-}
-
-// recordLateOp sets the batch's SentAfter, if p.op may have been on its way for longer than a client has to wait.
-func (p *WriteParser) recordLateOp() {
-	sentAfter := max(p.batch.After, hlc.FromTime(time.UnixMilli(p.op.Identity.UnixMilli())))
-	if p.batch.ExpiresAt == 0 && p.rules.Now.UnixMilli()-sentAfter.UnixMilli() > storageapi.MaxWriteDelay.Milliseconds() {
-		p.batch.SentAfter = min(cmp.Or(p.batch.SentAfter, sentAfter), sentAfter)
-	}
 }
 
 // readLifecycle reads flags, which is indexed by operation.Lifecycle.

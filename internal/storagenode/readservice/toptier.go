@@ -47,8 +47,8 @@ func NewTierService(loop *eventloop.Loop, shardCount int, processStart time.Time
 }
 
 // HoldReply is tier.Publisher.HoldReply.
-func (s *TierService) HoldReply(appliedAt time.Time, send func()) {
-	s.publisher.HoldReply(appliedAt, send, time.Now())
+func (s *TierService) HoldReply(collections schema.CollectionSet, appliedAt time.Time, send func()) {
+	s.publisher.HoldReply(collections, appliedAt, send, time.Now())
 }
 
 // Serve answers polls until Close.

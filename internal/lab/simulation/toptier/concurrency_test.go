@@ -12,6 +12,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/tier"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -92,7 +93,9 @@ func (p *concurrentPair) writeEntity(g *generator, number int, released chan str
 	p.histories[number] = append(p.histories[number], state)
 	p.historyMutex.Unlock()
 	p.setState(newEntityKey(number), state)
-	p.publisher.HoldReply(p.readClock(), func() {
+	var collections schema.CollectionSet
+	collections.Add(p.collection.ID)
+	p.publisher.HoldReply(collections, p.readClock(), func() {
 		p.historyMutex.Lock()
 		defer p.historyMutex.Unlock()
 		p.releasedIndexes[number] = max(p.releasedIndexes[number], stateIndex)

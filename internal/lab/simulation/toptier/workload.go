@@ -77,7 +77,9 @@ func (s *simulation) writeEntity(key entityKey, state entityState, afterRelease 
 	}
 	home.applyLog(id)
 	p, log, appliedAt, writeCount, isReleased := home.process, &s.shards[id], s.now, len(s.shards[id].writes), false
-	p.publisher.HoldReply(appliedAt, func() {
+	var collections schema.CollectionSet
+	collections.Add(key.collection)
+	p.publisher.HoldReply(collections, appliedAt, func() {
 		if home.process == p {
 			isReleased, log.releasedCount = true, max(log.releasedCount, writeCount)
 			s.countIf(s.now.After(appliedAt), "held reply")
