@@ -11,6 +11,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/localpath"
 	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/spf13/cobra"
 )
@@ -45,6 +46,9 @@ func (c *connectionFlags) loadOptions() (client.Options, error) {
 	caFile := cmp.Or(c.caFile, os.Getenv("FEEDDB_CA_FILE"))
 	if caFile == "" {
 		return options, nil
+	}
+	if err := localpath.Check(caFile); err != nil {
+		return options, fmt.Errorf("FEEDDB_CA_FILE: %w", err)
 	}
 	authorities, err := security.LoadAuthorities(caFile)
 	if err != nil {

@@ -32,6 +32,8 @@ func newRootCommand() *cobra.Command {
 		Version:       describeVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: checkPaths,
 	}
 	root.SetFlagErrorFunc(describeFlagError)
 	for _, constructor := range commandConstructors {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/feeddb/feeddb/internal/base/localpath"
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v4"
 )
@@ -176,6 +177,9 @@ func applySetting(flag *pflag.Flag, value *yaml.Node, baseDirectory string) erro
 		return err
 	}
 	if _, isPath := flag.Value.(*pathValue); isPath && text != "" && !filepath.IsAbs(text) {
+		if err := localpath.Check(text); err != nil {
+			return err
+		}
 		if strings.HasPrefix(text, "~") {
 			return fmt.Errorf("path %q starts with '~', which only a shell expands; write the full path", text)
 		}
