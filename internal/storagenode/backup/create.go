@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
@@ -56,14 +57,16 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 
 // copyShard adds a shard to manifest, and returns the schema.Catalog.FindLastDeletion of its file.
 func (c *cluster) copyShard(ctx context.Context, options *Options, manifest *Manifest, id shard.ID) (lastDeletion uint64, _ error) {
-	err := options.retryStep(ctx, func() (err error) {
+	err := options.retryStep(ctx, func() error {
+		var failures []error
 		for _, node := range c.listSources(id) {
-			err = downloadShard(ctx, options, node, id)
+			err := downloadShard(ctx, options, node, id)
 			if !isRetryable(err) {
-				break
+				return err
 			}
+			failures = append(failures, err)
 		}
-		return err
+		return joinReplicaFailures(failures)
 	})
 	if err != nil {
 		return 0, err
@@ -74,6 +77,15 @@ func (c *cluster) copyShard(ctx context.Context, options *Options, manifest *Man
 	}
 	manifest.Shards[id] = file
 	return summary.Catalog.FindLastDeletion(), nil
+}
+
+// joinReplicaFailures prefers the refusals of replicas that answered, since those name a remedy, such as --allow-stale.
+func joinReplicaFailures(failures []error) error {
+	refusals := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return client.GetCode(err) == "" })
+	if len(refusals) == 0 || len(refusals) == len(failures) {
+		return errors.Join(failures...)
+	}
+	return fmt.Errorf("%d of its %d replicas did not answer, and the others refused:\n%w", len(failures)-len(refusals), len(failures), errors.Join(refusals...))
 }
 
 // listSources returns the full replicas of a shard. Those whose last call had no response come last, since each attempt may wait for a timeout.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,5 +74,31 @@ func TestBackupOfLocalClusterOnNewPorts(t *testing.T) {
 	assertion.RequireNoError(t, clustertest.Start(t, layout).Stop())
 	layout.BasePort += portCount
 	_, err = Create(t.Context(), Options{Directory: t.TempDir(), Client: clustertest.Start(t, layout).GetClientOptions("a"), Parallelism: 4, Timeout: 20 * time.Second})
+	assertion.RequireNoError(t, err)
+}
+
+func TestBackupWithoutARegionNamesAllowStale(t *testing.T) {
+	t.Parallel()
+	layout := smallLayout
+	layout.NodesPerRegion = 2 // A region then acknowledges writes by itself, so the others are stale without it.
+	source := clustertest.Start(t, layout)
+	for _, node := range source.Nodes() {
+		if node.Region == "c" {
+			assertion.RequireNoError(t, source.Kill(node.ID))
+		}
+	}
+	options := Options{Client: source.GetClientOptions("a"), Parallelism: 1}
+	var err error
+	assertion.WaitUntil(t, time.Minute, "the replicas are stale", func() bool {
+		options.Directory = t.TempDir()
+		_, err = Create(t.Context(), options)
+		return err != nil
+	})
+	expectError(t, err, "is stale; --allow-stale")
+	if strings.Contains(err.Error(), "connection refused") {
+		t.Errorf("error = %v, expected only the refusals of the replicas that answered", err)
+	}
+	options.AllowStale = true
+	_, err = Create(t.Context(), options)
 	assertion.RequireNoError(t, err)
 }
