@@ -79,7 +79,7 @@ Skipped columns and refused rows are named. The exit code is 0 only if every row
 
 func (f *importFlags) resolveOptions() (err error) {
 	delimiter := strings.NewReplacer(`\t`, "\t", "tab", "\t").Replace(f.delimiter)
-	f.ListSeparator = strings.NewReplacer(`\t`, "\t", `\n`, "\n").Replace(f.ListSeparator)
+	f.ListSeparator = importer.UnescapeSeparator(f.ListSeparator)
 	switch {
 	case f.Collection == "" && !f.proposeSchema:
 		return errors.New("--collection is required")

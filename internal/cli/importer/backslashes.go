@@ -18,7 +18,6 @@ var (
 	// escapedTextPattern matches the cells that COPY TO can write.
 	escapedTextPattern = regexp.MustCompile(`^(?:[^\\]|\\[\\bfnrtv])*$`)
 	escapeReplacer     = strings.NewReplacer(`\\`, `\`, `\b`, "\b", `\f`, "\f", `\n`, "\n", `\r`, "\r", `\t`, "\t", `\v`, "\v")
-	drivePathPattern   = regexp.MustCompile(`^[A-Za-z]:\\[^\\]`)
 
 	errAmbiguousBackslashes = errors.New("its backslashes can be escapes of PostgreSQL's COPY or text; pass --backslashes escaped or --backslashes literal")
 	errInvalidEscape        = errors.New(`with --backslashes escaped, expected only the escapes \\, \b, \f, \n, \r, \t and \v`)
@@ -36,7 +35,6 @@ const (
 // backslashEvidence is what the rows so far show about the backslashes of a TSV file.
 type backslashEvidence struct {
 	hasLiteralBackslashes bool // A cell has a backslash, or quoting, that COPY's text format lacks.
-	hasPossibleEscape     bool // A cell that is no Windows path has only valid escapes.
 }
 
 // resolveBackslashes decodes the cells that fillCells has taken from record, or marks those that have two readings.
@@ -53,8 +51,8 @@ func (r *delimitedReader) resolveBackslashes(record []string) {
 		case !strings.Contains(value.text, `\`):
 		case !escapedTextPattern.MatchString(value.text):
 			r.hasLiteralBackslashes = true
-		case r.hasPossibleEscape || !drivePathPattern.MatchString(value.text):
-			r.hasPossibleEscape, value.backslashes = true, backslashesAmbiguous
+		default:
+			value.backslashes = backslashesAmbiguous
 		}
 	}
 }

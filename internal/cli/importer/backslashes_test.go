@@ -3,8 +3,6 @@ package importer
 import (
 	"fmt"
 	"testing"
-
-	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
 func TestBackslashesAreReadAsWrittenOrRefused(t *testing.T) {
@@ -12,7 +10,9 @@ func TestBackslashesAreReadAsWrittenOrRefused(t *testing.T) {
 		{"", `a\tb\nc`, "", "error: --backslashes"},
 		{"", `C:\\temp`, `\N`, "error: --backslashes"},
 		{"", `Q:\nwhy`, `a\nb`, "error: --backslashes"},
-		{"", `C:\temp\new.txt`, "", `C:\temp\new.txt`},
+		{"", `Q:\nwhy`, "", "error: --backslashes"},
+		{"", `C:\temp\new.txt`, "", "error: --backslashes"},
+		{"", `C:\temp\new.txt`, `C:\Users`, `C:\temp\new.txt`},
 		{"", `\\server\share`, "", `\\server\share`},
 		{"", `videos\new.mp4`, `videos\old.mp4`, `videos\new.mp4`},
 		{"", `"say ""a\n"""`, "", `say "a\n"`},
@@ -27,14 +27,4 @@ func TestBackslashesAreReadAsWrittenOrRefused(t *testing.T) {
 	}
 	checkImportedValue(t, "id,caption\nv1,a\\nb\n", Options{}, "caption", `a\nb`)
 	checkImportedValue(t, "id\tcaption\tnotes\textra\nv1\ta\tb\\nc\t[\"d\\ne\"]\n", Options{}, "caption", "a")
-}
-
-func TestKnownIssueEscapeAfterADriveLetterIsText(t *testing.T) {
-	record := importText(t, "id\tcaption\nv1\tQ:\\nwhy\n", Options{})
-	assertion.RequireNoError(t, record.err)
-	var violation error
-	if len(record.ops) > 0 && record.ops[0].Set["caption"] != "Q:\nwhy" {
-		violation = fmt.Errorf("caption = %q, expected a line break or a refusal", record.ops[0].Set["caption"])
-	}
-	assertion.ExpectFailure(t, violation)
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/go-json-experiment/json/jsontext"
@@ -18,13 +17,22 @@ const defaultListSeparator = "|"
 
 // listStyle is how the first rows of a column spell lists. It resolves the cells that have two readings.
 type listStyle struct {
-	hasSeparator       bool // Some cell is like a|b.
-	hasLiteral         bool // Some cell is like [a, b] or {a,b}.
-	hasQuotedList      bool // ['a', 'b']
-	hasSparkList       bool // [a, b]
-	hasPythonSet       bool // {'a', 'b'}
-	hasPostgreSQLArray bool // {a,b}
-	hasRVector         bool // c("a", "b")
+	hasSeparator       bool   // Some cell is like a|b.
+	hasLiteral         bool   // Some cell is like [a, b] or {a,b}.
+	hasQuotedList      bool   // ['a', 'b']
+	hasSparkList       bool   // [a, b]
+	hasPythonSet       bool   // {'a', 'b'}
+	hasPostgreSQLArray bool   // {a,b}
+	hasRVector         bool   // c("a", "b")
+	sequenceOpener     string // "<" if some cell is like <a><b>.
+
+	// Of the cells without a known notation: all, those with a slash, and those with three or more words.
+	plainCount, slashCount, threeWordCount int
+}
+
+// isFrequent reports whether count cells are too many to be single elements that happen to contain a separator.
+func (s listStyle) isFrequent(count int) bool {
+	return !s.hasLiteral && count > 1 && 3*count > s.plainCount
 }
 
 // hasOnlyRVectors reports whether a cell without brackets can be a vector, which R prints so if it is a range or has one element.
@@ -58,6 +66,9 @@ func (f *Format) parseList(input cell) ([]string, error) {
 	if err != nil {
 		return nil, errInvalidList
 	}
+	if elements, err := f.resolveListSequence(text, input.listStyle); elements != nil || err != nil {
+		return elements, err
+	}
 	if literal, isLiteral := parseListLiteral(text); isLiteral {
 		if elements, err := f.resolveListLiteral(literal, input.listStyle); elements != nil || err != nil {
 			return elements, err
@@ -68,12 +79,8 @@ func (f *Format) parseList(input cell) ([]string, error) {
 	separator := cmp.Or(f.ListSeparator, defaultListSeparator)
 	isSeparatorKnown := f.ListSeparator != "" || input.hasSeparator || strings.Contains(text, separator)
 	if !isSeparatorKnown {
-		if index := strings.IndexAny(text, ",;，、；\n"); index >= 0 {
-			candidate, _ := utf8.DecodeRuneInString(text[index:])
-			return nil, newAmbiguousListError(strings.ReplaceAll(string(candidate), "\n", `\n`))
-		}
-		if strings.HasPrefix(text, "#") && strings.Contains(text, " #") {
-			return nil, newAmbiguousListError(" ")
+		if err := checkUnknownSeparator(text, input.listStyle); err != nil {
+			return nil, err
 		}
 	}
 	elements := make([]string, 0, strings.Count(text, separator)+1)
@@ -117,7 +124,7 @@ func (f *Format) resolveListLiteral(literal listLiteral, style listStyle) ([]str
 	case literal.mayBeNumPyArray() && separator == " " && !strings.HasSuffix(literal.content, "."):
 		return checkUnquotedElements(strings.Fields(literal.content))
 	case literal.mayBeNumPyArray() && (!areBracketsText || separator != defaultListSeparator):
-		return nil, newAmbiguousListError(" ")
+		return nil, describeAmbiguity(errAmbiguousList, " ")
 	case literal.quotedCount > 0 || len(literal.elements) == 0 || separator[0] == ',' || strings.HasSuffix(literal.opener, "("):
 		return literal.elements, nil
 	case !strings.Contains(literal.content, separator):
@@ -125,7 +132,7 @@ func (f *Format) resolveListLiteral(literal listLiteral, style listStyle) ([]str
 			return literal.elements, nil
 		}
 		if !areBracketsText && !strings.EqualFold(literal.opener+literal.content, "[none") {
-			return nil, newAmbiguousListError(",")
+			return nil, describeAmbiguity(errAmbiguousList, ",")
 		}
 	case style.hasLiteral && !style.hasSeparator && (len(literal.elements) > 1 || style.hasSparkList || style.hasPostgreSQLArray):
 		return literal.elements, nil
@@ -172,10 +179,6 @@ func isOneCall(text string) bool {
 	return match != nil && isEnclosed(match[1])
 }
 
-func newAmbiguousListError(separator string) error {
-	return fmt.Errorf("%w; pass --list-separator '%s' for a list, or --list-separator '%s' to keep it whole", errAmbiguousList, separator, defaultListSeparator)
-}
-
 var documentPool = sync.Pool{New: func() any { return new(jsontree.Document) }}
 
 func convertJSONArray(array jsontree.Value) ([]string, error) {
@@ -195,10 +198,23 @@ func convertJSONArray(array jsontree.Value) ([]string, error) {
 
 // observeValue updates the style with one cell of the column. A cell with two readings shows nothing.
 func (s *listStyle) observeValue(text string) {
+	if sequence := parseListSequence(text); len(sequence.elements) > 1 {
+		s.sequenceOpener = sequence.brackets[0]
+		return
+	}
 	literal, isLiteral := parseListLiteral(text)
 	hasSeparator := strings.Contains(text, defaultListSeparator)
 	if !isLiteral {
 		s.hasSeparator = s.hasSeparator || hasSeparator
+		if text != "" {
+			s.plainCount++
+		}
+		if hasSlash(text) {
+			s.slashCount++
+		}
+		if strings.Count(text, " ") >= 2 {
+			s.threeWordCount++
+		}
 		return
 	}
 	if literal.err != nil || len(literal.elements) == 1 || hasSeparator && literal.quotedCount == 0 {

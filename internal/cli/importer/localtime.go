@@ -1,9 +1,34 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
 	"time"
 )
+
+var zoneAbbreviationPattern = regexp.MustCompile(`^(?:Z|UTC?|MSK|[A-Z]{2,3}T)$`)
+
+// offsetHoursByAbbreviation omits the abbreviations that several populous zones share, such as CST, IST and BST.
+var offsetHoursByAbbreviation = map[string]time.Duration{
+	"Z": 0, "UT": 0, "UTC": 0, "GMT": 0, "EST": -5, "EDT": -4, "MST": -7, "MDT": -6, "PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10,
+	"WET": 0, "WEST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "MSK": 3, "HKT": 8, "SGT": 8, "JST": 9, "KST": 9, "AEST": 10, "AEDT": 11, "NZST": 12, "NZDT": 13,
+}
+
+// resolveZoneAbbreviation returns the instant of wallTime, which is given in UTC. The meaning of abbreviation in zone takes precedence.
+func resolveZoneAbbreviation(wallTime time.Time, abbreviation string, zone *time.Location) (time.Time, error) {
+	for _, distance := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		if name, offset := wallTime.Add(distance).In(zone).Zone(); name == abbreviation {
+			return wallTime.Add(-time.Duration(offset) * time.Second), nil
+		}
+	}
+	if hours, isKnown := offsetHoursByAbbreviation[abbreviation]; isKnown {
+		return wallTime.Add(-hours * time.Hour), nil
+	}
+	return time.Time{}, fmt.Errorf("%s %w; pass the --time-zone that uses it, such as America/Chicago for CST", abbreviation, errAmbiguousZone)
+}
+
+var errAmbiguousZone = errors.New("does not identify one time zone")
 
 // resolveLocalTime returns the instant at which the clocks of zone show wallTime, which is given in UTC.
 // A date without a time is its first instant, even if the clocks change at midnight.

@@ -24,16 +24,15 @@ var (
 	wordBoundaryPattern = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL\pN]+`)
 
 	// These match the result of splitWords. They recognize columns whose values alone would suggest another type.
-	idNamePattern       = regexp.MustCompile(`\bid$`)
-	codeNamePattern     = regexp.MustCompile(`\b(id|code)$`)
-	textNamePattern     = regexp.MustCompile(`(title|caption|description|summary|body|\btext)$`)
-	listNamePattern     = regexp.MustCompile(`(tags|\b(topics|keywords|categories|genres|labels|languages|interests|ids))$`)
-	setNamePattern      = regexp.MustCompile(`\b(follow(s|ed|ing|ees)|block(s|ed)|mute[sd]|hid(es|den)|seen|watched|viewed|liked|subscriptions|friends|history)\b`)
-	timeNamePattern     = regexp.MustCompile(`\b(at|on|ts|utc|epoch|unix|date|datetime|time|timestamp|created|updated|modified|posted|published|uploaded|expires|joined)\b`)
-	countNamePattern    = regexp.MustCompile(`\b(count|total|views|plays|likes|shares|impressions|clicks|streams|downloads|bytes|size)\b`)
-	measureNamePattern  = regexp.MustCompile(`\b(year|age|duration|length|width|height|size|price|date)\b`)
-	negativeNamePattern = regexp.MustCompile(`\b(dislike|downvote|hide|report|skip)s?\b`)
-	viewerNamePattern   = regexp.MustCompile(`^(user|viewer)(s| id)?$`)
+	idNamePattern      = regexp.MustCompile(`\bid$`)
+	codeNamePattern    = regexp.MustCompile(`\b(id|code)$`)
+	textNamePattern    = regexp.MustCompile(`(title|caption|description|summary|body|\btext)$`)
+	listNamePattern    = regexp.MustCompile(`(tags|\b(topics|keywords|categories|genres|labels|languages|interests|ids))$`)
+	setNamePattern     = regexp.MustCompile(`\b(follow(s|ed|ing|ees)|block(s|ed)|mute[sd]|hid(es|den)|seen|watched|viewed|liked|subscriptions|friends|history)\b`)
+	timeNamePattern    = regexp.MustCompile(`\b(at|on|ts|utc|epoch|unix|date|datetime|time|timestamp|created|updated|modified|posted|published|uploaded|expires|joined)\b`)
+	countNamePattern   = regexp.MustCompile(`\b(count|total|views|plays|likes|shares|impressions|clicks|streams|downloads|bytes|size)\b`)
+	measureNamePattern = regexp.MustCompile(`\b(year|age|duration|length|width|height|size|price|date)\b`)
+	viewerNamePattern  = regexp.MustCompile(`^(user|viewer)(s| id)?$`)
 
 	// Unless a column's name says that it holds times, only Unix times from this one on count as such.
 	minLikelyUnixTime = time.Date(2005, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -55,6 +54,7 @@ type columnProfile struct {
 	ambiguousIntegerCount int // Values like "1.200".
 	maxListLength         int
 	phraseCount           int // Values with several words, or too long for a label.
+	absentTimeCount       int // Values like 0 or false, which a timestamp reads as no value.
 	recentInstantCount    int // Timestamps from minLikelyUnixTime to the present.
 	hasNestedJSON         bool
 	hasIdentifier         bool // Some value is a number with a leading zero, or too long for a count.
@@ -63,12 +63,12 @@ type columnProfile struct {
 
 // ProposeSchema infers field types from the first rows of input, with a rank profile as a starting point.
 func ProposeSchema(input io.Reader, options Options) (api.Schema, error) {
-	profiles, err := profileColumns(input, &options)
+	profiles, rowCount, err := profileColumns(input, &options)
 	if err != nil {
 		return api.Schema{}, err
 	}
 	proposal := api.Schema{Fields: map[string]api.Field{}}
-	var ranking api.RankProfile
+	var fields []proposedField
 	isViewerFile := viewerNamePattern.MatchString(splitWords(options.IDColumn)) || viewerNamePattern.MatchString(options.Collection) ||
 		slices.ContainsFunc(profiles, func(profile *columnProfile) bool { return profile.inferType() == "set" })
 	for _, profile := range profiles {
@@ -89,39 +89,32 @@ func ProposeSchema(input io.Reader, options Options) (api.Schema, error) {
 			options.warnf("column %q is proposed as a keyword, because only %d of its %d values are numbers or dates", profile.column, count, profile.valueCount)
 		}
 		proposal.Fields[name] = api.Field{Type: fieldType}
-		if fieldType == "counter" && negativeNamePattern.MatchString(splitWords(name)) {
-			putEntry(&ranking.Weights, name, -1)
-		} else if fieldType == "counter" {
-			putEntry(&ranking.Weights, name, 1)
-		}
-		if fieldType == "timestamp" && ranking.TimeField == "" && !profile.hasFutureInstant {
-			ranking.TimeField, ranking.HalfLife = name, "24h"
-		}
+		fields = append(fields, proposedField{profile, name, fieldType, splitWords(name)})
 	}
 	if len(proposal.Fields) == 0 {
 		return proposal, errors.New("the file has no readable row with a column other than the id")
 	}
-	if ranking.Weights != nil || ranking.TimeField != "" {
+	if ranking := proposeRanking(fields, rowCount, &options); ranking.Weights != nil || ranking.TimeField != "" {
 		proposal.RankProfiles = map[string]api.RankProfile{"default": ranking}
 	}
 	return proposal, nil
 }
 
-// profileColumns returns a profile of every column except the id, in the order of the file.
-func profileColumns(input io.Reader, options *Options) (profiles []*columnProfile, err error) {
+// profileColumns returns a profile of every column except the id, in the order of the file, and the number of rows with an id that it has read.
+func profileColumns(input io.Reader, options *Options) (profiles []*columnProfile, rowCount int, err error) {
 	file, err := options.open(input)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	profileByColumn := map[string]*columnProfile{} // nil for the id column.
-	rowCount, skippedCount := 0, 0
+	skippedCount := 0
 	var firstSkipped row
 	for err == nil && rowCount < proposalRowCount {
 		var rows []row
 		rows, err = file.readBatch()
 		if rowCount == 0 {
 			if err := checkSampleIDs(rows, options, file.header); err != nil {
-				return nil, err
+				return nil, 0, err
 			}
 		}
 		rowCount += len(rows)
@@ -156,7 +149,7 @@ func profileColumns(input io.Reader, options *Options) (profiles []*columnProfil
 		options.warnf("%d of the first %d rows have no usable id in %q, and would be refused; line %d: %v",
 			skippedCount, rowCount, options.IDColumn, firstSkipped.line, firstSkipped.syntaxError)
 	}
-	return profiles, ignoreEOF(err)
+	return profiles, rowCount - skippedCount, ignoreEOF(err)
 }
 
 func (o *Options) warnf(format string, arguments ...any) {
@@ -174,11 +167,19 @@ func (p *columnProfile) addValue(format *Format, value cell) {
 	}
 	p.valueCount++
 	for _, fieldType := range []string{"counter", "number", "boolean", "timestamp"} {
-		if p.valueCount > 100 && p.matchCounts[fieldType] == 0 {
+		examinedCount := p.valueCount
+		if fieldType == "timestamp" {
+			if isAbsentTime(value.text) {
+				p.absentTimeCount++
+				continue
+			}
+			examinedCount -= p.absentTimeCount
+		}
+		if examinedCount > 100 && p.matchCounts[fieldType] == 0 {
 			continue
 		}
 		// An ambiguous value has the type; the import then asks how to read it.
-		if _, err := format.parseCell(fieldType, value); err == nil || errors.Is(err, errAmbiguousDate) || errors.Is(err, errAmbiguousNumber) && fieldType == "number" {
+		if _, err := format.parseCell(fieldType, value); err == nil || isAmbiguousTimestamp(err) || errors.Is(err, errAmbiguousNumber) && fieldType == "number" {
 			p.matchCounts[fieldType]++
 		} else if errors.Is(err, errAmbiguousNumber) {
 			p.ambiguousIntegerCount++
@@ -199,6 +200,10 @@ func (p *columnProfile) addValue(format *Format, value cell) {
 	}
 }
 
+func isAmbiguousTimestamp(err error) bool {
+	return errors.Is(err, errAmbiguousDate) || errors.Is(err, errAmbiguousZone)
+}
+
 func (p *columnProfile) addListValue(format *Format, value cell) {
 	p.observeValue(value.text)
 	value.listStyle = p.listStyle
@@ -207,11 +212,26 @@ func (p *columnProfile) addListValue(format *Format, value cell) {
 	switch {
 	case errors.Is(err, errAmbiguousList):
 		p.ambiguousListCount++
+	case errors.Is(err, errPossibleList):
 	case errors.Is(err, errInvalidList):
 		p.hasNestedJSON = p.hasNestedJSON || jsontext.Value(value.text).IsValid()
 	case len(elements) != 1 || elements[0] != value.text:
 		p.listCount++
 	}
+}
+
+// holdsTimestamps ignores the values that stand for no time. Numbers must also be named like a time, or be recent.
+func (p *columnProfile) holdsTimestamps(words string) bool {
+	isUsual := func(count int) bool { return count > 0 && 10*count >= 9*(p.valueCount-p.absentTimeCount) }
+	switch {
+	case !isUsual(p.matchCounts["timestamp"]):
+		return false
+	case 10*p.matchCounts["number"] < 9*p.valueCount:
+		return true
+	case countNamePattern.MatchString(words):
+		return false
+	}
+	return timeNamePattern.MatchString(words) || isUsual(p.recentInstantCount) && !p.hasIdentifier
 }
 
 // inferType tolerates one value in ten of another type, since the import names each such row.
@@ -230,7 +250,7 @@ func (p *columnProfile) inferType() string {
 	case isList:
 	case codeNamePattern.MatchString(words):
 		return "keyword"
-	case isUsual(p.matchCounts["timestamp"]) && (!isNumeric || !isCount && (timeNamePattern.MatchString(words) || isUsual(p.recentInstantCount) && !p.hasIdentifier)):
+	case p.holdsTimestamps(words):
 		return "timestamp"
 	case p.hasIdentifier:
 		return "keyword"

@@ -7,9 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
-	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -17,75 +15,124 @@ import (
 var (
 	errNotTimestamp     = errors.New("expected a date, such as 2024-03-25 or 2024-03-25T14:05:00Z")
 	errNumericTimestamp = errors.New("a number is read as a date only if it is a Unix time; format spreadsheet dates as 2024-03-25")
-	errAmbiguousDate    = errors.New("the order of day and month is ambiguous; pass --date-order dmy or --date-order mdy")
-	errAmbiguousYear    = errors.New("no number is a four-digit year; pass --date-order dmy, mdy, ymd or ydm")
 
-	numericDatePattern = regexp.MustCompile(`^(\d{1,4})[-/.](\d{1,2})[-/.](\d{1,4})(?:(?:T|,? +)(.+))?$`)
-	unixTimePattern    = regexp.MustCompile(`^(?:(\d{9,10})(\.\d{1,9})?|(\d{13})(\d{3}|\d{6})?(?:\.0)?)$`)
+	unixTimePattern = regexp.MustCompile(`^(?:(\d{9,10})(\.\d{1,9})?|(\d{13})(\d{3}|\d{6})?(?:\.0)?)$`)
+	// absentTimePattern matches what programs write for an event that has not occurred.
+	absentTimePattern = regexp.MustCompile(`^(?i:0(?:\.0+)?|-1|false|0000-00-00(?:[ T]00:00:00Z?)?)$`)
+	// compactPattern matches ISO 8601's basic format.
+	compactPattern = regexp.MustCompile(`^((?:19|20)\d\d)(\d\d)(\d\d)(?:[T _]?(\d\d)(\d\d)(\d\d)(\D.*)?)?$`)
+	clockPattern   = regexp.MustCompile(`(?:^|[ T:,])(\d{1,2})(?::(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)? ?([AP]M)?| ?([AP]M))`)
+	offsetPattern  = regexp.MustCompile(`(?: |GMT|UTC)([+-])(\d\d?)(?::?(\d\d))?\b`)
 
-	// timestampLayouts are the accepted spellings once a numeric date has been rewritten as year-month-day.
-	timestampLayouts = func() (layouts []string) {
-		for _, date := range []string{"2006-1-2", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", "Mon, 2 Jan 2006"} {
-			layouts = append(layouts, date)
-			for _, clock := range []string{" 15:04:05", " 15:04", " 3:04:05 PM", " 3:04 PM"} {
-				for _, zone := range []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700"} {
-					layouts = append(layouts, date+clock+zone)
-				}
-			}
-		}
-		return layouts
-	}()
-	universalZoneReplacer = strings.NewReplacer(" UTC", "Z", " GMT", "Z")
+	// respellings rewrite the notations of single programs. Each applies only to text that contains its marker.
+	respellings = []struct {
+		marker      string
+		pattern     *regexp.Regexp
+		replacement string
+	}{
+		{"[", regexp.MustCompile(`^\[(.*)\]$`), "$1"},                                  // Apache's logs.
+		{"[", regexp.MustCompile(`(Z|[+-]\d\d:\d\d)\[[\w/+-]+\]$`), "$1"},              // Java's ZonedDateTime.
+		{"(", regexp.MustCompile(`([+-]\d{4}) \([A-Z ]+\)$`), "$1"},                    // JavaScript, and mail headers.
+		{"M", regexp.MustCompile(` (\d\d?)\.(\d\d)\.(\d\d[.\d]* [AP]M)`), " $1:$2:$3"}, // Oracle.
+		{":", regexp.MustCompile(`^(\d{4}):(\d\d):(\d\d) `), "$1-$2-$3 "},              // Exif.
+	}
+	symbolReplacer = strings.NewReplacer("A.M.", "AM", "P.M.", "PM", "年", "-", "月", "-", "日", " ", "년", "-", "월", "-", "일", " ")
 )
 
+// isAbsentTime reports whether text stands for no value in a column of timestamps.
+func isAbsentTime(text string) bool { return absentTimePattern.MatchString(text) }
+
+// parseTimestamp cuts the clock, the offset and the words out of text, in whatever order it has them, and reads the rest as a date.
 func (f *Format) parseTimestamp(text string) (time.Time, error) {
 	if value, err := time.Parse(time.RFC3339, text); err == nil {
 		return value, nil
 	}
-	if plainNumberPattern.MatchString(text) {
+	if match := compactPattern.FindStringSubmatch(text); match != nil {
+		text = strings.Join(match[1:4], "-")
+		if match[4] != "" {
+			text += "T" + strings.Join(match[4:7], ":") + match[7]
+		}
+	} else if plainNumberPattern.MatchString(text) {
 		return parseUnixTime(text)
 	}
 	if hasNonDecimalDigit(text) {
 		return time.Time{}, errNotTimestamp
 	}
-	text = universalZoneReplacer.Replace(strings.ToUpper(norm.NFKC.String(text)))
-	if match := numericDatePattern.FindStringSubmatch(text); match != nil {
-		date, err := f.reorderDate([3]string(match[1:4]), strings.HasPrefix(text, strings.Join(match[1:4], "-")+"T"))
-		if err != nil {
-			return time.Time{}, err
+	text = symbolReplacer.Replace(strings.ToUpper(norm.NFKC.String(text)))
+	for _, respelling := range respellings {
+		if strings.Contains(text, respelling.marker) {
+			text = respelling.pattern.ReplaceAllString(text, respelling.replacement)
 		}
-		text = strings.TrimSpace(date + " " + match[4])
 	}
-	return parseWithAnyLayout(text, cmp.Or(f.TimeZone, time.UTC))
+	var offset []string
+	text, clock := cutMatch(text, clockPattern)
+	if clock != nil {
+		text, offset = cutMatch(text, offsetPattern)
+	}
+	text, words, err := cutDateWords(text)
+	if err != nil {
+		return time.Time{}, err
+	}
+	date, err := f.parseDate(text, words, clock != nil && clock[0][0] == 'T')
+	if err != nil {
+		return time.Time{}, err
+	}
+	timeOfDay, err := parseClock(clock)
+	switch wallTime, zone := date.Add(timeOfDay), cmp.Or(f.TimeZone, time.UTC); {
+	case err != nil:
+		return time.Time{}, err
+	case offset != nil:
+		return subtractOffset(wallTime, offset)
+	case words.zone != "":
+		return resolveZoneAbbreviation(wallTime, words.zone, zone)
+	default:
+		return resolveLocalTime(wallTime, zone, clock == nil)
+	}
 }
 
-// layoutHints holds, by a hash of a timestamp's punctuation, the index of a layout that matched
-// such a timestamp. Layouts that accept the same text give the same time, so a hint changes no result.
-var layoutHints [1021]atomic.Int32
+// cutMatch replaces the first match of pattern by a space, and returns its groups, or nil.
+func cutMatch(text string, pattern *regexp.Regexp) (rest string, groups []string) {
+	if groups = pattern.FindStringSubmatch(text); groups != nil {
+		text = strings.Replace(text, groups[0], " ", 1)
+	}
+	return text, groups
+}
 
-func parseWithAnyLayout(text string, zone *time.Location) (time.Time, error) {
-	var hash uint32
-	for _, character := range text {
-		if !unicode.IsLetter(character) && !unicode.IsDigit(character) {
-			hash = hash*131 + uint32(character)
+// parseDigits returns 0 for a group that did not match.
+func parseDigits(digits string) int {
+	number, _ := strconv.Atoi(digits)
+	return number
+}
+
+// parseClock takes the groups of clockPattern, or nil for midnight.
+func parseClock(groups []string) (time.Duration, error) {
+	if groups == nil {
+		return 0, nil
+	}
+	hour, minute, second, meridiem := parseDigits(groups[1]), parseDigits(groups[2]), parseDigits(groups[3]), groups[5]+groups[6]
+	if hour > 23 || minute > 59 || second > 59 {
+		return 0, errNotTimestamp
+	}
+	if meridiem != "" {
+		if hour > 12 {
+			return 0, errNotTimestamp
+		}
+		if hour %= 12; meridiem == "PM" {
+			hour += 12
 		}
 	}
-	hint := &layoutHints[hash%uint32(len(layoutHints))]
-	layout := timestampLayouts[hint.Load()]
-	value, err := time.ParseInLocation(layout, text, time.UTC)
-	for index := 0; err != nil && index < len(timestampLayouts); index++ {
-		layout = timestampLayouts[index]
-		if value, err = time.ParseInLocation(layout, text, time.UTC); err == nil {
-			hint.Store(int32(index))
-		}
-	}
-	switch {
-	case err != nil:
+	nanoseconds := parseDigits((groups[4] + "000000000")[:9])
+	return time.Duration(3600*hour+60*minute+second)*time.Second + time.Duration(nanoseconds), nil
+}
+
+// subtractOffset takes the groups of offsetPattern.
+func subtractOffset(wallTime time.Time, groups []string) (time.Time, error) {
+	hours, minutes := parseDigits(groups[2]), parseDigits(groups[3])
+	offset, err := time.ParseDuration(fmt.Sprintf("%s%dh%dm", groups[1], hours, minutes))
+	if err != nil || hours > 23 || minutes > 59 {
 		return time.Time{}, errNotTimestamp
-	case zone == time.UTC || strings.Contains(layout, "Z07"):
-		return value, nil
 	}
-	return resolveLocalTime(value, zone, !strings.Contains(layout, ":"))
+	return wallTime.Add(-offset), nil
 }
 
 func parseUnixTime(text string) (time.Time, error) {
@@ -99,31 +146,4 @@ func parseUnixTime(text string) (time.Time, error) {
 	milliseconds, _ := strconv.ParseInt(match[3], 10, 64)
 	submilliseconds, _ := time.ParseDuration("0." + match[4] + "ms")
 	return time.UnixMilli(seconds*1000 + milliseconds).Add(fraction + submilliseconds), nil
-}
-
-// reorderDate returns the three numbers of a date as year-month-day. isISO8601 is set for a timestamp like 2024-03-25T14:05.
-func (f *Format) reorderDate(parts [3]string, isISO8601 bool) (string, error) {
-	var numbers [3]int
-	for index, part := range parts {
-		numbers[index], _ = strconv.Atoi(part) // The pattern admits only digits.
-	}
-	order := f.DateOrder
-	switch {
-	case len(parts[0]) == 4 && (order != "ydm" || isISO8601):
-		order = "ymd"
-	case order != "":
-	case len(parts[2]) != 4:
-		return "", errAmbiguousYear
-	case numbers[0] > 12 || numbers[0] == numbers[1]:
-		order = "dmy"
-	case numbers[1] > 12:
-		order = "mdy"
-	default:
-		return "", errAmbiguousDate
-	}
-	year := parts[strings.IndexByte(order, 'y')]
-	if shortYear, err := time.Parse("06", year); err == nil {
-		year = strconv.Itoa(shortYear.Year())
-	}
-	return fmt.Sprintf("%s-%d-%d", year, numbers[strings.IndexByte(order, 'm')], numbers[strings.IndexByte(order, 'd')]), nil
 }

@@ -79,6 +79,9 @@ func (f Format) parseCell(fieldType string, input cell) (any, error) {
 	case "boolean":
 		return parseBoolean(input.text)
 	case "timestamp":
+		if isAbsentTime(input.text) {
+			return nil, nil
+		}
 		value, err := f.parseTimestamp(input.text)
 		return value.UTC().Format(time.RFC3339Nano), err
 	default:

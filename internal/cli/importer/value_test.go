@@ -43,7 +43,8 @@ func TestParseValue(t *testing.T) {
 		{"timestamp", Format{DateOrder: "dmy"}, []string{"01/02/2024", "1.2.24", "2024-02-01"}, "2024-02-01T00:00:00Z"},
 		{"timestamp", Format{DateOrder: "ydm"}, []string{"24.01.02", "2024/01/02", "2024-01-02", "2024-02-01T00:00"}, "2024-02-01T00:00:00Z"},
 		{"timestamp", Format{}, []string{"45376", "45376.58"}, "error: spreadsheet"},
-		{"timestamp", Format{}, []string{"2024-02-30", "yesterday", "2024-03-25 14:05 EST"}, "error: expected a date"},
+		{"timestamp", Format{}, []string{"2024-02-30", "yesterday"}, "error: expected a date"},
+		{"timestamp", Format{}, []string{"2024-03-25 14:05 CST"}, "error: does not identify one time zone"},
 		{"keywords", Format{}, []string{"a|b c", " a | b c |", `["a", "b c"]`}, "[a b c]"},
 		{"keywords", Format{}, []string{
 			`['a', 'b c']`, `[ "a", 'b\x20c', ]`, `[u'a', u'b c']`, `['a' 'b c']`, `('a', 'b c')`, `{'a', 'b c'}`, `{a,"b c"}`, `[a, b c]`, `c("a", "b c")`,
