@@ -14,7 +14,7 @@ type IncrementsRequest struct {
 // IncrementsResponse lists the counters of the requested entities whose increments do not sum to 0, by id and field.
 type IncrementsResponse struct {
 	Counters []IncrementedCounter `json:"counters"`
-	// MaxLagMS bounds the age of the acknowledged writes that the response may lack. It is nil until every node runs 0.3.0.
+	// MaxLagMS bounds the age of the acknowledged writes that the response may lack. It is nil only from a cluster with nodes before 0.3.0.
 	MaxLagMS *int64 `json:"max_lag_ms,omitzero"`
 	// IsStale is set if a stale replica answered. UnincrementedCounters then has the other stored counters, as the same replicas hold them.
 	IsStale               bool                 `json:"stale,omitzero"`

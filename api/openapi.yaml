@@ -520,7 +520,7 @@ components:
       required: [counters]
       properties:
         retention_cutoff: {type: string, format: date-time}
-        max_lag_ms: {type: integer, format: int64, description: Absent until every node runs 0.3.0.}
+        max_lag_ms: {type: integer, format: int64}
         stale: {type: boolean}
         unincremented_counters: {$ref: "#/components/schemas/IncrementsResponse/properties/counters"}
         counters:
@@ -674,7 +674,7 @@ components:
         reasons: {$ref: "#/components/schemas/Reasons"}
         took_ms: {type: number}
         viewer_missing: {type: boolean, description: The query ran with empty lists.}
-        viewer_found: {type: boolean, description: "Present if the query has a viewer. False if that is unknown or purged, or its shard is missing. Absent instead of true until an upgrade from 0.1.0 is complete."}
+        viewer_found: {type: boolean, description: "Present if the query has a viewer. False if that is unknown or purged, or its shard is missing."}
         next_cursor: {type: string, description: Present if the query has a cursor.}
         explain: {type: array, items: {$ref: "#/components/schemas/CallTrace"}}
     Hit:

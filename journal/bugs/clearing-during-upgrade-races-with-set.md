@@ -25,3 +25,7 @@ Expired entities stay on disk until the upgrade is complete.
 ## Test
 
 `TestNoClearingOpIsLoggedDuringARestoreOrAnUpgrade`. `TestKnownIssueCounterSetRacesWithClearingInOpFormat2` shows the case that stays open.
+
+## Since 0.4.0
+
+The open case needed a node of 0.2.0 that clears entities. The [minimum version](../minimum-version.md) removed that cause, and the test for it.

@@ -27,4 +27,4 @@ No peer can change that: the released code becomes ready after 5 s even if no pe
 
 ## Test
 
-`TestRaisedOpFormatRestrictsLegacyCallers` and `TestOriginRefusesChangeOfTheWrongKindForItsField`.
+`TestRaisedOpFormatRestrictsOutdatedCallers` and `TestOriginRefusesChangeOfTheWrongKindForItsField`.

@@ -32,3 +32,7 @@ One query for each batch, and a wait for the next freshness proof at the start. 
 
 `TestCounterCheckStopsOnBothSidesOfASplit`, `TestCounterCheckUsesTheLagOfTheLookup` and `TestCounterCheckRequiresAnAnswerThatCoversTheStartOfTheImport`.
 `TestKnownIssueCounterCheckTrustsAStaleLookupInOpFormat2` shows the case of an upgrade, against a mock server.
+
+## Since 0.4.0
+
+The open case needed a cluster with a node of 0.2.0. The [minimum version](../minimum-version.md) removed that cause, and the test for it.

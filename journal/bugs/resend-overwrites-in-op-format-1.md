@@ -25,3 +25,7 @@ None.
 ## Test
 
 `TestKnownIssueResendOverwritesLaterWriteInOpFormat1` runs the request parser and the merge code with both the latest format and format 1.
+
+## Since 0.4.0
+
+This needed a node of 0.1.0. The [minimum version](../minimum-version.md) removed that cause, and the test for it.

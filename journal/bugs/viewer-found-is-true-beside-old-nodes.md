@@ -23,3 +23,7 @@ Known viewers lack the key too until then.
 ## Test
 
 `TestViewerFoundIsAbsentWhileANodeMayNotReportIt`.
+
+## Since 0.4.0
+
+This needed a node of 0.1.0. The [minimum version](../minimum-version.md) removed that cause, and the test for it.

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -20,21 +21,25 @@ import (
 
 var (
 	releaseBinary = flag.String("release-binary", "", "run the clusters with this executable instead of the current source")
+	founderBinary = flag.String("founder-binary", "", "an older executable that creates the cluster and keeps running "+outdatedNodeID+", so that the op format is not raised")
 	archivePath   = flag.String("archive", "", "the archive that TestGenerateArchive writes")
 )
+
+const outdatedNodeID = "b-router-0"
 
 // minCheckpointDelay is the time after a node's start within which it takes no checkpoint.
 const minCheckpointDelay = 15 * time.Second
 
-// releaseCluster is a local cluster that is controlled through the commands of releaseBinary.
+// releaseCluster is a local cluster that is controlled through the commands of launcherBinary.
 type releaseCluster struct {
-	t         *testing.T
-	directory string
-	nodes     []localcluster.Node
+	t              *testing.T
+	directory      string
+	launcherBinary string
+	nodes          []localcluster.Node
 }
 
 func (c *releaseCluster) runLocal(arguments ...string) {
-	runCommand(c.t, *releaseBinary, slices.Concat([]string{"local"}, arguments, []string{"--dir", c.directory})...)
+	runCommand(c.t, c.launcherBinary, slices.Concat([]string{"local"}, arguments, []string{"--dir", c.directory})...)
 }
 
 func (c *releaseCluster) runOnEachNode(command string) {
@@ -63,11 +68,13 @@ func (c *releaseCluster) waitForFiles(pattern string, areExpected bool) {
 
 // startReleaseCluster returns an empty cluster whose clock is at writtenAt.
 func startReleaseCluster(t *testing.T) *releaseCluster {
-	c := &releaseCluster{t: t, directory: t.TempDir()}
+	c := &releaseCluster{t: t, directory: t.TempDir(), launcherBinary: cmp.Or(*founderBinary, *releaseBinary)}
+	serverBinary := filepath.Join(t.TempDir(), "feeddb") // The launcher starts nodes from its own path.
+	runCommand(t, "cp", c.launcherBinary, serverBinary)
 	basePort, releasePorts, err := localcluster.PickFreePorts(18)
 	t.Cleanup(releasePorts)
 	assertion.RequireNoError(t, err)
-	launcher := exec.Command(*releaseBinary, "local", "start", "--dir", c.directory, "--base-port", fmt.Sprint(basePort),
+	launcher := exec.Command(serverBinary, "local", "start", "--dir", c.directory, "--base-port", fmt.Sprint(basePort),
 		"--nodes-per-region=2", "--routers-per-region=1", "--network=none", "--shards", fmt.Sprint(shardCount))
 	assertion.RequireNoError(t, launcher.Start())
 	t.Cleanup(func() {
@@ -85,6 +92,13 @@ func startReleaseCluster(t *testing.T) *releaseCluster {
 	assertion.RequireNoError(t, os.RemoveAll(filepath.Join(c.directory, "data")))
 	c.runLocal("clock", "--offset", time.Until(writtenAt).String())
 	c.runOnEachNode("restart")
+	if *founderBinary != "" {
+		waitForConvergence(t, c.connectRouter("a"))
+		runCommand(t, "cp", "--remove-destination", *releaseBinary, serverBinary)
+		c.nodes = slices.DeleteFunc(c.nodes, func(node localcluster.Node) bool { return node.ID == outdatedNodeID })
+		c.runOnEachNode("stop")
+		c.runOnEachNode("restart")
+	}
 	return c
 }
 

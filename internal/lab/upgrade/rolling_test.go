@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -119,10 +118,8 @@ func checkRollingRestart(t *testing.T, cluster *localcluster.Cluster) {
 			return nil
 		})
 	}
-	assertion.WaitUntil(t, time.Minute, "the op format is raised", func() bool {
-		response, err := http.Get(cluster.GetRouterURLs("a")[0] + "/readyz")
-		return err == nil && response.Body.Close() == nil && response.Header.Get(api.HeaderChangeID) != ""
-	})
+	waitForLatestOpFormat(t, cluster)
+	time.Sleep(time.Second) // The loads also run under the new format.
 	stopLoads()
 	assertion.RequireNoError(t, writers.Wait())
 	for _, load := range loads {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -20,24 +22,30 @@ import (
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/storagenode/backup"
 )
 
 // previousRelease is the commit of 0.3.0, the oldest version that can run in one cluster with this one.
 const previousRelease = "88cf0e3"
 
-var releaseCommits = []string{"9d24a50", "5e376a5"}
+// archiveNames lists 0.1.0, 0.2.0, 0.3.0, and 0.3.0 beside a router of 0.1.0.
+var archiveNames = []string{"9d24a50", "5e376a5", previousRelease, previousRelease + "-beside-9d24a50"}
 
 func TestDataDirectoriesOfReleasesOpen(t *testing.T) {
-	for _, commit := range releaseCommits {
-		t.Run(commit, func(t *testing.T) { checkCluster(t, startCluster(t, extractArchive(t, commit))) })
+	for _, name := range archiveNames {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, extractArchive(t, name))
+			checkCluster(t, cluster)
+			waitForLatestOpFormat(t, cluster)
+		})
 	}
 }
 
 func TestBackupsOfReleasesRestore(t *testing.T) {
-	for _, commit := range releaseCommits {
-		t.Run(commit, func(t *testing.T) {
-			cluster, directory := startCluster(t, t.TempDir()), filepath.Join(extractArchive(t, commit), "backup")
+	for _, name := range archiveNames {
+		t.Run(name, func(t *testing.T) {
+			cluster, directory := startCluster(t, t.TempDir()), filepath.Join(extractArchive(t, name), "backup")
 			_, err := backup.Restore(t.Context(), backup.Options{Directory: directory, Client: cluster.GetClientOptions("a"), Parallelism: shardCount, Timeout: time.Minute})
 			assertion.RequireNoError(t, err)
 			checkCluster(t, cluster)
@@ -52,9 +60,9 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 	}
 }
 
-func extractArchive(t *testing.T, commit string) (directory string) {
+func extractArchive(t *testing.T, name string) (directory string) {
 	directory = t.TempDir()
-	runCommand(t, "tar", "-xzf", filepath.Join("testdata", commit+".tar.gz"), "-C", directory)
+	runCommand(t, "tar", "-xzf", filepath.Join("testdata", name+".tar.gz"), "-C", directory)
 	return directory
 }
 
@@ -85,10 +93,7 @@ func checkCluster(t *testing.T, cluster *localcluster.Cluster) {
 	waitForConvergence(t, router)
 	checkData(t, router)
 	checkLaterWrites(t, router)
-	// The set of a counter is refused until the leader has raised the op format.
-	clustertest.WaitUntilNoError(t, func() error {
-		return router.Write(t.Context(), api.Op{Collection: "videos", ID: "shared-0", Set: map[string]any{"views": 7}})
-	})
+	assertion.RequireNoError(t, router.Write(t.Context(), api.Op{Collection: "videos", ID: "shared-0", Set: map[string]any{"views": 7}}))
 	waitForConvergence(t, router)
 	checkEntity(t, router, "videos/entities/shared-0", `{"quality": 9, "views": 7, "large": 0}`)
 	// A node that discards its data gets it back from its peers, which the answers do not show.
@@ -177,3 +182,15 @@ func waitForConvergence(t *testing.T, router *client.Client) {
 		return err
 	})
 }
+
+func waitForLatestOpFormat(t *testing.T, cluster *localcluster.Cluster) {
+	assertion.WaitUntil(t, time.Minute, "a leader logs that it has raised the op format", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(cluster.Directory(), "logs", "*"))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			text, _ := os.ReadFile(path)
+			return raisedPattern.Match(text)
+		})
+	})
+}
+
+var raisedPattern = regexp.MustCompile(fmt.Sprintf(`op format raised.*op_format\W+%d\b`, schema.LatestOpFormat))
