@@ -18,7 +18,7 @@ import (
 func BenchmarkImport(b *testing.B) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if body, _ := io.ReadAll(request.Body); request.URL.Path == "/v1/increments" {
-			fmt.Fprint(writer, `{"counters": []}`) // The router's own region answers.
+			fmt.Fprint(writer, `{"counters": [], "max_lag_ms": 0}`) // The router's own region answers.
 		} else if len(body) > 0 {
 			time.Sleep(12 * time.Millisecond)
 			fmt.Fprintf(writer, `{"acknowledged": %d}`, bytes.Count(body, []byte(`{"collection"`)))

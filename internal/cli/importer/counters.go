@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -46,21 +47,21 @@ func (j *importJob) startLookup(ctx context.Context, rows []row) chan increments
 	result := make(chan incrementsResult, 1)
 	go func() {
 		for start := time.Now(); ; concurrency.Sleep(ctx, lookupRetryInterval) {
-			isCurrent, isRegionDown := true, false
-			if j.options.Counters == "" {
-				isCurrent, isRegionDown = j.checkFreshness(ctx, ids)
-			}
+			isRegionDown := j.options.Counters == "" && j.isRegionDown(ctx, ids)
 			var answer api.IncrementsResponse
 			elapsed := time.Since(j.startedAt)
 			err := j.cluster.Call(ctx, http.MethodPost, "/v1/increments", &api.IncrementsRequest{Collection: j.options.Collection, IDs: ids}, &answer)
 			canRetry := client.GetCode(err).IsRetryable() && time.Since(start) < lookupRetryTimeout
 			hasTimedOut := time.Since(start) >= staleTimeout
-			if answer.MaxLagMS != nil { // The query may have reached other replicas.
-				// In a split, a total includes only the increments of its side, as the assignment of a counter does.
-				isCurrent = *answer.MaxLagMS <= elapsed.Milliseconds() || j.options.Counters == CountersTotal && answer.IsStale && (hasTimedOut || j.isRegionDown(ctx, ids))
+			if err == nil && answer.MaxLagMS == nil {
+				err = errors.New("the cluster has nodes before 0.3.0, and cannot show whether a counter has increments; finish its upgrade first")
 			}
-			if err == nil && !isCurrent {
-				err, canRetry = j.findStaleChange(ctx, rows, ids, answer), !hasTimedOut
+			// In a split, a total includes only the increments of its side, as the assignment of a counter does.
+			acceptsStale := func() bool {
+				return j.options.Counters == CountersTotal && answer.IsStale && (hasTimedOut || j.isRegionDown(ctx, ids))
+			}
+			if err == nil && *answer.MaxLagMS > elapsed.Milliseconds() && !acceptsStale() {
+				err, canRetry = j.findStaleChange(rows, answer), !hasTimedOut
 				if err != nil && isRegionDown {
 					err, canRetry = fmt.Errorf("%w, which is unreachable", err), false
 				}

@@ -35,7 +35,7 @@ type importRecord struct {
 // The entities "purged" and "deleted" are in those states, and "incremented" has a view_count of 100 + 50.
 func (r *importRecord) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == "/v1/increments" {
-		json.NewEncoder(writer).Encode(api.IncrementsResponse{Counters: []api.IncrementedCounter{{ID: "incremented", Field: "view_count", Initial: 100, Increments: 50}}})
+		json.NewEncoder(writer).Encode(api.IncrementsResponse{MaxLagMS: new(int64), Counters: []api.IncrementedCounter{{ID: "incremented", Field: "view_count", Initial: 100, Increments: 50}}})
 		return
 	}
 	var batch api.WriteRequest

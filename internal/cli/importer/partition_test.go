@@ -73,30 +73,6 @@ func TestCounterCheckStopsOnBothSidesOfASplit(t *testing.T) {
 	}
 }
 
-func TestCounterCheckRequiresAnAnswerThatCoversTheStartOfTheImport(t *testing.T) {
-	staleTimeout = 0
-	defer func() { staleTimeout = lookupRetryTimeout }()
-	for answer, status := range map[string]int{
-		`{"degraded": true, "stale_shards": [0]}`: 200, `{"degraded": true, "missing_shards": [0]}`: 200, `{"max_lag_ms": 3600000}`: 200, `{"error": {"code": "shard_missing"}}`: 503,
-	} {
-		record := &importRecord{}
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path != "/v1/query" {
-				record.serveRequest(writer, request)
-				return
-			}
-			writer.WriteHeader(status)
-			fmt.Fprint(writer, answer)
-		}))
-		defer server.Close()
-		cluster, err := client.New(client.Options{URLs: []string{server.URL}})
-		assertion.RequireNoError(t, err)
-		if _, err := Import(t.Context(), cluster, strings.NewReader("id,view_count\nv1,150"), Options{Collection: "videos"}); !strings.Contains(fmt.Sprint(err), "--counters") {
-			t.Errorf("%s: error = %v, expected one that names --counters", answer, err)
-		}
-	}
-}
-
 func TestCounterCheckUsesTheLagOfTheLookup(t *testing.T) {
 	staleTimeout = 0
 	defer func() { staleTimeout = lookupRetryTimeout }()
@@ -106,7 +82,7 @@ func TestCounterCheckUsesTheLagOfTheLookup(t *testing.T) {
 		isImported              bool
 	}{
 		{stale, "150", "", false}, {stale, "0", "", false}, {stale, "100", "", true}, {stale, "100", CountersTotal, true}, {`{"max_lag_ms": 0}`, "150", "", true},
-		{`{"max_lag_ms": 3600000}`, "100", CountersTotal, false},
+		{`{"max_lag_ms": 3600000}`, "100", CountersTotal, false}, {`{"max_lag_ms": 3600000}`, "150", "", false}, {`{}`, "150", "", false},
 	} {
 		record := &importRecord{}
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

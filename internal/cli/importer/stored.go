@@ -40,49 +40,22 @@ func (j *importJob) queryIDs(ctx context.Context, ids, fields []string, limit in
 	return answer, err
 }
 
-// checkFreshness reports whether the shards of ids are current, and have every write that preceded the import.
-// isRegionDown is set if they are stale, since before the import, while a region is unreachable.
-func (j *importJob) checkFreshness(ctx context.Context, ids []string) (isCurrent, isRegionDown bool) {
+// isRegionDown reports whether the shards of ids are stale, since before the import, while a region is unreachable.
+func (j *importJob) isRegionDown(ctx context.Context, ids []string) bool {
 	elapsed := time.Since(j.startedAt)
 	answer, err := j.queryIDs(ctx, ids, []string{}, 1)
-	if err != nil {
-		return false, false
+	return err == nil && answer.MaxLagMS > elapsed.Milliseconds() && slices.Contains(answer.Reasons, api.ReasonRegionUnreachable)
+}
+
+// findStaleChange returns an error for a row that changes a counter, whose increments lookup may lack. An absent counter is 0.
+func (j *importJob) findStaleChange(rows []row, lookup api.IncrementsResponse) (err error) {
+	if !lookup.IsStale || j.options.Counters == CountersTotal {
+		return fmt.Errorf("a shard is stale by %d ms and may lack increments of another region", *lookup.MaxLagMS)
 	}
-	coversStart := answer.MaxLagMS <= elapsed.Milliseconds()
-	return !answer.Degraded && coversStart, answer.Degraded && !coversStart && slices.Contains(answer.Reasons, api.ReasonRegionUnreachable)
-}
-
-func (j *importJob) isRegionDown(ctx context.Context, ids []string) bool {
-	_, isDown := j.checkFreshness(ctx, ids)
-	return isDown
-}
-
-// readUnincrementedValues returns, by id and field, the counters that lookup does not list as incremented.
-// A cluster with nodes before 0.3.0 shows only those of visible entities.
-func (j *importJob) readUnincrementedValues(ctx context.Context, ids []string, lookup api.IncrementsResponse) (map[[2]string]int64, error) {
 	values := map[[2]string]int64{}
 	for _, counter := range lookup.UnincrementedCounters {
 		values[[2]string{counter.ID, counter.Field}] = counter.Initial
 	}
-	if lookup.MaxLagMS != nil {
-		return values, nil
-	}
-	fields := slices.DeleteFunc(j.mapper.listFields(), func(name string) bool { return j.mapper.fields[name].Type != "counter" })
-	entities, err := j.queryEntities(ctx, ids, fields)
-	for id, entity := range entities {
-		for _, field := range fields {
-			values[[2]string{id, field}] = entity.Fields.Int64(field)
-		}
-	}
-	return values, err
-}
-
-// findStaleChange returns an error for a row that changes a counter, whose increments lookup may lack. An absent counter is 0.
-func (j *importJob) findStaleChange(ctx context.Context, rows []row, ids []string, lookup api.IncrementsResponse) error {
-	if lookup.MaxLagMS != nil && (!lookup.IsStale || j.options.Counters == CountersTotal) {
-		return fmt.Errorf("a shard is stale by %d ms and may lack increments of another region", *lookup.MaxLagMS)
-	}
-	values, err := j.readUnincrementedValues(ctx, ids, lookup)
 	isChecked := map[[2]string]bool{} // By checkCounters.
 	for _, counter := range lookup.Counters {
 		isChecked[[2]string{counter.ID, counter.Field}] = true

@@ -17,10 +17,9 @@ func importWithoutRegion(t *testing.T, lagMS int) error {
 	record := &importRecord{}
 	var lookupCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/v1/increments" {
-			lookupCount.Add(1)
-		}
 		switch {
+		case request.URL.Path == "/v1/increments" && lookupCount.Add(1) < 2:
+			fmt.Fprint(writer, `{"stale": true, "max_lag_ms": 3600000}`)
 		case request.URL.Path != "/v1/query":
 			record.serveRequest(writer, request)
 		case lookupCount.Load() < 2:
