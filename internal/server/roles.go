@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -155,6 +156,9 @@ func (n *node) checkReady() error {
 	if err := n.meta.CheckClusterID(); err != nil {
 		return err
 	}
+	if err := checkRegion(n.config.Self, n.meta.Cache().Current().Map); err != nil {
+		return err
+	}
 	if storage := n.replica.Load(); storage != nil {
 		if err := (*storage).Ready(); err != nil {
 			return err
@@ -162,6 +166,14 @@ func (n *node) checkReady() error {
 	}
 	if n.router != nil {
 		return n.router.Ready()
+	}
+	return nil
+}
+
+// checkRegion returns an error if self can never hold a shard of layout.
+func checkRegion(self shardmap.Node, layout *shardmap.Map) error {
+	if self.ServesReads() && !slices.Contains(layout.Regions, self.Region) {
+		return fmt.Errorf("node %s is in region %q, but the cluster's regions are fixed as %q", self.ID, self.Region, layout.Regions)
 	}
 	return nil
 }

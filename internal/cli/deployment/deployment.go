@@ -91,6 +91,10 @@ func (d Deployment) loadInitialTopology(requested config.Topology) (config.Topol
 			storedPath, initial.Cluster, initial.ShardCount, requested.Cluster, requested.ShardCount)
 	}
 	for _, node := range requested.Nodes {
+		if !slices.ContainsFunc(initial.Nodes, func(stored shardmap.Node) bool { return stored.Region == node.Region }) {
+			return initial, fmt.Errorf("node %q is in region %q, which %s lacks; a cluster's regions are fixed at its creation, so restore a backup into a new cluster, "+
+				"or delete %s if the cluster has never run", node.ID, node.Region, storedPath, d.Directory)
+		}
 		stored, found := initial.FindNode(node.ID)
 		// A topology assigns RoleMeta by default, and after the first start the cluster moves it itself.
 		if found && (node.Region != stored.Region || !slices.Equal(node.WithoutRole(shardmap.RoleMeta).Roles, stored.WithoutRole(shardmap.RoleMeta).Roles)) {

@@ -118,7 +118,10 @@ func TestGenerateRefusesToContradictTheInitialTopology(t *testing.T) {
 	assertion.RequireNoError(t, err)
 	resharded := buildTopology(t, 7100, "a-1", "b-1")
 	resharded.ShardCount = 8
-	for expected, topology := range map[string]config.Topology{"with 256 shards": resharded, `node "a-1" differs`: buildTopology(t, 7200, "a-1", "b-1")} {
+	for expected, topology := range map[string]config.Topology{
+		"with 256 shards": resharded, `node "a-1" differs`: buildTopology(t, 7200, "a-1", "b-1"),
+		`node "d-1" is in region "d"`: buildTopology(t, 7100, "a-1", "b-1", "d-1"),
+	} {
 		if _, err := d.Generate(topology); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}
