@@ -160,10 +160,10 @@ func TestLaterRunsKeepSettings(t *testing.T) {
 		t.Errorf("renewal: key pair error %v, expected a new certificate and unchanged settings", err)
 	}
 
-	d.DataRoot, topology = "", buildTopology(t, 7100, "a-1", "b-1", "c-1")
+	d.DataRoot, topology = "", buildTopology(t, 7100, "a-1", "b-1", "b-2")
 	assertion.RequireNoError(t, generateWithout(savedSettingsDirectory, "nodes/b-1")) // As 0.1.0 leaves a deployment.
 	expectSetting("b-1", "data-dir: /srv/feeds/b-1")
-	expectSetting("c-1", "data-dir: /srv/feeds/c-1")
+	expectSetting("b-2", "data-dir: /srv/feeds/b-2")
 	assertion.RequireNoError(t, generateWithout("nodes"))
 	expectSetting("a-1", "data-dir: /srv/feeds/a-1")
 	expectSetting("a-1", "list-cache-mib: 16384")

@@ -54,8 +54,8 @@ func decodeHeader(encoded []byte) (decoded header, err error) {
 	switch err := json.Unmarshal(encoded, &decoded); {
 	case err != nil:
 		return header{}, newMalformedError("header: %v", err)
-	case decoded.FormatVersion < FormatVersion || decoded.FormatVersion > FormatVersion:
-		return header{}, fmt.Errorf("the data has format version %d, but this binary reads versions %d to %d", decoded.FormatVersion, FormatVersion, FormatVersion)
+	case decoded.FormatVersion < 1 || decoded.FormatVersion > FormatVersion:
+		return header{}, fmt.Errorf("the data has format version %d, but this binary reads versions 1 to %d", decoded.FormatVersion, FormatVersion)
 	case decoded.ShardCount < 1 || decoded.Catalog == nil || slices.Contains(decoded.Catalog.Collections, nil):
 		return header{}, newMalformedError("header %.80q lacks a shard count or a catalog", encoded)
 	}
