@@ -10,7 +10,10 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
 )
 
-const minBatchLength = 8
+const (
+	minBatchLength = 8
+	minRoundLength = 32
+)
 
 // traversal is the state of the best-first search over all segments.
 type traversal struct {
@@ -77,9 +80,9 @@ func (s *searcher) searchSegments() (isComplete bool) {
 		defer s.reportVisits()
 	}
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
-		missingCount := s.estimateMissingCount()
+		missingCount, minLength := s.sizeRound()
 		// Rounds grow with proposed, which every round reads.
-		for end := len(s.proposed) + len(s.unboosted) + max(missingCount, len(s.proposed)/2, 32); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
+		for end := len(s.proposed) + len(s.unboosted) + max(missingCount, len(s.proposed)/2, minLength); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
 			s.runTask()
 		}
 		lowestBound := s.top.threshold
@@ -95,6 +98,15 @@ func (s *searcher) searchSegments() (isComplete bool) {
 		}
 	}
 	return false
+}
+
+// sizeRound returns the number of candidates to evaluate next, and the least number that a round proposes.
+// A match of a text can take thousands of postings to find, so such a round ends once the result may be full.
+func (s *searcher) sizeRound() (missingCount, minLength int) {
+	if len(s.text.Terms) > 0 {
+		return max(s.top.limit-len(s.top.hits), 1), 1
+	}
+	return s.estimateMissingCount(), minRoundLength
 }
 
 // estimateMissingCount returns the number of candidates that probably completes the result.
