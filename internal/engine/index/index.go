@@ -37,7 +37,7 @@ type Options struct {
 	// If it is empty, the default temporary directory is used.
 	ScratchDirectory string
 	// MaxSegmentEntities bounds the time and temporary memory of building one segment. An entity counts
-	// once for every 256 bytes. The default and maximum is 1,048,576; lower values
+	// once for every 256 bytes. The default and maximum is 8,388,608; lower values
 	// make searches open more segments.
 	MaxSegmentEntities int
 }

@@ -64,6 +64,9 @@ func (r *Ranking) compactSegments(inputs []*Segment, weight int) {
 		return
 	}
 	build.inputs = inputs
+	if len(inputs) > 1 && !inputs[0].isFirst() {
+		build.rankOffset = inputs[0].RankOffset
+	}
 	build.entries.Reserve(entryCount)
 	for _, input := range inputs {
 		clearedFlags := uint32(0)
@@ -89,7 +92,8 @@ type build struct {
 	inputs      []*Segment
 	generation  Generation
 	entries     offheap.Buffer[buildEntry]
-	totalWeight int // Of entries.
+	totalWeight int    // Of entries.
+	rankOffset  uint32 // Of the first output. It is not 0 if the build merges the later segments of other builds.
 }
 
 // buildPart is a range of a build's sorted entries that becomes one segment.
@@ -98,6 +102,7 @@ type buildPart struct {
 	output     *Segment
 	sumLimits  offheap.Buffer[sumLimit] // By rank.
 	needsFlush bool
+	isTooLarge bool // The entries have more postings than a segment holds, so output is incomplete.
 }
 
 // forEachBatch calls visit within an epoch for consecutive batches of entries, after prefetching their
@@ -150,11 +155,8 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 func (b *build) finish() bool {
 	defer b.entries.Free()
 	sortEntries(b.store, b.entries.Items, b.parallelism)
-	parts := b.splitEntries()
-	b.forEachPart(parts, func(part *buildPart) {
-		b.indexPart(part)
-		part.needsFlush = b.hasCounters && b.lowerSumLimits(part)
-	})
+	parts := b.indexEntries()
+	b.forEachPart(parts, func(part *buildPart) { part.needsFlush = b.hasCounters && b.lowerSumLimits(part) })
 	<-b.semaphore // Before Flush, which may start another build.
 	isPublished := b.publish(parts)
 	b.forEachPart(parts, func(part *buildPart) {
@@ -174,16 +176,39 @@ func (b *build) finish() bool {
 	return isPublished
 }
 
-// splitEntries divides the sorted entries into parts of equal weight.
-func (b *build) splitEntries() (parts []*buildPart) {
-	entries, partWeight := b.entries.Items, b.totalWeight/(1+b.totalWeight/b.group.maxSegmentWeight)+1
+// indexEntries returns the indexed parts of the sorted entries. If one has too many postings, it starts again with smaller parts.
+func (b *build) indexEntries() []*buildPart {
+	for {
+		parts := b.splitEntries(int(b.group.partWeight.Load()))
+		b.forEachPart(parts, b.indexPart)
+		index := slices.IndexFunc(parts, func(part *buildPart) bool { return part.isTooLarge })
+		if index < 0 {
+			return parts
+		}
+		b.group.partWeight.Store(int64(max(parts[index].output.weight/2, 1)))
+		for _, part := range parts {
+			part.output.free()
+			part.sumLimits.Free()
+		}
+	}
+}
+
+// splitEntries divides the sorted entries into a first part, and later ones of equal weight up to maxWeight.
+func (b *build) splitEntries(maxWeight int) (parts []*buildPart) {
+	entries, remainingWeight := b.entries.Items, b.totalWeight
 	var yielder concurrency.Yielder
 	for start, end := 0, 0; start < len(entries); start = end {
-		output := &Segment{Generation: b.generation, RankOffset: uint32(start), isBusy: true}
+		output := &Segment{Generation: b.generation, RankOffset: b.rankOffset + uint32(start), isBusy: true}
+		limit := maxWeight
+		if output.isFirst() {
+			limit = min(limit, maxFirstWeight)
+		}
+		partWeight := remainingWeight/(1+remainingWeight/limit) + 1
 		for ; end < len(entries) && output.weight < partWeight; end++ {
 			output.weight += int(entries[end].weight)
 			yielder.Advance(1)
 		}
+		remainingWeight -= output.weight
 		b.assignBounds(output, entries, start, end)
 		parts = append(parts, &buildPart{entries: entries[start:end], output: output})
 	}
@@ -217,6 +242,9 @@ func (b *build) indexPart(part *buildPart) {
 		columnKeys []uint64
 	)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
+		if builder.CountPostings() > b.group.maxPostingCount {
+			return
+		}
 		b.prefetchTerms(layout, batch)
 		for index, entry := range batch {
 			rank := start + index
@@ -234,6 +262,11 @@ func (b *build) indexPart(part *buildPart) {
 			builder.Add(terms.Keys, columnKeys)
 		}
 	})
+	part.isTooLarge = builder.CountPostings() > b.group.maxPostingCount && len(part.entries) > 1
+	if part.isTooLarge {
+		builder.Discard()
+		return
+	}
 	output.Segment = builder.Finish()
 }
 

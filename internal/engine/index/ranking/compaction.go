@@ -2,6 +2,7 @@ package ranking
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,8 +18,6 @@ const (
 	// buildNanoseconds is the cost of indexing one unit of weight. Segments are also compacted once
 	// searches have lost as much time to them as the compaction takes.
 	buildNanoseconds = 1500
-	// maxCompactionOutputs bounds the memory that a compaction needs beside its inputs.
-	maxCompactionOutputs = 4
 	// maxUnpostponedWeight is the largest compaction that PostponeCompactions allows.
 	maxUnpostponedWeight = 1 << 17
 	// maxWaitingSegments is the number of compactable segments at which flushes, and so writers, wait for a compaction.
@@ -94,32 +93,43 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 	if r.isClosed.Load() {
 		return nil, 0, false
 	}
-	var compactable, rebuildCandidates []*Segment
+	var compactable, later, rebuildCandidates []*Segment
 	for _, segment := range r.View().Segments {
-		// The later segments of a build are full and hold low scores, so compacting them gains nothing.
-		if !segment.isBusy && segment.isFirst() {
+		switch {
+		case segment.isBusy:
+			continue
+		case segment.isFirst():
 			compactable = append(compactable, segment)
+		default:
+			later = append(later, segment)
 		}
-		if !segment.isBusy && segment.needsRebuild() {
+		if segment.needsRebuild() {
 			rebuildCandidates = append(rebuildCandidates, segment)
 		}
 	}
-	slices.SortFunc(compactable, func(a, b *Segment) int { return cmp.Compare(a.weight, b.weight) })
+	compareWeights := func(a, b *Segment) int { return cmp.Compare(a.weight, b.weight) }
+	slices.SortFunc(compactable, compareWeights)
+	slices.SortFunc(later, compareWeights)
 
 	// Concurrent compactions differ in size, so there are few of them, and none delays a much smaller one.
-	weightLimit := maxCompactionOutputs * r.group.maxSegmentWeight
+	weightLimit := r.group.maxCompactionWeight
 	if len(r.compactionWeights) > 0 {
 		weightLimit = slices.Min(r.compactionWeights) / 4
 	}
 	if until := r.postponedUntil.Load(); until != nil && time.Now().Before(*until) {
 		weightLimit = min(weightLimit, maxUnpostponedWeight)
 	}
-	inputs = r.chooseCompaction(compactable, ratio, weightLimit)
+	fullWeight := r.group.maxCompactionWeight * 3 / 4
+	inputs = chooseCompaction(compactable, ratio, fullWeight, weightLimit)
 	if inputs == nil && len(compactable) > maxWaitingSegments {
-		inputs, isBehind = r.chooseCompaction(compactable, ratio, maxWaitingSegments*compactable[maxWaitingSegments/2].weight), true
+		inputs, isBehind = chooseCompaction(compactable, ratio, fullWeight, maxWaitingSegments*compactable[maxWaitingSegments/2].weight), true
 	}
 	if inputs == nil && len(rebuildCandidates) > 0 && rebuildCandidates[0].weight <= weightLimit {
 		inputs, isBehind = rebuildCandidates[:1], false
+	}
+	if inputs == nil {
+		// The later segments of builds hold low scores. Only searches of rare terms open them, so only those pay for merging them.
+		inputs, isBehind = chooseCompaction(later, math.Inf(1), math.MaxInt, min(weightLimit, int(r.group.partWeight.Load())-1)), false
 	}
 	if inputs == nil {
 		return nil, 0, false
@@ -134,7 +144,8 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 }
 
 // chooseCompaction returns the longest prefix of segments, which ascend in weight, that is worth compacting, or nil.
-func (r *Ranking) chooseCompaction(segments []*Segment, ratio float64, weightLimit int) (inputs []*Segment) {
+// One is if it weighs fullWeight or ratio times its largest segment, or if searches have lost as much time to it as it takes.
+func chooseCompaction(segments []*Segment, ratio float64, fullWeight, weightLimit int) (inputs []*Segment) {
 	weight, searchCost := 0, int64(0)
 	for index, largest := range segments {
 		weight += largest.weight
@@ -142,7 +153,7 @@ func (r *Ranking) chooseCompaction(segments []*Segment, ratio float64, weightLim
 			break
 		}
 		searchCost += largest.outdatedCost.Load()
-		isLargeEnough := float64(weight) >= min(ratio*float64(largest.weight), float64((maxCompactionOutputs-1)*r.group.maxSegmentWeight))
+		isLargeEnough := float64(weight) >= min(ratio*float64(largest.weight), float64(fullWeight))
 		if index > 0 && (isLargeEnough || searchCost >= int64(weight)*buildNanoseconds) {
 			inputs = segments[:index+1]
 		}

@@ -4,16 +4,29 @@ import (
 	"math/bits"
 	"runtime"
 	"sync/atomic"
+
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
 )
 
 // compactionClassCount covers every weight of a compaction, with one class for each factor of 4.
 const compactionClassCount = 16
 
+const (
+	// maxFirstWeight is the largest first segment of a build. Only that has columns, and it is rebuilt most often.
+	maxFirstWeight = 1 << 20
+	// A compaction has up to maxCompactionOutputs full segments and segment.MaxLength of weight, which bounds
+	// the memory that it needs beside its inputs.
+	maxCompactionOutputs = 4
+)
+
 // Group bounds the temporary memory and the processors that the rankings of one collection use together,
 // so that neither grows with the number of rank profiles.
 type Group struct {
-	maxSegmentWeight int
-	rankingCount     atomic.Int32
+	maxSegmentWeight, maxCompactionWeight int
+	maxPostingCount                       int // Of one segment.
+	// partWeight starts as maxSegmentWeight, and falls whenever the entities of a part exceed maxPostingCount.
+	partWeight   atomic.Int64
+	rankingCount atomic.Int32
 	// Each semaphore holds one element for each running build of its kind. A single ranking seldom waits for one.
 	initialBuilds, flushes chan struct{}
 	compactions            [compactionClassCount]chan struct{}
@@ -23,6 +36,8 @@ type Group struct {
 func NewGroup(maxSegmentWeight int) *Group {
 	extraCount := runtime.GOMAXPROCS(0) / 4
 	group := &Group{maxSegmentWeight: maxSegmentWeight, initialBuilds: make(chan struct{}, 1), flushes: make(chan struct{}, maxBackgroundFlushes+extraCount)}
+	group.maxCompactionWeight, group.maxPostingCount = min(maxCompactionOutputs*maxSegmentWeight, segment.MaxLength), segment.MaxPostingCount
+	group.partWeight.Store(int64(maxSegmentWeight))
 	for class := range group.compactions {
 		group.compactions[class] = make(chan struct{}, 1+extraCount/2)
 	}

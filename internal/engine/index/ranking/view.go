@@ -35,7 +35,7 @@ func (v *View) PrefetchSegments() {
 type Segment struct {
 	segment.Segment
 	Columns // Empty unless RankOffset is 0.
-	// RankOffset is the number of better entries that the same build put in other segments.
+	// RankOffset is about the number of better entries that builds have put in other segments.
 	RankOffset uint32
 	// An entry is current while its slot's generation does not exceed Generation.
 	Generation Generation

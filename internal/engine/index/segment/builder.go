@@ -16,6 +16,8 @@ const (
 	endOfRank = 0
 	// maxChunkLength occurrences fill a huge page.
 	maxChunkLength = 1 << 19
+	// MaxPostingCount bounds the distinct terms of all ranks, so that every offset in Segment.postings is below denseFlag.
+	MaxPostingCount = 1 << 30
 )
 
 // Builder builds a Segment from entities that are added in rank order.
@@ -33,6 +35,7 @@ type Builder struct {
 	columns     []offheap.Buffer[uint64]
 	// The numbers of ranks that have been added, and that are in chunks.
 	rankCount, storedCount uint32
+	postingCount           int // The ordinals in chunks.
 }
 
 type builderTerm struct {
@@ -124,6 +127,7 @@ func endsWithinRank(ordinals []uint32) bool {
 
 func (b *Builder) storePendingKeys() {
 	chunk := b.reserveChunk(len(b.pendingKeys))
+	previousLength := len(chunk.Items)
 	for keys := range slices.Chunk(b.pendingKeys, 2*keysPerBatch) {
 		for (int(b.termCount)+len(keys))*3 > len(b.terms.Items)*2 {
 			b.resizeTerms(65 - int(b.shift))
@@ -131,7 +135,7 @@ func (b *Builder) storePendingKeys() {
 		chunk.Items = b.appendOrdinals(chunk.Items, keys)
 		b.yielder.Advance(4 * len(keys))
 	}
-	b.pendingKeys = b.pendingKeys[:0]
+	b.pendingKeys, b.postingCount = b.pendingKeys[:0], b.postingCount+len(chunk.Items)-previousLength
 }
 
 // appendOrdinals appends the ordinals of keys, without the repeats within a rank.
@@ -158,7 +162,21 @@ func (b *Builder) appendOrdinals(ordinals []uint32, keys []uint64) []uint32 {
 	return ordinals
 }
 
-// Finish returns the segment and frees the builder.
+// CountPostings returns an upper bound of the postings of the ranks so far.
+func (b *Builder) CountPostings() int { return b.postingCount + len(b.pendingKeys) }
+
+// Discard frees a builder that is not finished.
+func (b *Builder) Discard() {
+	b.terms.Free()
+	for index := range b.chunks {
+		b.chunks[index].Free()
+	}
+	for index := range b.columns {
+		b.columns[index].Free()
+	}
+}
+
+// Finish returns the segment and frees the builder, which has at most MaxPostingCount postings.
 func (b *Builder) Finish() Segment {
 	b.storePendingKeys()
 	segment := Segment{length: int(b.rankCount), isSparse: b.isSparse}

@@ -8,7 +8,7 @@ import (
 // A posting is a rank below a signature of the entity's dense terms, such as its language and its
 // most common words. The signature rejects most postings without the cache miss of a bitmap probe.
 const (
-	rankBits = 20
+	rankBits = 23
 	// MaxLength is the highest number of ranks in a segment.
 	MaxLength = 1 << rankBits
 	// RankMask extracts the rank of a posting.
