@@ -132,14 +132,17 @@ func TermKey(field schema.FieldID, key uint64) uint64 {
 // Terms holds the dictionary keys of one entity, and reusable memory. The zero value is ready.
 type Terms struct {
 	Keys []uint64 // With repeats.
+	// KeywordCount is the number of keys of keywords and booleans, which precede those of text.
+	KeywordCount int
 	// ConsumeBlobKeys, if set, receives the keys of each text that is a blob, instead of Keys.
 	ConsumeBlobKeys func(keys []uint64)
 
 	spans    [schema.MaxFields]struct{ start, end int32 }
 	analyzer text.Analyzer
+	wordKeys []uint64
 }
 
-// GetFieldKeys returns the part of Keys that belongs to a field.
+// GetFieldKeys returns the part of Keys that belongs to a field with terms.
 func (t *Terms) GetFieldKeys(id schema.FieldID) []uint64 {
 	return t.Keys[t.spans[id].start:t.spans[id].end]
 }
@@ -162,16 +165,18 @@ const spanBits = 28
 // DecodeTerms is the inverse of the AppendTerms of this or an earlier layout.
 func (l *Layout) DecodeTerms(terms *Terms, encoded []uint64) {
 	terms.Keys = append(terms.Keys[:0], encoded[1:][:encoded[0]]...)
+	terms.KeywordCount = 0
 	clear(terms.spans[:len(l.Fields)])
 	for _, word := range encoded[1+encoded[0]:] {
 		span := &terms.spans[word>>(2*spanBits)]
 		span.start, span.end = int32(word>>spanBits%(1<<spanBits)), int32(word%(1<<spanBits))
+		terms.KeywordCount = max(terms.KeywordCount, int(span.end))
 	}
 }
 
 // ExtractTerms replaces terms with those of an entity.
 func (l *Layout) ExtractTerms(terms *Terms, words []uint64, record Record) {
-	keys := terms.Keys[:0]
+	keys, wordKeys := terms.Keys[:0], terms.wordKeys[:0]
 	clear(terms.spans[:len(l.Fields)])
 	for index := range l.Fields {
 		if field := &l.Fields[index]; field.Type == schema.TypeBoolean && words[field.Position] != 0 {
@@ -183,27 +188,33 @@ func (l *Layout) ExtractTerms(terms *Terms, words []uint64, record Record) {
 		if position >= len(l.recordFields) {
 			break
 		}
-		field, start := &l.recordFields[position], len(keys)
-		switch field.Type {
+		switch field := &l.recordFields[position]; field.Type {
 		case schema.TypeKeyword, schema.TypeKeywords:
+			start := len(keys)
 			for keyword := range field.Keywords(body) {
 				keys = append(keys, TermKey(field.ID, l.hasher.ComputeKey(keyword)))
 			}
+			terms.spans[field.ID].start, terms.spans[field.ID].end = int32(start), int32(len(keys))
 		case schema.TypeText:
-			keys = terms.analyzer.AppendTerms(keys, body)
-			filter := (*TermFilter)(record.findBlob(body))
-			if filter != nil {
-				filter.AddAllTerms(keys[start:])
-			}
-			for index := start; index < len(keys); index++ {
-				keys[index] = TermKey(TextField, keys[index])
-			}
-			if filter != nil && terms.ConsumeBlobKeys != nil {
-				terms.ConsumeBlobKeys(keys[start:])
-				keys = keys[:start]
-			}
+			wordKeys = terms.appendWordKeys(wordKeys, body, (*TermFilter)(record.findBlob(body)))
 		}
-		terms.spans[field.ID].start, terms.spans[field.ID].end = int32(start), int32(len(keys))
 	}
-	terms.Keys = keys
+	terms.Keys, terms.KeywordCount, terms.wordKeys = append(keys, wordKeys...), len(keys), wordKeys
+}
+
+// appendWordKeys appends the keys of a text. filter is nil unless that is a blob.
+func (t *Terms) appendWordKeys(keys []uint64, body []byte, filter *TermFilter) []uint64 {
+	start := len(keys)
+	keys = t.analyzer.AppendTerms(keys, body)
+	if filter != nil {
+		filter.AddAllTerms(keys[start:])
+	}
+	for index := start; index < len(keys); index++ {
+		keys[index] = TermKey(TextField, keys[index])
+	}
+	if filter != nil && t.ConsumeBlobKeys != nil {
+		t.ConsumeBlobKeys(keys[start:])
+		return keys[:start]
+	}
+	return keys
 }

@@ -73,7 +73,7 @@ func (r *Run) indexTerms(terms *termLists) {
 	builder := segment.NewSparseBuilder(len(r.Entries), len(terms.keys))
 	r.stepBounds = make([]float64, 0, len(r.Entries)/StepLength+1)
 	for index := range r.Entries {
-		builder.Add(terms.getList(index), nil)
+		builder.Add(nil, terms.getList(index), nil)
 		if index%StepLength == 0 {
 			r.stepBounds = append(r.stepBounds, r.Entries[index].Bound)
 		}

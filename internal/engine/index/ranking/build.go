@@ -238,7 +238,7 @@ func (b *build) indexPart(part *buildPart) {
 	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
 	var (
 		row        entity.Row
-		terms      = entity.Terms{ConsumeBlobKeys: builder.AddKeys}
+		terms      = entity.Terms{ConsumeBlobKeys: builder.AddWords}
 		columnKeys []uint64
 	)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
@@ -248,7 +248,7 @@ func (b *build) indexPart(part *buildPart) {
 		b.prefetchTerms(layout, batch)
 		for index, entry := range batch {
 			rank := start + index
-			output.slots.Items[rank], terms.Keys, columnKeys = entry.taggedSlot, terms.Keys[:0], columnKeys[:0]
+			output.slots.Items[rank], terms.Keys, terms.KeywordCount, columnKeys = entry.taggedSlot, terms.Keys[:0], 0, columnKeys[:0]
 			if layout.ReadRow(entry.slot(), &row) && b.readTerms(layout, entry.slot(), &row, &terms) {
 				for column := range rangeFields {
 					key, _ := rangeFields[column].Key(row.Words)
@@ -259,7 +259,7 @@ func (b *build) indexPart(part *buildPart) {
 				}
 				part.sumLimits.Items[rank] = b.encodeSumLimit(b.computeMaxSum(output.Bound(uint32(rank)), &row))
 			}
-			builder.Add(terms.Keys, columnKeys)
+			builder.Add(terms.Keys[terms.KeywordCount:], terms.Keys[:terms.KeywordCount], columnKeys)
 		}
 	})
 	part.isTooLarge = builder.CountPostings() > b.group.maxPostingCount && len(part.entries) > 1

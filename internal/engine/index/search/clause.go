@@ -69,6 +69,18 @@ func (c *clause) finish(rankCount int) (head uint32) {
 	return head
 }
 
+// getTextBits returns the bits that the text signatures of driver have for every rank in the set.
+func (c *clause) getTextBits(driver *segment.List) uint32 {
+	if c.isNegated || len(c.lists) != 1 || driver.TextBits == 0 {
+		return 0
+	}
+	// A signature lacks the bits of its own list, which has the same TextBits.
+	if list := &c.lists[0]; list.Count >= driver.Count && list.TextBits != driver.TextBits {
+		return list.TextBits
+	}
+	return 0
+}
+
 // getBitmap returns at least the first wordCount words of the set, of totalWordCount.
 func (c *clause) getBitmap(wordCount, totalWordCount int) []uint64 {
 	if wordCount > len(c.bitmap) {
@@ -112,17 +124,6 @@ func (c *clause) addLists(words []uint64, start int) {
 			list.Postings = postings
 		}
 	}
-}
-
-// filterBySignature stores in output the ranks of the postings that have all bits of signature.
-func filterBySignature(output, postings []uint32, signature uint32) []uint32 {
-	output = output[:len(postings)]
-	count := 0
-	for _, posting := range postings {
-		output[count] = posting & segment.RankMask
-		count += toInt(posting&signature == signature)
-	}
-	return output[:count]
 }
 
 // filterByBitmap removes the ranks that are not in bitmap. It loads all words before it uses any, so

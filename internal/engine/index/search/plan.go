@@ -20,14 +20,14 @@ const maxTrimmedBuckets = 4
 
 // segmentPlan is the way in which a search reads one segment.
 type segmentPlan struct {
-	segment   *ranking.Segment
-	rankCount uint32
-	isOpen    bool
-	clauses   []*clause // By ascending count.
-	firstRank uint32    // No lower rank is in all clauses.
-	matchRate float64   // The share of the ranks that is in all clauses, if those are independent.
-	signature uint32    // Part of the posting of every match.
-	pending   checks
+	segment     *ranking.Segment
+	rankCount   uint32
+	isOpen      bool
+	clauses     []*clause // By ascending count.
+	firstRank   uint32    // No lower rank is in all clauses.
+	matchRate   float64   // The share of the ranks that is in all clauses, if those are independent.
+	postingBits uint32    // Part of the posting of every match.
+	pending     checks
 	// usesColumns is set while one cursor reads all ranks and takes their boosts from the columns.
 	usesColumns bool
 	// With lostBoost, no entry from lostRank on can reach the result.
@@ -72,7 +72,7 @@ func (p *segmentPlan) addClause(added *clause) bool {
 		return added.isNegated
 	}
 	if len(added.lists) == 1 && !added.isNegated {
-		p.signature |= added.lists[0].Signature
+		p.postingBits |= added.lists[0].PostingBits
 	}
 	p.matchRate *= float64(added.count) / float64(p.rankCount)
 	position := len(p.clauses)

@@ -9,11 +9,14 @@ import (
 // Estimated costs. They choose between strategies and space the readings of the clock.
 const (
 	postingNanoseconds   = 2
+	probeNanoseconds     = 8
 	columnNanoseconds    = 16
 	lookupNanoseconds    = 25
 	cursorNanoseconds    = 80
 	candidateNanoseconds = 80
 	segmentNanoseconds   = 3000
+	// elementsPerNanosecond is the speed at which vector instructions read postings or bitmap words.
+	elementsPerNanosecond = 2
 )
 
 const (

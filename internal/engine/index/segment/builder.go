@@ -12,7 +12,7 @@ import (
 const (
 	// keysPerBatch is the number of term keys whose cache misses are overlapped.
 	keysPerBatch = 256
-	// endOfRank follows the term keys of a rank, and their ordinals.
+	// endOfRank follows the ordinals of a rank. Among the pending keys, one follows its words, and another its keywords.
 	endOfRank = 0
 	// maxChunkLength occurrences fill a huge page.
 	maxChunkLength = 1 << 19
@@ -28,6 +28,9 @@ type Builder struct {
 	terms     offheap.Buffer[builderTerm]
 	shift     uint
 	termCount uint32
+	isWord    []bool // By ordinal.
+	// areWordsStored is set while the next pending key is a keyword of its rank, or the end of those.
+	areWordsStored bool
 	// chunks holds the ordinals of the distinct terms of each rank. No rank spans two chunks.
 	chunks      []offheap.Buffer[uint32]
 	chunkLength int
@@ -62,7 +65,7 @@ func NewSparseBuilder(rankCount, keyCount int) *Builder {
 func (b *Builder) TermCount() int { return int(b.termCount) }
 
 func newBuilder(rankCount, columnCount, keyCount int) *Builder {
-	builder := &Builder{columns: make([]offheap.Buffer[uint64], columnCount), chunkLength: min(keyCount+rankCount, maxChunkLength)}
+	builder := &Builder{columns: make([]offheap.Buffer[uint64], columnCount), chunkLength: min(keyCount+2*rankCount, maxChunkLength), isWord: []bool{endOfRank: false}}
 	for index := range builder.columns {
 		builder.columns[index] = offheap.NewBuffer[uint64](rankCount)
 	}
@@ -90,9 +93,10 @@ func (b *Builder) resizeTerms(sizeBits int) {
 	previous.Free()
 }
 
-// Add adds the next rank, with its nonzero term keys, which may repeat, and its key in each range column.
-func (b *Builder) Add(termKeys, columnKeys []uint64) {
-	b.pendingKeys = append(append(b.pendingKeys, termKeys...), endOfRank)
+// Add adds the next rank, with its key in each range column. Its term keys are nonzero, and may repeat.
+func (b *Builder) Add(wordKeys, keywordKeys, columnKeys []uint64) {
+	b.pendingKeys = append(append(b.pendingKeys, wordKeys...), endOfRank)
+	b.pendingKeys = append(append(b.pendingKeys, keywordKeys...), endOfRank)
 	for column, key := range columnKeys {
 		b.columns[column].Items[b.rankCount] = key
 	}
@@ -102,9 +106,9 @@ func (b *Builder) Add(termKeys, columnKeys []uint64) {
 	}
 }
 
-// AddKeys adds some of the term keys of the next rank, ahead of its Add.
-func (b *Builder) AddKeys(termKeys []uint64) {
-	for keys := range slices.Chunk(termKeys, 2*keysPerBatch) {
+// AddWords adds some of the wordKeys of the next rank, ahead of its Add.
+func (b *Builder) AddWords(wordKeys []uint64) {
+	for keys := range slices.Chunk(wordKeys, 2*keysPerBatch) {
 		b.pendingKeys = append(b.pendingKeys, keys...)
 		b.storePendingKeys()
 	}
@@ -146,14 +150,17 @@ func (b *Builder) appendOrdinals(ordinals []uint32, keys []uint64) []uint32 {
 	}
 	for _, key := range keys {
 		if key == endOfRank {
-			ordinals = append(ordinals, endOfRank)
-			b.storedCount++
+			if b.areWordsStored {
+				ordinals = append(ordinals, endOfRank)
+				b.storedCount++
+			}
+			b.areWordsStored = !b.areWordsStored
 			continue
 		}
 		term := findTerm(terms, shift, key)
 		if term.key == 0 {
 			b.termCount++
-			term.key, term.ordinal = key, b.termCount
+			term.key, term.ordinal, b.isWord = key, b.termCount, append(b.isWord, !b.areWordsStored)
 		}
 		if term.position <= b.storedCount {
 			term.position, ordinals = b.storedCount+1, append(ordinals, term.ordinal)
@@ -180,7 +187,7 @@ func (b *Builder) Discard() {
 func (b *Builder) Finish() Segment {
 	b.storePendingKeys()
 	segment := Segment{length: int(b.rankCount), isSparse: b.isSparse}
-	segment.invertOccurrences(b.sortTerms(), b.chunks, &b.yielder)
+	segment.invertOccurrences(b.sortTerms(), b.isWord, b.chunks, &b.yielder)
 	b.terms.Free()
 	for index := range b.columns {
 		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.yielder))

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,7 +30,7 @@ func TestBuilderListsTheRanksOfEachTerm(t *testing.T) {
 				keys[index] = uint64(math.Exp(12*random.Float64())) * 0x9e3779b97f4a7c15
 				expected[keys[index]] = append(expected[keys[index]], rank)
 			}
-			builder.Add(keys, nil)
+			builder.Add(keys, nil, nil)
 		}
 		segment := builder.Finish()
 		for key, ranks := range expected {
@@ -42,5 +43,46 @@ func TestBuilderListsTheRanksOfEachTerm(t *testing.T) {
 			t.Errorf("rankCount %d: found a term that was not added", rankCount)
 		}
 		segment.Free()
+	}
+}
+
+// The signature of a posting must have the bits of each of the rank's terms that a search can require beside it.
+func TestSignaturesHaveTheBitsOfLongerLists(t *testing.T) {
+	const rankCount = 20_000
+	random, builder, termsByRank := rand.New(rand.NewPCG(1, 2)), NewBuilder(rankCount, 0), make([][]uint64, rankCount)
+	for rank := range termsByRank {
+		keys := make([]uint64, 2+random.IntN(10)+60*(rank%500/499))
+		for index := range keys {
+			keys[index] = uint64(math.Exp(7*random.Float64())) * 0x9e3779b97f4a7c15
+		}
+		keys[0], keys[1] = ^keys[0], ^keys[1]
+		termsByRank[rank] = keys
+		builder.Add(keys[2:], keys[:2], nil)
+	}
+	segment := builder.Finish()
+	defer segment.Free()
+	signedCount, setBitCount := 0, 0
+	for rank, keys := range termsByRank {
+		for _, key := range keys {
+			list := segment.List(segment.FindTerm(key))
+			position, found := slices.BinarySearchFunc(list.Postings, rank, func(posting uint32, rank int) int { return int(posting&RankMask) - rank })
+			if !found {
+				continue
+			}
+			posting, signature := list.Postings[position], uint32(math.MaxUint32)
+			if signatures := list.TextSignatures(); signatures != nil {
+				signature = signatures[position]
+				signedCount, setBitCount = signedCount+1, setBitCount+bits.OnesCount32(signature)
+			}
+			for _, otherKey := range keys {
+				other := segment.List(segment.FindTerm(otherKey))
+				if other.PostingBits&^posting != 0 || (otherKey != key && other.Count >= list.Count && other.TextBits&^signature != 0) {
+					t.Fatalf("rank %d has the posting %x and the signature %x, expected the bits %x and %x", rank, posting, signature, other.PostingBits, other.TextBits)
+				}
+			}
+		}
+	}
+	if signedCount < rankCount || setBitCount > 12*signedCount {
+		t.Errorf("%d signatures have %d bits set, expected at least %d signatures with at most 12 bits each", signedCount, setBitCount, rankCount)
 	}
 }

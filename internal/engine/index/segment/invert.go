@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -17,15 +18,22 @@ type inverter struct {
 	*Segment
 	yielder *concurrency.Yielder
 	cursors []uint32 // By ordinal.
-	// By the number of a bitmap: its signature, and its word for the current 64 ranks.
-	signatures []uint32
+	// signedTerms is indexed by ordinal, and empty if the segment has no text signatures.
+	signedTerms offheap.Buffer[signedTerm]
+	// By the number of a bitmap: its term, and its word for the current 64 ranks.
+	denseTerms []denseTerm
 	openWords  []uint64
 	// The ordinals of the sparse terms of one rank, and the numbers of its bitmaps.
 	sparse, dense []uint32
 }
 
+// signedTerm is the length of a list with text signatures, above its TextBits. It is 0 for any other list.
+type signedTerm uint64
+
+func (t signedTerm) count() uint32 { return uint32(t >> 32) }
+
 // invertOccurrences fills the dictionary and the lists, and frees chunks. terms is in descending key order.
-func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer[uint32], yielder *concurrency.Yielder) {
+func (s *Segment) invertOccurrences(terms []builderTerm, isWord []bool, chunks []offheap.Buffer[uint32], yielder *concurrency.Yielder) {
 	cursors := offheap.NewBuffer[uint32](1 + len(terms))
 	defer cursors.Free()
 	for _, chunk := range chunks {
@@ -37,7 +45,13 @@ func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer
 		}
 	}
 	v := inverter{Segment: s, yielder: yielder, cursors: cursors.Items}
-	v.allocateLists(terms)
+	if v.suitsTextSignatures(isWord) {
+		v.signedTerms = offheap.NewBuffer[signedTerm](len(isWord))
+		defer v.signedTerms.Free()
+	} else {
+		clear(isWord)
+	}
+	v.allocateLists(terms, isWord)
 	v.assignCursors(terms)
 	rank := uint32(0)
 	for index := range chunks {
@@ -51,20 +65,34 @@ func (s *Segment) invertOccurrences(terms []builderTerm, chunks []offheap.Buffer
 	v.fillDictionary(terms)
 }
 
+// suitsTextSignatures reports whether the ranks have words, and few enough. cursors holds the number of ranks of each term.
+func (v *inverter) suitsTextSignatures(isWord []bool) bool {
+	wordCount := 0
+	for ordinal, count := range v.cursors {
+		if isWord[ordinal] {
+			wordCount += int(count)
+		}
+		v.yielder.Advance(1)
+	}
+	return wordCount > 0 && wordCount <= maxSignedWords*v.length
+}
+
 // maxSparseTerms is the term count up to which a dictionary is half empty, which shortens its probes.
 const maxSparseTerms = 1 << 17
 
 // allocateLists sizes the dictionary and the lists. cursors holds the number of ranks of each term.
-func (v *inverter) allocateLists(terms []builderTerm) {
+func (v *inverter) allocateLists(terms []builderTerm, isWord []bool) {
 	v.homeCount = uint64(1 + len(terms) + max(len(terms)/4, min(len(terms), maxSparseTerms)))
 	end, postingCount := uint64(0), 1
-	var denseCounts []int
 	for _, term := range terms {
 		end = max(end, v.findHome(term.key)) + 1
 		switch count := v.cursors[term.ordinal]; {
 		case count == 1:
 		case v.isDense(count):
-			postingCount, denseCounts = postingCount+3, append(denseCounts, int(count))
+			postingCount, v.denseTerms = postingCount+bitmapHeaderWords, append(v.denseTerms, denseTerm{count: int(count), isWord: isWord[term.ordinal]})
+		case count >= minSignedPostings && isWord[term.ordinal]:
+			postingCount += 1 + 2*int(count)
+			v.signedTerms.Items[term.ordinal] = signedTerm(count)<<32 | signedTerm(computeSparseTextBits(term.key))
 		default:
 			postingCount += 1 + int(count)
 		}
@@ -76,8 +104,8 @@ func (v *inverter) allocateLists(terms []builderTerm) {
 		return
 	}
 	v.dictionary, v.postings = offheap.NewBuffer[Term](dictionaryLength), offheap.NewBuffer[uint32](postingCount)
-	v.bitmaps, v.signatures = offheap.NewBuffer[uint64](len(denseCounts)*v.WordCount()), assignSignatures(denseCounts, v.length)
-	v.openWords = make([]uint64, len(denseCounts))
+	v.bitmaps, v.openWords = offheap.NewBuffer[uint64](len(v.denseTerms)*v.WordCount()), make([]uint64, len(v.denseTerms))
+	assignDenseBits(v.denseTerms, v.length)
 }
 
 // assignCursors writes the header of each list, and replaces the counts in cursors.
@@ -89,8 +117,12 @@ func (v *inverter) assignCursors(terms []builderTerm) {
 		case *cursor == 1:
 			term.position, *cursor = 0, 0
 		case v.isDense(*cursor):
-			postings[offset], postings[offset+1], postings[offset+2] = *cursor, bitmapNumber, v.signatures[bitmapNumber]
-			term.position, *cursor, offset, bitmapNumber = offset, denseFlag|bitmapNumber, offset+3, bitmapNumber+1
+			dense := &v.denseTerms[bitmapNumber]
+			*(*[bitmapHeaderWords]uint32)(postings[offset:]) = [...]uint32{*cursor, bitmapNumber, dense.postingBits, dense.textBits}
+			term.position, *cursor, offset, bitmapNumber = offset, denseFlag|bitmapNumber, offset+bitmapHeaderWords, bitmapNumber+1
+		case len(v.signedTerms.Items) > 0 && v.signedTerms.Items[term.ordinal] != 0:
+			postings[offset] = *cursor | signedFlag
+			term.position, *cursor, offset = offset, offset+1, offset+1+2**cursor
 		default:
 			postings[offset] = *cursor
 			term.position, *cursor, offset = offset, offset+1, offset+1+*cursor
@@ -111,10 +143,13 @@ func (v *inverter) addRank(rank uint32, ordinals []uint32) {
 		sparse[index-denseCount], dense[denseCount] = ordinal, cursor&^denseFlag
 		denseCount += int(cursor / denseFlag)
 	}
-	posting, postings := rank, v.postings.Items
+	posting, textBits, postings := rank, uint32(0), v.postings.Items
 	for _, number := range dense[:denseCount] {
 		v.openWords[number] |= 1 << (rank % 64)
-		posting |= v.signatures[number]
+		posting, textBits = posting|v.denseTerms[number].postingBits, textBits|v.denseTerms[number].textBits
+	}
+	if len(v.signedTerms.Items) > 0 {
+		v.storeTextSignatures(sparse[:len(ordinals)-denseCount], textBits)
 	}
 	for _, ordinal := range sparse[:len(ordinals)-denseCount] {
 		cursor := cursors[ordinal]
@@ -131,6 +166,37 @@ func (v *inverter) addRank(rank uint32, ordinals []uint32) {
 		clear(v.openWords)
 	}
 	v.yielder.Advance(1 + len(ordinals))
+}
+
+// storeTextSignatures stores the signatures of the next postings of a rank's sparse terms. denseBits are those of its dense words.
+func (v *inverter) storeTextSignatures(ordinals []uint32, denseBits uint32) {
+	terms, cursors, postings := v.signedTerms.Items, v.cursors, v.postings.Items
+	if len(ordinals) > maxSignedWords {
+		for _, ordinal := range ordinals {
+			if term := terms[ordinal]; term != 0 {
+				postings[cursors[ordinal]+term.count()] = math.MaxUint32
+			}
+		}
+		return
+	}
+	var (
+		signed    [maxSignedWords]signedTerm
+		positions [maxSignedWords]uint32
+	)
+	count := 0
+	for _, ordinal := range ordinals { // Branches on the terms would be mispredicted.
+		term := terms[ordinal]
+		signed[count%maxSignedWords], positions[count%maxSignedWords] = term, cursors[ordinal]+term.count()
+		count += int(-term >> 63)
+	}
+	for index, term := range signed[:count] {
+		signature, shortest := denseBits, signedTerm(term.count())<<32
+		signed[index] = 0
+		for _, other := range signed[:count] {
+			signature |= uint32(other) &^ uint32(int64(other-shortest)>>63)
+		}
+		signed[index], postings[positions[index]] = term, signature
+	}
 }
 
 func (v *inverter) fillDictionary(terms []builderTerm) {

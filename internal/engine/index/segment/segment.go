@@ -12,6 +12,11 @@ import (
 // denseRatio selects the representation: a list with at least one in denseRatio of all ranks is a bitmap.
 const denseRatio = 64
 
+const (
+	signedFlag        = 1 << 31
+	bitmapHeaderWords = 4
+)
+
 // Segment is an immutable inverted index.
 type Segment struct {
 	length   int
@@ -20,7 +25,8 @@ type Segment struct {
 	// and an empty entry (key 0) ends every probe.
 	dictionary offheap.Buffer[Term]
 	homeCount  uint64
-	// postings holds for each list its length, followed by its postings, or by the number of its bitmap and its signature.
+	// postings holds for each list its length. A bitmap's number, PostingBits and TextBits follow that.
+	// Otherwise the postings do, and then their text signatures if the length has signedFlag.
 	postings offheap.Buffer[uint32]
 	bitmaps  offheap.Buffer[uint64]
 	ranges   []RangeIndex
@@ -42,8 +48,17 @@ type List struct {
 	Bitmap   []uint64
 	Head     uint32
 	Count    uint32
-	// Signature is part of the posting of each of the ranks in every term's list. It may be 0.
-	Signature uint32
+	// PostingBits is part of the posting of each of the ranks in every term's list. TextBits is part of
+	// their text signatures in every other list that is no longer than this one. Both may be 0.
+	PostingBits, TextBits uint32
+}
+
+// TextSignatures returns the signatures that are parallel to the whole of Postings, or nil if the list has none.
+func (l *List) TextSignatures() []uint32 {
+	if l.TextBits == 0 || l.Postings == nil {
+		return nil
+	}
+	return l.Postings[l.Count : 2*l.Count]
 }
 
 // Len returns the number of ranks.
@@ -89,15 +104,26 @@ func (s *Segment) ProbeTerm(key uint64) *Term {
 func (t *Term) HasKey(key uint64) bool { return t.key == key }
 
 // CountRanks returns the length of the list of a term of this segment.
-func (s *Segment) CountRanks(term *Term) int { return max(1, int(s.postings.Items[term.offset])) }
+func (s *Segment) CountRanks(term *Term) int {
+	return max(1, int(s.postings.Items[term.offset]&^signedFlag))
+}
 
 // List returns the posting list of a term of this segment.
 func (s *Segment) List(term *Term) List {
-	if stored := s.postings.Items[term.offset:]; term.offset != 0 && s.isDense(stored[0]) {
-		return List{Bitmap: s.findBitmap(stored[1]), Signature: stored[2], Head: term.Head(), Count: stored[0]}
+	if term.offset == 0 {
+		return List{Postings: term.head[:], Head: term.Head(), Count: 1}
 	}
-	postings := s.Postings(term)
-	return List{Postings: postings, Head: term.Head(), Count: uint32(len(postings))}
+	stored := s.postings.Items[term.offset:]
+	list := List{Head: term.Head(), Count: stored[0] &^ signedFlag}
+	if s.isDense(list.Count) {
+		list.Bitmap, list.PostingBits, list.TextBits = s.findBitmap(stored[1]), stored[2], stored[3]
+		return list
+	}
+	list.Postings = stored[1:][:list.Count]
+	if stored[0]&signedFlag != 0 {
+		list.TextBits = computeSparseTextBits(term.key)
+	}
+	return list
 }
 
 // Postings returns the list of a term of this segment that is not a bitmap.
@@ -105,7 +131,7 @@ func (s *Segment) Postings(term *Term) []uint32 {
 	if term.offset == 0 {
 		return term.head[:]
 	}
-	return s.postings.Items[term.offset+1:][:s.postings.Items[term.offset]]
+	return s.postings.Items[term.offset+1:][:s.postings.Items[term.offset]&^signedFlag]
 }
 
 func (s *Segment) findBitmap(number uint32) []uint64 {

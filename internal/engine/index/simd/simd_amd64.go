@@ -1,0 +1,23 @@
+package simd
+
+import "golang.org/x/sys/cpu"
+
+// hasAVX2 is false under GODEBUG=cpu.avx2=off.
+var hasAVX2 = cpu.X86.HasAVX2
+
+// Each count is positive, and a multiple of the elements in a vector.
+
+//go:noescape
+func selectRanksAVX2(ranks, postings, signatures *uint32, count, targetCount int, filter *PostingFilter) (rankCount, readCount int)
+
+//go:noescape
+func intersectAVX2(output, left, right *uint64, count int)
+
+//go:noescape
+func countZeroWordsAVX2(words *uint64, count int) int
+
+//go:noescape
+func addWeightAVX2(sums *uint8, words *uint64, wordCount int, weight uint8)
+
+//go:noescape
+func keepAtLeastAVX2(words *uint64, sums *uint8, wordCount int, minimum uint8)

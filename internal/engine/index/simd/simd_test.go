@@ -1,0 +1,101 @@
+package simd
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// forEachImplementation calls check with lengths around those of the vectors, with AVX2 if the processor has it and without.
+func forEachImplementation(t *testing.T, check func(random *rand.Rand, length int)) {
+	defer func(previous bool) { hasAVX2 = previous }(hasAVX2)
+	for _, usesAVX2 := range []bool{hasAVX2, false} {
+		hasAVX2 = usesAVX2
+		random := rand.New(rand.NewPCG(1, 2))
+		for trial := range 2000 {
+			check(random, trial%70)
+			if t.Failed() {
+				t.Fatalf("trial %d with hasAVX2 = %t failed", trial, hasAVX2)
+			}
+		}
+	}
+}
+
+func drawValues[T uint8 | uint32 | uint64](random *rand.Rand, length int) []T {
+	values, zeroCount := make([]T, length), random.IntN(length+1)
+	for index := range values {
+		if index >= zeroCount || zeroCount%2 == 1 {
+			values[index] = T(random.Uint64())
+		}
+	}
+	return values
+}
+
+func TestSelectRanks(t *testing.T) {
+	forEachImplementation(t, func(random *rand.Rand, length int) {
+		postings, signatures, targetCount := drawValues[uint32](random, length), drawValues[uint32](random, length), 1+random.IntN(40)
+		filter := PostingFilter{PostingBits: random.Uint32N(3) << 30, SignatureBits: random.Uint32N(4) << random.IntN(31), RankMask: 1<<23 - 1}
+		var expected []uint32
+		expectedReadCount := 0
+		for ; expectedReadCount < length && (expectedReadCount%8 != 0 || len(expected) < targetCount); expectedReadCount++ {
+			posting, signature := postings[expectedReadCount], signatures[expectedReadCount]
+			if posting&filter.PostingBits == filter.PostingBits && signature&filter.SignatureBits == filter.SignatureBits {
+				expected = append(expected, posting&filter.RankMask)
+			}
+		}
+		ranks := make([]uint32, targetCount+7)
+		if count, readCount := filter.SelectRanks(ranks, postings, signatures, targetCount); !slices.Equal(ranks[:count], expected) || readCount != expectedReadCount {
+			t.Errorf("SelectRanks read %d postings and selected %v, expected %d and %v", readCount, ranks[:count], expectedReadCount, expected)
+		}
+	})
+}
+
+func TestIntersect(t *testing.T) {
+	forEachImplementation(t, func(random *rand.Rand, length int) {
+		left, right := drawValues[uint64](random, length+1), drawValues[uint64](random, length)
+		expected := slices.Clone(left)
+		for index, word := range right {
+			expected[index] &= word
+		}
+		if Intersect(left[:length], left, right); !slices.Equal(left, expected) {
+			t.Errorf("Intersect gave %x, expected %x", left, expected)
+		}
+	})
+}
+
+func TestCountZeroWords(t *testing.T) {
+	forEachImplementation(t, func(random *rand.Rand, length int) {
+		words := append(drawValues[uint64](random, length), 1)
+		if count, expected := CountZeroWords(words[:length]), slices.IndexFunc(words, func(word uint64) bool { return word != 0 }); count != expected {
+			t.Errorf("CountZeroWords(%x) = %d, expected %d", words[:length], count, expected)
+		}
+	})
+}
+
+func TestAddWeight(t *testing.T) {
+	forEachImplementation(t, func(random *rand.Rand, length int) {
+		words, sums, weight := drawValues[uint64](random, length), drawValues[uint8](random, 64*length+1), random.IntN(256)
+		expected := slices.Clone(sums)
+		for index := range 64 * length {
+			expected[index] = uint8(min(int(sums[index])+weight*int(words[index/64]>>(index%64)&1), 255))
+		}
+		if AddWeight(sums, words, uint8(weight)); !slices.Equal(sums, expected) {
+			t.Errorf("AddWeight of %d gave %v, expected %v", weight, sums, expected)
+		}
+	})
+}
+
+func TestKeepAtLeast(t *testing.T) {
+	forEachImplementation(t, func(random *rand.Rand, length int) {
+		words, sums, minimum := drawValues[uint64](random, length+1), drawValues[uint8](random, 64*length), uint8(random.IntN(256))
+		expected := slices.Clone(words)
+		for index, sum := range sums {
+			if sum < minimum {
+				expected[index/64] &^= 1 << (index % 64)
+			}
+		}
+		if KeepAtLeast(words[:length], sums, minimum); !slices.Equal(words, expected) {
+			t.Errorf("KeepAtLeast of %d gave %x, expected %x", minimum, words, expected)
+		}
+	})
+}
