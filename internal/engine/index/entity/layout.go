@@ -150,6 +150,14 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 	return &l
 }
 
+// FindRangeColumn returns the index of a number or timestamp field in RangeFields.
+func (l *Layout) FindRangeColumn(id schema.FieldID) (column int) {
+	for l.RangeFields[column].ID != id {
+		column++
+	}
+	return column
+}
+
 // Counters returns the counter fields in FieldID order.
 func (l *Layout) Counters() []*Field { return l.counters }
 

@@ -166,7 +166,11 @@ func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment
 // planRange adds the buckets that a filter on a number or timestamp overlaps, or the complement of
 // the other buckets if those are smaller. The rows decide within the buckets at the ends.
 func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
-	buckets := plan.segment.Buckets(slices.IndexFunc(s.layout.RangeFields, func(field entity.Field) bool { return field.ID == filter.field.ID }))
+	column := s.layout.FindRangeColumn(filter.field.ID)
+	if plan.prefersRows(column, filter) {
+		return true
+	}
+	buckets := plan.segment.Buckets(column)
 	overlaps := func(bucket *segment.Bucket) bool {
 		return bucket.Maximum != 0 && filter.overlaps(bucket.Minimum, bucket.Maximum)
 	}
@@ -188,6 +192,17 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 		}
 	}
 	return plan.addClause(values)
+}
+
+// prefersRows reports whether testing the rows of the matches so far costs less than the clause of a filter on a range column.
+// That is the case if there are very few, or if the filter passes nearly all ranks, as the cutoff of a retention does.
+func (p *segmentPlan) prefersRows(column int, filter *condition) bool {
+	matchCount := p.matchRate * float64(p.rankCount)
+	if isScanCheaper(bucketsNanoseconds, matchCount) {
+		return true
+	}
+	passesMostRanks := filter.operator == query.OperatorRange && p.segment.HasMostKeysIn(column, filter.minimum, filter.maximum)
+	return passesMostRanks && isScanCheaper(int(p.rankCount)*postingNanoseconds, matchCount)
 }
 
 // shouldUsePostings reports whether reading columns has wasted as much time as the posting lists

@@ -14,6 +14,7 @@ const (
 	lookupNanoseconds    = 25
 	cursorNanoseconds    = 80
 	candidateNanoseconds = 80
+	bucketsNanoseconds   = 1500 // Of reading the limits of a column's buckets.
 	segmentNanoseconds   = 3000
 	// elementsPerNanosecond is the speed at which vector instructions read postings or bitmap words.
 	elementsPerNanosecond = 2

@@ -13,13 +13,16 @@ const (
 	maxBuckets       = 256
 	minBucketRanks   = 32
 	samplesPerBucket = 4
+	outerRankDivisor = 16
 )
 
 // RangeIndex partitions the ranks into buckets of about equal size by the key of one column.
 type RangeIndex struct {
-	buckets   []Bucket
-	postings  offheap.Buffer[uint32]
-	fractions offheap.Buffer[uint8]
+	// At most one rank in outerRankDivisor has a key below innerMinimum, and as many one above innerMaximum.
+	innerMinimum, innerMaximum uint64
+	buckets                    []Bucket
+	postings                   offheap.Buffer[uint32]
+	fractions                  offheap.Buffer[uint8]
 }
 
 // Bucket lists the ranks whose keys are from Minimum to Maximum.
@@ -118,5 +121,20 @@ func buildRangeIndex(keys []uint64, yielder *concurrency.Yielder) RangeIndex {
 		bucket.Postings = append(bucket.Postings, uint32(rank)|^uint32(RankMask))
 		yielder.Advance(1)
 	}
+	index.findInnerKeys(len(keys))
 	return index
+}
+
+func (r *RangeIndex) findInnerKeys(rankCount int) {
+	outerCount, lowerCount := rankCount/outerRankDivisor, 0
+	for index := range r.buckets {
+		bucket := &r.buckets[index]
+		if lowerCount <= outerCount {
+			r.innerMinimum = bucket.Minimum
+		}
+		if lowerCount < rankCount-outerCount {
+			r.innerMaximum = bucket.Maximum
+		}
+		lowerCount += len(bucket.Postings)
+	}
 }

@@ -147,6 +147,11 @@ func (s *Segment) Buckets(column int) []Bucket {
 	return s.ranges[column].buckets
 }
 
+// HasMostKeysIn reports true only if nearly all ranks have a key from minimum to maximum in a range column. It reads no bucket.
+func (s *Segment) HasMostKeysIn(column int, minimum, maximum uint64) bool {
+	return column < len(s.ranges) && max(minimum, 1) <= s.ranges[column].innerMinimum && s.ranges[column].innerMaximum <= maximum
+}
+
 // SizeBytes returns the size of the segment's memory.
 func (s *Segment) SizeBytes() int {
 	sizeBytes := 16*len(s.dictionary.Items) + 4*len(s.postings.Items) + 8*len(s.bitmaps.Items)
