@@ -112,7 +112,7 @@ func (p *workerPool) trySubmitRequest(next *request) bool {
 		w.setDialing(needsDial)
 		w.request, w.hasRequest, p.idle = *next, true, p.idle[:count-1]
 		p.sender.loop.ResumeTask(w.task)
-	case p.sender.schedule.spareConnections.Add(-1) >= 0:
+	case p.sender.schedule.reserveConnection():
 		p.startWorker(next)
 	default:
 		return false

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/feeddb/feeddb/internal/lab/workload"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 )
@@ -36,8 +38,20 @@ type schedule struct {
 	seed  uint64
 	// next is the next point, in nanoseconds since start. The point is a request if the value is odd.
 	next atomic.Int64
-	// spareConnections is how many the senders may still open, to any endpoint. It is negative once that has been refused.
+	// spareConnections is how many the senders may still open, to any endpoint. It may be negative.
 	spareConnections atomic.Int64
+	// growth paces the opening of those connections.
+	growth *rate.Limiter
+}
+
+// maxHandshakeRate is how many TLS connections each kind of traffic may add in a second, and at once. A handshake
+// costs each side as much as ten queries. Without a limit, one pause makes the pools grow, their handshakes delay
+// more answers, and neither the routers nor the generator recover. journal/load-generator.md has the measurements.
+const maxHandshakeRate = 100
+
+// reserveConnection reports whether a pool may grow now.
+func (s *schedule) reserveConnection() bool {
+	return s.spareConnections.Load() > 0 && s.growth.Allow() && s.spareConnections.Add(-1) >= 0
 }
 
 // sender is one thread's connections for one kind of traffic.
@@ -63,16 +77,19 @@ func (t *trial) findPeakRate(kind traffic, phases []phase) (peakRate float64) {
 // addSenders lets threads share a kind of traffic.
 func (t *trial) addSenders(threads []*sendThread, kind traffic, phases []phase) {
 	random := t.newRandom()
-	shared := &schedule{seed: random.Uint64()}
+	shared := &schedule{seed: random.Uint64(), growth: rate.NewLimiter(rate.Inf, 0)}
+	if t.topology.TLS {
+		shared.growth = rate.NewLimiter(maxHandshakeRate, maxHandshakeRate)
+	}
 	t.schedules = append(t.schedules, shared)
 	regularCount := len(slices.DeleteFunc(slices.Clone(threads), (*sendThread).isSpare))
-	// Together the pools start large enough for every request at the peak rate to take the promised time.
+	// Together the pools start large enough for every request at the peak rate to take twice the promised time.
 	poolRate := t.findPeakRate(kind, phases) / float64(regularCount*len(t.topology.Endpoints))
 	budget := min(kind.maxConnections*len(t.topology.Endpoints), readSocketBudget())
 	shared.spareConnections.Store(int64(budget))
 	for _, thread := range threads {
 		added := &sender{traffic: kind, trial: t, schedule: shared, recorderIndex: thread.recorderIndex, loop: thread.loop}
-		initialSize := min(max(2, budget/len(threads)/len(t.topology.Endpoints)), 2+int(poolRate*kind.maxLatency.Seconds()))
+		initialSize := min(max(2, budget/len(threads)/len(t.topology.Endpoints)), 2+int(2*poolRate*kind.maxLatency.Seconds()))
 		if thread.isSpare() {
 			initialSize /= 2
 		} else {
@@ -105,9 +122,9 @@ func (s *sender) dispatchRequests(dueTime time.Time) time.Time {
 			return next.scheduled
 		}
 		next.phase, next.random = s.trial.current.Load().findPhaseAt(next.scheduled), s.trial.workload.NewRandom(s.schedule.seed+uint64(point))
-		rate := s.getRate(&next.phase.phase) / float64(s.trial.Partition.Count)
+		requestRate := s.getRate(&next.phase.phase) / float64(s.trial.Partition.Count)
 		switch {
-		case !s.schedule.next.CompareAndSwap(point, drawNextPoint(&next.random, point, rate)), point%2 == 0, rate == 0:
+		case !s.schedule.next.CompareAndSwap(point, drawNextPoint(&next.random, point, requestRate)), point%2 == 0, requestRate == 0:
 		case dueTime.Sub(next.scheduled) > maxSendDelay:
 			s.dropRequest(&next)
 		default:
@@ -117,8 +134,8 @@ func (s *sender) dispatchRequests(dueTime time.Time) time.Time {
 }
 
 // drawNextPoint returns the value of schedule.next that follows point.
-func drawNextPoint(random *workload.Random, point int64, rate float64) int64 {
-	if gapSeconds := -math.Log(random.Float64()) / rate; gapSeconds < maxGap.Seconds() {
+func drawNextPoint(random *workload.Random, point int64, requestRate float64) int64 {
+	if gapSeconds := -math.Log(random.Float64()) / requestRate; gapSeconds < maxGap.Seconds() {
 		return (point + 1 + int64(gapSeconds*1e9)) | 1
 	}
 	return (point + int64(maxGap)) &^ 1
