@@ -1,4 +1,4 @@
 package api
 
-// HeaderCluster is the cluster's id, in a router's responses to /readyz. It is absent before the first collection.
+// HeaderCluster is the cluster's id, in a router's responses to /readyz. It is drawn when the cluster is created.
 const HeaderCluster = "Feeddb-Cluster"

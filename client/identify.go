@@ -11,7 +11,7 @@ import (
 )
 
 // IdentifyCluster returns the cluster's id and its time, for a caller that saves op ids before it sends them.
-// The id is empty before the first collection, from a router older than 0.3.0, and if a proxy hides /readyz.
+// The id is empty from a cluster of 0.3.0 without collections, and if a proxy hides /readyz.
 // It retries as Write does.
 func (c *Client) IdentifyCluster(ctx context.Context) (id string, now time.Time, err error) {
 	deadline := time.Now().Add(c.options.RetryTimeout)

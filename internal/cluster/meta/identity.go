@@ -29,7 +29,7 @@ func decodeClusterID(data []byte) (string, error) {
 	return state.Catalog.ComputeClusterID(), nil
 }
 
-// ClusterID returns the id of the cluster whose data this node holds, or "" if it knows of no collection.
+// ClusterID returns the id of the cluster whose data this node holds, or "" if it has none yet.
 func (c *Cache) ClusterID() string { return c.identity.Load().ClusterID }
 
 // Confirmed returns a channel that is closed once ClusterID is known to be that of the other nodes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
@@ -76,6 +77,10 @@ func (s *Service) RaiseOpFormat(ctx context.Context, opFormat int, checkedMap *s
 		}
 		if next := *state.Catalog; next.OpFormat < opFormat {
 			next.Version, next.OpFormat = next.Version+1, opFormat
+			if next.HasOpFormat4() && next.ComputeClusterID() == "" {
+				// An earlier version drew the secret with the first collection. Its leader would replace this one, but is now refused.
+				next.Secret = shard.NewSecret()
+			}
 			state.Catalog = &next
 		}
 		return nil
@@ -171,6 +176,9 @@ func (d *driver) submitProposal(next proposal) {
 func (d *driver) proposeBatch() bool {
 	base := d.getNewestState()
 	if !d.status.Load().CanPropose || (base.State != nil && len(d.queued) == 0) {
+		return false
+	}
+	if base.State == nil && !d.service.mayCreateCluster() {
 		return false
 	}
 	next := *d.initialState

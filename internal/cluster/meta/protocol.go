@@ -83,7 +83,7 @@ func (c *putCollectionCommand) modifyState(state *State) (version uint64, err er
 	if err != nil {
 		return 0, err
 	}
-	if len(state.Catalog.Collections) == 0 {
+	if catalog.ComputeClusterID() == "" { // The upgrade from 0.3.0 has not finished.
 		catalog.Secret = shard.NewSecret()
 	}
 	collection, replaced := catalog.FindCollection(c.Name), state.Catalog.FindCollection(c.Name)

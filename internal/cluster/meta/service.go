@@ -15,7 +15,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/cluster/placement"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
@@ -81,7 +80,7 @@ func Start(options Options) (*Service, error) {
 	s.incarnation, s.hasOriginalRecord = rand.Uint64()|1, isOriginalFile(options.Cache.getPath(voterFileName)) && !options.Cache.IsUnconfirmedCopy()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.client = &Client{cache: options.Cache, transport: options.Transport}
-	s.driver = newDriver(s, &State{Catalog: &schema.Catalog{OpFormat: schema.LatestOpFormat}, Map: initialMap})
+	s.driver = newDriver(s, newInitialState(initialMap))
 	if err := s.driver.openVoterIfListed(); err != nil {
 		s.cancel()
 		return nil, err

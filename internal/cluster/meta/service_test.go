@@ -29,6 +29,13 @@ type testCluster struct {
 }
 
 func startTestCluster(t *testing.T) *testCluster {
+	c := newTestCluster(t)
+	c.startAll()
+	c.putUntilAccepted("a-router", "first")
+	return c
+}
+
+func newTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
 	c := &testCluster{t: t, directory: t.TempDir(), services: map[shardmap.NodeID]*Service{}, refusals: make(chan error, 8), deploymentID: "original"}
 	for _, region := range []string{"a", "b", "c"} {
@@ -37,12 +44,14 @@ func startTestCluster(t *testing.T) *testCluster {
 			shardmap.Node{ID: shardmap.NodeID(region + "-router"), Region: region, Roles: []shardmap.Role{shardmap.RoleRouter}})
 	}
 	c.setPartitions()
+	t.Cleanup(c.stopAll)
+	return c
+}
+
+func (c *testCluster) startAll() {
 	for _, node := range c.nodes {
 		c.startNode(node.ID)
 	}
-	t.Cleanup(c.stopAll)
-	c.putUntilAccepted("a-router", "first")
-	return c
 }
 
 func (c *testCluster) getDirectory(id shardmap.NodeID) string {

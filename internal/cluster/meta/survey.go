@@ -51,6 +51,17 @@ func (s survey) addAnswer(node shardmap.Node, clusterID string) {
 	s[clusterID].addNode(node)
 }
 
+func (s survey) countEmptyMachinesFor(clusterID string) {
+	empty := s[""]
+	delete(s, "")
+	for machine, id := range empty {
+		if s[clusterID] == nil {
+			s[clusterID] = machineSet{}
+		}
+		s[clusterID][machine] = id
+	}
+}
+
 func hasPersistentDisk(node shardmap.Node) bool {
 	return node.HasRole(shardmap.RoleStorage) || node.HasRole(shardmap.RoleMeta)
 }
@@ -138,6 +149,10 @@ func (s *Service) runSurvey() (isFinished bool, err error) {
 	}
 	surveyed := s.selectSurveyedNodes()
 	answers, isConfirmed := s.collectAnswers(own, surveyed)
+	if state := cache.Current(); state != nil && len(state.Catalog.Collections) == 0 {
+		// Such a directory has no data to spread, and the empty nodes may be founders that have not started before.
+		answers.countEmptyMachinesFor(own.ClusterID)
+	}
 	mayBeInNewCluster := cache.mayBeInNewCluster(surveyed, answers[own.ClusterID])
 	if !isConfirmed {
 		mapCount, initialCount := countPersistentMachines(cache.listNodes()), countPersistentMachines(cache.options.InitialNodes)

@@ -160,7 +160,7 @@ func (c *Collection) ListProfileNames() (names []string) {
 type Catalog struct {
 	Version     uint64        `json:"version"`     // Rises by one with each change to any collection or to OpFormat.
 	Collections []*Collection `json:"collections"` // Later versions only append or replace.
-	// Secret keys the hashes by which queries compare strings. It is drawn with the first collection
+	// Secret keys the hashes by which queries compare strings. It is drawn when the cluster is created
 	// and never changes. No stored entity depends on it, and no client sees it.
 	Secret shard.Secret `json:"hash_key"`
 	// OpFormat is the newest format of ops that every node can read, or 0 for format 1. It never decreases.

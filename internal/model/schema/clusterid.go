@@ -8,7 +8,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// ComputeClusterID returns the id of the cluster that drew Secret, or "" before its first collection.
+// ComputeClusterID returns the id of the cluster that drew Secret, or "" if an earlier version created it and it has had no collection.
 // The id does not reveal Secret. c may be nil.
 func (c *Catalog) ComputeClusterID() string {
 	if c == nil || c.Secret == (shard.Secret{}) {
