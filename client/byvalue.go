@@ -18,7 +18,7 @@ const defaultRetryWindow = 24 * time.Hour
 // byValueGuard refuses the second Write(ctx, op) after a failed first one. It is safe for concurrent use.
 //
 // That form passes a copy, so the failure leaves no mark in op, and the second call looks like a new event that would
-// count beside the first. But the copy shares op's Increment map. The guard therefore knows each failed call by that map
+// count beside the first. But the copy shares op's map of increments. The guard therefore knows each failed call by that map
 // and by its content, until the call is complete. An op that is built anew has another map, and is a new event.
 type byValueGuard struct {
 	mutex sync.Mutex
@@ -33,10 +33,15 @@ type guardedCall struct {
 
 // findIncrement returns the index of the first op with an increment and the address of its map, or -1.
 func findIncrement(ops []api.Op) (index int, address *byte) {
-	if index = slices.IndexFunc(ops, func(op api.Op) bool { return len(op.Increment) > 0 }); index >= 0 {
-		address = (*byte)(reflect.ValueOf(ops[index].Increment).UnsafePointer())
+	index = slices.IndexFunc(ops, func(op api.Op) bool { return op.HasIncrement() })
+	if index < 0 {
+		return -1, nil
 	}
-	return index, address
+	amounts := reflect.ValueOf(ops[index].Increment)
+	if amounts.Len() == 0 {
+		amounts = reflect.ValueOf(ops[index].IncrementDecayed)
+	}
+	return index, (*byte)(amounts.UnsafePointer())
 }
 
 func hashCall(ops []api.Op) [sha256.Size]byte {

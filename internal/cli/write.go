@@ -14,6 +14,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/durable"
 	"github.com/feeddb/feeddb/internal/cli/display"
 	"github.com/feeddb/feeddb/internal/cli/importer"
 	"github.com/feeddb/feeddb/internal/cli/resume"
@@ -27,6 +28,7 @@ func init() { register(newWriteCommand) }
 // writeFlags describe either one op or a file of ops.
 type writeFlags struct {
 	file, afterToken, unfinished         string
+	visibility, batchPath                string
 	op                                   api.Op
 	opLines                              []int // For each op of the file, the line on which its top-level value starts.
 	isPipe                               bool
@@ -41,7 +43,10 @@ func newWriteCommand() *cobra.Command {
 		Long: `Change one entity, or send a file of ops. The file holds the body of POST /v1/write, an array
 of ops, or one op on each line. An increment without an op id gets a new one. After a failure, run
 the command again with the same file: it reuses those op ids, so no increment counts twice.
-For a pipe, add --unfinished resume.`,
+For a pipe, or a file in which more than the refused ops have changed, add --unfinished resume.
+
+--save-batch writes the ops with their op ids to a file instead of sending them. That file counts
+once, however often and from whichever machine it is sent with --file.`,
 		Example: `  feeddb write videos v1 --set creator=c9 --set 'topics=cats|music' --initial views=1200
   feeddb write videos v1 --increment views=1
   feeddb write users u7 --add follows=c9`,
@@ -50,10 +55,12 @@ For a pipe, add --unfinished resume.`,
 	flags.StringVarP(&options.file, "file", "f", "", "JSON `file` of ops; - is standard input")
 	flags.StringVar(&options.afterToken, "after", "", "order the write after the one that returned this `token`")
 	flags.StringVar(&options.unfinished, "unfinished", "", "`action` on the op ids of a failed run of the file: resume or discard (needed for a pipe, or if the file has changed)")
+	flags.StringVar(&options.visibility, "visibility", "", "`class` of the write: immediate (the default), or eventual, which queries see within about 1 s")
+	flags.StringVar(&options.batchPath, "save-batch", "", "write the ops with their op ids to this new `file`, and send nothing")
 	flags.BoolVar(&options.causes.printsAll, "all-errors", false, "print every failed op, instead of 5 for each cause")
 	flags.StringArrayVar(&options.set, "set", nil, "assign a register or a counter: `FIELD=VALUE`; | separates keywords, and an empty value clears it")
 	flags.StringArrayVar(&options.initial, "initial", nil, "assign a counter's initial value: `FIELD=NUMBER`")
-	flags.StringArrayVar(&options.increment, "increment", nil, "add to a counter: `FIELD=INTEGER`")
+	flags.StringArrayVar(&options.increment, "increment", nil, "add to a counter: `FIELD=INTEGER`; for a decayed one also {\"value\": -1, \"at\": TIME}")
 	flags.StringArrayVar(&options.add, "add", nil, "add to a set: `FIELD=ELEMENT`")
 	flags.StringArrayVar(&options.remove, "remove", nil, "remove from a set: `FIELD=ELEMENT`")
 	flags.StringVar(&options.op.OpID, "op-id", "", "`UUIDv7` under which a repeated command counts once")
@@ -68,12 +75,19 @@ For a pipe, add --unfinished resume.`,
 		if err != nil {
 			return err
 		}
-		cluster.ObserveToken(max(request.After, options.afterToken))
+		request.After, request.Visibility = max(request.After, options.afterToken), cmp.Or(api.Visibility(options.visibility), request.Visibility)
+		if err := options.checkRequest(request); err != nil {
+			return err
+		}
+		cluster.ObserveToken(request.After)
 		run, err := options.beginRun(command, connection, cluster, request.Ops)
 		if err != nil {
 			return err
 		}
-		result, err := cluster.WriteWithResult(command.Context(), request.Ops...)
+		if options.batchPath != "" {
+			return options.saveBatch(command, cluster, run, request)
+		}
+		result, err := cluster.WriteWithOptions(command.Context(), client.WriteOptions{Visibility: request.Visibility}, request.Ops...)
 		if _, wasSent := errors.AsType[*client.WriteError](err); err == nil {
 			answer := api.WriteResponse{Acknowledged: len(request.Ops), Token: cluster.AfterToken(), Ignored: result.Ignored, Hidden: result.Hidden}
 			err = output.printResult(command, answer, func(printer *display.Printer) { printWriteResponse(printer, answer) })
@@ -83,6 +97,41 @@ For a pipe, add --unfinished resume.`,
 		return options.finishRun(command, run, request.Ops, err)
 	})
 	return command
+}
+
+func (f *writeFlags) checkRequest(request api.WriteRequest) error {
+	if !slices.Contains([]api.Visibility{"", api.VisibilityImmediate, api.VisibilityEventual}, request.Visibility) {
+		return fmt.Errorf("the visibility is %q; expected immediate or eventual", request.Visibility)
+	}
+	if f.batchPath == "" {
+		return nil
+	}
+	if request.After != "" {
+		return errors.New("a saved batch has no token; pass --after when you send it instead")
+	}
+	if _, err := os.Lstat(f.batchPath); err == nil {
+		return fmt.Errorf("--save-batch %s exists, and its op ids may be in use; send it with --file, or delete it", f.batchPath)
+	}
+	return nil
+}
+
+// saveBatch moves the op ids of run, which may be nil, to the file f.batchPath.
+func (f *writeFlags) saveBatch(command *cobra.Command, cluster *client.Client, run *resume.Run, request api.WriteRequest) error {
+	batch, err := cluster.NewBatch(command.Context(), request.Ops...)
+	var encoded []byte
+	if err == nil {
+		batch.Visibility = request.Visibility
+		encoded, err = batch.MarshalJSON()
+	}
+	if err == nil {
+		err = durable.WriteFile(f.batchPath, append(encoded, '\n'), 0o600)
+	}
+	if err == nil {
+		command.PrintErrf("Saved %s in %s. Send it with --file, any number of times.\n", display.FormatCount(batch.Len(), "op"), f.batchPath)
+	} else if run != nil {
+		run.DiscardNewOps()
+	}
+	return f.finishRun(command, run, request.Ops, err)
 }
 
 func printWriteResponse(printer *display.Printer, answer api.WriteResponse) {
@@ -106,7 +155,7 @@ func (f *writeFlags) beginRun(command *cobra.Command, connection *connectionFlag
 	}
 	directory, err := resume.FindDirectory()
 	if err != nil {
-		if slices.ContainsFunc(ops, func(op api.Op) bool { return op.OpID != "" || len(op.Increment) > 0 }) {
+		if slices.ContainsFunc(ops, func(op api.Op) bool { return op.OpID != "" || op.HasIncrement() }) {
 			return nil, err
 		}
 		return nil, nil // Another run applies all of these ops again, in order.
@@ -116,7 +165,6 @@ func (f *writeFlags) beginRun(command *cobra.Command, connection *connectionFlag
 		return nil, err
 	}
 	invocation := resume.Invocation{URLs: options.URLs}
-	invocation.WorkingDirectory, _ = os.Getwd() // It only tells pipelines apart.
 	if invocation.Source, invocation.RedirectedPath, err = identifyInput(command, f.file); err != nil {
 		return nil, err
 	}
@@ -212,7 +260,7 @@ func (f *writeFlags) buildOp(fields map[string]api.Field) (api.Op, error) {
 	var failures [5]error
 	op.Set, failures[0] = parseAssignments("--set", f.set, fields, parseRegister)
 	failures[1] = parseInitialValues(&op, f.initial, fields)
-	op.Increment, failures[2] = parseAssignments("--increment", f.increment, fields, parseAmount)
+	failures[2] = parseIncrements(&op, f.increment, fields)
 	op.Add, failures[3] = parseAssignments("--add", f.add, fields, appendElement)
 	op.Remove, failures[4] = parseAssignments("--remove", f.remove, fields, appendElement)
 	return op, cmp.Or(failures[:]...)
@@ -245,10 +293,10 @@ func parseAssignments[T any](flag string, assignments []string, fields map[strin
 	return values, nil
 }
 
-// readOps joins the request bodies, arrays of ops and single ops in a file.
+// readOps joins the request bodies, arrays of ops and single ops in a file. They have a visibility only if all have the same.
 func readOps(command *cobra.Command, path string) (request api.WriteRequest, opLines []int, err error) {
 	values, err := readJSONValues(command, path)
-	for _, located := range values {
+	for index, located := range values {
 		value := located.Value
 		var part api.WriteRequest
 		var members map[string]jsontext.Value
@@ -263,6 +311,11 @@ func readOps(command *cobra.Command, path string) (request api.WriteRequest, opL
 		}
 		if err != nil {
 			return request, nil, fmt.Errorf("%s: line %d: %w", describeInput(path), located.line, err)
+		}
+		if index == 0 {
+			request.Visibility = part.Visibility
+		} else if part.Visibility != request.Visibility {
+			request.Visibility = ""
 		}
 		request.After, request.Ops = max(request.After, part.After), append(request.Ops, part.Ops...)
 		opLines = append(opLines, slices.Repeat([]int{located.line}, len(part.Ops))...)

@@ -72,6 +72,58 @@ func TestWriteOfFileKeepsOpIDsUntilItSucceeds(t *testing.T) {
 	}
 }
 
+func TestSavedBatchTakesOverTheOpIDsOfAFailedRun(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	opIDs := make(chan string, 100)
+	url, directory := startWriteRouter(t, "production", opIDs), t.TempDir()
+	path, batchPath := filepath.Join(directory, "ops.jsonl"), filepath.Join(directory, "batch.json")
+	assertion.RequireNoError(t, os.WriteFile(path, []byte(`{"collection": "videos", "id": "v1", "increment": {"views": 1}}`), 0o600))
+	runWrite := func(output io.Writer, arguments ...string) error {
+		return runCommandWithStreams(t.Context(), nil, output, append([]string{"write", "--json", "--url", url, "--file"}, arguments...)...)
+	}
+	_, closedOutput := io.Pipe()
+	if closedOutput.Close(); runWrite(closedOutput, path) == nil {
+		t.Fatal("a run with a closed output succeeded")
+	}
+	failedID := <-opIDs
+	assertion.RequireNoError(t, runWrite(io.Discard, path, "--save-batch", batchPath))
+	if err := runWrite(io.Discard, path, "--save-batch", batchPath); err == nil || len(opIDs) > 0 {
+		t.Errorf("error = %v after %d requests, expected a refusal to overwrite the batch, and none", err, len(opIDs))
+	}
+	for range 2 {
+		assertion.RequireNoError(t, runWrite(io.Discard, batchPath))
+		if opID := <-opIDs; opID != failedID {
+			t.Errorf("op id = %s, expected %s", opID, failedID)
+		}
+	}
+}
+
+func TestWriteSendsAVisibilityOnlyIfItIsSet(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	bodies := make(chan api.WriteRequest, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var body api.WriteRequest
+		if json.UnmarshalRead(request.Body, &body) == nil {
+			bodies <- body
+		}
+		fmt.Fprintf(writer, `{"acknowledged": %d}`, len(body.Ops))
+	}))
+	defer server.Close()
+	const op = `{"collection": "videos", "id": "v1", "delete": true}`
+	const eventual = `{"visibility": "eventual", "ops": [` + op + `]}`
+	for _, testCase := range []struct{ input, flag, expected string }{
+		{op, "", ""}, {op, "eventual", "eventual"}, {eventual + eventual, "", "eventual"}, {eventual, "immediate", "immediate"}, {eventual + op + eventual, "", ""},
+	} {
+		assertion.RequireNoError(t, runCommandWithStreams(t.Context(), strings.NewReader(testCase.input), io.Discard, "write", "--file", "-", "--url", server.URL, "--visibility", testCase.flag))
+		if actual := (<-bodies).Visibility; string(actual) != testCase.expected {
+			t.Errorf("%s with the flag %q: visibility = %q, expected %q", testCase.input, testCase.flag, actual, testCase.expected)
+		}
+	}
+	if err := runCommandWithStreams(t.Context(), strings.NewReader(op), io.Discard, "write", "--file", "-", "--url", server.URL, "--visibility", "soon"); err == nil || len(bodies) > 0 {
+		t.Errorf("error = %v, expected a refusal of an unknown visibility", err)
+	}
+}
+
 func TestCommandsStopWhileInputIsIdle(t *testing.T) {
 	url := startWriteRouter(t, "", nil)
 	for _, arguments := range []string{"write --file -", "import - --collection videos", "import - --propose-schema"} {

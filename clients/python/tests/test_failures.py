@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import nullcontext
 from http.server import BaseHTTPRequestHandler, HTTPServer
-from typing import Any
+from typing import Any, cast
 from unittest import mock
 
 import feeddb
@@ -52,7 +52,7 @@ class FaultyRouter:
         self.op_ids.add(op.get("op_id"))
         if "set" in op:
             self.captions[op["id"]] = op["set"]["caption"]
-        self.views[op["id"]] += op.get("increment", {}).get("views", 0)
+        self.views[op["id"]] += cast(int, op.get("increment", {}).get("views", 0))
 
     def respond_to_write(self, body: dict[str, Any]) -> Reply:
         if not body:
@@ -137,6 +137,41 @@ class FailureTest(unittest.TestCase):
                 client.write([view, view])
         self.assertEqual(router.views["v1"], 10)
         self.assertNotIn("op_id", view)
+
+    def test_batch_counts_once_however_it_is_sent_or_saved(self) -> None:
+        router = FaultyRouter(random.Random(0))
+        view: feeddb.Op = {"collection": "videos", "id": "v1", "increment": {"views": 1}}
+        client = feeddb.Client(self.start_router(router.respond_to_write))
+        batch = client.create_batch([view] * 3)
+        for sent in (batch, batch, feeddb.Batch.from_json(batch.to_json()), pickle.loads(pickle.dumps(batch))):
+            client.write_batch(sent)
+        self.assertEqual((router.views["v1"], len(batch)), (3, 3))
+        self.assertNotIn("op_id", view)
+
+    def test_batch_has_the_cluster_time_or_else_the_local_time(self) -> None:
+        dead_url, url = self.start_router(lambda _: None), self.start_router(lambda _: (200, {}), expiries=[])
+        for urls, expected_ms in ([dead_url, url], CLUSTER_TIME_MS), ([dead_url], time.time() * 1000):
+            batch = feeddb.Client(urls).create_batch([{"collection": "videos", "id": "v1", "delete": True}])
+            op_id = json.loads(batch.to_json())["ops"][0]["op_id"]
+            self.assertAlmostEqual(int(op_id.replace("-", "")[:12], 16), expected_ms, delta=60_000)
+
+    def test_older_router_refuses_only_a_visibility_that_is_set(self) -> None:
+        def respond_as_older_router(body: dict[str, Any]) -> Reply:
+            error = {"code": "unknown_field", "message": "visibility is an unknown key; expected one of after, ops"}
+            return (400, {"error": error}) if "visibility" in body else (200, {"acknowledged": 1})
+
+        ops: list[feeddb.Op] = [{"collection": "videos", "id": "v1", "delete": True}]
+        older_url, upgraded = (
+            self.start_router(respond_as_older_router),
+            mock.Mock(return_value=(200, {"acknowledged": 1})),
+        )
+        client = feeddb.Client(older_url, retry_timeout_s=0)
+        client.write(ops)
+        client.write_batch(client.create_batch(ops))
+        with self.assertRaisesRegex(feeddb.WriteError, "outcome refused: visibility_unsupported"):
+            client.write_batch(client.create_batch(ops, visibility="eventual"))
+        feeddb.Client([older_url, self.start_router(upgraded)]).write(ops, visibility="eventual")
+        self.assertEqual(upgraded.call_args.args[0]["visibility"], "eventual")
 
     def test_write_follows_the_expiry_of_an_abandoned_attempt(self) -> None:
         expiries: list[int] = []

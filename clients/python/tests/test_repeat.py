@@ -2,14 +2,16 @@
 
 import copy
 import json
+import pickle
 import unittest
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from itertools import product
 from typing import Any
 from unittest import mock
 
 import feeddb
-from feeddb._batch import PendingOp, encode_attempt
+from feeddb._pending_op import PendingOp
 from feeddb._repeat import WriteCall
 
 
@@ -21,9 +23,9 @@ class RepeatTest(unittest.TestCase):
     def write_ops(self, ops: Iterable[feeddb.Op], *outcomes: str, concurrent_ops: Iterable[feeddb.Op] = ()) -> None:
         """Write ops with the given outcomes, or else acknowledge them. Write concurrent_ops during the attempt."""
 
-        def deliver_batch(batch: list[PendingOp]) -> bool:
+        def deliver_batch(batch: list[PendingOp], _: object) -> bool:
             self.write_ops(concurrent_ops, *outcomes)
-            sent_ops: list[dict[str, Any]] = json.loads(encode_attempt("", batch, 0))["ops"]
+            sent_ops: list[dict[str, Any]] = [json.loads(pending.encode_op(0)) for pending in batch]
             for index, pending in enumerate(batch):
                 outcome = outcomes[index] if outcomes else "acknowledged"
                 if outcome != "refused":
@@ -78,38 +80,52 @@ class RepeatTest(unittest.TestCase):
         self.write_ops(generate_views())
         self.assertEqual(len(self.op_ids), 2)
 
-    def test_acknowledged_assignment_alone_is_a_new_event(self) -> None:
-        ops: list[feeddb.Op] = [{"collection": "videos", "id": name, "delete": True} for name in "abc"]
-        self.write_ops(ops, "acknowledged", "acknowledged", "refused")
-        self.write_ops(ops[:1])
+    def test_acknowledged_op_without_a_listed_one_is_refused(self) -> None:
+        for outcome, other in product(("unknown", "refused"), ("delete", "increment")):
+            self.setUp()
+            ops: list[feeddb.Op] = [{"collection": "videos", "id": name, "delete": True} for name in "ab"]
+            ops[1] = self.view if other == "increment" else ops[1]
+            self.write_ops(ops, "acknowledged", outcome)
+            op_count = len(self.op_ids)
+            self.assertRaises(feeddb.AmbiguousReuseError, self.write_ops, ops[:1])
+            self.assertRaises(feeddb.AmbiguousReuseError, feeddb.Client("http://127.0.0.1:1").create_batch, ops[:1])
+            del ops[0]["op_id"]
+            self.write_ops(ops[:1])
+            self.assertEqual(len(self.op_ids), op_count + 1)
+
+    def test_corrected_call_that_fails_again_can_be_repeated_whole(self) -> None:
+        ops = [self.view.copy() for _ in range(3)]
+        self.write_ops(ops, "acknowledged", "unknown", "refused")
+        ops[2]["id"] = "corrected"
+        self.write_ops(ops, "acknowledged", "unknown", "acknowledged")
+        self.write_ops(ops)
         self.assertEqual(len(self.op_ids), 3)
 
-    def resend_assignment_alone(self, field: str) -> None:
-        self.setUp()
-        ops: list[feeddb.Op] = [{"collection": "videos", "id": "v1", "set": {field: 0}}, self.view, self.view]
+    def test_pickled_ops_repeat_their_call_once(self) -> None:
+        ops = [self.view, self.view, self.view.copy()]
         self.write_ops(ops, "acknowledged", "acknowledged", "unknown")
-        self.write_ops(ops[:1])
-
-    def test_assignment_alone_keeps_its_id_beside_an_increment(self) -> None:
-        for field in ("state", "views"):
-            self.resend_assignment_alone(field)
-            self.assertEqual(len(self.op_ids), 3)
+        loaded = pickle.loads(pickle.dumps(ops))
+        self.assertRaises(feeddb.AmbiguousReuseError, self.write_ops, loaded[:2])
+        for expected_count in (3, 6):
+            self.write_ops(loaded)
+            self.assertEqual(len(self.op_ids), expected_count)
 
     def test_part_that_fails_again_keeps_its_position_before_an_op_with_the_callers_id(self) -> None:
         ops: list[feeddb.Op] = [{"collection": "videos", "id": id_, "set": {"views": 0}} for id_ in ("v1", "v2")]
         ops.append({**self.view, "op_id": "01a2faa6-90a3-7000-b67d-a067626fc6c8"})
         self.write_ops(ops, "acknowledged", "unknown", "acknowledged")
-        self.write_ops(ops[:2], "acknowledged", "unknown")
-        self.write_ops(ops[:1])
+        self.write_ops(ops[1:2], "unknown")
+        self.write_ops(ops)
         self.assertEqual(len(self.op_ids), 3)
 
     def test_calls_with_parts_of_a_failed_write(self) -> None:
-        for calls, expected_count in (("0 1 2", 3), ("2 012", 4), ("0 2 012", 6)):
+        for calls, expected_count in (("0 !1 2 !1", 3), ("2 !012", 3), ("0 2 012", 6)):
             self.setUp()
             ops = [self.view.copy() for _ in range(3)]
             self.write_ops(ops, "unknown", "acknowledged", "unknown")
             for call in calls.split():
-                self.write_ops([ops[int(digit)] for digit in call])
+                with self.assertRaises(feeddb.AmbiguousReuseError) if "!" in call else nullcontext():
+                    self.write_ops([ops[int(digit)] for digit in call.lstrip("!")])
             self.assertEqual(len(self.op_ids), expected_count, calls)
 
     def test_ops_that_are_saved_as_json_have_the_ids_that_are_sent(self) -> None:
@@ -121,9 +137,9 @@ class RepeatTest(unittest.TestCase):
             self.write_ops(json.loads(encoded))
         self.assertEqual(len(self.op_ids), 2)
 
-    def test_expired_stored_id_is_renewed_only_for_an_assignment(self) -> None:
+    def test_expired_stored_id_is_renewed_only_if_it_is_unused(self) -> None:
         ops: list[feeddb.Op] = [{"collection": "videos", "id": "v1", "delete": True}, self.view]
-        self.write_ops(ops, "unknown", "unknown")
+        self.write_ops(ops, "refused", "unknown")
         call = WriteCall(ops)
         for pending in call.pending_ops:
             pending.record_failure(feeddb.ApiError(400, "op_id_expired", ""), is_refused=True, is_retryable=False)
@@ -150,5 +166,5 @@ class RepeatTest(unittest.TestCase):
         self.write_ops(ops[:1])
         for op in ops[1:]:
             self.assertRaisesRegex(ValueError, "acknowledged", self.write_ops, [op])
-        self.write_ops(ops)
-        self.assertEqual(len(self.op_ids), 6)
+        self.assertRaises(feeddb.AmbiguousReuseError, self.write_ops, ops)
+        self.assertEqual(len(self.op_ids), 3)

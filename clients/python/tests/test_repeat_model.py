@@ -66,16 +66,20 @@ class RepeatModelTest(unittest.TestCase):
     def check_repetition(self, model: RepeatModel, chunks: list[list[int]], reused_indexes: list[int]) -> None:
         kinds, outcomes = model.kinds, model.outcomes
         # Both kinds of repetition make the same calls if the listed ops come first, and the next call starts
-        # with the op after them. Without an increment, a new event satisfies both.
-        ambiguous_index = outcomes.find("a") if "i" in kinds and "a" not in outcomes.rstrip("a") else -1
+        # with the op after them.
+        ambiguous_index = outcomes.find("a") if "a" not in outcomes.rstrip("a") else -1
+        has_refusal = False
         for chunk in chunks:
-            if chunk[0] == ambiguous_index:
-                self.assertRaisesRegex(ValueError, "acknowledged", model.write_ops, chunk)
-                return
-            model.write_ops(chunk)
+            try:
+                model.write_ops(chunk)
+            except feeddb.AmbiguousReuseError:  # The caller skips the chunk.
+                self.assertTrue(len(chunks) > 1 and any(outcomes[index] == "a" for index in chunk))
+                has_refusal = True
         applied, is_whole = list(model.applied_indexes.values()), sum(map(len, chunks)) == len(kinds)
-        for index, kind in enumerate(kinds):
-            self.assertTrue(applied.count(index) == 1 if kind == "i" else index in applied, applied)
+        self.assertEqual(len(applied), len(set(applied)), applied)
+        if has_refusal:
+            return
+        self.assertEqual(len(applied), len(kinds), applied)
         sets = [index for index, kind in enumerate(kinds) if kind == "s"]
         # A failed call that applied the last set and refused an earlier one has reversed them itself.
         if is_whole and sets and (outcomes[sets[-1]] == "r" or all(outcomes[index] != "r" for index in sets)):
@@ -104,7 +108,7 @@ class RepeatModelTest(unittest.TestCase):
                     self.check_failed_write("".join(kinds), "".join(outcomes), failure_count)
 
     def test_nested_repetitions_count_once(self) -> None:
-        indexes, refused_count = [0, 1, 2, 3], 0
+        indexes = [0, 1, 2, 3]
         for seed in range(3000):
             random, model, may_split = Random(seed), RepeatModel("iiii", "", 0), seed % 2 == 0
             caller_ids = {index: f"caller-{index}" for index in indexes if random.randrange(5) == 0}
@@ -113,26 +117,26 @@ class RepeatModelTest(unittest.TestCase):
             try:
                 model.complete_ops(random, indexes, 3, may_split)
             except ValueError as error:  # An ambiguous chunk was refused.
-                refused_count += 1
                 self.assertIn("was acknowledged in a failed write", str(error))
                 self.assertTrue(may_split, seed)
                 self.assertEqual(len(set(model.applied_indexes.values())), len(model.applied_indexes), seed)
                 continue
             self.assertCountEqual(model.applied_indexes.values(), indexes, seed)
-            model.write_ops(indexes)
+            try:
+                model.write_ops(indexes)
+            except feeddb.AmbiguousReuseError:
+                self.assertTrue(may_split, seed)
+                continue
             expected = [index for index in indexes if index not in caller_ids]
             self.assertEqual(list(model.applied_indexes.values())[4:], expected, seed)
             self.assertEqual({index: op["op_id"] for index, op in enumerate(model.ops) if "op_id" in op}, caller_ids)
-        self.assertLessEqual(refused_count, 300)
 
-    def test_known_issue_saved_copies_count_once(self) -> None:
+    def test_saved_copies_of_one_dictionary_are_refused(self) -> None:
         model = RepeatModel("i", "", 0)
         model.ops *= 3
         model.write_ops(range(3), "urr")
         model.ops = json.loads(json.dumps(model.ops))
-        model.write_ops(range(3))
-        self.assertEqual(len(model.applied_indexes), 1, "the known issue is gone if 3 ops are applied")
-        self.skipTest("known issue: 1 op is applied, expected 3")
+        self.assertRaisesRegex(feeddb.AmbiguousReuseError, "save a Batch", model.write_ops, range(3))
 
     def test_pickled_op_does_not_hold_the_other_ops_of_its_write(self) -> None:
         model = RepeatModel("i" * 1000, "a" + "u" * 999, 1)

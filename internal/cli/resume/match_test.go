@@ -57,32 +57,32 @@ func TestRunsOfOneSource(t *testing.T) {
 		"no increment":                       {"ops", "views=0", []step{{ops: "views=0", expected: "0"}, {ops: "views=0", expected: "-"}}},
 		"no increment, a day later":          {"ops", "a=1", []step{{ops: "a=1", age: 25 * time.Hour, expected: "-"}}},
 		"no increment, overwritten":          {"ops", "a=1", []step{{ops: "a=2", expected: "-"}, {ops: "a=1", expected: "-"}}},
-		"corrected set before a set":         {"ops", "a=1 a=2 b=1 +views", []step{{ops: "a=3 a=2 b=1 +views", expected: "--23"}}},
-		"swapped sets":                       {"ops", "a=1 a=2 +views", []step{{ops: "a=2 a=1 +views", expected: "1-2"}}},
+		"corrected set before a set":         {"ops", "a=1 a=2 b=1 +views", []step{{ops: "a=3 a=2 b=1 +views", expected: "not the same input"}, {ops: "a=3 a=2 b=1 +views", policy: PolicyResume, expected: "--23"}}},
+		"swapped sets":                       {"ops", "a=1 a=2 +views", []step{{ops: "a=2 a=1 +views", policy: PolicyResume, expected: "1-2"}}},
 		"corrected set before an increment":  {"ops", "views=1 +views", []step{{ops: "views=2 +views", policy: PolicyResume, expected: "after op 1"}, {ops: "views=1 +views", expected: "01"}}},
-		"failed resumption of a part":        {"ops", "+a +b", []step{{ops: "+a", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "+a +b", expected: "01"}}},
-		"respelled number":                   {"ops", "+:1.0", []step{{ops: "+:1", expected: "another spelling"}, {ops: "+:1", policy: PolicyResume, expected: "0"}}},
-		"respelled assignment":               {"ops", "a=1.0 a=2 b=1 +views", []step{{ops: "a=1 a=2 b=1 +views", expected: "--23"}}},
-		"applied lines removed":              {"ops", "+a +b !+a !+b !+c", []step{{ops: "+a +b", expected: "another order or number"}, {ops: "+a +b +a +b +a", expected: "01---"}}},
-		"other events at the same path":      {"ops", "+a +b", []step{{ops: "+b +a", expected: "another order or number"}, {ops: "+a +a +b", expected: "another order or number"}}},
-		"reverted correction":                {"ops", "a=1 +views", []step{{ops: "a=2 +views", hasFailed: true, expected: "-1"}, {ops: "a=1 +views", expected: "-1"}}},
+		"failed resumption of a part":        {"ops", "+a +b", []step{{ops: "+a", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
+		"respelled number":                   {"ops", "+:1.0", []step{{ops: "+:1", expected: "not the same input"}, {ops: "+:1", policy: PolicyResume, expected: "0"}}},
+		"respelled assignment":               {"ops", "a=1.0 a=2 b=1 +views", []step{{ops: "a=1 a=2 b=1 +views", policy: PolicyResume, expected: "--23"}}},
+		"applied lines removed":              {"ops", "+a +b !+a !+b !+c", []step{{ops: "+a +b", expected: "not the same input"}, {ops: "+a +b +a +b +a", expected: "01---"}}},
+		"other events at the same path":      {"ops", "+a +b", []step{{ops: "+b +a", expected: "not the same input"}, {ops: "+a +a +b", expected: "not the same input"}}},
+		"reverted correction":                {"ops", "a=1 +views", []step{{ops: "a=2 +views", policy: PolicyResume, hasFailed: true, expected: "-1"}, {ops: "a=1 +views", policy: PolicyResume, expected: "-1"}}},
 		"corrected pipeline after a discard": {StandardInput, "+a !+c", []step{{ops: "+b +a", policy: PolicyDiscard, expected: "--"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
 		"other cluster":                      {"ops", "+a", []step{{ops: "+a", cluster: "staging", expected: "-"}, {ops: "+a", expected: "0"}}},
 		"other cluster at the same URL": {"ops", "+a", []step{
 			{ops: "+a", cluster: "preview", expected: "another cluster"}, {ops: "+a", cluster: "preview", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "0"}}},
 		"other pipeline": {StandardInput, "+a", []step{
-			{ops: "+a +b", expected: "not the same input"}, {ops: "+a +b", policy: PolicyDiscard, expected: "--"}, {ops: "+a +c", expected: "--"},
+			{ops: "+a +b", expected: "not the same input"}, {ops: "+a +b", policy: PolicyDiscard, expected: "--"}, {ops: "+a +c", expected: "not the same input"},
 			{ops: "+a", expected: "another pipeline"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
 		"identical pipeline": {StandardInput, "+a", []step{
 			{ops: "+a", expected: "another pipeline"}, {ops: "+a", policy: PolicyDiscard, expected: "-"}, {ops: "+a", expected: "another pipeline"},
 			{ops: "+a", age: 25 * time.Hour, expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "0"}}},
 		"part of a discarded pipeline": {StandardInput, "+a +a !+c", []step{
-			{ops: "+a +a +c", policy: PolicyDiscard, expected: "---"}, {ops: "+a", policy: PolicyResume, expected: "-"},
+			{ops: "+a +a +c", policy: PolicyDiscard, expected: "---"}, {ops: "+a", policy: PolicyResume, expected: "cannot resume a part"},
 			{ops: "+a +a", expected: "not the same input"}, {ops: "+a +a", policy: PolicyResume, expected: "01"}}},
 		"two failed pipelines": {StandardInput, "+a +b !+c", []step{
 			{ops: "+a +d !+c", policy: PolicyDiscard, expected: "---"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"other pipeline without a record": {StandardInput, "+a +b !+c", []step{
-			{ops: "!+a !+c", policy: PolicyDiscard, expected: "--"}, {ops: "+a", policy: PolicyResume, expected: "-"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
+			{ops: "!+a !+c", policy: PolicyDiscard, expected: "--"}, {ops: "+a", policy: PolicyResume, expected: "cannot resume a part"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"unrelated pipeline with one equal increment": {StandardInput, "+a +b", []step{
 			{ops: "+a +d", policy: PolicyResume, expected: "cannot resume a part"}, {ops: "+a +b", policy: PolicyResume, expected: "01"}}},
 		"other pipeline with only some increments": {StandardInput, "+a +b", []step{
@@ -101,7 +101,7 @@ func TestRunsOfOneSource(t *testing.T) {
 		"identical pipeline, a day later": {StandardInput, "+a", []step{
 			{ops: "+a", age: 25 * time.Hour, policy: PolicyDiscard, expected: "-"}, {ops: "+a", policy: PolicyResume, expected: "-"}}},
 		"identical pipeline without increment": {StandardInput, "a=1", []step{{ops: "a=1", policy: PolicyResume, hasFailed: true, expected: "0"}, {ops: "a=1", expected: "-"}}},
-		"identical pipeline with op ids":       {StandardInput, "views=0 #views", []step{{ops: "views=0 #views", expected: "01"}}},
+		"identical pipeline with op ids":       {StandardInput, "views=0 #views", []step{{ops: "views=0 #views", expected: "another pipeline"}, {ops: "views=0 #views", policy: PolicyResume, expected: "01"}}},
 	} {
 		directory, start := t.TempDir(), time.Unix(1e9, 0)
 		var firstOps []api.Op
@@ -170,7 +170,7 @@ func TestRecordOfVersion1KeepsASetAfterAnOpWithItsOwnID(t *testing.T) {
 	assertion.RequireNoError(t, err)
 	encoded, err := json.Marshal(record{Version: 1, Invocation: invocation, Ops: run.saved.Ops[1:]})
 	assertion.RequireNoError(t, errors.Join(err, os.WriteFile(run.path, encoded, 0o600), run.lock.Unlock()))
-	if _, err = Begin(directory, invocation, secondOps, PolicyDetect); err != nil || secondOps[1].OpID != firstOps[1].OpID {
+	if _, err = Begin(directory, invocation, secondOps, PolicyResume); err != nil || secondOps[1].OpID != firstOps[1].OpID {
 		t.Errorf("op id = %q and error = %v, expected %q", secondOps[1].OpID, err, firstOps[1].OpID)
 	}
 }

@@ -43,6 +43,9 @@ func listOrderKeys(op api.Op) (keys []orderKey) {
 	for field := range op.Increment {
 		addKey(field, "", changeIncrement)
 	}
+	for field := range op.IncrementDecayed {
+		addKey(field, "", changeIncrement)
+	}
 	for _, sets := range []map[string][]string{op.Add, op.Remove} {
 		for field, elements := range sets {
 			for _, element := range elements {

@@ -27,20 +27,15 @@ type record struct {
 	Invocation
 	OpCount int          `json:"op_count"` // Of the input.
 	Ops     []recordedOp `json:"ops"`
-	// IsOtherInput is set once --unfinished discard has said that a different standard input has other events.
-	IsOtherInput bool `json:"is_other_input,omitzero"`
-	// IsDiscarded is set once it has said so of an identical pipe.
-	IsDiscarded bool `json:"is_discarded,omitzero"`
-	// DiscardedCount is the highest number of the record's increments that such an input had.
-	DiscardedCount int `json:"discarded_count,omitzero"`
+	// IsDiscarded is set once --unfinished discard has said that a standard input with some of the ops has other events.
+	IsDiscarded bool `json:"is_other_input,omitzero"`
 }
 
 type recordedOp struct {
 	Hash          string `json:"hash"`
 	CanonicalHash string `json:"canonical_hash,omitzero"` // With 1.0 spelled as 1, if that differs from Hash.
 	EntityHash    string `json:"entity_hash"`
-	Index         int    `json:"index"`               // In the input, or -1 if the last run lacked the op.
-	CopyCount     int    `json:"copy_count,omitzero"` // Of other equal ops in that input.
+	Index         int    `json:"index"` // In the input, or -1 if the last run lacked the op.
 	OpID          string `json:"op_id"`
 	HasIncrement  bool   `json:"has_increment,omitzero"`
 	HasCallerOpID bool   `json:"has_caller_op_id,omitzero"`

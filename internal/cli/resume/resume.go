@@ -26,19 +26,18 @@ type Policy string
 
 // The policies. The last two are the values of --unfinished.
 const (
-	PolicyDetect  Policy = ""        // Resume it if the new run clearly repeats it, and fail otherwise.
+	PolicyDetect  Policy = ""        // Resume it if the new run reads the same file, in which only refused ops have changed. Fail otherwise.
 	PolicyResume  Policy = "resume"  // Equal ops are the same events.
 	PolicyDiscard Policy = "discard" // Equal ops are new events.
 )
 
 // Invocation says where the ops of a run come from and where they go.
 type Invocation struct {
-	Source           string    `json:"source"`                   // An absolute path, or StandardInput.
-	RedirectedPath   string    `json:"redirected_path,omitzero"` // The regular file that StandardInput reads, if any.
-	WorkingDirectory string    `json:"working_directory"`
-	ClusterID        string    `json:"cluster_id"` // Empty if it is unknown.
-	URLs             []string  `json:"urls"`
-	StartedAt        time.Time `json:"started_at"` // By the cluster's clock.
+	Source         string    `json:"source"`                   // An absolute path, or StandardInput.
+	RedirectedPath string    `json:"redirected_path,omitzero"` // The regular file that StandardInput reads, if any.
+	ClusterID      string    `json:"cluster_id"`               // Empty if it is unknown.
+	URLs           []string  `json:"urls"`
+	StartedAt      time.Time `json:"started_at"` // By the cluster's clock.
 }
 
 // IsPipe reports whether the input has no path, by which a rerun could be told from another run with equal ops.
@@ -63,10 +62,9 @@ type Run struct {
 // that an equal op had in an unfinished run of the same source and cluster. Runs in progress are not resumed.
 func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy) (*Run, error) {
 	prefix := formatPrefix(invocation.Source)
-	invocation.Source, invocation.WorkingDirectory = strings.ToValidUTF8(invocation.Source, "?"), strings.ToValidUTF8(invocation.WorkingDirectory, "?")
+	invocation.Source = strings.ToValidUTF8(invocation.Source, "?")
 	invocation.RedirectedPath = strings.ToValidUTF8(invocation.RedirectedPath, "?")
 	run := &Run{invocation: invocation, policy: policy, saved: record{Invocation: invocation, OpCount: len(ops)}}
-	opCounts := map[string]int{}
 	for index, op := range ops {
 		encoded, err := json.Marshal(op, json.Deterministic(true), jsontext.ReorderRawObjects(true))
 		if err != nil {
@@ -74,7 +72,7 @@ func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy)
 		}
 		recorded := recordedOp{
 			Hash: computeHash(encoded), EntityHash: computeHash([]byte(op.Collection + "/" + op.ID)), Index: index,
-			OpID: op.OpID, HasIncrement: len(op.Increment) > 0, HasCallerOpID: op.OpID != "",
+			OpID: op.OpID, HasIncrement: op.HasIncrement(), HasCallerOpID: op.OpID != "",
 		}
 		if canonical := jsontext.Value(encoded); canonical.Format(jsontext.CanonicalizeRawFloats(true)) == nil && computeHash(canonical) != recorded.Hash {
 			recorded.CanonicalHash = computeHash(canonical)
@@ -83,10 +81,6 @@ func Begin(directory string, invocation Invocation, ops []api.Op, policy Policy)
 			recorded.OpID = client.DeriveOpID(invocation.StartedAt, rand.Text())
 		}
 		run.inputOps = append(run.inputOps, recorded)
-		opCounts[recorded.getCanonicalHash()]++
-	}
-	for index, op := range run.inputOps {
-		run.inputOps[index].CopyCount = opCounts[op.getCanonicalHash()] - 1
 	}
 	earlier, err := run.acquireRecord(directory, prefix)
 	if err == nil && run.lock == nil {

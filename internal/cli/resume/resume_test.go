@@ -39,18 +39,20 @@ func TestSecondRunReusesOnlyTheOpIDsOfAnUnfinishedRun(t *testing.T) {
 		policy      Policy
 		expected    string // For each op, the index of the first run's op with its op id, or "-". Or a part of the error.
 	}{
-		"after a success":   {finishWith(), "ops", "aabc", PolicyDetect, "----"},
-		"after a failure":   {refuseLast, "ops", "aabc", PolicyDetect, "012-"},
-		"after a kill":      {kill, "ops", "aabc", PolicyDetect, "0123"},
-		"corrected file":    {refuseLast, "ops", "xaabad", PolicyDetect, "-012--"},
-		"reordered file":    {refuseLast, "ops", "xabaad", PolicyResume, "-021--"},
-		"ambiguous order":   {refuseLast, "ops", "xabaad", PolicyDetect, "another order or number"},
-		"in progress":       {func(*Run) error { return nil }, "ops", "aabc", PolicyDetect, "----"},
-		"other file":        {refuseLast, "other", "aabc", PolicyDetect, "----"},
-		"other ops":         {refuseLast, "ops", "xyc", PolicyDetect, "---"},
-		"some ops":          {refuseLast, "ops", "bx", PolicyDetect, "has 1 of the 3 increments"},
-		"some ops, resumed": {refuseLast, "ops", "bx", PolicyResume, "2-"},
-		"discarded":         {refuseLast, "ops", "aabc", PolicyDiscard, "----"},
+		"after a success":      {finishWith(), "ops", "aabc", PolicyDetect, "----"},
+		"after a failure":      {refuseLast, "ops", "aabc", PolicyDetect, "012-"},
+		"after a kill":         {kill, "ops", "aabc", PolicyDetect, "0123"},
+		"corrected op":         {refuseLast, "ops", "aabd", PolicyDetect, "012-"},
+		"longer file":          {refuseLast, "ops", "xaabad", PolicyDetect, "not the same input"},
+		"longer file, resumed": {refuseLast, "ops", "xaabad", PolicyResume, "-012--"},
+		"reordered file":       {refuseLast, "ops", "xabaad", PolicyResume, "-021--"},
+		"ambiguous order":      {refuseLast, "ops", "xabaad", PolicyDetect, "not the same input"},
+		"in progress":          {func(*Run) error { return nil }, "ops", "aabc", PolicyDetect, "----"},
+		"other file":           {refuseLast, "other", "aabc", PolicyDetect, "----"},
+		"other ops":            {refuseLast, "ops", "xyc", PolicyDetect, "---"},
+		"some ops":             {refuseLast, "ops", "bx", PolicyDetect, "has 1 of the 3 ops"},
+		"some ops, resumed":    {refuseLast, "ops", "bx", PolicyResume, "2-"},
+		"discarded":            {refuseLast, "ops", "aabc", PolicyDiscard, "----"},
 	} {
 		directory, firstOps, secondOps := t.TempDir(), buildIncrements("aabc"), buildIncrements(testCase.ids)
 		first, err := Begin(directory, Invocation{Source: "ops", StartedAt: time.Now()}, firstOps, PolicyDetect)

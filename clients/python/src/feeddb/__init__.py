@@ -1,10 +1,12 @@
 """Client for feeddb, a sharded multi-region database for ranked feeds and search."""
 
 from ._answers import Answer, Coverage, Entity, Hit, WriteResult
+from ._batch import Batch
 from ._client import Client
-from ._errors import ApiError, DegradedError, FeedDBError, TransportError, WriteError, WriteFailure
+from ._errors import AmbiguousReuseError, ApiError, DegradedError, FeedDBError, TransportError, WriteError, WriteFailure
 from ._op_id import derive_op_id, generate_op_id
 from ._requests import (
+    DecayedIncrement,
     DecayedValue,
     Diversity,
     Divisor,
@@ -19,13 +21,17 @@ from ._requests import (
     Schema,
     Source,
     Viewer,
+    Visibility,
 )
 
 __all__ = [
+    "AmbiguousReuseError",
     "Answer",
     "ApiError",
+    "Batch",
     "Client",
     "Coverage",
+    "DecayedIncrement",
     "DecayedValue",
     "DegradedError",
     "Diversity",
@@ -45,6 +51,7 @@ __all__ = [
     "Source",
     "TransportError",
     "Viewer",
+    "Visibility",
     "WriteError",
     "WriteFailure",
     "WriteResult",

@@ -50,6 +50,7 @@ class Answer:
     explain: list[dict[str, Any]]
     viewer_found: bool | None = None
     next_cursor: str | None = None
+    request_id: str | None = None  # The response's X-Request-Id, which the slow query log has too.
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,7 +69,7 @@ def parse_coverage(body: dict[str, Any]) -> Coverage:
     return Coverage(body["degraded"], body["missing_shards"], body["stale_shards"], body["max_lag_ms"], body["reasons"])
 
 
-def parse_answer(body: dict[str, Any]) -> Answer:
+def parse_answer(body: dict[str, Any], request_id: str | None) -> Answer:
     """Convert the response to POST /v1/query."""
     hits = [
         Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"], hit.get("source"), hit.get("deleted", False))
@@ -82,6 +83,7 @@ def parse_answer(body: dict[str, Any]) -> Answer:
         body.get("explain", []),
         body.get("viewer_found"),
         body.get("next_cursor"),
+        request_id,
     )
 
 

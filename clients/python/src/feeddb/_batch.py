@@ -1,119 +1,100 @@
-"""The state of ops across the attempts of a write. This module does no I/O."""
+"""A list of ops that owns their op ids."""
 
-from collections.abc import Iterator
-from http import HTTPStatus
-from typing import Literal
+import json
+import re
+from collections.abc import Iterable, Iterator
+from typing import Any, Self, cast
 
-from ._errors import ApiError, TransportError
+from ._errors import AmbiguousReuseError
+from ._failed_call import StoredOpId
 from ._op_id import generate_op_id_at
-from ._requests import Op, encode_json
-from ._response import Response
+from ._pending_op import PendingOp, encode_op, encode_request
+from ._repeat import get_caller_op_id
+from ._requests import Op, Visibility
 
-# A batch uses half of the server's limits, which leaves room for the op ids.
-MAX_BATCH_OPS = 5000
-MAX_BATCH_BYTES = (8 << 20) - (64 << 10)
-
-_OP_ID_TIME_CODES = ("op_id_expired", "op_id_in_future", "op_id_early")
-
-RETRYABLE_CLIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+# Numbers stay text, because only their position matters, and an integer may have more digits than int converts.
+_DECODER = json.JSONDecoder(parse_int=str.encode, parse_float=str.encode)
+_SEPARATOR = re.compile(r"[ \t\r\n,:]*")
 
 
-class PendingOp:
-    """One op of a write.
+class Batch:
+    """Ops with their op ids, from Client.create_batch.
 
-    Every attempt has the same op_id, so the op counts once, and keeps the position of its
-    earliest attempt in the order of writes.
+    However often it is sent within the cluster's retry window (24 h by default), and by whichever clients, each op
+    takes effect once, in the position of its earliest attempt. Sending does not change it, so threads may share it.
+    It can be saved with to_json or pickle. visibility is sent unless it is None, and may differ between two sends.
     """
 
-    def __init__(self, op: Op, caller_op_id: str) -> None:
-        self.op = op
-        self.op_id = caller_op_id  # Assigned at the first attempt if it is empty.
-        self.has_caller_op_id = bool(caller_op_id)
-        content = dict(op)  # A concurrent call may store an op_id in op.
-        if not caller_op_id:
-            content.pop("op_id", None)
-        self.encoded = encode_json(content)
-        if len(self.encoded) > MAX_BATCH_BYTES:
-            raise ValueError(f"the op on id {op['id']!r} has {len(self.encoded)} bytes; the limit is {MAX_BATCH_BYTES}")
-        self.has_set = bool(op.get("set"))
-        self.is_acknowledged = False
-        self.is_in_flight = False
-        self.may_be_logged = False
-        self.expiry_ms = 0  # The latest among its attempts.
-        self.entity_state: Literal["purged", "deleted"] | None = None
-        self.failure: ApiError | TransportError | None = None
-        self.is_permanent = False
-        self.is_op_id_renewed = False
-        self.is_renewable = False  # It repeats an assignment that can be applied again under a new id.
-        self.last_duration_ms = 0  # Of its last attempt that a router answered.
+    def __init__(self, ops: list[PendingOp], visibility: Visibility | None) -> None:
+        self._ops = [(pending.encoded, pending.op_id, pending.has_set) for pending in ops]
+        self.visibility = visibility
 
-    def encode_op(self, now_ms: int) -> bytes:
-        """Return the op with its op_id. A new one has the time now_ms."""
-        if self.has_caller_op_id or not self.op:
-            return self.encoded
-        self.op_id = self.op_id or generate_op_id_at(now_ms)
-        return b'%b,"op_id":"%b"}' % (self.encoded[:-1], self.op_id.encode())
+    def __len__(self) -> int:
+        return len(self._ops)
 
-    def record_failure(self, error: ApiError | TransportError, is_refused: bool, is_retryable: bool) -> None:
-        self.may_be_logged |= not is_refused
-        self.failure, self.is_permanent = error, not is_retryable
-        if isinstance(error, ApiError) and error.code in _OP_ID_TIME_CODES:
-            self._renew_op_id(error.code)
+    def __reduce__(self) -> tuple[object, tuple[str]]:
+        return Batch.from_json, (self.to_json(),)
 
-    def _renew_op_id(self, code: str) -> None:
-        """Replace, once, an op_id that the client dated before a correction of the cluster's time, if it is unused.
+    def to_json(self) -> str:
+        """Return a body of POST /v1/write, which the other clients and feeddb write --file read too."""
+        return encode_request("", self.visibility, (encoded for encoded, _, _ in self._ops)).decode()
 
-        An assignment whose stored id has expired becomes a new event too, or it would fail every later call.
-        """
-        is_safe = not self.may_be_logged or (self.is_renewable and code == "op_id_expired")
-        if is_safe and not (self.has_caller_op_id or self.is_op_id_renewed):
-            self.op_id, self.is_op_id_renewed, self.is_permanent = "", True, False
+    @classmethod
+    def from_json(cls, text: str | bytes) -> Self:
+        """Load a saved batch. An op without an op_id raises ValueError: it would be a new event after each load."""
+        text = text if isinstance(text, str) else text.decode()
+        saved = _DECODER.decode(text)
+        if not _is_saved_batch(saved):
+            raise ValueError(f"{text!r:.80} is not a saved batch; expected an object with ops and at most visibility")
+        ops_start = max(start for key, start, _ in _iterate_members(text, text.index("{")) if key == "ops")
+        ops = []
+        # An op keeps its text: in a json field, another spelling of a number makes another op.
+        for index, (op, start, end) in enumerate(_iterate_values(text, ops_start)):
+            if not (isinstance(op, dict) and isinstance(op.get("op_id"), str) and op["op_id"]):
+                raise ValueError(f"ops[{index}] has no op_id, so it is not from a saved batch")
+            ops.append(PendingOp(text[start:end].encode(), get_caller_op_id(cast(Op, op), index), "set" in op))
+        return cls(ops, saved.get("visibility"))
 
 
-def split_batches(ops: list[PendingOp]) -> Iterator[list[PendingOp]]:
-    """Yield consecutive batches within MAX_BATCH_OPS and MAX_BATCH_BYTES."""
-    batch: list[PendingOp] = []
-    byte_count = 0
-    for pending in ops:
-        if len(batch) == MAX_BATCH_OPS or byte_count + len(pending.encoded) > MAX_BATCH_BYTES:
-            yield batch
-            batch, byte_count = [], 0
-        batch.append(pending)
-        byte_count += len(pending.encoded)
-    if batch:
-        yield batch
+def create_batch_at(now_ms: int, ops: Iterable[Op], visibility: Visibility | None) -> Batch:
+    """Copy ops, and give each copy that has no op_id one with the time now_ms."""
+    pending_ops = []
+    for index, op in enumerate(ops):
+        if type(op.get("op_id")) is StoredOpId:
+            raise AmbiguousReuseError(
+                f"ops[{index}] is part of a failed write. Repeat that write, or delete the op's op_id for a new event"
+            )
+        pending_ops.append(encode_op(Op(**op), str(get_caller_op_id(op, index)) or generate_op_id_at(now_ms)))
+    return Batch(pending_ops, visibility)
 
 
-def encode_attempt(after_token: str, ops: list[PendingOp], now_ms: int) -> bytes:
-    """Return the body of POST /v1/write."""
-    after = b'"after":%b,' % encode_json(after_token) if after_token else b""
-    return b'{%b"ops":[%b]}' % (after, b",".join(pending.encode_op(now_ms) for pending in ops))
+def list_pending_ops(batch: Batch) -> list[PendingOp]:
+    """Return the ops of batch, without any attempt."""
+    return [PendingOp(*op) for op in batch._ops]
 
 
-def record_transport_error(ops: list[PendingOp], error: TransportError, were_sent: bool) -> None:
-    """Record an attempt that got no response from a router."""
-    for pending in ops:
-        pending.record_failure(error, is_refused=not were_sent, is_retryable=True)
+def _is_saved_batch(saved: object) -> bool:
+    if not isinstance(saved, dict) or saved.keys() - {"ops", "visibility"}:
+        return False
+    return isinstance(saved.get("ops"), list) and isinstance(saved.get("visibility", ""), str)
 
 
-def record_response(ops: list[PendingOp], response: Response) -> None:
-    """Record the result of each op of an attempt."""
-    error, acknowledged_count = response.error, response.body.get("acknowledged", 0)
-    failures = {failure["index"]: failure for failure in response.body.get("failures", [])}
-    for hidden in response.body.get("hidden", []):
-        ops[hidden["index"]].entity_state = hidden["entity"]
-    if error is None and acknowledged_count != len(ops):
-        error = TransportError(f"a write of {len(ops)} ops was answered with {response.body!r:.200}", was_sent=True)
-    if isinstance(error, TransportError):
-        record_transport_error(ops, error, error.was_sent)
-        return
-    for index, pending in enumerate(ops):
-        if error and not failures:
-            is_client_error = error.status < HTTPStatus.INTERNAL_SERVER_ERROR
-            is_retryable = not is_client_error or error.status in RETRYABLE_CLIENT_STATUSES
-            pending.record_failure(error, is_client_error or error.code == "not_ready", is_retryable)
-        elif error and (failure := failures.get(index)):
-            cause = ApiError(error.status, failure["code"], failure.get("message") or error.message)
-            pending.record_failure(cause, failure["outcome"] == "refused", failure["retryable"])
-        elif acknowledged_count + len(failures) == len(ops):  # A batch with an invalid op applies none.
-            pending.is_acknowledged = pending.may_be_logged = True
+def _skip_separator(text: str, position: int) -> int:
+    match = _SEPARATOR.match(text, position)
+    return match.end() if match else position
+
+
+def _iterate_values(text: str, start: int) -> Iterator[tuple[Any, int, int]]:
+    """Yield each value, and each key, of the valid array or object at text[start], with its start and end."""
+    position = _skip_separator(text, start + 1)
+    while text[position] not in "]}":
+        value, end = _DECODER.raw_decode(text, position)
+        yield value, position, end
+        position = _skip_separator(text, end)
+
+
+def _iterate_members(text: str, start: int) -> Iterator[tuple[str, int, int]]:
+    """Yield each key of the valid object at text[start], with the start and end of its value."""
+    values = _iterate_values(text, start)
+    for (key, _, _), (_, value_start, value_end) in zip(values, values, strict=True):
+        yield key, value_start, value_end

@@ -9,13 +9,14 @@ from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
 from ._answers import Answer, Coverage, Entity, WriteResult, parse_answer, parse_entity
-from ._batch import PendingOp, encode_attempt, record_response, record_transport_error, split_batches
+from ._batch import Batch, create_batch_at, list_pending_ops
 from ._change import PendingChange
 from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
 from ._export import ExportPage, iterate_lines
 from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
+from ._pending_op import PendingOp, encode_request, record_response, record_transport_error, split_batches
 from ._repeat import WriteCall
-from ._requests import Op, Query, Schema, encode_json
+from ._requests import Op, Query, Schema, Visibility, encode_json
 from ._response import Response
 from ._transport import PROBE_PATH, Router, Transport
 
@@ -93,7 +94,7 @@ class Client:
         """Run a feed or search query. A degraded answer raises DegradedError unless allow_degraded is true."""
         body = encode_json({"collection": collection, **query})
         response = self._send_read("POST", "/v1/query", body, query.get("deadline_ms") or DEFAULT_DEADLINE_MS)
-        answer = parse_answer(response.get_body())
+        answer = parse_answer(response.get_body(), response.request_id)
         _check_coverage(answer.coverage, allow_degraded)
         return answer
 
@@ -159,32 +160,44 @@ class Client:
         """
         return iterate_lines(lambda cursor: self._read_export_page(collection, cursor), allow_degraded)
 
-    def write(self, ops: Iterable[Op]) -> WriteResult:
+    def create_batch(self, ops: Iterable[Op], *, visibility: Visibility | None = None) -> Batch:
+        """Copy ops into a Batch, which gives a new op id to each that has none. ops are not changed.
+
+        An id holds the cluster's time, which this requests unless the client has a recent sample. If no router
+        answers, it uses an older sample or the local clock, so that a batch can be saved during an outage.
+        """
+        attempted: list[Router] = []
+        while self._order.needs_clock_sample() and (router := self._transport.select_available(attempted)):
+            attempted.append(router)
+            self._send_and_sample_clock(router, "GET", PROBE_PATH, None, 0)
+        return create_batch_at(self._order.estimate_cluster_time_ms(), ops, visibility)
+
+    def write_batch(self, batch: Batch) -> WriteResult:
+        """Send every op of batch, as write does. The outcomes of a WriteError cover only the attempts of this call."""
+        pending_ops = list_pending_ops(batch)
+        self._deliver_ops(pending_ops, batch.visibility)
+        return _get_write_result(pending_ops)
+
+    def write(self, ops: Iterable[Op], *, visibility: Visibility | None = None) -> WriteResult:
         """Apply ops after every write that this client has completed. Ops on one entity take effect in order.
 
-        Unacknowledged ops are resent until retry_timeout_s has passed; then WriteError lists them.
-        Each call is a new event: an op without an op_id gets a new one. Only if a write fails are those
-        ids stored in the ops, so that passing the same ops again counts once and keeps their position. One
-        successful call uses an id up. Ops are sent in batches of at most 5,000 ops and about 8 MiB.
-        An invalid op aborts its batch and the following ones.
+        Unacknowledged ops are resent until retry_timeout_s has passed; then WriteError lists them. Ops are sent in
+        requests of at most 5,000 ops and about 8 MiB. An invalid op aborts its request and the following ones.
+
+        Each call is a new event: an op without an op_id gets a new one. To send ops again after an error, or to save
+        them, use create_batch. A failed call can be repeated too: it stores its ids in the ops, so that passing all of
+        them again, or those that the error lists, counts once. One successful call uses an id up. A call that may or
+        may not be a repetition raises AmbiguousReuseError.
         """
         call = WriteCall(ops)
-        pending_ops = call.pending_ops
         try:
-            for batch in split_batches(pending_ops):
-                if not self._deliver_batch(batch):
-                    break
-        finally:  # A KeyboardInterrupt abandons the attempt in progress.
-            self._finish_write(call)
-        failures = [
-            WriteFailure(index, "unknown" if pending.may_be_logged else "refused", pending.failure)
-            for index, pending in enumerate(pending_ops)
-            if not pending.is_acknowledged
-        ]
-        if failures:
-            raise WriteError(failures)
-        hidden = {index: pending.entity_state for index, pending in enumerate(pending_ops) if pending.entity_state}
-        return WriteResult(sum(state == "purged" for state in hidden.values()), hidden)
+            self._deliver_ops(call.pending_ops, visibility)
+        finally:
+            if all(pending.is_acknowledged for pending in call.pending_ops):
+                call.remove_op_ids()
+            else:
+                call.store_op_ids(self._order.estimate_cluster_time_ms())
+        return _get_write_result(call.pending_ops)
 
     @property
     def after_token(self) -> str:
@@ -209,17 +222,18 @@ class Client:
                 raise error
             time.sleep(EXPORT_RETRY_INTERVAL_S)
 
-    def _finish_write(self, call: WriteCall) -> None:
-        unacknowledged_ops = [pending for pending in call.pending_ops if not pending.is_acknowledged]
-        if not unacknowledged_ops:
-            call.remove_op_ids()
-            return
-        call.store_op_ids(self._order.estimate_cluster_time_ms())
-        for pending in unacknowledged_ops:
-            if pending.may_be_logged or pending.is_in_flight:
-                self._order.record_abandoned_attempt(pending.expiry_ms)
+    def _deliver_ops(self, pending_ops: list[PendingOp], visibility: Visibility | None) -> None:
+        """Send consecutive requests until one fails."""
+        try:
+            for batch in split_batches(pending_ops):
+                if not self._deliver_batch(batch, visibility):
+                    break
+        finally:  # A KeyboardInterrupt abandons the attempt in progress.
+            for pending in pending_ops:
+                if not pending.is_acknowledged and (pending.may_be_logged or pending.is_in_flight):
+                    self._order.record_abandoned_attempt(pending.expiry_ms)
 
-    def _deliver_batch(self, batch: list[PendingOp]) -> bool:
+    def _deliver_batch(self, batch: list[PendingOp], visibility: Visibility | None) -> bool:
         deadline = time.monotonic() + self._retry_timeout_s
         backoff_s = INITIAL_BACKOFF_S
         failed_routers: list[Router] = []  # Those tried since a region failure.
@@ -232,7 +246,7 @@ class Client:
             router = self._transport.select_alternative(excluded_routers) if excluded_routers else None
             if router is None:
                 router, failed_routers = self._transport.select_router(()), []
-            response = self._attempt_write(router, batch)
+            response = self._attempt_write(router, batch, visibility)
             if response.is_region_failure() or failed_routers:
                 failed_routers.append(router)
             if response.is_from_wrong_url() and not self._transport.select_alternative(()):
@@ -251,7 +265,7 @@ class Client:
             time.sleep(min(retry_after_s + random.uniform(0, backoff_s), time_left_s))
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
-    def _attempt_write(self, router: Router, ops: list[PendingOp]) -> Response:
+    def _attempt_write(self, router: Router, ops: list[PendingOp], visibility: Visibility | None) -> Response:
         """Send one request, and record the result of each op."""
         if self._order.needs_clock_sample():
             response = self._send_and_sample_clock(router, "GET", PROBE_PATH, None, 0)
@@ -263,7 +277,8 @@ class Client:
                 record_response(ops, response)
                 return response
         after_token, expiry_ms = self._order.plan_attempt(ops[0].last_duration_ms)
-        body = encode_attempt(after_token, ops, self._order.estimate_cluster_time_ms())
+        now_ms = self._order.estimate_cluster_time_ms()
+        body = encode_request(after_token, visibility, (pending.encode_op(now_ms) for pending in ops))
         for pending in ops:
             pending.is_in_flight, pending.expiry_ms = True, max(pending.expiry_ms, expiry_ms)
         start = time.monotonic()
@@ -301,6 +316,19 @@ class Client:
     def _send_read(self, method: str, path: str, body: bytes | None, deadline_ms: int) -> Response:
         timeout_s = max(deadline_ms, 0) / 1000 + self._read_timeout_margin_s
         return self._transport.send_with_failover(method, path, body, timeout_s)
+
+
+def _get_write_result(pending_ops: list[PendingOp]) -> WriteResult:
+    """Raise WriteError unless all ops are acknowledged."""
+    failures = [
+        WriteFailure(index, "unknown" if pending.may_be_logged else "refused", pending.failure)
+        for index, pending in enumerate(pending_ops)
+        if not pending.is_acknowledged
+    ]
+    if failures:
+        raise WriteError(failures)
+    hidden = {index: pending.entity_state for index, pending in enumerate(pending_ops) if pending.entity_state}
+    return WriteResult(sum(state == "purged" for state in hidden.values()), hidden)
 
 
 def _get_collection_path(collection: str) -> str:

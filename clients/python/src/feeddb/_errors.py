@@ -14,10 +14,14 @@ class ApiError(FeedDBError):
     """An error from a router, or a proxy's refusal. The code is stable; the message is not.
 
     If the response has the coverage keys, as with the code shard_missing, coverage holds them.
+    request_id is the response's X-Request-Id, which the router's logs have too.
     """
 
-    def __init__(self, status: int, code: str, message: str, coverage: Coverage | None = None) -> None:
-        super().__init__(status, code, message, coverage)
+    def __init__(
+        self, status: int, code: str, message: str, coverage: Coverage | None = None, request_id: str | None = None
+    ) -> None:
+        super().__init__(status, code, message, coverage, request_id)
+        self.request_id = request_id
         self.coverage = coverage
         self.status = status
         self.code = code
@@ -36,6 +40,10 @@ class TransportError(FeedDBError):
 
     def __str__(self) -> str:
         return str(self.args[0])
+
+
+class AmbiguousReuseError(FeedDBError, ValueError):
+    """A call can be either the repetition of a failed write or a new event, so nothing was sent. A Batch never is."""
 
 
 class DegradedError(FeedDBError):

@@ -1,74 +1,110 @@
-"""Whether a caller repeats all ops of a failed call, or only the unacknowledged ones.
-
-If a part of that repetition fails, the caller has the same choice again.
-"""
+"""What a failed Client.write stores in the caller's ops. _repeat.py applies the rules of FailedCall."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Any, Self
+
+# The text of a stored op_id that stands for several events. Saved as JSON, the op could repeat only one of them.
+SEVERAL_EVENTS = "several-events-of-a-failed-write"
 
 
-@dataclass(frozen=True, eq=False)
-class CallResult:
-    """The result of one op in a failed call."""
+class EventState(Enum):
+    LISTED = auto()  # The latest failed call did not acknowledge it.
+    ACKNOWLEDGED = auto()  # The latest failed call did.
+    CLAIMED = auto()  # A call in progress sends it.
+    FINISHED = auto()  # A successful call has sent it, or rule 3 has released it.
 
-    call: "FailedCall"
-    parent: "CallResult | None"  # The op's result in the failed call of which call repeated a part.
-    is_acknowledged: bool
-    # The op is unacknowledged, and follows an acknowledged one or is the last unacknowledged one.
-    # A caller that repeats any other first may be repeating all ops, in several calls.
-    implies_resend_only: bool
-    follows_listed_prefix: bool  # It is the first acknowledged op, and all unacknowledged ones precede it.
 
-    def list_implied_calls(self) -> list["FailedCall"]:
-        """Return the calls for which the op's completion implies that only their unacknowledged ops are repeated."""
-        calls = []
-        result: CallResult | None = self
-        while result:
-            if result.implies_resend_only:
-                calls.append(result.call)
-            result = result.parent
-        return calls
+@dataclass(eq=False, slots=True)
+class EventQueue:
+    """The unfinished events of one op. All copies of the op share it, so no two calls claim one event."""
 
-    def record_success(self) -> None:
-        """Mark the op as complete."""
-        calls = self.list_implied_calls()
-        while calls:
-            call = calls.pop()
-            if not (call.is_repeated or call.is_resend_only):
-                call.is_resend_only = True
-                calls += call.dependent_calls
+    events: list["StoredEvent"] = field(default_factory=list)
 
-    def may_continue_repetition(self) -> bool:
-        """Report whether a call that starts with the op can be a new event, or the next part of a repetition."""
-        self.call.is_ambiguous |= self.call.is_resend_only and self.follows_listed_prefix
-        return self.call.is_ambiguous and self.is_acknowledged
+
+@dataclass(eq=False, slots=True)
+class StoredEvent:
+    """One occurrence of an op in a failed call."""
+
+    queue: EventQueue
+    op_id: str = ""
+    state: EventState = EventState.LISTED
+    may_be_logged: bool = False
+    call_id: str = ""  # The first op id of its latest failed call.
+    # More than one if the resend of a part has failed too. Empty after unpickling, which keeps only call_id.
+    calls: list["FailedCall"] = field(default_factory=list)
+
+    def __getstate__(self) -> tuple[None, dict[str, Any]]:
+        """Leave out the other ops of the call."""
+        return None, {name: [] if name == "calls" else getattr(self, name) for name in self.__slots__}
+
+    def is_claimable(self) -> bool:
+        return self.state in (EventState.LISTED, EventState.ACKNOWLEDGED)
+
+
+class StoredOpId(str):
+    """The op_id of an op of a failed call, with a queue for each encoding that the dictionary had in it."""
+
+    __slots__ = ("queues",)
+    queues: dict[bytes, EventQueue]
+
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
+
+class CallerOpId(StoredOpId):
+    """The caller's op_id, which counts once in any call. Its events show how the other ops are repeated."""
+
+    __slots__ = ()
+
+
+@dataclass(frozen=True, slots=True)
+class OpResult:
+    """The result of one op of a failed call."""
+
+    event: StoredEvent
+    is_invalid: bool
+    has_caller_op_id: bool
 
 
 class FailedCall:
-    """A failed call. It does not refer to its ops, because a caller may pickle each of them separately."""
+    """A Client.write that failed after some op may have taken effect.
 
-    def __init__(self) -> None:
-        self.is_repeated = False  # A later call has claimed an acknowledged event.
-        # The caller is taken to repeat only the unacknowledged events, and to treat the others as complete.
-        self.is_resend_only = False
-        self.is_ambiguous = False
-        self.op_count = 0
-        self.dependent_calls: set[FailedCall] = set()  # The implied calls of its acknowledged ops.
+    It has no Batch to own the op ids, so it stores them in the caller's ops. A later call with such ops is read by
+    four rules, in this order:
 
-    def record_results(self, acknowledgments: list[bool], earlier_results: list[CallResult | None]) -> list[CallResult]:
-        """Return each op's result. earlier_results has its result in the failed call that it repeated, or None."""
-        self.op_count, results = len(acknowledgments), []
-        listed = [index for index, is_acknowledged in enumerate(acknowledgments) if not is_acknowledged]
-        claimed_counts = Counter(earlier.call for earlier in earlier_results if earlier)
-        follows_acknowledged = False
-        for index, (is_acknowledged, earlier) in enumerate(zip(acknowledgments, earlier_results, strict=True)):
-            ends_prefix = is_acknowledged and index == len(listed) and not follows_acknowledged
-            follows_acknowledged |= is_acknowledged
-            implies_resend_only = not is_acknowledged and (follows_acknowledged or index == listed[-1])
-            parent = earlier
-            if earlier and claimed_counts[earlier.call] == earlier.call.op_count:
-                parent = earlier.parent  # A whole repetition replaces the call that it repeats.
-            results.append(CallResult(self, parent, is_acknowledged, implies_resend_only, ends_prefix))
-            if is_acknowledged:
-                self.dependent_calls.update(results[-1].list_implied_calls())
-        return results
+    1. A call that has all ops of a failed call repeats it. It may lack or correct refused ops, but not all listed ones.
+    2. An op that the error listed is resent with its id. One successful call uses that id up.
+    3. Once all listed ops are acknowledged, the failed call is complete, and its other ops are new events.
+    4. Any other use of an acknowledged op can be a repetition or a new event, and raises AmbiguousReuseError.
+    """
+
+    def __init__(self, results: list[OpResult]) -> None:
+        self.event_count = len(results)
+        self.events_by_queue: dict[EventQueue, list[StoredEvent]] = {}  # In the order of the call.
+        listed = [result for result in results if result.event.state is EventState.LISTED]
+        self.listed_queues = {result.event.queue for result in listed}
+        awaited = [result for result in listed if not result.is_invalid] or listed
+        self.awaited_events = [result.event for result in awaited]
+        # The first acknowledged op if all awaited ones precede it. A caller that repeats the whole call in
+        # parts sends it straight after rule 3 has begun to hold, so a call must not start with it.
+        self.continuation: StoredEvent | None = None
+        # Set once rule 4 has refused an op. The caller may be repeating all in parts, so rule 3 no longer applies.
+        self.was_refused = False
+
+        shared_counts = Counter(earlier for result in results for earlier in result.event.calls)
+        follows_awaited_ops, has_acknowledged_op = False, False
+        for result in results:
+            event = result.event
+            event.calls = [earlier for earlier in event.calls if shared_counts[earlier] < earlier.event_count]
+            event.calls.append(self)
+            event.call_id = results[0].event.op_id
+            self.events_by_queue.setdefault(event.queue, []).append(event)
+            if event.state is EventState.ACKNOWLEDGED and not (result.has_caller_op_id or has_acknowledged_op):
+                has_acknowledged_op, self.continuation = True, event if follows_awaited_ops else None
+            follows_awaited_ops |= result in awaited[-1:]
+
+    def is_complete(self) -> bool:
+        """Report whether every awaited op has since been acknowledged."""
+        return all(event.state in (EventState.ACKNOWLEDGED, EventState.FINISHED) for event in self.awaited_events)

@@ -25,7 +25,7 @@ def derive_op_id(event_time: datetime, key: str) -> str:
 
     The key identifies the event, for example "views/3/1042" for a topic, partition and offset.
     The event_time must be stored with the event, not read from the clock on delivery.
-    The Go client derives the same id.
+    The other clients derive the same id.
     """
     unix_ms = (require_time_zone(event_time) - _EPOCH) // timedelta(milliseconds=1)
     return _format_op_id(unix_ms, hashlib.sha256(key.encode()).digest())

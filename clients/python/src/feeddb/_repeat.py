@@ -1,89 +1,144 @@
-"""The op ids that a failed write stores in its ops, so that its repetition counts once."""
+"""Matches the ops of a Client.write with the failed calls that they were in, by the rules of FailedCall."""
 
 import threading
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, MutableMapping
-from dataclasses import dataclass, replace
-from typing import Self
+from collections import deque
+from collections.abc import Iterable, MutableMapping
+from functools import cache
 
-from ._batch import PendingOp
-from ._failed_call import CallResult, FailedCall
+from ._errors import AmbiguousReuseError
+from ._failed_call import (
+    SEVERAL_EVENTS,
+    CallerOpId,
+    EventQueue,
+    EventState,
+    FailedCall,
+    OpResult,
+    StoredEvent,
+    StoredOpId,
+)
 from ._op_id import generate_op_id_at
+from ._pending_op import PendingOp, encode_op
 from ._requests import Op
 
-# Guards all stored events. It is global because another Client may repeat a failed write.
+# Guards all stored events. It is global because another Client may repeat a failed call.
 _LOCK = threading.Lock()
 
 
-@dataclass(eq=False)
-class _FailedWrite:
-    has_fixed_id: bool  # An op has an increment or the caller's id.
-    event_count: int = 0
-    is_discarded: bool = False  # All its ops are new events. It requires that has_fixed_id is false.
-    is_repeated: bool = False  # A call has claimed an acknowledged event.
+def get_caller_op_id(op: Op, index: int) -> str:
+    """Return the op_id of ops[index], or "" if it has none or a failed call has stored it."""
+    op_id = op.get("op_id") or ""
+    if type(op_id) is StoredOpId:
+        return ""
+    if op_id == SEVERAL_EVENTS:
+        raise AmbiguousReuseError(
+            f"ops[{index}] was saved from a failed write in which one dictionary was several events, so their ids are "
+            "lost. Delete its op_id for a new event, and save a Batch instead"
+        )
+    return op_id
 
 
-@dataclass(frozen=True)
-class _StoredEvent:
-    """One occurrence of an op in a failed write."""
-
-    write: _FailedWrite  # The first failed call with the event, or its last whole repetition.
-    is_renewable: bool  # See _find_renewable_ops.
-    result: CallResult  # In the latest failed call with the event.
-    op_id: str = ""
-    may_be_logged: bool = False
-    is_acknowledged: bool = False
-
-
-class _StoredOpId(str):
-    """The op_id of an op of a failed write, with the events of each encoding that the op had in it.
-
-    All copies of the op share events, and a call removes those that it repeats, so no two successful calls use one id.
-    """
-
-    __slots__ = ("events",)
-    events: dict[bytes, list[_StoredEvent]]
-
-    def __deepcopy__(self, memo: object) -> Self:
-        return self
-
-
-class _CallerOpId(_StoredOpId):
-    """The caller's op_id. Its events only show how the failed write's other ops are repeated."""
-
-    __slots__ = ()
-
-
-def _list_changed_fields(op: Op) -> set[tuple[str, str]]:
-    """Return pairs of an entity and a field. The empty field stands for the entity's deletion. op may be invalid."""
-    fields = [field for values in dict(op).values() if isinstance(values, Mapping) for field in values]
-    if op.get("delete") or op.get("restore"):
-        fields.append("")
-    return {(_format_entity(op), field) for field in fields}
-
-
-def _format_entity(op: Op) -> str:
-    return f"{op.get('collection')}/{op.get('id')}"
-
-
-def _find_renewable_ops(ops: list[PendingOp]) -> set[PendingOp]:
-    """Return the ops that can be applied again under a new id once their own has expired.
-
-    That excludes an op with an increment or the caller's id, which keeps its position, and all ops
-    on an entity in which such an op shares a field with an assignment.
-    """
-    assignments = {pending for pending in ops if not (pending.has_caller_op_id or pending.op.get("increment"))}
-    fixed_fields = {key for pending in ops if pending not in assignments for key in _list_changed_fields(pending.op)}
-    fixed_entities = {key[0] for pending in assignments for key in _list_changed_fields(pending.op) & fixed_fields}
-    return {pending for pending in assignments if _format_entity(pending.op) not in fixed_entities}
-
-
-def _remove_stored_id(op: Op, stored: _StoredOpId) -> None:
-    if op.get("op_id") is stored:
-        if isinstance(stored, _CallerOpId):
+def _remove_stored_id(op: Op, stored: StoredOpId) -> None:
+    current = op.get("op_id")
+    if isinstance(current, StoredOpId) and current.queues is stored.queues:
+        if isinstance(stored, CallerOpId):
             op["op_id"] = str(stored)
         else:
             del op["op_id"]
+
+
+class _EventMatch:
+    """Assigns stored events to the ops of one call that have a StoredOpId. It requires _LOCK, and claims nothing."""
+
+    def __init__(self, stored_ids: dict[PendingOp, StoredOpId]) -> None:
+        self.events: dict[PendingOp, StoredEvent] = {}
+        self._matched_events: set[StoredEvent] = set()
+        self._is_complete = cache(FailedCall.is_complete)
+        # The copies of each op, in the order of the call. None stands for a changed one, which is a new event.
+        self._unmatched_ops: dict[EventQueue, deque[PendingOp | None]] = {}
+        self._queues: dict[PendingOp, EventQueue] = {}
+        for pending, stored in stored_ids.items():
+            if queue := stored.queues.get(pending.encoded):
+                self._queues[pending] = queue
+            for covered in [queue] if queue else stored.queues.values():
+                self._unmatched_ops.setdefault(covered, deque()).append(pending if queue else None)
+        self._match_whole_calls()
+        self._match_unpickled_calls()
+        for queue in self._unmatched_ops:
+            self._assign_events(queue, [event for event in queue.events if event.state is EventState.LISTED])
+
+    def _list_events(self) -> list[StoredEvent]:
+        return [event for queue in self._unmatched_ops for event in queue.events]
+
+    def _match_whole_calls(self) -> None:
+        calls = dict.fromkeys(call for event in self._list_events() for call in event.calls)
+        for call in sorted(calls, key=lambda call: -call.event_count):  # A call precedes the resends of its parts.
+            if self._has_all_ops(call):
+                for queue, events in call.events_by_queue.items():
+                    self._assign_events(queue, events)
+
+    def _match_unpickled_calls(self) -> None:
+        """Apply rule 1 to ops that know only the id of their call: a listed op of that call stands for all others."""
+        listed_call_ids = {event.call_id for event in self._list_events() if event.state is EventState.LISTED}
+        for queue, copies in self._unmatched_ops.items():
+            events = [event for event in queue.events if not event.calls and event.is_claimable()]
+            if len(copies) >= len(events) and all(event.call_id in listed_call_ids for event in events):
+                self._assign_events(queue, events)
+
+    def _has_all_ops(self, call: FailedCall) -> bool:
+        """The condition of rule 1. An event is already matched if it is in an overlapping failed call too."""
+        has_listed_op = False
+        for queue, events in call.events_by_queue.items():
+            copy_count = len(self._unmatched_ops.get(queue, ())) + len(self._matched_events.intersection(events))
+            if not all(event.is_claimable() for event in events):
+                return False
+            if copy_count < len(events) and any(event.may_be_logged for event in events):
+                return False
+            has_listed_op |= copy_count > 0 and queue in call.listed_queues
+        return has_listed_op and not self._is_complete(call)
+
+    def _assign_events(self, queue: EventQueue, events: list[StoredEvent]) -> None:
+        copies = self._unmatched_ops.get(queue)
+        for event in events:
+            while copies and event not in self._matched_events:
+                if pending := copies.popleft():
+                    self.events[pending] = event
+                    self._matched_events.add(event)
+
+    def _list_acknowledged_events(self, pending: PendingOp) -> list[StoredEvent]:
+        events = self._queues[pending].events if pending in self._queues else []
+        return [event for event in events if event.state is EventState.ACKNOWLEDGED]
+
+    def _is_released(self, event: StoredEvent, is_first_op: bool) -> bool:
+        return bool(event.calls) and not any(
+            call.was_refused or not self._is_complete(call) or (is_first_op and event is call.continuation)
+            for call in event.calls
+        )
+
+    def list_released_events(self, pending_ops: list[PendingOp]) -> list[StoredEvent]:
+        """Apply rules 3 and 4 to the ops that have no event."""
+        released, ambiguous_indexes = [], []
+        checked_queues: set[EventQueue | None] = {None}
+        is_first_op = True
+        for index, pending in enumerate(pending_ops):
+            if pending.has_caller_op_id:  # If it was acknowledged, it counts once in any call, so the next op decides.
+                is_first_op = is_first_op and bool(self._list_acknowledged_events(pending))
+                continue
+            if pending not in self.events and self._queues.get(pending) not in checked_queues:
+                checked_queues.add(self._queues[pending])
+                for event in set(self._list_acknowledged_events(pending)) - self._matched_events:
+                    if self._is_released(event, is_first_op):
+                        released.append(event)
+                        continue
+                    ambiguous_indexes.append(index)
+                    for call in event.calls:
+                        call.was_refused = True
+            is_first_op = False
+        if ambiguous_indexes:
+            raise AmbiguousReuseError(
+                f"ops[{ambiguous_indexes[0]}] was acknowledged in a failed write, which this call does not repeat "
+                "whole. Leave it out, or delete its op_id for a new event. A Batch can be sent any number of times"
+            )
+        return released
 
 
 class WriteCall:
@@ -94,116 +149,81 @@ class WriteCall:
 
     def __init__(self, ops: Iterable[Op]) -> None:
         self.pending_ops: list[PendingOp] = []
-        self._stored_ids: dict[PendingOp, _StoredOpId] = {}
-        self._claimed_events: dict[PendingOp, _StoredEvent] = {}
-        occurrences: defaultdict[tuple[int, bytes], list[PendingOp]] = defaultdict(list)
-        for op in ops:
-            op_id = op.get("op_id") or ""
-            pending = PendingOp(op, "" if type(op_id) is _StoredOpId else op_id)
+        self._ops: dict[PendingOp, Op] = {}
+        self._stored_ids: dict[PendingOp, StoredOpId] = {}
+        self._claimed_events: dict[PendingOp, StoredEvent] = {}
+        for index, op in enumerate(ops):
+            content = Op(**op)  # A concurrent call may store an op_id in op.
+            stored = content.get("op_id")
+            pending = encode_op(content, get_caller_op_id(content, index))
             self.pending_ops.append(pending)
-            if isinstance(op_id, _StoredOpId):
-                self._stored_ids[pending] = op_id
-                occurrences[id(op_id.events), pending.encoded].append(pending)
-        with _LOCK:
-            self._check_first_op()
-            unchanged = {id(op.op) for op, stored in self._stored_ids.items() if op.encoded in stored.events}
-            for pending, stored in self._stored_ids.items():
-                if id(pending.op) not in unchanged:
-                    _remove_stored_id(pending.op, stored)
-            unfinished_writes = {
-                event.write
-                for copies in occurrences.values()
-                for event in self._stored_ids[copies[0]].events.get(copies[0].encoded, [])
-                if not event.is_acknowledged
-            }
-            for copies in occurrences.values():
-                self._claim_events(self._stored_ids[copies[0]], copies, unfinished_writes)
+            self._ops[pending] = op
+            if isinstance(stored, StoredOpId):
+                self._stored_ids[pending] = stored
+        if self._stored_ids:
+            with _LOCK:
+                self._claim_events()
 
-    def _check_first_op(self) -> None:
-        """Refuse a call that can be a new event, or the next part of a failed write that is repeated in order."""
-        for index, pending in enumerate(self.pending_ops):
-            stored = self._stored_ids.get(pending)
-            events = stored.events.get(pending.encoded) if stored else None
-            if not (events and events[0].result.may_continue_repetition() and events[0].write.has_fixed_id):
-                return
-            if not pending.has_caller_op_id:  # Such an op counts once either way, so the next one decides.
-                raise ValueError(
-                    f"ops[{index}] was acknowledged in a failed write whose other ops have been resent; "
-                    "leave it out, or delete its op_id for a new event"
-                )
-
-    def _claim_events(self, stored: _StoredOpId, copies: list[PendingOp], unfinished_writes: set[_FailedWrite]) -> None:
-        """Move events to copies. Fewer copies than a failed write had repeat only its unacknowledged events."""
-        content = copies[0].encoded
-        events, claimed_count = stored.events.pop(content, []), 0
-        event_counts = Counter(event.write for event in events)
-        call_counts = Counter(event.result.call for event in events)
-        for event in events:
-            write = event.write
-            if event.is_acknowledged and write not in unfinished_writes:
-                if event.result.call.is_resend_only:
-                    continue
-                # If this op gets a new id, the later ones need new ids too, to follow it.
-                write.is_discarded |= not (write.has_fixed_id or write.is_repeated)
-            if write.is_discarded:
-                continue
-            is_repeated = max(event_counts[event.write], call_counts[event.result.call]) <= len(copies)
-            if call_counts[events[-1].result.call] == len(copies):
-                is_repeated = event.result.call is events[-1].result.call
-            if claimed_count == len(copies) or (event.is_acknowledged and not is_repeated):
-                stored.events.setdefault(content, []).append(event)
-                continue
-            pending = copies[claimed_count]
-            pending.op_id, pending.may_be_logged = event.op_id, event.may_be_logged
-            pending.is_renewable = event.is_renewable
-            self._claimed_events[pending] = event
-            write.is_repeated |= event.is_acknowledged
-            event.result.call.is_repeated |= event.is_acknowledged
-            claimed_count += 1
+    def _claim_events(self) -> None:
+        match = _EventMatch(self._stored_ids)
+        for event in match.list_released_events(self.pending_ops):
+            event.state = EventState.FINISHED
+        self._claimed_events = match.events
+        for pending, event in match.events.items():
+            event.state, pending.op_id, pending.may_be_logged = EventState.CLAIMED, event.op_id, event.may_be_logged
+        unchanged = {id(self._ops[op]) for op, stored in self._stored_ids.items() if op.encoded in stored.queues}
+        for pending, stored in self._stored_ids.items():
+            if id(self._ops[pending]) not in unchanged:
+                _remove_stored_id(self._ops[pending], stored)
 
     def store_op_ids(self, now_ms: int) -> None:
         """Let the caller repeat the failed call, so that each op counts once and keeps its position."""
-        if not self._claimed_events and not any(op.may_be_logged or op.is_in_flight for op in self.pending_ops):
+        may_be_logged = any(pending.may_be_logged or pending.is_in_flight for pending in self.pending_ops)
+        has_assigned_id = not all(pending.has_caller_op_id for pending in self.pending_ops)
+        if not self._claimed_events and not (may_be_logged and has_assigned_id):
             return
-        if not self._claimed_events and all(pending.has_caller_op_id for pending in self.pending_ops):
-            return
-        renewable_ops = _find_renewable_ops(self.pending_ops)
-        results = FailedCall().record_results(
-            [pending.is_acknowledged for pending in self.pending_ops],
-            [event.result if event else None for event in map(self._claimed_events.get, self.pending_ops)],
-        )
-        write = _FailedWrite(has_fixed_id=len(renewable_ops) < len(self.pending_ops))
-        claimed_counts = Counter(event.write for event in self._claimed_events.values())
         with _LOCK:
-            for pending, result in zip(self.pending_ops, results, strict=True):
-                if not (isinstance(pending.op, MutableMapping) and isinstance(pending.op_id, str)):
-                    continue
-                claimed = self._claimed_events.get(pending)
-                if claimed is None or claimed_counts[claimed.write] == claimed.write.event_count:
-                    write.has_fixed_id |= claimed is not None and claimed.write.has_fixed_id
-                    if claimed is not None and not claimed.is_renewable:
-                        renewable_ops.discard(pending)
-                    claimed = None  # Only a part of a failed write stays in it.
-                    write.event_count += 1
-                event = replace(
-                    claimed or _StoredEvent(write, pending in renewable_ops, result),
-                    result=result,
-                    op_id=pending.op_id or generate_op_id_at(now_ms),
-                    may_be_logged=pending.may_be_logged or pending.is_in_flight,
-                    is_acknowledged=pending.is_acknowledged,
-                )
-                stored = pending.op.get("op_id")  # A concurrent call may have replaced it.
-                events = stored.events if isinstance(stored, _StoredOpId) else {}
-                if not events:  # The text must be the id of an event, because the caller may save it.
-                    renewed = (_CallerOpId if pending.has_caller_op_id else _StoredOpId)(event.op_id)
-                    renewed.events, pending.op["op_id"] = events, renewed
-                events.setdefault(pending.encoded, []).append(event)
+            self._remove_finished_events()
+            results = [
+                OpResult(self._store_event(pending, now_ms), pending.is_permanent, pending.has_caller_op_id)
+                for pending, op in self._ops.items()
+                if isinstance(op, MutableMapping) and isinstance(pending.op_id, str)
+            ]
+            FailedCall(results)
+
+    def _store_event(self, pending: PendingOp, now_ms: int) -> StoredEvent:
+        op = self._ops[pending]
+        current = op.get("op_id")  # A concurrent call may have replaced it.
+        queues = current.queues if isinstance(current, StoredOpId) else {}
+        event = self._claimed_events.get(pending)
+        if event is None:
+            event = StoredEvent(queues.setdefault(pending.encoded, EventQueue()))
+            event.queue.events.append(event)
+        queues[pending.encoded] = event.queue
+        event.op_id = str(pending.op_id) or generate_op_id_at(now_ms)
+        event.may_be_logged = pending.may_be_logged or pending.is_in_flight
+        event.state = EventState.ACKNOWLEDGED if pending.is_acknowledged else EventState.LISTED
+        # The caller may save the text.
+        if pending.has_caller_op_id:
+            stored: StoredOpId = CallerOpId(event.op_id)
+        else:
+            stored = StoredOpId(event.op_id if len(queues) == len(event.queue.events) == 1 else SEVERAL_EVENTS)
+        stored.queues, op["op_id"] = queues, stored
+        return event
 
     def remove_op_ids(self) -> None:
         """End the repetition after its success, so that the next call with the same ops is a new event."""
         with _LOCK:
             for event in self._claimed_events.values():
-                event.result.record_success()
+                event.state = EventState.FINISHED
+            self._remove_finished_events()
             for pending, stored in self._stored_ids.items():
-                if not stored.events:
-                    _remove_stored_id(pending.op, stored)
+                if not stored.queues:
+                    _remove_stored_id(self._ops[pending], stored)
+
+    def _remove_finished_events(self) -> None:
+        for queues in {id(stored.queues): stored.queues for stored in self._stored_ids.values()}.values():
+            for encoded, queue in list(queues.items()):
+                queue.events = [event for event in queue.events if event.state is not EventState.FINISHED]
+                if not queue.events:
+                    del queues[encoded]

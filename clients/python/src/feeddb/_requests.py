@@ -6,6 +6,7 @@ from datetime import datetime
 from typing import Literal, Required, TypedDict
 
 Operand = str | int | float | bool | datetime
+Visibility = Literal["immediate", "eventual"]
 
 
 class Field(TypedDict, total=False):
@@ -64,6 +65,13 @@ class DecayedValue(TypedDict, total=False):
     at: str | datetime
 
 
+class DecayedIncrement(TypedDict):
+    """An increment of a decayed counter that has decayed since the past time at, such as the withdrawal of a like."""
+
+    value: float
+    at: str | datetime
+
+
 class Op(TypedDict, total=False):
     """An atomic change to one entity. None in set clears a register."""
 
@@ -72,7 +80,7 @@ class Op(TypedDict, total=False):
     op_id: str
     set: Mapping[str, object]
     initial: Mapping[str, int | float | DecayedValue]
-    increment: Mapping[str, int]
+    increment: Mapping[str, int | DecayedIncrement]
     add: Mapping[str, list[str]]
     remove: Mapping[str, list[str]]
     delete: bool

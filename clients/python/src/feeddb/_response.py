@@ -41,6 +41,7 @@ class Response:
     cluster_time_ms: int = 0  # From the header Feeddb-Time, or 0.
     export_page: ExportPage | None = None
     change_id: str = ""
+    request_id: str | None = None
 
     def is_router_failure(self) -> bool:
         """Report whether another router could do better. Repeating a request after overload would add to it."""
@@ -84,9 +85,10 @@ def read_response(response: http.client.HTTPResponse) -> Response:
     retry_after_s = float(retry_after) if retry_after.isdecimal() else 0.0
     try:
         body, cluster_time_ms = dict(_decode_json(text)), int(response.getheader("Feeddb-Time", "0"))
-        error = None if status == HTTPStatus.OK else _parse_error(status, body)
+        request_id = response.getheader("X-Request-Id")
+        error = None if status == HTTPStatus.OK else _parse_error(status, body, request_id)
         change_id = response.getheader(CHANGE_ID_HEADER, "")
-        return Response(body, error, retry_after_s, is_unready, status, cluster_time_ms, change_id=change_id)
+        return Response(body, error, retry_after_s, is_unready, status, cluster_time_ms, None, change_id, request_id)
     except (ValueError, KeyError, TypeError) as cause:
         message = f"status {status} with a body that is not from feeddb: {text[:200]!r}"
         if status not in _PROXY_REFUSALS:
@@ -112,6 +114,6 @@ def _parse_integer(text: str) -> int | Decimal:
         return Decimal(text)
 
 
-def _parse_error(status: int, body: dict[str, Any]) -> ApiError:
+def _parse_error(status: int, body: dict[str, Any], request_id: str | None) -> ApiError:
     coverage = parse_coverage(body) if "max_lag_ms" in body else None
-    return ApiError(status, body["error"]["code"], body["error"]["message"], coverage)
+    return ApiError(status, body["error"]["code"], body["error"]["message"], coverage, request_id)

@@ -114,10 +114,19 @@ class Transport:
         with self._lock:
             return self._select_among([router for router in self._routers if router not in excluded])
 
+    def select_available(self, excluded: Sequence[Router]) -> Router | None:
+        """Return the next of the most preferred routers that are available and outside excluded."""
+        with self._lock:
+            usable = self._list_usable_routers(excluded)
+            return self._select_among(usable) if usable else None
+
+    def _list_usable_routers(self, excluded: Sequence[Router]) -> list[Router]:
+        return [router for router in self._routers if router.next_probe is None and router not in excluded]
+
     def select_alternative(self, excluded: Sequence[Router]) -> Router | None:
         """Return an available router outside excluded, of another region if possible."""
         with self._lock:
-            usable = [router for router in self._routers if router.next_probe is None and router not in excluded]
+            usable = self._list_usable_routers(excluded)
             remote = [router for router in usable if router.is_fallback]
             return self._select_among(remote or usable) if usable else None
 
