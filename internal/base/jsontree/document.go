@@ -53,8 +53,10 @@ func (d *Document) Parse(text []byte, maxDepth int) (Value, error) {
 	if len(text) >= minPresizedBytes {
 		d.reserveNodes()
 	}
-	if err := d.tokenizeText(maxDepth); err != nil {
-		return Value{}, err
+	if !d.scanText(maxDepth) {
+		if err := d.tokenizeText(maxDepth); err != nil {
+			return Value{}, err
+		}
 	}
 	return Value{document: d}, nil
 }
