@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 )
@@ -36,9 +37,14 @@ func (o *Op) Canonicalize() {
 	o.Changes = slices.CompactFunc(o.Changes, func(a, b Change) bool { return compareChanges(a, b) == 0 })
 }
 
+// contentBuffers holds the inputs of the hash function, which escape to the heap.
+var contentBuffers = sync.Pool{New: func() any { return new([512]byte) }}
+
 // SetIdentity derives Identity from a UUIDv7 and the content of a canonicalized op.
 func (o *Op) SetIdentity(opID [16]byte) {
-	buffer := append(append(make([]byte, 0, 512), opID[:]...), byte(o.Lifecycle))
+	memory := contentBuffers.Get().(*[512]byte)
+	defer contentBuffers.Put(memory)
+	buffer := append(append(memory[:0], opID[:]...), byte(o.Lifecycle))
 	hash := xxh3.Hash128(o.appendContent(buffer))
 	o.Identity = Identity{High: binary.BigEndian.Uint64(opID[:])&^0xffff | hash.Hi&0xffff, Low: hash.Lo}
 }
