@@ -32,6 +32,7 @@ import (
 const (
 	shardCount  = 8
 	entityCount = 100
+	heldLimit   = 1
 )
 
 // fakeStorage stands in for a node's store and replica. Entity "vN" has the score -N, and
@@ -41,7 +42,10 @@ type fakeStorage struct {
 	shards           shard.Set
 	unindexedVersion atomic.Uint64
 	writeFailure     atomic.Pointer[storageapi.WriteFailure]
-	paddingBytes     atomic.Int64 // Spaces that precede the fields of an entity.
+	// isSearchHeld keeps the searches for heldLimit hits running, and heldCount counts them.
+	isSearchHeld atomic.Bool
+	heldCount    atomic.Int64
+	paddingBytes atomic.Int64 // Spaces that precede the fields of an entity.
 }
 
 var hasher = shard.Hasher{ShardCount: shardCount}
@@ -49,6 +53,11 @@ var hasher = shard.Hasher{ShardCount: shardCount}
 func (f *fakeStorage) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	if plan.Profile.Version == f.unindexedVersion.Load() {
 		return query.ErrProfileNotReady
+	}
+	if scope.Limit == heldLimit && f.isSearchHeld.Load() {
+		for f.heldCount.Add(1); f.isSearchHeld.Load(); time.Sleep(50 * time.Microsecond) {
+			scope.Yield()
+		}
 	}
 	for rank := 0; rank < entityCount && hits.Count < scope.Limit; rank++ {
 		id := fmt.Appendf(nil, "v%d", rank)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/router"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
@@ -47,6 +48,7 @@ type connection struct {
 	prefixBuffer                  *[prefixBytes]byte
 	parking                       parkingState
 	idleDeadline, requestDeadline time.Time
+	handledAt                     time.Time   // When the handler of the previous request returned.
 	hasRequest                    atomic.Bool // From the read of a prefix until the response is written.
 	// isBetweenRequests is set while fasthttp has written a response, keeps the connection, and has buffered no further input.
 	isBetweenRequests bool
@@ -233,6 +235,12 @@ func (e exchange) Time() time.Time {
 		return bodyReadAt
 	}
 	return e.RequestCtx.Time()
+}
+
+// admitRead leaves out of the request's wait the time that it spent behind the client's own pipelined requests.
+func (e exchange) admitRead(caller router.Caller) *api.Error {
+	c := e.getConnection()
+	return c.server.Router.AdmitRead(min(e.Time().Sub(caller.ReceivedAt), e.Time().Sub(c.handledAt)))
 }
 
 func (e exchange) getCaller() router.Caller {

@@ -24,7 +24,7 @@ var queryParsers = sync.Pool{New: func() any { return new(request.QueryParser) }
 
 func (s *Server) handleQuery(e exchange) *api.Error {
 	caller := e.getCaller()
-	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
+	if err := e.admitRead(caller); err != nil {
 		return err
 	}
 	parser := queryParsers.Get().(*request.QueryParser)
@@ -51,9 +51,6 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	defer answer.Release()
 	if err := e.adoptAnswer(answer); err != nil {
 		return err
-	}
-	if answer.Missing.IsEmpty() { // Otherwise the deadline may be near.
-		caller.Task.YieldToFlushes()
 	}
 	if answer.IsRefused {
 		return errScatterOverload
@@ -138,7 +135,7 @@ func (s *Server) handleEntity(e exchange) *api.Error {
 		return err
 	}
 	caller := e.getCaller()
-	if err := s.Router.AdmitRead(e.Time().Sub(caller.ReceivedAt)); err != nil {
+	if err := e.admitRead(caller); err != nil {
 		return err
 	}
 	answer := s.Router.ReadEntity(read, collection.Retention, deadline, caller)

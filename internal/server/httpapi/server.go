@@ -152,6 +152,10 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	if s.Router != nil && (s.drain.isUnready.Load() || !s.Router.IsReady()) {
 		ctx.Response.Header.Set(api.HeaderReady, "false")
 	}
+	now := time.Now()
+	ctx.Conn().(*connection).handledAt = now
+	// Without a deadline from the handler, fasthttp holds the response until it has handled the requests that are pipelined behind it.
+	_ = ctx.SetWriteDeadline(now.Add(s.server.WriteTimeout)) // The write reports a closed connection.
 }
 
 // handleMalformedRequest answers a request that could not be read. Its connection is then closed.
