@@ -41,7 +41,10 @@ func ChoosePolicy(isRouter bool, share CoreShare) Policy {
 	}
 	policy.ProcessorCount = max(2, min(share.CoreCount, policy.ProcessorCount))
 	if share.NodeCount > share.CoreCount {
-		policy.TimerSlack, policy.UsesBatchClass = time.Millisecond, !isRouter
+		policy.UsesBatchClass = !isRouter
+		if !isRouter || share.CoreCount < LargeCoreCount {
+			policy.TimerSlack = time.Millisecond
+		}
 	}
 	if !isRouter && share.NodeCount >= 4*share.CoreCount {
 		policy.ProcessorCount = 1
