@@ -97,6 +97,8 @@ type QueryReply struct {
 	Hits            query.Hits
 	// QueueTime is how long the request waited on the node before ExecutionTime began.
 	QueueTime, ExecutionTime time.Duration
+	// YieldTime is the part of ExecutionTime in which a long search waited for others. It is 0 below op format 4.
+	YieldTime time.Duration
 	// RetentionChangedAt is that of the collection in the node's catalog. It is 0 without retention.
 	RetentionChangedAt int64
 }
@@ -113,8 +115,11 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), lists)
 	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), r.Hits.Candidates)
 	buffer = codec.AppendRaw(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Hits.Count), len(r.Hits.Data)), r.Hits.Data)
-	if r.RetentionChangedAt != 0 {
+	if r.RetentionChangedAt != 0 || r.YieldTime != 0 {
 		buffer = codec.AppendVarint(buffer, r.RetentionChangedAt)
+	}
+	if r.YieldTime != 0 {
+		buffer = codec.AppendVarint(buffer, r.YieldTime)
 	}
 	return buffer
 }
@@ -130,9 +135,12 @@ func (r *QueryReply) Decode(data []byte) error {
 	}
 	r.QueueTime, r.ExecutionTime = time.Duration(reader.Varint()), time.Duration(reader.Varint())
 	r.Hits = query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}
-	r.RetentionChangedAt = 0
+	r.RetentionChangedAt, r.YieldTime = 0, 0
 	if reader.Len() > 0 {
 		r.RetentionChangedAt = reader.Varint()
+	}
+	if reader.Len() > 0 {
+		r.YieldTime = time.Duration(reader.Varint())
 	}
 	return reader.Finish()
 }

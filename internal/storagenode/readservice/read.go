@@ -37,6 +37,41 @@ type readState struct {
 
 	reservation memorybudget.Reservation
 	neededBytes int // Of the last reservation that failed.
+
+	// The query in progress. The functions of request.Scope and beforeListLoad refer to these, so that a call allocates no closure.
+	service        *Service
+	call           call
+	yield          yieldFunc
+	yieldTime      time.Duration
+	beforeListLoad func()
+	isLoadingLists bool
+}
+
+func newReadState() any {
+	r := new(readState)
+	r.request.Scope.Yield, r.beforeListLoad = r.yieldSearch, r.beginListLoad
+	r.request.Scope.ReserveBytes = func(sizeBytes int) error { return r.service.reserveReply(r, sizeBytes) }
+	return r
+}
+
+func (r *readState) yieldSearch() {
+	if !r.isLong {
+		r.isLong = true
+		r.service.longQueries.Store(r.request.QueryID, nil)
+	}
+	start := time.Now()
+	if !r.yield() {
+		r.request.Scope.Deadline = r.call.request.Received
+	}
+	r.yieldTime += time.Since(start)
+}
+
+// beginListLoad gives up the connection's reader before the disk is read.
+func (r *readState) beginListLoad() {
+	r.isLoadingLists = true
+	if r.service.listLoadCount.Add(1) <= maxListLoads && r.call.isInline {
+		r.call.request.ReleaseReader()
+	}
 }
 
 func (r *readState) decodeQuery(body []byte) error {
@@ -51,12 +86,17 @@ func (r *readState) resetReply() {
 	r.reply = storageapi.QueryReply{Hits: r.reply.Hits, ViewerLists: r.reply.ViewerLists[:0]}
 }
 
-var readStates = sync.Pool{New: func() any { return new(readState) }}
+var readStates = sync.Pool{New: newReadState}
+
+func (r *readState) release() {
+	r.service, r.call, r.yield, r.yieldTime = nil, call{}, nil, 0
+	readStates.Put(r)
+}
 
 func (s *Service) handleQuery(c call, yield yieldFunc) {
 	request := c.request
 	state := readStates.Get().(*readState)
-	defer readStates.Put(state)
+	defer state.release()
 	if err := state.decodeQuery(request.Body); err != nil {
 		request.ReplyError(err)
 		return
@@ -64,17 +104,8 @@ func (s *Service) handleQuery(c call, yield yieldFunc) {
 	scope := &state.request.Scope
 	scope.Deadline, scope.MaxBytes = request.Received.Add(state.request.TimeLeft), api.MaxAnswerBytes
 	state.isLong, state.requestedShards = !c.startedAt.IsZero(), scope.Shards
-	scope.ReserveBytes = func(sizeBytes int) error { return s.reserveReply(state, sizeBytes) }
-	scope.Yield = func() {
-		if !state.isLong {
-			state.isLong = true
-			s.longQueries.Store(state.request.QueryID, nil)
-		}
-		if !yield() {
-			scope.Deadline = request.Received
-		}
-	}
-	if !s.serveRead(&c, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state, c) }) {
+	state.service, state.call, state.yield = s, c, yield
+	if !s.serveRead(&c, state, state.request.TimeLeft, scope.Shards, func() error { return s.runQuery(state) }) {
 		s.longQueries.Store(state.request.QueryID, nil)
 		go s.resumeWithMemory(s.reads, c, state.neededBytes, state.request.TimeLeft)
 	} else if state.isLong {
@@ -83,7 +114,7 @@ func (s *Service) handleQuery(c call, yield yieldFunc) {
 }
 
 // runQuery fills state.reply from the shards that its coverage allows.
-func (s *Service) runQuery(state *readState, c call) error {
+func (s *Service) runQuery(state *readState) error {
 	if state.request.IsHedge && !state.isLong {
 		if _, isRunning := s.longQueries.Load(state.request.QueryID); isRunning {
 			return errInProgress
@@ -98,7 +129,7 @@ func (s *Service) runQuery(state *readState, c call) error {
 	reply.RetentionChangedAt = getRetentionChangedAt(catalog, state.plan.Collection)
 	if !state.plan.HasIDs && isSparse(reply.Coverage.Serving, state.requestedShards) {
 		defer s.sparseSearchCount.Add(-1)
-		if int(s.sparseSearchCount.Add(1)) > cap(s.reads.longTurns) {
+		if int(s.sparseSearchCount.Add(1)) > s.maxSparseSearches {
 			reply.Coverage = stream.Coverage{}
 			return nil
 		}
@@ -108,7 +139,7 @@ func (s *Service) runQuery(state *readState, c call) error {
 		if !scope.Shards.Contains(shard.ForEntity(viewer.ID, s.ShardCount)) {
 			return nil
 		}
-		if err := s.readLists(state, c); err != nil {
+		if err := s.readLists(state); err != nil {
 			return err
 		}
 		scope.ViewerLists = append(scope.ViewerLists[:0], reply.ViewerLists...)
@@ -132,16 +163,11 @@ func isSparse(serving, requested shard.Set) bool {
 	return serving != requested && 2*serving.Len() <= requested.Len()
 }
 
-// readLists gives up the connection's reader before it reads the disk.
-func (s *Service) readLists(state *readState, c call) (err error) {
-	viewer, isLoading := &state.request.Viewer, false
-	state.reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, state.reply.ViewerLists, func() {
-		isLoading = true
-		if s.listLoadCount.Add(1) <= maxListLoads && c.isInline {
-			c.request.ReleaseReader()
-		}
-	})
-	if isLoading {
+func (s *Service) readLists(state *readState) (err error) {
+	viewer := &state.request.Viewer
+	state.reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, state.reply.ViewerLists, state.beforeListLoad)
+	if state.isLoadingLists {
+		state.isLoadingLists = false
 		s.listLoadCount.Add(-1)
 	}
 	if errors.Is(err, query.ErrViewerNotFound) {
@@ -159,7 +185,7 @@ func (s *Service) handleEntity(c call, yield yieldFunc) {
 		return
 	}
 	state := readStates.Get().(*readState)
-	defer readStates.Put(state)
+	defer state.release()
 	entity.ReserveBytes = func(sizeBytes int) error { return s.reserveReply(state, sizeBytes) }
 	isAnswered := s.serveRead(&c, state, entity.TimeLeft, shard.SetOf(shard.ForEntity(entity.ID, s.ShardCount)), func() error {
 		if s.GetStore().Catalog().HasOtherCollection(entity.Collection, entity.ClearedVersion) {
@@ -218,6 +244,9 @@ func (s *Service) serveRead(c *call, state *readState, timeLeft time.Duration, r
 		reply.Refusal = s.recordRefusal(err)
 	}
 	reply.QueueTime, reply.ExecutionTime = c.startedAt.Sub(request.Received), time.Since(c.startedAt)
+	if state.yieldTime > 0 && s.GetStore().Catalog().HasOpFormat4() {
+		reply.YieldTime = state.yieldTime
+	}
 	if len(reply.Hits.Data) > maxPooledHitsBytes { // Copying them would keep a worker, or the turn of a long task.
 		go sendLargeReply(request, *reply, state.reservation)
 		*reply, state.reservation = storageapi.QueryReply{}, memorybudget.Reservation{}

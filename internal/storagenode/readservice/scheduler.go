@@ -17,7 +17,7 @@ const (
 type yieldFunc func() bool
 
 // scheduler runs tasks on a fixed number of workers. A task that yields is a long task: its worker
-// is replaced, and it takes turns with the other long tasks on half of the cores.
+// is replaced, and it takes turns with the other long tasks on three quarters of the cores.
 type scheduler[T any] struct {
 	run       func(task T, yield yieldFunc)
 	queue     chan T
@@ -30,7 +30,7 @@ type scheduler[T any] struct {
 }
 
 func newScheduler[T any](workerCount int, run func(T, yieldFunc)) *scheduler[T] {
-	s := &scheduler[T]{run: run, queue: make(chan T, queueCapacity), longTurns: make(chan struct{}, max(1, workerCount/2))}
+	s := &scheduler[T]{run: run, queue: make(chan T, queueCapacity), longTurns: make(chan struct{}, max(1, workerCount*3/4))}
 	for range workerCount {
 		s.startWorker()
 	}

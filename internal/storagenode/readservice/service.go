@@ -75,6 +75,7 @@ type Service struct {
 	waitingReadCount  atomic.Int32 // Of the reads that wait for replyBudget.
 	listLoadCount     atomic.Int32
 	sparseSearchCount atomic.Int32
+	maxSparseSearches int
 	isClosed          atomic.Bool
 	standingQueue     standingQueueDetector
 	queueDelay        prometheus.Histogram
@@ -100,11 +101,12 @@ func runCall(c call, yield yieldFunc) { c.handle(c, yield) }
 func Start(options Options) *Service {
 	metrics := promauto.With(options.Registry)
 	s := &Service{
-		Options:     options,
-		replyBudget: memorybudget.New(options.MemoryLimitBytes),
-		reads:       newScheduler(runtime.GOMAXPROCS(0), runCall),
-		entityReads: newScheduler(runtime.GOMAXPROCS(0), runCall),
-		inspections: newScheduler(4, runCall),
+		Options:           options,
+		maxSparseSearches: max(1, runtime.GOMAXPROCS(0)/2),
+		replyBudget:       memorybudget.New(options.MemoryLimitBytes),
+		reads:             newScheduler(runtime.GOMAXPROCS(0), runCall),
+		entityReads:       newScheduler(runtime.GOMAXPROCS(0), runCall),
+		inspections:       newScheduler(4, runCall),
 		queueDelay: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "feeddb_storage_read_queue_seconds", Help: "Time that a read waited for a worker.",
 			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 7),
