@@ -21,7 +21,7 @@ func (p *process) submitCounterReset(t *testing.T, reset *op) {
 		assertion.RequireNoError(t, p.storage.PrepareWrite(write, &request, catalog))
 		p.machine.Submit(p.getUptime(), write)
 	}
-	write.Caller = attempt{[]*op{reset}, p.freshness.Active, submitWrite}
+	write.Caller = attempt{ops: []*op{reset}, active: p.freshness.Active, resubmit: submitWrite}
 	p.run(submitWrite)
 }
 

@@ -44,6 +44,9 @@ func (p *process) checkEntry(entry *stream.Entry) {
 	if entry.Timestamp <= op.after {
 		w.failf("token order", "op %d has timestamp %x, not above its token %x", op.index, entry.Timestamp, op.after)
 	}
+	if op.expiresAt != 0 && entry.Timestamp.UnixMilli() >= op.expiresAt && w.routers != nil {
+		w.failf("expiry", "op %d has timestamp %x, which is not before its expiry %d", op.index, entry.Timestamp, op.expiresAt)
+	}
 	if lead := entry.Timestamp.Time().Sub(wallClockStart) - w.now; lead > maxTimestampLead {
 		w.failf("clock", "op %d has a timestamp %v in the future", op.index, lead)
 	}
@@ -58,7 +61,7 @@ func (p *process) checkAcknowledgement(op *op, token hlc.Timestamp) {
 	if coverage := p.getCoverage(); coverage.Serving.Contains(id) && !op.isIn(p.store.Applied(id)) {
 		w.failf("visibility", "%s acknowledges op %d before applying it", p.ID, op.index)
 	}
-	if !slices.ContainsFunc(op.copies, func(entry loggedCopy) bool { return entry.Timestamp <= token }) {
+	if !op.hasCopyUpTo(token) {
 		w.failf("token order", "%s returns token %x, below every copy of op %d", p.ID, token, op.index)
 	}
 	w.history.token = max(w.history.token, token)

@@ -26,7 +26,7 @@ func (o *op) computeDecayedAmount() decay.Amount {
 func (p *process) checkDecayedCounter(target *entity, actual crdt.Field, vector stream.Vector) {
 	var expected decay.Counter
 	for _, op := range target.ops {
-		if op.isIn(vector) {
+		if op.isIn(vector) && op.kind != opWithoutID {
 			expected.Increments.Add(op.computeDecayedAmount())
 		}
 	}

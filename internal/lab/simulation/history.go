@@ -16,12 +16,14 @@ import (
 
 const entitiesPerShard = 3
 
-// marker precedes an op's index inside its identity, so that the op can be found in raw disk blocks.
+// marker precedes an op's index inside its identity, or else inside its register value, so that the op can be found in raw disk blocks.
 var marker = []byte("\xf5op\xfe\xd7#")
 
-func encodeMarker(opIndex int) uint64 {
-	return binary.LittleEndian.Uint64(binary.LittleEndian.AppendUint16(bytes.Clone(marker), uint16(opIndex)))
+func appendMarker(buffer []byte, opIndex int) []byte {
+	return binary.LittleEndian.AppendUint16(append(buffer, marker...), uint16(opIndex))
 }
+
+func encodeMarker(opIndex int) uint64 { return binary.LittleEndian.Uint64(appendMarker(nil, opIndex)) }
 
 // history is the ground truth against which the nodes are checked.
 type history struct {
@@ -45,7 +47,17 @@ type entity struct {
 	ops   []*op
 }
 
+// opKind says what an op changes.
+type opKind uint8
+
+const (
+	opCombined  opKind = iota // Every field, under an op_id.
+	opIncrement               // Only the counters, so that it commutes.
+	opWithoutID               // The register and the set. Each of its copies is a write of its own.
+)
+
 type op struct {
+	kind          opKind
 	decayedAmount decay.Amount // Caches computeDecayedAmount.
 	index         int
 	entity        *entity
@@ -67,6 +79,16 @@ type op struct {
 	durableNodes   uint64 // The nodes whose disk has ever held it durably.
 	acknowledgedAt time.Duration
 	isUnmerged     bool // A file of unmerged ops has held it durably.
+
+	// These apply to an op that is sent through routers.
+	isRefused      bool          // Every attempt has ended with the outcome refused.
+	isDisconnected bool          // Its client has closed the connection of an attempt without an expiry.
+	submittedAt    time.Duration // When an origin last received it.
+	isPushed       bool
+}
+
+func (o *op) hasCopyUpTo(token hlc.Timestamp) bool {
+	return slices.ContainsFunc(o.copies, func(entry loggedCopy) bool { return entry.Timestamp <= token })
 }
 
 // loggedCopy is an entry of an op, without its payload.
@@ -122,7 +144,7 @@ func (h *history) observeUnmerged(disk *disk) {
 			continue
 		}
 		for _, op := range h.ops {
-			op.isUnmerged = op.isUnmerged || bytes.Contains(file.durable, fmt.Appendf(nil, `"increment":{"counter":%d,`, op.amount))
+			op.isUnmerged = op.isUnmerged || bytes.Contains(file.durable, fmt.Appendf(nil, `"increment":{"counter":%d}`, op.amount))
 		}
 	}
 }

@@ -60,17 +60,41 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
 }
 
-func TestPlantedBugsAreCaught(t *testing.T) {
+// routingBugs each break the way in which a router combines, holds or repeats writes.
+var routingBugs = []plantedBug{
+	{mutation.NewBug("merged requests share an expiry", "rpc/storageapi/writeframe.go", "f.Requests[len(f.Requests)-1].read(reader)",
+		"f.Requests[len(f.Requests)-1].read(reader); f.Requests[len(f.Requests)-1].ExpiresAt = f.Requests[0].ExpiresAt"), "expiry"},
+	{mutation.NewBug("a failure index shifts", "router/routing/writeframe.go", "for index, request := range f.requests {",
+		"for index, request := range f.requests { for at := range f.reply.Replies[index].Failures { f.reply.Replies[index].Failures[at].Index += index }"), "durability|refusal"},
+	{mutation.Bug{Name: "the wait moves to after stamping", Edits: []mutation.Edit{
+		{File: "internal/router/routing/writeround.go", Old: "true, w.receivedAt.Add(delay),", New: "true, w.receivedAt,"},
+		{File: "internal/replication/write.go", Old: "m.scheduleWrite(write.PushDelay)", New: "m.scheduleWrite(min(write.PushDelay, 1) * storageapi.MaxEventualRoundInterval)"},
+	}}, "push delay"},
+	{mutation.NewBug("check the connection only before the wait", "router/routing/writeframe.go", "!request.owner.IsAbandoned(now)", "true"), "abandonment"},
+}
+
+// routingRuleBugs each remove one rule of the failover.
+var routingRuleBugs = []plantedBug{
+	{mutation.NewBug("report a refusal after an unknown outcome", "router/routing/write.go", "Unknown: w.mayBeLogged[opIndex]", "Unknown: false"), "refusal"},
+	{mutation.NewBug("fail over every op", "router/routing/write.go", "pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)", "pinned := map[uint64]bool{}"), "write order"},
+}
+
+func TestPlantedRoutingBugsAreCaught(t *testing.T) {
+	checkPlantedBugs(t, "TestRoutedSeeds", routingBugs, routingRuleBugs)
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) { checkPlantedBugs(t, "TestSeeds", promiseBugs, ruleBugs) }
+
+func checkPlantedBugs(t *testing.T, testName string, bugs, optionalBugs []plantedBug) {
 	if testing.Short() {
 		t.Skip("compiles the simulation once for each bug")
 	}
-	bugs := promiseBugs
 	if *plantsAllBugs {
-		bugs = append(bugs, ruleBugs...)
+		bugs = append(bugs, optionalBugs...)
 	}
 	for _, bug := range bugs {
 		t.Run(bug.Name, func(t *testing.T) {
-			bug.ExpectSimulationFailure(t, "./internal/lab/simulation", "TestSeeds", 5000, `seed \d+ at \S+ (`+bug.guarantees+`) violated`)
+			bug.ExpectSimulationFailure(t, "./internal/lab/simulation", testName, 5000, `seed \d+ at \S+ (`+bug.guarantees+`) violated`)
 		})
 	}
 }

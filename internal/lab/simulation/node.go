@@ -258,6 +258,7 @@ func (p *process) sendMessage(to *node, body []byte) {
 	var sentAt [8]byte
 	p.world.digest.Write(codec.AppendUint64(sentAt[:0], uint64(p.world.now)))
 	p.world.digest.Write(body)
+	p.world.checkPushDelay(body)
 	p.world.transmit(p.endpoint, to, func(receiver *process) {
 		if err := receiver.machine.Receive(receiver.getUptime(), p.ID, body); err != nil {
 			p.world.failf("protocol", "%s: %v", to.ID, err)

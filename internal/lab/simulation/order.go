@@ -47,8 +47,11 @@ func (w *world) isOrderPromised(op *op, vector stream.Vector) bool {
 func (o *op) computeStamp(vector stream.Vector) hlc.Timestamp {
 	var earliest, floor hlc.Timestamp
 	for _, copied := range o.copies {
-		if !copied.isIn(vector) {
+		if !copied.isIn(vector) || o.kind == opIncrement {
 			continue
+		}
+		if o.kind == opWithoutID {
+			floor = max(floor, copied.Timestamp)
 		}
 		floor = max(floor, copied.floor)
 		if earliest == 0 || copied.Timestamp < earliest {

@@ -19,6 +19,8 @@ type scenario struct {
 	fetchSize     int
 	writeInterval time.Duration
 	faultInterval time.Duration
+	// faultsStartAt is set in a run with routers.
+	faultsStartAt time.Duration
 	// isSingleFault limits the run to one fault at a time, under which availability is checked too.
 	isSingleFault bool
 	// hasMembership enables spare nodes, drains and rebuilds.

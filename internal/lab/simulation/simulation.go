@@ -1,5 +1,5 @@
-// Package simulation runs a cluster's production replication, recovery, log, merge, membership and
-// read-accounting code in one goroutine, on a simulated clock, network and disk. A seed determines
+// Package simulation runs a cluster's production replication, recovery, log, merge, membership,
+// write-routing and read-accounting code in one goroutine, on a simulated clock, network and disk. A seed determines
 // the whole run. Safety is checked after every step, and convergence after the faults end.
 //
 // Not simulated: Raft (one controller stands for the voters), the Pebble store and the index
@@ -23,6 +23,8 @@ const (
 	convergenceTimeout = 30 * time.Second
 	// firstExtendedSeed is the lowest seed with the extended workload. Lower seeds, such as the regression seeds, keep theirs.
 	firstExtendedSeed = 1_000_000_000
+	// firstRoutedSeed is the lowest seed whose clients write through routers.
+	firstRoutedSeed = 1_000_000_000_000
 )
 
 var wallClockStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -70,6 +72,7 @@ type world struct {
 
 	scenario   scenario
 	nodes      []*node
+	routers    []*router // One for each region, or nil.
 	network    network
 	controller controller
 	history    history
@@ -91,6 +94,9 @@ type world struct {
 
 // Run simulates the seed and returns the first violation. It describes the run on trace, unless that is nil.
 func Run(seed uint64, trace io.Writer) (Result, error) {
+	if seed >= firstRoutedSeed {
+		return runWorld(seed, trace, (*world).runWithRouters)
+	}
 	if seed%outageSeedInterval == 0 {
 		return runWorld(seed, trace, (*world).runOutage)
 	}
@@ -107,7 +113,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 
 func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result, err error) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
-	w.retention.isEnabled = seed%retentionSeedInterval == 0
+	w.retention.isEnabled = seed%retentionSeedInterval == 0 && seed < firstRoutedSeed
 	w.hasExtendedWorkload = seed >= firstExtendedSeed
 	defer func() {
 		result = Result{Fingerprint: w.digest.Sum64(), Counts: w.counts}

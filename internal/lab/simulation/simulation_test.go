@@ -60,25 +60,33 @@ func runSeeds(t *testing.T, seeds []uint64) map[string]int {
 	return counts
 }
 
-func TestSeeds(t *testing.T) {
+// runSeedRange runs the seeds that the flags select, plus base. Unless they are few, each of expectedEvents must occur.
+func runSeedRange(t *testing.T, base uint64, expectedEvents []string) {
 	var seeds []uint64
 	for offset := range *seedCount {
-		seeds = append(seeds, *firstSeed+offset)
+		seeds = append(seeds, base+*firstSeed+offset)
 	}
 	counts := runSeeds(t, seeds)
-	t.Logf("%d seeds from %d: %v", len(seeds), *firstSeed, counts)
-	if len(seeds) < 300 {
-		return
-	}
-	for _, kind := range []string{
-		"acknowledged", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "log replica fetch", "backlog fetch",
-		"snapshot installed", "shard dropped", "truncation", "reclaim", "entity cleared", "torn write", "torn block", "storage failure", "power loss",
-		"old disk", "empty disk", "corrupt disk", "split", "add", "drain", "replace", "replace refused", "forfeited", "degraded read", "handoff", "idle tick", "pack applied", "packs applied together", "part of a pack applied",
-	} {
-		if counts[kind] == 0 {
+	t.Logf("%d seeds from %d: %v", len(seeds), base+*firstSeed, counts)
+	for _, kind := range expectedEvents {
+		if len(seeds) >= 300 && counts[kind] == 0 {
 			t.Errorf("no seed had the event %q", kind)
 		}
 	}
+}
+
+func TestRoutedSeeds(t *testing.T) {
+	runSeedRange(t, firstRoutedSeed, []string{
+		"immediate write", "eventual write", "shared frame", "failover", "router pause", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "timeout", "split",
+	})
+}
+
+func TestSeeds(t *testing.T) {
+	runSeedRange(t, 0, []string{
+		"acknowledged", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "log replica fetch", "backlog fetch",
+		"snapshot installed", "shard dropped", "truncation", "reclaim", "entity cleared", "torn write", "torn block", "storage failure", "power loss",
+		"old disk", "empty disk", "corrupt disk", "split", "add", "drain", "replace", "replace refused", "forfeited", "degraded read", "handoff", "idle tick", "pack applied", "packs applied together", "part of a pack applied",
+	})
 }
 
 func TestRegressionSeeds(t *testing.T) {
@@ -102,7 +110,10 @@ func TestRegressionSeeds(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	fingerprints := map[uint64]bool{}
-	for seed := range uint64(20) {
+	for seed := range uint64(24) {
+		if seed >= 20 {
+			seed += firstRoutedSeed
+		}
 		first, _ := Run(seed, nil)
 		second, _ := Run(seed, io.Discard)
 		if first.Fingerprint != second.Fingerprint || fingerprints[first.Fingerprint] {

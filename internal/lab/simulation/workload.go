@@ -113,6 +113,12 @@ func (o *op) encode(catalogVersion uint64) []byte {
 			{Kind: operation.KindDecayedIncrement, Field: decayedField, Integer: int64(o.computeDecayedAmount())},
 		},
 	}
+	switch o.kind {
+	case opIncrement:
+		encoded.WindowMillis, encoded.Changes = 0, slices.Delete(encoded.Changes, 1, 3)
+	case opWithoutID:
+		encoded.WindowMillis, encoded.Identity, encoded.Changes = 0, operation.Identity{}, encoded.Changes[1:3]
+	}
 	return encoded.AppendTo(nil)
 }
 
@@ -156,6 +162,8 @@ type attempt struct {
 	ops      []*op
 	active   shard.Set // The origin's active shards when it received the write.
 	resubmit func()    // Required if the write sets a counter and has a token.
+	// replyToRouter is set if the write came from a router, which then handles its failures.
+	replyToRouter func(storageapi.WriteReply)
 }
 
 func (p *process) submitOps(ops []*op, sentAt time.Duration) {
@@ -166,13 +174,19 @@ func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Dura
 	request := storageapi.WriteRequest{TimeLeft: writeTimeout + p.world.extraWriteTimeout, After: after, ExpiresAt: ops[0].expiresAt}
 	for _, op := range ops {
 		request.Ops = append(request.Ops, op.encode(p.disk.metadata.catalogVersion))
+	}
+	p.submitRequest(&request, attempt{ops: ops}, sentAt, time.Duration(len(ops)%2)*2*time.Millisecond)
+}
+
+func (p *process) submitRequest(request *storageapi.WriteRequest, received attempt, sentAt, pushDelay time.Duration) {
+	for _, op := range received.ops {
 		op.admittedCount++
 	}
-	write := &replication.Write{SentAt: sentAt - p.startedAt, Freshness: p.freshness, Caller: attempt{ops: ops, active: p.freshness.Active}}
-	if err := p.storage.PrepareWrite(write, &request, catalog); err != nil {
+	received.active = p.freshness.Active
+	write := &replication.Write{SentAt: sentAt - p.startedAt, PushDelay: pushDelay, Freshness: p.freshness, Caller: received}
+	if err := p.storage.PrepareWrite(write, request, catalog); err != nil {
 		p.world.failf("protocol", "%s: %v", p.ID, err)
 	}
-	write.PushDelay = time.Duration(len(ops)%2) * 2 * time.Millisecond
 	p.machine.Submit(p.getUptime(), write)
 }
 
@@ -183,7 +197,10 @@ func (p *process) finishWrite(write *replication.Write) {
 		return
 	}
 	isTokenPending := write.Reply.IsTokenPending(write.After) && write.After.Time().Sub(wallClockStart)-w.now > hlc.MaxTokenAdvance-maxClockError
-	if after := write.After; isTokenPending && sent.resubmit == nil { // As a router does. deliverAttempt sends no counter set.
+	isRouted := sent.replyToRouter != nil
+	if isRouted {
+		sent.replyToRouter(write.Reply)
+	} else if after := write.After; isTokenPending && sent.resubmit == nil { // As a router does. deliverAttempt sends no counter set.
 		w.schedule(tokenPollInterval, func() {
 			if !w.isHealed {
 				w.deliverAttempt(sent.ops, after)
@@ -194,7 +211,7 @@ func (p *process) finishWrite(write *replication.Write) {
 		failureIndex := slices.IndexFunc(write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Index == index })
 		if failureIndex < 0 {
 			p.checkAcknowledgement(op, write.Reply.Timestamp)
-			if op.token == 0 {
+			if op.token == 0 && !isRouted {
 				op.token, op.endedAt = write.Reply.Timestamp, w.now
 			}
 			if write.Ops[index].IsDuplicate {
@@ -211,7 +228,7 @@ func (p *process) finishWrite(write *replication.Write) {
 		if isExpired && w.now-op.createdAt-op.clockOffset < w.scenario.retryWindow || failure.Code == api.CodeInvalidToken {
 			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
-		isExpired = isExpired || op.expiresAt != 0 && failure.Code == api.CodeTimeout
+		isExpired = isExpired || (op.expiresAt != 0 || isRouted) && failure.Code == api.CodeTimeout
 		if !isExpired && !isTokenPending && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
 		}

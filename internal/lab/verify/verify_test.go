@@ -42,6 +42,9 @@ func requireSafety(t *testing.T, report *audit.Report) {
 	if violated := report.FindViolated(audit.SafetyChecks); len(violated) > 0 {
 		t.Errorf("violated checks: %v", violated)
 	}
+	if report.EventualAttempts == 0 || report.EventualAttempts == report.AcknowledgedAttempts {
+		t.Errorf("%d of %d acknowledged ops were eventual, expected some of each class", report.EventualAttempts, report.AcknowledgedAttempts)
+	}
 	for _, check := range []audit.Check{audit.Durability, audit.ExactlyOnce, audit.WriteOrder, audit.Agreement} {
 		if count := report.Results[check].CaseCount; count < 2 {
 			t.Errorf("check %s has only %d cases", check, count)
@@ -117,6 +120,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.LoseRemoval, "kill-node", audit.Deletion},
 		{mutation.NeverAgeProof, "split-router", audit.LagBound},
 		{mutation.ReplyBeforeCopyHasWrite, "no-fault", audit.ReadYourWrites},
+		{mutation.NewBug("treat every write as eventual", "storagenode/writeframe.go", "if frame.IsEventual ||", "if true ||"), "no-fault", audit.ReadYourWrites},
 	} {
 		t.Run(testCase.bug.Name, func(t *testing.T) {
 			t.Parallel()

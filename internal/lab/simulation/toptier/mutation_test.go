@@ -28,6 +28,8 @@ var promiseBugs = []plantedBug{
 	expectViolation(mutation.LoseRemoval, lostWrite),
 	expectViolation(mutation.NeverAgeProof, "lag bound"),
 	expectViolation(mutation.ReplyBeforeCopyHasWrite, "read-your-writes"),
+	expectViolation(mutation.NewBug("miss a collection's first rule", "engine/tier/subscription.go",
+		"s.collections.Add(collection)", "if s.sequence == 0 { s.collections.Add(collection) }"), "read-your-writes"),
 }
 
 // ruleBugs each remove one rule, to show that the rule is needed and that a test reaches it.

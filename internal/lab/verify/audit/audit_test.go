@@ -32,6 +32,11 @@ var testCases = []struct {
 		f.addFinalRead("a", 0o11, "v0")
 		f.addFinalRead("b", 0o11, "v0")
 	}},
+	{"the next query lacks an eventual write", noViolation, func(f *fixture) {
+		f.addCondition(history.Expectation{Healthy: fixtureRegions})
+		f.addEventualWrite(newUpdate(1))
+		f.addQuery(newAnswer(0o1, "v0"))
+	}},
 	{"a generation has its entities", noViolation, func(f *fixture) {
 		f.addGeneration()
 		f.addGenerationQuery(false, visiblePost)
@@ -318,6 +323,17 @@ var testCases = []struct {
 	{"resend_required arrives after the time limit", WriteAvailability, func(f *fixture) {
 		f.addCondition(history.Expectation{Writable: fixtureRegions})
 		f.addResendRefusal(newUpdate(1)).End += 2 * writeTimeLimit
+	}},
+	{"the next query lacks an eventual write that was sent again as immediate", ReadYourWrites, func(f *fixture) {
+		f.addCondition(history.Expectation{Healthy: fixtureRegions})
+		f.addEventualWrite(newUpdate(1))
+		f.addWrite("", newUpdate(1))
+		f.addQuery(newAnswer(0o1, "v0"))
+	}},
+	{"a query lacks an eventual write after 6 s", Freshness, func(f *fixture) {
+		f.addEventualWrite(newUpdate(1))
+		f.advanceSeconds(6)
+		f.addQuery(newAnswer(0o1, "v0"))
 	}},
 	{"the next query lacks a write", ReadYourWrites, func(f *fixture) {
 		f.addCondition(history.Expectation{Healthy: fixtureRegions})

@@ -33,7 +33,8 @@ func (a *auditor) listRequirements(r *read, shard int) (requirements []requireme
 	return append(requirements,
 		requirement{LagBound, Deletion, func(sent attempt) bool { return (r.Start - sent.End).Milliseconds() > r.MaxLagMS }},
 		requirement{ReadYourWrites, ReadYourWrites, func(sent attempt) bool {
-			return sent.End < r.Start && sent.Exchange.Region == r.Exchange.Region && a.isHealthy(r.Exchange.Region, sent.Start, r.End)
+			isPromised := !sent.isEventual && sent.End < r.Start && sent.Exchange.Region == r.Exchange.Region
+			return isPromised && a.isHealthy(r.Exchange.Region, sent.Start, r.End)
 		}})
 }
 

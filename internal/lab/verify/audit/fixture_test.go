@@ -68,6 +68,11 @@ func (f *fixture) addWrite(after string, ops ...api.Op) string {
 	return token
 }
 
+func (f *fixture) addEventualWrite(sent api.Op) {
+	request := api.WriteRequest{Visibility: api.VisibilityEventual, Ops: []api.Op{sent}}
+	f.addExchange(history.KindWrite, request, http.StatusOK, api.WriteResponse{Acknowledged: 1, Token: strconv.Itoa(1000 + len(f.events))})
+}
+
 func (f *fixture) addFailedWrite(outcome api.Outcome, sent api.Op) {
 	f.addExchange(history.KindWrite, api.WriteRequest{Ops: []api.Op{sent}}, http.StatusServiceUnavailable,
 		api.WriteResponse{Failures: []api.WriteFailure{{Outcome: outcome, Code: api.CodeTimeout}}})

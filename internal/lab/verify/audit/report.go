@@ -73,6 +73,7 @@ type Result struct {
 // Statistics describes what a history exercised.
 type Statistics struct {
 	AcknowledgedAttempts, RefusedAttempts, UnknownAttempts, RepeatedAttempts int
+	EventualAttempts                                                         int // Part of AcknowledgedAttempts.
 	Reads, ReadsWithMissing, ReadsWithStale                                  int
 	SchemaChanges, SchemaRefusals                                            int
 	// Of the queries that searched a top tier, it proved all shards for TopTierProofs, and some for TopTierPartialProofs.
@@ -126,8 +127,8 @@ func (r *Report) String() string {
 }
 
 func (s *Statistics) print(output io.Writer) {
-	fmt.Fprintf(output, "op attempts: %d acknowledged, %d refused, %d unknown; %d were resends\n",
-		s.AcknowledgedAttempts, s.RefusedAttempts, s.UnknownAttempts, s.RepeatedAttempts)
+	fmt.Fprintf(output, "op attempts: %d acknowledged (%d as eventual), %d refused, %d unknown; %d were resends\n",
+		s.AcknowledgedAttempts, s.EventualAttempts, s.RefusedAttempts, s.UnknownAttempts, s.RepeatedAttempts)
 	fmt.Fprintf(output, "reads: %d; %d named missing shards, %d named stale shards\n", s.Reads, s.ReadsWithMissing, s.ReadsWithStale)
 	fmt.Fprintf(output, "top tier: %d queries searched it; it proved %d whole answers, and some shards of %d\n", s.TopTierSearches, s.TopTierProofs, s.TopTierPartialProofs)
 	fmt.Fprintf(output, "schema changes: %d accepted, %d refused for lack of a leader\n", s.SchemaChanges, s.SchemaRefusals)

@@ -62,6 +62,7 @@ type attempt struct {
 	batchIndex   int
 	outcome      api.Outcome
 	after, token string
+	isEventual   bool
 }
 
 func (a *auditor) getEntity(id string) *entity {
@@ -125,7 +126,7 @@ func (a *auditor) addWrite(event *history.Event) {
 			isResend = true
 			a.report.RepeatedAttempts++
 		}
-		target.attempts = append(target.attempts, attempt{event, index, outcome, request.After, response.Token})
+		target.attempts = append(target.attempts, attempt{event, index, outcome, request.After, response.Token, request.Visibility == api.VisibilityEventual})
 		switch outcome {
 		case outcomeAcknowledged:
 			acknowledgedCount++
@@ -136,6 +137,9 @@ func (a *auditor) addWrite(event *history.Event) {
 		}
 	}
 	a.report.AcknowledgedAttempts += acknowledgedCount
+	if request.Visibility == api.VisibilityEventual {
+		a.report.EventualAttempts += acknowledgedCount
+	}
 	a.assert(AnswerFormat, response.Acknowledged == acknowledgedCount && (acknowledgedCount == 0 || response.Token != ""), event,
 		"expected a token and \"acknowledged\": %d in %s", acknowledgedCount, exchange.Response)
 	a.checkRefusalCause(event, &response)
