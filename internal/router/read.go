@@ -59,6 +59,7 @@ func (r *Router) AdmitRead(socketDelay time.Duration) *api.Error {
 	if r.tracker.Admission.Admit(socketDelay) {
 		return nil
 	}
+	r.tracker.WritePacer.RecordRefusedRead()
 	return errReadOverload
 }
 
@@ -165,6 +166,9 @@ func (a *Answer) driveGather(hasAlternative, isOnLoop bool) bool {
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
 	a.Result, took = a.gather.Finish(now), now.Sub(arrival)
+	if a.IsRefused {
+		a.router.tracker.WritePacer.RecordRefusedRead()
+	}
 	if a.IsRefused || a.Refusal != nil {
 		return took
 	}

@@ -74,7 +74,8 @@ func (r *Router) AdmitWrite(bodyBytes int, caller Caller) *api.Error {
 }
 
 func (r *Router) passPacer(bodyBytes int, caller Caller) (isAdmitted bool) {
-	isAdmitted = r.CountWaitingWrites() == 0 && r.tracker.WritePacer.Admit(bodyBytes, time.Now()) == 0
+	pacer := &r.tracker.WritePacer
+	isAdmitted = pacer.AdmitSmallWrite(bodyBytes) || r.CountWaitingWrites() == 0 && pacer.Admit(bodyBytes, time.Now()) == 0
 	if !isAdmitted {
 		r.waitingWriteCount.Add(1)
 		defer r.waitingWriteCount.Add(-1)

@@ -3,15 +3,21 @@ package routing
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	minWriteRate = 256 << 10 // Bytes per second.
-	// Writers always get backlogHeadroom times their usual rate, so that a backlog drains,
-	// and writeBytesPerRead (about 9 ops) for each answered query, since a new router knows no usual rate.
+	// Writers always get backlogHeadroom times their usual rate, so that a backlog drains, and writeBytesPerRead (about 8 ops)
+	// for each query that arrives, since a new router knows no usual rate. Refused queries count too: writes are sent again
+	// until they succeed, so slowing them along with the answers only builds a backlog. journal/write-classes.md has the measurements.
 	backlogHeadroom   = 1.15
 	writeBytesPerRead = 1000
+	// MaxSmallWriteBytes is the largest body of a write that passes waiting batches, such as a viewer's hide.
+	// One may do so for each query that arrives.
+	MaxSmallWriteBytes  = 512
+	smallWriteBurstTime = 100 * time.Millisecond
 	// writeHeadroom is the multiple of that share that an uncongested region admits without any wait.
 	writeHeadroom = 2
 	// A burst of writes runs at once and delays the reads behind it, so it holds only minBurstBytes and writeBurstTime of the rate.
@@ -32,16 +38,33 @@ const (
 // and a queue delay above writeTarget returns it to their guaranteed share. So steady writers are never slowed.
 // WritePacer is safe for concurrent use.
 type WritePacer struct {
-	mutex           sync.Mutex
-	rate, usualRate float64       // Bytes per second. A rate of 0 means no pacing.
-	readRate        float64       // Answered queries per second.
-	balance         float64       // Bytes that may be admitted now. A large batch makes it negative.
-	usualDelay      time.Duration // The mean queue delay while no writer waits, up to scatterTarget.
-	lastRefill      time.Time
+	mutex            sync.Mutex
+	rate, usualRate  float64       // Bytes per second. A rate of 0 means no pacing.
+	readRate         float64       // Queries per second, whether answered or refused.
+	balance          float64       // Bytes that may be admitted now. A large batch makes it negative.
+	usualDelay       time.Duration // The mean queue delay while no writer waits, up to scatterTarget.
+	lastRefill       time.Time
+	smallWriteCredit float64 // The small writes that may pass now.
 
 	// Since the last tick.
-	admittedBytes int
-	hasDelayed    bool
+	admittedBytes    int
+	hasDelayed       bool
+	refusedReadCount atomic.Int64
+}
+
+// RecordRefusedRead counts a query that the router has refused as overloaded.
+func (p *WritePacer) RecordRefusedRead() { p.refusedReadCount.Add(1) }
+
+// AdmitSmallWrite reports whether a write of size bytes is admitted ahead of any waiting batches.
+func (p *WritePacer) AdmitSmallWrite(size int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if size > MaxSmallWriteBytes || p.smallWriteCredit < 1 {
+		return false
+	}
+	p.smallWriteCredit--
+	p.admittedBytes += size
+	return true
 }
 
 // Admit admits a batch of size bytes and returns 0, or returns the time after which to ask again.
@@ -66,6 +89,8 @@ func (p *WritePacer) Admit(size int, now time.Time) (delay time.Duration) {
 func (p *WritePacer) adjustRate(elapsed time.Duration, readCount float64, delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	readCount += float64(p.refusedReadCount.Swap(0))
+	p.smallWriteCredit = min(p.smallWriteCredit+readCount, max(readCount, p.readRate*smallWriteBurstTime.Seconds()))
 	updateMeanRate(&p.readRate, readCount, elapsed, readRateTime)
 	if !p.hasDelayed { // A backlog that is being drained says nothing about the usual rate.
 		updateMeanRate(&p.usualRate, float64(p.admittedBytes), elapsed, usualRateTime)

@@ -127,7 +127,8 @@ func TestRequestWithoutTokenIsRefusedBeforeItIsParkedOrRead(t *testing.T) {
 		s.parkedWrites = &parkedWrites{loop: s.Loop, countWaiting: func() int { return int(waitingCount.Load()) }}
 	})
 	c.sendRaw("POST /v1/write", validToken+"Cookie: "+strings.Repeat("a", prefixBytes)+"\r\n"+formatFixedBody(2, 2))
-	c.sendRaw("POST /v1/write", validToken+"Content-Length: 3\r\n\r\n{\n}")
+	c.sendRaw("POST /v1/write", validToken+"Content-Length: 1003\r\n\r\n{\n"+strings.Repeat(" ", 1000)+"}")
+	c.sendRaw("POST /v1/write", validToken+formatFixedBody(2, 2)).checkError(t, api.CodeNotFound) // A small write is not parked.
 	assertion.WaitUntil(t, 30*time.Second, "both authorized writes are parked", func() bool {
 		c.server.parkedWrites.mutex.Lock()
 		defer c.server.parkedWrites.mutex.Unlock()

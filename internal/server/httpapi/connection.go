@@ -17,6 +17,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/router"
+	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/valyala/fasthttp"
@@ -83,7 +84,7 @@ func (c *connection) serveInput() (deadline time.Time, isDone bool) {
 		} else if err != nil {
 			break
 		}
-		if bytes.HasPrefix(c.prefix, writeRequestPrefix) && c.server.parkedWrites.parkRequest(&c.parking, c.task, c.isAuthorizedWrite) {
+		if bytes.HasPrefix(c.prefix, writeRequestPrefix) && c.server.parkedWrites.parkRequest(&c.parking, c.task, c.mayParkWrite) {
 			return time.Time{}, false
 		}
 	}
@@ -91,12 +92,16 @@ func (c *connection) serveInput() (deadline time.Time, isDone bool) {
 	return time.Time{}, true
 }
 
-// isAuthorizedWrite reports whether the headers within c.prefix permit a write.
-func (c *connection) isAuthorizedWrite() bool {
+// mayParkWrite reports whether the headers within c.prefix permit a write, and do not announce a small one.
+func (c *connection) mayParkWrite() bool {
 	const headerEnd = "\r\n"
 	lines := slices.Concat(c.prefix[:bytes.LastIndexByte(c.prefix, '\n')+1], []byte(headerEnd))
 	var header fasthttp.RequestHeader
-	return header.Read(bufio.NewReaderSize(bytes.NewReader(lines), len(lines))) == nil && c.server.authorize(&header, security.PermissionWrite) == nil
+	if header.Read(bufio.NewReaderSize(bytes.NewReader(lines), len(lines))) != nil {
+		return false
+	}
+	isSmall := header.ContentLength() > 0 && header.ContentLength() <= routing.MaxSmallWriteBytes
+	return !isSmall && c.server.authorize(&header, security.PermissionWrite) == nil
 }
 
 func (c *connection) completeHandshake() (isOpen bool) {

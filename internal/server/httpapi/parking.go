@@ -46,7 +46,8 @@ type parkedWrite struct {
 
 // parkRequest reports whether a batch must wait. If so, task is woken later and asks again. A nil p parks nothing.
 // An unauthorized request is not parked, because it would take the turn of a batch and never reach the pacer.
-func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task, isAuthorized func() bool) (isParked bool) {
+// Nor is a small one, which may pass the waiting batches.
+func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task, mayPark func() bool) (isParked bool) {
 	if p == nil {
 		return false
 	}
@@ -55,7 +56,7 @@ func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task, is
 	switch {
 	case *state == stateReleased:
 		*state = stateNotParked
-	case *state == stateNotParked && (len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites) && isAuthorized():
+	case *state == stateNotParked && (len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites) && mayPark():
 		*state = stateParked
 		p.queue = append(p.queue, parkedWrite{state, task})
 		if len(p.queue) == 1 {
