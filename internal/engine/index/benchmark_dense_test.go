@@ -56,7 +56,7 @@ func (n *benchmarkNode) listDenseSearchCases() []queryCase {
 			search := n.planQuery(n.DrawSearchQuery(random), nil)
 			search.plan.Text, search.scope.Limit = nil, nodeSearchLimit
 			for _, offset := range drawDistinct(random, count, endWord-firstWord) {
-				search.plan.Text = append(workload.AppendCaption(search.plan.Text, 0, []uint16{uint16(firstWord + offset)}), ' ')
+				search.plan.Text = append(workload.AppendCaption(search.plan.Text, 0, []uint32{uint32(firstWord + offset)}), ' ')
 			}
 			return search
 		}}

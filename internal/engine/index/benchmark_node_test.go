@@ -162,7 +162,7 @@ func (n *benchmarkNode) planQuery(drawn workload.Query, lists *workload.ViewerLi
 	}, &query.Scope{Shards: n.shards, Limit: drawn.Limit}
 	if drawn.Kind == workload.QuerySearch {
 		for _, word := range drawn.Words.Values() {
-			plan.Text = append(workload.AppendCaption(plan.Text, drawn.Language, []uint16{word}), ' ')
+			plan.Text = append(workload.AppendCaption(plan.Text, drawn.Language, []uint32{word}), ' ')
 		}
 		plan.Fields = append(plan.Fields, n.findField("caption"))
 		return &nodeQuery{plan, scope}

@@ -38,18 +38,19 @@ type LoadResult struct {
 // to the given endpoints.
 func (s *session) forEachRange(ctx context.Context, endpoints []int, from, to, rangeSize uint32, process func(ctx context.Context, connection Connection, from, to uint32) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	var next atomic.Uint32
-	next.Store(from)
-	for worker := range max(12, 3*runtime.GOMAXPROCS(0)) {
+	var next atomic.Int64
+	next.Store(int64(from))
+	// The workers' total over all regions does not depend on whether each region has its own call.
+	for worker := range max(4, max(12, 6*runtime.GOMAXPROCS(0))*len(endpoints)/len(s.topology.Endpoints)) {
 		group.Go(func() error {
 			connection := s.system.Connect(s.workload, endpoints[worker%len(endpoints)])
 			defer connection.Close()
 			for ctx.Err() == nil {
-				start := next.Add(rangeSize) - rangeSize
-				if start >= to {
+				start := next.Add(int64(rangeSize)) - int64(rangeSize)
+				if start >= int64(to) {
 					return nil
 				}
-				if err := process(ctx, connection, start, min(start+rangeSize, to)); err != nil {
+				if err := process(ctx, connection, uint32(start), min(uint32(start)+rangeSize, to)); err != nil {
 					return err
 				}
 			}

@@ -1,13 +1,11 @@
 package bench
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/lab/checker"
 	"github.com/feeddb/feeddb/internal/lab/workload"
 )
@@ -179,45 +177,4 @@ func (a *queryAttempt) findLateCause(scheduled time.Time) string {
 func (m *measurements) recordUnsentQuery(dropped request) {
 	m.Queries.addFrom(&QueryCounts{Offered: 1, Unsent: 1})
 	m.getTimelinePoint(dropped.scheduled.Sub(dropped.phase.start)).Offered++
-}
-
-type timedSample struct {
-	sample *checker.Sample // Nil if the answer cannot be checked.
-	sent   time.Time
-	phase  *phaseRun
-}
-
-// checkSamples looks for omitted items in a sample of the answers, using about 10% of a core.
-// It scans the items of the last three days, which supply most of a feed.
-func (t *trial) checkSamples(ctx context.Context) {
-	const chunkSize = 1 << 15
-	pin := t.newSparePin()
-	defer pin.releaseThread()
-	for concurrency.Sleep(ctx, 20*time.Millisecond) {
-		t.sampleRequested.Store(true)
-		var next timedSample
-		select {
-		case next = <-t.samples:
-		case <-ctx.Done():
-		}
-		if next.sample == nil {
-			continue
-		}
-		for from, end := uint32(t.ItemCount-t.ItemCount/10), t.history.ItemCount(); from < end; from += chunkSize {
-			pin.moveToCores()
-			start := time.Now()
-			t.history.CheckOmissions([]*checker.Sample{next.sample}, from, min(from+chunkSize, end))
-			time.Sleep(min(9*time.Since(start), 5*time.Millisecond))
-		}
-		if t.settler.hasSettledSince(next.sent) {
-			continue
-		}
-		next.phase.updateMeasurements(sharedRecorder, func(m *measurements) {
-			m.OmissionSamples++
-			if err := t.annotateError(next.sample.Err(), &next.sample.Query); err != nil {
-				m.Queries.Wrong++
-				m.WrongErrors = appendExamples(m.WrongErrors, err.Error())
-			}
-		})
-	}
 }

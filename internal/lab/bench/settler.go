@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,5 +107,14 @@ func (s *session) isLagBelow(ctx context.Context, limit time.Duration) bool {
 		return false
 	}
 	lag, isKnown := reporter.ReadLag(ctx)
-	return isKnown && lag < limit
+	return isKnown && lag < limit && !slices.ContainsFunc(s.listEndpoints(), func(endpoint int) bool { return !s.isAnswerLagBelow(endpoint, limit) })
+}
+
+// isAnswerLagBelow asks for a feed, because a router's top tier may lack eventual writes that every replica has.
+func (s *session) isAnswerLagBelow(endpoint int, limit time.Duration) bool {
+	connection := s.system.Connect(s.workload, endpoint)
+	defer connection.Close()
+	query, answer := s.workload.NewFeedQuery(0), new(checker.Answer)
+	query.Deadline = offlineDeadline
+	return connection.SendQuery(&query) == nil && connection.DecodeAnswer(&query, answer) == nil && answer.MaxLagMs+1 < convertToMs(limit)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,7 +54,7 @@ func (s *session) waitForConvergence(ctx context.Context, timeout time.Duration)
 	}
 }
 
-// verifyFinalState checks the digests, every item in every region, and a sample of queries.
+// verifyFinalState checks the digests, the items in every region, and a sample of queries.
 func (s *session) verifyFinalState(ctx context.Context) (*Verification, error) {
 	s.logProgress("comparing digests")
 	start := time.Now()
@@ -63,11 +64,13 @@ func (s *session) verifyFinalState(ctx context.Context) (*Verification, error) {
 		return nil, fmt.Errorf("compare digests: %w", err)
 	}
 	result := &Verification{DivergentShards: divergentCount}
-	s.logProgress("reading every counter in every region")
+	s.logProgress("reading the counters in every region")
+	regions, regionCtx := errgroup.WithContext(ctx)
 	for _, endpoint := range s.topology.listRegionEndpoints() {
-		if err := s.verifyItems(ctx, endpoint, result); err != nil {
-			return nil, fmt.Errorf("read counters: %w", err)
-		}
+		regions.Go(func() error { return s.verifyItems(regionCtx, s.topology.Endpoints[endpoint].Region, result) })
+	}
+	if err := regions.Wait(); err != nil {
+		return nil, fmt.Errorf("read counters: %w", err)
 	}
 	s.logProgress("comparing queries with brute force")
 	if err := s.verifyQueries(ctx, result); err != nil {
@@ -98,29 +101,39 @@ func combineVerifications(all []*Verification) *Verification {
 	return total
 }
 
-func (s *session) verifyItems(ctx context.Context, endpoint int, result *Verification) error {
+// chooseSampleInterval returns 1 for a data set whose items can all be read in about a minute. Of a larger one,
+// every item that the trials wrote is read, and five million of the others.
+func chooseSampleInterval(itemCount int) uint32 {
+	const maxFullCount, sampleCount = 50_000_000, 5_000_000
+	if itemCount <= maxFullCount {
+		return 1
+	}
+	return uint32(itemCount / sampleCount)
+}
+
+func (s *session) verifyItems(ctx context.Context, region string, result *Verification) error {
 	const itemsPerQuery = 1000
-	return s.forEachRange(ctx, []int{endpoint}, 0, s.history.ItemCount(), itemsPerQuery*s.Partition.Count, func(ctx context.Context, connection Connection, from, to uint32) error {
-		items := s.Partition.ListIndexes(from, to)
-		if len(items) == 0 {
-			return nil
+	interval := chooseSampleInterval(s.ItemCount)
+	endpoints := slices.DeleteFunc(s.listEndpoints(), func(endpoint int) bool { return s.topology.Endpoints[endpoint].Region != region })
+	return s.forEachRange(ctx, endpoints, 0, s.history.ItemCount(), itemsPerQuery*s.Partition.Count*interval, func(ctx context.Context, connection Connection, from, to uint32) error {
+		for items := range slices.Chunk(s.history.ListItemsToVerify(from, to, interval), itemsPerQuery) {
+			attempt, err := s.fetchCompleteAnswer(ctx, connection, workload.NewLookupQuery(items))
+			if err != nil {
+				return err
+			}
+			err = attempt.answerErr
+			if err == nil {
+				sample := s.history.NewSample(&attempt.query, &attempt.answer)
+				s.history.CheckOmissionsAmong([]*checker.Sample{sample}, items)
+				err = sample.Err()
+			}
+			if err != nil {
+				result.recordError(&result.WrongItemRanges, fmt.Errorf("region %s: %.200v", region, err))
+			}
+			result.mutex.Lock()
+			result.CheckedItems += len(attempt.answer.Hits)
+			result.mutex.Unlock()
 		}
-		attempt, err := s.fetchCompleteAnswer(ctx, connection, workload.NewLookupQuery(items))
-		if err != nil {
-			return err
-		}
-		err = attempt.answerErr
-		if err == nil {
-			sample := s.history.NewSample(&attempt.query, &attempt.answer)
-			s.history.CheckOmissions([]*checker.Sample{sample}, from, to)
-			err = sample.Err()
-		}
-		if err != nil {
-			result.recordError(&result.WrongItemRanges, fmt.Errorf("region %s: %.200v", s.topology.Endpoints[endpoint].Region, err))
-		}
-		result.mutex.Lock()
-		defer result.mutex.Unlock()
-		result.CheckedItems += len(attempt.answer.Hits)
 		return nil
 	})
 }
@@ -145,7 +158,7 @@ func (s *session) verifyQueries(ctx context.Context, result *Verification) error
 	if err != nil {
 		return err
 	}
-	const chunkSize = 1 << 14
+	chunkSize := s.Partition.Count << 14
 	var scans errgroup.Group
 	scans.SetLimit(runtime.GOMAXPROCS(0))
 	for from, end := uint32(0), s.history.ItemCount(); from < end && ctx.Err() == nil; from += chunkSize {

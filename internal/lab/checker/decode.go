@@ -44,6 +44,12 @@ func (a *Answer) DecodeJSON(body []byte) error {
 			a.NextCursor = s.readString()
 		case "took_ms":
 			a.TookMs = s.readFloat()
+		case "max_lag_ms":
+			a.MaxLagMs = s.readFloat()
+		case "explain":
+			start := s.offset
+			s.skipValue()
+			a.Explain = body[start:s.offset]
 		case "reasons":
 			for more := s.openList('[', ']'); more; more = s.continueList(']') {
 				a.Reasons = append(a.Reasons, string(s.readString()))

@@ -22,6 +22,7 @@ func TestDecodeJSON(t *testing.T) {
 	expected := checker.Answer{
 		Hits:     []checker.Hit{{Item: 1, Creator: 9, Shard: 17, Score: 20834.25, Counters: workload.Counters{3, 2, 1}, Caption: []byte("a b")}},
 		Degraded: true, ViewerMissing: true, MissingShards: []int{3, 90}, StaleShards: []int{17}, Reasons: []string{"timeout"}, TookMs: 45.3,
+		MaxLagMs: 8200, Explain: []byte(` [{"node": "]"}]`),
 	}
 	var answer checker.Answer
 	if err := answer.DecodeJSON([]byte(exampleBody)); err != nil || !reflect.DeepEqual(answer, expected) {

@@ -47,6 +47,10 @@ type itemState struct {
 	facts         itemFacts // Written once, before sent has an OpUpload.
 }
 
+func (s *itemState) isCertainlyVisible() bool {
+	return s.settled.hasOp(workload.OpUpload) && !s.sent.hasOp(workload.OpDelete)
+}
+
 // getLowestEngagement returns the counters that give the item's lowest possible score.
 func (s *itemState) getLowestEngagement() workload.Counters {
 	counters := s.settled.getCounters()
@@ -98,7 +102,8 @@ type Options struct {
 // History records the writes of one load generator. It is safe for concurrent use.
 type History struct {
 	Options
-	workload    *workload.Workload
+	workload *workload.Workload
+	// items and viewers hold only the partition's entities. That with index i is at i / Partition.Stride().
 	items       []itemState
 	viewers     []viewerState
 	uploadCount atomic.Uint32
@@ -106,11 +111,12 @@ type History struct {
 
 // NewHistory returns an empty history.
 func NewHistory(generator *workload.Workload, options Options) *History {
+	stride := int(options.Partition.Stride())
 	return &History{
 		Options:  options,
 		workload: generator,
-		items:    make([]itemState, int(generator.FirstUpload())+options.UploadCapacity),
-		viewers:  make([]viewerState, generator.ViewerCount+workload.HeavyViewerCount),
+		items:    make([]itemState, (int(generator.FirstUpload())+options.UploadCapacity)/stride+1),
+		viewers:  make([]viewerState, (generator.ViewerCount+workload.HeavyViewerCount)/stride+1),
 	}
 }
 
@@ -124,7 +130,7 @@ func (h *History) GetItemMemory() []byte {
 func (h *History) AllocateUpload() (uint32, bool) {
 	for int(h.uploadCount.Load()) < h.UploadCapacity {
 		index := h.workload.FirstUpload() + h.uploadCount.Add(1) - 1
-		if int(index) < len(h.items) && h.Partition.Contains(index) {
+		if index < h.getIndexLimit() && h.Partition.Contains(index) {
 			return index, true
 		}
 	}
@@ -133,18 +139,42 @@ func (h *History) AllocateUpload() (uint32, bool) {
 
 // ItemCount returns the number of item indexes in use, uploads included.
 func (h *History) ItemCount() uint32 {
-	return min(uint32(len(h.items)), h.workload.FirstUpload()+h.uploadCount.Load())
+	return min(h.getIndexLimit(), h.workload.FirstUpload()+h.uploadCount.Load())
 }
 
 // findItem returns the state of an item, or nil if another generator writes it.
 func (h *History) findItem(index uint32) *itemState {
-	if int(index) >= len(h.items) {
+	switch {
+	case h.Partition.Count <= 1 && int(index) < len(h.items): // This case avoids two divisions for each hit.
+		return &h.items[index]
+	case index >= h.getIndexLimit():
 		return &neverWritten
-	}
-	if !h.Partition.Contains(index) {
+	case !h.Partition.Contains(index):
 		return nil
 	}
-	return &h.items[index]
+	return &h.items[index/h.Partition.Count]
+}
+
+func (h *History) getIndexLimit() uint32 { return h.workload.FirstUpload() + uint32(h.UploadCapacity) }
+
+// findViewer returns the state of a viewer, or nil if this generator never writes it.
+func (h *History) findViewer(index uint32) *viewerState {
+	if position := int(index / h.Partition.Stride()); position < len(h.viewers) && h.Partition.Contains(index) {
+		return &h.viewers[position]
+	}
+	return nil
+}
+
+// ListItemsToVerify returns the partition's items in [from, to) that were written after the initial load, and one in sampleInterval of the others.
+func (h *History) ListItemsToVerify(from, to, sampleInterval uint32) (items []uint32) {
+	stride := h.Partition.Stride()
+	for index := h.Partition.FindFirst(from); index < to; index += stride {
+		isWritten := index >= h.workload.FirstUpload() || h.findItem(index).sent.kinds.Load()&^(1<<workload.OpUpload) != 0
+		if isWritten || index/stride%sampleInterval == 0 {
+			items = append(items, index)
+		}
+	}
+	return items
 }
 
 var neverWritten itemState
@@ -155,12 +185,12 @@ func (h *History) RecordSent(ops []workload.Op) {
 		op := &ops[index]
 		if !op.Kind.IsViewerOp() {
 			if op.Kind == workload.OpUpload {
-				h.items[op.Entity].facts = h.computeFacts(op.Entity)
+				h.findItem(op.Entity).facts = h.computeFacts(op.Entity)
 			}
-			h.applyItemOp(&h.items[op.Entity].sent, op)
+			h.applyItemOp(&h.findItem(op.Entity).sent, op)
 			continue
 		}
-		viewer := &h.viewers[op.Entity]
+		viewer := h.findViewer(op.Entity)
 		viewer.mutex.Lock()
 		if pending := viewer.lists.getPendingList(op.Kind); pending != nil {
 			*pending = append(*pending, op.Element)
@@ -174,10 +204,10 @@ func (h *History) RecordSettled(ops []workload.Op) {
 	for index := range ops {
 		op := &ops[index]
 		if !op.Kind.IsViewerOp() {
-			h.applyItemOp(&h.items[op.Entity].settled, op)
+			h.applyItemOp(&h.findItem(op.Entity).settled, op)
 			continue
 		}
-		viewer := &h.viewers[op.Entity]
+		viewer := h.findViewer(op.Entity)
 		viewer.mutex.Lock()
 		viewer.lists.applyOp(op)
 		viewer.mutex.Unlock()
@@ -187,14 +217,15 @@ func (h *History) RecordSettled(ops []workload.Op) {
 func (h *History) applyItemOp(bound *itemBound, op *workload.Op) {
 	if op.Kind.IsIncrement() {
 		bound.counters[op.Kind].Add(op.Amount)
-		return
 	}
 	if op.Kind == workload.OpUpload {
 		for counter, value := range h.workload.InitialCounters(op.Entity) {
 			bound.counters[counter].Add(uint32(value))
 		}
 	}
-	bound.kinds.Or(1 << op.Kind)
+	if !bound.hasOp(op.Kind) {
+		bound.kinds.Or(1 << op.Kind)
+	}
 }
 
 func (l *viewerLists) getPendingList(kind workload.OpKind) *[]uint32 {

@@ -54,8 +54,7 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 		}
 	}
 	check := hitCheck{history: h, query: query, listsKnown: true}
-	if query.HasViewer && !answer.ViewerMissing && int(query.Viewer) < len(h.viewers) {
-		viewer := &h.viewers[query.Viewer]
+	if viewer := h.findAppliedViewer(query, answer); viewer != nil {
 		viewer.mutex.Lock()
 		defer viewer.mutex.Unlock()
 		check.lists = viewer.lists
@@ -76,6 +75,14 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 		}
 	}
 	return checkCaps(query, answer.Hits)
+}
+
+// findAppliedViewer returns the state of the viewer whose sets the answer claims to reflect, or nil.
+func (h *History) findAppliedViewer(query *workload.Query, answer *Answer) *viewerState {
+	if !query.HasViewer || answer.ViewerMissing {
+		return nil
+	}
+	return h.findViewer(query.Viewer)
 }
 
 // checkOrder also adds the hits' items to returned.
@@ -166,9 +173,13 @@ func (h *History) passesFilters(query *workload.Query, hit *Hit, item workload.I
 		hashtags := h.workload.Hashtags(hit.Item)
 		return hashtags.Contains(query.Hashtag)
 	}
-	return item.Language == query.Language && hit.Counters[workload.OpView] >= query.MinViews &&
+	return item.Language == query.Language && passesCounterFilters(query, hit.Counters) &&
 		(query.CreatedBeforeMs == 0 || item.CreatedAtMs >= query.CreatedFromMs && item.CreatedAtMs < query.CreatedBeforeMs) &&
 		(!query.HasAudience || matchesAudience(h.workload.ItemAudience(hit.Item), query.Audience))
+}
+
+func passesCounterFilters(query *workload.Query, counters workload.Counters) bool {
+	return counters[workload.OpView] >= query.MinViews && counters[workload.OpLike] >= query.MinLikes && (query.ViewLimit == 0 || counters[workload.OpView] < query.ViewLimit)
 }
 
 func matchesAudience(item, viewer workload.Audience) bool {
@@ -251,18 +262,9 @@ func (c *hitCheck) isCaptionPossible(hit *Hit, first, last workload.Revision) bo
 	var buffer [160]byte
 	for revision := first; revision <= last; revision++ {
 		caption := generator.Caption(hit.Item, revision)
-		if containsAll(&caption, &c.query.Words) && bytes.Equal(hit.Caption, workload.AppendCaption(buffer[:0], c.query.Language, caption.Values())) {
+		if caption.ContainsAll(&c.query.Words) && bytes.Equal(hit.Caption, workload.AppendCaption(buffer[:0], c.query.Language, caption.Values())) {
 			return true
 		}
 	}
 	return false
-}
-
-func containsAll(caption, words *workload.Terms) bool {
-	for _, word := range words.Values() {
-		if !caption.Contains(word) {
-			return false
-		}
-	}
-	return true
 }

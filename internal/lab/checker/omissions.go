@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -36,11 +37,11 @@ func (h *History) NewSample(query *workload.Query, answer *Answer) *Sample {
 		accounted: map[uint32]bool{},
 		last:      Hit{Score: math.Inf(-1)},
 	}
-	if query.HasViewer && !answer.ViewerMissing && int(query.Viewer) < len(h.viewers) {
+	if viewer := h.findAppliedViewer(query, answer); viewer != nil {
 		if !answer.isCurrent(h.computeShard(workload.ViewerPrefix, query.Viewer)) {
 			return nil
 		}
-		sample.copyLists(&h.viewers[query.Viewer])
+		sample.copyLists(viewer)
 	}
 	for _, hit := range answer.Hits {
 		sample.accounted[hit.Item] = true
@@ -75,66 +76,105 @@ func (s *Sample) Err() error {
 	return fmt.Errorf("item v%d with a score of at least %v is omitted; the page ends at score %v", hit.Item, hit.Score, s.last.Score)
 }
 
-// CheckOmissions ranks every item in [from, to) for each sample, and records in the sample an
+// CheckOmissions ranks the partition's items in [from, to) for each sample, and records in the sample an
 // item that its answer should have contained. Calls may run concurrently on the same samples.
 func (h *History) CheckOmissions(samples []*Sample, from, to uint32) {
-	minBaseScore := math.Inf(1) // Under the profile "hot", which bounds no other profile's scores.
-	for _, sample := range samples {
-		minBaseScore = min(minBaseScore, sample.minBaseScore)
-		if sample.Query.Profile != nil {
-			minBaseScore = math.Inf(-1)
-		}
+	scan := h.newOmissionScan(samples)
+	for index := h.Partition.FindFirst(from); index < to; index += h.Partition.Stride() {
+		scan.checkItem(index)
 	}
-	for index := from; index < to; index++ {
-		state := h.findItem(index)
-		if state == nil || !state.settled.hasOp(workload.OpUpload) || state.sent.hasOp(workload.OpDelete) {
-			continue
+}
+
+// CheckOmissionsAmong is CheckOmissions for a list of items.
+func (h *History) CheckOmissionsAmong(samples []*Sample, items []uint32) {
+	scan := h.newOmissionScan(samples)
+	for _, index := range items {
+		scan.checkItem(index)
+	}
+}
+
+// omissionScan compares one item at a time with all samples.
+type omissionScan struct {
+	*History
+	samples []*Sample // By ascending getMinHotScore.
+	// captions caches the current item's captions by revision. An empty one is not generated yet.
+	captions [workload.Edited + 1]workload.Words
+}
+
+// getMinHotScore is minBaseScore under the profile "hot", which bounds no other profile's scores.
+func (s *Sample) getMinHotScore() float64 {
+	if s.Query.Profile != nil {
+		return math.Inf(-1)
+	}
+	return s.minBaseScore
+}
+
+func (h *History) newOmissionScan(samples []*Sample) *omissionScan {
+	sorted := slices.SortedFunc(slices.Values(samples), func(a, b *Sample) int { return cmp.Compare(a.getMinHotScore(), b.getMinHotScore()) })
+	return &omissionScan{History: h, samples: sorted}
+}
+
+func (s *omissionScan) checkItem(index uint32) {
+	state := s.findItem(index)
+	if len(s.samples) == 0 || state == nil || !state.isCertainlyVisible() {
+		return
+	}
+	counters, createdAtMs := state.getLowestEngagement(), s.workload.CreatedAtMs(index)
+	// The bit length of n is at least log2(1+n), and much cheaper.
+	if float64(bits.Len64(uint64(counters.Engagement())))+workload.ComputeTimeScore(createdAtMs) < s.samples[0].getMinHotScore() {
+		return
+	}
+	item, hotScore := workload.Item{Creator: state.facts.creator, Language: state.facts.language, CreatedAtMs: createdAtMs}, workload.ComputeBaseScore(counters, createdAtMs)
+	candidate := Hit{Item: index, Creator: item.Creator, Counters: counters}
+	clear(s.captions[:])
+	for _, sample := range s.samples {
+		if hotScore < sample.getMinHotScore() {
+			return
 		}
-		counters, createdAtMs := state.getLowestEngagement(), h.workload.CreatedAtMs(index)
-		// The bit length of n is at least log2(1+n), and much cheaper.
-		if float64(bits.Len64(uint64(counters.Engagement())))+workload.ComputeTimeScore(createdAtMs) < minBaseScore {
-			continue
+		candidate.Score = hotScore
+		if profile := sample.Query.Profile; profile != nil {
+			candidate.Score = profile.ComputeBaseScore(state.getLowestScoreCounters(profile), createdAtMs)
 		}
-		item, baseScore := h.workload.Item(index), workload.ComputeBaseScore(counters, createdAtMs)
-		candidate := Hit{Item: index, Creator: item.Creator, Counters: counters}
-		for _, sample := range samples {
-			candidate.Score = baseScore
-			if profile := sample.Query.Profile; profile != nil {
-				candidate.Score = profile.ComputeBaseScore(state.getLowestScoreCounters(profile), createdAtMs)
-			}
-			if candidate.Score >= sample.minBaseScore && h.passesFilters(&sample.Query, &candidate, item) {
-				h.checkCandidate(sample, state, candidate)
-			}
+		// The filters on counters must hold at both bounds.
+		if candidate.Score >= sample.minBaseScore && s.passesFilters(&sample.Query, &candidate, item) && passesCounterFilters(&sample.Query, state.sent.getCounters()) {
+			s.checkCandidate(sample, state, candidate)
 		}
 	}
 }
 
+func (s *omissionScan) getCaption(item uint32, revision workload.Revision) *workload.Words {
+	if len(s.captions[revision].Values()) == 0 {
+		s.captions[revision] = s.workload.Caption(item, revision)
+	}
+	return &s.captions[revision]
+}
+
 // checkCandidate records candidate, whose Score is its lowest base score, if it is omitted.
-func (h *History) checkCandidate(sample *Sample, state *itemState, candidate Hit) {
-	boost, matches := h.findLowestBoost(sample, state, &candidate)
+func (s *omissionScan) checkCandidate(sample *Sample, state *itemState, candidate Hit) {
+	boost, matches := s.findLowestBoost(sample, state, &candidate)
 	candidate.Score += boost
 	if !matches || !certainlyRanksBefore(&candidate, &sample.last) || sample.accounted[candidate.Item] {
 		return
 	}
-	if !sample.mayBeOnEarlierPage(state, &candidate) && sample.answer.isCurrent(h.computeShard(workload.ItemPrefix, candidate.Item)) {
+	if !sample.mayBeOnEarlierPage(state, &candidate) && sample.answer.isCurrent(s.computeShard(workload.ItemPrefix, candidate.Item)) {
 		sample.omission.Store(new(candidate))
 	}
 }
 
 // findLowestBoost returns the lowest boost of a candidate over its possible states, and whether
 // it matches the query in all of them.
-func (h *History) findLowestBoost(sample *Sample, state *itemState, candidate *Hit) (boost float64, matches bool) {
+func (s *omissionScan) findLowestBoost(sample *Sample, state *itemState, candidate *Hit) (boost float64, matches bool) {
 	first, last := getRevisions(state, true)
 	switch sample.Query.Kind {
 	case workload.QueryFeed:
 		boost = workload.FollowBoost
 		mayFollow, mustFollow := sample.lists.getFollowState(candidate.Creator)
 		if sample.Query.Mix != workload.MixNone {
-			return h.findLowestSummedBoost(sample, candidate, itemVersions{first, last, mayFollow, mustFollow})
+			return s.findLowestSummedBoost(sample, candidate, itemVersions{first, last, mayFollow, mustFollow})
 		}
 		mustFollow = mustFollow && !sample.Query.IgnoresFollows
 		for revision := first; revision <= last && !mustFollow; revision++ {
-			topics := h.workload.Topics(candidate.Item, revision)
+			topics := s.workload.Topics(candidate.Item, revision)
 			boost = min(boost, sample.Query.FindBoost(topics.Values()))
 		}
 	case workload.QueryFollowing:
@@ -142,7 +182,7 @@ func (h *History) findLowestBoost(sample *Sample, state *itemState, candidate *H
 		return 0, mustFollow
 	case workload.QuerySearch:
 		for revision := first; revision <= last; revision++ {
-			if caption := h.workload.Caption(candidate.Item, revision); !containsAll(&caption, &sample.Query.Words) {
+			if !s.getCaption(candidate.Item, revision).ContainsAll(&sample.Query.Words) {
 				return 0, false
 			}
 		}

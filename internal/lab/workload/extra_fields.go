@@ -32,7 +32,7 @@ type Audience struct{ Country, AgeRating uint8 }
 // Hashtags returns an item's 0 to 4 hashtags.
 func (w *Workload) Hashtags(index uint32) Terms {
 	random := w.deriveRandom(purposeHashtags, uint64(index))
-	return drawDistinctTerms(&random, hashtagDistribution, random.Uint32N(maxItemHashtagCount+1))
+	return drawDistinctTerms[uint16](&random, hashtagDistribution, random.Uint32N(maxItemHashtagCount+1))
 }
 
 // ItemAudience returns an item's audience. The lowest age rating is the most frequent.

@@ -39,28 +39,46 @@ const (
 	Edited
 )
 
-// Terms is a short list of topic or word numbers.
-type Terms struct {
-	values [12]uint16
+// TermList is a short list of numbers that stand for keywords or words.
+type TermList[Term uint16 | uint32] struct {
+	values [12]Term
 	count  uint8
 }
 
+type (
+	// Terms holds topics or hashtags.
+	Terms = TermList[uint16]
+	// Words holds the words of a caption or a search.
+	Words = TermList[uint32]
+)
+
 // Values returns the terms in order.
-func (t *Terms) Values() []uint16 { return t.values[:t.count] }
+func (t *TermList[Term]) Values() []Term { return t.values[:t.count] }
 
 // Contains reports whether term is in the list.
-func (t *Terms) Contains(term uint16) bool { return slices.Contains(t.Values(), term) }
+func (t *TermList[Term]) Contains(term Term) bool { return slices.Contains(t.Values(), term) }
 
-func (t *Terms) appendTerm(term uint16) {
-	t.values[t.count] = term
-	t.count++
+// ContainsAll reports whether every term of other is in the list.
+func (t *TermList[Term]) ContainsAll(other *TermList[Term]) bool {
+	for _, term := range other.Values() {
+		if !t.Contains(term) {
+			return false
+		}
+	}
+	return true
 }
 
-func drawDistinctTerms(random *Random, distribution zipf, count uint32) (terms Terms) {
+// addTerm appends term unless it is in the list.
+func (t *TermList[Term]) addTerm(term Term) {
+	if !t.Contains(term) {
+		t.values[t.count] = term
+		t.count++
+	}
+}
+
+func drawDistinctTerms[Term uint16 | uint32](random *Random, distribution zipf, count uint32) (terms TermList[Term]) {
 	for uint32(terms.count) < count {
-		if term := uint16(distribution.drawRank(random)); !terms.Contains(term) {
-			terms.appendTerm(term)
-		}
+		terms.addTerm(Term(distribution.drawRank(random)))
 	}
 	return terms
 }
@@ -98,20 +116,31 @@ func (w *Workload) InitialCounters(index uint32) Counters {
 	random := w.deriveRandom(purposeItem, uint64(index)<<1|1)
 	itemCount := uint64(w.ItemCount)
 	rank := (uint64(index) + itemCount - w.rankOffset) * w.inverseRankStride % itemCount
-	views := 2 * float64(itemCount) / float64(rank+1)
+	views := w.computeInitialViews(uint32(rank))
 	return Counters{int64(views), int64(views * (0.02 + 0.16*random.Float64())), int64(views * 0.02 * random.Float64())}
 }
+
+func (w *Workload) computeInitialViews(rank uint32) float64 {
+	return 2 * float64(w.ItemCount) / float64(rank+1)
+}
+
+// maxEngagementPerView bounds the initial engagement of an item, divided by its views.
+const maxEngagementPerView = viewWeight + 0.18*likeWeight
 
 // Topics returns an item's 1 to 3 topics.
 func (w *Workload) Topics(index uint32, revision Revision) Terms {
 	random := w.deriveRandom(purposeTopics, uint64(index)<<1|uint64(revision))
-	return drawDistinctTerms(&random, w.topics, 1+random.Uint32N(MaxItemTopicCount))
+	return drawDistinctTerms[uint16](&random, w.topics, 1+random.Uint32N(MaxItemTopicCount))
 }
 
 // Caption returns the 4 to 12 words of an item's caption.
-func (w *Workload) Caption(index uint32, revision Revision) Terms {
+func (w *Workload) Caption(index uint32, revision Revision) Words {
 	random := w.deriveRandom(purposeCaption, uint64(index)<<1|uint64(revision))
-	return drawDistinctTerms(&random, w.words, 4+random.Uint32N(9))
+	count := 4 + random.Uint32N(9)
+	if w.HasRealText && !w.isExtraItem(index) {
+		return w.drawRealCaption(&random, w.Item(index).Language, count)
+	}
+	return drawDistinctTerms[uint32](&random, w.words, count)
 }
 
 func (w *Workload) getItemAtRank(rank uint32) uint32 {

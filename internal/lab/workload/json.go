@@ -156,6 +156,9 @@ func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
 		buffer = AppendID(appendStrings(buffer, `"viewer":{"collection":"`, w.ViewerCollection, `","id":"`), ViewerPrefix, query.Viewer)
 		buffer = appendExclusions(append(buffer, `"},`...), query.Page)
 	}
+	if query.IsTraced {
+		buffer = append(buffer, `"explain":true,`...)
+	}
 	extraField := ""
 	switch query.Kind {
 	case QueryFeed:
@@ -214,6 +217,12 @@ func appendFilters(buffer []byte, query *Query) []byte {
 	}
 	if query.MinViews != 0 {
 		buffer = append(strconv.AppendInt(append(buffer, `,{"field":"views","gte":`...), query.MinViews, 10), '}')
+	}
+	if query.ViewLimit != 0 {
+		buffer = append(strconv.AppendInt(append(buffer, `,{"field":"views","lt":`...), query.ViewLimit, 10), '}')
+	}
+	if query.MinLikes != 0 {
+		buffer = append(strconv.AppendInt(append(buffer, `,{"field":"likes","gte":`...), query.MinLikes, 10), '}')
 	}
 	return append(buffer, `],`...)
 }

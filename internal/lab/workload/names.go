@@ -62,32 +62,40 @@ var getVocabulary = sync.OnceValue(func() []string {
 		dance song home easy recipe morning night city street beach game goal trick baby friend
 		summer winter rain coffee pizza guitar live slow fast tiny giant secret review challenge
 		tutorial workout garden road trip sunset river mountain train market festival puppy kitten`)
-	const consonants, vowels = "bdfghklmnprstvz", "aeiou"
-	for number := 0; len(words) < WordCount; number++ {
-		var word []byte
-		for remainder := number; len(word) < 6; remainder /= len(consonants) * len(vowels) {
-			word = append(word, consonants[remainder%len(consonants)], vowels[remainder/len(consonants)%len(vowels)])
-		}
-		words = append(words, string(word)+"n")
+	for number := uint32(0); len(words) < WordCount; number++ {
+		words = append(words, string(appendSyllables(nil, number))+"n")
 	}
 	return words
 })
 
+// appendSyllables spells number in at least three syllables.
+func appendSyllables(buffer []byte, number uint32) []byte {
+	const consonants, vowels = "bdfghklmnprstvz", "aeiou"
+	const consonantCount, vowelCount = uint32(len(consonants)), uint32(len(vowels))
+	for count := 0; count < 3 || number > 0; count, number = count+1, number/(consonantCount*vowelCount) {
+		buffer = append(buffer, consonants[number%consonantCount], vowels[number/consonantCount%vowelCount])
+	}
+	return buffer
+}
+
 // AppendCaption appends the text of a caption in the script of its language.
-func AppendCaption(buffer []byte, language uint8, words []uint16) []byte {
+func AppendCaption(buffer []byte, language uint8, words []uint32) []byte {
 	return appendText(buffer, language, words, language < Chinese)
 }
 
-func appendText(buffer []byte, language uint8, words []uint16, useSpaces bool) []byte {
+func appendText(buffer []byte, language uint8, words []uint32, useSpaces bool) []byte {
 	vocabulary := getVocabulary()
 	for position, word := range words {
 		if position > 0 && useSpaces {
 			buffer = append(buffer, ' ')
 		}
-		if language < Chinese {
-			buffer = append(buffer, vocabulary[word]...)
-		} else {
+		switch {
+		case language >= Chinese:
 			buffer = appendUnspacedWord(buffer, language, rune(word))
+		case word < WordCount:
+			buffer = append(buffer, vocabulary[word]...)
+		default:
+			buffer = append(appendSyllables(buffer, word), 'k')
 		}
 	}
 	return buffer

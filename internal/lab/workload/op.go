@@ -168,6 +168,10 @@ func (w *Workload) DrawPopularItem(random *Random, now time.Time) uint32 {
 	if rank >= trendingRankCount {
 		return w.getItemAtRank(rank)
 	}
+	return w.getTrendingItem(rank, now)
+}
+
+func (w *Workload) getTrendingItem(rank uint32, now time.Time) uint32 {
 	period := uint32((now.UnixMilli() - w.epochMs) / trendingPeriod.Milliseconds())
 	trending := w.deriveRandom(purposeTrending, uint64(period)*trendingRankCount+uint64(rank))
 	return uint32(w.ItemCount) - 1 - trending.Uint32N(uint32(w.ItemCount/dayCount))

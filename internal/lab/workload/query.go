@@ -45,7 +45,7 @@ type Query struct {
 	Interests
 	// IgnoresFollows removes the source of followed creators from a QueryFeed.
 	IgnoresFollows bool
-	Words          Terms
+	Words          Words
 	Items          []uint32 // Sorted.
 	Creator        uint32
 	Hashtag        uint16
@@ -53,13 +53,17 @@ type Query struct {
 	Restrictions
 	// Profile is nil for the profile "hot".
 	Profile *Profile
+	// IsTraced asks for the calls to storage nodes.
+	IsTraced bool
 }
 
 // Restrictions are the conditions that only off-standard queries have.
 type Restrictions struct {
 	// The creation time is in [CreatedFromMs, CreatedBeforeMs), unless CreatedBeforeMs is 0.
 	CreatedFromMs, CreatedBeforeMs int64
-	MinViews                       int64
+	MinViews, MinLikes             int64
+	// ViewLimit, if positive, keeps the items with fewer views.
+	ViewLimit int64
 	// HasAudience keeps the items of Audience.Country whose age rating is at most Audience.AgeRating.
 	HasAudience bool
 	Audience    Audience
@@ -100,6 +104,9 @@ func NewLookupQuery(items []uint32) Query {
 
 // DrawSearchQuery returns a search for 1 to 3 words of a random item's caption, in its language.
 func (w *Workload) DrawSearchQuery(random *Random) Query {
+	if w.HasRealText {
+		return w.drawRealSearchQuery(random)
+	}
 	index := random.Uint32N(uint32(w.ItemCount))
 	query := Query{Kind: QuerySearch, Limit: SearchLimit, Deadline: Deadline, Words: w.Caption(index, Original)}
 	query.Language = w.Item(index).Language

@@ -27,6 +27,7 @@ const (
 	purposeRareTopics
 	purposeTrendMember
 	purposeSeenImport
+	purposeThemeWord
 )
 
 func (w *Workload) deriveRandom(purpose purpose, index uint64) Random {

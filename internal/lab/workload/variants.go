@@ -77,7 +77,7 @@ func DrawHashtagQuery(random *Random) Query {
 // catch-all boost is -100, so every item of those topics outranks every item that only the catch-all source matches.
 func (w *Workload) NewRareTopicsQuery(viewer uint32) Query {
 	query, random := w.NewFeedQuery(viewer), w.deriveRandom(purposeRareTopics, uint64(viewer))
-	query.Topics = drawDistinctTerms(&random, newZipf(TopicCount/2), 3)
+	query.Topics = drawDistinctTerms[uint16](&random, newZipf(TopicCount/2), 3)
 	for position := range query.Topics.Values() {
 		query.Topics.values[position] += TopicCount / 2
 	}
@@ -89,9 +89,18 @@ func (w *Workload) NewRareTopicsQuery(viewer uint32) Query {
 // DrawDisjointSearchQuery returns a search for 3 words that each occur in 0.3% to 3% of the captions.
 func (w *Workload) DrawDisjointSearchQuery(random *Random) Query {
 	query := w.DrawSearchQuery(random)
-	query.Words = Terms{}
+	query.Words = Words{}
 	for position := range uint32(3) {
-		query.Words.appendTerm(uint16(20 + 60*position + random.Uint32N(60)))
+		query.Words.addTerm(w.getWord(query.Language, 20+60*position+random.Uint32N(60)))
+	}
+	return query
+}
+
+// DrawCommonSearchQuery returns a search for 5 of the 11th to 40th most frequent words, which have long lists and few common items.
+func (w *Workload) DrawCommonSearchQuery(random *Random) Query {
+	query := w.DrawSearchQuery(random)
+	for query.Words = (Words{}); query.Words.count < 5; {
+		query.Words.addTerm(w.getWord(query.Language, 10+random.Uint32N(30)))
 	}
 	return query
 }
@@ -99,6 +108,9 @@ func (w *Workload) DrawDisjointSearchQuery(random *Random) Query {
 // DrawUnspacedSearchQuery returns a search in Chinese, Japanese or Thai.
 func (w *Workload) DrawUnspacedSearchQuery(random *Random, language uint8) Query {
 	query := w.DrawSearchQuery(random)
+	if w.HasRealText { // Only the extra items then have words of the standard vocabulary.
+		query.Words = drawDistinctTerms[uint32](random, w.words, uint32(query.Words.count))
+	}
 	query.Language = language
 	return query
 }

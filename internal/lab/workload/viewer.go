@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 // The boosts of a feed's sources. Topic boosts lie between the two.
@@ -40,7 +41,7 @@ func (w *Workload) Interests(viewer uint32) Interests {
 	random := w.deriveRandom(purposeViewer, uint64(viewer))
 	interests := Interests{
 		Language: uint8(w.languages.drawRank(&random)),
-		Topics:   drawDistinctTerms(&random, w.topics, viewerTopicCount),
+		Topics:   drawDistinctTerms[uint16](&random, w.topics, viewerTopicCount),
 	}
 	for position := range interests.Boosts {
 		interests.Boosts[position] = float64(4+random.Uint32N(21)) / 8
@@ -53,7 +54,7 @@ func (w *Workload) Interests(viewer uint32) Interests {
 type ViewerLists struct{ Follows, Hidden, Seen []uint32 }
 
 // GenerateViewerLists returns a viewer's initial sets. The first half of Seen is the top of the
-// viewer's own feed. The first call scans all items.
+// viewer's own feed. The first call ranks the items.
 func (w *Workload) GenerateViewerLists(viewer uint32) *ViewerLists {
 	random := w.deriveRandom(purposeViewerLists, uint64(viewer))
 	// The limits that depend on ItemCount keep feeds from being empty on data sets below 200,000 items.
@@ -126,18 +127,27 @@ func (s *topSelector) sortAndTruncate() []rankedItem {
 // topItemCount is the number of items in each language from which viewers' top results are taken.
 const topItemCount = 1 << 16
 
-// findTopItems returns each language's best items by initial base score, best first.
+// findTopItems returns each language's best items by initial base score, best first. It visits the items
+// by descending views, and ends once the newest item with so few could not be among them.
 func (w *Workload) findTopItems() *[LanguageCount][]rankedItem {
 	var selectors [LanguageCount]topSelector
 	for language := range selectors {
 		selectors[language] = topSelector{limit: topItemCount, cutoff: math.Inf(-1)}
 	}
-	for age := range uint32(w.ItemCount) {
-		index := uint32(w.ItemCount) - 1 - age
+	lowestCutoff := math.Inf(-1)
+	for rank := range uint32(w.ItemCount) {
+		index, engagementBound := w.getItemAtRank(rank), math.Log2(1+maxEngagementPerView*w.computeInitialViews(rank))
+		if engagementBound+ComputeTimeScore(w.epochMs) <= lowestCutoff {
+			break
+		}
+		if engagementBound+ComputeTimeScore(w.CreatedAtMs(index)) <= lowestCutoff {
+			continue
+		}
 		item := w.Item(index)
 		score := ComputeBaseScore(w.InitialCounters(index), item.CreatedAtMs)
 		if selector := &selectors[item.Language]; score > selector.cutoff {
 			selector.addItem(rankedItem{score, index, item.Creator, w.Topics(index, Original)})
+			lowestCutoff = slices.MinFunc(selectors[:], func(a, b topSelector) int { return cmp.Compare(a.cutoff, b.cutoff) }).cutoff
 		}
 	}
 	var topItems [LanguageCount][]rankedItem
@@ -145,6 +155,22 @@ func (w *Workload) findTopItems() *[LanguageCount][]rankedItem {
 		topItems[language] = selectors[language].sortAndTruncate()
 	}
 	return &topItems
+}
+
+// ListLikelyHits returns the initial items that are most likely to rank high in a language at a time: those with the
+// best initial scores, and those that were trending in the previous five minutes.
+func (w *Workload) ListLikelyHits(language uint8, now time.Time) (items []uint32) {
+	if language < LanguageCount {
+		for _, item := range w.getTopItems()[language] {
+			items = append(items, item.index)
+		}
+	}
+	for age := time.Duration(0); age < 5*time.Minute && age <= now.Sub(w.Epoch); age += trendingPeriod {
+		for rank := range uint32(trendingRankCount) {
+			items = append(items, w.getTrendingItem(rank, now.Add(-age)))
+		}
+	}
+	return items
 }
 
 // findTopResults returns the first count items of a viewer's feed before any write or exclusion.

@@ -17,7 +17,7 @@ import (
 // The shape of the data.
 const (
 	MinItemCount      = 1000
-	MaxItemCount      = 1_000_000_000
+	MaxItemCount      = 2_000_000_000
 	TopicCount        = 1000
 	MaxItemTopicCount = 3
 	LanguageCount     = 8
@@ -41,6 +41,10 @@ type Config struct {
 	ExtraFields ExtraFields
 	// HasRealViewers replaces the standard viewers with fewer ones that have 2,500 seen items on average.
 	HasRealViewers bool
+	// HasRealText gives each language a vocabulary that grows with the data, and makes searches repeat by Zipf's law.
+	HasRealText bool
+	// MaxViewerCount, if positive, limits the viewers.
+	MaxViewerCount int
 }
 
 // Workload generates one data set and its traffic. It is safe for concurrent use.
@@ -79,6 +83,9 @@ func New(config Config) (*Workload, error) {
 	}
 	if config.HasRealViewers {
 		w.ViewerCount = config.ItemCount / itemsPerRealViewer
+	}
+	if config.MaxViewerCount > 0 {
+		w.ViewerCount = min(w.ViewerCount, config.MaxViewerCount)
 	}
 	// A stride near ItemCount/phi spreads consecutive ranks over all ages.
 	stride, inverse := int64(float64(itemCount)/math.Phi), new(big.Int)
@@ -127,12 +134,18 @@ type Partition struct{ Index, Count uint32 }
 // Contains reports whether the item or viewer with the given index belongs to the partition.
 func (p Partition) Contains(index uint32) bool { return p.Count <= 1 || index%p.Count == p.Index }
 
+// Stride returns the distance between the partition's indexes.
+func (p Partition) Stride() uint32 { return max(p.Count, 1) }
+
+// FindFirst returns the partition's lowest index that is at least from.
+func (p Partition) FindFirst(from uint32) uint32 {
+	return from + (p.Index+p.Stride()-from%p.Stride())%p.Stride()
+}
+
 // ListIndexes returns the partition's indexes in [from, to).
 func (p Partition) ListIndexes(from, to uint32) (indexes []uint32) {
-	for index := from; index < to; index++ {
-		if p.Contains(index) {
-			indexes = append(indexes, index)
-		}
+	for index := p.FindFirst(from); index < to; index += p.Stride() {
+		indexes = append(indexes, index)
 	}
 	return indexes
 }

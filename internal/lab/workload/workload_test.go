@@ -113,8 +113,8 @@ func TestViewerLists(t *testing.T) {
 func TestWordsAreDistinctInEveryScript(t *testing.T) {
 	for _, language := range []uint8{0, Chinese, Japanese, Thai} {
 		words := map[string]bool{}
-		for word := range uint16(WordCount) {
-			words[string(AppendCaption(nil, language, []uint16{word}))] = true
+		for word := range uint32(WordCount) {
+			words[string(AppendCaption(nil, language, []uint32{word}))] = true
 		}
 		if len(words) != WordCount {
 			t.Errorf("language %s has %d distinct words, expected %d", LanguageName(language), len(words), WordCount)

@@ -118,7 +118,7 @@ func (m *Model) matchesQuery(query *workload.Query, index uint32, stored *item) 
 	if !matches || stored.deleted || query.HasViewer && m.excluded[[2]uint32{query.Viewer, index}] {
 		return false
 	}
-	return !slices.ContainsFunc(query.Words.Values(), func(word uint16) bool {
+	return !slices.ContainsFunc(query.Words.Values(), func(word uint32) bool {
 		caption := m.workload.Caption(index, stored.revision)
 		return !caption.Contains(word)
 	})
