@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/pprof"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,6 +46,7 @@ func newBenchCommand() *cobra.Command {
 		Example: "  feeddb bench --items 200000 --rate 500\n" +
 			"  feeddb bench --rate 500 --duration 20s --scenario kill-node,split\n" +
 			"  feeddb bench --rate 500 --sweep --scenario feed,following,hashtag-page\n" +
+			"  feeddb bench --dense --items 4000000 --sweep\n" +
 			"  feeddb bench --url https://router.example:7100 --seed 7 --generators 2 --generator-index 0",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return settings.runBenchmark(command) },
@@ -57,6 +59,7 @@ func newBenchCommand() *cobra.Command {
 		command.Flags().AddFlag(flag)
 		command.MarkFlagsMutuallyExclusive("url", flag.Name)
 	})
+	command.MarkFlagsMutuallyExclusive("url", "dense")
 	command.AddCommand(&cobra.Command{
 		Use: pauseMonitorCommandName, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -89,6 +92,10 @@ func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.Float64SliceVar(&f.options.Rates, "rate", nil, "queries per second, each with five ops; separate several `rates` with commas")
 	flags.StringSliceVar(&f.options.Scenarios, "scenario", []string{bench.StandardScenario}, "`scenarios` to run at each rate, on one data set")
 	flags.BoolVar(&f.options.Sweep, "sweep", false, "run each scenario's queries alone at --rate, and end with one table; changes the defaults to all query scenarios, --warmup 4s and --duration 6s")
+	flags.BoolVar(&f.options.Dense, "dense", false, "measure one storage node a region with its share of 2 billion items; changes the defaults to 62500000 items, 8 shards, "+
+		"the scenario node-share at the peak rate and, with --sweep, the queries that are hard for a large node")
+	flags.BoolVar(&f.options.HasRealText, "real-text", false, "use a vocabulary that grows with the data, and searches that repeat by Zipf's law")
+	flags.IntVar(&f.options.MaxViewerCount, "viewers", 0, "highest viewer count, to shorten the load (default: 1 per 50 items)")
 	flags.BoolVar(&f.options.FeedsOnly, "feeds-only", false, "replace searches with feeds")
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "length of each measurement")
 	flags.DurationVar(&f.options.Warmup, "warmup", 5*time.Second, "load before each measurement, which is checked but not timed")
@@ -131,6 +138,24 @@ func (f *benchFlags) applySweepDefaults(flags *pflag.FlagSet) {
 	}
 }
 
+// applyDenseDefaults sets the flags, so that the sizes count as chosen.
+func (f *benchFlags) applyDenseDefaults(flags *pflag.FlagSet) (err error) {
+	defaults := map[string]any{"items": bench.DenseItemCount, "nodes-per-region": 1, "shards": bench.DenseShardCount, "scenario": bench.DenseScenario, "rate": bench.PeakRate}
+	if f.options.Sweep {
+		defaults["scenario"], defaults["rate"] = strings.Join(bench.ListDenseSweepScenarios(), ","), denseSweepRate
+	}
+	for name, value := range defaults {
+		if !flags.Changed(name) {
+			err = errors.Join(err, flags.Set(name, fmt.Sprint(value)))
+		}
+	}
+	f.local.CoresPerStorageNode = bench.DenseCoreCount
+	return err
+}
+
+// denseSweepRate is 100 queries a second for each node, at which a query of a few milliseconds rarely waits for another.
+const denseSweepRate = 300
+
 // completeOptions validates the flags and derives the options that have none.
 func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	flags, isLocal := command.Flags(), len(f.connection.urls) == 0
@@ -142,6 +167,11 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	}
 	if !flags.Changed("seed") {
 		f.options.Seed = rand.Uint64N(1e12)
+	}
+	if f.options.Dense {
+		if err := f.applyDenseDefaults(flags); err != nil {
+			return err
+		}
 	}
 	if f.options.Sweep {
 		f.applySweepDefaults(flags)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/durable"
+	"github.com/feeddb/feeddb/internal/base/resourceusage"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/replication"
@@ -66,7 +67,7 @@ func Run(ctx context.Context, settings config.Node, extraRoutes ...endpoint.Rout
 	drainContext, endDrain := newDrainContext()
 	defer endDrain()
 	n := &node{config: settings, logger: newLogger(settings), registry: prometheus.NewRegistry(), fail: fail, extraRoutes: extraRoutes}
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), resourceusage.NewActivityCollector())
 
 	for _, start := range []func(context.Context) error{n.startCredentials, n.prepareHeap, n.startGarbageLimit, n.lockDataDirectory, n.startLoop, n.startStorageLoop, n.startMeta, n.startRouter, n.startHTTP, n.startStorage, n.startMembership, n.startOwnerRecording} {
 		if err := start(nodeContext); err != nil {

@@ -60,6 +60,8 @@ type httpConnection struct {
 	afterToken  []byte
 	// clockOffset is the cluster's time minus this machine's, by the last response to a write.
 	clockOffset time.Duration
+	// connecting is the time that the last request spent on opening a socket, its TLS handshake included.
+	connecting time.Duration
 	// hasExpiry adds api.HeaderExpires to the request in progress.
 	hasExpiry bool
 }
@@ -160,6 +162,7 @@ func (c *httpConnection) Close() {
 // sendRequest leaves the response in c.response. Every request is idempotent, so one that fails
 // without a timeout is repeated once on a new socket.
 func (c *httpConnection) sendRequest(methodAndPath string, appendBody func([]byte) []byte) (err error) {
+	c.connecting = 0
 	for range 2 {
 		err = c.attemptRequest(methodAndPath, appendBody)
 		if err == nil {
@@ -193,12 +196,27 @@ func (c *httpConnection) getReadDelay(now time.Time) time.Duration {
 	return 0
 }
 
+// getSocketWait returns how long the last query waited until the router read it. Routers before 0.4.0 do not say.
+func (c *httpConnection) getSocketWait() time.Duration {
+	if c.responseBuffers == nil || c.socket == nil {
+		return 0
+	}
+	value, _ := bytes.CutPrefix(c.response.Header.Peek("Server-Timing"), []byte("socket;dur="))
+	milliseconds, _ := strconv.ParseFloat(string(value), 64) // It is 0 without the header.
+	return convertFromMs(milliseconds)
+}
+
 func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]byte) []byte) error {
 	if c.socket != nil && time.Until(c.refreshTime) < 0 && (c.isFailover && c.cluster.isRouterReady(c.endpoint) || c.extendDeadline() != nil) {
 		c.Close()
 	}
 	if c.socket == nil {
-		if err := c.openSocket(); err != nil {
+		start := time.Now()
+		err := c.openSocket()
+		if secured, isTLS := c.socket.(*tls.Conn); isTLS && err == nil {
+			err = secured.Handshake()
+		}
+		if c.connecting += time.Since(start); err != nil {
 			return err
 		}
 	}

@@ -13,12 +13,14 @@ import (
 	"sync"
 	"time"
 
+	metricmodel "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/resourceusage"
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 )
 
@@ -91,9 +93,14 @@ func (c *Cluster) ReadUsage(ctx context.Context) []NodeUsage {
 		}
 	}
 	var readers sync.WaitGroup
+	localMachine := resourceusage.ReadActivity()
 	for index := range c.nodes {
 		node, usage := &c.nodes[index], &usages[index]
 		*usage = NodeUsage{Node: node.ID, Role: selectMainRole(node)}
+		if pid, isLocal := pids[node.ID]; isLocal {
+			usage.Activity = localMachine
+			usage.Activity.ReadProcess(pid)
+		}
 		if usage.Role == roleRouter || !usage.readProcess(pids[node.ID]) {
 			readers.Go(func() { usage.copyMetrics(c.fetchMetrics(ctx, node)) })
 		}
@@ -131,12 +138,16 @@ func (u *NodeUsage) copyMetrics(metrics map[string]float64) {
 		u.Time, u.CPUSeconds = time.Now(), metrics["process_cpu_seconds_total"]
 		u.ResidentBytes, u.OpenFiles = metrics["process_resident_memory_bytes"], metrics["process_open_fds"]
 		u.RouterCounts = parseRouterCounts(metrics)
+		for _, series := range u.Activity.ListSeries() {
+			if value, found := metrics[formatKindKey(series.Name, series.Kind)]; found {
+				*series.Value = value
+			}
+		}
 	}
 }
 
-// fetchMetrics returns a node's counters and gauges, summed over their labels, or nil if it cannot be read.
-// A series with the label "kind" is also summed under its formatKindKey.
-func (c *Cluster) fetchMetrics(ctx context.Context, node *api.NodeStatus) map[string]float64 {
+// fetchMetricFamilies returns nil if the node cannot be read.
+func (c *Cluster) fetchMetricFamilies(ctx context.Context, node *api.NodeStatus) map[string]*metricmodel.MetricFamily {
 	body, err := c.fetchPath(ctx, node, "/metrics")
 	if err != nil {
 		return nil
@@ -146,8 +157,14 @@ func (c *Cluster) fetchMetrics(ctx context.Context, node *api.NodeStatus) map[st
 	if err != nil {
 		return nil
 	}
+	return families
+}
+
+// fetchMetrics returns a node's counters and gauges, summed over their labels, or none if it cannot be read.
+// A series with the label "kind" is also summed under its formatKindKey.
+func (c *Cluster) fetchMetrics(ctx context.Context, node *api.NodeStatus) map[string]float64 {
 	sums := map[string]float64{}
-	for name, family := range families {
+	for name, family := range c.fetchMetricFamilies(ctx, node) {
 		for _, metric := range family.GetMetric() {
 			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 			sums[name] += value

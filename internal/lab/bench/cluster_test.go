@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"io"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -44,6 +45,12 @@ func TestTwoGeneratorsShareOneCluster(t *testing.T) {
 	}
 	if first, second := reports[0].Headline.Queries, reports[1].Headline.Queries; first != second || first.Offered == 0 {
 		t.Errorf("the generators report %v and %v, expected the same merged counts", first, second)
+	}
+	// The nodes are remote, so their activity comes from their metrics.
+	for _, node := range reports[0].Headline.Nodes {
+		if runtime.GOOS == "linux" && (node.Activity.MachineBusy == 0 || node.Activity.SentPackets == 0) {
+			t.Errorf("node %s has activity %+v", node.Node, node.Activity)
+		}
 	}
 	// Each item is read once in each region. A few are uploaded and deleted.
 	if count := reports[0].Verification.CheckedItems; count < 2.9*itemCount || count > 3.1*itemCount {

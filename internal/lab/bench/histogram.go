@@ -60,3 +60,7 @@ func (p Percentiles) String() string {
 }
 
 func convertToMs(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+
+func convertFromMs(milliseconds float64) time.Duration {
+	return time.Duration(milliseconds * float64(time.Millisecond))
+}

@@ -69,8 +69,7 @@ type TimelinePoint struct {
 	MaxWriteMs float64 `json:"max_write_ms"`
 }
 
-// LateAnswer locates the time of one late answer. What is neither SendDelayMs nor ServerMs was
-// spent in sockets, or waiting for the router or the load generator to read one.
+// LateAnswer locates the time of one late answer. What is not in SendDelayMs, ReadDelayMs or ServerMs was spent connecting or in the network.
 type LateAnswer struct {
 	Endpoint    string  `json:"endpoint"`
 	ScheduledMs float64 `json:"scheduled_ms"` // Since the start of the phase.
@@ -78,6 +77,8 @@ type LateAnswer struct {
 	SendDelayMs float64 `json:"send_delay_ms"`
 	ReadDelayMs float64 `json:"read_delay_ms"`
 	ServerMs    float64 `json:"server_ms"`
+	// SocketMs is the part of ServerMs before the router read the query.
+	SocketMs float64 `json:"router_socket_ms"`
 }
 
 // measurements holds the raw results of a phase. Those of all endpoints and load generators are added up.
@@ -86,11 +87,14 @@ type measurements struct {
 	Writes               WriteCounts
 	QueryLatency         histogram
 	SendDelay            histogram
-	VisibilityLag        histogram
-	IdlePauses           histogram
+	// WriteDelay is the time that write requests spent in the load generator.
+	WriteDelay    histogram
+	VisibilityLag histogram
+	IdlePauses    histogram
 	// WriteLatency is indexed by endpoint and class.
 	WriteLatency    [][workload.VisibilityCount]histogram
 	OmissionSamples int64
+	Traces          traceMeasurements
 	// Causes counts the reasons of degraded answers, and where late answers were delayed.
 	Causes      map[string]int64
 	Timeline    []TimelinePoint
@@ -105,7 +109,10 @@ type measurements struct {
 }
 
 func newMeasurements(endpointCount int) measurements {
-	return measurements{WriteLatency: make([][workload.VisibilityCount]histogram, endpointCount), Causes: map[string]int64{}}
+	return measurements{
+		Traces:       traceMeasurements{map[string]stepTimes{}, map[string]LastReplies{}},
+		WriteLatency: make([][workload.VisibilityCount]histogram, endpointCount), Causes: map[string]int64{},
+	}
 }
 
 func (m *measurements) getTimelinePoint(offset time.Duration) *TimelinePoint {
@@ -143,6 +150,7 @@ func (m *measurements) addFrom(other *measurements) {
 	m.Writes.NotReadBack += other.Writes.NotReadBack
 	m.QueryLatency.addFrom(&other.QueryLatency)
 	m.SendDelay.addFrom(&other.SendDelay)
+	m.WriteDelay.addFrom(&other.WriteDelay)
 	m.VisibilityLag.addFrom(&other.VisibilityLag)
 	m.IdlePauses.addFrom(&other.IdlePauses)
 	for endpoint := range min(len(m.WriteLatency), len(other.WriteLatency)) {
@@ -150,6 +158,7 @@ func (m *measurements) addFrom(other *measurements) {
 			m.WriteLatency[endpoint][visibility].addFrom(&other.WriteLatency[endpoint][visibility])
 		}
 	}
+	m.Traces.addFrom(&other.Traces)
 	m.OmissionSamples += other.OmissionSamples
 	for cause, count := range other.Causes {
 		m.Causes[cause] += count

@@ -21,6 +21,8 @@ type queryAttempt struct {
 	sendErr, answerErr error
 	outageEnd          time.Time     // See httpConnection.getOutageEnd.
 	readDelay          time.Duration // See httpConnection.getReadDelay.
+	connecting         time.Duration // See httpConnection.connecting.
+	routerSocket       time.Duration // See httpConnection.getSocketWait.
 }
 
 var queryAttempts = sync.Pool{New: func() any { return new(queryAttempt) }}
@@ -83,6 +85,7 @@ func (t *trial) runQuery(w *worker) {
 	} else {
 		attempt.query = next.phase.drawQuery(&next.random)
 	}
+	attempt.query.IsTraced = !isSide && next.random.Float64() <= next.phase.traceShare
 	var isCorrect bool
 	if !isSide && next.phase.hasStandardQueries && attempt.query.Kind == workload.QueryFeed {
 		isCorrect = t.sendStandardFeed(w, attempt)
@@ -95,6 +98,13 @@ func (t *trial) runQuery(w *worker) {
 	counts := attempt.classifyOutcome(next.scheduled)
 	if connection, ok := w.connection.(*httpConnection); ok {
 		attempt.outageEnd, attempt.readDelay = connection.getOutageEnd(), connection.getReadDelay(attempt.received)
+		attempt.connecting, attempt.routerSocket = connection.connecting, 0
+		if attempt.query.IsTraced || counts.Late > 0 {
+			attempt.routerSocket = connection.getSocketWait()
+		}
+	}
+	if len(attempt.answer.Explain) > 0 {
+		t.offerTrace(next.phase, attempt, attempt.divideLatency(next.scheduled))
 	}
 	next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
 		if attempt.answerErr != nil {
@@ -154,20 +164,25 @@ func (m *measurements) recordQuery(endpointName string, next *request, attempt *
 	}
 	if counts.Late > 0 {
 		m.Causes[attempt.findLateCause(next.scheduled)]++
-		m.addLateAnswer(LateAnswer{endpointName, convertToMs(offset), convertToMs(latency), convertToMs(sendDelay), convertToMs(attempt.readDelay), attempt.answer.TookMs})
+		m.addLateAnswer(LateAnswer{endpointName, convertToMs(offset), convertToMs(latency), convertToMs(sendDelay), convertToMs(attempt.readDelay), attempt.answer.TookMs, convertToMs(attempt.routerSocket)})
 	}
 }
 
 // findLateCause names the innermost interval that exceeds the promised time. Each contains the previous one.
 func (a *queryAttempt) findLateCause(scheduled time.Time) string {
+	times := a.divideLatency(scheduled)
 	switch limit := a.query.Deadline + deadlineSlack; {
 	case a.outageEnd.Sub(scheduled) > limit, a.received.Sub(a.outageEnd) <= limit:
 		return routerOutageCause
-	case a.answer.TookMs > convertToMs(limit):
-		return "late_in_server"
-	case a.received.Sub(a.sent)-a.readDelay > limit:
-		return "late_in_transit"
-	case a.received.Sub(a.sent) > limit:
+	case times.router > limit && times.routerSocket > a.query.Deadline:
+		return "late_in_router_socket"
+	case times.router > limit:
+		return "late_in_router"
+	case times.router+times.network > limit:
+		return "late_in_network"
+	case times.router+times.network+times.connecting > limit:
+		return "late_by_connecting"
+	case times.sum()-times.sendDelay > limit:
 		return "late_by_read_delay"
 	default:
 		return "late_by_send_delay"

@@ -76,7 +76,7 @@ func (t *trial) sendStandardFeed(w *worker, attempt *queryAttempt) (isCorrect bo
 	region := t.reactions[w.endpoint]
 	op, followsWrite := region.takeAcknowledged()
 	if followsWrite {
-		attempt.query = t.workload.NewFeedQuery(op.Entity)
+		attempt.query.Viewer, attempt.query.Interests = op.Entity, t.workload.Interests(op.Entity)
 	}
 	isCorrect = t.sendAndCheck(w.connection, attempt)
 	switch {

@@ -58,6 +58,8 @@ type PhaseResult struct {
 	WriteLatency  []RegionWrites `json:"write_latency"`
 	VisibilityLag Percentiles    `json:"visibility_lag"`
 
+	Times TimeTable `json:"times"`
+
 	Servers        NodeResult    `json:"servers"`
 	Nodes          []NodeResult  `json:"nodes"`
 	GeneratorCores float64       `json:"generator_cores"`
@@ -95,7 +97,10 @@ func (s *session) buildPhaseResult(run *phaseRun, m *measurements) *PhaseResult 
 		QueryLatency: m.QueryLatency.computePercentiles(), SendDelay: m.SendDelay.computePercentiles(), IdlePauses: m.IdlePauses.computePercentiles(),
 		Writes: m.Writes, VisibilityLag: m.VisibilityLag.computePercentiles(),
 		Servers: sumNodes(m.Nodes), Nodes: m.Nodes, GeneratorCores: m.GeneratorCores, Machine: m.Machine,
-		Figures: run.figures, Series: run.series, Timeline: m.Timeline, Errors: slices.Concat(m.WrongErrors, m.OtherErrors),
+		Times: buildTimeTable(&m.Traces), Figures: run.figures, Series: run.series, Timeline: m.Timeline, Errors: slices.Concat(m.WrongErrors, m.OtherErrors),
+	}
+	if s.Dense {
+		s.recordBytesPerItem(result)
 	}
 	if !result.Servers.Unmeasured {
 		result.GoodPerCore = divide(result.GoodRate, result.Servers.Cores)

@@ -65,6 +65,7 @@ func listScenarios() []scenario {
 			return phases
 		}),
 		newRealViewerScenario(),
+		newNodeShareScenario(),
 	}, listQueryScenarios(), listWriteScenarios(), listFaultScenarios())
 }
 
@@ -79,7 +80,7 @@ func DescribeScenarios() string {
 }
 
 // naivePolicies are the policies that fault injection can select in place of the production ones.
-var naivePolicies = []string{"no_hedging", "unlimited_hedging", "excluding_breaker", "no_admission", "no_batching", "full_limit", "no_top_tier"}
+var naivePolicies = []string{"no_hedging", "unlimited_hedging", "excluding_breaker", "no_admission", "no_batching", "full_limit", noTopTierPolicy}
 
 // findScenario parses NAME or NAME:POLICY.
 func findScenario(text string) (scenario, error) {
@@ -90,7 +91,7 @@ func findScenario(text string) (scenario, error) {
 	for _, scenario := range listScenarios() {
 		if scenario.name == name {
 			if hasPolicy {
-				scenario.injectsFaults, scenario.policies = true, []string{policy}
+				scenario.injectsFaults, scenario.policies = true, append(scenario.policies, policy)
 			}
 			return scenario, nil
 		}
@@ -108,6 +109,8 @@ func (o *Options) validateScenarios(isLocal bool) error {
 			return fmt.Errorf("scenario %q is not one of those that a sweep can run: %s", name, strings.Join(ListSweepScenarios(), ", "))
 		case (o.Sweep || name != StandardScenario) && len(o.Rates) == 0:
 			return fmt.Errorf("scenario %q requires a rate", name)
+		case scenario.name == DenseScenario && !o.Dense:
+			return fmt.Errorf("scenario %q requires a dense run", name)
 		case scenario.hasRealViewers && !isLocal:
 			return fmt.Errorf("scenario %q evicts the nodes' files from the page cache, which requires a local cluster", name)
 		case !scenario.hasRealViewers && o.hasRealViewers():
@@ -162,6 +165,9 @@ func (s *session) runScenario(ctx context.Context, name string, rate float64) er
 	}
 	if err != nil {
 		return err
+	}
+	if s.Dense && slices.Contains(scenario.policies, noTopTierPolicy) {
+		applyNodeLimits(phases)
 	}
 	result, err := s.runTrial(ctx, name, rate, phases)
 	if err != nil {

@@ -2,7 +2,7 @@ package bench
 
 import (
 	"context"
-	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -30,8 +30,10 @@ func listFaultScenarios() []scenario {
 	scenarios := []scenario{
 		newStallScenario("stalls", "1% of calls stall for 200 ms", 0.01, checkExtraCalls, checkCompleteShare, checkLateAnswers, checkBlankFeeds),
 		newScenario("node-stalls", "each storage node pauses for 200 ms, 1% of the time", (*session).buildNodeStallPhases),
+		newScenario("slow-machines", "every node loses 5% to 40% of its time in short pauses, and every link has jitter", (*session).buildSlowMachinePhases),
 		newStallScenario("slow-calls", "30% of calls stall for 200 ms", 0.3, checkExtraCalls, checkLateAnswers),
 		newNodeScenario("kill-node", "a storage node is killed, then restarted", (*localcluster.Cluster).Kill, (*localcluster.Cluster).Restart),
+		newNodeScenario("rebuild-node", "a storage node is killed, then restarted with an empty disk", (*localcluster.Cluster).Kill, restartWithEmptyDisk),
 		newNodeScenario("pause-node", "a storage node is paused, then resumed", (*localcluster.Cluster).Pause, (*localcluster.Cluster).Resume),
 		newScenario("slow-disk", "a storage node's fsyncs take 500 ms", func(s *session, rate float64) []phase {
 			return s.buildOutagePhases(rate, []api.NodeStatus{s.findFaultTarget()}, setSyncDelay(500*time.Millisecond), setSyncDelay(0))
@@ -115,7 +117,7 @@ func (s *session) buildNodeStallPhases(rate float64) []phase {
 		ctx, cancel := context.WithTimeout(ctx, s.Duration)
 		defer cancel()
 		return s.forEachNode(s.cluster.listNodes(roleStorage), func(_ *localcluster.Cluster, id string) (err error) {
-			for random := s.newRandom(); err == nil && concurrency.Sleep(ctx, time.Duration(-math.Log(random.Float64())*99*float64(stallDuration))); {
+			for random := s.newRandom(); err == nil && concurrency.Sleep(ctx, drawExponential(&random, 99*float64(stallDuration))); {
 				err = s.pauseNode(ctx, id, stallDuration)
 			}
 			return err
@@ -134,6 +136,14 @@ func (s *session) forEachNode(nodes []api.NodeStatus, change nodeFunc) error {
 
 func (s *session) findFaultTarget() api.NodeStatus { return s.cluster.listNodes(roleStorage)[0] }
 
+func restartWithEmptyDisk(cluster *localcluster.Cluster, id string) error {
+	node, _ := cluster.FindNode(id)
+	if err := os.RemoveAll(node.DataDirectory); err != nil {
+		return err
+	}
+	return cluster.Restart(id)
+}
+
 func setSyncDelay(delay time.Duration) nodeFunc {
 	return func(cluster *localcluster.Cluster, id string) error {
 		return cluster.SetDisk(id, fault.Disk{SyncDelay: delay})
@@ -142,7 +152,7 @@ func setSyncDelay(delay time.Duration) nodeFunc {
 
 // waitUntilReady records when every shard is current in every region.
 func (s *session) waitUntilReady(ctx context.Context, run *phaseRun) error {
-	ctx, cancel := context.WithTimeout(ctx, offlineTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 3*offlineTimeout) // Rebuilding a dense node takes minutes.
 	defer cancel()
 	defer run.recordElapsed("ready_seconds")
 	return s.cluster.local.WaitUntilReady(ctx)
@@ -153,6 +163,9 @@ func (s *session) buildOutagePhases(rate float64, nodes []api.NodeStatus, inject
 	outage := newPhase("outage", rate, s.Duration, newRecoveryGate(time.Second), checkLateAnswers, checkBlankFeeds, checkWriteRecovery)
 	outage.action = func(context.Context, *phaseRun) error { return s.forEachNode(nodes, inject) }
 	restored := newPhase("return", rate, 0, checkGoodShare, checkLateAnswers, checkBlankFeeds, checkWriteRecovery)
+	if len(nodes) == 1 {
+		outage.gates, restored.gates = append(outage.gates, checkEventualFaultWrites), append(restored.gates, checkEventualFaultWrites)
+	}
 	restored.action = func(ctx context.Context, run *phaseRun) error {
 		if err := s.forEachNode(nodes, remove); err != nil {
 			return err

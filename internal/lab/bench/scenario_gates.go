@@ -45,6 +45,19 @@ func checkWriteRecovery(r *PhaseResult) Gate {
 	return newGate("write_recovery", slowestMs <= 1000 && r.Writes.Unsent == 0, "slowest batch %.0f ms (limit 1000), %d ops unsent", slowestMs, r.Writes.Unsent)
 }
 
+func checkEventualFaultWrites(r *PhaseResult) Gate { return checkFaultWrites(r, workload.Eventual) }
+
+func checkImmediateFaultWrites(r *PhaseResult) Gate { return checkFaultWrites(r, workload.Immediate) }
+
+func checkFaultWrites(r *PhaseResult, visibility workload.Visibility) Gate {
+	p99Ms := r.findWorstWriteP99(visibility)
+	return newGate(visibility.String()+"_writes", p99Ms < 300 && r.Writes.Unsent == 0, "p99 %.0f ms (limit 300), %d ops unsent", p99Ms, r.Writes.Unsent)
+}
+
+func checkRefusals(r *PhaseResult) Gate {
+	return newGate("refusals", r.Queries.Failed == 0, "%d", r.Queries.Failed)
+}
+
 func checkOverloadWrites(r *PhaseResult) Gate {
 	p99Ms := max(r.findWorstWriteP99(workload.Immediate), r.findWorstWriteP99(workload.Eventual))
 	return newGate("overload_writes", p99Ms < 1000 && r.Writes.Unsent == 0, "p99 %.0f ms (limit 1000), %d ops unsent", p99Ms, r.Writes.Unsent)

@@ -23,7 +23,7 @@ func listTierScenarios() []scenario {
 
 func (s *session) buildRouterLossPhases(rate float64) []phase {
 	phases := s.buildOutagePhases(rate, s.cluster.listNodes(roleRouter)[:1], (*localcluster.Cluster).Kill, (*localcluster.Cluster).Restart)
-	phases[1].gates = []gateFunc{newRecoveryGate(time.Second), checkLateAfterOutage, checkBlankFeeds, checkWriteRecovery}
+	phases[1].gates = []gateFunc{newRecoveryGate(time.Second), checkLateAfterOutage, checkBlankFeeds, checkWriteRecovery, checkEventualFaultWrites}
 	return phases
 }
 

@@ -54,6 +54,16 @@ func listQueryScenarios() []scenario {
 		newQueryScenario("disjoint-words", "a search for common words that rarely occur together", func(_ context.Context, s *session) (drawQueryFunc, error) {
 			return s.workload.DrawDisjointSearchQuery, nil
 		}),
+		newQueryScenario("common-words", "a search for five of the 40 most common words", func(_ context.Context, s *session) (drawQueryFunc, error) {
+			return s.workload.DrawCommonSearchQuery, nil
+		}),
+		newQueryScenario("unproven-search", "the searches that have less than a page of matches in a top tier", prepareUnprovenSearches),
+		newQueryScenario("few-views", "a feed of items with fewer than 10 views", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
+			query.ViewLimit = 10
+		})),
+		newQueryScenario("hidden-gems", "a feed of items with fewer than 100 views and at least 20 likes", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
+			query.ViewLimit, query.MinLikes = 100, 20
+		})),
 		newQueryScenario("chinese", "a search in Chinese", prepareUnspacedSearch(workload.Chinese)),
 		newQueryScenario("japanese", "a search in Japanese", prepareUnspacedSearch(workload.Japanese)),
 		newQueryScenario("thai", "a search in Thai", prepareUnspacedSearch(workload.Thai)),
@@ -63,6 +73,7 @@ func listQueryScenarios() []scenario {
 		})),
 		newScenario("viral-upload", "the standard workload, and every 5 s an upload that becomes a most viewed item", (*session).buildViralUploadPhases).withSweepSupport(),
 		newScenario("trends", "the standard queries, with writes that replace the top items every 3 s", (*session).buildTrendPhases).withSweepSupport(),
+		newQueryScenario("retention-search", "unproven-search in a collection that has a retention", prepareRetentionSearches),
 		newQueryScenario("for-you", "one of four pages by cursor, with a rate profile, summed boosts, a 60/30/10 mix and two hits a creator", prepareForYouPages(workload.MixFavorites)),
 		newQueryScenario("for-you-topics", "for-you with a summed boost of up to 3 for each of ten topics", prepareForYouPages(workload.MixEachTopic)),
 		newQueryScenario("following", "a chronological feed of followed creators only", withProfiles(changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
@@ -223,7 +234,11 @@ func (s *session) putProfiles(ctx context.Context, profiles ...*workload.Profile
 	for _, profile := range profiles {
 		s.profiles[profile.Name] = profile
 	}
-	return s.cluster.putSchema(ctx, s.workload.ItemCollection, s.workload.BuildItemSchema(slices.Collect(maps.Values(s.profiles))...))
+	schema := s.workload.BuildItemSchema(slices.Collect(maps.Values(s.profiles))...)
+	if s.hasRetention {
+		schema.Retention = &api.Retention{Field: "created_at", MaxAge: "2400h"}
+	}
+	return s.cluster.putSchema(ctx, s.workload.ItemCollection, schema)
 }
 
 // withProfiles first adds rank profiles, and waits until every region has indexed them.

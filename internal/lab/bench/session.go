@@ -34,6 +34,11 @@ type Options struct {
 	Scenarios []string
 	// Sweep reduces each query scenario to its queries alone at the full rate, and adds Report.Sweep.
 	Sweep bool
+	// Dense treats each region's storage node as one of the DenseNodeCount of a full-size region. See scenario_dense.go.
+	Dense bool
+	// HasRealText and MaxViewerCount are those of workload.Config.
+	HasRealText    bool
+	MaxViewerCount int
 	// FeedsOnly replaces searches with feeds, for comparison with a system that has no text search.
 	FeedsOnly bool
 	// Duration is the length of a trial's measured phase, which follows Warmup.
@@ -61,6 +66,9 @@ func (o *Options) Validate(isLocal bool) error {
 	if index := slices.IndexFunc(o.Rates, func(rate float64) bool { return !(rate >= 1 && rate <= maxRate) }); index >= 0 {
 		return fmt.Errorf("rate %v is outside [1, %.0f]", o.Rates[index], maxRate)
 	}
+	if o.MaxViewerCount != 0 && o.MaxViewerCount < maxGeneratorCount {
+		return fmt.Errorf("viewer count %d is below %d", o.MaxViewerCount, maxGeneratorCount)
+	}
 	if o.Duration <= 0 || o.Warmup < 0 {
 		return fmt.Errorf("duration %v must be positive and warmup %v must not be negative", o.Duration, o.Warmup)
 	}
@@ -84,6 +92,8 @@ type session struct {
 	start    time.Time
 	// profiles holds the rank profiles that scenarios have added, by name.
 	profiles map[string]*workload.Profile
+	// hasRetention is true once a scenario has given the item collection a retention.
+	hasRetention bool
 	// finalQueries are compared with brute force after the last trial.
 	finalQueries []workload.Query
 	// decisiveGates are the gates of the trials that decide Report.Passed.
@@ -159,8 +169,12 @@ func (s *session) agreeOnConfig(ctx context.Context) (workload.Config, error) {
 		Options string
 	}
 	own := proposal{
-		workload.Config{Seed: s.Seed, ItemCount: s.ItemCount, Epoch: time.Now(), CollectionSuffix: s.CollectionSuffix, ExtraFields: s.collectExtraFields(), HasRealViewers: s.hasRealViewers()},
-		fmt.Sprintf("items %d, rates %v, scenarios %v, sweep %t, duration %v, warmup %v", s.ItemCount, s.Rates, s.Scenarios, s.Sweep, s.Duration, s.Warmup),
+		workload.Config{
+			Seed: s.Seed, ItemCount: s.ItemCount, Epoch: time.Now(), CollectionSuffix: s.CollectionSuffix, ExtraFields: s.collectExtraFields(),
+			HasRealViewers: s.hasRealViewers(), HasRealText: s.HasRealText, MaxViewerCount: s.MaxViewerCount,
+		},
+		fmt.Sprintf("items %d, viewers %d, real text %t, rates %v, scenarios %v, sweep %t, duration %v, warmup %v",
+			s.ItemCount, s.MaxViewerCount, s.HasRealText, s.Rates, s.Scenarios, s.Sweep, s.Duration, s.Warmup),
 	}
 	all, err := exchangeValues(ctx, s, own)
 	if err != nil {

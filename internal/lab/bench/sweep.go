@@ -20,14 +20,19 @@ type SweepRow struct {
 	// ProvenPercent is nil for servers without a top tier.
 	ProvenPercent *float64 `json:"top_tier_proven_percent,omitempty"`
 	P99Ms         float64  `json:"p99_ms"`
+	// StorageUs is the storage nodes' part of CPUAboveIdleUs.
+	StorageUs float64 `json:"storage_cpu_above_idle_us"`
+	// NodeTime is that of a traced search on its node, queueing included.
+	NodeTime Percentiles `json:"node_time"`
 }
 
 // SweepResult compares scenarios on one data set.
 type SweepResult struct {
 	// IdleCores is what the servers used without requests, before the first scenario or after the
 	// last. The lower value counts, because background work that remains from writes can raise either.
-	IdleCores float64    `json:"idle_server_cores"`
-	Rows      []SweepRow `json:"rows"`
+	IdleCores        float64    `json:"idle_server_cores"`
+	IdleStorageCores float64    `json:"idle_storage_cores"`
+	Rows             []SweepRow `json:"rows"`
 }
 
 // ListSweepScenarios returns the names of the scenarios that a sweep can run.
@@ -42,7 +47,7 @@ func ListSweepScenarios() (names []string) {
 
 // runSweep runs the scenarios between two measurements of the idle cluster.
 func (s *session) runSweep(ctx context.Context) error {
-	coresBefore, err := s.measureIdleCores(ctx)
+	before, err := s.measureIdleCluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -50,24 +55,26 @@ func (s *session) runSweep(ctx context.Context) error {
 		return err
 	}
 	scenarioTrials := s.report.Trials[1:]
-	coresAfter, err := s.measureIdleCores(ctx)
+	after, err := s.measureIdleCluster(ctx)
 	if err != nil {
 		return err
 	}
-	s.report.Sweep = &SweepResult{IdleCores: min(coresBefore, coresAfter)}
+	s.report.Sweep = &SweepResult{IdleCores: min(before.Servers.Cores, after.Servers.Cores), IdleStorageCores: min(before.sumStorageCores(), after.sumStorageCores())}
 	for _, trial := range scenarioTrials {
 		s.report.Sweep.addTrial(trial)
 	}
 	return nil
 }
 
-func (s *session) measureIdleCores(ctx context.Context) (float64, error) {
+func (s *session) measureIdleCluster(ctx context.Context) (*PhaseResult, error) {
 	idle, err := s.runTrial(ctx, "sweep", 0, []phase{newPhase("idle", 0, s.Duration)})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return idle.Phases[0].Servers.Cores, nil
+	return idle.Phases[0], nil
 }
+
+func (r *PhaseResult) sumStorageCores() float64 { return sumCoresByRole(r.Nodes)[roleStorage] }
 
 func (r *SweepResult) addTrial(trial *TrialResult) {
 	measured := trial.Phases[len(trial.Phases)-1]
@@ -80,6 +87,8 @@ func (r *SweepResult) addTrial(trial *TrialResult) {
 		CPUTotalUs:     measured.Servers.Cores * microsecondsPerCore,
 		Calls:          divide(measured.Servers.Calls, queryCount),
 		P99Ms:          measured.QueryLatency.P99,
+		StorageUs:      (measured.sumStorageCores() - r.IdleStorageCores) * microsecondsPerCore,
+		NodeTime:       measured.Times.findSlowestStep(stepSearchOnNode),
 	}
 	if reads := measured.Servers.sumReads(); reads.Reads > 0 {
 		row.ProvenPercent = new(100 * reads.Proven / reads.Reads)
@@ -91,13 +100,14 @@ func writeSweep(output io.Writer, r *SweepResult) {
 	fmt.Fprintf(output, "\nserver CPU and calls per answered query; the idle cluster used %.2f cores:\n", r.IdleCores)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
 	defer table.Flush()
-	fmt.Fprintln(table, "scenario\tqueries/s\tops/s\tgood\tus above idle\tus in total\tcalls\ttop tier\tp99 ms\t")
+	fmt.Fprintln(table, "scenario\tqueries/s\tops/s\tgood\tus above idle\ton storage\tus in total\tcalls\ttop tier\tp99 ms\tnode ms: p50\tp99\tmax\t")
 	for _, row := range r.Rows {
 		proven := "-"
 		if row.ProvenPercent != nil {
 			proven = fmt.Sprintf("%.1f%%", *row.ProvenPercent)
 		}
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.2f%%\t%.0f\t%.0f\t%.2f\t%s\t%.1f\t\n",
-			row.Scenario, row.QueryRate, row.OpRate, row.GoodPercent, row.CPUAboveIdleUs, row.CPUTotalUs, row.Calls, proven, row.P99Ms)
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.2f%%\t%.0f\t%.0f\t%.0f\t%.2f\t%s\t%.1f\t%.2f\t%.2f\t%.2f\t\n",
+			row.Scenario, row.QueryRate, row.OpRate, row.GoodPercent, row.CPUAboveIdleUs, row.StorageUs, row.CPUTotalUs, row.Calls, proven, row.P99Ms,
+			row.NodeTime.P50, row.NodeTime.P99, row.NodeTime.Max)
 	}
 }

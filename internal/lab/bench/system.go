@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/resourceusage"
 	"github.com/feeddb/feeddb/internal/lab/checker"
 	"github.com/feeddb/feeddb/internal/lab/workload"
 )
@@ -109,5 +110,6 @@ type NodeUsage struct {
 	CPUSeconds    float64
 	ResidentBytes float64
 	OpenFiles     float64
+	Activity      resourceusage.Activity
 	RouterCounts
 }

@@ -65,6 +65,9 @@ func writePhase(output io.Writer, r *PhaseResult) {
 		writeRow(output, "figures", "%s", formatMap(r.Figures, "%.2f"))
 	}
 	writeGates(output, r.Gates, r.Errors)
+	if r.Name == steadyPhaseName {
+		writeTimeTable(output, r)
+	}
 }
 
 func writeUsage(output io.Writer, r *PhaseResult) {
@@ -134,10 +137,11 @@ func describeConditions(topology *Topology) string {
 // writeSummaries prints one line for each steady phase, with the figures by which runs are compared.
 func writeSummaries(output io.Writer, trials []*TrialResult) {
 	for _, trial := range trials {
-		r := trial.Phases[len(trial.Phases)-1]
-		if r.Name != steadyPhaseName {
+		index := slices.IndexFunc(trial.Phases, func(r *PhaseResult) bool { return r.Name == steadyPhaseName })
+		if index < 0 {
 			continue
 		}
+		r := trial.Phases[index]
 		fmt.Fprintf(output, "\nsummary %s %.0f/s: good %.3f%%, p50 %.1f p99 %.1f ms, late %d, refused %d; write p99 immediate %.0f eventual %.0f ms; "+
 			"cores %s, generator %.2f, idle %.2f; %.0f good/s per core; failed: %s",
 			trial.Scenario, r.QueryRate, computePercent(r.Queries.Good, r.Queries.Offered), r.QueryLatency.P50, r.QueryLatency.P99, r.Queries.Late+r.Queries.Unsent, r.Queries.Failed,

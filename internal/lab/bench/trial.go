@@ -36,6 +36,8 @@ type phase struct {
 	// and have no latency gate.
 	drawSideQuery func(*workload.Random) workload.Query
 	sideShare     float64
+	// traceShare is the share of the other queries that ask for their calls. applyDefaults sets it.
+	traceShare float64
 	// expectedMissing, if set, gives the missing shards of every answer by region.
 	expectedMissing map[string][]int
 	// maxDialCount, if positive, bounds the connections that each workerPool opens at a time. The wait of further requests counts as latency.
@@ -69,7 +71,7 @@ type phaseRun struct {
 	series  map[string][]float64
 }
 
-// sharedRecorder is the recorder of the visibility probes and the omission checks.
+// sharedRecorder is the recorder of the visibility probes, the omission checks and the traces.
 const sharedRecorder = 0
 
 type recorder struct {
@@ -104,6 +106,7 @@ type trial struct {
 	// sampleRequested asks the next answer to be sent to samples.
 	sampleRequested atomic.Bool
 	samples         chan timedSample
+	traces          chan queryTrace
 }
 
 func (t *trial) applyDefaults(next *phase) {
@@ -115,6 +118,7 @@ func (t *trial) applyDefaults(next *phase) {
 	if next.drawQuery == nil {
 		next.drawQuery, next.hasStandardQueries = t.drawStandardQuery, true
 	}
+	next.traceShare = t.chooseTraceShare(next.queryRate)
 	if next.drawOp == nil {
 		next.drawOp = t.workload.DrawOp
 	}
@@ -152,6 +156,7 @@ func (t *trial) prepareLoad(ctx context.Context, phases []phase) (startLoad func
 			running.Go(func() { t.probeVisibility(sendCtx, resendCtx, endpoint) })
 		}
 		running.Go(func() { t.checkSamples(sendCtx) })
+		running.Go(func() { t.recordTraces(sendCtx) })
 	}
 	return startLoad, func() {
 		stopSending()
@@ -191,18 +196,23 @@ func suspendGarbageCollection() (resume func()) {
 func (s *session) runTrial(ctx context.Context, scenario string, rate float64, phases []phase) (*TrialResult, error) {
 	defer suspendGarbageCollection()()
 	s.logProgress("running %s at %.0f queries/s", scenario, rate)
-	t := &trial{session: s, reactions: newReactions(&s.topology), samples: make(chan timedSample, 1)}
+	t := &trial{session: s, reactions: newReactions(&s.topology), samples: make(chan timedSample, 1), traces: make(chan queryTrace, 256)}
+	durationsBefore := s.readNodeDurations(ctx)
 	runs, readings, err := t.runPhases(ctx, fmt.Sprintf("%s-%.0f", scenario, rate), phases)
 	if err != nil {
 		return nil, err
 	}
-	result := &TrialResult{Scenario: scenario, Rate: rate}
+	result, durations := &TrialResult{Scenario: scenario, Rate: rate}, s.readNodeDurations(ctx)
 	for index, run := range runs {
 		merged, err := s.collectMeasurements(ctx, run, &readings[index], &readings[index+1])
 		if err != nil {
 			return nil, err
 		}
-		result.Phases = append(result.Phases, s.buildPhaseResult(run, merged))
+		summary := s.buildPhaseResult(run, merged)
+		if run.name == steadyPhaseName {
+			summary.Times.addWriteSteps(summary, merged, durationsBefore, durations)
+		}
+		result.Phases = append(result.Phases, summary)
 	}
 	s.report.Trials = append(s.report.Trials, result)
 	writeTrial(s.Output, result)

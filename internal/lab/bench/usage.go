@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/feeddb/feeddb/internal/base/resourceusage"
 )
 
@@ -14,20 +12,11 @@ type usageReading struct {
 	nodes        []NodeUsage
 	time         time.Time
 	generatorCPU time.Duration
-	machine      procfs.CPUStat // Zero where there is no /proc.
+	generator    resourceusage.Activity
 }
 
 func (s *session) readUsage(ctx context.Context) usageReading {
-	return usageReading{time: time.Now(), machine: readMachineCPU(), generatorCPU: resourceusage.ReadCPUTime(), nodes: s.system.ReadUsage(ctx)}
-}
-
-func readMachineCPU() (total procfs.CPUStat) {
-	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
-		if stat, err := fileSystem.Stat(); err == nil {
-			total = stat.CPUTotal
-		}
-	}
-	return total
+	return usageReading{time: time.Now(), generator: resourceusage.ReadActivity(), generatorCPU: resourceusage.ReadCPUTime(), nodes: s.system.ReadUsage(ctx)}
 }
 
 // MachineResult describes the cores of the load generator's machine during a phase.
@@ -35,11 +24,19 @@ type MachineResult struct {
 	IdleCores float64 `json:"idle_cores"`
 	// StolenCores were runnable while the hypervisor ran something else.
 	StolenCores float64 `json:"stolen_cores"`
+	// Generator is per second.
+	Generator resourceusage.Activity `json:"generator_activity"`
 }
 
 func subtractMachineUsage(before, after *usageReading) MachineResult {
-	seconds, a, b := after.time.Sub(before.time).Seconds(), after.machine, before.machine
-	return MachineResult{divide(a.Idle+a.Iowait-b.Idle-b.Iowait, seconds), divide(a.Steal-b.Steal, seconds)}
+	rates := computeActivityRates(before.generator, after.generator, after.time.Sub(before.time))
+	return MachineResult{rates.Idle + rates.DiskWait, rates.Stolen, rates}
+}
+
+func computeActivityRates(before, after resourceusage.Activity, elapsed time.Duration) (rates resourceusage.Activity) {
+	after.AddScaled(before, -1)
+	rates.AddScaled(after, divide(1, elapsed.Seconds()))
+	return rates
 }
 
 // NodeResult is what one server process used during a phase. Memory and files are read at its end.
@@ -49,6 +46,8 @@ type NodeResult struct {
 	Cores         float64 `json:"cores"`
 	ResidentBytes float64 `json:"resident_bytes"`
 	OpenFiles     float64 `json:"open_files"`
+	// Activity is per second. It is zero in a sum, for a node that restarted, and for a remote node before 0.4.0.
+	Activity resourceusage.Activity `json:"activity,omitzero"`
 	RouterCounts
 	// Unmeasured is true if the node, or a node of a sum, could not be read.
 	Unmeasured bool `json:"unmeasured,omitempty"`
@@ -72,6 +71,9 @@ func subtractUsage(before, after *usageReading) (nodes []NodeResult, generatorCo
 		}
 		cores := (node.CPUSeconds - start.CPUSeconds) / node.Time.Sub(start.Time).Seconds()
 		result := NodeResult{Node: node.Node, Role: node.Role, Cores: cores, ResidentBytes: node.ResidentBytes, OpenFiles: node.OpenFiles}
+		if start.Activity != (resourceusage.Activity{}) {
+			result.Activity = computeActivityRates(start.Activity, node.Activity, node.Time.Sub(start.Time))
+		}
 		result.TierEntities = node.TierEntities
 		result.addCounters(&node.RouterCounts, 1)
 		result.addCounters(&start.RouterCounts, -1)

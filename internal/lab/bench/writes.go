@@ -131,14 +131,18 @@ func (t *trial) runWrite(ctx context.Context, w *worker) {
 
 // writeTimedBatch is writeBatch for the worker's request, whose latency it records.
 func (t *trial) writeTimedBatch(ctx context.Context, w *worker, sent *batch) bool {
-	next, visibility := &w.request, sent.visibility
+	next, visibility, delay := &w.request, sent.visibility, time.Since(w.request.scheduled)
 	sleep := func(duration time.Duration) bool {
 		w.task.Sleep(duration)
 		return ctx.Err() == nil
 	}
 	isAcknowledged := t.writeBatch(sleep, w.sender.recorderIndex, w.connection, next.phase, sent)
 	latency := time.Since(next.scheduled)
+	if connection, ok := w.connection.(*httpConnection); ok {
+		delay += connection.connecting + connection.getReadDelay(next.scheduled.Add(latency))
+	}
 	next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
+		m.WriteDelay.recordDuration(delay)
 		m.WriteLatency[w.endpoint][visibility].recordDuration(latency)
 		point := m.getTimelinePoint(next.scheduled.Sub(next.phase.start))
 		point.MaxWriteMs = max(point.MaxWriteMs, convertToMs(latency))

@@ -60,6 +60,11 @@ func (c *Cluster) SetPacketLoss(target string, probability float64) error {
 	return c.setTargetFault(target, func(state *fault.State) { state.PacketLoss[target] = probability })
 }
 
+// SetJitter delays each message that the target sends by an exponential time with the given mean.
+func (c *Cluster) SetJitter(target string, mean time.Duration) error {
+	return c.setTargetFault(target, func(state *fault.State) { state.Jitter[target] = mean })
+}
+
 // SetDisk makes the disk of target slow, full or failing.
 func (c *Cluster) SetDisk(target string, disk fault.Disk) error {
 	return c.setTargetFault(target, func(state *fault.State) { state.Disks[target] = disk })

@@ -47,6 +47,8 @@ type Options struct {
 	Environment []string
 	// ReservedCores are cores that the nodes do not use, from ListCores. Only Linux has this setting.
 	ReservedCores []int
+	// CoresPerStorageNode, if positive, runs each storage node and reader as on a machine with that many cores.
+	CoresPerStorageNode int
 	// Logger receives unexpected exits of nodes. It is optional.
 	Logger *slog.Logger
 }

@@ -26,9 +26,28 @@ func (l *launcher) assignCores(m *member) coreAssignment {
 		}
 	}
 	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(l.options.ReservedCores, core) })
-	return coreAssignment{
+	assignment := coreAssignment{
 		share: scheduling.CoreShare{CoreCount: initialProcessorCount, NodeCount: l.layout.countInitialNodes()},
 		cores: l.layout.selectCores(isRouter, nodeIndex, cores),
+	}
+	if count := l.options.CoresPerStorageNode; count > 0 {
+		assignment.cores = selectOwnCores(isRouter, nodeIndex, cores, count, l.layout.countInitialNodes()-len(Regions)*l.layout.RoutersPerRegion)
+		if !isRouter {
+			assignment.share = scheduling.CoreShare{CoreCount: min(count, initialProcessorCount), NodeCount: 1}
+		}
+	}
+	return assignment
+}
+
+// selectOwnCores gives each of storageCount nodes coreCount cores, and the routers the rest. If none would remain, all nodes share all cores.
+func selectOwnCores(isRouter bool, nodeIndex int, cores []int, coreCount, storageCount int) []int {
+	switch routerCoreCount := len(cores) - coreCount*storageCount; {
+	case routerCoreCount <= 0:
+		return cores
+	case isRouter:
+		return cores[:routerCoreCount]
+	default:
+		return selectGroup(cores[routerCoreCount:], storageCount, nodeIndex)
 	}
 }
 

@@ -24,6 +24,9 @@ func (s *State) DescribeFaults() (lines []string) {
 	for target, probability := range s.PacketLoss {
 		addLine("packet loss from %s: probability %v", target, probability)
 	}
+	for target, mean := range s.Jitter {
+		addLine("jitter from %s: mean %v", target, mean)
+	}
 	for target, disk := range s.Disks {
 		addLine("disk of %s: sync delay %v, full %t, failing sync %t", target, disk.SyncDelay, disk.Full, disk.FailSync)
 	}

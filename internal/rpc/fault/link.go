@@ -35,7 +35,11 @@ func (l *Link) SampleDelay(sendInterval time.Duration) time.Duration {
 	}
 	state, self := l.injector.loadState(), &l.injector.self
 	roundTrip := state.findRoundTrip(self.Region, l.peer.Region)
-	return roundTrip/2 + SampleLossDelay(findSetting(state.PacketLoss, self), sendInterval, roundTrip, rand.Float64)
+	transit := roundTrip / 2
+	if mean := findSetting(state.Jitter, self); mean > 0 {
+		transit += time.Duration(rand.ExpFloat64() * float64(mean))
+	}
+	return transit + SampleLossDelay(findSetting(state.PacketLoss, self), sendInterval, roundTrip, rand.Float64)
 }
 
 // SampleLossDelay returns the time that the loss of packets, each with probability loss, adds to one message.

@@ -23,7 +23,9 @@ type State struct {
 	Stalls       map[string]Stall         `json:"stalls,omitempty"`
 	// PacketLoss is the probability that a message sent by the target needs a retransmission.
 	PacketLoss map[string]float64 `json:"packet_loss,omitempty"`
-	Disks      map[string]Disk    `json:"disks,omitempty"`
+	// Jitter is the mean of an exponential delay of each message that the target sends.
+	Jitter map[string]time.Duration `json:"jitter_ns,omitempty"`
+	Disks  map[string]Disk          `json:"disks,omitempty"`
 	// Policies names the naive policies that replace the production ones, for comparisons in benchmarks.
 	Policies []string `json:"policies,omitempty"`
 }
@@ -63,6 +65,7 @@ func newState() *State {
 		ClockOffsets: map[string]time.Duration{},
 		Stalls:       map[string]Stall{},
 		PacketLoss:   map[string]float64{},
+		Jitter:       map[string]time.Duration{},
 		Disks:        map[string]Disk{},
 	}
 }
@@ -72,6 +75,7 @@ func (s *State) Heal() {
 	s.Partitions = nil
 	clear(s.Stalls)
 	clear(s.PacketLoss)
+	clear(s.Jitter)
 	clear(s.Disks)
 }
 
@@ -96,6 +100,11 @@ func (s *State) validate() error {
 	for target, probability := range s.PacketLoss {
 		if !(probability >= 0 && probability < 1) {
 			problems = append(problems, fmt.Errorf("packet loss of %q: probability %v must be at least 0 and below 1", target, probability))
+		}
+	}
+	for target, mean := range s.Jitter {
+		if mean < 0 {
+			problems = append(problems, fmt.Errorf("jitter of %q: mean %v is negative", target, mean))
 		}
 	}
 	for target, disk := range s.Disks {
