@@ -26,8 +26,19 @@ type BoostBounds struct {
 
 // summedField counts the sources of one field among BoostBounds.addends.
 type summedField struct {
-	id              schema.FieldID
-	count, maxCount int
+	id schema.FieldID
+	// all counts every source, and single those with one key. Lists of several keys may overlap
+	// with those, which lets an entity match more sources, but no more of the single ones.
+	all, single addendCount
+}
+
+// addendCount is a number of sources, and the most of them that one entity can match.
+type addendCount struct{ count, maxCount int }
+
+func (c *addendCount) isFull() bool { return c.count >= c.maxCount }
+
+func hasSingleKey(scope *Scope, source *Source) bool {
+	return scope.ResolveKeys(&source.Condition).Len() == 1
 }
 
 // Compute sets the bounds for entities that satisfy valueCounts.
@@ -46,7 +57,7 @@ func (b *BoostBounds) Compute(plan *Plan, scope *Scope, valueCounts *ValueCounts
 		}
 		isAddend := plan.SumsBoosts && (source.Boost > 0 || source.Operator == OperatorAll)
 		if isAddend && source.Operator == OperatorIn {
-			b.limitAddends(b.findField(plan, scope, source.Field, valueCounts[source.Field]))
+			b.limitAddends(scope, b.findField(plan, scope, source.Field, valueCounts[source.Field]), hasSingleKey(scope, source))
 		}
 		if (catchAll < 0 || position <= catchAll) && !b.isShadowed(plan, scope, position) {
 			// Rounding is monotonic and an entity's boosts are added in the same order, so the bound needs no margin.
@@ -88,14 +99,23 @@ func (b *BoostBounds) isShadowed(plan *Plan, scope *Scope, position int) bool {
 	})
 }
 
-// limitAddends counts the next addend of field, and removes the lowest if no entity can match them all.
-func (b *BoostBounds) limitAddends(field *summedField) {
-	if field.count < field.maxCount {
-		field.count++
-		return
+// limitAddends counts the next addend of field. If no entity can match them all, it removes the lowest that makes room.
+func (b *BoostBounds) limitAddends(scope *Scope, field *summedField, isSingle bool) {
+	if replacesSingle := isSingle && field.single.isFull(); replacesSingle || field.all.isFull() {
+		lowest := slices.IndexFunc(b.addends, func(source *Source) bool {
+			return source.Operator == OperatorIn && source.Field == field.id && (!replacesSingle || hasSingleKey(scope, source))
+		})
+		field.countAddend(hasSingleKey(scope, b.addends[lowest]), -1)
+		b.addends = slices.Delete(b.addends, lowest, lowest+1)
 	}
-	lowest := slices.IndexFunc(b.addends, func(source *Source) bool { return source.Operator == OperatorIn && source.Field == field.id })
-	b.addends = slices.Delete(b.addends, lowest, lowest+1)
+	field.countAddend(isSingle, 1)
+}
+
+func (f *summedField) countAddend(isSingle bool, delta int) {
+	f.all.count += delta
+	if isSingle {
+		f.single.count += delta
+	}
 }
 
 func (b *BoostBounds) findField(plan *Plan, scope *Scope, id schema.FieldID, valueCount uint8) *summedField {
@@ -104,12 +124,31 @@ func (b *BoostBounds) findField(plan *Plan, scope *Scope, id schema.FieldID, val
 			return &b.fields[index]
 		}
 	}
-	field := summedField{id: id, maxCount: len(plan.Sources)}
+	field := summedField{id: id, all: addendCount{maxCount: len(plan.Sources)}, single: addendCount{maxCount: len(plan.Sources)}}
 	if valueCount < math.MaxUint8 {
-		field.maxCount = int(max(valueCount, 1)) * b.CountSourcesPerKey(plan, scope, id)
+		field.all.maxCount = int(max(valueCount, 1)) * b.CountSourcesPerKey(plan, scope, id)
+		field.single.maxCount = int(max(valueCount, 1)) * b.countSingleSourcesPerKey(plan, scope, id)
 	}
 	b.fields = append(b.fields, field)
 	return &b.fields[len(b.fields)-1]
+}
+
+// countSingleSourcesPerKey is CountSourcesPerKey for the sources with one key.
+func (b *BoostBounds) countSingleSourcesPerKey(plan *Plan, scope *Scope, field schema.FieldID) int {
+	b.keys = b.keys[:0]
+	for index := range plan.Sources {
+		if source := &plan.Sources[index]; source.Operator == OperatorIn && source.Field == field && hasSingleKey(scope, source) {
+			b.keys = append(b.keys, scope.ResolveKeys(&source.Condition).At(0))
+		}
+	}
+	slices.Sort(b.keys)
+	maxCount := 1
+	for position := 1; position < len(b.keys); position++ {
+		if position >= maxCount && b.keys[position-maxCount] == b.keys[position] {
+			maxCount++
+		}
+	}
+	return maxCount
 }
 
 // CountSourcesPerKey returns an upper bound of the number of sources that list one key of field, and at least 1.

@@ -18,11 +18,13 @@ func TestBoostBoundsAreTight(t *testing.T) {
 		valueCount uint8
 		expected   []float64
 	}{
-		"one value":      {[]Source{newTopicSource(1, 1), newTopicSource(4, 2), newTopicSource(2, 3)}, 0, []float64{1, 4, 2}},
-		"two values":     {[]Source{newTopicSource(1, 1), newTopicSource(4, 2), newTopicSource(2, 3)}, 2, []float64{1, 6, 3}},
-		"shared key":     {[]Source{newTopicSource(4, 1, 2), newTopicSource(2, 2, 3), newTopicSource(1, 4)}, 1, []float64{6, 3, 1}},
-		"negative boost": {[]Source{newTopicSource(4, 1), newTopicSource(-1, 2), {Boost: -2}, newTopicSource(-3, 3)}, 9, []float64{2, -3, -2, none}},
-		"shadowed":       {[]Source{newTopicSource(4, 1, 2), newTopicSource(1, 2), newTopicSource(3)}, 1, []float64{5, none, none}},
+		"one value":        {[]Source{newTopicSource(1, 1), newTopicSource(4, 2), newTopicSource(2, 3)}, 0, []float64{1, 4, 2}},
+		"two values":       {[]Source{newTopicSource(1, 1), newTopicSource(4, 2), newTopicSource(2, 3)}, 2, []float64{1, 6, 3}},
+		"shared key":       {[]Source{newTopicSource(4, 1, 2), newTopicSource(2, 2, 3), newTopicSource(1, 4)}, 1, []float64{6, 3, 1}},
+		"negative boost":   {[]Source{newTopicSource(4, 1), newTopicSource(-1, 2), {Boost: -2}, newTopicSource(-3, 3)}, 9, []float64{2, -3, -2, none}},
+		"overlapping list": {[]Source{newTopicSource(5, 1, 2, 3), newTopicSource(4, 1), newTopicSource(2, 2), newTopicSource(1, 3)}, 2, []float64{11, none, none, none}},
+		"repeated key":     {[]Source{newTopicSource(5, 1, 2), newTopicSource(4, 1), newTopicSource(2, 1), newTopicSource(1, 2)}, 1, []float64{11, none, none, none}},
+		"shadowed":         {[]Source{newTopicSource(4, 1, 2), newTopicSource(1, 2), newTopicSource(3)}, 1, []float64{5, none, none}},
 	} {
 		var bounds BoostBounds
 		bounds.Compute(&Plan{Sources: testCase.sources, SumsBoosts: true}, &Scope{}, &ValueCounts{1: testCase.valueCount})
