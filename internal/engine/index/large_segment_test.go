@@ -65,3 +65,46 @@ func TestSearchesOfALargeSegmentEqualBruteForce(t *testing.T) {
 		t.Errorf("the searches had %d hits, expected at least 100", hitCount)
 	}
 }
+
+// drawSummedPage returns a For You page, whose boosts can add up to more than the spread of the scores.
+func (g *generator) drawSummedPage() (*query.Plan, *query.Scope) {
+	plan := &query.Plan{Profile: *g.collection.FindProfile(pick(g.Rand, "hot", "top")), SumsBoosts: true}
+	topics, scope := g.drawWords("w", 10, 400), g.newScope(pick(g.Rand, 5, 20))
+	plan.Sources = []query.Source{
+		{Condition: g.newInCondition("creator", g.drawWords("k", pick(g.Rand, 3, 100), 3000)...), Boost: 4},
+		{Condition: g.newInCondition("topics", topics...), Boost: 3},
+		{},
+	}[:pick(g.Rand, 2, 3)]
+	if g.IntN(3) > 0 {
+		plan.Caps = query.Caps{GroupHits: []int{scope.Limit, 3, 4, 2}[:1+len(plan.Sources)], ValueField: g.findField("creator"), ValueHits: 1}
+		for index := range plan.Sources {
+			plan.Sources[index].Group = 1 + index
+		}
+	}
+	for _, topic := range topics {
+		plan.Sources = append(plan.Sources, query.Source{Condition: g.newInCondition("topics", topic), Boost: pick(g.Rand, 3*g.Float64(), 3*g.Float64(), 3, -2)})
+	}
+	plan.Sources = append(plan.Sources, query.Source{Condition: g.newInCondition("language", "k1", "k2"), Boost: pick(g.Rand, 0.0, 1, -6)})
+	if g.IntN(2) == 0 {
+		plan.Filters = append(plan.Filters, g.newInCondition("language", g.drawWords("k", 1, 6)...))
+	}
+	return plan, scope
+}
+
+func TestSummedBoostsOfALargeSegmentEqualBruteForceAndReadFewRows(t *testing.T) {
+	t.Parallel()
+	const pageCount, maxMeanRows = 40, 1000
+	g, hits := newLargeSegment(t), new(query.Hits)
+	for range pageCount {
+		plan, scope := g.drawSummedPage()
+		if len(g.checkComposedSearch(plan, scope)) == 0 {
+			t.Fatalf("plan %+v has no hits, expected some", *plan)
+		}
+		if err := g.index.Search(plan, scope, hits); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if hits.Candidates > pageCount*maxMeanRows {
+		t.Errorf("a page read %d rows on average, expected at most %d", hits.Candidates/pageCount, maxMeanRows)
+	}
+}

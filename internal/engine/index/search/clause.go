@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/engine/index/simd"
 )
 
 // clause is a set of ranks of one segment that contains every match:
@@ -19,12 +20,12 @@ type clause struct {
 	// bitmap is a prefix of the set. It is either the one dense list, or storage, which
 	// extendBitmap fills by consuming lists.
 	bitmap, storage []uint64
+	firstWord       int      // No cursor reads an earlier word of bitmap, so storage leaves them undefined.
 	union, scratch  []uint32 // Buffers of setTrimmedBuckets.
-	counter         sourceCounter
 }
 
 func (c *clause) reset(isNegated bool) {
-	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch, counter: sourceCounter{sources: c.counter.sources[:0]}}
+	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
 	if c.lists == nil {
 		c.lists = c.listMemory[:0]
 	}
@@ -84,45 +85,64 @@ func (c *clause) getTextBits(driver *segment.List) uint32 {
 // getBitmap returns at least the first wordCount words of the set, of totalWordCount.
 func (c *clause) getBitmap(wordCount, totalWordCount int) []uint64 {
 	if wordCount > len(c.bitmap) {
-		c.extendBitmap(min(max(wordCount, len(c.bitmap)*3/2, 16), totalWordCount))
+		c.extendBitmap(min(max(wordCount, c.firstWord+(len(c.bitmap)-c.firstWord)*3/2, c.firstWord+16), totalWordCount))
 	}
 	return c.bitmap
 }
 
 func (c *clause) extendBitmap(end int) {
-	start := len(c.storage)
-	bitmap := slices.Grow(c.storage, end-start)[:end]
-	added := bitmap[start:]
-	clear(added)
-	if c.counter.searcher != nil {
-		c.counter.fillWords(added, start)
-	}
-	c.addLists(added, start)
-	if c.isNegated {
-		for offset := range added {
-			added[offset] = ^added[offset]
-		}
-	}
+	start := max(len(c.storage), c.firstWord)
+	bitmap := slices.Grow(c.storage, end-len(c.storage))[:end]
+	c.fillWords(bitmap[start:], start)
 	c.bitmap, c.storage = bitmap, bitmap
 }
 
-// addLists adds the lists' ranks to the next words of a bitmap, of which the first has the index start.
-func (c *clause) addLists(words []uint64, start int) {
-	end := start + len(words)
+// fillWords sets words to a part of the set's bitmap, from the index start on. It consumes the lists up to the end of that part.
+func (c *clause) fillWords(words []uint64, start int) {
+	clear(words)
 	for index := range c.lists {
 		switch list := &c.lists[index]; {
-		case int(list.Head/64) >= end:
+		case int(list.Head/64) >= start+len(words):
 		case list.Bitmap != nil:
-			for offset, word := range list.Bitmap[start:end] {
-				words[offset] |= word
-			}
+			simd.Unite(words, list.Bitmap[start:])
 		default:
-			postings := list.Postings
-			for ; len(postings) > 0 && int(postings[0]&segment.RankMask/64) < end; postings = postings[1:] {
-				words[int(postings[0]&segment.RankMask/64)-start] |= 1 << (postings[0] % 64)
-			}
-			list.Postings = postings
+			skipPostings(list, uint32(64*start))
+			consumePostings(list, setBits(words, list.Postings, uint32(start)))
 		}
+	}
+	if c.isNegated {
+		for offset := range words {
+			words[offset] = ^words[offset]
+		}
+	}
+}
+
+// setBits sets the bits of the first postings, as far as words reaches from the index start, and returns their number.
+//
+//go:noinline
+func setBits(words []uint64, postings []uint32, start uint32) int {
+	for count, posting := range postings {
+		offset := int(posting&segment.RankMask/64 - start)
+		if uint(offset) >= uint(len(words)) {
+			return count
+		}
+		words[offset] |= 1 << (posting % 64)
+	}
+	return len(postings)
+}
+
+// consumePostings removes the first count postings of a list. Its Head stays the first rank, and is beyond all ranks at the end.
+func consumePostings(list *segment.List, count int) {
+	list.Postings, list.Head = list.Postings[count:], segment.MaxLength
+	if len(list.Postings) > 0 {
+		list.Head = list.Postings[0] & segment.RankMask
+	}
+}
+
+// skipPostings consumes the postings before rank.
+func skipPostings(list *segment.List, rank uint32) {
+	if list.Head < rank {
+		consumePostings(list, findRank(list.Postings, 0, rank))
 	}
 }
 

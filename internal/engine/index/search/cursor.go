@@ -31,6 +31,7 @@ const (
 type cursor struct {
 	run     *head.Run // If it is set, plan and segment are nil.
 	scan    *runScan  // Of run.
+	sums    *sumScan  // If it is set, the cursor reads windows of all ranks.
 	plan    *segmentPlan
 	segment *ranking.Segment
 	// boost is an upper bound for the entities that no cursor with a higher boost proposes.
@@ -112,6 +113,7 @@ type chunkScratch struct {
 	levels           [maxChunkLength]uint8
 	words            [maxChunkLength]uint64
 	ranks, positions [maxChunkLength]uint32
+	sumScratch
 }
 
 // readChunk returns the next matches, possibly none, and its estimated cost.
@@ -200,7 +202,7 @@ func (c *cursor) intersectWords(words []uint64, start int) {
 		bitmapCount++
 	}
 	if bitmapCount < 2 {
-		copy(words, partial)
+		simd.Intersect(words, partial, partial) // Unlike copy, it prefetches.
 	}
 	words[0] &= math.MaxUint64 << (c.nextRank % 64)
 	if end == totalWordCount {

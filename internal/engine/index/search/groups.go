@@ -28,7 +28,8 @@ type composition struct {
 	hasPageEnd   bool
 	pageCounter  query.PageCounter
 	mergedHits   []hit
-	skippedTerms []uint64       // No further hit of current has one of these dictionary keys.
+	skippedTerms []uint64 // No further hit of current has one of these dictionary keys.
+	spareTerms   []uint64
 	skippedCount int            // The entries of the head that the traversal of current has skipped for their values.
 	fullValues   fullValueTable // Of current.
 	catchAllPlan query.Plan
@@ -151,10 +152,9 @@ func (s *searcher) traverseGroup() {
 		s.rowFilters[index].rejectionCount, s.rowFilters[index].zoneLimit = 0, 0
 	}
 	firstCount, restartCount := s.candidateCount, minRestartCandidates+4*s.top.limit
+	startNanoseconds, restartNanoseconds := s.timer.total, maxRoundNanoseconds
 	for isComplete := false; !isComplete && s.hasTask(); {
-		for end := max(s.estimateMissingCount(), s.top.limit/2); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
-			s.runTask()
-		}
+		s.proposeRound(max(s.estimateMissingCount(), s.top.limit/2))
 		if s.plan.SumsBoosts && (s.head == nil || s.hasLeftHead) {
 			s.lowerSummedBounds(s.proposed)
 			s.lowerSummedBounds(s.unboosted)
@@ -162,13 +162,27 @@ func (s *searcher) traverseGroup() {
 		s.selectCandidates(s.top.threshold)
 		s.proposed, s.unboosted, s.unboostedBound = s.proposed[:0], s.unboosted[:0], math.Inf(-1)
 		isComplete = s.evaluateEligible()
-		if count := s.candidateCount - firstCount + s.skippedCount/skipsPerCandidate; count >= restartCount && s.hasTask() {
+		count, nanoseconds := s.candidateCount-firstCount+s.skippedCount/skipsPerCandidate, s.timer.total-startNanoseconds
+		switch {
+		case isComplete || !s.hasTask():
+		case count >= restartCount:
 			restartCount = 2 * count
-			s.restartWithSkippedTerms()
+			s.skipMoreTerms(true)
+		case nanoseconds >= restartNanoseconds:
+			restartNanoseconds = nanoseconds * 3 / 2
+			s.skipMoreTerms(false)
 		}
 	}
 	if s.reportsCosts {
 		s.reportVisits()
+	}
+}
+
+// proposeRound runs tasks until there are targetCount candidates, or for maxRoundNanoseconds.
+func (s *searcher) proposeRound(targetCount int) {
+	end := s.timer.total + maxRoundNanoseconds
+	for len(s.proposed)+len(s.unboosted) < targetCount && s.timer.total < end && s.hasTask() {
+		s.runTask()
 	}
 }
 

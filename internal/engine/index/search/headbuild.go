@@ -30,7 +30,8 @@ func BuildHead(source head.Source, definition *head.Definition, length int) *hea
 	s := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(s)
 	s.store, s.layout, s.ranking, s.view = source.Store, source.Store.Layout(), source.Ranking, source.View
-	s.timer, s.top.threshold = timer{scope: &query.Scope{Yield: concurrency.Yield}}, math.Inf(-1)
+	s.timer = timer{scope: &query.Scope{Yield: concurrency.Yield}}
+	s.top = topHits{threshold: math.Inf(-1)}
 	s.resetTraversal()
 	var filters []condition
 	for _, filter := range definition.Filters {

@@ -154,7 +154,7 @@ func (s *searcher) lowerSummedBounds(candidates []candidate) {
 	s.timer.chargeTime(len(candidates) * columnNanoseconds)
 	for index := range candidates {
 		lowered := &candidates[index]
-		if target := s.getCursor(*lowered).segment; target != nil && m.hasColumns(&target.Columns) {
+		if target := s.getCursor(*lowered).segment; target != nil && s.getCursor(*lowered).sums == nil && m.hasColumns(&target.Columns) {
 			lowered.bound = min(lowered.bound, target.Bound(lowered.rank)+m.sumColumnBoosts(&target.Columns, lowered.rank))
 		}
 	}

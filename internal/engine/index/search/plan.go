@@ -20,14 +20,15 @@ const maxTrimmedBuckets = 4
 
 // segmentPlan is the way in which a search reads one segment.
 type segmentPlan struct {
-	segment     *ranking.Segment
-	rankCount   uint32
-	isOpen      bool
-	clauses     []*clause // By ascending count.
-	firstRank   uint32    // No lower rank is in all clauses.
-	matchRate   float64   // The share of the ranks that is in all clauses, if those are independent.
-	postingBits uint32    // Part of the posting of every match.
-	pending     checks
+	segment      *ranking.Segment
+	rankCount    uint32
+	isOpen       bool
+	clauses      []*clause // By ascending count.
+	firstRank    uint32    // No lower rank is in all clauses.
+	matchRate    float64   // The share of the ranks that is in all clauses, if those are independent.
+	postingBits  uint32    // Part of the posting of every match.
+	pending      checks
+	skippedTerms []uint64 // The ascending dictionary keys that a clause excludes.
 	// usesColumns is set while one cursor reads all ranks and takes their boosts from the columns.
 	usesColumns bool
 	// With lostBoost, no entry from lostRank on can reach the result.
@@ -54,7 +55,6 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 	}
 	if s.isComposed {
 		s.planSkippedTerms(plan)
-		s.planSourceCount(plan)
 	}
 	s.skipEarlierPages(plan)
 	plan.usesColumns = s.sources.hasColumns(&plan.segment.Columns)
@@ -71,6 +71,7 @@ func (p *segmentPlan) addClause(added *clause) bool {
 	if len(added.lists) == 0 {
 		return added.isNegated
 	}
+	added.firstWord = int(p.firstRank / 64)
 	if len(added.lists) == 1 && !added.isNegated {
 		p.postingBits |= added.lists[0].PostingBits
 	}
@@ -129,9 +130,7 @@ func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {
 			plan.pending |= checkFilters
 		default:
 			values := s.newClause(isNegated)
-			for _, term := range s.findTerms(plan, filter) {
-				values.lists = append(values.lists, plan.segment.List(term))
-			}
+			s.addTermLists(values, plan, filter)
 			if !plan.addClause(values) {
 				return false
 			}
@@ -144,7 +143,23 @@ func isScanCheaper(nanoseconds int, candidateCount float64) bool {
 	return candidateCount*candidateNanoseconds < float64(nanoseconds)
 }
 
-// findTerms returns the dictionary entries of a condition's keys. The result is valid until the next call.
+// addTermLists adds the lists of a condition's keys to a clause.
+func (s *searcher) addTermLists(added *clause, plan *segmentPlan, condition *condition) {
+	terms := s.findTerms(plan, condition)
+	for _, term := range terms {
+		plan.segment.PrefetchList(term)
+	}
+	for _, term := range terms {
+		added.lists = append(added.lists, plan.segment.List(term))
+	}
+}
+
+func (p *segmentPlan) isSkipped(key uint64) bool {
+	_, found := slices.BinarySearch(p.skippedTerms, key)
+	return found
+}
+
+// findTerms returns the dictionary entries of a condition's keys, except skipped ones. The result is valid until the next call.
 func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment.Term {
 	target, field, terms := plan.segment.Segment, condition.field.ID, s.terms[:0]
 	plan.lookupCount += condition.keys.Len()
@@ -154,7 +169,8 @@ func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment
 			target.PrefetchTerm(entity.TermKey(field, keys.At(index)))
 		}
 		for index := range keys.Len() {
-			if term := target.FindTerm(entity.TermKey(field, keys.At(index))); term != nil {
+			key := entity.TermKey(field, keys.At(index))
+			if term := target.FindTerm(key); term != nil && (len(plan.skippedTerms) == 0 || !plan.isSkipped(key)) {
 				terms = append(terms, term)
 			}
 		}
@@ -222,6 +238,9 @@ func (s *searcher) hasWastedPostingsCost(scanNanoseconds int) bool {
 // queueSources queues a cursor for each term of each source. Where the clauses leave so few ranks that
 // testing them is cheaper, a source is instead left to the cursor over all of those ranks.
 func (s *searcher) queueSources(plan *segmentPlan) {
+	if s.plan.SumsBoosts && s.queueSumScan(plan) {
+		return
+	}
 	sources := s.sources.conditions
 	for index := range sources {
 		if source := &sources[index]; source.text == nil {

@@ -1,17 +1,24 @@
 package search
 
 import (
+	"math"
+	"slices"
+
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/model/query"
 )
 
 // A group's result stays short if a field has too few values for it, or if other groups take nearly all of its matches.
-// Its traversal would then read every row. It instead starts again, and removes those entities by their posting lists.
+// Its traversal would then read every row. It instead plans the segments again, and removes those entities by their posting lists.
 
 const (
 	// minRestartCandidates is the number of candidates that cost about as much as opening the segments again.
 	minRestartCandidates = 512
+	// maxRoundNanoseconds ends a round that finds few candidates, so that it can skip the values that have filled meanwhile.
+	maxRoundNanoseconds = 200_000
 	// skipsPerCandidate is the number of skipped entries of a head that cost about as much as one candidate.
 	skipsPerCandidate = 16
 
@@ -50,6 +57,41 @@ func (s *searcher) hasFullValue(proposed candidate) bool {
 	return run != nil && s.fullValues.excludesEntry(run, headMatch(proposed.rank).index(), proposed.bound)
 }
 
+// removeFullValues returns, in the memory of candidates, those that the caps of their values do not reject.
+// They are from target, by ascending rank. A few candidates cost less than the lookups, and are all returned.
+func (s *searcher) removeFullValues(candidates []candidate, target *ranking.Segment) []candidate {
+	for _, kept := range s.top.hits {
+		if len(candidates) <= len(s.top.hits)/8 {
+			break
+		}
+		if int(kept.row.valueRank) != s.top.valueHits {
+			continue
+		}
+		s.timer.chargeTime(lookupNanoseconds + len(candidates)*postingNanoseconds)
+		if term := target.FindTerm(entity.TermKey(s.top.valueField.ID, kept.row.tag.ValueKey)); term != nil {
+			list := target.List(term)
+			remaining := removeListedBelow(candidates, &list, kept.score, target.Len())
+			s.skippedCount, candidates = s.skippedCount+len(candidates)-len(remaining), remaining
+		}
+	}
+	return candidates
+}
+
+// removeListedBelow removes the candidates that are in list and whose bounds are below score.
+func removeListedBelow(candidates []candidate, list *segment.List, score float64, rankCount int) []candidate {
+	position := int(candidates[0].rank) * len(list.Postings) / rankCount
+	return slices.DeleteFunc(candidates, func(next candidate) bool {
+		switch {
+		case next.bound >= score:
+			return false
+		case list.Bitmap != nil:
+			return list.Bitmap[next.rank/64]>>(next.rank%64)&1 != 0
+		}
+		position = min(findRank(list.Postings, position, next.rank), len(list.Postings)-1)
+		return list.Postings[position]&segment.RankMask == next.rank
+	})
+}
+
 // appendFullValueTerms appends the dictionary keys of the values whose cap rejects every score up to bound in the current group.
 func (s *searcher) appendFullValueTerms(terms []uint64, bound float64) []uint64 {
 	top := &s.current.top
@@ -61,14 +103,30 @@ func (s *searcher) appendFullValueTerms(terms []uint64, bound float64) []uint64 
 	return terms
 }
 
-// restartWithSkippedTerms restarts the traversal of the current group if it can skip more terms than before.
-// Every candidate that has been proposed must have been evaluated.
-func (s *searcher) restartWithSkippedTerms() {
-	previousCount := len(s.skippedTerms)
-	terms := s.appendFullValueTerms(s.skippedTerms[:0], s.queue[0].bound)
-	if len(terms) == 0 && s.head != nil && !s.hasLeftHead { // The head proposes no entity of another group.
+// skipMoreTerms plans the rest of the current group's traversal again if it can skip more terms than before: those of full
+// values and, if skipsEarlierSources is set, those of other groups. Every candidate that has been proposed must have been evaluated.
+func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
+	terms := s.appendFullValueTerms(s.spareTerms[:0], s.queue[0].bound)
+	isInHead := slices.ContainsFunc(s.queue, func(queued queuedTask) bool { return s.tasks[queued.index].plan == nil })
+	if skipsEarlierSources && (len(terms) > 0 || s.head == nil || s.hasLeftHead) { // The head proposes no entity of another group.
+		terms = s.appendEarlierSourceTerms(terms)
+	}
+	s.spareTerms = terms
+	if len(terms) <= len(s.skippedTerms) || (isInHead && !skipsEarlierSources) {
 		return
 	}
+	s.skippedTerms, s.spareTerms = terms, s.skippedTerms
+	var firstRanks []uint32
+	if isInHead {
+		s.head, s.memtableStart = nil, 0
+	} else {
+		firstRanks = s.listUnreadRanks()
+	}
+	s.resetTraversal()
+	s.queueSegments(firstRanks)
+}
+
+func (s *searcher) appendEarlierSourceTerms(terms []uint64) []uint64 {
 	for position := range s.current.positions[0] {
 		source := s.getSource(position)
 		if keys := s.scope.ResolveKeys(&source.Condition); source.Operator == query.OperatorIn && s.layout.Fields[source.Field].HasTerms() && len(terms)+keys.Len() <= maxEnumeratedKeys {
@@ -77,16 +135,25 @@ func (s *searcher) restartWithSkippedTerms() {
 			}
 		}
 	}
-	s.skippedTerms = terms
-	if len(terms) > previousCount {
-		s.head, s.memtableStart = nil, 0
-		s.beginTraversal()
+	return terms
+}
+
+// listUnreadRanks returns for each segment the first rank that a queued task has not read. No task reads the head.
+func (s *searcher) listUnreadRanks() []uint32 {
+	ranks := slices.Repeat([]uint32{math.MaxUint32}, len(s.view.Segments))
+	for _, queued := range s.queue {
+		target := s.tasks[queued.index].plan.segment
+		index := slices.Index(s.view.Segments, target)
+		ranks[index] = min(ranks[index], queued.order-target.RankOffset)
 	}
+	return ranks
 }
 
 // planSkippedTerms adds the clause for skippedTerms.
 func (s *searcher) planSkippedTerms(plan *segmentPlan) {
 	s.timer.chargeTime(len(s.skippedTerms) * lookupNanoseconds)
+	slices.Sort(s.skippedTerms)
+	plan.skippedTerms = s.skippedTerms
 	skipped := s.newClause(true)
 	for _, key := range s.skippedTerms {
 		if term := plan.segment.FindTerm(key); term != nil {

@@ -17,12 +17,13 @@ const (
 
 // traversal is the state of the best-first search over all segments.
 type traversal struct {
-	queue   taskQueue
-	tasks   []task
-	plans   pool[segmentPlan]
-	clauses pool[clause]
-	cursors pool[cursor]
-	terms   []*segment.Term
+	queue    taskQueue
+	tasks    []task
+	plans    pool[segmentPlan]
+	clauses  pool[clause]
+	cursors  pool[cursor]
+	sumScans pool[sumScan]
+	terms    []*segment.Term
 	// A candidate waits in proposed until no task has a higher bound. Then, unless it is excluded,
 	// it waits in eligible until there are enough to fill the result.
 	proposed, eligible, selected []candidate
@@ -134,6 +135,7 @@ func (s *searcher) resetTraversal() {
 	s.plans.reset()
 	s.clauses.reset()
 	s.cursors.reset()
+	s.sumScans.reset()
 }
 
 // queueSegments queues each segment from its element of firstRanks, or from its start if that is nil.
@@ -200,15 +202,29 @@ func (s *searcher) runTask() {
 			current.cursor = s.openCursor(current)
 		}
 		cursor := current.cursor
-		ranks, nanoseconds := cursor.readChunk(&s.scratch)
-		s.proposeRanks(cursor, ranks)
-		s.timer.chargeTime(nanoseconds + len(ranks)*columnNanoseconds)
+		s.timer.chargeTime(s.advanceCursor(cursor))
 		if cursor.nextRank >= plan.rankCount {
 			s.queue.pop()
 		} else {
 			s.queue.replaceFirst(current.prioritize(cursor.nextRank, first.index))
 		}
 	}
+}
+
+// advanceCursor proposes the next candidates of a cursor over a segment, and returns the estimated cost.
+func (s *searcher) advanceCursor(cursor *cursor) (nanoseconds int) {
+	earlierCount := len(s.proposed)
+	if cursor.sums != nil {
+		s.proposed, nanoseconds = cursor.proposeSums(s.proposed, s.top.threshold, &s.scratch)
+	} else {
+		ranks, chunkNanoseconds := cursor.readChunk(&s.scratch)
+		s.proposeRanks(cursor, ranks)
+		nanoseconds = chunkNanoseconds + len(ranks)*columnNanoseconds
+	}
+	if s.top.valueHits > 0 {
+		s.proposed = s.proposed[:earlierCount+len(s.removeFullValues(s.proposed[earlierCount:], cursor.segment))]
+	}
+	return nanoseconds
 }
 
 // losesAllTies reports whether the entries from rank on, which with boost can at best tie with the

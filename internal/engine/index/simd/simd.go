@@ -1,7 +1,7 @@
 // Package simd holds the inner loops of a search, each with AVX2 instructions and in portable Go.
 //
-// The loops read memory that is seldom cached, so AVX2 already reaches the bandwidth of a core, and
-// AVX-512 would gain little. Each exported function passes whole vectors to the assembly if the processor
+// Most of the loops read memory that is seldom cached, so AVX2 already reaches the bandwidth of a core. Those
+// that expand bits to bytes also have AVX-512 versions, whose mask registers do that. Each exported function passes whole vectors to the assembly if the processor
 // supports it, and the remainder to the portable function, which defines the result.
 package simd
 
@@ -58,6 +58,19 @@ func Intersect(output, left, right []uint64) {
 	}
 }
 
+// Unite adds the bits of the first words of added to words.
+func Unite(words, added []uint64) {
+	added = added[:len(words)]
+	start := 0
+	if hasAVX2 && len(words) >= wordsPerVector {
+		start = len(words) &^ (wordsPerVector - 1)
+		uniteAVX2(&words[0], &added[0], start)
+	}
+	for index := start; index < len(words); index++ {
+		words[index] |= added[index]
+	}
+}
+
 // CountZeroWords returns the number of zeros at the start of words.
 func CountZeroWords(words []uint64) (count int) {
 	if hasAVX2 && len(words) >= wordsPerVector && words[0] == 0 {
@@ -75,10 +88,18 @@ func AddSaturating(sum, weight uint8) uint8 { return uint8(min(uint(sum)+uint(we
 // AddWeight adds weight, as AddSaturating does, to the sums whose bits are set in words. sums has 64 elements for each word.
 func AddWeight(sums []uint8, words []uint64, weight uint8) {
 	sums = sums[:64*len(words)]
-	if hasAVX2 && len(words) > 0 {
+	switch {
+	case len(words) == 0:
+	case hasAVX512:
+		addWeightAVX512(&sums[0], &words[0], len(words), weight)
+	case hasAVX2:
 		addWeightAVX2(&sums[0], &words[0], len(words), weight)
-		return
+	default:
+		addWeightPortably(sums, words, weight)
 	}
+}
+
+func addWeightPortably(sums []uint8, words []uint64, weight uint8) {
 	for index, word := range words {
 		for ; word != 0; word &= word - 1 {
 			sum := &sums[64*index+bits.TrailingZeros64(word)]
@@ -90,10 +111,18 @@ func AddWeight(sums []uint8, words []uint64, weight uint8) {
 // KeepAtLeast clears the bits of words whose sums are below minimum. sums has 64 elements for each word.
 func KeepAtLeast(words []uint64, sums []uint8, minimum uint8) {
 	sums = sums[:64*len(words)]
-	if hasAVX2 && len(words) > 0 {
+	switch {
+	case len(words) == 0:
+	case hasAVX512:
+		keepAtLeastAVX512(&words[0], &sums[0], len(words), minimum)
+	case hasAVX2:
 		keepAtLeastAVX2(&words[0], &sums[0], len(words), minimum)
-		return
+	default:
+		keepAtLeastPortably(words, sums, minimum)
 	}
+}
+
+func keepAtLeastPortably(words []uint64, sums []uint8, minimum uint8) {
 	for index, word := range words {
 		for unread := word; unread != 0; unread &= unread - 1 {
 			bit := bits.TrailingZeros64(unread)

@@ -2,8 +2,11 @@ package simd
 
 import "golang.org/x/sys/cpu"
 
-// hasAVX2 is false under GODEBUG=cpu.avx2=off.
-var hasAVX2 = cpu.X86.HasAVX2
+// GODEBUG=cpu.avx2=off turns both off. The processors before VBMI lower their clocks for AVX-512.
+var (
+	hasAVX2   = cpu.X86.HasAVX2
+	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+)
 
 // Each count is positive, and a multiple of the elements in a vector.
 
@@ -14,6 +17,9 @@ func selectRanksAVX2(ranks, postings, signatures *uint32, count, targetCount int
 func intersectAVX2(output, left, right *uint64, count int)
 
 //go:noescape
+func uniteAVX2(words, added *uint64, count int)
+
+//go:noescape
 func countZeroWordsAVX2(words *uint64, count int) int
 
 //go:noescape
@@ -21,3 +27,9 @@ func addWeightAVX2(sums *uint8, words *uint64, wordCount int, weight uint8)
 
 //go:noescape
 func keepAtLeastAVX2(words *uint64, sums *uint8, wordCount int, minimum uint8)
+
+//go:noescape
+func addWeightAVX512(sums *uint8, words *uint64, wordCount int, weight uint8)
+
+//go:noescape
+func keepAtLeastAVX512(words *uint64, sums *uint8, wordCount int, minimum uint8)

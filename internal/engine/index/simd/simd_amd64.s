@@ -2,7 +2,7 @@
 #include "textflag.h"
 
 // The hardware prefetches within 4 KiB pages only, so the loops prefetch this many bytes ahead.
-#define AHEAD 1024
+#define AHEAD 2048
 
 TEXT ·selectRanksAVX2(SB), NOSPLIT, $0-64
 	MOVQ ranks+0(FP), DI
@@ -68,6 +68,23 @@ loop:
 	PREFETCHT0 AHEAD(BX)(CX*8)
 	VMOVDQU (SI)(CX*8), Y0
 	VPAND (BX)(CX*8), Y0, Y0
+	VMOVDQU Y0, (DI)(CX*8)
+	ADDQ $4, CX
+	CMPQ CX, R8
+	JLT  loop
+	VZEROUPPER
+	RET
+
+TEXT ·uniteAVX2(SB), NOSPLIT, $0-24
+	MOVQ words+0(FP), DI
+	MOVQ added+8(FP), SI
+	MOVQ count+16(FP), R8
+	XORQ CX, CX
+
+loop:
+	PREFETCHT0 AHEAD(SI)(CX*8)
+	VMOVDQU (SI)(CX*8), Y0
+	VPOR (DI)(CX*8), Y0, Y0
 	VMOVDQU Y0, (DI)(CX*8)
 	ADDQ $4, CX
 	CMPQ CX, R8
@@ -151,6 +168,47 @@ TEXT ·keepAtLeastAVX2(SB), NOSPLIT, $0-25
 loop:
 	KEEP_AT_LEAST(0, 0)
 	KEEP_AT_LEAST(4, 32)
+	ADDQ $8, DI
+	ADDQ $64, SI
+	DECQ CX
+	JNZ  loop
+	VZEROUPPER
+	RET
+
+TEXT ·addWeightAVX512(SB), NOSPLIT, $0-25
+	MOVQ sums+0(FP), DI
+	MOVQ words+8(FP), SI
+	MOVQ wordCount+16(FP), CX
+	MOVBLZX weight+24(FP), AX
+	VPBROADCASTB AX, Z0
+
+loop:
+	PREFETCHT0 AHEAD(SI)
+	KMOVQ (SI), K1
+	VMOVDQU8 (DI), Z1
+	VPADDUSB Z0, Z1, K1, Z1
+	VMOVDQU8 Z1, (DI)
+	ADDQ $8, SI
+	ADDQ $64, DI
+	DECQ CX
+	JNZ  loop
+	VZEROUPPER
+	RET
+
+#define NOT_LESS $5
+
+TEXT ·keepAtLeastAVX512(SB), NOSPLIT, $0-25
+	MOVQ words+0(FP), DI
+	MOVQ sums+8(FP), SI
+	MOVQ wordCount+16(FP), CX
+	MOVBLZX minimum+24(FP), AX
+	VPBROADCASTB AX, Z0
+
+loop:
+	VMOVDQU8 (SI), Z1
+	KMOVQ (DI), K1
+	VPCMPUB NOT_LESS, Z0, Z1, K1, K2
+	KMOVQ K2, (DI)
 	ADDQ $8, DI
 	ADDQ $64, SI
 	DECQ CX

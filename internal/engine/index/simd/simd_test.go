@@ -6,16 +6,17 @@ import (
 	"testing"
 )
 
-// forEachImplementation calls check with lengths around those of the vectors, with AVX2 if the processor has it and without.
+// forEachImplementation calls check with lengths around those of the vectors, with each instruction set that the processor has.
 func forEachImplementation(t *testing.T, check func(random *rand.Rand, length int)) {
-	defer func(previous bool) { hasAVX2 = previous }(hasAVX2)
-	for _, usesAVX2 := range []bool{hasAVX2, false} {
-		hasAVX2 = usesAVX2
+	supported := [...]bool{hasAVX2, hasAVX512}
+	defer func() { hasAVX2, hasAVX512 = supported[0], supported[1] }()
+	for _, used := range [][2]bool{supported, {hasAVX2, false}, {false, false}} {
+		hasAVX2, hasAVX512 = used[0], used[1]
 		random := rand.New(rand.NewPCG(1, 2))
 		for trial := range 2000 {
 			check(random, trial%70)
 			if t.Failed() {
-				t.Fatalf("trial %d with hasAVX2 = %t failed", trial, hasAVX2)
+				t.Fatalf("trial %d with hasAVX2 = %t and hasAVX512 = %t failed", trial, hasAVX2, hasAVX512)
 			}
 		}
 	}
@@ -59,6 +60,19 @@ func TestIntersect(t *testing.T) {
 		}
 		if Intersect(left[:length], left, right); !slices.Equal(left, expected) {
 			t.Errorf("Intersect gave %x, expected %x", left, expected)
+		}
+	})
+}
+
+func TestUnite(t *testing.T) {
+	forEachImplementation(t, func(random *rand.Rand, length int) {
+		words, added := drawValues[uint64](random, length+1), drawValues[uint64](random, length+1)
+		expected := slices.Clone(words)
+		for index, word := range added[:length] {
+			expected[index] |= word
+		}
+		if Unite(words[:length], added); !slices.Equal(words, expected) {
+			t.Errorf("Unite gave %x, expected %x", words, expected)
 		}
 	})
 }
