@@ -116,12 +116,11 @@ func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
 		return
 	}
 	s.skippedTerms, s.spareTerms = terms, s.skippedTerms
-	var firstRanks []uint32
 	if isInHead {
-		s.head, s.memtableStart = nil, 0
-	} else {
-		firstRanks = s.listUnreadRanks()
+		s.bypassHead()
+		return
 	}
+	firstRanks := s.listUnreadRanks()
 	s.resetTraversal()
 	s.queueSegments(firstRanks)
 }
