@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/base/prefetch"
 )
 
 // A term's cursor tells where its next posting goes. It is an index in Segment.postings, or denseFlag and
@@ -25,6 +26,27 @@ type inverter struct {
 	openWords  []uint64
 	// The ordinals of the sparse terms of one rank, and the numbers of its bitmaps.
 	sparse, dense []uint32
+	delayedStores
+}
+
+// delayedStores writes to random positions of postings, each after a prefetch that has had time to complete.
+// A processor commits stores in order, so their cache misses would hardly overlap.
+type delayedStores struct {
+	pending    [64]struct{ position, value uint32 } // Position 0 is unused, and takes the initial ones.
+	storeCount uint
+}
+
+func (d *delayedStores) store(postings []uint32, position, value uint32) {
+	oldest := &d.pending[d.storeCount%uint(len(d.pending))]
+	postings[oldest.position] = oldest.value
+	oldest.position, oldest.value, d.storeCount = position, value, d.storeCount+1
+	prefetch.Line(&postings[position])
+}
+
+func (d *delayedStores) flush(postings []uint32) {
+	for range d.pending {
+		d.store(postings, 0, 0)
+	}
 }
 
 // signedTerm is the length of a list with text signatures, above its TextBits. It is 0 for any other list.
@@ -57,12 +79,35 @@ func (s *Segment) invertOccurrences(terms []builderTerm, isWord []bool, chunks [
 	for index := range chunks {
 		for unread := chunks[index].Items; len(unread) > 0; rank++ {
 			end := slices.Index(unread, endOfRank)
+			v.prefetchTerms(unread[min(prefetchDistance, len(unread)):min(prefetchDistance+end+1, len(unread))])
 			v.addRank(rank, unread[:end])
 			unread = unread[end+1:]
 		}
 		chunks[index].Free()
 	}
+	v.flush(v.postings.Items)
 	v.fillDictionary(terms)
+}
+
+const (
+	// prefetchDistance is the number of ordinals by which prefetchTerms precedes addRank.
+	prefetchDistance = 48
+	// minRareOrdinal is the first ordinal whose cursor is probably not cached. Frequent terms occur early.
+	minRareOrdinal = 1 << 14
+)
+
+func (v *inverter) prefetchTerms(ordinals []uint32) {
+	if len(v.cursors) < 4*minRareOrdinal {
+		return
+	}
+	for _, ordinal := range ordinals {
+		if ordinal >= minRareOrdinal {
+			prefetch.Line(&v.cursors[ordinal])
+		}
+		if ordinal >= minRareOrdinal && len(v.signedTerms.Items) > 0 {
+			prefetch.Line(&v.signedTerms.Items[ordinal])
+		}
+	}
 }
 
 // suitsTextSignatures reports whether the ranks have words, and few enough. cursors holds the number of ranks of each term.
@@ -157,7 +202,8 @@ func (v *inverter) addRank(rank uint32, ordinals []uint32) {
 		if cursor == 0 {
 			next = posting
 		}
-		postings[cursor], cursors[ordinal] = posting, next
+		cursors[ordinal] = next
+		v.store(postings, cursor, posting)
 	}
 	if rank%64 == 63 || int(rank) == v.length-1 {
 		for number, word := range v.openWords {
@@ -174,7 +220,7 @@ func (v *inverter) storeTextSignatures(ordinals []uint32, denseBits uint32) {
 	if len(ordinals) > maxSignedWords {
 		for _, ordinal := range ordinals {
 			if term := terms[ordinal]; term != 0 {
-				postings[cursors[ordinal]+term.count()] = math.MaxUint32
+				v.store(postings, cursors[ordinal]+term.count(), math.MaxUint32)
 			}
 		}
 		return
@@ -195,7 +241,8 @@ func (v *inverter) storeTextSignatures(ordinals []uint32, denseBits uint32) {
 		for _, other := range signed[:count] {
 			signature |= uint32(other) &^ uint32(int64(other-shortest)>>63)
 		}
-		signed[index], postings[positions[index]] = term, signature
+		signed[index] = term
+		v.store(postings, positions[index], signature)
 	}
 }
 
