@@ -165,8 +165,6 @@ func (s *searcher) traverseGroup() {
 		count, nanoseconds := s.candidateCount-firstCount+s.skippedCount/skipsPerCandidate, s.timer.total-startNanoseconds
 		switch {
 		case isComplete || !s.hasTask():
-		case s.isHeadTooSlow():
-			s.bypassHead()
 		case count >= restartCount:
 			restartCount = 2 * count
 			s.skipMoreTerms(true)
@@ -184,9 +182,7 @@ func (s *searcher) traverseGroup() {
 func (s *searcher) proposeRound(targetCount int) {
 	end := s.timer.total + maxRoundNanoseconds
 	for len(s.proposed)+len(s.unboosted) < targetCount && s.timer.total < end && s.hasTask() {
-		if s.runTask(); s.isHeadTooSlow() {
-			return
-		}
+		s.runTask()
 	}
 }
 

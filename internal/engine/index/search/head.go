@@ -146,14 +146,6 @@ func (s *searcher) leaveHead() {
 	s.queueSegments(s.head.ResumeRanks)
 }
 
-// bypassHead restarts the traversal at the first ranks of the segments. Every candidate that has been proposed must have been evaluated.
-func (s *searcher) bypassHead() {
-	s.head, s.memtableStart = nil, 0
-	s.resetTraversal()
-	s.scannedCount = s.baseScan.topDepth
-	s.queueSegments(nil)
-}
-
 // reportHeadCosts tells the head's cache entry whether its length suited the search.
 func (s *searcher) reportHeadCosts() {
 	if s.reportsCosts {

@@ -18,10 +18,6 @@ const (
 	unknownSources = math.MaxUint64
 
 	minGroupStep = 64
-	// A sumScan is several times faster than a scan of the head, but opening its lists costs as much as
-	// maxSummedHeadEntries do. The first minSummedHeadEntries give it a threshold.
-	minSummedHeadEntries = 2048
-	maxSummedHeadEntries = 8192
 )
 
 // extendMasks computes the masks of the entries before depth.
@@ -101,15 +97,6 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 	} else {
 		s.queue.replaceFirst(queuedTask{bound: run.Bound(scan.depth) + maxBoost, index: s.queue[0].index})
 	}
-}
-
-// isHeadTooSlow reports whether the current group has so much of the head left to read that a sumScan of the segments is faster.
-func (s *searcher) isHeadTooSlow() bool {
-	if s.head == nil || !s.plan.SumsBoosts || s.baseScan.depth < minSummedHeadEntries {
-		return false
-	}
-	run, end := &s.head.Base, s.baseScan.depth+maxSummedHeadEntries
-	return end < len(run.Entries) && run.Bound(end)+s.sources.maxBoost >= s.top.threshold
 }
 
 // selectEntries returns the indexes of the masks from start on that have at least minCount sources, and whose first is in group.

@@ -116,11 +116,12 @@ func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
 		return
 	}
 	s.skippedTerms, s.spareTerms = terms, s.skippedTerms
+	var firstRanks []uint32
 	if isInHead {
-		s.bypassHead()
-		return
+		s.head, s.memtableStart = nil, 0
+	} else {
+		firstRanks = s.listUnreadRanks()
 	}
-	firstRanks := s.listUnreadRanks()
 	s.resetTraversal()
 	s.queueSegments(firstRanks)
 }
