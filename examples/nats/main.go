@@ -6,18 +6,24 @@
 //
 // No message is discarded. One that feeddb may accept later, as after a schema change, is delivered again.
 // One that it can never accept is moved to the dead-letter stream STREAM_rejected.
+// The consumer waits through an outage of NATS or of feeddb.
 package main
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
+	"log/slog"
+	"net/http"
+	"net/url"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,6 +32,8 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/sink"
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 )
@@ -41,9 +49,13 @@ var (
 const (
 	consumerName      = "feeddb"
 	deadLetterTimeout = 10 * time.Second
-	// logInterval is the least time between two log lines with the same error code.
-	logInterval = 10 * time.Second
+	reconnectDelay    = time.Second
 )
+
+// pullExpiry is twice the interval of the server's heartbeats, and the silence after which the consumer reconnects. Tests shorten it.
+var pullExpiry = jetstream.DefaultExpires
+
+var failureLog = sink.NewFailureLog(slog.Default())
 
 func main() {
 	flag.Parse()
@@ -60,6 +72,29 @@ func consumeSignals(ctx context.Context) error {
 		return err
 	}
 	defer database.Close()
+	for {
+		err := runSession(ctx, database)
+		if ctx.Err() != nil || isPermanent(err) {
+			return err
+		}
+		failureLog.LogFailure("waiting for NATS", err)
+		concurrency.Sleep(ctx, reconnectDelay)
+	}
+}
+
+// isPermanent reports whether err is caused by the flags or by a deletion. Anything else may be an outage.
+func isPermanent(err error) bool {
+	if refusal, ok := errors.AsType[*jetstream.APIError](err); ok {
+		return refusal.Code < http.StatusInternalServerError && refusal.Code != http.StatusRequestTimeout
+	}
+	_, isInvalidURL := errors.AsType[*url.Error](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isInvalidURL || isUntrusted || slices.ContainsFunc([]error{errStreamRecreated, jetstream.ErrConsumerDeleted, jetstream.ErrInvalidStreamName, nats.ErrAuthorization},
+		func(permanent error) bool { return errors.Is(err, permanent) })
+}
+
+// runSession consumes over one connection. To NATS, the next session is like a restart of the process.
+func runSession(ctx context.Context, database *client.Client) error {
 	connection, err := nats.Connect(*natsURL, nats.ReconnectBufSize(-1)) // A buffered pull request could reach a later stream.
 	if err != nil {
 		return err
@@ -81,7 +116,7 @@ func consumeSignals(ctx context.Context) error {
 		return err
 	}
 	lastLegacySequence := getLastLegacySequence(consumer)
-	messages, err := consumer.Messages()
+	messages, err := consumer.Messages(jetstream.PullExpiry(pullExpiry), jetstream.PullHeartbeat(pullExpiry/2))
 	if err != nil {
 		return err
 	}
@@ -93,8 +128,8 @@ func consumeSignals(ctx context.Context) error {
 	acknowledging.Go(func() { acknowledgeMessages(streams, stream.CachedInfo().Created, settled, stop) })
 	defer acknowledging.Wait()
 	defer close(settled)
-	writer := database.NewWriter(ctx, client.WriterOptions{})
-	results := &resultHandler{streams: streams, settled: settled, loggedAt: map[api.Code]time.Time{}}
+	writer := database.NewWriter(ctx, client.WriterOptions{Visibility: api.VisibilityEventual, BatchSize: 5000})
+	results := &resultHandler{streams: streams, settled: settled, replicaCount: stream.CachedInfo().Config.Replicas}
 	for {
 		message, err := messages.Next(jetstream.NextContext(ctx))
 		if err != nil {
@@ -155,26 +190,22 @@ func convertMessage(message jetstream.Msg, lastLegacySequence uint64) (api.Op, e
 type resultHandler struct {
 	streams jetstream.JetStream
 	settled chan<- jetstream.Msg // The queue of acknowledgeMessages.
-
-	mutex    sync.Mutex // Guards loggedAt.
-	loggedAt map[api.Code]time.Time
+	// replicaCount is that of the source. A dead letter is the only copy of its message, so it needs as many.
+	replicaCount int
 }
 
 // settleMessage acknowledges a message only once feeddb or the dead-letter stream has it.
 func (h *resultHandler) settleMessage(message jetstream.Msg, cause error) {
-	switch client.GetCode(cause) {
-	case api.CodeInvalidJSON, api.CodeMissingKey, api.CodeInvalidValue, api.CodeLimitExceeded, api.CodeOpIDExpired:
-		if failure, ok := errors.AsType[*client.OpError](cause); ok && failure.Outcome != api.OutcomeRefused {
-			break // An earlier attempt may have counted, and the next delivery may be acknowledged.
-		}
-		h.logFailure("goes to the dead-letter stream", message, cause)
+	// If an earlier attempt may have counted, the next delivery may be acknowledged.
+	if sink.ClassifyFailure(cause) == sink.Reject && !sink.MayBeApplied(cause) {
+		failureLog.LogFailure("a message goes to the dead-letter stream", cause, "message", fmt.Sprintf("%.200s", message.Data()))
 		cause = h.publishDeadLetter(message, cause)
 	}
 	if cause == nil {
 		h.settled <- message
 		return
 	}
-	h.logFailure("will be delivered again", message, cause)
+	failureLog.LogFailure("a message will be delivered again", cause, "message", fmt.Sprintf("%.200s", message.Data()))
 	if metadata, err := message.Metadata(); err == nil {
 		_ = message.NakWithDelay(min(time.Duration(metadata.NumDelivered)*time.Second, *ackTimeout))
 	}
@@ -185,10 +216,10 @@ func (h *resultHandler) publishDeadLetter(message jetstream.Msg, cause error) er
 	ctx, cancel := context.WithTimeout(context.Background(), deadLetterTimeout)
 	defer cancel()
 	name := *streamName + "_rejected"
-	_, err := h.streams.CreateStream(ctx, jetstream.StreamConfig{Name: name})
-	if err == nil || errors.Is(err, jetstream.ErrStreamNameAlreadyInUse) {
+	err := h.ensureDeadLetterStream(ctx, name)
+	if err == nil {
 		// A message near the server's max_payload has room for fewer headers.
-		for _, header := range []nats.Header{describeRejection(message, cause), {"Feeddb-Error": {string(client.GetCode(cause))}}, nil} {
+		for _, header := range []nats.Header{describeRejection(message, cause), {sink.HeaderError: {string(client.GetCode(cause))}}, nil} {
 			if _, err = h.streams.PublishMsg(ctx, &nats.Msg{Subject: name, Data: message.Data(), Header: header}); !errors.Is(err, nats.ErrMaxPayload) {
 				break
 			}
@@ -200,23 +231,23 @@ func (h *resultHandler) publishDeadLetter(message jetstream.Msg, cause error) er
 	return nil
 }
 
-// describeRejection returns the headers of a dead letter. Its outcome is unknown if an earlier delivery may have counted.
-func describeRejection(message jetstream.Msg, cause error) nats.Header {
-	outcome := api.OutcomeRefused
-	if _, wasSent := errors.AsType[*client.OpError](cause); wasSent {
-		if metadata, err := message.Metadata(); err != nil || metadata.NumDelivered > 1 {
-			outcome = api.OutcomeUnknown
-		}
+// ensureDeadLetterStream creates the stream, or adds the replicas that it lacks. Its other settings are the operator's.
+func (h *resultHandler) ensureDeadLetterStream(ctx context.Context, name string) error {
+	stream, err := h.streams.Stream(ctx, name)
+	if errors.Is(err, jetstream.ErrStreamNotFound) {
+		_, err = h.streams.CreateStream(ctx, jetstream.StreamConfig{Name: name, Replicas: h.replicaCount})
+	} else if err == nil && stream.CachedInfo().Config.Replicas < h.replicaCount {
+		config := stream.CachedInfo().Config
+		config.Replicas = h.replicaCount
+		_, err = h.streams.UpdateStream(ctx, config)
 	}
-	refusal, _ := errors.AsType[*api.Error](cause)
-	return nats.Header{"Feeddb-Error": {fmt.Sprintf("%.500s", refusal.Error())}, "Feeddb-Outcome": {string(outcome)}}
+	return err
 }
 
-func (h *resultHandler) logFailure(action string, message jetstream.Msg, cause error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if code := client.GetCode(cause); time.Since(h.loggedAt[code]) >= logInterval {
-		h.loggedAt[code] = time.Now()
-		log.Printf("message %.200q %s (logged once in %v for this cause): %v", message.Data(), action, logInterval, cause)
-	}
+// describeRejection returns the headers of a dead letter. Its outcome is unknown if an earlier delivery may have counted.
+func describeRejection(message jetstream.Msg, cause error) nats.Header {
+	_, wasSent := errors.AsType[*client.OpError](cause)
+	metadata, err := message.Metadata()
+	rejection := sink.NewRejection(cause, wasSent && (err != nil || metadata.NumDelivered > 1))
+	return nats.Header{sink.HeaderError: {rejection.FormatError()}, sink.HeaderOutcome: {string(rejection.Outcome)}}
 }
