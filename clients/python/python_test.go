@@ -2,31 +2,18 @@
 package python_test
 
 import (
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/feeddb/feeddb/clients/internal/toolchain"
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 )
 
-func requirePython(t *testing.T) {
-	if err := exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 11))").Run(); err != nil {
-		if os.Getenv("CI") == "" {
-			t.Skipf("python3 is absent or older than 3.11: %v", err)
-		}
-		t.Fatalf("CI requires python3 at version 3.11 or later: %v", err)
-	}
-	// Reading the directories makes 'go test' run again after a change to a Python file.
-	if err := filepath.WalkDir(".", func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestClientInstallsInANewVirtualEnvironmentWithoutAnIndex(t *testing.T) {
-	requirePython(t)
+	toolchain.RequirePython(t)
 	environment := t.TempDir()
 	python := filepath.Join(environment, "bin", "python")
 	for _, arguments := range [][]string{
@@ -44,7 +31,7 @@ func TestClientInstallsInANewVirtualEnvironmentWithoutAnIndex(t *testing.T) {
 }
 
 func TestPythonClient(t *testing.T) {
-	requirePython(t)
+	toolchain.RequirePython(t)
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none", TLS: true})
 	options := cluster.GetClientOptions("a")
 	command := exec.CommandContext(t.Context(), "python3", "-B", "-W", "error", "-m", "unittest", "discover", "--start-directory", "tests")

@@ -1,0 +1,82 @@
+export type Operand = string | number | bigint | boolean | Date;
+
+/** A candidate matches one of sources, all of filters, every word of text, one of ids, and nothing in exclude. An empty list matches nothing. */
+export interface QueryRequest {
+  collection: string;
+  rank_profile?: string;
+  limit?: number;
+  deadline_ms?: number;
+  viewer?: Viewer;
+  sources?: readonly Source[];
+  /** Whether a score has the highest boost of the matching sources, which is the default, or their sum. */
+  boost_mode?: "max" | "sum";
+  diversity?: Diversity;
+  filters?: readonly Filter[];
+  text?: string;
+  ids?: readonly string[];
+  exclude?: Exclude;
+  page_after?: PageAfter;
+  /** "" for the first page of a scroll, and then the next_cursor of the previous page. */
+  cursor?: string;
+  /** With "exclude", stale shards contribute nothing and are listed as missing. */
+  stale?: "include" | "exclude";
+  /** The fields of each hit. The default is every field that is not a set. */
+  fields?: readonly string[];
+  /** Needs the write token. */
+  include_deleted?: boolean;
+  explain?: boolean;
+}
+
+/** The entity whose sets in_viewer, not_in_viewer and viewer_fields refer to. */
+export interface Viewer {
+  collection: string;
+  id: string;
+  /** Fails the query if the viewer's shard is missing. The default is true if a filter has not_in_viewer. */
+  required?: boolean;
+}
+
+/** Selects candidates. One without a field matches everything. */
+export interface Source {
+  field?: string;
+  in?: readonly Operand[];
+  in_viewer?: string;
+  text?: string;
+  boost?: number;
+  /** Returned as the source of each hit that belongs to this source. */
+  name?: string;
+  max_hits?: number;
+}
+
+/** An absent value passes only not_in and not_in_viewer. */
+export interface Filter {
+  field: string;
+  in?: readonly Operand[];
+  not_in?: readonly Operand[];
+  in_viewer?: string;
+  not_in_viewer?: string;
+  gt?: Operand;
+  gte?: Operand;
+  lt?: Operand;
+  lte?: Operand;
+}
+
+/** At most max_hits hits of a page share a value of the keyword field. */
+export interface Diversity {
+  field: string;
+  max_hits: number;
+}
+
+/** Ids to leave out, given directly or as sets of the viewer. */
+export interface Exclude {
+  ids?: readonly string[];
+  viewer_fields?: readonly string[];
+}
+
+/** The last hit of the previous page. It may be passed whole, and only score and id are read. */
+export interface PageAfter {
+  score: number;
+  id: string;
+  shard?: number;
+  fields?: unknown;
+  source?: string;
+}
