@@ -26,14 +26,13 @@ var failedCallMutex sync.Mutex
 type failedCall struct {
 	eventsByQueue map[*eventQueue][]*storedEvent // In the order of the call.
 	eventCount    int
-	listedQueues  map[*eventQueue]bool // Those of the ops that the error listed.
 	// awaitedEvents are the listed ops without the invalid ones, unless all are invalid. It is never empty.
 	awaitedEvents []*storedEvent
 	// continuation is the first acknowledged op if all awaited ones precede it. A caller that repeats the
 	// whole call in parts sends it straight after rule 3 has begun to hold, so a call must not start with it.
 	continuation *storedEvent
-	// wasRefused is set once rule 4 has refused one of the ops. The caller may be repeating all in parts, so rule 3 no longer applies.
-	wasRefused bool
+	// isSplit is set once rule 4 has applied to one of the ops. The caller may be repeating all in parts, so rule 3 no longer applies.
+	isSplit bool
 }
 
 type eventState int
@@ -94,7 +93,7 @@ func cloneOps(ops []api.Op) []api.Op {
 
 // newFailedCall takes the ops of a call, each with its event, and records their outcomes.
 func newFailedCall(pending []pendingOp) *failedCall {
-	call := &failedCall{eventsByQueue: map[*eventQueue][]*storedEvent{}, eventCount: len(pending), listedQueues: map[*eventQueue]bool{}}
+	call := &failedCall{eventsByQueue: map[*eventQueue][]*storedEvent{}, eventCount: len(pending)}
 	hasValidListedOp := slices.ContainsFunc(pending, func(op pendingOp) bool { return !op.isAcknowledged && !op.isPermanent })
 	sharedCounts := map[*failedCall]int{}
 	for index := range pending {
@@ -111,12 +110,11 @@ func newFailedCall(pending []pendingOp) *failedCall {
 		call.eventsByQueue[event.queue] = append(call.eventsByQueue[event.queue], event)
 		if op.isAcknowledged {
 			event.state = eventAcknowledged
-			if firstAcknowledged == nil && !op.hasCallerOpID {
+			if firstAcknowledged == nil {
 				firstAcknowledged, call.continuation = event, event
 			}
 			continue
 		}
-		call.listedQueues[event.queue] = true
 		if !op.isPermanent || !hasValidListedOp {
 			call.awaitedEvents, call.continuation = append(call.awaitedEvents, event), nil
 		}
@@ -124,10 +122,23 @@ func newFailedCall(pending []pendingOp) *failedCall {
 	return call
 }
 
-// isComplete reports whether every awaited op has since been acknowledged.
+// isComplete reports whether every awaited op has since been sent by a call that succeeded, or that is complete itself.
 func (c *failedCall) isComplete() bool {
-	return !slices.ContainsFunc(c.awaitedEvents, func(event *storedEvent) bool { return event.state == eventListed || event.state == eventClaimed })
+	var lastChecked *failedCall
+	for _, event := range c.awaitedEvents {
+		if event.state == eventFinished {
+			continue
+		}
+		latest := event.calls[len(event.calls)-1] // It is later than c if it has acknowledged the op.
+		if event.state != eventAcknowledged || latest != lastChecked && !latest.isComplete() {
+			return false
+		}
+		lastChecked = latest
+	}
+	return true
 }
+
+func (e *storedEvent) isListed() bool { return e.state == eventListed }
 
 func (e *storedEvent) isClaimable() bool {
 	return e.state == eventListed || e.state == eventAcknowledged

@@ -82,7 +82,7 @@ func claimEvents(pending []pendingOp) error {
 		}
 	}
 	for _, queue := range queues {
-		match.assignEvents(queue, queue.events, func(event *storedEvent) bool { return event.state == eventListed })
+		match.assignEvents(queue, queue.events, (*storedEvent).isListed)
 	}
 	released, err := match.listReleasedEvents(pending)
 	if err != nil {
@@ -132,7 +132,7 @@ func (m *eventMatch) hasAllOps(call *failedCall) bool {
 		if mayBeLogged && copyCount < len(events) {
 			return false
 		}
-		hasListedOp = hasListedOp || copyCount > 0 && call.listedQueues[queue]
+		hasListedOp = hasListedOp || copyCount > 0 && slices.ContainsFunc(events, (*storedEvent).isListed)
 	}
 	return hasListedOp && !m.checkComplete(call)
 }
@@ -160,14 +160,10 @@ func (m *eventMatch) checkComplete(call *failedCall) bool {
 
 // listReleasedEvents applies rules 3 and 4 to the marked ops that have no event.
 func (m *eventMatch) listReleasedEvents(pending []pendingOp) (released []*storedEvent, err error) {
-	// An acknowledged op with the caller's id counts once in any call, so the next op decides.
-	firstIndex := slices.IndexFunc(pending, func(op pendingOp) bool {
-		return !op.hasCallerOpID || op.mark == nil || !slices.ContainsFunc(op.mark.queue.events, func(event *storedEvent) bool { return event.state == eventAcknowledged })
-	})
 	isChecked := map[*eventQueue]bool{}
 	for index := range pending {
 		op := &pending[index]
-		if op.mark == nil || op.isChanged || op.event != nil || op.hasCallerOpID || isChecked[op.mark.queue] {
+		if op.mark == nil || op.isChanged || op.event != nil || isChecked[op.mark.queue] {
 			continue
 		}
 		isChecked[op.mark.queue] = true
@@ -176,14 +172,17 @@ func (m *eventMatch) listReleasedEvents(pending []pendingOp) (released []*stored
 				continue
 			}
 			isAmbiguous := func(call *failedCall) bool {
-				return call.wasRefused || !m.checkComplete(call) || index == firstIndex && event == call.continuation
+				return call.isSplit || !m.checkComplete(call) || index == 0 && event == call.continuation
 			}
 			if !slices.ContainsFunc(event.calls, isAmbiguous) {
 				released = append(released, event)
 				continue
 			}
 			for _, call := range event.calls {
-				call.wasRefused = true
+				call.isSplit = true
+			}
+			if op.hasCallerOpID { // It counts once in any call.
+				continue
 			}
 			err = cmp.Or(err, newAmbiguousReuseError(index, op.id, "was acknowledged in a failed Write, which this call does not repeat whole. "+
 				"Leave it out, or clear its OpID for a new event. A Batch can be sent any number of times"))

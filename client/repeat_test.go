@@ -184,6 +184,21 @@ func TestDecodedOpIsRefusedAfterASuccess(t *testing.T) {
 	}
 }
 
+func TestAcknowledgedOpStaysAmbiguousWhileARepetitionMayBeInProgress(t *testing.T) {
+	ops := []api.Op{newView("v0"), newView("v1"), newView("v2")}
+	failWrite(t, ops[1:], "ua", time.Now())
+	failWrite(t, ops[:2], "ua", time.Now()) // It acknowledges the listed op of the first call, and is incomplete itself.
+	if _, err := prepareOps([]api.Op{ops[0], ops[2]}); !errors.Is(err, ErrAmbiguousReuse) {
+		t.Errorf("after a failed resend: error = %v, expected ErrAmbiguousReuse", err)
+	}
+	client, ops := newTestClient(t, Options{}, newFakeRouter().ServeHTTP), []api.Op{newView("v0"), newView("v1"), newView("v2")}
+	ops[1].OpID = NewOpID()
+	failWrite(t, ops, "aau", time.Now())
+	if err := client.Write(t.Context(), ops[1:]...); err != nil || !errors.Is(client.Write(t.Context(), ops[0]), ErrAmbiguousReuse) {
+		t.Errorf("after a part with the caller's id: error = %v, expected none, and then ErrAmbiguousReuse", err)
+	}
+}
+
 func TestCorrectedCallThatFailsAgainCanBeRepeatedWhole(t *testing.T) {
 	ops := []api.Op{newView("v0"), newView("v1"), newView("v2")}
 	failWrite(t, ops, "aur", time.Now())

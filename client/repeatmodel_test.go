@@ -56,8 +56,9 @@ func (m *repeatModel) writeOps(indexes []int, outcomes string) error {
 	for offset, index := range indexes {
 		op := &pending[offset]
 		op.isAcknowledged = outcomes == "" || outcomes[offset] == 'a'
+		op.mayBeLogged = op.mayBeLogged || op.isAcknowledged || outcomes[offset] == 'u'
 		if (op.isAcknowledged || outcomes[offset] == 'u') && !slices.Contains(m.appliedIDs, op.opID) {
-			op.mayBeLogged, m.appliedIDs, m.appliedIndexes = true, append(m.appliedIDs, op.opID), append(m.appliedIndexes, index)
+			m.appliedIDs, m.appliedIndexes = append(m.appliedIDs, op.opID), append(m.appliedIndexes, index)
 		}
 	}
 	if outcomes == "" {

@@ -93,6 +93,16 @@ class RepeatTest(unittest.TestCase):
             self.write_ops(ops[:1])
             self.assertEqual(len(self.op_ids), op_count + 1)
 
+    def test_acknowledged_op_stays_ambiguous_while_a_repetition_may_be_in_progress(self) -> None:
+        ops = [self.view.copy() for _ in range(3)]
+        self.write_ops(ops[1:], "unknown", "acknowledged")
+        self.write_ops(ops[:2], "unknown", "acknowledged")
+        self.assertRaises(feeddb.AmbiguousReuseError, self.write_ops, [ops[0], ops[2]])
+        ops = [self.view.copy(), {**self.view, "op_id": feeddb.generate_op_id()}, self.view.copy()]
+        self.write_ops(ops, "acknowledged", "acknowledged", "unknown")
+        self.write_ops(ops[1:])
+        self.assertRaises(feeddb.AmbiguousReuseError, self.write_ops, ops[:1])
+
     def test_corrected_call_that_fails_again_can_be_repeated_whole(self) -> None:
         ops = [self.view.copy() for _ in range(3)]
         self.write_ops(ops, "acknowledged", "unknown", "refused")

@@ -65,7 +65,6 @@ class OpResult:
 
     event: StoredEvent
     is_invalid: bool
-    has_caller_op_id: bool
 
 
 class FailedCall:
@@ -84,14 +83,13 @@ class FailedCall:
         self.event_count = len(results)
         self.events_by_queue: dict[EventQueue, list[StoredEvent]] = {}  # In the order of the call.
         listed = [result for result in results if result.event.state is EventState.LISTED]
-        self.listed_queues = {result.event.queue for result in listed}
         awaited = [result for result in listed if not result.is_invalid] or listed
         self.awaited_events = [result.event for result in awaited]
         # The first acknowledged op if all awaited ones precede it. A caller that repeats the whole call in
         # parts sends it straight after rule 3 has begun to hold, so a call must not start with it.
         self.continuation: StoredEvent | None = None
-        # Set once rule 4 has refused an op. The caller may be repeating all in parts, so rule 3 no longer applies.
-        self.was_refused = False
+        # Set once rule 4 has applied to an op. The caller may be repeating all in parts, so rule 3 no longer applies.
+        self.is_split = False
 
         shared_counts = Counter(earlier for result in results for earlier in result.event.calls)
         follows_awaited_ops, has_acknowledged_op = False, False
@@ -101,10 +99,13 @@ class FailedCall:
             event.calls.append(self)
             event.call_id = results[0].event.op_id
             self.events_by_queue.setdefault(event.queue, []).append(event)
-            if event.state is EventState.ACKNOWLEDGED and not (result.has_caller_op_id or has_acknowledged_op):
+            if event.state is EventState.ACKNOWLEDGED and not has_acknowledged_op:
                 has_acknowledged_op, self.continuation = True, event if follows_awaited_ops else None
             follows_awaited_ops |= result in awaited[-1:]
 
     def is_complete(self) -> bool:
-        """Report whether every awaited op has since been acknowledged."""
-        return all(event.state in (EventState.ACKNOWLEDGED, EventState.FINISHED) for event in self.awaited_events)
+        """Report whether every awaited op has since been sent by a call that succeeded, or that is complete itself."""
+        unfinished = [event for event in self.awaited_events if event.state is not EventState.FINISHED]
+        if any(event.state is not EventState.ACKNOWLEDGED for event in unfinished):
+            return False
+        return all(later.is_complete() for later in {event.calls[-1] for event in unfinished})

@@ -93,7 +93,7 @@ class _EventMatch:
                 return False
             if copy_count < len(events) and any(event.may_be_logged for event in events):
                 return False
-            has_listed_op |= copy_count > 0 and queue in call.listed_queues
+            has_listed_op |= copy_count > 0 and any(event.state is EventState.LISTED for event in events)
         return has_listed_op and not self._is_complete(call)
 
     def _assign_events(self, queue: EventQueue, events: list[StoredEvent]) -> None:
@@ -104,35 +104,31 @@ class _EventMatch:
                     self.events[pending] = event
                     self._matched_events.add(event)
 
-    def _list_acknowledged_events(self, pending: PendingOp) -> list[StoredEvent]:
-        events = self._queues[pending].events if pending in self._queues else []
-        return [event for event in events if event.state is EventState.ACKNOWLEDGED]
-
     def _is_released(self, event: StoredEvent, is_first_op: bool) -> bool:
         return bool(event.calls) and not any(
-            call.was_refused or not self._is_complete(call) or (is_first_op and event is call.continuation)
+            call.is_split or not self._is_complete(call) or (is_first_op and event is call.continuation)
             for call in event.calls
         )
 
     def list_released_events(self, pending_ops: list[PendingOp]) -> list[StoredEvent]:
         """Apply rules 3 and 4 to the ops that have no event."""
         released, ambiguous_indexes = [], []
-        checked_queues: set[EventQueue | None] = {None}
-        is_first_op = True
+        checked_queues: set[EventQueue] = set()
         for index, pending in enumerate(pending_ops):
-            if pending.has_caller_op_id:  # If it was acknowledged, it counts once in any call, so the next op decides.
-                is_first_op = is_first_op and bool(self._list_acknowledged_events(pending))
+            queue = self._queues.get(pending)
+            if queue is None or pending in self.events or queue in checked_queues:
                 continue
-            if pending not in self.events and self._queues.get(pending) not in checked_queues:
-                checked_queues.add(self._queues[pending])
-                for event in set(self._list_acknowledged_events(pending)) - self._matched_events:
-                    if self._is_released(event, is_first_op):
-                        released.append(event)
-                        continue
+            checked_queues.add(queue)
+            for event in queue.events:
+                if event.state is not EventState.ACKNOWLEDGED or event in self._matched_events:
+                    continue
+                if self._is_released(event, is_first_op=index == 0):
+                    released.append(event)
+                    continue
+                for call in event.calls:
+                    call.is_split = True
+                if not pending.has_caller_op_id:  # Such an op counts once in any call.
                     ambiguous_indexes.append(index)
-                    for call in event.calls:
-                        call.was_refused = True
-            is_first_op = False
         if ambiguous_indexes:
             raise AmbiguousReuseError(
                 f"ops[{ambiguous_indexes[0]}] was acknowledged in a failed write, which this call does not repeat "
@@ -185,7 +181,7 @@ class WriteCall:
         with _LOCK:
             self._remove_finished_events()
             results = [
-                OpResult(self._store_event(pending, now_ms), pending.is_permanent, pending.has_caller_op_id)
+                OpResult(self._store_event(pending, now_ms), pending.is_permanent)
                 for pending, op in self._ops.items()
                 if isinstance(op, MutableMapping) and isinstance(pending.op_id, str)
             ]
