@@ -128,6 +128,9 @@ func (c *Client) exchange(ctx context.Context, url string, outgoing request) (re
 	if outgoing.changeID != "" {
 		httpRequest.Header.Set(api.HeaderChangeID, outgoing.changeID)
 	}
+	if id, hasID := ctx.Value(requestIDKey{}).(string); hasID {
+		httpRequest.Header.Set(api.HeaderRequestID, id)
+	}
 	if c.options.Token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}

@@ -40,6 +40,15 @@ class ClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(feeddb.ApiError, "version_mismatch"):
             self.client.put_schema(self.collection, SCHEMA, if_version=0)
 
+    def test_request_id_is_sent_within_its_block_if_it_is_printable(self) -> None:
+        for request_id, expected in ("trace 7", "trace 7"), ("a\r\nb", None):
+            with feeddb.use_request_id(request_id):
+                self.assertEqual(self.client.query(self.collection, deadline_ms=DEADLINE_MS).request_id, expected)
+        with feeddb.use_request_id("r1"), self.assertRaises(feeddb.ApiError) as caught:
+            self.client.get_schema("absent")
+        self.assertEqual(caught.exception.request_id, "r1")
+        self.assertIsNone(self.client.query(self.collection, deadline_ms=DEADLINE_MS).request_id)
+
     def test_decayed_counter_and_rate(self) -> None:
         divisor: feeddb.Divisor = {"weights": {"views": 1}, "prior": 1}
         schema: feeddb.Schema = {

@@ -31,7 +31,7 @@ export interface TlsOptions {
 export interface CallOptions {
   /** Ends the call. A write then throws a WriteError, and any other call a TransportError. */
   signal?: AbortSignal;
-  /** Sent as X-Request-Id. */
+  /** Sent as X-Request-Id, by which the slow query log names the request. It is ignored unless it is printable ASCII. */
   requestId?: string;
 }
 

@@ -79,7 +79,7 @@ export class Transport {
     const path = url.pathname.replace(/\/+$/, "") + request.path;
     const description = `${method} ${url.origin}${path}`;
     const { hostname, port } = urlToHttpOptions(url);
-    const headers = { ...this.#headers, ...request.headers, ...(requestId && { "x-request-id": requestId }) };
+    const headers = { ...this.#headers, ...request.headers, ...(requestId && /^[ -~]+$/.test(requestId) && { "x-request-id": requestId }) };
     const agent = isSecure ? this.#httpsAgent : this.#httpAgent;
     return new Promise((resolve) => {
       const outgoing = (isSecure ? https : http).request({ hostname, port, method, path, headers, agent, signal });

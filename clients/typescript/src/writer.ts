@@ -106,7 +106,7 @@ class Partition {
         if (op.isAcknowledged) op.resolve(op.entityState);
         else op.reject(new WriteError([describeFailure(op, 0)]));
       }
-    } catch (error) { // An invalid option, such as a requestId that no header can hold.
+    } catch (error) { // An invalid option, such as a signal that is no AbortSignal.
       for (const op of ops) op.reject(error);
     }
     this.#completedCount += ops.length;

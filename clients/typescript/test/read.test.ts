@@ -41,7 +41,7 @@ test("a missing shard is read in another region, unless the cause is an overload
 test("a degraded answer throws unless it is allowed, and scrolling does not end silently", async (t) => {
   const router = await startRouter(t, ({ headers }) => [200, PARTIAL_ANSWER, { "x-request-id": String(headers["x-request-id"]) }]);
   const client = new Client({ urls: router.url });
-  await assert.rejects(client.query(QUERY), DegradedError);
+  await assert.rejects(client.query(QUERY, { requestId: "a\r\nb" }), DegradedError);
   assert.equal((await client.query(QUERY, { allowDegraded: true, requestId: "r1" })).requestId, "r1");
   await assert.rejects(collectValues(client.scrollPages(QUERY, { allowDegraded: true })), { code: "shard_missing" });
   assert.deepEqual(router.requests.slice(2).map(({ body }) => body.cursor), ["", "c", "c"]);

@@ -5,6 +5,7 @@ from ._batch import Batch
 from ._client import Client
 from ._errors import AmbiguousReuseError, ApiError, DegradedError, FeedDBError, TransportError, WriteError, WriteFailure
 from ._op_id import derive_op_id, generate_op_id
+from ._request_id import use_request_id
 from ._requests import (
     DecayedIncrement,
     DecayedValue,
@@ -57,4 +58,5 @@ __all__ = [
     "WriteResult",
     "derive_op_id",
     "generate_op_id",
+    "use_request_id",
 ]

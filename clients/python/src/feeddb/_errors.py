@@ -14,7 +14,7 @@ class ApiError(FeedDBError):
     """An error from a router, or a proxy's refusal. The code is stable; the message is not.
 
     If the response has the coverage keys, as with the code shard_missing, coverage holds them.
-    request_id is the response's X-Request-Id, which the router's logs have too.
+    request_id is the response's X-Request-Id.
     """
 
     def __init__(

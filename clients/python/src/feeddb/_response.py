@@ -11,6 +11,7 @@ from typing import Any
 from ._answers import parse_coverage
 from ._errors import ApiError, TransportError
 from ._export import ExportPage, parse_export_page
+from ._request_id import REQUEST_ID_HEADER
 
 CHANGE_ID_HEADER = "Feeddb-Change-Id"
 _REGION_FAILURE_CODES = ("shard_missing", "replicas_unavailable", "outcome_unknown", "schema_leader_unreachable")
@@ -85,7 +86,7 @@ def read_response(response: http.client.HTTPResponse) -> Response:
     retry_after_s = float(retry_after) if retry_after.isdecimal() else 0.0
     try:
         body, cluster_time_ms = dict(_decode_json(text)), int(response.getheader("Feeddb-Time", "0"))
-        request_id = response.getheader("X-Request-Id")
+        request_id = response.getheader(REQUEST_ID_HEADER)
         error = None if status == HTTPStatus.OK else _parse_error(status, body, request_id)
         change_id = response.getheader(CHANGE_ID_HEADER, "")
         return Response(body, error, retry_after_s, is_unready, status, cluster_time_ms, None, change_id, request_id)

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import TransportError
+from ._request_id import REQUEST_ID_HEADER, current_request_id
 from ._response import CHANGE_ID_HEADER, Response, is_refusal, read_response
 
 PROBE_INTERVAL_S = 1.0  # Between two requests for an unavailable router's /readyz, and their timeout.
@@ -164,6 +165,8 @@ class Transport:
         headers = {**self._headers, "Feeddb-Expires": str(expiry_ms)} if expiry_ms else self._headers
         if change_id:
             headers = {**headers, CHANGE_ID_HEADER: change_id}
+        if request_id := current_request_id.get():
+            headers = {**headers, REQUEST_ID_HEADER: request_id}
         try:
             if connection.sock is None:
                 connection.connect()
