@@ -131,7 +131,7 @@ func (m *Machine) advanceBarrier(barrier *barrier, awaitsUncommitted bool) (isPa
 // getLastReceived returns the sequence of the last entry that is appended or in the reorder buffer.
 func (s *streamState) getLastReceived() uint64 {
 	sequence := s.appended
-	for index := range s.outOfOrderRuns { // A relayed run can arrive after a later one from the origin.
+	for index := range s.outOfOrderRuns {
 		sequence = max(sequence, s.outOfOrderRuns[index].lastSequence())
 	}
 	return sequence

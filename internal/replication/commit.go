@@ -109,13 +109,17 @@ func (m *Machine) appendRun(stream *streamState, run *Run, pipelineID Pipeline) 
 	stream.appended, stream.pipeline = run.lastSequence(), pipelineID
 }
 
-// tryAppendRun appends the new entries of a run. It returns false if they cannot be appended yet:
-// they follow a gap, or the stream has unapplied entries in the other pipeline.
+// canBeExtendedBy is false if run follows a gap, or the stream has unapplied entries in another pipeline.
+func (s *streamState) canBeExtendedBy(run *Run, pipelineID Pipeline) bool {
+	return run.after <= s.appended && s.getPreceding(pipelineID) == s.appended
+}
+
+// tryAppendRun appends the new entries of a run. It returns false if they cannot be appended yet.
 func (m *Machine) tryAppendRun(stream *streamState, run *Run, pipelineID Pipeline) bool {
 	if run.lastSequence() <= stream.appended {
 		return true
 	}
-	if run.after > stream.appended || stream.appended > stream.applied && stream.pipeline != pipelineID {
+	if !stream.canBeExtendedBy(run, pipelineID) {
 		return false
 	}
 	run.trim(stream.appended, run.lastSequence())
@@ -202,7 +206,7 @@ func (m *Machine) collectRuns(batch *Batch) {
 }
 
 func (b *Batch) getRun(a *appendedRun) Run {
-	return Run{a.slot, a.origin, a.after, a.through - a.after, b.Record[a.dataStart:a.dataEnd], a.isPacked}
+	return Run{slot: a.slot, origin: a.origin, after: a.after, count: a.through - a.after, data: b.Record[a.dataStart:a.dataEnd], isPacked: a.isPacked}
 }
 
 func (a *appendedRun) isForStore() bool {

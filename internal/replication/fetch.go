@@ -33,6 +33,8 @@ type Fetch struct {
 	sentAt    time.Duration
 	streams   []*streamState
 	intervals []byte
+	// ordersSets is set if a replica in the request holds counter sets.
+	ordersSets bool
 }
 
 func (p *peer) abandonFetches() {
@@ -134,7 +136,7 @@ func (m *Machine) planLogFetches(replica *replica) {
 func (m *Machine) planFullFetches(replica *replica, rotation int) {
 	var previous *link
 	for _, stream := range replica.streams {
-		if stream.appended >= stream.overdue || stream.isFetching {
+		if stream.appended >= stream.overdue || stream.isFetching || stream.heldSet != nil {
 			continue
 		}
 		if source := m.chooseSource(stream, previous); source != nil {
@@ -201,6 +203,7 @@ func (m *Machine) addToFetch(source *link, stream *streamState, pipeline Pipelin
 	}
 	if fetch := peer.fetches[kind]; fetch.Body == nil {
 		fetch.streams, stream.isFetching = append(fetch.streams, stream), true
+		fetch.ordersSets = fetch.ordersSets || m.ordersSets(stream.replica)
 		fetch.intervals = interval{source.getKey(), stream.origin, stream.appended, stream.remotes[source.index].committed}.appendTo(fetch.intervals)
 	}
 }
@@ -232,9 +235,12 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 			continue
 		}
 		stream := replica.getStream(run.origin)
-		if m.tryAppendRun(stream, run, fetch.Pipeline) {
+		if m.tryAppendOrdered(stream, run, fetch.Pipeline) {
 			m.drainReorderBuffer(stream)
 			m.needsFetchPlan = true
+		} else if stream.heldSet != nil {
+			run.unpack()
+			m.reorderBuffer.add(now, stream, *run)
 		}
 	}
 }

@@ -114,6 +114,7 @@ type Machine struct {
 	replyDueAt    deadline // Of the first of delayedWrites to end.
 	hedgedAt      time.Duration
 	reorderBuffer reorderBuffer
+	heldStreams   []*streamState
 	relayableSize int // In bytes, of the relayableRun of all streams.
 	downloadCount int
 	copyLimit     int // The argument of SetCopyLimit.
@@ -203,6 +204,7 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 		m.acknowledgeWrites()
 	}
 	m.releaseDelayedWrites()
+	m.releaseHeldSets()
 	if m.needsFetchPlan {
 		m.planFetches()
 	}

@@ -129,3 +129,18 @@ func (p *ReadPlan) CollectPacks(readPack func(id StreamID, after uint64) (pack.P
 	}
 	return runs
 }
+
+// unpack makes the run a plain one, so that its parts can be logged without the whole pack. A pack that does not decode stays as it is.
+func (r *Run) unpack() {
+	if !r.isPacked {
+		return
+	}
+	var data []byte
+	for entry, err := range r.Entries() {
+		if err != nil {
+			return
+		}
+		data = appendEntry(data, entry.Timestamp, entry.Payload)
+	}
+	r.data, r.isPacked = data, false
+}

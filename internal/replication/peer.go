@@ -52,7 +52,8 @@ type peer struct {
 	messageDueAt  deadline
 	messageSentAt time.Duration
 	pushes        pushBuffer
-	isPushAwaited bool // A write in pushes expects its first confirmation from this peer.
+	linksWithSet  []*link // Those for which a counter set was queued since the last message.
+	isPushAwaited bool    // A write in pushes expects its first confirmation from this peer.
 	awaitedPushAt time.Duration
 	// confirmations holds the members of dirtyPositions whose entries the peer has pushed.
 	confirmations   []*streamState
@@ -169,6 +170,7 @@ func (m *Machine) sendMessage(peer *peer) {
 	if peer.isFullStateDue && m.isReachable(peer) {
 		m.repeatUncommittedPushes(peer)
 	}
+	m.completeRelays(peer)
 	pushes := m.takePushes(peer, &header)
 	if m.isReachable(peer) {
 		peer.sentSequence++

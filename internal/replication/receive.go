@@ -220,7 +220,7 @@ func (m *Machine) receivePushedRun(link *link, run *pushedRun, isAwaited bool) {
 	if !run.isRelayed {
 		link.pushedStream, stream.originPeer, stream.isAwaitedByOrigin = stream, link.peer, isAwaited
 	}
-	if !m.tryAppendRun(stream, &run.Run, PipelineLive) {
+	if !m.tryAppendOrdered(stream, &run.Run, PipelineLive) {
 		m.reorderBuffer.add(m.now, stream, run.Run)
 	} else if len(stream.outOfOrderRuns) > 0 {
 		m.drainReorderBuffer(stream)

@@ -47,6 +47,8 @@ type Run struct {
 	data   []byte
 	// If isPacked is set, data is a whole pack, which may hold more entries on either side.
 	isPacked bool
+	// hasNoCounterSet is set by Fetch.InspectRuns. It is not encoded.
+	hasNoCounterSet bool
 }
 
 // Shard returns the shard of the entries.

@@ -1,8 +1,10 @@
 package replication
 
+import "slices"
+
 // A counter set subtracts the increments that its origin has applied, so a replica that applied the set first would read
 // too low. The origin therefore pushes, ahead of the set, the entries of other origins that the peer has not reported.
-// Nothing waits for a relayed entry, and one that is not relayed still arrives by its origin's push or by a fetch.
+// An entry that is not relayed still arrives by its origin's push or by a fetch, for which the peer holds the set (setorder.go).
 
 // maxRelayableSize bounds, in bytes, the sum of relayableRun over all streams.
 const maxRelayableSize = 16 << 20
@@ -60,7 +62,22 @@ func (m *Machine) canRelay(link *link, stream *streamState) bool {
 func (m *Machine) relayEntries(replica *replica) {
 	for _, link := range replica.links {
 		m.relayEntriesTo(link)
+		if link.isFull() && m.isReachable(link.peer) && !slices.Contains(link.peer.linksWithSet, link) {
+			link.peer.linksWithSet = append(link.peer.linksWithSet, link)
+		}
 	}
+}
+
+// completeRelays precedes a message to peer. If that may have a counter set, it gets all positions, up to which the peer
+// holds the set, and the entries that were committed since the set was queued.
+func (m *Machine) completeRelays(peer *peer) {
+	for _, link := range peer.linksWithSet {
+		if slices.Contains(link.replica.links, link) { // A new layout replaces the links.
+			m.relayEntriesTo(link)
+		}
+		peer.positionsSentAt = -TickInterval
+	}
+	peer.linksWithSet = peer.linksWithSet[:0]
 }
 
 func (m *Machine) relayEntriesTo(link *link) {

@@ -1,13 +1,16 @@
 package replication
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	maxReorderBufferSize = 8 << 20
 	maxReorderBufferAge  = 3 * time.Second
 )
 
-// reorderBuffer holds pushed runs that follow a gap. A fetch always ends a round trip behind its stream's
+// reorderBuffer holds pushed runs that follow a gap, and the runs from a held counter set on. A fetch always ends a round trip behind its stream's
 // origin, so without this buffer a busy stream would never return to the live pipeline.
 // Dropping it is safe: the entries are fetched instead.
 type reorderBuffer struct {
@@ -30,7 +33,11 @@ func (b *reorderBuffer) add(now time.Duration, stream *streamState, run Run) {
 	b.deferredCount += run.Len()
 	b.data = append(b.data, run.data...)
 	run.data = b.data[len(b.data)-len(run.data):]
-	stream.outOfOrderRuns = append(stream.outOfOrderRuns, run)
+	index := len(stream.outOfOrderRuns)
+	for index > 0 && stream.outOfOrderRuns[index-1].after > run.after {
+		index--
+	}
+	stream.outOfOrderRuns = slices.Insert(stream.outOfOrderRuns, index, run)
 }
 
 func (b *reorderBuffer) expire(now time.Duration) {
@@ -48,7 +55,7 @@ func (b *reorderBuffer) clear() {
 
 // drainReorderBuffer appends the buffered runs that no longer follow a gap.
 func (m *Machine) drainReorderBuffer(stream *streamState) {
-	for len(stream.outOfOrderRuns) > 0 && m.tryAppendRun(stream, &stream.outOfOrderRuns[0], PipelineLive) {
+	for len(stream.outOfOrderRuns) > 0 && m.tryAppendOrdered(stream, &stream.outOfOrderRuns[0], PipelineLive) {
 		stream.outOfOrderRuns = stream.outOfOrderRuns[1:]
 	}
 }

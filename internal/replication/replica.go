@@ -180,6 +180,9 @@ type streamState struct {
 	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
 	isFetching bool
 
+	heldSet         *heldSet // Not nil exactly while the stream is in Machine.heldStreams.
+	releasedThrough uint64   // No counter set up to this position is held again.
+
 	measured uint64 // The value of awaited when the failover timer last started.
 }
 

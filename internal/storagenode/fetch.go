@@ -111,6 +111,7 @@ func (n *Node) runFetch(fetch *replication.Fetch) {
 			n.metrics.packedEntries.Add(float64(run.Len()))
 		}
 	}
+	fetch.InspectRuns(runs)
 	n.update(func(now time.Duration) { n.machine.FinishFetch(now, fetch, runs) })
 }
 

@@ -284,6 +284,7 @@ func (p *process) startFetch(fetch *replication.Fetch) {
 			p.world.failf("protocol", "%s: %v", p.ID, err)
 		}
 		p.world.record([...]string{"log replica fetch", "backlog fetch"}[fetch.Pipeline], p.ID, "from", fetch.From, len(runs), "runs")
+		fetch.InspectRuns(runs)
 		p.machine.FinishFetch(p.getUptime(), fetch, runs)
 	})
 }

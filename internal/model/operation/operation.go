@@ -248,6 +248,23 @@ func CatalogVersion(payload []byte) uint64 {
 	return version
 }
 
+// SetsCounter reports whether an encoded op has a KindSetCounter. It reads only the flags of an op that just increments.
+func SetsCounter(payload []byte) bool {
+	_, versionSize := binary.Uvarint(payload)
+	if versionSize <= 0 || versionSize >= len(payload) || payload[versionSize]&(hasIdentityFlag|hasWindowFlag) == hasIdentityFlag {
+		return false
+	}
+	var op Op
+	reader := codec.NewReader(payload)
+	for op.readHeader(reader); reader.Len() > 0; {
+		var change Change
+		if change.readFrom(reader); change.Kind == KindSetCounter {
+			return reader.Err() == nil
+		}
+	}
+	return false
+}
+
 // SetClearingTimestamp writes the timestamp of its entry into each record of an encoded clearing op.
 // The records precede the set elements, which it does not read, because other writes wait for it.
 func SetClearingTimestamp(payload []byte, timestamp hlc.Timestamp) {

@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/lab/mutation"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+func TestCounterSetFollowsTheBacklogOfAnOutage(t *testing.T) {
+	var violation error
+	_, err := runWorld(1, nil, func(w *world) {
+		origin, _, _, _ := w.startOneShard(time.Hour)
+		observer, target := w.findNode("b0"), w.history.entities[0]
+		w.runUntil(settlingTime)
+		const outage = 4 * time.Second
+		healedAt := w.now + outage
+		w.block(outage, func(from, to endpoint) bool { return from == observer.endpoint || to == observer.endpoint })
+		w.submitAndRequireAcknowledgement(w.findNode("c0"), 0, w.createOp(target, 0))
+		w.runUntil(healedAt)
+		isObserverReachable := func(peer storageapi.PeerStatus) bool { return peer.Node == string(observer.ID) && peer.Reachable }
+		for w.now < healedAt+promisedLag && !slices.ContainsFunc(origin.process.machine.Status().Peers, isObserverReachable) {
+			w.runUntil(w.now + time.Millisecond)
+		}
+		origin.process.submitCounterReset(t, w.createOp(target, 0))
+		for deadline := w.now + time.Second; w.now < deadline; w.runUntil(w.now + time.Millisecond) {
+			if total := observer.getTotal(target); total < 0 {
+				violation = fmt.Errorf("total = %d, expected at least 0", total)
+			}
+		}
+	})
+	assertion.RequireNoError(t, err)
+	assertion.RequireNoError(t, violation)
+}
+
+// runCounterSets sends positive increments and sets to 0 through all regions, while messages are lost and links are cut for up to 4 s.
+// No replica that is not stale may then read below 0.
+func (w *world) runCounterSets(t *testing.T) {
+	w.scenario = scenario{shardCount: 1, retryWindow: time.Hour, segmentSize: 20000, fetchSize: drawFrom(w, 2000, 1<<20)}
+	replicas, layout := []*node{w.addNode(0, 0), w.addNode(1, 0), w.addNode(2, 0)}, &shardmap.Map{Epoch: 1, Shards: make([]shardmap.Replicas, 1)}
+	for _, replica := range replicas {
+		layout.Nodes = append(layout.Nodes, shardmap.Node{ID: replica.ID})
+		layout.Shards[0].Full, layout.Shards[0].Log = append(layout.Shards[0].Full, replica.ID), append(layout.Shards[0].Log, "")
+	}
+	w.startCluster(layout)
+	first, target := replicas[0], w.history.entities[0]
+	w.runUntil(settlingTime)
+	w.network.faultRate = drawFrom(w, 0, 0.01, 0.05)
+	setRate := drawFrom(w, 0.002, 0.02)
+	for end, healedAt := w.now+10*time.Second, w.now; w.now < end; w.runUntil(w.now + time.Millisecond) {
+		if w.now > healedAt && w.drawBool(0.001) {
+			cut, other, outage := drawFrom(w, replicas...).endpoint, drawFrom(w, replicas...).endpoint, w.drawDuration(4*time.Second)
+			w.block(outage, func(from, to endpoint) bool {
+				return to == cut && (from == other || other == cut) || from == cut && other == cut
+			})
+			healedAt = w.now + outage + time.Second
+		}
+		if origin := drawFrom(w, replicas...).process; w.drawBool(0.05) {
+			origin.run(func() { origin.submitOps([]*op{w.createOp(target, 0)}, w.now) })
+		} else if w.drawBool(setRate) {
+			origin.submitCounterReset(t, w.createOp(target, 0))
+		}
+		for _, replica := range replicas {
+			isStale := replica.process.freshness.Evaluate(replica.process.getUptime()).MaxLag > replication.StaleAfter
+			if total := replica.getTotal(target); total < 0 && !isStale {
+				w.failf("counter", "total = %d on %s, expected at least 0", total, replica.ID)
+			}
+		}
+	}
+	w.network.faultRate = 0
+	w.runUntil(w.now + 30*time.Second)
+	for _, replica := range replicas {
+		if !replica.process.store.Applied(0).Covers(first.process.store.Applied(0)) || replica.getTotal(target) != first.getTotal(target) {
+			w.failf("convergence", "total = %d on %s, expected %d", replica.getTotal(target), replica.ID, first.getTotal(target))
+		}
+	}
+}
+
+func TestCounterSetsFollowTheirIncrementsUnderFaults(t *testing.T) {
+	failureCount := 0
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/10 && failureCount < *maxFailures; seed++ {
+		if _, err := runWorld(seed, nil, func(w *world) { w.runCounterSets(t) }); err != nil {
+			t.Error(err)
+			failureCount++
+		}
+	}
+}
+
+func TestCounterSetWithoutAHoldIsCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the simulation")
+	}
+	bug := mutation.NewBug("apply a counter set before its increments", "replication/setorder.go", "set.hasTargets && len(set.targets) == 0", "true")
+	bug.ExpectSimulationFailure(t, "./internal/lab/simulation", "TestCounterSetsFollowTheirIncrementsUnderFaults", 300, `seed \d+ at \S+ counter violated`)
+}
