@@ -151,6 +151,15 @@ func (l *pipeline) canTakeBatch() bool {
 	return !l.isLogging && len(l.taken) < MaxTakenBatches && takenSize < maxQueuedSize
 }
 
+// MeasureUnappliedSize returns the bytes of the records in a pipeline's unfinished batches.
+func (m *Machine) MeasureUnappliedSize(pipelineID Pipeline) int {
+	size := len(m.pipelines[pipelineID].next.Record)
+	for _, batch := range m.pipelines[pipelineID].taken {
+		size += len(batch.Record)
+	}
+	return size
+}
+
 // HasBatch reports whether TakeBatch would return a batch.
 func (m *Machine) HasBatch(pipelineID Pipeline) bool {
 	pipeline := &m.pipelines[pipelineID]

@@ -172,11 +172,13 @@ func (c *capacity) reserveMemory(sizeBytes, temporaryBytes int64) bool {
 	return false
 }
 
+func computeDiskReserve(totalBytes int64) int64 { return min(maxDiskReserveBytes, totalBytes/8) }
+
 // readDiskSpace returns the size of the file system and its free space without the reserve. isKnown is false for one in memory.
 func (n *Node) readDiskSpace() (totalBytes, freeBytes int64, isKnown bool) {
 	space, err := n.options.FS.GetDiskUsage(n.options.Directory)
 	totalBytes = int64(space.TotalBytes)
-	return totalBytes, max(int64(space.AvailBytes)-min(maxDiskReserveBytes, totalBytes/8), 0), err == nil && totalBytes > 0
+	return totalBytes, max(int64(space.AvailBytes)-computeDiskReserve(totalBytes), 0), err == nil && totalBytes > 0
 }
 
 func (n *Node) measureResources() []resource {

@@ -112,7 +112,7 @@ func (n *Node) runFetch(fetch *replication.Fetch) {
 		}
 	}
 	fetch.InspectRuns(runs)
-	n.update(func(now time.Duration) { n.machine.FinishFetch(now, fetch, runs) })
+	n.finishFetch(fetch, runs)
 }
 
 func (n *Node) sendFetch(fetch *replication.Fetch) ([]byte, error) {

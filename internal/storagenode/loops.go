@@ -69,18 +69,29 @@ func (n *Node) runTruncations() {
 	}
 }
 
-// runCheckpoints jitters its interval, so that the replicas of a shard do not checkpoint together.
+// waitForCheckpoint jitters the interval, so that the replicas of a shard do not checkpoint together. It returns false once the node has stopped.
+func (n *Node) waitForCheckpoint() bool {
+	select {
+	case <-time.After(checkpointInterval/2 + rand.N(checkpointInterval)):
+	case <-n.catchUp.checkpointSignal:
+	case <-n.ctx.Done():
+	}
+	return n.ctx.Err() == nil
+}
+
 func (n *Node) runCheckpoints() {
-	for waitFor(n, time.After(checkpointInterval/2+rand.N(checkpointInterval))) {
-		isNeeded := false
-		n.update(func(time.Duration) { isNeeded = n.machine.BeginCheckpoint() })
-		if !isNeeded {
-			continue
-		}
-		if _, err := n.store.CheckpointThrottled(n.ctx); err != nil {
-			n.options.Logger.Error("checkpoint failed; the log grows until one succeeds", "error", err)
-		} else {
+	for n.waitForCheckpoint() {
+		isNeeded, coveredBytes := false, int64(0)
+		n.update(func(time.Duration) {
+			isNeeded, coveredBytes = n.machine.BeginCheckpoint(), n.catchUp.appliedBytes.Load()
+		})
+		if isNeeded {
+			if _, err := n.store.CheckpointThrottled(n.ctx); err != nil {
+				n.options.Logger.Error("checkpoint failed; the log grows until one succeeds", "error", err)
+				continue
+			}
 			n.update(func(time.Duration) { n.machine.FinishCheckpoint() })
 		}
+		n.catchUp.appliedBytes.Add(-coveredBytes)
 	}
 }

@@ -87,6 +87,7 @@ type Node struct {
 	throttle  mergeThrottle
 	uploads   uploads
 	capacity  capacity
+	catchUp   catchUpSpace
 	freshness atomic.Pointer[replication.Freshness]
 	// clockAtStart is the cluster's time at the start of uptime. It is nil before the first tick.
 	clockAtStart   atomic.Pointer[hlc.Reading]
@@ -128,6 +129,7 @@ func Open(options Options) (*Node, error) {
 		immediateRound: writeRound{maxInterval: storageapi.MaxImmediateRoundInterval, maxSkew: maxImmediateRoundSkew},
 		eventualRound:  writeRound{maxInterval: storageapi.MaxEventualRoundInterval, maxSkew: maxEventualRoundSkew},
 	}
+	n.catchUp.checkpointSignal = make(chan struct{}, 1)
 	n.drainTask = options.Loop.NewTask()
 	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, nil), newPipeline(n, replication.PipelineBulk, &n.throttle), newPipeline(n, replication.PipelineMaintenance, &n.throttle)}
 	if err := n.openStorage(state); err != nil {

@@ -118,6 +118,9 @@ func (l *pipeline) finishBatch(batch *replication.Batch) {
 		})
 	}
 	n.update(func(now time.Duration) {
+		if l.id == replication.PipelineBulk {
+			n.catchUp.appliedBytes.Add(int64(len(batch.Record)))
+		}
 		n.machine.FinishBatch(now, batch)
 		l.recordApplication()
 	})

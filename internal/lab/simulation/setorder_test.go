@@ -74,7 +74,7 @@ func (w *world) runCounterSets(t *testing.T) {
 		}
 	}
 	w.network.faultRate = 0
-	w.runUntil(w.now + 30*time.Second)
+	w.runUntil(w.now + convergenceTimeout)
 	for _, replica := range replicas {
 		if !replica.process.store.Applied(0).Covers(first.process.store.Applied(0)) || replica.getTotal(target) != first.getTotal(target) {
 			w.failf("convergence", "total = %d on %s, expected %d", replica.getTotal(target), replica.ID, first.getTotal(target))
