@@ -79,10 +79,8 @@ func listPairs(full, log []NodeID) (pairs []Pair) {
 		for _, other := range full[:region] {
 			pairs = append(pairs, Pair{{Node: min(node, other)}, {Node: max(node, other)}})
 		}
-		for index := region; index < len(log); index += len(full) { // Further log replicas follow those of all regions.
-			if log[index] != "" {
-				pairs = append(pairs, Pair{{Node: node}, {Node: log[index], Kind: KindLog}})
-			}
+		if region < len(log) && log[region] != "" {
+			pairs = append(pairs, Pair{{Node: node}, {Node: log[region], Kind: KindLog}})
 		}
 	}
 	return pairs
