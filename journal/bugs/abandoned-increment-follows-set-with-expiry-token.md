@@ -28,14 +28,21 @@ the entries that it relays. Sending only their positions was rejected: they cann
 
 Another tester (a model) showed that the increment also survives if the link between the two origins is cut, because the barrier skips a silent peer. That is open.
 
+Waiting for the silent peer too was tried. It closes the gap, but the origin cannot tell a cut link from a dead node: with one replica down, a `set` with a recent token was refused
+(`TestCounterSetCancelsIncrementThatPrecedesItsToken`), and the clients send a token with every write. The change was dropped. Two other designs were not built:
+
+- The origin asks a third replica to run the barrier for it. That covers one cut link, at a further round trip for each `set` while any node is down, and leaves the split and the origin that is catching up.
+- The `set` cancels every increment stamped before its token, whenever it arrives. A counter would need its increments by time, or the origin a durable list of its sets to correct.
+  A `set` in a split would also begin to erase acknowledged increments of the other side.
+
 ## Cost
 
 A `set` can wait for one more local commit. A request for positions can send a push up to 2 ms early.
-A peer of an earlier version may still hold back the pushes of those 2 ms. By reading, an uncommitted entry is also missed if the origin has discarded its push, as when the reorder buffer expires.
+By reading, an uncommitted entry is also missed if the origin has discarded its push, as when the reorder buffer expires.
 After a lost message, a node sends its uncommitted entries, at most two batches, once more.
 
 ## Test
 
 `TestCounterSetCancelsAbandonedIncrementThatExpiresAtItsToken` and `TestAnswerToABarrierCarriesEveryPush`.
 For the lost push, `TestCounterSetAwaitsAnUncommittedEntryWhosePushIsLost` and `TestRepeatedPushFollowsTheRelayedEntries`.
-`TestKnownIssueCounterSetMissesAnEntryBehindACutLink` shows the cut link. The older peer has no test, because that needs the older binary.
+`TestKnownIssueCounterSetMissesAnEntryBehindACutLink` shows the cut link.

@@ -21,6 +21,17 @@ Lowering the top position after a cancellation would make replicas differ. The l
 Seven positions would shrink the loss, but not remove it. Version 0.2.0 keeps four, so a replica upgraded after an op would lack digits that one upgraded before has, for good.
 Only a second sum for the ops of a newer format would converge, at 64 more bytes a counter in memory. That was not built.
 
+More positions were then measured, with a half-life of one hour and a cancelled increment of 2^62:
+
+| Positions | Bytes a sum | Smallest later increment that counts | An increment of 1 after a `set` to 0 reads |
+|---|---|---|---|
+| 4 | 40 | 2^-6 | 0 |
+| 6 | 56 | 2^-42 | 0 |
+| 8 | 72 | 2^-78 | 0 |
+
+Six would pass the test, but not help the usual correction, a `set`: the total rounds the sum to an amount before it adds the initial value. After a `set` that cancels 2^30 the increment
+read 1, after 2^40 it read 2, and from 2^50 on 0, with any number of positions. An exact `set` would have to carry a whole sum through the op, the store, the index and the top tier. The change was dropped.
+
 Emptying a cancelled sum was tried. The order 2^62, -2^62, 2^-20 then gave 2^-20, but the order 2^62, 2^-20, -2^62 gave 0, so replicas would diverge.
 
 ## Cost

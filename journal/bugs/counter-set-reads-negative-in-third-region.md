@@ -1,6 +1,6 @@
 # A counter reads too low while a replica has a `set` and lacks the increments that it cancels
 
-Fixed, except on a replica that is catching up.
+Fixed, except on a replica that has been stale for over 5 s.
 
 ## Found by
 
@@ -24,8 +24,13 @@ That covered neither a `set` without a recent token, nor concurrent increments, 
 Now a full replica also keeps the entries of other origins in memory until its reachable peers report them, and pushes the unreported ones ahead of a `set`.
 Without tokens, the tester's script read 2,533 negative values in 5,175 before. It now reads none in 3,654, and none in 4,278 with the link from b to c cut.
 
-Open: a replica that must fetch entries, as after an outage, lost messages or a long delay, can still apply the `set` first.
-A cut link leaves a short window too, because relayed entries queue behind fetched ones that are not applied yet. Nodes of 0.2.0 take no part in relaying.
+A replica that had to fetch entries, as after an outage or lost messages, could still apply the `set` first, in an answer that was not degraded.
+It now holds the stream before the `set` until it has the positions of a member that has the `set` (`replication/setorder.go`). No format changes: the positions are those
+of the heartbeats, which now accompany each `set`, and timestamps break the cycles that their excess creates. Packs with a held `set` are unpacked.
+
+Open: a replica whose proof is over 10 s old holds nothing, so its stale answers can read too low. A held stream confirms no write, and after a long split
+it would be held for most of the merge. Searching that backlog for sets, and fetching again what exceeds the reorder buffer, would also slow a merge that barely meets its 30 s.
+By reading, a `set` that was applied in that state can still lack its increments for a moment after the shard has become current, and so can one on a node that has just started.
 
 Three other fixes were rejected without being built:
 
@@ -39,8 +44,11 @@ Three other fixes were rejected without being built:
 
 A node copies each entry of another origin once more, and holds up to 16 MiB of them. In a shard with `set`s, a peer can receive an entry from each full replica.
 Messages have a new kind of item. Each request for positions can cause one early message to each other peer.
+Each received op that does more than increment is searched for a `set`. A write behind a held `set` waits for another partner or for the fetch, which a lost reply delays by its timeout.
 
 ## Test
 
 `TestCounterSetWithoutTokenFollowsConcurrentIncrements`, `TestCounterSetFollowsIncrementsDespiteACutLink` and `TestCounterSetReachesAThirdRegionAfterTheIncrementOfItsToken`.
-`TestKnownIssueCounterSetPrecedesBacklog` shows the open part.
+`TestCounterSetFollowsTheBacklogOfAnOutage` and the seeded `TestCounterSetsFollowTheirIncrementsUnderFaults` cover the hold. Without it 89 of 300 seeds read below 0, and with it none of 2,000.
+On a local cluster with eight cuts of 3.2 s, 13 of 6,316 complete answers had a negative counter with 0.3.0, and none of 6,896 now (one run each).
+`TestKnownIssueCounterSetPrecedesALongBacklog` shows the open part.

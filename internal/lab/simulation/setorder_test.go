@@ -14,12 +14,19 @@ import (
 )
 
 func TestCounterSetFollowsTheBacklogOfAnOutage(t *testing.T) {
-	var violation error
+	assertion.RequireNoError(t, resetCounterAfterOutage(t, 4*time.Second))
+}
+
+func TestKnownIssueCounterSetPrecedesALongBacklog(t *testing.T) {
+	assertion.ExpectFailure(t, resetCounterAfterOutage(t, 12*time.Second))
+}
+
+// resetCounterAfterOutage returns an error if a replica that has missed an increment reads below 0 after a set that cancels it.
+func resetCounterAfterOutage(t *testing.T, outage time.Duration) (violation error) {
 	_, err := runWorld(1, nil, func(w *world) {
 		origin, _, _, _ := w.startOneShard(time.Hour)
 		observer, target := w.findNode("b0"), w.history.entities[0]
 		w.runUntil(settlingTime)
-		const outage = 4 * time.Second
 		healedAt := w.now + outage
 		w.block(outage, func(from, to endpoint) bool { return from == observer.endpoint || to == observer.endpoint })
 		w.submitAndRequireAcknowledgement(w.findNode("c0"), 0, w.createOp(target, 0))
@@ -36,7 +43,7 @@ func TestCounterSetFollowsTheBacklogOfAnOutage(t *testing.T) {
 		}
 	})
 	assertion.RequireNoError(t, err)
-	assertion.RequireNoError(t, violation)
+	return violation
 }
 
 // runCounterSets sends positive increments and sets to 0 through all regions, while messages are lost and links are cut for up to 4 s.

@@ -69,3 +69,21 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestSetsCounter(t *testing.T) {
+	increment, set := Change{Kind: KindIncrement, Integer: 1}, Change{Kind: KindSetCounter, Field: 1}
+	for _, op := range []Op{
+		{Changes: []Change{set}}, {Changes: []Change{increment}, Identity: Identity{High: 1}},
+		{Changes: []Change{increment, set}, Identity: Identity{High: 1}, WindowMillis: 1}, {Changes: []Change{{Kind: KindAdd, Bytes: []byte{5}}}},
+	} {
+		payload := op.AppendTo(nil)
+		if actual := SetsCounter(payload); actual != op.HasChange(KindSetCounter) {
+			t.Errorf("SetsCounter(%+v) = %t", op, actual)
+		}
+		for size := range payload {
+			if SetsCounter(payload[:size]) {
+				t.Errorf("SetsCounter is true for the first %d bytes of %+v", size, op)
+			}
+		}
+	}
+}
