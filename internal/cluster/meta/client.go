@@ -42,14 +42,6 @@ func (c *Client) DeleteCollection(ctx context.Context, id ChangeID, name string,
 	return c.CallLeader(ctx, methodPropose, command{ID: id, DeleteCollection: &deleteCollectionCommand{name, ifVersion}}, nil)
 }
 
-// getCatalog returns the empty catalog before the node has heard from the cluster.
-func (c *Client) getCatalog() *schema.Catalog {
-	if state := c.cache.Current(); state != nil {
-		return state.Catalog
-	}
-	return new(schema.Catalog)
-}
-
 // CallLeader calls a method that the leader answers with ReplyAsLeader, and decodes the reply into
 // result. Errors are *api.Error; after schema_leader_unreachable the request never takes effect.
 //

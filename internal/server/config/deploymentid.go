@@ -10,7 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/durable"
 )
 
-// deploymentIDFileName is beside the topology file, and not a key in it, because versions 0.1.0 and 0.2.0 refuse unknown keys.
+// deploymentIDFileName is beside the topology file.
 const deploymentIDFileName = "deployment-id"
 
 // ReadDeploymentID returns the id in directory, or "" if it has none.
