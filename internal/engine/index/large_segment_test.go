@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -106,5 +107,41 @@ func TestSummedBoostsOfALargeSegmentEqualBruteForceAndReadFewRows(t *testing.T) 
 	}
 	if hits.Candidates > pageCount*maxMeanRows {
 		t.Errorf("a page read %d rows on average, expected at most %d", hits.Candidates/pageCount, maxMeanRows)
+	}
+}
+
+func TestCounterFiltersEqualBruteForceAndReadFewRows(t *testing.T) {
+	t.Parallel()
+	g := newLargeSegment(t)
+	views, hides := g.findField("views"), g.findField("hides")
+	for range 3000 { // These cross thresholds in both directions, and reuse slots.
+		id := fmt.Sprint("v", g.IntN(largeSegmentEntities))
+		g.addToCounters(id, Delta{views, pick[int64](g.Rand, 1, 1, -1, 9)}, Delta{hides, 30 * int64(g.IntN(200)/199)})
+		if g.IntN(20) == 0 {
+			g.removeEntity(id)
+			g.putEntity("new"+id, g.newValues(map[string]schema.Value{"views": schema.CounterValue(pick[int64](g.Rand, -3, 0, 70, 2e9))}))
+		}
+	}
+	atMost := func(field string, maximum int64) query.Condition {
+		return g.newRangeCondition(field, math.MinInt64, maximum)
+	}
+	atLeast := func(field string, minimum int64) query.Condition {
+		return g.newRangeCondition(field, minimum, math.MaxInt64)
+	}
+	for _, filters := range [][]query.Condition{
+		{atMost("views", 99), atLeast("hides", 20)}, {atMost("views", 85), atLeast("hides", 23)}, {atMost("views", 1)}, {atMost("views", -1)},
+		{atLeast("views", 0), atMost("views", 0)}, {atLeast("views", 1e9), atLeast("hides", 0)}, {g.newRangeCondition("views", 70, 70)},
+	} {
+		page, scope := g.drawSummedPage()
+		page.Filters = filters
+		g.checkComposedSearch(page, scope)
+		plan, hits := &query.Plan{Profile: *g.collection.FindProfile("top"), Filters: filters}, new(query.Hits)
+		if len(g.checkSearch(plan, g.newScope(200))) == 0 {
+			t.Errorf("filters %+v have no hits, expected some", filters)
+		}
+		maxRows := 2*len(g.listMatches(plan, g.newScope(200))) + largeSegmentEntities/50
+		if err := g.index.Search(plan, g.newScope(200), hits); err != nil || hits.Candidates > maxRows {
+			t.Errorf("filters %+v read %d rows with error %v, expected at most %d", filters, hits.Candidates, err, maxRows)
+		}
 	}
 }

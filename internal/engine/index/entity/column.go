@@ -30,7 +30,7 @@ func (s *Store) AddColumn() Column {
 	if !s.hasInlineColumn.Swap(true) {
 		return Column{s.Layout().rows, inlineColumn}
 	}
-	return Column{table: s.addTable(1, 1)}
+	return Column{table: s.addTable(1)}
 }
 
 // ReuseInlineColumn makes the next column the first one again, provided that no slot was ever used.
@@ -52,21 +52,24 @@ func (s *Store) RemoveColumn(column Column) {
 	s.Epochs.Defer(column.table.Free)
 }
 
-// slotTable has a row for every slotsPerRow slots.
+// slotTable has rowsPerGroup rows for every slotsPerGroup slots.
 type slotTable struct {
 	*offheap.Table
-	slotsPerRow int
+	slotsPerGroup, rowsPerGroup int
 }
 
 func (t slotTable) coverSlots(slotCount Slot) {
-	t.Grow((int(slotCount) + t.slotsPerRow - 1) / t.slotsPerRow)
+	t.Grow((int(slotCount) + t.slotsPerGroup - 1) / t.slotsPerGroup * t.rowsPerGroup)
 }
 
-// addTable returns a table that has a row for every slotsPerRow present and future slots.
-func (s *Store) addTable(width, slotsPerRow int) *offheap.Table {
+// addTable returns a table that has a row for every present and future slot.
+func (s *Store) addTable(width int) *offheap.Table { return s.addGroupedTable(width, 1, 1) }
+
+// addGroupedTable returns a table that has rowsPerGroup rows for every slotsPerGroup present and future slots.
+func (s *Store) addGroupedTable(width, slotsPerGroup, rowsPerGroup int) *offheap.Table {
 	s.tablesMutex.Lock()
 	defer s.tablesMutex.Unlock()
-	table := slotTable{offheap.NewTable(width), slotsPerRow}
+	table := slotTable{offheap.NewTable(width), slotsPerGroup, rowsPerGroup}
 	table.coverSlots(s.SlotCount())
 	s.tables = append(s.tables, table)
 	return table.Table

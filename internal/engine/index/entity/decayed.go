@@ -20,7 +20,7 @@ const (
 // addExactStates gives new decayed counters their columns in shared tables.
 func (s *Store) addExactStates(added []*Field) {
 	for fields := range slices.Chunk(added, exactStatesPerTable) {
-		table := s.addTable(len(fields)*exactStateWords, 1)
+		table := s.addTable(len(fields) * exactStateWords)
 		for index, field := range fields {
 			field.exactStates = Column{table, index * exactStateWords}
 		}

@@ -35,10 +35,10 @@ type Field struct {
 	ID   schema.FieldID
 	Type schema.Type
 	// Position indexes Row.Words for a fixed-width field, and the record's values for the others.
-	Position int
-	jsonKey  string
-	hasher   *shard.Hasher
-	zoneMap  // Counters only.
+	Position     int
+	jsonKey      string
+	hasher       *shard.Hasher
+	counterIndex // Counters only.
 	// Decayed counters only: the half-life, and each slot's decay.Counter. The row holds its total.
 	HalfLife    time.Duration
 	exactStates Column // The first word of each state.
@@ -258,9 +258,7 @@ func (l *Layout) WriteCounters(slot Slot, previous *Row, words []uint64) {
 	for _, counter := range l.counters {
 		if word, previousWord := words[counter.Position], previous.Words[counter.Position]; word != previousWord {
 			changedCount, changedPosition = changedCount+1, counter.Position
-			if findMagnitude(int64(word)) != findMagnitude(int64(previousWord)) {
-				counter.recordCounter(slot, word)
-			}
+			counter.recordCounter(slot, int64(previousWord), int64(word))
 		}
 	}
 	if changedCount == 1 {

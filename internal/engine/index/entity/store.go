@@ -49,6 +49,7 @@ type Store struct {
 	tables      []slotTable   // Guarded by tablesMutex. Invariant: each has the rows of slotCount slots.
 	slotCount   atomic.Uint32 // Changed under tablesMutex.
 
+	occupiedSlots   *offheap.Table // A GroupBitmap for each group of slots.
 	hasInlineColumn atomic.Bool
 	valueCounts     atomic.Pointer[query.ValueCounts]
 }
@@ -66,7 +67,8 @@ func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory strin
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
 	store.arena.smallMemory = offheap.Region{ChunkBytes: chunkBytes, MaxChunks: len(store.arena.chunks)}
 	layout := Layout{hasher: &store.Hasher, arena: &store.arena}.extend(fields)
-	layout.rows = store.addTable(headerWords+layout.WordCount, 1)
+	layout.rows = store.addTable(headerWords + layout.WordCount)
+	store.occupiedSlots = store.addGroupedTable(groupWords, GroupSlots, 1)
 	store.publishLayout(layout)
 	return store
 }
@@ -79,7 +81,7 @@ func (s *Store) SetFields(fields []schema.Field) {
 	current := s.Layout()
 	next := current.extend(fields)
 	if addedWords := next.WordCount - current.WordCount; addedWords > 0 {
-		next.addedColumns = append(slices.Clone(current.addedColumns), s.addTable(addedWords, 1))
+		next.addedColumns = append(slices.Clone(current.addedColumns), s.addTable(addedWords))
 	}
 	s.publishLayout(next)
 }
@@ -96,7 +98,7 @@ func (s *Store) publishLayout(layout *Layout) {
 		}
 	}
 	previous := cmp.Or(s.Layout(), &Layout{})
-	s.addZoneMaps(layout.counters[len(previous.counters):])
+	s.addCounterIndexes(layout.counters[len(previous.counters):])
 	s.addExactStates(layout.decayedCounters[len(previous.decayedCounters):])
 	s.layout.Store(layout)
 }
@@ -261,15 +263,11 @@ func (s *Store) PrefetchIDs(slots []Slot, ids [][]byte) []Slot {
 // Unlock ends the access.
 func (h *Handle) Unlock() { h.stripe.mutex.Unlock() }
 
-// PrefetchInsertion prefetches the row, the zones and the record that the stripe's next new entity probably gets.
+// PrefetchInsertion prefetches the row and the record that the stripe's next new entity probably gets.
 // Otherwise each of its atomic instructions would wait for one of them.
 func (h *Handle) PrefetchInsertion() {
 	if free := h.stripe.freeSlots; len(free) > 0 {
-		slot, layout := free[len(free)-1], h.store.Layout()
-		layout.PrefetchRow(slot)
-		for _, counter := range layout.counters {
-			prefetch.Line(counter.zones.Word(slot / ZoneSlots))
-		}
+		h.store.Layout().PrefetchRow(free[len(free)-1])
 	}
 	if block := h.stripe.records.block; block.next < block.end {
 		prefetch.Range(&h.store.Record(newReference(1, block.next))[0], TypicalRecordBytes)
@@ -285,6 +283,7 @@ func (h *Handle) AllocateSlot() {
 	last := len(stripe.freeSlots) - 1
 	h.Exists, h.Slot, stripe.freeSlots = true, stripe.freeSlots[last], stripe.freeSlots[:last]
 	h.ids.insert(&h.store.pages, h.hash, h.Slot)
+	h.store.flipOccupancy(h.Slot)
 	stripe.entityCount.Add(1)
 }
 
@@ -299,7 +298,8 @@ func (h *Handle) StoreRecord(record Record) Reference {
 // Replace atomically replaces all values.
 func (h *Handle) Replace(layout *Layout, words []uint64, reference Reference) {
 	for _, counter := range layout.counters {
-		counter.recordCounter(h.Slot, words[counter.Position])
+		counter.recordMagnitude(h.Slot, int64(words[counter.Position])) // The row of a new slot has zeros that no write has recorded.
+		counter.recordCounter(h.Slot, layout.LoadCounter(h.Slot, counter), int64(words[counter.Position]))
 	}
 	h.replaceRow(layout, &Row{IDKey: h.IDKey, Record: reference, Words: words})
 }
@@ -308,6 +308,7 @@ func (h *Handle) Replace(layout *Layout, words []uint64, reference Reference) {
 func (h *Handle) Remove() {
 	h.replaceRow(h.store.Layout(), &Row{})
 	h.ids.remove(h.hash, h.Slot)
+	h.store.flipOccupancy(h.Slot)
 	h.stripe.freeSlots = append(h.stripe.freeSlots, h.Slot)
 	h.stripe.entityCount.Add(-1)
 	h.Exists = false

@@ -16,8 +16,6 @@ type condition struct {
 	minimum, maximum uint64 // The lowest and highest key that an In or Range condition accepts.
 	boost            float64
 	text             *text.Query // Of a source with query.OperatorText.
-	// For a filter: the number of rows that it has rejected, and the highest number of zones tried.
-	rejectionCount, zoneLimit int
 }
 
 func (s *searcher) resolveCondition(planned *query.Condition, boost float64) condition {
@@ -57,6 +55,7 @@ func (s *searcher) prepareFilters() bool {
 			}
 		}
 	}
+	s.counters.reset(s.rowFilters)
 	return true
 }
 

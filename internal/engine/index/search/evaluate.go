@@ -69,7 +69,7 @@ func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
 	row := s.readRow(slot)
 	for index := 0; index < len(s.rowFilters) && row != nil; index++ {
 		if !s.rowFilters[index].matchesWords(row.Words) {
-			s.rowFilters[index].rejectionCount++
+			s.counters.recordRejection(&s.rowFilters[index], s.store)
 			s.rejectedCount++
 			return nil
 		}

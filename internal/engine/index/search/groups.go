@@ -134,9 +134,9 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 			s.findPageEnd()
 		}
 		s.selectGroup(&s.groups[index])
-		s.traverseGroup()
+		isComplete := s.traverseGroup()
 		s.head = openedHead // A restart bypasses the head for one group only.
-		if s.timer.chargeTime(cursorNanoseconds + s.sources.keyCount*postingNanoseconds*toInt(s.sources.hasLevels)) {
+		if isComplete || s.timer.chargeTime(cursorNanoseconds+s.sources.keyCount*postingNanoseconds*toInt(s.sources.hasLevels)) {
 			return
 		}
 	}
@@ -146,14 +146,12 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 
 // traverseGroup is searchSegments for the current group. A bound can be far above the boosts that occur, so it evaluates
 // candidates at once: waiting until no task has a higher bound would leave it without a threshold for most of its work.
-func (s *searcher) traverseGroup() {
+// It returns true if it has completed all groups, with the entities of the memtables.
+func (s *searcher) traverseGroup() (isComplete bool) {
 	s.beginTraversal()
-	for index := range s.rowFilters {
-		s.rowFilters[index].rejectionCount, s.rowFilters[index].zoneLimit = 0, 0
-	}
 	firstCount, restartCount := s.candidateCount, minRestartCandidates+4*s.top.limit
 	startNanoseconds, restartNanoseconds := s.timer.total, maxRoundNanoseconds
-	for isComplete := false; !isComplete && s.hasTask(); {
+	for s.hasTask() {
 		s.proposeRound(max(s.estimateMissingCount(), s.top.limit/2))
 		if s.plan.SumsBoosts && (s.head == nil || s.hasLeftHead) {
 			s.lowerSummedBounds(s.proposed)
@@ -161,10 +159,14 @@ func (s *searcher) traverseGroup() {
 		}
 		s.selectCandidates(s.top.threshold)
 		s.proposed, s.unboosted, s.unboostedBound = s.proposed[:0], s.unboosted[:0], math.Inf(-1)
-		isComplete = s.evaluateEligible()
+		s.evaluateEligible()
 		count, nanoseconds := s.candidateCount-firstCount+s.skippedCount/skipsPerCandidate, s.timer.total-startNanoseconds
 		switch {
-		case isComplete || !s.hasTask():
+		case !s.hasTask():
+		case s.shouldScanCounters():
+			s.selectGroup(nil)
+			s.scanCounters()
+			return true
 		case count >= restartCount:
 			restartCount = 2 * count
 			s.skipMoreTerms(true)
@@ -176,12 +178,13 @@ func (s *searcher) traverseGroup() {
 	if s.reportsCosts {
 		s.reportVisits()
 	}
+	return false
 }
 
 // proposeRound runs tasks until there are targetCount candidates, or for maxRoundNanoseconds.
 func (s *searcher) proposeRound(targetCount int) {
 	end := s.timer.total + maxRoundNanoseconds
-	for len(s.proposed)+len(s.unboosted) < targetCount && s.timer.total < end && s.hasTask() {
+	for len(s.proposed)+len(s.unboosted) < targetCount && s.timer.total < end && s.hasTask() && !s.shouldScanCounters() {
 		s.runTask()
 	}
 }

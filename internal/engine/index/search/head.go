@@ -89,15 +89,17 @@ func (s *searcher) defineHead() bool {
 	return true
 }
 
-// acceptsMostRows reports whether at least half of rows pass the filters on fixed-width fields.
-// Otherwise the range buckets of the segments are faster than a head.
+// acceptsMostRows reports whether at least half of rows pass the filters on numbers and timestamps, and some pass each
+// filter on a counter. Otherwise the range buckets of the segments, or the bitmaps of the counters, are faster than a head.
 func (s *searcher) acceptsMostRows(rows [][]uint64) bool {
 	rejectedCount := 0
 	for index := range s.rowFilters {
-		if filter := &s.rowFilters[index]; filter.field.Type != schema.TypeCounter { // A counter has no buckets.
-			for _, words := range rows {
-				rejectedCount += toInt(filter.field.Position >= len(words) || !filter.matchesWords(words))
-			}
+		filter, count := &s.rowFilters[index], 0
+		for _, words := range rows {
+			count += toInt(filter.field.Position >= len(words) || !filter.matchesWords(words))
+		}
+		if filter.field.Type != schema.TypeCounter || count == len(rows) {
+			rejectedCount += count
 		}
 	}
 	return 2*rejectedCount <= len(rows)

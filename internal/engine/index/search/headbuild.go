@@ -32,6 +32,7 @@ func BuildHead(source head.Source, definition *head.Definition, length int) *hea
 	s.store, s.layout, s.ranking, s.view = source.Store, source.Store.Layout(), source.Ranking, source.View
 	s.timer = timer{scope: &query.Scope{Yield: concurrency.Yield}}
 	s.top = topHits{threshold: math.Inf(-1)}
+	s.counters.reset(nil)
 	s.resetTraversal()
 	var filters []condition
 	for _, filter := range definition.Filters {

@@ -30,6 +30,7 @@ type searcher struct {
 	timer   timer
 
 	rowFilters, recordFilters []condition
+	counters                  counterFilters // Of rowFilters.
 	exclusions                exclusionSet
 	text                      text.Query
 	requiredTerms             []uint64          // Dictionary keys that every match has.

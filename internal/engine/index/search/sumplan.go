@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/engine/index/simd"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -75,5 +76,26 @@ func (s *searcher) planAddends(scan *sumScan, plan *segmentPlan, required *claus
 			s.addTermLists(ranks, plan, source)
 			scan.addBoost(ranks, source.field.Type != schema.TypeKeywords, boost)
 		}
+	}
+}
+
+// proposeSums advances a cursor with a sumScan by one window.
+func (s *searcher) proposeSums(cursor *cursor) {
+	start, earlierCount, scratch := int(cursor.nextRank/64), len(s.proposed), &s.scratch
+	words := scratch.words[:min(cursor.chunkLength, cursor.segment.WordCount()-start)]
+	cursor.intersectWords(words, start)
+	assumedWeight, nanoseconds := cursor.sums.selectRanks(words, start, cursor.segment.Bound(cursor.nextRank), s.top.threshold, &scratch.sumScratch)
+	s.timer.chargeTime(nanoseconds)
+	for offset := 0; offset < len(words); {
+		ranks, readCount := listRanks(&scratch.ranks, words[offset:], start+offset, 3*maxTargetMatchCount)
+		for _, rank := range s.filterByCounters(cursor, ranks) {
+			sum := simd.AddSaturating(scratch.sums[int(rank)-64*start], assumedWeight)
+			s.proposed = append(s.proposed, candidate{cursor.segment.Bound(rank) + cursor.sums.getBoost(sum), rank, cursor.index})
+		}
+		offset += readCount
+	}
+	cursor.nextRank = uint32(64 * (start + len(words)))
+	if len(s.proposed)-earlierCount < maxWindowMatches {
+		cursor.chunkLength = min(2*cursor.chunkLength, maxWindowWords)
 	}
 }

@@ -195,23 +195,3 @@ func addToSums(sums []uint8, postings []uint32, firstRank uint32, weight uint8) 
 	}
 	return len(postings)
 }
-
-// proposeSums advances a cursor with a sumScan by one window. It appends the candidates that can reach threshold.
-func (c *cursor) proposeSums(proposed []candidate, threshold float64, scratch *chunkScratch) (_ []candidate, nanoseconds int) {
-	start, earlierCount := int(c.nextRank/64), len(proposed)
-	words := scratch.words[:min(c.chunkLength, c.segment.WordCount()-start)]
-	c.intersectWords(words, start)
-	assumedWeight, nanoseconds := c.sums.selectRanks(words, start, c.segment.Bound(c.nextRank), threshold, &scratch.sumScratch)
-	for offset := simd.CountZeroWords(words); offset < len(words); offset += 1 + simd.CountZeroWords(words[offset+1:]) {
-		for word := words[offset]; word != 0; word &= word - 1 {
-			position := 64*offset + bits.TrailingZeros64(word)
-			rank, sum := uint32(64*start+position), simd.AddSaturating(scratch.sums[position], assumedWeight)
-			proposed = append(proposed, candidate{c.segment.Bound(rank) + c.sums.getBoost(sum), rank, c.index})
-		}
-	}
-	c.nextRank = uint32(64 * (start + len(words)))
-	if matchCount := len(proposed) - earlierCount; matchCount < maxWindowMatches {
-		c.chunkLength = min(2*c.chunkLength, maxWindowWords)
-	}
-	return proposed, nanoseconds + (len(proposed)-earlierCount)*columnNanoseconds
-}

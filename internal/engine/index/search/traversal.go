@@ -83,7 +83,7 @@ func (s *searcher) searchSegments() (isComplete bool) {
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
 		missingCount, minLength := s.sizeRound()
 		// Rounds grow with proposed, which every round reads.
-		for end := len(s.proposed) + len(s.unboosted) + max(missingCount, len(s.proposed)/2, minLength); len(s.proposed)+len(s.unboosted) < end && s.hasTask(); {
+		for end := len(s.proposed) + len(s.unboosted) + max(missingCount, len(s.proposed)/2, minLength); len(s.proposed)+len(s.unboosted) < end && s.hasTask() && !s.shouldScanCounters(); {
 			s.runTask()
 		}
 		lowestBound := s.top.threshold
@@ -93,9 +93,11 @@ func (s *searcher) searchSegments() (isComplete bool) {
 		}
 		s.selectCandidates(lowestBound)
 		if len(s.eligible) >= missingCount || !hasTask {
-			if s.evaluateEligible() {
-				return true
-			}
+			s.evaluateEligible()
+		}
+		if s.shouldScanCounters() {
+			s.scanCounters()
+			return true
 		}
 	}
 	return false
@@ -171,6 +173,10 @@ func (s *searcher) prefetchSegments() {
 	}
 }
 
+func (s *searcher) shouldScanCounters() bool {
+	return s.counters.isScanDue(s.timer.total) && s.hasTask()
+}
+
 func (s *searcher) hasTask() bool {
 	return len(s.queue) > 0 && s.queue[0].bound >= s.top.threshold && !s.timer.hasExpired
 }
@@ -202,7 +208,7 @@ func (s *searcher) runTask() {
 			current.cursor = s.openCursor(current)
 		}
 		cursor := current.cursor
-		s.timer.chargeTime(s.advanceCursor(cursor))
+		s.advanceCursor(cursor)
 		if cursor.nextRank >= plan.rankCount {
 			s.queue.pop()
 		} else {
@@ -211,20 +217,26 @@ func (s *searcher) runTask() {
 	}
 }
 
-// advanceCursor proposes the next candidates of a cursor over a segment, and returns the estimated cost.
-func (s *searcher) advanceCursor(cursor *cursor) (nanoseconds int) {
+// filterByCounters returns the ranks of a cursor to propose, and charges for proposing them.
+func (s *searcher) filterByCounters(cursor *cursor, ranks []uint32) []uint32 {
+	ranks, nanoseconds := s.counters.filterRanks(ranks, cursor.segment, &s.scratch.positions)
+	s.timer.chargeTime(nanoseconds + len(ranks)*columnNanoseconds)
+	return ranks
+}
+
+// advanceCursor proposes the next candidates of a cursor over a segment.
+func (s *searcher) advanceCursor(cursor *cursor) {
 	earlierCount := len(s.proposed)
 	if cursor.sums != nil {
-		s.proposed, nanoseconds = cursor.proposeSums(s.proposed, s.top.threshold, &s.scratch)
+		s.proposeSums(cursor)
 	} else {
-		ranks, chunkNanoseconds := cursor.readChunk(&s.scratch)
-		s.proposeRanks(cursor, ranks)
-		nanoseconds = chunkNanoseconds + len(ranks)*columnNanoseconds
+		ranks, nanoseconds := cursor.readChunk(&s.scratch)
+		s.timer.chargeTime(nanoseconds)
+		s.proposeRanks(cursor, s.filterByCounters(cursor, ranks))
 	}
 	if s.top.valueHits > 0 {
 		s.proposed = s.proposed[:earlierCount+len(s.removeFullValues(s.proposed[earlierCount:], cursor.segment))]
 	}
-	return nanoseconds
 }
 
 // losesAllTies reports whether the entries from rank on, which with boost can at best tie with the
@@ -344,8 +356,8 @@ func (s *searcher) sortRoughly(candidates []candidate) []candidate {
 	return s.selected
 }
 
-// evaluateEligible empties eligible. It returns true if searchZones has completed the search.
-func (s *searcher) evaluateEligible() (isComplete bool) {
+// evaluateEligible empties eligible.
+func (s *searcher) evaluateEligible() {
 	for remaining := s.sortRoughly(s.eligible); len(remaining) > 0 && !s.timer.hasExpired; {
 		batch := remaining[:0]
 		batchLength := min(max(s.estimateMissingCount(), (s.candidateCount-s.earlierCount)/4), maxBatchLength)
@@ -355,12 +367,8 @@ func (s *searcher) evaluateEligible() (isComplete bool) {
 			}
 		}
 		s.evaluateCandidates(batch)
-		if s.searchZones() {
-			return true
-		}
 	}
 	s.eligible = s.eligible[:0]
-	return false
 }
 
 // evaluateCandidates makes one pass over the batch for each dependent cache miss.
