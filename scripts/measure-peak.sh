@@ -41,7 +41,7 @@ for role in "${roles[@]}"; do
   case $role in
     router) print_top_functions "$directory"/*/*router*.cpu.pprof ;;
     storage) print_top_functions "$directory"/*/*storage*.cpu.pprof ;;
-    generator) print_top_functions -focus runSchedules\|startWorker\|checkSamples\|settleContinuously "$directory/generator.pprof" ;;
+    generator) print_top_functions -relative_percentages -focus 'runSchedules|startWorker|checkSamples|settleContinuously' -ignore Handshake "$directory/generator.pprof" ;;
   esac
 done
 grep -E "^summary|^feeddb:|FAIL (wrong_answers|acknowledged|digests|counters|brute_force)${ROWS:+|$ROWS}" "$directory/report.txt" | tr -s ' '

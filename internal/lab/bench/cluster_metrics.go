@@ -93,19 +93,22 @@ func (c *Cluster) ReadUsage(ctx context.Context) []NodeUsage {
 		}
 	}
 	var readers sync.WaitGroup
-	localMachine := resourceusage.ReadActivity()
 	for index := range c.nodes {
 		node, usage := &c.nodes[index], &usages[index]
 		*usage = NodeUsage{Node: node.ID, Role: selectMainRole(node)}
-		if pid, isLocal := pids[node.ID]; isLocal {
-			usage.Activity = localMachine
-			usage.Activity.ReadProcess(pid)
-		}
 		if usage.Role == roleRouter || !usage.readProcess(pids[node.ID]) {
 			readers.Go(func() { usage.copyMetrics(c.fetchMetrics(ctx, node)) })
 		}
 	}
+	localMachine := resourceusage.ReadActivity()
 	readers.Wait()
+	// These readings take 60 ms for 100 nodes. In one piece they would keep the nodes that are pinned to a core from running.
+	for index := range usages {
+		if usage, pid := &usages[index], pids[usages[index].Node]; pid != 0 && usage.Activity == (resourceusage.Activity{}) {
+			usage.readProcessDetails(pid, localMachine)
+			time.Sleep(time.Millisecond)
+		}
+	}
 	return usages
 }
 
@@ -124,13 +127,21 @@ func (u *NodeUsage) readProcess(pid int) bool {
 	if err != nil {
 		return false
 	}
-	stat, statError := process.Stat()
-	fileCount, fileError := process.FileDescriptorsLen()
-	if statError != nil || fileError != nil {
+	stat, err := process.Stat()
+	if err != nil {
 		return false
 	}
-	u.Time, u.CPUSeconds, u.ResidentBytes, u.OpenFiles = time.Now(), stat.CPUTime(), float64(stat.ResidentMemory()), float64(fileCount)
+	u.Time, u.CPUSeconds, u.ResidentBytes = time.Now(), stat.CPUTime(), float64(stat.ResidentMemory())
 	return true
+}
+
+func (u *NodeUsage) readProcessDetails(pid int, machine resourceusage.Activity) {
+	u.Activity = machine
+	u.Activity.ReadProcess(pid)
+	if process, err := procfs.NewProc(pid); err == nil {
+		fileCount, _ := process.FileDescriptorsLen() // It is 0 once the process has exited.
+		u.OpenFiles = float64(fileCount)
+	}
 }
 
 func (u *NodeUsage) copyMetrics(metrics map[string]float64) {
