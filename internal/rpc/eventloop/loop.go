@@ -51,7 +51,6 @@ type Loop struct {
 	// time out behind it. Flushes come last, so that one write carries the output of a whole round.
 	ready, arrivals, flushes taskQueue
 	popCount                 int
-	dueCount                 int // The tasks at the start of ready, up to the last one that a deadline woke.
 	writerCount              int // The flush tasks woken since the last flush.
 	timers                   timers
 	workTime                 time.Duration // Of all workers, since the round began.
@@ -184,11 +183,7 @@ func (l *Loop) collectTasksLocked(events *eventBuffer, timeout time.Duration) {
 	}
 	now := readClock()
 	l.lastPoll = now
-	previousCount := l.ready.length
 	l.timers.expire(now, l.wakeLocked)
-	if l.ready.length > previousCount {
-		l.dueCount = l.ready.length
-	}
 }
 
 func (l *Loop) hasTasksLocked() bool { return l.ready.length+l.arrivals.length+l.flushes.length > 0 }
@@ -226,11 +221,7 @@ func (l *Loop) runRoundLocked() {
 	l.workTime += min(readClock()-start, maxRoundTime)
 }
 
-// getRoundTimeLocked keeps the tasks of one deadline in one round, because they wait for it in order to share their writes.
 func (l *Loop) getRoundTimeLocked() time.Duration {
-	if l.dueCount > 0 {
-		return maxWideRoundTime
-	}
 	return min(max(time.Duration(l.writerCount)*roundTimePerWriter, maxRoundTime), maxWideRoundTime)
 }
 
@@ -239,7 +230,6 @@ func (l *Loop) popTaskLocked() *Task {
 	if l.ready.length == 0 || (l.arrivals.length > 0 && l.popCount%arrivalPeriod == 0) {
 		return l.arrivals.pop()
 	}
-	l.dueCount = max(l.dueCount-1, 0)
 	return l.ready.pop()
 }
 

@@ -269,6 +269,10 @@ func (c *outboundConnection) receiveFrame(received frame) error {
 	c.silentTicks = 0
 	call, isPending := c.pending[received.callID]
 	delete(c.pending, received.callID)
+	if len(c.pending) == 0 && c.expiryTime != 0 { // Firing for nothing would wake a thread.
+		c.expiryTimer.Stop()
+		c.expiryTime = 0
+	}
 	c.mutex.Unlock()
 	switch {
 	case received.kind == kindTicket:

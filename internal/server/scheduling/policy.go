@@ -36,8 +36,9 @@ type Policy struct {
 func ChoosePolicy(isRouter bool, share CoreShare) Policy {
 	policy := Policy{ProcessorCount: 2 * share.CoreCount / share.NodeCount, TimerSlack: 500 * time.Microsecond, TimeSlice: timeSlice, Nice: storageNice}
 	if isRouter {
-		// A worker that has waited for the event loop's mutex resumes only after one of the runtime's sleeps.
-		policy.ProcessorCount, policy.TimerSlack, policy.Nice = policy.ProcessorCount/2, time.Microsecond, routerNice
+		// A worker that has waited for the event loop's mutex resumes only after one of the runtime's sleeps. With no slack,
+		// the runtime's monitor thread takes 3% of the CPU.
+		policy.ProcessorCount, policy.TimerSlack, policy.Nice = policy.ProcessorCount/2, 100*time.Microsecond, routerNice
 	}
 	policy.ProcessorCount = max(2, min(share.CoreCount, policy.ProcessorCount))
 	if share.NodeCount > share.CoreCount {
