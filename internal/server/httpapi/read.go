@@ -24,6 +24,10 @@ var queryParsers = sync.Pool{New: func() any { return new(request.QueryParser) }
 
 func (s *Server) handleQuery(e exchange) *api.Error {
 	caller := e.getCaller()
+	socketDelay := e.Time().Sub(caller.ReceivedAt)
+	if socketDelay >= time.Millisecond {
+		e.reportSocketDelay(socketDelay)
+	}
 	if err := e.admitRead(caller); err != nil {
 		return err
 	}
@@ -73,11 +77,18 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 		body = append(strconv.AppendBool(append(body, `"viewer_found":`...), answer.IsViewerFound), ',')
 	}
 	if query.Explain {
+		e.reportSocketDelay(socketDelay)
 		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')
 	}
 	body = append(strconv.AppendBool(append(body, `"viewer_missing":`...), answer.IsViewerMissing), ',')
 	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, caller.ReceivedAt))
 	return nil
+}
+
+// reportSocketDelay tells the client how long its request waited before the router read it.
+func (e exchange) reportSocketDelay(delay time.Duration) {
+	value := append(make([]byte, 0, 32), "socket;dur="...)
+	e.Response.Header.SetBytesV("Server-Timing", schema.AppendJSONNumber(value, routing.ToMilliseconds(delay)))
 }
 
 // adoptAnswer keeps the memory of answer reserved until the response is written, and returns its refusal.
