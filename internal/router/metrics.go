@@ -84,7 +84,7 @@ func registerControlGauges(r *Router) {
 			return selectValue(r.tracker.GetControlState(time.Now()))
 		})
 	}
-	addGauge("feeddb_router_queue_delay_seconds", "Time that calls in the router's region wait in queues.", func(s state) float64 { return s.QueueDelay.Seconds() })
+	addGauge("feeddb_router_queue_delay_seconds", "Time that calls wait for the storage nodes of the router's region.", func(s state) float64 { return s.QueueDelay.Seconds() })
 	addGauge("feeddb_router_timer_delay_seconds", "Recent lateness of the router's timers.", func(s state) float64 { return s.TimerDelay.Seconds() })
 	addGauge("feeddb_router_read_limit", "Reads that may be in progress.", func(s state) float64 { return s.ReadLimit })
 	addGauge("feeddb_router_reads_in_progress", "Reads in progress, scaled to the default deadline.", func(s state) float64 { return s.ReadsInProgress })

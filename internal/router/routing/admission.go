@@ -8,7 +8,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 )
 
-// The targets are the queue delays from which each class of work is limited, and so are its priority.
+// The targets are the waits for a processor from which each class of work is limited, and so are its priority.
 const (
 	writeTarget   = 6 * time.Millisecond  // Writes beyond their usual rate.
 	scatterTarget = 13 * time.Millisecond // Reads that call most nodes.
@@ -18,24 +18,34 @@ const (
 	queryWeight       = 16
 	minAdmissionLimit = 6 * queryWeight
 	maxAdmissionLimit = 2048 * queryWeight
-	// A limit stays within twice its use, plus the reads that make burstCalls. A flood is thus bounded before a reply shows its delay.
-	burstCalls = 512
+	// A limit stays below the use that would reach its target and below maxGrowthFactor times its use, plus the reads
+	// that make burstCalls. A flood is thus bounded before a reply shows its delay.
+	maxGrowthFactor = 2
+	burstCalls      = 512
 	// A limit starts to fall from burstWeight above its use, so that a short or slight excess refuses nothing.
 	burstWeight = 16 * queryWeight
 
-	// A router is saturated if it has refused a read within overloadMemoryTime, and reads wait over saturatedSocketDelay for it on average.
-	saturatedSocketDelay    = 8 * time.Millisecond
-	maxSaturatedSocketDelay = 20 * time.Millisecond
-	overloadMemoryTime      = 500 * time.Millisecond
+	// routerTarget replaces readTarget for the waits in the router, which come on top of the calls.
+	routerTarget = 15 * time.Millisecond
+	// A router is saturated once reads have waited over saturatedWait for it in saturationTicks consecutive ticks, which the backlog
+	// after a burst or a short pause does not last. It stays so until the wait has been shorter for saturationMemoryTicks.
+	saturatedWait         = 8 * time.Millisecond
+	saturationTicks       = 4
+	saturationMemoryTicks = 20
 )
 
 // Admission refuses the reads that would be late, or would make others late. Its exported methods are safe for concurrent use.
+//
+// Overload is a lack of processors, since only then does a refusal help other reads. So the signals are the time that calls
+// wait for a node's processors, as their replies report it, and the time that reads wait for this router. The wait for a batch,
+// the round trip and one slow node are no signal.
 type Admission struct {
-	reads, scattered              concurrencyLimit
-	isDisabled, isRouterSaturated atomic.Bool
-	overloadTicks                 atomic.Int64 // What remains of overloadMemoryTime, if positive.
-	// Since the last tick: the answered weight, the reads that arrived, and the sum of their waits in sockets.
-	answeredWeight, arrivalCount, socketDelay atomic.Int64
+	reads, scattered concurrencyLimit
+	isDisabled       atomic.Bool
+	// Since the last tick: the answered weight, the reads that arrived, and the sum of all waits for this router.
+	answeredWeight, arrivalCount, routerWait atomic.Int64
+	// Only endTick uses these.
+	delayedTickCount, remainingSaturatedTicks int
 }
 
 // concurrencyLimit bounds the reads of one class that are in progress. Its fields are weights.
@@ -61,7 +71,7 @@ func (l *concurrencyLimit) adjustLimit(delay, target time.Duration, callsPerRead
 		limit = min(limit, peak+burstWeight)
 	}
 	scaled := float64(max(limit, 1)) * math.Cbrt(float64(target)/float64(delay))
-	maxLimit := min(2*peak+max(queryWeight*burstCalls/int64(max(callsPerRead, 1)), burstWeight), maxAdmissionLimit)
+	maxLimit := min(int64(float64(peak)*min(max(float64(target)/float64(delay), 1), maxGrowthFactor))+max(queryWeight*burstCalls/int64(max(callsPerRead, 1)), burstWeight), maxAdmissionLimit)
 	l.limit.Store(max(int64(min(scaled, float64(maxLimit))), minLimit))
 }
 
@@ -69,25 +79,16 @@ func (l *concurrencyLimit) adjustLimit(delay, target time.Duration, callsPerRead
 // It needs nothing else from the request, so a refusal is cheap.
 func (a *Admission) Admit(socketDelay time.Duration) bool {
 	a.arrivalCount.Add(1)
-	a.socketDelay.Add(int64(min(socketDelay, readTarget)))
-	maxSocketDelay := readTarget
-	if a.isRouterSaturated.Load() {
-		maxSocketDelay = maxSaturatedSocketDelay
-	}
+	a.recordRouterWait(socketDelay)
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
-	return a.decideAdmission(a.reads.hasCapacity() && (socketDelay <= maxSocketDelay || a.reads.inProgress.Load() < minAdmissionLimit))
+	isTimely := socketDelay <= readTarget || a.reads.inProgress.Load() < minAdmissionLimit
+	return (isTimely && a.reads.hasCapacity()) || a.isDisabled.Load()
 }
 
-func (a *Admission) decideAdmission(hasCapacity bool) bool {
-	if hasCapacity || a.isDisabled.Load() {
-		return true
-	}
-	a.overloadTicks.Store(int64(overloadMemoryTime / TickInterval))
-	return false
+// recordRouterWait adds a time in which a read was ready to run.
+func (a *Admission) recordRouterWait(wait time.Duration) {
+	a.routerWait.Add(int64(min(max(wait, 0), readTarget)))
 }
-
-// isOverloaded reports whether a read has been refused within overloadMemoryTime.
-func (a *Admission) isOverloaded() bool { return a.overloadTicks.Load() > 0 }
 
 // beginRead counts an admitted read, and returns the weight to pass to endRead.
 // A read with a long deadline tolerates a longer queue, so it weighs less.
@@ -105,19 +106,27 @@ func (a *Admission) endRead(weight int64, isAnswered bool) {
 }
 
 // endTick returns the number of answered reads, scaled to the default deadline, and
-// their delay: callDelay plus their mean wait in sockets, where the queue of a saturated router is.
-func (a *Admission) endTick(callDelay time.Duration, nodeCount int) (readCount float64, delay time.Duration) {
-	socketDelay, minScatterLimit := time.Duration(a.socketDelay.Swap(0)/max(a.arrivalCount.Swap(0), 1)), int64(minAdmissionLimit)
-	a.isRouterSaturated.Store(socketDelay > saturatedSocketDelay && a.isOverloaded())
-	if a.isRouterSaturated.Load() {
-		minScatterLimit = queryWeight
+// their wait for processors: nodeWait, plus that for the router if it is saturated.
+func (a *Admission) endTick(nodeWait time.Duration, nodeCount int) (readCount float64, wait time.Duration) {
+	routerWait, minScatterLimit := time.Duration(a.routerWait.Swap(0)/max(a.arrivalCount.Swap(0), 1)), int64(queryWeight)
+	if !a.updateSaturation(routerWait) {
+		routerWait, minScatterLimit = 0, minAdmissionLimit
 	}
-	delay = callDelay + socketDelay
-	a.reads.adjustLimit(callDelay, readTarget, 1, minAdmissionLimit)
-	a.scattered.adjustLimit(delay, scatterTarget, nodeCount, minScatterLimit)
-	a.overloadTicks.Add(-1)
-	return float64(a.answeredWeight.Swap(0)) / queryWeight, delay
+	a.reads.adjustLimit(max(nodeWait, routerWait*(readTarget/routerTarget)), readTarget, 1, minAdmissionLimit)
+	a.scattered.adjustLimit(nodeWait+routerWait, scatterTarget, nodeCount, minScatterLimit)
+	return float64(a.answeredWeight.Swap(0)) / queryWeight, nodeWait + routerWait
 }
+
+func (a *Admission) updateSaturation(routerWait time.Duration) (isSaturated bool) {
+	if routerWait <= saturatedWait {
+		a.delayedTickCount, a.remainingSaturatedTicks = 0, max(a.remainingSaturatedTicks-1, 0)
+	} else if a.delayedTickCount++; a.delayedTickCount >= saturationTicks || a.isSaturated() {
+		a.remainingSaturatedTicks = saturationMemoryTicks
+	}
+	return a.isSaturated()
+}
+
+func (a *Admission) isSaturated() bool { return a.remainingSaturatedTicks > 0 }
 
 // admitScatter refuses the read, or counts it as scattered, once it is known to need most shards from the nodes.
 func (g *Gather) admitScatter() {
@@ -129,7 +138,7 @@ func (g *Gather) admitScatter() {
 		return
 	}
 	admission := &g.tracker.Admission
-	g.result.IsRefused = !admission.decideAdmission(admission.scattered.hasCapacity())
+	g.result.IsRefused = !admission.scattered.hasCapacity() && !admission.isDisabled.Load()
 	if !g.result.IsRefused {
 		g.scatterWeight = g.weight
 		admission.scattered.addWeight(g.weight)

@@ -5,41 +5,68 @@ import (
 	"time"
 )
 
-// A socket write that wakes a node costs both ends more than the rest of a call. So in a large region
-// reads make their round of calls together, and share those writes. journal/fan-out.md has the measurements.
+// A socket write that wakes a node costs both ends more than the rest of a call, because the node's processor caches are cold.
+// So reads make their calls together, at multiples of an interval on the wall clock. Every interval is maxBatchInterval divided by
+// a power of two. Routers therefore wake a node at the same time
+// without exchanging a message, and a clock error costs only CPU. journal/read-batches.md has the measurements.
 const (
+	minBatchInterval = maxBatchInterval / 8
+	maxBatchInterval = 8 * time.Millisecond
+	// The interval is at most batchIntervalPerNode for each storage node, since few nodes are cheap to wake.
+	batchIntervalPerNode = 450 * time.Microsecond
+	// A batch of over maxCallsPerNode saves little, and is a queue on every node.
+	maxCallsPerNode = 48
+	// Reads wait only if a batch would hold minCallsPerNode. In a small region the rounds of the event loop combine enough calls.
+	minCallsPerNode  = 1.5
 	minBatchedFanOut = 8
-	// Batches start at least batchIntervalPerNode for each storage node apart, up to maxBatchInterval.
-	batchIntervalPerNode = 280 * time.Microsecond
-	maxBatchInterval     = 9 * time.Millisecond
-	// targetBatchSize shortens that interval at high rates. A larger batch saves little, and is a queue on every node.
-	targetBatchSize = 24
+	// minReadOverlap is the share of reads that must find another in progress. It excludes a sequential client.
+	minReadOverlap = 0.1
 	// maxReadSpacing bounds the effect of an idle period on batcher.readSpacing.
 	maxReadSpacing = 8 * maxBatchInterval
 )
 
 // batcher decides when reads call the nodes of the home region. Its fields are guarded by Tracker.mutex.
 type batcher struct {
-	fanOut      int       // The storage nodes of the home region.
-	sendAt      time.Time // Of the latest batch.
-	lastReadAt  time.Time
-	readSpacing time.Duration // A moving average of the time between reads.
-	callShare   float64       // A moving average of the share of the nodes that a read calls.
+	fanOut     int       // The storage nodes of the home region.
+	sendAt     time.Time // Of the latest batch.
+	lastReadAt time.Time
+	// Moving averages over the reads.
+	readSpacing  time.Duration
+	callShare    float64 // The share of the nodes that a read calls.
+	overlapShare float64
 }
 
-// joinBatch returns when a read that is ready now makes its calls. It does not wait if its batch
-// would be after latest, if the previous batch is an interval old, or if reads are too rare to combine.
-func (b *batcher) joinBatch(now, latest time.Time, callShare float64) time.Time {
+func (b *batcher) recordRead(now time.Time, callShare float64, overlaps bool) {
 	b.readSpacing += (min(now.Sub(b.lastReadAt), maxReadSpacing) - b.readSpacing) / 32
 	b.lastReadAt = now
 	b.callShare = cmp.Or(b.callShare, callShare)*127/128 + callShare/128
-	callSpacing := scaleDuration(b.readSpacing, 1/b.callShare) // The time between two calls to one node.
-	interval := min(time.Duration(b.fanOut)*batchIntervalPerNode, maxBatchInterval, targetBatchSize*callSpacing)
-	if b.fanOut < minBatchedFanOut || callSpacing > interval*3/2 {
-		return now
+	b.overlapShare -= b.overlapShare / 32
+	if overlaps {
+		b.overlapShare += 1.0 / 32
 	}
+}
+
+// chooseInterval returns the time between batches, or 0 if reads are too rare to combine.
+func (b *batcher) chooseInterval() time.Duration {
+	callSpacing := scaleDuration(b.readSpacing, 1/b.callShare) // The time between two calls to one node.
+	interval, maxInterval := maxBatchInterval, min(time.Duration(b.fanOut)*batchIntervalPerNode, maxCallsPerNode*callSpacing)
+	for interval > max(maxInterval, minBatchInterval) {
+		interval /= 2
+	}
+	if b.fanOut < minBatchedFanOut || b.overlapShare < minReadOverlap || scaleDuration(callSpacing, minCallsPerNode) > interval {
+		return 0
+	}
+	return interval
+}
+
+// joinBatch returns when a read that is ready now makes its calls. It does not wait if its batch would be after latest.
+func (b *batcher) joinBatch(now, latest time.Time) time.Time {
 	if !b.sendAt.After(now) {
-		b.sendAt = selectLater(now, b.sendAt.Add(interval))
+		interval := b.chooseInterval()
+		if interval == 0 {
+			return now
+		}
+		b.sendAt = now.Add(interval - time.Duration(now.UnixNano())%interval)
 	}
 	if b.sendAt.After(latest) {
 		return now
@@ -47,23 +74,38 @@ func (b *batcher) joinBatch(now, latest time.Time, callShare float64) time.Time 
 	return b.sendAt
 }
 
-// getBatchTime returns the time before which the read makes no further call.
-// A read waits once: before a lookup that is probably its only call, or else before its first round over all shards.
+// batchState is a read's part in the batches.
+type batchState struct {
+	batchTime time.Time // The result of getBatchTime, once it is decided.
+	// priorCallCount is the number of calls that only fetched lists for a page that the top tier did not prove.
+	priorCallCount int
+}
+
+// getBatchTime returns the time before which the read makes no further call. A read waits before a lookup that
+// is probably its only call, and before its first round over all shards. A lookup with hits waits for nothing.
 func (g *Gather) getBatchTime(now time.Time) time.Time {
-	if !g.batchTime.IsZero() || !g.IsUniform || g.IsRelayed || (g.isLookupPending && !g.isListsOnly) || len(g.attempts) > 1 || g.merged == g.Shards {
+	if !g.batchTime.IsZero() || !g.mayJoinBatch() {
 		return g.batchTime
 	}
 	t := g.tracker
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	callShare := 1 - float64(g.tier.merged.Len())/float64(g.Shards.Len())
-	if g.isListsOnly {
-		callShare = 1 / float64(max(t.batcher.fanOut, 1))
+	callShare := 1 / float64(max(t.batcher.fanOut, 1))
+	if !g.isListsOnly {
+		callShare = 1 - float64(g.tier.merged.Len())/float64(g.Shards.Len())
 	}
 	g.batchTime = now
 	if !t.policy.NoBatching {
-		g.batchTime = t.batcher.joinBatch(now, selectEarlier(now.Add(g.Timeout/5), g.Start.Add(g.Timeout/2)), callShare)
-		g.batchWait = g.batchTime.Sub(now)
+		t.batcher.recordRead(now, callShare, t.Admission.reads.inProgress.Load() > g.weight)
+		g.batchTime = t.batcher.joinBatch(now, selectEarlier(now.Add(g.Timeout/4), g.Start.Add(g.Timeout*5/8)))
 	}
 	return g.batchTime
+}
+
+func (g *Gather) mayJoinBatch() bool {
+	if !g.IsUniform || g.IsRelayed || g.merged == g.Shards {
+		return false
+	}
+	hasRepeatedCall := len(g.attempts) > g.priorCallCount+1
+	return !hasRepeatedCall && (g.isListsOnly || !g.isLookupPending)
 }

@@ -43,7 +43,21 @@ type timing struct {
 	initialDeadline time.Time
 	blankDeadline   time.Time // If it is later than Start + Timeout, it applies while nothing is merged.
 	wakeAt          time.Time // When Advance is due.
+	lastReplyAt     time.Time // Of the replies since the last Advance.
+	hasAdvanced     bool
 	isRestarted     bool
+}
+
+// recordRouterWait tells Admission how long ago a reply or the timer made this Advance due. Admit has counted the wait for the first one.
+func (g *Gather) recordRouterWait(now time.Time) {
+	dueAt := g.wakeAt
+	if !g.lastReplyAt.IsZero() {
+		dueAt = selectEarlier(dueAt, g.lastReplyAt)
+	}
+	if g.hasAdvanced {
+		g.tracker.Admission.recordRouterWait(now.Sub(dueAt))
+	}
+	g.lastReplyAt, g.hasAdvanced = time.Time{}, true
 }
 
 // Deadline returns the time by which the read finishes.

@@ -35,7 +35,7 @@ func (modelTier) RecordOutcome(bool) {}
 // attachTier makes read a proven feed, or else a search that calls every node.
 func (m *model) attachTier(read *Read) {
 	read.HasViewer = m.random.Float64() < m.feedShare
-	read.TopTier, read.TopTierShards = modelTier{m, read.HasViewer}, read.Shards.Subtract(m.withdrawnShards)
+	read.TopTier, read.TopTierShards = modelTier{m, read.HasViewer && !m.hasUnprovenFeeds}, read.Shards.Subtract(m.withdrawnShards)
 }
 
 const (
@@ -69,7 +69,7 @@ func (m *model) pauseRouterRepeatedly(duration time.Duration) {
 }
 
 var faultCases = []faultCase{
-	{"kill-node", 32, 1, func(m *model) { m.nodes["a001"].isKilled = true }, 0.995, 0.999},
+	{"kill-node", 32, 1, func(m *model) { m.nodes["a001"].isKilled = true }, 0.999, 0.999},
 	{"pause-node", 32, 1, func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(matrixDuration) }, 0.995, 0.999},
 	{"slow-node", 32, 1, func(m *model) { m.nodes["a001"].roundTrip = 55 * ms }, 0.98, 0.995},
 	{"pause-one-of-3", 3, 1, func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(matrixDuration) }, 0.999, 0.999},

@@ -100,6 +100,7 @@ type Gather struct {
 	timing
 	lookupState
 	topTierState
+	batchState
 	tracker  *Tracker
 	attempts []attempt
 	outbox   []Call
@@ -108,12 +109,10 @@ type Gather struct {
 	isProofValid     bool // unproven and result.Hits reflect the current merged sets.
 	isExpensive      bool // A node is still running the query, so slow calls are not stalls.
 	viewerLists      []query.KeyList
-	random           float64   // In [0, 1). One draw makes all of the read's random choices.
-	copyRandom       float64   // Chooses among a node and its readers instead.
-	batchTime        time.Time // The result of getBatchTime, once it is decided.
-	batchWait        time.Duration
-	weight           int64 // Held in Admission from Begin until Finish.
-	scatterWeight    int64 // weight if the read counts as scattered, otherwise 0.
+	random           float64 // In [0, 1). One draw makes all of the read's random choices.
+	copyRandom       float64 // Chooses among a node and its readers instead.
+	weight           int64   // Held in Admission from Begin until Finish.
+	scatterWeight    int64   // weight if the read counts as scattered, otherwise 0.
 	maxRoundTrip     time.Duration
 	replyBytes       int
 	hasStalledCall   bool
@@ -148,6 +147,7 @@ func (g *Gather) ViewerLists() []query.KeyList { return g.viewerLists }
 // Advance returns the calls to send now, which are valid until the next Advance, and the time at which to
 // call Advance again if no outcome arrives earlier. The shards of the calls other than lookups are disjoint.
 func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone bool) {
+	g.recordRouterWait(now)
 	delay := now.Sub(g.wakeAt)
 	if len(g.attempts) > 0 {
 		g.tracker.timerDelay.recordDelay(delay)
@@ -272,6 +272,7 @@ func (g *Gather) HandleFailure(index int, reason Reasons, now time.Time) {
 // The memory that reply aliases must stay valid until the Result is no longer used.
 func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.Time) {
 	attempt := &g.attempts[index]
+	g.lastReplyAt = selectLater(g.lastReplyAt, now)
 	// A lookup, even one that was given up, replaces the fallback unless too little time is left for the other shards.
 	mayReplace, isSuperseded := attempt.IsLookup && g.isViewerMissing, attempt.Limit == 0 && !g.isListsOnly
 	if !attempt.isPending && (!mayReplace || isSuperseded) {

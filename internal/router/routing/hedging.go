@@ -52,13 +52,12 @@ func (h *hedging) isDepleted() bool { return h.tokens < h.getCapacity()/4 }
 func (h *hedging) isOverdrawn() bool { return h.tokens < 0 }
 
 // getDelay returns how long beyond its round trip a call may take before it is hedged.
-// Unless the answer is still blank, that rises as the budget runs out, which then pays for the slowest calls instead of the first.
-func (h *hedging) getDelay(timeLeft time.Duration, isBlank bool) time.Duration {
-	delay := max(timeLeft/4, minHedgeDelay)
-	if h.isDepleted() && !isBlank {
-		delay += scaleDuration(timeLeft/3, min(1-4*h.tokens/h.getCapacity(), 1))
+// The extension rises as the budget runs out, which then pays for the slowest calls instead of the first.
+func (h *hedging) getDelay(timeLeft time.Duration) (delay, extension time.Duration) {
+	if h.isDepleted() {
+		extension = scaleDuration(timeLeft/3, min(1-4*h.tokens/h.getCapacity(), 1))
 	}
-	return delay
+	return max(timeLeft/4, minHedgeDelay), extension
 }
 
 // isOvertaken reports whether the peer has answered a later call, so that this one is not merely queued.

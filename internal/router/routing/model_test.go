@@ -111,6 +111,9 @@ type model struct {
 	hasUnfairQueue     bool      // A call waits a random multiple of the queue, as among threads that share cores.
 	feedShare          float64   // If positive, the router has a top tier, which proves this share of the queries.
 	withdrawnShards    shard.Set // Those that the top tier lacks.
+	reportsYieldTime   bool      // A call starts at once, and waits for the others while it runs.
+	hasUnprovenFeeds   bool
+	sendTimes          map[time.Time]bool // If not nil, it receives those of the calls other than lookups.
 	lastResult         *Result
 }
 
@@ -280,6 +283,9 @@ func (m *model) advanceQuery(q *modelQuery) {
 			m.Fatalf("the calls of one round overlap: %+v", calls)
 		}
 		asked = asked.Union(call.Shards)
+		if m.sendTimes != nil {
+			m.sendTimes[m.now] = true
+		}
 	}
 	m.wakeQuery(q, wakeAt.Add(m.timerDelay))
 }
@@ -313,15 +319,18 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 		queue = cmp.Or(m.nodes["a"+call.Peer.ID[1:]], m.nodes["a000"])
 	}
 	start := selectLater(selectLater(m.now, node.silentUntil), queue.busyUntil)
-	replyAt := m.transmit(&connection[1], m.transmit(&connection[0], start).Add(m.serviceTime)).Add(node.roundTrip + m.executionTime)
+	deliveredAt := m.transmit(&connection[0], start)
+	replyAt := m.transmit(&connection[1], deliveredAt.Add(m.serviceTime)).Add(node.roundTrip + m.executionTime)
 	if m.hasNetworkQueue || start.Add(node.roundTrip).Before(q.Deadline()) {
 		queue.busyUntil = start.Add(m.serviceTime)
 	}
+	queueTime := deliveredAt.Sub(m.now)
 	if m.hasUnfairQueue {
-		replyAt = replyAt.Add(scaleDuration(start.Sub(m.now), m.random.ExpFloat64()-1))
+		difference := scaleDuration(start.Sub(m.now), m.random.ExpFloat64()-1)
+		replyAt, queueTime = replyAt.Add(difference), queueTime+difference
 	}
 	if m.hasNetworkQueue && m.random.Float64() < m.passingProbability {
-		replyAt = m.now.Add(node.roundTrip + 3*ms)
+		replyAt, queueTime = m.now.Add(node.roundTrip+3*ms), 3*ms
 	}
 	if m.random.Float64() < m.stallProbability {
 		replyAt = replyAt.Add(200 * ms)
@@ -331,6 +340,10 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 		return
 	}
 	reply := m.computeReply(node, q, &call)
+	reply.QueueTime = queueTime
+	if m.reportsYieldTime {
+		reply.QueueTime, reply.YieldTime, reply.ExecutionTime = 0, queueTime, queueTime+m.serviceTime
+	}
 	deliver(replyAt, func() { m.tracker.ObserveReply(&call, reply, m.now) }, func() { q.HandleReply(call.Index, reply, m.now) })
 }
 

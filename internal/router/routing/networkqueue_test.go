@@ -29,7 +29,7 @@ func TestRefusalsEndAfterOverloadAlthoughCallsStall(t *testing.T) {
 		m.serviceTime, m.stallProbability = time.Second/capacity, 0.3
 		m.runQueries(2*capacity, time.Second)
 		m.runQueries(0.4*capacity, 2*time.Second)
-		if result := m.runQueries(0.4*capacity, time.Second); result.refused > 0 || m.tracker.Admission.isOverloaded() {
+		if result := m.runQueries(0.4*capacity, time.Second); result.refused > 0 || m.tracker.Admission.isSaturated() {
 			t.Errorf("%d nodes: %v; expected no refusal and no overload", nodeCount, result)
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	// stallTime is the gap between replies that a queue does not explain.
 	stallTime        = 40 * time.Millisecond
 	roundTripSamples = 32
+	// longWaitMemoryTime is how long a reported queue explains timeouts. A limit reaches its minimum sooner.
+	longWaitMemoryTime = 500 * time.Millisecond
 	// Beyond maxUnansweredCalls, an unreachable peer is called once in each backloggedCallInterval.
 	maxUnansweredCalls     = 1000
 	backloggedCallInterval = 2 * time.Millisecond
@@ -52,15 +54,17 @@ type Peer struct {
 	// Reads then stay with it. They would otherwise all move to the first replica that finishes its merge.
 	mergingUntil time.Time
 
-	unansweredCount int // Calls and probes sent since the last reply of any kind.
-	firstUnanswered time.Time
-	silentSince     time.Time     // When unansweredCount reached silenceCount.
-	stallEnd        time.Time     // When a reply last ended a pause of the whole peer.
-	newestAnswered  time.Time     // The latest send time among the answered calls and probes.
-	newestDelay     time.Duration // How long that call or probe waited in queues.
-	lastSend        time.Time
-	isUnreachable   bool
-	breaker         breaker
+	unansweredCount    int // Calls and probes sent since the last reply of any kind.
+	firstUnanswered    time.Time
+	silentSince        time.Time     // When unansweredCount reached silenceCount.
+	stallEnd           time.Time     // When a reply last ended a pause of the whole peer.
+	newestAnswered     time.Time     // The latest send time among the answered calls and probes.
+	newestDelay        time.Duration // How long that call or probe waited in queues.
+	newestReadAnswered time.Time     // newestAnswered, without the probes, which pass the node's queue.
+	lastLongWaitAt     time.Time     // When a reply last reported a wait of over scatterTarget.
+	lastSend           time.Time
+	isUnreachable      bool
+	breaker            breaker
 	laneSet
 
 	lastProbe   time.Time
@@ -110,6 +114,18 @@ func (p *Peer) recordReply(sentAt, now time.Time, executionTime time.Duration) (
 		p.newestAnswered, p.newestDelay = sentAt, delay
 	}
 	return delay
+}
+
+func (p *Peer) recordWait(call *Call, wait time.Duration, now time.Time) {
+	p.newestReadAnswered = selectLater(p.newestReadAnswered, call.SentAt)
+	if wait > scatterTarget {
+		p.lastLongWaitAt = now
+	}
+}
+
+// isLostInTransit reports whether the node has answered reads that were sent after an unanswered call, and has had no long queue.
+func (p *Peer) isLostInTransit(call *Call, now time.Time) bool {
+	return p.newestReadAnswered.After(call.SentAt) && now.Sub(p.lastLongWaitAt) > longWaitMemoryTime
 }
 
 func (p *Peer) hasReplied() bool { return !p.newestAnswered.IsZero() }

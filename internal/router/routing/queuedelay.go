@@ -11,22 +11,25 @@ const (
 	// maxTailFactor times the median, so a slow node or a minority of stalled calls does not raise it.
 	tailQuantile  = 0.9
 	maxTailFactor = 3
+	// maxCountedTransit bounds the part of a call's delay outside its node that counts as load. Without any,
+	// the signal is 0 after each cut of a limit, which then rises at once and oscillates.
+	maxCountedTransit = 3 * time.Millisecond
 )
 
-// queueDelay is the one measure of the home region's load: the time that calls waited in queues during the last tick.
-// Its fields are guarded by Tracker.mutex.
-type queueDelay struct {
-	sampleCounts [delayBucketCount]float64
-	totalCount   float64
-	estimate     time.Duration
+// delayEstimator summarizes the delays of the calls of the last tick. Its fields are guarded by Tracker.mutex.
+type delayEstimator struct {
+	sampleCounts  [delayBucketCount]float64
+	totalCount    float64
+	estimate      time.Duration
+	upperQuartile time.Duration
 }
 
-func (d *queueDelay) recordCall(delay time.Duration) {
+func (d *delayEstimator) recordCall(delay time.Duration) {
 	d.sampleCounts[min(max(delay/delayBucketWidth, 0), delayBucketCount-1)]++
 	d.totalCount++
 }
 
-func (d *queueDelay) findQuantile(share float64) time.Duration {
+func (d *delayEstimator) findQuantile(share float64) time.Duration {
 	remainingCount, index := share*d.totalCount, 0
 	for ; index < delayBucketCount && d.sampleCounts[index] < remainingCount; index++ {
 		remainingCount -= d.sampleCounts[index]
@@ -34,12 +37,13 @@ func (d *queueDelay) findQuantile(share float64) time.Duration {
 	return time.Duration(index) * delayBucketWidth
 }
 
-func (d *queueDelay) endTick() {
+func (d *delayEstimator) endTick() {
 	if d.totalCount < 1 {
-		*d = queueDelay{}
+		*d = delayEstimator{}
 		return
 	}
 	d.estimate = min(d.findQuantile(tailQuantile), maxTailFactor*d.findQuantile(0.5))
+	d.upperQuartile = d.findQuantile(0.75)
 	carriedShare := min(0.5, maxCarriedSamples/d.totalCount)
 	for index := range d.sampleCounts {
 		d.sampleCounts[index] *= carriedShare
@@ -47,8 +51,11 @@ func (d *queueDelay) endTick() {
 	d.totalCount *= carriedShare
 }
 
+// getLoad is the estimate of the waits for nodes. It is higher if one node of a few has a long queue, which every scattered read joins.
+func (d *delayEstimator) getLoad() time.Duration { return max(d.estimate, d.upperQuartile/2) }
+
 // getOverdueDelay returns the delay of a call that the region's queues no longer explain.
-func (d *queueDelay) getOverdueDelay() time.Duration { return d.estimate * 3 / 2 }
+func (d *delayEstimator) getOverdueDelay() time.Duration { return d.estimate * 3 / 2 }
 
 // isCongested reports whether further calls would only lengthen the queues.
-func (d *queueDelay) isCongested() bool { return d.estimate > scatterTarget }
+func (d *delayEstimator) isCongested() bool { return d.estimate > scatterTarget }

@@ -103,8 +103,8 @@ func (a *attempt) getAskedShards() shard.Set {
 // left to older attempts or, failing those, to a failover.
 func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	attempt := &s.attempts[index]
-	expectedAt := attempt.getReplyDue()
-	hedgeDelay := s.tracker.hedging.getDelay(s.Timeout-attempt.SentAt.Sub(s.Start), s.merged == s.unproven)
+	peer, expectedAt := attempt.Peer, attempt.getReplyDue()
+	hedgeDelay := s.chooseHedgeDelay(attempt)
 	switch {
 	case attempt.isPending && s.isUnlikelyToReply(attempt.Peer):
 		return s.waitUntil(expectedAt.Add(min(max(s.Timeout/16, minHedgeDelay), maxUnreachableWait)))
@@ -114,6 +114,7 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 		} else {
 			s.hedgeAttempt(attempt, shards)
 			s.waitUntil(s.now.Add(max(hedgeDelay, s.now.Sub(expectedAt)/2)))
+			s.waitForStop(peer)
 		}
 		return true
 	case attempt.reasons&(ReasonOverloaded|ReasonTimeout) != 0:
@@ -124,6 +125,29 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	default:
 		s.waitUntil(attempt.retryAt)
 		return false
+	}
+}
+
+// chooseHedgeDelay returns how long beyond its round trip a call may take before it is hedged. A depleted budget lengthens
+// that, unless the answer is blank, or the peer has stopped in an uncongested region: other regions would be out of reach by then.
+func (s *scheduler) chooseHedgeDelay(attempt *attempt) time.Duration {
+	delay, extension := s.tracker.hedging.getDelay(s.Timeout - attempt.SentAt.Sub(s.Start))
+	switch {
+	case extension == 0, !attempt.isPending, s.merged == s.unproven:
+		return delay
+	case s.tracker.queueDelay.isCongested():
+	case s.hasStopped(attempt.Peer):
+		return delay
+	case !s.waitUntil(attempt.getReplyDue().Add(delay)):
+		s.waitForStop(attempt.Peer)
+	}
+	return delay + extension
+}
+
+// waitForStop wakes the read when a silent peer would count as stopped, since the budget may then allow a hedge that it has refused.
+func (s *scheduler) waitForStop(peer *Peer) {
+	if peer.unansweredCount >= silenceCount {
+		s.waitUntil(peer.silentSince.Add(peer.region.roundTrip + s.getSilenceTimeout() + time.Microsecond))
 	}
 }
 
@@ -145,8 +169,9 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing, overdue: &overdue.Call}
 	isOvertaken, isUnresponsive := overdue.isOvertaken(), s.isUnresponsive(overdue.Peer)
 	hedge.hasStalled = isOvertaken || isUnresponsive
-	// Without this hedge the answer may be blank, or the whole node has stopped.
-	hedge.isEssential = (isOvertaken && !s.isLookup && s.merged == s.unproven) || isUnresponsive
+	// Without this hedge the answer may be blank or lose its only call, or the whole node has stopped.
+	isOnlySource := s.isListsOnly || (!s.isLookup && s.merged == s.unproven)
+	hedge.isEssential = (isOvertaken && isOnlySource) || isUnresponsive
 	s.hasStalledCall = s.hasStalledCall || isUnresponsive || (isOvertaken && !s.tracker.queueDelay.isCongested())
 	if !isOvertaken || overdue.Peer.breaker.getState(s.now) != BreakerClosed {
 		shards = s.assignShards(shards, hedge)
@@ -257,8 +282,13 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 // isUnresponsive reports whether peer is silent, or far behind the other nodes.
 // It allows for the queue delay, since the load of a congested region would otherwise move to the other regions.
 func (s *scheduler) isUnresponsive(peer *Peer) bool {
-	timeout := max(s.Timeout/4, minSilence, s.tracker.queueDelay.getOverdueDelay())
-	return peer.isSilent(s.now, timeout) || peer.newestDelay > 2*timeout
+	return s.hasStopped(peer) || peer.newestDelay > 2*max(s.Timeout/4, minSilence, s.tracker.queueDelay.estimate)
+}
+
+func (s *scheduler) hasStopped(peer *Peer) bool { return peer.isSilent(s.now, s.getSilenceTimeout()) }
+
+func (s *scheduler) getSilenceTimeout() time.Duration {
+	return max(s.Timeout/4, minSilence, s.tracker.queueDelay.getOverdueDelay())
 }
 
 // isUnlikelyToReply reports whether peer is unreachable or, if the answer has other shards, has been silent for several deadlines.

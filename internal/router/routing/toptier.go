@@ -72,6 +72,7 @@ func (g *Gather) mergeWithLists(lookup *stream.Coverage) {
 	}
 	g.dropShards(g.merged)
 	g.viewerLists, g.isLookupPending, g.result.IsViewerFound = g.viewerLists[:0], true, false
+	g.batchState = batchState{priorCallCount: len(g.attempts)}
 	for index := range g.attempts {
 		if abandoned := &g.attempts[index]; abandoned.finishedAt.IsZero() {
 			abandoned.unserved, abandoned.reasons = shard.Set{}, 0 // The call has not failed, so its peer may be asked again.

@@ -69,8 +69,10 @@ type Tracker struct {
 	batcher     batcher
 	writeLoad   writeLoad
 	copyDraw    copyDraw
-	queueDelay  queueDelay
-	resumedAt   time.Time // Calls sent earlier were delayed by a pause of the router.
+	// queueDelay is what the home region's calls take beyond their execution, and so says when one is overdue.
+	// nodeWait is the part of it that they wait for a node, and so measures the load.
+	queueDelay, nodeWait delayEstimator
+	resumedAt            time.Time // Calls sent earlier were delayed by a pause of the router.
 	// raisedLimitUntil is set while some shards have no responsive replica, because other nodes then hold more of each answer.
 	raisedLimitUntil time.Time
 	// isRerouting is set while some node of the home region is unreachable or not current.
@@ -234,10 +236,11 @@ func (t *Tracker) GetTickInterval() time.Duration {
 
 func (t *Tracker) adjustLimits(elapsed time.Duration) {
 	t.queueDelay.endTick()
+	t.nodeWait.endTick()
 	t.hedging.endTick()
 	t.timerDelay.recordTick()
 	t.Admission.isDisabled.Store(t.policy.NoAdmission)
-	readCount, delay := t.Admission.endTick(t.queueDelay.estimate, t.batcher.fanOut)
+	readCount, delay := t.Admission.endTick(t.nodeWait.getLoad(), t.batcher.fanOut)
 	if t.policy.NoAdmission {
 		readCount = 0
 	}
@@ -291,6 +294,9 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	if isHome {
 		call.Peer.meanDelay += (delay - call.Peer.meanDelay) / 16
 		t.queueDelay.recordCall(delay)
+		wait := min(delay, reply.QueueTime+maxCountedTransit) + reply.YieldTime
+		t.nodeWait.recordCall(wait)
+		call.Peer.recordWait(call, wait, now)
 	}
 }
 
@@ -305,6 +311,9 @@ func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	call.Peer.breaker.recordCall(delay > slowCallDelay)
 	if call.RoundTrip == 0 && call.Peer.hasRepliedSince(call.SentAt) && !call.Peer.isSilent(now, minLongSilence) {
 		t.queueDelay.recordCall(delay)
+		if !call.Peer.isLostInTransit(call, now) {
+			t.nodeWait.recordCall(delay)
+		}
 	}
 }
 
