@@ -12,4 +12,4 @@ The snapshot keeps its version vector. No log of the new cluster holds those str
 
 Records refer to fields by number, and numbers depend on the order of schema changes. The restore repeats that order with ordinary `PUT` requests, so the Raft group needs no new command. The node then checks the numbering and replaces the snapshot's catalog with its own.
 
-Throughput was not measured. Chunks travel as base64 in JSON, which reuses the client's TLS and tokens and costs a third more bytes.
+[Backups to S3](backup-to-s3.md) has the throughput. Chunks travel as base64 in JSON, which reuses the client's TLS and tokens and costs a third more bytes.

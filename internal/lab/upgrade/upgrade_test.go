@@ -46,7 +46,7 @@ func TestBackupsOfReleasesRestore(t *testing.T) {
 	for _, name := range archiveNames {
 		t.Run(name, func(t *testing.T) {
 			cluster, directory := startCluster(t, t.TempDir()), filepath.Join(extractArchive(t, name), "backup")
-			_, err := backup.Restore(t.Context(), backup.Options{Directory: directory, Client: cluster.GetClientOptions("a"), Parallelism: shardCount, Timeout: time.Minute})
+			_, err := backup.Restore(t.Context(), backup.Options{Location: directory, Client: cluster.GetClientOptions("a"), Parallelism: shardCount, Timeout: time.Minute})
 			assertion.RequireNoError(t, err)
 			checkCluster(t, cluster)
 		})

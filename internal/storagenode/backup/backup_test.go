@@ -104,15 +104,15 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	increments := writeItems(t, router)
 	expectedDigests := waitForDigests(t, router)
 	assertion.RequireNoError(t, original.Kill("a-storage-1"))
-	options := Options{Directory: filepath.Join(t.TempDir(), "backup"), Client: original.GetClientOptions("a"), Parallelism: 2, Timeout: time.Minute}
-	lock, err := lockDirectory(options.Directory)
+	options := Options{Location: filepath.Join(t.TempDir(), "backup"), Client: original.GetClientOptions("a"), Parallelism: 2, Timeout: time.Minute}
+	unlock, err := lockIncomplete(t.Context(), directory(options.Location))
 	assertion.RequireNoError(t, err)
 	_, err = Create(t.Context(), options)
 	expectError(t, err, "another backup is writing")
-	assertion.RequireNoError(t, lock.Close())
+	unlock(false)
 	manifest, err := Create(t.Context(), options)
 	assertion.RequireNoError(t, err)
-	if _, summary, err := inspectFile(options.Directory, 0, time.Now()); err != nil || summary.Catalog.Secret != (shard.Secret{}) {
+	if _, summary, err := inspectFile(t.Context(), directory(options.Location), 0, time.Now()); err != nil || summary.Catalog.Secret != (shard.Secret{}) {
 		t.Errorf("the backup holds the cluster's secret, or is unreadable (error %v)", err)
 	}
 	if entityCount, sizeBytes := manifest.SumShards(); entityCount != itemCount+1 || sizeBytes < 3*chunkSize {
@@ -121,7 +121,7 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	_, err = Create(t.Context(), options)
 	expectError(t, err, "already holds a backup")
 	later := options
-	later.Directory += "-later"
+	later.Location += "-later"
 	unauthorized := later
 	unauthorized.Client.Token, err = original.Issuer().ReadToken(security.PermissionWrite)
 	assertion.RequireNoError(t, err)
@@ -166,7 +166,7 @@ func TestRestoredClusterEqualsOriginal(t *testing.T) {
 	_, err = Restore(t.Context(), options) // The cluster has all of the backup, and a later write.
 	expectError(t, err, "needs a new cluster")
 	checkRefusalChangesNoSchema(t, options, router)
-	checkDamageIsDetected(t, options, later.Directory)
+	checkDamageIsDetected(t, options, later.Location)
 }
 
 func checkRefusalChangesNoSchema(t *testing.T, options Options, router *client.Client) {
@@ -183,21 +183,21 @@ func checkRefusalChangesNoSchema(t *testing.T, options Options, router *client.C
 }
 
 func checkDamageIsDetected(t *testing.T, options Options, otherDirectory string) {
-	manifestPath := filepath.Join(options.Directory, manifestName)
-	partial, err := readManifest(options.Directory)
+	manifestPath := filepath.Join(options.Location, manifestName)
+	partial, err := readManifest(t.Context(), directory(options.Location))
 	assertion.RequireNoError(t, err)
 	partial.Shards = partial.Shards[:1]
 	for _, step := range []struct {
 		damage       func() error
 		expectedText string
 	}{
-		{func() error { return writeManifest(options.Directory, partial) }, "is one of 2 shards"},
+		{func() error { return writeManifest(t.Context(), directory(options.Location), partial) }, "is one of 2 shards"},
 		{func() error { return os.Rename(filepath.Join(otherDirectory, manifestName), manifestPath) }, "has SHA-256"},
-		{func() error { return os.Truncate(getShardPath(options.Directory, 0), chunkSize) }, "shard-0000.snapshot is damaged"},
+		{func() error { return os.Truncate(filepath.Join(options.Location, getShardName(0)), chunkSize) }, "shard-0000.snapshot is damaged"},
 		{func() error { return os.Remove(manifestPath) }, "not a complete backup"},
 	} {
 		assertion.RequireNoError(t, step.damage())
-		_, err := Verify(t.Context(), Options{Directory: options.Directory, Parallelism: 1})
+		_, err := Verify(t.Context(), Options{Location: options.Location, Parallelism: 1})
 		expectError(t, err, step.expectedText)
 	}
 }

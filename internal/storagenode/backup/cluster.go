@@ -18,13 +18,13 @@ import (
 
 // Options configures Create, Verify and Restore.
 type Options struct {
-	Directory string
+	Location string // A directory, or s3://BUCKET/PREFIX.
 	// Client names a router. Its token and TLS settings are also used for the storage nodes.
 	Client      client.Options
 	Parallelism int // The number of shards that are transferred at a time.
 	// AllowStale lets Create read a replica that is not proven to be within 5 s of every acknowledged write.
 	AllowStale bool
-	// Timeout is how long one step of one shard is retried.
+	// Timeout is how long one step of one shard, or one request to S3, is retried.
 	Timeout time.Duration
 	// ReportProgress, if set, is called, also concurrently, after a phase has finished with a shard.
 	ReportProgress func(phase string, shardCount int)
@@ -58,15 +58,20 @@ func (o *Options) runForEachShard(ctx context.Context, phase string, shardCount 
 
 // retryStep repeats step until it succeeds, fails permanently, or has been failing for Timeout.
 func (o *Options) retryStep(ctx context.Context, step func() error) error {
+	return retryUntilTimeout(ctx, o.getRetryTimeout, o.beforeRetry, step)
+}
+
+// retryUntilTimeout repeats step until it succeeds, or has been failing for the timeout of its error. beforeRetry may be nil.
+func retryUntilTimeout(ctx context.Context, getTimeout func(error) time.Duration, beforeRetry func(context.Context) error, step func() error) error {
 	const initialDelay, maximumDelay = 50 * time.Millisecond, 2 * time.Second
 	err := step()
 	start := time.Now()
-	for delay := initialDelay; isRetryable(err) && time.Since(start) < o.getRetryTimeout(err); delay = min(2*delay, maximumDelay) {
+	for delay := initialDelay; err != nil && time.Since(start) < getTimeout(err); delay = min(2*delay, maximumDelay) {
 		if !concurrency.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
-		if o.beforeRetry != nil {
-			if err := o.beforeRetry(ctx); err != nil {
+		if beforeRetry != nil {
+			if err := beforeRetry(ctx); err != nil {
 				return err
 			}
 		}
@@ -79,18 +84,24 @@ func (o *Options) retryStep(ctx context.Context, step func() error) error {
 const shortageRetryTimeout = 15 * time.Second
 
 func (o *Options) getRetryTimeout(err error) time.Duration {
+	if !isRetryable(err) {
+		return 0
+	}
 	if code := client.GetCode(err); code == api.CodeMemoryFull || code == api.CodeDiskFull {
 		return min(o.Timeout, shortageRetryTimeout)
 	}
 	return o.Timeout
 }
 
-// nodeError is the failure of a call, as opposed to that of a local file.
+// nodeError is the failure of a call, as opposed to that of a location.
 type nodeError struct{ error }
 
 func (e nodeError) Unwrap() error { return e.error }
 
 func isRetryable(err error) bool {
+	if isConflict(err) {
+		return true
+	}
 	_, isNodeError := errors.AsType[nodeError](err)
 	code := client.GetCode(err)
 	// A node that is still loading its data has not registered its endpoints.

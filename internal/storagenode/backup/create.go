@@ -5,9 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -17,20 +16,24 @@ import (
 
 const maxCopyRounds = 4
 
-// Create copies every shard of a running cluster to options.Directory. Each shard is copied as of
+// Create copies every shard of a running cluster to options.Location. Each shard is copied as of
 // one instant from one full replica, and read back to check it.
-func Create(ctx context.Context, options Options) (*Manifest, error) {
+func Create(ctx context.Context, options Options) (manifest *Manifest, err error) {
+	target, err := openLocation(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
 	source, err := connectCluster(ctx, &options)
 	if err != nil {
 		return nil, err
 	}
 	defer source.closeClients()
-	lock, err := lockDirectory(options.Directory)
+	unlock, err := lockIncomplete(ctx, target)
 	if err != nil {
 		return nil, err
 	}
-	defer lock.Close()
-	manifest := &Manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC(), Shards: make([]ShardFile, len(source.replicas))}
+	defer func() { unlock(err == nil) }()
+	manifest = &Manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC(), Shards: make([]ShardFile, len(source.replicas))}
 	// A restore has one catalog, so a shard that still has a collection which another has deleted is copied again.
 	lastDeletions, requiredDeletion := make([]uint64, len(manifest.Shards)), uint64(math.MaxUint64)
 	for roundCount := 0; slices.Min(lastDeletions) < requiredDeletion; roundCount++ {
@@ -39,7 +42,7 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 		}
 		err = options.runForEachShard(ctx, "Copying", len(manifest.Shards), func(ctx context.Context, id shard.ID) (err error) {
 			if lastDeletions[id] < requiredDeletion {
-				lastDeletions[id], err = source.copyShard(ctx, &options, manifest, id)
+				lastDeletions[id], err = source.copyShard(ctx, &options, target, manifest, id)
 			}
 			return err
 		})
@@ -48,20 +51,19 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 		}
 		requiredDeletion = slices.Max(lastDeletions)
 	}
-	if err := writeManifest(options.Directory, manifest); err != nil {
+	if err := options.retryStep(ctx, func() error { return writeManifest(ctx, target, manifest) }); err != nil {
 		return nil, err
 	}
-	_ = os.Remove(filepath.Join(options.Directory, lockName)) // The manifest now excludes other backups, with or without that file.
 	return manifest, nil
 }
 
 // copyShard adds a shard to manifest, and returns the schema.Catalog.FindLastDeletion of its file.
-func (c *cluster) copyShard(ctx context.Context, options *Options, manifest *Manifest, id shard.ID) (lastDeletion uint64, _ error) {
+func (c *cluster) copyShard(ctx context.Context, options *Options, target location, manifest *Manifest, id shard.ID) (lastDeletion uint64, _ error) {
 	err := options.retryStep(ctx, func() error {
 		var failures []error
 		for _, node := range c.listSources(id) {
-			err := downloadShard(ctx, options, node, id)
-			if !isRetryable(err) {
+			err := target.writeFile(ctx, getShardName(id), func(output io.Writer) error { return downloadShard(ctx, options, node, id, output) })
+			if !isRetryable(err) || isConflict(err) {
 				return err
 			}
 			failures = append(failures, err)
@@ -71,7 +73,7 @@ func (c *cluster) copyShard(ctx context.Context, options *Options, manifest *Man
 	if err != nil {
 		return 0, err
 	}
-	file, summary, err := inspectFile(options.Directory, id, manifest.StartedAt)
+	file, summary, err := inspectFile(ctx, target, id, manifest.StartedAt)
 	if err != nil {
 		return 0, err
 	}
@@ -101,23 +103,18 @@ func (c *cluster) listSources(id shard.ID) []storageNode {
 	return append(responsive, silent...)
 }
 
-func downloadShard(ctx context.Context, options *Options, node storageNode, id shard.ID) (err error) {
-	file, err := os.OpenFile(getShardPath(options.Directory, id), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
+func downloadShard(ctx context.Context, options *Options, node storageNode, id shard.ID, output io.Writer) error {
 	for call := (request{Shard: id, TransferID: rand.Text(), AllowStale: options.AllowStale}); ; {
 		var next chunk
 		if err := node.callEndpoint(ctx, downloadPath, &call, &next); err != nil {
 			return err
 		}
-		if _, err := file.Write(next.Data); err != nil {
+		if _, err := output.Write(next.Data); err != nil {
 			return err
 		}
 		call.Offset += int64(len(next.Data))
 		if next.IsLast {
-			return file.Sync()
+			return nil
 		}
 	}
 }

@@ -3,22 +3,33 @@ package backup
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
 func TestOneBackupAtATimeWritesToADirectory(t *testing.T) {
-	directory := t.TempDir()
-	lock, err := lockDirectory(directory)
+	checkBackupsExcludeEachOther(t, t.TempDir())
+}
+
+func openTestLocation(t *testing.T, path string) location {
+	opened, err := openLocation(t.Context(), &Options{Location: path, Timeout: time.Minute})
 	assertion.RequireNoError(t, err)
-	_, err = lockDirectory(directory)
+	return opened
+}
+
+func checkBackupsExcludeEachOther(t *testing.T, path string) {
+	first, second := openTestLocation(t, path), openTestLocation(t, path)
+	unlock, err := lockIncomplete(t.Context(), first)
+	assertion.RequireNoError(t, err)
+	_, err = lockIncomplete(t.Context(), second)
 	expectError(t, err, "another backup is writing")
-	assertion.RequireNoError(t, lock.Close())
-	lock, err = lockDirectory(directory)
+	unlock(false)
+	unlock, err = lockIncomplete(t.Context(), second)
 	assertion.RequireNoError(t, err)
-	assertion.RequireNoError(t, writeManifest(directory, &Manifest{}))
-	assertion.RequireNoError(t, lock.Close())
-	_, err = lockDirectory(directory)
+	assertion.RequireNoError(t, writeManifest(t.Context(), second, &Manifest{}))
+	unlock(true)
+	_, err = lockIncomplete(t.Context(), first)
 	expectError(t, err, "already holds a backup")
 }
 

@@ -28,7 +28,7 @@ func TestPartlyRestoredClusterServesNoData(t *testing.T) {
 	}
 	assertion.RequireNoError(t, router.Write(t.Context(), ops...))
 	waitForDigests(t, router)
-	options := Options{Directory: t.TempDir(), Client: original.GetClientOptions("a"), Parallelism: 1, Timeout: time.Minute}
+	options := Options{Location: t.TempDir(), Client: original.GetClientOptions("a"), Parallelism: 1, Timeout: time.Minute}
 	_, err = Create(t.Context(), options)
 	assertion.RequireNoError(t, err)
 
@@ -49,7 +49,7 @@ func TestPartlyRestoredClusterServesNoData(t *testing.T) {
 	if status, err := router.GetStatus(t.Context()); err != nil || status.Healthy {
 		t.Errorf("status = %+v, %v, expected an unhealthy cluster", status, err)
 	}
-	_, err = Create(t.Context(), Options{Directory: t.TempDir(), Client: options.Client, Parallelism: 1})
+	_, err = Create(t.Context(), Options{Location: t.TempDir(), Client: options.Client, Parallelism: 1})
 	expectError(t, err, "restore")
 
 	_, err = Restore(t.Context(), options)
@@ -73,7 +73,7 @@ func TestBackupOfLocalClusterOnNewPorts(t *testing.T) {
 	layout.Directory, layout.BasePort = t.TempDir(), basePort
 	assertion.RequireNoError(t, clustertest.Start(t, layout).Stop())
 	layout.BasePort += portCount
-	_, err = Create(t.Context(), Options{Directory: t.TempDir(), Client: clustertest.Start(t, layout).GetClientOptions("a"), Parallelism: 4, Timeout: 20 * time.Second})
+	_, err = Create(t.Context(), Options{Location: t.TempDir(), Client: clustertest.Start(t, layout).GetClientOptions("a"), Parallelism: 4, Timeout: 20 * time.Second})
 	assertion.RequireNoError(t, err)
 }
 
@@ -90,7 +90,7 @@ func TestBackupWithoutARegionNamesAllowStale(t *testing.T) {
 	options := Options{Client: source.GetClientOptions("a"), Parallelism: 1}
 	var err error
 	assertion.WaitUntil(t, time.Minute, "the replicas are stale", func() bool {
-		options.Directory = t.TempDir()
+		options.Location = t.TempDir()
 		_, err = Create(t.Context(), options)
 		return err != nil
 	})

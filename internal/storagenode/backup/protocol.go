@@ -1,6 +1,6 @@
-// Package backup copies the shards of a running cluster to a directory, and restores them into an
+// Package backup copies the shards of a running cluster to a directory or an S3 bucket, and restores them into an
 // empty cluster. Service is the storage node's side; Create and Restore are the operator's.
-// docs/backup.md describes the directory and the calls.
+// docs/backup.md describes the files and the calls.
 package backup
 
 import (

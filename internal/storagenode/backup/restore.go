@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -19,19 +18,23 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
-// Restore loads the backup in options.Directory into a running cluster that has the same shard
+// Restore loads the backup in options.Location into a running cluster that has the same shard
 // count and no data. It returns once every full replica has the digest of its shard's file.
 // An interrupted restore can be run again. A cluster with other schemas or data is refused before any change.
 func Restore(ctx context.Context, options Options) (*Manifest, error) {
+	files, err := openLocation(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
 	for {
-		if manifest, err := restoreToPlacement(ctx, options); !errors.Is(err, errPlacementChanged) {
+		if manifest, err := restoreToPlacement(ctx, options, files); !errors.Is(err, errPlacementChanged) {
 			return manifest, err
 		}
 	}
 }
 
 // restoreToPlacement returns errPlacementChanged if a step fails after shards have moved.
-func restoreToPlacement(ctx context.Context, options Options) (*Manifest, error) {
+func restoreToPlacement(ctx context.Context, options Options, files location) (*Manifest, error) {
 	target, err := connectCluster(ctx, &options)
 	if err != nil {
 		return nil, err
@@ -42,7 +45,7 @@ func restoreToPlacement(ctx context.Context, options Options) (*Manifest, error)
 	if err != nil {
 		return nil, err
 	}
-	source, err := verifyDirectory(ctx, &options, newestState.Time)
+	source, err := verifyBackup(ctx, &options, files, newestState.Time)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +73,7 @@ func restoreToPlacement(ctx context.Context, options Options) (*Manifest, error)
 		}
 	}
 	err = options.runForEachShard(ctx, "Uploading", shardCount, func(ctx context.Context, id shard.ID) error {
-		return options.retryStep(ctx, func() error { return uploadShard(ctx, options.Directory, target.replicas[id][0], id) })
+		return options.retryStep(ctx, func() error { return uploadShard(ctx, source.location, target.replicas[id][0], id) })
 	})
 	if err != nil {
 		return nil, err
@@ -131,8 +134,8 @@ func (b *verifiedBackup) checkReplicas(ctx context.Context, options *Options, re
 	return nil
 }
 
-func uploadShard(ctx context.Context, directory string, node storageNode, id shard.ID) error {
-	file, err := os.Open(getShardPath(directory, id))
+func uploadShard(ctx context.Context, source location, node storageNode, id shard.ID) error {
+	file, err := source.openFile(ctx, getShardName(id))
 	if err != nil {
 		return err
 	}
