@@ -2,11 +2,14 @@ package conformance
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 )
 
 func checkBatchAfterLostResponses(s session) {
@@ -21,17 +24,23 @@ func checkBatchAfterLostResponses(s session) {
 	s.expectVideo("later", 2)
 }
 
-// checkBatchOfAnotherClient passes a batch to the Go client, and takes one from it. In a json field, another spelling of a number would count again.
+// checkBatchOfAnotherClient exchanges batches with the Go client, and passes them to the command line. In a json field, another spelling of a number would count again.
 func checkBatchOfAnotherClient(s session) {
 	other := s
 	other.driver = newGoDriver(s.T)
 	other = other.connect(s.getConnection("b"))
 	s.writeOps(newCaption("a"))
-	spelled := fmt.Sprintf(`{"ops": [{"collection": %q, "id": "v1", "op_id": %q, "increment": {"views": 1}, "set": {"extra": [1.50, 1e3, 9007199254740993, "<é>"]}}]}`,
-		s.collection, client.DeriveOpID(time.Now(), "view"))
+	spelled := fmt.Sprintf(`{"ops": [{"collection": %q, "id": "v1", "op_id": %q, "increment": {"views": 1, "heat": {"value": 1, "at": %q}}, "initial": {"heat": 1.5}, "set": {"extra": [1.50, 1e3, 9007199254740993, "<é>"]}}]}`,
+		s.collection, client.DeriveOpID(time.Now(), "view"), time.Now().Add(-time.Hour).Format(time.RFC3339))
 	for _, text := range []string{spelled, s.getText(call{Method: "create_batch", Ops: []api.Op{newView()}}), other.getText(call{Method: "create_batch", Ops: []api.Op{newView()}})} {
 		s.expectResult(call{Method: "write_batch", Text: text}, `[]`)
 		other.expectResult(call{Method: "write_batch", Text: text}, `[]`)
+		settings := s.getConnection("c")
+		command := exec.CommandContext(s.Context(), clustertest.BuildBinary(s.T), "write", "--file", "-", "--url", settings.URLs[0], "--token", settings.Token, "--ca-file", settings.CAFile)
+		command.Stdin = strings.NewReader(text)
+		if output, err := command.CombinedOutput(); err != nil {
+			s.Fatalf("feeddb write: %v\n%s", err, output)
+		}
 	}
 	s.expectVideo("a", 3)
 }

@@ -20,10 +20,12 @@ The call without a handle cannot be fixed. Take two programs whose first `Write(
 One calls `Write(ctx, op)` to repeat the event and requires 1. The other calls it for a new event and requires 2. The client receives the same calls with
 the same arguments, down to the addresses of the maps, so it gives both the same count, and one is wrong. Matching by content would choose 1, and lose an acknowledged increment.
 
+Since [explicit batches](../explicit-batches.md), the second call is refused instead.
+
 ## Cost
 
 A failed call copies its slice.
 
 ## Test
 
-`TestStoredOpIDServesOneSuccessfulCall`. Without the handle: `TestKnownIssueRepeatedWriteByValueCountsTwice`.
+`TestStoredOpIDServesOneSuccessfulCall`. Without the handle: `TestRepeatedWriteByValueIsRefused`.

@@ -1,4 +1,4 @@
-# A reused op of a failed write is taken for its repetition (open)
+# A reused op of a failed write is taken for its repetition
 
 ## Found by
 
@@ -14,12 +14,15 @@ The op still has its stored id, and so keeps its position.
 
 ## Fix
 
-None is possible. A program that writes `state=public` and then repeats the failed call one op at a time makes the same calls up to that point.
+None seemed possible. A program that writes `state=public` and then repeats the failed call one op at a time makes the same calls up to that point.
 For it, `block` must succeed and `public` must stay, as in 0.2.0. So neither a new id nor an error is right, and the repetition takes precedence.
 Renewing such assignments was tried, and [broke repetitions](repeat-in-chunks-counts-twice.md).
 
 A failed call without an increment has the same two readings, and 0.2.0 took the other one. That stays too: if its repetition starts with a chunk of acknowledged ops alone,
 all its ops are new events, and overwrite the writes in between.
+
+With [explicit batches](../explicit-batches.md), a repetition in parts has another form, so both calls are now refused.
+An op that the error listed, and a whole failed call, are still repetitions at their next use: that is their definition.
 
 ## Cost
 
@@ -27,4 +30,4 @@ A program must build a new op for a new event, or remove the id.
 
 ## Test
 
-`TestKnownIssueReusedAssignmentIsTakenForARepetition`.
+`TestAcknowledgedOpWithoutAListedOneIsRefused`, and its counterpart in Python.

@@ -168,8 +168,10 @@ class FailureTest(unittest.TestCase):
         client = feeddb.Client(older_url, retry_timeout_s=0)
         client.write(ops)
         client.write_batch(client.create_batch(ops))
-        with self.assertRaisesRegex(feeddb.WriteError, "outcome refused: visibility_unsupported"):
-            client.write_batch(client.create_batch(ops, visibility="eventual"))
+        batch = client.create_batch(ops, visibility="eventual")
+        with self.assertRaisesRegex(feeddb.WriteError, "outcome refused: visibility_unsupported") as caught:
+            client.write_batch(batch)
+        self.assertEqual(caught.exception.failures[0].op_id, json.loads(batch.to_json())["ops"][0]["op_id"])
         feeddb.Client([older_url, self.start_router(upgraded)]).write(ops, visibility="eventual")
         self.assertEqual(upgraded.call_args.args[0]["visibility"], "eventual")
 

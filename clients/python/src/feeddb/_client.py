@@ -321,7 +321,7 @@ class Client:
 def _get_write_result(pending_ops: list[PendingOp]) -> WriteResult:
     """Raise WriteError unless all ops are acknowledged."""
     failures = [
-        WriteFailure(index, "unknown" if pending.may_be_logged else "refused", pending.failure)
+        WriteFailure(index, "unknown" if pending.may_be_logged else "refused", pending.failure, str(pending.op_id))
         for index, pending in enumerate(pending_ops)
         if not pending.is_acknowledged
     ]

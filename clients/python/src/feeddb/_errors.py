@@ -67,11 +67,13 @@ class WriteFailure:
 
     The outcome covers all attempts: it is "refused" only if none of them can take effect.
     The cause is None for a valid op that was not applied because another op failed.
+    Sent again with op_id, which is empty if it had no attempt, the op takes effect once.
     """
 
     index: int
     outcome: Literal["refused", "unknown"]
     cause: ApiError | TransportError | None
+    op_id: str = ""
 
 
 class WriteError(FeedDBError):
