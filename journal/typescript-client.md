@@ -14,7 +14,9 @@
 
 **No handle on a failed `write`.** A `WriteError.batch` was considered. With it and with the repetition of whole calls, a shared op object could be resent by one caller and taken for a repetition by another, and an event would be lost.
 
-**Conformance.** `clients/conformance` has each case once, in Go. A small driver for each language makes the calls. Its proxy loses responses and delays requests, and the cluster has splits, slow clocks,
-and paused and killed routers. Planted bugs: see the end of this entry.
+**Conformance.** `clients/conformance` has each case once, in Go. A small driver for each language makes the calls. Its proxy loses responses and delays requests, and the cluster has splits,
+and paused and killed routers. Three planted bugs each failed cases: no `after` in TypeScript, a new id for each attempt in Python, and no region failover of reads in Go.
+Only the case of an abandoned write depends on `after`. The case of a split does not, with slow wall clocks, which the cluster's time does not follow in a split,
+or with a token that is 700 ms ahead, which the acknowledgement waits for. Both were tried and removed.
 
 **Speed.** CPU time grows linearly from 1,000 to 100,000 ops, at 6 to 11 µs an op. The writer needs 11 to 14 µs, with a promise for each op.

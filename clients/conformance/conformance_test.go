@@ -42,7 +42,7 @@ var cases = []struct {
 	{"ambiguous_reuse", checkAmbiguousReuse},
 	{"resent_schema_change", checkResentSchemaChange},
 	{"abandoned_write", checkAbandonedWrite},
-	{"order_across_clocks", checkOrderAcrossClocks},
+	{"order_in_a_split", checkOrderInASplit},
 	{"router_failover", checkRouterFailover},
 	{"region_failover", checkRegionFailover},
 }

@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
@@ -13,18 +12,14 @@ func (s session) waitUntilReady() {
 	assertion.RequireNoError(s.T, s.cluster.WaitUntilReady(s.Context()))
 }
 
-// checkOrderAcrossClocks cuts off region c, whose clocks are slow, so that only the token orders a write there after one in a.
-// Meanwhile, answers become stale.
-func checkOrderAcrossClocks(s session) {
+// checkOrderInASplit cuts off region c, which makes answers stale, and writes on one side and then on the other.
+func checkOrderInASplit(s session) {
 	s.waitUntilReady()
 	settings := s.getConnection("c")
 	s.connect(settings).writeOps(newCaption("before"))
 	settings.URLs = append(s.cluster.GetRouterURLs("a"), settings.URLs...)
 	alternating := s.connect(settings)
-	assertion.RequireNoError(s.T, s.cluster.SetClockOffset("c", -500*time.Millisecond))
 	assertion.RequireNoError(s.T, s.cluster.Partition("c"))
-	alternating.writeOps(newCaption("first"))
-	alternating.writeOps(newCaption("second"))
 
 	clustertest.WaitUntilNoError(s.T, func() error {
 		if received := s.runCall(call{Method: "query", Query: &api.QueryRequest{}}); received.Error != "degraded" {
@@ -32,8 +27,9 @@ func checkOrderAcrossClocks(s session) {
 		}
 		return nil
 	})
+	alternating.writeOps(newCaption("first"))
+	alternating.writeOps(newCaption("second"))
 	s.expectResult(call{Method: "query", AllowDegraded: true, Query: &api.QueryRequest{Fields: []string{"caption"}}}, `[{"id": "v1", "fields": {"caption": "first"}}]`)
-	assertion.RequireNoError(s.T, s.cluster.SetClockOffset("c", 0))
 	assertion.RequireNoError(s.T, s.cluster.Heal())
 	s.waitUntilReady()
 	s.expectVideo("second", 0)
