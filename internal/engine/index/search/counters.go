@@ -1,8 +1,6 @@
 package search
 
 import (
-	"math/bits"
-
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/engine/index/simd"
@@ -76,9 +74,7 @@ func (f *counterFilters) estimateScan(store *entity.Store) (nanoseconds int) {
 		}
 		nanoseconds += f.selector.CountBitmaps() * groupBitmapNanoseconds
 		if f.selector.ReadGroup(store, &selected, first) {
-			for _, word := range &selected {
-				nanoseconds += bits.OnesCount64(word) * selectedSlotNanoseconds
-			}
+			nanoseconds += simd.CountBits(selected[:]) * selectedSlotNanoseconds
 		}
 	}
 	return nanoseconds * groupCount / max(sampleCount, 1)
@@ -115,10 +111,12 @@ func (s *searcher) scanCounters() {
 		if !selector.ReadGroup(s.store, &selected, first) {
 			continue
 		}
-		for offset := simd.CountZeroWords(selected[:]); offset < len(selected); offset += 1 + simd.CountZeroWords(selected[offset+1:]) {
-			for word := selected[offset]; word != 0; word &= word - 1 {
-				s.addSlot(first + entity.Slot(64*offset+bits.TrailingZeros64(word)))
+		for offset := 0; offset < len(selected); {
+			count, readCount := simd.ListBits(s.scratch.ranks[:], selected[offset:], first+entity.Slot(64*offset), maxTargetMatchCount)
+			for _, slot := range s.scratch.ranks[:count] {
+				s.addSlot(slot)
 			}
+			offset += readCount
 		}
 	}
 	s.evaluateSlots()

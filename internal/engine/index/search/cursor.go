@@ -2,7 +2,6 @@ package search
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/head"
@@ -169,22 +168,9 @@ func (c *cursor) readBitmap(scratch *chunkScratch, targetCount int) []uint32 {
 	start := int(c.nextRank / 64)
 	words := scratch.words[:min(c.chunkLength, c.segment.WordCount()-start)]
 	c.intersectWords(words, start)
-	ranks, readCount := listRanks(&scratch.ranks, words, start, targetCount)
+	count, readCount := simd.ListBits(scratch.ranks[:], words, uint32(64*start), targetCount)
 	c.nextRank, c.chunkLength = uint32((start+readCount)*64), readCount
-	return ranks
-}
-
-// listRanks returns, in buffer, the ranks in words, of which the first has the index start. It stops at the word in which
-// it exceeds targetCount ranks, and also returns the number of words that it has read.
-func listRanks(buffer *[maxChunkLength]uint32, words []uint64, start, targetCount int) (ranks []uint32, readCount int) {
-	count, offset := 0, simd.CountZeroWords(words)
-	for ; offset < len(words) && count <= targetCount; offset += 1 + simd.CountZeroWords(words[offset+1:]) {
-		for word := words[offset]; word != 0; word &= word - 1 {
-			buffer[count] = uint32((start+offset)*64 + bits.TrailingZeros64(word))
-			count++
-		}
-	}
-	return buffer[:count], offset
+	return scratch.ranks[:count]
 }
 
 var allRanks = slices.Repeat([]uint64{math.MaxUint64}, maxChunkLength)

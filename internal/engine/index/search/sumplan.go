@@ -87,8 +87,8 @@ func (s *searcher) proposeSums(cursor *cursor) {
 	assumedWeight, nanoseconds := cursor.sums.selectRanks(words, start, cursor.segment.Bound(cursor.nextRank), s.top.threshold, &scratch.sumScratch)
 	s.timer.chargeTime(nanoseconds)
 	for offset := 0; offset < len(words); {
-		ranks, readCount := listRanks(&scratch.ranks, words[offset:], start+offset, 3*maxTargetMatchCount)
-		for _, rank := range s.filterByCounters(cursor, ranks) {
+		count, readCount := simd.ListBits(scratch.ranks[:], words[offset:], uint32(64*(start+offset)), 3*maxTargetMatchCount)
+		for _, rank := range s.filterByCounters(cursor, scratch.ranks[:count]) {
 			sum := simd.AddSaturating(scratch.sums[int(rank)-64*start], assumedWeight)
 			s.proposed = append(s.proposed, candidate{cursor.segment.Bound(rank) + cursor.sums.getBoost(sum), rank, cursor.index})
 		}

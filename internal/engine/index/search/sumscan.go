@@ -2,7 +2,6 @@ package search
 
 import (
 	"math"
-	"math/bits"
 	"sort"
 
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
@@ -144,7 +143,7 @@ func (c *sumScan) selectRanks(words []uint64, start int, baseBound, threshold fl
 	minSum := uint8(sort.Search(math.MaxUint8, func(sum int) bool { return baseBound+c.getBoost(uint8(sum)) >= threshold }))
 	simd.KeepAtLeast(words, sums, minSum-min(c.deferredWeight, minSum))
 	nanoseconds, deferredNanoseconds := c.addendsCost.estimateNanoseconds(len(words)), c.deferredCost.estimateNanoseconds(len(words))
-	if !hasMoreBits(words, deferredNanoseconds/summedCandidateNanoseconds) {
+	if simd.CountBits(words)*summedCandidateNanoseconds <= deferredNanoseconds {
 		return c.deferredWeight, nanoseconds
 	}
 	if c.required != nil {
@@ -157,14 +156,6 @@ func (c *sumScan) selectRanks(words []uint64, start int, baseBound, threshold fl
 	}
 	simd.KeepAtLeast(words, sums, minSum)
 	return 0, nanoseconds + deferredNanoseconds
-}
-
-// hasMoreBits reports whether more than count bits of words are set.
-func hasMoreBits(words []uint64, count int) bool {
-	for offset := simd.CountZeroWords(words); offset < len(words) && count >= 0; offset += 1 + simd.CountZeroWords(words[offset+1:]) {
-		count -= bits.OnesCount64(words[offset])
-	}
-	return count < 0
 }
 
 // addWeights adds the weight to the sums of each list's ranks in the window whose first word has the index start.

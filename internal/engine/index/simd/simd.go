@@ -71,15 +71,43 @@ func Unite(words, added []uint64) {
 	}
 }
 
-// CountZeroWords returns the number of zeros at the start of words.
-func CountZeroWords(words []uint64) (count int) {
-	if hasAVX2 && len(words) >= wordsPerVector && words[0] == 0 {
-		count = countZeroWordsAVX2(&words[0], len(words)&^(wordsPerVector-1))
+// ListBits stores the positions of the set bits of words, plus first. It stops after the word in which it exceeds
+// targetCount, so positions needs room for 64 more. It returns the numbers of positions and of words read.
+func ListBits(positions []uint32, words []uint64, first uint32, targetCount int) (count, readCount int) {
+	for start := 0; start < len(words); start += 64 {
+		for nonzero := findNonzeroWords(words[start:]); nonzero != 0; nonzero &= nonzero - 1 {
+			index := start + bits.TrailingZeros64(nonzero)
+			for word := words[index]; word != 0; word &= word - 1 {
+				positions[count] = first + uint32(64*index+bits.TrailingZeros64(word))
+				count++
+			}
+			if count > targetCount {
+				return count, index + 1
+			}
+		}
 	}
-	for count < len(words) && words[count] == 0 {
-		count++
+	return count, len(words)
+}
+
+// CountBits returns the number of set bits of words. It is fastest if most words are 0.
+func CountBits(words []uint64) (count int) {
+	for start := 0; start < len(words); start += 64 {
+		for nonzero := findNonzeroWords(words[start:]); nonzero != 0; nonzero &= nonzero - 1 {
+			count += bits.OnesCount64(words[start+bits.TrailingZeros64(nonzero)])
+		}
 	}
 	return count
+}
+
+// findNonzeroWords returns a bit for each of the first 64 words that is not 0.
+func findNonzeroWords(words []uint64) (nonzero uint64) {
+	if hasAVX2 && len(words) >= 64 {
+		return findNonzeroWordsAVX2((*[64]uint64)(words))
+	}
+	for index, word := range words[:min(len(words), 64)] {
+		nonzero |= (word | -word) >> 63 << (index % 64)
+	}
+	return nonzero
 }
 
 // AddSaturating returns the sum of two bytes, or 255 if that is higher.

@@ -20,7 +20,7 @@ func intersectAVX2(output, left, right *uint64, count int)
 func uniteAVX2(words, added *uint64, count int)
 
 //go:noescape
-func countZeroWordsAVX2(words *uint64, count int) int
+func findNonzeroWordsAVX2(words *[64]uint64) uint64
 
 //go:noescape
 func addWeightAVX2(sums *uint8, words *uint64, wordCount int, weight uint8)

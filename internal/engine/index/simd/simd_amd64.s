@@ -92,22 +92,25 @@ loop:
 	VZEROUPPER
 	RET
 
-// The result is a multiple of 4.
-TEXT ·countZeroWordsAVX2(SB), NOSPLIT, $0-24
+TEXT ·findNonzeroWordsAVX2(SB), NOSPLIT, $0-16
 	MOVQ words+0(FP), SI
-	MOVQ count+8(FP), R8
-	XORQ CX, CX
+	VPXOR Y0, Y0, Y0
+	MOVQ $56, CX
+	XORQ AX, AX
 
 loop:
-	VMOVDQU (SI)(CX*8), Y0
-	VPTEST Y0, Y0
-	JNZ  done
-	ADDQ $4, CX
-	CMPQ CX, R8
-	JLT  loop
-
-done:
-	MOVQ CX, ret+16(FP)
+	VPCMPEQQ (SI)(CX*8), Y0, Y1
+	VPCMPEQQ 32(SI)(CX*8), Y0, Y2
+	VMOVMSKPD Y1, BX
+	VMOVMSKPD Y2, DX
+	SHLQ $4, DX
+	ORQ  DX, BX
+	SHLQ $8, AX
+	ORQ  BX, AX
+	SUBQ $8, CX
+	JGE  loop
+	NOTQ AX
+	MOVQ AX, ret+8(FP)
 	VZEROUPPER
 	RET
 

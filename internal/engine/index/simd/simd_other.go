@@ -15,7 +15,7 @@ func intersectAVX2(_, _, _ *uint64, _ int) { panic(unsupportedMessage) }
 
 func uniteAVX2(_, _ *uint64, _ int) { panic(unsupportedMessage) }
 
-func countZeroWordsAVX2(*uint64, int) int { panic(unsupportedMessage) }
+func findNonzeroWordsAVX2(*[64]uint64) uint64 { panic(unsupportedMessage) }
 
 func addWeightAVX2(*uint8, *uint64, int, uint8) { panic(unsupportedMessage) }
 

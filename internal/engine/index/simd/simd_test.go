@@ -77,11 +77,28 @@ func TestUnite(t *testing.T) {
 	})
 }
 
-func TestCountZeroWords(t *testing.T) {
+func TestListBitsAndCountBits(t *testing.T) {
 	forEachImplementation(t, func(random *rand.Rand, length int) {
-		words := append(drawValues[uint64](random, length), 1)
-		if count, expected := CountZeroWords(words[:length]), slices.IndexFunc(words, func(word uint64) bool { return word != 0 }); count != expected {
-			t.Errorf("CountZeroWords(%x) = %d, expected %d", words[:length], count, expected)
+		words, targetCount := drawValues[uint64](random, 3*length), random.IntN(100*length+1)
+		var all []uint32
+		expectedCount, expectedReadCount := 0, 0
+		for index := range words {
+			words[index] *= uint64(random.IntN(2))
+			for bit := range 64 {
+				if words[index]>>bit&1 != 0 {
+					all = append(all, uint32(7+64*index+bit))
+				}
+			}
+			if expectedCount <= targetCount {
+				expectedCount, expectedReadCount = len(all), index+1
+			}
+		}
+		positions := make([]uint32, targetCount+64)
+		if count, readCount := ListBits(positions, words, 7, targetCount); !slices.Equal(positions[:count], all[:expectedCount]) || readCount != expectedReadCount {
+			t.Errorf("ListBits read %d words and gave %v, expected %d and %v", readCount, positions[:count], expectedReadCount, all[:expectedCount])
+		}
+		if count := CountBits(words); count != len(all) {
+			t.Errorf("CountBits(%x) = %d, expected %d", words, count, len(all))
 		}
 	})
 }
