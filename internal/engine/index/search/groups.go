@@ -28,10 +28,7 @@ type composition struct {
 	hasPageEnd   bool
 	pageCounter  query.PageCounter
 	mergedHits   []hit
-	skippedTerms []uint64 // No further hit of current has one of these dictionary keys.
-	spareTerms   []uint64
-	skippedCount int            // The entries of the head that the traversal of current has skipped for their values.
-	fullValues   fullValueTable // Of current.
+	skipper      skipper // Of current.
 	catchAllPlan query.Plan
 	sourceCounts
 }
@@ -85,7 +82,8 @@ func (s *searcher) prepareGroups() bool {
 // selectGroup makes the searcher's sources and threshold those of group. With nil they admit what any group could use.
 func (s *searcher) selectGroup(group *sourceGroup) {
 	set := &s.sources
-	s.current, s.skippedTerms, s.skippedCount, s.fullValues = group, s.skippedTerms[:0], 0, fullValueTable{}
+	s.current = group
+	s.skipper.reset()
 	set.conditions, set.catchAllBoost = set.conditions[:0], 0
 	if group != nil {
 		set.catchAllBoost = math.Inf(-1)
@@ -109,7 +107,7 @@ func (s *searcher) selectGroup(group *sourceGroup) {
 func (s *searcher) updateThreshold() {
 	if s.current != nil {
 		s.top = s.current.top
-		s.fullValues.addValues(&s.top)
+		s.skipper.fullValues.addValues(&s.top)
 		return
 	}
 	s.top = topHits{store: s.store, threshold: math.Inf(1)}
@@ -149,29 +147,25 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 // It returns true if it has completed all groups, with the entities of the memtables.
 func (s *searcher) traverseGroup() (isComplete bool) {
 	s.beginTraversal()
-	firstCount, restartCount := s.candidateCount, minRestartCandidates+4*s.top.limit
-	startNanoseconds, restartNanoseconds := s.timer.total, maxRoundNanoseconds
+	schedule := newSkipSchedule(s.candidateCount, s.timer.total, s.top.limit)
 	for s.hasTask() {
 		s.proposeRound(max(s.estimateMissingCount(), s.top.limit/2))
 		if s.plan.SumsBoosts && (s.head == nil || s.hasLeftHead) {
-			s.lowerSummedBounds(s.proposed)
-			s.lowerSummedBounds(s.unboosted)
+			s.lowerSummedBounds(s.proposed.boosted)
+			s.lowerSummedBounds(s.proposed.unboosted)
 		}
 		s.selectCandidates(s.top.threshold)
-		s.proposed, s.unboosted, s.unboostedBound = s.proposed[:0], s.unboosted[:0], math.Inf(-1)
+		s.proposed.reset()
 		s.evaluateEligible()
-		count, nanoseconds := s.candidateCount-firstCount+s.skippedCount/skipsPerCandidate, s.timer.total-startNanoseconds
 		switch {
 		case !s.hasTask():
 		case s.shouldScanCounters():
 			s.selectGroup(nil)
 			s.scanCounters()
 			return true
-		case count >= restartCount:
-			restartCount = 2 * count
+		case schedule.candidates.advance(s.candidateCount + s.skipper.skippedCount/skipsPerCandidate):
 			s.skipMoreTerms(true)
-		case nanoseconds >= restartNanoseconds:
-			restartNanoseconds = nanoseconds * 3 / 2
+		case schedule.nanoseconds.advance(s.timer.total):
 			s.skipMoreTerms(false)
 		}
 	}
@@ -179,14 +173,6 @@ func (s *searcher) traverseGroup() (isComplete bool) {
 		s.reportVisits()
 	}
 	return false
-}
-
-// proposeRound runs tasks until there are targetCount candidates, or for maxRoundNanoseconds.
-func (s *searcher) proposeRound(targetCount int) {
-	end := s.timer.total + maxRoundNanoseconds
-	for len(s.proposed)+len(s.unboosted) < targetCount && s.timer.total < end && s.hasTask() && !s.shouldScanCounters() {
-		s.runTask()
-	}
 }
 
 // findPageEnd raises all thresholds to the score at which the hits so far fill this search's part of the page, if they do.

@@ -143,7 +143,7 @@ func (s *searcher) leaveHead() {
 	s.hasLeftHead, s.headNanoseconds = true, s.timer.total
 	s.memtableStart, s.scannedCount = 0, s.baseScan.topDepth
 	if s.isComposed {
-		s.skippedTerms = s.appendFullValueTerms(s.skippedTerms[:0], s.head.ResumeBound+s.sources.maxBoost)
+		s.skipper.terms = s.top.appendFullValueTerms(s.skipper.terms[:0], s.head.ResumeBound+s.sources.maxBoost)
 	}
 	s.queueSegments(s.head.ResumeRanks)
 }

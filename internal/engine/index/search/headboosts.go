@@ -77,7 +77,7 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 	}
 	indexes := selectEntries(&s.scratch.ranks, scan.masks[:scan.depth], start, s.matcher.catchAllMask, s.current.mask, s.countNeededSources(run.Bound(start)))
 	s.timer.chargeTime((scan.depth-start)*postingNanoseconds + len(indexes)*columnNanoseconds)
-	firstProposed, idKeys := len(s.proposed), s.scratch.words[:0]
+	firstProposed, idKeys := len(s.proposed.boosted), s.scratch.words[:0]
 	for _, index := range indexes {
 		boost := maxBoost
 		if mask := scan.masks[index]; mask != unknownSources {
@@ -85,13 +85,16 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 		}
 		switch bound := run.Bound(int(index)) + boost; {
 		case bound < threshold:
-		case s.fullValues.excludesEntry(run, int(index), bound):
-			s.skippedCount++
+		case s.skipper.fullValues.excludesEntry(run, int(index), bound):
+			s.skipper.skippedCount++
 		default:
-			s.proposed, idKeys = append(s.proposed, candidate{run.Entries[index].Bound + boost, index << 16, cursor.index}), append(idKeys, run.IDKeys[index])
+			s.proposed.add(candidate{run.Entries[index].Bound + boost, index << 16, cursor.index})
+			idKeys = append(idKeys, run.IDKeys[index])
 		}
 	}
-	s.proposed = s.proposed[:firstProposed+len(removeExcluded(&s.exclusions, s.proposed[firstProposed:], idKeys, s.checksShards))]
+	s.proposed.filterFrom(firstProposed, func(added []candidate) []candidate {
+		return removeExcluded(&s.exclusions, added, idKeys, s.checksShards)
+	})
 	if scan.depth == len(run.Entries) {
 		s.queue.pop()
 	} else {

@@ -47,7 +47,7 @@ func BuildHead(source head.Source, definition *head.Definition, length int) *hea
 			s.queueTask(task{plan: plan, cursor: cursors[index]}, plan.firstRank)
 		}
 	}
-	for len(s.proposed) < length && s.hasTask() {
+	for s.proposed.count() < length && s.hasTask() {
 		s.runTask()
 	}
 	for index, scan := range cursors {
@@ -79,7 +79,7 @@ func countBeforeTies(sorted []candidate) int {
 
 // sortProposed returns the proposed candidates by descending bound.
 func (s *searcher) sortProposed() []candidate {
-	sorted := s.sortRoughly(s.proposed)
+	sorted := s.proposed.sortRoughly(s.proposed.boosted)
 	for start, inserted := range sorted {
 		next := start
 		for ; next > 0 && sorted[next-1].bound < inserted.bound; next-- {

@@ -209,8 +209,7 @@ func (s *searcher) proposeMatches(cursor *cursor, matches []headMatch) int {
 	}
 	matches = removeExcluded(&s.exclusions, matches, idKeys, s.checksShards)
 	s.selectedCount += len(idKeys) - len(matches)
-	s.proposed = slices.Grow(s.proposed, len(matches))[:len(s.proposed)+len(matches)]
-	added := s.proposed[len(s.proposed)-len(matches):][:len(matches)]
+	added := s.proposed.extend(len(matches))[:len(matches)]
 	for index, match := range matches {
 		added[index] = candidate{entries[match.index()].Bound + s.sources.getBoost(match.level()), uint32(match), cursor.index}
 	}

@@ -17,13 +17,42 @@ import (
 const (
 	// minRestartCandidates is the number of candidates that cost about as much as opening the segments again.
 	minRestartCandidates = 512
-	// maxRoundNanoseconds ends a round that finds few candidates, so that it can skip the values that have filled meanwhile.
-	maxRoundNanoseconds = 200_000
 	// skipsPerCandidate is the number of skipped entries of a head that cost about as much as one candidate.
 	skipsPerCandidate = 16
 
 	fullValueBits = 6
 )
+
+// skipper is what the traversal of one group knows about the entities that cannot enter its result.
+type skipper struct {
+	terms        []uint64 // No further hit has one of these dictionary keys.
+	spareTerms   []uint64
+	fullValues   fullValueTable
+	skippedCount int // The candidates that were dropped for their values before their rows were read.
+}
+
+func (k *skipper) reset() { *k = skipper{terms: k.terms[:0], spareTerms: k.spareTerms} }
+
+// skipSchedule spaces the calls of skipMoreTerms, so that they cost a constant share of a traversal.
+type skipSchedule struct{ candidates, nanoseconds geometricTrigger }
+
+func newSkipSchedule(candidateCount, nanoseconds, limit int) skipSchedule {
+	return skipSchedule{
+		candidates:  geometricTrigger{start: candidateCount, interval: minRestartCandidates + 4*limit},
+		nanoseconds: geometricTrigger{start: nanoseconds, interval: maxRoundNanoseconds},
+	}
+}
+
+// geometricTrigger fires once a total has risen from start by interval, and then whenever that rise has doubled.
+type geometricTrigger struct{ start, interval int }
+
+func (t *geometricTrigger) advance(total int) (hasFired bool) {
+	if total-t.start < t.interval {
+		return false
+	}
+	t.interval = 2 * (total - t.start)
+	return true
+}
 
 // fullValueTable is a direct-mapped cache of the values that have reached their cap in a group, each with the score of its last hit.
 type fullValueTable [1 << fullValueBits]struct {
@@ -54,24 +83,24 @@ func (t *fullValueTable) excludesEntry(run *head.Run, index int, bound float64) 
 // hasFullValue is excludesEntry for a candidate. It is false for one from a segment.
 func (s *searcher) hasFullValue(proposed candidate) bool {
 	run := s.getCursor(proposed).run
-	return run != nil && s.fullValues.excludesEntry(run, headMatch(proposed.rank).index(), proposed.bound)
+	return run != nil && s.skipper.fullValues.excludesEntry(run, headMatch(proposed.rank).index(), proposed.bound)
 }
 
 // removeFullValues returns, in the memory of candidates, those that the caps of their values do not reject.
 // They are from target, by ascending rank. A few candidates cost less than the lookups, and are all returned.
-func (s *searcher) removeFullValues(candidates []candidate, target *ranking.Segment) []candidate {
-	for _, kept := range s.top.hits {
-		if len(candidates) <= len(s.top.hits)/8 {
+func (k *skipper) removeFullValues(candidates []candidate, target *ranking.Segment, top *topHits, timer *timer) []candidate {
+	for _, kept := range top.hits {
+		if len(candidates) <= len(top.hits)/8 {
 			break
 		}
-		if int(kept.row.valueRank) != s.top.valueHits {
+		if int(kept.row.valueRank) != top.valueHits {
 			continue
 		}
-		s.timer.chargeTime(lookupNanoseconds + len(candidates)*postingNanoseconds)
-		if term := target.FindTerm(entity.TermKey(s.top.valueField.ID, kept.row.tag.ValueKey)); term != nil {
+		timer.chargeTime(lookupNanoseconds + len(candidates)*postingNanoseconds)
+		if term := target.FindTerm(entity.TermKey(top.valueField.ID, kept.row.tag.ValueKey)); term != nil {
 			list := target.List(term)
 			remaining := removeListedBelow(candidates, &list, kept.score, target.Len())
-			s.skippedCount, candidates = s.skippedCount+len(candidates)-len(remaining), remaining
+			k.skippedCount, candidates = k.skippedCount+len(candidates)-len(remaining), remaining
 		}
 	}
 	return candidates
@@ -92,12 +121,11 @@ func removeListedBelow(candidates []candidate, list *segment.List, score float64
 	})
 }
 
-// appendFullValueTerms appends the dictionary keys of the values whose cap rejects every score up to bound in the current group.
-func (s *searcher) appendFullValueTerms(terms []uint64, bound float64) []uint64 {
-	top := &s.current.top
-	for _, kept := range top.hits {
-		if top.valueHits > 0 && int(kept.row.valueRank) == top.valueHits && kept.score > bound {
-			terms = append(terms, entity.TermKey(top.valueField.ID, kept.row.tag.ValueKey))
+// appendFullValueTerms appends the dictionary keys of the values whose cap rejects every score up to bound.
+func (t *topHits) appendFullValueTerms(terms []uint64, bound float64) []uint64 {
+	for _, kept := range t.hits {
+		if t.valueHits > 0 && int(kept.row.valueRank) == t.valueHits && kept.score > bound {
+			terms = append(terms, entity.TermKey(t.valueField.ID, kept.row.tag.ValueKey))
 		}
 	}
 	return terms
@@ -106,16 +134,16 @@ func (s *searcher) appendFullValueTerms(terms []uint64, bound float64) []uint64 
 // skipMoreTerms plans the rest of the current group's traversal again if it can skip more terms than before: those of full
 // values and, if skipsEarlierSources is set, those of other groups. Every candidate that has been proposed must have been evaluated.
 func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
-	terms := s.appendFullValueTerms(s.spareTerms[:0], s.queue[0].bound)
+	terms := s.top.appendFullValueTerms(s.skipper.spareTerms[:0], s.queue[0].bound)
 	isInHead := slices.ContainsFunc(s.queue, func(queued queuedTask) bool { return s.tasks[queued.index].plan == nil })
 	if skipsEarlierSources && (len(terms) > 0 || s.head == nil || s.hasLeftHead) { // The head proposes no entity of another group.
 		terms = s.appendEarlierSourceTerms(terms)
 	}
-	s.spareTerms = terms
-	if len(terms) <= len(s.skippedTerms) || (isInHead && !skipsEarlierSources) {
+	s.skipper.spareTerms = terms
+	if len(terms) <= len(s.skipper.terms) || (isInHead && !skipsEarlierSources) {
 		return
 	}
-	s.skippedTerms, s.spareTerms = terms, s.skippedTerms
+	s.skipper.terms, s.skipper.spareTerms = terms, s.skipper.terms
 	var firstRanks []uint32
 	if isInHead {
 		s.head, s.memtableStart = nil, 0
@@ -149,13 +177,13 @@ func (s *searcher) listUnreadRanks() []uint32 {
 	return ranks
 }
 
-// planSkippedTerms adds the clause for skippedTerms.
+// planSkippedTerms adds the clause for the skipper's terms.
 func (s *searcher) planSkippedTerms(plan *segmentPlan) {
-	s.timer.chargeTime(len(s.skippedTerms) * lookupNanoseconds)
-	slices.Sort(s.skippedTerms)
-	plan.skippedTerms = s.skippedTerms
+	plan.skippedTerms = s.skipper.terms
+	slices.Sort(plan.skippedTerms)
+	s.timer.chargeTime(len(plan.skippedTerms) * lookupNanoseconds)
 	skipped := s.newClause(true)
-	for _, key := range s.skippedTerms {
+	for _, key := range plan.skippedTerms {
 		if term := plan.segment.FindTerm(key); term != nil {
 			skipped.lists = append(skipped.lists, plan.segment.List(term))
 		}

@@ -81,7 +81,7 @@ func (s *searcher) planAddends(scan *sumScan, plan *segmentPlan, required *claus
 
 // proposeSums advances a cursor with a sumScan by one window.
 func (s *searcher) proposeSums(cursor *cursor) {
-	start, earlierCount, scratch := int(cursor.nextRank/64), len(s.proposed), &s.scratch
+	start, earlierCount, scratch := int(cursor.nextRank/64), s.proposed.count(), &s.scratch
 	words := scratch.words[:min(cursor.chunkLength, cursor.segment.WordCount()-start)]
 	cursor.intersectWords(words, start)
 	assumedWeight, nanoseconds := cursor.sums.selectRanks(words, start, cursor.segment.Bound(cursor.nextRank), s.top.threshold, &scratch.sumScratch)
@@ -90,12 +90,12 @@ func (s *searcher) proposeSums(cursor *cursor) {
 		count, readCount := simd.ListBits(scratch.ranks[:], words[offset:], uint32(64*(start+offset)), 3*maxTargetMatchCount)
 		for _, rank := range s.filterByCounters(cursor, scratch.ranks[:count]) {
 			sum := simd.AddSaturating(scratch.sums[int(rank)-64*start], assumedWeight)
-			s.proposed = append(s.proposed, candidate{cursor.segment.Bound(rank) + cursor.sums.getBoost(sum), rank, cursor.index})
+			s.proposed.add(candidate{cursor.segment.Bound(rank) + cursor.sums.getBoost(sum), rank, cursor.index})
 		}
 		offset += readCount
 	}
 	cursor.nextRank = uint32(64 * (start + len(words)))
-	if len(s.proposed)-earlierCount < maxWindowMatches {
+	if s.proposed.count()-earlierCount < maxWindowMatches {
 		cursor.chunkLength = min(2*cursor.chunkLength, maxWindowWords)
 	}
 }

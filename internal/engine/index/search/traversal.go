@@ -13,6 +13,8 @@ import (
 const (
 	minBatchLength = 8
 	minRoundLength = 32
+	// maxRoundNanoseconds ends a round that finds few candidates, so that those can raise the threshold or fill a value.
+	maxRoundNanoseconds = 200_000
 )
 
 // traversal is the state of the best-first search over all segments.
@@ -26,11 +28,8 @@ type traversal struct {
 	terms    []*segment.Term
 	// A candidate waits in proposed until no task has a higher bound. Then, unless it is excluded,
 	// it waits in eligible until there are enough to fill the result.
-	proposed, eligible, selected []candidate
-	// unboosted holds the proposed candidates that match no source with a field. Most searches end
-	// above their highest bound, unboostedBound, so rounds do not read them until then.
-	unboosted      []candidate
-	unboostedBound float64
+	proposed proposals
+	eligible []candidate
 	// The numbers of candidates that columns have proposed, and that have left proposed.
 	scannedCount, selectedCount int
 	earlierCount                int // The candidates that the search evaluated before this traversal.
@@ -45,13 +44,6 @@ type task struct {
 	term   *segment.Term
 	cursor *cursor
 	boost  float64
-}
-
-type candidate struct {
-	// bound is an upper bound of the score, unless another cursor proposes the entity with a higher one.
-	bound       float64
-	rank        uint32 // A headMatch if the cursor reads the head.
-	cursorIndex uint32
 }
 
 func (s *searcher) getCursor(candidate candidate) *cursor {
@@ -83,9 +75,7 @@ func (s *searcher) searchSegments() (isComplete bool) {
 	for hasTask := true; hasTask && !s.timer.hasExpired; {
 		missingCount, minLength := s.sizeRound()
 		// Rounds grow with proposed, which every round reads.
-		for end := len(s.proposed) + len(s.unboosted) + max(missingCount, len(s.proposed)/2, minLength); len(s.proposed)+len(s.unboosted) < end && s.hasTask() && !s.shouldScanCounters(); {
-			s.runTask()
-		}
+		s.proposeRound(s.proposed.count() + max(missingCount, len(s.proposed.boosted)/2, minLength))
 		lowestBound := s.top.threshold
 		hasTask = s.hasTask()
 		if hasTask {
@@ -101,6 +91,14 @@ func (s *searcher) searchSegments() (isComplete bool) {
 		}
 	}
 	return false
+}
+
+// proposeRound runs tasks until there are targetCount candidates, or for maxRoundNanoseconds.
+func (s *searcher) proposeRound(targetCount int) {
+	end := s.timer.total + maxRoundNanoseconds
+	for s.proposed.count() < targetCount && s.timer.total < end && s.hasTask() && !s.shouldScanCounters() {
+		s.runTask()
+	}
 }
 
 // sizeRound returns the number of candidates to evaluate next, and the least number that a round proposes.
@@ -131,9 +129,9 @@ func (s *searcher) beginTraversal() {
 }
 
 func (s *searcher) resetTraversal() {
-	s.queue, s.tasks, s.proposed, s.eligible = s.queue[:0], s.tasks[:0], s.proposed[:0], s.eligible[:0]
-	s.scannedCount, s.selectedCount, s.unboosted, s.unboostedBound = 0, 0, s.unboosted[:0], math.Inf(-1)
-	s.earlierCount = s.candidateCount
+	s.queue, s.tasks, s.eligible = s.queue[:0], s.tasks[:0], s.eligible[:0]
+	s.scannedCount, s.selectedCount, s.earlierCount = 0, 0, s.candidateCount
+	s.proposed.reset()
 	s.plans.reset()
 	s.clauses.reset()
 	s.cursors.reset()
@@ -226,7 +224,7 @@ func (s *searcher) filterByCounters(cursor *cursor, ranks []uint32) []uint32 {
 
 // advanceCursor proposes the next candidates of a cursor over a segment.
 func (s *searcher) advanceCursor(cursor *cursor) {
-	earlierCount := len(s.proposed)
+	earlierCount := len(s.proposed.boosted)
 	if cursor.sums != nil {
 		s.proposeSums(cursor)
 	} else {
@@ -235,7 +233,9 @@ func (s *searcher) advanceCursor(cursor *cursor) {
 		s.proposeRanks(cursor, s.filterByCounters(cursor, ranks))
 	}
 	if s.top.valueHits > 0 {
-		s.proposed = s.proposed[:earlierCount+len(s.removeFullValues(s.proposed[earlierCount:], cursor.segment))]
+		s.proposed.filterFrom(earlierCount, func(added []candidate) []candidate {
+			return s.skipper.removeFullValues(added, cursor.segment, &s.top, &s.timer)
+		})
 	}
 }
 
@@ -257,28 +257,17 @@ func (s *searcher) losesAllTies(plan *segmentPlan, rank uint32, boost float64) b
 }
 
 func (s *searcher) proposeRanks(cursor *cursor, ranks []uint32) {
-	start := len(s.proposed)
-	s.proposed = slices.Grow(s.proposed, len(ranks))[:start+len(ranks)]
-	added, target := s.proposed[start:][:len(ranks)], cursor.segment
 	if !cursor.plan.usesColumns {
+		added := s.proposed.extend(len(ranks))[:len(ranks)]
 		for index, rank := range ranks {
-			added[index] = candidate{target.Bound(rank) + cursor.boost, rank, cursor.index}
+			added[index] = candidate{cursor.segment.Bound(rank) + cursor.boost, rank, cursor.index}
 		}
 		return
 	}
 	levels := s.scratch.levels[:len(ranks)]
-	s.sources.findLevels(levels, ranks, &target.Columns)
-	s.unboosted = slices.Grow(s.unboosted, len(ranks))
-	unboosted, unboostedCount := s.unboosted[len(s.unboosted):][:len(ranks)], 0
-	for index, rank := range ranks {
-		next := candidate{target.Bound(rank) + s.sources.boosts[levels[index]], rank, cursor.index}
-		added[index-unboostedCount], unboosted[unboostedCount] = next, next
-		unboostedCount += toInt(levels[index] == 0)
-	}
-	s.proposed, s.scannedCount = s.proposed[:len(s.proposed)-unboostedCount], s.scannedCount+len(ranks)
-	if unboostedCount > 0 && unboosted[0].bound >= max(s.top.threshold, -math.MaxFloat64) {
-		s.unboosted, s.unboostedBound = s.unboosted[:len(s.unboosted)+unboostedCount], max(s.unboostedBound, unboosted[0].bound)
-	}
+	s.sources.findLevels(levels, ranks, &cursor.segment.Columns)
+	s.proposed.addLevels(cursor, ranks, levels, &s.sources.boosts, s.top.threshold)
+	s.scannedCount += len(ranks)
 }
 
 // toInt compiles without a branch.
@@ -291,12 +280,8 @@ func toInt(condition bool) int {
 
 // selectCandidates moves the proposed candidates that reach lowestBound to eligible.
 func (s *searcher) selectCandidates(lowestBound float64) {
-	if s.unboostedBound >= lowestBound {
-		s.proposed, s.unboosted, s.unboostedBound = append(s.proposed, s.unboosted...), s.unboosted[:0], math.Inf(-1)
-	}
-	s.selected = slices.Grow(s.selected[:0], len(s.proposed))
-	selected := s.selected[:partitionCandidates(s.proposed, s.selected[:len(s.proposed)], lowestBound)]
-	s.proposed, s.selectedCount = s.proposed[:len(s.proposed)-len(selected)], s.selectedCount+len(selected)
+	selected := s.proposed.take(lowestBound)
+	s.selectedCount += len(selected)
 	// The head proposes no excluded entity, and most scopes have all shards of the index.
 	if (s.head != nil && !s.hasLeftHead) || (s.exclusions.keyCount == 0 && !s.exclusions.hasMetOtherShard) {
 		s.eligible = append(s.eligible, selected...)
@@ -308,57 +293,9 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 	}
 }
 
-// partitionCandidates moves the candidates that reach lowestBound to selected, and the others to the
-// start of candidates.
-//
-//go:noinline
-func partitionCandidates(candidates, selected []candidate, lowestBound float64) (selectedCount int) {
-	for index, candidate := range candidates {
-		candidates[index-selectedCount], selected[selectedCount] = candidate, candidate
-		selectedCount += toInt(candidate.bound >= lowestBound)
-	}
-	return selectedCount
-}
-
-// sortRoughly returns candidates in roughly descending order of their bounds, so that
-// the threshold has risen before the worse ones would be evaluated. It is one pass of a bucket sort.
-func (s *searcher) sortRoughly(candidates []candidate) []candidate {
-	const bucketCount = 128
-	lowest, highest := math.Inf(1), math.Inf(-1)
-	for _, candidate := range candidates {
-		if candidate.bound < lowest { // The built-in min takes several times as long, because of NaN.
-			lowest = candidate.bound
-		}
-		if candidate.bound > highest {
-			highest = candidate.bound
-		}
-	}
-	if !(lowest < highest) {
-		return candidates
-	}
-	var starts [bucketCount]uint32
-	usedCount := min(len(candidates), bucketCount)
-	scale := float64(usedCount-1) / (highest - lowest)
-	findStart := func(bound float64) *uint32 { return &starts[int((highest-bound)*scale)&(bucketCount-1)] }
-	for _, candidate := range candidates {
-		*findStart(candidate.bound)++
-	}
-	start := uint32(0)
-	for bucket, count := range starts[:usedCount] {
-		starts[bucket], start = start, start+count
-	}
-	s.selected = slices.Grow(s.selected[:0], len(candidates))[:len(candidates)]
-	for _, candidate := range candidates {
-		next := findStart(candidate.bound)
-		s.selected[*next] = candidate
-		*next++
-	}
-	return s.selected
-}
-
 // evaluateEligible empties eligible.
 func (s *searcher) evaluateEligible() {
-	for remaining := s.sortRoughly(s.eligible); len(remaining) > 0 && !s.timer.hasExpired; {
+	for remaining := s.proposed.sortRoughly(s.eligible); len(remaining) > 0 && !s.timer.hasExpired; {
 		batch := remaining[:0]
 		batchLength := min(max(s.estimateMissingCount(), (s.candidateCount-s.earlierCount)/4), maxBatchLength)
 		for ; len(remaining) > 0 && len(batch) < batchLength; remaining = remaining[1:] {
