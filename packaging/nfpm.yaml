@@ -20,6 +20,8 @@ contents:
   - {src: monitoring/prometheus.yaml, dst: /usr/share/doc/feeddb/monitoring/prometheus.yaml}
   - {src: packaging/haproxy.cfg, dst: /usr/share/doc/feeddb/packaging/haproxy.cfg}
   - {src: packaging/nginx.conf, dst: /usr/share/doc/feeddb/packaging/nginx.conf}
+  - {src: packaging/helm/feeddb, dst: /usr/share/doc/feeddb/packaging/helm/feeddb, type: tree}
+  - {src: packaging/helm/restart.sh, dst: /usr/share/doc/feeddb/packaging/helm/restart.sh}
   - {dst: /etc/feeddb, type: dir}
 scripts:
   postinstall: packaging/postinstall.sh
