@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs a short trial of 'feeddb bench' at the peak rate, and prints its summary and the top functions of CPU profiles.
-# The whole report goes to standard error. Later flags replace the defaults below.
+# The whole report goes to standard error. Flags replace the defaults below, but --rate adds a rate.
 #
 #   PROFILE  roles whose top functions are printed, from "router storage generator" (default: none).
 #            Profiling costs the nodes a few percent of CPU.
