@@ -22,8 +22,8 @@ So Python and TypeScript split the text instead of decoding and encoding it.
 ## Calls without a batch
 
 Four rules replace the guesses (`client/failedcall.go`). Renewing expired assignments, discarding a failed call without increments, and accepting acknowledged ops in parts are deleted.
-The code is no shorter. Two documented uses keep it alive: resending only the listed ops, and reusing the same objects afterwards. The TypeScript client has no such users,
-accepts only the whole repetition, and needs a quarter of the lines.
+The code is longer than before. Two documented uses keep it alive: resending only the listed ops, and reusing the same objects afterwards. The TypeScript client has no such users,
+accepts only the whole repetition, and needs under 100 lines.
 
 Both versions of each client ran 60,000 random sequences of 2 to 5 calls on up to 3 increments, with random outcomes.
 
