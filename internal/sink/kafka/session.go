@@ -20,6 +20,8 @@ const (
 	// shutdownTimeout is how long the polled messages may take once the process is stopping.
 	shutdownTimeout = 10 * time.Second
 	monitorInterval = 2 * time.Second
+	// partitionDiscoveryInterval is how long the messages of an added partition may wait. The client's default is 5 minutes.
+	partitionDiscoveryInterval = 10 * time.Second
 	// maxFetchBytes also applies to one partition, so that a topic with a single one fills a poll.
 	maxFetchBytes = 16 << 20
 )
@@ -61,7 +63,7 @@ func (c *consumer) runSession(ctx context.Context) error {
 	s.group, err = c.newClient(kgo.WithContext(groupContext), kgo.ConsumeTopics(c.Topic), kgo.ConsumerGroup(c.Group),
 		kgo.SessionTimeout(c.SessionTimeout), kgo.HeartbeatInterval(min(c.SessionTimeout/4, 3*time.Second)),
 		kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
-		kgo.FetchMaxBytes(maxFetchBytes), kgo.FetchMaxPartitionBytes(maxFetchBytes), kgo.FetchMaxWait(time.Second),
+		kgo.FetchMaxBytes(maxFetchBytes), kgo.FetchMaxPartitionBytes(maxFetchBytes), kgo.FetchMaxWait(time.Second), kgo.MetadataMaxAge(partitionDiscoveryInterval),
 		kgo.OnOffsetsFetched(s.checkpoint.readCommits), kgo.AdjustFetchOffsetsFn(s.checkpoint.resetForeignOffsets))
 	if err != nil {
 		return err
