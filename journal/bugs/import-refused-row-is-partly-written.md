@@ -31,3 +31,19 @@ Reading the entity's sets first, and refusing a row whose union with them exceed
 On a busy local cluster it did not refuse 50 MB of elements for an entity with 45 MB, possibly because the read timed out. Without the check, that row is stored whole,
 because the limit applies only after a background measurement, so the check would also refuse rows that succeed.
 A row can exceed a request's 16 MiB, and the cluster admits each op separately, so a complete fix needs a transaction or a reservation in the storage nodes.
+
+## Second attempt: one request
+
+A node admits the ops of a batch before it applies them, and measures the sets afterwards. So a row whose parts fit in 8 MiB, such as 300,000 ids, is now one request,
+and cannot itself bring the entity to the limit. On a local cluster, with an entity 1 MB below the limit:
+
+| Row | Parts | Partly written |
+|---|---|---|
+| 330,000 elements, 7 MB | One request each | 1 of 6 |
+| The same | One request for all | 0 of 6 |
+| 1,500,000 elements, 33 MB | One request each | 1 of 3 |
+
+Six trials prove little; the argument is the order of admission and measurement. `TestPartsOfARowShareARequestIfTheyFit` checks the requests.
+It did not remove the cause. A larger row still needs several requests, and admission reads the size for each op, so the measurement that another
+writer has started can end inside a batch. Sending a large row's requests together would only shorten the race, and would give up the clean refusal by its first part.
+What is left needs the reservation above, which is a change of the write protocol.

@@ -230,15 +230,21 @@ func (j *importJob) writeRow(ctx context.Context, input row) {
 	}
 }
 
-// writeLargeRow sends each part of op once the previous one is acknowledged. If it fails, it has written nothing and does not call done.
+// writeLargeRow sends the parts of op in one request, or else each once the previous one is acknowledged.
+// If it fails, it has written nothing and does not call done.
 func (j *importJob) writeLargeRow(ctx context.Context, op api.Op, done func(api.EntityState, error)) error {
 	growth, err := computeGrowth(&op, j.mapper.fields, j.measureStoredValues(ctx, op.ID))
 	if err = cmp.Or(checkLimits(&op, j.mapper.fields), err); err != nil {
 		return err
 	}
+	parts := splitOp(op, growth)
+	if canShareRequest(parts) {
+		done(j.writeInOneRequest(ctx, parts))
+		return nil
+	}
 	var state api.EntityState
 	results := make(chan error, 1)
-	for index, part := range splitOp(op, growth) {
+	for index, part := range parts {
 		err := j.writer.AddResultFunc(part, func(partState api.EntityState, err error) {
 			state = partState
 			results <- err
@@ -247,7 +253,7 @@ func (j *importJob) writeLargeRow(ctx context.Context, op api.Op, done func(api.
 			err = <-results
 		}
 		if err != nil && index > 0 {
-			err = fmt.Errorf("the row is too large for one op, and is partly written: %v", err) // Not wrapped, since it is no refusal.
+			err = describePartialWrite(err)
 		}
 		if err != nil {
 			done(state, err)
@@ -256,6 +262,28 @@ func (j *importJob) writeLargeRow(ctx context.Context, op api.Op, done func(api.
 	}
 	done(state, nil)
 	return nil
+}
+
+// writeInOneRequest lets a storage node admit all parts before it applies one, so that the row cannot itself bring its entity to a limit.
+func (j *importJob) writeInOneRequest(ctx context.Context, parts []api.Op) (state api.EntityState, _ error) {
+	_ = j.writer.Flush() // Earlier rows of the entity come first. Their callbacks report their failures.
+	batch, err := j.cluster.NewBatch(ctx, parts...)
+	if err != nil {
+		return state, err
+	}
+	result, err := j.cluster.WriteBatch(ctx, batch)
+	for _, hidden := range result.Hidden {
+		state = hidden.Entity
+	}
+	if failed, isWriteError := errors.AsType[*client.WriteError](err); isWriteError && len(failed.Failures) < len(parts) {
+		err = describePartialWrite(err)
+	}
+	return state, err
+}
+
+// describePartialWrite does not wrap err, since the result is no refusal.
+func describePartialWrite(err error) error {
+	return fmt.Errorf("the row is too large for one op, and is partly written: %v", err)
 }
 
 func (j *importJob) recordWrite(ctx context.Context, line int, id string, isCounterOnly bool, expiry rowExpiry, state api.EntityState, err error) {

@@ -16,6 +16,8 @@ const (
 	// maxAddedBytes bounds the elements of one op, which may be six times as long in JSON.
 	maxAddedBytes     = 1 << 20
 	maxFirstPartBytes = 3 << 20
+	// maxRequestBytes is the client's limit for one request, less room for op ids.
+	maxRequestBytes = api.MaxBodyBytes/2 - 128<<10
 	// maxValueDepth leaves room for the body, its array of ops, the op and its "set".
 	maxValueDepth = api.MaxNestingDepth - 4
 	// placeholderElement is added to a set and removed. It is constant, so that any later import removes a leftover.
@@ -135,6 +137,12 @@ func splitOp(op api.Op, growth map[string]int) (parts []api.Op) {
 		parts = slices.Insert(parts, 0, op)
 	}
 	return append(shorteningParts, parts...)
+}
+
+// canShareRequest reports whether parts fit one request of the client, and all add elements, so that full sets refuse all of them.
+func canShareRequest(parts []api.Op) bool {
+	encoded, err := json.Marshal(parts)
+	return err == nil && len(encoded) <= maxRequestBytes && !slices.ContainsFunc(parts, func(part api.Op) bool { return len(part.Add) == 0 })
 }
 
 // listVisibilityOps returns ops that make the entity of op visible and leave it with no other value than op's counters.

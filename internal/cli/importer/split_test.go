@@ -38,6 +38,16 @@ func importWithStatuses(t *testing.T, text string, statuses ...int) (requests []
 	return requests, result, err
 }
 
+var rowOfSeveralRequests = `{"id": "v1", "caption": "a", "viewers": [` + strings.Repeat(`"`+strings.Repeat("a", 90)+`",`, api.MaxSetElements) + `"b"]}`
+
+// A second request could meet a limit that the first has made the entity reach.
+func TestPartsOfARowShareARequestIfTheyFit(t *testing.T) {
+	requests, result, err := importWithStatuses(t, `{"id": "v1", "caption": "a", "viewers": [`+strings.Repeat(`"a",`, 3*api.MaxSetElements)+`"b"]}`, 200, 400)
+	if err != nil || result.ImportedRows != 1 || len(requests) != 1 {
+		t.Errorf("%d requests, %+v and the error %v, expected one request that imports the row", len(requests), result, err)
+	}
+}
+
 func TestNothingOfARefusedRowIsWritten(t *testing.T) {
 	largeRow := `{"id": "v1", "caption": "a", "viewers": [` + strings.Repeat(`"a",`, api.MaxSetElements) + `"%s"]}`
 	for name, testCase := range map[string]struct {
@@ -47,8 +57,9 @@ func TestNothingOfARefusedRowIsWritten(t *testing.T) {
 		expectedError        string // The row is refused if there is none.
 	}{
 		"invalid last element":  {fmt.Sprintf(largeRow, strings.Repeat("x", api.MaxKeywordBytes+1)), nil, 0, "<nil>"},
-		"refused first part":    {largeRow, []int{400}, 1, "<nil>"},
-		"refused second part":   {largeRow, []int{200, 400}, 2, "partly written"},
+		"refused only request":  {largeRow, []int{400}, 1, "<nil>"},
+		"refused first part":    {rowOfSeveralRequests, []int{400}, 1, "<nil>"},
+		"refused second part":   {rowOfSeveralRequests, []int{200, 400}, 2, "partly written"},
 		"unknown, then refused": {`{"id": "v1", "caption": "a"}`, []int{502, 400}, 2, "outcome unknown"},
 	} {
 		requests, result, err := importWithStatuses(t, testCase.text, testCase.statuses...)
