@@ -63,7 +63,7 @@ type Router struct {
 	pacerTurn         chan struct{} // Holds an element while a batch is first in line for the write pacer.
 	waitingWriteCount atomic.Int64
 	writeBytes        atomic.Int64 // The admitted size of the batches in progress.
-	writeRounds       writeRounds
+	writeRounds       *writeRounds
 	// The calls of Write in progress.
 	immediateWriteCount, eventualWriteCount atomic.Int64
 
@@ -75,6 +75,7 @@ type Router struct {
 func New(options Options) *Router {
 	r := &Router{Options: options, bulk: newBulkLimiter(), pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
 	r.metrics = newMetrics(options.Registry, r.tracker)
+	r.writeRounds = newWriteRounds(options.Registry)
 	registerControlGauges(r)
 	r.answerBudget = memorybudget.New(options.MemoryLimitBytes)
 	r.pauses.origin = time.Now()

@@ -5,6 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -24,6 +27,16 @@ type writeRounds struct {
 	// Invariant: if queue is not empty, task is not nil and runs by wakeAt, which is at most the SendAt of every frame.
 	task   *eventloop.Task
 	wakeAt time.Time
+
+	heldCalls, sentFrames prometheus.Counter
+}
+
+func newWriteRounds(registry prometheus.Registerer) *writeRounds {
+	factory := promauto.With(registry)
+	return &writeRounds{
+		heldCalls:  factory.NewCounter(prometheus.CounterOpts{Name: "feeddb_router_held_write_calls_total", Help: "Parts of batches that waited for a node's round of writes."}),
+		sentFrames: factory.NewCounter(prometheus.CounterOpts{Name: "feeddb_router_held_write_frames_total", Help: "Frames into which those parts were combined."}),
+	}
 }
 
 // acceptsWriteFrames is false during an upgrade from 0.3.0, whose nodes take one immediate request in each call.
@@ -31,7 +44,8 @@ func (r *Router) acceptsWriteFrames() bool { return r.Meta.Current().Catalog.Has
 
 // holdCalls queues calls, all of which have IsInRound.
 func (r *Router) holdCalls(write *routing.Write, calls []routing.WriteCall, owner routing.WriteOwner) {
-	rounds, mayShare := &r.writeRounds, r.acceptsWriteFrames()
+	rounds, mayShare := r.writeRounds, r.acceptsWriteFrames()
+	rounds.heldCalls.Add(float64(len(calls)))
 	rounds.mutex.Lock()
 	defer rounds.mutex.Unlock()
 	wakeAt := rounds.wakeAt
@@ -52,7 +66,7 @@ func (r *Router) holdCalls(write *routing.Write, calls []routing.WriteCall, owne
 
 // sendDueFrames is the step of writeRounds.task, which ends once the queue is empty.
 func (r *Router) sendDueFrames() (wakeAt time.Time, isDone bool) {
-	rounds, now := &r.writeRounds, time.Now()
+	rounds, now := r.writeRounds, time.Now()
 	rounds.mutex.Lock()
 	frames, wakeAt := rounds.queue.TakeDueFrames(make([]*routing.WriteFrame, 0, 32), now)
 	if rounds.wakeAt = wakeAt; wakeAt.IsZero() {
@@ -61,6 +75,7 @@ func (r *Router) sendDueFrames() (wakeAt time.Time, isDone bool) {
 	rounds.mutex.Unlock()
 	for _, frame := range frames {
 		if frame.RemoveAbandonedRequests(now) {
+			rounds.sentFrames.Inc()
 			r.sendFrame(frame)
 		}
 	}

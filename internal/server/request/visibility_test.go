@@ -3,8 +3,10 @@ package request
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 )
 
 const followOps = `"ops": [{"collection": "users", "id": "u1", "op_id": "01a2f261-6980-7000-8000-000000000000", "add": {"follows": ["ada"]}}]`
@@ -38,5 +40,24 @@ func TestInvalidVisibility(t *testing.T) {
 	} {
 		_, _, err := new(WriteParser).Parse([]byte(`{"visibility": `+testCase.input+`, `+followOps+`}`), newRules(t))
 		testCase.check(t, err)
+	}
+}
+
+func TestWaitForARoundCountsTowardLateness(t *testing.T) {
+	rules := newRules(t)
+	createdAt := rules.Now.Add(-time.Hour)
+	for _, testCase := range []struct {
+		holdTime       time.Duration
+		expires        string
+		expectedIsLate bool
+	}{{0, "", false}, {50 * time.Millisecond, "", false}, {80 * time.Millisecond, "", true}, {80 * time.Millisecond, "1", false}} {
+		rules.Now, rules.Expires = createdAt.Add(350*time.Millisecond), []byte(testCase.expires)
+		batch, _, err := new(WriteParser).Parse([]byte(`{`+followOps+`}`), rules)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if sentAfter := batch.GetSentAfter(testCase.holdTime); (sentAfter == hlc.FromTime(createdAt)) != testCase.expectedIsLate {
+			t.Errorf("%+v: sentAfter = %x for an op that was created at %x", testCase, sentAfter, hlc.FromTime(createdAt))
+		}
 	}
 }

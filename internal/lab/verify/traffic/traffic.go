@@ -28,7 +28,7 @@ const (
 	resendInterval     = 100 * time.Millisecond
 	conflictInterval   = 600 * time.Millisecond
 	redeliveryInterval = 1200 * time.Millisecond
-	burstInterval      = 15 * time.Second
+	burstInterval      = 25 * time.Second
 	schemaInterval     = 1500 * time.Millisecond
 )
 
@@ -101,7 +101,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, time.Duration(4*len(c.connection.routers))*attemptLifetime, c.writeDelayedAttempt)
 	startClients(1, schemaInterval, c.changeSchema)
 	startClients(1, lifecycleInterval, c.exerciseLifecycle)
-	startClients(1, writeInterval, c.writeEventualOps)
+	startClients(1, 2*writeInterval, c.writeEventualOps)
 	startClients(1, burstInterval, c.writeEventualBurst)
 	return func() {
 		cancel()
