@@ -14,7 +14,7 @@ import (
 
 // A node is polled at least once in holdTimePerNode for each node that a copy follows, within minHoldTime and maxHoldTime.
 const (
-	holdTimePerNode = 2 * time.Millisecond
+	holdTimePerNode = 8 * time.Millisecond
 	minHoldTime     = 100 * time.Millisecond
 	// After idleUpdateCount consecutive updates without a change, polls are held for maxHoldTime.
 	idleUpdateCount = 10
