@@ -81,7 +81,7 @@ func (s *selection) advanceLoad(loadBytes int, now time.Time) {
 func (s *selection) needsLoad(rule *nodeRule, now time.Time) bool {
 	jitter := 1 - float64(s.id%128)/256 // All nodes would otherwise load at the same time.
 	maxAddedBytes := minLoadBytes + int(jitter*float64(s.scaleToShards(rule.loadedBytes)/maxGrowthDivisor))
-	hasShrunk := rule.bound != emptyTail && s.removalCount-rule.removalCount > len(s.members)/2
+	hasShrunk := rule.bound != emptyTail && s.removalCount-rule.removalCount > s.members.count/2
 	if rule.requestedBytes != rule.loadedBytes || rule.addedBytes > maxAddedBytes || hasShrunk {
 		return now.Sub(rule.loadedAt) >= minLoadInterval
 	}
@@ -146,7 +146,7 @@ func (s *selection) sendCandidates(endBytes int) {
 		if stepCount == maxBackgroundSteps || len(s.update.changes) >= endBytes {
 			return
 		}
-		if _, isMember := s.members[load.candidates[0].IDKey]; !isMember {
+		if _, isMember := s.members.find(load.candidates[0].IDKey); !isMember {
 			s.appendEntity(load.candidates[0])
 		}
 		load.candidates = load.candidates[1:]

@@ -3,7 +3,6 @@ package tier
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,21 +18,15 @@ const (
 	// maxUpdateBytes bounds the time for which writes wait while a copy applies one update.
 	maxUpdateBytes = 1 << 20
 	// maxBackgroundSteps bounds the entities that one update examines for loads, and for evictions.
-	maxBackgroundSteps = 4096
-	minSweepInterval   = time.Second
+	maxBackgroundSteps    = 4096
+	minSweepInterval      = time.Second
+	prefetchedChangeCount = 64
 )
 
 var (
 	errIndexReplaced = errors.New("the index was replaced")
 	errOverflow      = errors.New("the copy is too far behind the writes")
 )
-
-// member is an entity that the copy holds.
-type member struct {
-	record entity.Reference // Of the values that were sent, or 0 if they may have been replaced.
-	slot   entity.Slot
-	round  uint32 // The last selection.round in which it was sent.
-}
 
 // selection decides which entities of one collection a copy holds.
 //
@@ -45,7 +38,7 @@ type selection struct {
 	collection schema.CollectionID
 	index      *index.Index // Nil until the node knows the collection.
 	watcher    *index.Watcher
-	members    map[uint64]member // By the key of the id.
+	members    memberTable
 	round      uint32
 
 	taken   index.Changes
@@ -123,7 +116,7 @@ func (s *selection) appendChanges() {
 	s.round, s.hasUnreportedRemoval = s.round+1, false
 	s.watcher.TakeChanges(&s.taken)
 	for _, removal := range s.taken.Removed {
-		switch held, isMember := s.members[removal.IDKey]; {
+		switch held, isMember := s.members.find(removal.IDKey); {
 		case !isMember || held.slot != removal.Slot:
 		case s.readRow(removal.Location): // It was added again to the same slot, possibly after the changes were taken.
 			s.taken.Written = append(s.taken.Written, index.Change{Location: removal.Location, IsReplacement: true})
@@ -133,13 +126,12 @@ func (s *selection) appendChanges() {
 		}
 	}
 	for _, change := range s.taken.Written {
-		s.layout.PrefetchRow(change.Slot)
 		if !change.IsReplacement {
 			continue
 		}
-		if held, isMember := s.members[change.IDKey]; isMember {
+		if held, isMember := s.members.find(change.IDKey); isMember {
 			held.record = 0
-			s.members[change.IDKey] = held
+			s.members.put(change.IDKey, held)
 		}
 	}
 	s.changeCount += len(s.taken.Written) + len(s.taken.Removed)
@@ -147,16 +139,32 @@ func (s *selection) appendChanges() {
 	if s.isBehind() {
 		changes = append(s.pending, changes...)
 	}
-	for ; len(changes) > 0 && len(s.update.changes) < maxUpdateBytes; changes = changes[1:] {
+	for count := 0; len(changes) > 0 && len(s.update.changes) < maxUpdateBytes; count, changes = count+1, changes[1:] {
+		if count%prefetchedChangeCount == 0 {
+			s.prefetchChanges(changes[:min(len(changes), prefetchedChangeCount)])
+		}
 		s.appendEntity(changes[0].Location)
 	}
 	s.pending = slices.Clone(changes)
 	s.taken.HasOverflowed = s.taken.HasOverflowed || len(s.pending) > index.MaxWatchedChanges
 }
 
+// prefetchChanges overlaps the cache misses of appendEntity.
+func (s *selection) prefetchChanges(changes []index.Change) {
+	for _, change := range changes {
+		s.layout.PrefetchRow(change.Slot)
+		s.members.prefetchKey(change.IDKey)
+	}
+	for _, change := range changes {
+		if held, isMember := s.members.find(change.IDKey); isMember && held.round != s.round {
+			s.store.PrefetchRecordOf(s.layout, change.Slot)
+		}
+	}
+}
+
 // appendEntity sends the present values of an entity if it is a member, or if a rule needs it.
 func (s *selection) appendEntity(location entity.Location) {
-	held, isMember := s.members[location.IDKey]
+	held, isMember := s.members.find(location.IDKey)
 	if (isMember && held.round == s.round) || !s.shards.Contains(shard.ForFingerprint(location.IDKey, s.store.ShardCount)) {
 		return
 	}
@@ -182,7 +190,7 @@ func (s *selection) appendEntity(location entity.Location) {
 			rule.addedBytes += estimateSize(record)
 		}
 	}
-	s.members[location.IDKey] = member{s.row.Record, location.Slot, s.round}
+	s.members.put(location.IDKey, member{s.row.Record, location.Slot, s.round})
 }
 
 // excludeEntity moves the entity in row to the tail, by raising the bounds that it precedes.
@@ -199,7 +207,7 @@ func (s *selection) excludeEntity(record entity.Record, isMember bool) {
 
 // appendRemoval ends a membership.
 func (s *selection) appendRemoval(buffer []byte, idKey uint64, id []byte) []byte {
-	delete(s.members, idKey)
+	s.members.remove(idKey)
 	return s.appendChangeHeader(buffer, changeRemove, id)
 }
 
@@ -228,12 +236,12 @@ func (s *selection) appendValues(record entity.Record) {
 func (s *selection) advanceSweep(now time.Time) {
 	if s.needsSweep && len(s.unswept) == 0 && now.Sub(s.sweptAt) >= minSweepInterval {
 		s.needsSweep, s.sweptAt = false, now
-		s.unswept = slices.AppendSeq(make([]uint64, 0, len(s.members)), maps.Keys(s.members))
+		s.unswept = s.members.listKeys()
 	}
 	keys := s.unswept[:min(len(s.unswept), maxBackgroundSteps)]
 	s.unswept = s.unswept[len(keys):]
 	for _, idKey := range keys {
-		held, isMember := s.members[idKey]
+		held, isMember := s.members.find(idKey)
 		if isMember && s.readRow(entity.Location{IDKey: idKey, Slot: held.slot}) && len(s.findRules()) == 0 {
 			s.update.evictions = s.appendRemoval(s.update.evictions, idKey, s.store.Record(s.row.Record).ID())
 		}

@@ -78,7 +78,7 @@ func (s *subscription) setRules(definitions []ruleDefinition) error {
 		collection := rule.plan.Collection
 		rules[collection] = append(rules[collection], rule)
 		if !slices.ContainsFunc(s.selections, func(other *selection) bool { return other.collection == collection }) {
-			s.selections = append(s.selections, &selection{subscription: s, collection: collection, members: map[uint64]member{}})
+			s.selections = append(s.selections, &selection{subscription: s, collection: collection})
 			s.collections.Add(collection)
 		}
 	}
