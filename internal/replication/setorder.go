@@ -52,6 +52,23 @@ func (m *Machine) tryAppendOrdered(stream *streamState, run *Run, pipelineID Pip
 	if stream.heldSet != nil {
 		return false
 	}
+	if !run.mayHaveCounterSet() {
+		return m.tryAppendRun(stream, run, pipelineID)
+	}
+	return m.tryAppendUntilHeldSet(stream, run, pipelineID)
+}
+
+// mayHaveCounterSet spares a live run the allocations of listCounterSets.
+func (r Run) mayHaveCounterSet() bool {
+	for !r.isPacked && r.count > 0 {
+		if operation.SetsCounter(r.Pop().Payload) {
+			return true
+		}
+	}
+	return r.isPacked
+}
+
+func (m *Machine) tryAppendUntilHeldSet(stream *streamState, run *Run, pipelineID Pipeline) bool {
 	run.trim(stream.appended, run.lastSequence())
 	for set := range run.listCounterSets(stream.releasedThrough) {
 		if m.findTargets(stream, &set, pipelineID); set.hasTargets && len(set.targets) == 0 {

@@ -45,11 +45,14 @@ func (w *watchdog) endRound() {
 	}
 }
 
-// waitForTimeout returns false after close.
+// waitForTimeout returns false after close. Its system call is raw, so a spurious expiry does not also wake the runtime's monitor.
 func (w *watchdog) waitForTimeout() bool {
-	var expiryCount [8]byte
-	_, err := w.file.Read(expiryCount[:])
-	return err == nil
+	connection, err := w.file.SyscallConn()
+	return err == nil && connection.Read(func(descriptor uintptr) (hasExpired bool) {
+		var expiryCount uint64
+		_, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
+		return errno == 0
+	}) == nil
 }
 
 func (w *watchdog) close() {
