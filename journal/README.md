@@ -41,12 +41,17 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Reading files for import](import.md)
 - [Memory after an import](import-memory.md)
 - [Exporting a collection](export.md)
+- [Backups to S3](backup-to-s3.md)
+- [The Kafka sink](kafka-sink.md)
+- [Explicit batches instead of guessed repetitions](explicit-batches.md)
 
 ## Replication and membership
 
 - [Replication protocol](replication-protocol.md)
 - [Which limits of the guarantees are unavoidable](limits-of-the-guarantees.md)
 - [Membership changes and automatic rebuilds](membership.md)
+- [A minimum version for peers](minimum-version.md)
+- [The cluster's id](cluster-id.md)
 - [Dead nodes and accepted losses](accepted-loss.md)
 - [Handoff from removed replicas](handoff.md)
 - [Snapshots on a slow disk](snapshot-installation.md)
@@ -76,6 +81,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Following the bottleneck on 32 cores](peak-rounds.md)
 - [Redis as the peer](redis-peer.md)
 - [The test on separate machines](multi-machine.md)
+- [Where the time goes at full size](full-size.md)
+- [The load generator for two classes of write and 2 billion items](load-generator.md)
 - [Soak test of reclamation](soak.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
 
@@ -89,3 +96,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [First use](first-use.md)
 - [Stopping a router behind a load balancer](drain.md)
 - [Installing the clients](client-packaging.md)
+- [The TypeScript client](typescript-client.md)
+- [The Helm chart](helm-chart.md)
+- [Running the tests side by side](parallel-ci.md)

@@ -2,12 +2,12 @@ package assertion
 
 import "testing"
 
-// ExpectFailure ends the test of a bug under "Known issues" in the README. violation describes how the bug has shown.
+// ExpectFailure ends the test of a bug in docs/known-issues.md. violation describes how the bug has shown.
 // The test is skipped while it shows, and fails once violation is nil, so that the entry and this call are removed.
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatal("the known issue is gone: make this an ordinary test, and remove its entry from the README")
+		t.Fatal("the known issue is gone: make this an ordinary test, and remove its entry from docs/known-issues.md")
 	}
 	t.Skipf("expected failure: %v", violation)
 }
