@@ -21,6 +21,7 @@ var (
 	maxFailures     = flag.Int("max-failures", 20, "number of failed seeds after which a test stops")
 	countedFailures = flag.String("counted-failures", "", "regular expression for the failures that count toward -max-failures")
 	isTraced        = flag.Bool("events", false, "print the events of each run")
+	printsDigests   = flag.Bool("digests", false, "print the fingerprint and the event counts of each run, which a refactoring must not change")
 )
 
 // runSeeds simulates seeds on all processors and returns the summed counts.
@@ -39,6 +40,9 @@ func runSeeds(t *testing.T, seeds []uint64) map[string]int {
 			result, err := Run(seeds[index], trace)
 			mutex.Lock()
 			defer mutex.Unlock()
+			if *printsDigests {
+				fmt.Printf("seed %d: %016x %v\n", seeds[index], result.Fingerprint, result.Counts)
+			}
 			for kind, count := range result.Counts {
 				counts[kind] += count
 			}
