@@ -89,7 +89,7 @@ func (m *Machine) failOpsOfRemovedReplicas(write *Write) {
 	for index := range write.Ops {
 		replica := m.findReplica(newSlot(write.Ops[index].Shard, shardmap.KindFull))
 		hasFailed := func(failure storageapi.WriteFailure) bool { return failure.Index == index }
-		if (replica == nil || replica.isDropping) && !slices.ContainsFunc(write.Reply.Failures, hasFailed) {
+		if (replica == nil || replica.isRemoved()) && !slices.ContainsFunc(write.Reply.Failures, hasFailed) {
 			write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Unknown: true, Code: api.CodeOutcomeUnknown})
 		}
 	}

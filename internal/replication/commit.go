@@ -234,8 +234,8 @@ func (m *Machine) collectTasks(batch *Batch) {
 	canInstall := !slices.ContainsFunc(m.pipelines[batch.pipeline].taken, func(taken *Batch) bool { return len(taken.Installs) > 0 })
 	for _, replica := range m.replicas {
 		switch {
-		case replica.canAppend() || replica.isInBatch || replica.isHandingOff || replica.hasUnapplied():
-		case replica.isDropping:
+		case !replica.isAwaitingTask():
+		case replica.state == stateDropping:
 			replica.isInBatch = true
 			batch.dropped = append(batch.dropped, replica)
 			if replica.isFull() {

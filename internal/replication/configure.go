@@ -50,7 +50,7 @@ func (m *Machine) getMember(replica *replica) shardmap.Member {
 // reconcileReplicas creates, relinks and drops replicas until they match the shard map.
 func (m *Machine) reconcileReplicas() {
 	for _, replica := range m.replicas {
-		if !replica.isDropping && !m.isInMap(replica) {
+		if !replica.isRemoved() && !m.isInMap(replica) {
 			m.dropReplica(replica)
 		}
 	}
@@ -89,7 +89,7 @@ func (m *Machine) isInMap(replica *replica) bool {
 // Such a replica has no links, and the one that replaces it starts empty.
 func (m *Machine) isAwaitingRecreation(replica *replica) bool {
 	id, member := replica.slot.shard(), m.getMember(replica)
-	return replica.isDropping && int(id) < len(m.shardMap.Shards) &&
+	return replica.isRemoved() && int(id) < len(m.shardMap.Shards) &&
 		slices.ContainsFunc(m.shardMap.Shards[id].ActivePairs(), func(pair shardmap.Pair) bool { return pair.Contains(member) })
 }
 
@@ -101,7 +101,7 @@ func (m *Machine) configureReplica(slot slot, layout shardmap.Replicas, origin s
 		m.logReplica(replica, replicaCreated)
 		m.pipelines[PipelineLive].next.created = append(m.pipelines[PipelineLive].next.created, replica)
 	}
-	if replica.isDropping || replica.pairs != nil && replica.layout.Epoch == layout.Epoch {
+	if replica.isRemoved() || replica.pairs != nil && replica.layout.Epoch == layout.Epoch {
 		return
 	}
 	if replica.pairs == nil {
@@ -181,11 +181,15 @@ func (m *Machine) indexLinks() {
 	})
 }
 
-// dropReplica stops a replica. The bulk pipeline removes its state once its entries are applied and handed off.
+// dropReplica stops a replica. The maintenance pipeline removes its data once its entries are applied and handed off.
 // The drop needs no log record: after a crash, the shard map causes it again.
 func (m *Machine) dropReplica(replica *replica) {
-	replica.isDropping, replica.isServing, replica.seals = true, false, nil
-	replica.isHandingOff = m.wasMember(replica) && !replica.isLogCovered(nil)
+	if hasEntries := m.wasMember(replica) && !replica.isLogCovered(nil); hasEntries {
+		replica.enterState(stateHandingOff)
+	} else {
+		replica.enterState(stateDropping)
+	}
+	replica.seals = nil
 	m.setLinks(replica, nil)
 	m.clearUnverified(replica)
 	m.withdrawAcknowledgements(replica)

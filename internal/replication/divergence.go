@@ -20,7 +20,7 @@ const divergedJoinEpoch = math.MaxInt64
 func (m *Machine) markReplicasUnverified() {
 	m.unverified.rejectBefore = m.rejectBefore
 	for _, replica := range m.replicas {
-		if committed := replica.getCommitted(); !replica.isDropping && len(committed) > 0 {
+		if committed := replica.getCommitted(); !replica.isRemoved() && len(committed) > 0 {
 			replica.unverifiedEntries, m.unverified.slots = committed, append(m.unverified.slots, replica.slot)
 		}
 	}
@@ -80,7 +80,7 @@ func (m *Machine) advancePromise() {
 
 // delaysPromise reports whether fewer than two full replicas are known to hold an entry of entriesBeforePromise.
 func (r *replica) delaysPromise() bool {
-	if r.isDropping || len(r.layout.Full) < 2 {
+	if r.isRemoved() || len(r.layout.Full) < 2 {
 		return false
 	}
 	return slices.ContainsFunc(r.reclaim.entriesBeforePromise, func(position stream.Position) bool {

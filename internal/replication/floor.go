@@ -81,11 +81,11 @@ func (m *Machine) computeMaxRejectBefore() int64 {
 	}
 	proven, physical := m.minIdentityTime, m.CorrectedTime(m.now)
 	for _, replica := range m.replicas {
-		if replica.isActive && !replica.isDropping {
+		if replica.isActive && !replica.isRemoved() {
 			proven = min(proven, m.computeMinUnappliedTime(replica.completeAsOf, physical))
 		}
 		for _, link := range replica.links {
-			if link.isActiveFull && !replica.isDropping {
+			if link.isActiveFull && !replica.isRemoved() {
 				proven = min(proven, m.computeMinUnappliedTime(link.status.currentAsOf, physical))
 			}
 		}

@@ -76,7 +76,8 @@ func (m *Machine) advanceHandoff(replica *replica) {
 		targets = append(targets, target)
 	}
 	if hasTwoHolders || replica.isFull() && slices.Contains(full, m.options.Self) && hasSoleHolder(targets) {
-		replica.isHandingOff, m.pipelines[PipelineMaintenance].hasTasks = false, true
+		replica.enterState(stateDropping)
+		m.pipelines[PipelineMaintenance].hasTasks = true
 		return
 	}
 	for _, target := range targets {

@@ -36,6 +36,6 @@ func (m *Machine) SkipIdleTicks() (count int) {
 func (p *peer) needsTicks() bool { return p.unreachableTicks > 0 || !p.isInOrder }
 
 func (m *Machine) needsTicks(replica *replica) bool {
-	isMoving := replica.isDropping || replica.layout.Next != nil || len(replica.layout.Retired) > 0
+	isMoving := replica.isRemoved() || replica.layout.Next != nil || len(replica.layout.Retired) > 0
 	return isMoving || replica.snapshot != nil || replica.isFull() && m.now-replica.currentAsOf > maxIdleLag
 }

@@ -168,10 +168,10 @@ func (m *Machine) Tick(now time.Duration) {
 		m.tickPeer(peer)
 	}
 	for _, replica := range m.replicas {
-		if replica.isHandingOff {
+		if replica.state == stateHandingOff {
 			m.advanceHandoff(replica)
 		}
-		if replica.isDropping {
+		if replica.isRemoved() {
 			continue
 		}
 		m.advanceProofs(replica)

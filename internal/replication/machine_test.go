@@ -82,7 +82,7 @@ func TestNodeRejoinsWhileItsPeerMissesTheMapInBetween(t *testing.T) {
 		machine.Configure(&shardmap.Map{Epoch: 3, Shards: []shardmap.Replicas{rejoined}}, 0)
 	}
 	for range 10 {
-		if nodes.machines[0].replicas[0].isDropping {
+		if nodes.machines[0].replicas[0].isRemoved() {
 			nodes.runTicks(1)
 		}
 	}

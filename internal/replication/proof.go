@@ -122,7 +122,7 @@ func (l *link) recordSynchronization(status memberStatus) {
 // write. One that has been in service before may instead serve, as stale, once it has caught up
 // with the members that it can reach.
 func (m *Machine) advanceServing(replica *replica) {
-	if replica.isServing {
+	if replica.state == stateServing {
 		return
 	}
 	// A snapshot ages until it is installed, so a proof that rests on it alone may be about to expire.
@@ -135,7 +135,9 @@ func (m *Machine) advanceServing(replica *replica) {
 	isBehindReachableMember := slices.ContainsFunc(replica.links, func(link *link) bool {
 		return link.synchronizedAsOf < minAsOf && link.peer.unreachableTicks < startupGraceTicks
 	})
-	replica.isServing = isCurrent || replica.isInitialized && !isBehindReachableMember
+	if isCurrent || replica.isInitialized && !isBehindReachableMember {
+		replica.enterState(stateServing)
+	}
 }
 
 // Freshness is an immutable record of the shards in service and their proofs.
@@ -181,7 +183,7 @@ func (m *Machine) publishFreshness() {
 	freshness := NewFreshness(len(m.replicas))
 	freshness.completeAsOf = make([]time.Duration, len(m.shardMap.Shards))
 	for _, replica := range m.replicas {
-		if replica.isActive && !replica.isDropping {
+		if replica.isActive && !replica.isRemoved() {
 			freshness.Active.Add(replica.slot.shard())
 		}
 		for index := range replica.pairs {
@@ -190,10 +192,10 @@ func (m *Machine) publishFreshness() {
 			}
 		}
 		// The handoff of a log replica can last as long as a split, during which the node must stay ready.
-		if m.isAwaitingRecreation(replica) && (replica.isFull() || !replica.isHandingOff) {
+		if m.isAwaitingRecreation(replica) && (replica.isFull() || replica.state != stateHandingOff) {
 			freshness.unsynchronizedCount++
 		}
-		if replica.isServing && replica.canAppend() {
+		if replica.isInService() {
 			freshness.AddProof(replica.slot.shard(), m.getPublishedProof(replica))
 			freshness.completeAsOf[replica.slot.shard()] = replica.completeAsOf
 			if m.hasSilentPair(replica) {

@@ -147,7 +147,7 @@ func (m *Machine) PlanRead(from shardmap.NodeID, body []byte) (*ReadPlan, error)
 		plan.Size *= min(1+int(peer.roundTrip/fetchRoundTrip), maxFetchScale)
 	}
 	for _, requested := range intervals {
-		if replica := m.findReplica(requested.key.receiverSlot()); replica != nil && !replica.isDropping {
+		if replica := m.findReplica(requested.key.receiverSlot()); replica != nil && !replica.isRemoved() {
 			if index, found := slices.BinarySearch(replica.origins, requested.origin); found {
 				plan.add(replica.streams[index], requested.key.senderSlot(), requested.after, requested.through)
 			}

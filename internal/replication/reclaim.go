@@ -49,7 +49,7 @@ func (m *Machine) advanceReclamation() {
 	m.minIdentityTime = max(m.minIdentityTime, m.computeRejectTarget())
 	m.advancePromise()
 	for _, replica := range m.replicas {
-		if replica.isServing && replica.canAppend() {
+		if replica.isInService() {
 			m.advanceHorizon(replica)
 		}
 	}

@@ -69,7 +69,7 @@ func (m *Machine) PlanRecovery() (*ReadPlan, error) {
 	m.markReplicasUnverified()
 	plan := &ReadPlan{Size: m.options.FetchSize}
 	for _, replica := range m.replicas {
-		if !replica.isFull() || replica.isDropping {
+		if !replica.isFull() || replica.isRemoved() {
 			continue
 		}
 		for _, stream := range replica.streams {

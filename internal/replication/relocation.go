@@ -17,7 +17,7 @@ func (m *Machine) advanceRelocation() {
 	switch current := m.relocation; {
 	case current == nil:
 	case current.isRunning:
-	case !current.source.replica.isHandingOff || current.source.appended != current.end:
+	case current.source.replica.state != stateHandingOff || current.source.appended != current.end:
 		m.relocation = nil
 	case current.through == current.end:
 		// Segments are deleted only after a later record is durable.
@@ -33,7 +33,7 @@ func (m *Machine) advanceRelocation() {
 func (m *Machine) beginRelocation() {
 	var oldest *streamState
 	for _, replica := range m.replicas {
-		for index := 0; replica.isHandingOff && index < len(replica.streams); index++ {
+		for index := 0; replica.state == stateHandingOff && index < len(replica.streams); index++ {
 			if stream := replica.streams[index]; len(stream.index) > 0 && (oldest == nil || stream.index[0].location < oldest.index[0].location) {
 				oldest = stream
 			}

@@ -73,7 +73,7 @@ func TestLogIsTruncatedWhileAHandoffWaits(t *testing.T) {
 				entries = append(entries, run.data...)
 			}
 		}
-		if !stream.replica.isHandingOff || !bytes.Equal(entries, expectedEntries) {
+		if stream.replica.state != stateHandingOff || !bytes.Equal(entries, expectedEntries) {
 			t.Fatalf("from segment %d the log has the entries %x, expected a handoff of %x", firstSegment, entries, expectedEntries)
 		}
 	}

@@ -23,12 +23,11 @@ func (s slot) kind() shardmap.Kind                 { return shardmap.Kind(s & 1)
 
 // replica is this node's full or log replica of one shard.
 type replica struct {
-	slot       slot
-	isActive   bool // The replica is in layout.Full.
-	isServing  bool
-	isDropping bool
-	snapshot   *Snapshot
-	ownStream  *streamState // That of origin, or nil before the first write.
+	slot      slot
+	state     replicaState
+	isActive  bool // The replica is in layout.Full.
+	snapshot  *Snapshot
+	ownStream *streamState // That of origin, or nil before the first write.
 	// nearestPartner holds the reachable full replica that was expected, at the last tick, to confirm first.
 	nearestPartner *peer
 	failover       failoverState
@@ -49,7 +48,6 @@ type replica struct {
 	isLogged bool // The record that created the replica is durable.
 	// isInitialized is durable, and set once a full replica has held every acknowledged write.
 	isInitialized bool
-	isHandingOff  bool // The drop waits until two active full replicas hold the log's entries.
 	isInBatch     bool // An unfinished batch drops the replica or installs its snapshot.
 	// isMapConfirmed is set once some replica has proved itself current, since this process
 	// started, under a shard map no newer than this node's. The map was then not rolled back.
@@ -74,11 +72,6 @@ type replica struct {
 }
 
 func (r *replica) isFull() bool { return r.slot.kind() == shardmap.KindFull }
-
-func (r *replica) isInstalling() bool { return r.snapshot != nil && r.snapshot.isAccepted }
-
-// canAppend is false while the replica's state is being removed or replaced.
-func (r *replica) canAppend() bool { return r != nil && !r.isDropping && !r.isInstalling() }
 
 func (r *replica) hasUnapplied() bool {
 	return slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.appended > s.applied })

@@ -32,7 +32,7 @@ func (m *Machine) RecordHorizon(id shard.ID, horizon time.Time) {
 func (m *Machine) Restore(now time.Duration, snapshot *Snapshot, latestWrite hlc.Timestamp) error {
 	m.now = now
 	replica := m.findReplica(newSlot(snapshot.Shard, shardmap.KindFull))
-	if !replica.canAppend() || !replica.isServing || replica.snapshot != nil {
+	if !replica.isInService() || replica.snapshot != nil {
 		return ErrShardUnavailable
 	}
 	if slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.appended > 0 }) {

@@ -44,7 +44,7 @@ func (m *Machine) FinishCheckpoint() {
 // It keeps none for a joining replica that cannot copy: that has no entries of its own, and installs a snapshot later.
 func (m *Machine) getDisposable(s *streamState) uint64 {
 	replica := s.replica
-	if replica.isHandingOff {
+	if replica.state == stateHandingOff {
 		return s.floor
 	}
 	if !replica.isFull() {
@@ -85,7 +85,7 @@ func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
 	}
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
-			if disposable := m.getDisposable(stream); disposable < stream.committed && (includesHandoffs || !replica.isHandingOff) {
+			if disposable := m.getDisposable(stream); disposable < stream.committed && (includesHandoffs || replica.state != stateHandingOff) {
 				oldest = min(oldest, stream.locate(disposable))
 			}
 		}

@@ -141,7 +141,7 @@ func (m *Machine) FinishSalvage(now time.Duration, salvage *Salvage) {
 	m.salvageReads = slices.DeleteFunc(m.salvageReads, func(read salvageRead) bool { return read.salvage == salvage })
 	state, run := salvage.state, &salvage.mergeable
 	switch replica := state.source.replica; {
-	case run.count == 0 || !replica.isHandingOff:
+	case run.count == 0 || replica.state != stateHandingOff:
 	case state.isRelocation:
 		m.appendCopies(run)
 	default:

@@ -86,7 +86,7 @@ func (m *Machine) Progress() shardmap.Progress {
 	for _, replica := range m.replicas {
 		id := replica.slot.shard()
 		switch {
-		case replica.isHandingOff:
+		case replica.state == stateHandingOff:
 			progress.Handoffs = append(progress.Handoffs, id)
 		case !m.isReady(replica):
 		case replica.isFull():
@@ -98,7 +98,7 @@ func (m *Machine) Progress() shardmap.Progress {
 		for _, pair := range replica.pairs {
 			progress.Unsynchronized = progress.Unsynchronized || pair.partner != nil && !pair.isSynchronized
 			partner, _ := pair.pair.FindPartner(m.options.Self)
-			isUnsynchronized := !replica.isDropping && !pair.isSynchronized && pair.pair.Contains(m.getMember(replica))
+			isUnsynchronized := !replica.isRemoved() && !pair.isSynchronized && pair.pair.Contains(m.getMember(replica))
 			if isUnsynchronized && !slices.Contains(progress.UnsynchronizedPartners, partner) {
 				progress.UnsynchronizedPartners = append(progress.UnsynchronizedPartners, partner)
 			}
@@ -121,7 +121,7 @@ func (m *Machine) isReady(replica *replica) bool {
 	if !replica.isFull() {
 		return replica.isMapConfirmed || slices.ContainsFunc(replica.layout.Members(), m.isDead)
 	}
-	return replica.isServing && m.now-replica.currentAsOf <= maxReadyLag || m.isAwaitingOnlyDeadMembers(replica)
+	return replica.state == stateServing && m.now-replica.currentAsOf <= maxReadyLag || m.isAwaitingOnlyDeadMembers(replica)
 }
 
 func (m *Machine) isDead(member shardmap.Member) bool {

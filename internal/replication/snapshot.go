@@ -60,7 +60,7 @@ func (m *Machine) requestSnapshot(behind *streamState, rotation int) bool {
 func (m *Machine) FinishDownload(now time.Duration, snapshot *Snapshot) {
 	m.now, snapshot.downloadedAt = now, now
 	replica := snapshot.source.replica
-	if snapshot.Data == nil || replica.isDropping {
+	if snapshot.Data == nil || replica.isRemoved() {
 		m.discardSnapshot(snapshot)
 		return
 	}

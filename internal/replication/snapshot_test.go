@@ -74,8 +74,8 @@ func TestServingShardStaysCurrentDuringAnInstallation(t *testing.T) {
 	serving := machine.replicas[downloads[0].Shard]
 	requireCurrent := func(phase string, tickCount int) {
 		nodes.runTicks(tickCount)
-		if lag := nodes.now - serving.currentAsOf; !serving.isServing || lag > StaleAfter {
-			t.Fatalf("%s the installation: isServing = %t with a lag of %v, expected a current shard", phase, serving.isServing, lag)
+		if lag := nodes.now - serving.currentAsOf; serving.state != stateServing || lag > StaleAfter {
+			t.Fatalf("%s the installation: state = %q with a lag of %v, expected a current shard", phase, serving.state, lag)
 		}
 	}
 	nodes.downloads = downloads[:1]
@@ -121,10 +121,10 @@ func TestStartingReplicaServesOnlyWithProofAfterInstallation(t *testing.T) {
 		nodes.runTicks(testCase.queuedTicks)
 		pipeline.isLogging = false
 		nodes.runTicks(1)
-		replica.isServing = false // As after a restart.
+		replica.state = stateFollowing // As after a restart.
 		nodes.runTicks(3 * ticksPerHeartbeat)
-		if replica.snapshot != nil || replica.isServing == testCase.hasMissingWrite {
-			t.Errorf("%+v: isServing = %t with snapshot %v, expected %t with none", testCase, replica.isServing, replica.snapshot, !testCase.hasMissingWrite)
+		if replica.snapshot != nil || (replica.state == stateServing) == testCase.hasMissingWrite {
+			t.Errorf("%+v: state = %q with snapshot %v, expected serving = %t with none", testCase, replica.state, replica.snapshot, !testCase.hasMissingWrite)
 		}
 	}
 }
