@@ -85,7 +85,7 @@ func (m *Machine) AwaitAcknowledgedWrites(now time.Duration, write *Write, deadl
 	setsCounter := func(op Op) bool { return op.SetsCounter && !op.IsDuplicate }
 	write.awaitsUncommitted = write.After != 0 && slices.ContainsFunc(write.Ops, setsCounter) && m.observeToken(write)
 	for _, op := range write.Ops {
-		if replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull)); (op.HasWindow || op.SetsCounter) && !op.IsDuplicate && replica.canAppend() {
+		if replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull)); op.dependsOnOrder() && replica.canAppend() {
 			m.addBarriers(write, replica)
 		}
 	}
@@ -142,8 +142,8 @@ func (s *streamState) getLastReceived() uint64 {
 func (m *Machine) repeatUncommittedPushes(peer *peer) {
 	isRepeated := map[*streamState]bool{}
 	for _, link := range peer.links {
-		if own := link.replica.ownStream; link.isFull() && link.replica.canAppend() && own != nil && own.appended > own.committed {
-			isRepeated[own], peer.awaitedPushAt = true, 0
+		if link.isFull() && link.replica.canAppend() && link.replica.hasUncommittedWrites() {
+			isRepeated[link.replica.ownStream], peer.awaitedPushAt = true, 0
 			for _, stream := range link.replica.streams { // An entry may be a counter set, whose relayed entries were lost with it.
 				stream.remotes[link.index].relayed = 0
 			}

@@ -21,7 +21,8 @@ func (m *Machine) GetClearingRole(id shard.ID) (isAssigned, isReady bool) {
 	state := &replica.reclaim
 	isSynchronized := state.horizon != 0 && state.horizonEpoch == layout.Epoch && len(layout.Retired)+len(layout.Former) == 0
 	hasAppliedOwnOps := state.clearingStream == nil || state.clearingStream.applied >= state.clearingEnd
-	return true, isSynchronized && hasAppliedOwnOps && replica.state == stateServing && m.hasReachablePair(replica)
+	canWrite := replica.isInService() && m.hasReachablePair(replica)
+	return true, isSynchronized && hasAppliedOwnOps && canWrite
 }
 
 // AppendClearingOps appends ops that were computed while GetClearingRole reported the node as ready. It returns false,

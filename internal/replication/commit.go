@@ -143,6 +143,10 @@ func (m *Machine) logNode() {
 	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), batch.rejectBefore)
 }
 
+func (l *pipeline) hasWork() bool {
+	return len(l.next.Record) > 0 || len(l.next.Reclaims) > 0 || l.hasTasks
+}
+
 func (l *pipeline) canTakeBatch() bool {
 	takenSize := 0
 	for _, batch := range l.taken[min(1, len(l.taken)):] {
@@ -166,7 +170,7 @@ func (m *Machine) HasBatch(pipelineID Pipeline) bool {
 	if pipelineID == PipelineLive {
 		return pipeline.dueAt.hasPassed(m.now) && pipeline.canTakeBatch()
 	}
-	return (len(pipeline.next.Record) > 0 || len(pipeline.next.Reclaims) > 0 || pipeline.hasTasks) && pipeline.canTakeBatch()
+	return pipeline.hasWork() && pipeline.canTakeBatch()
 }
 
 // TakeBatch returns the pipeline's next batch, or nil if there is none or the pipeline is busy.

@@ -125,12 +125,13 @@ func (m *Machine) buildLinks(replica *replica) (links []*link) {
 		}
 		pairIndex := slices.IndexFunc(replica.pairs, func(p pairState) bool { return p.pair.Contains(self) && p.pair.Contains(member) })
 		isActiveFull := isFull && slices.Contains(layout.Full, member.Node)
+		isNextFull := isFull && layout.Next != nil && slices.Contains(layout.Next.Full, member.Node)
 		links = append(links, &link{
 			replica: replica, index: len(links), peer: m.getPeer(member.Node), member: member,
 			joinEpoch: max(replica.joinEpoch, layout.JoinEpoch(member)), pairIndex: pairIndex,
 			canAcknowledge: pairIndex >= 0 && pairIndex < activePairCount,
 			isActiveFull:   isActiveFull,
-			isRetained:     isActiveFull || isFull && layout.Next != nil && slices.Contains(layout.Next.Full, member.Node),
+			isRetained:     isActiveFull || isNextFull,
 		})
 	}
 	return links

@@ -30,9 +30,8 @@ func (m *Machine) markReplicasUnverified() {
 // It knows no horizon, so it must neither verify the partner's entries by copying them, nor relay them.
 func (m *Machine) inheritUnverified(source *link, rejectBefore int64) {
 	replica := source.replica
-	hasEntries := slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.committed > 0 })
 	hasOtherPromise := len(m.unverified.slots) > 0 && m.unverified.rejectBefore != rejectBefore
-	if replica.isFull() || !source.canAcknowledge || replica.remoteHorizon != 0 || replica.unverifiedEntries != nil || hasEntries || hasOtherPromise {
+	if !source.canAcknowledge || !replica.isEmptyLog() || hasOtherPromise {
 		return
 	}
 	for _, stream := range replica.streams {
@@ -41,6 +40,12 @@ func (m *Machine) inheritUnverified(source *link, rejectBefore int64) {
 	if replica.unverifiedEntries != nil {
 		m.unverified.rejectBefore, m.unverified.slots = rejectBefore, append(m.unverified.slots, replica.slot)
 	}
+}
+
+// isEmptyLog reports whether the replica is a log replica with no entry and no horizon, which has inherited nothing yet.
+func (r *replica) isEmptyLog() bool {
+	hasEntries := r.unverifiedEntries != nil || slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.committed > 0 })
+	return !r.isFull() && r.remoteHorizon == 0 && !hasEntries
 }
 
 func (m *Machine) clearUnverified(replica *replica) {
@@ -139,8 +144,10 @@ func (m *Machine) verifyEntries(source *link, report *statusReport, sender *unve
 	}
 	isBehindHorizon, isCovered := m.unverified.rejectBefore < report.horizon, source.hasCommitted(replica.unverifiedEntries)
 	lacksEntries := func(l *link) bool { return l.isFull() && !l.hasCommitted(replica.unverifiedEntries) }
+	isOnAllFullReplicas := replica.isFull() && !slices.ContainsFunc(replica.links, lacksEntries)
+	isConclusive := isBehindHorizon || isSourceVerified || isOnAllFullReplicas
 	switch {
-	case isCovered && (isBehindHorizon || isSourceVerified || replica.isFull() && !slices.ContainsFunc(replica.links, lacksEntries)):
+	case isCovered && isConclusive:
 		m.clearUnverified(replica)
 		for _, stream := range replica.streams { // The members may have ignored these positions.
 			stream.markAllDirty()

@@ -67,6 +67,12 @@ func (m *Machine) SetMergeWidth(width int) { m.pipelines[PipelineBulk].width = w
 // At 0 it fetches no entries either.
 func (m *Machine) SetCopyLimit(limit int) { m.copyLimit = limit }
 
+// mayCopy is false for a replica that has never been complete, while the node has no room for another shard.
+func (m *Machine) mayCopy(replica *replica) bool { return replica.isInitialized || m.copyLimit > 0 }
+
+// canFetch reports whether the replica, which may be nil, can append fetched entries. The record that created it must precede them in the log.
+func (r *replica) canFetch() bool { return r.canAppend() && r.isLogged }
+
 func (m *Machine) hasBulkCapacity() bool {
 	pipeline := &m.pipelines[PipelineBulk]
 	if len(pipeline.next.Record) < m.options.FetchSize {
@@ -106,10 +112,10 @@ func (m *Machine) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard
 			rotation++
 		}
 		switch {
-		case !replica.canAppend() || !replica.isLogged || !isSelected(replica.slot.shard()):
+		case !replica.canFetch() || !isSelected(replica.slot.shard()):
 		case !replica.isFull():
 			m.planLogFetches(replica)
-		case hasBulkCapacity && replica.snapshot == nil && (replica.isInitialized || m.copyLimit > 0):
+		case hasBulkCapacity && replica.snapshot == nil && m.mayCopy(replica):
 			m.planFullFetches(replica, rotation)
 		}
 	}
@@ -126,7 +132,8 @@ func (m *Machine) planLogFetches(replica *replica) {
 			if remote.base > stream.appended {
 				m.appendWatermark(stream, remote.base)
 			}
-			if link.status.usesLog && remote.committed > stream.appended && !stream.isFetching && m.isReachable(link.peer) {
+			isNeeded := link.status.usesLog && link.isAheadIn(stream)
+			if isNeeded && !stream.isFetching && m.isReachable(link.peer) {
 				m.addToFetch(link, stream, PipelineLive)
 			}
 		}
@@ -164,7 +171,7 @@ func (m *Machine) chooseSource(stream *streamState, previous *link) (best *link)
 				score |= 1 << bit
 			}
 		}
-		if best == nil || score > bestScore || score == bestScore && compareSources(link.peer, best.peer) < 0 {
+		if best == nil || cmp.Or(cmp.Compare(bestScore, score), compareSources(link.peer, best.peer)) < 0 {
 			best, bestScore = link, score
 		}
 	}
@@ -231,7 +238,7 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 		run := &runs[index]
 		replica := m.findReplica(run.slot)
 		// After a change of layout the source may no longer be a member.
-		if !replica.canAppend() || !replica.isLogged || run.slot.kind() != fetch.kind || replica.layout.Epoch > fetch.epoch {
+		if !replica.canFetch() || run.slot.kind() != fetch.kind || replica.layout.Epoch > fetch.epoch {
 			continue
 		}
 		stream := replica.getStream(run.origin)

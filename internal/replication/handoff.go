@@ -75,7 +75,8 @@ func (m *Machine) advanceHandoff(replica *replica) {
 		hasTwoHolders = hasTwoHolders || slices.ContainsFunc(targets, target.hasHeldWith)
 		targets = append(targets, target)
 	}
-	if hasTwoHolders || replica.isFull() && slices.Contains(full, m.options.Self) && hasSoleHolder(targets) {
+	isRejoining := replica.isFull() && slices.Contains(full, m.options.Self)
+	if hasTwoHolders || isRejoining && hasSoleHolder(targets) {
 		replica.enterState(stateDropping)
 		m.pipelines[PipelineMaintenance].hasTasks = true
 		return
@@ -203,7 +204,8 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 func (r *replica) canAdmitHandoff(sender shardmap.Member) bool {
 	hasRejoined := sender.Kind == shardmap.KindFull && slices.Contains(r.layout.Full, sender.Node)
 	hasOtherPeer := slices.ContainsFunc(r.links, func(l *link) bool { return l.member.Node != sender.Node })
-	return hasRejoined && !hasOtherPeer || slices.ContainsFunc(r.links, func(l *link) bool { return (l.isActiveFull || hasRejoined) && l.synchronizedAsOf > 0 })
+	isHeard := func(l *link) bool { return (l.isActiveFull || hasRejoined) && l.synchronizedAsOf > 0 }
+	return hasRejoined && !hasOtherPeer || slices.ContainsFunc(r.links, isHeard)
 }
 
 // admitRun appends a run's new entries. Unless reclamation has waited for the sender (isAwaited), it stops at the

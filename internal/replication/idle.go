@@ -37,5 +37,6 @@ func (p *peer) needsTicks() bool { return p.unreachableTicks > 0 || !p.isInOrder
 
 func (m *Machine) needsTicks(replica *replica) bool {
 	isMoving := replica.isRemoved() || replica.layout.Next != nil || len(replica.layout.Retired) > 0
-	return isMoving || replica.snapshot != nil || replica.isFull() && m.now-replica.currentAsOf > maxIdleLag
+	isLagging := replica.isFull() && m.now-replica.currentAsOf > maxIdleLag
+	return isMoving || isLagging || replica.snapshot != nil
 }

@@ -28,8 +28,10 @@ func (m *Machine) CheckLogOwner(shardMap *shardmap.Map) error {
 		for _, member := range layout.Members() {
 			replica, joinEpoch := m.findReplica(newSlot(shard.ID(id), member.Kind)), layout.JoinEpoch(member)
 			hasEarlierReplicas, found := hasAllReplicas[member.Node]
-			hasAllReplicas[member.Node] = (hasEarlierReplicas || !found) && replica != nil && replica.isLogged && replica.joinEpoch == joinEpoch
-			lacksOwnReplica = lacksOwnReplica || member.Node == m.options.Self && replica == nil && joinEpoch <= loggedEpoch
+			isInLog := replica != nil && replica.isLogged && replica.joinEpoch == joinEpoch
+			isExpected := member.Node == m.options.Self && joinEpoch <= loggedEpoch
+			hasAllReplicas[member.Node] = (hasEarlierReplicas || !found) && isInLog
+			lacksOwnReplica = lacksOwnReplica || isExpected && replica == nil
 		}
 	}
 	for _, node := range shardMap.Nodes {

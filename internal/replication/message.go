@@ -191,7 +191,8 @@ func (m *message) decode(body []byte) error {
 	}
 	next := item{isInMessage: true}
 	for next.read(reader) {
-		if next.kind != itemRun && next.kind != itemRelayedRun || next.run.count == 0 || !next.run.isWellFormed() {
+		isRun := next.kind == itemRun || next.kind == itemRelayedRun
+		if !isRun || next.run.count == 0 || !next.run.isWellFormed() {
 			reader.Failf("item of kind %d is not a run of %d entries", next.kind, next.run.count)
 		}
 		m.runs = append(m.runs, pushedRun{next.run, next.kind == itemRelayedRun})

@@ -87,6 +87,9 @@ func (m *Machine) getPeer(id shardmap.NodeID) *peer {
 // isReachable reports whether messages have recently passed in both directions.
 func (m *Machine) isReachable(peer *peer) bool { return peer.echo > 0 && m.now-peer.echo < peerTimeout }
 
+// isReachableFull reports whether link is to a full replica on a reachable node.
+func (m *Machine) isReachableFull(link *link) bool { return link.isFull() && m.isReachable(link.peer) }
+
 // restartSession makes both sides send their full state.
 func (p *peer) restartSession() {
 	p.clearDirtyPositions()

@@ -108,7 +108,8 @@ func (m *Machine) receiveHeader(peer *peer, header *header) {
 	if header.flags&flagNeedsFullState != 0 && header.echo >= peer.fullStateSentAt {
 		peer.isFullStateDue = true
 	}
-	if wasSilent || header.flags&flagNeedsPositions != 0 || m.isReachable(peer) && (!wasReachable || peer.isFullStateDue) {
+	isSessionStarting := m.isReachable(peer) && (!wasReachable || peer.isFullStateDue)
+	if wasSilent || isSessionStarting || header.flags&flagNeedsPositions != 0 {
 		peer.isMessageDue = true
 	}
 	if header.flags&flagNeedsPositions != 0 {

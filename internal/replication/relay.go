@@ -55,14 +55,14 @@ func (m *Machine) trimRelayableRuns() {
 
 // canRelay reports whether link is to a reachable full replica that is not the origin of stream.
 func (m *Machine) canRelay(link *link, stream *streamState) bool {
-	return link.isFull() && link.pushedStream != stream && m.isReachable(link.peer)
+	return link.pushedStream != stream && m.isReachableFull(link)
 }
 
 // relayEntries queues for each peer the committed entries of other origins that it has neither reported nor been relayed.
 func (m *Machine) relayEntries(replica *replica) {
 	for _, link := range replica.links {
 		m.relayEntriesTo(link)
-		if link.isFull() && m.isReachable(link.peer) && !slices.Contains(link.peer.linksWithSet, link) {
+		if m.isReachableFull(link) && !slices.Contains(link.peer.linksWithSet, link) {
 			link.peer.linksWithSet = append(link.peer.linksWithSet, link)
 		}
 	}

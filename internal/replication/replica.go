@@ -73,6 +73,11 @@ type replica struct {
 
 func (r *replica) isFull() bool { return r.slot.kind() == shardmap.KindFull }
 
+// hasUncommittedWrites reports whether the replica has stamped entries that it has not committed.
+func (r *replica) hasUncommittedWrites() bool {
+	return r.ownStream != nil && r.ownStream.appended > r.ownStream.committed
+}
+
 func (r *replica) hasUnapplied() bool {
 	return slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.appended > s.applied })
 }
@@ -117,6 +122,15 @@ type link struct {
 }
 
 func (l *link) isFull() bool { return l.member.Kind == shardmap.KindFull }
+
+// isFullPartner and isLogPartner report whether the member, of that kind, can acknowledge a write together with the replica.
+func (l *link) isFullPartner() bool { return l.canAcknowledge && l.isFull() }
+func (l *link) isLogPartner() bool  { return l.canAcknowledge && !l.isFull() }
+
+// isAheadIn reports whether the member has reported entries of stream that the replica has not appended.
+func (l *link) isAheadIn(stream *streamState) bool {
+	return stream.remotes[l.index].committed > stream.appended
+}
 
 // remotePosition is what one member has reported of one stream, in its current incarnation.
 type remotePosition struct {

@@ -66,7 +66,8 @@ func (m *Machine) getDisposable(s *streamState) uint64 {
 // or has no room to copy its shard.
 func (m *Machine) HasAbsentPeer() bool {
 	isAbsent := func(link *link) bool {
-		return link.isRetained && link.peer.unreachableTicks >= packingDelayTicks || link.isActiveFull && m.isCopyBlocked(link)
+		isUnreachable := link.isRetained && link.peer.unreachableTicks >= packingDelayTicks
+		return isUnreachable || link.isActiveFull && m.isCopyBlocked(link)
 	}
 	for _, replica := range m.replicas {
 		if slices.ContainsFunc(replica.links, isAbsent) {

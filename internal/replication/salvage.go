@@ -42,11 +42,14 @@ type salvageState struct {
 // Once there is a horizon, the increments that a clearing op or a counter set has subtracted may be cleared or unmerged.
 // An older register would lose to a clearing op only on the replicas that have not dropped the cleared entity.
 func (o *Options) canMerge(op *operation.Op, entry *stream.Entry, horizon int64) bool {
-	return op.Decode(entry.Payload) == nil &&
-		(op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon) &&
-		(op.WindowMillis == 0 || entry.Timestamp.SubtractMillis(op.WindowMillis).UnixMilli() >= horizon) &&
-		(entry.Timestamp.UnixMilli() >= horizon || !op.HasChange(operation.KindAdd) && !o.writesExpiringRegister(op)) &&
-		(horizon == 0 || op.ClearedThrough == 0 && !op.HasChange(operation.KindSetCounter))
+	if op.Decode(entry.Payload) != nil {
+		return false
+	}
+	hasOldIdentity := !op.Identity.IsZero() && op.Identity.UnixMilli() < horizon
+	hasOldFloor := op.WindowMillis != 0 && entry.Timestamp.SubtractMillis(op.WindowMillis).UnixMilli() < horizon
+	needsOldTombstone := entry.Timestamp.UnixMilli() < horizon && (op.HasChange(operation.KindAdd) || o.writesExpiringRegister(op))
+	subtractsOldIncrements := horizon != 0 && (op.ClearedThrough != 0 || op.HasChange(operation.KindSetCounter))
+	return !hasOldIdentity && !hasOldFloor && !needsOldTombstone && !subtractsOldIncrements
 }
 
 func (o *Options) writesExpiringRegister(op *operation.Op) bool {

@@ -135,7 +135,8 @@ func (m *Machine) isDead(member shardmap.Member) bool {
 func (m *Machine) isAwaitingOnlyDeadMembers(replica *replica) bool {
 	isDead := func(link *link) bool { return m.isDead(link.member) }
 	isBehind := func(link *link) bool {
-		isExempt := isDead(link) || m.isGivenUp(link) || !link.isFull() && m.shardMap.HasLostMember(replica.layout)
+		mayBeHandingOff := !link.isFull() && m.shardMap.HasLostMember(replica.layout)
+		isExempt := isDead(link) || m.isGivenUp(link) || mayBeHandingOff
 		return !isExempt && !m.isSynchronized(link)
 	}
 	return slices.ContainsFunc(replica.links, isDead) && !slices.ContainsFunc(replica.links, isBehind)

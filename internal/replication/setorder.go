@@ -32,7 +32,8 @@ type heldSet struct {
 }
 
 func (m *Machine) ordersSets(replica *replica) bool {
-	return replica.isFull() && replica.currentAsOf > 0 && m.now-replica.currentAsOf <= maxOrderedLag && replica.canAppend()
+	hasRecentProof := replica.currentAsOf > 0 && m.now-replica.currentAsOf <= maxOrderedLag
+	return replica.isFull() && hasRecentProof && replica.canAppend()
 }
 
 // getPreceding returns the position up to which the entries are applied before any that is appended to pipelineID now.
@@ -115,7 +116,7 @@ func (m *Machine) findTargets(stream *streamState, set *heldSet, pipelineID Pipe
 // isSupplied reports whether a connected member has the next entry of stream.
 func (m *Machine) isSupplied(stream *streamState) bool {
 	return slices.ContainsFunc(stream.replica.links, func(link *link) bool {
-		return stream.remotes[link.index].committed > stream.appended && !m.isSilent(link.peer)
+		return link.isAheadIn(stream) && !m.isSilent(link.peer)
 	})
 }
 

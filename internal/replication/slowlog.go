@@ -35,7 +35,12 @@ func (m *Machine) reportLogSpeed() {
 
 // shouldDivertWrites reports whether another full replica would acknowledge the replica's writes much sooner.
 func (m *Machine) shouldDivertWrites(replica *replica) bool {
-	return m.hasSlowLog && m.estimateCommitTime() > divertingCommitTime && replica.nearestPartner != nil && !replica.nearestPartner.hasSlowLog && !replica.failover.usesLog
+	return m.hasSlowLog && m.estimateCommitTime() > divertingCommitTime && replica.hasFastPartner()
+}
+
+// hasFastPartner reports whether a remote full replica confirms in time, and has no slow log.
+func (r *replica) hasFastPartner() bool {
+	return r.nearestPartner != nil && !r.nearestPartner.hasSlowLog && !r.failover.usesLog
 }
 
 func (p *peer) estimateConfirmationTime() time.Duration {

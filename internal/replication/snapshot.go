@@ -41,8 +41,8 @@ func (m *Machine) requestSnapshot(behind *streamState, rotation int) bool {
 	}
 	replica := behind.replica
 	var candidates []*link
-	for index, link := range replica.links {
-		if link.isFull() && m.isReachable(link.peer) && behind.remotes[index].committed > behind.appended && link.hasCommitted(replica.getFloor()) {
+	for _, link := range replica.links {
+		if m.isReachableFull(link) && link.isAheadIn(behind) && link.hasCommitted(replica.getFloor()) {
 			candidates = append(candidates, link)
 		}
 	}
