@@ -4,21 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/feeddb/feeddb/api"
 )
 
 // ErrWriterClosed is returned for an op that is added to a closed Writer.
 var ErrWriterClosed = errors.New("the writer is closed")
-
-// ErrWriterFailed is returned by Writer.Add once Writer.Flush has reported a failure. Every later Flush reports that
-// failure too, so it could not tell whether the op was acknowledged. A Producer and a callback are not affected.
-var ErrWriterFailed = errors.New("the writer has reported a failure; continue with a Producer, a callback or a new Writer")
 
 // WriterOptions configures a Writer. The zero value selects the defaults.
 type WriterOptions struct {
@@ -42,10 +36,7 @@ type Writer struct {
 	seed       maphash.Seed
 	partitions []*partition
 	senders    sync.WaitGroup
-
-	// failures is never reset: the Writer cannot tell its callers apart, so a reset could hide a failure from the one that added the op.
-	failures           failureTally
-	hasReportedFailure atomic.Bool
+	failures   addFailures
 }
 
 type resultCallback = func(api.EntityState, error)
@@ -55,7 +46,7 @@ type partition struct {
 	mutex          sync.Mutex
 	changed        sync.Cond
 	ops            []pendingOp
-	callbacks      []resultCallback // Parallel to ops.
+	callbacks      []resultCallback // Parallel to ops, and nil for an op of Add.
 	byteCount      int
 	addedCount     uint64
 	completedCount uint64
@@ -65,6 +56,7 @@ type partition struct {
 // NewWriter returns a Writer, which the caller must close. Once ctx is done, all its ops fail.
 func (c *Client) NewWriter(ctx context.Context, options WriterOptions) *Writer {
 	writer := &Writer{client: c, batchSize: min(cmp.Or(max(options.BatchSize, 0), 1000), maxBatchOps), visibility: options.Visibility, seed: maphash.MakeSeed()}
+	writer.failures.unacknowledged = map[opIdentity]bool{}
 	for range cmp.Or(max(options.Concurrency, 0), 4) {
 		queue := &partition{}
 		queue.changed.L = &queue.mutex
@@ -75,7 +67,6 @@ func (c *Client) NewWriter(ctx context.Context, options WriterOptions) *Writer {
 }
 
 // Add queues a copy of op, and blocks while the queue is full. Flush and Close report its failure.
-// After Flush has reported any failure, Add returns ErrWriterFailed. To continue after failures, use a Producer.
 func (w *Writer) Add(op api.Op) error { return w.AddFunc(op, nil) }
 
 // AddFunc is Add with a callback that receives the op's result instead of Flush: nil once it is
@@ -99,9 +90,6 @@ func (w *Writer) AddGroupFunc(ops []api.Op, done func(api.EntityState, error)) e
 	if len(ops) == 0 || slices.ContainsFunc(ops, func(op api.Op) bool { return op.ID != ops[0].ID }) {
 		return errors.New("a group requires at least one op, and the same ID in all")
 	}
-	if done == nil && w.hasReportedFailure.Load() {
-		return fmt.Errorf("%w: %v", ErrWriterFailed, w.failures.getError(false))
-	}
 	pending, err := prepareOps(cloneOps(ops))
 	if err != nil {
 		return err
@@ -111,7 +99,7 @@ func (w *Writer) AddGroupFunc(ops []api.Op, done func(api.EntityState, error)) e
 		byteCount += len(pending[index].encoded)
 	}
 	if done == nil {
-		done = w.failures.recordResult
+		w.failures.recordAdd()
 	} else if len(ops) > 1 {
 		done = joinResults(len(ops), done)
 	}
@@ -148,15 +136,10 @@ func joinResults(opCount int, done resultCallback) resultCallback {
 }
 
 // Flush waits for the result of every op that was added before the call.
-// It returns an error if any op of Add has ever failed, so one goroutine's Flush hides no failure from another.
-func (w *Writer) Flush() error {
-	w.waitForAddedOps()
-	err := w.failures.getError(false)
-	if err != nil {
-		w.hasReportedFailure.Store(true)
-	}
-	return err
-}
+// It returns an error while a failed op of Add is unacknowledged, so one goroutine's Flush hides no failure from another.
+// The error has an *OpError until an op is added after its first report. After that it is ErrEarlierFailure,
+// until this Writer has resent the op with its OpError.OpID. A Producer reports each failure once.
+func (w *Writer) Flush() error { return w.failures.reportAfter(w.waitForAddedOps) }
 
 func (w *Writer) waitForAddedOps() {
 	for _, queue := range w.partitions {
@@ -176,21 +159,33 @@ func (w *Writer) Close() error {
 		queue.changed.Broadcast()
 		queue.mutex.Unlock()
 	}
-	w.senders.Wait()
-	return w.failures.getError(false)
+	return w.failures.reportAfter(w.senders.Wait)
 }
 
 func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
 	for batch, callbacks := queue.takeBatch(0); len(batch) > 0; batch, callbacks = queue.takeBatch(len(batch)) {
 		w.client.deliverBatch(ctx, batch, w.visibility, skipInvalidOps)
 		for index, done := range callbacks {
-			batch[index].settleEvent()
-			var err error
-			if !batch[index].isAcknowledged {
-				err = batch[index].getError()
-			}
-			done(batch[index].entityState, err)
+			w.reportResult(&batch[index], done)
 		}
+	}
+}
+
+func (w *Writer) reportResult(op *pendingOp, done resultCallback) {
+	op.settleEvent()
+	switch {
+	case op.isAcknowledged:
+		w.failures.recordAcknowledgement(op)
+		if done != nil {
+			done(op.entityState, nil)
+		}
+	case done != nil:
+		done(op.entityState, op.getError())
+	default:
+		if op.opID == "" { // It had no attempt. Only a resend with an id can end its failure.
+			op.opID = newAssignedOpID(w.client.order.estimateClusterTime())
+		}
+		w.failures.recordFailure(op)
 	}
 }
 

@@ -51,7 +51,8 @@ The cost: a program that shares one map among its events, and never resends a fa
 ## A Writer's failures
 
 Without the caller's identity, "A adds, B flushes, B adds, B flushes, A flushes" equals one goroutine that recovers from a failure. So the failure must be permanent, or A misses it.
-A permanent failure alone makes a program that adds its op again after each failed `Flush` count it without end. So `Add` also refuses once `Flush` has reported a failure, as `bufio.Writer` does.
+A permanent failure alone makes a program that adds its op again after each failed `Flush` count it without end. At first `Add` therefore refused once `Flush` had reported a failure,
+which [stopped a service at its first bad op](bugs/one-failed-op-ends-the-go-writer.md). Now the later reports have an error of their own, and a resend ends them.
 A `Producer` is the explicit identity that continues. 100,000 `Add` calls with their requests took 1.5 s of CPU before, and take 0.4 to 0.5 s.
 
 TypeScript needs neither: each op has a promise, and an ignored rejection ends the process.

@@ -29,4 +29,4 @@ The ids were later [replaced](../explicit-batches.md#a-writers-failures) by a pe
 
 ## Test
 
-`TestEveryFlushReportsAFailureAndAddThenRefuses`, `TestFlushOfAnotherGoroutineHidesNoFailure` and `TestProducerReportsOnlyItsOwnFailuresOnce`.
+`TestAddContinuesAfterAReportedFailure`, `TestFlushOfAnotherGoroutineHidesNoFailure` and `TestProducerReportsOnlyItsOwnFailuresOnce`.
