@@ -45,6 +45,7 @@ var ruleBugs = []plantedBug{
 	expectViolation(mutation.NewBug("serve with changes pending", "engine/tier/selection.go", " || s.isBehind() || ", " || "), lostWrite),
 	expectViolation(mutation.NewBug("hide a copy's stale shards", "engine/tier/view.go", "v.coverage.Stale.Union(s.stale)", "v.coverage.Stale"), "stale list"),
 	expectViolation(mutation.NewBug("never call for unproven shards", "router/routing/gather.go", ".Union(g.unproven)", ""), "availability"),
+	{mutation.NewBug("join the batch after the next", "router/routing/batching.go", "	return b.sendAt\n", "	return b.sendAt.Add(5 * maxBatchInterval)\n"), "TestSeedsWithBatches", "(availability|deadline) violated"},
 	{mutation.NewBug("keep the views of a removed rule", "engine/tier/demand.go", "c.generation.Add(1)", ""), "TestRuleIsRemovedDuringSearch", "proves a page"},
 	{mutation.NewBug("overlook a replaced shard", "engine/tier/selection.go", " || removalCount != s.shardRemovalCount", ""), "TestShardIsReplacedDuringSearch", "proves a page"},
 	{mutation.ReplyBeforeCopyHasWrite, "TestConcurrentSearchesAreExact", "allowed states"},

@@ -33,13 +33,14 @@ const (
 type runningQuery struct {
 	*router
 	request
-	template  *template
-	gather    routing.Gather
-	search    tier.Search
-	startedAt time.Time
-	wakeAt    time.Time
-	isDone    bool
-	// releasedCounts holds each shardLog.releasedCount at startedAt.
+	template     *template
+	gather       routing.Gather
+	search       tier.Search
+	startedAt    time.Time
+	wakeAt       time.Time
+	isDone       bool
+	pendingCount int // Of the calls without an outcome.
+	// releasedCounts holds each shardLog.releasedCounts of its collection at startedAt.
 	releasedCounts [shardCount]int
 
 	faultyNode  *node
@@ -90,6 +91,10 @@ func (q *runningQuery) advance() {
 		q.checkAnswer(q.gather.Finish(q.now))
 		return
 	}
+	if isWaitingForBatch := len(calls) == 0 && q.pendingCount == 0; isWaitingForBatch {
+		q.counts["wait for a batch"]++
+		q.countIf(q.listsNode != nil, "wait for a batch after a lookup")
+	}
 	for _, call := range calls {
 		q.sendCall(call)
 	}
@@ -102,6 +107,7 @@ func (q *runningQuery) advance() {
 // deliverOutcome passes a call's outcome to the tracker, and to the Gather if that still runs.
 func (q *runningQuery) deliverOutcome(delay time.Duration, observe, handle func()) {
 	q.runAfter(delay, func() {
+		q.pendingCount--
 		observe()
 		if !q.isDone {
 			handle()
@@ -125,6 +131,7 @@ func (q *runningQuery) selectFault(n *node) callFault {
 
 func (q *runningQuery) sendCall(call routing.Call) {
 	n, lists, timeoutAt := q.findNode(call.Peer.ID), slices.Clone(q.gather.ViewerLists()), q.gather.Deadline().Add(routing.MaxReplyDelay)
+	q.pendingCount++
 	q.counts[call.Purpose.String()+" call"]++
 	q.countIf(call.Purpose == routing.PurposeRefetch && q.plan.Caps.IsSet(), "refetch call with caps")
 	q.countIf(call.HasMinScore, "call with a minimum score")

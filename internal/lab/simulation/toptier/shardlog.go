@@ -19,9 +19,10 @@ type write struct {
 
 // shardLog is the history of one shard.
 type shardLog struct {
-	writes        []write
-	lastIndexes   map[entityKey]int // Of each entity's last write.
-	releasedCount int               // The length of the longest prefix that ends in a write whose reply the home node released.
+	writes      []write
+	lastIndexes map[entityKey]int // Of each entity's last write.
+	// releasedCounts holds, for each collection, the length of the longest prefix that ends in a write to it whose reply the home node released.
+	releasedCounts [maxCollectionCount]int
 
 	unprovenUntil time.Time // Until then no replica gets a new proof.
 	// Of the proofs that replicas have reported: the instant of the newest, and when one was last stale.

@@ -24,6 +24,8 @@ const (
 	homeRoundTrip = 200 * time.Microsecond
 	// runTime is the simulated time of a run, before simulation.timeScale multiplies it.
 	runTime = 24 * time.Second
+	// The seeds from firstBatchedSeed on have a node for each shard and bursts of queries, so that routers batch their calls.
+	firstBatchedSeed = 1 << 32
 )
 
 var startTime = time.Unix(1e9, 0)
@@ -45,6 +47,7 @@ type simulation struct {
 	events []event // By descending time, and for one time by descending order of scheduling.
 	// timeScale stretches the workload, so that some runs reach the timeouts of rules.
 	timeScale time.Duration
+	isBatched bool
 
 	catalog   *schema.Catalog
 	shards    [shardCount]shardLog
@@ -60,6 +63,7 @@ type simulation struct {
 // Run simulates one seed. The error names the first violated guarantee.
 func Run(seed uint64) (result Result, err error) {
 	s := &simulation{generator: &generator{Rand: rand.New(rand.NewPCG(seed, 0))}, now: startTime, counts: map[string]int{}, digest: xxhash.New()}
+	s.isBatched = seed >= firstBatchedSeed
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation("no panic", "%v\n%s", cause, debug.Stack())
@@ -99,7 +103,11 @@ func (s *simulation) buildCluster() {
 		}
 	}
 	shardMap := &shardmap.Map{Shards: make([]shardmap.Replicas, shardCount)}
-	s.addRegion(shardMap, homeRegion, pickOne(g, 1, 3, 4, 6), homeRoundTrip)
+	nodeCount := pickOne(g, 1, 3, 4, 6)
+	if s.isBatched {
+		nodeCount = shardCount
+	}
+	s.addRegion(shardMap, homeRegion, nodeCount, homeRoundTrip)
 	s.addRegion(shardMap, "b", pickOne(g, 0, 2), pickOne[time.Duration](g, 12, 22, 75)*time.Millisecond)
 	for range pickOne(g, 1, 1, 2) {
 		// An entity takes about 200 bytes.

@@ -62,6 +62,21 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsWithBatches(t *testing.T) {
+	t.Parallel()
+	var firstWaitCount, laterWaitCount int
+	for seed := range uint64(4) {
+		result, err := Run(firstBatchedSeed + seed)
+		if err != nil {
+			t.Error(err)
+		}
+		firstWaitCount, laterWaitCount = firstWaitCount+result.Counts["wait for a batch"], laterWaitCount+result.Counts["wait for a batch after a lookup"]
+	}
+	if firstWaitCount < 1000 || laterWaitCount < 100 {
+		t.Errorf("%d waits for a batch, %d of them after a lookup; expected 1,000 and 100", firstWaitCount, laterWaitCount)
+	}
+}
+
 func TestSeedsWithAStoppedNodeRefuseNoQuery(t *testing.T) {
 	for _, seed := range []uint64{370, 463, 718} {
 		if _, err := Run(seed); err != nil {

@@ -20,13 +20,29 @@ func (s *simulation) startWorkload() {
 	for range pickOne(s.generator, 2, 5, 10) {
 		s.templates = append(s.templates, s.drawTemplate())
 	}
-	s.repeatAction(30*time.Millisecond*s.timeScale, func() { s.startQuery(pickOne(s.generator, s.templates...)) })
+	s.repeatAction(30*time.Millisecond*s.timeScale, s.startRandomQuery)
 	s.repeatAction(90*time.Millisecond*s.timeScale, s.startComposedQuery)
 	s.repeatAction(pickOne[time.Duration](s.generator, 20, 60, 300)*time.Millisecond*s.timeScale, s.writeRandomEntity)
 	s.repeatAction(3*time.Second*s.timeScale, s.replaceTemplate)
 	s.repeatAction(8*time.Second*s.timeScale, s.writeBurst)
 	s.repeatAction(10*time.Second*s.timeScale, s.changeSchema)
+	if s.isBatched {
+		s.repeatAction(6*time.Second*s.timeScale, s.startQueryBurst)
+	}
 }
+
+// startQueryBurst offers queries at a rate that rises to 5,000 a second, and writes beside them. A router may refuse a sudden flood.
+func (s *simulation) startQueryBurst() {
+	const queryCount, duration = 400, 160 * time.Millisecond
+	for range queryCount {
+		s.scheduleAfter(max(s.drawDuration(duration), s.drawDuration(duration)), pickOne(s.generator, s.startRandomQuery, s.startRandomQuery, s.startComposedQuery))
+	}
+	for range queryCount / 20 {
+		s.scheduleAfter(s.drawDuration(duration), s.writeRandomEntity)
+	}
+}
+
+func (s *simulation) startRandomQuery() { s.startQuery(pickOne(s.generator, s.templates...)) }
 
 func (s *simulation) drawTemplate() *template {
 	return &template{request: s.drawRequest(pickOne(s.generator, s.catalog.Collections...))}
@@ -52,7 +68,7 @@ func (s *simulation) startRequest(varied request, recurring *template) {
 		q.faultyNode, q.fault = pickOne(s.generator, s.nodes...), pickOne(s.generator, callIsSlow, callFails, callIsLost)
 	}
 	for id := range s.shards {
-		q.releasedCounts[id] = s.shards[id].releasedCount
+		q.releasedCounts[id] = s.shards[id].releasedCounts[varied.plan.Collection]
 	}
 	q.runAfter(0, q.begin)
 }
@@ -81,7 +97,7 @@ func (s *simulation) writeEntity(key entityKey, state entityState, afterRelease 
 	collections.Add(key.collection)
 	p.publisher.HoldReply(collections, appliedAt, func() {
 		if home.process == p {
-			isReleased, log.releasedCount = true, max(log.releasedCount, writeCount)
+			isReleased, log.releasedCounts[key.collection] = true, max(log.releasedCounts[key.collection], writeCount)
 			s.countIf(s.now.After(appliedAt), "held reply")
 			afterRelease()
 		}
