@@ -49,18 +49,16 @@ type Loop struct {
 	mutex sync.Mutex
 	// The queues are in order of priority. New input from clients follows the work in progress, which would otherwise
 	// time out behind it. Flushes come last, so that one write carries the output of a whole round.
-	ready, responses, arrivals, flushes taskQueue
-	roles                               roleState
-	wokenCount                          int
-	popCount                            int
-	writerCount                         int // The flush tasks woken since the last flush.
-	timers                              timers
-	workTime                            time.Duration // Of all workers, since the round began.
-	lastPoll, lastWakeup                time.Duration // By readClock.
-	connections                         []*connection // Indexed by descriptor.
-	idleCoroutines                      []*coroutine
-	roundStart                          time.Duration // Of the first worker, or 0 between its rounds.
-	generation                          int           // The number of first workers that were replaced.
+	ready, arrivals, flushes taskQueue
+	popCount                 int
+	writerCount              int // The flush tasks woken since the last flush.
+	timers                   timers
+	workTime                 time.Duration // Of all workers, since the round began.
+	lastPoll, lastWakeup     time.Duration // By readClock.
+	connections              []*connection // Indexed by descriptor.
+	idleCoroutines           []*coroutine
+	roundStart               time.Duration // Of the first worker, or 0 between its rounds.
+	generation               int           // The number of first workers that were replaced.
 	// isIdle is set while the first worker sleeps for longer than batchInterval, and so must be interrupted.
 	isIdle   bool
 	isClosed bool
@@ -127,7 +125,7 @@ func (l *Loop) runFirstWorker() {
 		l.wakeWorkersLocked()
 		l.roundStart = l.lastPoll
 		l.watchdog.beginRound(l.roundStart)
-		hasMoreTasks := l.runRoundLocked()
+		l.runRoundLocked()
 		if generation != l.generation {
 			l.interruptLocked() // The tasks may have set earlier deadlines.
 			return
@@ -136,7 +134,7 @@ func (l *Loop) runFirstWorker() {
 		l.watchdog.endRound()
 		switch now := readClock(); {
 		case l.isClosed:
-		case hasMoreTasks:
+		case l.hasTasksLocked():
 		case l.batchInterval == 0 || l.timers.countShort() < minBatchedRequests:
 			l.sleepLocked(now, l.timers.getEarliest(), true)
 		default:
@@ -163,14 +161,12 @@ func (l *Loop) runExtraWorker() {
 	events := new(eventBuffer)
 	for range l.workerWakeups {
 		l.mutex.Lock()
-		l.wokenCount--
 		for !l.isClosed {
-			hasMoreTasks := l.runRoundLocked()
+			l.runRoundLocked()
 			if readClock() > l.lastPoll+maxRoundTime {
 				l.collectTasksLocked(events, 0)
-				hasMoreTasks = l.hasTasksLocked()
 			}
-			if !hasMoreTasks {
+			if !l.hasTasksLocked() {
 				break
 			}
 			l.yieldLocked()
@@ -190,9 +186,7 @@ func (l *Loop) collectTasksLocked(events *eventBuffer, timeout time.Duration) {
 	l.timers.expire(now, l.wakeLocked)
 }
 
-func (l *Loop) hasTasksLocked() bool {
-	return l.ready.length+l.responses.length+l.arrivals.length+l.flushes.length > 0
-}
+func (l *Loop) hasTasksLocked() bool { return l.ready.length+l.arrivals.length+l.flushes.length > 0 }
 
 // wakeWorkersLocked expects a round to hold as much work as the previous one.
 // The queue does not tell, because one connection's task may wake hundreds of others.
@@ -200,15 +194,9 @@ func (l *Loop) wakeWorkersLocked() {
 	if l.lastPoll-l.lastWakeup < extraWorkerDelay {
 		l.workTime = 0
 	}
-	hasWoken, workerCount := false, l.workTime/workPerWorker
-	if l.roles.isDivided && l.ready.length > 0 && l.responses.length+l.arrivals.length > 0 {
-		workerCount = max(workerCount, 1)
-	}
-	for range workerCount {
-		if concurrency.TrySend(l.workerWakeups) {
-			hasWoken = true
-			l.wokenCount++
-		}
+	hasWoken := false
+	for range l.workTime / workPerWorker {
+		hasWoken = concurrency.TrySend(l.workerWakeups) || hasWoken
 	}
 	l.workTime = 0
 	if hasWoken {
@@ -220,38 +208,29 @@ func (l *Loop) wakeWorkersLocked() {
 }
 
 // runRoundLocked runs ready tasks until there are none or the round's time is over, and then the flushes.
-func (l *Loop) runRoundLocked() (hasMoreTasks bool) {
-	start, own := readClock(), l.roles.chooseRole()
-	counts := &l.roles.activeCounts
-	counts[own]++
-	isAlone := func() bool { return counts[roleClient]+counts[roleNode]+counts[roleAny]+l.wokenCount == 1 }
+func (l *Loop) runRoundLocked() {
+	start := readClock()
 	now := start
-	for ; now < start+l.getRoundTimeLocked(); now = readClock() {
-		l.popCount++
-		queue := l.selectQueueLocked(own, isAlone())
-		if queue == nil {
-			break
-		}
-		l.resumeLocked(queue.pop(), now)
+	for ; l.ready.length+l.arrivals.length > 0 && now < start+l.getRoundTimeLocked(); now = readClock() {
+		l.resumeLocked(l.popTaskLocked(), now)
 	}
-	if own != roleClient || isAlone() {
-		l.writerCount = 0
-		for count := l.flushes.length; count > 0 && l.flushes.length > 0; count-- {
-			l.resumeLocked(l.flushes.pop(), now)
-		}
+	l.writerCount = 0
+	for count := l.flushes.length; count > 0 && l.flushes.length > 0; count-- {
+		l.resumeLocked(l.flushes.pop(), now)
 	}
-	now = readClock()
-	l.workTime += min(now-start, maxRoundTime)
-	if l.batchInterval > 0 {
-		l.roles.recordWork(now-start, now)
-	}
-	hasMoreTasks = l.selectQueueLocked(own, isAlone()) != nil || l.flushes.length > 0 && (own != roleClient || isAlone())
-	counts[own]--
-	return hasMoreTasks
+	l.workTime += min(readClock()-start, maxRoundTime)
 }
 
 func (l *Loop) getRoundTimeLocked() time.Duration {
 	return min(max(time.Duration(l.writerCount)*roundTimePerWriter, maxRoundTime), maxWideRoundTime)
+}
+
+func (l *Loop) popTaskLocked() *Task {
+	l.popCount++
+	if l.ready.length == 0 || (l.arrivals.length > 0 && l.popCount%arrivalPeriod == 0) {
+		return l.arrivals.pop()
+	}
+	return l.ready.pop()
 }
 
 // yieldLocked lets other goroutines, such as those that accept and dial, run while every processor has a worker.

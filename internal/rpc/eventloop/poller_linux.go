@@ -144,10 +144,3 @@ func (l *Loop) pollLocked(buffer *eventBuffer, timeout time.Duration) (hasMoreEv
 	}
 	return len(events) == len(buffer)
 }
-
-// getCore returns the core that runs the calling thread.
-func getCore() int {
-	var core uint32
-	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0) // Cannot fail.
-	return int(core)
-}

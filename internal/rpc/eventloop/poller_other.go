@@ -46,5 +46,3 @@ func (*watchdog) beginRound(time.Duration) {}
 func (*watchdog) endRound()                {}
 func (*watchdog) waitForTimeout() bool     { return false }
 func (*watchdog) close()                   {}
-
-func getCore() int { return 0 }

@@ -182,13 +182,6 @@ func (t *Task) YieldToFlushes() {
 	}
 }
 
-// YieldToResponses continues the task on a worker that serves clients. It counts as a Wait.
-func (t *Task) YieldToResponses() {
-	if t.loop != nil {
-		t.yieldInto(&t.loop.responses)
-	}
-}
-
 // yieldInto puts the task at the end of queue, if it is on the loop.
 func (t *Task) yieldInto(queue *taskQueue) {
 	if usualQueue := t.queue; t.yield != nil {

@@ -56,9 +56,6 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	if err := e.adoptAnswer(answer); err != nil {
 		return err
 	}
-	if answer.Missing.IsEmpty() { // Otherwise the deadline may be near.
-		caller.Task.YieldToResponses()
-	}
 	if answer.IsRefused {
 		return errScatterOverload
 	}
