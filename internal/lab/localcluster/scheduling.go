@@ -26,53 +26,58 @@ func (l *launcher) assignCores(m *member) coreAssignment {
 		}
 	}
 	cores := slices.DeleteFunc(ListCores(), func(core int) bool { return slices.Contains(l.options.ReservedCores, core) })
-	assignment := coreAssignment{
-		share: scheduling.CoreShare{CoreCount: initialProcessorCount, NodeCount: l.layout.countInitialNodes()},
-		cores: l.layout.selectCores(isRouter, nodeIndex, cores),
-	}
 	if count := l.options.CoresPerStorageNode; count > 0 {
-		assignment.cores = selectOwnCores(isRouter, nodeIndex, cores, count, l.layout.countInitialNodes()-len(Regions)*l.layout.RoutersPerRegion)
-		if !isRouter {
-			assignment.share = scheduling.CoreShare{CoreCount: min(count, initialProcessorCount), NodeCount: 1}
-		}
+		return l.layout.assignOwnCores(isRouter, nodeIndex, cores, count)
 	}
-	return assignment
+	return l.layout.assignSharedCores(isRouter, nodeIndex, cores)
 }
 
-// selectOwnCores gives each of storageCount nodes coreCount cores, and the routers the rest. If none would remain, all nodes share all cores.
-func selectOwnCores(isRouter bool, nodeIndex int, cores []int, coreCount, storageCount int) []int {
-	switch routerCoreCount := len(cores) - coreCount*storageCount; {
-	case routerCoreCount <= 0:
-		return cores
-	case isRouter:
-		return cores[:routerCoreCount]
-	default:
-		return selectGroup(cores[routerCoreCount:], storageCount, nodeIndex)
+func (l *layout) countRouters() int { return len(Regions) * l.RoutersPerRegion }
+
+func (l *layout) getMachineShare() scheduling.CoreShare {
+	return scheduling.CoreShare{CoreCount: initialProcessorCount, NodeCount: l.countInitialNodes()}
+}
+
+// assignOwnCores gives each node other than a router coreCount cores, and the routers the rest. If none would remain, all nodes share all cores.
+func (l *layout) assignOwnCores(isRouter bool, nodeIndex int, cores []int, coreCount int) coreAssignment {
+	storageCount := l.countInitialNodes() - l.countRouters()
+	routerCores, storageCores := cores, cores
+	if routerCoreCount := len(cores) - coreCount*storageCount; routerCoreCount > 0 {
+		routerCores, storageCores = cores[:routerCoreCount], selectGroup(cores[routerCoreCount:], storageCount, nodeIndex)
 	}
+	if isRouter {
+		return coreAssignment{l.getMachineShare(), routerCores}
+	}
+	return coreAssignment{scheduling.CoreShare{CoreCount: min(coreCount, initialProcessorCount), NodeCount: 1}, storageCores}
 }
 
 // A node that stays on a few cores keeps its processor caches, as on a machine of its own. journal/top-tier.md has the measurements.
 const coresPerRouter = 2
 
-// selectCores separates routers from storage nodes, whose background work would make them late.
+// assignSharedCores keeps storage nodes off the routers' cores, because their background work would make the routers late.
+// The reverse does not hold: a router with cores of its own may take one more from the storage nodes, which would
+// otherwise idle while it refuses queries. journal/core-assignment.md compares the alternatives.
 // nodeIndex counts the routers, or else the other nodes.
-func (l *layout) selectCores(isRouter bool, nodeIndex int, cores []int) []int {
+func (l *layout) assignSharedCores(isRouter bool, nodeIndex int, cores []int) coreAssignment {
 	if len(cores) < scheduling.LargeCoreCount {
-		return cores
+		return coreAssignment{l.getMachineShare(), cores}
 	}
-	routerCount := len(Regions) * l.RoutersPerRegion
-	routerCores, routerGroupCount := cores[:len(cores)/3], 1
-	if ownCoreCount := routerCount * coresPerRouter; ownCoreCount >= len(routerCores) && 2*ownCoreCount <= len(cores) {
-		routerCores, routerGroupCount = cores[:ownCoreCount], routerCount
+	routerCoreCount := l.countRouters() * coresPerRouter
+	hasOwnCores := routerCoreCount >= len(cores)/3 && 2*routerCoreCount <= len(cores)
+	if !hasOwnCores {
+		routerCoreCount = len(cores) / 3
 	}
-	if isRouter {
-		return selectGroup(routerCores, routerGroupCount, nodeIndex)
+	routerCores, storageCores := cores[:routerCoreCount], cores[routerCoreCount:]
+	switch {
+	case isRouter && hasOwnCores:
+		return coreAssignment{scheduling.CoreShare{CoreCount: coresPerRouter + 1, NodeCount: 1}, slices.Concat(selectGroup(routerCores, l.countRouters(), nodeIndex), storageCores)}
+	case isRouter:
+		return coreAssignment{l.getMachineShare(), routerCores}
+	case l.countInitialNodes()-l.countRouters() < 2*len(storageCores):
+		return coreAssignment{l.getMachineShare(), storageCores}
+	default:
+		return coreAssignment{l.getMachineShare(), selectGroup(storageCores, len(storageCores), nodeIndex)}
 	}
-	storageCores := cores[len(routerCores):]
-	if l.countInitialNodes()-routerCount < 2*len(storageCores) {
-		return storageCores
-	}
-	return selectGroup(storageCores, len(storageCores), nodeIndex)
 }
 
 // selectGroup divides cores into groupCount ranges, which nodes take in turn.
