@@ -189,7 +189,10 @@ func TestShortGroupsDoNotReadEveryRow(t *testing.T) {
 	}
 	f.index.FinishLoad()
 	for name, plan := range map[string]*query.Plan{
-		"too few values":  {Caps: query.Caps{GroupHits: []int{20}, ValueField: f.findField("language"), ValueHits: 2}},
+		"too few values": {Caps: query.Caps{GroupHits: []int{20}, ValueField: f.findField("language"), ValueHits: 2}},
+		"too few listed values": {
+			Caps: query.Caps{GroupHits: []int{20}, ValueField: f.findField("language"), ValueHits: 2}, Sources: []query.Source{{Condition: f.newInCondition("language", "0", "1")}},
+		},
 		"empty catch-all": {Caps: query.Caps{GroupHits: []int{20, 5}}, Sources: []query.Source{{Condition: f.newInCondition("language", "0", "1", "2"), Group: 1}, {}}},
 	} {
 		plan.Profile = *f.collection.FindProfile("top")

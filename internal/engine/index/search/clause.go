@@ -14,7 +14,8 @@ type clause struct {
 	lists      []segment.List
 	listMemory [1]segment.List // Holds lists while that is short.
 	isNegated  bool
-	count      int // An estimate of the number of ranks.
+	timer      *timer // Of the search.
+	count      int    // An estimate of the number of ranks.
 	// postings is the whole set if that is one sparse list.
 	postings []uint32
 	// bitmap is a prefix of the set. It is either the one dense list, or storage, which
@@ -24,8 +25,8 @@ type clause struct {
 	union, scratch  []uint32 // Buffers of setTrimmedBuckets.
 }
 
-func (c *clause) reset(isNegated bool) {
-	*c = clause{lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
+func (c *clause) reset(isNegated bool, timer *timer) {
+	*c = clause{timer: timer, lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
 	if c.lists == nil {
 		c.lists = c.listMemory[:0]
 	}
@@ -93,21 +94,29 @@ func (c *clause) getBitmap(wordCount, totalWordCount int) []uint64 {
 func (c *clause) extendBitmap(end int) {
 	start := max(len(c.storage), c.firstWord)
 	bitmap := slices.Grow(c.storage, end-len(c.storage))[:end]
-	c.fillWords(bitmap[start:], start)
+	// The words are undefined once the search has expired.
+	for ; start < end && !c.timer.hasExpired; start += maxChunkLength {
+		c.timer.chargeTime(c.fillWords(bitmap[start:min(start+maxChunkLength, end)], start))
+	}
 	c.bitmap, c.storage = bitmap, bitmap
 }
 
-// fillWords sets words to a part of the set's bitmap, from the index start on. It consumes the lists up to the end of that part.
-func (c *clause) fillWords(words []uint64, start int) {
+// fillWords sets words to a part of the set's bitmap, from the index start on. It consumes the lists up to the end of that part,
+// and returns the estimated cost.
+func (c *clause) fillWords(words []uint64, start int) (nanoseconds int) {
 	clear(words)
+	nanoseconds = len(words)/elementsPerNanosecond + len(c.lists)*postingNanoseconds
 	for index := range c.lists {
 		switch list := &c.lists[index]; {
 		case int(list.Head/64) >= start+len(words):
 		case list.Bitmap != nil:
 			simd.Unite(words, list.Bitmap[start:])
+			nanoseconds += len(words) / elementsPerNanosecond
 		default:
 			skipPostings(list, uint32(64*start))
-			consumePostings(list, setBits(words, list.Postings, uint32(start)))
+			count := setBits(words, list.Postings, uint32(start))
+			consumePostings(list, count)
+			nanoseconds += count * postingNanoseconds
 		}
 	}
 	if c.isNegated {
@@ -115,6 +124,7 @@ func (c *clause) fillWords(words []uint64, start int) {
 			words[offset] = ^words[offset]
 		}
 	}
+	return nanoseconds
 }
 
 // setBits sets the bits of the first postings, as far as words reaches from the index start, and returns their number.

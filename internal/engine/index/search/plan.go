@@ -86,7 +86,7 @@ func (p *segmentPlan) addClause(added *clause) bool {
 
 func (s *searcher) newClause(isNegated bool) *clause {
 	allocated := s.clauses.allocate()
-	allocated.reset(isNegated)
+	allocated.reset(isNegated, &s.timer)
 	return allocated
 }
 
@@ -197,6 +197,9 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 		}
 	}
 	plan.firstRank = max(plan.firstRank, head)
+	if listedCount := min(count, int(plan.rankCount)-count); isScanCheaper(listedCount*postingNanoseconds, plan.matchRate*float64(plan.rankCount)) {
+		return true
+	}
 	values := s.newClause(2*count > int(plan.rankCount))
 	if count > 0 && count*len(buckets) <= maxTrimmedBuckets*int(plan.rankCount) && !values.isNegated {
 		values.setTrimmedBuckets(buckets, filter.minimum, filter.maximum)

@@ -25,10 +25,11 @@ const (
 
 // skipper is what the traversal of one group knows about the entities that cannot enter its result.
 type skipper struct {
-	terms        []uint64 // No further hit has one of these dictionary keys.
-	spareTerms   []uint64
-	fullValues   fullValueTable
-	skippedCount int // The candidates that were dropped for their values before their rows were read.
+	terms          []uint64 // No further hit has one of these dictionary keys.
+	hasSourceTerms bool     // Some of terms are those of earlier sources, and no full values.
+	spareTerms     []uint64
+	fullValues     fullValueTable
+	skippedCount   int // The candidates that were dropped for their values before their rows were read.
 }
 
 func (k *skipper) reset() { *k = skipper{terms: k.terms[:0], spareTerms: k.spareTerms} }
@@ -135,6 +136,7 @@ func (t *topHits) appendFullValueTerms(terms []uint64, bound float64) []uint64 {
 // values and, if skipsEarlierSources is set, those of other groups. Every candidate that has been proposed must have been evaluated.
 func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
 	terms := s.top.appendFullValueTerms(s.skipper.spareTerms[:0], s.queue[0].bound)
+	valueCount := len(terms)
 	isInHead := slices.ContainsFunc(s.queue, func(queued queuedTask) bool { return s.tasks[queued.index].plan == nil })
 	if skipsEarlierSources && (len(terms) > 0 || s.head == nil || s.hasLeftHead) { // The head proposes no entity of another group.
 		terms = s.appendEarlierSourceTerms(terms)
@@ -143,7 +145,7 @@ func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
 	if len(terms) <= len(s.skipper.terms) || (isInHead && !skipsEarlierSources) {
 		return
 	}
-	s.skipper.terms, s.skipper.spareTerms = terms, s.skipper.terms
+	s.skipper.terms, s.skipper.spareTerms, s.skipper.hasSourceTerms = terms, s.skipper.terms, len(terms) > valueCount
 	var firstRanks []uint32
 	if isInHead {
 		s.head, s.memtableStart = nil, 0
@@ -177,10 +179,18 @@ func (s *searcher) listUnreadRanks() []uint32 {
 	return ranks
 }
 
+// selectsByValue reports whether every source of the current group lists values of the capped field, as that of followed creators does.
+func (s *searcher) selectsByValue() bool {
+	return math.IsInf(s.sources.catchAllBoost, -1) && len(s.sources.fields) == 1 && s.sources.fields[0].Field == s.top.valueField
+}
+
 // planSkippedTerms adds the clause for the skipper's terms.
 func (s *searcher) planSkippedTerms(plan *segmentPlan) {
 	plan.skippedTerms = s.skipper.terms
 	slices.Sort(plan.skippedTerms)
+	if s.selectsByValue() && !s.skipper.hasSourceTerms {
+		return // The search opens no list of a skipped value, which costs far less than the clause's bitmap.
+	}
 	s.timer.chargeTime(len(plan.skippedTerms) * lookupNanoseconds)
 	skipped := s.newClause(true)
 	for _, key := range plan.skippedTerms {
