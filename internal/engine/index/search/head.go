@@ -16,6 +16,8 @@ const (
 	overflowNanoseconds = 30_000
 	// composedCostFactor corrects the estimated costs for a composed plan, whose sources the segments match row by row.
 	composedCostFactor = 4
+	// maxSummedGrowthEntries is the length from which summed boosts do not grow a head, because a sumScan of the segments is faster.
+	maxSummedGrowthEntries = 6000
 )
 
 // headState is the part of a searcher that reads a head.
@@ -160,7 +162,9 @@ func (s *searcher) reportHeadCosts() {
 	switch {
 	case s.hasLeftHead:
 		s.headEntry.AddSavedCost(factor * s.headNanoseconds)
-		s.startHeadBuild(s.headEntry.AddOverflowCost(s.head, overflowNanoseconds+factor*(s.timer.total-s.headNanoseconds)))
+		if !s.plan.SumsBoosts || len(s.head.Base.Entries) < maxSummedGrowthEntries {
+			s.startHeadBuild(s.headEntry.AddOverflowCost(s.head, overflowNanoseconds+factor*(s.timer.total-s.headNanoseconds)))
+		}
 	case 2*s.baseScan.topDepth > len(s.head.Base.Entries):
 		s.headEntry.AddSavedCost(2*overflowNanoseconds + factor*s.timer.total)
 	}
