@@ -179,7 +179,8 @@ func (b *build) finish() bool {
 // indexEntries returns the indexed parts of the sorted entries. If one has too many postings, it starts again with smaller parts.
 func (b *build) indexEntries() []*buildPart {
 	for {
-		parts := b.splitEntries(int(b.group.partWeight.Load()))
+		// Each processor gets a part. Searches have those merged later if that is worth it.
+		parts := b.splitEntries(min(int(b.group.partWeight.Load()), max(b.totalWeight/b.parallelism+1, maxFirstWeight)))
 		b.forEachPart(parts, b.indexPart)
 		index := slices.IndexFunc(parts, func(part *buildPart) bool { return part.isTooLarge })
 		if index < 0 {
