@@ -55,7 +55,8 @@ A permanent failure alone makes a program that adds its op again after each fail
 which [stopped a service at its first bad op](bugs/one-failed-op-ends-the-go-writer.md). Now the later reports have an error of their own, and a resend ends them.
 A `Producer` is the explicit identity that continues. 100,000 `Add` calls with their requests took 1.5 s of CPU before, and take 0.4 to 0.5 s.
 
-TypeScript needs neither: each op has a promise, and an ignored rejection ends the process.
+TypeScript needs neither: each op has a promise, and an ignored rejection ends the process. Python's writer gives each op a future.
+Python ignores a failed future silently, so `close` raises an error if one was never read. Its threads exist only while ops are queued, and are no daemons, so an exit without `close` still sends them.
 
 ## `write --file`
 

@@ -82,9 +82,6 @@ func checkVisibility(s session) {
 }
 
 func checkWriter(s session) {
-	if s.language == "python" {
-		s.Skip("the Python client has no batching writer")
-	}
 	s, _ = s.connectThroughProxy(true, faultLoseResponse, faultNone, faultLoseResponse)
 	ops := slices.Concat([]api.Op{newCaption("first")}, slices.Repeat([]api.Op{newView()}, 2500), []api.Op{newInvalidOp(), newCaption("last")})
 	s.expectResult(call{Method: "write_each", Ops: ops, Visibility: api.VisibilityEventual}, `[2501]`)

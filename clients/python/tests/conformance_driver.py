@@ -53,6 +53,10 @@ class Driver:
                 return list_hidden_ops(client.write(self.last_ops, visibility=visibility))
             case "repeat":
                 return list_hidden_ops(client.write(self.last_ops[index] for index in call["indexes"]))
+            case "write_each":
+                with client.create_writer(visibility=visibility) as writer:
+                    futures = [writer.write(op) for op in call["ops"]]
+                    return [index for index, future in enumerate(futures) if future.exception()]
             case "create_batch":
                 return client.create_batch(call["ops"], visibility=visibility).to_json()
             case "write_batch":

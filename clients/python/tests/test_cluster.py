@@ -34,6 +34,13 @@ class ClusterTest(unittest.TestCase):
     def get_fields(self, entity_id: str) -> object:
         return self.client.get_entity(self.collection, entity_id, deadline_ms=DEADLINE_MS).fields
 
+    def test_malformed_ops_fail_alone_in_a_writer(self) -> None:
+        too_deep: feeddb.Op = {"collection": "absent", "id": "v1", "set": {"extra": json.loads("[" * 70 + "]" * 70)}}
+        view: feeddb.Op = {"collection": self.collection, "id": "v1", "increment": {"views": 1}}
+        with self.client.create_writer() as writer:
+            futures = [writer.write(op) for op in [too_deep, view] * 200]
+            self.assertEqual([future.exception() is None for future in futures], [False, True] * 200)
+
     def test_schema_has_a_version(self) -> None:
         self.assertEqual(self.client.get_schema(self.collection), {"version": 1, **SCHEMA})
         self.assertIn(self.collection, self.client.get_status()["collections"])

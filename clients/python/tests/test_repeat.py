@@ -23,7 +23,7 @@ class RepeatTest(unittest.TestCase):
     def write_ops(self, ops: Iterable[feeddb.Op], *outcomes: str, concurrent_ops: Iterable[feeddb.Op] = ()) -> None:
         """Write ops with the given outcomes, or else acknowledge them. Write concurrent_ops during the attempt."""
 
-        def deliver_batch(batch: list[PendingOp], _: object) -> bool:
+        def deliver_batch(batch: list[PendingOp], *_: object) -> bool:
             self.write_ops(concurrent_ops, *outcomes)
             sent_ops: list[dict[str, Any]] = [json.loads(pending.encode_op(0)) for pending in batch]
             for index, pending in enumerate(batch):

@@ -24,6 +24,7 @@ from ._requests import (
     Viewer,
     Visibility,
 )
+from ._writer import Writer
 
 __all__ = [
     "AmbiguousReuseError",
@@ -56,6 +57,7 @@ __all__ = [
     "WriteError",
     "WriteFailure",
     "WriteResult",
+    "Writer",
     "derive_op_id",
     "generate_op_id",
     "use_request_id",

@@ -56,14 +56,19 @@ class Batch:
         return cls(ops, saved.get("visibility"))
 
 
+def require_new_event(op: Op, index: int) -> None:
+    """Refuse ops[index] if it has the stored id of a failed Client.write."""
+    if type(op.get("op_id")) is StoredOpId:
+        raise AmbiguousReuseError(
+            f"ops[{index}] is part of a failed write. Repeat that write, or delete the op's op_id for a new event"
+        )
+
+
 def create_batch_at(now_ms: int, ops: Iterable[Op], visibility: Visibility | None) -> Batch:
     """Copy ops, and give each copy that has no op_id one with the time now_ms."""
     pending_ops = []
     for index, op in enumerate(ops):
-        if type(op.get("op_id")) is StoredOpId:
-            raise AmbiguousReuseError(
-                f"ops[{index}] is part of a failed write. Repeat that write, or delete the op's op_id for a new event"
-            )
+        require_new_event(op, index)
         pending_ops.append(encode_op(Op(**op), str(get_caller_op_id(op, index)) or generate_op_id_at(now_ms)))
     return Batch(pending_ops, visibility)
 

@@ -11,7 +11,7 @@ from urllib.parse import quote
 from ._answers import Answer, Coverage, Entity, WriteResult, parse_answer, parse_entity
 from ._batch import Batch, create_batch_at, list_pending_ops
 from ._change import PendingChange
-from ._errors import ApiError, DegradedError, TransportError, WriteError, WriteFailure
+from ._errors import ApiError, DegradedError, TransportError, WriteError
 from ._export import ExportPage, iterate_lines
 from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
 from ._pending_op import PendingOp, encode_request, record_response, record_transport_error, split_batches
@@ -19,6 +19,7 @@ from ._repeat import WriteCall
 from ._requests import Op, Query, Schema, Visibility, encode_json
 from ._response import Response
 from ._transport import PROBE_PATH, Router, Transport
+from ._writer import Writer
 
 DEFAULT_LIMIT = 20
 DEFAULT_DEADLINE_MS = 50
@@ -199,6 +200,12 @@ class Client:
                 call.store_op_ids(self._order.estimate_cluster_time_ms())
         return _get_write_result(call.pending_ops)
 
+    def create_writer(
+        self, *, batch_size: int = 1000, concurrency: int = 4, visibility: Visibility | None = None
+    ) -> Writer:
+        """Return a Writer, which the caller must close. It has up to concurrency requests of batch_size ops each."""
+        return Writer(lambda ops: self._deliver_ops(ops, visibility, skips_invalid_ops=True), batch_size, concurrency)
+
     @property
     def after_token(self) -> str:
         """The token that this client sends as "after". It covers every write that has ended, even as unknown."""
@@ -222,18 +229,20 @@ class Client:
                 raise error
             time.sleep(EXPORT_RETRY_INTERVAL_S)
 
-    def _deliver_ops(self, pending_ops: list[PendingOp], visibility: Visibility | None) -> None:
+    def _deliver_ops(
+        self, pending_ops: list[PendingOp], visibility: Visibility | None, *, skips_invalid_ops: bool = False
+    ) -> None:
         """Send consecutive requests until one fails."""
         try:
             for batch in split_batches(pending_ops):
-                if not self._deliver_batch(batch, visibility):
+                if not self._deliver_batch(batch, visibility, skips_invalid_ops):
                     break
         finally:  # A KeyboardInterrupt abandons the attempt in progress.
             for pending in pending_ops:
                 if not pending.is_acknowledged and (pending.may_be_logged or pending.is_in_flight):
                     self._order.record_abandoned_attempt(pending.expiry_ms)
 
-    def _deliver_batch(self, batch: list[PendingOp], visibility: Visibility | None) -> bool:
+    def _deliver_batch(self, batch: list[PendingOp], visibility: Visibility | None, skips_invalid_ops: bool) -> bool:
         deadline = time.monotonic() + self._retry_timeout_s
         backoff_s = INITIAL_BACKOFF_S
         failed_routers: list[Router] = []  # Those tried since a region failure.
@@ -251,15 +260,18 @@ class Client:
                 failed_routers.append(router)
             if response.is_from_wrong_url() and not self._transport.select_alternative(()):
                 return False
-            if any(pending.is_permanent for pending in batch):
+            has_invalid_op = any(pending.is_permanent for pending in batch)
+            if has_invalid_op and not skips_invalid_ops:
                 return False
-            batch = [pending for pending in batch if not pending.is_acknowledged]
+            batch = [pending for pending in batch if not (pending.is_acknowledged or pending.is_permanent)]
             time_left_s = deadline - time.monotonic()
             attempted_routers.append(router)
             if time_left_s <= 0 and not response.status and self._transport.select_alternative(attempted_routers):
                 continue  # Silent routers must not use up the time before the others have had an attempt.
             if not batch or time_left_s <= 0:
                 return not batch
+            if has_invalid_op and all(pending.failure is None for pending in batch):
+                continue  # A router names only the first op that is no valid JSON, so a backoff would add up.
             # After failures of single ops the router knows the failed replicas, so an early resend avoids them.
             retry_after_s = 0.0 if response.body.get("failures") else response.retry_after_s
             time.sleep(min(retry_after_s + random.uniform(0, backoff_s), time_left_s))
@@ -320,11 +332,7 @@ class Client:
 
 def _get_write_result(pending_ops: list[PendingOp]) -> WriteResult:
     """Raise WriteError unless all ops are acknowledged."""
-    failures = [
-        WriteFailure(index, "unknown" if pending.may_be_logged else "refused", pending.failure, str(pending.op_id))
-        for index, pending in enumerate(pending_ops)
-        if not pending.is_acknowledged
-    ]
+    failures = [op.describe_failure(index) for index, op in enumerate(pending_ops) if not op.is_acknowledged]
     if failures:
         raise WriteError(failures)
     hidden = {index: pending.entity_state for index, pending in enumerate(pending_ops) if pending.entity_state}

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from http import HTTPStatus
 from typing import Literal
 
-from ._errors import ApiError, TransportError
+from ._errors import ApiError, TransportError, WriteFailure
 from ._op_id import generate_op_id_at
 from ._requests import Op, Visibility, encode_json
 from ._response import Response
@@ -55,6 +55,9 @@ class PendingOp:
         self.failure, self.is_permanent = error, not is_retryable
         if isinstance(error, ApiError) and error.code in _OP_ID_TIME_CODES:
             self._renew_op_id()
+
+    def describe_failure(self, index: int) -> WriteFailure:
+        return WriteFailure(index, "unknown" if self.may_be_logged else "refused", self.failure, str(self.op_id))
 
     def _renew_op_id(self) -> None:
         """Replace, once, an op_id that the client dated before a correction of the cluster's time, if it is unused."""
