@@ -6,6 +6,8 @@ import { randomUUID } from "node:crypto";
 const INTEGER_PREFIX = randomUUID();
 const PREFIXED_INTEGER = new RegExp(`"${INTEGER_PREFIX}(-?\\d+)"`, "g");
 const POSSIBLE_LONG_INTEGER = /(?:^|[:,[\s])-?\d{16}/;
+/** With the flag u, a whole pair is one code point, and does not match. */
+const LONE_SURROGATE = /\p{Surrogate}/u;
 /** The routers' limit for the arrays and objects of a body. */
 const MAX_NESTING_DEPTH = 64;
 
@@ -58,6 +60,9 @@ function checkValue(key: string | number, value: unknown, depth: number): boolea
     if (!Number.isFinite(Number(value))) throw new RangeError(`the value of the key "${key}" is ${String(value)}, which JSON cannot hold`);
     return false;
   }
+  if (typeof value === "string" && LONE_SURROGATE.test(value)) {
+    throw new RangeError(`the value of the key "${key}" has half of a surrogate pair, which UTF-8 cannot hold; use String.toWellFormed`);
+  }
   if (typeof value !== "object" || value === null) return typeof value === "bigint";
   if (depth >= MAX_NESTING_DEPTH) throw new RangeError(`the value of the key "${key}" has a nesting depth above the limit of ${MAX_NESTING_DEPTH}`);
   let hasBigint = false;
@@ -66,7 +71,10 @@ function checkValue(key: string | number, value: unknown, depth: number): boolea
   } else if (Symbol.iterator in value || value instanceof Promise) {
     throw new TypeError(`the value of the key "${key}" is a ${value.constructor.name}; expected an array or a plain object`);
   } else if (!("toJSON" in value && typeof value.toJSON === "function")) {
-    for (const [name, member] of Object.entries(value)) hasBigint = checkValue(name, member, depth + 1) || hasBigint;
+    for (const [name, member] of Object.entries(value)) {
+      checkValue(key, name, depth);
+      hasBigint = checkValue(name, member, depth + 1) || hasBigint;
+    }
   }
   return hasBigint;
 }

@@ -33,7 +33,7 @@ test("random values with 64-bit integers survive encoding", () => {
 test("a value that JSON would change is refused before anything is sent", async () => {
   const client = new Client({ urls: "http://127.0.0.1:1" });
   const nestValue = (depth: number): unknown => (depth === 0 ? 0 : [nestValue(depth - 1)]);
-  for (const value of [NaN, Infinity, new Date(NaN), new Set(["a"]), new Map(), Promise.resolve(), nestValue(61)]) {
+  for (const value of [NaN, Infinity, new Date(NaN), new Set(["a"]), new Map(), Promise.resolve(), nestValue(61), "😀".slice(0, 1), ["\udc00"], { "a\ud800": 1 }]) {
     await assert.rejects(client.write([{ collection: "videos", id: "v1", set: { extra: value } }]), /the value of the key "extra"/);
   }
   await assert.rejects(client.write([{ ...createView(), increment: { views: 2 ** 53 } }]), /pass a bigint/);
