@@ -85,7 +85,9 @@ type initialValue struct{ parsed any }
 
 func (v *initialValue) UnmarshalJSON(text []byte) (err error) {
 	var amount int64
-	err = json.Unmarshal(text, &amount, json.WithUnmarshalers(integerUnmarshaler))
+	if string(text) != "null" { // As over HTTP, null is the default, 0.
+		err = json.Unmarshal(text, &amount, json.WithUnmarshalers(integerUnmarshaler))
+	}
 	v.parsed = amount
 	if err != nil {
 		v.parsed, err = importer.Format{DecimalSeparator: "."}.ParseDecayedValue(string(text))

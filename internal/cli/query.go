@@ -43,7 +43,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.StringVarP(&options.file, "file", "f", "", "JSON `file` with the body of POST /v1/query; - is standard input")
 	flags.StringVar(&options.overrides.Text, "text", "", "`words` that every hit contains")
 	flags.StringVar(&options.overrides.RankProfile, "rank-profile", "", "`name` of the rank profile (default the schema's default_rank_profile, or its only profile)")
-	flags.IntVar(&options.overrides.Limit, "limit", 0, "most hits (default 20)")
+	flags.IntVar(&options.overrides.Limit, "limit", 0, "most hits (default 20, or the number of ids if that is more)")
 	flags.StringSliceVar(&options.overrides.Fields, "fields", nil, "`fields` to return (default all that are not sets)")
 	flags.StringVar(&options.overrides.Stale, "stale", "", "include or exclude stale shards (default include)")
 	flags.BoolVar(&options.overrides.IncludeDeleted, "include-deleted", false, "also return deleted entities; needs the write token")

@@ -124,6 +124,14 @@ func TestWriteSendsAVisibilityOnlyIfItIsSet(t *testing.T) {
 	}
 }
 
+func TestFileOfOpsMayHaveANullInitialValue(t *testing.T) {
+	var op api.Op
+	assertion.RequireNoError(t, decodeRequest([]byte(`{"collection": "videos", "id": "v1", "initial": {"views": null}}`), &op))
+	if value, exists := op.Initial["views"]; !exists || value != 0 {
+		t.Errorf("initial = %v, expected 0 views", op.Initial)
+	}
+}
+
 func TestCommandsStopWhileInputIsIdle(t *testing.T) {
 	url := startWriteRouter(t, "", nil)
 	for _, arguments := range []string{"write --file -", "import - --collection videos", "import - --propose-schema"} {

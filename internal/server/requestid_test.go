@@ -31,6 +31,7 @@ func TestRequestIDIsInTheResponseAndTheSlowQueryLog(t *testing.T) {
 		{query, "feed-9", traceParent, "feed-9"},
 		{query, strings.Repeat("x", api.MaxRequestIDBytes+1), traceParent, traceID},
 		{query, "caf\xe9", "00-4bf9", ""},
+		{query, "", strings.Replace(traceParent, traceID, strings.Repeat("0", len(traceID)), 1), ""},
 		{query, "", "", ""},
 	} {
 		if id := postQuery(testCase.body, testCase.requestID, testCase.traceParent); id != testCase.expected {

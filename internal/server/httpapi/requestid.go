@@ -20,7 +20,9 @@ func findRequestID(header *fasthttp.RequestHeader) []byte {
 	}
 	const traceIDStart, traceIDEnd = 3, 35
 	if parent := header.Peek("Traceparent"); len(parent) > 0 && traceParentPattern.Match(parent) {
-		return parent[traceIDStart:traceIDEnd]
+		if traceID := parent[traceIDStart:traceIDEnd]; len(bytes.Trim(traceID, "0")) > 0 { // All zeros mean that there is no trace.
+			return traceID
+		}
 	}
 	return nil
 }
