@@ -78,7 +78,7 @@ type pipeline struct {
 	dueAt                   deadline      // When next is taken. Only the live pipeline waits.
 	takenAt                 time.Duration // Of the newest batch.
 	committedAt, commitTime time.Duration // The end and the duration of the last commit.
-	taken                   []*Batch      // Not finished, oldest first.
+	taken                   []*Batch      // Not finished, oldest first. Invariant: at most MaxTakenBatches, of which only the last can be uncommitted.
 	spares                  []*Batch      // Finished; their buffers are reused.
 	isLogging               bool          // The newest of taken is not committed.
 	takenAfter              wal.Location  // A lower bound on that batch's location.

@@ -5,6 +5,8 @@
 // An entry passes through three states on each replica. It is appended once it is in a batch,
 // committed once that batch is fsynced, and then applied. Peers hear of committed positions.
 // A write is acknowledged once its origin has applied it and a pair partner has committed it.
+//
+// A comment that starts with "Invariant" states what CheckInvariants verifies after each simulated input.
 package replication
 
 import (
@@ -107,7 +109,8 @@ type Machine struct {
 	peers        []*peer    // In the order of creation.
 	peersByID    map[shardmap.NodeID]*peer
 
-	pipelines     [pipelineCount]pipeline
+	pipelines [pipelineCount]pipeline
+	// Invariant: each of pendingWrites has a condition left. The first is unmet unless hasConfirmation is set, so no acknowledgement is missed.
 	pendingWrites []*Write
 	pendingOps    int      // The sum of len(Ops) over pendingWrites.
 	delayedWrites []*Write // Finished, and waiting for the clocks of peers.
@@ -115,14 +118,15 @@ type Machine struct {
 	hedgedAt      time.Duration
 	reorderBuffer reorderBuffer
 	heldStreams   []*streamState
-	relayableSize int // In bytes, of the relayableRun of all streams.
-	downloadCount int
+	relayableSize int // Invariant: the bytes in the relayableRun of all streams <= relayableSize <= maxRelayableSize.
+	downloadCount int // Invariant: it counts the snapshot of each replica, and the downloads of deleted ones.
 	copyLimit     int // The argument of SetCopyLimit.
 	blockedPeers  []shardmap.NodeID
 	hasSlowLog    bool
 
 	// No op whose op_id precedes rejectBefore, in Unix milliseconds, is admitted.
-	// Invariant: durableRejectBefore <= rejectBefore, and neither decreases.
+	// Invariant: durableRejectBefore <= rejectBefore, and neither decreases. Peers hear only the durable one, which survives a crash.
+	// Invariant: rejectBefore <= clock, so no timestamp breaks the promise.
 	rejectBefore        int64
 	durableRejectBefore int64
 	// minIdentityTime is the time of the oldest op_id in the retry window. rejectBefore trails it while a full replica is away.

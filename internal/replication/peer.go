@@ -17,12 +17,13 @@ import (
 type peer struct {
 	id         shardmap.NodeID
 	machineKey string
-	links      []*link
+	links      []*link // Invariant: not empty.
 	linksByKey []*link // Indexed by the linkKey that the peer sends.
 
 	incarnation uint64        // 0 until the first handshake.
 	acceptedAt  time.Duration // When incarnation was first heard.
 	// echo is the newest local time that the peer has returned: it was alive after that time.
+	// Invariant: echo <= now, and it is 0 before the first handshake.
 	echo             time.Duration
 	remoteTime       time.Duration // The highest sentAt received, for the next echo.
 	remoteTimeAt     time.Duration // When remoteTime arrived.
@@ -48,7 +49,7 @@ type peer struct {
 	dirtyPositions  []dirtyPosition
 	positionsSentAt time.Duration
 
-	// messageDueAt is when pushes and confirmations are sent.
+	// messageDueAt is when pushes and confirmations are sent. Invariant: it is set while there are pushes.
 	messageDueAt  deadline
 	messageSentAt time.Duration
 	pushes        pushBuffer

@@ -29,10 +29,11 @@ type memberStatus struct {
 type pairState struct {
 	pair    shardmap.Pair
 	partner *peer // Of an active pair to which the replica belongs; otherwise nil.
-	// The replica has applied every write that the pair acknowledged before coveredAsOf.
+	// The replica has applied every write that the pair acknowledged before coveredAsOf. Invariant: coveredAsOf <= now.
 	coveredAsOf time.Duration
 	// isSynchronized is set once this replica, a member of the pair, is certain to hold all that
 	// the pair has acknowledged. Its disk alone cannot show that, since it may be an old copy.
+	// Invariant: it is unset in a pair of other members.
 	isSynchronized bool
 }
 

@@ -18,6 +18,8 @@ const (
 )
 
 // reclaimState tracks the proof of a full replica's next reclamation horizon. Horizons are Unix milliseconds.
+//
+// Invariant: horizon, candidate <= Machine.durableRejectBefore, so that after a crash the node admits no op whose identity is reclaimed.
 type reclaimState struct {
 	horizon int64
 	// candidate, if not 0, is a horizon below which every member had promised to admit nothing.

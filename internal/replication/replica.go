@@ -48,16 +48,20 @@ type replica struct {
 	isLogged bool // The record that created the replica is durable.
 	// isInitialized is durable, and set once a full replica has held every acknowledged write.
 	isInitialized bool
-	isInBatch     bool // An unfinished batch drops the replica or installs its snapshot.
+	// isInBatch is set while an unfinished batch drops the replica or installs its snapshot.
+	// Invariant: the replica then appends nothing and has no unapplied entry, which the store would apply to the wrong data.
+	isInBatch bool
 	// isMapConfirmed is set once some replica has proved itself current, since this process
 	// started, under a shard map no newer than this node's. The map was then not rolled back.
 	isMapConfirmed bool
 	// The replica has applied every write acknowledged before currentAsOf. It never decreases.
+	// Invariant: currentAsOf <= now, and a positive one implies isMapConfirmed.
 	currentAsOf time.Duration
 	ownProbes   probeQueue
 	installedAt time.Duration // The end of the last installation of a snapshot into an active replica, or 0.
 
 	// The replica has applied every entry stamped before completeAsOf, and its own before ownCompleteAsOf. 0 means no proof.
+	// Invariant: a positive completeAsOf <= currentAsOf, since it is the stronger claim.
 	completeAsOf, ownCompleteAsOf time.Duration
 	formerPairSeenAt              time.Duration // The last tick at which the shard had a former pair.
 
@@ -65,6 +69,7 @@ type replica struct {
 	// The highest horizons that were loaded or installed, and that a member has reported, in Unix milliseconds.
 	loadedHorizon, remoteHorizon int64
 	// unverifiedEntries is what the replica recovered from its disk, or nil once a member has reported it.
+	// Invariant: it is not nil exactly while the slot is in Machine.unverified, from which the members learn to distrust it.
 	unverifiedEntries stream.Vector
 
 	handoffTargets []*handoffTarget
@@ -109,11 +114,14 @@ type link struct {
 	joinEpoch    uint64 // The later of the two members' join epochs. Older messages describe other data.
 	pairIndex    int    // In replica.pairs, or -1 if the two members form no pair.
 
-	canAcknowledge bool // The two members form an active pair.
+	canAcknowledge bool // The two members form an active pair. Invariant: peer is then that pair's partner.
 	isActiveFull   bool // The member is in layout.Full.
 	isRetained     bool // The log keeps entries until the member has them.
 
-	status memberStatus // The newest status received in order.
+	// status is the newest one received in order.
+	// Invariant: status.currentAsOf <= status.asOf <= peer.echo, and synchronizedAsOf <= peer.echo.
+	// Only an echo shows that the member's report is newer than a local time.
+	status memberStatus
 	probes probeQueue
 	// The replica has applied all that the member had committed at synchronizedAsOf. 0 means never.
 	synchronizedAsOf time.Duration
@@ -133,6 +141,8 @@ func (l *link) isAheadIn(stream *streamState) bool {
 }
 
 // remotePosition is what one member has reported of one stream, in its current incarnation.
+//
+// Invariant: base <= committed. In a replica's ownStream committed <= appended, since no other process extends that stream.
 type remotePosition struct {
 	committed uint64
 	// base is the member's floor or, if the local replica is a log replica, its watermark.
@@ -150,10 +160,15 @@ type indexPoint struct {
 	location wal.Location
 }
 
-// streamState is one stream of one replica.
+// streamState is one stream of one replica. Its positions divide the entries:
 //
-// Invariant: floor, applied <= committed <= appended. The log holds the entries in (floor, committed].
-// The entries in (applied, appended] are all in the batches of one pipeline, which keeps them in order.
+//	     floor       checkpointed      applied        committed        appended
+//	───────┼──────────────┼───────────────┼───────────────┼───────────────┼──►
+//	       │◄──────────────── in the log, fsynced ───────►│◄─ in memory ─►│
+//	◄─ durable in store ─►│
+//
+// Invariant: floor, applied <= committed <= appended, so neither a query nor a peer learns of an entry that a crash can remove.
+// Invariant: the entries in (applied, appended] are all in the batches of one pipeline, which keeps them in order.
 type streamState struct {
 	replica    *replica
 	origin     stream.Origin
@@ -164,19 +179,20 @@ type streamState struct {
 	pipeline   Pipeline
 	slot       slot
 	lastWindow wal.Location // Of the last point of index.
-	index      []indexPoint // Empty if floor == committed; otherwise index[0].after == floor.
+	// Invariant: index is empty if floor == committed. Otherwise it starts at floor, in a segment that is not being truncated.
+	index []indexPoint
 
 	remotes    []remotePosition // Indexed like replica.links.
 	originPeer *peer            // The peer that has pushed entries of this stream, if any.
-	dirtyLinks uint64           // The links whose peer's queue holds this stream's position.
+	dirtyLinks uint64           // Invariant: exactly the links whose peer has this stream in dirtyPositions.
 
 	isAwaitedByOrigin    bool // The last push had flagNeedsCommit.
-	isConfirmationQueued bool // The stream is in originPeer.confirmations.
+	isConfirmationQueued bool // Invariant: set exactly while the stream is in originPeer.confirmations.
 	outOfOrderRuns       []Run
-	relayableRun         Run    // A copy of the newest entries of another origin, until the peers report them.
-	awaited              uint64 // The highest sequence number for which a write has waited.
+	relayableRun         Run    // A copy of the newest entries of another origin, until the peers report them. Invariant: it ends by appended.
+	awaited              uint64 // The highest sequence number for which a write has waited. Invariant: measured <= awaited <= appended.
 
-	// Invariant on a full replica: floor <= checkpointed <= applied.
+	// Invariant, on a full replica that is not removed: floor <= checkpointed <= applied, so a restart can replay what the store lacks.
 	checkpointed  uint64
 	checkpointing uint64 // What the checkpoint in progress covers.
 	// replicatedFloor is the highest floor whose entries another full replica has reported, or sent in a snapshot.
@@ -185,9 +201,9 @@ type streamState struct {
 
 	reported   uint64 // The highest remote position at the last tick.
 	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
-	isFetching bool
+	isFetching bool   // Invariant: set exactly while a fetch in flight requests the stream.
 
-	heldSet         *heldSet // Not nil exactly while the stream is in Machine.heldStreams.
+	heldSet         *heldSet // Invariant: not nil exactly while the stream is in Machine.heldStreams.
 	releasedThrough uint64   // No counter set up to this position is held again.
 
 	measured uint64 // The value of awaited when the failover timer last started.

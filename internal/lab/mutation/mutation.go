@@ -38,18 +38,25 @@ func (b Bug) BuildTest(t testing.TB, packagePath string) string {
 	return b.compile(t, packagePath, "test", "-c", "-vet=off")
 }
 
-func (b Bug) compile(t testing.TB, packagePath string, arguments ...string) string {
+// WriteOverlay writes the edited files to a temporary directory, and fails t if an edit does not apply.
+func (b Bug) WriteOverlay(t testing.TB) (moduleRoot, overlayPath string) {
 	t.Helper()
 	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		t.Fatalf("find the module root: %v", err)
 	}
-	moduleRoot, outputDirectory := filepath.Dir(strings.TrimSpace(string(moduleFile))), t.TempDir()
-	overlayPath, err := b.writeOverlay(moduleRoot, outputDirectory)
+	moduleRoot = filepath.Dir(strings.TrimSpace(string(moduleFile)))
+	overlayPath, err = b.writeEditedFiles(moduleRoot, t.TempDir())
 	if err != nil {
 		t.Fatalf("plant bug %q: %v", b.Name, err)
 	}
-	binary := filepath.Join(outputDirectory, "feeddb")
+	return moduleRoot, overlayPath
+}
+
+func (b Bug) compile(t testing.TB, packagePath string, arguments ...string) string {
+	t.Helper()
+	moduleRoot, overlayPath := b.WriteOverlay(t)
+	binary := filepath.Join(t.TempDir(), "feeddb")
 	command := exec.Command("go", append(arguments, "-ldflags=-s -w", "-overlay", overlayPath, "-o", binary, packagePath)...)
 	command.Dir = moduleRoot
 	if output, err := command.CombinedOutput(); err != nil {
@@ -58,8 +65,8 @@ func (b Bug) compile(t testing.TB, packagePath string, arguments ...string) stri
 	return binary
 }
 
-// writeOverlay writes the edited files and their overlay description, whose path it returns.
-func (b Bug) writeOverlay(moduleRoot, outputDirectory string) (string, error) {
+// writeEditedFiles writes the edited files and their overlay description, whose path it returns.
+func (b Bug) writeEditedFiles(moduleRoot, outputDirectory string) (string, error) {
 	replacements := map[string]string{}
 	for index, edit := range b.Edits {
 		originalPath := filepath.Join(moduleRoot, edit.File)

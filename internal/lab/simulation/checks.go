@@ -22,6 +22,13 @@ const (
 	maxTimestampLead = 2 * time.Second
 )
 
+// checkInvariants follows every input of the Machine.
+func (p *process) checkInvariants() {
+	if err := p.machine.CheckInvariants(); err != nil {
+		p.world.failf("invariant", "%s: %v", p.ID, err)
+	}
+}
+
 // checkEntry runs before a store applies an entry, and records the entry if it is new.
 func (p *process) checkEntry(entry *stream.Entry) {
 	w := p.world

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"slices"
 	"testing"
 
 	"github.com/feeddb/feeddb/internal/lab/mutation"
@@ -79,6 +80,40 @@ var routingRuleBugs = []plantedBug{
 	{mutation.NewBug("fail over every op", "router/routing/write.go", "pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)", "pinned := map[uint64]bool{}"), "write order"},
 }
 
+// invariantBugs each corrupt the Machine's state.
+var invariantBugs = []plantedBug{
+	{mutation.NewBug("apply one stream in two pipelines", "replication/commit.go", " && s.getPreceding(pipelineID) == s.appended", ""), "invariant"},
+	{mutation.NewBug("keep the links of a removed replica", "replication/configure.go", "m.setLinks(replica, nil)", ""), "invariant"},
+	{mutation.NewBug("miss a confirmation", "replication/receive.go", "m.hasConfirmation = true", ""), "invariant"},
+}
+
+// invariantRuleBugs are further ones, which only -all-bugs plants.
+var invariantRuleBugs = []plantedBug{
+	{mutation.NewBug("date a status by its receipt", "replication/receive.go", "asOf: echo", "asOf: m.now"), "invariant"},
+	{mutation.NewBug("serve from an empty disk", "replication/proof.go", "replica.isInitialized && !isBehind", "!isBehind"), "invariant"},
+	{mutation.NewBug("truncate before a checkpoint", "replication/retention.go", "disposable := s.checkpointed", "disposable := s.committed"), "invariant"},
+	{mutation.Bug{Name: "drop a replica before its handoff", Edits: []mutation.Edit{
+		{File: "internal/replication/replicastate.go", Old: "hasTask := r.state == stateDropping", New: "hasTask := r.isRemoved()"},
+		{File: "internal/replication/commit.go", Old: "case replica.state == stateDropping:", New: "case replica.isRemoved():"},
+	}}, "invariant"},
+	{mutation.NewBug("never end a fetch", "replication/fetch.go", "stream.isFetching = false", "_ = stream"), "invariant"},
+	{mutation.NewBug("reclaim on an unlogged promise", "replication/reclaim.go", "promised := m.durableRejectBefore", "promised := m.rejectBefore"), "invariant"},
+}
+
+// skipInvariants lets a run continue until a bug breaks a guarantee, which shows that the guarantee's checker works.
+var skipInvariants = mutation.Edit{File: "internal/lab/simulation/checks.go", Old: "p.machine.CheckInvariants()", New: "error(nil)"}
+
+func TestPlantedBugsViolateInvariants(t *testing.T) {
+	checkPlantedBugs(t, "TestSeeds", invariantBugs, invariantRuleBugs)
+}
+
+// TestPlantedBugsApply also covers the bugs that only -all-bugs compiles.
+func TestPlantedBugsApply(t *testing.T) {
+	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, invariantBugs, invariantRuleBugs) {
+		bug.WriteOverlay(t)
+	}
+}
+
 func TestPlantedRoutingBugsAreCaught(t *testing.T) {
 	checkPlantedBugs(t, "TestRoutedSeeds", routingBugs, routingRuleBugs)
 }
@@ -94,6 +129,9 @@ func checkPlantedBugs(t *testing.T, testName string, bugs, optionalBugs []plante
 	}
 	for _, bug := range bugs {
 		t.Run(bug.Name, func(t *testing.T) {
+			if bug.guarantees != "invariant" {
+				bug.Edits = append(slices.Clone(bug.Edits), skipInvariants)
+			}
 			bug.ExpectSimulationFailure(t, "./internal/lab/simulation", testName, 5000, `seed \d+ at \S+ (`+bug.guarantees+`) violated`)
 		})
 	}

@@ -82,6 +82,7 @@ func (n *node) start() {
 		p.fail(err)
 		return
 	}
+	p.checkInvariants()
 	p.scheduleStep(w.drawDuration(replication.TickInterval), p.tick)
 	p.scheduleStep(w.drawDuration(maxCheckpointInterval), p.checkpoint)
 	p.scheduleStep(w.drawDuration(maxPackingInterval), p.updatePacks)
@@ -132,7 +133,9 @@ func (p *process) run(step func()) {
 	if p.process != p {
 		return
 	}
+	p.checkInvariants()
 	p.machine.Drain(p.getUptime(), p.performActions)
+	p.checkInvariants()
 	for pipeline := range replication.Pipeline(len(p.isPipelineBusy)) {
 		if !p.isPipelineBusy[pipeline] && p.machine.HasBatch(pipeline) {
 			p.isPipelineBusy[pipeline] = true
