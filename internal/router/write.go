@@ -14,9 +14,12 @@ const (
 	maxWriteBytes      = 256 << 20
 	batchOverheadBytes = 16 << 10
 	maxPacingDelay     = 5 * time.Second
+	// A batch stops waiting for the pacer minTimeToExpiry before its expiry. Behind a long queue every
+	// batch would otherwise use its share of the rate only to be refused by its origins.
+	minTimeToExpiry = 200 * time.Millisecond
 )
 
-var errWriteOverload = api.Errorf(api.CodeOverloaded, "the router's queue of writes exceeds %d MiB or %v", maxWriteBytes>>20, maxPacingDelay)
+var errWriteOverload = api.Errorf(api.CodeOverloaded, "the router's queue of writes exceeds %d MiB, %v or the time until this one's expiry", maxWriteBytes>>20, maxPacingDelay)
 
 // writeState is the reusable memory of one batch.
 type writeState struct {
@@ -63,35 +66,45 @@ func (o *writeOwner) DeliverOutcome(outcome routing.WriteOutcome) {
 
 var writeStates = sync.Pool{New: func() any { return new(writeState) }}
 
-// AdmitWrite reserves room for a batch with a body of bodyBytes, and waits for its turn.
-// After a success the caller must call EndWrite.
-func (r *Router) AdmitWrite(bodyBytes int, caller Caller) *api.Error {
-	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes && r.passPacer(bodyBytes, caller) {
+// AdmitWrite reserves room for a batch with a body of bodyBytes, and waits for its turn. expiresAt is
+// its request.Batch.ExpiresAt. After a success the caller must call EndWrite.
+func (r *Router) AdmitWrite(bodyBytes int, expiresAt int64, caller Caller) *api.Error {
+	if r.writeBytes.Add(int64(bodyBytes+batchOverheadBytes)) <= maxWriteBytes && r.passPacer(bodyBytes, expiresAt, caller) {
 		return nil
 	}
 	r.EndWrite(bodyBytes)
 	return errWriteOverload
 }
 
-func (r *Router) passPacer(bodyBytes int, caller Caller) (isAdmitted bool) {
+func (r *Router) passPacer(bodyBytes int, expiresAt int64, caller Caller) (isAdmitted bool) {
 	pacer := &r.tracker.WritePacer
 	isAdmitted = pacer.AdmitSmallWrite(bodyBytes) || r.CountWaitingWrites() == 0 && pacer.Admit(bodyBytes, time.Now()) == 0
 	if !isAdmitted {
 		r.waitingWriteCount.Add(1)
 		defer r.waitingWriteCount.Add(-1)
-		caller.Task.RunBlocking(func() { isAdmitted = r.waitForPacer(bodyBytes, caller.ReceivedAt) })
+		deadline := computePacingDeadline(caller.ReceivedAt, expiresAt, time.Now(), r.GetClusterTime())
+		caller.Task.RunBlocking(func() { isAdmitted = r.waitForPacer(bodyBytes, deadline) })
 	}
 	return isAdmitted
+}
+
+// computePacingDeadline returns when a batch stops waiting for the pacer. clusterTime is the cluster's time at now.
+func computePacingDeadline(receivedAt time.Time, expiresAt int64, now, clusterTime time.Time) time.Time {
+	timeLeft := receivedAt.Add(maxPacingDelay).Sub(now)
+	if millisToExpiry := expiresAt - clusterTime.UnixMilli(); expiresAt != 0 && millisToExpiry < (timeLeft+minTimeToExpiry).Milliseconds() {
+		timeLeft = time.Duration(max(millisToExpiry, 0))*time.Millisecond - minTimeToExpiry
+	}
+	return now.Add(timeLeft)
 }
 
 // CountWaitingWrites returns the number of batches that wait for their turn in AdmitWrite.
 func (r *Router) CountWaitingWrites() int { return int(r.waitingWriteCount.Load()) }
 
-// waitForPacer admits batches in the order of their arrival. It returns false from maxPacingDelay after receivedAt.
-func (r *Router) waitForPacer(bodyBytes int, receivedAt time.Time) bool {
-	r.pacerTurn <- struct{}{} // Every batch ahead of this one gives up earlier.
+// waitForPacer admits batches in the order of their arrival. It returns false from deadline on.
+func (r *Router) waitForPacer(bodyBytes int, deadline time.Time) bool {
+	r.pacerTurn <- struct{}{} // Every batch ahead of this one gives up within maxPacingDelay of its earlier arrival.
 	defer func() { <-r.pacerTurn }()
-	for now := time.Now(); now.Sub(receivedAt) < maxPacingDelay; now = time.Now() {
+	for now := time.Now(); now.Before(deadline); now = time.Now() {
 		delay := r.tracker.WritePacer.Admit(bodyBytes, now)
 		if delay == 0 {
 			return true

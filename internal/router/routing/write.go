@@ -242,7 +242,7 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time
 		index := opIndexes[position]
 		w.mayBeLogged[index] = w.mayBeLogged[index] || failure.Unknown
 		isSafe := w.ops[index].Commutes || !pinned[w.ops[index].Fingerprint]
-		mayResend := age < writeFailoverWindow && !isResendDue && isSafe && failure.Code.IsRetryable() && failure.Code != api.CodeResendRequired
+		mayResend := age < writeFailoverWindow && !isResendDue && isSafe && w.mayOtherOriginAccept(failure.Code)
 		mayBeHandover := failure.Code == api.CodeNotReady || failure.Unknown && isBounded
 		switch {
 		case mayResend && w.assignOp(index, parent, firstIndex):
@@ -252,6 +252,12 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time
 			w.recordFailure(index, failure.Code)
 		}
 	}
+}
+
+// mayOtherOriginAccept reports whether a failover can help an op that has failed with code.
+func (w *Write) mayOtherOriginAccept(code api.Code) bool {
+	hasExpired := code == api.CodeTimeout && w.batch.ExpiresAt != 0 && w.After().UnixMilli() >= w.batch.ExpiresAt
+	return code.IsRetryable() && code != api.CodeResendRequired && !hasExpired
 }
 
 // findPinnedEntities returns the entities whose ordered ops must not fail over, because one has an

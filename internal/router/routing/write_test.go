@@ -9,6 +9,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/server/request"
 )
@@ -194,6 +195,19 @@ func TestWritesThatWouldShareNoRoundDoNotWait(t *testing.T) {
 			if !sentAt.Equal(now) {
 				t.Fatalf("%s: the call to %s waits %v, expected 0", name, id, sentAt.Sub(now))
 			}
+		}
+	}
+}
+
+func TestExpiredBatchDoesNotFailOver(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	for expiry, expectedCallCount := range map[time.Time]int{m.now: 0, m.now.Add(ms): 1} {
+		var write Write
+		write.Begin(m.tracker, &request.Batch{ExpiresAt: expiry.UnixMilli(), Ops: []request.Op{{Commutes: true}}}, m.now)
+		write.Advance(m.now)
+		write.HandleReply(0, &storageapi.WriteReply{Timestamp: hlc.FromTime(m.now), Failures: failures{{Code: api.CodeTimeout}}}, m.now)
+		if calls, _, _ := write.Advance(m.now); len(calls) != expectedCallCount {
+			t.Errorf("an expiry %v after the origin's timestamp gives %d failovers, expected %d", expiry.Sub(m.now), len(calls), expectedCallCount)
 		}
 	}
 }

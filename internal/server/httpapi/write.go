@@ -23,9 +23,10 @@ func (s *Server) handleWrite(e exchange) *api.Error {
 	if err := s.Router.CheckClock(); err != nil {
 		return err
 	}
-	bodyBytes := len(e.PostBody())
+	bodyBytes, expires := len(e.PostBody()), e.Request.Header.Peek(api.HeaderExpires)
+	expiresAt, _ := request.ParseExpiry(expires) // Parse reports the error.
 	s.parkedWrites.recordArrival()
-	err := s.Router.AdmitWrite(bodyBytes, e.getCaller())
+	err := s.Router.AdmitWrite(bodyBytes, expiresAt, e.getCaller())
 	s.parkedWrites.wakeReleaser()
 	if err != nil {
 		return err
@@ -36,7 +37,7 @@ func (s *Server) handleWrite(e exchange) *api.Error {
 		defer writeParsers.Put(parser)
 	}
 	rules := request.WriteRules{Catalog: e.state.Catalog, Now: s.Router.GetClusterTime(), RetryWindow: s.Router.RetryWindow}
-	rules.Expires = e.Request.Header.Peek(api.HeaderExpires)
+	rules.Expires = expires
 	batch, invalidOps, err := parser.Parse(e.PostBody(), rules)
 	if len(invalidOps) > 0 {
 		e.writeFailures(describeInvalidOps(invalidOps))

@@ -96,8 +96,8 @@ func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp,
 	if !p.hasElements(ops, api.MaxBatchOps) {
 		return nil, nil, p.err
 	}
-	if err := p.readExpiry(); err != nil {
-		return nil, nil, err
+	if p.batch.ExpiresAt, p.err = ParseExpiry(rules.Expires); p.err != nil {
+		return nil, nil, p.err
 	}
 	var invalidOps []InvalidOp
 	for index, op := range ops.Elements {
@@ -130,16 +130,16 @@ func (p *WriteParser) listMalformedOp() []InvalidOp {
 	return []InvalidOp{{Index: index, Err: p.err}}
 }
 
-func (p *WriteParser) readExpiry() *api.Error {
-	if len(p.rules.Expires) == 0 {
-		return nil
+// ParseExpiry returns the Unix milliseconds of a value of api.HeaderExpires, or 0 if it is empty or invalid.
+func ParseExpiry(header []byte) (int64, *api.Error) {
+	if len(header) == 0 {
+		return 0, nil
 	}
-	expiresAt, err := strconv.ParseInt(string(p.rules.Expires), 10, 64)
+	expiresAt, err := strconv.ParseInt(string(header), 10, 64)
 	if err != nil || expiresAt <= 0 {
-		return api.Errorf(api.CodeInvalidValue, "the header %s is %.80q; expected a positive number of Unix milliseconds", api.HeaderExpires, p.rules.Expires)
+		return 0, api.Errorf(api.CodeInvalidValue, "the header %s is %.80q; expected a positive number of Unix milliseconds", api.HeaderExpires, header)
 	}
-	p.batch.ExpiresAt = expiresAt
-	return nil
+	return expiresAt, nil
 }
 
 // AppendToken appends the token of a timestamp: 16 hexadecimal digits, so tokens sort by time.
