@@ -150,3 +150,31 @@ func searchUnderConcurrentWrites(t *testing.T, maxSegmentEntities int, divisor *
 		}
 	}
 }
+
+func TestCounterFilterFindsEntitiesThatCrossItsInnerThresholds(t *testing.T) {
+	const entityCount, matchCount, writeCount = 10_000, 50, 40_000
+	f := newFixture(t, newTestSchema(), Options{ShardCount: 4})
+	putEntity := func(number int, views int64) {
+		f.index.Put(fmt.Append(nil, number), f.newValues(map[string]schema.Value{"views": schema.CounterValue(views)}))
+	}
+	f.index.BeginLoad()
+	for number := range entityCount {
+		putEntity(number, 10+1000*int64(number/matchCount))
+	}
+	f.index.FinishLoad()
+	var isFinished atomic.Bool
+	go func() {
+		defer isFinished.Store(true)
+		random := rand.New(rand.NewPCG(1, 1))
+		for range writeCount / 2 {
+			putEntity(random.IntN(matchCount), 10+random.Int64N(90))
+			putEntity(matchCount+random.IntN(entityCount-matchCount), pick[int64](random, -1, 9, 100, 5000))
+		}
+	}()
+	plan := &query.Plan{Profile: *f.collection.FindProfile("top"), Filters: []query.Condition{f.newRangeCondition("views", 10, 99)}}
+	for !isFinished.Load() {
+		if hits, err := searchIndex(f.index, plan, f.newScope(2*matchCount)); (err != nil || len(hits) != matchCount) && !t.Failed() {
+			t.Errorf("the search returned %d hits and error %v, expected %d hits", len(hits), err, matchCount)
+		}
+	}
+}

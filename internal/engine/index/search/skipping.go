@@ -19,6 +19,8 @@ const (
 	minRestartCandidates = 512
 	// skipsPerCandidate is the number of skipped entries of a head that cost about as much as one candidate.
 	skipsPerCandidate = 16
+	// maxProbedValues is the number of lists whose probes cost about as much as a row. The values of the best hits are the most frequent.
+	maxProbedValues = 32
 
 	fullValueBits = 6
 )
@@ -90,13 +92,15 @@ func (s *searcher) hasFullValue(proposed candidate) bool {
 // removeFullValues returns, in the memory of candidates, those that the caps of their values do not reject.
 // They are from target, by ascending rank. A few candidates cost less than the lookups, and are all returned.
 func (k *skipper) removeFullValues(candidates []candidate, target *ranking.Segment, top *topHits, timer *timer) []candidate {
+	probedCount := 0
 	for _, kept := range top.hits {
-		if len(candidates) <= len(top.hits)/8 {
+		if len(candidates) <= len(top.hits)/8 || probedCount == maxProbedValues {
 			break
 		}
 		if int(kept.row.valueRank) != top.valueHits {
 			continue
 		}
+		probedCount++
 		timer.chargeTime(lookupNanoseconds + len(candidates)*postingNanoseconds)
 		if term := target.FindTerm(entity.TermKey(top.valueField.ID, kept.row.tag.ValueKey)); term != nil {
 			list := target.List(term)
