@@ -61,6 +61,9 @@ func TestSearchesOfALargeSegmentEqualBruteForce(t *testing.T) {
 			plan.Filters = append(plan.Filters, g.newRangeCondition("created_at", cutoff.UnixMicro(), 1<<62))
 		}
 		hitCount += len(g.checkSearch(plan, g.newScope(pick(g.Rand, 3, 200))))
+		// The list of a source drives its cursor even if that of the query's word is shorter.
+		source := query.Source{Condition: query.Condition{Operator: query.OperatorText, Field: g.findField("caption")}, Text: []byte(words[1])}
+		g.checkSearch(&query.Plan{Profile: plan.Profile, Text: []byte(words[0]), Sources: []query.Source{source}}, g.newScope(200))
 	}
 	if hitCount < 100 {
 		t.Errorf("the searches had %d hits, expected at least 100", hitCount)
