@@ -56,40 +56,34 @@ done:
 	VZEROUPPER
 	RET
 
+// COMBINE applies operation to the R8 words at SI and BX, and stores the results at DI.
+#define COMBINE(operation) \
+	XORQ CX, CX; \
+loop: \
+	PREFETCHT0 AHEAD(SI)(CX*8); \
+	PREFETCHT0 AHEAD(BX)(CX*8); \
+	VMOVDQU (SI)(CX*8), Y0; \
+	operation (BX)(CX*8), Y0, Y0; \
+	VMOVDQU Y0, (DI)(CX*8); \
+	ADDQ $4, CX; \
+	CMPQ CX, R8; \
+	JLT  loop; \
+	VZEROUPPER
+
 TEXT ·intersectAVX2(SB), NOSPLIT, $0-32
 	MOVQ output+0(FP), DI
 	MOVQ left+8(FP), SI
 	MOVQ right+16(FP), BX
 	MOVQ count+24(FP), R8
-	XORQ CX, CX
-
-loop:
-	PREFETCHT0 AHEAD(SI)(CX*8)
-	PREFETCHT0 AHEAD(BX)(CX*8)
-	VMOVDQU (SI)(CX*8), Y0
-	VPAND (BX)(CX*8), Y0, Y0
-	VMOVDQU Y0, (DI)(CX*8)
-	ADDQ $4, CX
-	CMPQ CX, R8
-	JLT  loop
-	VZEROUPPER
+	COMBINE(VPAND)
 	RET
 
 TEXT ·uniteAVX2(SB), NOSPLIT, $0-24
 	MOVQ words+0(FP), DI
-	MOVQ added+8(FP), SI
+	MOVQ DI, SI
+	MOVQ added+8(FP), BX
 	MOVQ count+16(FP), R8
-	XORQ CX, CX
-
-loop:
-	PREFETCHT0 AHEAD(SI)(CX*8)
-	VMOVDQU (SI)(CX*8), Y0
-	VPOR (DI)(CX*8), Y0, Y0
-	VMOVDQU Y0, (DI)(CX*8)
-	ADDQ $4, CX
-	CMPQ CX, R8
-	JLT  loop
-	VZEROUPPER
+	COMBINE(VPOR)
 	RET
 
 TEXT ·findNonzeroWordsAVX2(SB), NOSPLIT, $0-16
