@@ -1,8 +1,11 @@
 package meta
 
 import (
+	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,6 +84,26 @@ func TestClusterOfAnEarlierVersionWithoutCollectionsGetsAnIDOnce(t *testing.T) {
 	if id := c.services["a-router"].Cache().Current().Catalog.ComputeClusterID(); id != migratedID {
 		t.Errorf("the first collection changed the id from %s to %s", migratedID, id)
 	}
+}
+
+func TestLeaderLogsTheMachinesThatTheCreationAwaits(t *testing.T) {
+	c := newTestCluster(t)
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	assertion.RequireNoError(t, err)
+	defer logFile.Close()
+	c.logger = slog.New(slog.NewTextHandler(logFile, nil))
+	for _, region := range []string{"a", "b", "c"} {
+		c.nodes = append(c.nodes, shardmap.Node{ID: shardmap.NodeID(region + "-storage"), Region: region, Machine: "second", Roles: []shardmap.Role{shardmap.RoleStorage}})
+	}
+	for _, id := range selectVoters(c.nodes) {
+		c.startNode(id)
+	}
+	c.waitUntil("the leader logs the awaited nodes", func() bool {
+		content, _ := os.ReadFile(logFile.Name())
+		return strings.Contains(string(content), `awaited_nodes="[a-storage b-storage c-storage]"`)
+	})
+	c.startNode("b-storage")
+	c.waitForClusterID()
 }
 
 func TestFoundersOnEmptyDisksCreateNoSecondCluster(t *testing.T) {

@@ -34,6 +34,8 @@ type driver struct {
 	lastFailure time.Time
 	// initialState is proposed, as version 1, by a leader that knows no State.
 	initialState *State
+	// creationWarningAt is when mayCreateCluster next logs the machines that it waits for.
+	creationWarningAt time.Time
 	// committed is the newest State that the voter has reported. It can be ahead of the Cache.
 	committed *encodedState
 	leaderState

@@ -178,7 +178,7 @@ func (d *driver) proposeBatch() bool {
 	if !d.status.Load().CanPropose || (base.State != nil && len(d.queued) == 0) {
 		return false
 	}
-	if base.State == nil && !d.service.mayCreateCluster() {
+	if base.State == nil && !d.mayCreateCluster() {
 		return false
 	}
 	next := *d.initialState

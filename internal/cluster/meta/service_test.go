@@ -3,6 +3,7 @@ package meta
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -26,6 +27,7 @@ type testCluster struct {
 	refusals  chan error // Receives the calls of Options.OnOtherCluster.
 
 	deploymentID string
+	logger       *slog.Logger
 }
 
 func startTestCluster(t *testing.T) *testCluster {
@@ -76,7 +78,7 @@ func (c *testCluster) startNode(id shardmap.NodeID) {
 	}})
 	assertion.RequireNoError(c.t, err)
 	c.addresses.Store(id, network.Address())
-	c.services[id], err = Start(Options{Self: self, Cache: cache, Transport: network, ShardCount: 8, OnOtherCluster: func(err error) { c.refusals <- err }})
+	c.services[id], err = Start(Options{Self: self, Cache: cache, Transport: network, ShardCount: 8, Logger: c.logger, OnOtherCluster: func(err error) { c.refusals <- err }})
 	assertion.RequireNoError(c.t, err)
 	network.Start()
 }
