@@ -108,6 +108,14 @@ func TestChartPassesLintAndRefusesBadValues(t *testing.T) {
 	}
 }
 
+func TestChartTakesAFractionOfCoresFromTheCommandLine(t *testing.T) {
+	requirePrograms(t, "helm")
+	output := newShell(t).requireScript(t, "helm template a packaging/helm/feeddb --set image.repository=feeddb,region=a,'storage.nodes={a-1}',storage.cores=2.5", "")
+	if !strings.Contains(output, `cpu: "2.5"`) || !strings.Contains(output, `value: "3/1"`) {
+		t.Errorf("expected a request of 2.5 cores and a share of 3 in:\n%s", output)
+	}
+}
+
 func TestCommandsOfTheManual(t *testing.T) {
 	requirePrograms(t, "helm", "kubectl", "kube-apiserver", "etcd")
 	page, err := os.ReadFile("../../docs/kubernetes.md")
