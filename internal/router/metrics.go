@@ -114,11 +114,13 @@ func registerTierGauges(registry prometheus.Registerer, top *topTier) {
 // RecordRefusal counts a response with the code api.CodeOverloaded.
 func (r *Router) RecordRefusal() { r.metrics.refusedRequests.Add(1) }
 
-func (m *metrics) recordCall(purpose routing.Purpose, kind readKind) {
-	m.byKind[kind].calls.Add(1)
-	m.calls.Add(1)
-	if purpose != routing.PurposePrimary {
-		m.callsByPurpose[purpose].Add(1)
+func (m *metrics) recordCalls(calls []routing.Call, kind readKind) {
+	m.byKind[kind].calls.Add(uint64(len(calls)))
+	m.calls.Add(uint64(len(calls)))
+	for index := range calls {
+		if purpose := calls[index].Purpose; purpose != routing.PurposePrimary {
+			m.callsByPurpose[purpose].Add(1)
+		}
 	}
 }
 

@@ -35,10 +35,14 @@ const largeReplyBytes = 1 << 20
 var readCalls sync.Pool
 
 func (a *Answer) sendCalls(calls []routing.Call) {
-	if len(calls) > 0 && a.query != nil {
+	if len(calls) == 0 {
+		return
+	}
+	if a.query != nil {
 		a.lists.partitionLists(a.gather.ViewerLists(), &a.query.Plan, calls, a.gather.ShardCount)
 	}
 	a.mailbox.expect(len(calls))
+	a.router.metrics.recordCalls(calls, a.getKind())
 	for index := range calls {
 		a.sendCall(&calls[index], index)
 	}
@@ -53,8 +57,7 @@ func (a *Answer) sendCall(planned *routing.Call, roundIndex int) {
 	call.Call, call.router, call.mailbox, call.generation = *planned, a.router, &a.mailbox, a.mailbox.generation
 	timeLeft := a.gather.Deadline().Sub(planned.SentAt)
 	method := a.encodeCall(planned, roundIndex, timeLeft)
-	a.router.metrics.recordCall(planned.Purpose, a.getKind())
-	a.router.Transport.Go(planned.Peer.ID, transport.SelectQueryLane(planned.Lane), method, a.encoded, timeLeft+routing.MaxReplyDelay, call.done)
+	a.router.Transport.GoAt(planned.SentAt, planned.Peer.ID, transport.SelectQueryLane(planned.Lane), method, a.encoded, timeLeft+routing.MaxReplyDelay, call.done)
 }
 
 func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Duration) transport.Method {

@@ -38,6 +38,16 @@ func (s *Set) Contains(id ID) bool { return s[id/64]&(1<<(id%64)) != 0 }
 // IsEmpty reports whether the set has no shard.
 func (s Set) IsEmpty() bool { return s == Set{} }
 
+// Overlaps reports whether a shard is in both s and other.
+func (s *Set) Overlaps(other *Set) bool {
+	for index := range s {
+		if s[index]&other[index] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Len returns the number of shards in the set.
 func (s Set) Len() (count int) {
 	for _, word := range s {

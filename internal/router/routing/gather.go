@@ -222,7 +222,7 @@ func (g *Gather) advanceSearch(now, deadline time.Time) (wakeAt time.Time, isWai
 
 func (g *Gather) hasPendingAttempt(shards shard.Set) bool {
 	for index := range g.attempts {
-		if attempt := &g.attempts[index]; attempt.isPending && !attempt.Shards.Intersect(shards).IsEmpty() {
+		if attempt := &g.attempts[index]; attempt.isPending && attempt.Shards.Overlaps(&shards) {
 			return true
 		}
 	}

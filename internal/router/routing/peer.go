@@ -190,6 +190,8 @@ type region struct {
 	isHome bool
 	peers  []*Peer
 	relays []*Peer
+	// peersByShard spares a lookup a pass over all peers. It is nil if there are none.
+	peersByShard [][]*Peer
 	// roundTrip is the minimum of the recent samples, so it excludes queueing.
 	// It is 0 for the home region, and positive for any other.
 	roundTrip time.Duration
@@ -201,6 +203,16 @@ func newRegion(name string, isHome bool) *region {
 		return &region{name: name, isHome: true}
 	}
 	return &region{name: name, roundTrip: time.Millisecond}
+}
+
+func (r *region) addPeer(peer *Peer, shardCount int) {
+	if r.peersByShard == nil {
+		r.peersByShard = make([][]*Peer, shardCount)
+	}
+	r.peers = append(r.peers, peer)
+	for id := range peer.assigned.All() {
+		r.peersByShard[id] = append(r.peersByShard[id], peer)
+	}
 }
 
 func (r *region) recordRoundTrip(sample time.Duration) {

@@ -206,7 +206,7 @@ search:
 			s.tracker.raisedLimitUntil = s.now.Add(raisedLimitTime)
 		}
 		for _, region := range regions {
-			for _, peer := range region.peers {
+			for _, peer := range s.listCandidates(region) {
 				peer = peer.rotateCopy(s.copyRandom)
 				offered := s.getOfferedShards(peer, tier)
 				if offered == nil {
@@ -224,6 +224,14 @@ search:
 	}
 	s.sendAttempts(firstIndex, how)
 	return shards
+}
+
+// listCandidates returns the peers of region that may hold a shard that is being assigned.
+func (s *scheduler) listCandidates(region *region) []*Peer {
+	if s.isLookup && s.isListsOnly && region.peersByShard != nil {
+		return region.peersByShard[s.ViewerShard]
+	}
+	return region.peers
 }
 
 // orderRegions appends the regions that can answer in time, by distance. While load is rerouted, the
@@ -298,7 +306,7 @@ func (s *scheduler) isUnlikelyToReply(peer *Peer) bool {
 
 // removeAsked returns shards without those that peer has failed to deliver or, unless mayRepeat is set, still owes.
 func (s *scheduler) removeAsked(shards shard.Set, peer *Peer, mayRepeat bool) shard.Set {
-	if shards.IsEmpty() {
+	if s.priorCount == 0 || shards.IsEmpty() {
 		return shards
 	}
 	for index := range s.attempts[:s.priorCount] {
@@ -321,7 +329,9 @@ func (s *scheduler) addShards(firstIndex int, peer *Peer, shards shard.Set, mayE
 			return
 		}
 	}
-	s.attempts = append(s.attempts, attempt{Call: Call{Peer: peer, Shards: shards, RoundTrip: peer.region.roundTrip}})
+	s.attempts = append(s.attempts, attempt{})
+	added := &s.attempts[len(s.attempts)-1] // Filling it in place saves copying a kilobyte.
+	added.Peer, added.Shards, added.RoundTrip = peer, shards, peer.region.roundTrip
 }
 
 // sendAttempts moves the unsent attempts, from firstIndex on, to the outbox. It drops those that
@@ -344,10 +354,13 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		if s.isLookup && (how.purpose != PurposeHedge || !s.tracker.hedging.isOverdrawn()) {
 			s.relayLookup(&unsent[index].Call)
 		}
-		s.attempts = append(s.attempts, unsent[index])
+		s.attempts = s.attempts[:len(s.attempts)+1]
 		attempt := &s.attempts[len(s.attempts)-1]
+		if attempt != &unsent[index] {
+			*attempt = unsent[index]
+		}
 		attempt.Index, attempt.IsLookup, attempt.Purpose, attempt.SentAt = len(s.attempts)-1, s.isLookup, how.purpose, s.now
-		if how.purpose != PurposeHedge && !attempt.Shards.Intersect(s.unproven).IsEmpty() {
+		if how.purpose != PurposeHedge && attempt.Shards.Overlaps(&s.unproven) {
 			attempt.Purpose = PurposeRefetch
 		}
 		attempt.isPending, attempt.hedgeDepth, attempt.Limit = true, how.hedgeDepth, s.chooseLimit(&attempt.Call)

@@ -96,7 +96,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, region := range t.regions {
-		region.peers = nil
+		region.peers, region.peersByShard = nil, nil
 	}
 	var peers []*Peer
 	copiesBySource := map[shardmap.NodeID][]*Peer{}
@@ -110,7 +110,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		peer.assign(assigned)
 		peer.isReader = node.Source != ""
 		peer.region = t.ensureRegion(node.Region)
-		peer.region.peers = append(peer.region.peers, peer)
+		peer.region.addPeer(peer, len(shardMap.Shards))
 		peers = append(peers, peer)
 		source := cmp.Or(node.Source, node.ID)
 		copiesBySource[source] = append(copiesBySource[source], peer)

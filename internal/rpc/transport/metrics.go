@@ -20,7 +20,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			return prometheus.CounterOpts{Name: "feeddb_transport_" + name, Help: help, ConstLabels: prometheus.Labels{"class": class.String()}}
 		}
 		result.classes[class] = classMetrics{
-			frames:      factory.NewCounter(describe("sent_frames_total", "Frames queued for other nodes.")),
+			frames:      factory.NewCounter(describe("sent_frames_total", "Frames sent to other nodes.")),
 			writes:      factory.NewCounter(describe("socket_writes_total", "Socket writes, each of one or more frames.")),
 			bytes:       factory.NewCounter(describe("sent_bytes_total", "Bytes written to other nodes, before encryption.")),
 			overflows:   factory.NewCounter(describe("queue_overflows_total", "Frames refused because a connection's queue was full.")),

@@ -24,6 +24,7 @@ type batch struct {
 	data []byte
 	// due is the readClock time before which an injected delay holds the batch.
 	due          time.Duration
+	frameCount   int
 	isLargeReply bool
 	onSent       func()
 }
@@ -60,12 +61,12 @@ func (s *sender) enqueueFrame(outgoing frame) error {
 	wasEmpty := len(s.batches) == 0
 	last := s.appendFrame(&outgoing, s.scheduleFrame())
 	s.queuedBytes += outgoing.size()
+	last.frameCount++
 	if isLargeReply {
 		last.isLargeReply = true
 		s.largeReplyBytes += outgoing.size()
 	}
 	s.mutex.Unlock()
-	s.metrics.frames.Inc()
 	if wasEmpty && !s.isDeferred.Load() {
 		s.session.writerTask.Wake()
 	}
@@ -163,6 +164,7 @@ func (s *sender) writeDueBatches(ctx context.Context) (dueTime time.Time, err er
 		if taken.data == nil {
 			break
 		}
+		s.metrics.frames.Add(float64(taken.frameCount))
 		err = s.writeBatch(ctx, taken.data)
 		if taken.onSent != nil {
 			taken.onSent()
