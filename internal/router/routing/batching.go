@@ -2,7 +2,10 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
 
 // A socket write that wakes a node costs both ends more than the rest of a call, because the node's processor caches are cold.
@@ -27,13 +30,25 @@ const (
 
 // batcher decides when reads call the nodes of the home region. Its fields are guarded by Tracker.mutex.
 type batcher struct {
-	fanOut     int       // The storage nodes of the home region.
-	sendAt     time.Time // Of the latest batch.
+	fanOut     int           // The storage nodes of the home region.
+	phase      time.Duration // It differs between regions, whose nodes then do not wake together if they share machines.
+	sendAt     time.Time     // Of the latest batch.
 	lastReadAt time.Time
 	// Moving averages over the reads.
 	readSpacing  time.Duration
 	callShare    float64 // The share of the nodes that a read calls.
 	overlapShare float64
+}
+
+// choosePhase spreads the regions of shardMap over maxBatchInterval.
+func choosePhase(shardMap *shardmap.Map, homeRegion string) time.Duration {
+	regions := []string{homeRegion}
+	for _, node := range shardMap.Nodes {
+		regions = append(regions, node.Region)
+	}
+	slices.Sort(regions)
+	regions = slices.Compact(regions)
+	return maxBatchInterval * time.Duration(slices.Index(regions, homeRegion)) / time.Duration(len(regions))
 }
 
 func (b *batcher) recordRead(now time.Time, callShare float64, overlaps bool) {
@@ -66,7 +81,7 @@ func (b *batcher) joinBatch(now, latest time.Time) time.Time {
 		if interval == 0 {
 			return now
 		}
-		b.sendAt = now.Add(interval - time.Duration(now.UnixNano())%interval)
+		b.sendAt = now.Add(interval - (time.Duration(now.UnixNano())+b.phase)%interval)
 	}
 	if b.sendAt.After(latest) {
 		return now

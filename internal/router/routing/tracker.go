@@ -121,7 +121,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 			t.replicas[id] = append(t.replicas[id], peer)
 		}
 	}
-	t.batcher.fanOut = 0
+	t.batcher.fanOut, t.batcher.phase = 0, choosePhase(shardMap, t.homeRegion)
 	for _, copies := range copiesBySource {
 		if copies[0].region.isHome {
 			t.batcher.fanOut++
