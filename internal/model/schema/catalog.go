@@ -84,13 +84,18 @@ func (p *RankProfile) Score(weightedSum float64, unixMicros int64) (score float6
 		score = math.Log2(1 + min(weightedSum, math.MaxFloat64))
 	}
 	if p.HalfLife > 0 {
-		unixMillis := unixMicros / 1000
-		if unixMicros%1000 < 0 {
-			unixMillis--
-		}
-		score += float64(unixMillis) / (float64(p.HalfLife) / float64(time.Millisecond))
+		score += p.ComputeTimeTerm(unixMicros)
 	}
 	return score
+}
+
+// ComputeTimeTerm returns the part of Score that depends on the time field. HalfLife must be positive.
+func (p *RankProfile) ComputeTimeTerm(unixMicros int64) float64 {
+	unixMillis := unixMicros / 1000
+	if unixMicros%1000 < 0 {
+		unixMillis--
+	}
+	return float64(unixMillis) / (float64(p.HalfLife) / float64(time.Millisecond))
 }
 
 // HasDivisor reports whether the profile is a rate.

@@ -58,8 +58,6 @@ func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequ
 	if isRowCurrent {
 		c.appendTerms()
 		c.appendTemplate(&values)
-		entry.Sum = c.Ranking.Sum(c.row.Words)
-		entry.BaseScore = c.Ranking.Score(entry.Sum, &c.row)
 	} else {
 		c.terms.appendList(UnknownTerm)
 	}

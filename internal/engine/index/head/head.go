@@ -60,11 +60,9 @@ type Origin struct {
 
 // Entry is an entity in a run.
 type Entry struct {
-	Bound float64 // Of the base score, while the entry is current.
-	// BaseScore is the base score of the Copy at the weighted sum Sum. It saves a logarithm while the row has that sum.
-	Sum, BaseScore float64
-	Slot           entity.Slot
-	copyOffset     uint32
+	Bound      float64 // Of the base score, while the entry is current.
+	Slot       entity.Slot
+	copyOffset uint32
 }
 
 // StepLength is the number of entries for which Run.Bound has one value.

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/simd"
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -90,12 +91,31 @@ func computeFiniteLog2(positive float64) float64 { return math.Log2(min(positive
 
 // Score returns the base score that a row has with sum.
 func (s *Scorer) Score(sum float64, row *entity.Row) float64 {
-	unixMicros := int64(0)
-	if s.Profile.HalfLife > 0 {
-		unixMicros = s.fields[s.Profile.TimeField].ScoreTime(row)
-	}
 	if s.isLogarithmic {
-		return sum + s.Profile.Score(0, unixMicros)
+		return sum + s.ComputeTimeTerm(row)
 	}
-	return s.Profile.Score(sum, unixMicros)
+	return s.Profile.Score(sum, 0) + s.ComputeTimeTerm(row)
+}
+
+// ReplaceWithSumTerms replaces each result of Sum with the value that Score adds to the time term.
+// It may overwrite the spare capacity of sums.
+func (s *Scorer) ReplaceWithSumTerms(sums []float64) {
+	if s.isLogarithmic {
+		return
+	}
+	for index, sum := range sums {
+		sums[index] = 1 + sum
+		if sum > math.MaxFloat64 {
+			sums[index] = math.MaxFloat64
+		}
+	}
+	simd.ReplaceWithLog2(sums)
+}
+
+// ComputeTimeTerm returns the part of a row's base score that does not depend on its sum.
+func (s *Scorer) ComputeTimeTerm(row *entity.Row) float64 {
+	if s.Profile.HalfLife <= 0 {
+		return 0
+	}
+	return s.Profile.ComputeTimeTerm(s.fields[s.Profile.TimeField].ScoreTime(row))
 }

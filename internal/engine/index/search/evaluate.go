@@ -28,13 +28,12 @@ const (
 // scoredRow is a copy of a row that passes the filters on fixed-width fields.
 type scoredRow struct {
 	entity.Row
-	template  entity.Template // Nil unless the head has a valid copy of the entity.
-	baseScore float64
-	slot      entity.Slot
-	pending   checks
-	// If template is set: the exact boost, and the weighted sum at which the head gave baseScore.
-	boost, knownSum float64
-	wordMemory      [5]uint64 // Holds a short Words, so that the row is contiguous.
+	template   entity.Template // Nil unless the head has a valid copy of the entity.
+	baseScore  float64
+	slot       entity.Slot
+	pending    checks
+	boost      float64   // An upper bound until evaluateRows, unless template is set.
+	wordMemory [5]uint64 // Holds a short Words, so that the row is contiguous.
 	// For a composed plan. valueRank is 1 for the first hit of a group with its value, and 0 if that has no cap.
 	tag                       query.HitTag
 	sourcePosition, valueRank uint16
@@ -77,20 +76,32 @@ func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
 	return row
 }
 
-// keepRow adds the result of readMatchingRow to the batch if it can reach the result with boost.
-func (s *searcher) keepRow(row *scoredRow, boost float64, pending checks) {
-	if sum := s.scorer.Sum(row.Words); row.template == nil || sum != row.knownSum {
-		row.baseScore = s.scorer.Score(sum, &row.Row)
+// keepRow adds the result of readMatchingRow to the batch. Its boost is at most maxBoost.
+func (s *searcher) keepRow(row *scoredRow, maxBoost float64, pending checks) {
+	row.boost, row.pending, s.sums[s.rowCount] = maxBoost, pending, s.scorer.Sum(row.Words)
+	s.rowCount++
+}
+
+// scoreRows sets the base scores of the batch, and returns its rows that can reach the result.
+func (s *searcher) scoreRows() []*scoredRow {
+	sums, count := s.sums[:s.rowCount], 0
+	s.scorer.ReplaceWithSumTerms(sums)
+	for index, sumTerm := range sums {
+		row := s.rows[index]
+		row.baseScore = sumTerm + s.scorer.ComputeTimeTerm(&row.Row)
+		if row.baseScore+row.boost >= s.top.threshold {
+			if count < index {
+				s.rows[count], s.rows[index] = row, s.rows[count]
+			}
+			count++
+		}
 	}
-	row.pending = pending
-	if row.baseScore+boost >= s.top.threshold {
-		s.rowCount++
-	}
+	return s.rows[:count]
 }
 
 // evaluateRows empties the batch, and adds the rows that belong there to the result.
 func (s *searcher) evaluateRows() {
-	rows := s.rows[:s.rowCount]
+	rows := s.scoreRows()
 	for _, row := range rows {
 		if row.template == nil || row.pending != 0 {
 			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/engine/index/simd"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -15,16 +16,14 @@ type exclusionSet struct {
 	lists                 []query.KeyList
 	keyCount, lookupCount int
 	hasMetOtherShard      bool // A row of the search was outside the scope.
-	// table is a linear-probing hash set of the lists' keys in shards, indexed by a key's top bits. It is
-	// built once binary searches have cost about as much as building it does.
-	table  []uint64
-	shift  uint
-	buffer []uint64
+	// sets is empty, or has an element for each list. It is built once binary searches have cost about as much as building it does.
+	sets     []simd.KeySet
+	isListed []bool
 }
 
 func (s *searcher) prepareExclusions() {
 	e := &s.exclusions
-	*e = exclusionSet{shards: &s.scope.Shards, shardCount: s.store.ShardCount, lists: e.lists[:0], table: e.table[:0], buffer: e.buffer}
+	*e = exclusionSet{shards: &s.scope.Shards, shardCount: s.store.ShardCount, lists: e.lists[:0], sets: e.sets[:0], isListed: e.isListed}
 	e.addList(s.plan.ExcludedIDs)
 	for _, list := range s.plan.ExcludedLists {
 		e.addList(s.scope.ViewerList(list))
@@ -45,54 +44,14 @@ func (e *exclusionSet) isExcluded(idKey uint64) bool {
 	return !e.isInScope(idKey) || slices.ContainsFunc(e.lists, func(list query.KeyList) bool { return list.Contains(idKey) })
 }
 
-// expectLookups builds the table if it is worth that with count further lookups.
+// expectLookups builds the sets if they are worth that with count further lookups.
 func (e *exclusionSet) expectLookups(count int) {
 	e.lookupCount += count
-	if len(e.table) == 0 && e.keyCount > 0 && 32*e.lookupCount >= e.keyCount {
-		e.buildTable()
-	}
-}
-
-func (e *exclusionSet) buildTable() {
-	e.buffer = slices.Grow(e.buffer[:0], e.keyCount)
-	keys, count := e.buffer[:e.keyCount], 0
-	shards, mask := e.shards, uint64(e.shardCount-1)
-	if e.shardCount&(e.shardCount-1) != 0 { // A division for each key would cost more than a larger table.
-		shards, mask = &firstShard, 0
-	}
-	for _, list := range e.lists {
-		count += copyKeysOfShards(keys[count:], list.Elements(), shards, mask)
-	}
-	sizeBits := bits.Len(uint(max(min(4*count, 2048), 2*count, 1)))
-	e.table, e.shift = slices.Grow(e.table, 1<<sizeBits)[:1<<sizeBits], uint(64-sizeBits)
-	clear(e.table)
-	insertKeys(e.table, e.shift, keys[:count])
-}
-
-var firstShard = shard.SetOf(0)
-
-// copyKeysOfShards copies the keys whose bits in mask are in shards, and returns their number.
-// Like the other short loops of this package, it is a function of its own so that its variables fit in registers.
-//
-//go:noinline
-func copyKeysOfShards(destination []uint64, keys []query.EncodedKey, shards *shard.Set, mask uint64) (count int) {
-	mask %= shard.MaxCount
-	for index := range keys {
-		key := keys[index].Decode()
-		destination[count] = key
-		count += int(shards[key&mask/64] >> (key & mask % 64) & 1)
-	}
-	return count
-}
-
-//go:noinline
-func insertKeys(table []uint64, shift uint, keys []uint64) {
-	for _, key := range keys {
-		position := key >> (shift % 64)
-		for table[position] != 0 && table[position] != key {
-			position = (position + 1) & uint64(len(table)-1)
+	if len(e.sets) == 0 && 32*e.lookupCount >= e.keyCount {
+		e.sets = slices.Grow(e.sets, len(e.lists))[:len(e.lists)]
+		for index, list := range e.lists {
+			e.sets[index].Reset(list)
 		}
-		table[position] = key
 	}
 }
 
@@ -100,33 +59,33 @@ func insertKeys(table []uint64, shift uint, keys []uint64) {
 // It overwrites idKeys, and assumes that they are in the scope's shards unless checksShards is set.
 func removeExcluded[T any](e *exclusionSet, items []T, idKeys []uint64, checksShards bool) []T {
 	e.expectLookups(len(idKeys))
-	usesTable := len(e.table) > 0
-	if checksShards || (!usesTable && e.keyCount > 0) {
+	usesSets := len(e.sets) > 0
+	if checksShards || (!usesSets && e.keyCount > 0) {
 		count := 0
 		for index, idKey := range idKeys {
 			items[count], idKeys[count] = items[index], idKey
-			count += toInt(e.isInScope(idKey)) & toInt(usesTable || !e.isExcluded(idKey))
+			count += toInt(e.isInScope(idKey)) & toInt(usesSets || !e.isExcluded(idKey))
 		}
 		e.lookupCount += 8 * (len(items) - count) // A search that meets excluded ids usually meets many more.
 		items, idKeys = items[:count], idKeys[:count]
 	}
-	if !usesTable {
+	if !usesSets {
 		return items
 	}
-	return items[:removeListed(e.table, e.shift, items, idKeys)]
+	e.isListed = append(e.isListed[:0], make([]bool, len(idKeys))...)
+	for index := range e.sets {
+		e.sets[index].MarkMembers(e.isListed, idKeys)
+	}
+	return items[:removeListed(items, e.isListed)]
 }
 
+// Like the other short loops of this package, removeListed is a function of its own so that its variables fit in registers.
+//
 //go:noinline
-func removeListed[T any](table []uint64, shift uint, items []T, idKeys []uint64) (count int) {
-	items = items[:len(idKeys)]
-	for index, idKey := range idKeys {
-		position := idKey >> (shift % 64)
-		stored := table[position]
-		for ; min(stored, stored^idKey) != 0; stored = table[position] { // One branch, which is rarely taken.
-			position = (position + 1) & uint64(len(table)-1)
-		}
-		items[count] = items[index]
-		count += toInt(stored == 0)
+func removeListed[T any](items []T, isListed []bool) (count int) {
+	for index, item := range items[:len(isListed)] {
+		items[count] = item
+		count += toInt(!isListed[index])
 	}
 	return count
 }

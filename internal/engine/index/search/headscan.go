@@ -228,7 +228,6 @@ func (s *searcher) readHeadCandidate(run *head.Run, match headMatch) *scoredRow 
 		if s.isComposed {
 			s.copyHeadBoost(row, run, match.index())
 		}
-		row.knownSum, row.baseScore = entry.Sum, entry.BaseScore
 		s.keepRow(row, row.boost, s.headPending)
 	case sequence > values.Sequence:
 		s.keepOutdatedRow(row, sequence)

@@ -54,6 +54,7 @@ type searcher struct {
 	slots    []entity.Slot
 	rowCount int
 	rows     [maxBatchLength]*scoredRow // From rowCount on, nil or reusable.
+	sums     [maxBatchLength]float64    // Of rows.
 	rowPool  pool[scoredRow]
 
 	sources sourceSet

@@ -33,3 +33,11 @@ func addWeightAVX512(sums *uint8, words *uint64, wordCount int, weight uint8)
 
 //go:noescape
 func keepAtLeastAVX512(words *uint64, sums *uint8, wordCount int, minimum uint8)
+
+//go:noescape
+func log2AVX2(values *float64, count int)
+
+// markMembersAVX2 takes any positive count.
+//
+//go:noescape
+func markMembersAVX2(isMember *bool, keys *uint64, count int, list *byte, starts *uint32, shift uint, lastStart uint32)

@@ -24,3 +24,7 @@ func keepAtLeastAVX2(*uint64, *uint8, int, uint8) { panic(unsupportedMessage) }
 func addWeightAVX512(*uint8, *uint64, int, uint8) { panic(unsupportedMessage) }
 
 func keepAtLeastAVX512(*uint64, *uint8, int, uint8) { panic(unsupportedMessage) }
+
+func log2AVX2(*float64, int) { panic(unsupportedMessage) }
+
+func markMembersAVX2(*bool, *uint64, int, *byte, *uint32, uint, uint32) { panic(unsupportedMessage) }

@@ -1,0 +1,31 @@
+#include "textflag.h"
+
+TEXT ·markMembersAVX2(SB), NOSPLIT, $0-52
+	MOVQ isMember+0(FP), DI
+	MOVQ keys+8(FP), SI
+	MOVQ count+16(FP), R8
+	MOVQ list+24(FP), R9
+	MOVQ starts+32(FP), R10
+	MOVQ shift+40(FP), CX
+	MOVL lastStart+48(FP), R11
+	XORQ DX, DX
+
+loop:
+	MOVQ (SI)(DX*8), AX
+	VPBROADCASTQ (SI)(DX*8), Y0
+	SHRQ CX, AX
+	MOVL (R10)(AX*4), AX
+	CMPL AX, R11
+	CMOVLHI R11, AX
+	VPCMPEQQ (R9)(AX*8), Y0, Y1
+	VPCMPEQQ 32(R9)(AX*8), Y0, Y2
+	VPOR Y1, Y2, Y1
+	XORL BX, BX
+	VPTEST Y1, Y1
+	SETNE BX
+	ORB BX, (DI)(DX*1)
+	INCQ DX
+	CMPQ DX, R8
+	JLT  loop
+	VZEROUPPER
+	RET
