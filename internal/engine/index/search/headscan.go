@@ -114,6 +114,7 @@ func (s *searcher) scanRun(cursor *cursor) {
 	}
 	if depth > scan.topDepth && 8*scan.matchCount >= scan.topDepth { // Most cache lines have a match.
 		prefetch.Slice(run.IDKeys[scan.topDepth:depth])
+		prefetch.Slice(run.Entries[scan.topDepth:depth])
 	}
 	cutoff := s.lowerCutoff(scan, depth)
 	s.findMatches(scan, cutoff)
