@@ -26,6 +26,11 @@ Two other designs were rejected without being built:
 
 One `statfs` for each fetch, and the dropped replies. If a third replica is away, the log cannot be truncated: the node then keeps running with stale shards until that replica returns or is removed.
 
+## What remains
+
+On a real file system of 200 MiB, with 1,000 entities of 5 KB that were each overwritten 100 times, a node caught up in 6 s if the ops had no `op_id`.
+With op ids, which the clients always send, the overwritten values are kept, and each peer's store had 500 MB. The node kept running, but filled its disk, and was not ready after 120 s.
+
 ## Test
 
 `TestNodeCatchesUpWithLogsThatExceedItsDisk` gives a node 48 MiB for a backlog of 96 MiB. Its files reached 66 MiB before the fix, where the test stopped. The disk is a mock that counts the sizes of files.
