@@ -45,9 +45,13 @@ func (p *process) checkEntry(entry *stream.Entry) {
 	w.record("entry", p.ID, "op", op.index, "shard", entry.Shard, entry.Origin, entry.Sequence)
 	var header operation.Op
 	header.DecodeHeader(entry.Payload)
-	op.copies = append(op.copies, loggedCopy{
-		stream.Entry{Origin: entry.Origin, Sequence: entry.Sequence, Timestamp: entry.Timestamp}, entry.Timestamp.SubtractMillis(header.WindowMillis),
-	})
+	added := loggedCopy{
+		Entry: stream.Entry{Origin: entry.Origin, Sequence: entry.Sequence, Timestamp: entry.Timestamp}, floor: entry.Timestamp.SubtractMillis(header.WindowMillis),
+	}
+	if op.kind == opCounterSet {
+		added.initialValue = w.decodeInitialValue(entry.Payload)
+	}
+	op.copies = append(op.copies, added)
 	if entry.Timestamp <= op.after {
 		w.failf("token order", "op %d has timestamp %x, not above its token %x", op.index, entry.Timestamp, op.after)
 	}
@@ -153,7 +157,7 @@ func (p *process) checkState(id shard.ID) {
 	w, state := p.world, p.store.shards[id]
 	vector := state.Applied()
 	for _, entity := range append(w.history.listAddedEntities(id), w.history.listEntities(id)...) {
-		expectedTotal, winner := entity.computeExpected(vector)
+		expectedTotal, winner := entity.computeInitialValue(vector)+entity.sumIncrements(vector), findWinner(entity.ops, vector)
 		actual := state.Entity(0, entity.id)
 		if total := actual.Total(counterField); total != expectedTotal {
 			w.failf("counter", "%s has total %d for entity %s of shard %d, expected %d", p.ID, total, entity.id, id, expectedTotal)
@@ -173,17 +177,15 @@ func (p *process) checkState(id shard.ID) {
 	}
 }
 
-func (e *entity) computeExpected(vector stream.Vector) (total int64, winner *op) {
+// findWinner returns the one of ops whose registers a replica at vector must have, or nil.
+func findWinner(ops []*op, vector stream.Vector) (winner *op) {
 	var latest hlc.Timestamp
-	for _, op := range e.ops {
-		if op.isIn(vector) {
-			total += op.amount
-		}
+	for _, op := range ops {
 		if stamp := op.computeStamp(vector); stamp > latest || stamp != 0 && stamp == latest && encodeMarker(op.index) > encodeMarker(winner.index) {
 			latest, winner = stamp, op
 		}
 	}
-	return total, winner
+	return winner
 }
 
 func (w *world) awaitConvergence() {

@@ -39,6 +39,7 @@ type history struct {
 	salvageOrigins []stream.Origin
 	// splitStart and splitEnd bound the latest split of a single-fault scenario.
 	splitStart, splitEnd time.Duration
+	faultStart           time.Duration // Of the latest fault of such a scenario.
 }
 
 type entity struct {
@@ -51,9 +52,10 @@ type entity struct {
 type opKind uint8
 
 const (
-	opCombined  opKind = iota // Every field, under an op_id.
-	opIncrement               // Only the counters, so that it commutes.
-	opWithoutID               // The register and the set. Each of its copies is a write of its own.
+	opCombined   opKind = iota // Every field, under an op_id.
+	opIncrement                // Only the counters, so that it commutes.
+	opWithoutID                // The register and the set. Each of its copies is a write of its own.
+	opCounterSet               // Like opCombined, but it sets the counter to amount.
 )
 
 type op struct {
@@ -94,7 +96,8 @@ func (o *op) hasCopyUpTo(token hlc.Timestamp) bool {
 // loggedCopy is an entry of an op, without its payload.
 type loggedCopy struct {
 	stream.Entry
-	floor hlc.Timestamp
+	floor        hlc.Timestamp
+	initialValue int64 // Of an opCounterSet.
 }
 
 func (c *loggedCopy) isIn(vector stream.Vector) bool { return c.Sequence <= vector.Get(c.Origin) }

@@ -23,6 +23,8 @@ const (
 	convergenceTimeout = 30 * time.Second
 	// firstExtendedSeed is the lowest seed with the extended workload. Lower seeds, such as the regression seeds, keep theirs.
 	firstExtendedSeed = 1_000_000_000
+	// firstCounterSetSeed is the lowest seed that also sets counters. Routed seeds do not.
+	firstCounterSetSeed = 2_000_000_000
 	// firstRoutedSeed is the lowest seed whose clients write through routers.
 	firstRoutedSeed = 1_000_000_000_000
 )
@@ -84,6 +86,7 @@ type world struct {
 	extraWriteTimeout time.Duration
 	// hasExtendedWorkload adds resends with other batch boundaries.
 	hasExtendedWorkload bool
+	hasCounterSets      bool
 	// recovering is the node whose disk lost data that it has not regained. The guarantees cover one at a time.
 	recovering *node
 	// hasReactivatedPair is set once an old disk has made both members of a retired pair consider it active.
@@ -115,6 +118,7 @@ func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result,
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
 	w.retention.isEnabled = seed%retentionSeedInterval == 0 && seed < firstRoutedSeed
 	w.hasExtendedWorkload = seed >= firstExtendedSeed
+	w.hasCounterSets = seed >= firstCounterSetSeed && seed < firstRoutedSeed
 	defer func() {
 		result = Result{Fingerprint: w.digest.Sum64(), Counts: w.counts}
 		switch cause := recover().(type) {

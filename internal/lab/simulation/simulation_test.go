@@ -85,6 +85,10 @@ func TestRoutedSeeds(t *testing.T) {
 	})
 }
 
+func TestCounterSetSeeds(t *testing.T) {
+	runSeedRange(t, firstCounterSetSeed, []string{"counter set", "duplicate acknowledged", "backlog fetch", "snapshot installed", "pack applied", "reclaim", "handoff"})
+}
+
 func TestSeeds(t *testing.T) {
 	runSeedRange(t, 0, []string{
 		"acknowledged", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "log replica fetch", "backlog fetch",

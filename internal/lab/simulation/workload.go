@@ -45,6 +45,9 @@ func (w *world) startWorkload() {
 	if w.hasExtendedWorkload {
 		w.repeat(300*time.Millisecond, w.sendRebatchedOps)
 	}
+	if w.hasCounterSets {
+		w.startCounterSetWorkload()
+	}
 }
 
 func (w *world) sendNewOps() {
@@ -116,6 +119,8 @@ func (o *op) encode(catalogVersion uint64) []byte {
 	switch o.kind {
 	case opIncrement:
 		encoded.WindowMillis, encoded.Changes = 0, slices.Delete(encoded.Changes, 1, 3)
+	case opCounterSet:
+		encoded.Changes[0].Kind = operation.KindSetCounter
 	case opWithoutID:
 		encoded.WindowMillis, encoded.Identity, encoded.Changes = 0, operation.Identity{}, encoded.Changes[1:3]
 	}
@@ -183,11 +188,22 @@ func (p *process) submitRequest(request *storageapi.WriteRequest, received attem
 		op.admittedCount++
 	}
 	received.active = p.freshness.Active
-	write := &replication.Write{SentAt: sentAt - p.startedAt, PushDelay: pushDelay, Freshness: p.freshness, Caller: received}
-	if err := p.storage.PrepareWrite(write, request, catalog); err != nil {
-		p.world.failf("protocol", "%s: %v", p.ID, err)
+	write := &replication.Write{SentAt: sentAt - p.startedAt, PushDelay: pushDelay}
+	submitWrite := func() {
+		write.Freshness = p.freshness
+		if err := p.storage.PrepareWrite(write, request, catalog); err != nil {
+			p.world.failf("protocol", "%s: %v", p.ID, err)
+		}
+		if first := received.ops[0]; first.kind == opCounterSet && !write.Ops[0].IsDuplicate {
+			p.checkResolvedSet(first, write.Ops[0].Payload)
+		}
+		p.machine.Submit(p.getUptime(), write)
 	}
-	p.machine.Submit(p.getUptime(), write)
+	if received.ops[0].kind == opCounterSet { // It is alone in its write.
+		received.resubmit = submitWrite
+	}
+	write.Caller = received
+	submitWrite()
 }
 
 func (p *process) finishWrite(write *replication.Write) {
@@ -200,7 +216,7 @@ func (p *process) finishWrite(write *replication.Write) {
 	isRouted := sent.replyToRouter != nil
 	if isRouted {
 		sent.replyToRouter(write.Reply)
-	} else if after := write.After; isTokenPending && sent.resubmit == nil { // As a router does. deliverAttempt sends no counter set.
+	} else if after := write.After; isTokenPending && sent.resubmit == nil { // As a router does. A counter set waits for its next attempt.
 		w.schedule(tokenPollInterval, func() {
 			if !w.isHealed {
 				w.deliverAttempt(sent.ops, after)
@@ -229,7 +245,8 @@ func (p *process) finishWrite(write *replication.Write) {
 			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
 		isExpired = isExpired || (op.expiresAt != 0 || isRouted) && failure.Code == api.CodeTimeout
-		if !isExpired && !isTokenPending && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
+		isExcused := isExpired || isTokenPending || w.mayRefuseSet(op, failure.Code)
+		if !isExcused && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
 		}
 	}
