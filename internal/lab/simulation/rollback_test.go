@@ -198,19 +198,24 @@ func (w *world) advanceMapUntil(isFinished func(*shardmap.Map) bool) {
 		if w.now > deadline {
 			w.failf("convergence", "layout %+v is not settled", w.controller.shardMap.Shards[0])
 		}
-		for _, node := range w.nodes {
-			if w.isInContact(node) {
-				w.controller.reports[node.ID] = node.process.machine.Progress()
-			}
+		w.advanceMap()
+	}
+}
+
+// advanceMap performs the steps for shard 0 that the nodes' reports allow now.
+func (w *world) advanceMap() {
+	for _, node := range w.nodes {
+		if w.isInContact(node) {
+			w.controller.reports[node.ID] = node.process.machine.Progress()
 		}
-		next := *w.controller.shardMap
-		next.Epoch++
-		hasLeft := func(id shardmap.NodeID) bool { return w.controller.drainedNodes&(1<<w.findNode(id).index) != 0 }
-		layout, _ := next.Shards[0].Advance(0, w.controller.reports, &next)
-		layout = layout.ReleaseFormerPairs(0, w.controller.reports, hasLeft, next.Epoch)
-		if !reflect.DeepEqual(layout, next.Shards[0]) {
-			next.Shards = []shardmap.Replicas{layout}
-			w.commitMap(&next)
-		}
+	}
+	next := *w.controller.shardMap
+	next.Epoch++
+	hasLeft := func(id shardmap.NodeID) bool { return w.controller.drainedNodes&(1<<w.findNode(id).index) != 0 }
+	layout, _ := next.Shards[0].Advance(0, w.controller.reports, &next)
+	layout = layout.ReleaseFormerPairs(0, w.controller.reports, hasLeft, next.Epoch)
+	if !reflect.DeepEqual(layout, next.Shards[0]) {
+		next.Shards = []shardmap.Replicas{layout}
+		w.commitMap(&next)
 	}
 }

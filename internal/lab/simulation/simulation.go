@@ -66,6 +66,7 @@ func (h *eventHeap) Pop() any {
 type world struct {
 	random     *rand.Rand
 	trace      io.Writer
+	afterEvent func() // May be nil.
 	now        time.Duration
 	events     eventHeap
 	eventCount uint64
@@ -155,6 +156,9 @@ func (w *world) runUntil(end time.Duration) {
 		heap.Pop(&w.events)
 		w.now = next.at
 		next.run()
+		if w.afterEvent != nil {
+			w.afterEvent()
+		}
 	}
 	w.now = end
 }
