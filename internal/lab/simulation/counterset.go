@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -53,12 +52,6 @@ func (w *world) decodeInitialValue(payload []byte) int64 {
 		w.failf("protocol", "%v", err)
 	}
 	return decoded.Changes[0].Integer
-}
-
-// mayRefuseSet reports whether the origin of a set may be waiting for a replica that the latest fault has just silenced.
-// The wait ends at a third of writeTimeout with a refusal. The writeTimeout after which writes must resume also holds for sets.
-func (w *world) mayRefuseSet(set *op, code api.Code) bool {
-	return set.kind == opCounterSet && code == api.CodeOverloaded && w.now < w.history.faultStart+writeTimeout
 }
 
 // checkResolvedSet follows PrepareWrite, which has turned set into payload.

@@ -41,7 +41,6 @@ func (w *world) injectSingleFault() {
 		return
 	}
 	node, outage := drawFrom(w, w.nodes...), w.drawOutage()
-	w.history.faultStart = w.now
 	switch w.random.IntN(4) {
 	case 0:
 		w.stopNode(node, w.drawBool(0.5), outage)

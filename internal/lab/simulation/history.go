@@ -39,7 +39,6 @@ type history struct {
 	salvageOrigins []stream.Origin
 	// splitStart and splitEnd bound the latest split of a single-fault scenario.
 	splitStart, splitEnd time.Duration
-	faultStart           time.Duration // Of the latest fault of such a scenario.
 }
 
 type entity struct {

@@ -80,6 +80,16 @@ var routingRuleBugs = []plantedBug{
 	{mutation.NewBug("fail over every op", "router/routing/write.go", "pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)", "pinned := map[uint64]bool{}"), "write order"},
 }
 
+// counterSetBugs each give a counter a wrong total after a set.
+var counterSetBugs = []plantedBug{
+	{mutation.NewBug("subtract no increment", "engine/crdt/counterset.go", "change.Integer = counter.ComputeInitial(total)", ""), "counter"},
+}
+
+// counterSetRuleBugs each remove one rule for a resent set.
+var counterSetRuleBugs = []plantedBug{
+	{mutation.NewBug("keep the copy that arrives first", "engine/crdt/register.go", "isCopyOfWinner && !winner.isAfter(&write)", "isCopyOfWinner"), "counter|register|write order"},
+}
+
 // invariantBugs each corrupt the Machine's state.
 var invariantBugs = []plantedBug{
 	{mutation.NewBug("apply one stream in two pipelines", "replication/commit.go", " && s.getPreceding(pipelineID) == s.appended", ""), "invariant"},
@@ -107,9 +117,13 @@ func TestPlantedBugsViolateInvariants(t *testing.T) {
 	checkPlantedBugs(t, "TestSeeds", invariantBugs, invariantRuleBugs)
 }
 
+func TestPlantedCounterSetBugsAreCaught(t *testing.T) {
+	checkPlantedBugs(t, "TestCounterSetSeeds", counterSetBugs, counterSetRuleBugs)
+}
+
 // TestPlantedBugsApply also covers the bugs that only -all-bugs compiles.
 func TestPlantedBugsApply(t *testing.T) {
-	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, invariantBugs, invariantRuleBugs) {
+	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, counterSetBugs, counterSetRuleBugs, invariantBugs, invariantRuleBugs) {
 		bug.WriteOverlay(t)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
@@ -177,6 +178,10 @@ func (p *process) submitOps(ops []*op, sentAt time.Duration) {
 
 func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Duration) {
 	request := storageapi.WriteRequest{TimeLeft: writeTimeout + p.world.extraWriteTimeout, After: after, ExpiresAt: ops[0].expiresAt}
+	if ops[0].kind == opCounterSet {
+		// Its barrier may wait 800 ms for a dead peer. That needs a router's timeout, and an expiry as feeddb's clients send it.
+		request.TimeLeft, request.ExpiresAt = routing.DurabilityTimeout, wallClockStart.Add(sentAt+routing.DurabilityTimeout).UnixMilli()
+	}
 	for _, op := range ops {
 		request.Ops = append(request.Ops, op.encode(p.disk.metadata.catalogVersion))
 	}
@@ -245,8 +250,7 @@ func (p *process) finishWrite(write *replication.Write) {
 			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
 		isExpired = isExpired || (op.expiresAt != 0 || isRouted) && failure.Code == api.CodeTimeout
-		isExcused := isExpired || isTokenPending || w.mayRefuseSet(op, failure.Code)
-		if !isExcused && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
+		if !isExpired && !isTokenPending && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
 		}
 	}
