@@ -1,0 +1,40 @@
+# Filters on counters
+
+## Problem
+
+Counters change too often for the posting lists of segments. A zone map held the bit lengths that each counter had had in 16 slots, which finds the few items with one extreme value. It could not combine two filters.
+With 62.5 million items, `views < 100` and `likes >= 20` each pass many zones and together no item, so the search read 5 million rows in 1.07 s. `views < 10` took 8.6 ms, because the best items all fail it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A term for each counter's class in the segments, with a new entry whenever the class changes | Not built. It composes with every other list, but by Zipf's law about 5% of all ops cross a power of two. That is 2.6 times today's entries, for each profile, whether or not any query filters |
+| The classes at the time of the build, and a log of the changed slots | Not built. The log grows by 2 million slots an hour, and needs an index itself |
+| A byte for each slot and counter | Not built. Scanning two of them takes 12 ms |
+| A bitmap of the slots for each of 16 thresholds | Chosen. A range is two bitmaps, a write changes a bit only if it crosses a threshold, and all profiles share them. It takes 2 bytes for each item and counter, where the zones took 0.5 |
+
+The thresholds are the round numbers that people write in filters. Another limit reads the rows up to the next threshold too.
+A search first tests rows. After 32 rejections it probes the bitmaps before it proposes a rank, and once it has taken half as long as a scan of the bitmaps would, it scans them.
+
+## Results
+
+CPU µs and rows read, from `BenchmarkDense` as in [dense-search.md](dense-search.md).
+
+| Filter of a feed | 312,000 items | 62.5 million | Rows at 62.5 million |
+|---|---|---|---|
+| `views < 100`, `likes >= 20` | 4,808 to 29 | 1,072,336 to 3,301 | 5,075,177 to 210 |
+| `views < 100`, `likes >= 15` | 1,724 to 231 | 321 to 329 | 2,870 to 227 |
+| `views < 10` | 48 to 53 | 8,606 to 2,763 | 31,803 to 279 |
+| `views >= 100,000` | 58 to 34 | 672 to 507 | 1,469 to 752 |
+| `views < 2`, which no item has | 50 to 24 | 174 to 131 | 281 to 59 |
+
+The first version lost on the last row twice. The unused slots of each stripe count as 0, so it read 4,000 rows; a bitmap of the occupied slots removes them. And it had no record of which groups
+of slots have ever had a 0, so it scanned a whole bitmap, in 2.9 ms.
+
+## What stands in the way
+
+- The first row reads two bitmaps of 7.8 MB at the bandwidth of a core, after half as much time in the ranking.
+- `views < 10` matches 80% of the items, but none of the best. Its cost follows the ranks above the first match, at 15 ns for each probe, and its p99 is 6.8 ms.
+  Remembering that rank for each segment was considered. An item that is edited during a search could then be missed, and one liked item with few views ends the prefix.
+- A scan takes about 130 ns for each match, if their scores tie. After 45,000 uploads without views, `views < 2` took 7.4 ms.
