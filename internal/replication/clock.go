@@ -13,50 +13,17 @@ import (
 const (
 	// maxClockSampleDelay bounds the error of a sample of a peer's wall clock.
 	maxClockSampleDelay = time.Second
-	// maxPlausibleDowntime is how far past savedTime a wall clock that no peer supports is believed.
-	maxPlausibleDowntime = 15 * time.Minute
 	// maxPromiseLag is how far the rejectBefore of a running node can trail the start of the retry window.
 	maxPromiseLag = maxRejectStep + api.MaxOpIDAhead + maxClockDifference
 )
 
 // ReadClock returns the node's estimate of the cluster's time.
 func (m *Machine) ReadClock(now time.Duration) hlc.Reading {
-	reading := m.estimator.Read(now)
-	if m.tickCount == 0 && reading.Level == hlc.LevelUnknown {
-		reading.Time = m.options.WallClock()
-	}
-	if saved := m.savedTime.Add(now); reading.Level == hlc.LevelUnknown && !m.savedTime.IsZero() && reading.Time.Sub(saved) > maxPlausibleDowntime {
-		reading.Time = saved
-	}
-	return reading
+	return m.time.read(now)
 }
 
 // CorrectedTime returns the Time of ReadClock.
 func (m *Machine) CorrectedTime(now time.Duration) time.Time { return m.ReadClock(now).Time }
-
-// configureClock gives the machine of each peer a vote.
-func (m *Machine) configureClock() {
-	var machines []string
-	for _, peer := range m.peers {
-		if peer.id != m.options.Self {
-			peer.machineKey = m.shardMap.GetMachineKey(peer.id)
-			machines = append(machines, peer.machineKey)
-		}
-	}
-	m.estimator.SetMachines(m.shardMap.GetMachineKey(m.options.Self), machines)
-}
-
-func (m *Machine) updateClock() {
-	m.estimator.SetLowerBound(m.savedTime, m.isSavedTimeConfirmed)
-	m.estimator.Update(m.now, m.options.WallClock())
-	if reading := m.ReadClock(m.now); reading.Level != hlc.LevelUnknown {
-		if remaining := m.leadEnd.Sub(reading.Time); remaining > 0 {
-			m.clock.Observe(hlc.FromTime(reading.Time.Add(remaining / 2)))
-		}
-		m.leadEnd = time.Time{}
-		m.clock.Advance(m.now, reading.Time)
-	}
-}
 
 func (m *Machine) receiveClocks(peer *peer, header *header) {
 	m.clock.Observe(header.clock)
@@ -67,10 +34,7 @@ func (m *Machine) receiveClocks(peer *peer, header *header) {
 		return
 	}
 	sample := hlc.Sample{Wall: time.UnixMilli(header.wallClock), Reading: header.reading, MaxAge: max(maxAge, 0)}
-	m.estimator.RecordSample(peer.machineKey, m.now, m.options.WallClock(), sample)
-	if m.estimator.Read(m.now).Level != hlc.LevelConfirmed {
-		m.updateClock()
-	}
+	m.time.recordSample(m.now, peer.machineKey, sample, &m.clock)
 	if header.reading.Level != hlc.LevelUnknown {
 		peer.recordTime(m.now, header.reading.Time, sample.MaxAge)
 	}
@@ -78,7 +42,7 @@ func (m *Machine) receiveClocks(peer *peer, header *header) {
 
 // getPublishedProof makes every shard stale while the time, by which reads hide expired data, is unknown.
 func (m *Machine) getPublishedProof(replica *replica) time.Duration {
-	if m.estimator.Read(m.now).Level == hlc.LevelUnknown {
+	if m.time.getLevel(m.now) == hlc.LevelUnknown {
 		return -stream.UnknownLag
 	}
 	return replica.currentAsOf
@@ -120,25 +84,18 @@ func (m *Machine) getReplyTimestamp(write *Write) hlc.Timestamp {
 	return max(m.clock.Last(), write.After)
 }
 
-// recordSavedTime raises savedTime to the time at which the cluster had issued timestamp and promised rejectBefore.
+// recordSavedTime raises the saved time to the time at which the cluster had issued timestamp and promised rejectBefore.
 func (m *Machine) recordSavedTime(timestamp hlc.Timestamp) {
 	reachedAt := timestamp.UnixMilli()
 	if m.rejectBefore != 0 {
 		reachedAt = max(reachedAt, m.rejectBefore+(m.options.RetryWindow+hlc.MaxSkew).Milliseconds())
 	}
-	if safeTime, isConfirmed := m.estimator.Read(m.now).GetSafeTime(); isConfirmed {
-		reachedAt = min(reachedAt, safeTime.UnixMilli())
-	} else if m.isSavedTimeConfirmed {
-		return
-	}
-	if saved := time.UnixMilli(reachedAt).Add(-m.now); reachedAt != 0 && saved.After(m.savedTime) {
-		m.savedTime = saved
-	}
+	m.time.raiseSavedTime(m.now, reachedAt)
 }
 
 // RecoverSavedTime takes the last result of GetTimeToSave. It follows Recover, whose timestamps may come from wrong clocks.
 func (m *Machine) RecoverSavedTime(saved time.Time) {
-	m.savedTime, m.isSavedTimeConfirmed = saved, true
+	m.time.recoverSavedTime(saved)
 }
 
 // GetTimeToSave returns the cluster's time without any jump or gap that is still in doubt. It is zero until the time is confirmed.
@@ -147,7 +104,7 @@ func (m *Machine) GetTimeToSave(now time.Duration) time.Time {
 	if reading.Level != hlc.LevelConfirmed {
 		return time.Time{}
 	}
-	return m.limitGap(reading.Time.Add(-reading.Jump), 2*now)
+	return m.time.limitGap(reading.Time.Add(-reading.Jump), 2*now)
 }
 
 // GetLeadEnd returns when the time will reach timestamps that a corrected clock has left ahead, or the zero time.
@@ -160,16 +117,7 @@ func (m *Machine) GetLeadEnd(now time.Duration) time.Time {
 }
 
 // RecoverLeadEnd takes the last result of GetLeadEnd. The timestamps then continue from where those of running nodes are.
-func (m *Machine) RecoverLeadEnd(leadEnd time.Time) { m.leadEnd = leadEnd }
-
-// limitGap returns at most maxGap after savedTime. After a restart of all nodes, no monotonic clock
-// tells downtime from a jump, so the gap is closed gradually.
-func (m *Machine) limitGap(clusterTime time.Time, maxGap time.Duration) time.Time {
-	if limit := m.savedTime.Add(maxGap); !m.savedTime.IsZero() && limit.Before(clusterTime) {
-		return limit
-	}
-	return clusterTime
-}
+func (m *Machine) RecoverLeadEnd(leadEnd time.Time) { m.time.recoverLeadEnd(leadEnd) }
 
 // computeRejectTarget returns the highest rejectBefore that the time allows, or 0. That promise cannot be withdrawn.
 func (m *Machine) computeRejectTarget() int64 {
@@ -179,7 +127,7 @@ func (m *Machine) computeRejectTarget() int64 {
 		return 0
 	}
 	step := min(max(m.options.RetryWindow/8, minRejectStep), maxRejectStep)
-	return m.limitGap(safeTime, step+2*m.now).Add(-m.options.RetryWindow - hlc.MaxSkew).Truncate(step).UnixMilli()
+	return m.time.limitGap(safeTime, step+2*m.now).Add(-m.options.RetryWindow - hlc.MaxSkew).Truncate(step).UnixMilli()
 }
 
 // recoverPromise repeats a promise that the disk may have lost, and on which the member at source may have reclaimed identities.
@@ -194,13 +142,13 @@ func (m *Machine) recoverPromise(source *link) {
 	if reading := m.ReadClock(m.now); reading.Level == hlc.LevelConfirmed {
 		promised = min(promised, max(lowest, reading.Time.Add(-min(reading.Jump, 0)).UnixMilli()))
 	}
-	if isEmpty := m.savedTime.IsZero(); promised > m.rejectBefore {
+	if isEmpty := !m.time.hasSavedTime(); promised > m.rejectBefore {
 		reached := m.ReadClock(m.now).Time.Add(-m.now)
 		m.raiseRejectBefore(promised)
 		m.recordSavedTime(0)
 		// A promise trails the time in any case. Taking that for downtime would stop reclamation for as long.
-		if isEmpty && reached.After(m.savedTime) && reached.Sub(m.savedTime) <= maxPromiseLag {
-			m.savedTime = reached
+		if isEmpty {
+			m.time.closeGap(reached, maxPromiseLag)
 		}
 	}
 }

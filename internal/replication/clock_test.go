@@ -29,6 +29,7 @@ func newClockedNodes(t *testing.T, clockErrors [2]time.Duration, records ...[]by
 	nodes := &clockedNodes{twoNodes{machines: [2]*Machine{newTestMachine("a"), newTestMachine("b")}}, clockErrors}
 	for index, machine := range nodes.machines {
 		machine.options.WallClock = func() time.Time { return nodes.getTime(nodes.clockErrors[index]) }
+		machine.time.readWallClock = machine.options.WallClock
 		if index < len(records) {
 			if err := machine.Recover(wal.Location(1<<32), records[index]); err != nil {
 				t.Fatal(err)
@@ -197,7 +198,7 @@ func TestPromiseThatTrailsDoesNotDelayTheTimeOfAnEmptyNode(t *testing.T) {
 	promised := clockTestStart.Add(-time.Hour - api.MaxOpIDAhead)
 	nodes := startClockedNodes(t, [2]time.Duration{}, appendNodeItem(nil, 0, 0), appendNodeItem(nil, hlc.FromTime(clockTestStart), promised.UnixMilli()))
 	machine := nodes.machines[0]
-	machine.rejectBefore, machine.savedTime = 0, time.Time{} // The peer's status precedes the node's own first promise.
+	machine.rejectBefore, machine.time.savedTime = 0, time.Time{} // The peer's status precedes the node's own first promise.
 	source := machine.replicas[0].links[0]
 	source.peer.rejectBefore = promised.UnixMilli()
 	machine.recoverPromise(source)

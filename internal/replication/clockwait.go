@@ -25,10 +25,10 @@ func (p *peer) recordTime(now time.Duration, peerTime time.Time, maxAge time.Dur
 // estimateUncertainty returns how far the node's time can be behind or ahead of that of the peers that it has not heard since its start.
 func (m *Machine) estimateUncertainty() (maxLag, maxLead time.Duration) {
 	isUnheard := func(peer *peer) bool { return peer.incarnation == 0 && peer.id != m.options.Self }
-	if m.estimator.Read(m.now).Level == hlc.LevelUnknown || !slices.ContainsFunc(m.peers, isUnheard) {
+	if m.time.getLevel(m.now) == hlc.LevelUnknown || !slices.ContainsFunc(m.peers, isUnheard) {
 		return 0, 0
 	}
-	return m.estimator.EstimateUncertainty(m.now)
+	return m.time.estimateUncertainty(m.now)
 }
 
 // computeReplyTime returns when each peer's timestamps exceed those of write. It ignores

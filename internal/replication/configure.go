@@ -67,7 +67,7 @@ func (m *Machine) reconcileReplicas() {
 		}
 	}
 	m.indexLinks()
-	m.configureClock()
+	m.time.configure(m.shardMap, m.options.Self, m.peers)
 	m.publishFreshness()
 }
 

@@ -54,7 +54,7 @@ func (m *Machine) computeMinUnappliedTime(completeAsOf time.Duration, physical t
 	if completeAsOf <= 0 {
 		return 0
 	}
-	return physical.Add(completeAsOf - m.now - maxClockDifference - m.estimator.MeasureStepSince(completeAsOf)).UnixMilli()
+	return physical.Add(completeAsOf - m.now - maxClockDifference - m.time.measureStepSince(completeAsOf)).UnixMilli()
 }
 
 // computeMinCopyTime returns a Unix millisecond that precedes the timestamp of every op whose op_id has identityTime or a later one.
@@ -67,7 +67,7 @@ func computeMinCopyTime(identityTime int64) int64 {
 func (m *Machine) computeFloor(op *Op, physical time.Time, freshness *Freshness) int64 {
 	floor := max(computeMinCopyTime(op.IdentityTime), m.rejectBefore)
 	if freshness != nil && int(op.Shard) < len(freshness.completeAsOf) {
-		safeTime := physical.Add(-max(m.estimator.Read(m.now).Jump, 0)) // A copy may have been stamped before the jump.
+		safeTime := physical.Add(-max(m.time.getJump(m.now), 0)) // A copy may have been stamped before the jump.
 		floor = max(floor, m.computeMinUnappliedTime(freshness.completeAsOf[op.Shard], safeTime))
 	}
 	return floor

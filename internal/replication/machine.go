@@ -93,16 +93,10 @@ type Machine struct {
 	now            time.Duration
 	activeAt       time.Duration // The time of the last input that was not a tick or a heartbeat.
 	tickCount      uint64
-	clock          hlc.Clock
+	time           clusterTime
+	clock          hlc.Clock // Issues the timestamps.
 	shardMap       *shardmap.Map
 	catalogVersion uint64
-
-	estimator hlc.Estimator
-	// savedTime is a time that the cluster had reached when this incarnation started, or zero.
-	savedTime            time.Time
-	isSavedTimeConfirmed bool // It is from RecoverSavedTime.
-	// leadEnd is the argument of RecoverLeadEnd, until the time is known.
-	leadEnd time.Time
 
 	replicas     []*replica // Sorted by slot.
 	replicaTable []*replica // Indexed by slot.
@@ -161,13 +155,16 @@ type Machine struct {
 // RecoverApplied for each shard, then Configure, then RecordHorizon for each shard, and replay PlanRecovery before any other input.
 func New(options Options) *Machine {
 	options.FetchSize = cmp.Or(options.FetchSize, DefaultFetchSize)
-	return &Machine{options: options, copyLimit: math.MaxInt, incarnation: options.Random() | 1, peersByID: map[shardmap.NodeID]*peer{}}
+	return &Machine{
+		options: options, copyLimit: math.MaxInt, incarnation: options.Random() | 1,
+		time: clusterTime{readWallClock: options.WallClock}, peersByID: map[shardmap.NodeID]*peer{},
+	}
 }
 
 // Tick advances timers, proofs, catch-up, seals and retention.
 func (m *Machine) Tick(now time.Duration) {
 	m.now = now
-	m.updateClock()
+	m.time.update(now, &m.clock)
 	for _, peer := range m.peers {
 		m.tickPeer(peer)
 	}
@@ -193,6 +190,7 @@ func (m *Machine) Tick(now time.Duration) {
 	}
 	m.advanceRelocation()
 	m.tickCount++
+	m.time.recordTick()
 	m.reportLogSpeed()
 	m.expireWrites()
 	m.reorderBuffer.expire(now)
