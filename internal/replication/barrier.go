@@ -158,9 +158,8 @@ func (m *Machine) repeatUncommittedPushes(peer *peer) {
 			}
 		}
 	}
-	pipeline := &m.pipelines[PipelineLive]
-	if pipeline.isLogging {
-		repeatRuns(pipeline.taken[len(pipeline.taken)-1])
+	if logging := m.pipelines.getLogging(PipelineLive); logging != nil {
+		repeatRuns(logging)
 	}
-	repeatRuns(&pipeline.next)
+	repeatRuns(m.pipelines.getNext(PipelineLive))
 }

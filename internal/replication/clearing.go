@@ -41,6 +41,6 @@ func (m *Machine) AppendClearingOps(now time.Duration, id shard.ID, payloads [][
 		replica.reclaim.clearingStream, replica.reclaim.clearingEnd = stream, stream.appended
 	}
 	m.scheduleWrite(0)
-	m.scheduleCommit(0)
+	m.pipelines.scheduleCommit(m.now, 0)
 	return true
 }

@@ -73,42 +73,6 @@ type appendedRun struct {
 	isPacked           bool
 }
 
-type pipeline struct {
-	next                    Batch
-	dueAt                   deadline      // When next is taken. Only the live pipeline waits.
-	takenAt                 time.Duration // Of the newest batch.
-	committedAt, commitTime time.Duration // The end and the duration of the last commit.
-	taken                   []*Batch      // Not finished, oldest first. Invariant: at most MaxTakenBatches, of which only the last can be uncommitted.
-	spares                  []*Batch      // Finished; their buffers are reused.
-	isLogging               bool          // The newest of taken is not committed.
-	takenAfter              wal.Location  // A lower bound on that batch's location.
-	width                   int           // The number of full replies that one bulk batch should hold, if above 1.
-	hasTasks                bool          // A replica may be waiting for a drop or an installation.
-}
-
-// rotate moves the next batch to taken.
-func (l *pipeline) rotate() *Batch {
-	if len(l.spares) == 0 {
-		l.spares = append(l.spares, new(Batch))
-	}
-	batch := l.spares[0]
-	*batch, l.next = l.next, Batch{Record: batch.Record[:0], Runs: batch.Runs[:0], appends: batch.appends[:0]}
-	l.taken, l.spares, l.isLogging = append(l.taken, batch), slices.Delete(l.spares, 0, 1), true
-	return batch
-}
-
-// appendRun adds a run that follows the stream's appended position, or raises it, to a pipeline.
-func (m *Machine) appendRun(stream *streamState, run *Run, pipelineID Pipeline) {
-	batch := &m.pipelines[pipelineID].next
-	if len(batch.appends) == 0 {
-		batch.firstAppendAt = m.now
-	}
-	batch.Record = run.appendItem(batch.Record, &batch.lastOrigin)
-	end := int32(len(batch.Record))
-	batch.appends = append(batch.appends, appendedRun{stream, run.origin, run.after, run.lastSequence(), end - int32(len(run.data)), end, run.slot, run.isPacked})
-	stream.appended, stream.pipeline = run.lastSequence(), pipelineID
-}
-
 // canBeExtendedBy is false if run follows a gap, or the stream has unapplied entries in another pipeline.
 func (s *streamState) canBeExtendedBy(run *Run, pipelineID Pipeline) bool {
 	return run.after <= s.appended && s.getPreceding(pipelineID) == s.appended
@@ -123,54 +87,25 @@ func (m *Machine) tryAppendRun(stream *streamState, run *Run, pipelineID Pipelin
 		return false
 	}
 	run.trim(stream.appended, run.lastSequence())
-	m.appendRun(stream, run, pipelineID)
+	m.pipelines.appendRun(m.now, stream, run, pipelineID)
 	m.recordRelayableRun(stream, run)
 	return true
 }
 
-func (m *Machine) isLivePipelineFull() bool {
-	return len(m.pipelines[PipelineLive].next.Record) >= maxLiveBatchSize
-}
-
-func (m *Machine) logReplica(replica *replica, flags byte) {
-	batch := &m.pipelines[PipelineLive].next
-	batch.Record = appendReplicaItem(batch.Record, replica, flags)
-}
-
 func (m *Machine) logNode() {
-	batch := &m.pipelines[PipelineLive].next
+	batch := m.pipelines.getNext(PipelineLive)
 	batch.rejectBefore = m.getPromiseToLog()
 	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), batch.rejectBefore)
 }
 
-func (l *pipeline) hasWork() bool {
-	return len(l.next.Record) > 0 || len(l.next.Reclaims) > 0 || l.hasTasks
-}
-
-func (l *pipeline) canTakeBatch() bool {
-	takenSize := 0
-	for _, batch := range l.taken[min(1, len(l.taken)):] {
-		takenSize += len(batch.Record)
-	}
-	return !l.isLogging && len(l.taken) < MaxTakenBatches && takenSize < maxQueuedSize
-}
-
 // MeasureUnappliedSize returns the bytes of the records in a pipeline's unfinished batches.
 func (m *Machine) MeasureUnappliedSize(pipelineID Pipeline) int {
-	size := len(m.pipelines[pipelineID].next.Record)
-	for _, batch := range m.pipelines[pipelineID].taken {
-		size += len(batch.Record)
-	}
-	return size
+	return m.pipelines.measureUnappliedSize(pipelineID)
 }
 
 // HasBatch reports whether TakeBatch would return a batch.
 func (m *Machine) HasBatch(pipelineID Pipeline) bool {
-	pipeline := &m.pipelines[pipelineID]
-	if pipelineID == PipelineLive {
-		return pipeline.dueAt.hasPassed(m.now) && pipeline.canTakeBatch()
-	}
-	return pipeline.hasWork() && pipeline.canTakeBatch()
+	return m.pipelines.hasBatch(m.now, pipelineID)
 }
 
 // TakeBatch returns the pipeline's next batch, or nil if there is none or the pipeline is busy.
@@ -179,19 +114,15 @@ func (m *Machine) TakeBatch(pipelineID Pipeline) *Batch {
 	if !m.HasBatch(pipelineID) {
 		return nil
 	}
-	pipeline := &m.pipelines[pipelineID]
-	if pipelineID == PipelineLive {
+	if next := m.pipelines.getNext(pipelineID); pipelineID == PipelineLive {
 		m.logNode()
-	} else if len(pipeline.next.Record) > 0 {
-		pipeline.next.Record = appendNodeItem(pipeline.next.Record, m.clock.Last(), m.durableRejectBefore)
+	} else if len(next.Record) > 0 {
+		next.Record = appendNodeItem(next.Record, m.clock.Last(), m.durableRejectBefore)
 		m.needsFetchPlan = true
 	}
-	batch := pipeline.rotate()
-	batch.pipeline, batch.takenAt, pipeline.takenAfter = pipelineID, m.now, m.lastLocation
-	pipeline.takenAt, pipeline.dueAt = m.now, 0
+	batch, hasTasks := m.pipelines.take(m.now, pipelineID, m.lastLocation)
 	m.collectRuns(batch)
-	if pipeline.hasTasks {
-		pipeline.hasTasks = false
+	if hasTasks {
 		m.collectTasks(batch)
 	}
 	return batch
@@ -235,7 +166,7 @@ func (b *Batch) prefetchStreams() {
 // collectTasks adds the drops and installations whose replica has no unapplied entry. At most one
 // installation is unfinished, because a shard stays out of service until its whole batch has finished.
 func (m *Machine) collectTasks(batch *Batch) {
-	canInstall := !slices.ContainsFunc(m.pipelines[batch.pipeline].taken, func(taken *Batch) bool { return len(taken.Installs) > 0 })
+	canInstall := !m.pipelines.hasUnfinishedInstall()
 	for _, replica := range m.replicas {
 		switch {
 		case !replica.isAwaitingTask():
@@ -256,8 +187,7 @@ func (m *Machine) collectTasks(batch *Batch) {
 func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	m.now = now
 	m.recordActivity()
-	pipeline := &m.pipelines[batch.pipeline]
-	pipeline.isLogging, pipeline.committedAt, pipeline.commitTime = false, now, now-batch.takenAt
+	m.pipelines.commit(now, batch)
 	m.lastLocation = max(m.lastLocation, batch.Location)
 	if len(batch.appends) > 0 {
 		m.lastRunSegment = max(m.lastRunSegment, batch.Location.Segment())
@@ -277,11 +207,7 @@ func (m *Machine) Commit(now time.Duration, batch *Batch) {
 // FinishBatch records that the oldest committed batch of its pipeline has been performed in full.
 func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 	m.now = now
-	pipeline := &m.pipelines[batch.pipeline]
-	pipeline.taken = slices.Delete(pipeline.taken, 0, 1)
-	if len(pipeline.spares) < maxSpareBatches && cap(batch.Record) <= 8*max(len(batch.Record), undelayedSize) {
-		pipeline.spares = append(pipeline.spares, batch)
-	}
+	m.pipelines.finish(batch)
 	batch.prefetchStreams()
 	for _, appended := range batch.appends {
 		stream := appended.stream
@@ -290,7 +216,7 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 			m.appliedCount += appended.through - appended.after
 		}
 		if !stream.replica.canAppend() {
-			m.pipelines[PipelineMaintenance].hasTasks = true
+			m.pipelines.scheduleTasks()
 		} else if len(stream.outOfOrderRuns) > 0 {
 			m.drainReorderBuffer(stream)
 		}

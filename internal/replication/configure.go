@@ -98,8 +98,9 @@ func (m *Machine) configureReplica(slot slot, layout shardmap.Replicas, origin s
 	if replica == nil {
 		replica = m.getReplica(slot)
 		replica.joinEpoch = layout.JoinEpoch(m.getMember(replica))
-		m.logReplica(replica, replicaCreated)
-		m.pipelines[PipelineLive].next.created = append(m.pipelines[PipelineLive].next.created, replica)
+		m.pipelines.logReplica(replica, replicaCreated)
+		batch := m.pipelines.getNext(PipelineLive)
+		batch.created = append(batch.created, replica)
 	}
 	if replica.isRemoved() || replica.pairs != nil && replica.layout.Epoch == layout.Epoch {
 		return
@@ -197,7 +198,7 @@ func (m *Machine) dropReplica(replica *replica) {
 	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !replica.isInBatch {
 		m.discardSnapshot(snapshot)
 	}
-	m.pipelines[PipelineMaintenance].hasTasks = true
+	m.pipelines.scheduleTasks()
 }
 
 // withdrawAcknowledgements makes the outcome of a dropped replica's ops unknown in the replies that still wait for the clocks of peers.

@@ -120,7 +120,7 @@ func (m *Machine) raiseRemoteHorizon(replica *replica, horizon int64) {
 	if horizon > replica.remoteHorizon {
 		replica.remoteHorizon = horizon
 		if !replica.isFull() {
-			m.logReplica(replica, 0)
+			m.pipelines.logReplica(replica, 0)
 		}
 	}
 }
@@ -154,8 +154,8 @@ func (m *Machine) verifyEntries(source *link, report *statusReport, sender *unve
 		}
 	case isBehindHorizon && (source.isFull() || source.canAcknowledge):
 		replica.joinEpoch, m.hasDivergedReplica = divergedJoinEpoch, true
-		m.logReplica(replica, 0)
-		m.scheduleCommit(0)
+		m.pipelines.logReplica(replica, 0)
+		m.pipelines.scheduleCommit(m.now, 0)
 	}
 	return isCovered || !isBehindHorizon
 }

@@ -61,7 +61,7 @@ func (r *replica) markOverdue() {
 
 // SetMergeWidth sets the number of shards of a backlog that the driver applies in parallel.
 // A full reply holds about one, so a batch collects that many.
-func (m *Machine) SetMergeWidth(width int) { m.pipelines[PipelineBulk].width = width }
+func (m *Machine) SetMergeWidth(width int) { m.pipelines.setBulkWidth(width) }
 
 // SetCopyLimit sets the number of snapshots in progress at which a replica that has never been complete requests none.
 // At 0 it fetches no entries either.
@@ -74,17 +74,17 @@ func (m *Machine) mayCopy(replica *replica) bool { return replica.isInitialized 
 func (r *replica) canFetch() bool { return r.canAppend() && r.isLogged }
 
 func (m *Machine) hasBulkCapacity() bool {
-	pipeline := &m.pipelines[PipelineBulk]
-	if len(pipeline.next.Record) < m.options.FetchSize {
+	next := m.pipelines.getNext(PipelineBulk)
+	if len(next.Record) < m.options.FetchSize {
 		return true
 	}
-	replyCount := max(pipeline.next.fullReplyCount, len(pipeline.next.Record)/(2*m.options.FetchSize))
+	replyCount := max(next.fullReplyCount, len(next.Record)/(2*m.options.FetchSize))
 	for _, peer := range m.peers {
 		if peer.fetches[shardmap.KindFull] != nil {
 			replyCount++
 		}
 	}
-	return replyCount < pipeline.width && len(pipeline.next.Record) < maxFetchedBatchSize/2
+	return replyCount < m.pipelines.getWidth(PipelineBulk) && len(next.Record) < maxFetchedBatchSize/2
 }
 
 // planFetches requests every missing range for which a source is idle.
@@ -92,8 +92,9 @@ func (m *Machine) planFetches() {
 	firstNew := len(m.actions.Fetches)
 	hasBulkCapacity := m.hasBulkCapacity()
 	var batched shard.Set
-	for index := range m.pipelines[PipelineBulk].next.appends {
-		batched.Add(m.pipelines[PipelineBulk].next.appends[index].slot.shard())
+	appends := m.pipelines.getNext(PipelineBulk).appends
+	for index := range appends {
+		batched.Add(appends[index].slot.shard())
 	}
 	// Packs answer the first ranges of a fetch, and a batch of different shards is applied in parallel.
 	m.planReplicaFetches(hasBulkCapacity, func(id shard.ID) bool { return !batched.Contains(id) })
@@ -124,7 +125,7 @@ func (m *Machine) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard
 // planLogFetches copies every entry above the watermark from a partner that needs this log replica.
 func (m *Machine) planLogFetches(replica *replica) {
 	for _, link := range replica.links {
-		if link.pairIndex < 0 || m.isLivePipelineFull() {
+		if link.pairIndex < 0 || m.pipelines.isLiveFull() {
 			continue
 		}
 		for _, stream := range replica.streams {
@@ -224,13 +225,13 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 		peer.mayHavePacks = len(runs) > 0 && runs[0].isPacked && peer.mayHavePacks
 		peer.fetchTimeout = min(max(2*(now-fetch.sentAt), minFetchTimeout), maxFetchTimeout)
 	}
-	batch := &m.pipelines[fetch.Pipeline].next
+	batch := m.pipelines.getNext(fetch.Pipeline)
 	if len(batch.Record) > maxFetchedBatchSize {
 		return
 	}
 	if measureRuns(runs) >= m.options.FetchSize {
 		// A large backlog fills every batch. Growing in steps would fault in the pages of each.
-		batch.Record = codec.Grow(batch.Record, (m.pipelines[fetch.Pipeline].width+1)*m.options.FetchSize-len(batch.Record))
+		batch.Record = codec.Grow(batch.Record, (m.pipelines.getWidth(fetch.Pipeline)+1)*m.options.FetchSize-len(batch.Record))
 		batch.fullReplyCount++
 	}
 	batch.Record = reserveRuns(batch.Record, runs)

@@ -14,12 +14,6 @@ import (
 // maxCommitDelay is how long an entry can stay uncommitted before its node sets flagOverdueCommit.
 const maxCommitDelay = time.Second
 
-func (m *Machine) hasOverdueCommit() bool {
-	pipeline := &m.pipelines[PipelineLive]
-	isOverdue := func(batch *Batch) bool { return len(batch.appends) > 0 && m.now-batch.firstAppendAt > maxCommitDelay }
-	return isOverdue(&pipeline.next) || pipeline.isLogging && isOverdue(pipeline.taken[len(pipeline.taken)-1])
-}
-
 // computeCompleteAsOf returns the time before which the positions that member sent with status include all that it has stamped, or 0.
 // Until it is synchronized, a partner may hold an entry that member pushed and then lost in a crash.
 func (r *replica) computeCompleteAsOf(member shardmap.Member, status memberStatus) time.Duration {

@@ -78,7 +78,7 @@ func (m *Machine) advanceHandoff(replica *replica) {
 	isRejoining := replica.isFull() && slices.Contains(full, m.options.Self)
 	if hasTwoHolders || isRejoining && hasSoleHolder(targets) {
 		replica.enterState(stateDropping)
-		m.pipelines[PipelineMaintenance].hasTasks = true
+		m.pipelines.scheduleTasks()
 		return
 	}
 	for _, target := range targets {
@@ -191,7 +191,7 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 		reply.rejectBefore = 0 // A salvage can merge entries of any age.
 	}
 	mayAdmit := replica.canAdmitHandoff(sender.Member)
-	for index := 0; index < len(runs) && mayAdmit && !m.isLivePipelineFull(); index++ {
+	for index := 0; index < len(runs) && mayAdmit && !m.pipelines.isLiveFull(); index++ {
 		runs[index].slot = replica.slot
 		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], sender, isAwaited))
 	}

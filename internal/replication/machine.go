@@ -103,7 +103,7 @@ type Machine struct {
 	peers        []*peer    // In the order of creation.
 	peersByID    map[shardmap.NodeID]*peer
 
-	pipelines [pipelineCount]pipeline
+	pipelines pipelineSet
 	// Invariant: each of pendingWrites has a condition left. The first is unmet unless hasConfirmation is set, so no acknowledgement is missed.
 	pendingWrites []*Write
 	pendingOps    int      // The sum of len(Ops) over pendingWrites.
@@ -218,7 +218,7 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 			m.sendMessage(peer)
 		}
 	}
-	m.scheduleLazyCommit()
+	m.pipelines.scheduleLazyCommit(m.now)
 	perform(&m.actions)
 	clear(m.actions.Writes)
 	m.actions = Actions{Messages: m.actions.Messages[:0], Writes: m.actions.Writes[:0]}

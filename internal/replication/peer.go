@@ -165,7 +165,7 @@ func (m *Machine) sendMessage(peer *peer) {
 	if m.hasSlowLog {
 		header.flags |= flagSlowLog
 	}
-	if m.hasOverdueCommit() {
+	if m.pipelines.hasOverdueCommit(m.now) {
 		header.flags |= flagOverdueCommit
 	}
 	if peer.needsPositions {

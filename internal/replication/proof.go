@@ -76,7 +76,7 @@ func (m *Machine) advanceProofs(replica *replica) {
 	}
 	// The replica also probes itself, because a partner acknowledges entries that it has only committed.
 	if len(replica.ownProbes.probes) == 0 || m.tickCount%ticksPerHeartbeat == 0 {
-		status := memberStatus{asOf: m.now, synchronizedPairs: replica.getSynchronizedPairs(), hasOverdueCommit: m.hasOverdueCommit()}
+		status := memberStatus{asOf: m.now, synchronizedPairs: replica.getSynchronizedPairs(), hasOverdueCommit: m.pipelines.hasOverdueCommit(m.now)}
 		replica.ownProbes.add(status, replica.streams, func(s *streamState) uint64 { return s.committed })
 	}
 	if status, found := replica.ownProbes.takeFinished(); found {
@@ -131,7 +131,7 @@ func (m *Machine) advanceServing(replica *replica) {
 	isCurrent := replica.currentAsOf >= minAsOf
 	if replica.currentAsOf > 0 && !replica.isInitialized {
 		replica.isInitialized = true
-		m.logReplica(replica, 0)
+		m.pipelines.logReplica(replica, 0)
 	}
 	isBehindReachableMember := slices.ContainsFunc(replica.links, func(link *link) bool {
 		return link.synchronizedAsOf < minAsOf && link.peer.unreachableTicks < startupGraceTicks

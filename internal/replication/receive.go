@@ -182,13 +182,13 @@ func (m *Machine) receivePosition(link *link, position interval) {
 	if replica.isFull() {
 		m.hasConfirmation = true
 		stream.markDirty(replica.logPartners) // The watermark may have risen.
-	} else if link.pairIndex >= 0 && remote.base > stream.appended && !m.isLivePipelineFull() {
+	} else if link.pairIndex >= 0 && remote.base > stream.appended && !m.pipelines.isLiveFull() {
 		m.appendWatermark(stream, remote.base)
 	}
 }
 
 func (m *Machine) appendWatermark(stream *streamState, watermark uint64) {
-	m.appendRun(stream, &Run{slot: stream.replica.slot, origin: stream.origin, after: watermark}, PipelineLive)
+	m.pipelines.appendRun(m.now, stream, &Run{slot: stream.replica.slot, origin: stream.origin, after: watermark}, PipelineLive)
 	m.drainReorderBuffer(stream)
 }
 
@@ -211,7 +211,7 @@ func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Dura
 
 func (m *Machine) receivePushedRun(link *link, run *pushedRun, isAwaited bool) {
 	replica := link.replica
-	if !replica.canAppend() || m.isLivePipelineFull() {
+	if !replica.canAppend() || m.pipelines.isLiveFull() {
 		return
 	}
 	stream := link.pushedStream

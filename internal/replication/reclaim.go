@@ -87,7 +87,7 @@ func (m *Machine) advanceHorizon(replica *replica) {
 	state.roundCount++
 	if state.roundCount == reclaimRounds {
 		state.horizon, state.horizonEpoch, state.candidate = state.candidate, state.candidateEpoch, 0
-		batch := &m.pipelines[PipelineMaintenance].next
+		batch := m.pipelines.getNext(PipelineMaintenance)
 		batch.Reclaims = append(batch.Reclaims, Reclaim{replica.slot.shard(), time.UnixMilli(state.horizon)})
 	}
 }

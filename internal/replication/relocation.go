@@ -50,7 +50,7 @@ func (m *Machine) beginRelocation() {
 
 // appendCopies logs run again, which holds the entries that follow the relocated ones.
 func (m *Machine) appendCopies(run *Run) {
-	current, batch := m.relocation, &m.pipelines[PipelineLive].next
+	current, batch := m.relocation, m.pipelines.getNext(PipelineLive)
 	run.slot, run.origin, run.after = current.source.slot, current.source.origin, current.through
 	batch.Record = run.appendItem(batch.Record, &batch.lastOrigin)
 	current.index = append(current.index, indexPoint{run.after, m.lastLocation})

@@ -39,10 +39,11 @@ func (m *Machine) Restore(now time.Duration, snapshot *Snapshot, latestWrite hlc
 		return ErrShardNotEmpty
 	}
 	m.clock.Observe(latestWrite)
-	batch := &m.pipelines[PipelineMaintenance].next // Its record is durable before the installation.
+	batch := m.pipelines.getNext(PipelineMaintenance) // Its record is durable before the installation.
 	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), m.durableRejectBefore)
 	snapshot.source, snapshot.downloadedAt, snapshot.isAccepted = &link{replica: replica}, now, true
-	replica.snapshot, m.pipelines[PipelineMaintenance].hasTasks = snapshot, true
+	replica.snapshot = snapshot
+	m.pipelines.scheduleTasks()
 	m.downloadCount++
 	m.publishFreshness()
 	return nil

@@ -23,7 +23,7 @@ func (m *Machine) BeginCheckpoint() (isNeeded bool) {
 // That gains nothing while an absent peer needs older segments.
 func (m *Machine) planRotation() {
 	if segment := m.lastLocation.Segment(); segment == m.lastRunSegment && segment <= m.firstSegment+1 {
-		m.pipelines[PipelineLive].next.StartsSegment = true
+		m.pipelines.getNext(PipelineLive).StartsSegment = true
 		m.logNode()
 	}
 }
@@ -78,12 +78,7 @@ func (m *Machine) HasAbsentPeer() bool {
 }
 
 func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
-	oldest := m.lastLocation
-	for index := range m.pipelines {
-		if pipeline := &m.pipelines[index]; pipeline.isLogging {
-			oldest = min(oldest, pipeline.takenAfter)
-		}
-	}
+	oldest := m.pipelines.limitToUncommitted(m.lastLocation)
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
 			if disposable := m.getDisposable(stream); disposable < stream.committed && (includesHandoffs || replica.state != stateHandingOff) {
@@ -109,11 +104,11 @@ func (m *Machine) planTruncation() {
 		return
 	}
 	m.firstSegment = keep.Segment()
-	batch := &m.pipelines[PipelineLive].next
+	batch := m.pipelines.getNext(PipelineLive)
 	batch.TruncateBefore = keep
 	m.logNode()
 	for _, replica := range m.replicas {
-		m.logReplica(replica, 0)
+		m.pipelines.logReplica(replica, 0)
 		for _, stream := range replica.streams {
 			stream.truncate(keep.Segment())
 			floor := Run{slot: replica.slot, origin: stream.origin, after: min(stream.floor, stream.replicatedFloor)}

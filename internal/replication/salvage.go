@@ -150,7 +150,7 @@ func (m *Machine) FinishSalvage(now time.Duration, salvage *Salvage) {
 	default:
 		destination := replica.getStream(state.destination)
 		run.slot, run.origin, run.after = replica.slot, destination.origin, destination.appended
-		m.appendRun(destination, run, PipelineLive)
+		m.pipelines.appendRun(m.now, destination, run, PipelineLive)
 	}
 	state.through, state.isRunning = state.through+salvage.readCount, false
 }

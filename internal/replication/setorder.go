@@ -153,7 +153,7 @@ func (m *Machine) releaseHeldSets() {
 		stream.heldSet, m.heldStreams, m.needsFetchPlan = nil, slices.Delete(m.heldStreams, index, index+1), true
 		if stream.replica.canAppend() {
 			m.drainReorderBuffer(stream)
-			m.scheduleCommit(0)
+			m.pipelines.scheduleCommit(m.now, 0)
 		}
 	}
 }

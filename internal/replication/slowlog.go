@@ -13,19 +13,8 @@ const (
 	commitTimeValidity = 2 * time.Second
 )
 
-func (m *Machine) estimateCommitTime() (estimate time.Duration) {
-	pipeline := &m.pipelines[PipelineLive]
-	if m.now-pipeline.committedAt < commitTimeValidity {
-		estimate = pipeline.commitTime
-	}
-	if pipeline.isLogging {
-		estimate = max(estimate, m.now-pipeline.takenAt)
-	}
-	return estimate
-}
-
 func (m *Machine) reportLogSpeed() {
-	if isSlow := m.estimateCommitTime() > slowCommitTime; isSlow != m.hasSlowLog {
+	if isSlow := m.pipelines.estimateCommitTime(m.now) > slowCommitTime; isSlow != m.hasSlowLog {
 		m.hasSlowLog = isSlow
 		for _, peer := range m.peers {
 			peer.isMessageDue = true
@@ -35,7 +24,7 @@ func (m *Machine) reportLogSpeed() {
 
 // shouldDivertWrites reports whether another full replica would acknowledge the replica's writes much sooner.
 func (m *Machine) shouldDivertWrites(replica *replica) bool {
-	return m.hasSlowLog && m.estimateCommitTime() > divertingCommitTime && replica.hasFastPartner()
+	return m.hasSlowLog && m.pipelines.estimateCommitTime(m.now) > divertingCommitTime && replica.hasFastPartner()
 }
 
 // hasFastPartner reports whether a remote full replica confirms in time, and has no slow log.

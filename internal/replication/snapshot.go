@@ -92,7 +92,8 @@ func (m *Machine) advanceSnapshot(replica *replica) {
 	}
 	for _, link := range replica.links {
 		if link.member == snapshot.source.member && link.joinEpoch == snapshot.source.joinEpoch && link.hasCommitted(snapshot.Vector) {
-			snapshot.isAccepted, m.pipelines[PipelineMaintenance].hasTasks = true, true
+			snapshot.isAccepted = true
+			m.pipelines.scheduleTasks()
 			m.publishFreshness()
 		}
 	}
@@ -113,7 +114,7 @@ func (m *Machine) finishInstall(snapshot *Snapshot) {
 	if replica.isActive { // A joining replica gets no reads yet, and must be in service when isReady lets it become active.
 		replica.installedAt = m.now
 	}
-	m.pipelines[PipelineMaintenance].hasTasks = true // Another snapshot may be waiting, or the replica may have left the map.
+	m.pipelines.scheduleTasks() // Another snapshot may be waiting, or the replica may have left the map.
 	m.downloadCount--
 	replica.adoptCheckpoint(snapshot.Vector)
 	if isFromPeer := snapshot.source.peer != nil; isFromPeer {

@@ -56,7 +56,7 @@ func TestSnapshotsAreInstalledOneAtATime(t *testing.T) {
 			t.Fatalf("batch %d = %+v, expected one installation", index, installation)
 		}
 		machine.Commit(nodes.now, installation)
-		machine.pipelines[PipelineMaintenance].hasTasks = true // As after another download.
+		machine.pipelines.scheduleTasks() // As after another download.
 		next := machine.TakeBatch(PipelineMaintenance)
 		if len(next.Installs) != 0 {
 			t.Fatalf("batch during installation %d = %+v, expected no installation", index, next)
