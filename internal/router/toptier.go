@@ -21,6 +21,10 @@ import (
 // sourceInterval is how often the router chooses the nodes that its top tier follows.
 const sourceInterval = 100 * time.Millisecond
 
+// slicesPerRound makes a long search of the top tier run for about 1 ms in each round of the event loop. The rounds of a busy
+// loop take 2 ms, so with one slice in each a search that ends unproven would leave no time for its calls.
+const slicesPerRound = 5
+
 // topTier keeps the router's tier.Copy current.
 type topTier struct {
 	*tier.Copy
@@ -109,7 +113,8 @@ func (t *topTier) close() {
 // tierSearch is the routing.TopTier of one query.
 type tierSearch struct {
 	tier.Search
-	owner *topTier
+	owner      *topTier
+	sliceCount int // The calls of Yield so far.
 }
 
 func (s *tierSearch) SearchShards(shards shard.Set, lists []query.KeyList, limit int) (query.Hits, stream.Coverage) {
@@ -120,6 +125,14 @@ func (s *tierSearch) RecordOutcome(isProven bool) {
 	s.Search.RecordOutcome(isProven, s.owner.readClock())
 }
 
+// yieldTierSearch lets the other tasks of the loop run once in slicesPerRound calls.
+func (a *Answer) yieldTierSearch() {
+	if a.tierSearch.sliceCount++; a.tierSearch.sliceCount%slicesPerRound == 0 {
+		a.mailbox.task.YieldToFlushes()
+		a.mailbox.task.Wake()
+	}
+}
+
 // attachTopTier lets read use the top tier for a.rankedPlan, if that can serve any shard.
 func (a *Answer) attachTopTier(read *routing.Read) {
 	read.TopTier, read.TopTierShards = nil, shard.Set{}
@@ -128,9 +141,9 @@ func (a *Answer) attachTopTier(read *routing.Read) {
 		return
 	}
 	if a.tierSearch.Yield == nil {
-		a.tierSearch.Yield = func() { a.mailbox.task.YieldToFlushes(); a.mailbox.task.Wake() }
+		a.tierSearch.Yield = a.yieldTierSearch
 	}
-	a.tierSearch.TimeLimit = read.Timeout / 10
+	a.tierSearch.TimeLimit, a.tierSearch.sliceCount = read.Timeout/10, 0
 	a.tierSearch.owner, read.TopTier = owner, &a.tierSearch
 	read.TopTierShards = a.tierSearch.Begin(owner.Copy, &a.rankedPlan, read.HasViewer, read.ExcludeStale, owner.readClock())
 }
