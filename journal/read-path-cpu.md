@@ -1,0 +1,54 @@
+# Where a router's CPU goes
+
+## Problem
+
+With long rounds of writes, routers limit the peak. [The roofline](roofline.md) allows about 45 us for a query and its five ops. 0.3.0 takes 180 us with 3 nodes a region
+and about 260 us with 32, on 32-core virtual machines with 1 million items. **This work did not close that gap.** It found why the profile is flat, and what does not help.
+
+| Step | Count for one query with 32 nodes | Roofline, us | Measured share at 36,000 queries/s | us, of 260 |
+|---|---|---|---|---|
+| The top tier's search and rendering | 700 cache lines, overlapped; 50 hits | 19 | 23% | 60 |
+| The client's socket and TLS | 1 read, 1 write of 6 KB | 12 | 15% | 39 |
+| Planning, sending and merging calls | 5.3 calls | 2 | 16% | 42 |
+| The nodes' sockets and TLS | 0.4 writes, 0.4 reads, 4 KB of lists | 5 | 9% | 23 |
+| Keeping the top tier current | | 2 | 9% | 23 |
+| HTTP and authorization | | 1 | 8% | 21 |
+| Parsing the query | 900 bytes | 2 | 4% | 10 |
+| Five ops | | 2 | 4% | 10 |
+| The event loop, the runtime and the rest | | 0 | 12% | 32 |
+
+## Why every step takes several times its count
+
+A C program on the same kind of machine, while others used it:
+
+| Operation | Time |
+|---|---|
+| A dependent load within 512 KiB; 2 MiB | 6; 19 ns |
+| Within 4 MiB; 128 MiB | 136; 230 ns |
+| Moving a cache line between two virtual cores | 60 to 290 ns, and up to 900 ns on a busy host |
+
+So the usable cache is about 2 MiB. A router at its peak has 100 requests in progress, with about 40 KB each, and the heads of eight languages. Nearly every first access
+of a step is therefore a miss: a type assertion on a client's connection took 1% of the CPU. One router's cost for a feed moved from 80 to 170 us within five seconds, under constant load.
+
+## Changes
+
+*Paired* means that half of the nodes of one cluster had the change. Each figure is one run.
+
+| Change | Result | Kept |
+|---|---|---|
+| A scanner for usual JSON, with `jsontext` for the rest | Tokenizing fell from 4.0% of a router's profile to 1.2% | Yes. [It had been removed](event-loop.md#smaller-changes) when it saved less. A fuzz test compares the two |
+| No allocation for an op's identity | It was a router's largest source of garbage, and 1.2 to 1.6% of its CPU with the hash | Yes |
+| A second worker whenever the first does not sleep | Not measured alone | Yes |
+| A timer slack of 1 us instead of 1 ms, where nodes outnumber 16 or more cores | With 1 ms, a worker lost 0.8 ms at each contended mutex. With 1 us, the runtime's monitor thread took 3.3% | 0.1 ms |
+| Stopping a connection's expiry timer while no call is pending; finding a lookup's replica by its shard; fewer copies and shared counters for each call | Not measured alone | Yes |
+| Huge pages for the Go heap, paired | Routers 1% less CPU, storage nodes 2% | No |
+| Huge pages for the program's text, paired | 0%; 4% | No. It is within the noise |
+| Profile-guided optimization from a profile of 102 nodes, paired | 2%; 3% | No |
+| All three, paired | 0%; 1% | No |
+| `GOGC=400`, paired | No difference | No |
+| Writing the responses of a round together, paired | No difference locally, and 4% in an overload | No |
+| One core for clients and one for nodes and the top tier (ef69d91, removed in 73d7055) | Side by side at 6,500 queries/s with 3 nodes: 138 to 200 us without it and 153 to 197 with it, then 81 to 170 and 79 to 169 | No |
+| One thread instead of two, side by side at 2,500 queries/s | 3 to 18% less | No. One cannot carry the peak |
+
+A wrong guess: the kernel puts both threads of a router on one core. They do wait 0.2 to 0.4 s a second in its run queue, but a C program
+with the same pattern of wakeups never found its second thread on the first one's core.
