@@ -85,6 +85,17 @@ reports `unknown` for an op without an `op_id`, followed by another write within
 
 ## What stands in the way
 
+**The gate for `immediate` writes is missed with 32 nodes a region on one machine,** at 40,000 queries/s and in `immediate-writes` at 12,000. The limit in region a is 32 ms.
+
+| `immediate-writes`, 12,000 queries/s, 1 million items, 8 s | Write p50 / p99 in region a | Storage cores | Good |
+|---|---|---|---|
+| Routers on 12 cores of their own, rounds from 2 calls (two quiet runs) | 24 / 46, 24 / 46 | 10.2, 10.5 | 100% |
+| Rounds from 1.2 calls, with the lazier updates and commits. Not kept | 28 / 39, 28 / 46, 30 / 51 | 9.4, 8.8, 10.0 | 99.9% |
+| Rounds from 2.7 calls, so none, and routers that may use the storage cores. Not kept; one quiet run on another host | 29 / 62 | 11.3 | 100% |
+
+Without rounds, 96 nodes take 70% of their 15 cores, and a batch waits for the slowest of 31 chains of seven wakeups each. Their threads together waited 32 to 42 s a second for a core.
+With rounds, the wait for them uses 9 of the gate's 20 ms. On a machine with spare cores, two nodes a region at the peak's load per node had a p99 of 23 to 33 ms.
+
 A storage node's profile under the peak's writes alone, in steady state, on a busy machine, before the last two changes:
 
 | Part | Share |
@@ -104,5 +115,6 @@ A storage node's profile under the peak's writes alone, in steady state, on a bu
 | Considered and not built | Estimated share of a node's write cost | Why not |
 |---|---|---|
 | A partner delays the commit of an eventual round by 20 ms, to share one with a single write | 3% | It needs a new message format, and another timer for overdue writes |
+| `O_DSYNC` for the log, so that a commit is one request again | 2%, and one wakeup of seven | A sandbox that ignores `RWF_DSYNC` has already lost data, and this flag could not be tested there |
 | Ticks on the event loop, and Pebble without its periodic timer | 3% | See [idle-cpu.md](idle-cpu.md) |
 | Combining a hot item's increments within a round | 1% | The repeats are the cheap ones, because they hit the cache |
