@@ -89,7 +89,7 @@ func (m *Machine) AwaitAcknowledgedWrites(now time.Duration, write *Write, deadl
 			m.addBarriers(write, replica)
 		}
 	}
-	m.delayedWrites = append(m.delayedWrites, write)
+	m.writes.addDelayed(write)
 }
 
 // HasPassedBarriers reports whether the wait of AwaitAcknowledgedWrites has ended before its deadline.

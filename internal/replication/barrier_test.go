@@ -25,7 +25,7 @@ func TestSlowLogDivertsACounterSetBeforeItsBarrierTimesOut(t *testing.T) {
 		origin.Submit(nodes.now, write)
 		slowDownLog()
 		origin.Drain(nodes.now, func(*Actions) {})
-		if len(origin.delayedWrites) > 0 {
+		if len(origin.writes.delayed) > 0 {
 			t.Fatalf("isSlowAtSubmit %t: the write still waits for its barrier", isSlowAtSubmit)
 		}
 		origin.pipelines[PipelineLive].commitTime = 0 // A log that is fast again must not let the set skip its barrier.

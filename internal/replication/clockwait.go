@@ -50,13 +50,13 @@ func (m *Machine) computeReplyTime(write *Write) (replyAt time.Duration) {
 	return replyAt
 }
 
-// replyToWrite passes a write whose Reply is final to the driver, at once or from releaseDelayedWrites.
+// replyToWrite passes a write whose Reply is final to the driver, at once or from tryReleaseWrite.
 func (m *Machine) replyToWrite(write *Write) {
 	if !write.hasProvisionalStamp || len(write.Reply.Failures) == len(write.Ops) || m.computeReplyTime(write) <= m.now {
 		m.actions.Writes = append(m.actions.Writes, write)
 		return
 	}
-	m.delayedWrites = append(m.delayedWrites, write)
+	m.writes.addDelayed(write)
 	delay := m.computeReplyTime(write) - m.now
 	for _, peer := range m.peers {
 		if peer.clock < write.Reply.Timestamp && peer.roundTrip < delay && m.isReachable(peer) {
@@ -65,23 +65,18 @@ func (m *Machine) replyToWrite(write *Write) {
 	}
 }
 
-func (m *Machine) releaseDelayedWrites() {
-	m.replyDueAt = 0
-	m.delayedWrites = slices.DeleteFunc(m.delayedWrites, func(write *Write) bool {
-		if write.NeedsPreparation {
-			if !m.advanceBarriers(write) {
-				m.replyDueAt.advanceTo(write.deadline)
-				return false
-			}
-		} else if replyAt := m.computeReplyTime(write); replyAt > m.now {
-			m.replyDueAt.advanceTo(replyAt)
-			return false
-		} else {
-			m.failOpsOfRemovedReplicas(write)
+func (m *Machine) tryReleaseWrite(write *Write) (retryAt time.Duration, isReleased bool) {
+	if write.NeedsPreparation {
+		if !m.advanceBarriers(write) {
+			return write.deadline, false
 		}
-		m.actions.Writes = append(m.actions.Writes, write)
-		return true
-	})
+	} else if replyAt := m.computeReplyTime(write); replyAt > m.now {
+		return replyAt, false
+	} else {
+		m.failOpsOfRemovedReplicas(write)
+	}
+	m.actions.Writes = append(m.actions.Writes, write)
+	return 0, true
 }
 
 // failOpsOfRemovedReplicas covers a node that has learned during the delay that no proof counts its pair.

@@ -227,5 +227,5 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 	if len(batch.dropped) > 0 {
 		m.removeReplicas(batch.dropped)
 	}
-	m.hasConfirmation = true
+	m.writes.recordConfirmation()
 }

@@ -204,7 +204,7 @@ func (m *Machine) dropReplica(replica *replica) {
 // withdrawAcknowledgements makes the outcome of a dropped replica's ops unknown in the replies that still wait for the clocks of peers.
 // Its pair may have been removed long before, so that no freshness proof covers them.
 func (m *Machine) withdrawAcknowledgements(replica *replica) {
-	for _, write := range m.delayedWrites {
+	for _, write := range m.writes.delayed {
 		for index := 0; index < len(write.Ops) && replica.isFull() && !write.NeedsPreparation; index++ {
 			isSameOp := func(failure storageapi.WriteFailure) bool { return failure.Index == index }
 			if write.Ops[index].Shard == replica.slot.shard() && !slices.ContainsFunc(write.Reply.Failures, isSameOp) {

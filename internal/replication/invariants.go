@@ -43,18 +43,18 @@ func (m *Machine) checkPromises() error {
 
 func (m *Machine) checkPendingWrites() error {
 	opCount := 0
-	for _, write := range m.pendingWrites {
+	for _, write := range m.writes.pending {
 		opCount += len(write.Ops)
 		unmet := write.conditions[write.metCount:]
 		if len(unmet) == 0 {
 			return fmt.Errorf("a pending write has met all of its %d conditions", len(write.conditions))
 		}
-		if !m.hasConfirmation && unmet[0].isMet() {
+		if !m.writes.hasConfirmation && unmet[0].isMet() {
 			return fmt.Errorf("position %d of stream %016x is confirmed, but hasConfirmation is unset", unmet[0].sequence, unmet[0].stream.origin)
 		}
 	}
-	if opCount != m.pendingOps {
-		return fmt.Errorf("pendingOps is %d, but pendingWrites has %d ops", m.pendingOps, opCount)
+	if opCount != m.writes.pendingOps {
+		return fmt.Errorf("pendingOps is %d, but the pending writes have %d ops", m.writes.pendingOps, opCount)
 	}
 	return nil
 }

@@ -103,13 +103,8 @@ type Machine struct {
 	peers        []*peer    // In the order of creation.
 	peersByID    map[shardmap.NodeID]*peer
 
-	pipelines pipelineSet
-	// Invariant: each of pendingWrites has a condition left. The first is unmet unless hasConfirmation is set, so no acknowledgement is missed.
-	pendingWrites []*Write
-	pendingOps    int      // The sum of len(Ops) over pendingWrites.
-	delayedWrites []*Write // Finished, and waiting for the clocks of peers.
-	replyDueAt    deadline // Of the first of delayedWrites to end.
-	hedgedAt      time.Duration
+	pipelines     pipelineSet
+	writes        writeQueue
 	reorderBuffer reorderBuffer
 	heldStreams   []*streamState
 	relayableSize int // Invariant: the bytes in the relayableRun of all streams <= relayableSize <= maxRelayableSize.
@@ -145,10 +140,9 @@ type Machine struct {
 	entryBuffer   []byte  // Reused by appendOp.
 	slotPositions []int32 // Reused by collectRuns.
 
-	actions         Actions
-	messageBuffer   []byte // Holds the bodies of actions.Messages.
-	hasConfirmation bool   // Some position advanced since pendingWrites was last checked.
-	needsFetchPlan  bool
+	actions        Actions
+	messageBuffer  []byte // Holds the bodies of actions.Messages.
+	needsFetchPlan bool
 }
 
 // New returns a Machine with no replicas. Call Recover for each record of the log, then
@@ -202,15 +196,15 @@ func (m *Machine) Tick(now time.Duration) {
 // Drain passes the pending actions to perform, which must neither keep them nor call the Machine.
 func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 	m.now = now
-	if m.hasConfirmation {
+	if m.writes.takeConfirmation() {
 		m.acknowledgeWrites()
 	}
-	m.releaseDelayedWrites()
+	m.writes.removeDelayed(m.tryReleaseWrite)
 	m.releaseHeldSets()
 	if m.needsFetchPlan {
 		m.planFetches()
 	}
-	if m.getHedgeDeadline().hasPassed(now) {
+	if m.writes.getHedgeDeadline().hasPassed(now) {
 		m.hedgeOverdueWrites()
 	}
 	for _, peer := range m.peers {
@@ -222,7 +216,7 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 	perform(&m.actions)
 	clear(m.actions.Writes)
 	m.actions = Actions{Messages: m.actions.Messages[:0], Writes: m.actions.Writes[:0]}
-	m.messageBuffer, m.hasConfirmation, m.needsFetchPlan = m.messageBuffer[:0], false, false
+	m.messageBuffer, m.needsFetchPlan = m.messageBuffer[:0], false
 }
 
 // Status describes the node's progress. LogBytes is left to the driver.

@@ -180,7 +180,7 @@ func (m *Machine) receivePosition(link *link, position interval) {
 	remote := &stream.remotes[link.index]
 	remote.committed, remote.base = position.through, position.after
 	if replica.isFull() {
-		m.hasConfirmation = true
+		m.writes.recordConfirmation()
 		stream.markDirty(replica.logPartners) // The watermark may have risen.
 	} else if link.pairIndex >= 0 && remote.base > stream.appended && !m.pipelines.isLiveFull() {
 		m.appendWatermark(stream, remote.base)

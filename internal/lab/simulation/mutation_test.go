@@ -94,7 +94,7 @@ var counterSetRuleBugs = []plantedBug{
 var invariantBugs = []plantedBug{
 	{mutation.NewBug("apply one stream in two pipelines", "replication/commit.go", " && s.getPreceding(pipelineID) == s.appended", ""), "invariant"},
 	{mutation.NewBug("keep the links of a removed replica", "replication/configure.go", "m.setLinks(replica, nil)", ""), "invariant"},
-	{mutation.NewBug("miss a confirmation", "replication/receive.go", "m.hasConfirmation = true", ""), "invariant"},
+	{mutation.NewBug("miss a confirmation", "replication/receive.go", "m.writes.recordConfirmation()", ""), "invariant"},
 }
 
 // invariantRuleBugs are further ones, which only -all-bugs plants.
