@@ -87,8 +87,8 @@ func (m *Machine) getReplyTimestamp(write *Write) hlc.Timestamp {
 // recordSavedTime raises the saved time to the time at which the cluster had issued timestamp and promised rejectBefore.
 func (m *Machine) recordSavedTime(timestamp hlc.Timestamp) {
 	reachedAt := timestamp.UnixMilli()
-	if m.rejectBefore != 0 {
-		reachedAt = max(reachedAt, m.rejectBefore+(m.options.RetryWindow+hlc.MaxSkew).Milliseconds())
+	if m.promise.rejectBefore != 0 {
+		reachedAt = max(reachedAt, m.promise.rejectBefore+(m.options.RetryWindow+hlc.MaxSkew).Milliseconds())
 	}
 	m.time.raiseSavedTime(m.now, reachedAt)
 }
@@ -123,7 +123,7 @@ func (m *Machine) RecoverLeadEnd(leadEnd time.Time) { m.time.recoverLeadEnd(lead
 func (m *Machine) computeRejectTarget() int64 {
 	safeTime, isConfirmed := m.ReadClock(m.now).GetSafeTime()
 	// A new cluster has no earlier time that could refute its clocks, and nothing to reclaim yet.
-	if isNew := m.rejectBefore == 0 && m.now < m.options.RetryWindow; isNew || !isConfirmed {
+	if isNew := m.promise.rejectBefore == 0 && m.now < m.options.RetryWindow; isNew || !isConfirmed {
 		return 0
 	}
 	step := min(max(m.options.RetryWindow/8, minRejectStep), maxRejectStep)
@@ -142,7 +142,7 @@ func (m *Machine) recoverPromise(source *link) {
 	if reading := m.ReadClock(m.now); reading.Level == hlc.LevelConfirmed {
 		promised = min(promised, max(lowest, reading.Time.Add(-min(reading.Jump, 0)).UnixMilli()))
 	}
-	if isEmpty := !m.time.hasSavedTime(); promised > m.rejectBefore {
+	if isEmpty := !m.time.hasSavedTime(); promised > m.promise.rejectBefore {
 		reached := m.ReadClock(m.now).Time.Add(-m.now)
 		m.raiseRejectBefore(promised)
 		m.recordSavedTime(0)

@@ -75,7 +75,7 @@ func TestPromiseOfOnePeerIsCopiedOnlyUpToTheTime(t *testing.T) {
 		machine.Configure(&shardmap.Map{Epoch: 2, Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"a", "b", "c"}, Epoch: 2}}}, 0)
 	}
 	nodes.runTicks(10)
-	if actual := time.UnixMilli(nodes.machines[0].rejectBefore); actual.Before(clockTestStart) || actual.After(nodes.getTime(0)) {
+	if actual := time.UnixMilli(nodes.machines[0].promise.rejectBefore); actual.Before(clockTestStart) || actual.After(nodes.getTime(0)) {
 		t.Errorf("rejectBefore = %v, expected from %v to %v", actual, clockTestStart, nodes.getTime(0))
 	}
 }
@@ -175,7 +175,7 @@ func TestClusterCreatedWithFastClocksAcceptsOpIDs(t *testing.T) {
 	nodes.runTicks(100)
 	nodes.clockErrors = [2]time.Duration{}
 	nodes.runTicks(20)
-	if lead := time.UnixMilli(nodes.machines[0].rejectBefore).Sub(nodes.getTime(0)); lead > 0 {
+	if lead := time.UnixMilli(nodes.machines[0].promise.rejectBefore).Sub(nodes.getTime(0)); lead > 0 {
 		t.Errorf("rejectBefore is %v ahead of the corrected time", lead)
 	}
 	nodes.checkWrite(t, &Write{}, "")
@@ -198,11 +198,11 @@ func TestPromiseThatTrailsDoesNotDelayTheTimeOfAnEmptyNode(t *testing.T) {
 	promised := clockTestStart.Add(-time.Hour - api.MaxOpIDAhead)
 	nodes := startClockedNodes(t, [2]time.Duration{}, appendNodeItem(nil, 0, 0), appendNodeItem(nil, hlc.FromTime(clockTestStart), promised.UnixMilli()))
 	machine := nodes.machines[0]
-	machine.rejectBefore, machine.time.savedTime = 0, time.Time{} // The peer's status precedes the node's own first promise.
+	machine.promise.rejectBefore, machine.time.savedTime = 0, time.Time{} // The peer's status precedes the node's own first promise.
 	source := machine.replicas[0].links[0]
 	source.peer.rejectBefore = promised.UnixMilli()
 	machine.recoverPromise(source)
-	if lag := nodes.getTime(0).Sub(machine.GetTimeToSave(nodes.now)); lag.Abs() > time.Second || machine.rejectBefore != promised.UnixMilli() {
-		t.Errorf("the time to save lags by %v with rejectBefore %d, expected no lag and %d", lag, machine.rejectBefore, promised.UnixMilli())
+	if lag := nodes.getTime(0).Sub(machine.GetTimeToSave(nodes.now)); lag.Abs() > time.Second || machine.promise.rejectBefore != promised.UnixMilli() {
+		t.Errorf("the time to save lags by %v with rejectBefore %d, expected no lag and %d", lag, machine.promise.rejectBefore, promised.UnixMilli())
 	}
 }

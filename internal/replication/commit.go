@@ -117,10 +117,10 @@ func (m *Machine) TakeBatch(pipelineID Pipeline) *Batch {
 	if next := m.pipelines.getNext(pipelineID); pipelineID == PipelineLive {
 		m.logNode()
 	} else if len(next.Record) > 0 {
-		next.Record = appendNodeItem(next.Record, m.clock.Last(), m.durableRejectBefore)
+		next.Record = appendNodeItem(next.Record, m.clock.Last(), m.promise.durableRejectBefore)
 		m.needsFetchPlan = true
 	}
-	batch, hasTasks := m.pipelines.take(m.now, pipelineID, m.lastLocation)
+	batch, hasTasks := m.pipelines.take(m.now, pipelineID, m.log.lastLocation)
 	m.collectRuns(batch)
 	if hasTasks {
 		m.collectTasks(batch)
@@ -188,11 +188,8 @@ func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	m.now = now
 	m.recordActivity()
 	m.pipelines.commit(now, batch)
-	m.lastLocation = max(m.lastLocation, batch.Location)
-	if len(batch.appends) > 0 {
-		m.lastRunSegment = max(m.lastRunSegment, batch.Location.Segment())
-	}
-	m.durableRejectBefore = max(m.durableRejectBefore, batch.rejectBefore)
+	m.log.recordCommit(batch.Location, len(batch.appends) > 0)
+	m.promise.recordDurable(batch.rejectBefore)
 	for _, replica := range batch.created {
 		replica.isLogged = true
 	}

@@ -18,7 +18,7 @@ const divergedJoinEpoch = math.MaxInt64
 
 // markReplicasUnverified follows the recovery of the log and of the store's horizons.
 func (m *Machine) markReplicasUnverified() {
-	m.unverified.rejectBefore = m.rejectBefore
+	m.unverified.rejectBefore = m.promise.rejectBefore
 	for _, replica := range m.replicas {
 		if committed := replica.getCommitted(); !replica.isRemoved() && len(committed) > 0 {
 			replica.unverifiedEntries, m.unverified.slots = committed, append(m.unverified.slots, replica.slot)
@@ -51,7 +51,7 @@ func (r *replica) isEmptyLog() bool {
 func (m *Machine) clearUnverified(replica *replica) {
 	replica.unverifiedEntries = nil
 	m.unverified.slots = slices.DeleteFunc(m.unverified.slots, func(s slot) bool { return s == replica.slot })
-	if m.getPromiseToLog() > m.durableRejectBefore {
+	if m.getPromiseToLog() > m.promise.durableRejectBefore {
 		m.logNode()
 	}
 }
@@ -59,16 +59,16 @@ func (m *Machine) clearUnverified(replica *replica) {
 // getPromiseToLog keeps the recovered promise while a replica is unverified, so that another restart finds it too.
 func (m *Machine) getPromiseToLog() int64 {
 	if len(m.unverified.slots) > 0 {
-		return min(m.unverified.rejectBefore, m.rejectBefore)
+		return min(m.unverified.rejectBefore, m.promise.rejectBefore)
 	}
-	return m.rejectBefore
+	return m.promise.rejectBefore
 }
 
 // advancePromise raises rejectBefore once the entries that may precede the new value are replicated.
 // Otherwise the disk of a cut-off node could hold both an entry below a later horizon and a promise that is not.
 func (m *Machine) advancePromise() {
-	if m.nextRejectBefore <= m.rejectBefore {
-		if m.nextRejectBefore = m.computeMaxRejectBefore(); m.nextRejectBefore <= m.rejectBefore {
+	if !m.promise.hasProposal() {
+		if m.promise.propose(m.computeMaxRejectBefore()); !m.promise.hasProposal() {
 			return
 		}
 		for _, replica := range m.replicas {
@@ -79,7 +79,7 @@ func (m *Machine) advancePromise() {
 		}
 	}
 	if !slices.ContainsFunc(m.replicas, (*replica).delaysPromise) {
-		m.raiseRejectBefore(m.nextRejectBefore)
+		m.raiseRejectBefore(m.promise.nextRejectBefore)
 	}
 }
 

@@ -59,7 +59,7 @@ func computeMinCopyTime(identityTime int64) int64 {
 // computeFloor returns a Unix millisecond that precedes the timestamp of every other copy of op.
 // Replicas keep the writes that op overwrites back to that time, so it is as late as can be proven.
 func (m *Machine) computeFloor(op *Op, physical time.Time, freshness *Freshness) int64 {
-	floor := max(computeMinCopyTime(op.IdentityTime), m.rejectBefore)
+	floor := max(computeMinCopyTime(op.IdentityTime), m.promise.rejectBefore)
 	if freshness != nil && int(op.Shard) < len(freshness.completeAsOf) {
 		safeTime := physical.Add(-max(m.time.getJump(m.now), 0)) // A copy may have been stamped before the jump.
 		floor = max(floor, m.computeMinUnappliedTime(freshness.completeAsOf[op.Shard], safeTime))
@@ -71,9 +71,9 @@ func (m *Machine) computeFloor(op *Op, physical time.Time, freshness *Freshness)
 // A peer that restarts copies the result, so it is also limited by the proofs of the other full replicas.
 func (m *Machine) computeMaxRejectBefore() int64 {
 	if m.options.RetryWindow/8 >= maxRejectStep { // The bound that needs no proof delays reclamation by only one step.
-		return computeMinCopyTime(m.minIdentityTime)
+		return computeMinCopyTime(m.promise.minIdentityTime)
 	}
-	proven, physical := m.minIdentityTime, m.CorrectedTime(m.now)
+	proven, physical := m.promise.minIdentityTime, m.CorrectedTime(m.now)
 	for _, replica := range m.replicas {
 		if replica.isActive && !replica.isRemoved() {
 			proven = min(proven, m.computeMinUnappliedTime(replica.completeAsOf, physical))
@@ -84,5 +84,5 @@ func (m *Machine) computeMaxRejectBefore() int64 {
 			}
 		}
 	}
-	return max(proven, computeMinCopyTime(m.minIdentityTime))
+	return max(proven, computeMinCopyTime(m.promise.minIdentityTime))
 }

@@ -186,7 +186,7 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 	}
 	sender := shardmap.Join{Member: shardmap.Member{Node: from, Kind: senderSlot.kind()}, Epoch: joinEpoch}
 	isAwaited := m.shardMap.Shards[senderSlot.shard()].HasFormerMember(sender)
-	reply := handoffReply{committed: replica.getCommitted(), rejectBefore: m.rejectBefore}
+	reply := handoffReply{committed: replica.getCommitted(), rejectBefore: m.promise.rejectBefore}
 	if isAwaited {
 		reply.rejectBefore = 0 // A salvage can merge entries of any age.
 	}
@@ -223,7 +223,7 @@ func (m *Machine) admitRun(stream *streamState, run Run, sender shardmap.Join, i
 		if err != nil {
 			return refusalNone
 		}
-		if entry.Sequence > stream.appended && !m.options.canMerge(&op, &entry, m.rejectBefore) {
+		if entry.Sequence > stream.appended && !m.options.canMerge(&op, &entry, m.promise.rejectBefore) {
 			isRecent := sender.Epoch == divergedJoinEpoch && m.followsLastPromise(stream.replica, &op, entry.Timestamp)
 			if (isAwaited || isRecent) && m.options.canMerge(&op, &entry, 0) {
 				isLate = true

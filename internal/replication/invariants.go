@@ -33,10 +33,10 @@ func (m *Machine) CheckInvariants() error {
 
 func (m *Machine) checkPromises() error {
 	switch {
-	case m.durableRejectBefore > m.rejectBefore:
-		return fmt.Errorf("durableRejectBefore %d exceeds rejectBefore %d", m.durableRejectBefore, m.rejectBefore)
-	case m.rejectBefore > m.clock.Last().UnixMilli():
-		return fmt.Errorf("rejectBefore %d exceeds the clock %d", m.rejectBefore, m.clock.Last().UnixMilli())
+	case m.promise.durableRejectBefore > m.promise.rejectBefore:
+		return fmt.Errorf("durableRejectBefore %d exceeds rejectBefore %d", m.promise.durableRejectBefore, m.promise.rejectBefore)
+	case m.promise.rejectBefore > m.clock.Last().UnixMilli():
+		return fmt.Errorf("rejectBefore %d exceeds the clock %d", m.promise.rejectBefore, m.clock.Last().UnixMilli())
 	}
 	return nil
 }
@@ -194,8 +194,8 @@ func (m *Machine) checkProofs(replica *replica) error {
 		return fmt.Errorf("completeAsOf %v exceeds currentAsOf %v", replica.completeAsOf, replica.currentAsOf)
 	case replica.currentAsOf > 0 && !replica.isMapConfirmed:
 		return fmt.Errorf("currentAsOf is %v without isMapConfirmed", replica.currentAsOf)
-	case horizon > m.durableRejectBefore:
-		return fmt.Errorf("the horizon %d exceeds durableRejectBefore %d", horizon, m.durableRejectBefore)
+	case horizon > m.promise.durableRejectBefore:
+		return fmt.Errorf("the horizon %d exceeds durableRejectBefore %d", horizon, m.promise.durableRejectBefore)
 	}
 	for index := range replica.pairs {
 		switch state := &replica.pairs[index]; {
@@ -238,7 +238,7 @@ func (m *Machine) checkStream(s *streamState) error {
 	case s.isConfirmationQueued && (s.originPeer == nil || !slices.Contains(s.originPeer.confirmations, s)):
 		return errors.New("isConfirmationQueued is set, but the stream is not in the confirmations of originPeer")
 	}
-	if err := s.checkIndex(m.firstSegment); err != nil {
+	if err := s.checkIndex(m.log.firstSegment); err != nil {
 		return err
 	}
 	return s.checkRemotes()

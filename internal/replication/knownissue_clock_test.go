@@ -15,7 +15,7 @@ func TestKnownIssueClusterWithLastingFastClocksRefusesOpIDs(t *testing.T) {
 	nodes.clockErrors = [2]time.Duration{}
 	nodes.runTicks(20)
 	var violation error
-	if lead := time.UnixMilli(nodes.machines[0].rejectBefore).Sub(nodes.getTime(0)); lead > 0 {
+	if lead := time.UnixMilli(nodes.machines[0].promise.rejectBefore).Sub(nodes.getTime(0)); lead > 0 {
 		violation = fmt.Errorf("rejectBefore is %v ahead of the corrected time", lead)
 	}
 	assertion.ExpectFailure(t, violation)

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -113,15 +112,7 @@ type Machine struct {
 	blockedPeers  []shardmap.NodeID
 	hasSlowLog    bool
 
-	// No op whose op_id precedes rejectBefore, in Unix milliseconds, is admitted.
-	// Invariant: durableRejectBefore <= rejectBefore, and neither decreases. Peers hear only the durable one, which survives a crash.
-	// Invariant: rejectBefore <= clock, so no timestamp breaks the promise.
-	rejectBefore        int64
-	durableRejectBefore int64
-	// minIdentityTime is the time of the oldest op_id in the retry window. rejectBefore trails it while a full replica is away.
-	minIdentityTime int64
-	// nextRejectBefore waits until the entriesBeforePromise of every replica are replicated.
-	nextRejectBefore int64
+	promise promise
 	// lateHandoff is the end of the last handoff that was admitted despite rejectBefore.
 	lateHandoff  probeTarget
 	relocation   *relocation // Nil unless one is in progress.
@@ -130,11 +121,9 @@ type Machine struct {
 	unverified         unverifiedReplicas
 	hasDivergedReplica bool // A replica has divergedJoinEpoch and is not dropping yet.
 
-	firstSegment   uint32       // The oldest segment that is not scheduled for truncation.
-	lastRunSegment uint32       // No later segment holds an entry.
-	lastLocation   wal.Location // Of the newest committed record.
-	appliedCount   uint64
-	messageCount   uint64
+	log          logExtent
+	appliedCount uint64
+	messageCount uint64
 
 	received      message // Reused by Receive.
 	entryBuffer   []byte  // Reused by appendOp.

@@ -145,7 +145,7 @@ func (m *Machine) newHeader(receiverIncarnation uint64, echo, echoDelay time.Dur
 		incarnation: m.incarnation, receiverIncarnation: receiverIncarnation,
 		epoch: m.shardMap.Epoch, catalogVersion: m.catalogVersion,
 		sentAt: m.now, echo: echo, echoDelay: echoDelay,
-		wallClock: m.options.WallClock().UnixMilli(), clock: m.clock.Last(), rejectBefore: m.durableRejectBefore,
+		wallClock: m.options.WallClock().UnixMilli(), clock: m.clock.Last(), rejectBefore: m.promise.durableRejectBefore,
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 
 // reclaimState tracks the proof of a full replica's next reclamation horizon. Horizons are Unix milliseconds.
 //
-// Invariant: horizon, candidate <= Machine.durableRejectBefore, so that after a crash the node admits no op whose identity is reclaimed.
+// Invariant: horizon, candidate <= promise.durableRejectBefore, so that after a crash the node admits no op whose identity is reclaimed.
 type reclaimState struct {
 	horizon int64
 	// candidate, if not 0, is a horizon below which every member had promised to admit nothing.
@@ -29,7 +29,7 @@ type reclaimState struct {
 	// spreading is what the replica had committed after the first round. Every active full replica must have it before
 	// the second, since one that lacks a clearing op logs counter sets that need the record of that op.
 	spreading stream.Vector
-	// entriesBeforePromise is what a full or log replica had appended when Machine.nextRejectBefore was chosen.
+	// entriesBeforePromise is what a full or log replica had appended when promise.nextRejectBefore was chosen.
 	entriesBeforePromise stream.Vector
 	// The epochs of the shard's layout when the proofs of horizon and candidate began.
 	horizonEpoch, candidateEpoch uint64
@@ -40,15 +40,14 @@ type reclaimState struct {
 
 // raiseRejectBefore promises to admit no op_id, and to issue no timestamp, below a time.
 func (m *Machine) raiseRejectBefore(unixMilli int64) {
-	if unixMilli > m.rejectBefore {
-		m.rejectBefore = unixMilli
+	if m.promise.tryRaise(unixMilli) {
 		m.clock.Observe(hlc.FromTime(time.UnixMilli(unixMilli)))
 		m.logNode()
 	}
 }
 
 func (m *Machine) advanceReclamation() {
-	m.minIdentityTime = max(m.minIdentityTime, m.computeRejectTarget())
+	m.promise.raiseMinIdentityTime(m.computeRejectTarget())
 	m.advancePromise()
 	for _, replica := range m.replicas {
 		if replica.isInService() {
@@ -67,7 +66,7 @@ func (m *Machine) advanceHorizon(replica *replica) {
 		return
 	}
 	if state.candidate == 0 {
-		promised := m.durableRejectBefore
+		promised := m.promise.durableRejectBefore
 		for _, link := range replica.links {
 			promised = min(promised, link.peer.rejectBefore)
 		}

@@ -16,10 +16,7 @@ var ErrStoreBehindLog = errors.New("the store is older than the start of the log
 
 // Recover rebuilds positions from one record of the log. Records must arrive in order.
 func (m *Machine) Recover(location wal.Location, record []byte) error {
-	if m.lastLocation == 0 {
-		m.firstSegment = location.Segment()
-	}
-	m.lastLocation, m.lastRunSegment = location, location.Segment()
+	m.log.recordRecovered(location)
 	reader := codec.NewReader(record)
 	var next item
 	for next.read(reader) {
@@ -46,8 +43,7 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 			replica.isLogged, replica.joinEpoch, replica.isInitialized = true, next.joinEpoch, next.flags&replicaInitialized != 0
 		case itemNode:
 			m.clock.Observe(next.clock)
-			m.rejectBefore = max(m.rejectBefore, next.rejectBefore)
-			m.durableRejectBefore = m.rejectBefore
+			m.promise.recordDurable(next.rejectBefore)
 			m.recordSavedTime(next.clock)
 		}
 	}

@@ -53,8 +53,8 @@ func (m *Machine) appendCopies(run *Run) {
 	current, batch := m.relocation, m.pipelines.getNext(PipelineLive)
 	run.slot, run.origin, run.after = current.source.slot, current.source.origin, current.through
 	batch.Record = run.appendItem(batch.Record, &batch.lastOrigin)
-	current.index = append(current.index, indexPoint{run.after, m.lastLocation})
-	m.lastRunSegment = m.lastLocation.Segment()
+	current.index = append(current.index, indexPoint{run.after, m.log.lastLocation})
+	m.log.recordRelocation()
 }
 
 // recoverRun is commit for a run that is read from the log. One below the floor starts a relocation, which

@@ -40,7 +40,7 @@ func (m *Machine) Restore(now time.Duration, snapshot *Snapshot, latestWrite hlc
 	}
 	m.clock.Observe(latestWrite)
 	batch := m.pipelines.getNext(PipelineMaintenance) // Its record is durable before the installation.
-	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), m.durableRejectBefore)
+	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), m.promise.durableRejectBefore)
 	snapshot.source, snapshot.downloadedAt, snapshot.isAccepted = &link{replica: replica}, now, true
 	replica.snapshot = snapshot
 	m.pipelines.scheduleTasks()

@@ -22,7 +22,7 @@ func (m *Machine) BeginCheckpoint() (isNeeded bool) {
 // planRotation closes a segment that holds entries, so that purged content leaves the log however little is written.
 // That gains nothing while an absent peer needs older segments.
 func (m *Machine) planRotation() {
-	if segment := m.lastLocation.Segment(); segment == m.lastRunSegment && segment <= m.firstSegment+1 {
+	if m.log.needsRotation() {
 		m.pipelines.getNext(PipelineLive).StartsSegment = true
 		m.logNode()
 	}
@@ -78,7 +78,7 @@ func (m *Machine) HasAbsentPeer() bool {
 }
 
 func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
-	oldest := m.pipelines.limitToUncommitted(m.lastLocation)
+	oldest := m.pipelines.limitToUncommitted(m.log.lastLocation)
 	for _, replica := range m.replicas {
 		for _, stream := range replica.streams {
 			if disposable := m.getDisposable(stream); disposable < stream.committed && (includesHandoffs || replica.state != stateHandingOff) {
@@ -92,7 +92,7 @@ func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
 // planTruncation schedules the removal of unneeded segments, after a record that repeats
 // everything that recovery would otherwise learn from them.
 func (m *Machine) planTruncation() {
-	if m.lastLocation.Segment() <= m.firstSegment {
+	if !m.log.canTruncateBefore(m.log.lastLocation) {
 		return
 	}
 	m.beginRelocation()
@@ -100,10 +100,10 @@ func (m *Machine) planTruncation() {
 	for _, read := range m.salvageReads {
 		keep = min(keep, read.location)
 	}
-	if keep.Segment() <= m.firstSegment {
+	if !m.log.canTruncateBefore(keep) {
 		return
 	}
-	m.firstSegment = keep.Segment()
+	m.log.truncateBefore(keep)
 	batch := m.pipelines.getNext(PipelineLive)
 	batch.TruncateBefore = keep
 	m.logNode()

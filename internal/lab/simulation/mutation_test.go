@@ -107,7 +107,7 @@ var invariantRuleBugs = []plantedBug{
 		{File: "internal/replication/commit.go", Old: "case replica.state == stateDropping:", New: "case replica.isRemoved():"},
 	}}, "invariant"},
 	{mutation.NewBug("never end a fetch", "replication/fetch.go", "stream.isFetching = false", "_ = stream"), "invariant"},
-	{mutation.NewBug("reclaim on an unlogged promise", "replication/reclaim.go", "promised := m.durableRejectBefore", "promised := m.rejectBefore"), "invariant"},
+	{mutation.NewBug("reclaim on an unlogged promise", "replication/reclaim.go", "promised := m.promise.durableRejectBefore", "promised := m.promise.rejectBefore"), "invariant"},
 }
 
 // skipInvariants lets a run continue until a bug breaks a guarantee, which shows that the guarantee's checker works.
