@@ -37,7 +37,7 @@ func (m *Machine) beginBarriers(write *Write) bool {
 		if !op.SetsCounter || op.IsDuplicate {
 			continue
 		}
-		replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull))
+		replica := m.replicas.find(newSlot(op.Shard, shardmap.KindFull))
 		// A stale replica may need as long as a split and its merge last.
 		if !replica.canAppend() || m.now-replica.currentAsOf > StaleAfter ||
 			write.After.UnixMilli() <= m.computeMinUnappliedTime(replica.currentAsOf, m.CorrectedTime(m.now)) {
@@ -85,7 +85,7 @@ func (m *Machine) AwaitAcknowledgedWrites(now time.Duration, write *Write, deadl
 	setsCounter := func(op Op) bool { return op.SetsCounter && !op.IsDuplicate }
 	write.awaitsUncommitted = write.After != 0 && slices.ContainsFunc(write.Ops, setsCounter) && m.observeToken(write)
 	for _, op := range write.Ops {
-		if replica := m.findReplica(newSlot(op.Shard, shardmap.KindFull)); op.dependsOnOrder() && replica.canAppend() {
+		if replica := m.replicas.find(newSlot(op.Shard, shardmap.KindFull)); op.dependsOnOrder() && replica.canAppend() {
 			m.addBarriers(write, replica)
 		}
 	}

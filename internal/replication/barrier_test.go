@@ -61,13 +61,13 @@ func TestAnswerToABarrierCarriesEveryPush(t *testing.T) {
 	}
 	for range 2 { // The second write is within pushInterval of the first.
 		remote.Submit(nodes.now, &Write{Ops: []Op{{Payload: []byte("op")}}, SentAt: nodes.now, TimeLeft: time.Second})
-		remote.peers[0].isMessageDue = true
+		remote.sessions.peers[0].isMessageDue = true
 		deliverMessages(remote, origin)
 	}
 	origin.Submit(nodes.now, &Write{Ops: []Op{{SetsCounter: true}}, After: hlc.FromTime(nodes.getTime(0)), SentAt: nodes.now, TimeLeft: 3 * time.Second})
 	deliverMessages(origin, remote)
 	deliverMessages(remote, origin)
-	if actual := origin.replicas[0].links[0].pushedStream.getLastReceived(); actual != 2 {
+	if actual := origin.replicas.all[0].links[0].pushedStream.getLastReceived(); actual != 2 {
 		t.Errorf("getLastReceived = %d after the answer, expected 2", actual)
 	}
 }
@@ -77,14 +77,14 @@ func TestCounterSetAwaitsAnUncommittedEntryWhosePushIsLost(t *testing.T) {
 	origin, remote := nodes.machines[0], nodes.machines[1]
 	for range 2 { // The first entry is in the batch that is being logged, and the second in the next one.
 		remote.Submit(nodes.now, &Write{Ops: []Op{{Payload: []byte("op")}}, SentAt: nodes.now, TimeLeft: time.Second})
-		remote.peers[0].isMessageDue = true
+		remote.sessions.peers[0].isMessageDue = true
 		remote.Drain(nodes.now, func(*Actions) {}) // Drops the push, and commits nothing.
 		nodes.now += lazyCommitInterval
 		remote.TakeBatch(PipelineLive)
 	}
 	write := &Write{Ops: []Op{{SetsCounter: true}}, After: hlc.FromTime(nodes.getTime(0)), SentAt: nodes.now, TimeLeft: time.Minute}
 	origin.Submit(nodes.now, write)
-	if write.HasPassedBarriers() || remote.replicas[0].ownStream.appended != 2 || !remote.pipelines[PipelineLive].isLogging {
+	if write.HasPassedBarriers() || remote.replicas.all[0].ownStream.appended != 2 || !remote.pipelines[PipelineLive].isLogging {
 		t.Fatal("expected a barrier at the origin, and 2 entries and a commit in progress at its peer")
 	}
 	for range 100 {
@@ -105,7 +105,7 @@ func TestCounterSetAwaitsAnUncommittedEntryWhosePushIsLost(t *testing.T) {
 	origin.Commit(nodes.now, batch)
 	origin.FinishBatch(nodes.now, batch)
 	origin.Drain(nodes.now, func(*Actions) {})
-	if applied := origin.replicas[0].getStream(remote.replicas[0].origin).applied; applied != 2 || !write.HasPassedBarriers() {
+	if applied := origin.replicas.all[0].getStream(remote.replicas.all[0].origin).applied; applied != 2 || !write.HasPassedBarriers() {
 		t.Errorf("applied = %d and HasPassedBarriers = %t after the origin's commit, expected 2 and true", applied, write.HasPassedBarriers())
 	}
 }

@@ -16,7 +16,7 @@ func (m *Machine) isCopyBlocked(link *link) bool {
 
 // CountStoredShards returns the number of full replicas that have applied an entry or a snapshot.
 func (m *Machine) CountStoredShards() (count int) {
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if replica.isFull() && slices.ContainsFunc(replica.streams, func(s *streamState) bool { return s.applied > 0 }) {
 			count++
 		}

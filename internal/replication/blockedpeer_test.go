@@ -21,7 +21,7 @@ func TestLogIsNotKeptForAJoiningReplicaThatCannotCopy(t *testing.T) {
 	machine.FinishCheckpoint()
 	for blocked, expected := range map[shardmap.NodeID]uint64{"b": 0, "c": 2} {
 		machine.SetBlockedPeers([]shardmap.NodeID{blocked})
-		if actual := machine.getDisposable(machine.replicas[0].ownStream); actual != expected {
+		if actual := machine.getDisposable(machine.replicas.all[0].ownStream); actual != expected {
 			t.Errorf("disposable position = %d while %s is blocked, expected %d", actual, blocked, expected)
 		}
 	}
@@ -29,7 +29,7 @@ func TestLogIsNotKeptForAJoiningReplicaThatCannotCopy(t *testing.T) {
 
 func TestActiveReplicaThatCannotCopyIsAbsent(t *testing.T) {
 	machine := startTwoNodes(t).machines[0]
-	replica := machine.replicas[0]
+	replica := machine.replicas.all[0]
 	machine.BeginCheckpoint()
 	machine.FinishCheckpoint()
 	machine.SetBlockedPeers([]shardmap.NodeID{"b"})

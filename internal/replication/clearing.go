@@ -14,7 +14,7 @@ import (
 
 // GetClearingRole reports whether this node is the one that logs a shard's clearing ops, and whether its store has all earlier ones.
 func (m *Machine) GetClearingRole(id shard.ID) (isAssigned, isReady bool) {
-	replica, layout := m.findReplica(newSlot(id, shardmap.KindFull)), &m.shardMap.Shards[id]
+	replica, layout := m.replicas.find(newSlot(id, shardmap.KindFull)), &m.shardMap.Shards[id]
 	if layout.Full[0] != m.options.Self || !replica.canAppend() {
 		return false, false
 	}
@@ -33,7 +33,7 @@ func (m *Machine) AppendClearingOps(now time.Duration, id shard.ID, payloads [][
 		return false
 	}
 	m.recordActivity()
-	replica, physical := m.findReplica(newSlot(id, shardmap.KindFull)), hlc.FromTime(m.CorrectedTime(now))
+	replica, physical := m.replicas.find(newSlot(id, shardmap.KindFull)), hlc.FromTime(m.CorrectedTime(now))
 	for _, payload := range payloads {
 		m.entryBuffer = appendEntry(m.entryBuffer[:0], m.clock.Next(physical), payload)
 		operation.SetClearingTimestamp(m.entryBuffer[len(m.entryBuffer)-len(payload):], m.clock.Last())

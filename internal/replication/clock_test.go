@@ -199,7 +199,7 @@ func TestPromiseThatTrailsDoesNotDelayTheTimeOfAnEmptyNode(t *testing.T) {
 	nodes := startClockedNodes(t, [2]time.Duration{}, appendNodeItem(nil, 0, 0), appendNodeItem(nil, hlc.FromTime(clockTestStart), promised.UnixMilli()))
 	machine := nodes.machines[0]
 	machine.promise.rejectBefore, machine.time.savedTime = 0, time.Time{} // The peer's status precedes the node's own first promise.
-	source := machine.replicas[0].links[0]
+	source := machine.replicas.all[0].links[0]
 	source.peer.rejectBefore = promised.UnixMilli()
 	machine.recoverPromise(source)
 	if lag := nodes.getTime(0).Sub(machine.GetTimeToSave(nodes.now)); lag.Abs() > time.Second || machine.promise.rejectBefore != promised.UnixMilli() {

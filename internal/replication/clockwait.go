@@ -25,7 +25,7 @@ func (p *peer) recordTime(now time.Duration, peerTime time.Time, maxAge time.Dur
 // estimateUncertainty returns how far the node's time can be behind or ahead of that of the peers that it has not heard since its start.
 func (m *Machine) estimateUncertainty() (maxLag, maxLead time.Duration) {
 	isUnheard := func(peer *peer) bool { return peer.incarnation == 0 && peer.id != m.options.Self }
-	if m.time.getLevel(m.now) == hlc.LevelUnknown || !slices.ContainsFunc(m.peers, isUnheard) {
+	if m.time.getLevel(m.now) == hlc.LevelUnknown || !slices.ContainsFunc(m.sessions.peers, isUnheard) {
 		return 0, 0
 	}
 	return m.time.estimateUncertainty(m.now)
@@ -35,7 +35,7 @@ func (m *Machine) estimateUncertainty() (maxLag, maxLead time.Duration) {
 // a peer that cannot get there before the write times out.
 func (m *Machine) computeReplyTime(write *Write) (replyAt time.Duration) {
 	maxReplyAt := write.SentAt + write.TimeLeft*9/10
-	for _, peer := range m.peers {
+	for _, peer := range m.sessions.peers {
 		if peer.clock >= write.Reply.Timestamp || peer.id == m.options.Self {
 			continue
 		}
@@ -58,7 +58,7 @@ func (m *Machine) replyToWrite(write *Write) {
 	}
 	m.writes.addDelayed(write)
 	delay := m.computeReplyTime(write) - m.now
-	for _, peer := range m.peers {
+	for _, peer := range m.sessions.peers {
 		if peer.clock < write.Reply.Timestamp && peer.roundTrip < delay && m.isReachable(peer) {
 			peer.requestPositions()
 		}
@@ -82,7 +82,7 @@ func (m *Machine) tryReleaseWrite(write *Write) (retryAt time.Duration, isReleas
 // failOpsOfRemovedReplicas covers a node that has learned during the delay that no proof counts its pair.
 func (m *Machine) failOpsOfRemovedReplicas(write *Write) {
 	for index := range write.Ops {
-		replica := m.findReplica(newSlot(write.Ops[index].Shard, shardmap.KindFull))
+		replica := m.replicas.find(newSlot(write.Ops[index].Shard, shardmap.KindFull))
 		hasFailed := func(failure storageapi.WriteFailure) bool { return failure.Index == index }
 		if (replica == nil || replica.isRemoved()) && !slices.ContainsFunc(write.Reply.Failures, hasFailed) {
 			write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Unknown: true, Code: api.CodeOutcomeUnknown})

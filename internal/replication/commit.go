@@ -130,16 +130,16 @@ func (m *Machine) TakeBatch(pipelineID Pipeline) *Batch {
 
 // collectRuns fills batch.Runs by a counting sort, which keeps the order within each stream.
 func (m *Machine) collectRuns(batch *Batch) {
-	positions := append(m.slotPositions[:0], make([]int32, len(m.replicaTable)+1)...)
+	positions := append(m.slotPositions[:0], make([]int32, len(m.replicas.bySlot)+1)...)
 	for index := range batch.appends {
 		if appended := &batch.appends[index]; appended.isForStore() {
 			positions[appended.slot+1]++
 		}
 	}
-	for slot := range m.replicaTable {
+	for slot := range m.replicas.bySlot {
 		positions[slot+1] += positions[slot]
 	}
-	runCount := int(positions[len(m.replicaTable)])
+	runCount := int(positions[len(m.replicas.bySlot)])
 	m.slotPositions, batch.Runs = positions, slices.Grow(batch.Runs, runCount)[:runCount]
 	for index := range batch.appends {
 		if a := &batch.appends[index]; a.isForStore() {
@@ -167,7 +167,7 @@ func (b *Batch) prefetchStreams() {
 // installation is unfinished, because a shard stays out of service until its whole batch has finished.
 func (m *Machine) collectTasks(batch *Batch) {
 	canInstall := !m.pipelines.hasUnfinishedInstall()
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		switch {
 		case !replica.isAwaitingTask():
 		case replica.state == stateDropping:
@@ -222,7 +222,8 @@ func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
 		m.finishInstall(snapshot)
 	}
 	if len(batch.dropped) > 0 {
-		m.removeReplicas(batch.dropped)
+		m.replicas.remove(batch.dropped)
+		m.reconcileReplicas()
 	}
 	m.writes.recordConfirmation()
 }

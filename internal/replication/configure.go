@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/feeddb/feeddb/api"
@@ -17,30 +16,9 @@ func (m *Machine) Configure(shardMap *shardmap.Map, catalogVersion uint64) {
 	m.recordActivity()
 	m.shardMap, m.catalogVersion = shardMap, catalogVersion
 	m.reconcileReplicas()
-	for _, peer := range m.peers {
+	for _, peer := range m.sessions.peers {
 		m.receiveHeldMessages(peer)
 	}
-}
-
-func (m *Machine) findReplica(slot slot) *replica {
-	if int(slot) < len(m.replicaTable) {
-		return m.replicaTable[slot]
-	}
-	return nil
-}
-
-// getReplica returns the replica in slot, which it creates in memory if necessary.
-func (m *Machine) getReplica(slot slot) *replica {
-	if existing := m.findReplica(slot); existing != nil {
-		return existing
-	}
-	created := &replica{slot: slot, currentAsOf: -stream.UnknownLag}
-	for len(m.replicaTable) <= int(slot) {
-		m.replicaTable = append(m.replicaTable, nil)
-	}
-	index, _ := slices.BinarySearchFunc(m.replicas, created, func(a, b *replica) int { return cmp.Compare(a.slot, b.slot) })
-	m.replicaTable[slot], m.replicas = created, slices.Insert(m.replicas, index, created)
-	return created
 }
 
 func (m *Machine) getMember(replica *replica) shardmap.Member {
@@ -49,7 +27,7 @@ func (m *Machine) getMember(replica *replica) shardmap.Member {
 
 // reconcileReplicas creates, relinks and drops replicas until they match the shard map.
 func (m *Machine) reconcileReplicas() {
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if !replica.isRemoved() && !m.isInMap(replica) {
 			m.dropReplica(replica)
 		}
@@ -66,8 +44,8 @@ func (m *Machine) reconcileReplicas() {
 			}
 		}
 	}
-	m.indexLinks()
-	m.time.configure(m.shardMap, m.options.Self, m.peers)
+	m.sessions.indexLinks(m.replicas.all, len(m.shardMap.Shards))
+	m.time.configure(m.shardMap, m.options.Self, m.sessions.peers)
 	m.publishFreshness()
 }
 
@@ -94,9 +72,9 @@ func (m *Machine) isAwaitingRecreation(replica *replica) bool {
 }
 
 func (m *Machine) configureReplica(slot slot, layout shardmap.Replicas, origin stream.Origin) {
-	replica := m.findReplica(slot)
+	replica := m.replicas.find(slot)
 	if replica == nil {
-		replica = m.getReplica(slot)
+		replica = m.replicas.findOrCreate(slot)
 		replica.joinEpoch = layout.JoinEpoch(m.getMember(replica))
 		m.pipelines.logReplica(replica, replicaCreated)
 		batch := m.pipelines.getNext(PipelineLive)
@@ -128,7 +106,7 @@ func (m *Machine) buildLinks(replica *replica) (links []*link) {
 		isActiveFull := isFull && slices.Contains(layout.Full, member.Node)
 		isNextFull := isFull && layout.Next != nil && slices.Contains(layout.Next.Full, member.Node)
 		links = append(links, &link{
-			replica: replica, index: len(links), peer: m.getPeer(member.Node), member: member,
+			replica: replica, index: len(links), peer: m.sessions.findOrCreate(m.now, member.Node), member: member,
 			joinEpoch: max(replica.joinEpoch, layout.JoinEpoch(member)), pairIndex: pairIndex,
 			canAcknowledge: pairIndex >= 0 && pairIndex < activePairCount,
 			isActiveFull:   isActiveFull,
@@ -163,26 +141,6 @@ func (m *Machine) setLinks(replica *replica, links []*link) {
 	}
 }
 
-// indexLinks rebuilds each peer's list of links, and removes the peers that have none.
-func (m *Machine) indexLinks() {
-	for _, peer := range m.peers {
-		peer.links, peer.linksByKey = peer.links[:0], make([]*link, 4*len(m.shardMap.Shards))
-	}
-	for _, replica := range m.replicas {
-		for _, link := range replica.links {
-			link.peer.links = append(link.peer.links, link)
-			link.peer.linksByKey[newLinkKey(link.getKey().receiverSlot(), replica.slot.kind())] = link
-		}
-	}
-	m.peers = slices.DeleteFunc(m.peers, func(peer *peer) bool {
-		if len(peer.links) == 0 {
-			peer.abandonFetches()
-			delete(m.peersByID, peer.id)
-		}
-		return len(peer.links) == 0
-	})
-}
-
 // dropReplica stops a replica. The maintenance pipeline removes its data once its entries are applied and handed off.
 // The drop needs no log record: after a crash, the shard map causes it again.
 func (m *Machine) dropReplica(replica *replica) {
@@ -212,12 +170,4 @@ func (m *Machine) withdrawAcknowledgements(replica *replica) {
 			}
 		}
 	}
-}
-
-func (m *Machine) removeReplicas(dropped []*replica) {
-	for _, replica := range dropped {
-		m.replicaTable[replica.slot] = nil
-	}
-	m.replicas = slices.DeleteFunc(m.replicas, func(replica *replica) bool { return m.replicaTable[replica.slot] == nil })
-	m.reconcileReplicas()
 }

@@ -19,7 +19,7 @@ const divergedJoinEpoch = math.MaxInt64
 // markReplicasUnverified follows the recovery of the log and of the store's horizons.
 func (m *Machine) markReplicasUnverified() {
 	m.unverified.rejectBefore = m.promise.rejectBefore
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if committed := replica.getCommitted(); !replica.isRemoved() && len(committed) > 0 {
 			replica.unverifiedEntries, m.unverified.slots = committed, append(m.unverified.slots, replica.slot)
 		}
@@ -71,14 +71,14 @@ func (m *Machine) advancePromise() {
 		if m.promise.propose(m.computeMaxRejectBefore()); !m.promise.hasProposal() {
 			return
 		}
-		for _, replica := range m.replicas {
+		for _, replica := range m.replicas.all {
 			replica.reclaim.entriesBeforePromise = replica.reclaim.entriesBeforePromise[:0]
 			for _, stream := range replica.streams {
 				replica.reclaim.entriesBeforePromise.Advance(stream.origin, stream.appended)
 			}
 		}
 	}
-	if !slices.ContainsFunc(m.replicas, (*replica).delaysPromise) {
+	if !slices.ContainsFunc(m.replicas.all, (*replica).delaysPromise) {
 		m.raiseRejectBefore(m.promise.nextRejectBefore)
 	}
 }

@@ -79,7 +79,7 @@ func (m *Machine) hasBulkCapacity() bool {
 		return true
 	}
 	replyCount := max(next.fullReplyCount, len(next.Record)/(2*m.options.FetchSize))
-	for _, peer := range m.peers {
+	for _, peer := range m.sessions.peers {
 		if peer.fetches[shardmap.KindFull] != nil {
 			replyCount++
 		}
@@ -108,7 +108,7 @@ func (m *Machine) planFetches() {
 
 func (m *Machine) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard.ID) bool) {
 	rotation := 0
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if replica.isFull() {
 			rotation++
 		}
@@ -237,7 +237,7 @@ func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
 	batch.Record = reserveRuns(batch.Record, runs)
 	for index := range runs {
 		run := &runs[index]
-		replica := m.findReplica(run.slot)
+		replica := m.replicas.find(run.slot)
 		// After a change of layout the source may no longer be a member.
 		if !replica.canFetch() || run.slot.kind() != fetch.kind || replica.layout.Epoch > fetch.epoch {
 			continue

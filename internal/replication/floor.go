@@ -74,7 +74,7 @@ func (m *Machine) computeMaxRejectBefore() int64 {
 		return computeMinCopyTime(m.promise.minIdentityTime)
 	}
 	proven, physical := m.promise.minIdentityTime, m.CorrectedTime(m.now)
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if replica.isActive && !replica.isRemoved() {
 			proven = min(proven, m.computeMinUnappliedTime(replica.completeAsOf, physical))
 		}

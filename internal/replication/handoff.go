@@ -180,7 +180,7 @@ func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, err
 	if isAhead {
 		m.actions.Refresh = from
 	}
-	replica := m.findReplica(newSlot(senderSlot.shard(), shardmap.KindFull))
+	replica := m.replicas.find(newSlot(senderSlot.shard(), shardmap.KindFull))
 	if isAhead || !replica.canAppend() || !replica.isActive {
 		return nil, ErrShardUnavailable
 	}

@@ -23,7 +23,7 @@ func (m *Machine) SkipIdleTicks() (count int) {
 	if !m.IsIdle() {
 		return 0
 	}
-	if slices.ContainsFunc(m.peers, (*peer).needsTicks) || slices.ContainsFunc(m.replicas, m.needsTicks) {
+	if slices.ContainsFunc(m.sessions.peers, (*peer).needsTicks) || slices.ContainsFunc(m.replicas.all, m.needsTicks) {
 		m.recordActivity()
 		return 0
 	}

@@ -34,7 +34,7 @@ type PairView struct {
 
 // InspectReplica returns the state of the node's replica of a shard, or false if it has none of that kind.
 func (m *Machine) InspectReplica(id shard.ID, kind shardmap.Kind) (ReplicaView, bool) {
-	replica := m.findReplica(newSlot(id, kind))
+	replica := m.replicas.find(newSlot(id, kind))
 	if replica == nil {
 		return ReplicaView{}, false
 	}

@@ -18,12 +18,12 @@ func (m *Machine) CheckInvariants() error {
 			return err
 		}
 	}
-	for _, peer := range m.peers {
+	for _, peer := range m.sessions.peers {
 		if err := m.checkPeer(peer); err != nil {
 			return fmt.Errorf("peer %s: %w", peer.id, err)
 		}
 	}
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if err := m.checkReplica(replica); err != nil {
 			return fmt.Errorf("replica of shard %d, kind %d, in state %q: %w", replica.slot.shard(), replica.slot.kind(), replica.state, err)
 		}
@@ -99,7 +99,7 @@ func (b *Batch) checkRuns(id Pipeline, isCommitted bool) error {
 // checkIndexes compares the Machine's lists and counters with the replicas that they summarize.
 func (m *Machine) checkIndexes() error {
 	relayableSize, snapshotCount := 0, 0
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if replica.snapshot != nil {
 			snapshotCount++
 		}
@@ -245,7 +245,7 @@ func (m *Machine) checkStream(s *streamState) error {
 }
 
 func (m *Machine) isInFetch(stream *streamState) bool {
-	return slices.ContainsFunc(m.peers, func(peer *peer) bool {
+	return slices.ContainsFunc(m.sessions.peers, func(peer *peer) bool {
 		fetch := peer.fetches[stream.slot.kind()]
 		return fetch != nil && slices.Contains(fetch.streams, stream)
 	})

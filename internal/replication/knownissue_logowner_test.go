@@ -13,7 +13,7 @@ func TestKnownIssueOldLogWithTheSameReplicasIsAccepted(t *testing.T) {
 	writer.Configure(twoNodeMap, 0)
 	assertion.RequireNoError(t, reader.Recover(1, writer.pipelines[PipelineLive].next.Record))
 	var violation error
-	if len(reader.replicas) > 0 && reader.CheckLogOwner(twoNodeMap) == nil {
+	if len(reader.replicas.all) > 0 && reader.CheckLogOwner(twoNodeMap) == nil {
 		violation = errors.New("node b accepts a log that node a wrote")
 	}
 	assertion.ExpectFailure(t, violation)

@@ -18,7 +18,7 @@ var ErrLogOfAnotherNode = errors.New("the log belongs to another node")
 // own log would have at any age: one that it has had since before the newest logged replica joined.
 func (m *Machine) CheckLogOwner(shardMap *shardmap.Map) error {
 	var loggedEpoch uint64
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if replica.isLogged && replica.joinEpoch != divergedJoinEpoch {
 			loggedEpoch = max(loggedEpoch, replica.joinEpoch)
 		}
@@ -26,7 +26,7 @@ func (m *Machine) CheckLogOwner(shardMap *shardmap.Map) error {
 	lacksOwnReplica, hasAllReplicas := false, map[shardmap.NodeID]bool{}
 	for id, layout := range shardMap.Shards {
 		for _, member := range layout.Members() {
-			replica, joinEpoch := m.findReplica(newSlot(shard.ID(id), member.Kind)), layout.JoinEpoch(member)
+			replica, joinEpoch := m.replicas.find(newSlot(shard.ID(id), member.Kind)), layout.JoinEpoch(member)
 			hasEarlierReplicas, found := hasAllReplicas[member.Node]
 			isInLog := replica != nil && replica.isLogged && replica.joinEpoch == joinEpoch
 			isExpected := member.Node == m.options.Self && joinEpoch <= loggedEpoch
@@ -47,7 +47,7 @@ func (m *Machine) CheckLogOwner(shardMap *shardmap.Map) error {
 // A store that was filled from snapshots also shares none with its own log until a checkpoint, but that log has the later clock.
 func (m *Machine) CheckLogMatchesStore(applied []stream.Vector, latestWrite hlc.Timestamp) error {
 	loggedOrigins := map[stream.Origin]bool{}
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		for _, logged := range replica.streams {
 			loggedOrigins[logged.origin] = true
 		}

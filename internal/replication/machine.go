@@ -1,6 +1,7 @@
 // Package replication is the replication protocol of one storage node, as a deterministic state
 // machine without I/O. Time, randomness, messages and disk completions are its inputs; Drain and
-// TakeBatch return the work for a driver to perform. docs/replication.md explains the protocol.
+// TakeBatch return the work for a driver to perform. docs/replication.md explains the protocol,
+// and internal/lab/simulation/testdata/traces shows it step by step.
 //
 // An entry passes through three states on each replica. It is appended once it is in a batch,
 // committed once that batch is fsynced, and then applied. Peers hear of committed positions.
@@ -92,41 +93,41 @@ type Machine struct {
 	now            time.Duration
 	activeAt       time.Duration // The time of the last input that was not a tick or a heartbeat.
 	tickCount      uint64
-	time           clusterTime
-	clock          hlc.Clock // Issues the timestamps.
 	shardMap       *shardmap.Map
 	catalogVersion uint64
 
-	replicas     []*replica // Sorted by slot.
-	replicaTable []*replica // Indexed by slot.
-	peers        []*peer    // In the order of creation.
-	peersByID    map[shardmap.NodeID]*peer
+	// Each of these types explains its part of the protocol. The Machine's methods connect them.
+	time      clusterTime
+	clock     hlc.Clock // Issues the timestamps.
+	promise   promise
+	replicas  replicaSet
+	sessions  sessionSet
+	writes    writeQueue
+	pipelines pipelineSet
+	log       logExtent
 
-	pipelines     pipelineSet
-	writes        writeQueue
+	hasSlowLog   bool // As last reported to the peers.
+	appliedCount uint64
+
+	// Entries that wait for others, or that are kept for relaying.
 	reorderBuffer reorderBuffer
 	heldStreams   []*streamState
 	relayableSize int // Invariant: the bytes in the relayableRun of all streams <= relayableSize <= maxRelayableSize.
+
+	// The copying of shards.
 	downloadCount int // Invariant: it counts the snapshot of each replica, and the downloads of deleted ones.
 	copyLimit     int // The argument of SetCopyLimit.
 	blockedPeers  []shardmap.NodeID
-	hasSlowLog    bool
 
-	promise promise
-	// lateHandoff is the end of the last handoff that was admitted despite rejectBefore.
-	lateHandoff  probeTarget
-	relocation   *relocation // Nil unless one is in progress.
-	salvageReads []salvageRead
-
+	// The departure of replicas.
+	lateHandoff        probeTarget // The end of the last handoff that was admitted despite rejectBefore.
+	relocation         *relocation // Nil unless one is in progress.
+	salvageReads       []salvageRead
 	unverified         unverifiedReplicas
-	hasDivergedReplica bool // A replica has divergedJoinEpoch and is not dropping yet.
-
-	log          logExtent
-	appliedCount uint64
-	messageCount uint64
+	hasDivergedReplica bool // A replica has divergedJoinEpoch and is not removed yet.
 
 	received      message // Reused by Receive.
-	entryBuffer   []byte  // Reused by appendOp.
+	entryBuffer   []byte  // Reused by encodeEntry.
 	slotPositions []int32 // Reused by collectRuns.
 
 	actions        Actions
@@ -140,7 +141,7 @@ func New(options Options) *Machine {
 	options.FetchSize = cmp.Or(options.FetchSize, DefaultFetchSize)
 	return &Machine{
 		options: options, copyLimit: math.MaxInt, incarnation: options.Random() | 1,
-		time: clusterTime{readWallClock: options.WallClock}, peersByID: map[shardmap.NodeID]*peer{},
+		time: clusterTime{readWallClock: options.WallClock},
 	}
 }
 
@@ -148,10 +149,10 @@ func New(options Options) *Machine {
 func (m *Machine) Tick(now time.Duration) {
 	m.now = now
 	m.time.update(now, &m.clock)
-	for _, peer := range m.peers {
+	for _, peer := range m.sessions.peers {
 		m.tickPeer(peer)
 	}
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if replica.state == stateHandingOff {
 			m.advanceHandoff(replica)
 		}
@@ -196,7 +197,7 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 	if m.writes.getHedgeDeadline().hasPassed(now) {
 		m.hedgeOverdueWrites()
 	}
-	for _, peer := range m.peers {
+	for _, peer := range m.sessions.peers {
 		if m.shouldSendMessage(peer) {
 			m.sendMessage(peer)
 		}
@@ -211,14 +212,14 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 // Status describes the node's progress. LogBytes is left to the driver.
 func (m *Machine) Status() storageapi.ReplicationStatus {
 	status := storageapi.ReplicationStatus{AppliedEntries: m.appliedCount}
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		for _, stream := range replica.streams {
 			if replica.isFull() {
 				status.BacklogEntries += max(stream.getHighestRemote(), stream.committed) - stream.applied
 			}
 		}
 	}
-	for _, peer := range m.peers {
+	for _, peer := range m.sessions.peers {
 		if peer.id != m.options.Self {
 			status.Peers = append(status.Peers, storageapi.PeerStatus{Node: string(peer.id), Reachable: m.isReachable(peer), RoundTrip: peer.roundTrip})
 		}

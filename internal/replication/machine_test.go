@@ -82,7 +82,7 @@ func TestNodeRejoinsWhileItsPeerMissesTheMapInBetween(t *testing.T) {
 		machine.Configure(&shardmap.Map{Epoch: 3, Shards: []shardmap.Replicas{rejoined}}, 0)
 	}
 	for range 10 {
-		if nodes.machines[0].replicas[0].isRemoved() {
+		if nodes.machines[0].replicas.all[0].isRemoved() {
 			nodes.runTicks(1)
 		}
 	}
@@ -91,7 +91,7 @@ func TestNodeRejoinsWhileItsPeerMissesTheMapInBetween(t *testing.T) {
 	}
 	// Nothing serves fetches here, so only node b, which lacks no entry, can synchronize.
 	nodes.runTicks(15)
-	if nodes.machines[1].replicas[0].links[0].synchronizedAsOf == 0 {
+	if nodes.machines[1].replicas.all[0].links[0].synchronizedAsOf == 0 {
 		t.Error("node b ignores the messages of node a")
 	}
 }
@@ -103,7 +103,7 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		nodes := startTwoNodes(t)
 		receiver := nodes.machines[1]
-		receiver.peers[0].receivedSequence = 0
+		receiver.sessions.peers[0].receivedSequence = 0
 		err := receiver.Receive(nodes.now, "a", body)
 		nodes.runTicks(3)
 		if err != nil && receiver.Status().AppliedEntries != 2 {

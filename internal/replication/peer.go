@@ -76,15 +76,6 @@ type dirtyPosition struct {
 	stream *streamState
 }
 
-func (m *Machine) getPeer(id shardmap.NodeID) *peer {
-	if m.peersByID[id] == nil {
-		// The node may remember an earlier session with this incarnation, so sequence numbers must not restart.
-		m.peersByID[id] = &peer{id: id, acceptedAt: m.now, sentSequence: m.messageCount, fetchTimeout: minFetchTimeout}
-		m.peers = append(m.peers, m.peersByID[id])
-	}
-	return m.peersByID[id]
-}
-
 // isReachable reports whether messages have recently passed in both directions.
 func (m *Machine) isReachable(peer *peer) bool { return peer.echo > 0 && m.now-peer.echo < peerTimeout }
 
@@ -153,7 +144,7 @@ func (m *Machine) newHeader(receiverIncarnation uint64, echo, echoDelay time.Dur
 func (m *Machine) queueMessage(to shardmap.NodeID, buffer []byte) {
 	m.actions.Messages = append(m.actions.Messages, Message{To: to, Body: buffer[len(m.messageBuffer):]})
 	m.messageBuffer = buffer
-	m.messageCount++
+	m.sessions.countMessage()
 }
 
 // sendMessage sends a peer all that is queued for it and due. An unreachable peer gets only a hello.

@@ -16,10 +16,10 @@ func (r *replica) prefetchWritePath() { prefetch.Range(r, unsafe.Offsetof(r.orig
 
 func (m *Machine) prefetchReplicas(ops []Op) {
 	for index := range ops {
-		m.findReplica(newSlot(ops[index].Shard, shardmap.KindFull)).prefetchWritePath()
+		m.replicas.find(newSlot(ops[index].Shard, shardmap.KindFull)).prefetchWritePath()
 	}
 	for index := range ops {
-		if replica := m.findReplica(newSlot(ops[index].Shard, shardmap.KindFull)); replica != nil {
+		if replica := m.replicas.find(newSlot(ops[index].Shard, shardmap.KindFull)); replica != nil {
 			replica.ownStream.prefetchPositions()
 			prefetch.Slice(replica.fullPeers)
 		}

@@ -181,9 +181,9 @@ func (f *Freshness) CheckServing() error {
 }
 
 func (m *Machine) publishFreshness() {
-	freshness := NewFreshness(len(m.replicas))
+	freshness := NewFreshness(len(m.replicas.all))
 	freshness.completeAsOf = make([]time.Duration, len(m.shardMap.Shards))
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if replica.isActive && !replica.isRemoved() {
 			freshness.Active.Add(replica.slot.shard())
 		}
@@ -211,7 +211,7 @@ func (m *Machine) publishFreshness() {
 
 func (m *Machine) hasSilentPair(replica *replica) bool {
 	isSilent := func(member shardmap.Member) bool {
-		peer := m.peersByID[member.Node]
+		peer := m.sessions.find(member.Node)
 		return member.Node != m.options.Self && (peer == nil || m.isSilent(peer))
 	}
 	return slices.ContainsFunc(replica.pairs, func(state pairState) bool { return isSilent(state.pair[0]) && isSilent(state.pair[1]) })

@@ -143,11 +143,11 @@ func (m *Machine) PlanRead(from shardmap.NodeID, body []byte) (*ReadPlan, error)
 		return nil, fmt.Errorf("decode fetch request: %w", err)
 	}
 	plan := &ReadPlan{Size: m.options.FetchSize}
-	if peer := m.peersByID[from]; peer != nil {
+	if peer := m.sessions.find(from); peer != nil {
 		plan.Size *= min(1+int(peer.roundTrip/fetchRoundTrip), maxFetchScale)
 	}
 	for _, requested := range intervals {
-		if replica := m.findReplica(requested.key.receiverSlot()); replica != nil && !replica.isRemoved() {
+		if replica := m.replicas.find(requested.key.receiverSlot()); replica != nil && !replica.isRemoved() {
 			if index, found := slices.BinarySearch(replica.origins, requested.origin); found {
 				plan.add(replica.streams[index], requested.key.senderSlot(), requested.after, requested.through)
 			}

@@ -11,7 +11,7 @@ func TestPackedRunIsAddressedToTheRequestingReplica(t *testing.T) {
 	full, log := newSlot(0, shardmap.KindFull), newSlot(0, shardmap.KindLog)
 	for source, target := range map[slot]slot{full: log, log: full} {
 		logged := Run{slot: source, origin: 7, count: 3, data: []byte("pack"), isPacked: true}
-		state := newTestMachine("a").getReplica(source).getStream(logged.origin)
+		state := newTestMachine("a").replicas.findOrCreate(source).getStream(logged.origin)
 		state.commit(0, logged.count, 1)
 		var plan ReadPlan
 		plan.add(state, target, 0, logged.count)

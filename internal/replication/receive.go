@@ -28,7 +28,7 @@ func (m *Machine) Receive(now time.Duration, from shardmap.NodeID, body []byte) 
 	if isAhead {
 		m.actions.Refresh = from
 	}
-	switch peer := m.peersByID[from]; {
+	switch peer := m.sessions.find(from); {
 	case peer == nil && (isAhead || received.epoch == m.shardMap.Epoch):
 	case isAhead:
 		peer.holdMessage(body)

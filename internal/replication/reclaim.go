@@ -49,7 +49,7 @@ func (m *Machine) raiseRejectBefore(unixMilli int64) {
 func (m *Machine) advanceReclamation() {
 	m.promise.raiseMinIdentityTime(m.computeRejectTarget())
 	m.advancePromise()
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if replica.isInService() {
 			m.advanceHorizon(replica)
 		}

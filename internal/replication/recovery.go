@@ -25,14 +25,14 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 			if !next.run.isWellFormed() {
 				reader.Failf("run of shard %d does not hold its %d entries", next.run.Shard(), next.run.count)
 			}
-			stream := m.getReplica(next.run.slot).getStream(next.run.origin)
+			stream := m.replicas.findOrCreate(next.run.slot).getStream(next.run.origin)
 			stream.recoverRun(&next.run, location)
 			stream.applied = stream.committed
 			if next.run.count == 0 {
 				stream.replicatedFloor = max(stream.replicatedFloor, next.run.after)
 			}
 		case itemReplica:
-			replica := m.getReplica(next.slot)
+			replica := m.replicas.findOrCreate(next.slot)
 			if next.flags&replicaHorizon != 0 {
 				replica.remoteHorizon = max(replica.remoteHorizon, int64(next.joinEpoch))
 				continue
@@ -56,7 +56,7 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 // RecoverApplied records the store's durable version vector of one shard.
 func (m *Machine) RecoverApplied(id shard.ID, applied stream.Vector) {
 	if len(applied) > 0 {
-		m.getReplica(newSlot(id, shardmap.KindFull)).adoptCheckpoint(applied)
+		m.replicas.findOrCreate(newSlot(id, shardmap.KindFull)).adoptCheckpoint(applied)
 	}
 }
 
@@ -64,7 +64,7 @@ func (m *Machine) RecoverApplied(id shard.ID, applied stream.Vector) {
 func (m *Machine) PlanRecovery() (*ReadPlan, error) {
 	m.markReplicasUnverified()
 	plan := &ReadPlan{Size: m.options.FetchSize}
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if !replica.isFull() || replica.isRemoved() {
 			continue
 		}

@@ -10,7 +10,7 @@ func TestNodeIsUnsynchronizedWhileItDropsAStoreWithoutALog(t *testing.T) {
 	machine := newTestMachine("a")
 	machine.RecoverApplied(0, stream.Vector{{Origin: 7, Sequence: 3}})
 	machine.Configure(twoNodeMap, 0)
-	if !machine.replicas[0].isRemoved() {
+	if !machine.replicas.all[0].isRemoved() {
 		t.Fatal("the replica keeps data that no log record describes")
 	}
 	if !machine.Progress().Unsynchronized {

@@ -31,7 +31,7 @@ func (m *Machine) trimRelayableRuns() {
 		return
 	}
 	m.relayableSize = 0
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		for _, stream := range replica.streams {
 			relayable := &stream.relayableRun
 			if relayable.count == 0 {

@@ -32,7 +32,7 @@ func (m *Machine) advanceRelocation() {
 // has advanced by more segments than the stream spans. That keeps copying below the other writes.
 func (m *Machine) beginRelocation() {
 	var oldest *streamState
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		for index := 0; replica.state == stateHandingOff && index < len(replica.streams); index++ {
 			if stream := replica.streams[index]; len(stream.index) > 0 && (oldest == nil || stream.index[0].location < oldest.index[0].location) {
 				oldest = stream

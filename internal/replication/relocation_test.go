@@ -65,7 +65,7 @@ func TestLogIsTruncatedWhileAHandoffWaits(t *testing.T) {
 		t.Errorf("the log starts at segment %d of %d, expected at least half to be truncated", keptSegment, len(records))
 	}
 	for firstSegment := 1; firstSegment <= keptSegment; firstSegment++ { // A crash may end the deletion at any segment.
-		stream, plan := recoverRemovedNode(t, records, firstSegment).findReplica(removed.slot).streams[0], new(ReadPlan)
+		stream, plan := recoverRemovedNode(t, records, firstSegment).replicas.find(removed.slot).streams[0], new(ReadPlan)
 		plan.add(stream, removed.slot, 0, entryCount)
 		var entries []byte
 		for range entryCount {

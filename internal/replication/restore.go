@@ -20,7 +20,7 @@ var (
 // and the shard has no identities below it.
 func (m *Machine) RecordHorizon(id shard.ID, horizon time.Time) {
 	m.raiseRejectBefore(horizon.UnixMilli())
-	if replica := m.findReplica(newSlot(id, shardmap.KindFull)); replica != nil {
+	if replica := m.replicas.find(newSlot(id, shardmap.KindFull)); replica != nil {
 		replica.loadedHorizon = max(replica.loadedHorizon, horizon.UnixMilli())
 	}
 }
@@ -31,7 +31,7 @@ func (m *Machine) RecordHorizon(id shard.ID, horizon time.Time) {
 // Later writes are ordered after latestWrite, the snapshot's highest timestamp, which may be ahead of the time.
 func (m *Machine) Restore(now time.Duration, snapshot *Snapshot, latestWrite hlc.Timestamp) error {
 	m.now = now
-	replica := m.findReplica(newSlot(snapshot.Shard, shardmap.KindFull))
+	replica := m.replicas.find(newSlot(snapshot.Shard, shardmap.KindFull))
 	if !replica.isInService() || replica.snapshot != nil {
 		return ErrShardUnavailable
 	}

@@ -10,7 +10,7 @@ import (
 // If so, the driver makes the store durable and then calls FinishCheckpoint.
 func (m *Machine) BeginCheckpoint() (isNeeded bool) {
 	m.planRotation()
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		for _, stream := range replica.streams {
 			stream.checkpointing = stream.applied
 			isNeeded = isNeeded || replica.isFull() && stream.checkpointed < stream.applied
@@ -30,7 +30,7 @@ func (m *Machine) planRotation() {
 
 // FinishCheckpoint records that the entries applied before BeginCheckpoint are durable in the store.
 func (m *Machine) FinishCheckpoint() {
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		for _, stream := range replica.streams {
 			stream.checkpointed = stream.checkpointing
 		}
@@ -69,7 +69,7 @@ func (m *Machine) HasAbsentPeer() bool {
 		isUnreachable := link.isRetained && link.peer.unreachableTicks >= packingDelayTicks
 		return isUnreachable || link.isActiveFull && m.isCopyBlocked(link)
 	}
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		if slices.ContainsFunc(replica.links, isAbsent) {
 			return true
 		}
@@ -79,7 +79,7 @@ func (m *Machine) HasAbsentPeer() bool {
 
 func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
 	oldest := m.pipelines.limitToUncommitted(m.log.lastLocation)
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		for _, stream := range replica.streams {
 			if disposable := m.getDisposable(stream); disposable < stream.committed && (includesHandoffs || replica.state != stateHandingOff) {
 				oldest = min(oldest, stream.locate(disposable))
@@ -107,7 +107,7 @@ func (m *Machine) planTruncation() {
 	batch := m.pipelines.getNext(PipelineLive)
 	batch.TruncateBefore = keep
 	m.logNode()
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		m.pipelines.logReplica(replica, 0)
 		for _, stream := range replica.streams {
 			stream.truncate(keep.Segment())

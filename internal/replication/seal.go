@@ -83,7 +83,7 @@ func (l *link) hasCommitted(vector stream.Vector) bool {
 // Progress returns the node's report for the membership controller.
 func (m *Machine) Progress() shardmap.Progress {
 	progress := shardmap.Progress{Epoch: m.shardMap.Epoch}
-	for _, replica := range m.replicas {
+	for _, replica := range m.replicas.all {
 		id := replica.slot.shard()
 		switch {
 		case replica.state == stateHandingOff:

@@ -16,7 +16,7 @@ const (
 func (m *Machine) reportLogSpeed() {
 	if isSlow := m.pipelines.estimateCommitTime(m.now) > slowCommitTime; isSlow != m.hasSlowLog {
 		m.hasSlowLog = isSlow
-		for _, peer := range m.peers {
+		for _, peer := range m.sessions.peers {
 			peer.isMessageDue = true
 		}
 	}

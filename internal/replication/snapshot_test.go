@@ -24,7 +24,7 @@ func startDownloadsWithMembers(t *testing.T, shardCount int, members ...shardmap
 	layouts := slices.Repeat([]shardmap.Replicas{{Full: members}}, shardCount)
 	for _, machine := range nodes.machines {
 		machine.Configure(&shardmap.Map{Epoch: 1, Shards: layouts}, 0)
-		for _, replica := range machine.replicas {
+		for _, replica := range machine.replicas.all {
 			replica.isInitialized = true
 		}
 	}
@@ -71,7 +71,7 @@ func TestServingShardStaysCurrentDuringAnInstallation(t *testing.T) {
 	const installationTicks = int(2 * StaleAfter / TickInterval)
 	nodes := startDownloadsWithMembers(t, 2, "a", "b")
 	machine, downloads := nodes.machines[1], nodes.downloads
-	serving := machine.replicas[downloads[0].Shard]
+	serving := machine.replicas.all[downloads[0].Shard]
 	requireCurrent := func(phase string, tickCount int) {
 		nodes.runTicks(tickCount)
 		if lag := nodes.now - serving.currentAsOf; serving.state != stateServing || lag > StaleAfter {
@@ -91,7 +91,7 @@ func TestServingShardStaysCurrentDuringAnInstallation(t *testing.T) {
 	machine.Commit(nodes.now, installation)
 	for _, receiver := range nodes.machines {
 		runs := []Run{{origin: snapshotVector[0].Origin, after: 1, count: 1, data: appendEntry(nil, 1, []byte("payload"))}}
-		receiver.FinishFetch(nodes.now, &Fetch{Pipeline: PipelineBulk, peer: receiver.peers[0], epoch: 1}, runs)
+		receiver.FinishFetch(nodes.now, &Fetch{Pipeline: PipelineBulk, peer: receiver.sessions.peers[0], epoch: 1}, runs)
 	}
 	fetched := machine.TakeBatch(PipelineBulk)
 	if fetched == nil || len(fetched.Runs) != 1 {
@@ -116,7 +116,7 @@ func TestStartingReplicaServesOnlyWithProofAfterInstallation(t *testing.T) {
 		if testCase.hasMissingWrite { // Node b discards the pushed entry, and nothing serves its fetch.
 			nodes.machines[0].Submit(nodes.now, &Write{Ops: []Op{{Payload: []byte("payload")}}, SentAt: nodes.now, TimeLeft: StaleAfter})
 		}
-		pipeline, replica := &nodes.machines[1].pipelines[PipelineMaintenance], nodes.machines[1].replicas[0]
+		pipeline, replica := &nodes.machines[1].pipelines[PipelineMaintenance], nodes.machines[1].replicas.all[0]
 		pipeline.isLogging, replica.currentAsOf = true, nodes.now // The snapshot holds every write up to now.
 		nodes.runTicks(testCase.queuedTicks)
 		pipeline.isLogging = false
