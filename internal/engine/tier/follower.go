@@ -46,12 +46,18 @@ type Follower struct {
 // Follow starts to follow shards, which no open Follower may have. subscriptionID must be random.
 // holdsWrites is set for a node of the router's region.
 func (c *Copy) Follow(subscriptionID uint64, shards shard.Set, holdsWrites bool) *Follower {
-	holdTime := min(max(time.Duration(c.ShardCount/shards.Len())*holdTimePerNode, minHoldTime), maxHoldTime)
-	f := &Follower{copy: c, activeHoldTime: holdTime, poll: poll{subscriptionID: subscriptionID, shards: shards, holdsWrites: holdsWrites}}
+	f := &Follower{copy: c, activeHoldTime: chooseHoldTime(shards, c.ShardCount), poll: poll{subscriptionID: subscriptionID, shards: shards, holdsWrites: holdsWrites}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.followers, f.droppedCount = append(c.followers, f), c.collections.Load().droppedCount
 	return f
+}
+
+// chooseHoldTime gives each node of a large region its own period, up to a quarter below the longest. With one
+// period all updates arrive together for good, and applying them delays every query of the router.
+func chooseHoldTime(shards shard.Set, shardCount int) time.Duration {
+	longest := min(time.Duration(shardCount/shards.Len())*holdTimePerNode, maxHoldTime)
+	return max(longest-time.Duration(shard.Fingerprint(shards.AppendTo(nil))%uint64(longest/4)), minHoldTime)
 }
 
 // AppendPoll encodes the next poll, which the driver sends no earlier than now.
