@@ -10,9 +10,6 @@ import (
 	"github.com/feeddb/feeddb/internal/base/codec"
 )
 
-// hitHeaderSize covers the score and the two lengths of an encoded hit.
-const hitHeaderSize = 14
-
 // Hit is one result.
 type Hit struct {
 	Score float64
@@ -51,11 +48,24 @@ func (h *Hits) Reset() { *h = Hits{Data: h.Data[:0]} }
 
 // Append copies hit to the end of the sequence.
 func (h *Hits) Append(hit Hit) {
+	start := h.BeginHit(hit.Score, hit.ID)
+	h.Data = codec.AppendRaw(h.Data, hit.JSON)
+	h.EndHit(start)
+}
+
+// BeginHit starts a hit at the returned offset. The caller appends its JSON to Data, and then calls EndHit.
+func (h *Hits) BeginHit(score float64, id []byte) (start int) {
+	start = len(h.Data)
+	data := binary.LittleEndian.AppendUint64(codec.Grow(h.Data, hitHeaderBytes+len(id)), math.Float64bits(score))
+	h.Data = append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(data, uint16(len(id))), 0), id...)
+	return start
+}
+
+// EndHit completes the hit for which BeginHit returned start.
+func (h *Hits) EndHit(start int) {
+	encoded := h.Data[start:]
+	binary.LittleEndian.PutUint32(encoded[10:], uint32(len(encoded)-hitHeaderBytes-int(binary.LittleEndian.Uint16(encoded[8:]))))
 	h.Count++
-	data := codec.Grow(h.Data, hitHeaderSize+len(hit.ID)+len(hit.JSON))
-	data = binary.LittleEndian.AppendUint64(data, math.Float64bits(hit.Score))
-	data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(data, uint16(len(hit.ID))), uint32(len(hit.JSON)))
-	h.Data = codec.AppendRaw(append(data, hit.ID...), hit.JSON)
 }
 
 // Decode appends the hits, which alias Data, to hits.

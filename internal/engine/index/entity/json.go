@@ -3,60 +3,77 @@ package entity
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"unsafe"
 
+	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/index/jsonformat"
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// Template is the JSON of a hit without its score and counters, which are the values that change
-// in place, and without the text that all hits share. It is a sequence of fragments, each after its 32-bit length:
-// the id, the text before the score, the text before each counter, and the remaining text. Padding follows.
+// Template is the JSON of a hit without its score and counters, which are the values that change in place, and without the
+// text that all hits share. That of a standard item fits in one cache line. It is a sequence of fragments: the id, its
+// escaped form if that differs, the shard, the members before each counter, and the remaining members. A comma follows each member.
+//
+// A fragment starts with its length: one byte, or longFragment and 32 bits. Padding follows the last, so that each can be read in whole chunks.
 type Template []byte
 
 const (
-	fragmentHeaderBytes = 4
-	copyStepBytes       = 16
-	maxNumberBytes      = 32 // Exceeds the length of the JSON of any float64 or int64.
+	longFragment   = math.MaxUint8
+	copyStepBytes  = 16
+	maxNumberBytes = 32 // Exceeds the length of the JSON of any float64 or int64, with a comma.
 
-	idPrefix, scorePrefix, fieldsPrefix = `{"id":`, `,"score":`, `,"fields":{`
+	idPrefix, shardPrefix, scorePrefix, fieldsPrefix = `{"id":"`, `","shard":`, `,"score":`, `,"fields":{`
 )
 
 // templateWriter appends fragments to buffer. The last one is open, and its text begins at start.
 type templateWriter struct {
-	buffer []byte
-	start  int
+	buffer    []byte
+	start     int
+	chunksEnd int // The highest end of a chunk of the finished fragments.
 }
 
-func (w *templateWriter) beginFragment(text string) {
-	w.start = len(w.buffer) + fragmentHeaderBytes
-	w.buffer = append(binary.LittleEndian.AppendUint32(w.buffer, 0), text...)
+func (w *templateWriter) beginFragment() {
+	w.buffer = append(w.buffer, 0)
+	w.start = len(w.buffer)
 }
 
 func (w *templateWriter) endFragment() {
-	binary.LittleEndian.PutUint32(w.buffer[w.start-fragmentHeaderBytes:], uint32(len(w.buffer)-w.start))
+	length := len(w.buffer) - w.start
+	w.buffer[w.start-1] = byte(min(length, longFragment))
+	if length >= longFragment {
+		w.buffer = slices.Insert(w.buffer, w.start, binary.LittleEndian.AppendUint32(nil, uint32(length))...)
+	}
+	w.chunksEnd = max(w.chunksEnd, len(w.buffer)+-length&(copyStepBytes-1))
+}
+
+func (w *templateWriter) nextFragment() {
+	w.endFragment()
+	w.beginFragment()
 }
 
 // AppendTemplate appends the Template of a hit with those of fields that the entity has.
 func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row, record Record) []byte {
 	w, id := templateWriter{buffer: buffer}, record.ID()
-	w.beginFragment("")
+	w.beginFragment()
 	w.buffer = append(w.buffer, id...)
-	w.endFragment()
-	w.beginFragment("")
-	w.buffer = append(jsonformat.AppendString(w.buffer, id), `,"shard":`...)
+	w.nextFragment()
+	w.buffer = jsonformat.AppendString(w.buffer, id)
+	if escaped := w.buffer[w.start+1 : len(w.buffer)-1]; bytes.Equal(escaped, id) {
+		w.buffer = w.buffer[:w.start]
+	} else {
+		w.buffer = append(w.buffer[:w.start], escaped...)
+	}
+	w.nextFragment()
 	w.buffer = jsonformat.AppendInt(w.buffer, int64(shard.ForFingerprint(row.IDKey, l.hasher.ShardCount)))
-	w.endFragment()
-	w.beginFragment("")
+	w.nextFragment()
 	for _, id := range fields {
 		switch field := &l.Fields[id]; {
 		case field.Type == schema.TypeCounter:
-			w.buffer = append(w.buffer, field.jsonKey...)
-			w.endFragment()
-			w.beginFragment(",")
+			w.nextFragment()
 		case field.IsFixedWidth():
 			if row.Words[field.Position] != 0 {
 				w.buffer = append(field.appendWordJSON(append(w.buffer, field.jsonKey...), row.Words), ',')
@@ -67,12 +84,12 @@ func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row
 			}
 		}
 	}
-	w.buffer = bytes.TrimSuffix(w.buffer, []byte{','}) // The length of the open fragment is still 0.
 	w.endFragment()
-	// The last step of a fragment can end in the padding. At least a header follows every fragment but the last.
-	paddingBytes := max(copyStepBytes-1-fragmentHeaderBytes, (w.start-len(w.buffer))&(copyStepBytes-1))
-	return append(w.buffer, make([]byte, paddingBytes)...)
+	return append(w.buffer, make([]byte, w.chunksEnd-len(w.buffer))...)
 }
+
+// newJSONKey returns the key of a member, with spare capacity for appendChunks.
+func newJSONKey(name string) []byte { return slices.Grow([]byte(`"`+name+`":`), copyStepBytes) }
 
 // MeasureBodies returns the size in record of the values of fields.
 func (l *Layout) MeasureBodies(fields []schema.FieldID, record Record) (sizeBytes int) {
@@ -84,54 +101,87 @@ func (l *Layout) MeasureBodies(fields []schema.FieldID, record Record) (sizeByte
 	return sizeBytes
 }
 
-// appendFragment appends the fragment at offset, and returns the offset of the next one. It copies whole
-// chunks, which is several times faster than append for short texts. buffer has room for the last chunk.
-func (t Template) appendFragment(buffer []byte, offset int) (appended []byte, next int) {
-	type chunk = [copyStepBytes]byte
-	length := int(binary.LittleEndian.Uint32(t[offset : offset+fragmentHeaderBytes]))
-	source := unsafe.Pointer(&t[offset+fragmentHeaderBytes])
-	destination := unsafe.Add(unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
-	for copied := 0; copied < length; copied += copyStepBytes {
-		*(*chunk)(unsafe.Add(destination, copied)) = *(*chunk)(unsafe.Add(source, copied))
+// readFragment returns the fragment at offset, and the offset of the next one.
+func (t Template) readFragment(offset int) (text []byte, next int) {
+	length, start := int(t[offset]), offset+1
+	if length == longFragment {
+		length, start = int(binary.LittleEndian.Uint32(t[start:])), start+4
 	}
-	return buffer[:len(buffer)+length], offset + fragmentHeaderBytes + length
+	return t[start : start+length], start + length
 }
 
-// CounterFormat locates a counter in a row, and says how a hit shows it.
-type CounterFormat struct {
+// appendChunks appends text in whole chunks, which is several times faster than append for short texts.
+// Both slices have capacity for the last chunk.
+func appendChunks(buffer, text []byte) []byte {
+	type chunk = [copyStepBytes]byte
+	source, destination := unsafe.Pointer(unsafe.SliceData(text)), unsafe.Add(unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
+	for copied := 0; copied < len(text); copied += copyStepBytes {
+		*(*chunk)(unsafe.Add(destination, copied)) = *(*chunk)(unsafe.Add(source, copied))
+	}
+	return buffer[:len(buffer)+len(text)]
+}
+
+// HitFormat holds what the hits of one search have in common.
+type HitFormat struct {
+	counters []counterFormat
+	// maxSharedBytes bounds the JSON of a hit that is not in its Template, with room for a last chunk.
+	maxSharedBytes int
+}
+
+// counterFormat locates a counter in a row, and says how a hit shows it.
+type counterFormat struct {
+	jsonKey   []byte
 	position  int
 	isDecayed bool
 	factor    decay.Factor
 }
 
-// AppendCounterFormats appends the format of each counter among fields. Decayed counters are shown as of unixMillis.
-func (l *Layout) AppendCounterFormats(formats []CounterFormat, fields []schema.FieldID, unixMillis int64) []CounterFormat {
+// Reset prepares the format for the templates of fields. Decayed counters are shown as of unixMillis.
+func (f *HitFormat) Reset(layout *Layout, fields []schema.FieldID, unixMillis int64) {
+	f.counters, f.maxSharedBytes = f.counters[:0], len(idPrefix+shardPrefix+scorePrefix+fieldsPrefix)+maxNumberBytes+copyStepBytes
 	for _, id := range fields {
-		if field := &l.Fields[id]; field.HalfLife > 0 {
-			formats = append(formats, CounterFormat{field.Position, true, decay.NewFactor(unixMillis, field.HalfLife)})
-		} else if field.Type == schema.TypeCounter {
-			formats = append(formats, CounterFormat{position: field.Position})
+		field := &layout.Fields[id]
+		if field.Type != schema.TypeCounter {
+			continue
 		}
+		counter := counterFormat{jsonKey: field.jsonKey, position: field.Position, isDecayed: field.HalfLife > 0}
+		if counter.isDecayed {
+			counter.factor = decay.NewFactor(unixMillis, field.HalfLife)
+		}
+		f.counters, f.maxSharedBytes = append(f.counters, counter), f.maxSharedBytes+len(field.jsonKey)+maxNumberBytes
 	}
-	return formats
 }
 
-// AppendJSON appends the hit, and also returns its id. counters describes the counters among the template's fields.
-func (t Template) AppendJSON(buffer []byte, score float64, words []uint64, counters []CounterFormat) (appended, id []byte) {
-	buffer = slices.Grow(buffer, len(t)+len(idPrefix+scorePrefix+fieldsPrefix)+maxNumberBytes*(1+len(counters)))
-	idEnd := fragmentHeaderBytes + int(binary.LittleEndian.Uint32(t))
-	buffer, offset := t.appendFragment(append(buffer, idPrefix...), idEnd)
+// ID returns the id of the template's entity.
+func (t Template) ID() []byte {
+	id, _ := t.readFragment(0)
+	return id
+}
+
+// AppendJSON appends the hit of a template, and of the words of its row.
+func (f *HitFormat) AppendJSON(buffer []byte, t Template, score float64, words []uint64) []byte {
+	buffer = codec.Grow(buffer, len(t)+f.maxSharedBytes)
+	id, offset := t.readFragment(0)
+	text, offset := t.readFragment(offset)
+	if len(text) > 0 {
+		id = text
+	}
+	text, offset = t.readFragment(offset)
+	buffer = appendChunks(append(appendChunks(append(buffer, idPrefix...), id), shardPrefix...), text)
 	buffer = append(jsonformat.AppendNumber(append(buffer, scorePrefix...), score), fieldsPrefix...)
-	for index := range counters {
-		buffer, offset = t.appendFragment(buffer, offset)
-		if counter := &counters[index]; counter.isDecayed {
+	for index := range f.counters {
+		counter := &f.counters[index]
+		text, offset = t.readFragment(offset)
+		buffer = appendChunks(appendChunks(buffer, text), counter.jsonKey)
+		if counter.isDecayed {
 			buffer = jsonformat.AppendNumber(buffer, counter.factor.ToValue(decay.Amount(words[counter.position])))
 		} else {
 			buffer = jsonformat.AppendInt(buffer, int64(words[counter.position]))
 		}
+		buffer = append(buffer, ',')
 	}
-	buffer, _ = t.appendFragment(buffer, offset)
-	return append(buffer, "}}"...), t[fragmentHeaderBytes:idEnd]
+	text, _ = t.readFragment(offset)
+	return append(closeJSON(appendChunks(buffer, text), '}'), '}')
 }
 
 // closeJSON ends an object or array whose members are each followed by a comma.

@@ -36,7 +36,7 @@ type Field struct {
 	Type schema.Type
 	// Position indexes Row.Words for a fixed-width field, and the record's values for the others.
 	Position     int
-	jsonKey      string
+	jsonKey      []byte
 	hasher       *shard.Hasher
 	counterIndex // Counters only.
 	// Decayed counters only: the half-life, and each slot's decay.Counter. The row holds its total.
@@ -124,7 +124,7 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 	firstAdded := len(l.Fields)
 	l.Fields, l.RangeFields, l.recordFields = slices.Clone(l.Fields), slices.Clone(l.RangeFields), slices.Clone(l.recordFields)
 	for id := firstAdded; id < len(fields); id++ {
-		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, HalfLife: fields[id].HalfLife, hasher: l.hasher, jsonKey: `"` + fields[id].Name + `":`}
+		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, HalfLife: fields[id].HalfLife, hasher: l.hasher, jsonKey: newJSONKey(fields[id].Name)}
 		if field.IsFixedWidth() {
 			field.Position = l.WordCount
 			l.WordCount++

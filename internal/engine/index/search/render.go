@@ -10,8 +10,8 @@ import (
 const measuredHitsBytes = 256 << 10
 
 func (s *searcher) renderHits(hits *query.Hits) error {
-	s.counterFormats = s.layout.AppendCounterFormats(s.counterFormats[:0], s.plan.Fields, s.plan.DecayTime)
-	rendered, minSizeBytes, reservedBytes := query.Hit{JSON: s.hitJSON}, 0, 0
+	s.hitFormat.Reset(s.layout, s.plan.Fields, s.plan.DecayTime)
+	minSizeBytes, reservedBytes := 0, 0
 	for index, hit := range s.top.hits {
 		row := hit.row
 		template := row.template
@@ -19,15 +19,15 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 			s.buffer = s.layout.AppendTemplate(s.buffer[:0], s.plan.Fields, &row.Row, s.store.Record(row.Record))
 			template = s.buffer
 		}
-		rendered.Score, rendered.JSON = hit.score, rendered.JSON[:0]
+		start := hits.BeginHit(hit.score, template.ID())
 		if s.plan.Caps.IsSet() {
-			rendered.JSON = row.tag.AppendTo(rendered.JSON)
+			hits.Data = row.tag.AppendTo(hits.Data)
 		}
-		rendered.JSON, rendered.ID = template.AppendJSON(rendered.JSON, hit.score, row.Words, s.counterFormats)
+		hits.Data = s.hitFormat.AppendJSON(hits.Data, template, hit.score, row.Words)
 		if s.isComposed {
-			rendered.JSON = appendSourceName(rendered.JSON, s.getSource(int(row.sourcePosition)).Name)
+			hits.Data = appendSourceName(hits.Data, s.getSource(int(row.sourcePosition)).Name)
 		}
-		hits.Append(rendered)
+		hits.EndHit(start)
 		if len(hits.Data) < measuredHitsBytes {
 			continue
 		}
@@ -44,12 +44,11 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 			}
 			hits.Data = codec.Grow(hits.Data, minSizeBytes*17/16-len(hits.Data))
 		}
-		s.timer.chargeTime(2 * len(rendered.JSON))
+		s.timer.chargeTime(2 * (len(hits.Data) - start))
 		if s.timer.hasExpired {
 			return query.ErrDeadlineExceeded
 		}
 	}
-	s.hitJSON = rendered.JSON
 	return nil
 }
 

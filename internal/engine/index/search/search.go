@@ -47,8 +47,7 @@ type searcher struct {
 	unmatched      text.Query // The part of text that the values read so far of one record lack.
 	buffer         []byte
 	keys           []uint64
-	hitJSON        []byte
-	counterFormats []entity.CounterFormat // Of the counters among the plan's fields.
+	hitFormat      entity.HitFormat
 
 	// The batch that is being evaluated.
 	slots    []entity.Slot
