@@ -24,7 +24,7 @@ type Template []byte
 const (
 	longFragment   = math.MaxUint8
 	copyStepBytes  = 16
-	maxNumberBytes = 32 // Exceeds the length of the JSON of any float64 or int64, with a comma.
+	maxNumberBytes = len(jsonformat.NumberBuffer{})
 
 	idPrefix, shardPrefix, scorePrefix, fieldsPrefix = `{"id":"`, `","shard":`, `,"score":`, `,"fields":{`
 )
@@ -57,7 +57,7 @@ func (w *templateWriter) nextFragment() {
 
 // AppendTemplate appends the Template of a hit with those of fields that the entity has.
 func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row, record Record) []byte {
-	w, id := templateWriter{buffer: buffer}, record.ID()
+	w, id := templateWriter{buffer: buffer, chunksEnd: len(buffer) + 1 + copyStepBytes}, record.ID()
 	w.beginFragment()
 	w.buffer = append(w.buffer, id...)
 	w.nextFragment()
@@ -85,10 +85,10 @@ func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row
 		}
 	}
 	w.endFragment()
-	return append(w.buffer, make([]byte, w.chunksEnd-len(w.buffer))...)
+	return append(w.buffer, make([]byte, max(w.chunksEnd-len(w.buffer), 1))...)
 }
 
-// newJSONKey returns the key of a member, with spare capacity for appendChunks.
+// newJSONKey returns the key of a member, with spare capacity for putText.
 func newJSONKey(name string) []byte { return slices.Grow([]byte(`"`+name+`":`), copyStepBytes) }
 
 // MeasureBodies returns the size in record of the values of fields.
@@ -101,24 +101,28 @@ func (l *Layout) MeasureBodies(fields []schema.FieldID, record Record) (sizeByte
 	return sizeBytes
 }
 
-// readFragment returns the fragment at offset, and the offset of the next one.
-func (t Template) readFragment(offset int) (text []byte, next int) {
-	length, start := int(t[offset]), offset+1
-	if length == longFragment {
-		length, start = int(binary.LittleEndian.Uint32(t[start:])), start+4
+// readFragment returns the text of the fragment at header, and its length. The next fragment follows the text.
+func readFragment(header unsafe.Pointer) (text unsafe.Pointer, length int) {
+	if length := *(*byte)(header); length != longFragment {
+		return unsafe.Add(header, 1), int(length)
 	}
-	return t[start : start+length], start + length
+	return unsafe.Add(header, 5), int(binary.LittleEndian.Uint32((*[5]byte)(header)[1:]))
 }
 
-// appendChunks appends text in whole chunks, which is several times faster than append for short texts.
-// Both slices have capacity for the last chunk.
-func appendChunks(buffer, text []byte) []byte {
+// putText copies whole chunks, which is several times faster than copy for short texts, and returns the end of the copy.
+// Both sides have room for the last chunk, and for at least one.
+func putText(destination, text unsafe.Pointer, length int) unsafe.Pointer {
 	type chunk = [copyStepBytes]byte
-	source, destination := unsafe.Pointer(unsafe.SliceData(text)), unsafe.Add(unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
-	for copied := 0; copied < len(text); copied += copyStepBytes {
-		*(*chunk)(unsafe.Add(destination, copied)) = *(*chunk)(unsafe.Add(source, copied))
+	*(*chunk)(destination) = *(*chunk)(text)
+	for copied := copyStepBytes; copied < length; copied += copyStepBytes {
+		*(*chunk)(unsafe.Add(destination, copied)) = *(*chunk)(unsafe.Add(text, copied))
 	}
-	return buffer[:len(buffer)+len(text)]
+	return unsafe.Add(destination, length)
+}
+
+// putConstant compiles to one or two stores.
+func putConstant(destination unsafe.Pointer, text string) unsafe.Pointer {
+	return unsafe.Add(destination, copy((*[copyStepBytes]byte)(destination)[:], text))
 }
 
 // HitFormat holds what the hits of one search have in common.
@@ -154,34 +158,41 @@ func (f *HitFormat) Reset(layout *Layout, fields []schema.FieldID, unixMillis in
 
 // ID returns the id of the template's entity.
 func (t Template) ID() []byte {
-	id, _ := t.readFragment(0)
-	return id
+	text, length := readFragment(unsafe.Pointer(&t[0]))
+	return unsafe.Slice((*byte)(text), length)
 }
 
-// AppendJSON appends the hit of a template, and of the words of its row.
+// AppendJSON appends the hit of a template, and of the words of its row. It reserves room for the longest
+// result, and then writes through a pointer, because slices would triple its instructions.
 func (f *HitFormat) AppendJSON(buffer []byte, t Template, score float64, words []uint64) []byte {
 	buffer = codec.Grow(buffer, len(t)+f.maxSharedBytes)
-	id, offset := t.readFragment(0)
-	text, offset := t.readFragment(offset)
-	if len(text) > 0 {
-		id = text
+	start := unsafe.Pointer(unsafe.SliceData(buffer))
+	id, idLength := readFragment(unsafe.Pointer(&t[0]))
+	text, length := readFragment(unsafe.Add(id, idLength))
+	if length > 0 {
+		id, idLength = text, length
 	}
-	text, offset = t.readFragment(offset)
-	buffer = appendChunks(append(appendChunks(append(buffer, idPrefix...), id), shardPrefix...), text)
-	buffer = append(jsonformat.AppendNumber(append(buffer, scorePrefix...), score), fieldsPrefix...)
-	for index := range f.counters {
-		counter := &f.counters[index]
-		text, offset = t.readFragment(offset)
-		buffer = appendChunks(appendChunks(buffer, text), counter.jsonKey)
-		if counter.isDecayed {
-			buffer = jsonformat.AppendNumber(buffer, counter.factor.ToValue(decay.Amount(words[counter.position])))
-		} else {
-			buffer = jsonformat.AppendInt(buffer, int64(words[counter.position]))
+	end := putText(putConstant(unsafe.Add(start, len(buffer)), idPrefix), id, idLength)
+	text, length = readFragment(unsafe.Add(text, length))
+	end = putConstant(putText(putConstant(end, shardPrefix), text, length), scorePrefix)
+	end = putConstant(unsafe.Add(end, (*jsonformat.NumberBuffer)(end).PutNumber(score)), fieldsPrefix)
+	for index := 0; ; index++ {
+		if text, length = readFragment(unsafe.Add(text, length)); length > 0 {
+			end = putText(end, text, length)
 		}
-		buffer = append(buffer, ',')
+		if index >= len(f.counters) {
+			break
+		}
+		counter := &f.counters[index]
+		end = putText(end, unsafe.Pointer(unsafe.SliceData(counter.jsonKey)), len(counter.jsonKey))
+		if number, word := (*jsonformat.NumberBuffer)(end), words[counter.position]; counter.isDecayed {
+			end = unsafe.Add(end, number.PutNumber(counter.factor.ToValue(decay.Amount(word))))
+		} else {
+			end = unsafe.Add(end, number.PutInt(int64(word)))
+		}
+		end = putConstant(end, ",")
 	}
-	text, _ = t.readFragment(offset)
-	return append(closeJSON(appendChunks(buffer, text), '}'), '}')
+	return append(closeJSON(buffer[:uintptr(end)-uintptr(start)], '}'), '}')
 }
 
 // closeJSON ends an object or array whose members are each followed by a comma.

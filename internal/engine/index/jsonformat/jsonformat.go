@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -17,47 +18,65 @@ const eachByte = 0x0101010101010101
 // splitDigits returns the 8 decimal digits of value, below 1e8, with the first in the lowest byte.
 // Each step halves all groups of digits at once, and divides by multiplying with a reciprocal.
 func splitDigits(value uint64) uint64 {
-	groups := value/10_000 | value%10_000<<32
+	high := value * 109951163 >> 40
+	groups := high | (value-10_000*high)<<32
 	hundreds := groups * 10486 >> 20 & 0x0000007f_0000007f
 	groups = hundreds | (groups-100*hundreds)<<16
 	tens := groups * 103 >> 10 & 0x000f_000f_000f_000f
 	return tens | (groups-10*tens)<<8
 }
 
-// appendLastDigits appends the last count, from 0 to 8, of the digits that splitDigits returned.
-func appendLastDigits(buffer []byte, digits uint64, count int) []byte {
-	return binary.LittleEndian.AppendUint64(buffer, digits>>(uint(8*(8-count))%64)+'0'*eachByte)[:len(buffer)+count]
+// NumberBuffer has room for any float64 or int64. The functions that fill it return the length of the text, and may overwrite the rest.
+// Unlike append, they check no capacity, which was half of the instructions of rendering a hit.
+type NumberBuffer [32]byte
+
+// putLastDigits stores at offset, below 24, the last count, from 0 to 8, of the digits that splitDigits returned. It returns their end.
+func (b *NumberBuffer) putLastDigits(offset int, digits uint64, count int) int {
+	binary.LittleEndian.PutUint64(b[min(uint(offset), 24):], digits>>(uint(8*(8-count))%64)+'0'*eachByte)
+	return offset + count
+}
+
+// PutInt stores an integer.
+func (b *NumberBuffer) PutInt(value int64) (length int) {
+	if uint64(value) >= 1e8 {
+		return len(strconv.AppendInt(b[:0], value, 10))
+	}
+	digits := splitDigits(uint64(value))
+	zeroBits := uint(bits.TrailingZeros64(digits|1<<56)) & 56
+	binary.LittleEndian.PutUint64(b[:], digits>>zeroBits+'0'*eachByte)
+	return int(8 - zeroBits/8)
 }
 
 // AppendInt appends an integer.
 func AppendInt(buffer []byte, value int64) []byte {
-	if small := uint32(value); uint64(value) < 1e4 { // The last two steps of splitDigits.
-		groups := small/100 | small%100<<16
-		tens := groups * 103 >> 10 & 0x000f_000f
-		digits := tens | (groups-10*tens)<<8
-		zeroBits := bits.TrailingZeros32(digits|1<<24) & 24
-		return binary.LittleEndian.AppendUint32(buffer, digits>>zeroBits+'0'*0x01010101)[:len(buffer)+4-zeroBits>>3]
-	}
-	if uint64(value) >= 1e8 {
-		return strconv.AppendInt(buffer, value, 10)
-	}
-	digits := splitDigits(uint64(value))
-	return appendLastDigits(buffer, digits, 8-bits.TrailingZeros64(digits|1<<56)/8)
+	buffer, spare := reserveNumber(buffer)
+	return buffer[:len(buffer)+spare.PutInt(value)]
+}
+
+// AppendNumber appends what PutNumber stores.
+func AppendNumber(buffer []byte, number float64) []byte {
+	buffer, spare := reserveNumber(buffer)
+	return buffer[:len(buffer)+spare.PutNumber(number)]
+}
+
+func reserveNumber(buffer []byte) ([]byte, *NumberBuffer) {
+	buffer = slices.Grow(buffer, len(NumberBuffer{}))
+	return buffer, (*NumberBuffer)(buffer[len(buffer):cap(buffer)])
 }
 
 var powersOfTen = [...]uint64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16}
 
-// AppendNumber appends a finite number in the shortest form that parses to the same value.
-func AppendNumber(buffer []byte, number float64) []byte {
+// PutNumber stores a finite number in the shortest form that parses to the same value.
+func (b *NumberBuffer) PutNumber(number float64) (length int) {
 	if !(1 <= number && number < 1<<26) {
-		return schema.AppendJSONNumber(buffer, number)
+		return copy(b[:], schema.AppendJSONNumber(b[:0], number))
 	}
-	buffer = AppendInt(buffer, int64(number))
+	length = b.PutInt(int64(number))
 	// fraction and halfSpacing, half the distance to the next float64, are in units of 2^-64.
 	exponent := math.Float64bits(number)>>52 - 1023
 	fraction, halfSpacing := math.Float64bits(number)<<(12+exponent), uint64(1)<<(11+exponent)
 	if fraction == 0 {
-		return buffer
+		return length
 	}
 	// Decimals with digitCount digits are further apart than float64 values, so at most one of them
 	// parses to number. If none does, the nearest with one more digit does.
@@ -69,12 +88,13 @@ func AppendNumber(buffer []byte, number float64) []byte {
 	}
 	_, carry := bits.Add64(remainder, 1<<63-1, decimal%2) // Rounds half to even.
 	decimal += carry
-	buffer = appendLastDigits(append(buffer, '.'), splitDigits(decimal/1e8), digitCount-8)
-	buffer = appendLastDigits(buffer, splitDigits(decimal%1e8), 8)
-	for buffer[len(buffer)-1] == '0' {
-		buffer = buffer[:len(buffer)-1]
+	b[length] = '.'
+	length = b.putLastDigits(length+1, splitDigits(decimal/1e8), digitCount-8)
+	length = b.putLastDigits(length, splitDigits(decimal%1e8), 8)
+	for b[length-1] == '0' {
+		length--
 	}
-	return buffer
+	return length
 }
 
 // AppendString appends text as a JSON string. It is fastest if text has spare capacity, which it
