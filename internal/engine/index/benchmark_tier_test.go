@@ -47,14 +47,23 @@ func newBenchmarkTier(b *testing.B) *benchmarkTier {
 	return t
 }
 
-// drawIncrements returns the changes that reach the tier for opCount ops of the standard mix, except for uploads, edits and deletes.
-func (t *benchmarkTier) drawIncrements(random *workload.Random, opCount int, now time.Time) (ids [][]byte, writes []nodeWrite) {
+// drawChanges returns the changes that reach the tier for opCount ops of the standard mix, except for deletes.
+func (t *benchmarkTier) drawChanges(random *workload.Random, opCount int, now time.Time) (ids [][]byte, writes []nodeWrite) {
 	for range opCount {
 		op := t.DrawOp(random, now)
+		if op.Kind == workload.OpUpload {
+			op.Entity, t.nextUpload = t.nextUpload, t.nextUpload+1
+		}
+		id := t.getItemID(op.Entity)
+		switch {
+		case op.Kind == workload.OpUpload && workload.ComputeTimeScore(t.Item(op.Entity).CreatedAtMs) > t.bound:
+			ids, writes = append(ids, id), append(writes, nodeWrite{values: t.newItemValues(op.Entity, workload.Original)})
+		case op.Kind == workload.OpEdit && t.index.Contains(id):
+			ids, writes = append(ids, id), append(writes, nodeWrite{values: t.newItemValues(op.Entity, workload.Edited)})
+		}
 		if !op.Kind.IsIncrement() {
 			continue
 		}
-		id := t.getItemID(op.Entity)
 		if t.index.Contains(id) {
 			ids, writes = append(ids, id), append(writes, nodeWrite{deltas: []Delta{{t.counters[op.Kind], 1}}})
 			continue
@@ -78,14 +87,16 @@ func (t *benchmarkTier) drawIncrements(random *workload.Random, opCount int, now
 // BenchmarkTopTier measures the searches of one of six routers at the peak rate. An iteration is one second:
 // 300,000 ops, 8,000 feeds and 2,000 searches.
 func BenchmarkTopTier(b *testing.B) {
-	const roundsPerSecond, opsPerRound, feedsPerRound = 2000, 150, 4
+	const roundsPerSecond, opsPerRound, feedsPerRound, roundsPerPeriod = 2000, 150, 4, 100
 	tier := newBenchmarkTier(b)
 	feeds, searches := tier.drawQueries(tier.drawFeed, *tierViewerCount), tier.drawQueries(tier.drawSearch, 20_000)
 	random, roundCount := tier.NewRandom(2), 0
 	var feedMeter, searchMeter queryMeter
+	var periodTimes []time.Duration // The CPU time of the feeds of each 50 ms.
+	var periodStart time.Duration
 	runSecond := func() {
 		for range roundsPerSecond {
-			tier.applyWrites(tier.drawIncrements(&random, opsPerRound, tier.Epoch.Add(time.Duration(roundCount)*time.Second/roundsPerSecond)))
+			tier.applyWrites(tier.drawChanges(&random, opsPerRound, tier.Epoch.Add(time.Duration(roundCount)*time.Second/roundsPerSecond)))
 			pprof.Do(b.Context(), pprof.Labels("case", "feed"), func(context.Context) {
 				for range feedsPerRound {
 					feedMeter.runQuery(tier.benchmarkNode, feeds[feedMeter.count%len(feeds)])
@@ -94,15 +105,19 @@ func BenchmarkTopTier(b *testing.B) {
 			pprof.Do(b.Context(), pprof.Labels("case", "search"), func(context.Context) {
 				searchMeter.runQuery(tier.benchmarkNode, searches[searchMeter.count%len(searches)])
 			})
-			roundCount++
+			if roundCount++; roundCount%roundsPerPeriod == 0 {
+				periodTimes, periodStart = append(periodTimes, feedMeter.cpuTime-periodStart), feedMeter.cpuTime
+			}
 		}
 	}
 	runSecond() // Heads grow meanwhile.
-	feedMeter, searchMeter = queryMeter{}, queryMeter{}
+	feedMeter, searchMeter, periodTimes, periodStart = queryMeter{}, queryMeter{}, nil, 0
 	for b.Loop() {
 		runSecond()
 	}
 	feedMeter.report(b, "feed-")
 	searchMeter.report(b, "search-")
+	slices.Sort(periodTimes) // A router falls behind in its slowest periods.
+	b.ReportMetric(float64(periodTimes[len(periodTimes)*98/100].Microseconds()/(roundsPerPeriod*feedsPerRound)), "slow-period-feed-cpu-µs")
 	b.ReportMetric(float64(len(feeds)), "viewers")
 }
