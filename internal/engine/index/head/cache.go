@@ -22,6 +22,9 @@ const (
 	maxTotalLength = 1 << 18
 	// entryNanoseconds is the cost of building an entry.
 	entryNanoseconds = 800
+	// maxCreditedBuilds is the number of builds for which earlier searches can pay in advance. A compaction often follows
+	// a flush within milliseconds, and the few searches between the two must not decide whether a head is kept, or how long it is.
+	maxCreditedBuilds = 4
 
 	// minUses is the search with one definition, counted since the segments changed, that builds its head.
 	minUses = 8
@@ -51,13 +54,15 @@ type CacheEntry struct {
 
 	_          cpu.CacheLinePad // Every search reads the fields above.
 	Definition Definition
-	// isClaimed is set while one goroutine replaces head. It guards length.
+	// isClaimed is set while one goroutine replaces head. The counters below are estimates, whose concurrent updates may be lost.
 	isClaimed atomic.Bool
-	length    int
-	isPopular atomic.Bool // A sampled search has used the head since it was built.
+	length    atomic.Int64
+	// buildCredits is the number of heads that PrepareHeads builds without a further sampled search.
+	buildCredits atomic.Int32
 	// uses holds a View.SegmentsVersion above the 32-bit number of its searches that found no head.
 	uses atomic.Uint64
-	// Nanoseconds that the second half of the head has saved searches, and that they have spent beyond its end.
+	// Nanoseconds that the second half of the head has saved searches beyond the cost of its builds, and
+	// that searches have spent beyond its end since the last build.
 	savedCost, overflowCost atomic.Int64
 }
 
@@ -96,7 +101,8 @@ func (c *Cache) FindEntry(definition *Definition) *CacheEntry {
 		}
 	}
 	if vacant != nil {
-		if added := (&CacheEntry{key: bytes.Clone(key), cache: c, Definition: definition.clone(), length: minLength}); vacant.CompareAndSwap(nil, added) {
+		added := &CacheEntry{key: bytes.Clone(key), cache: c, Definition: definition.clone()}
+		if added.length.Store(minLength); vacant.CompareAndSwap(nil, added) {
 			return added
 		}
 	}
@@ -121,17 +127,23 @@ func (c *Cache) Maintain() {
 }
 
 // PrepareHeads builds the popular heads for a view that is about to be published, one at a time.
-// Otherwise all searches would lose their heads at once, and start as many builds.
+// Otherwise all searches would lose their heads at once, and start as many builds. It does not
+// wait for a claim, whose holder replaces the head of the previous view. Calls are not concurrent.
 func (c *Cache) PrepareHeads(buildHead func(definition *Definition, length int) *Head) {
 	for index := range c.entries {
-		if entry := c.entries[index].Load(); entry != nil && entry.isPopular.Swap(false) && entry.isClaimed.CompareAndSwap(false, true) {
-			entry.finishBuild(&entry.prepared, buildHead(&entry.Definition, entry.chooseLength()))
+		if entry := c.entries[index].Load(); entry != nil && entry.buildCredits.Load() > 0 {
+			entry.buildCredits.Add(-1)
+			entry.storeHead(&entry.prepared, buildHead(&entry.Definition, entry.chooseLength()))
 		}
 	}
 }
 
-// MarkPopular has PrepareHeads build the next head. A sample of the searches that use a head calls it.
-func (e *CacheEntry) MarkPopular() { e.isPopular.Store(true) }
+// MarkPopular has PrepareHeads build one more head. A sample of the searches that use a head calls it.
+func (e *CacheEntry) MarkPopular() {
+	if e.buildCredits.Load() < maxCreditedBuilds {
+		e.buildCredits.Add(1)
+	}
+}
 
 func (h *Head) belongsTo(view *ranking.View) bool {
 	return h != nil && h.segmentsVersion == view.SegmentsVersion
@@ -181,11 +193,31 @@ func (e *CacheEntry) RecordMiss(view *ranking.View) (length int) {
 	return e.chooseLength()
 }
 
+// chooseLength returns the length of a build that new segments require, and charges its second half to savedCost.
 func (e *CacheEntry) chooseLength() int {
-	if e.length > minLength && e.savedCost.Load() < int64(e.length/2*entryNanoseconds) {
-		e.length /= 2
+	length := e.length.Load()
+	halfCost := length / 2 * entryNanoseconds
+	switch balance := e.savedCost.Load() - halfCost; {
+	case e.overflowCost.Load() >= 2*halfCost && e.mayGrow() && !e.isClaimed.Load():
+		return e.resize(2 * length)
+	case balance < 0:
+		return e.resize(length / 2)
+	default:
+		e.savedCost.Store(min(balance, maxCreditedBuilds*halfCost))
+		return int(length)
 	}
-	return e.length
+}
+
+func (e *CacheEntry) mayGrow() bool {
+	return e.length.Load() < maxLength && e.cache.totalLength.Load() < maxTotalLength
+}
+
+// resize sets and returns the length, whose second half gets the credit for one build.
+func (e *CacheEntry) resize(length int64) int {
+	length = min(max(length, minLength), maxLength)
+	e.cache.totalLength.Add(length - e.length.Swap(length))
+	e.savedCost.Store(length / 2 * entryNanoseconds)
+	return int(length)
 }
 
 // AddSavedCost records time that a search would have lost without the second half of the head.
@@ -193,28 +225,23 @@ func (e *CacheEntry) AddSavedCost(nanoseconds int) { e.savedCost.Add(int64(nanos
 
 // AddOverflowCost records time that a search has spent beyond the end of head. The result is that of RecordMiss.
 func (e *CacheEntry) AddOverflowCost(head *Head, nanoseconds int) (length int) {
-	if e.overflowCost.Add(int64(nanoseconds)) < int64(2*max(len(head.Base.Entries), minLength)*entryNanoseconds) ||
-		e.cache.totalLength.Load() >= maxTotalLength || !e.isClaimed.CompareAndSwap(false, true) {
+	isWorthBuilding := e.overflowCost.Add(int64(nanoseconds)) >= int64(2*max(len(head.Base.Entries), minLength)*entryNanoseconds)
+	if !isWorthBuilding || !e.mayGrow() || !e.isClaimed.CompareAndSwap(false, true) {
 		return 0
 	}
-	if e.length == maxLength {
-		e.isClaimed.Store(false)
-		return 0
-	}
-	e.cache.totalLength.Add(int64(e.length))
-	e.length *= 2
-	return e.length
+	return e.resize(2 * e.length.Load())
 }
 
 // FinishBuild publishes head.
-func (e *CacheEntry) FinishBuild(head *Head) { e.finishBuild(&e.head, head) }
+func (e *CacheEntry) FinishBuild(head *Head) {
+	e.storeHead(&e.head, head)
+	e.isClaimed.Store(false)
+}
 
-func (e *CacheEntry) finishBuild(destination *atomic.Pointer[Head], head *Head) {
-	for e.length > max(minLength, 2*len(head.Base.Entries)) {
-		e.length /= 2
+func (e *CacheEntry) storeHead(destination *atomic.Pointer[Head], head *Head) {
+	for length := e.length.Load(); length > int64(max(minLength, 2*len(head.Base.Entries))); length /= 2 {
+		e.length.Store(length / 2)
 	}
 	destination.Store(head)
-	e.savedCost.Store(0)
 	e.overflowCost.Store(0)
-	e.isClaimed.Store(false)
 }
