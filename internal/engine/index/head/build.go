@@ -39,16 +39,9 @@ type copier struct {
 	terms  termLists // Of the entries of run.
 }
 
-func newRun(entryCount int, copies []byte, meanCopyBytes uintptr) Run {
-	return Run{
-		Entries: make([]Entry, 0, entryCount), IDKeys: make([]uint64, 0, entryCount), bounds: make([]float64, 0, entryCount),
-		copies: copies, meanCopyBytes: meanCopyBytes,
-	}
-}
-
 func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier {
 	c := &copier{Source: source, head: head, layout: source.Store.Layout()}
-	c.run = newRun(entryCount, copies, head.Base.meanCopyBytes)
+	c.run = Run{Entries: make([]Entry, 0, entryCount), IDKeys: make([]uint64, 0, entryCount), copies: copies, meanCopyBytes: head.Base.meanCopyBytes}
 	if head.definition.HasValueField {
 		c.run.ValueKeys = make([]uint64, 0, entryCount)
 	}
@@ -59,7 +52,7 @@ func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier
 
 // appendEntry appends an entry, with the terms and values of the row if isRowCurrent is set.
 func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequence ranking.Sequence, isRowCurrent bool) {
-	entry, values := Entry{Slot: slot, copyOffset: uint32(len(c.run.copies))}, Copy{Sequence: sequence}
+	entry, values := Entry{Bound: bound, Slot: slot, copyOffset: uint32(len(c.run.copies))}, Copy{Sequence: sequence}
 	c.run.copies = append(c.run.copies, make([]byte, copyHeaderBytes)...)
 	c.head.Shards.Add(shard.ForFingerprint(idKey, c.Store.ShardCount))
 	if isRowCurrent {
@@ -76,14 +69,13 @@ func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequ
 		c.run.ValueKeys = append(c.run.ValueKeys, valueKey)
 	}
 	*c.run.Copy(&entry) = values
-	c.run.Entries, c.run.IDKeys, c.run.bounds = append(c.run.Entries, entry), append(c.run.IDKeys, idKey), append(c.run.bounds, bound)
+	c.run.Entries, c.run.IDKeys = append(c.run.Entries, entry), append(c.run.IDKeys, idKey)
 	c.run.copies = append(c.run.copies, make([]byte, -len(c.run.copies)&(cacheLineBytes-1))...)
 }
 
 // copyEntry appends the entry of source at index.
 func (r *Run) copyEntry(source *Run, index int) {
 	r.Entries, r.IDKeys = append(r.Entries, source.Entries[index]), append(r.IDKeys, source.IDKeys[index])
-	r.bounds = append(r.bounds, source.bounds[index])
 	if len(source.ValueKeys) > 0 {
 		r.ValueKeys = append(r.ValueKeys, source.ValueKeys[index])
 	}
@@ -241,16 +233,16 @@ func (c *copier) passesFilters() bool {
 // ascending replacedSlots.
 func (c *copier) combineDelta(previous *Head, replacedSlots []entity.Slot) (combined Run, terms termLists) {
 	older, newer, next := previous.Delta.Entries, c.run.Entries, 0
-	combined = newRun(len(older)+len(newer), c.run.copies, c.run.meanCopyBytes)
+	combined = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
 	terms = termLists{make([]uint64, 0, len(previous.deltaTerms.keys)+len(c.terms.keys)), make([]uint32, 0, cap(combined.Entries))}
 	appendNewer := func(lowestBound float64) {
-		for ; next < len(newer) && c.run.bounds[next] >= lowestBound; next++ {
+		for ; next < len(newer) && newer[next].Bound >= lowestBound; next++ {
 			combined.copyEntry(&c.run, next)
 			terms.appendList(c.terms.getList(next)...)
 		}
 	}
 	for index, entry := range older {
-		appendNewer(previous.Delta.bounds[index])
+		appendNewer(entry.Bound)
 		if _, isReplaced := slices.BinarySearch(replacedSlots, entry.Slot); !isReplaced {
 			combined.copyEntry(&previous.Delta, index)
 			terms.appendList(previous.deltaTerms.getList(index)...)

@@ -60,6 +60,7 @@ type Origin struct {
 
 // Entry is an entity in a run.
 type Entry struct {
+	Bound      float64 // Of the base score, while the entry is current.
 	Slot       entity.Slot
 	copyOffset uint32
 }
@@ -74,7 +75,6 @@ type Run struct {
 	ValueKeys     []uint64        // Of Definition.ValueField in Entries, if there is one. 0 stands for an absent or unknown value.
 	Terms         segment.Segment // The indexes in Entries of each term of the source fields.
 	filter        termFilter
-	bounds        []float64 // Of the base scores of Entries, while they are current. Searches read only stepBounds.
 	stepBounds    []float64
 	copies        []byte
 	meanCopyBytes uintptr

@@ -75,7 +75,7 @@ func (r *Run) indexTerms(terms *termLists) {
 	for index := range r.Entries {
 		builder.Add(nil, terms.getList(index), nil)
 		if index%StepLength == 0 {
-			r.stepBounds = append(r.stepBounds, r.bounds[index])
+			r.stepBounds = append(r.stepBounds, r.Entries[index].Bound)
 		}
 	}
 	r.Terms = builder.Finish()

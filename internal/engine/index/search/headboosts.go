@@ -88,7 +88,7 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 		case s.skipper.fullValues.excludesEntry(run, int(index), bound):
 			s.skipper.skippedCount++
 		default:
-			s.proposed.add(candidate{bound, index << 16, cursor.index})
+			s.proposed.add(candidate{run.Entries[index].Bound + boost, index << 16, cursor.index})
 			idKeys = append(idKeys, run.IDKeys[index])
 		}
 	}

@@ -204,7 +204,7 @@ func (l *headList) readMatches(matches []headMatch, postings []uint32, isMatched
 
 // proposeMatches proposes those of matches that are not excluded, and returns their number.
 func (s *searcher) proposeMatches(cursor *cursor, matches []headMatch) int {
-	column, idKeys := cursor.run.IDKeys, s.scratch.words[:len(matches)]
+	entries, column, idKeys := cursor.run.Entries, cursor.run.IDKeys, s.scratch.words[:len(matches)]
 	for index, match := range matches {
 		idKeys[index] = column[match.index()]
 	}
@@ -212,7 +212,7 @@ func (s *searcher) proposeMatches(cursor *cursor, matches []headMatch) int {
 	s.selectedCount += len(idKeys) - len(matches)
 	added := s.proposed.extend(len(matches))[:len(matches)]
 	for index, match := range matches {
-		added[index] = candidate{cursor.run.Bound(match.index()) + s.sources.getBoost(match.level()), uint32(match), cursor.index}
+		added[index] = candidate{entries[match.index()].Bound + s.sources.getBoost(match.level()), uint32(match), cursor.index}
 	}
 	return len(matches)
 }
