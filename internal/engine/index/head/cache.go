@@ -28,8 +28,11 @@ const (
 
 	// minUses is the search with one definition, counted since the segments changed, that builds its head.
 	minUses = 8
-	// minDeltaStep is the number of new memtable entries from which a search extends Delta.
-	minDeltaStep = 32
+	// Extending Delta copies all of it, which costs extensionNanoseconds, and deltaEntryNanoseconds for each entry. A search does that
+	// once searches have spent as long on the memtable entries that the head does not cover, or once there are maxUncoveredEntries.
+	extensionNanoseconds  = 10_000
+	deltaEntryNanoseconds = 300
+	maxUncoveredEntries   = 1024
 
 	cacheCapacity = 128
 	maxProbes     = 8
@@ -64,6 +67,7 @@ type CacheEntry struct {
 	// Nanoseconds that the second half of the head has saved searches beyond the cost of its builds, and
 	// that searches have spent beyond its end since the last build.
 	savedCost, overflowCost atomic.Int64
+	memtableCost            atomic.Int64 // Nanoseconds that searches have spent on memtables since Delta was extended.
 }
 
 var keySeed = maphash.MakeSeed()
@@ -168,9 +172,9 @@ func (e *CacheEntry) LoadHead(source Source) *Head {
 	if head.EndSequence > end {
 		return nil
 	}
-	isBehind := int(end-head.EndSequence) >= minDeltaStep+len(head.Delta.Entries)/4
-	if isBehind && len(head.Delta.Entries) < maxDeltaLength && e.isClaimed.CompareAndSwap(false, true) {
+	if e.isExtensionDue(head, end) && e.isClaimed.CompareAndSwap(false, true) {
 		if e.head.Load() == head {
+			e.memtableCost.Store(0)
 			head = head.extendDelta(source, end)
 			e.head.Store(head)
 		}
@@ -178,6 +182,17 @@ func (e *CacheEntry) LoadHead(source Source) *Head {
 	}
 	return head
 }
+
+func (e *CacheEntry) isExtensionDue(head *Head, end ranking.Sequence) bool {
+	length := len(head.Delta.Entries)
+	if end == head.EndSequence || length >= maxDeltaLength {
+		return false
+	}
+	return end-head.EndSequence >= maxUncoveredEntries || e.memtableCost.Load() >= int64(extensionNanoseconds+length*deltaEntryNanoseconds)
+}
+
+// AddMemtableCost records time that a search has spent on the memtable entries that the head does not cover.
+func (e *CacheEntry) AddMemtableCost(nanoseconds int) { e.memtableCost.Add(int64(nanoseconds)) }
 
 // RecordMiss counts a search of view that found no head. If the result is not 0, the caller builds a head
 // of that length and calls FinishBuild.

@@ -72,7 +72,11 @@ func (s *searcher) searchMemtables() {
 		}
 	}
 	s.evaluateSlots()
-	if count := s.candidateCount - earlierCount; count > maxBatchLength {
+	count := s.candidateCount - earlierCount
+	if count > maxBatchLength {
 		s.ranking.AddMemtableCost(count * candidateNanoseconds)
+	}
+	if s.head != nil && !s.hasLeftHead && end > s.memtableStart {
+		s.headEntry.AddMemtableCost(count*memtableCandidateNanoseconds + int(end-s.memtableStart)*postingNanoseconds)
 	}
 }

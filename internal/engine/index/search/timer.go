@@ -16,6 +16,8 @@ const (
 	candidateNanoseconds = 80
 	bucketsNanoseconds   = 1500 // Of reading the limits of a column's buckets.
 	segmentNanoseconds   = 3000
+	// memtableCandidateNanoseconds includes reading the record, and matching it against the sources.
+	memtableCandidateNanoseconds = 250
 	// elementsPerNanosecond is the speed at which vector instructions read postings or bitmap words.
 	elementsPerNanosecond = 2
 )
