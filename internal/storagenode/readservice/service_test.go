@@ -24,10 +24,14 @@ type uncachedNode struct {
 	Replica
 	catalog                   schema.Catalog
 	startedLoads, finishLoads chan struct{}
+	isSearchLong              bool
 	slowSearchCount           atomic.Int64 // That many further searches are slow.
 }
 
-func (n *uncachedNode) Search(*query.Plan, *query.Scope, *query.Hits) error {
+func (n *uncachedNode) Search(_ *query.Plan, scope *query.Scope, _ *query.Hits) error {
+	if n.isSearchLong {
+		scope.Yield()
+	}
 	if n.slowSearchCount.Add(-1) >= 0 {
 		time.Sleep(10 * maxInlineDelay)
 	}
@@ -105,6 +109,19 @@ func TestLoadOfListsDelaysNoOtherCall(t *testing.T) {
 				sendBurst(t, endpoint)
 			}
 		})
+	}
+}
+
+// A router of version 0.3.0 cannot decode YieldTime.
+func TestLongSearchReportsItsWaitFromOpFormat4(t *testing.T) {
+	for _, catalog := range []schema.Catalog{{OpFormat: 3}, {OpFormat: 4}} {
+		endpoint := startService(t, &uncachedNode{catalog: catalog, isSearchLong: true})
+		var reply storageapi.QueryReply
+		body, err := endpoint.Call(t.Context(), "a", transport.ClassQuery, storageapi.MethodQuery, encodeQuery("", shard.SetOf(0)))
+		assertion.RequireNoError(t, errors.Join(err, reply.Decode(body)))
+		if (reply.YieldTime > 0) != catalog.HasOpFormat4() || reply.YieldTime > reply.ExecutionTime {
+			t.Errorf("op format %d: YieldTime is %v of an ExecutionTime of %v", catalog.OpFormat, reply.YieldTime, reply.ExecutionTime)
+		}
 	}
 }
 
