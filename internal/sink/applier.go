@@ -22,10 +22,7 @@ const (
 	// MaxMessageCount is the number of messages that Apply can have in flight together.
 	MaxMessageCount = maxLaneCount * meanLaneSize
 
-	// schemaGracePeriod is the age up to which a message waits for its collection or field, which may not have reached the router yet.
-	// It is measured from the message's time, so the waits of consecutive messages do not add up.
-	schemaGracePeriod = 5 * time.Second
-	retryDelay        = 250 * time.Millisecond
+	retryDelay = 250 * time.Millisecond
 )
 
 // Applier writes messages once each, and those on one entity in their order.
@@ -38,6 +35,8 @@ const (
 type Applier struct {
 	Database *client.Client
 	Log      *FailureLog
+
+	schemaWait schemaWait
 }
 
 var laneSeed = maphash.MakeSeed()
@@ -96,7 +95,7 @@ func (a *Applier) applyLane(ctx context.Context, lane []*Message, startedAt time
 			switch disposition := ClassifyFailure(failure.Cause); {
 			case isCredentialFailure(failure.Cause):
 				return failure.Cause
-			case disposition == Reject, disposition == AwaitSchema && max(time.Since(message.Time), time.Since(startedAt)) > schemaGracePeriod:
+			case disposition == Reject, disposition == AwaitSchema && !a.schemaWait.shouldWait(ctx, a.Database, max(time.Since(message.Time), time.Since(startedAt))):
 				message.reject(failure.Cause)
 				continue
 			case !errors.Is(failure.Cause, client.ErrBatchAborted) && delay == 0 && ctx.Err() == nil:

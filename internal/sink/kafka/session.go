@@ -154,8 +154,7 @@ func (s *session) applyRecords(ctx context.Context, records []*kgo.Record) error
 	}
 	s.metrics.oldestPendingTime.Store(&oldestTime)
 	defer s.metrics.oldestPendingTime.Store(nil)
-	applier := sink.Applier{Database: s.Database, Log: s.log}
-	if err := applier.Apply(ctx, messages); err != nil {
+	if err := s.applier.Apply(ctx, messages); err != nil {
 		return fatalError{fmt.Errorf("write to feeddb: %w", err)}
 	}
 	var copies []*kgo.Record

@@ -45,6 +45,7 @@ type consumer struct {
 	Options
 	log     *sink.FailureLog
 	metrics *metrics
+	applier *sink.Applier
 }
 
 // Run consumes the topic until ctx ends. It waits through outages of either side, and fails only for a setting that is refused.
@@ -53,6 +54,7 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("--rejected-topic is %q, like --topic; expected another topic", options.RejectedTopic)
 	}
 	c := &consumer{Options: options, log: sink.NewFailureLog(options.Logger), metrics: newMetrics(options.Registry)}
+	c.applier = &sink.Applier{Database: c.Database, Log: c.log}
 	for {
 		err := c.runSession(ctx)
 		switch {

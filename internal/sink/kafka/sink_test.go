@@ -19,6 +19,8 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/lab/localcluster"
+	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 	"github.com/feeddb/feeddb/internal/sink"
 	"github.com/go-json-experiment/json"
 	"github.com/google/uuid"
@@ -275,4 +277,30 @@ func TestTLSAndSASL(t *testing.T) {
 	}
 	kafka.startSink(routerURL, "--kafka-tls").waitForOutput("feeddb: .*set --kafka-ca-file")
 	kafka.startSink(routerURL, "--kafka-ca-file", caFile, "--sasl-mechanism", "PLAIN", "--sasl-user", "other").waitForOutput("SASL_AUTHENTICATION_FAILED|wrong password")
+}
+
+func TestBacklogWaitsForTheSchema(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"})
+	database, kafka := clustertest.NewClient(t, cluster, "a"), startBroker(t, 1)
+	record := newSignal("v1", 1)
+	record.Timestamp = time.Now().Add(-time.Hour)
+	kafka.produce(record)
+	process := kafka.startSink(cluster.GetRouterURLs("b")[0])
+	process.waitForOutput("unknown_collection")
+	time.Sleep(6 * time.Second) // Longer than the grace period.
+
+	// The message is valid only with the second change.
+	schema := api.Schema{Fields: map[string]api.Field{}}
+	for name, fieldType := range map[string]string{"views": "counter", "version": "number"} {
+		schema.Fields[name] = api.Field{Type: fieldType}
+		_, err := database.PutSchema(t.Context(), "videos", schema)
+		assertion.RequireNoError(t, err)
+		time.Sleep(time.Second)
+	}
+	kafka.waitUntilCommitted()
+	if rejected := kafka.readRejectedRecords(); len(rejected) > 0 {
+		t.Fatalf("the message is rejected with %s, expected it to be applied", getHeader(rejected[0], sink.HeaderError))
+	}
+	expectVideo(t, database, "v1", 1, 1)
 }
