@@ -4,12 +4,17 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"github.com/feeddb/feeddb/internal/base/localpath"
 )
 
 const lockName = "lock"
+
+// nonDirectoryPattern matches what means something else to other tools: an unset variable, standard output, a home directory
+// that no shell has expanded, HOST:PORT/PATH, and the HOST:PATH of scp and rclone.
+var nonDirectoryPattern = regexp.MustCompile(`^(?:$|-$|~(?:/|$)|[\w.@-]{2,}:(?:\pL|~|\d{3,5}(?:/|$)))`)
 
 // location holds the files of one backup: a directory, or a prefix in an S3 bucket.
 type location interface {
@@ -30,6 +35,9 @@ func openLocation(ctx context.Context, options *Options) (location, error) {
 	}
 	if localpath.Check(options.Location) != nil {
 		return nil, fmt.Errorf("%q is a URL, but not of the form s3://BUCKET/PREFIX (write ./ before a directory that has such a name)", options.Location)
+	}
+	if nonDirectoryPattern.MatchString(options.Location) {
+		return nil, fmt.Errorf("the location is %q; expected a local directory or s3://BUCKET/PREFIX (write ./ before a directory that has such a name)", options.Location)
 	}
 	return directory(options.Location), nil
 }
