@@ -18,6 +18,9 @@ var (
 	// dayAndYearPattern matches what is left of a date without the name of its month.
 	dayAndYearPattern = regexp.MustCompile(`^(\d{1,4})[ ,./'-]+(\d{1,4})$`)
 
+	// yearlessPattern matches a day with an hour, or a range of days, whose second number would otherwise be read as the year.
+	yearlessPattern = regexp.MustCompile(`\bAT \d\d?(?:$|\s)|[A-Z]\.? \d\d? ?- ?\d\d?(?:$|\s)|^\d\d? ?- ?\d\d? [A-Z]`)
+
 	fillerWords = []string{"AT", "OF", "ST", "ND", "RD", "TH"}
 )
 
@@ -70,6 +73,9 @@ func cutDateWords(text string) (numbers string, words dateWords, err error) {
 		}
 		return " "
 	})
+	if words.month != 0 && yearlessPattern.MatchString(text) {
+		err = errNotTimestamp
+	}
 	return strings.Trim(numbers, " ,./-"), words, err
 }
 
@@ -86,7 +92,7 @@ func (f *Format) parseDate(numbers string, words dateWords, isISO8601 bool) (tim
 	} else if match := dayAndYearPattern.FindStringSubmatch(numbers); match != nil && month != 0 {
 		// No program writes 25-Sep-21 with the year first by default, so only --date-order or the number itself says so.
 		isYearFirstByFlag := strings.HasPrefix(f.DateOrder, "y") && len(match[2]) <= 2 && !words.isMonthBeforeDay
-		if day, year = match[1], match[2]; isYearFirstByFlag || parseDigits(day) > 31 {
+		if day, year = match[1], match[2]; isYearFirstByFlag || parseDigits(day) > 31 && !words.isMonthBeforeDay {
 			day, year = year, day
 		}
 	}

@@ -26,8 +26,8 @@ type listStyle struct {
 	hasRVector         bool   // c("a", "b")
 	sequenceOpener     string // "<" if some cell is like <a><b>.
 
-	// Of the cells without a known notation: all, those with a slash, and those with three or more words.
-	plainCount, slashCount, threeWordCount int
+	// Of the cells without a known notation: all, those with a slash, with a match of joinerPattern, and with three or more words.
+	plainCount, slashCount, joinerCount, threeWordCount int
 }
 
 // isFrequent reports whether count cells are too many to be single elements that happen to contain a separator.
@@ -211,6 +211,9 @@ func (s *listStyle) observeValue(text string) {
 		}
 		if hasSlash(text) {
 			s.slashCount++
+		}
+		if joinerPattern.MatchString(text) {
+			s.joinerCount++
 		}
 		if strings.Count(text, " ") >= 2 {
 			s.threeWordCount++

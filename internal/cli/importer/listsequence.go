@@ -21,9 +21,11 @@ var (
 	errPossibleList = errors.New("it can be one element or a list")
 
 	// prefixedElementsPattern matches #a#b, @a @b and :a:b:. Its first group that is not empty is the separator.
-	prefixedElementsPattern = regexp.MustCompile(`^(?:#.*( )#|@.*( )@|#[^#]+(#)[^#]|:[^:]+(:).+:$)`)
+	prefixedElementsPattern = regexp.MustCompile(`^(?:[#＃].*( )[#＃]|@.*( )@|#[^#]+(#)[^#]|:[^:]+(:).+:$)`)
 	// rareSeparatorPattern matches separators that are seldom part of an element.
-	rareSeparatorPattern = regexp.MustCompile(`[\t\x01\x02\x1e\x1f•·・｜¦]|::|\^\^|~~| [/>»+~^\\] `)
+	rareSeparatorPattern = regexp.MustCompile(`[\t\r\x01\x02\x1e\x1f•｜¦،؛]|\^\^|~~| (?:[/>»+~^\\·→]|[-=]>|&&|::) |<br ?/?>|</li>\s*<li>`)
+	// joinerPattern matches separators that are also part of names, such as std::vector.
+	joinerPattern = regexp.MustCompile(`[·・]|::`)
 )
 
 // listSequence is a list whose elements each have their own brackets.
@@ -81,7 +83,7 @@ func checkUnknownSeparator(text string, style listStyle) error {
 	if index := strings.IndexAny(text, ",;，、；\n"); index >= 0 {
 		return describeAmbiguity(errAmbiguousList, string([]rune(text[index:])[0]))
 	}
-	if strings.IndexAny(text, "#@:") == 0 {
+	if strings.IndexAny(text, "#＃@:") == 0 {
 		if match := prefixedElementsPattern.FindStringSubmatch(text); match != nil {
 			return describeAmbiguity(errAmbiguousList, strings.Join(match[1:], ""))
 		}
@@ -89,7 +91,9 @@ func checkUnknownSeparator(text string, style listStyle) error {
 	if separator := rareSeparatorPattern.FindString(text); separator != "" {
 		return describeAmbiguity(errPossibleList, separator)
 	}
-	switch {
+	switch joiner := joinerPattern.FindString(text); {
+	case joiner != "" && (style.isFrequent(style.joinerCount) || style.joinerCount == style.plainCount):
+		return describeAmbiguity(errPossibleList, joiner)
 	case style.isFrequent(style.slashCount) && hasSlash(text):
 		return describeAmbiguity(errPossibleList, "/")
 	case style.isFrequent(style.threeWordCount) && strings.Contains(text, " "):

@@ -8,7 +8,8 @@ func TestBracketedAndDelimitedListsAreReadOrRefused(t *testing.T) {
 		"{knitting}{wool}", "(knitting)(wool)", `"knitting" "wool"`, "【knitting】【wool】", "|knitting|wool|"} {
 		checkImportedValue(t, formatColumn("topics", "", cell), Options{}, "topics", both)
 	}
-	for _, cell := range []string{"<wool>", "#knitting#wool", "@knitting @wool", ":knitting:wool:", "knitting / wool", "knitting\twool", "knitting • wool", "knitting::wool"} {
+	for _, cell := range []string{"<wool>", "#knitting#wool", "@knitting @wool", ":knitting:wool:", "knitting / wool", "knitting\twool", "knitting • wool", "knitting::wool",
+		"knitting،wool", "knitting\rwool", "＃knitting ＃wool", "knitting<br>wool", "<li>knitting</li><li>wool</li>", "knitting -> wool", "knitting && wool"} {
 		checkImportedValue(t, formatColumn("topics", "", cell), Options{}, "topics", ambiguous)
 	}
 	for _, testCase := range [][4]string{ // --list-separator, another cell of the column, the cell and its value.
@@ -21,6 +22,11 @@ func TestBracketedAndDelimitedListsAreReadOrRefused(t *testing.T) {
 		{"|", "", "<a><b>", `["<a><b>"]`},
 		{"", "a/b", "knitting/wool", ambiguous},
 		{"", "rock", "AC/DC", `["AC/DC"]`},
+		{"", "rock", "マイケル・ジャクソン", `["マイケル・ジャクソン"]`},
+		{"", "rock", "std::vector", `["std::vector"]`},
+		{"", "rock", "col·legi", `["col·legi"]`},
+		{"", "編み物・毛糸", "料理・和食", ambiguous},
+		{"", "a::b", "knitting::wool", ambiguous},
 		{"", "go sql json", "knitting wool yarn", ambiguous},
 		{"", "hard rock", "hip hop", `["hip hop"]`},
 	} {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
+	"sync"
 	"time"
 )
 
@@ -11,7 +13,7 @@ var zoneAbbreviationPattern = regexp.MustCompile(`^(?:Z|UTC?|MSK|[A-Z]{2,3}T)$`)
 
 // offsetHoursByAbbreviation omits the abbreviations that several populous zones share, such as CST, IST and BST.
 var offsetHoursByAbbreviation = map[string]time.Duration{
-	"Z": 0, "UT": 0, "UTC": 0, "GMT": 0, "EST": -5, "EDT": -4, "MST": -7, "MDT": -6, "PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10,
+	"Z": 0, "UT": 0, "UTC": 0, "GMT": 0, "EST": -5, "EDT": -4, "CDT": -5, "MST": -7, "MDT": -6, "PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10,
 	"WET": 0, "WEST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "MSK": 3, "HKT": 8, "SGT": 8, "JST": 9, "KST": 9, "AEST": 10, "AEDT": 11, "NZST": 12, "NZDT": 13,
 }
 
@@ -26,6 +28,29 @@ func resolveZoneAbbreviation(wallTime time.Time, abbreviation string, zone *time
 		return wallTime.Add(-hours * time.Hour), nil
 	}
 	return time.Time{}, fmt.Errorf("%s %w; pass the --time-zone that uses it, such as America/Chicago for CST", abbreviation, errAmbiguousZone)
+}
+
+var (
+	zoneNamePattern = regexp.MustCompile(`^[A-Z][a-z]+/[A-Z][\w/+-]+$`)
+	zonesByName     sync.Map // Of *time.Location. It holds only names that exist.
+)
+
+// cutZoneName removes a last word like Europe/Berlin, and returns that zone, or nil.
+func cutZoneName(text string) (rest string, _ *time.Location) {
+	index := strings.LastIndexByte(text, ' ')
+	name := text[index+1:]
+	if index < 0 || !zoneNamePattern.MatchString(name) {
+		return text, nil
+	}
+	if zone, isLoaded := zonesByName.Load(name); isLoaded {
+		return text[:index], zone.(*time.Location)
+	}
+	zone, err := time.LoadLocation(name)
+	if err != nil {
+		return text, nil
+	}
+	zonesByName.Store(name, zone)
+	return text[:index], zone
 }
 
 var errAmbiguousZone = errors.New("does not identify one time zone")

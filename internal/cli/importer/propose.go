@@ -19,8 +19,10 @@ import (
 const proposalRowCount = 10_000
 
 var (
-	invalidNamePattern  = regexp.MustCompile(`[^\pL\pM\pN_]+`)
-	leadingZeroPattern  = regexp.MustCompile(`^0\d+$`)
+	invalidNamePattern = regexp.MustCompile(`[^\pL\pM\pN_]+`)
+	leadingZeroPattern = regexp.MustCompile(`^0\d+$`)
+	// shortDatePattern matches a date with a two-digit year, and no version like 1.2.10.
+	shortDatePattern    = regexp.MustCompile(`^(?:\d\d?/\d\d?/|\d\d[.-]\d\d[.-])\d\d\b`)
 	wordBoundaryPattern = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL\pN]+`)
 
 	// These match the result of splitWords. They recognize columns whose values alone would suggest another type.
@@ -29,7 +31,7 @@ var (
 	textNamePattern    = regexp.MustCompile(`(title|caption|description|summary|body|\btext)$`)
 	listNamePattern    = regexp.MustCompile(`(tags|\b(topics|keywords|categories|genres|labels|languages|interests|ids))$`)
 	setNamePattern     = regexp.MustCompile(`\b(follow(s|ed|ing|ees)|block(s|ed)|mute[sd]|hid(es|den)|seen|watched|viewed|liked|subscriptions|friends|history)\b`)
-	timeNamePattern    = regexp.MustCompile(`\b(at|on|ts|utc|epoch|unix|date|datetime|time|timestamp|created|updated|modified|posted|published|uploaded|expires|joined)\b`)
+	timeNamePattern    = regexp.MustCompile(`\b(at|on|ts|utc|epoch|unix|date|datetime|time|timestamp|created|updated|modified|posted|published|uploaded|expires|joined|until|since)\b`)
 	countNamePattern   = regexp.MustCompile(`\b(count|total|views|plays|likes|shares|impressions|clicks|streams|downloads|bytes|size)\b`)
 	measureNamePattern = regexp.MustCompile(`\b(year|age|duration|length|width|height|size|price|date)\b`)
 	viewerNamePattern  = regexp.MustCompile(`^(user|viewer)(s| id)?$`)
@@ -179,7 +181,7 @@ func (p *columnProfile) addValue(format *Format, value cell) {
 			continue
 		}
 		// An ambiguous value has the type; the import then asks how to read it.
-		if _, err := format.parseCell(fieldType, value); err == nil || isAmbiguousTimestamp(err) || errors.Is(err, errAmbiguousNumber) && fieldType == "number" {
+		if _, err := format.parseCell(fieldType, value); err == nil || isAmbiguousTimestamp(value.text, err) || errors.Is(err, errAmbiguousNumber) && fieldType == "number" {
 			p.matchCounts[fieldType]++
 		} else if errors.Is(err, errAmbiguousNumber) {
 			p.ambiguousIntegerCount++
@@ -200,8 +202,8 @@ func (p *columnProfile) addValue(format *Format, value cell) {
 	}
 }
 
-func isAmbiguousTimestamp(err error) bool {
-	return errors.Is(err, errAmbiguousDate) || errors.Is(err, errAmbiguousZone)
+func isAmbiguousTimestamp(text string, err error) bool {
+	return errors.Is(err, errAmbiguousDate) || errors.Is(err, errAmbiguousZone) || errors.Is(err, errAmbiguousYear) && shortDatePattern.MatchString(text)
 }
 
 func (p *columnProfile) addListValue(format *Format, value cell) {

@@ -19,9 +19,11 @@ var (
 	unixTimePattern = regexp.MustCompile(`^(?:(\d{9,10})(\.\d{1,9})?|(\d{13})(\d{3}|\d{6})?(?:\.0)?)$`)
 	// absentTimePattern matches what programs write for an event that has not occurred.
 	absentTimePattern = regexp.MustCompile(`^(?i:0(?:\.0+)?|-1|false|0000-00-00(?:[ T]00:00:00Z?)?)$`)
+	// dotNETPattern matches Unix milliseconds as .NET's serializers write them. The offset does not change the instant.
+	dotNETPattern = regexp.MustCompile(`^/Date\((\d{13})(?:[+-]\d{4})?\)/$`)
 	// compactPattern matches ISO 8601's basic format.
 	compactPattern = regexp.MustCompile(`^((?:19|20)\d\d)(\d\d)(\d\d)(?:[T _]?(\d\d)(\d\d)(\d\d)(\D.*)?)?$`)
-	clockPattern   = regexp.MustCompile(`(?:^|[ T:,])(\d{1,2})(?::(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)? ?([AP]M)?| ?([AP]M))`)
+	clockPattern   = regexp.MustCompile(`(?:^|[ T:,])(\d{1,2})(?::(\d\d)(?::(\d\d)(?:[.,](\d+))?)? ?([AP]M)?| ?([AP]M))`)
 	offsetPattern  = regexp.MustCompile(`(?: |GMT|UTC)([+-])(\d\d?)(?::?(\d\d))?\b`)
 
 	// respellings rewrite the notations of single programs. Each applies only to text that contains its marker.
@@ -30,13 +32,16 @@ var (
 		pattern     *regexp.Regexp
 		replacement string
 	}{
-		{"[", regexp.MustCompile(`^\[(.*)\]$`), "$1"},                                  // Apache's logs.
-		{"[", regexp.MustCompile(`(Z|[+-]\d\d:\d\d)\[[\w/+-]+\]$`), "$1"},              // Java's ZonedDateTime.
-		{"(", regexp.MustCompile(`([+-]\d{4}) \([A-Z ]+\)$`), "$1"},                    // JavaScript, and mail headers.
-		{"M", regexp.MustCompile(` (\d\d?)\.(\d\d)\.(\d\d[.\d]* [AP]M)`), " $1:$2:$3"}, // Oracle.
-		{":", regexp.MustCompile(`^(\d{4}):(\d\d):(\d\d) `), "$1-$2-$3 "},              // Exif.
+		{"[", regexp.MustCompile(`^\[(.*)\]$`), "$1"},                                             // Apache's logs.
+		{"[", regexp.MustCompile(`(Z|[+-]\d\d:\d\d)\[[\w/+-]+\]$`), "$1"},                         // Java's ZonedDateTime.
+		{"(", regexp.MustCompile(`([+-]\d{4}) \([^()]+\)$`), "$1"},                                // JavaScript, and mail headers.
+		{".", regexp.MustCompile(`(\d)[ -](\d\d?)\.(\d\d)\.(\d\d)\b`), "$1 $2:$3:$4"},             // Oracle and Db2.
+		{"_", regexp.MustCompile(`_(\d\d)[:-](\d\d)[:-](\d\d)`), " $1:$2:$3"},                     // File names.
+		{"M", regexp.MustCompile(`(:\d\d:\d\d):(\d{3} ?[AP]M)`), "$1.$2"},                         // SQL Server.
+		{" ", regexp.MustCompile(`( [+-]\d{4}) (?:[+-]\d{2,4}|[A-Z]+)(?: M=[+-][\d.]+)?$`), "$1"}, // Go.
+		{":", regexp.MustCompile(`^(\d{4}):(\d\d):(\d\d) `), "$1-$2-$3 "},                         // Exif.
 	}
-	symbolReplacer = strings.NewReplacer("A.M.", "AM", "P.M.", "PM", "年", "-", "月", "-", "日", " ", "년", "-", "월", "-", "일", " ")
+	symbolReplacer = strings.NewReplacer("A.M.", "AM", "P.M.", "PM", "年", "-", "月", "-", "日", " ", "년", "-", "월", "-", "일", " ", "−", "-", "·", " ")
 )
 
 // isAbsentTime reports whether text stands for no value in a column of timestamps.
@@ -54,7 +59,10 @@ func (f *Format) parseTimestamp(text string) (time.Time, error) {
 		}
 	} else if plainNumberPattern.MatchString(text) {
 		return parseUnixTime(text)
+	} else if match := dotNETPattern.FindStringSubmatch(text); match != nil {
+		return parseUnixTime(match[1])
 	}
+	text, namedZone := cutZoneName(text)
 	if hasNonDecimalDigit(text) {
 		return time.Time{}, errNotTimestamp
 	}
@@ -78,7 +86,7 @@ func (f *Format) parseTimestamp(text string) (time.Time, error) {
 		return time.Time{}, err
 	}
 	timeOfDay, err := parseClock(clock)
-	switch wallTime, zone := date.Add(timeOfDay), cmp.Or(f.TimeZone, time.UTC); {
+	switch wallTime, zone := date.Add(timeOfDay), cmp.Or(namedZone, f.TimeZone, time.UTC); {
 	case err != nil:
 		return time.Time{}, err
 	case offset != nil:
