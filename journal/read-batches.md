@@ -20,7 +20,7 @@ the read connections took 34% of the storage nodes' CPU and the Go scheduler ano
 | A second wait for an unproven feed, before its calls to all nodes | Kept |
 | Batches of 1 ms below 8 nodes | Not committed. The event loop's rounds of 0.75 ms do the same |
 | Waiting from 0.67 calls for each node and batch, as before | On a clock even a lone query waits. At 83 queries/s with paused nodes, the model then completed 99.89% instead of 99.9%. Now 1.5 |
-| A round of the event loop that lasts until all reads of a batch have sent their calls (6651ebc, removed in 4bb59cc) | In an overload every round took 5 ms, and a read needs five. The median answer took 81 ms |
+| A round of the event loop that lasts until all reads of a batch have sent their calls (6651ebc, removed in 4bb59cc) | In an overload every round took 5 ms, and a read needs five. The median answer took 81 ms, in a run that also had [a wrong signal for admission](admission-signals.md) |
 
 ## The interval
 

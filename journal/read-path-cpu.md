@@ -5,6 +5,8 @@
 With long rounds of writes, routers limit the peak. [The roofline](roofline.md) allows about 45 us for a query and its five ops. 0.3.0 takes 180 us with 3 nodes a region
 and about 260 us with 32, on 32-core virtual machines with 1 million items. **This work did not close that gap.** It found why the profile is flat, and what does not help.
 
+The roofline's figures are counts multiplied by its constants. The shares are grouped from one profile of six routers.
+
 | Step | Count for one query with 32 nodes | Roofline, us | Measured share at 36,000 queries/s | us, of 260 |
 |---|---|---|---|---|
 | The top tier's search and rendering | 700 cache lines, overlapped; 50 hits | 19 | 23% | 60 |
@@ -28,7 +30,7 @@ A C program on the same kind of machine, while others used it:
 | Moving a cache line between two virtual cores | 60 to 290 ns, and up to 900 ns on a busy host |
 
 So the usable cache is about 2 MiB. A router at its peak has 100 requests in progress, with about 40 KB each, and the heads of eight languages. Nearly every first access
-of a step is therefore a miss: a type assertion on a client's connection took 1% of the CPU. One router's cost for a feed moved from 80 to 170 us within five seconds, under constant load.
+of a step is therefore a miss: a type assertion on a client's connection took 1% of the CPU.
 
 ## Changes
 
@@ -47,8 +49,20 @@ of a step is therefore a miss: a type assertion on a client's connection took 1%
 | All three, paired | 0%; 1% | No |
 | `GOGC=400`, paired | No difference | No |
 | Writing the responses of a round together, paired | No difference locally, and 4% in an overload | No |
-| One core for clients and one for nodes and the top tier (ef69d91, removed in 73d7055) | Side by side at 6,500 queries/s with 3 nodes: 138 to 200 us without it and 153 to 197 with it, then 81 to 170 and 79 to 169 | No |
-| One thread instead of two, side by side at 2,500 queries/s | 3 to 18% less | No. One cannot carry the peak |
+| One core for clients and one for nodes and the top tier (ef69d91, removed in 73d7055) | Side by side at 6,500 queries/s with 3 nodes: 200 us without it and 197 with it; after swapping their cores, 170 and 169 | No |
+| One thread instead of two, side by side at 2,500 queries/s | 3% less in the last of three samples | No. One cannot carry the peak |
 
-A wrong guess: the kernel puts both threads of a router on one core. They do wait 0.2 to 0.4 s a second in its run queue, but a C program
+## Pauses of a busy router
+
+At 30,000 queries/s with 32 nodes, the nodes replied within 4 ms at p99, but 2.7% of the answers were not good. One feed in a hundred waited 38 ms *after* its last reply.
+
+- A long search of the top tier yielded every 0.2 ms, and then waited for a whole round of the event loop. If it ended unproven, no time was left for calls. It now runs for 1 ms in each round.
+  In one pair of runs at each rate, good answers went from 97.2 to 99.2% at 36,000 queries/s, and from 74 to 82% at 54,000. At 45,000, with an execution trace, they fell from 89 to 85%.
+- That trace showed the router 12 ms or more behind every 250 ms. All 32 nodes sent their updates of the top tier with one period, in phase. Each now has its own period.
+
+## Wrong guesses
+
+Samples from the first five seconds of a load showed half of the later cost, which looked like a noisy host or a growing tier. The load generator was still opening connections.
+
+Another guess was that the kernel puts both threads of a router on one core. They do wait 0.2 to 0.4 s a second in its run queue, but a C program
 with the same pattern of wakeups never found its second thread on the first one's core.
