@@ -18,7 +18,7 @@ const eachByte = 0x0101010101010101
 // splitDigits returns the 8 decimal digits of value, below 1e8, with the first in the lowest byte.
 // Each step halves all groups of digits at once, and divides by multiplying with a reciprocal.
 func splitDigits(value uint64) uint64 {
-	high := value * 109951163 >> 40
+	high := value * 109951163 >> 40 // value / 10,000
 	groups := high | (value-10_000*high)<<32
 	hundreds := groups * 10486 >> 20 & 0x0000007f_0000007f
 	groups = hundreds | (groups-100*hundreds)<<16
@@ -27,7 +27,6 @@ func splitDigits(value uint64) uint64 {
 }
 
 // NumberBuffer has room for any float64 or int64. The functions that fill it return the length of the text, and may overwrite the rest.
-// Unlike append, they check no capacity, which was half of the instructions of rendering a hit.
 type NumberBuffer [32]byte
 
 // putLastDigits stores at offset, below 24, the last count, from 0 to 8, of the digits that splitDigits returned. It returns their end.
@@ -38,6 +37,14 @@ func (b *NumberBuffer) putLastDigits(offset int, digits uint64, count int) int {
 
 // PutInt stores an integer.
 func (b *NumberBuffer) PutInt(value int64) (length int) {
+	if small := uint32(value); uint64(value) < 1e4 { // The last two steps of splitDigits.
+		groups := small/100 | small%100<<16
+		tens := groups * 103 >> 10 & 0x000f_000f
+		digits := tens | (groups-10*tens)<<8
+		zeroBits := bits.TrailingZeros32(digits|1<<24) & 24
+		binary.LittleEndian.PutUint32(b[:], digits>>zeroBits+'0'*0x01010101)
+		return 4 - zeroBits>>3
+	}
 	if uint64(value) >= 1e8 {
 		return len(strconv.AppendInt(b[:0], value, 10))
 	}

@@ -152,7 +152,8 @@ func (s *searcher) findMatches(scan *runScan, cutoff float64) {
 	matches, count := s.matches[:scan.topDepth+1], 0
 	reads := s.selectLists(scan, cutoff)
 	for _, read := range reads {
-		scan.run.Terms.PrefetchList(scan.lists[read.listIndex].term)
+		list := &scan.lists[read.listIndex]
+		scan.run.Terms.PrefetchPostings(list.term, int(list.readCount))
 	}
 	depth := scan.run.LimitDepth(scan.topDepth, s.sources.catchAllBoost, cutoff)
 	if len(s.sources.conditions) == 0 {

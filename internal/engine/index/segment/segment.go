@@ -80,6 +80,11 @@ func (s *Segment) PrefetchTerm(key uint64) { prefetch.Line(&s.dictionary.Items[s
 // PrefetchList loads the first cache line of a term's list.
 func (s *Segment) PrefetchList(term *Term) { prefetch.Line(&s.postings.Items[term.offset]) }
 
+// PrefetchPostings loads the 64 bytes of the result of Postings that start just before position.
+func (s *Segment) PrefetchPostings(term *Term, position int) {
+	prefetch.Range(&s.postings.Items[int(term.offset)+position], 64)
+}
+
 // FindTerm returns the dictionary entry of a nonzero key, or nil.
 func (s *Segment) FindTerm(key uint64) *Term {
 	if term := s.ProbeTerm(key); term.HasKey(key) {
