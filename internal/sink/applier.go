@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -116,6 +117,8 @@ func (a *Applier) writeMessages(ctx context.Context, messages []*Message) (failu
 	batch, err := buildBatch(messages)
 	if err == nil {
 		_, err = a.Database.WriteBatch(ctx, batch)
+	} else if failures = findUnloadableMessages(messages); failures != nil {
+		return failures
 	}
 	if writeError, isWriteError := errors.AsType[*client.WriteError](err); isWriteError {
 		for _, failure := range writeError.Failures {
@@ -127,6 +130,21 @@ func (a *Applier) writeMessages(ctx context.Context, messages []*Message) (failu
 	}
 	for index := 0; err != nil && index < len(messages); index++ {
 		failures = append(failures, client.WriteFailure{Index: index, OpError: &client.OpError{Outcome: api.OutcomeRefused, Cause: err}})
+	}
+	return failures
+}
+
+// findUnloadableMessages returns a failure for every message if the client refuses some of them by themselves, and otherwise nil.
+// Bisecting the lane would find them too, but would send each run of valid messages in a request of its own.
+func findUnloadableMessages(messages []*Message) (failures []client.WriteFailure) {
+	hasRefusal := false
+	for index := range messages {
+		_, err := buildBatch(messages[index : index+1])
+		hasRefusal = hasRefusal || err != nil
+		failures = append(failures, client.WriteFailure{Index: index, OpError: &client.OpError{Outcome: api.OutcomeRefused, Cause: cmp.Or(err, client.ErrBatchAborted)}})
+	}
+	if !hasRefusal {
+		return nil
 	}
 	return failures
 }

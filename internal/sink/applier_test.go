@@ -168,3 +168,13 @@ func FuzzPrepareOp(f *testing.F) {
 		}
 	})
 }
+
+func TestMessagesThatTheClientRefusesSplitNoRequest(t *testing.T) {
+	t.Parallel()
+	requestCount := 0
+	texts := slices.Repeat([]string{`{"id": "valid"}`, `{"id": "invalid", "op_id": 5}`}, 20)
+	_, acknowledgedIDs, err := applyTexts(t, func(string) (int, string) { requestCount++; return 0, "" }, texts...)
+	if err != nil || len(acknowledgedIDs) != 20 || requestCount != 1 {
+		t.Errorf("acknowledged %d ops in %d requests with the error %v, expected 20 in 1", len(acknowledgedIDs), requestCount, err)
+	}
+}
