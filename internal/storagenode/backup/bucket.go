@@ -88,7 +88,7 @@ func retryRequest[T any](ctx context.Context, b *bucket, send func() (T, error))
 func (b *bucket) getRetryTimeout(err error) time.Duration {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	isTransient := retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool() ||
-		getStatus(err) == http.StatusTooManyRequests || errors.Is(err, io.ErrUnexpectedEOF)
+		isTransientStatus(getStatus(err)) || errors.Is(err, io.ErrUnexpectedEOF)
 	switch {
 	case isUntrusted, !isTransient:
 		return 0
@@ -96,6 +96,11 @@ func (b *bucket) getRetryTimeout(err error) time.Duration {
 		return min(b.retryTimeout, bucketTiming.firstReply)
 	}
 	return b.retryTimeout
+}
+
+// isTransientStatus adds to the SDK's statuses those of proxies in front of a server, such as Cloudflare's 520 to 530.
+func isTransientStatus(status int) bool {
+	return status == http.StatusRequestTimeout || status == http.StatusTooManyRequests || status > http.StatusNetworkAuthenticationRequired
 }
 
 // getStatus returns the HTTP status of a failed request, or 0 if it had no response.

@@ -43,7 +43,7 @@ func TestRestoreFollowsAShardThatHasMoved(t *testing.T) {
 		}
 		return api.ShardList{Shards: []api.Shard{{Replicas: []api.Replica{replica}}}}
 	})
-	_, err := Restore(t.Context(), Options{Client: client.Options{URLs: []string{routerURL}}, Timeout: time.Minute})
+	_, err := Restore(t.Context(), Options{Location: t.TempDir(), Client: client.Options{URLs: []string{routerURL}}, Timeout: time.Minute})
 	if !isSuccessorCalled.Load() {
 		t.Errorf("Restore = %v, and it never called the shard's new replica", err)
 	}
