@@ -4,8 +4,8 @@ import "math"
 
 const logarithmsPerVector = 4
 
-// hasExactLog2 is false if math.Log2 rounds differently from log2AVX2, as when the compiler fuses its
-// multiplication and addition (GOAMD64=v3). Scores must not depend on which of the two computed them.
+// hasExactLog2 is false if math.Log2 rounds differently from log2AVX2, which another version of Go
+// or a fused multiply-add could cause. Scores must not depend on which of the two computed them.
 var hasExactLog2 = hasAVX2 && checkVectorLog2()
 
 func checkVectorLog2() bool {
