@@ -127,6 +127,22 @@ func (n storageNode) callEndpoint(ctx context.Context, path string, call *reques
 	return nil
 }
 
+// probeTimeout is how long a node that was silent has to show that it is back.
+const probeTimeout = 3 * time.Second
+
+// probeIfSilent fails if the node still hangs, which a call of a transfer would show only after chunkTimeout.
+func (n storageNode) probeIfSilent(ctx context.Context) error {
+	if !n.isSilent.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if err := n.client.Call(ctx, http.MethodGet, "/healthz", nil, nil); err != nil && ctx.Err() != nil {
+		return n.wrapError(err)
+	}
+	return nil
+}
+
 // cluster holds a client of each node.
 type cluster struct {
 	router *client.Client

@@ -104,6 +104,9 @@ func (c *cluster) listSources(id shard.ID) []storageNode {
 }
 
 func downloadShard(ctx context.Context, options *Options, node storageNode, id shard.ID, output io.Writer) error {
+	if err := node.probeIfSilent(ctx); err != nil {
+		return err
+	}
 	for call := (request{Shard: id, TransferID: rand.Text(), AllowStale: options.AllowStale}); ; {
 		var next chunk
 		if err := node.callEndpoint(ctx, downloadPath, &call, &next); err != nil {

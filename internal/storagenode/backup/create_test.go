@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"context"
+	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/client"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 )
 
@@ -38,5 +42,22 @@ func TestSilentReplicaIsTriedLast(t *testing.T) {
 	replicas[0].isSilent.Store(true)
 	if sources := (&cluster{replicas: [][]storageNode{replicas}}).listSources(0); len(sources) != 2 || sources[0].id != "b" {
 		t.Errorf("sources = %v, expected b and then a", sources)
+	}
+}
+
+func TestHungReplicaDoesNotCostTheTimeoutOfAChunk(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // The kernel accepts connections, as for a paused process.
+	assertion.RequireNoError(t, err)
+	defer listener.Close()
+	connection, err := client.New(client.Options{URLs: []string{"http://" + listener.Addr().String()}, RequestTimeout: chunkTimeout})
+	assertion.RequireNoError(t, err)
+	defer connection.Close()
+	node := storageNode{id: "a", client: connection, isSilent: new(atomic.Bool)}
+	node.isSilent.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), chunkTimeout/3)
+	defer cancel()
+	if err := downloadShard(ctx, &Options{}, node, 0, io.Discard); !isRetryable(err) || ctx.Err() != nil {
+		t.Errorf("the error is %v and that of the context %v, expected a retryable error before the context ends", err, ctx.Err())
 	}
 }
