@@ -61,6 +61,12 @@ func (d *Document) Parse(text []byte, maxDepth int) (Value, error) {
 	return Value{document: d}, nil
 }
 
+// HasFailedInArray reports, after Parse has returned a ValueError, whether the container at depth that encloses
+// the error is an array. The top-level value has depth 0. A Pointer does not tell an index from a key.
+func (d *Document) HasFailedInArray(depth int) bool {
+	return depth < len(d.open) && d.text[d.nodes[d.open[depth]].start] == '['
+}
+
 func (d *Document) reserveNodes() {
 	maxCount := 1
 	for _, precedingByte := range []byte(",:[{") {

@@ -23,6 +23,15 @@ func TestMalformedOpIsNamed(t *testing.T) {
 	}
 }
 
+func TestMalformedObjectOfOpsNamesNoOp(t *testing.T) {
+	rules := newTrendRules(t)
+	for _, key := range []string{"-5", "+5", "007", "1000000"} {
+		if _, invalidOps, err := new(WriteParser).Parse([]byte(`{"ops":{"`+key+`":NaN}}`), rules); err == nil || len(invalidOps) > 0 {
+			t.Errorf("key %q gives the invalid ops %v with the error %v, expected an error for no op", key, invalidOps, err)
+		}
+	}
+}
+
 func TestDefaultLimitCoversIDs(t *testing.T) {
 	rules := newTrendRules(t)
 	for _, testCase := range []struct {

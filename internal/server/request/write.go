@@ -120,7 +120,7 @@ func (p *WriteParser) Parse(body []byte, rules WriteRules) (*Batch, []InvalidOp,
 // listMalformedOp returns the op at which parseBody failed, if any. The ops after it have not been read.
 func (p *WriteParser) listMalformedOp() []InvalidOp {
 	tokens := slices.Collect(p.malformedAt.Tokens())
-	if len(tokens) < 2 || tokens[0] != "ops" {
+	if len(tokens) < 2 || tokens[0] != "ops" || !p.document.HasFailedInArray(1) {
 		return nil
 	}
 	index, err := strconv.Atoi(tokens[1])
