@@ -22,6 +22,9 @@ failed at its first message, and no longer showed that the freshness checker wor
 | Assertions at each assignment, under the build tag `invariants` | Not built. Most invariants relate several fields and are false in the middle of an input |
 | One check of the whole state between inputs | Chosen. It keeps no history, so it does not check that a value never decreases |
 
+One planted bug of `-all-bugs`, "reclaim on a timer", survived 5,000 seeds, both before and after these changes, and 2,000 seeds with counter sets.
+A replica with an old proof holds back the promises for 10 minutes, and no random run lasts that long. A scripted run of 11 minutes now catches it.
+
 ## Counter sets in random runs
 
 No random seed had a counter `set`. Seeds from 2,000,000,000 add them. The first 600 gave 23 failures, and none was a bug in the product:

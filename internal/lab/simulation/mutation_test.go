@@ -58,7 +58,6 @@ var ruleBugs = []plantedBug{
 	{mutation.NoDeduplicationInPacks, "counter"},
 	{mutation.RoundEachDecayedSum, "decayed counter"},
 	{mutation.NewBug("count each copy of a decayed increment", "engine/crdt/entity.go", "return change.Kind.IsIncrement()", "return change.Kind == operation.KindIncrement"), "decayed counter"},
-	{mutation.NewBug("reclaim on a timer", "replication/reclaim.go", "link.synchronizedAsOf < state.roundStartedAt", "false"), "counter|set"},
 }
 
 // routingBugs each break the way in which a router combines, holds or repeats writes.
