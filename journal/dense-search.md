@@ -79,3 +79,17 @@ Larger segments needed four precautions:
 - A segment of short texts with many terms can exceed the 2³¹ words of its posting array. The build then starts again with smaller parts.
 - A restart of 20 million items used only four processors. It now gives each one a part, and searches pay for merging those later.
 - A clause's bitmap was built in one step, which could now take 8 ms. It is built in steps that yield.
+
+## In real processes
+
+One run of `feeddb bench --dense --viewers 10000 --sweep --rate 1500` on an otherwise idle 32-core machine: 62.5 million items, 3 cores a node, and 500 queries a second for each.
+It was stopped after 9 minutes, before the For You pages and the final comparison with brute force. No answer was wrong under load.
+
+| Scenario | Good | Resident bytes an item |
+|---|---|---|
+| `unproven-search` | 100% | 261 |
+| `common-words` | 99.5% | 264 |
+| `hidden-gems` | 93.1% | 261 |
+
+Each node still used a core after the load without any query, probably for compactions, so the run gives no CPU time for a search. The last two scenarios kept about two cores of each node busy, which is all that long searches get.
+With 16 million items on five shared cores, 700 answers of these scenarios and of both For You pages equalled brute force.

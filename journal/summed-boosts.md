@@ -57,3 +57,11 @@ The scan reads about six bitmaps and 2% of the ranks as postings, which memory a
 The slowest 1% are viewers who follow few creators: their group fills far down or never, and each item of those creators costs a row.
 
 The proven share of these pages falls as a collection grows, and no change to the search prevents that. A copy of a fixed size spans fewer score units of a larger collection, while the boosts stay the same.
+
+## In real processes
+
+The benchmark above asks only for first pages. `feeddb bench --dense` also asks for the next three by cursor, and its pages cost four times as much. With 16 million items, 100 pages a second for each node
+and all processes on five shared cores, `for-you-topics` took 5.1 ms of storage CPU a page, with a p99 of 29 ms on the node, and 99.6% were good. So 500 a second with 62.5 million items is probably still out of reach. That was not run.
+
+In a profile with 5 million items, rows took 32% of the search, dropping the candidates of full values 16%, and the scan itself only 15%. So those pages have far more candidates than the benchmark's. The cause is not established.
+A followed group that fills late on later pages is the first thing to check.
