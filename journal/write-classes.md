@@ -41,6 +41,7 @@ Three alternating runs on 32 cores, with 32 nodes a region and TLS. Only the row
 | Top tier updates every 256 ms instead of 100, and lazy commits after 100 ms instead of 50 | 60,000 queries/s, 1 million items | Storage cores 10.7, 9.2, 9.3; good 6, 42, 37% | 9.3, 8.7, 9.0; good 34, 50, 48% |
 
 In the first comparison both versions collapsed, for the reason in the next section, so it understates both costs. In the second, the host was disturbed during the first pair, and the routers were the limit.
+The longer interval had a cost that these runs hid: all nodes' updates arrived together, and delayed a router by over 12 ms each time. Each node now has a period of its own.
 
 The smaller changes were measured as shares of a storage node's profile, with the peak's writes per node and almost no queries, on a busy machine. Applying the entries is the unit.
 
@@ -95,6 +96,17 @@ reports `unknown` for an op without an `op_id`, followed by another write within
 
 Without rounds, 96 nodes take 70% of their 15 cores, and a batch waits for the slowest of 31 chains of seven wakeups each. Their threads together waited 32 to 42 s a second for a core.
 With rounds, the wait for them uses 9 of the gate's 20 ms. On a machine with spare cores, two nodes a region at the peak's load per node had a p99 of 23 to 33 ms.
+
+**A top tier that is loading delays `immediate` writes on its collection by 100 ms or more.** A log of slow writes showed that nearly all of their time was spent waiting for the routers,
+which apply large updates in turn. Loading lasts about 5 s, so a short warm-up leaves it in a measurement. The commit "Keep a top tier's load from delaying immediate writes" made the steps
+of a load smaller while writes waited, and skipped one for a write's own update. It lost, and was removed. Three alternating runs of `immediate-writes` at 12,000 queries/s, 8 s for each phase:
+
+| | Write p99 in region a while loading | Good while loading | Write p99 afterwards | Good/s per core afterwards |
+|---|---|---|---|---|
+| Kept | 128, 157, 569 ms | 99.4, 99.3, 97.0% | 64, 52, 44 ms | 731, 717, 769 |
+| Smaller steps | 189, 162, 284 ms | 95.5, 97.1, 96.0% | 48, 50, 48 ms | 738, 718, 771 |
+
+So the size of a step is not the cause. Our next guess is the router's index builds during the load, which was not tested.
 
 A storage node's profile under the peak's writes alone, in steady state, on a busy machine, before the last two changes:
 

@@ -16,9 +16,6 @@ const (
 	// Writes wait while the copy applies them.
 	regionLoadBytes = 256 << 10
 	minLoadBytes    = 4 << 10
-	// For busyTime after a write has waited for the copy, its rounds of updates are busyLoadDivisor times smaller.
-	busyTime        = time.Second
-	busyLoadDivisor = 4
 	// staleCheckInterval bounds how long a node takes to tell a copy that a stale shard has become current.
 	staleCheckInterval = 25 * time.Millisecond
 )
@@ -44,9 +41,6 @@ type subscription struct {
 	sentAsOf time.Time
 	serving  shard.Set // The shards of the last update.
 	stale    shard.Set // Part of serving.
-
-	awaitedAt      time.Time // When an update was last built for a waiting write.
-	hasSkippedLoad bool      // The last update had no room for a load.
 
 	call     Call // The poll that awaits its update, or nil.
 	polledAt time.Time
@@ -143,7 +137,10 @@ func (s *subscription) hasRecoveredShard() bool {
 func (s *subscription) buildUpdate(now time.Time) error {
 	u := &s.update
 	*u = update{heldTime: now.Sub(s.polledAt), freshness: s.readFreshness(), bounds: u.bounds[:0], changes: u.changes[:0], evictions: u.evictions[:0]}
-	loadBytes := s.allotLoadBytes(now)
+	loadBytes := maxUpdateBytes
+	if s.lease != nil {
+		loadBytes = max(s.scaleToShards(regionLoadBytes), minLoadBytes)
+	}
 	for _, selection := range s.selections {
 		if err := selection.extendUpdate(loadBytes, now); err != nil {
 			return fmt.Errorf("collection %d: %w", selection.collection, err)
@@ -159,26 +156,6 @@ func (s *subscription) buildUpdate(now time.Time) error {
 	}
 	u.catalogVersion = s.publisher.Source.Catalog().Version
 	return nil
-}
-
-// allotLoadBytes returns the room for loads in the next update. A router applies large updates in turn and slowly, so a write that
-// has already waited for one gets a small update. The next one loads again, so that steady writes cannot stop a load.
-func (s *subscription) allotLoadBytes(now time.Time) int {
-	if s.lease == nil {
-		return maxUpdateBytes
-	}
-	isAwaited := s.publisher.gate.isAwaited(s.lease)
-	if isAwaited {
-		s.awaitedAt = now
-	}
-	s.hasSkippedLoad = isAwaited && !s.hasSkippedLoad
-	switch {
-	case s.hasSkippedLoad:
-		return 0
-	case now.Sub(s.awaitedAt) < busyTime:
-		return max(s.scaleToShards(regionLoadBytes/busyLoadDivisor), minLoadBytes)
-	}
-	return max(s.scaleToShards(regionLoadBytes), minLoadBytes)
 }
 
 func (s *subscription) readFreshness() (f freshness) {

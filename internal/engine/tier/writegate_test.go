@@ -1,12 +1,10 @@
 package tier
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/model/schema"
-	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 func TestReplyWaitsOnlyForLeasesOnItsCollections(t *testing.T) {
@@ -33,20 +31,4 @@ func TestReplyWaitsOnlyForLeasesOnItsCollections(t *testing.T) {
 	checkHold("both", videos.Union(users), true)
 	publisher.gate.beginUpdate(current, videos.Union(users), now.Add(time.Second), now)
 	checkHold("after the collection's first rule", users, true)
-}
-
-func TestLoadYieldsToWaitingWritesWithoutStopping(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	publisher := NewPublisher(PublisherOptions{ShardCount: 1, Wake: func() {}}, now.Add(-time.Hour))
-	s := &subscription{publisher: publisher, shards: shard.FullSet(1), lease: new(lease)}
-	publisher.gate.beginUpdate(s.lease, schema.AllCollections(), now.Add(time.Hour), now)
-	actual := []int{s.allotLoadBytes(now)}
-	publisher.HoldReply(schema.AllCollections(), now, func() {}, now)
-	actual = append(actual, s.allotLoadBytes(now), s.allotLoadBytes(now), s.allotLoadBytes(now))
-	publisher.gate.confirm(s.lease, now.Add(1), now)
-	actual = append(actual, s.allotLoadBytes(now), s.allotLoadBytes(now.Add(busyTime)))
-	const busyBytes = regionLoadBytes / busyLoadDivisor
-	if expected := []int{regionLoadBytes, 0, busyBytes, 0, busyBytes, regionLoadBytes}; !slices.Equal(actual, expected) {
-		t.Errorf("successive updates load %v bytes, expected %v", actual, expected)
-	}
 }
