@@ -39,6 +39,9 @@ func TestCopyStaysUnconfirmedAcrossRestarts(t *testing.T) {
 func TestCopyIsConfirmedByAMajorityOrByTrustDisk(t *testing.T) {
 	c := startTestCluster(t)
 	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })
+	for id, service := range c.services { // A node keeps its first State in memory until its peers confirm the cluster's id.
+		c.waitUntil("the State of "+string(id)+" is saved", func() bool { return !service.Cache().isUnsaved.Load() })
+	}
 	c.stopAll()
 	for _, node := range c.nodes {
 		markAsCopy(t, c.getDirectory(node.ID))
