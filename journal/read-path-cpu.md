@@ -59,6 +59,25 @@ At 30,000 queries/s with 32 nodes, the nodes replied within 4 ms at p99, but 2.7
 - A long search of the top tier yielded every 0.2 ms, and then waited for a whole round of the event loop. If it ended unproven, no time was left for calls. It now runs for 1 ms in each round.
   In one pair of runs at each rate, good answers went from 97.2 to 99.2% at 36,000 queries/s, and from 74 to 82% at 54,000. At 45,000, with an execution trace, they fell from 89 to 85%.
 - That trace showed the router 12 ms or more behind every 250 ms. All 32 nodes sent their updates of the top tier with one period, in phase. Each now has its own period.
+  In one pair of runs at 42,000 queries/s, good answers went from 88.5 to 96.3%. The host withheld 0.5 cores in the first.
+
+## Result
+
+eb42475 on one 32-core machine, with TLS and 1 million items. One run each, of 10 s after 7 s of warmup. No answer was wrong, and **no run passed every gate**.
+
+| Nodes a region | Queries/s | Good | Late | p99 ms | Router; storage cores | Good/s per core | Immediate writes, p99 ms |
+|---|---|---|---|---|---|---|---|
+| 3 | 60,000 | 99.6% | 0 | 24 | 12.0; 8.2 | 2,948 | 63 |
+| 32 | 42,000 | 96.3% | 801 | 44 | 10.8; 10.3 | 1,925 | 75 |
+| 32 | 60,000 | 79.7% | 1,599 | 48 | 12.1; 9.2 | 2,244 | 90 |
+
+What stands in the way:
+
+- A router takes 200 us for an offered query with 3 nodes, and 260 with 32. The peak then needs over 15 router cores.
+- At 60,000 queries/s each router used 2.0 cores, although it had three processors and 5.5 cores of the machine were idle. The cause was not found.
+  Waking the third worker only for a backlog of 48 tasks changed nothing: 97.1% good at 42,000 queries/s, and 78.1% at 60,000. That was not committed.
+- Routers still fall behind at times. At 42,000 queries/s, one feed in a hundred waits 21 ms in the socket, and one 30 ms after its last reply. A viewer's lookup takes 7 ms on its node at p99.
+- Immediate writes wait in the same queues as reads.
 
 ## Wrong guesses
 
