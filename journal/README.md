@@ -11,6 +11,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The cost of a call in a large region](fan-out.md)
 - [The index under moving scores](index-layout.md)
 - [The cost of a search](index-search-cost.md)
+- [Searching a node with 62 million items](dense-search.md)
+- [Summed boosts on a dense node](summed-boosts.md)
+- [Filters on counters](counter-filters.md)
+- [The cost of the top tier's search](top-tier-search-cost.md)
+- [Batches of reads on a clock](read-batches.md)
+- [Where a router's CPU goes](read-path-cpu.md)
 - [Decayed counters and rates](decay-and-rates.md)
 - [Text analysis](text-analysis.md)
 - [Timestamps in the future](future-timestamps.md)
@@ -23,6 +29,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 - [Ordering an op that is logged twice or arrives late](write-order.md)
 - [Writes in a large region](write-rounds.md)
+- [Two classes of write](write-classes.md)
 - [Which ops a router may send to a second origin](write-failover.md)
 - [Resending part of a batch](client-resends.md)
 - [Group commit](group-commit.md)
@@ -48,6 +55,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Replication and membership
 
 - [Replication protocol](replication-protocol.md)
+- [Making the protocol readable](protocol-readability.md)
 - [Which limits of the guarantees are unavoidable](limits-of-the-guarantees.md)
 - [Membership changes and automatic rebuilds](membership.md)
 - [A minimum version for peers](minimum-version.md)
@@ -66,6 +74,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Overload, write bursts and router restarts](overload.md)
 - [Congestion that sustains itself](congestion.md)
 - [Control from one queue delay](simpler-control.md)
+- [What counts as overload](admission-signals.md)
 - [Tracing late and degraded answers](late-answers.md)
 - [Threads, wakeups and the router's event loop](event-loop.md)
 - [The cost of a call between nodes](transport.md)
@@ -83,6 +92,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The test on separate machines](multi-machine.md)
 - [Where the time goes at full size](full-size.md)
 - [The load generator for two classes of write and 2 billion items](load-generator.md)
+- [Where the time goes on 32 cores](time-table.md)
+- [Assigning cores to a local cluster](core-assignment.md)
 - [Soak test of reclamation](soak.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
 
