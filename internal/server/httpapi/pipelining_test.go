@@ -31,21 +31,20 @@ func TestWaitBehindOwnPipelinedRequestIsNoOverload(t *testing.T) {
 	storage := c.storage["a0"]
 	storage.isSearchHeld.Store(true)
 	defer storage.isSearchHeld.Store(false)
-	start := time.Now()
 	assertion.WaitUntil(t, time.Minute, "the queries are in progress", func() bool {
 		for range min(heldCount-storage.heldCount.Load(), 10) {
 			requireSuccess(io.WriteString(c.dialRouter(), formatQuery(heldLimit, 200)))
 		}
 		return storage.heldCount.Load() >= heldCount
 	})
-	// A router that really lacks a processor refuses some attempts. One that counts the wait behind the
-	// pipelined request refuses all, until the held queries reach their deadline of 20 s.
-	for client := c.dialRouter(); time.Since(start) < 15*time.Second; {
-		requireSuccess(io.WriteString(client, echoRequest+formatQuery(2, 200)))
-		client.checkSuccess(t, 0)
-		if client.countHits() == 2 && time.Since(start) < 20*time.Second {
-			return
-		}
+	client := c.dialRouter()
+	assertion.WaitUntil(t, 10*time.Second, "the router admits queries after that burst", func() bool {
+		requireSuccess(io.WriteString(client, formatQuery(2, 200)))
+		return client.countHits() == 2
+	})
+	requireSuccess(io.WriteString(client, echoRequest+formatQuery(2, 200)))
+	client.checkSuccess(t, 0)
+	if hitCount := client.countHits(); hitCount != 2 {
+		t.Errorf("the pipelined query has %d hits, expected 2", hitCount)
 	}
-	t.Error("no pipelined query had its 2 hits while the others were in progress")
 }
