@@ -96,6 +96,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Assigning cores to a local cluster](core-assignment.md)
 - [Soak test of reclamation](soak.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
+- [Performance of 0.2.0 and 0.3.0](performance-0.3.0.md)
 
 ## Checks
 

@@ -4,7 +4,7 @@
 
 Routers judged congestion by a vote of the nodes, and corrected that verdict with ten more rules. With the top tier, a feed makes one call and a search 32,
 but admission refused both alike. Hedges and relays also changed policy at 25 nodes. The aim was half of the mechanisms and constants, and no late or blank answer under faults.
-**Both are missed.** Of 39 mechanisms, 20 went and 9 came. The constants of those files fell from 97 to 82. [Performance](../docs/performance.md#faults) has the scenarios.
+**Both are missed.** Of 39 mechanisms, 20 went and 9 came. The constants of those files fell from 97 to 82. [Performance](performance-0.3.0.md#faults) has the scenarios.
 
 ## Each mechanism off in turn
 

@@ -88,7 +88,7 @@ The copy's size is fixed, and its traffic follows the writes to the entities tha
 
 ## What remains
 
-- Queries that the tier cannot prove cost what they did, plus its search. [The sweep](../docs/performance.md#other-queries) has them up to a third slower in total.
+- Queries that the tier cannot prove cost what they did, plus its search. [The sweep](performance-0.3.0.md#other-queries) has them up to a third slower in total.
 - An idle cluster of 96 nodes took 1.6 cores instead of 0.9. The polls and the new checks of memory use are suspected; neither was isolated.
 - A replaced definition of a profile keeps its share of the copy for two minutes.
 
