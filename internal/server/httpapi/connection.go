@@ -242,10 +242,13 @@ func (e exchange) Time() time.Time {
 	return e.RequestCtx.Time()
 }
 
-// admitRead leaves out of the request's wait the time that it spent behind the client's own pipelined requests.
+// measureRouterWait leaves out of the request's wait the time that it spent behind the client's own pipelined requests.
+func (e exchange) measureRouterWait(caller router.Caller) time.Duration {
+	return min(e.Time().Sub(caller.ReceivedAt), e.Time().Sub(e.getConnection().handledAt))
+}
+
 func (e exchange) admitRead(caller router.Caller) *api.Error {
-	c := e.getConnection()
-	return c.server.Router.AdmitRead(min(e.Time().Sub(caller.ReceivedAt), e.Time().Sub(c.handledAt)))
+	return e.getConnection().server.Router.AdmitRead(e.measureRouterWait(caller))
 }
 
 func (e exchange) getCaller() router.Caller {

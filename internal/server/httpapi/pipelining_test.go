@@ -3,10 +3,11 @@ package httpapi
 import (
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/api"
 )
 
 const echoRequest = "POST /echo HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
@@ -23,28 +24,26 @@ func TestResponseDoesNotWaitForLaterPipelinedRequests(t *testing.T) {
 	}
 }
 
-// A router with many reads in progress refuses one that has waited 30 ms for it.
+// A router with many reads in progress refuses one that has waited 30 ms for it. The test checks the wait that admission
+// gets, because reads that are held in a node are a real overload, for which the router may refuse others.
 func TestWaitBehindOwnPipelinedRequestIsNoOverload(t *testing.T) {
-	const heldCount = 100
+	const echoTime, probeRequest = 100 * time.Millisecond, "GET /probe HTTP/1.1\r\nHost: localhost\r\n\r\n"
 	c := startCluster(t)
-	c.server.AddRoutes(newEchoRoute(func(int64) { time.Sleep(100 * time.Millisecond) }))
-	storage := c.storage["a0"]
-	storage.isSearchHeld.Store(true)
-	defer storage.isSearchHeld.Store(false)
-	assertion.WaitUntil(t, time.Minute, "the queries are in progress", func() bool {
-		for range min(heldCount-storage.heldCount.Load(), 10) {
-			requireSuccess(io.WriteString(c.dialRouter(), formatQuery(heldLimit, 200)))
-		}
-		return storage.heldCount.Load() >= heldCount
-	})
-	client := c.dialRouter()
-	assertion.WaitUntil(t, 10*time.Second, "the router admits queries after that burst", func() bool {
-		requireSuccess(io.WriteString(client, formatQuery(2, 200)))
-		return client.countHits() == 2
-	})
-	requireSuccess(io.WriteString(client, echoRequest+formatQuery(2, 200)))
-	client.checkSuccess(t, 0)
-	if hitCount := client.countHits(); hitCount != 2 {
-		t.Errorf("the pipelined query has %d hits, expected 2", hitCount)
+	c.server.AddRoutes(newEchoRoute(func(int64) { time.Sleep(echoTime) }))
+	waits := make(chan struct{ total, counted time.Duration }, 1)
+	routes := append(slices.Clone(*c.server.routes.Load()), route{method: http.MethodGet, pattern: "/probe", handle: func(_ *Server, e exchange) *api.Error {
+		caller := e.getCaller()
+		waits <- struct{ total, counted time.Duration }{e.Time().Sub(caller.ReceivedAt), e.measureRouterWait(caller)}
+		return nil
+	}})
+	c.server.routes.Store(&routes)
+
+	requireSuccess(io.WriteString(c.dialRouter(), probeRequest))
+	if wait := <-waits; wait.counted != wait.total {
+		t.Errorf("%v of a single request's wait of %v counts, expected all", wait.counted, wait.total)
+	}
+	requireSuccess(io.WriteString(c.dialRouter(), echoRequest+probeRequest))
+	if wait := <-waits; wait.counted < 0 || wait.counted > wait.total-echoTime {
+		t.Errorf("%v of a pipelined request's wait of %v counts, expected none of the %v behind its predecessor", wait.counted, wait.total, echoTime)
 	}
 }
