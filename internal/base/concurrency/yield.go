@@ -27,6 +27,11 @@ var (
 // A woken thread can also wait for the kernel's next tick, up to 4 ms, behind one that never blocks.
 func Yield() {
 	yieldCore()
+	YieldProcessor()
+}
+
+// YieldProcessor is Yield for a goroutine that does foreground work, and so keeps its core from other processes.
+func YieldProcessor() {
 	if !isPollDue() {
 		runtime.Gosched()
 		return

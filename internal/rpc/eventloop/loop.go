@@ -10,31 +10,21 @@ package eventloop
 import (
 	"cmp"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 )
 
 const (
-	// extraWorkerDelay is how long the first worker runs without sleeping before others join it.
-	// Workers share a mutex and each task's memory, so two cost a fifth more for each request than one.
-	extraWorkerDelay = 1500 * time.Microsecond
-	// workPerWorker is the work in one round for which one worker is used.
-	workPerWorker = 500 * time.Microsecond
-	// maxRoundTime is how long a worker runs tasks before it flushes, and the first worker polls again.
+	// maxRoundTime is how long the workers run tasks before they flush and poll again.
 	maxRoundTime = time.Millisecond
 	// A round that has output for many sockets lasts roundTimePerWriter for each, up to maxWideRoundTime.
 	// Writing to all of them would otherwise take several times as long as the round.
 	roundTimePerWriter = 50 * time.Microsecond
 	maxWideRoundTime   = 5 * time.Millisecond
 	// arrivalPeriod is the number of tasks among which at least one is an arrival.
-	arrivalPeriod = 8
-	// minBatchedRequests is the number of tasks with a short deadline from which the loop sleeps
-	// between rounds. Below it there is little to combine, and waiting would slow sequential clients.
-	minBatchedRequests = 8
-	maxIdleCoroutines  = 1024
-	watchdogTimeout    = 5 * time.Millisecond
+	arrivalPeriod     = 8
+	maxIdleCoroutines = 1024
 )
 
 // Loop schedules tasks. It is safe for concurrent use.
@@ -42,24 +32,21 @@ type Loop struct {
 	poller        *poller
 	watchdog      *watchdog // Set only by NewWithWatchdog.
 	batchInterval time.Duration
-	workerWakeups chan struct{}
-	workers       sync.WaitGroup
 	manualWakeups chan struct{} // Set only in a ManualLoop.
 
-	mutex sync.Mutex
+	mutex spinningMutex
 	// The queues are in order of priority. New input from clients follows the work in progress, which would otherwise
 	// time out behind it. Flushes come last, so that one write carries the output of a whole round.
 	ready, arrivals, flushes taskQueue
 	popCount                 int
 	writerCount              int // The flush tasks woken since the last flush.
 	timers                   timers
-	workTime                 time.Duration // Of all workers, since the round began.
-	lastPoll, lastWakeup     time.Duration // By readClock.
+	workers                  workerPool
+	lastPoll                 time.Duration // By readClock.
+	roundStart               time.Duration // When a worker first looked for tasks after the last flush, or 0 before that.
 	connections              []*connection // Indexed by descriptor.
 	idleCoroutines           []*coroutine
-	roundStart               time.Duration // Of the first worker, or 0 between its rounds.
-	generation               int           // The number of first workers that were replaced.
-	// isIdle is set while the first worker sleeps for longer than batchInterval, and so must be interrupted.
+	// isIdle is set while the only awake worker sleeps for longer than batchInterval, and so must be interrupted.
 	isIdle   bool
 	isClosed bool
 }
@@ -68,8 +55,8 @@ type Loop struct {
 // round in each batchInterval, instead of being woken by its sockets. 0 disables that.
 func New(batchInterval time.Duration) (*Loop, error) { return startLoop(batchInterval, nil) }
 
-// NewWithWatchdog starts a loop whose tasks may block, if that is rare. Once a round
-// has lasted one to three times watchdogTimeout, a new worker runs the other tasks.
+// NewWithWatchdog starts a loop whose tasks may block, if that is rare. Once no worker
+// has polled for one to three times watchdogTimeout, a new one runs the other tasks.
 func NewWithWatchdog() (*Loop, error) {
 	watchdog, err := openWatchdog()
 	if err != nil {
@@ -84,11 +71,8 @@ func startLoop(batchInterval time.Duration, watchdog *watchdog) (*Loop, error) {
 		watchdog.close()
 		return nil, err
 	}
-	l := &Loop{poller: poller, watchdog: watchdog, batchInterval: batchInterval, workerWakeups: make(chan struct{})}
-	l.workers.Go(l.runFirstWorker)
-	for range runtime.GOMAXPROCS(0) - 1 {
-		l.workers.Go(l.runExtraWorker)
-	}
+	l := &Loop{poller: poller, watchdog: watchdog, batchInterval: batchInterval}
+	l.startWorkers(runtime.GOMAXPROCS(0))
 	if watchdog != nil {
 		go l.replaceBlockedWorkers()
 	}
@@ -103,8 +87,9 @@ func (l *Loop) Close() error {
 	l.mutex.Lock()
 	l.isClosed = true
 	l.interruptLocked()
+	l.workers.unparkAll()
 	l.mutex.Unlock()
-	l.workers.Wait()
+	l.workers.goroutines.Wait()
 	l.watchdog.close()
 	for _, idle := range l.idleCoroutines {
 		idle.stop()
@@ -115,110 +100,42 @@ func (l *Loop) Close() error {
 	return l.poller.close()
 }
 
-// runFirstWorker starts the rounds, and is the only worker that sleeps in the poller.
-func (l *Loop) runFirstWorker() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for events, generation := new(eventBuffer), l.generation; !l.isClosed; {
-		start := readClock()
-		l.collectTasksLocked(events, 0)
-		l.wakeWorkersLocked()
-		l.roundStart = l.lastPoll
-		l.watchdog.beginRound(l.roundStart)
-		l.runRoundLocked()
-		if generation != l.generation {
-			l.interruptLocked() // The tasks may have set earlier deadlines.
-			return
-		}
-		l.roundStart = 0
-		l.watchdog.endRound()
-		switch now := readClock(); {
-		case l.isClosed:
-		case l.hasTasksLocked():
-		case l.batchInterval == 0 || l.timers.countShort() < minBatchedRequests:
-			l.sleepLocked(now, l.timers.getEarliest(), true)
-		default:
-			l.sleepLocked(now, min(start+l.batchInterval, l.timers.getEarliest()), false)
-		}
-	}
-	close(l.workerWakeups)
-}
-
-func (l *Loop) replaceBlockedWorkers() {
-	for l.watchdog.waitForTimeout() {
-		l.mutex.Lock()
-		if l.roundStart != 0 && readClock()-l.roundStart >= watchdogTimeout {
-			l.roundStart = 0
-			l.generation++
-			l.workers.Go(l.runFirstWorker)
-		}
-		l.mutex.Unlock()
-	}
-}
-
-// runExtraWorker also polls while the first worker is overdue, as when that waits for a core.
-func (l *Loop) runExtraWorker() {
-	events := new(eventBuffer)
-	for range l.workerWakeups {
-		l.mutex.Lock()
-		for !l.isClosed {
-			l.runRoundLocked()
-			if readClock() > l.lastPoll+maxRoundTime {
-				l.collectTasksLocked(events, 0)
-			}
-			if !l.hasTasksLocked() {
-				break
-			}
-			l.yieldLocked()
-		}
-		l.interruptLocked() // The tasks may have set earlier deadlines.
-		l.mutex.Unlock()
-	}
-}
-
 // collectTasksLocked queues the tasks that have input within timeout, and then those whose deadline has passed.
 func (l *Loop) collectTasksLocked(events *eventBuffer, timeout time.Duration) {
+	l.lastPoll = readClock() // Other workers do not poll meanwhile.
 	for l.poller != nil && l.pollLocked(events, timeout) {
 		timeout = 0
 	}
-	now := readClock()
-	l.lastPoll = now
-	l.timers.expire(now, l.wakeLocked)
+	l.timers.expire(readClock(), l.wakeLocked)
 }
 
-func (l *Loop) hasTasksLocked() bool { return l.ready.length+l.arrivals.length+l.flushes.length > 0 }
+func (l *Loop) countTasksLocked() int { return l.ready.length + l.arrivals.length + l.flushes.length }
 
-// wakeWorkersLocked expects a round to hold as much work as the previous one.
-// The queue does not tell, because one connection's task may wake hundreds of others.
-func (l *Loop) wakeWorkersLocked() {
-	if l.lastPoll-l.lastWakeup < extraWorkerDelay {
-		l.workTime = 0
-	}
-	hasWoken := false
-	for range l.workTime / workPerWorker {
-		hasWoken = concurrency.TrySend(l.workerWakeups) || hasWoken
-	}
-	l.workTime = 0
-	if hasWoken {
-		// Other processors take the goroutine that this one readied last only after a sleep.
-		l.mutex.Unlock()
-		runtime.Gosched()
-		l.mutex.Lock()
-	}
-}
+func (l *Loop) hasTasksLocked() bool { return l.countTasksLocked() > 0 }
 
 // runRoundLocked runs ready tasks until there are none or the round's time is over, and then the flushes.
-func (l *Loop) runRoundLocked() {
-	start := readClock()
-	now := start
-	for ; l.ready.length+l.arrivals.length > 0 && now < start+l.getRoundTimeLocked(); now = readClock() {
-		l.resumeLocked(l.popTaskLocked(), now)
+// It returns false, without flushing, if only other workers' tasks remain of the round. The last of those workers flushes.
+func (l *Loop) runRoundLocked() (hasFlushed bool) {
+	now := readClock()
+	for !l.isRoundOverLocked(now) {
+		if l.ready.length+l.arrivals.length > 0 {
+			now = l.runTaskLocked(l.popTaskLocked(), now)
+		} else if l.workers.runningCount > 0 {
+			return false
+		} else {
+			break
+		}
 	}
-	l.writerCount = 0
+	l.roundStart, l.writerCount = 0, 0
 	for count := l.flushes.length; count > 0 && l.flushes.length > 0; count-- {
-		l.resumeLocked(l.flushes.pop(), now)
+		now = l.runTaskLocked(l.flushes.pop(), now)
 	}
-	l.workTime += min(readClock()-start, maxRoundTime)
+	return true
+}
+
+func (l *Loop) isRoundOverLocked(now time.Duration) bool {
+	l.roundStart = cmp.Or(l.roundStart, now)
+	return now >= l.roundStart+l.getRoundTimeLocked()
 }
 
 func (l *Loop) getRoundTimeLocked() time.Duration {
@@ -231,13 +148,6 @@ func (l *Loop) popTaskLocked() *Task {
 		return l.arrivals.pop()
 	}
 	return l.ready.pop()
-}
-
-// yieldLocked lets other goroutines, such as those that accept and dial, run while every processor has a worker.
-func (l *Loop) yieldLocked() {
-	l.mutex.Unlock()
-	concurrency.Yield()
-	l.mutex.Lock()
 }
 
 // resumeLocked runs a task, without the mutex, until it waits or its step returns.
@@ -316,21 +226,6 @@ func (l *Loop) interruptLocked() {
 	} else {
 		l.poller.setInterrupted(true)
 	}
-}
-
-// sleepLocked returns at wakeTime or, if isIdle is set, once a socket or a task is ready.
-func (l *Loop) sleepLocked(now, wakeTime time.Duration, isIdle bool) {
-	if wakeTime <= now {
-		return
-	}
-	l.isIdle = isIdle
-	l.mutex.Unlock()
-	l.poller.sleep(now, wakeTime, isIdle)
-	l.mutex.Lock()
-	if isIdle && !l.isIdle {
-		l.poller.setInterrupted(false)
-	}
-	l.isIdle, l.lastWakeup = false, readClock()
 }
 
 var processStart = time.Now()

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/feeddb/feeddb/internal/base/prefetch"
 )
 
 // poller watches sockets with its own epoll instance, so that they wake no thread while the loop is busy.
@@ -126,6 +128,15 @@ func (l *Loop) pollLocked(buffer *eventBuffer, timeout time.Duration) (hasMoreEv
 	l.mutex.Unlock()
 	events := readEvents(l.poller.sockets, buffer[:], timeout)
 	l.mutex.Lock()
+	// Other workers wait for the mutex, so the cache misses of all events are overlapped.
+	for _, event := range events {
+		prefetch.Value(l.connections[event.Fd])
+	}
+	for _, event := range events {
+		if c := l.connections[event.Fd]; c != nil {
+			prefetch.Value(c.reader)
+		}
+	}
 	for _, event := range events {
 		c := l.connections[event.Fd]
 		if c == nil {
