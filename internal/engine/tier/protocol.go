@@ -88,7 +88,7 @@ type ruleBound struct {
 	ruleID    uint64
 	sizeBytes int // Of the definition that the bound results from.
 	bound
-	// valueCounts is a prefix of the query.ValueCounts of the node's entities, and zeros follow it.
+	// valueCounts is a prefix of the query.ValueCounts of the node's entities that the copy lacks, and zeros follow it.
 	// It is empty if they are unknown, and for a rule that is not general.
 	valueCounts string
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
-	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -31,7 +30,7 @@ var (
 // selection decides which entities of one collection a copy holds.
 //
 // Invariant, after the changes that were taken from watcher and are not in pending: the copy has the values of each
-// member, and each entity that matches a rule and precedes its bound is a member.
+// member, and each entity that matches a rule and precedes its bound is a member. So is each outlier of valueLimits.
 type selection struct {
 	*subscription
 	ruleMatcher
@@ -50,8 +49,8 @@ type selection struct {
 	hasNewRules bool
 	// withdrawsShards is set if the copy must not serve from the start of the latest update until it has applied the next.
 	withdrawsShards   bool
-	shardRemovalCount uint64             // Of the index, after the latest update.
-	valueCounts       *query.ValueCounts // Likewise. Nil until the node knows the collection.
+	shardRemovalCount uint64              // Of the index, after the latest update.
+	valueLimits       *entity.ValueLimits // Likewise. Nil until the node knows the collection.
 
 	// A sweep evicts the members that no rule needs any more.
 	needsSweep bool
@@ -89,10 +88,8 @@ func (s *selection) extendUpdate(loadBytes int, now time.Time) error {
 			s.appendChanges()
 		}
 		s.advanceLoad(loadBytes, now)
+		s.adoptValueLimits()
 		s.advanceSweep(now)
-		if counts := store.LoadValueCounts(); counts != s.valueCounts {
-			s.valueCounts, s.update.hasBounds = counts, true
-		}
 	})
 	if s.taken.HasOverflowed {
 		return errOverflow
@@ -104,12 +101,41 @@ func (s *selection) extendUpdate(loadBytes int, now time.Time) error {
 	return err
 }
 
+// adoptValueLimits follows the changes of an update, so that the limits hold for those. It makes their outliers members.
+func (s *selection) adoptValueLimits() {
+	limits := s.store.LoadValueLimits()
+	if limits == s.valueLimits {
+		return
+	}
+	if s.valueLimits == nil || limits.Counts != s.valueLimits.Counts {
+		s.update.hasBounds = true
+		s.needsSweep = s.needsSweep || (s.valueLimits != nil && len(s.valueLimits.Outliers) > 0)
+	}
+	s.valueLimits = limits
+	s.prepareMatcher(s.store) // A slot may be newer than the layout.
+	for _, outlier := range limits.Outliers {
+		location := entity.Location{IDKey: s.layout.LoadIDKey(outlier.Slot), Slot: outlier.Slot}
+		if _, isMember := s.members.find(location.IDKey); !isMember {
+			s.appendEntity(location)
+		}
+	}
+	if s.store.LoadValueLimits().Counts != limits.Counts { // An outlier may have grown too large to be copied.
+		s.adoptValueLimits()
+	}
+}
+
+// isNeeded reports whether the copy must hold the entity in row, which is from slot. It sets matchedRules.
+func (s *selection) isNeeded(slot entity.Slot) bool {
+	return len(s.findRules()) > 0 || (s.valueLimits != nil && s.valueLimits.HasOutlier(slot))
+}
+
 // encodeValueCounts returns the ruleBound.valueCounts of rule.
 func (s *selection) encodeValueCounts(rule *nodeRule) string {
-	if s.valueCounts == nil || len(rule.plan.Filters) > 0 || len(rule.plan.Text) > 0 {
+	if s.valueLimits == nil || len(rule.plan.Filters) > 0 || len(rule.plan.Text) > 0 {
 		return ""
 	}
-	return string(s.valueCounts[:max(len(bytes.TrimRight(s.valueCounts[:], "\x00")), 1)])
+	counts := s.valueLimits.Counts[:]
+	return string(counts[:max(len(bytes.TrimRight(counts, "\x00")), 1)])
 }
 
 func (s *selection) appendChanges() {
@@ -172,7 +198,7 @@ func (s *selection) appendEntity(location entity.Location) {
 		s.hasUnreportedRemoval = s.hasUnreportedRemoval || (isMember && held.slot == location.Slot)
 		return
 	}
-	if !isMember && len(s.findRules()) == 0 {
+	if !isMember && !s.isNeeded(location.Slot) {
 		return
 	}
 	record := s.store.Record(s.row.Record)
@@ -242,7 +268,7 @@ func (s *selection) advanceSweep(now time.Time) {
 	s.unswept = s.unswept[len(keys):]
 	for _, idKey := range keys {
 		held, isMember := s.members.find(idKey)
-		if isMember && s.readRow(entity.Location{IDKey: idKey, Slot: held.slot}) && len(s.findRules()) == 0 {
+		if isMember && s.readRow(entity.Location{IDKey: idKey, Slot: held.slot}) && !s.isNeeded(held.slot) {
 			s.update.evictions = s.appendRemoval(s.update.evictions, idKey, s.store.Record(s.row.Record).ID())
 		}
 	}

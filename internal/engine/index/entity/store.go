@@ -14,7 +14,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
-	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -51,7 +50,7 @@ type Store struct {
 
 	occupiedSlots   *offheap.Table // A GroupBitmap for each group of slots.
 	hasInlineColumn atomic.Bool
-	valueCounts     atomic.Pointer[query.ValueCounts]
+	valueLimits     atomic.Pointer[ValueLimits]
 }
 
 type stripe struct {
@@ -289,7 +288,7 @@ func (h *Handle) AllocateSlot() {
 
 // StoreRecord copies a result of Layout.Encode. The caller passes the reference to Replace.
 func (h *Handle) StoreRecord(record Record) Reference {
-	h.store.recordValueCounts(record)
+	h.store.recordValueCounts(h.Slot, record)
 	reference := h.stripe.records.allocate(&h.store.arena, len(record))
 	copy(h.store.Record(reference), record)
 	return reference
@@ -308,6 +307,7 @@ func (h *Handle) Replace(layout *Layout, words []uint64, reference Reference) {
 func (h *Handle) Remove() {
 	h.replaceRow(h.store.Layout(), &Row{})
 	h.ids.remove(h.hash, h.Slot)
+	h.store.removeOutlier(h.Slot)
 	h.store.flipOccupancy(h.Slot)
 	h.stripe.freeSlots = append(h.stripe.freeSlots, h.Slot)
 	h.stripe.entityCount.Add(-1)

@@ -16,7 +16,7 @@ import (
 // composition is the part of a searcher that only composed plans use.
 type composition struct {
 	isComposed  bool
-	valueCounts *query.ValueCounts
+	valueCounts *query.ValueCounts // Hold for every entity that the search does not read as an outlier.
 	matcher     sourceMatcher
 	groups      []sourceGroup // By query.Source.Group.
 	groupOrder  []int         // Of the groups that can have hits, by their first source in the matcher's order.
@@ -50,7 +50,8 @@ func (s *searcher) prepareGroups() bool {
 		s.catchAllPlan.Sources, s.plan = catchAllSources, &s.catchAllPlan
 	}
 	caps := &s.plan.Caps
-	s.valueCounts, s.hasPageEnd, s.groupOrder = s.store.LoadValueCounts(), false, s.groupOrder[:0]
+	s.hasPageEnd, s.groupOrder = false, s.groupOrder[:0]
+	s.loadValueCounts()
 	s.prepareMatcher()
 	s.groups = slices.Grow(s.groups[:0], caps.CountGroups())[:caps.CountGroups()]
 	for index := range s.groups {

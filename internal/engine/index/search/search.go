@@ -87,14 +87,15 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 	default:
 		s.searchAllSlots()
 	}
+	areBoundsValid := !plan.SumsBoosts || s.searchOutliers()
 	hits.Candidates += s.candidateCount
 	if s.timer.hasExpired {
 		return query.ErrDeadlineExceeded
 	}
+	if !areBoundsValid {
+		return Run(store, order, heads, plan, scope, hits)
+	}
 	if s.isComposed {
-		if plan.SumsBoosts && s.valueCounts != store.LoadValueCounts() { // A concurrent write may exceed the bounds of the boosts.
-			return Run(store, order, heads, plan, scope, hits)
-		}
 		s.finishGroups()
 	}
 	return s.renderHits(hits)

@@ -16,13 +16,16 @@ func (s *searcher) addSlot(slot entity.Slot) {
 	}
 }
 
-func (s *searcher) evaluateSlots() {
+func (s *searcher) evaluateSlots() { s.evaluateBoostedSlots(s.sources.maxBoost) }
+
+// evaluateBoostedSlots is evaluateSlots for entities with up to maxBoost.
+func (s *searcher) evaluateBoostedSlots(maxBoost float64) {
 	for _, slot := range s.slots {
 		s.layout.PrefetchRow(slot)
 	}
 	for _, slot := range s.slots {
 		if row := s.readMatchingRow(slot); row != nil {
-			s.keepRow(row, s.sources.maxBoost, allChecks)
+			s.keepRow(row, maxBoost, allChecks)
 		}
 	}
 	s.evaluateRows()
