@@ -19,7 +19,7 @@ type Coverage struct {
 
 // QueryResponse is the response to POST /v1/query.
 type QueryResponse struct {
-	// Hits is ordered by score descending, then by id ascending by bytes.
+	// Hits is ordered by score descending, then by id ascending by bytes, except for explored hits and a Diversity.MinGap.
 	Hits []Hit `json:"hits"`
 	Coverage
 	// ViewerMissing is true if the query ran with empty lists because the viewer's shard is missing.
@@ -36,6 +36,9 @@ type QueryResponse struct {
 // PurposeTopTier is the CallTrace.Purpose of a search of the router's top tier, which is no call.
 const PurposeTopTier = "top_tier"
 
+// PurposeExplore is the CallTrace.Purpose of a call that only draws explored hits.
+const PurposeExplore = "explore"
+
 // Hit is one entity in the answer to a query.
 type Hit struct {
 	ID      string  `json:"id"`
@@ -45,6 +48,8 @@ type Hit struct {
 	Deleted bool    `json:"deleted,omitzero"`
 	// Source is the name of the source that the hit belongs to, if that has one.
 	Source string `json:"source,omitzero"`
+	// Explored marks a random hit at one of Explore.Positions.
+	Explored bool `json:"explored,omitzero"`
 }
 
 // EntityResponse is the response to GET /v1/collections/{name}/entities/{id}.

@@ -36,4 +36,12 @@ const (
 	MaxCursorHits      = 20_000   // A cursor that covers this many hits has no next page.
 	MaxAnswerBytes     = 32 << 20 // Of the hits of one query.
 	MaxBoost           = 1e15     // In magnitude.
+
+	MaxRerankCandidates  = 2000
+	MaxRerankParameters  = 100
+	MaxExpressionBytes   = 4096
+	MaxExpressionNodes   = 500 // Operators, functions and operands.
+	MaxExpressionDepth   = 100 // A sum of n terms has the depth n.
+	MaxDiversityRules    = 8
+	MaxExploredPositions = 100
 )

@@ -593,7 +593,13 @@ components:
         exclude: {$ref: "#/components/schemas/Exclude"}
         cursor: {type: string, description: "Empty for the first page of a scroll, then the next_cursor of the previous page."}
         boost_mode: {type: string, enum: [max, sum], default: max, description: "Whether a score has the highest boost of the matching sources, or their sum."}
-        diversity: {$ref: "#/components/schemas/Diversity"}
+        diversity:
+          description: A rule, or with rerank also a list of rules.
+          oneOf:
+            - {$ref: "#/components/schemas/Diversity"}
+            - {type: array, maxItems: 8, items: {$ref: "#/components/schemas/Diversity"}}
+        rerank: {$ref: "#/components/schemas/Rerank"}
+        explore: {$ref: "#/components/schemas/Explore"}
         page_after: {$ref: "#/components/schemas/PageAfter"}
         stale: {type: string, enum: [include, exclude], default: include}
         fields: {$ref: "#/components/schemas/Strings"}
@@ -623,10 +629,28 @@ components:
       description: At most max_hits hits of a page share a value of the keyword field. An absent value is not limited.
       type: object
       additionalProperties: false
-      required: [field, max_hits]
+      required: [field]
       properties:
         field: {type: string}
-        max_hits: {type: integer, minimum: 1}
+        max_hits: {type: integer, minimum: 1, description: Required without min_gap.}
+        min_gap: {type: integer, minimum: 0, maximum: 1000, description: The least number of hits between two with one value. Requires rerank.}
+    Rerank:
+      description: Orders the best candidates by an expression, whose value becomes the score. Caps and the limit then apply.
+      type: object
+      additionalProperties: false
+      required: [candidates, expression]
+      properties:
+        candidates: {type: integer, minimum: 1, maximum: 2000, description: At least the limit.}
+        expression: {type: string, maxLength: 4096, example: "score + w * log2(1 + likes / (views + 100))"}
+        parameters: {type: object, maxProperties: 100, additionalProperties: {type: number, format: double}}
+    Explore:
+      description: Fills positions with random entities that pass filters and the query's filters, text and exclusions.
+      type: object
+      additionalProperties: false
+      required: [positions]
+      properties:
+        filters: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        positions: {type: array, maxItems: 100, uniqueItems: true, items: {type: integer, minimum: 0}, description: "Counted from 0, and below the limit."}
     Filter:
       description: A field with at least one operator. An absent value passes only not_in and not_in_viewer.
       type: object
@@ -685,7 +709,8 @@ components:
         deleted: {$ref: "#/components/schemas/Deleted"}
         id: {$ref: "#/components/schemas/ID"}
         shard: {type: integer}
-        score: {type: number, format: double, description: The base score plus the boost that boost_mode selects.}
+        score: {type: number, format: double, description: "The base score plus the boost that boost_mode selects, or the value of rerank's expression."}
+        explored: {type: boolean, description: Present and true for a random hit at one of the positions of explore.}
         source: {type: string, description: "The name of the source that the hit belongs to, if that has one."}
         fields: {$ref: "#/components/schemas/Fields"}
     CallTrace:

@@ -19,6 +19,8 @@ type QueryRequest struct {
 	// BoostMode is BoostModeMax (the default) or BoostModeSum.
 	BoostMode string     `json:"boost_mode,omitzero"`
 	Diversity *Diversity `json:"diversity,omitzero"`
+	Rerank    *Rerank    `json:"rerank,omitzero"`
+	Explore   *Explore   `json:"explore,omitzero"`
 	// Cursor is "" for the first page of a scroll, and then the NextCursor of the previous page.
 	Cursor *string `json:"cursor,omitzero"`
 	// Stale is StaleInclude (the default) or StaleExclude.
@@ -42,12 +44,6 @@ const (
 	BoostModeMax = "max" // A hit's score includes the highest Boost among the sources that it matches.
 	BoostModeSum = "sum" // It includes the sum of those boosts.
 )
-
-// Diversity lets at most MaxHits hits of a page share a value of the keyword field Field. An absent value is not limited.
-type Diversity struct {
-	Field   string `json:"field"`
-	MaxHits int    `json:"max_hits"`
-}
 
 // Viewer names the entity whose sets InViewer, NotInViewer and ViewerFields refer to.
 type Viewer struct {

@@ -52,6 +52,7 @@ func TestScrollPagesFollowsCursorsPastAShortDegradedPage(t *testing.T) {
 	}{
 		{api.QueryRequest{}, "abcd"},
 		{api.QueryRequest{Diversity: &api.Diversity{}}, "abcde"},
+		{api.QueryRequest{Rerank: &api.Rerank{}}, "abcde"},
 		{api.QueryRequest{Sources: []api.Source{{MaxHits: new(1)}}}, "abcde"},
 	} {
 		ids := ""

@@ -13,10 +13,10 @@ const maxEmptyPages = 3
 
 // ScrollPages iterates over the pages of a query, from query.Cursor or else from the first. Each page has the best hits
 // that no earlier one had. Each step yields the results of Query, so a page with a *DegradedError is usable.
-// The iteration ends after any other error, and after a page that lacks no shard and is empty, or short without caps.
+// The iteration ends after any other error, and after a page that lacks no shard and is empty, or short without caps and a rerank.
 // After maxEmptyPages consecutive empty pages that lack shards, it ends with a *ShardMissingError.
 func (c *Client) ScrollPages(ctx context.Context, query api.QueryRequest) iter.Seq2[*api.QueryResponse, error] {
-	hasCaps := query.Diversity != nil || slices.ContainsFunc(query.Sources, func(source api.Source) bool { return source.MaxHits != nil })
+	mayBeShort := query.Rerank != nil || query.Diversity != nil || slices.ContainsFunc(query.Sources, func(source api.Source) bool { return source.MaxHits != nil })
 	return func(yield func(*api.QueryResponse, error) bool) {
 		next := query
 		next.Cursor = cmp.Or(query.Cursor, new(string))
@@ -25,7 +25,7 @@ func (c *Client) ScrollPages(ctx context.Context, query api.QueryRequest) iter.S
 			if !yield(page, err) || page == nil {
 				return
 			}
-			if len(page.MissingShards) == 0 && (len(page.Hits) == 0 || len(page.Hits) < cmp.Or(query.Limit, api.DefaultLimit) && !hasCaps) {
+			if len(page.MissingShards) == 0 && (len(page.Hits) == 0 || len(page.Hits) < cmp.Or(query.Limit, api.DefaultLimit) && !mayBeShort) {
 				return
 			}
 			if emptyPageCount++; len(page.Hits) > 0 {

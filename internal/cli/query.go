@@ -21,10 +21,11 @@ func init() { register(newQueryCommand) }
 
 // queryFlags override and extend the query in file.
 type queryFlags struct {
-	file, viewer, cursor, diversity string
-	overrides                       api.QueryRequest
-	deadline                        time.Duration
-	sources, filters, excludedSets  []string
+	pageFlags
+	file, viewer, cursor           string
+	overrides                      api.QueryRequest
+	deadline                       time.Duration
+	sources, filters, excludedSets []string
 }
 
 func newQueryCommand() *cobra.Command {
@@ -36,6 +37,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 		Example: `  feeddb query videos --text 'cat piano' --filter language=en,de --filter 'views>=1000'
   feeddb query videos --viewer users/u7 --source 'topics=cats^2.5' --source 'creator@follows^4' --source '*^-8' --exclude hidden,seen
   feeddb query videos --source 'cats:topics=cats^2/14' --source 'explore:*^0/6' --diversity creator=2 --cursor ''
+  feeddb query videos --rerank 'score + w * likes / (views + 100)' --parameter w=2 --min-gap creator=3 --explore 4,14 --explore-filter 'views<500'
   feeddb query --file feed.json --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -53,7 +55,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.StringVar(&options.viewer, "viewer", "", "`COLLECTION/ID` of the viewer")
 	flags.StringArrayVar(&options.sources, "source", nil, "`source` of candidates: "+sourceSyntax)
 	flags.StringVar(&options.overrides.BoostMode, "boost-mode", "", "max or sum of the boosts of the matching sources (default max)")
-	flags.StringVar(&options.diversity, "diversity", "", "`FIELD=MAX_HITS`: the most hits that share a value of a keyword field")
+	options.addFlags(flags)
 	flags.StringArrayVar(&options.filters, "filter", nil, "`condition`: FIELD=A,B, FIELD!=A,B, FIELD!@VIEWER_SET, or FIELD with >, >=, < or <= and a value")
 	flags.StringSliceVar(&options.excludedSets, "exclude", nil, "the viewer's `sets` of ids to leave out")
 	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
@@ -114,14 +116,6 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 		query.Viewer = cmp.Or(query.Viewer, &api.Viewer{})
 		query.Viewer.Collection, query.Viewer.ID = collection, id
 	}
-	if f.diversity != "" {
-		field, count, _ := strings.Cut(f.diversity, "=")
-		maxHits, err := strconv.Atoi(strings.TrimSpace(count))
-		if err != nil {
-			return query, fmt.Errorf("--diversity is %q; expected FIELD=MAX_HITS, such as creator=2", f.diversity)
-		}
-		query.Diversity = &api.Diversity{Field: strings.TrimSpace(field), MaxHits: maxHits}
-	}
 	if f.excludedSets != nil {
 		query.Exclude = cmp.Or(query.Exclude, &api.Exclude{})
 		query.Exclude.ViewerFields = append(query.Exclude.ViewerFields, f.excludedSets...)
@@ -131,7 +125,7 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 
 type schemaGetter func() (*api.Schema, error)
 
-func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGetter) error {
+func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGetter) (err error) {
 	for _, text := range f.sources {
 		source, err := parseSource(text, getSchema)
 		if err != nil {
@@ -139,14 +133,19 @@ func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGett
 		}
 		query.Sources = append(query.Sources, source)
 	}
-	for _, text := range f.filters {
+	query.Filters, err = appendFilters(query.Filters, "--filter", f.filters, getSchema)
+	return cmp.Or(err, f.applyFlags(query, getSchema))
+}
+
+func appendFilters(filters []api.Filter, flagName string, texts []string, getSchema schemaGetter) ([]api.Filter, error) {
+	for _, text := range texts {
 		filter, err := parseFilter(text, getSchema)
 		if err != nil {
-			return fmt.Errorf("--filter is %q: %w", text, err)
+			return nil, fmt.Errorf("%s is %q: %w", flagName, text, err)
 		}
-		query.Filters = append(query.Filters, filter)
+		filters = append(filters, filter)
 	}
-	return nil
+	return filters, nil
 }
 
 const sourceSyntax = "optionally NAME:, then FIELD=A,B or FIELD@VIEWER_SET or FIELD~WORDS or *, then optionally ^BOOST or ^BOOST/MAX_HITS"

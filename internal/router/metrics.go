@@ -29,6 +29,7 @@ var readKindNames = [...]string{"feed", "search", "ids"}
 // metrics holds the counters that both /metrics and /v1/status report.
 type metrics struct {
 	degradedQueries, refusedRequests, acknowledgedOps, failedOps, calls atomic.Uint64
+	unfinishedReranks, unfilledExplorations                             atomic.Uint64
 
 	callsByPurpose         [routing.PurposeRefetch + 1]atomic.Uint64
 	byKind                 [len(readKindNames)]struct{ reads, provenReads, calls atomic.Uint64 }
@@ -65,6 +66,8 @@ func newMetrics(registry prometheus.Registerer, tracker *routing.Tracker) *metri
 	addCounter("feeddb_router_refetches_total", "Read calls that asked a node for more hits.", &m.callsByPurpose[routing.PurposeRefetch])
 	addCounter("feeddb_router_top_tier_updates_total", "Updates that the top tier received from storage nodes.", &m.tierUpdates)
 	addCounter("feeddb_router_top_tier_received_bytes_total", "Size of the updates of the top tier.", &m.tierBytes)
+	addCounter("feeddb_router_unfinished_reranks_total", "Large reranks that found no free slot in time, or stopped at the deadline.", &m.unfinishedReranks)
+	addCounter("feeddb_router_unfilled_explorations_total", "Pages with fewer explored hits than positions.", &m.unfilledExplorations)
 	for kind, name := range readKindNames {
 		labels = prometheus.Labels{"kind": name}
 		addCounter("feeddb_router_reads_total", "Answered reads of each kind.", &m.byKind[kind].reads)

@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/router/reranking"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/server/request"
@@ -28,8 +29,10 @@ var errReadOverload = api.Errorf(api.CodeOverloaded, "the region has more querie
 // Answer is the result of a read, and holds the memory that its hits alias.
 type Answer struct {
 	*routing.Result
-	// Refusal is set if the router had no memory for the replies. Result is then invalid.
+	// Refusal is set if the router had no memory for the replies, or no time for the rerank. Result is then invalid.
 	Refusal *api.Error
+	// DiscardedHits holds the candidates that a rerank has left out for their value. They join the cursor.
+	DiscardedHits []query.Hit
 
 	router  *Router
 	gather  routing.Gather
@@ -47,6 +50,10 @@ type Answer struct {
 	tierSearch tierSearch
 	plan       []byte // The encoded rankedPlan.
 	encoded    []byte // The call that is being sent.
+
+	reranker    reranking.Reranker
+	exploration exploration
+	knownLists  []query.KeyList // The viewer's lists, for a read that has no lookup of its own.
 
 	// The ChangedAt of the retention that gave the read's cutoff, and the highest in any reply.
 	retentionChangedAt, newestRetentionChange int64
@@ -68,6 +75,9 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	arrival := caller.ReceivedAt
 	r.bulk.recordRead(query.Deadline, arrival)
 	read := r.describeRead(arrival, query.Deadline)
+	if query.HasPageSteps() {
+		preparePageSteps(query, &read)
+	}
 	read.Limit, read.ExcludeStale, read.IsUniform = query.Limit, query.ExcludeStale, !query.Plan.HasIDs
 	if read.IsUniform {
 		read.Shards = shard.FullSet(read.ShardCount)
@@ -107,7 +117,11 @@ func (r *Router) ReadEntity(entity query.EntityRead, retention *schema.Retention
 }
 
 func (r *Router) describeRead(arrival time.Time, deadline time.Duration) routing.Read {
-	return routing.Read{ShardCount: len(r.Meta.Current().Map.Shards), Start: arrival, Timeout: deadline - min(deadline/10, maxRenderTime)}
+	return routing.Read{ShardCount: len(r.Meta.Current().Map.Shards), Start: arrival, Timeout: getReadTimeout(deadline)}
+}
+
+func getReadTimeout(deadline time.Duration) time.Duration {
+	return deadline - min(deadline/10, maxRenderTime)
 }
 
 func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, hasAlternative bool) bool {
@@ -165,11 +179,16 @@ func (a *Answer) driveGather(hasAlternative, isOnLoop bool) bool {
 
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
-	a.Result, took = a.gather.Finish(now), now.Sub(arrival)
+	a.Result = a.gather.Finish(now)
+	if a.query != nil && a.query.HasPageSteps() {
+		a.runPageSteps(arrival)
+		now = time.Now()
+	}
+	took = now.Sub(arrival)
 	if a.IsRefused {
 		a.router.tracker.WritePacer.RecordRefusedRead()
 	}
-	if a.IsRefused || a.Refusal != nil {
+	if a.isRefused() {
 		return took
 	}
 	a.router.metrics.recordAnswer(a.Result, a.getKind(), took)
@@ -193,7 +212,7 @@ func (a *Answer) TraceCalls() []api.CallTrace {
 	for index := range traces {
 		traces[index].Node = cmp.Or(traces[index].Node, string(a.router.Self.ID))
 	}
-	return traces
+	return append(traces, a.exploration.traces...)
 }
 
 // TakeReservation passes the answer's part of the memory budget to the caller, who releases it once the response is written.
@@ -210,6 +229,7 @@ func (a *Answer) Release() {
 	a.reservation.Release()
 	if a.replyBytes <= maxPooledReplyBytes {
 		a.calls, a.query, a.entity.ID, a.replyBytes, a.Refusal = a.calls[:0], nil, nil, 0, nil
+		a.DiscardedHits, a.knownLists, a.exploration.traces = nil, nil, nil
 		answers.Put(a)
 	}
 }

@@ -39,7 +39,7 @@ func (a *Answer) sendCalls(calls []routing.Call) {
 		return
 	}
 	if a.query != nil {
-		a.lists.partitionLists(a.gather.ViewerLists(), &a.query.Plan, calls, a.gather.ShardCount)
+		a.lists.partitionLists(a.getViewerLists(), &a.query.Plan, calls, a.gather.ShardCount)
 	}
 	a.mailbox.expect(len(calls))
 	a.router.metrics.recordCalls(calls, a.getKind())

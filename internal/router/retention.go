@@ -29,4 +29,5 @@ func markOutdatedReply(reply *storageapi.QueryReply, now time.Time, excludeStale
 	if excludeStale {
 		reply.Hits = query.Hits{}
 	}
+	reply.Drawn = storageapi.DrawnHits{} // The draws of other stages report the outdated cutoff themselves.
 }

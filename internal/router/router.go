@@ -52,6 +52,7 @@ type Router struct {
 	tracker           *routing.Tracker
 	metrics           *metrics
 	bulk              *bulkLimiter
+	reranks           *rerankLimiter
 	answerBudget      *memorybudget.Budget
 	replacedDefaults  replacedDefaults
 	slowQueries       slowQueryLog
@@ -73,7 +74,7 @@ type Router struct {
 
 // New starts a Router. Its cache need not have a state yet.
 func New(options Options) *Router {
-	r := &Router{Options: options, bulk: newBulkLimiter(), pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
+	r := &Router{Options: options, bulk: newBulkLimiter(), reranks: newRerankLimiter(), pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
 	r.metrics = newMetrics(options.Registry, r.tracker)
 	r.writeRounds = newWriteRounds(options.Registry)
 	registerControlGauges(r)

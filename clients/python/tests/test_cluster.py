@@ -138,6 +138,12 @@ class ClusterTest(unittest.TestCase):
             [[(hit.id, hit.source) for hit in page.hits] for page in pages],
             [[("黒猫", "cats"), ("犬", None)], [("猫とピアノ", "cats")], []],
         )
+        rerank: feeddb.Rerank = {"candidates": 2, "expression": "views > 9 ? w / 0 : -views", "parameters": {"w": 1}}
+        pages = self.client.scroll_pages(self.collection, limit=2, rerank=rerank, deadline_ms=DEADLINE_MS)
+        self.assertEqual([[hit.score for hit in page.hits] for page in pages], [[-7], [-3], []])
+        explore: feeddb.Explore = {"positions": [0], "filters": [{"field": "views", "lt": 5}]}
+        answer = self.client.query(self.collection, limit=2, explore=explore, deadline_ms=DEADLINE_MS)
+        self.assertEqual([(hit.id, hit.explored) for hit in answer.hits], [("猫とピアノ", True), ("黒猫", False)])
 
     def test_replays_from_several_threads_count_once(self) -> None:
         entity_id, event_time = "a/b c?%é", datetime.now(UTC)

@@ -64,17 +64,17 @@ export class Client {
 
   /**
    * Yields the pages of a query, from query.cursor or else from the first. Each has the best hits that no earlier page had.
-   * It ends after a page that lacks no shard and is empty, or short without caps. After three consecutive empty pages that lack shards, it throws shard_missing.
+   * It ends after a page that lacks no shard and is empty, or short without caps and a rerank. After three consecutive empty pages that lack shards, it throws shard_missing.
    */
   async *scrollPages<F = Fields>(query: QueryRequest, options: ReadOptions = {}): AsyncGenerator<QueryResponse<F>, void> {
-    const hasCaps = Boolean(query.diversity) || query.sources?.some((source) => source.max_hits !== undefined);
+    const mayBeShort = Boolean(query.rerank ?? query.diversity) || query.sources?.some((source) => source.max_hits !== undefined);
     let emptyPageCount = 0;
     for (let cursor: string | undefined = query.cursor ?? ""; cursor !== undefined; ) {
       const page: QueryResponse<F> = await this.query<F>({ ...query, cursor }, options);
       const [hitCount, coverage] = [page.hits.length, getCoverage(page)]; // The caller may change the page.
       cursor = page.next_cursor;
       yield page;
-      const isShort = hitCount === 0 || (!hasCaps && hitCount < (query.limit ?? DEFAULT_LIMIT));
+      const isShort = hitCount === 0 || (!mayBeShort && hitCount < (query.limit ?? DEFAULT_LIMIT));
       if (isShort && coverage.missing_shards.length === 0) return;
       emptyPageCount = hitCount > 0 ? 0 : emptyPageCount + 1;
       if (emptyPageCount === MAX_EMPTY_PAGES) {

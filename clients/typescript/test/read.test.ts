@@ -47,6 +47,13 @@ test("a degraded answer throws unless it is allowed, and scrolling does not end 
   assert.deepEqual(router.requests.slice(2).map(({ body }) => body.cursor), ["", "c", "c"]);
 });
 
+test("only an empty page ends a reranked scroll", async (t) => {
+  const page = { ...PARTIAL_ANSWER, degraded: false, missing_shards: [] };
+  const router = await startRouter(t, [200, { ...page, hits: [{ id: "a", shard: 0, score: 1, fields: {} }] }], [200, page]);
+  const pages = await collectValues(new Client({ urls: router.url }).scrollPages({ ...QUERY, rerank: { candidates: 20, expression: "score" } }));
+  assert.deepEqual(pages.map(({ hits }) => hits.length), [1, 0]);
+});
+
 test("an export joins lines and characters across pages, and outlasts a failed page", async (t) => {
   const text = Buffer.from('{"id":"猫"}\n{"id":"b"}\n');
   const router = await startRouter(t, [200, text.subarray(0, 8), { "feeddb-next-cursor": "c" }], createError(503, "shard_missing"), [200, text.subarray(8), { "feeddb-next-cursor": "end" }]);

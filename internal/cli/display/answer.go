@@ -27,6 +27,9 @@ func (p *Printer) PrintAnswer(answer *api.QueryResponse, fieldNames []string) {
 		if hit.Deleted {
 			row[0] += " (deleted)"
 		}
+		if hit.Explored {
+			row[0] += " (explored)"
+		}
 		rows = append(rows, row)
 	}
 	if slices.ContainsFunc(answer.Hits, func(hit api.Hit) bool { return hit.Source != "" }) {

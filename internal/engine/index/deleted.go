@@ -68,7 +68,7 @@ func (x *Index) searchWithDeleted(plan *query.Plan, scope *query.Scope, hits *qu
 		}
 		hits.Candidates += visible.Candidates + deleted.Candidates
 		if err == nil {
-			matches, err = appendMatches(matches, &visible, &deleted)
+			matches, err = appendMatches(matches, &visible, &deleted, plan.Projection.IsSet)
 		}
 		if err != nil {
 			return err
@@ -108,10 +108,14 @@ func restrictToIDs(plan *query.Plan, ids map[string][]byte) {
 }
 
 // appendMatches appends the hits of both results, and marks those of deleted.
-func appendMatches(matches []query.Hit, visible, deleted *query.Hits) ([]query.Hit, error) {
+func appendMatches(matches []query.Hit, visible, deleted *query.Hits, areCandidates bool) ([]query.Hit, error) {
 	start := len(matches)
 	matches, deletedErr := deleted.Decode(matches)
 	for position := start; position < len(matches); position++ {
+		if areCandidates {
+			query.Candidate(matches[position].JSON).MarkDeleted()
+			continue
+		}
 		unclosed := bytes.TrimSuffix(matches[position].JSON, []byte("}"))
 		matches[position].JSON = append(slices.Clip(unclosed), query.DeletedMember+"}"...)
 	}

@@ -142,6 +142,9 @@ func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) e
 	if x.isClosed.Load() {
 		return ErrClosed
 	}
+	if plan.Draw.ReplacesSearch {
+		return x.drawHits(plan, scope, hits)
+	}
 	if plan.IncludesDeleted {
 		return x.searchWithDeleted(plan, scope, hits)
 	}

@@ -30,6 +30,7 @@ func (r *proofRates) findRate(plan *query.Plan, hasViewer bool) *proofRate {
 	shape := append(append(make([]byte, 0, 128), byte(plan.Collection), byte(len(plan.Sources))), plan.Profile.Name...)
 	shape = codec.AppendBool(codec.AppendBool(codec.AppendBool(shape, hasViewer), len(plan.Text) > 0), plan.PageAfter != nil)
 	shape = append(codec.AppendBool(shape, plan.SumsBoosts), byte(len(plan.Caps.GroupHits)), byte(plan.Caps.ValueField))
+	shape = codec.AppendBool(shape, plan.Projection.IsSet)
 	for index := range plan.Filters {
 		shape = append(shape, byte(plan.Filters[index].Field), byte(plan.Filters[index].Operator))
 	}

@@ -46,7 +46,7 @@ func TestConformance(t *testing.T) {
 		{"decayed counters", checkDecayedCounters}, {"rates", checkRates},
 		{"text", checkText}, {"invalid queries", checkInvalidQueries},
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
-		{"composed pages", checkComposedPages},
+		{"composed pages", checkComposedPages}, {"reranked pages", checkRerankedPages}, {"explored pages", checkExploredPages},
 		{"retention", checkRetention}, {"deleted entities", checkDeletedReads}, {"deleted collections", checkCollectionDeletion},
 		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
 		{"exported values", checkExportedValues}, {"export of a large entity", checkExportOfLargeEntity}, {"export under faults", checkExportUnderFaults},

@@ -13,11 +13,7 @@ func (p *Plan) AppendTo(buffer []byte) []byte {
 	for index := range p.Sources {
 		buffer = codec.AppendFloat64(p.Sources[index].appendTo(buffer), p.Sources[index].Boost)
 	}
-	buffer = codec.AppendUvarint(buffer, len(p.Filters))
-	for index := range p.Filters {
-		buffer = p.Filters[index].appendTo(buffer)
-	}
-	buffer = codec.AppendBytes(buffer, p.Text)
+	buffer = codec.AppendBytes(appendFilters(buffer, p.Filters), p.Text)
 	buffer = codec.AppendUvarint(codec.AppendBool(buffer, p.HasIDs), len(p.IDs))
 	for _, id := range p.IDs {
 		buffer = codec.AppendBytes(buffer, id)
@@ -35,6 +31,8 @@ const (
 	extensionComposition = 1 + iota
 	extensionDeleted
 	extensionClearedVersions
+	extensionProjection
+	extensionDraw
 )
 
 func (p *Plan) appendExtensions(buffer []byte) []byte {
@@ -47,12 +45,19 @@ func (p *Plan) appendExtensions(buffer []byte) []byte {
 	if p.ClearedVersion != 0 || p.ViewerClearedVersion != 0 {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, extensionClearedVersions), p.ClearedVersion), p.ViewerClearedVersion)
 	}
+	if p.Projection.IsSet {
+		buffer = p.appendProjection(append(buffer, extensionProjection))
+	}
+	if p.Draw.Count > 0 {
+		buffer = p.Draw.appendTo(append(buffer, extensionDraw))
+	}
 	return buffer
 }
 
 func (p *Plan) readExtensions(reader *codec.Reader) {
 	p.IncludesDeleted, p.ClearedVersion, p.ViewerClearedVersion = false, 0, 0
 	p.SumsBoosts, p.Caps = false, Caps{GroupHits: p.Caps.GroupHits[:0]}
+	p.Projection, p.Draw = Projection{ValueFields: p.Projection.ValueFields[:0]}, Draw{Filters: p.Draw.Filters[:0]}
 	for reader.Len() > 0 {
 		switch tag := reader.Byte(); tag {
 		case extensionComposition:
@@ -61,6 +66,10 @@ func (p *Plan) readExtensions(reader *codec.Reader) {
 			p.IncludesDeleted = true
 		case extensionClearedVersions:
 			p.ClearedVersion, p.ViewerClearedVersion = reader.Uvarint(), reader.Uvarint()
+		case extensionProjection:
+			p.readProjection(reader)
+		case extensionDraw:
+			p.Draw.decode(reader)
 		default:
 			reader.Failf("plan extension %d is unknown", tag)
 		}
@@ -100,13 +109,11 @@ func (p *Plan) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	p.Collection = schema.CollectionID(reader.Bounded(schema.MaxCollections - 1))
 	p.readRanking(reader)
-	p.Sources, p.Filters, p.IDs, p.PageAfter = p.Sources[:0], p.Filters[:0], p.IDs[:0], nil
+	p.Sources, p.IDs, p.PageAfter = p.Sources[:0], p.IDs[:0], nil
 	for range reader.Count(10) {
 		p.Sources = append(p.Sources, Source{Condition: readCondition(reader, OperatorText), Boost: reader.Float64()})
 	}
-	for range reader.Count(2) {
-		p.Filters = append(p.Filters, readCondition(reader, OperatorRange))
-	}
+	p.Filters = readFilters(reader, p.Filters)
 	p.Text = reader.Bytes()
 	p.HasIDs = reader.Bool()
 	for range reader.Count(1) {
@@ -138,6 +145,23 @@ func ReadIndexes[T int | schema.FieldID](reader *codec.Reader, indexes []T) []T 
 		indexes = append(indexes, T(index))
 	}
 	return indexes
+}
+
+func appendFilters(buffer []byte, filters []Condition) []byte {
+	buffer = codec.AppendUvarint(buffer, len(filters))
+	for index := range filters {
+		buffer = filters[index].appendTo(buffer)
+	}
+	return buffer
+}
+
+// readFilters decodes the output of appendFilters into the memory of filters.
+func readFilters(reader *codec.Reader, filters []Condition) []Condition {
+	filters = filters[:0]
+	for range reader.Count(2) {
+		filters = append(filters, readCondition(reader, OperatorRange))
+	}
+	return filters
 }
 
 func (c *Condition) appendTo(buffer []byte) []byte {

@@ -59,6 +59,8 @@ type Source struct {
 	Text  []byte
 	Name  []byte // Rendered in each hit that belongs to the source, unless it is empty.
 	Group int    // An index in Caps.GroupHits. Group 0 holds the sources without a cap.
+	// RerankGroup replaces Group in a plan with a Projection. A search only copies it to each Candidate.
+	RerankGroup int
 }
 
 // Cursor is the last hit of the previous page.
@@ -90,7 +92,9 @@ type Plan struct {
 	SumsBoosts bool
 	Caps       Caps
 	// DecayTime is the Unix millisecond as of which hits show decayed counters. It is 0 if the collection has none.
-	DecayTime int64
+	DecayTime  int64
+	Projection Projection
+	Draw       Draw
 }
 
 // Scope is the part of a query that is particular to one call.
@@ -139,10 +143,10 @@ func (s *Scope) CountKeys(plan *Plan) (keyCount int) {
 	return keyCount
 }
 
-// IsComposed reports whether the plan has caps, summed boosts, or a source with a name or text.
+// IsComposed reports whether the plan has caps, summed boosts, or a source with a name, a RerankGroup or text.
 func (p *Plan) IsComposed() bool {
 	for index := range p.Sources {
-		if source := &p.Sources[index]; len(source.Name) > 0 || source.Operator == OperatorText {
+		if source := &p.Sources[index]; len(source.Name) > 0 || source.RerankGroup > 0 || source.Operator == OperatorText {
 			return true
 		}
 	}

@@ -101,6 +101,13 @@ type QueryReply struct {
 	YieldTime time.Duration
 	// RetentionChangedAt is that of the collection in the node's catalog. It is 0 without retention.
 	RetentionChangedAt int64
+	Drawn              DrawnHits
+}
+
+// DrawnHits is the result of the query.Draw of a lookup. Its coverage is not restricted to the requested shards, and is empty without a draw.
+type DrawnHits struct {
+	Coverage stream.Coverage
+	Hits     query.Hits
 }
 
 // unknownViewerLists is the encoding of IsViewerUnknown. No list of a viewer repeats a key.
@@ -113,15 +120,27 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 		lists = unknownViewerLists
 	}
 	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), lists)
-	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), r.Hits.Candidates)
-	buffer = codec.AppendRaw(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Hits.Count), len(r.Hits.Data)), r.Hits.Data)
-	if r.RetentionChangedAt != 0 || r.YieldTime != 0 {
+	buffer = appendHits(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), &r.Hits)
+	hasDraw := !r.Drawn.Coverage.Serving.IsEmpty()
+	if r.RetentionChangedAt != 0 || r.YieldTime != 0 || hasDraw {
 		buffer = codec.AppendVarint(buffer, r.RetentionChangedAt)
 	}
-	if r.YieldTime != 0 {
+	if r.YieldTime != 0 || hasDraw {
 		buffer = codec.AppendVarint(buffer, r.YieldTime)
 	}
+	if hasDraw {
+		buffer = appendHits(appendCoverage(buffer, &r.Drawn.Coverage), &r.Drawn.Hits)
+	}
 	return buffer
+}
+
+func appendHits(buffer []byte, hits *query.Hits) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, hits.Candidates), hits.Count)
+	return codec.AppendRaw(codec.AppendUvarint(buffer, len(hits.Data)), hits.Data)
+}
+
+func readHits(reader *codec.Reader) query.Hits {
+	return query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}
 }
 
 // Decode replaces the reply with the encoded one.
@@ -134,13 +153,15 @@ func (r *QueryReply) Decode(data []byte) error {
 		r.ViewerLists = r.ViewerLists[:0]
 	}
 	r.QueueTime, r.ExecutionTime = time.Duration(reader.Varint()), time.Duration(reader.Varint())
-	r.Hits = query.Hits{Candidates: reader.Bounded(math.MaxInt), Count: reader.Count(10), Data: reader.Bytes()}
-	r.RetentionChangedAt, r.YieldTime = 0, 0
+	r.Hits, r.RetentionChangedAt, r.YieldTime, r.Drawn = readHits(reader), 0, 0, DrawnHits{}
 	if reader.Len() > 0 {
 		r.RetentionChangedAt = reader.Varint()
 	}
 	if reader.Len() > 0 {
 		r.YieldTime = time.Duration(reader.Varint())
+	}
+	if reader.Len() > 0 {
+		r.Drawn = DrawnHits{readCoverage(reader), readHits(reader)}
 	}
 	return reader.Finish()
 }

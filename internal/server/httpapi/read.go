@@ -60,7 +60,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 		return errScatterOverload
 	}
 	if answer.IsTooLarge {
-		return api.Errorf(api.CodeLimitExceeded, `the hits exceed the limit of %d MiB for one answer; lower "limit" or name fewer "fields"`, api.MaxAnswerBytes>>20)
+		return api.Errorf(api.CodeLimitExceeded, `the hits exceed the limit of %d MiB for one answer; lower "limit" or a rerank's "candidates", or name fewer "fields"`, api.MaxAnswerBytes>>20)
 	}
 	if answer.IsViewerMissing && query.ViewerRequired {
 		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
@@ -71,7 +71,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 		body = append(closeList(e.appendHits(append(body, `"hits":[`...), answer.Result), ']'), ',')
 	}
 	if err == nil && query.HasCursor {
-		body = append(parser.AppendNextCursor(append(body, `"next_cursor":"`...), answer.Hits), `",`...)
+		body = append(parser.AppendNextCursor(append(body, `"next_cursor":"`...), answer.Hits, answer.DiscardedHits), `",`...)
 	}
 	if err == nil && len(query.Viewer.ID) > 0 {
 		body = append(strconv.AppendBool(append(body, `"viewer_found":`...), answer.IsViewerFound), ',')

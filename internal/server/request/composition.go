@@ -8,6 +8,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A key that cannot change the page is left out of the plan, which then runs as a plain one.
@@ -27,14 +28,34 @@ func (p *QueryParser) readBoostMode(value jsontree.Value) {
 }
 
 func (p *QueryParser) readDiversity(value jsontree.Value) {
-	var name, maxHits jsontree.Value
-	if !value.IsPresent() || !p.bindObject(value, required("field", &name), required("max_hits", &maxHits)) {
-		return
+	switch {
+	case !value.IsPresent():
+	case p.query.Plan.Projection.IsSet:
+		p.readRules(value)
+	case value.Kind() == jsontext.KindBeginArray:
+		p.failf(api.CodeInvalidValue, value, `is a list of rules, which requires "rerank"; {"candidates": 200, "expression": "score"} keeps the scores`)
+	case p.hasMembers(value) && findMember(value, "min_gap").IsPresent():
+		p.failf(api.CodeInvalidValue, value, `has "min_gap", which requires "rerank"; {"candidates": 200, "expression": "score"} keeps the scores`)
+	default:
+		p.readValueCap(value)
 	}
+}
+
+func (p *QueryParser) readDiversityField(name jsontree.Value) schema.FieldID {
 	field, fieldType := p.readField(name, p.collection)
 	if fieldType != schema.TypeKeyword {
 		p.rejectf(api.CodeInvalidValue, name, "diversity applies to a keyword field, not a %s field", fieldType)
 	}
+	return field
+}
+
+// readValueCap reads the "diversity" of a query without a rerank.
+func (p *QueryParser) readValueCap(value jsontree.Value) {
+	var name, maxHits jsontree.Value
+	if !p.bindObject(value, required("field", &name), required("max_hits", &maxHits)) {
+		return
+	}
+	field := p.readDiversityField(name)
 	if valueHits := int(p.readInteger(maxHits, 1, math.MaxInt32)); valueHits < p.query.Limit {
 		caps := p.ensureCaps()
 		caps.ValueField, caps.ValueHits = field, valueHits

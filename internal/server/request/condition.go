@@ -27,7 +27,9 @@ func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 	if name.IsPresent() {
 		source.Name = p.readString(name, api.MaxSourceNameBytes)
 	}
-	if maxHits.IsPresent() {
+	if maxHits.IsPresent() && p.query.Plan.Projection.IsSet {
+		source.RerankGroup = p.readRerankGroup(maxHits)
+	} else if maxHits.IsPresent() {
 		source.Group = p.readSourceGroup(maxHits)
 	}
 	if boost.IsPresent() {

@@ -83,11 +83,13 @@ func (p *QueryParser) openCursor(text []byte) (isValid bool) {
 	return isValid
 }
 
-// AppendNextCursor appends the cursor that follows the last parsed query, whose answer has hits. It needs no escaping in JSON.
-func (p *QueryParser) AppendNextCursor(buffer []byte, hits []query.Hit) []byte {
+// AppendNextCursor appends the cursor that follows the last parsed query, and covers hitLists too. It needs no escaping in JSON.
+func (p *QueryParser) AppendNextCursor(buffer []byte, hitLists ...[]query.Hit) []byte {
 	keys := p.returnedKeys
-	for index := range hits {
-		keys = codec.AppendUint64(keys, p.hasher.ComputeKey(hits[index].ID))
+	for _, hits := range hitLists {
+		for index := range hits {
+			keys = codec.AppendUint64(keys, p.hasher.ComputeKey(hits[index].ID))
+		}
 	}
 	return p.newCursorCipher().appendCursor(buffer, keys)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/jsontree"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/rerank"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -16,7 +17,7 @@ import (
 // Query is a validated body of POST /v1/query.
 type Query struct {
 	Plan           query.Plan // Plan.Profile.Previous is kept, for nodes that have not indexed the new profile.
-	Limit          int
+	Limit          int        // Of the read. With a rerank it is the number of candidates.
 	Deadline       time.Duration
 	ExcludeStale   bool
 	Viewer         storageapi.ViewerLookup // ID is empty if the query has no viewer.
@@ -27,11 +28,16 @@ type Query struct {
 	UsesDefaultProfile bool
 	// RetentionChangedAt is that of the retention whose cutoff the caller has added to Plan, or 0.
 	RetentionChangedAt int64
+	Rerank             rerank.Request
+	ExploredPositions  []int // Ascending.
 }
+
+// HasPageSteps reports whether the query has a rerank or explored positions.
+func (q *Query) HasPageSteps() bool { return q.Rerank.Program != nil || len(q.ExploredPositions) > 0 }
 
 // QueryParser parses queries and reuses its memory. The zero value is ready to use.
 type QueryParser struct {
-	// Clock is required only for a collection with a decayed counter.
+	// Clock is required only for a collection with a decayed counter, and for an expression with age_seconds.
 	Clock interface{ GetClusterTime() time.Time }
 	reader
 	query            Query
@@ -49,12 +55,12 @@ type QueryParser struct {
 func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int) (*Query, *api.Error) {
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
 	var collection, includeDeleted, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
-	var boostMode, diversity jsontree.Value
+	var boostMode, diversity, reranking, explore jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
 		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit), optional("include_deleted", &includeDeleted),
 		optional("deadline_ms", &deadline), optional("viewer", &viewer), optional("sources", &sources),
 		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("ids", &ids),
-		optional("boost_mode", &boostMode), optional("diversity", &diversity),
+		optional("boost_mode", &boostMode), optional("diversity", &diversity), optional("rerank", &reranking), optional("explore", &explore),
 		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("cursor", &cursor), optional("explain", &explain)) {
 		return nil, p.err
 	}
@@ -64,6 +70,9 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	}
 	p.resetQuery()
 	p.setDecayTime()
+	p.requireOpFormat4(reranking, catalog)
+	p.requireOpFormat4(explore, catalog)
+	p.query.Plan.Projection.IsSet = reranking.IsPresent()
 	if limit.IsPresent() {
 		p.query.Limit = int(p.readInteger(limit, 1, api.MaxLimit))
 	}
@@ -81,6 +90,7 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	p.readBoostMode(boostMode)
 	p.readDiversity(diversity)
 	p.readFilters(filters)
+	p.readExplore(explore, ids)
 	if viewerRequired.IsPresent() { // Overrides the default, which depends on the filters.
 		p.query.ViewerRequired = p.readBoolean(viewerRequired)
 	}
@@ -95,6 +105,7 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	p.readFields(fields)
 	p.readPageAfter(pageAfter)
 	p.readCursor(cursor)
+	p.readRerank(reranking, pageAfter)
 	if p.err != nil {
 		return nil, p.err
 	}
@@ -103,12 +114,14 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 
 func (p *QueryParser) resetQuery() {
 	plan := &p.query.Plan
+	reranking, projection := resetRerank(&p.query)
 	p.query = Query{
 		Plan: query.Plan{
 			Collection: p.collection.ID, ClearedVersion: p.collection.ClearedVersion, Sources: plan.Sources[:0], Filters: plan.Filters[:0],
 			IDs: plan.IDs[:0], ExcludedLists: plan.ExcludedLists[:0], Fields: plan.Fields[:0],
-			Caps: query.Caps{GroupHits: plan.Caps.GroupHits[:0]},
+			Caps: query.Caps{GroupHits: plan.Caps.GroupHits[:0]}, Projection: projection, Draw: query.Draw{Filters: plan.Draw.Filters[:0]},
 		},
+		Rerank: reranking, ExploredPositions: p.query.ExploredPositions[:0],
 		Limit:    api.DefaultLimit,
 		Deadline: api.DefaultDeadline,
 		Viewer:   storageapi.ViewerLookup{Fields: p.query.Viewer.Fields[:0]},
@@ -250,8 +263,11 @@ func (p *QueryParser) readFields(list jsontree.Value) {
 
 // readPageAfter ignores the other keys of a hit, so that a whole hit can be passed.
 func (p *QueryParser) readPageAfter(value jsontree.Value) {
-	var score, id, ignored jsontree.Value
-	if value.IsPresent() && p.bindObject(value, required("score", &score), required("id", &id), optional("shard", &ignored), optional("fields", &ignored), optional("deleted", &ignored), optional("source", &ignored)) {
+	var score, id, explored, ignored jsontree.Value
+	if value.IsPresent() && p.bindObject(value, required("score", &score), required("id", &id), optional("shard", &ignored), optional("fields", &ignored), optional("deleted", &ignored), optional("source", &ignored), optional("explored", &explored)) {
+		if p.readFlag(explored) {
+			p.failf(api.CodeInvalidValue, value, `is an explored hit, which is outside the order of scores; pass the last hit without "explored"`)
+		}
 		p.query.Plan.PageAfter = &query.Cursor{Score: p.readNumber(score), ID: p.readID(id)}
 	}
 }

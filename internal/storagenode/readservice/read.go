@@ -33,6 +33,9 @@ type readState struct {
 	buffer  []byte
 	isLong  bool // The search has yielded, or has waited for memory.
 
+	drawPlan  query.Plan
+	drawScope query.Scope
+
 	requestedShards shard.Set // runQuery narrows those of request.
 
 	reservation memorybudget.Reservation
@@ -83,7 +86,8 @@ func (r *readState) decodeQuery(body []byte) error {
 
 func (r *readState) resetReply() {
 	r.reply.Hits.Reset()
-	r.reply = storageapi.QueryReply{Hits: r.reply.Hits, ViewerLists: r.reply.ViewerLists[:0]}
+	r.reply.Drawn.Hits.Reset()
+	r.reply = storageapi.QueryReply{Hits: r.reply.Hits, Drawn: storageapi.DrawnHits{Hits: r.reply.Drawn.Hits}, ViewerLists: r.reply.ViewerLists[:0]}
 }
 
 var readStates = sync.Pool{New: newReadState}
@@ -143,6 +147,9 @@ func (s *Service) runQuery(state *readState) error {
 			return err
 		}
 		scope.ViewerLists = append(scope.ViewerLists[:0], reply.ViewerLists...)
+		if state.plan.Draw.Count > 0 {
+			s.drawForViewer(state)
+		}
 	}
 	if scope.Shards.IsEmpty() {
 		return nil

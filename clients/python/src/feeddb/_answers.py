@@ -37,11 +37,12 @@ class Hit:
     fields: dict[str, Any]
     source: str | None = None
     deleted: bool = False
+    explored: bool = False
 
 
 @dataclass(frozen=True, slots=True)
 class Answer:
-    """The answer to a query. The hits are ordered by score descending, then by id."""
+    """The answer to a query. The hits are ordered by score descending, then by id, unless explored or spaced."""
 
     coverage: Coverage
     hits: list[Hit]
@@ -72,7 +73,15 @@ def parse_coverage(body: dict[str, Any]) -> Coverage:
 def parse_answer(body: dict[str, Any], request_id: str | None) -> Answer:
     """Convert the response to POST /v1/query."""
     hits = [
-        Hit(hit["id"], hit["shard"], float(hit["score"]), hit["fields"], hit.get("source"), hit.get("deleted", False))
+        Hit(
+            hit["id"],
+            hit["shard"],
+            float(hit["score"]),
+            hit["fields"],
+            hit.get("source"),
+            hit.get("deleted", False),
+            hit.get("explored", False),
+        )
         for hit in body["hits"]
     ]
     return Answer(

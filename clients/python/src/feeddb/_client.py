@@ -104,16 +104,17 @@ class Client:
     ) -> Iterator[Answer]:
         """Yield the pages of a query. Each has the best hits that no earlier page had.
 
-        The iteration ends after a page that lacks no shard and is empty, or short without caps.
+        The iteration ends after a page that lacks no shard and is empty, or short without caps and a rerank.
         After MAX_EMPTY_PAGES consecutive empty pages that lack shards, it raises ApiError.
         """
         query["cursor"] = query.get("cursor") or ""
         has_caps = "diversity" in query or any("max_hits" in source for source in query.get("sources") or [])
+        may_be_short = has_caps or "rerank" in query
         empty_page_count = 0
         while True:
             page = self.query(collection, allow_degraded=allow_degraded, **query)
             yield page
-            is_short = not has_caps and len(page.hits) < (query.get("limit") or DEFAULT_LIMIT)
+            is_short = not may_be_short and len(page.hits) < (query.get("limit") or DEFAULT_LIMIT)
             if page.next_cursor is None or ((is_short or not page.hits) and not page.coverage.missing_shards):
                 return
             empty_page_count = 0 if page.hits else empty_page_count + 1

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Mapping, Sequence
 from datetime import datetime
-from typing import Literal, Required, TypedDict
+from typing import Literal, NotRequired, Required, TypedDict
 
 Operand = str | int | float | bool | datetime
 Visibility = Literal["immediate", "eventual"]
@@ -128,10 +128,29 @@ Filter = TypedDict(
 
 
 class Diversity(TypedDict):
-    """At most max_hits hits of a page share a value of the keyword field."""
+    """At most max_hits hits of a page share a value of the keyword field, with at least min_gap hits between two.
+
+    min_gap, and a list of rules, require a rerank.
+    """
 
     field: str
-    max_hits: int
+    max_hits: NotRequired[int]
+    min_gap: NotRequired[int]
+
+
+class Rerank(TypedDict):
+    """Orders the best candidates by an expression instead of their score. Caps and the limit then apply."""
+
+    candidates: int
+    expression: str
+    parameters: NotRequired[dict[str, float]]
+
+
+class Explore(TypedDict):
+    """Fills positions, counted from 0, with random entities that pass filters and the query's conditions."""
+
+    filters: NotRequired[list[Filter]]
+    positions: list[int]
 
 
 class Exclude(TypedDict, total=False):
@@ -157,7 +176,9 @@ class Query(TypedDict, total=False):
     viewer: Viewer
     sources: list[Source]
     boost_mode: Literal["max", "sum"]
-    diversity: Diversity
+    diversity: Diversity | list[Diversity]
+    rerank: Rerank
+    explore: Explore
     filters: list[Filter]
     text: str
     ids: list[str]

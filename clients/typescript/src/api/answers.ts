@@ -42,6 +42,8 @@ export interface Hit<F = Fields> {
   fields: F;
   deleted?: boolean;
   source?: string;
+  /** True for a random hit at one of the positions of explore. */
+  explored?: boolean;
 }
 
 /** One call to a storage node. */

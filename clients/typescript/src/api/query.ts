@@ -10,7 +10,10 @@ export interface QueryRequest {
   sources?: readonly Source[];
   /** Whether a score has the highest boost of the matching sources, which is the default, or their sum. */
   boost_mode?: "max" | "sum";
-  diversity?: Diversity;
+  /** A list of rules requires rerank. */
+  diversity?: Diversity | readonly Diversity[];
+  rerank?: Rerank;
+  explore?: Explore;
   filters?: readonly Filter[];
   text?: string;
   ids?: readonly string[];
@@ -63,7 +66,22 @@ export interface Filter {
 /** At most max_hits hits of a page share a value of the keyword field. */
 export interface Diversity {
   field: string;
-  max_hits: number;
+  max_hits?: number;
+  /** The least number of hits between two with one value. Requires rerank. */
+  min_gap?: number;
+}
+
+/** Orders the best candidates by an expression instead of their score. Caps and the limit then apply. */
+export interface Rerank {
+  candidates: number;
+  expression: string;
+  parameters?: Readonly<Record<string, number>>;
+}
+
+/** Fills positions, counted from 0, with random entities that pass filters and the query's filters, text and exclusions. */
+export interface Explore {
+  filters?: readonly Filter[];
+  positions: readonly number[];
 }
 
 /** Ids to leave out, given directly or as sets of the viewer. */

@@ -126,3 +126,11 @@ func AppendString(buffer, text []byte) []byte {
 	}
 	return append(quoted[:len(buffer)+1+len(text)], '"')
 }
+
+// AppendSourceName adds name to the JSON object of a hit, unless it is empty.
+func AppendSourceName(hitJSON, name []byte) []byte {
+	if len(name) == 0 {
+		return hitJSON
+	}
+	return append(AppendString(append(hitJSON[:len(hitJSON)-1], `,"source":`...), name), '}')
+}

@@ -98,6 +98,16 @@ func (f *counterFilters) isScanDue(nanoseconds int) bool {
 
 // scanCounters completes a search, whatever it has read so far.
 func (s *searcher) scanCounters() {
+	s.visitCounterSlots(func(slots []entity.Slot) {
+		for _, slot := range slots {
+			s.addSlot(slot)
+		}
+	})
+	s.evaluateSlots()
+}
+
+// visitCounterSlots passes all slots that the bitmaps select to visit.
+func (s *searcher) visitCounterSlots(visit func(slots []entity.Slot)) {
 	selector, slotCount := &s.counters.selector, s.store.SlotCount()
 	var selected entity.GroupBitmap
 	for first := entity.Slot(0); first < slotCount && !s.timer.chargeTime(groupNanoseconds); first += entity.GroupSlots {
@@ -113,11 +123,8 @@ func (s *searcher) scanCounters() {
 		}
 		for offset := 0; offset < len(selected); {
 			count, readCount := simd.ListBits(s.scratch.ranks[:], selected[offset:], first+entity.Slot(64*offset), maxTargetMatchCount)
-			for _, slot := range s.scratch.ranks[:count] {
-				s.addSlot(slot)
-			}
+			visit(s.scratch.ranks[:count])
 			offset += readCount
 		}
 	}
-	s.evaluateSlots()
 }

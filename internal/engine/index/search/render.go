@@ -11,6 +11,7 @@ const measuredHitsBytes = 256 << 10
 
 func (s *searcher) renderHits(hits *query.Hits) error {
 	s.hitFormat.Reset(s.layout, s.plan.Fields, s.plan.DecayTime)
+	s.prefetchCandidateValues()
 	minSizeBytes, reservedBytes := 0, 0
 	for index, hit := range s.top.hits {
 		row := hit.row
@@ -23,9 +24,13 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 		if s.plan.Caps.IsSet() {
 			hits.Data = row.tag.AppendTo(hits.Data)
 		}
-		hits.Data = s.hitFormat.AppendJSON(hits.Data, template, hit.score, row.Words)
-		if s.isComposed {
-			hits.Data = appendSourceName(hits.Data, s.getSource(int(row.sourcePosition)).Name)
+		switch {
+		case s.plan.Projection.IsSet:
+			hits.Data = s.appendCandidate(hits.Data, hit, template)
+		case s.isComposed:
+			hits.Data = jsonformat.AppendSourceName(s.hitFormat.AppendJSON(hits.Data, template, hit.score, row.Words), s.getSource(int(row.sourcePosition)).Name)
+		default:
+			hits.Data = s.hitFormat.AppendJSON(hits.Data, template, hit.score, row.Words)
 		}
 		hits.EndHit(start)
 		if len(hits.Data) < measuredHitsBytes {
@@ -50,14 +55,6 @@ func (s *searcher) renderHits(hits *query.Hits) error {
 		}
 	}
 	return nil
-}
-
-// appendSourceName adds name to the JSON object of a hit, unless it is empty.
-func appendSourceName(hitJSON, name []byte) []byte {
-	if len(name) == 0 {
-		return hitJSON
-	}
-	return append(jsonformat.AppendString(append(hitJSON[:len(hitJSON)-1], `,"source":`...), name), '}')
 }
 
 // measureHits returns a positive lower bound of the size of the rendered hits.

@@ -150,6 +150,9 @@ func (s *searcher) hasPlanFields() bool {
 		hasFields = hasFields && isValid(&s.plan.Filters[index])
 	}
 	hasFields = hasFields && (s.plan.Caps.ValueHits == 0 || hasType(s.plan.Caps.ValueField, schema.TypeKeyword))
+	for _, id := range s.plan.Projection.ValueFields {
+		hasFields = hasFields && hasType(id, schema.TypeKeyword)
+	}
 	return hasFields && (len(s.plan.Fields) == 0 || int(slices.Max(s.plan.Fields)) < len(fields))
 }
 

@@ -1,0 +1,31 @@
+package search
+
+import (
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/model/query"
+)
+
+var unnamedSource query.Source
+
+// prefetchCandidateValues overlaps the cache misses of appendCandidate, since a head has no copy of the values.
+func (s *searcher) prefetchCandidateValues() {
+	if len(s.plan.Projection.ValueFields) > 0 {
+		for _, hit := range s.top.hits {
+			s.store.PrefetchRecord(hit.row.Record, s.usedRecordBytes)
+		}
+	}
+}
+
+// appendCandidate appends the query.Candidate of a hit.
+func (s *searcher) appendCandidate(buffer []byte, found hit, template entity.Template) []byte {
+	row := found.row
+	s.keys = s.keys[:0]
+	for _, id := range s.plan.Projection.ValueFields {
+		s.keys = append(s.keys, s.layout.Fields[id].ComputeValueKey(s.store.Record(row.Record)))
+	}
+	source := &unnamedSource
+	if s.isComposed {
+		source = s.getSource(int(row.sourcePosition))
+	}
+	return append(query.AppendCandidate(buffer, found.score, row.Words, s.keys, source), s.hitFormat.TrimTemplate(template)...)
+}

@@ -1,0 +1,41 @@
+package router
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/server/request"
+)
+
+// A rerank and an exploration are page steps: they follow the read, and turn its merged hits into the page.
+
+// preparePageSteps precedes the read of query.
+func preparePageSteps(query *request.Query, read *routing.Read) {
+	if query.Rerank.Program != nil { // A node that never answers must leave time for the rerank.
+		read.Timeout -= min(2*time.Duration(query.Rerank.EstimateNanoseconds(query.Limit)), read.Timeout/2)
+	}
+	query.Plan.Draw.MaxPriority = drawStages[0].getMaxPriority(query.Plan.Draw.Count)
+}
+
+// hasFailed reports whether the response is an error, and has no hits.
+func (a *Answer) hasFailed() bool {
+	lacksViewer := a.IsViewerMissing && a.query.ViewerRequired
+	return lacksViewer || a.IsTooLarge || a.isRefused()
+}
+
+func (a *Answer) isRefused() bool { return a.IsRefused || a.Refusal != nil }
+
+func (a *Answer) runPageSteps(arrival time.Time) {
+	if a.query.Rerank.Program != nil && !a.hasFailed() {
+		a.rerankHits(arrival.Add(a.query.Deadline))
+	}
+	if a.query.Plan.Draw.Count > 0 && !a.hasFailed() {
+		a.explore(arrival, arrival.Add(getReadTimeout(a.query.Deadline)))
+	}
+	sizeBytes := 0
+	for index := range a.Hits {
+		sizeBytes += len(a.Hits[index].JSON)
+	}
+	a.IsTooLarge = a.IsTooLarge || sizeBytes > api.MaxAnswerBytes
+}
