@@ -37,6 +37,8 @@ func checkKeys(t *testing.T, path string, goType reflect.Type, schema *openapi3.
 	switch kind := goType.Kind(); {
 	case schema == nil:
 		t.Errorf("openapi.yaml lacks %s", path)
+	case kind == reflect.Struct && len(schema.Value.OneOf) > 0: // The first alternative is the object.
+		checkKeys(t, path, goType, schema.Value.OneOf[0])
 	case kind == reflect.Pointer:
 		checkKeys(t, path, goType.Elem(), schema)
 	case kind == reflect.Slice:
